@@ -23,6 +23,9 @@ constexpr net::Time kStart = 3s;
 // A block that the root closes early has counts of calls that are no older than this.
 constexpr net::Time kTellAll = 15s;
 constexpr uint32_t kContacts = 4;
+constexpr uint32_t kAcquaintances = 3;  // The first of them.
+// From one answer to the next, if only one of them can be reached.
+constexpr net::Time kRoundOfHellos = kOverdue + kContacts * kHelloPause;
 // An agent that is itself starved gets few answers from anyone, and accuses nobody.
 constexpr uint32_t kAnswersBeforeAccusing = 3;
 
@@ -123,7 +126,10 @@ void Agent::on_stop_request() {
 void Agent::flush_all_steps() {
   flush_through_ = 0;
   const auto flush = [this](const Source& source) {
-    flush_through_ = std::max(flush_through_, source.ring->status().steps);
+    // That a process has ended is saved with the step after its last.
+    const RingStatus status = source.ring->status();
+    flush_through_ =
+        std::max(flush_through_, status.steps + (status.state == ProcessState::kRunning ? 0 : 1));
   };
   std::ranges::for_each(newcomers_, flush);
   for (auto& [tile, stream] : streams_) {
@@ -169,7 +175,19 @@ void Agent::adopt_rings() {
     source.rank = status.rank;
     const auto later = std::ranges::upper_bound(stream.sources, source.rank, {}, &Source::rank);
     stream.sources.insert(later, std::move(source));
+    if (rings_++ == 0 && !plan_.wire().rows_on_each_beat()) make_acquaintances();
     stream.leaf.reset();
+  }
+}
+
+// If its leaf fails in a rest, these tell it of the new plan before its long beat.
+void Agent::make_acquaintances() {
+  const size_t aggregators = cluster_.aggregators.size();
+  wire::Message message;
+  message.mutable_hello();
+  for (size_t turn = 0; turn < std::min<size_t>(kAcquaintances, aggregators); ++turn) {
+    post(io_, cluster_.aggregators[(first_contact_ + turn) % aggregators], cluster_.run, plan_,
+         message);
   }
 }
 
@@ -255,7 +273,7 @@ void Agent::poll(uint32_t tile, Stream& stream) {
 }
 
 Sight Agent::sight_of(const Stream& stream, std::span<const RingStatus> statuses) const {
-  Sight sight{.credited = credit_end(stream)};
+  Sight sight{.credited = credit_end(stream), .has_other_hosts = rings_ < plan_.wire().ranks()};
   uint64_t rows = 0;
   std::vector<net::Time> silences;
   for (size_t i = 0; i < statuses.size(); ++i) {
@@ -303,6 +321,7 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
   rows.set_flush_through(flush_through_);
   *rows.mutable_schedule() = to_wire(schedule_);
   rows.mutable_pace()->set_sent_ns(run_clock_ns());
+  rows.mutable_pace()->set_released(plan_.released());
   const uint64_t share =
       stream.in_step
           ? std::max<uint64_t>(1, rows_per_message(statuses, stream.row_bytes) / statuses.size())
@@ -443,7 +462,7 @@ void Agent::look_for_plan() {
 net::Time Agent::unreachable_for(const Stream& stream) const {
   const net::Time now = io_.now();
   const bool others_answer =
-      stream.hellos_answered >= kAnswersBeforeAccusing && now - heard_at_ < kOverdue;
+      stream.hellos_answered >= kAnswersBeforeAccusing && now - heard_at_ < kRoundOfHellos;
   if (!stream.leaf || !stream.waiting_since || !others_answer) return 0s;
   if (stream.answered_at < in_touch_since_)
     return now - std::max(*stream.waiting_since, in_touch_since_) - kOpening;

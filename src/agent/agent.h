@@ -72,6 +72,7 @@ class Agent : public net::Node {
   };
 
   void adopt_rings();
+  void make_acquaintances();
   void recut();
   void flush_all_steps();
   int64_t run_clock_ns() const { return plan_.clock().ns_at(io_.now()); }
@@ -98,6 +99,7 @@ class Agent : public net::Node {
   Schedule schedule_;              // The plan's, once the rings follow it.
   std::vector<Source> newcomers_;  // Found before the tiles were known.
   std::map<uint32_t, Stream> streams_;
+  uint32_t rings_ = 0;    // In all streams.
   net::Time found_at_{};  // When the latest ring was.
   uint64_t last_serial_;
 

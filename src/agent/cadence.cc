@@ -41,6 +41,7 @@ bool Cadence::take(const Sight& sight, Plan& plan, net::Time now) {
     beat_at_ = plan.clock().next_beat(now, skips_beat_ ? 2 * kBeat : kBeat);
   }
   look_at_ = next_look(sight, plan, now);
+  speaks_each_beat_ = sight.has_other_hosts && plan.wire().rows_on_each_beat();
 
   const uint64_t end = std::min(sight.ready, sight.credited);
   const bool is_awaited = end > sight.sent && (plan.block_start(end) > sight.sent ||

@@ -3,6 +3,7 @@
 // waits for a beat unless the tree may be waiting for it. One thread.
 #pragma once
 
+#include <algorithm>
 #include <span>
 
 #include "tree/wire/plan.h"
@@ -15,10 +16,11 @@ struct Sight {
   uint64_t sent = kNever;      // Steps that the leaf has.
   uint64_t credited = kNever;  // Steps that the leaf would take.
   uint64_t ring_rows = kNever;
-  net::Time still_for{};       // See time_held_up().
-  bool has_backlog = false;    // Rows were left out of the last message, or would be of the next.
-  bool has_ending = false;     // A process has ended, and the leaf does not know.
-  bool is_in_trouble = false;  // A process is stopped or waits for the agent.
+  net::Time still_for{};         // See time_held_up().
+  bool has_backlog = false;      // Rows were left out of the last message, or would be of the next.
+  bool has_ending = false;       // A process has ended, and the leaf does not know.
+  bool is_in_trouble = false;    // A process is stopped or waits for the agent.
+  bool has_other_hosts = false;  // The run would outlive this one.
 
   bool completes_block(const Plan& plan) const {
     return ready == kNever || plan.block_start(ready) > sent;
@@ -41,7 +43,9 @@ class Cadence {
 
  private:
   net::Time report_at(const Plan& plan) const {
-    return spoke_at_ ? plan.next_report(*spoke_at_) : net::kAtOnce;
+    if (!spoke_at_) return net::kAtOnce;
+    const net::Time usual = plan.next_report(*spoke_at_);
+    return speaks_each_beat_ ? std::min(usual, plan.clock().next_beat(*spoke_at_)) : usual;
   }
   net::Time due_at(const Plan& plan) const { return std::min(beat_at_, report_at(plan)); }
   bool may_skip_beat(const Sight& sight, const Plan& plan, net::Time now) const;
@@ -51,6 +55,7 @@ class Cadence {
   net::Time beat_at_ = net::kAtOnce;
   net::Time look_at_ = net::kAtOnce;  // If the rings may hold something urgent before that.
   bool skips_beat_ = false;
+  bool speaks_each_beat_ = false;
   uint64_t ready_on_beat_ = 0;
   uint64_t steps_a_beat_ = 0;
 };

@@ -35,7 +35,7 @@ uint64_t paced_bytes(const Header& header, uint64_t steps, int64_t elapsed_ms) {
 }
 
 BlockRoom room_for(const Header& header, const Ledger& ledger, bool is_last_block) {
-  uint64_t paced = paced_bytes(header, ledger.next_step(), elapsed_ms(ledger));
+  uint64_t paced = paced_bytes(header, planned_steps(ledger), elapsed_ms(ledger));
   // The record that ends the run lies within the plan's share too.
   if (is_last_block && paced <= kPlannedShare * header.budget_bytes())
     paced = left_of(paced, kReservedBytes);

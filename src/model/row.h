@@ -17,6 +17,7 @@ enum class Lack : uint8_t {
   kSkipped,       // The program said that it has none.
   kDamaged,       // Something else than the recorder wrote into the ring.
   kOtherVersion,  // The ring is of a later release than the agent.
+  kUnfinished,    // The process stands still in a recording call, which may yet add to this tick.
 };
 
 // Followed by `regions` little-endian nanosecond values in the order of the process's region table,

@@ -1,60 +1,23 @@
 #include "recorder/mapped_ring.h"
 
 #include <fcntl.h>
-#include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
-#include <deque>
 #include <fstream>
 #include <optional>
+#include <utility>
 
 #include "model/error.h"
-#include "recorder/kept_descriptor.h"
 #include "recorder/library/clock.h"
 #include "recorder/library/descriptor.h"
 #include "recorder/piece_reader.h"
+#include "recorder/process_handles.h"
 
 namespace laggard {
-
-// One system call tells which of a host's processes have ended: see pidfd_open(2).
-class ProcessHandles {
- public:
-  // Its place, unless the kernel gives no handle or this process cannot spare one.
-  std::optional<size_t> add(int64_t pid) {
-    // The call's number on x86-64 and aarch64 alike, which glibc 2.28's headers lack.
-    constexpr int kPidfdOpen = 434;
-    if (!ends_) ends_.emplace(epoll_create1(EPOLL_CLOEXEC));
-    const Descriptor& handle = handles_.emplace_back(static_cast<int>(syscall(kPidfdOpen, pid, 0)));
-    epoll_event end{.events = EPOLLIN | EPOLLONESHOT, .data = {.u64 = ended_.size()}};
-    if (!can_keep_open(handle) || epoll_ctl(ends_->get(), EPOLL_CTL_ADD, handle.get(), &end) != 0) {
-      handles_.pop_back();
-      return std::nullopt;
-    }
-    ended_.push_back(false);
-    return ended_.size() - 1;
-  }
-
-  // When it was last known to run, which is just now unless it has ended.
-  std::optional<int64_t> alive_ns(size_t place, int64_t now_ns) {
-    constexpr int64_t kOneLookNs = 2'000'000;
-    if (now_ns - asked_ns_ >= kOneLookNs) {
-      asked_ns_ = now_ns;
-      for (epoll_event end{}; epoll_wait(ends_->get(), &end, 1, 0) > 0;)
-        ended_[end.data.u64] = true;
-    }
-    return ended_[place] ? std::nullopt : std::optional(asked_ns_);
-  }
-
- private:
-  std::optional<Descriptor> ends_;
-  std::deque<Descriptor> handles_;
-  std::vector<bool> ended_;
-  int64_t asked_ns_ = 0;
-};
 
 namespace {
 
@@ -102,11 +65,16 @@ class KernelProbe final : public ProcessProbe {
       alive_ns_ = std::max(alive_ns_, *ns + ahead_ns_);
     } else {
       ended_ = true;
+      if (const int64_t last_ns = handles_->last_moment_ns(*place_); last_ns != 0)
+        alive_ns_ = std::max(alive_ns_, last_ns + ahead_ns_);
     }
     return ended_;
   }
 
   int64_t alive_ns() override { return alive_ns_; }
+  void time_its_end() override {
+    if (place_ && !std::exchange(is_timed_, true)) handles_->time_end(*place_);
+  }
   int64_t pid() override { return is_visible_ ? process_.pid : 0; }
 
  private:
@@ -117,6 +85,7 @@ class KernelProbe final : public ProcessProbe {
   bool is_visible_;
   int64_t alive_ns_ = 0;
   bool ended_ = false;
+  bool is_timed_ = false;
 };
 
 // See time_namespaces(7). `process` is a name in /proc.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 #include <tuple>
+#include <utility>
 
 #include "recorder/library/warm_up.h"
 
@@ -10,6 +11,10 @@ namespace laggard {
 namespace {
 
 constexpr size_t kAlignment = 8;
+// A process that is in one recording call for so long has been stopped there. Until then its ticks
+// wait, so that a short stop costs none. Of one that has died, only a long stay is worth a gap.
+constexpr int64_t kStoppedInCallNs = 3'000'000'000;
+constexpr int64_t kDiedInCallNs = 250'000'000;
 
 struct alignas(64) Copy {
   PieceHeader header;
@@ -64,7 +69,7 @@ void Piece::add_to(std::span<int64_t> ns) const {
 }
 
 PieceReader::PieceReader(RingHeader* ring, const RingShape& shape)
-    : ring_(ring), shape_(shape), tail_(ring->tail.load()), head_(tail_) {
+    : ring_(ring), shape_(shape), tail_(ring->tail.load()), head_(tail_), seen_tail_(tail_) {
   const uint64_t head = ring->head.load();
   if (head - tail_ > shape.ring_bytes || tail_ % kAlignment != 0) {
     // One of the two was hit. A search finds the oldest piece.
@@ -86,14 +91,12 @@ std::optional<PieceStart> PieceReader::sound_start() const {
 void PieceReader::refresh() {
   const uint32_t finished = ring_->finished.load(std::memory_order_acquire);
   const std::optional<PieceStart> start = is_version_1() ? std::nullopt : sound_start();
+  if (start && start->ns != start_.ns) open_.reset();
   if (start) start_ = *start;
   const uint64_t steps = ring_->steps.load(std::memory_order_acquire);
   uint64_t head = ring_->head.load(std::memory_order_acquire);
 
-  // Until this reader frees pieces itself, an agent beside it may.
-  if (const uint64_t tail = ring_->tail; !frees_ && tail > tail_ && tail <= head) {
-    head_ = std::max(head_, tail_ = tail);
-  }
+  follow_other_reader(head);
 
   const auto is_sane = [&] {
     return head >= head_ && head - tail_ <= shape_.ring_bytes && head % kAlignment == 0;
@@ -103,7 +106,6 @@ void PieceReader::refresh() {
     head_ = head;
     open_.reset();
   }
-  if (open_ && open_->begin_ns != start_.ns) open_.reset();
   const uint64_t count = steps & kStepBits;
   const bool is_sound = steps == (is_version_1() ? count : seal_steps(count));
   steps_ = std::max({steps_, start_.step, is_sound ? count : 0});
@@ -115,16 +117,76 @@ void PieceReader::refresh() {
   finished_ = is_version_1() ? finished == 1 : finished == RingHeader::kFinished && start;
 }
 
+// An agent beside this reader may free pieces, as does the successor of one that was paused. Unlike
+// a stray write, it leaves the tail at a piece.
+void PieceReader::follow_other_reader(uint64_t head) {
+  const uint64_t tail = seen_tail_ = ring_->tail.load();
+  if (tail <= tail_ || tail > head) return;
+  const uint64_t own_head = std::exchange(head_, head);
+  const bool is_true = !frees_ || tail == head || copy_of(tail) != nullptr ||
+                       (is_version_1() && head - tail_ > shape_.ring_bytes);
+  head_ = own_head;
+  if (is_true) head_ = std::max(head_, tail_ = tail);
+}
+
 int64_t PieceReader::last_call_ns() const {
   const int64_t last_ticks = part_of<RingState>(ring_, sizeof(RingHeader))->open.last_ticks;
   return start_.ns + to_ns(ticks_since(start_, last_ticks), start_);
 }
 
-void PieceReader::close_open_piece(int64_t ns) {
-  if (start_.position != head_ || ns <= known_ns() ||
+void PieceReader::close_open_piece(int64_t ns, bool for_good) {
+  if (ns <= known_ns() ||
       ns < start_.ns + to_ns(ticks_since(start_, start_.deadline_ticks), start_)) {
     return;
   }
+  if (start_.position == head_ && close_sound_piece(ns)) return half_written_.reset();
+  close_around_call(ns, for_good);
+}
+
+// What is known stays, and from the call on the process is in the region that was open.
+void PieceReader::close_around_call(int64_t ns, bool for_good) {
+  const OpenPiece open = part_of<RingState>(ring_, sizeof(RingHeader))->open;
+  if (!half_written_ || half_written_->head != head_ ||
+      half_written_->last_ticks != open.last_ticks) {
+    half_written_ = {head_, open.last_ticks, ns};
+  }
+  const int64_t called_ns = std::min(last_call_ns(), half_written_->since_ns);
+  const bool stays =
+      for_good ? ns - called_ns >= kDiedInCallNs : ns - half_written_->since_ns >= kStoppedInCallNs;
+  if (!stays || open.depth > OpenPiece::kMaxDepth || ring_->head.load() != head_) return;
+
+  if (!open_) {
+    PieceHeader piece{};
+    piece.step = start_.step;
+    piece.end_ns = start_.ns;
+    // The call may have published a piece, and not yet started the next.
+    for (auto last = at(std::max(start_.position, tail_)); last; last = at(last->end_position)) {
+      piece.step = last->header.step + last->header.ends_step;
+      piece.end_ns = last->header.end_ns;
+    }
+    piece.begin_ns = piece.end_ns;
+    piece.still_region = std::min(open.stack[open.depth].region, shape_.max_regions);
+    piece.coding = PieceHeader::kWide;
+    open_ = piece;
+    open_ns_.assign(shape_.max_regions, 0);
+    unknown_ = {};
+  }
+  if (unknown_.first_ns == INT64_MAX) {
+    const int64_t from_ns = open_->end_ns;
+    unknown_ = {from_ns, called_ns >= from_ns || for_good || open_->still_ns == 0
+                             ? std::max(called_ns, from_ns)
+                             : half_written_->since_ns};
+  }
+  const int64_t more_ns = ns - open_->end_ns;
+  if (more_ns <= 0 || open_->still_ns + more_ns > kMaxStepNs) return;
+  open_->end_ns = ns;
+  open_->still_ns += more_ns;
+  if (open_->still_region == shape_.max_regions) return;
+  open_ns_[open_->still_region] += more_ns;
+  open_->count = std::max<uint16_t>(open_->count, open_->still_region + 1);
+}
+
+bool PieceReader::close_sound_piece(int64_t ns) {
   const RingOffsets offsets(shape_.max_regions);
   const OpenPiece& live = part_of<RingState>(ring_, offsets.state)->open;
   const OpenPiece open = live;
@@ -140,7 +202,7 @@ void PieceReader::close_open_piece(int64_t ns) {
                         sum_of(values) == open.added_ns && open.depth <= OpenPiece::kMaxDepth &&
                         open.stack[open.depth].region <= shape_.max_regions;
   const int64_t still_ns = ns - start_.ns - to_ns(busy_ticks, start_);
-  if (!is_sound || still_ns < 0 || still_ns > kMaxStepNs) return;
+  if (!is_sound || still_ns < 0 || still_ns > kMaxStepNs) return is_sound;
 
   PieceHeader piece{};
   piece.step = start_.step;
@@ -149,12 +211,15 @@ void PieceReader::close_open_piece(int64_t ns) {
   piece.still_ns = still_ns;
   piece.still_region = open.stack[open.depth].region;
   piece.coding = PieceHeader::kWide;
+  piece.begins_step = start_.pieces_since_step == 0;
   for (uint16_t region = 0; region < shape_.max_regions; ++region) {
     values[region] += to_ns(ticks[region], start_) + (region == piece.still_region ? still_ns : 0);
     if (values[region] != 0) piece.count = region + 1;
   }
   open_ = piece;
   open_ns_ = std::move(values);
+  unknown_ = {};
+  return true;
 }
 
 std::optional<Piece> PieceReader::at(uint64_t position) {
@@ -168,6 +233,7 @@ std::optional<Piece> PieceReader::at(uint64_t position) {
   if (place >= head_) piece.reset();
   if (!piece && open_) {
     piece = Piece{*open_, reinterpret_cast<const char*>(open_ns_.data()), UINT64_MAX};
+    piece->unknown = unknown_;
   }
   if (piece) piece->after_damage = place != position;
   return piece;
@@ -224,9 +290,9 @@ bool PieceReader::read_version_1(uint64_t position, Piece& piece) const {
 void PieceReader::free_up_to(uint64_t position) {
   frees_ = true;
   tail_ = std::clamp(position, tail_, head_);
-  if (ring_->tail.load(std::memory_order_relaxed) != tail_) {
-    ring_->tail.store(tail_, std::memory_order_release);
-  }
+  // This process may have been paused since it looked, while another freed more.
+  if (uint64_t seen = seen_tail_; seen != tail_ && ring_->tail.compare_exchange_strong(seen, tail_))
+    seen_tail_ = tail_;
 }
 
 }  // namespace laggard

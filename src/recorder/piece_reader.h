@@ -16,10 +16,21 @@ inline constexpr uint64_t kVersion1Magic = 0x31474e495247414c;  // "LAGRING1"
 inline constexpr size_t kVersion1HeaderBytes = 32;
 
 struct Piece {
+  // Times with both ends included. Empty by default.
+  struct Moments {
+    int64_t first_ns = INT64_MAX;
+    int64_t last_ns = INT64_MIN;
+
+    bool overlaps(int64_t begin_ns, int64_t end_ns) const {
+      return first_ns < end_ns && last_ns >= begin_ns;
+    }
+  };
+
   PieceHeader header{};
   const char* values = nullptr;  // Until this thread reads another piece.
   uint64_t end_position = 0;
   bool after_damage = false;  // Something between it and the piece before cannot be read.
+  Moments unknown{};          // What an open piece cannot account for.
 
   // One more than the last region that it has a value for.
   size_t regions() const;
@@ -38,13 +49,16 @@ class PieceReader {
   // So many have ended since the open piece began, at the least.
   uint64_t open_steps() const { return open_steps_; }
   uint64_t tail() const { return tail_; }
+  uint64_t used_bytes() const { return head_ - tail_; }
   // The last sound one that was seen. All zero in version 1.
   const PieceStart& start() const { return start_; }
   int64_t last_call_ns() const;
   int64_t unix_ahead_ns() const { return start_.unix_ns - (start_.ns - start_.drift_ns); }
 
-  // Takes the open piece as going on until `ns`, if no call can add to it any more.
-  void close_open_piece(int64_t ns);
+  // Takes the open piece as going on until `ns`, if no call can add to it any more. One that a
+  // process has left half written for long, or `for_good`, goes on too, but for the time of that
+  // call.
+  void close_open_piece(int64_t ns, bool for_good);
   // The pieces reach up to here.
   int64_t known_ns() const { return open_ ? open_->end_ns : start_.ns; }
 
@@ -64,6 +78,9 @@ class PieceReader {
  private:
   bool is_version_1() const { return shape_.magic == kVersion1Magic; }
   std::optional<PieceStart> sound_start() const;
+  bool close_sound_piece(int64_t ns);
+  void close_around_call(int64_t ns, bool for_good);
+  void follow_other_reader(uint64_t head);
   const char* place_of(uint64_t position) const;
   // These two return whether a sound piece begins right there.
   bool read(uint64_t position, Piece& piece) const;
@@ -77,9 +94,18 @@ class PieceReader {
   uint64_t open_steps_ = 0;
   uint64_t tail_;
   uint64_t head_;
+  uint64_t seen_tail_;  // In the ring, whether or not it made sense.
   PieceStart start_{};
   std::optional<PieceHeader> open_;
   std::vector<int64_t> open_ns_;
+  Piece::Moments unknown_;  // Of the open piece.
+  // The open piece has been unsound, with no sign of another call, since that time.
+  struct HalfWritten {
+    uint64_t head = 0;
+    int64_t last_ticks = 0;
+    int64_t since_ns = 0;
+  };
+  std::optional<HalfWritten> half_written_;
   // The last damage that was searched through.
   uint64_t damage_begin_ = 0;
   uint64_t damage_end_ = 0;

@@ -133,8 +133,8 @@ class ProcessRing final : public Ring {
   void release(uint64_t step) override {
     released_ = std::max(released_, step);
     is_ours_ = true;
+    owes_room_ = true;
     refresh();
-    cutter_.release(mark_of(released_));
   }
 
  private:
@@ -152,8 +152,10 @@ class ProcessRing final : public Ring {
 
   void refresh() {
     if (process_state_ == ProcessState::kRunning) {
+      const bool may_have_ticks = has_clock() && (schedule_.by_clock() || pieces_.steps() == 0);
+      if (is_ours_ && may_have_ticks) process_->time_its_end();
       const bool watch_closely =
-          has_clock() && (schedule_.by_clock() || pieces_.steps() == 0) &&
+          may_have_ticks &&
           process_->now_ns() -
                   std::max(alive_ns_, pieces_.last_call_ns() - pieces_.start().drift_ns) >=
               kCloseWatchNs;
@@ -166,13 +168,25 @@ class ProcessRing final : public Ring {
       alive_ns_ = std::max({alive_ns_, process_->alive_ns(), start.ns - start.drift_ns});
     }
     if (!is_ours_) return;
-    keep(ring_->released, schedule_.mark_of(released_).own_steps);
-    pieces_.free_up_to(pieces_.tail());
+    free_settled_pieces();
     if (!has_clock()) return;
     keep(state_->alive_ns, alive_ns_);
     if (schedule_.by_clock() && !pieces_.finished()) {
-      pieces_.close_open_piece(alive_ns_ + pieces_.start().drift_ns - kCallMarginNs);
+      pieces_.close_open_piece(alive_ns_ + pieces_.start().drift_ns - kCallMarginNs,
+                               process_state_ == ProcessState::kDied);
     }
+  }
+
+  // Steps that were given up before the process got to them may yet be wanted as ticks. So one with
+  // a clock goes on writing them, and keeps them while it has the room.
+  void free_settled_pieces() {
+    const Mark mark = mark_of(released_);
+    const bool is_behind = has_clock() && pieces_.steps() < mark.own_steps;
+    keep(ring_->released, is_behind ? pieces_.steps() : mark.own_steps);
+    pieces_.free_up_to(pieces_.tail());
+    if (!owes_room_ || (is_behind && pieces_.used_bytes() < step_bytes_ / 4)) return;
+    cutter_.release(mark);
+    owes_room_ = is_behind;
   }
 
   uint64_t steps() const {
@@ -183,7 +197,9 @@ class ProcessRing final : public Ring {
                               (has_clock() && known.ns < schedule_.begin.ns);
     if (ended_before) return schedule_.first_step - (schedule_.first_step > 0 ? 1 : 0);
     // The rest of the span in which a process finished is zero.
-    const bool ends_within = has_clock() && pieces_.finished() && !schedule_.is_own(steps);
+    // A ring without a clock has no row for it, unless all its steps were settled before.
+    const bool ends_within = pieces_.finished() && !schedule_.is_own(steps) &&
+                             (has_clock() || known.own_steps > schedule_.begin.own_steps);
     return steps + (ends_within ? 1 : 0);
   }
 
@@ -280,6 +296,7 @@ class ProcessRing final : public Ring {
   std::optional<int64_t> base_ns_;
   int64_t drift_ns_ = 0;
   uint64_t released_ = 0;
+  bool owes_room_ = false;  // Pieces before that may not all be freed.
 };
 
 }  // namespace

@@ -17,8 +17,10 @@ class ProcessProbe {
   virtual int64_t now_ns() = 0;
   // The answer may be so old.
   virtual bool has_ended(int64_t within_ns) = 0;
-  // When the answer was last no.
+  // When the answer was last no, or would have been.
   virtual int64_t alive_ns() = 0;
+  // Its ticks may rest on when it dies, so that is worth knowing better than by asking.
+  virtual void time_its_end() {}
   // Zero if the process cannot be seen from here.
   virtual int64_t pid() = 0;
 };

@@ -81,8 +81,18 @@ void RowCutter::seek(Mark mark) {
   for (auto piece = pieces_.at(position_);
        piece && lies_before(piece->header, mark) && piece->end_position != UINT64_MAX;
        piece = pieces_.at(position_)) {
-    position_ = piece->end_position;
+    previous_position_ = std::exchange(position_, piece->end_position);
   }
+}
+
+bool RowCutter::was_freed(Mark begin) {
+  if (begin.ns == INT64_MIN) return false;
+  const std::optional<Piece> oldest = pieces_.at(pieces_.tail());
+  if (!oldest) return pieces_.finished() && pieces_.start().ns > begin.ns;
+  const PieceHeader& header = oldest->header;
+  const bool follows_saved_steps =
+      header.step < begin.own_steps || (header.step == begin.own_steps && header.begins_step != 0);
+  return header.begin_ns > begin.ns && !follows_saved_steps && !oldest->after_damage;
 }
 
 void RowCutter::pass_step(uint64_t end_position) {
@@ -160,6 +170,7 @@ void RowCutter::cut_span(uint64_t step, Mark begin, Mark end, int64_t tick_ns, s
   sum.row.label = static_cast<int64_t>(begin.own_steps);
   int64_t reached_ns = std::max(begin.ns, start.opened_ns);
   bool goes_on = !pieces_.finished();
+  if (end.ns > start.opened_ns && was_freed(begin)) sum.lacks(Lack::kDropped);
   for (uint64_t position = position_;;) {
     const std::optional<Piece> piece = position == UINT64_MAX ? std::nullopt : pieces_.at(position);
     if (!piece) {
@@ -182,6 +193,7 @@ void RowCutter::cut_span(uint64_t step, Mark begin, Mark end, int64_t tick_ns, s
       sum.lacks(Lack::kDropped);
     }
     sum.lacks(header.lack);
+    if (piece->unknown.overlaps(begin.ns, end.ns)) sum.lacks(Lack::kUnfinished);
     if (header.begin_ns >= begin.ns) {
       sum.add(*piece);
       sum.add(header.still_region, -header.still_ns);
@@ -204,7 +216,16 @@ void RowCutter::cut_span(uint64_t step, Mark begin, Mark end, int64_t tick_ns, s
 void RowCutter::release(Mark mark) {
   const auto reading = std::pair(position_, passed_);
   seek(mark);
-  pieces_.free_up_to(position_);
+  // A clock that was put forward leaves a hole between two pieces, which is not freed time.
+  const std::optional<Piece> next = pieces_.at(position_);
+  const int64_t next_ns = next ? next->header.begin_ns : pieces_.start().ns;
+  const bool keeps_last = mark.ns != INT64_MIN && next_ns > mark.ns;
+  if (keeps_last) {
+    position_ = pieces_.tail();
+    previous_position_ = position_;
+    seek(mark);
+  }
+  pieces_.free_up_to(keeps_last ? previous_position_ : position_);
   if (reading.first > position_) std::tie(position_, passed_) = reading;
 }
 

@@ -25,7 +25,7 @@ class RowCutter {
   // Starts to fetch so many steps after the last one that was cut, if they are like it.
   void prefetch(uint64_t steps) const { pieces_.prefetch(position_, steps * last_step_bytes_); }
 
-  // Frees the pieces before `mark`.
+  // Frees the pieces before `mark`. A span can tell if that took any of its time.
   void release(Mark mark);
   // Where the oldest piece that is left begins.
   int64_t unreleased_ns();
@@ -43,6 +43,8 @@ class RowCutter {
   }
   // Moves to the first piece that is not wholly before `mark`.
   void seek(Mark mark);
+  // Whether some of the time from `begin` on was freed, as part of steps that were given up.
+  bool was_freed(Mark begin);
   // These take the step at `position_`. Most are one narrow piece, which needs no adding up.
   bool pass_on_whole_step(uint64_t step, size_t regions, std::string& rows);
   void add_up_step(uint64_t step, size_t regions, std::string& rows);
@@ -51,6 +53,7 @@ class RowCutter {
   PieceReader& pieces_;
   // The pieces before `position_` all lie before `passed_`.
   uint64_t position_;
+  uint64_t previous_position_ = 0;  // Of the last piece that seek() passed.
   Mark passed_{0, INT64_MIN};
   uint64_t last_step_bytes_ = 0;
   // For the two blocks that were read last, so that freeing one need not read it again.

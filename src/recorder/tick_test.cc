@@ -210,5 +210,60 @@ TEST_F(RingFolderTest, ReadsARingOfVersion1) {
   EXPECT_EQ(rows[1].header.label, 72);
 }
 
+TEST_F(TickTest, TimeInStepsThatWereGivenUpIsKeptForTicks) {
+  const auto ring = ring_cut_by({});
+  spend(0, 25);
+  ring->release(100);
+  spend(1, 30);
+  Schedule after_gap = ticks(0);
+  after_gap.first_step = 100;
+  after_gap.begin = {0, kStartNs + 20 * kMs};
+  after_gap.first_end.ns = kStartNs + 30 * kMs;
+  ring->follow(after_gap, now_ns);
+  EXPECT_THAT(values(*ring, 100, 102), ElementsAre(Pair(5, 5), Pair(0, 10)));
+}
+
+TEST_F(TickTest, ATickWhoseTimeWasFreedHasNoRow) {
+  for (int step = 0; step < 4; ++step) {
+    spend(0, 10);
+    recorder_->step(false);
+  }
+  ring_cut_by({})->release(2);
+  Schedule after_gap = ticks(0);
+  after_gap.first_step = 2;
+  after_gap.begin = {0, kStartNs + 10 * kMs};
+  after_gap.first_end.ns = kStartNs + 20 * kMs;
+  const auto ring = ring_cut_by(after_gap);
+  ASSERT_GE(ring->status().steps, 4);
+  EXPECT_THAT(steps_of(read_rows(*ring, 2, 4)), ElementsAre(3));
+}
+
+TEST_F(TickTest, AProcessThatIsStoppedInACallLacksOnlyThatTick) {
+  const auto ring = ring_cut_by(ticks(7));
+  spend(0, 1300);
+  recorder_->begin(1, /*lasting=*/false);
+  part_of<RingState>(memory_.data(), sizeof(RingHeader))->open.is_adding = 1;
+  now_ns += 2000 * kMs;
+  EXPECT_EQ(ring->status().steps, 1);
+  now_ns += 3000 * kMs;
+  ASSERT_EQ(ring->status().steps, 4);
+  EXPECT_EQ(read_rows(*ring, 1, 2).at(0).header.lack, Lack::kUnfinished);
+  EXPECT_THAT(values(*ring, 2, 4), ElementsAre(Pair(0, 1280), Pair(0, 1280)));
+}
+
+TEST_F(TickTest, AnAgentThatWakesFollowsTheOneThatStoodInForIt) {
+  const auto paused = ring_cut_by({}), successor = ring_cut_by({});
+  paused->release(0);
+  for (uint64_t step = 0; step < 2000; ++step) {
+    spend(0, 20);
+    recorder_->step(false);
+    successor->release(step);
+  }
+  const uint64_t tail = memory_[0].tail;
+  paused->status();
+  EXPECT_EQ(memory_[0].tail, tail);
+  EXPECT_THAT(values(*paused, 1999, 2000), ElementsAre(Pair(20, 0)));
+}
+
 }  // namespace
 }  // namespace laggard

@@ -40,6 +40,7 @@ void Aggregator::on_message(const net::Address& from, net::Service service,
       failure_timeout_.note_delay(log_.heard_at() - heard_at - kHeartbeat, io_.now());
   } else if (auto message = open_message(service, bytes, cluster_.run)) {
     plan_.clock().hear(message->run_clock_ns(), io_.now());
+    has_heard_others_ = true;
     dispatch(from, std::move(*message));
   }
   settle();
@@ -47,6 +48,7 @@ void Aggregator::on_message(const net::Address& from, net::Service service,
 
 // A refusal needs no timeout: however loaded a process is, its kernel accepts connections.
 void Aggregator::on_gone(const net::Address& peer) {
+  acquaintances_.erase(peer);
   const auto found = std::ranges::find(cluster_.aggregators, peer);
   if (found == cluster_.aggregators.end() || plan_.wire().epoch() == 0 || plan_.ended()) return;
   const auto index = static_cast<uint32_t>(found - cluster_.aggregators.begin());
@@ -184,6 +186,7 @@ void Aggregator::dispatch(const net::Address& from, wire::Message message) {
 
 void Aggregator::take_hello(const net::Address& from, const wire::Hello& hello) {
   listeners_[from] = io_.now();
+  acquaintances_.insert(from);
   if (!suspect_ && hello.unreachable_ms() * 1ms >= failure_timeout_.suspicion(io_.now())) {
     suspect_ = hello.unreachable();
     reply_to_root();
@@ -206,16 +209,23 @@ void Aggregator::take_heartbeat(const wire::Message& message) {
   heartbeat_heard_ = heartbeat.serial();
   const net::Time delay = now - heartbeat_due_at_;
   // Its root may not yet have heard that the rest ends.
-  const net::Time longest = kBeat + (plan_.rests() ? kLongBeat : kBeat);
-  heartbeat_due_at_ = now + std::min<net::Time>(heartbeat.next_ms() * 1ms, longest);
-  if (!root_) {
-    if (same_root) failure_timeout_.note_delay(delay, now);
+  const bool misses_end = plan.rest().until_ns() == kNoEnd && !plan_.rests();
+  const net::Time longest = misses_end ? kHeartbeat : kBeat + (plan_.rests() ? kLongBeat : kBeat);
+  const net::Time next_at = now + std::min<net::Time>(heartbeat.next_ms() * 1ms, longest);
+  // A root that cannot hear keeps nobody from standing. If it can, the stores keep its lease.
+  const bool is_deaf =
+      !root_ && same_root &&
+      (heartbeat.is_unanswered() || (misses_end && plan_.awake_for(now) >= kHeartbeat));
+  heartbeat_due_at_ = is_deaf ? std::min(heartbeat_due_at_, next_at) : next_at;
+  if (!root_ && !is_deaf) {
+    if (same_root && !misses_end) failure_timeout_.note_delay(delay, now);
     failure_timeout_.adopt(heartbeat.timeout_ms() * 1ms, now);
     election_.heard_root(plan.root(), heartbeat_due_at_, now);
   }
   if (heartbeat.relayed()) tell_below(message);
   reply_to_root(heartbeat.relayed() && plan_.has_nodes(index_));
   suspect_.reset();
+  for (const format::Departed& some : heartbeat.departed()) nodes_.take_departed(some);
   nodes_.on_heartbeat(heartbeat.serial());
 }
 
@@ -256,6 +266,7 @@ void Aggregator::learn(const wire::Plan& plan) {
   if (change.rest && !plan_.rests()) pass_on_rousing();
   if (!change.owners && !change.settled && !change.rest) return;
   failure_timeout_.note(change, io_.now());
+  if (change.settled && epoch_heard_ != 0) election_.saw_record(io_.now());
   if (root_ && change.owners) {
     send_heartbeats(/*may_relay=*/false);
   } else if (is_large() && !plan_.ended()) {
@@ -263,7 +274,7 @@ void Aggregator::learn(const wire::Plan& plan) {
   } else if (root_) {
     tell_others({});
   }
-  tell_listeners();
+  tell_listeners(change.failover);
   if (change.owners) suspect_.reset();
   if (change.settled && plan_.ended()) leave_at_ = io_.now() + kLinger;
   nodes_.follow_plan(change);
@@ -299,11 +310,16 @@ void Aggregator::tell_others(const wire::Message& message) {
   }
 }
 
-void Aggregator::tell_listeners() {
+void Aggregator::tell_listeners(bool is_failover) {
   const net::Time now = io_.now();
   std::erase_if(listeners_,
                 [&](const auto& entry) { return now - entry.second > kLongBeat + kSilence; });
   for (const auto& [listener, heard_at] : listeners_) to_peer(listener, {});
+  // A resting agent whose leaf has failed would hear of it only on its long beat.
+  if (!is_failover) return;
+  for (const net::Address& agent : acquaintances_) {
+    if (!listeners_.contains(agent)) to_peer(agent, {});
+  }
 }
 
 // Messages to this aggregator itself wait until the event that caused them has been handled.
@@ -371,6 +387,9 @@ void Aggregator::send_heartbeats(bool may_relay) {
   message.mutable_heartbeat()->set_next_ms(next / 1ms);
   message.mutable_heartbeat()->set_serial(++heartbeats_sent_);
   message.mutable_heartbeat()->set_relayed(is_relayed_);
+  const bool was_heard = std::exchange(has_heard_others_, false);
+  message.mutable_heartbeat()->set_is_unanswered(may_relay && !was_heard);
+  if (root_->misses_ranks()) *message.mutable_heartbeat()->mutable_departed() = root_->departed();
   for (uint32_t index = 0; index < cluster_.aggregators.size(); ++index) {
     const bool is_asked = !is_relayed_ || !plan_.has_nodes(index);
     if (is_asked) root_->note_heartbeat(index);

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "store/proposer.h"
 #include "tree/leaf/crash_guard.h"
@@ -45,7 +46,7 @@ class Aggregator final : public net::Node, private Outbox {
   void learn(const wire::Plan& plan);
   void rouse() { learn(plan_.roused(io_.now())); }
   void pass_on_rousing();
-  void tell_listeners();
+  void tell_listeners(bool is_failover);
   void notice_pause();
   void settle();
   bool misses_root() const;
@@ -72,13 +73,15 @@ class Aggregator final : public net::Node, private Outbox {
   std::deque<wire::Message> to_self_;
   // Agents and commands that were heard of late, which get each new plan at once.
   std::map<net::Address, net::Time> listeners_;
+  std::set<net::Address> acquaintances_;  // Agents that once asked for a plan here.
 
   net::Time due_at_;  // When the next event comes at the latest, if this process can run.
   net::Time heartbeat_sent_at_{};
   net::Time heartbeat_due_at_{};  // As the root promised with the last one.
   uint64_t heartbeats_sent_ = 0;
-  bool is_relayed_ = false;       // The last of them.
-  uint64_t heartbeat_heard_ = 0;  // Its serial, and its epoch.
+  bool is_relayed_ = false;        // The last of them.
+  bool has_heard_others_ = false;  // Since then.
+  uint64_t heartbeat_heard_ = 0;   // Its serial, and its epoch.
   uint64_t epoch_heard_ = 0;
   net::Time epoch_learnt_at_{};
 

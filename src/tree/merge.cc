@@ -70,6 +70,12 @@ void add_ranks(wire::Ranks& list, const wire::Ranks& higher) {
   if (higher.more()) list.set_more(true);
 }
 
+void add_silent(wire::Progress& into, uint32_t ranks, uint64_t step) {
+  if (ranks == 0) return;
+  into.set_silent_from(into.silent() == 0 ? step : std::min(into.silent_from(), step));
+  into.set_silent(into.silent() + ranks);
+}
+
 wire::Progress no_progress(RankRange ranks) {
   wire::Progress progress;
   progress.set_running(ranks.count);
@@ -83,7 +89,8 @@ void merge_progress(wire::Progress& into, const wire::Progress& higher) {
   add_dropping(into, higher.dropped_until(), higher.dropping());
   into.set_recorded(std::max(into.recorded(), higher.recorded()));
   into.set_running(into.running() + higher.running());
-  into.set_silent(into.silent() + higher.silent());
+  add_silent(into, higher.silent(), higher.silent_from());
+  into.set_some_nameless(into.some_nameless() || higher.some_nameless());
   into.set_active(into.active() + higher.active());
   into.set_some_ended(into.some_ended() || higher.some_ended());
   into.set_launch(into.launch() + higher.launch());

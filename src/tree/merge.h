@@ -31,6 +31,9 @@ void add_dropping(wire::Progress& into, uint64_t step, const auto& higher) {
   if (step == into.dropped_until()) add_ranks(*into.mutable_dropping(), higher);
 }
 
+// So many more ranks are silent, and owe their rows from `step` on.
+void add_silent(wire::Progress& into, uint32_t ranks, uint64_t step);
+
 // What is known of ranks from which nothing has been heard.
 wire::Progress no_progress(RankRange ranks);
 // Leaves the whereabouts as they are.

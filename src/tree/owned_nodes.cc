@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "format/manifest.h"
+#include "tree/census/departed.h"
 #include "tree/census/whereabouts.h"
 #include "tree/leaf/tile_task.h"
 #include "tree/merge.h"
@@ -22,6 +23,7 @@ void OwnedNodes::follow_plan(Plan::Change change) {
   if (change.owners) reassign();
   for (auto& [node, owned] : nodes_) {
     if (owned.tile) owned.tile->release(plan_.released());
+    if (owned.tile && plan_.wire().has_opening()) owned.tile->admit_only(plan_.wire().opening());
     owned.answers.forget_steps_below(plan_.released());
     report(node, owned, /*is_wave=*/owned.tile && change.owners);
   }
@@ -72,6 +74,11 @@ void OwnedNodes::on_heartbeat(uint64_t serial) {
       report(node, owned, /*is_wave=*/true);
     if (owned.gathering && now - owned.asked_at >= kTaskRetry) ask_children(owned);
   }
+}
+
+void OwnedNodes::take_departed(const format::Departed& departed) {
+  const auto found = nodes_.find({0, departed.tile()});
+  if (found != nodes_.end() && fits(departed, tiling_)) found->second.tile->take_departed(departed);
 }
 
 net::Time OwnedNodes::awake_after(net::Time time) const {

@@ -37,6 +37,7 @@ Scenario many_tiles(uint32_t tiles, uint64_t blocks) {
 // It rests between blocks, whose last rows come at 64 s and 128 s.
 Scenario resting(Scenario scenario) {
   scenario.settings.least_resting_ranks = 1;
+  scenario.settings.most_ranks_on_each_beat = 0;
   scenario.settings.block_steps = 64;
   scenario.steps = 140;
   return scenario;
@@ -217,10 +218,7 @@ TEST(Rest, GivesNoStatusAsFreshUntilANewRootHasHeardTheRanks) {
     run.on_message = [&](const tree::wire::Message& message) {
       if (!message.has_status() || message.status().is_stale()) return;
       ++fresh;
-      // The agents of a paused leaf learn of the move only on their long beat.
-      EXPECT_LE(message.status().progress().silent(),
-                seed < 8 ? 0 : 2 * run.scenario.settings.tile_ranks)
-          << seed;
+      EXPECT_EQ(message.status().progress().silent(), 0) << seed;
       EXPECT_GE(message.status().progress().recorded(), 20 + seed) << seed;
     };
     tree::wire::Ask ask;
@@ -228,6 +226,59 @@ TEST(Rest, GivesNoStatusAsFreshUntilANewRootHasHeardTheRanks) {
     run.deployment.start_asking(ask);
     run.world.run_until(run.world.now() + (seed < 8 ? 5s : 6s));
     EXPECT_GT(fresh, 0) << seed;
+  }
+}
+
+TEST(Rest, LetsALostHostOfASmallRunTakeTwoStepsAtMost) {
+  Scenario scenario = resting(many_tiles(8, 0));
+  scenario.settings.most_ranks_on_each_beat = scenario.ranks;
+  for (Time at = 20100ms; at < 20s + tree::kLongBeat; at += 1s) {
+    Watched run(1, scenario);
+    run.world.run_until(at);
+    ASSERT_TRUE(run.plan.rests());
+    const uint32_t lost_host = run.deployment.application.processes()[0].host;
+    for (Machine& machine : run.world.machines()) {
+      if (machine.address() == "agent" + std::to_string(lost_host)) machine.pause(1h);
+    }
+    run.world.run_until(at + 30s);
+    EXPECT_GE(run.plan.released() + 2, at / 1s) << at / 1ms;
+  }
+}
+
+// Its heartbeats and its words to the stores still arrive, whenever its long beat falls.
+TEST(Rest, LetsNoDeafRootHoldUpABlockForFourSeconds) {
+  Scenario one_tile = eight_tiles(0);
+  one_tile.settings.tile_ranks = one_tile.ranks;
+  for (Scenario scenario : {resting(one_tile), resting(eight_tiles(0))}) {
+    for (scenario.step_time = 900ms; scenario.step_time < 1060ms; scenario.step_time += 4ms) {
+      Watched run(1, scenario);
+      const Time last_row = 64 * scenario.step_time;
+      run.world.run_until(last_row - 1500ms);
+      ASSERT_TRUE(run.plan.rests());
+      const Deployment& roles = run.deployment;
+      for (const Machine* deaf : {roles.aggregators[0], roles.aggregators[2], roles.stores[0]}) {
+        for (const Machine& other : run.world.machines()) run.world.cut(other, *deaf, 1h, false);
+      }
+      EXPECT_TRUE(run.world.run_until(last_row + 4s, [&] { return run.plan.released() >= 64; }))
+          << scenario.step_time / 1ms << " ms a step, tiles of " << scenario.settings.tile_ranks;
+    }
+  }
+}
+
+TEST(Failover, MovesATileThatOneAgentCannotReachThoughThereAreOnlyTwoAggregators) {
+  Scenario scenario = eight_tiles(8);
+  scenario.aggregators = 2;
+  scenario.settings.tile_ranks = scenario.ranks;
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
+    Watched run(seed, scenario);
+    run.world.run_until(20s + seed * 1s);
+    const uint32_t host = run.deployment.application.processes()[0].host;
+    for (const Machine& machine : run.world.machines()) {
+      if (machine.address() == "agent" + std::to_string(host))
+        run.world.cut(machine, *run.deployment.root(), 1h, false);
+    }
+    EXPECT_TRUE(run.world.run_until(run.world.now() + 8s, [&] { return run.tiles_of(0) == 0; }))
+        << seed;
   }
 }
 

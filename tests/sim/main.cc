@@ -19,9 +19,10 @@ constexpr uint64_t kSeedsPerJob = 4;
 // And one in so many has real recorders and clock windows.
 constexpr uint64_t kSeedsPerTimed = 8;
 
-int run_seed(uint64_t seed, bool verbose, Outcome& outcome) {
+int run_seed(uint64_t seed, bool verbose, bool rough, Outcome& outcome) {
   try {
-    outcome = seed % kSeedsPerJob == 0     ? simulate_job(seed, verbose)
+    outcome = rough                        ? simulate_timed(seed, verbose, true)
+              : seed % kSeedsPerJob == 0   ? simulate_job(seed, verbose)
               : seed % kSeedsPerTimed == 1 ? simulate_timed(seed, verbose)
                                            : simulate(seed, verbose);
     return 0;
@@ -52,7 +53,7 @@ void summarise(std::span<const Outcome> outcomes, uint64_t failures) {
   if (failures > 0) fmt::print("Replay one with: simulation --seed N --verbose\n");
 }
 
-int run_seeds(uint64_t first, uint64_t count, uint64_t jobs, bool verbose) {
+int run_seeds(uint64_t first, uint64_t count, uint64_t jobs, bool verbose, bool rough) {
   void* shared = mmap(nullptr, count * sizeof(Outcome), PROT_READ | PROT_WRITE,
                       MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (shared == MAP_FAILED) throw std::bad_alloc();
@@ -63,7 +64,7 @@ int run_seeds(uint64_t first, uint64_t count, uint64_t jobs, bool verbose) {
     if (running.size() < jobs && started < count && failures < kMostFailures) {
       const pid_t child = fork();
       if (child < 0) throw std::runtime_error("cannot fork");
-      if (child == 0) return run_seed(first + started, verbose, outcomes[started]);
+      if (child == 0) return run_seed(first + started, verbose, rough, outcomes[started]);
       running[child] = first + started++;
       continue;
     }
@@ -84,13 +85,14 @@ int run_seeds(uint64_t first, uint64_t count, uint64_t jobs, bool verbose) {
 int main(int argc, char** argv) try {
   CLI::App app("Runs Laggard's stores, aggregators and agents through simulated faults.");
   uint64_t seed = 0, count = 1, jobs = 1;
-  bool verbose = false;
+  bool verbose = false, rough = false;
   app.add_option("--seed", seed, "The first seed");
   app.add_option("--count", count, "How many seeds")->check(CLI::Range(1, 100'000'000));
   app.add_option("--jobs", jobs, "How many at once")->check(CLI::Range(1, 1024));
   app.add_flag("--verbose", verbose, "Log every fault, and what the nodes log");
+  app.add_flag("--rough", rough, "Only runs that change between steps and ticks, with gaps");
   CLI11_PARSE(app, argc, argv);
-  return laggard::sim::run_seeds(seed, count, jobs, verbose);
+  return laggard::sim::run_seeds(seed, count, jobs, verbose, rough);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "simulation: %s\n", error.what());
   return 1;

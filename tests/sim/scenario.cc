@@ -21,6 +21,7 @@ void crowd_with_noisy_waits(Scenario& s, Random& random) {
 // Blocks are so far apart that the run rests between them, and the faults last for several.
 void slow_down_for_rests(Scenario& s, Random& random) {
   s.settings.least_resting_ranks = 1;
+  s.settings.most_ranks_on_each_beat = 0;
   s.step_time = std::max<Time>(s.step_time, 200ms);
   s.settings.block_steps = std::min<uint32_t>(64, random.between(10s, 30s) / s.step_time);
   s.storm = random.between(45s, 80s);

@@ -24,7 +24,9 @@ struct Sabotage {
 Outcome simulate(uint64_t seed, bool verbose = false, const Sabotage& sabotage = {});
 
 // The same with real recorders, in a program whose steps the clock must sometimes stand in for.
-Outcome simulate_timed(uint64_t seed, bool verbose);
+// A `rough` one also has late ranks and agents, ranks without steps or ticks, slow disks and links,
+// and so gaps.
+Outcome simulate_timed(uint64_t seed, bool verbose, bool rough = false);
 
 // The same for a whole `laggard run`, whose supervisors place and replace the roles.
 Outcome simulate_job(uint64_t seed, bool verbose);

@@ -91,6 +91,31 @@ TimedApplication::TimedApplication(World& world, const Scenario& scenario)
   go_on();
 }
 
+void TimedApplication::roughen() {
+  Random& random = world_.random;
+  const Time usual_end = phases_.back().until, more = random.between(0s, 30s);
+  if (random.one_in(2)) phases_.front().pace = Pace::kEqual;
+  for (Phase& phase : phases_) phase.until += phase.pace == Pace::kTooFast ? 0s : more;
+  std::ranges::sort(phases_, {}, &Phase::until);
+  // About as long as a tail must be to become ticks.
+  if (random.one_in(3))
+    phases_.push_back({Pace::kNoSteps, phases_.back().until + random.between(4500ms, 7s)});
+  const Time end = phases_.back().until;
+  const bool has_servers = random.one_in(4), has_late = random.one_in(3);
+  for (TimedProcess& process : processes_) {
+    if (process.ends_at == usual_end) process.ends_at = end;
+    if (&process == &processes_.front() || process.ends_at < end) continue;
+    process.marks_steps = !has_servers || random.one_in(2);
+    if (has_late && random.one_in(3)) process.starts_at = random.between(0s, end * 2 / 3);
+  }
+  if (random.one_in(6)) processes_.back().windows = Windows::kSteps;
+}
+
+bool TimedApplication::has_late_ranks() const {
+  return std::ranges::any_of(processes_,
+                             [](const TimedProcess& each) { return each.starts_at > kAllStarted; });
+}
+
 int64_t TimedApplication::host_ns(uint32_t host) const {
   const int64_t ns = world_.now().count();
   return clocks_[host].offset.count() + ns + ns * clocks_[host].fast_ppm / 1'000'000;
@@ -124,6 +149,7 @@ void TimedApplication::start(uint32_t rank) {
   options.max_regions = kTimedRegions.size();
   options.ring_bytes = laggard_ring_bytes(kRingRows, kTimedRegions.size(), 0);
   options.first_step_seconds = 3;
+  options.windows = process.windows;
   const RingShape shape = shape_for(options, UINT32_MAX);
   const auto memory =
       std::make_shared<std::vector<RingHeader>>(ring_file_bytes(shape) / sizeof(RingHeader) + 1);
@@ -160,7 +186,8 @@ void TimedApplication::act(uint32_t rank, Pace pace, bool ends_step) {
   }
   if (pace == Pace::kHang) return;
   if (!world_.random.one_in(3)) enter(process, world_.random.below(kTimedRegions.size()));
-  if (ends_step && (pace != Pace::kUnequal || rank % 2 == 0 || steps_ % kUnequalRatio == 0)) {
+  if (ends_step && process.marks_steps &&
+      (pace != Pace::kUnequal || rank % 2 == 0 || steps_ % kUnequalRatio == 0)) {
     process.recorder->step(/*within=*/false);
     process.step_ends_ns.push_back(callers_ns);
   }

@@ -35,6 +35,8 @@ struct TimedProcess {
   Recorder* recorder = nullptr;
   Time starts_at{};
   Time ends_at{};
+  bool marks_steps = true;
+  Windows windows = Windows::kAuto;
 };
 
 class TimedApplication {
@@ -42,6 +44,10 @@ class TimedApplication {
   enum class Pace { kEqual, kUnequal, kNoSteps, kTooFast, kHang };
 
   TimedApplication(World& world, const Scenario& scenario);
+
+  // Before it starts: makes it longer, and gives some ranks a late start, no steps or no ticks.
+  void roughen();
+  bool has_late_ranks() const;
 
   std::unique_ptr<RingFinder> rings_of(uint32_t host);
   const std::deque<TimedProcess>& processes() const { return processes_; }

@@ -6,6 +6,7 @@
 
 #include "format/process_facts.h"
 #include "model/error.h"
+#include "tree/census/departed.h"
 #include "tree/census/grouping.h"
 #include "tree/census/interference.h"
 #include "tree/census/region_census.h"
@@ -28,6 +29,7 @@ void add_length(wire::Census::Step& step, int64_t wall_ns) {
 
 void join_step(wire::Census::Step& into, const wire::Census::Step& higher) {
   add_lack(into, higher.lack());
+  into.set_is_awaited(into.is_awaited() || higher.is_awaited());
   add_ranks(*into.mutable_lacking(), higher.lacking());
   if (!into.has_label() && higher.has_label()) into.set_label(higher.label());
   into.set_end_unix_ns(std::max(into.end_unix_ns(), higher.end_unix_ns()));
@@ -51,8 +53,10 @@ class RowCount {
         continue;
       }
       for (uint32_t place = run.places.first; place < run.places.end(); ++place) {
-        const format::Gap::Cause cause = tile_.processes[place].why_no_row(step);
+        const HeardProcess& process = tile_.processes[place];
+        const format::Gap::Cause cause = process.why_no_row(step);
         if (cause == format::Gap::UNKNOWN) continue;
+        if (cause == format::Gap::MISSING && step >= process.next_step) found.set_is_awaited(true);
         add_lack(found, cause);
         add_ranks(*found.mutable_lacking(), {tile_.ranks.first + place, 1});
       }
@@ -172,6 +176,9 @@ wire::Census take_census(const wire::Task& task, const TileView& tile) {
                task.block().tick_us() != 0 ? count.last_labels() : std::span<const int64_t>(),
                census);
   list_departures(tile, census);
+  describe_launch(task, tile, census);
+  if (task.block().tick_us() != 0)
+    census.set_most_marked_steps(std::max<int64_t>(std::ranges::max(count.last_labels()), 0));
   list_interference(tile, task.block().tick_us() != 0, census);
   if (task.census().with_placement()) {
     HostList hosts{*census.mutable_placement()};
@@ -197,6 +204,8 @@ wire::Census join_censuses(const wire::Task& task, std::span<const wire::Result>
     join_cohorts(joined, part, ranks);
     join_interference(joined, part, ranks);
     for (const format::Departure& some : part.departures()) add_departure(joined, some);
+    join_launch(joined, part);
+    joined.set_most_marked_steps(std::max(joined.most_marked_steps(), part.most_marked_steps()));
     if (part.some_gone()) joined.set_some_gone(true);
     const format::Placement& more = part.placement();
     for (int i = 0; i < more.hosts_size(); ++i) {

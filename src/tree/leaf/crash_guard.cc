@@ -8,7 +8,10 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <ctime>
+#include <fstream>
 #include <thread>
+#include <utility>
 
 #include "format/record.h"
 #include "model/limits.h"
@@ -19,8 +22,9 @@ namespace {
 
 // Rows that crash the encoder seldom come alone, and each death costs a failover.
 constexpr uint64_t kStepsWaryAfterACrash = uint64_t{4} * kBlockSteps;
-// A child that takes longer is stuck on a lock that it inherited, which says nothing of the task.
-constexpr auto kLongestRehearsal = 20s;
+// A child that sleeps for so long is stuck on a lock that it inherited, which says nothing of the
+// task.
+constexpr auto kLongestSleep = 20s;
 constexpr auto kBetweenLooks = 2ms;
 
 // An empty folder, named like those of rings so that `laggard run` removes one that is left over.
@@ -29,24 +33,46 @@ std::filesystem::path mark_of(std::string_view place) {
                      format::checksum(fmt::format("{} {}", geteuid(), place)));
 }
 
-[[noreturn]] void rehearse(const std::function<void()>& work) {
+// Only the thread's own time counts, so that neither load nor a pause can end a task.
+void do_within(std::chrono::milliseconds longest, const std::function<void()>& work) {
+  sigevent alarm{};
+  alarm.sigev_notify = SIGEV_SIGNAL;
+  alarm.sigev_signo = SIGKILL;
+  timer_t timer{};
+  const bool has_timer = timer_create(CLOCK_THREAD_CPUTIME_ID, &alarm, &timer) == 0;
+  const itimerspec limit{{}, {longest / 1s, longest % 1s / 1ns}};
+  if (has_timer) timer_settime(timer, 0, &limit, nullptr);
+  work();
+  if (has_timer) timer_delete(timer);
+}
+
+std::chrono::nanoseconds time_taken_by(pid_t process) {
+  clockid_t clock{};
+  timespec used{};
+  if (clock_getcpuclockid(process, &clock) == 0) clock_gettime(clock, &used);
+  return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
+}
+
+[[noreturn]] void rehearse(std::chrono::milliseconds longest, const std::function<void()>& work) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
+  std::ofstream("/proc/self/oom_score_adj") << 1000;  // If memory runs out, it is the one to go.
   const rlimit no_core{};
   setrlimit(RLIMIT_CORE, &no_core);
   spdlog::set_level(spdlog::level::off);
-  work();
+  do_within(longest, work);
   _exit(0);
 }
 
-// As opposed to being killed. A sanitizer exits with a status instead.
+// A sanitizer exits with a status. A kill from outside is taken for one for the task's memory, and
+// would have to hit six rehearsals in a row to cost a step.
 bool is_crash(int status) {
-  return WIFSIGNALED(status) ? WTERMSIG(status) != SIGKILL && WTERMSIG(status) != SIGTERM
-                             : WEXITSTATUS(status) != 0;
+  return WIFSIGNALED(status) ? WTERMSIG(status) != SIGTERM : WEXITSTATUS(status) != 0;
 }
 
 }  // namespace
 
-CrashGuard::CrashGuard(std::string_view place) : mark_(mark_of(place)) {
+CrashGuard::CrashGuard(std::string_view place, std::chrono::milliseconds longest)
+    : mark_(mark_of(place)), longest_(longest) {
   if (rmdir(mark_.c_str()) != 0) wary_below_ = 0;
 }
 
@@ -58,7 +84,7 @@ void CrashGuard::perform(const std::function<void()>& work, uint64_t next_step) 
     wary_below_ = next_step + kStepsWaryAfterACrash;
   } else {
     const std::shared_lock lock(working_);
-    work();
+    do_within(longest_, work);
   }
   count_tasks(-1);
 }
@@ -72,16 +98,18 @@ bool CrashGuard::is_wary_of(uint64_t next_step) {
 bool CrashGuard::crashes(const std::function<void()>& work) {
   std::unique_lock between_tasks(working_);
   const pid_t child = fork();
-  if (child == 0) rehearse(work);
+  if (child == 0) rehearse(longest_, work);
   between_tasks.unlock();
   if (child < 0) return false;
-  const auto deadline = std::chrono::steady_clock::now() + kLongestRehearsal;
+  std::chrono::nanoseconds taken{}, asleep{};
   int status = 0;
   while (waitpid(child, &status, WNOHANG) == 0) {
-    if (std::chrono::steady_clock::now() > deadline) kill(child, SIGKILL);
+    const std::chrono::nanoseconds before = std::exchange(taken, time_taken_by(child));
+    asleep = taken > before && asleep <= kLongestSleep ? 0s : asleep + kBetweenLooks;
+    if (asleep > kLongestSleep) kill(child, SIGKILL);
     std::this_thread::sleep_for(kBetweenLooks);
   }
-  return is_crash(status);
+  return asleep <= kLongestSleep && is_crash(status);
 }
 
 void CrashGuard::count_tasks(int change) {

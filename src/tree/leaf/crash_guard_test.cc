@@ -37,7 +37,7 @@ TEST_F(CrashGuardTest, RehearsesNothingAfterAnIdleEnd) {
 }
 
 TEST_F(CrashGuardTest, LeavesUndoneWhatCrashesAfterADeathWhileCoding) {
-  for (const int signal : {SIGABRT, SIGSEGV, SIGFPE}) {
+  for (const int signal : {SIGABRT, SIGSEGV, SIGFPE, SIGKILL}) {
     die_while_coding(signal);
     CrashGuard guard(place_);
     EXPECT_FALSE(does(guard, 10, signal));
@@ -50,8 +50,18 @@ TEST_F(CrashGuardTest, LeavesUndoneWhatCrashesAfterADeathWhileCoding) {
 TEST_F(CrashGuardTest, AKillCostsNoTaskAndOneBlocksRehearsal) {
   die_while_coding(SIGKILL);
   CrashGuard guard(place_);
-  EXPECT_TRUE(does(guard, 10, SIGKILL));
+  EXPECT_TRUE(does(guard, 10, 0));
   EXPECT_TRUE(does(guard, 11, SIGABRT));
+}
+
+TEST_F(CrashGuardTest, ATaskThatNeverEndsKillsOneProcessAndIsThenLeftUndone) {
+  const auto spin = [] {
+    for (volatile bool goes_on = true; goes_on;) {
+    }
+  };
+  const std::chrono::milliseconds longest(100);
+  EXPECT_EXIT(CrashGuard(place_, longest).perform(spin, 0), testing::KilledBySignal(SIGKILL), "");
+  CrashGuard(place_, longest).perform(spin, 0);
 }
 
 }  // namespace

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <tuple>
 #include <utility>
 
+#include "format/process_facts.h"
 #include "model/packed_regions.h"
 #include "tree/merge.h"
 #include "tree/own_time.h"
@@ -28,6 +30,8 @@ format::Gap::Cause cause_of(Lack lack) {
       return format::Gap::NOT_IN_INPUT;
     case Lack::kOtherVersion:
       return format::Gap::RING_VERSION;
+    case Lack::kUnfinished:
+      return format::Gap::MISSING;
     default:
       return format::Gap::RING_DAMAGED;
   }
@@ -78,7 +82,7 @@ format::Gap::Cause HeardProcess::why_no_row(uint64_t step) const {
 
 uint64_t launch_of(std::span<const HeardProcess> processes) {
   uint64_t digest = 0;
-  for (const HeardProcess& process : processes) digest += process.opened_unix_ns;
+  for (const HeardProcess& process : processes) digest += process.share_of_launch();
   return digest;
 }
 
@@ -90,13 +94,11 @@ TileBuffer::TileBuffer(RankRange ranks, const Plan& plan)
       processes_(ranks.count),
       slots_(credit_steps_ * ranks.count) {
   for (HeardProcess& process : processes_) process.next_step = released_;
+  if (plan.wire().has_opening()) admit_only(plan.wire().opening());
 }
 
 void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
   if (schedule_of(rows.schedule()) != schedule_) return;
-  ring_rows_ = smaller_ring(ring_rows_, rows.ring_rows());
-  may_drop_ |= rows.may_drop();
-  flush_through_ = std::max(flush_through_, rows.flush_through());
   const auto host = host_called(rows.host());
   std::vector<std::shared_ptr<const RegionTable>> tables;
   for (const std::string& bytes : rows.tables()) tables.push_back(table_for(bytes));
@@ -114,8 +116,13 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
       process->table_bytes = rows.tables(static_cast<int>(batch.table())).size();
     }
     process->heard_at = now;
+    process->ring_rows = rows.ring_rows();
+    may_drop_ |= rows.may_drop();
+    flush_through_ = std::max(flush_through_, rows.flush_through());
     process->dropped_until = std::clamp(batch.dropped_until(), process->dropped_until, kNever - 1);
-    if (process->state == wire::Rows::RUNNING && batch.recorded() >= process->recorded) {
+    // An ending is final, even with a lower count: it may lie before the schedule's beginning.
+    if (process->state == wire::Rows::RUNNING &&
+        (batch.recorded() >= process->recorded || batch.state() != wire::Rows::RUNNING)) {
       process->recorded = std::min(batch.recorded(), kNever - 1);
       process->state = batch.state();
       process->unreadable = static_cast<Lack>(batch.unreadable());
@@ -132,27 +139,43 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
   if (credit.next_steps().empty() || credit.next_steps(0) == kNever) return;
   AgentNews& latest = agents_[rows.batches(0).rank()];
   if (rows.pace().sent_ns() < latest.pace.sent_ns()) return;
-  latest = {rows.pace(), rows.own_time()};
+  latest = {rows.pace(), rows.own_time(), now};
   // The agent may have spoken before it found its first rank's ring.
   for (int i = 1; i < rows.batches_size(); ++i) agents_.erase(rows.batches(i).rank());
 }
 
-// The older ring keeps a rank, whichever comes first, so that every leaf makes the same choice. A
-// wrong clock can only make it one that the root refuses.
+bool TileBuffer::is_stranger(int64_t opened_unix_ns) const {
+  return opening_ && opened_unix_ns != 0 &&
+         (opened_unix_ns < opening_->first_ns() || opened_unix_ns > opening_->last_ns());
+}
+
+// Of rings that may be the run's, the older keeps a rank, whichever comes first, so that every leaf
+// makes the same choice. A wrong clock can only make it one that the root refuses.
 HeardProcess* TileBuffer::claim(const wire::Rows::Batch& batch,
                                 const std::shared_ptr<const std::string>& host) {
-  if (!ranks_.contains(batch.rank())) return nullptr;
+  if (!ranks_.contains(batch.rank()) || is_stranger(batch.opened_unix_ns())) return nullptr;
   const uint32_t place = batch.rank() - ranks_.first;
   HeardProcess& process = processes_[place];
-  if (process.host && process.opened_unix_ns <= batch.opened_unix_ns()) {
-    return process.opened_unix_ns == batch.opened_unix_ns() ? &process : nullptr;
+  if (process.host && process.opened_unix_ns == batch.opened_unix_ns()) return &process;
+  const auto own_host = batch.host().empty() ? host : host_called(batch.host());
+  if (process.departed_launch) {
+    if (!process.host) process.host = own_host;
+    return &process;
   }
+  // Until a step is saved, only its agent remembers that an earlier leaf knew an older ring.
+  if (!opening_ && batch.first_step() == kNever && released_ != kNever) return nullptr;
+  // A ring that cannot be read says nothing of its age, and takes a rank only on its own host.
+  const auto age = [&](int64_t opened_unix_ns) {
+    return std::tuple(is_stranger(opened_unix_ns),
+                      opened_unix_ns == 0 && *process.host != *own_host, opened_unix_ns);
+  };
+  if (process.host && age(process.opened_unix_ns) < age(batch.opened_unix_ns())) return nullptr;
   if (process.host) {
     for (uint64_t step = 0; step < credit_steps_; ++step) slots_[slot_of(step) + place] = {};
   }
   process = {};
   process.next_step = released_;
-  process.host = batch.host().empty() ? host : host_called(batch.host());
+  process.host = own_host;
   process.opened_unix_ns = batch.opened_unix_ns();
   return &process;
 }
@@ -206,6 +229,22 @@ void TileBuffer::release(uint64_t step) {
   std::erase_if(parcels_, [&](const Parcel& parcel) { return parcel.end_step <= step; });
 }
 
+void TileBuffer::take_departed(const format::Departed& departed) {
+  uint64_t launch = departed.launch();
+  for (const format::Departure& some : departed.ranks()) {
+    for (const RankRange range : format::from_runs(some.ranks(), kMaxRanks)) {
+      const RankRange here = range.within(ranks_);
+      for (uint32_t rank = here.first; rank < here.end(); ++rank) {
+        HeardProcess& process = processes_[rank - ranks_.first];
+        process.departed_launch = std::exchange(launch, 0);
+        if (process.state == wire::Rows::RUNNING) process.recorded = 0;
+        process.state = some.died() ? wire::Rows::DIED : wire::Rows::FINISHED;
+        process.unreadable = Lack::kNone;
+      }
+    }
+  }
+}
+
 wire::Progress TileBuffer::progress(net::Time now) const {
   wire::Progress progress;
   progress.set_complete(kNever);
@@ -215,18 +254,21 @@ wire::Progress TileBuffer::progress(net::Time now) const {
     progress.set_recorded(std::max(progress.recorded(), process.recorded));
     progress.set_running(progress.running() + runs);
     progress.set_active(progress.active() + (runs && in_touch));
-    progress.set_silent(progress.silent() + (process.owes_rows() && !in_touch));
+    add_silent(progress, process.owes_rows() && !in_touch, process.next_step);
+    progress.set_ring_rows(smaller_ring(progress.ring_rows(), process.ring_rows));
+    if (process.unreadable != Lack::kNone) progress.set_some_nameless(true);
     if (process.state == wire::Rows::DIED) progress.set_died(true);
     if (in_touch && !runs) progress.set_some_ended(true);
     if (process.owes_rows()) add_holding(progress, process.next_step, own);
     if (process.dropped_until > released_) add_dropping(progress, process.dropped_until, own);
   }
   progress.set_launch(launch_of(processes_));
-  progress.set_ring_rows(ring_rows_);
   progress.set_may_drop(may_drop_);
   progress.set_flush_through(flush_through_);
   for (const auto& [rank, news] : agents_) {
-    join_pace(*progress.mutable_pace(), news.pace);
+    wire::Pace pace = news.pace;
+    if (now - news.heard_at > kSilence) pace.clear_released();
+    join_pace(*progress.mutable_pace(), pace);
     join_own_time(*progress.mutable_agents(), news.own_time);
   }
   return progress;

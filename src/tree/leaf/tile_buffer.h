@@ -32,7 +32,10 @@ struct HeardProcess {
   size_t table_bytes = 0;  // As it was last sent.
   std::shared_ptr<const RegionTable> table;
   std::shared_ptr<const std::string> host;  // Null until it has been heard of.
-  int64_t opened_unix_ns = 0;
+  int64_t opened_unix_ns = 0;               // Zero if its ring cannot be read.
+  uint32_t ring_rows = 0;                   // Of the smallest ring on its host, as last heard.
+  // If the ledger says that it has departed. One such rank stands for all those of its tile.
+  std::optional<uint64_t> departed_launch;
   net::Time heard_at{};
   std::shared_ptr<const wire::Observation> observation;  // With all unsettled intervals.
   Lack unreadable = Lack::kNone;
@@ -41,6 +44,7 @@ struct HeardProcess {
   const wire::Observation& observed() const {
     return observation ? *observation : wire::Observation::default_instance();
   }
+  uint64_t share_of_launch() const { return departed_launch.value_or(opened_unix_ns); }
   bool is_in_touch(net::Time now) const { return host && now - heard_at <= kSilence; }
   bool owes_rows() const { return state == wire::Rows::RUNNING || next_step < recorded; }
   // Why it has no row for `step`. UNKNOWN if it had finished, so that its values are zero.
@@ -82,6 +86,10 @@ class TileBuffer {
   // Keeps the rows that are next for their ranks, and says what each rank should send now.
   void take(wire::Rows rows, net::Time now, wire::Credit& credit);
   void release(uint64_t step);
+  // From now on, rings that were opened at other times have no rank here.
+  void admit_only(const wire::Opening& opening) { opening_ = opening; }
+  // These ranks' rows are all settled, so their agents may never speak again.
+  void take_departed(const format::Departed& departed);
 
   wire::Progress progress(net::Time now) const;
   RankRange ranks() const { return ranks_; }
@@ -99,6 +107,7 @@ class TileBuffer {
   struct AgentNews {
     wire::Pace pace;
     wire::OwnTime own_time;
+    net::Time heard_at;
   };
   struct Slot {
     Slab slab;  // None if there is no row.
@@ -108,6 +117,7 @@ class TileBuffer {
   // Null if the rank is not this tile's, or belongs to another ring.
   HeardProcess* claim(const wire::Rows::Batch& batch,
                       const std::shared_ptr<const std::string>& host);
+  bool is_stranger(int64_t opened_unix_ns) const;
   // `senders` has each batch's process, or null.
   void take_rows(wire::Rows& rows, std::span<HeardProcess* const> senders);
   std::shared_ptr<const RegionTable> table_for(const std::string& bytes);
@@ -122,7 +132,7 @@ class TileBuffer {
   std::deque<Parcel> parcels_;
   std::map<std::string, std::shared_ptr<const RegionTable>> tables_;
   std::map<uint32_t, AgentNews> agents_;  // By each one's first rank here.
-  uint32_t ring_rows_ = 0;
+  std::optional<wire::Opening> opening_;
   bool may_drop_ = false;
   uint64_t flush_through_ = 0;
 };

@@ -6,6 +6,7 @@
 #include "format/manifest.h"
 #include "model/error.h"
 #include "summary/summary.h"
+#include "tree/census/departed.h"
 #include "tree/census/region_census.h"
 #include "tree/leaf/tile_task.h"
 #include "tree/wire/plan.h"
@@ -24,6 +25,7 @@ struct Offer {
   std::string regions = "ab";  // One letter each.
   wire::Rows::State state = wire::Rows::RUNNING;
   int64_t opened_unix_ns = 100;
+  uint32_t ring_rows = 0;
 };
 
 class TileBufferTest : public testing::Test {
@@ -31,7 +33,7 @@ class TileBufferTest : public testing::Test {
   // Returns the step that the leaf asks for next.
   uint64_t offer(const Offer& offer) {
     wire::Rows rows;
-
+    rows.set_ring_rows(offer.ring_rows);
     std::string& table = *rows.add_tables();
     for (const char name : offer.regions) table += {'\0', '\1', name};
     const auto read = [&](uint32_t /*batch*/, StepRange steps, std::string& data) {
@@ -168,6 +170,63 @@ TEST_F(TileBufferTest, TakesNothingThatRestsOnATableWhichItLacks) {
   offer({.rank = tile_.ranks().first, .steps = {}, .rows = {}});
   EXPECT_TRUE(answers(6));
   EXPECT_FALSE(answers(9));
+}
+
+TEST_F(TileBufferTest, AFreshLeafLearnsFromTheLedgerWhoHasFinished) {
+  offer({.rank = 0, .steps = {0, 0}, .rows = {}, .state = wire::Rows::FINISHED});
+  const Offer other{.rank = 1, .steps = {0, 1}, .rows = {{0, {7, 8}}}, .opened_unix_ns = 123};
+  offer(other);
+  const uint64_t launch = tile_.progress({}).launch();
+  format::Ledger ledger;
+  note_departed({}, census(1), ledger);
+
+  tile_ = {{0, 2}, Plan(1)};
+  offer(other);
+  EXPECT_EQ(tile_.progress({}).silent(), 1);
+  tile_.take_departed(ledger.departed(0));
+  EXPECT_EQ(tile_.progress({}).silent(), 0);
+  EXPECT_EQ(tile_.progress({}).complete(), 1);
+  EXPECT_EQ(tile_.progress({}).launch(), launch);
+  offer({.rank = 0, .steps = {0, 0}, .rows = {}, .state = wire::Rows::FINISHED});
+  EXPECT_EQ(tile_.progress({}).launch(), launch);
+}
+
+TEST_F(TileBufferTest, AFreshLeafBelievesNoRingFromBeforeOrAfterTheLaunch) {
+  constexpr int64_t kLaunchNs = 1'800'000'000'000'000'000, kSecondNs = 1'000'000'000;
+  offer({.rank = 0, .steps = {}, .rows = {}, .opened_unix_ns = kLaunchNs});
+  offer({.rank = 1, .steps = {}, .rows = {}, .opened_unix_ns = kLaunchNs + kSecondNs});
+  format::Ledger ledger;
+  ledger.set_start_unix_ms(kLaunchNs / 1'000'000 + 5);
+  note_opening(census(1), ledger);
+
+  tile_ = {{0, 2}, Plan(1)};
+  tile_.admit_only(opening_of(ledger).value());
+  for (const int64_t ns : {kLaunchNs - kSecondNs, kLaunchNs + 2 * kSecondNs})
+    EXPECT_EQ(offer({.steps = {}, .rows = {}, .state = wire::Rows::DIED, .opened_unix_ns = ns}),
+              kNever);
+  EXPECT_FALSE(tile_.progress({}).died());
+  EXPECT_EQ(offer({.rank = 0, .steps = {}, .rows = {}, .opened_unix_ns = kLaunchNs}), 0);
+  EXPECT_EQ(offer({.rank = 1, .steps = {}, .rows = {}, .opened_unix_ns = kLaunchNs + kSecondNs}),
+            0);
+}
+
+TEST_F(TileBufferTest, ARingThatWasRefusedTakesNoFreshLeafBeforeTheFirstSave) {
+  EXPECT_EQ(offer({.steps = {kNever, 0}, .rows = {}, .state = wire::Rows::DIED}), kNever);
+  EXPECT_FALSE(tile_.progress({}).died());
+}
+
+TEST_F(TileBufferTest, TakesAnEndingWithALowerCount) {
+  offer({.steps = {5, 0}, .rows = {}});
+  offer({.steps = {4, 0}, .rows = {}, .state = wire::Rows::FINISHED});
+  EXPECT_EQ(tile_.progress({}).running(), 1);
+}
+
+TEST_F(TileBufferTest, ARingIsAsLargeAsItsAgentLastSaid) {
+  offer({.rank = 0, .steps = {}, .rows = {}, .ring_rows = 583});
+  offer({.rank = 1, .steps = {}, .rows = {}, .ring_rows = 999});
+  EXPECT_EQ(tile_.progress({}).ring_rows(), 583);
+  offer({.rank = 0, .steps = {}, .rows = {}, .ring_rows = 999});
+  EXPECT_EQ(tile_.progress({}).ring_rows(), 999);
 }
 
 }  // namespace

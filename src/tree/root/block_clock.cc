@@ -28,10 +28,12 @@ void BlockClock::observe(const wire::Progress& progress, net::Time now) {
   const uint64_t recorded = std::max(progress_.recorded(), cut_off ? 0 : progress.recorded());
   // `complete` also rises when a gap is marked, which is no sign of life.
   const uint64_t complete = std::min(progress.complete(), recorded);
-  in_outage_ |= progress_.silent() > 0 && most_complete_ > 0 && has_stalled(now);
+  in_outage_ |= progress_.silent() > 0 && most_complete_ > 0 && has_stalled(now) &&
+                restarted_at_ <= now - kHang;
   if (progress.silent() == 0 && std::exchange(in_outage_, false)) held_up_end_ = recorded;
-  if (complete > std::max(most_complete_, settled_))
-    moved_ = {now, held_for(progress.pace(), is_excused_ ? kLongBeat : kBeat)};
+  if (complete > std::max(most_complete_, settled_)) note_step(progress.pace(), now);
+  if (progress.silent() == 0 || progress.silent_from() > std::max(progress.complete(), settled_))
+    heard_holders_at_ = now;
   most_complete_ = std::max(most_complete_, complete);
   if (recorded > progress_.recorded()) {
     measure_pace({recorded, now});
@@ -46,7 +48,26 @@ void BlockClock::observe(const wire::Progress& progress, net::Time now) {
   progress_ = progress;
   progress_.set_recorded(recorded);
   if (progress.recorded() > recorded) progress_.set_died(true);  // So it ends as interrupted.
-  flush_through(progress.flush_through());
+  ask_to_flush(progress.flush_through(), now);
+  // The mark is the fastest rank's. To chase it would make a block of each step of the slowest.
+  const bool has_backlog = complete >= settled_ + full_block_steps();
+  if (progress.silent() == 0 && !has_backlog && now - asked_to_flush_.at >= kBeat + kHeartbeat)
+    flush_through_ = std::min(flush_through_, complete);
+}
+
+// To a new root all steps are news, however long ago they ended.
+void BlockClock::note_step(const wire::Pace& pace, net::Time now) {
+  const bool is_first = !std::exchange(has_stepped_, true);
+  const net::Time longest = is_first ? kStall : is_excused_ ? kLongBeat : kBeat;
+  const net::Time before = std::exchange(stepped_at_, now - held_for(pace, longest));
+  if (least_block_steps_ > 0) longest_stall_ = std::max(longest_stall_, stepped_at_ - before);
+  moved_at_ = now;
+}
+
+void BlockClock::ask_to_flush(uint64_t step, net::Time now) {
+  if (step <= asked_to_flush_.recorded) return;
+  asked_to_flush_ = {step, now};
+  flush_through_ = std::max(flush_through_, step);
 }
 
 void BlockClock::measure_pace(Sighting latest) {
@@ -57,7 +78,16 @@ void BlockClock::measure_pace(Sighting latest) {
 }
 
 bool BlockClock::has_stalled(net::Time now) const {
-  return !is_excused_ && now - moved_.at + moved_.held_for >= kHang;
+  return !is_excused_ && now - stepped_at_ >= kHang;
+}
+
+// Where the budget asks for wide blocks, a short one borrows. Until that is paid back, a stall must
+// be unusual to count, or a program with long steps would spend all on them.
+bool BlockClock::is_hung(net::Time now) const {
+  const bool can_afford =
+      least_block_steps_ == 0 || !is_in_debt_ || now - stepped_at_ >= 2 * longest_stall_;
+  const bool has_all_again = progress_.complete() >= most_complete_ || now - moved_at_ >= kHang;
+  return progress_.may_drop() && has_stalled(now) && can_afford && has_all_again;
 }
 
 void BlockClock::settle(uint64_t steps) {
@@ -67,10 +97,14 @@ void BlockClock::settle(uint64_t steps) {
   while (!sightings_.empty() && sightings_.front().recorded <= steps) sightings_.pop_front();
 }
 
-void BlockClock::resume(const format::Ledger& ledger) {
+void BlockClock::note_ledger(const format::Ledger& ledger, bool is_in_debt) {
   wire::Schedule saved;
   LAGGARD_CHECK(saved.ParseFromString(ledger.cut()));
-  schedule_ = schedule_of(saved);
+  saved_schedule_ = schedule_of(saved);
+  saved_through_ = ledger.saved_through();
+  elapsed_ns_ = static_cast<int64_t>(ledger.elapsed_us()) * 1000;
+  is_in_debt_ = is_in_debt;
+  settle(ledger.next_step());
 }
 
 void BlockClock::review_schedule(uint32_t ranks, net::Time now) {
@@ -80,25 +114,28 @@ void BlockClock::review_schedule(uint32_t ranks, net::Time now) {
   const ScheduleChooser::Advice advice =
       chooser_.advise(schedule_, {.progress = progress_,
                                   .settled = settled_,
+                                  .saved_through = saved_through_,
+                                  .elapsed_ns = elapsed_ns_,
+                                  .saved_schedule = saved_schedule_,
                                   .ranks = ranks,
                                   .run_is_over = is_over,
                                   .gives_up_on_rows = is_over || overdue_end(now) > settled_,
                                   .is_hurrying = flush_through_ > settled_,
                                   .now = now});
   save_below_ = advice.save_below;
-  if (advice.hurry) flush_through(std::min(whole_end, save_below_));
+  will_change_ = advice.will_change;
+  if (advice.hurry) flush_through_ = std::max(flush_through_, std::min(whole_end, save_below_));
   if (!advice.change) return;
 
-  LAGGARD_CHECK(advice.change->first_step == settled_ &&
-                advice.change->begin == schedule_.mark_of(settled_));
+  LAGGARD_CHECK(advice.change->first_step == settled_ || advice.change == saved_schedule_);
   if (!advice.change->by_clock() || !schedule_.by_clock()) least_block_steps_ = 0;
   schedule_ = *advice.change;
   progress_ = no_progress({0, ranks});
-  most_complete_ = flush_through_ = held_up_end_ = 0;
+  most_complete_ = flush_through_ = held_up_end_ = asked_to_flush_.recorded = 0;
   sightings_.clear();
   paced_from_.reset();
   step_time_ = {};
-  restart_patience(now);
+  moved_at_ = stepped_at_ = now;
 }
 
 void BlockClock::widen_to(uint64_t steps) {
@@ -139,9 +176,9 @@ bool BlockClock::may_go_on_resting() const {
 bool BlockClock::may_begin_rest(net::Time now) const {
   const auto steps_left =
       static_cast<int64_t>(settled_ + full_block_steps() - progress_.recorded());
-  const bool moves = schedule_.by_clock() ? progress_.pace().busy()
-                                          : step_time_ < kSilence - kLate &&
-                                                now - moved_.at + moved_.held_for < kSilence;
+  const bool moves = schedule_.by_clock()
+                         ? progress_.pace().busy()
+                         : step_time_ < kSilence - kLate && now - stepped_at_ < kSilence;
   return moves && step_time_ * steps_left >= kLongBeat / 2;
 }
 
@@ -171,14 +208,13 @@ std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
   const uint64_t end = std::min({std::max(whole_end, overdue), full_end, save_below_});
   if (end <= settled_) return std::nullopt;
 
-  const bool is_last = run_is_over(now) && end == progress_.recorded();
+  const bool is_last = run_is_over(now) && end == progress_.recorded() && !will_change_;
   // After an outage every step is old, and waiting for the backlog makes whole blocks of it.
-  const bool catching_up = progress_.recorded() >= full_end && now - moved_.at < kStall;
+  const bool catching_up = progress_.recorded() >= full_end && now - moved_at_ < kStall;
   const bool is_old = seen_before(now, settings_.block_seconds) > settled_ && !catching_up;
-  const bool may_hang = progress_.may_drop() && has_stalled(now);
   // The outage closed a block early, and the rest of its steps should not wait for a whole new one.
   const bool was_held_up = held_up_end_ > settled_ && end >= held_up_end_;
-  const bool may_be_short = (is_old || may_hang || was_held_up) && end >= least_end;
+  const bool may_be_short = ((is_old || was_held_up) && end >= least_end) || is_hung(now);
   const bool cannot_wait = overdue > settled_ || flush_through_ > settled_ ||
                            (told_to_end_at_ && now - *told_to_end_at_ > kFailure);
   if (end < full_end && !is_last && !cannot_wait && !may_be_short) return std::nullopt;
@@ -189,15 +225,19 @@ std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
                                  (schedule_.by_clock() && schedule_.tick_level + 1 < kTickLevels));
   if (!schedule_.is_own(settled_)) order.tick_us = tick_ns_at(schedule_.tick_level) / 1000;
   order.cut = cut_for_ledger();
+  order.program_steps = schedule_.mark_of(end).own_steps;
   return order;
 }
 
 uint64_t BlockClock::overdue_end(net::Time now) const {
   if (gave_up_on_last_rows(now)) return progress_.recorded();
-  if (is_excused_ || now - moved_.at < kStall) return 0;
+  if (is_excused_ || now - moved_at_ < kStall) return 0;
 
   // A process that is merely slow, with its agent in touch, is what the trace is for: no deadline.
-  uint64_t end = progress_.silent() > 0 ? seen_before(now, settings_.deadline_seconds) : 0;
+  const bool is_past_deadline =
+      progress_.silent() > 0 &&
+      now - heard_holders_at_ >= std::chrono::seconds(settings_.deadline_seconds);
+  uint64_t end = is_past_deadline ? seen_before(now, settings_.deadline_seconds) : 0;
   // Other rings are about to overflow. Giving up an eighth of them at a time keeps records few.
   // Ticks only get longer.
   const uint64_t ring = progress_.ring_rows();
@@ -218,11 +258,11 @@ bool BlockClock::gave_up_on_last_rows(net::Time now) const {
   // All that can be heard have ended, and the rest are on hosts that were lost.
   const net::Time deadline = std::chrono::seconds(settings_.deadline_seconds);
   if (progress_.silent() > 0 && progress_.some_ended() && now - active_at_ >= deadline &&
-      now - moved_.at >= kStall)
+      now - moved_at_ >= kStall)
     return true;
   if (!told_to_end_at_) return false;
   const bool all_in_touch = progress_.silent() == 0;
-  return now - std::max(moved_.at, *told_to_end_at_) >= (all_in_touch ? kLastRows : kStall);
+  return now - std::max(moved_at_, *told_to_end_at_) >= (all_in_touch ? kLastRows : kStall);
 }
 
 bool BlockClock::run_is_over(net::Time now) const {

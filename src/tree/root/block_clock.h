@@ -17,20 +17,30 @@ namespace laggard::tree {
 class BlockClock {
  public:
   BlockClock(const RunSettings& settings, net::Time now)
-      : settings_(settings), progress_(no_progress({0, 1})), moved_{now}, active_at_(now) {}
+      : settings_(settings),
+        progress_(no_progress({0, 1})),
+        moved_at_(now),
+        stepped_at_(now),
+        heard_holders_at_(now),
+        active_at_(now) {}
 
   void observe(const wire::Progress& progress, net::Time now);
-  // Nodes have moved or this process was paused, so rows may be late through no fault of their own.
-  void restart_patience(net::Time now) { moved_ = {now}; }
+  // Nodes have moved, so rows may be late through no fault of their own.
+  void restart_patience(net::Time now) { moved_at_ = restarted_at_ = now; }
+  // This process was paused, so it does not know whether the program has hung either.
+  void discount_pause(net::Time now) { moved_at_ = stepped_at_ = now; }
   // In a rest and just after it, progress may be a long beat old.
   void excuse_silence(bool is_excused) { is_excused_ = is_excused; }
-  void flush_through(uint64_t step) { flush_through_ = std::max(flush_through_, step); }
+  // A role is stopping. Of the steps below, those that are whole by the next beat are saved now.
+  void ask_to_flush(uint64_t step, net::Time now);
   void end_run(net::Time now) { told_to_end_at_ = told_to_end_at_.value_or(now); }
   // Every step below is saved or marked as a gap.
   void settle(uint64_t steps);
 
+  // With each record. `is_in_debt` if the trace is larger than the budget's pace allows.
+  void note_ledger(const format::Ledger& ledger, bool is_in_debt);
   // For a new root: the schedule that the last saved record was cut by.
-  void resume(const format::Ledger& ledger);
+  void resume() { schedule_ = saved_schedule_; }
   // Only between blocks. After a change of schedule, all progress is forgotten.
   void review_schedule(uint32_t ranks, net::Time now);
   const Schedule& schedule() const { return schedule_; }
@@ -54,6 +64,8 @@ class BlockClock {
   bool has_time_for_moves(net::Time now) const;
   // Whether no step will be recorded beyond progress().recorded().
   bool run_is_over(net::Time now) const;
+  // Whether the steps after the settled ones are about to be cut in another way.
+  bool schedule_will_change() const { return will_change_; }
 
  private:
   struct Sighting {
@@ -64,6 +76,8 @@ class BlockClock {
   void measure_pace(Sighting latest);
   bool is_needed_soon() const;
   bool has_stalled(net::Time now) const;
+  bool is_hung(net::Time now) const;
+  void note_step(const wire::Pace& pace, net::Time now);
   // The most that a block can have.
   uint64_t most_block_steps() const;
   // The end of the steps that had been seen so many seconds ago.
@@ -76,22 +90,30 @@ class BlockClock {
   uint32_t ranks_ = 1;
   ScheduleChooser chooser_;
   Schedule schedule_;
+  Schedule saved_schedule_;
+  uint64_t saved_through_ = 0;
+  int64_t elapsed_ns_ = 0;
+  bool is_in_debt_ = false;
   uint64_t save_below_ = UINT64_MAX;
+  bool will_change_ = false;
   uint64_t least_block_steps_ = 0;
   uint32_t widest_block_steps_ = 0;
 
   wire::Progress progress_;
   uint64_t settled_ = 0;
   uint64_t most_complete_ = 0;
-  struct {
-    net::Time at;
-    net::Time held_for{};  // How long the rows that came then had waited in their rings.
-  } moved_;
-  net::Time active_at_;  // When a running rank was last in touch, or none had ended.
+  net::Time moved_at_;  // When rows last came, or could not.
+  net::Time restarted_at_ = net::kAtOnce;
+  net::Time stepped_at_;  // When the last whole step ended.
+  bool has_stepped_ = false;
+  net::Time longest_stall_{};   // That has ended, since the budget asked for wide blocks.
+  net::Time heard_holders_at_;  // When no silent rank last held the next step up.
+  net::Time active_at_;         // When a running rank was last in touch, or none had ended.
   std::deque<Sighting> sightings_;
   std::optional<Sighting> paced_from_;  // About when the last block closed.
   net::Time step_time_{};               // Zero until it has been measured.
   uint64_t flush_through_ = 0;
+  Sighting asked_to_flush_{0, {}};
   bool is_excused_ = false;
   bool in_outage_ = false;    // A silent agent has held everything up for as long as a hang would.
   uint64_t held_up_end_ = 0;  // Of the steps that were recorded when the last outage ended.

@@ -69,6 +69,8 @@ TEST_F(BlockClockTest, WidensAsFarAsHalfARingAndWaitsForThat) {
   clock_.observe(running(100, 100), 1s);
   EXPECT_TRUE(clock_.due_block(1s)->can_widen);
   clock_.widen_to(128);
+  EXPECT_FALSE(clock_.due_block(6s));
+  clock_.observe(running(110, 110), 499s);
   EXPECT_FALSE(clock_.due_block(500s));
   clock_.observe(running(600, 600), 501s);
   EXPECT_EQ(clock_.due_block(501s)->steps, (StepRange{0, 128}));
@@ -142,6 +144,67 @@ TEST_F(BlockClockTest, KeepsEveryStepOfProcessesThatFinishAfterTheRunWasToldToEn
   clock_.observe(finished, 3s + kLastRows);
   EXPECT_EQ(clock_.due_block(3s + kLastRows)->steps, (StepRange{0, 30}));
   EXPECT_FALSE(clock_.progress().died());
+}
+
+TEST_F(BlockClockTest, GivesUpNoSlowProcessForAnotherHostsSilence) {
+  clock_.observe(running(10, 60), 1s);
+  clock_.settle(10);
+  wire::Progress other_away = running(10, 60, 2);
+  other_away.set_silent_from(60);
+  clock_.observe(other_away, 1h);
+  EXPECT_FALSE(clock_.due_block(1h));
+  other_away.set_silent_from(10);  // As it is at first for a leaf that has moved.
+  clock_.observe(other_away, 1h + 1s);
+  EXPECT_FALSE(clock_.due_block(1h + 899s));
+  EXPECT_TRUE(clock_.due_block(1h + 900s)->give_up_on_late_rows);
+}
+
+TEST_F(BlockClockTest, FlushesWhatIsWholeWithinABeatAndDoesNotChaseTheFastestRank) {
+  const auto asking = [](uint64_t complete) {
+    wire::Progress progress = running(complete, 60);
+    progress.set_flush_through(60);
+    return progress;
+  };
+  clock_.observe(asking(10), 1s);
+  EXPECT_EQ(clock_.due_block(1s)->steps, (StepRange{0, 10}));
+  clock_.settle(10);
+  clock_.observe(asking(14), 3s);
+  EXPECT_EQ(clock_.due_block(3s)->steps, (StepRange{10, 4}));
+  clock_.settle(14);
+  clock_.observe(asking(18), 4s);
+  EXPECT_FALSE(clock_.due_block(4s));
+}
+
+TEST_F(BlockClockTest, ANewPlanDoesNotPutOffAHang) {
+  clock_.observe(running(20, 20), 1s);
+  clock_.observe(no_progress({0, 4}), 6s);
+  clock_.restart_patience(6s);
+  clock_.observe(running(7, 20), 7s);
+  EXPECT_FALSE(clock_.due_block(7s));
+  clock_.observe(running(20, 20), 7s);
+  EXPECT_EQ(clock_.due_block(7s)->steps, (StepRange{0, 20}));
+}
+
+TEST_F(BlockClockTest, ANewRootCountsAHangFromTheLastStep) {
+  wire::Progress old = running(20, 20);
+  old.mutable_pace()->set_stepped_ns(1s / 1ns);
+  old.mutable_pace()->set_sent_ns(8s / 1ns);
+  clock_.observe(old, 1s);
+  EXPECT_TRUE(clock_.due_block(1s));
+}
+
+TEST_F(BlockClockTest, AHangClosesAWideBlockButLongStepsDoNotWhileThatIsOwed) {
+  clock_.observe(running(100, 100), 1s);
+  clock_.widen_to(256);
+  EXPECT_FALSE(clock_.due_block(7s)->can_widen);
+  format::Ledger ledger;
+  ledger.set_next_step(100);
+  clock_.note_ledger(ledger, /*is_in_debt=*/true);
+  clock_.observe(running(101, 101), 11s);
+  EXPECT_FALSE(clock_.due_block(21s));
+  EXPECT_TRUE(clock_.due_block(31s));
+  clock_.note_ledger(ledger, /*is_in_debt=*/false);
+  EXPECT_TRUE(clock_.due_block(17s));
 }
 
 }  // namespace

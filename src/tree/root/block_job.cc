@@ -9,6 +9,7 @@
 #include "format/record.h"
 #include "model/error.h"
 #include "summary/summary.h"
+#include "tree/census/departed.h"
 #include "tree/fitting/noise.h"
 #include "tree/root/block_manifest.h"
 
@@ -110,13 +111,19 @@ BlockJob::Next BlockJob::take(wire::Result result) {
 }
 
 BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
-  const auto is_late = [](const auto& step) { return step.lack() == Gap::MISSING; };
+  const auto is_late = [](const auto& step) {
+    return step.lack() == Gap::MISSING && step.is_awaited();
+  };
   if (!order_.give_up_on_late_rows && std::ranges::any_of(census.steps(), is_late))
     return Failure{};
   census_ = std::move(census);
   format::Block& block = *manifest_.mutable_block();
   format::Ledger& ledger = *manifest_.mutable_ledger();
   const size_t saved_runs = describe_gaps(census_, Gap::UNKNOWN, block);
+  const uint64_t program_steps = std::max(order_.program_steps, census_.most_marked_steps());
+  ledger.set_program_steps(program_steps > ledger.next_step() ? program_steps : 0);
+  if (!order_.is_last && (saved_runs > 0 || ledger.placement_saved()))
+    note_departed(header_, census_, ledger);
   if (saved_runs == 0) return Record{manifest_, {}};
   if (saved_runs > kBlockSteps) return start_shorter(kBlockSteps);
   if (is_wide() && may_pass_widest_value(census_)) return start_shorter(order_.steps.count / 2);
@@ -125,6 +132,7 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
   ledger.set_launch(launch);
 
   times_ = time_steps(census_, block, ledger);
+  note_opening(census_, ledger);
   room_ = format::room_for(header_, ledger, order_.is_last);
   if (header_.no_clock()) {
     for (format::StepTime& time : times_) time = {time.step, time.label};

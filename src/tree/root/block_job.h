@@ -28,7 +28,8 @@ struct BlockOrder {
   bool is_last = false;
   bool can_widen = false;                  // A block of more steps could be ordered instead.
   uint64_t tick_us = 0;                    // Zero unless the clock cut these steps.
-  std::string cut{};                       // For the ledger.
+  std::string cut{};                       // For the ledger, as is the next.
+  uint64_t program_steps = 0;              // How many the schedule has counted by their end.
   std::vector<Whereabouts> whereabouts{};  // To keep, in case this is the last block that is saved.
   Trials trials{};                         // As the last record left them.
 };

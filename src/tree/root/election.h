@@ -20,6 +20,8 @@ class Election {
 
   // While this aggregator is not the root:
   void heard_root(uint32_t root, net::Time next_heartbeat_at, net::Time now);
+  // That renewed the root's lease, so those who stood sooner would only lose their order.
+  void saw_record(net::Time now) { lost(now); }
   void root_has_died(net::Time now);
   void follow(bool run_has_ended, net::Time now);
 

@@ -6,6 +6,7 @@
 #include "format/manifest.h"
 #include "model/check.h"
 #include "model/error.h"
+#include "tree/census/departed.h"
 #include "tree/census/whereabouts.h"
 #include "tree/root/block_manifest.h"
 #include "tree/timing.h"
@@ -37,7 +38,7 @@ Root::Root(net::Io& io, Outbox& outbox, store::Proposer& log, FailureTimeout& ti
   plan_.set_epoch(log.epoch());
   plan_.set_root(self);
   read_log();
-  clock_.resume(ledger_);
+  clock_.resume();
   *plan_.mutable_schedule() = to_wire(clock_.schedule());
   update_owners(false);
 }
@@ -56,13 +57,18 @@ void Root::read_log() {
   ledger_ = last.ledger();
   ledger_.set_bytes_before(ledger_.bytes_before() + log_.last_saved()->header.record_bytes());
   exhausted_ = last.has_exhausted();
-  clock_.settle(ledger_.next_step());
+  clock_.note_ledger(ledger_, ledger_.bytes_before() > paced_bytes());
+  if (const auto opening = opening_of(ledger_)) *plan_.mutable_opening() = *opening;
 
   const format::Block& block = last.block();
   if (!block.gaps().empty()) last_gap_ = *block.gaps().rbegin();
   plan_.set_saved_through(ledger_.saved_through());
   plan_.set_released(exhausted_ ? kNever : ledger_.next_step());
   plan_.set_ended(last.has_end());
+}
+
+uint64_t Root::paced_bytes() const {
+  return format::paced_bytes(*header_, format::planned_steps(ledger_), format::elapsed_ms(ledger_));
 }
 
 void Root::advance() {
@@ -136,6 +142,7 @@ void Root::update_owners(bool just_settled) {
   plan_.set_ranks(tiling.ranks);
   plan_.set_tile_ranks(tiling.tile_ranks);
   plan_.set_fan_in(tiling.fan_in);
+  plan_.set_rows_on_each_beat(tiling.ranks <= settings_.most_ranks_on_each_beat);
   announce_new_plan();
 }
 
@@ -178,7 +185,9 @@ void Root::start_next() {
   } else if (const auto order = exhausted_ ? std::nullopt : clock_.due_block(now)) {
     start_block(*order);
   } else if (clock_.run_is_over(now) || header_->ranks() == 0) {
-    if (exhausted_ || ledger_.next_step() >= progress.recorded()) append_end();
+    if (exhausted_ ||
+        (ledger_.next_step() >= progress.recorded() && !clock_.schedule_will_change()))
+      append_end();
   }
 }
 
@@ -265,6 +274,7 @@ void Root::follow(BlockJob::Next next) {
     spdlog::warn("the budget is spent: every step from {} on is a gap", ledger_.next_step());
     format::Manifest manifest = manifest_at(ledger_.next_step());
     manifest.mutable_exhausted();
+    forget_launch(*manifest.mutable_ledger());
     append(manifest);
   }
 }
@@ -291,6 +301,7 @@ void Root::append_header() {
 void Root::append_end() {
   const wire::Progress& progress = clock_.progress();
   format::Manifest manifest = manifest_at(std::max(ledger_.next_step(), progress.recorded()));
+  forget_launch(*manifest.mutable_ledger());
   const bool finished = progress.running() == 0 && !progress.died();
   manifest.mutable_end()->set_how(finished ? format::End::FINISHED : format::End::INTERRUPTED);
   format::copy_header_if_due(*header_, manifest);
@@ -319,7 +330,7 @@ void Root::take_reply(const wire::HeartbeatReply& reply) {
   for (const uint32_t suspect : reply.suspects())
     has_suspects_ |= liveness_.suspect(suspect, io_.now());
   if (ranks_heard_ == 0 && reply.ranks() <= kMaxRanks) ranks_heard_ = reply.ranks();
-  clock_.flush_through(reply.flush_through());
+  clock_.ask_to_flush(reply.flush_through(), io_.now());
 }
 
 void Root::take_refusal(uint32_t aggregator) {
@@ -328,8 +339,7 @@ void Root::take_refusal(uint32_t aggregator) {
 }
 
 void Root::take_progress(const wire::Progress& progress) {
-  // A damaged ring reads as a process that died, and no longer says whose it was.
-  const bool all_known = progress.silent() == 0 && !progress.died();
+  const bool all_known = progress.silent() == 0 && !progress.some_nameless();
   const bool foreign =
       ledger_.placement_saved() && all_known && progress.launch() != ledger_.launch();
   if (foreign && !told_of_other_launch_) {
@@ -346,8 +356,11 @@ wire::Status Root::take_request(const wire::Ask& ask) {
   if (ask.end_run()) clock_.end_run(io_.now());
   wire::Status status;
   *status.mutable_progress() = clock_.progress();
+  // An agent that rested may hear of a move only on its long beat.
+  const bool may_not_know = io_.now() - announced_at_ < kLongBeat && !plan_.absent().empty() &&
+                            known_.awake_for(io_.now()) < kLongBeat + kWaking;
   const bool is_gathering =
-      clock_.progress().silent() > 0 && (io_.now() - announced_at_ < kWaking || !has_all_replies());
+      misses_ranks() && (io_.now() - announced_at_ < kWaking || !has_all_replies() || may_not_know);
   status.set_is_stale(known_.awake_for(io_.now()) < kWaking || is_gathering);
   status.set_bytes(ledger_.bytes_before());
   status.set_settled_steps(ledger_.next_step());
@@ -355,15 +368,14 @@ wire::Status Root::take_request(const wire::Ask& ask) {
   if (last_gap_) *status.mutable_last_gap() = *last_gap_;
   if (header_) {
     *status.mutable_header() = *header_;
-    status.set_paced_bytes(
-        format::paced_bytes(*header_, ledger_.next_step(), format::elapsed_ms(ledger_)));
+    status.set_paced_bytes(paced_bytes());
   }
   return status;
 }
 
 void Root::discount_pause(net::Time pause) {
   liveness_.discount_pause(pause);
-  clock_.restart_patience(io_.now());
+  clock_.discount_pause(io_.now());
 }
 
 bool Root::is_isolated() const {

@@ -35,6 +35,9 @@ class Root : public std::enable_shared_from_this<Root> {
   // The serial of the last heartbeat that every leaf is known to have heard.
   uint64_t last_wave() const { return clock_.progress().heartbeat(); }
   const wire::Plan& plan() const { return plan_; }
+  // Then leaves may need to be told which ranks have departed.
+  bool misses_ranks() const { return clock_.progress().silent() > 0; }
+  const auto& departed() const { return ledger_.departed(); }
 
   void take_reply(const wire::HeartbeatReply& reply);
   void take_refusal(uint32_t aggregator);
@@ -50,6 +53,7 @@ class Root : public std::enable_shared_from_this<Root> {
  private:
   bool is_idle() const;
   void read_log();
+  uint64_t paced_bytes() const;
   void update_owners(bool just_settled);
   void update_schedule();
   void update_rest(bool just_settled);

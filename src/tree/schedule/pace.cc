@@ -34,6 +34,8 @@ void join_pace(wire::Pace& into, const wire::Pace& other) {
   into.set_sent_ns(std::max(into.sent_ns(), other.sent_ns()));
   if (other.has_stepped_ns() && (!into.has_stepped_ns() || other.stepped_ns() < into.stepped_ns()))
     into.set_stepped_ns(other.stepped_ns());
+  if (other.has_released() && (!into.has_released() || other.released() < into.released()))
+    into.set_released(other.released());
   if (!other.has_most()) return;
 
   // Among equal counts, those that show the widest difference in pace.

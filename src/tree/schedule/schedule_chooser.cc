@@ -81,6 +81,13 @@ bool is_watching(net::Time since, const ScheduleChooser::Situation& at, uint64_t
   return at.now - since < kWatchLead && unsettled <= at.progress.ring_rows() / 2;
 }
 
+bool have_all_reached(uint64_t steps, const wire::Progress& progress) {
+  const wire::Pace& pace = progress.pace();
+  return progress.silent() == 0 &&
+         (!pace.has_fewest_running() || pace.fewest_running().steps() >= steps) &&
+         (!pace.has_fewest_ended() || pace.fewest_ended().steps() >= steps);
+}
+
 // The mean from one count to a later one that is higher.
 net::Time step_between(const Count& from, const Count& to) {
   return net::Time(to.at_ns() - from.at_ns()) / static_cast<int64_t>(to.steps() - from.steps());
@@ -90,10 +97,13 @@ net::Time step_between(const Count& from, const Count& to) {
 
 ScheduleChooser::Advice ScheduleChooser::advise(const Schedule& schedule, const Situation& at) {
   const wire::Pace& pace = at.progress.pace();
-  if (pace.keeps_steps() || !pace.has_most()) return {};
-  const Advice advice =
-      schedule.by_clock() ? advise_on_clock(schedule, at) : advise_on_steps(schedule, at);
+  if (!pace.keeps_steps() && !pace.has_most()) return {};
+  const Advice advice = pace.keeps_steps()    ? insist_on_steps(schedule, at)
+                        : schedule.by_clock() ? advise_on_clock(schedule, at)
+                                              : advise_on_steps(schedule, at);
   if (advice.change) {
+    turns_to_clock_ = false;
+    after_end_.reset();
     rate_since_.reset();
     common_since_.reset();
     apart_since_ = ended_apart_since_ = stepless_since_ = std::nullopt;
@@ -102,12 +112,36 @@ ScheduleChooser::Advice ScheduleChooser::advise(const Schedule& schedule, const 
   return advice;
 }
 
+// A process that has no ticks may be heard only after the run has turned to them. None can have
+// been saved without it, so the change is taken back, unless some have been given up.
+ScheduleChooser::Advice ScheduleChooser::insist_on_steps(const Schedule& schedule,
+                                                         const Situation& at) {
+  if (!schedule.by_clock()) return {};
+  if (!at.saved_schedule.by_clock()) return {at.saved_schedule};
+  const Mark begin = schedule.mark_of(at.settled);
+  const uint64_t steps = std::max(at.progress.pace().most().steps(), begin.own_steps) + 1;
+  return {Schedule{.kind = Schedule::Kind::kBackToSteps,
+                   .first_step = at.settled,
+                   .begin = begin,
+                   .first_end = {steps, 0},
+                   .tick_level = schedule.tick_level}};
+}
+
+// Only the rings know where the settled steps end, and say so once they have freed them.
+ScheduleChooser::Advice ScheduleChooser::turn_to_clock(const Schedule& schedule,
+                                                       const Situation& at) {
+  const wire::Pace& pace = at.progress.pace();
+  turns_to_clock_ = true;
+  if (pace.has_released() && pace.released() < at.settled)
+    return {.change = {}, .save_below = at.settled, .will_change = true};
+  return {clock_from(schedule, at, pace.tick_level())};
+}
+
 // A change makes the leaves ask for all rows again, so it waits for silent ranks where it can.
 ScheduleChooser::Advice ScheduleChooser::advise_on_steps(const Schedule& schedule,
                                                          const Situation& at) {
   const wire::Pace& pace = at.progress.pace();
-  const Advice to_clock{clock_from(schedule, at, pace.tick_level())};
-  if (pace.wants_clock() || pace.too_fast()) return to_clock;
+  if (turns_to_clock_ || pace.wants_clock() || pace.too_fast()) return turn_to_clock(schedule, at);
   if (at.progress.silent() > 0 && !at.gives_up_on_rows) return {};
 
   const uint64_t settled_steps = schedule.mark_of(at.settled).own_steps;
@@ -115,13 +149,13 @@ ScheduleChooser::Advice ScheduleChooser::advise_on_steps(const Schedule& schedul
   bool wait = false;
   if (steps_stay_too_fast(at) || one_has_ended_apart(at, unsettled, wait) ||
       steps_have_parted(at, unsettled, wait))
-    return to_clock;
+    return turn_to_clock(schedule, at);
   if (!steps_have_ceased(at)) return {{}, wait ? at.settled : UINT64_MAX};
   // The steps that all have marked stay steps.
   const Count& fewest = pace.has_fewest_running() ? pace.fewest_running() : pace.most();
   const uint64_t marked = schedule.steps_at(
       {std::min(fewest.steps(), pace.long_tail() ? pace.steps_before_tail() : UINT64_MAX), 0});
-  return marked > at.settled ? Advice{{}, marked, true} : to_clock;
+  return marked > at.settled ? Advice{{}, marked, true, true} : turn_to_clock(schedule, at);
 }
 
 bool ScheduleChooser::steps_stay_too_fast(const Situation& at) {
@@ -139,9 +173,16 @@ bool ScheduleChooser::one_has_ended_apart(const Situation& at, uint64_t unsettle
   // One that was killed might have gone on to the same count.
   const bool count_tells =
       !fewest.died() || are_coupled(pace, fewest) || has_left_steps(pace, fewest);
-  if (!pace.has_fewest_ended() || !count_tells ||
-      fewest.steps() + unsettled < pace.most().steps() ||
-      !is_ahead(pace.most(), fewest, unsettled)) {
+  // One long step makes the usual one long for a while, so the leader's later steps are measured.
+  Count most = pace.most();
+  if (after_end_ && after_end_->fewest != fewest.steps()) after_end_.reset();
+  if (!after_end_ && pace.has_fewest_ended()) after_end_ = {at.now, most, fewest.steps()};
+  if (after_end_ && most.steps() > after_end_->most.steps()) {
+    const net::Time measured = step_between(after_end_->most, most);
+    most.set_usual_step_ns(std::min(most.usual_step_ns(), measured.count()));
+  }
+  if (!pace.has_fewest_ended() || !count_tells || fewest.steps() + unsettled < most.steps() ||
+      !is_ahead(most, fewest, unsettled)) {
     ended_apart_since_.reset();
     return false;
   }
@@ -276,9 +317,18 @@ Schedule ScheduleChooser::clock_from(const Schedule& schedule, const Situation& 
                  .first_end = {},
                  .least_tick_level = least_level(schedule, at)};
   clock.tick_level = std::max(level, clock.least_tick_level);
-  const int64_t from_ns = clock.begin.ns != 0 ? clock.begin.ns
-                          : at.settled == 0   ? pace.opened_ns()
-                                              : pace.unreleased_ns();
+  // The ledger speaks for the ranks that are silent.
+  const int64_t settled_ns = at.settled == 0
+                                 ? pace.opened_ns()
+                                 : std::max(pace.unreleased_ns(), pace.opened_ns() + at.elapsed_ns);
+  // After a gap, a count that some have not reached marks no place in their time. So the gap goes
+  // on to one moment for all.
+  const Mark saved = schedule.mark_of(at.saved_through);
+  if (!schedule.by_clock() && saved.own_steps < clock.begin.own_steps &&
+      !have_all_reached(clock.begin.own_steps, at.progress)) {
+    clock.begin = {saved.own_steps, tick_end(std::max(settled_ns, saved.ns), clock.tick_level)};
+  }
+  const int64_t from_ns = clock.begin.ns != 0 ? clock.begin.ns : settled_ns;
   clock.first_end = {clock.begin.own_steps, tick_end(from_ns, clock.tick_level)};
   return clock;
 }

@@ -15,6 +15,9 @@ class ScheduleChooser {
   struct Situation {
     const wire::Progress& progress;
     uint64_t settled = 0;
+    uint64_t saved_through = 0;  // The steps from here to `settled` are gaps.
+    int64_t elapsed_ns = 0;      // From the run's start until that step began.
+    Schedule saved_schedule{};   // What cut the last settled step.
     uint32_t ranks = 0;
     bool run_is_over = false;
     bool gives_up_on_rows = false;  // So those of silent ranks are not worth waiting for.
@@ -26,6 +29,7 @@ class ScheduleChooser {
     std::optional<Schedule> change;
     uint64_t save_below = UINT64_MAX;  // Later steps may yet be cut in another way.
     bool hurry = false;                // Those that are whole should be saved now.
+    bool will_change = false;          // So the trace is not over, even if the run is.
   };
 
   Advice advise(const Schedule& schedule, const Situation& at);
@@ -41,6 +45,8 @@ class ScheduleChooser {
   };
 
   Advice advise_on_steps(const Schedule& schedule, const Situation& at);
+  Advice turn_to_clock(const Schedule& schedule, const Situation& at);
+  static Advice insist_on_steps(const Schedule& schedule, const Situation& at);
   Advice advise_on_clock(const Schedule& schedule, const Situation& at);
   bool steps_stay_too_fast(const Situation& at);
   // These two set `wait` while they cannot tell.
@@ -52,10 +58,13 @@ class ScheduleChooser {
   Schedule clock_from(const Schedule& schedule, const Situation& at, uint32_t level) const;
 
   uint32_t least_level_ = 0;
+  bool turns_to_clock_ = false;
   std::optional<Sample> rate_since_;
   std::optional<net::Time> apart_since_;
   Sample apart_sample_;
   std::optional<net::Time> ended_apart_since_;
+  std::optional<Sample>
+      after_end_;  // The leader's first count since the one with the fewest ended.
   std::optional<net::Time> stepless_since_;
   std::optional<Sample> common_since_;
   int hurries_ = 0;

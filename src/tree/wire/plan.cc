@@ -27,10 +27,12 @@ Plan::Change Plan::learn(const wire::Plan& other) {
   const uint64_t released = std::max(plan_.released(), other.released());
   const uint64_t saved_through = std::max(plan_.saved_through(), other.saved_through());
   const bool ended = plan_.ended() || other.ended();
+  if (!plan_.has_opening() && other.has_opening()) *plan_.mutable_opening() = other.opening();
   if (change.owners) {
     const wire::Plan before = std::exchange(plan_, other);
     *plan_.mutable_moves() = before.moves();
     *plan_.mutable_rest() = before.rest();
+    if (before.has_opening()) *plan_.mutable_opening() = before.opening();
     present_.clear();
     for (uint32_t aggregator = 0; aggregator < aggregators_; ++aggregator) {
       if (!std::ranges::binary_search(plan_.absent(), aggregator)) present_.push_back(aggregator);

@@ -1,0 +1,13 @@
+# An encoder that never ended, or was killed for its memory, stopped saving again and again
+
+**Found by** reading.
+
+**How it showed** It has not been seen in a run.
+
+**Cause** Only a crash in a rehearsal made a task fail. One that was killed or took too long was then done for real.
+
+**Fix** A task that has taken a minute of a core kills its process, and so does its rehearsal. A rehearsal offers itself to the
+kernel's killer first, and a kill counts as its failure. It costs three system calls a task. A crash outside the coding threads is
+still not turned into a gap, since nothing says which rows caused it.
+
+**Test** `CrashGuardTest.ATaskThatNeverEndsKillsOneProcessAndIsThenLeftUndone`, `LeavesUndoneWhatCrashesAfterADeathWhileCoding`.

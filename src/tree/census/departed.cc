@@ -1,0 +1,117 @@
+#include "tree/census/departed.h"
+
+#include <algorithm>
+#include <array>
+
+#include "format/manifest.h"
+#include "format/process_facts.h"
+#include "model/error.h"
+
+namespace laggard::tree {
+namespace {
+
+constexpr int64_t kMsNs = 1'000'000;
+// Every record repeats the list, so one of ranks that end in no order stops growing at this share
+// of the budget.
+constexpr uint64_t kBudgetsPerList = 4096;
+constexpr uint64_t kBytesOfAnyList = 64;
+
+void add_opening(wire::Census& census, int64_t first_ns, int64_t last_ns) {
+  const bool is_first = !census.has_first_opened_ns();
+  census.set_last_opened_ns(is_first ? last_ns : std::max(census.last_opened_ns(), last_ns));
+  census.set_first_opened_ns(is_first ? first_ns : std::min(census.first_opened_ns(), first_ns));
+}
+
+uint64_t count_of(const format::Departed& departed) {
+  uint64_t count = 0;
+  for (const format::Departure& some : departed.ranks()) {
+    for (int i = 1; i < some.ranks_size(); i += 2) count += some.ranks(i);
+  }
+  return count;
+}
+
+int64_t ns_of(const format::Ledger& ledger, int64_t ms) {
+  constexpr int64_t kMostMs = INT64_MAX / kMsNs / 2;
+  return (std::clamp(ledger.start_unix_ms(), -kMostMs, kMostMs) +
+          std::clamp(ms, -kMostMs, kMostMs)) *
+         kMsNs;
+}
+
+}  // namespace
+
+void describe_launch(const wire::Task& task, const TileView& tile, wire::Census& census) {
+  format::Departed departed;
+  std::array<std::vector<RankRange>, 2> ended;  // Those that finished, and those that died.
+  for (uint32_t rank = tile.ranks.first; const HeardProcess& process : tile.processes) {
+    const RankRange own{rank++, 1};
+    if (process.opened_unix_ns != 0)
+      add_opening(census, process.opened_unix_ns, process.opened_unix_ns);
+    if (process.state == wire::Rows::RUNNING || process.recorded >= tile.steps.end() ||
+        process.unreadable != Lack::kNone)
+      continue;
+    ended.at(process.state == wire::Rows::DIED ? 1 : 0).push_back(own);
+    departed.set_launch(departed.launch() + process.share_of_launch());
+  }
+  for (const bool died : {false, true}) {
+    if (const auto& ranks = ended.at(died ? 1 : 0); !ranks.empty())
+      *departed.add_ranks() = format::to_message(Departure{merged(ranks), 0, died});
+  }
+  if (departed.ranks().empty()) return;
+  departed.set_tile(format::tiling_of(task.header()).tile_of(tile.ranks.first));
+  *census.add_departed() = std::move(departed);
+}
+
+void join_launch(wire::Census& into, const wire::Census& higher) {
+  into.mutable_departed()->MergeFrom(higher.departed());
+  if (higher.has_first_opened_ns())
+    add_opening(into, higher.first_opened_ns(), higher.last_opened_ns());
+}
+
+void note_opening(const wire::Census& census, format::Ledger& ledger) {
+  if (ledger.has_last_opened_ms() || !census.has_first_opened_ns() || ledger.start_unix_ms() == 0)
+    return;
+  ledger.set_first_opened_ms(census.first_opened_ns() / kMsNs - ledger.start_unix_ms());
+  ledger.set_last_opened_ms(census.last_opened_ns() / kMsNs - ledger.start_unix_ms());
+}
+
+std::optional<wire::Opening> opening_of(const format::Ledger& ledger) {
+  if (!ledger.has_last_opened_ms()) return std::nullopt;
+  wire::Opening opening;
+  opening.set_first_ns(ns_of(ledger, ledger.first_opened_ms()) - kMsNs);
+  opening.set_last_ns(ns_of(ledger, ledger.last_opened_ms()) + kMsNs);
+  return opening;
+}
+
+// A leaf that has just started may know of fewer than the ledger does.
+void note_departed(const format::Header& header, const wire::Census& census,
+                   format::Ledger& ledger) {
+  auto all = ledger.departed();
+  for (const format::Departed& found : census.departed()) {
+    const auto known = std::ranges::find(all, found.tile(), &format::Departed::tile);
+    if (known == all.end()) {
+      *all.Add() = found;
+    } else if (count_of(found) > count_of(*known)) {
+      *known = found;
+    }
+  }
+  uint64_t bytes = 0;
+  for (const format::Departed& some : all) bytes += some.ByteSizeLong();
+  if (bytes <= kBytesOfAnyList + header.budget_bytes() / kBudgetsPerList)
+    *ledger.mutable_departed() = std::move(all);
+}
+
+void forget_launch(format::Ledger& ledger) {
+  ledger.clear_departed();
+  ledger.clear_first_opened_ms();
+  ledger.clear_last_opened_ms();
+}
+
+bool fits(const format::Departed& departed, const Tiling& tiling) try {
+  for (const format::Departure& some : departed.ranks())
+    format::from_runs(some.ranks(), tiling.ranks);
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
+}  // namespace laggard::tree

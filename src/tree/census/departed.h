@@ -1,0 +1,26 @@
+// What the ledger keeps of a run's launch, so that no leaf or root needs to have heard it: when its
+// rings were opened, and which ranks have ended with all their rows settled. Pure functions.
+#pragma once
+
+#include "tree/leaf/tile_buffer.h"
+
+namespace laggard::tree {
+
+// A leaf's part of a census, and a parent's.
+void describe_launch(const wire::Task& task, const TileView& tile, wire::Census& census);
+void join_launch(wire::Census& into, const wire::Census& higher);
+
+// For a block that saves steps, once the ledger has the run's start.
+void note_opening(const wire::Census& census, format::Ledger& ledger);
+// Empty until the ledger has it.
+std::optional<wire::Opening> opening_of(const format::Ledger& ledger);
+
+// Needs a ledger that knows its launch.
+void note_departed(const format::Header& header, const wire::Census& census,
+                   format::Ledger& ledger);
+// For the last records of a trace, whose room is reserved.
+void forget_launch(format::Ledger& ledger);
+
+bool fits(const format::Departed& departed, const Tiling& tiling);
+
+}  // namespace laggard::tree

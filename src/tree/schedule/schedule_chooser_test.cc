@@ -1,0 +1,84 @@
+#include "tree/schedule/schedule_chooser.h"
+
+#include <gtest/gtest.h>
+
+#include "tree/timing.h"
+
+namespace laggard::tree {
+namespace {
+
+constexpr net::Time kStart = 1280s;
+
+// All ranks have ended 60 steps, which are settled.
+class ScheduleChooserTest : public testing::Test {
+ protected:
+  ScheduleChooserTest() {
+    progress_.set_ring_rows(4096);
+    pace_.set_opened_ns(kStart / 1ns);
+    pace_.set_unreleased_ns((kStart + 12s) / 1ns);
+    pace_.set_released(60);
+    *pace_.mutable_most() = *pace_.mutable_fewest_running() = count(60, 12s);
+  }
+
+  static wire::Pace::Count count(uint64_t steps, net::Time at, net::Time usual_step = 200ms) {
+    wire::Pace::Count count;
+    count.set_steps(steps);
+    count.set_at_ns((kStart + at) / 1ns);
+    count.set_usual_step_ns(usual_step / 1ns);
+    return count;
+  }
+
+  ScheduleChooser::Advice advise(const Schedule& schedule = {}) {
+    return chooser_.advise(schedule, at_);
+  }
+
+  wire::Progress progress_;
+  wire::Pace& pace_ = *progress_.mutable_pace();
+  ScheduleChooser::Situation at_{
+      .progress = progress_, .settled = 60, .saved_through = 60, .ranks = 4, .now = 0s};
+  ScheduleChooser chooser_;
+};
+
+TEST_F(ScheduleChooserTest, TicksWaitToHearWhereTheSettledStepsEnd) {
+  pace_.set_too_fast(true);
+  pace_.set_released(0);
+  pace_.set_unreleased_ns(kStart / 1ns);
+  EXPECT_FALSE(advise().change);
+  EXPECT_TRUE(advise().will_change);
+  pace_.set_too_fast(false);
+  pace_.set_released(60);
+  pace_.set_unreleased_ns((kStart + 12s) / 1ns);
+  const Schedule ticks = advise().change.value();
+  EXPECT_EQ(ticks.begin, (Mark{60, 0}));
+  EXPECT_EQ(ticks.first_end.ns, (kStart + 12010ms) / 1ns);
+}
+
+TEST_F(ScheduleChooserTest, TicksAfterAGapBeginByTimeIfARankHasNotReachedItsEnd) {
+  pace_.set_too_fast(true);
+  at_.saved_through = 5;
+  EXPECT_EQ(advise().change.value().begin, (Mark{60, 0}));
+  *pace_.mutable_fewest_running() = count(5, 12s);
+  EXPECT_EQ(advise().change.value().begin, (Mark{5, (kStart + 12010ms) / 1ns}));
+}
+
+TEST_F(ScheduleChooserTest, ARankThatKeepsItsStepsTakesTheRunBackFromTheClock) {
+  pace_.set_too_fast(true);
+  const Schedule ticks = advise().change.value();
+  pace_.set_keeps_steps(true);
+  EXPECT_EQ(advise(ticks).change, Schedule{});
+  at_.saved_schedule = ticks;
+  at_.settled = 70;
+  EXPECT_EQ(advise(ticks).change.value().kind, Schedule::Kind::kBackToSteps);
+}
+
+TEST_F(ScheduleChooserTest, OneLongStepDoesNotMakeAnEarlyFinishAnotherComponent) {
+  *pace_.mutable_fewest_ended() = count(62, 20s);
+  for (uint64_t steps = 65; steps < 200; steps += 13) {
+    at_.now = 20s + (steps - 62) * 100ms;
+    *pace_.mutable_most() = *pace_.mutable_fewest_running() = count(steps, at_.now, 400ms);
+    EXPECT_FALSE(advise().change) << steps;
+  }
+}
+
+}  // namespace
+}  // namespace laggard::tree
