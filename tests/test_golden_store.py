@@ -76,3 +76,19 @@ def test_kept_rows_alone_say_where_the_rest_is(laggard, kept_rows):
     assert [window["state"] for window in rest] == ["saved"] * 36
     assert laggard.json("info", "t.lag")[0]["may_lack_windows"]
     laggard("verify", "t.lag", "--decode")
+
+
+def test_a_folder_with_a_damaged_state_does_not_vouch_for_the_end_of_its_log(laggard, kept_rows):
+    """Both stores may have committed the last record, and lost the word of it."""
+    for store in ("store0", "store1"):
+        path = laggard.folder / store / "runs" / "tide.state"
+        state = bytearray(path.read_bytes())
+        latest = max((0, 4096), key=lambda slot: int.from_bytes(state[slot + 24:slot + 32], "little"))
+        state[latest + 100] ^= 1
+        path.write_bytes(state)
+    assert "may be missing" in laggard("close", "--data", "store0", "--data", "store1", "--out", "t.lag").stderr
+
+
+def test_rows_without_their_index_are_not_said_to_be_used(laggard, kept_rows):
+    (laggard.folder / "rows" / "n0" / "index").write_bytes(b"")
+    assert "no rows are kept" in laggard(*kept_rows, "--data", "store0", "--data", "store1", status=1).stderr

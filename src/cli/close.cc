@@ -73,7 +73,11 @@ int complete(const Flags& flags) {
   return 0;
 }
 
-int close(const Flags& flags) {
+int close(const Flags& given) {
+  Flags flags = given;
+  if (flags.run.empty()) flags.run = flags.cluster.run();
+  if (!flags.cluster.run().empty() && flags.cluster.run() != flags.run)
+    throw Error("RUN and --run name different runs");
   const int sources = int{!flags.folders.empty()} + int{flags.cluster.given()};
   if (sources == 2 || (sources == 0 && flags.rows.empty())) {
     throw Error("give either --cluster for live stores, or --data for the folders that they left");

@@ -5,8 +5,11 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
+#include <functional>
 #include <set>
+#include <utility>
 
 #include "format/file.h"
 #include "model/error.h"
@@ -21,8 +24,31 @@ namespace fs = std::filesystem;
 constexpr const char* kSettingsName = "settings";  // The aggregators' flags, one a line.
 constexpr const char* kIdentityName = "identity";  // The run's. Release 1.0 wrote none.
 
-// Those that are still being written have a dot in front.
-std::vector<fs::path> hosts_in(const std::vector<fs::path>& folders) {
+bool is_folder_of(const fs::path& path, uid_t owner) {
+  struct stat status = {};
+  return lstat(path.c_str(), &status) == 0 && S_ISDIR(status.st_mode) && status.st_uid == owner;
+}
+
+// Anybody can learn these names, and be first to make a folder or a link there. Some file systems
+// show all that a user makes as another's, and then the working folder too.
+bool is_own_folder(const fs::path& path, const wire::Launch& launch) {
+  struct stat work = {};
+  return is_folder_of(path, geteuid()) ||
+         (format::has_appeared(path) && stat(launch.folder().c_str(), &work) == 0 &&
+          is_folder_of(path, work.st_uid));
+}
+
+void make_own_folder(const fs::path& path, const wire::Launch& launch) {
+  if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) format::fail_to("create", path);
+  if (!is_own_folder(path, launch))
+    throw Error("cannot make a folder of its own at {}", path.string());
+}
+
+// Another user's rows may be given, but not slipped in beside one's own. Those that are still being
+// written have a dot in front.
+std::vector<fs::path> hosts_in(std::vector<fs::path> folders) {
+  const auto is_own = [](const fs::path& rows) { return is_folder_of(rows / ".", geteuid()); };
+  if (std::ranges::any_of(folders, is_own)) std::erase_if(folders, std::not_fn(is_own));
   std::vector<fs::path> hosts;
   for (const fs::path& rows : folders) {
     std::error_code absent;
@@ -35,9 +61,9 @@ std::vector<fs::path> hosts_in(const std::vector<fs::path>& folders) {
 
 void keep_in(const fs::path& rows, const wire::Launch& launch, const std::string& host,
              const fs::path& rings) {
-  if (fs::exists(rows / host)) return;  // From before this host's supervisor restarted.
   fs::create_directories(rows.parent_path());
-  mkdir(rows.c_str(), S_IRWXU);
+  make_own_folder(rows, launch);
+  if (fs::exists(rows / host)) return;  // From before this host's supervisor restarted.
   const fs::path draft = rows / ('.' + host);
   fs::remove_all(draft);
   try {
@@ -69,19 +95,15 @@ std::string read_identity(const fs::path& host) {
   return identity;
 }
 
-std::vector<fs::path> rings_in(const fs::path& host) {
-  std::vector<fs::path> rings;
-  std::error_code discarded;
-  for (const fs::directory_entry& entry : fs::directory_iterator(host, discarded)) {
-    if (entry.path().extension() == ".ring") rings.push_back(entry);
+// An agent finds only those that the index lists.
+std::vector<IndexEntry> rings_in(const fs::path& host) {
+  std::vector<IndexEntry> rings;
+  std::ifstream index(host / kIndexName, std::ios::binary);
+  for (IndexEntry entry{}; index.read(reinterpret_cast<char*>(&entry), sizeof entry);) {
+    std::error_code discarded;
+    if (fs::exists(host / ring_file_name(entry.rank).data(), discarded)) rings.push_back(entry);
   }
   return rings;
-}
-
-uint32_t ranks_of_launch(const fs::path& host) {
-  IndexEntry first{};
-  std::ifstream(host / kIndexName).read(reinterpret_cast<char*>(&first), sizeof first);
-  return first.ranks;
 }
 
 }  // namespace
@@ -94,14 +116,16 @@ std::vector<fs::path> rows_folders_of(const wire::Launch& launch) {
   return {beside / name, spare / name};
 }
 
+std::vector<fs::path> own_rows_folders_of(const wire::Launch& launch) {
+  std::vector<fs::path> folders = rows_folders_of(launch);
+  if (!is_own_folder(launch.spare_folder(), launch)) folders.pop_back();
+  std::erase_if(folders, [&](const fs::path& rows) { return !is_own_folder(rows, launch); });
+  return folders;
+}
+
 fs::path make_spare_folder(const wire::Launch& launch) {
-  const char* const path = launch.spare_folder().c_str();
-  struct stat status = {};
-  mkdir(path, S_IRWXU);
-  if (lstat(path, &status) != 0 || !S_ISDIR(status.st_mode) || status.st_uid != geteuid()) {
-    throw Error("cannot make a folder of its own at {}", path);
-  }
-  return path;
+  make_own_folder(launch.spare_folder(), launch);
+  return launch.spare_folder();
 }
 
 std::string keep_rows_on_disk(const wire::Launch& launch, const std::string& host,
@@ -119,39 +143,41 @@ std::string keep_rows_on_disk(const wire::Launch& launch, const std::string& hos
 
 void discard_kept_rows(const wire::Launch& launch, const std::string& host) {
   std::error_code ignored;
-  for (const fs::path& rows : rows_folders_of(launch)) {
+  for (const fs::path& rows : own_rows_folders_of(launch)) {
     fs::remove_all(rows / host, ignored);
     fs::remove(rows, ignored);  // Only once it is empty, like the next.
   }
-  fs::remove(launch.spare_folder(), ignored);
+  rmdir(launch.spare_folder().c_str());
 }
 
 // A rank counts once, though its rows may be given twice.
 size_t count_kept_rings(const std::vector<fs::path>& rows) {
-  std::set<fs::path> names;
+  std::set<uint32_t> seen;
   for (const fs::path& host : hosts_in(rows)) {
-    for (const fs::path& ring : rings_in(host)) names.insert(ring.filename());
+    for (const IndexEntry& ring : rings_in(host)) seen.insert(ring.rank);
   }
-  return names.size();
+  return seen.size();
 }
 
+// Earlier releases did not sync the identity and the settings, so some hosts' may be empty.
 KeptRows::KeptRows(const std::vector<fs::path>& rows) {
-  std::set<fs::path> names;
+  std::set<uint32_t> seen;
+  fs::path identified;
   for (const fs::path& host : hosts_in(rows)) {
-    if (hosts.empty()) {
-      identity = read_identity(host);
-      settings = read_settings(host);
-    } else if (read_identity(host) != identity) {
-      throw Error("{} and {} hold the rows of different runs", hosts[0].string(), host.string());
+    if (settings.empty()) settings = read_settings(host);
+    if (const std::string found = read_identity(host); identity.empty()) {
+      identity = found;
+      identified = host;
+    } else if (!found.empty() && found != identity) {
+      throw Error("{} and {} hold the rows of different runs", identified.string(), host.string());
     }
-    ranks = std::max(ranks, ranks_of_launch(host));
-    for (const fs::path& ring : rings_in(host)) {
-      names.insert(ring.filename());
-      const Released freed = released_from(ring);
+    for (const IndexEntry& ring : rings_in(host)) {
+      seen.insert(ring.rank);
+      ranks = std::max(ranks, ring.ranks);
+      const Released freed = released_from(host / ring_file_name(ring.rank).data());
       released = {released.anything || freed.anything, std::max(released.steps, freed.steps)};
     }
-    if (hosts.empty() || names.size() > rings) hosts.push_back(host);
-    rings = names.size();
+    if (std::exchange(rings, seen.size()) < seen.size()) hosts.push_back(host);
   }
 }
 

@@ -16,6 +16,8 @@ namespace laggard::launch {
 // Where rows may be kept, each host's in a folder of its name: beside the trace, because the
 // working folder may be what has failed, or else in the launch's spare folder. It touches no disk.
 std::vector<std::filesystem::path> rows_folders_of(const wire::Launch& launch);
+// Those of them that exist, and are neither links nor another user's.
+std::vector<std::filesystem::path> own_rows_folders_of(const wire::Launch& launch);
 std::filesystem::path make_spare_folder(const wire::Launch& launch);
 
 // Returns why the rows are in the spare folder, or nothing if they are beside the trace.

@@ -99,7 +99,7 @@ class TraceWriter {
       }
     }
     const bool had_stores = !cluster_.stores.empty();  // A launch that was rescued had none.
-    completed_ = complete_run({.rows = rows_folders_of(launch_),
+    completed_ = complete_run({.rows = own_rows_folders_of(launch_),
                                .run = launch_.run(),
                                .identity = launch_.identity(),
                                .folders = store_folders_of(launch_),

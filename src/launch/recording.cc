@@ -122,7 +122,9 @@ void claim_run(RecordingOptions& options, bool must_record) {
   cluster.run = options.run;
   if (reserve_name(cluster, must_record) == store::Reservation::kUnanswered && must_record) {
     options.cluster.reset();
-    return say("two of the given stores do not answer, so this run gets stores of its own");
+    return say(
+        "two of the given stores do not answer or take no more runs, so this run gets stores of "
+        "its own");
   }
   if (cluster.run != options.run)
     say("the name {} is taken; using {} instead", options.run, cluster.run);

@@ -25,7 +25,12 @@ class HealthCheck : public net::Node {
     if (!message || !message->has_report()) return;
     const Gossip& holdings = message->report().holdings();
     if (!is_well_formed(holdings.index(), holdings.members())) return;
+    const Directory before = directory_;
     directory_.learn(holdings.members());
+    // At once, or the others would seem to be behind it.
+    for (uint32_t store = 0; store < kStores; ++store) {
+      if (directory_.address(store) != before.address(store)) ask(store);
+    }
     reports_[holdings.index()] = message->report();
     if (awaits_root(holdings.index())) ask_at_ = std::min(ask_at_, io_.now() + kAskAfterDoubt);
   }
@@ -33,14 +38,9 @@ class HealthCheck : public net::Node {
   void on_tick() override {
     if (io_.now() < ask_at_) return;
     ask_at_ = io_.now() + kAskInterval;
-    Message message;
-    message.mutable_report_request();
     for (uint32_t store = 0; store < kStores; ++store) {
-      const net::Address& address = directory_.address(store);
-      if ((!report(store) || awaits_root(store)) &&
-          io_.receiving_at(address) < io_.now() - kPatience) {
-        send(io_, address, message);
-      }
+      const bool is_arriving = io_.receiving_at(directory_.address(store)) >= io_.now() - kPatience;
+      if ((!report(store) || awaits_root(store)) && !is_arriving) ask(store);
     }
   }
 
@@ -65,6 +65,12 @@ class HealthCheck : public net::Node {
   const Directory& directory() const { return directory_; }
 
  private:
+  void ask(uint32_t store) {
+    Message message;
+    message.mutable_report_request();
+    send(io_, directory_.address(store), message);
+  }
+
   bool awaits_root(uint32_t store) const {
     return roots_ == Roots::kChecked && report(store) &&
            io_.now() < began_at_ + kDoubtTime + kPatience &&

@@ -24,10 +24,14 @@ std::optional<std::string> identity_in(const RunFiles& files) {
   return std::nullopt;
 }
 
+// A roster, and how far its log may be committed if a damaged slot hides the latest state.
+using Witness = std::pair<Roster, uint64_t>;
+
 // A folder is an old one if another knows of a later start or a replacement of its store.
-size_t count_current(const std::vector<Roster>& witnesses, const std::vector<Roster>& all) {
+size_t count_current(const std::vector<Witness>& witnesses, const std::vector<Roster>& all) {
   std::set<uint32_t> current;
-  for (const Roster& witness : witnesses) {
+  for (const Witness& entry : witnesses) {
+    const Roster& witness = entry.first;
     const uint32_t index = witness.index();
     const auto knows_later = [&](const Roster& other) {
       return is_later(other.members(index), witness.members(index));
@@ -76,7 +80,8 @@ void Remains::look_in_folders(const std::string& run, const std::string& identit
   require_run_name(run);
   run_ = run;
   identity_ = identity;
-  std::vector<Roster> rosters, witnesses;
+  std::vector<Roster> rosters;
+  std::vector<Witness> witnesses;
   std::set<std::string> identities;
   for (const auto& disk : disks_) {
     RunFiles files(*disk, run);
@@ -88,13 +93,15 @@ void Remains::look_in_folders(const std::string& run, const std::string& identit
       if (!is_wanted(*found)) continue;
       identities.insert(*found);
     }
-    if (roster && roster->recovered() && !loaded.salvaged) witnesses.push_back(*roster);
+    if (roster && roster->recovered() && !loaded.salvaged)
+      witnesses.emplace_back(*roster, files.state_is_whole() ? 0 : files.log_bytes());
     if (committed.records() > furthest_.records()) furthest_ = committed;
     lost_disks_ |= loaded.state.may_lack_records();
     copies_.push_back({files, committed});
   }
   if (identities.size() > 1)
     throw Error("these folders hold different runs that are both named {}", run);
+  std::erase_if(witnesses, [&](const Witness& entry) { return entry.second > furthest_.bytes(); });
   has_two_witnesses_ = count_current(witnesses, rosters) >= 2;
 }
 

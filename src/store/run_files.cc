@@ -188,7 +188,27 @@ uint64_t RunFiles::span_of_records(uint64_t offset, uint64_t end, uint64_t most_
 }
 
 std::string RunFiles::read_records(uint64_t offset, uint64_t end, uint64_t most_bytes) const {
-  return disk_.read(log_, offset, span_of_records(offset, end, most_bytes));
+  try {
+    return disk_.read(log_, offset, span_of_records(offset, end, most_bytes));
+  } catch (const format::DiskFault&) {
+    return read_up_to_fault(offset, std::min(end, offset + std::max<uint64_t>(most_bytes, 1)));
+  }
+}
+
+// So that a bad sector costs only the record that lies on it.
+std::string RunFiles::read_up_to_fault(uint64_t offset, uint64_t end) const {
+  std::string records;
+  try {
+    for (uint64_t at = offset; at < end;) {
+      const auto header = header_at(at);
+      if (!header) break;
+      records += disk_.read(log_, at, header->record_bytes());
+      at += header->record_bytes();
+    }
+  } catch (const format::DiskFault&) {
+    if (records.empty()) throw;
+  }
+  return records;
 }
 
 std::string RunFiles::read_heads(uint64_t offset, uint64_t end, uint64_t most_bytes) const {

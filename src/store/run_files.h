@@ -42,6 +42,7 @@ class RunFiles {
   std::string read_records(uint64_t offset, uint64_t end, uint64_t most_bytes) const;
   std::optional<format::RecordHeader> header_at(uint64_t offset) const;
   void evict(uint64_t offset, uint64_t bytes) const { disk_.evict(log_, offset, bytes); }
+  uint64_t log_bytes() const { return disk_.size(log_); }
   bool state_is_whole() const { return state_.is_whole(); }
 
  private:
@@ -55,6 +56,7 @@ class RunFiles {
   bool holds(uint64_t offset, std::string_view record) const;
   Salvage salvage(uint64_t log_bytes) const;
   uint64_t span_of_records(uint64_t offset, uint64_t end, uint64_t most_bytes) const;
+  std::string read_up_to_fault(uint64_t offset, uint64_t end) const;
   std::string read_heads(uint64_t offset, uint64_t end, uint64_t most_bytes) const;
 
   Disk& disk_;

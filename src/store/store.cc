@@ -51,6 +51,18 @@ bool Store::recovered() const {
          std::ranges::all_of(replicas_, [](const auto& entry) { return entry.second.recovered(); });
 }
 
+std::string Store::why_it_takes_no_more() const {
+  if (replicas_.size() < kMaxRuns) return {};
+  const size_t runs = std::ranges::count_if(
+      replicas_, [](const auto& entry) { return entry.second.state().committed().records() > 0; });
+  if (runs >= kMaxRuns) return fmt::format("it holds {} runs and takes no more", runs);
+  if (replicas_.size() < kMaxNames) return {};
+  return fmt::format(
+      "jobs that recorded nothing have reserved {} names, and it takes no more until their state "
+      "files, which have no log, are removed",
+      replicas_.size() - runs);
+}
+
 void Store::on_message(const net::Address& from, net::Service service, std::string_view bytes) {
   if (service != net::Service::kStore) return;
   std::optional<Message> message = parse(bytes);
@@ -104,7 +116,7 @@ void Store::on_ask(const net::Address& from, Ask& ask) {
   Replica* replica = find(run);
   const bool only_looks = ask.intent() == Ask::LOOK || ask.intent() == Ask::CANVASS;
   const bool changes = !only_looks || ask.chosen().records() > 0;
-  if (!replica && changes && replicas_.size() < kMaxRuns) replica = find_or_add(run);
+  if (!replica && changes && why_it_takes_no_more().empty()) replica = find_or_add(run);
   const bool was_writing = replica && replica->writing();
   if (replica) {
     replica->learn_chosen(ask.chosen());
@@ -310,9 +322,7 @@ void Store::on_report_request(const net::Address& from) {
         "a peer has another run called {}; if that lasts, move the older one's files away", run));
   }
   if (report.problem().empty() && membership_.has_lost_both_peers()) report.set_problem(kLostPeers);
-  if (report.problem().empty() && replicas_.size() >= kMaxRuns) {
-    report.set_problem(fmt::format("it holds {} runs and takes no more", replicas_.size()));
-  }
+  if (report.problem().empty()) report.set_problem(why_it_takes_no_more());
   report.set_damaged_records(scrubber_.damaged_records());
   report.set_repaired_records(scrubber_.repaired_records());
   send(context_.io, from, message);

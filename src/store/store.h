@@ -15,6 +15,8 @@
 namespace laggard::store {
 
 inline constexpr size_t kMaxRuns = 10'000;
+// With those that jobs have reserved, and have not used or not yet.
+inline constexpr size_t kMaxNames = 3 * kMaxRuns;
 // Reads, copies and scrubbing take at most half, so a save does not queue behind them.
 inline constexpr unsigned kStoreThreads = 16;
 
@@ -53,6 +55,7 @@ class Store : public net::Node {
   Replica* find_or_add(const std::string& run);
   bool ready(const Replica* replica) const;
   bool recovered() const;
+  std::string why_it_takes_no_more() const;
 
   void on_ask(const net::Address& from, Ask& ask);
   void on_read(const net::Address& from, Read read);
