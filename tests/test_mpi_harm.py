@@ -144,13 +144,15 @@ def test_open_mpis_list_of_variables_is_kept_wherever_it_is_set(tmp_path, where)
     ("mpich", []),
     ("mpich", ["-genv", "LD_PRELOAD", "{}"]),
     ("openmpi", ["-x", "LD_PRELOAD={}"]),
+    ("openmpi", ["--tune", "tune"]),
     ("mpich", ["./job"]),
-], ids=["inherited", "genv", "x", "put first by a script"])
+], ids=["inherited", "genv", "x", "tune", "put first by a script"])
 def test_a_sites_tool_works_beside_us(tmp_path, mpi, words):
     tool = build(tmp_path, f"mpicc.{mpi}", PROGRAMS / "site_tool.c", "-shared", "-fPIC")
     waits = build(tmp_path, f"mpicc.{mpi}", PROGRAMS / "waits.c")
     (tmp_path / "job").write_text(f'#!/bin/sh\nLD_PRELOAD={tool}:$LD_PRELOAD exec "$@"\n')
     (tmp_path / "job").chmod(0o755)
+    (tmp_path / "tune").write_text(f"-x LD_PRELOAD={tool}\n")
     command = [*MPIRUN[mpi], "-n", 3, *(word.format(tool) for word in words), waits]
     check_waits(Trace(tmp_path / "t.lag", command, LD_PRELOAD="" if words else str(tool)))
     assert (tmp_path / "tool.log").read_text() == "5\n" * 3

@@ -2,11 +2,15 @@
 #include "launch/host/host.h"
 
 #include "cli/command.h"
+#include "launch/process/shell_words.h"
 
 namespace laggard::cli {
 namespace {
 
-int run(const launch::HostOptions& options) {
+int run(const launch::HostOptions& given) {
+  launch::HostOptions options = given;
+  options.secret_file = launch::from_word_without_quotes(given.secret_file);
+  options.logs = launch::from_word_without_quotes(given.logs);
   launch::serve_host(options);
   return 0;
 }
@@ -24,7 +28,7 @@ void define(CLI::App& app, launch::HostOptions& options) {
   add_value(app, "--interface", "NAME", options.interface, "The network between hosts");
   add_value(app, "--ports", "A-B", options.ports, "The ports to listen on");
   app.add_flag("--revive", options.revive, "Exit at once unless this host has lost its supervisor");
-  app.footer("`laggard run` starts this on each host of a job.");
+  app.footer("`laggard run` starts this on each host of a job. In paths, %20 is a space.");
 }
 
 const Command kHost(Topic::kOperate, "host", "Keep one host's roles running, for `run`", define,

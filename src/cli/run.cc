@@ -70,7 +70,8 @@ launch::Variables variables_for(const Flags& flags, launch::Arguments& command) 
     variables["ASAN_OPTIONS"] = "verify_asan_link_order=0:" + launch::variable("ASAN_OPTIONS");
   }
   if (flags.kokkos) {
-    const std::string others = launch::variable("KOKKOS_TOOLS_LIBS");
+    const std::string others = launch::variable(
+        launch::is_set("KOKKOS_TOOLS_LIBS") ? "KOKKOS_TOOLS_LIBS" : "KOKKOS_PROFILE_LIBRARY");
     variables["KOKKOS_TOOLS_LIBS"] =
         others + (others.empty() ? "" : ";") + own_library("liblaggard_kokkos.so");
     // Debian 12's Kokkos knows only this name. Later ones accept it if both agree.

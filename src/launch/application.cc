@@ -67,7 +67,7 @@ Prepared prepare(ApplicationOptions& options, std::optional<ReservedPort>& port)
   options.variables["LAGGARD_RINGS"] = tracer.host.rings;
   options.variables["LAGGARD_LAUNCHES"] = std::string("1");
   add_users_settings(options.variables);
-  pass_to_ranks(launcher, options.command, options.variables);
+  pass_to_ranks(launcher, options.command, options.variables, prepared.folder.path);
   return prepared;
 }
 

@@ -96,10 +96,12 @@ constexpr int kLauncherStops = SIGQUIT;
 }  // namespace
 
 std::vector<std::string> host_command(const HostOptions& options) {
-  Arguments command = {this_program(),      "host",          "--join",
-                       options.coordinator, "--secret-file", options.secret_file,
-                       "--rings",           options.rings,   "--logs",
-                       options.logs};
+  // A launcher such as ssh hands these to a shell, and others do not.
+  Arguments command = {this_program(),  "host",
+                       "--join",        options.coordinator,
+                       "--secret-file", without_quotes(options.secret_file),
+                       "--rings",       options.rings,
+                       "--logs",        without_quotes(options.logs)};
   if (!options.interface.empty()) command = join(command, {"--interface", options.interface});
   return options.ports.empty() ? command : join(command, {"--ports", options.ports});
 }

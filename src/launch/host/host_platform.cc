@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "launch/host/launch_files.h"
 #include "launch/kept_rows.h"
 #include "launch/outcome.h"
 #include "launch/process/console.h"
@@ -38,23 +39,6 @@ std::vector<net::Address> addresses_of(const wire::Launch& launch) {
     append(addresses, mapped(*places, &wire::Place::address));
   }
   return addresses;
-}
-
-// A ring's name stays, so that no later launch takes the folder for its own. It is replaced and not
-// cut short, which would kill any process that has it mapped after all.
-void free_ring_folder(const fs::path& folder, bool is_first) {
-  std::error_code ignored;
-  std::vector<fs::path> rings;
-  for (const fs::directory_entry& entry : fs::directory_iterator(folder, ignored)) {
-    if (entry.path().extension() == ".ring") rings.push_back(entry);
-    // Every launch's path files begin in the first folder, so there they may be a later one's.
-    if (!is_first && entry.path().filename().string().starts_with("paths-"))
-      fs::remove(entry, ignored);
-  }
-  const fs::path empty = folder / "empty";
-  for (const fs::path& ring : rings) {
-    if (std::ofstream{empty}.is_open()) fs::rename(empty, ring, ignored);
-  }
 }
 
 }  // namespace
@@ -250,16 +234,20 @@ void HostPlatform::keep_rows(const wire::Launch& launch, uint32_t ring_set,
                              std::function<void()> done) {
   const fs::path folder = ring_sets_.at(ring_set).folder;
   const auto detour = std::make_shared<std::string>();
-  in_background([=, host = host_] { *detour = keep_rows_on_disk(launch, host, folder); },
-                [=, this, done = std::move(done)](const std::string& failure) {
-                  ring_sets_.at(ring_set).has_kept_rows = true;
-                  if (!detour->empty()) complain(*detour);
-                  if (!failure.empty()) {
-                    rings_->leave_behind();
-                    complain(fmt::format("the last rows stay in {}: {}", folder.string(), failure));
-                  }
-                  done();
-                });
+  in_background(
+      [=, host = host_, first = rings_->path()] {
+        gather_path_files(first, folder);
+        *detour = keep_rows_on_disk(launch, host, folder);
+      },
+      [=, this, done = std::move(done)](const std::string& failure) {
+        ring_sets_.at(ring_set).has_kept_rows = true;
+        if (!detour->empty()) complain(*detour);
+        if (!failure.empty()) {
+          rings_->leave_behind();
+          complain(fmt::format("the last rows stay in {}: {}", folder.string(), failure));
+        }
+        done();
+      });
 }
 
 void HostPlatform::write_trace(const wire::Launch& launch,
@@ -295,7 +283,7 @@ void HostPlatform::tidy(const wire::Launch& launch, std::optional<uint32_t> ring
     RingSet& set = ring_sets_.at(*ring_set);
     has_kept_rows = set.has_kept_rows;
     set.finder.reset();
-    if (set.running.empty()) free_ring_folder(set.folder, *ring_set == 0);
+    if (set.running.empty()) free_launch_files(rings_->path(), set.folder);
   }
   // Hosts that share no disk must each see to their own.
   const bool has_store =

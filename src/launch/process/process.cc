@@ -12,7 +12,6 @@
 #include <csignal>
 #include <cstring>
 #include <fstream>
-#include <sstream>
 #include <utility>
 
 #include "launch/process/console.h"
@@ -211,8 +210,7 @@ std::string output_of(const Arguments& command) {
 std::filesystem::path find_program(const std::string& name) {
   std::error_code none;
   if (name.find('/') != std::string::npos) return std::filesystem::canonical(name, none);
-  std::istringstream folders(variable("PATH"));
-  for (std::string folder; std::getline(folders, folder, ':');) {
+  for (const std::string& folder : split_at(variable("PATH"), ':')) {
     const std::filesystem::path path = std::filesystem::path(folder) / name;
     if (access(path.c_str(), X_OK) == 0) return std::filesystem::canonical(path, none);
   }

@@ -14,6 +14,11 @@ size_t count_values(const std::string& name, const std::string& next_word,
 
 }  // namespace
 
+void LauncherOption::set_value(Arguments& command, const std::string& changed) const {
+  std::string& word = command[first_word + words.size() - 1];
+  word.replace(word.size() - value.size(), value.size(), changed);
+}
+
 std::vector<LauncherOption> launcher_options(const Arguments& command, const OptionSyntax& syntax) {
   std::vector<LauncherOption> options;
   for (auto word = command.begin() + 1; word < command.end();) {
@@ -28,6 +33,7 @@ std::vector<LauncherOption> launcher_options(const Arguments& command, const Opt
     LauncherOption& option = options.emplace_back();
     option.name = spelled.substr(0, name_end);
     option.first_word = word - command.begin();
+    option.program = std::count(command.begin(), word, ":");
 
     auto next = word + 1;
     if (name_end < spelled.size()) {

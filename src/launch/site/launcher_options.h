@@ -2,6 +2,7 @@
 // ...]`, and never a program's, which may have a -f or -H of its own. Pure functions.
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -20,7 +21,12 @@ struct LauncherOption {
   std::string name;   // Without dashes.
   std::string value;  // The first.
   size_t first_word = 0;
+  size_t program = 0;  // How many colons come before it.
   Arguments words;
+
+  bool is_one_of(const Arguments& names) const { return std::ranges::count(names, name) > 0; }
+  // In the command that it was found in. It must have one value.
+  void set_value(Arguments& command, const std::string& changed) const;
 };
 
 std::vector<LauncherOption> launcher_options(const Arguments& command, const OptionSyntax& syntax);

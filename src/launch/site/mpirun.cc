@@ -4,14 +4,12 @@
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
-#include <boost/range/adaptor/map.hpp>
 #include <cstdlib>
 #include <fstream>
-#include <regex>
 #include <set>
-#include <sstream>
 
 #include "launch/site/launcher_options.h"
+#include "launch/site/open_mpi.h"
 
 namespace laggard::launch {
 namespace {
@@ -26,12 +24,7 @@ struct Dialect {
 };
 
 Dialect open_mpi(const Arguments& recovery) {
-  return {.syntax = {.switches = {"allow-run-as-root", "display-allocation", "display-map",
-                                  "enable-recovery", "merge-stderr-to-stdout", "nolocal",
-                                  "noprefix", "oversubscribe", "pernode", "q", "quiet",
-                                  "report-bindings", "tag-output", "timestamp-output",
-                                  "use-hwthread-cpus", "v", "verbose"},
-                     .with_two_values = {"gmca", "gpmixmca", "mca", "pmixmca", "prtemca"}},
+  return {.syntax = open_mpi_syntax(),
           .naming_hosts = {"H", "default-hostfile", "host", "hostfile", "machinefile"},
           .reaching_hosts = {"allow-run-as-root", "gmca", "launch-agent", "mca", "nolocal",
                              "prefix", "prtemca", "x"},
@@ -70,10 +63,6 @@ Dialect dialect_of(Launcher launcher) {
   return open_mpi({"--enable-recovery"});
 }
 
-bool is_one_of(const LauncherOption& option, const Arguments& names) {
-  return std::ranges::count(names, option.name) > 0;
-}
-
 // Such as OMPI_MCA_orte_default_hostfile, prte_default_dash_host and I_MPI_HYDRA_HOST_FILE.
 bool is_setting_for_hosts(const std::string& name) {
   return name.ends_with("te_default_hostfile") || name.ends_with("te_default_dash_host") ||
@@ -84,8 +73,7 @@ bool is_setting_for_hosts(const std::string& name) {
 std::set<std::string> hosts_of_pals(const std::vector<LauncherOption>& options) {
   std::set<std::string> hosts;
   const auto add_list = [&](const std::string& list) {
-    std::istringstream text(list);
-    for (std::string host; std::getline(text, host, ',');) hosts.insert(host);
+    for (const std::string& host : split_at(list, ',')) hosts.insert(host);
   };
   const auto add_file = [&](const std::string& path) {
     std::ifstream file(path);
@@ -94,8 +82,8 @@ std::set<std::string> hosts_of_pals(const std::vector<LauncherOption>& options) 
     }
   };
   for (const LauncherOption& option : options) {
-    if (is_one_of(option, {"host", "hostlist", "hosts"})) add_list(option.value);
-    if (is_one_of(option, {"f", "hostfile"})) add_file(option.value);
+    if (option.is_one_of({"host", "hostlist", "hosts"})) add_list(option.value);
+    if (option.is_one_of({"f", "hostfile"})) add_file(option.value);
   }
   if (hosts.empty()) add_list(variable("PALS_HOSTLIST"));
   if (hosts.empty()) add_file(variable("PALS_HOSTFILE"));
@@ -108,79 +96,21 @@ int count_ranks(const Arguments& command, const std::vector<LauncherOption>& opt
   int ranks = 0;
   int programs = 0;
   for (const LauncherOption& option : options) {
-    if (!is_one_of(option, {"n", "np"})) continue;
+    if (!option.is_one_of({"n", "np"})) continue;
     ranks += std::atoi(option.value.c_str());
     ++programs;
   }
   return programs == std::ranges::count(command, ":") + 1 ? ranks : 0;
 }
 
-constexpr const char* kList = "mca_base_env_list";
-
-// The variables that Open MPI is set to pass on, and what separates them.
-struct PassedOn {
-  std::string list;
-  std::string separator = ";";
-};
-
-// The setting may be in a file of the site's, the user's or the command's, so Open MPI is asked.
-PassedOn ask_open_mpi(const std::string& mpirun, const std::vector<LauncherOption>& options) {
-  // It takes a quarter of a second to load its components, and these settings are not theirs.
-  Arguments question = {"env", "OMPI_MCA_mca_base_component_disable_dlopen=1"};
+// Intel MPI takes a -host for each program.
+Arguments hosts_of_hydras_programs(const std::vector<LauncherOption>& options) {
+  std::set<std::string> hosts;
   for (const LauncherOption& option : options) {
-    if (is_one_of(option, {"gmca", "mca"}) && option.words.size() == 3) {
-      question.push_back(fmt::format("OMPI_MCA_{}={}", option.value, option.words.back()));
-    } else if (is_one_of(option, {"am", "tune"})) {
-      question.push_back(fmt::format("OMPI_MCA_mca_base_{}_file_prefix={}",
-                                     option.name == "am" ? "param" : "envar", option.value));
-    }
+    if (option.name == "host") hosts.insert(option.value);
   }
-  const std::filesystem::path beside = find_program(mpirun).replace_filename("ompi_info");
-  question = join(question, {find_program(beside).empty() ? "ompi_info" : beside.string(),
-                             "--parsable", "--level", "9", "--param", "mca", "base"});
-  PassedOn passed = {variable("OMPI_MCA_mca_base_env_list")};
-  std::istringstream answer(output_of(question));
-  // It quotes a value that has a colon.
-  static const std::regex form(R"re(.*:mca_base_env_list(_delimiter)?:value:(?:"(.*:.*)"|(.+)))re");
-  std::smatch parts;
-  for (std::string line; std::getline(answer, line);) {
-    if (std::regex_match(line, parts, form))
-      (parts[1].matched ? passed.separator : passed.list) = parts.str(2) + parts.str(3);
-  }
-  return passed;
-}
-
-// Of the libraries that the command's LD_PRELOAD will have, those that `run` has put in front.
-std::string without_users(const std::string& libraries) {
-  return boost::erase_last_copy(libraries,
-                                is_set("LD_PRELOAD") ? ':' + variable("LD_PRELOAD") : "");
-}
-
-// Open MPI passes on what -x or its list names, and refuses a command that uses both.
-void pass_through_open_mpi(const std::vector<LauncherOption>& options, Arguments& command,
-                           Variables& variables) {
-  const auto names = boost::adaptors::keys(variables);
-  const PassedOn passed = ask_open_mpi(command.front(), options);
-  // Ours come first, since the last mention of a variable counts.
-  const std::string ours =
-      fmt::format("{}{}", fmt::join(names, passed.separator), passed.separator);
-  if (const auto list = std::ranges::find(command, kList); command.end() - list > 1) {
-    list[1].insert(0, ours);
-  } else if (!passed.list.empty()) {
-    const auto preload = variables.find("LD_PRELOAD");
-    variables["OMPI_MCA_mca_base_env_list"] =
-        ours + (preload == variables.end()
-                    ? passed.list
-                    : also_preloading(passed.list, without_users(preload->second)));
-  } else {
-    Arguments changed;
-    for (const std::string& word : command) {
-      changed.push_back(word);
-      if (changed.size() > 1 && word != ":") continue;
-      for (const std::string& name : names) changed = join(std::move(changed), {"-x", name});
-    }
-    command = std::move(changed);
-  }
+  const bool several = std::ranges::count(options, "host", &LauncherOption::name) > 1;
+  return several ? Arguments(hosts.begin(), hosts.end()) : Arguments();
 }
 
 }  // namespace
@@ -196,7 +126,9 @@ Launcher kind_of_mpirun(const std::string& program) {
 Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_names_hosts,
                         const Arguments& some) {
   const Dialect dialect = dialect_of(launcher);
-  const std::vector<LauncherOption> options = launcher_options(command, dialect.syntax);
+  const bool is_open_mpi = launcher == Launcher::kOpenMpi || launcher == Launcher::kPrte;
+  const std::vector<LauncherOption> options =
+      is_open_mpi ? open_mpi_options(command) : launcher_options(command, dialect.syntax);
   if (launcher == Launcher::kPals) {
     // It starts a single process unless it is given a count, and does not tell them the count.
     const std::set<std::string> hosts = hosts_of_pals(options);
@@ -206,20 +138,25 @@ Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_na
     return join(join(start, dialect.once_a_host), with_host_count(hosts.size()));
   }
   Arguments words = {command.front()};
-  const bool is_narrowed = launcher != Launcher::kHydra && !some.empty();
-  if (is_narrowed) words = join(words, {"--host", fmt::format("{}", fmt::join(some, ","))});
+  const Arguments listed = !is_open_mpi   ? hosts_of_hydras_programs(options)
+                           : some.empty() ? hosts_of_several_programs(options)
+                                          : some;
+  if (!listed.empty())
+    words =
+        join(words, {is_open_mpi ? "--host" : "-hosts", fmt::format("{}", fmt::join(listed, ","))});
   bool has_hosts = job_names_hosts || std::ranges::any_of(environment(), is_setting_for_hosts,
                                                           &Variables::value_type::first);
   for (const LauncherOption& option : options) {
-    const bool names_hosts = is_one_of(option, dialect.naming_hosts);
-    if ((names_hosts && !is_narrowed) || is_one_of(option, dialect.reaching_hosts))
+    const bool names_hosts = option.is_one_of(dialect.naming_hosts);
+    if ((names_hosts && listed.empty()) || option.is_one_of(dialect.reaching_hosts))
       words = join(words, option.words);
     has_hosts |= names_hosts || is_setting_for_hosts(option.value);
   }
   return has_hosts ? join(words, dialect.once_a_host) : Arguments();
 }
 
-void pass_through_mpirun(Launcher launcher, Arguments& command, Variables& variables) {
+void pass_through_mpirun(Launcher launcher, Arguments& command, Variables& variables,
+                         const std::filesystem::path& folder) {
   const std::vector<LauncherOption> options =
       launcher_options(command, dialect_of(launcher).syntax);
   if (launcher == Launcher::kPals || launcher == Launcher::kPrte) {
@@ -228,11 +165,11 @@ void pass_through_mpirun(Launcher launcher, Arguments& command, Variables& varia
     if (ranks > 0) variables.emplace("LAGGARD_RANKS", std::to_string(ranks));
   }
   if (launcher == Launcher::kOpenMpi || launcher == Launcher::kPrte) {
-    return pass_through_open_mpi(options, command, variables);
+    return pass_through_open_mpi(command, variables, folder);
   }
   // The others pass on everything, unless they are told not to.
   const auto restricts = [](const LauncherOption& option) {
-    return is_one_of(option, {"envlist", "envnone", "genvlist", "genvnone"});
+    return option.is_one_of({"envlist", "envnone", "genvlist", "genvnone"});
   };
   if (std::ranges::none_of(options, restricts)) return;
   for (const auto& [name, value] : variables) {

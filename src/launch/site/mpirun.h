@@ -16,6 +16,7 @@ Launcher kind_of_mpirun(const std::string& program);
 Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_names_hosts,
                         const Arguments& some = {});
 
-void pass_through_mpirun(Launcher launcher, Arguments& command, Variables& variables);
+void pass_through_mpirun(Launcher launcher, Arguments& command, Variables& variables,
+                         const std::filesystem::path& folder);
 
 }  // namespace laggard::launch

@@ -93,14 +93,22 @@ uint32_t launched_count() {
   return name == kCountVariables.end() ? 0 : std::atoi(variable(*name).c_str());
 }
 
-std::string also_preloading(const std::string& word, const std::string& libraries) {
-  static const std::regex assignment(R"(\bLD_PRELOAD=(?=\S))");
-  return std::regex_replace(word, assignment, "$&" + libraries + ':');
+std::string own_preloads(const Variables& variables) {
+  const auto all = variables.find("LD_PRELOAD");
+  if (all == variables.end()) return {};
+  const std::string users = variable("LD_PRELOAD");
+  return all->second.substr(0, all->second.size() - (users.empty() ? 0 : users.size() + 1));
 }
 
-void pass_to_ranks(Launcher launcher, Arguments& command, Variables& variables) {
+std::string also_preloading(const std::string& word, const std::string& libraries) {
+  static const std::regex assignment(R"(\bLD_PRELOAD=(?=\S))");
+  return libraries.empty() ? word : std::regex_replace(word, assignment, "$&" + libraries + ':');
+}
+
+void pass_to_ranks(Launcher launcher, Arguments& command, Variables& variables,
+                   const std::filesystem::path& folder) {
   if (is_mpirun(launcher)) {
-    pass_through_mpirun(launcher, command, variables);
+    pass_through_mpirun(launcher, command, variables, folder);
   } else if (in_slurm_job()) {
     pass_through_srun(launcher == Launcher::kSrun, command, variables);
   }

@@ -44,11 +44,15 @@ inline Arguments with_host_count(size_t hosts) {
   return {"env", "LAGGARD_HOST_COUNT=" + std::to_string(hosts)};
 }
 
+// The libraries that `variables` put in front of the user's LD_PRELOAD, if any.
+std::string own_preloads(const Variables& variables);
 // `word` with `libraries` in front of whatever it assigns to LD_PRELOAD.
 std::string also_preloading(const std::string& word, const std::string& libraries);
 
-// Changes either so that `variables` reach the ranks on other hosts.
-void pass_to_ranks(Launcher launcher, Arguments& command, Variables& variables);
+// Changes either so that `variables` reach the ranks on other hosts. It may leave a file in
+// `folder`.
+void pass_to_ranks(Launcher launcher, Arguments& command, Variables& variables,
+                   const std::filesystem::path& folder);
 
 // What to do about ranks that no agent hears, depending on whether agents were started on other
 // hosts.

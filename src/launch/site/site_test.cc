@@ -6,6 +6,7 @@
 #include <iterator>
 #include <sstream>
 
+#include "launch/process/memory_file.h"
 #include "launch/site/slurm.h"
 
 namespace laggard::launch {
@@ -49,7 +50,7 @@ TEST(Site, FindsTheHostsOfEveryProgramOfACoupledRun) {
 TEST(Site, PassesVariablesToEveryProgramOfOpenMpi) {
   Variables variables = {{"LAGGARD_RINGS", "r"}};
   Arguments command = words("mpirun -n 2 ./ocean : ./ice");
-  pass_to_ranks(Launcher::kOpenMpi, command, variables);
+  pass_to_ranks(Launcher::kOpenMpi, command, variables, {});
   EXPECT_EQ(shell_line(command), "mpirun -x LAGGARD_RINGS -n 2 ./ocean : -x LAGGARD_RINGS ./ice");
 }
 
@@ -64,7 +65,7 @@ TEST(Site, CountsHostsAndRanksForPals) {
               testing::AllOf(testing::StartsWith("mpiexec -n 2 --hosts a,b --ppn 1"),
                              testing::EndsWith("env LAGGARD_HOST_COUNT=2")));
   Variables variables;
-  pass_to_ranks(Launcher::kPals, command, variables);
+  pass_to_ranks(Launcher::kPals, command, variables, {});
   EXPECT_THAT(shell_line(command), testing::StartsWith("mpiexec --env LAGGARD_RANKS=5 --hosts"));
 }
 
@@ -76,10 +77,39 @@ TEST(Site, AddsToWhatSrunExportsAndLeavesTheProgramsOptionsAlone) {
     return shell_line(command);
   };
   EXPECT_EQ(passed("srun -N3 -l --export=NONE app"), "srun -N3 -l --export=A,B app");
-  EXPECT_EQ(passed("srun -n 2 --export X=1 app"), "srun -n 2 --export X=1,A,B app");
+  EXPECT_EQ(passed("srun -n 2 --export X=1 app"), "srun -n 2 --export A,B,X=1 app");
+  EXPECT_EQ(passed("srun --export=X,none,Y=1 app"), "srun --export=A,B,X app");
+  EXPECT_EQ(passed("srun --export=X=1,all app"), "srun --export=X=1,all app");
   EXPECT_EQ(passed("srun --export=ALL,X=1 app"), "srun --export=ALL,X=1 app");
   EXPECT_EQ(passed("srun -n2 app --export=csv"), "srun -n2 app --export=csv");
   EXPECT_EQ(passed("srun --exact app --export=csv"), "srun --exact app --export=csv");
+}
+
+TEST(Site, LetsSrunsOptionAssignAVariableOfOurs) {
+  Variables variables = {{"A", "1"}, {"B", "2"}};
+  Arguments command = words("srun --export=ALL,A=3 app");
+  pass_through_srun(true, command, variables);
+  EXPECT_EQ(variables, (Variables{{"B", "2"}}));
+}
+
+TEST(Site, JoinsTheHostsOfProgramsThatEachNameTheirOwn) {
+  const MemoryFile ocean("a slots=2\n# none\nb\n"), ice("b\nc\n"),
+      programs("-H e:2 ./ocean\n-H f ./ice\n");
+  EXPECT_THAT(
+      each_host(Launcher::kOpenMpi,
+                fmt::format("mpirun --hostfile {} ./ocean : --hostfile {} ./ice : -H d:4 ./air",
+                            ocean.path().string(), ice.path().string())),
+      testing::StartsWith("mpirun --host a,b,c,d --map-by"));
+  EXPECT_THAT(each_host(Launcher::kOpenMpi, "mpirun --app " + programs.path().string()),
+              testing::StartsWith("mpirun -H e:2 -H f --map-by"));
+  EXPECT_THAT(each_host(Launcher::kHydra, "mpiexec -host a ./ocean : -host b ./ice"),
+              testing::StartsWith("mpiexec -hosts a,b -ppn 1"));
+}
+
+TEST(ShellWords, WritesAnyTextWithoutQuotes) {
+  const std::string text = "/my runs/100%/$é'";
+  EXPECT_EQ(without_quotes(text), "/my%20runs/100%25/%24%c3%a9%27");
+  EXPECT_EQ(from_word_without_quotes(without_quotes(text)), text);
 }
 
 TEST(Site, ReadsSlurmsTimes) {

@@ -1,12 +1,15 @@
 #include "launch/site/slurm.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <array>
-#include <boost/range/adaptor/map.hpp>
+#include <boost/algorithm/string.hpp>
 #include <cstdlib>
 #include <regex>
 
 #include "launch/site/launcher_options.h"
+#include "launch/site/site.h"
 #include "model/error.h"
 
 namespace laggard::launch {
@@ -88,10 +91,41 @@ OptionSyntax srun_syntax() {
           .joins_short_values = true};
 }
 
-// `exported` is a value of srun's --export.
-std::string also_exporting(const std::string& exported, const std::string& names) {
-  if (exported == "ALL" || exported.starts_with("ALL,")) return exported;
-  return exported == "NONE" || exported == "NIL" ? names : exported + "," + names;
+// Of a value of --export. srun reads no further than NONE, in any case of letters.
+Arguments exports_in(const std::string& exported) {
+  Arguments entries = split_at(exported, ',');
+  const auto is_none = [](const std::string& entry) {
+    return boost::iequals(entry, "NONE") || boost::iequals(entry, "NIL");
+  };
+  entries.erase(std::ranges::find_if(entries, is_none), entries.end());
+  return entries;
+}
+
+bool exports_all(const Arguments& entries) {
+  return std::ranges::any_of(entries,
+                             [](const std::string& entry) { return boost::iequals(entry, "ALL"); });
+}
+
+// Ours come first, since the last mention of a variable counts. The ranks do not get the libraries
+// that the user preloads into srun alone.
+std::string also_exporting(const std::string& exported, const Variables& variables) {
+  const Arguments entries = exports_in(exported);
+  if (exports_all(entries)) return exported;
+  Arguments ours;
+  for (const auto& [name, value] : variables) {
+    const bool has_users = name == "LD_PRELOAD" && is_set("LD_PRELOAD");
+    ours.push_back(has_users ? "LD_PRELOAD=" + own_preloads(variables) : name);
+  }
+  return fmt::format("{}", fmt::join(join(ours, entries), ","));
+}
+
+// With ALL, srun's environment overrides what the option assigns. So ours must not be in there.
+void leave_to_option(const std::string& exported, Variables& variables) {
+  const Arguments entries = exports_in(exported);
+  for (const std::string& entry : entries) {
+    const std::string name = entry.substr(0, entry.find('='));
+    if (exports_all(entries) && name != entry && !is_set(name.c_str())) variables.erase(name);
+  }
 }
 
 // `field` is one of squeue's formats.
@@ -119,16 +153,16 @@ Arguments slurm_side_step() {
 }
 
 void pass_through_srun(bool command_is_srun, Arguments& command, Variables& variables) {
-  const std::string names = fmt::format("{}", fmt::join(boost::adaptors::keys(variables), ","));
+  const Variables ours = variables;
   for (const char* name : {"SLURM_EXPORT_ENV", "SRUN_EXPORT_ENV"}) {
-    const std::string exported = variable(name);
-    if (!exported.empty()) variables[name] = also_exporting(exported, names);
+    if (is_set(name))
+      variables[name] = also_exporting(also_preloading(variable(name), own_preloads(ours)), ours);
   }
   if (!command_is_srun) return;
   for (const LauncherOption& option : launcher_options(command, srun_syntax())) {
     if (option.name != "export") continue;
-    std::string& word = command[option.first_word + option.words.size() - 1];
-    word = word.substr(0, word.size() - option.value.size()) + also_exporting(option.value, names);
+    option.set_value(command, also_exporting(option.value, ours));
+    leave_to_option(option.value, variables);
   }
 }
 

@@ -1,0 +1,89 @@
+#include "launch/host/launch_files.h"
+
+#include <fstream>
+#include <set>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "model/sequences.h"
+#include "paths/layout.h"
+#include "recorder/library/layout.h"
+
+namespace laggard::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kNameBytes = sizeof paths::kPathFileTemplate - 1;
+
+std::vector<fs::path> files_in(const fs::path& folder) {
+  std::vector<fs::path> files;
+  std::error_code ignored;
+  for (fs::directory_iterator entry(folder, ignored), end; entry != end; entry.increment(ignored))
+    files.push_back(entry->path());
+  return files;
+}
+
+bool is_ring(const fs::path& file) { return file.extension() == ".ring"; }
+
+// Or a note on one, whose name begins with that file's.
+bool is_of_path_file(const fs::path& file) {
+  return file.filename().string().starts_with("paths-");
+}
+
+auto process_at(const fs::path& file, size_t offset) {
+  ProcessId process;
+  std::ifstream(file, std::ios::binary)
+      .seekg(static_cast<std::streamoff>(offset))
+      .read(reinterpret_cast<char*>(&process), sizeof process);
+  return std::tuple(process.pid_namespace, process.start_ticks, process.pid);
+}
+
+// Those in `first` whose processes have a ring in `folder`.
+std::set<std::string> own_path_files(const fs::path& first, const fs::path& folder) {
+  std::set<decltype(process_at({}, 0))> processes;
+  for (const fs::path& file : files_in(folder)) {
+    if (is_ring(file)) processes.insert(process_at(file, offsetof(RingShape, process)));
+  }
+  processes.erase({0, 0, 0});
+  std::set<std::string> names;
+  for (const fs::path& file : files_in(first)) {
+    if (is_of_path_file(file) && file.filename().string().size() == kNameBytes &&
+        processes.contains(process_at(file, offsetof(paths::PathFile, process)))) {
+      names.insert(file.filename());
+    }
+  }
+  return names;
+}
+
+std::vector<fs::path> with_notes(const fs::path& folder, const std::set<std::string>& names) {
+  return filtered(files_in(folder), [&](const fs::path& file) {
+    return names.contains(file.filename().string().substr(0, kNameBytes));
+  });
+}
+
+}  // namespace
+
+void gather_path_files(const fs::path& first, const fs::path& folder) {
+  std::error_code is_there;
+  for (const fs::path& file : with_notes(first, own_path_files(first, folder)))
+    fs::create_hard_link(file, folder / file.filename(), is_there);
+}
+
+// A ring's name stays, so that no later launch takes the folder for its own. It is replaced and not
+// cut short, which would kill any process that has it mapped after all.
+void free_launch_files(const fs::path& first, const fs::path& folder) {
+  std::error_code ignored;
+  std::set<std::string> own = own_path_files(first, folder);
+  const fs::path empty = folder / "empty";
+  for (const fs::path& file : files_in(folder)) {
+    if (is_ring(file) && std::ofstream{empty}.is_open()) fs::rename(empty, file, ignored);
+    if (folder == first || !is_of_path_file(file)) continue;
+    own.insert(file.filename());
+    fs::remove(file, ignored);
+  }
+  for (const fs::path& file : with_notes(first, own)) fs::remove(file, ignored);
+}
+
+}  // namespace laggard::launch

@@ -1,0 +1,181 @@
+#include "launch/site/open_mpi.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <boost/range/adaptor/map.hpp>
+#include <fstream>
+#include <iterator>
+#include <map>
+#include <regex>
+#include <set>
+#include <sstream>
+
+#include "launch/site/site.h"
+#include "model/error.h"
+#include "model/sequences.h"
+
+namespace laggard::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kList = "mca_base_env_list";
+
+// The words of each line of a host file or an application file that has any.
+std::vector<Arguments> lines_of(const std::string& path) {
+  std::vector<Arguments> lines;
+  std::error_code shown_by_the_launcher;
+  if (!fs::is_regular_file(path, shown_by_the_launcher)) return lines;  // A pipe is the launcher's.
+  std::ifstream file(path);
+  for (std::string line; std::getline(file, line);) {
+    std::istringstream text(line.substr(0, std::min(line.find('#'), line.find("//"))));
+    const Arguments words{std::istream_iterator<std::string>(text), {}};
+    if (!words.empty()) lines.push_back(words);
+  }
+  return lines;
+}
+
+// As it names them: each is NAME or NAME=VALUE.
+struct PassedOn {
+  std::string list;
+  std::string separator = ";";
+  std::string tuned = {};  // By -x in a file of settings, with semicolons between them.
+};
+
+// The settings may be in a file of the site's, the user's or the command's, so Open MPI is asked.
+PassedOn ask_open_mpi(const std::string& mpirun, const std::vector<LauncherOption>& options) {
+  // It takes a quarter of a second to load its components, and these settings are not theirs.
+  Arguments question = {"env", "OMPI_MCA_mca_base_component_disable_dlopen=1"};
+  for (const LauncherOption& option : options) {
+    if (option.is_one_of({"gmca", "mca"}) && option.words.size() == 3) {
+      question.push_back(fmt::format("OMPI_MCA_{}={}", option.value, option.words.back()));
+    } else if (option.is_one_of({"am", "tune"})) {
+      question.push_back(fmt::format("OMPI_MCA_mca_base_{}_file_prefix={}",
+                                     option.name == "am" ? "param" : "envar", option.value));
+    }
+  }
+  const fs::path beside = find_program(mpirun).replace_filename("ompi_info");
+  question = join(question, {find_program(beside).empty() ? "ompi_info" : beside.string(),
+                             "--parsable", "--internal", "--level", "9", "--param", "mca", "base"});
+  PassedOn passed = {variable("OMPI_MCA_mca_base_env_list")};
+  std::istringstream answer(output_of(question));
+  // It quotes a value that has a colon.
+  static const std::regex form(R"re(.*:mca_base_env_list(\w*):value:(?:"(.*:.*)"|(.+)))re");
+  const std::map<std::string, std::string*> places = {
+      {"", &passed.list}, {"_delimiter", &passed.separator}, {"_internal", &passed.tuned}};
+  std::smatch parts;
+  for (std::string line; std::getline(answer, line);) {
+    if (std::regex_match(line, parts, form) && places.contains(parts[1]))
+      *places.at(parts[1]) = parts.str(2) + parts.str(3);
+  }
+  return passed;
+}
+
+// The command line would override a file of settings, so it repeats what that assigns.
+Arguments exports_of(const Variables& variables, const std::string& tuned) {
+  const Arguments entries = split_at(also_preloading(tuned, own_preloads(variables)), ';');
+  Arguments words;
+  for (const std::string& name : boost::adaptors::keys(variables)) {
+    const auto assigned = std::ranges::find_if(
+        entries, [&](const std::string& entry) { return entry.starts_with(name + '='); });
+    words = join(std::move(words), {"-x", assigned != entries.end() ? *assigned : name});
+  }
+  return words;
+}
+
+// Nothing on the command line reaches the programs in that file.
+void change_application_file(const LauncherOption& option, const Arguments& exports,
+                             const std::string& preloads, const fs::path& copy,
+                             Arguments& command) {
+  const std::vector<Arguments> programs = lines_of(option.value);
+  if (programs.empty()) return;
+  std::ofstream file(copy);
+  for (const Arguments& words : programs)
+    file << also_preloading(fmt::format("{}\n", fmt::join(join(exports, words), " ")), preloads);
+  file.close();
+  if (!file) throw Error("cannot write {}", copy.string());
+  option.set_value(command, copy);
+}
+
+}  // namespace
+
+const OptionSyntax& open_mpi_syntax() {
+  static const OptionSyntax syntax = {
+      .switches = {"allow-run-as-root", "display-allocation", "display-map", "enable-recovery",
+                   "merge-stderr-to-stdout", "nolocal", "noprefix", "oversubscribe", "pernode", "q",
+                   "quiet", "report-bindings", "tag-output", "timestamp-output",
+                   "use-hwthread-cpus", "v", "verbose"},
+      .with_two_values = {"gmca", "gpmixmca", "mca", "pmixmca", "prtemca"}};
+  return syntax;
+}
+
+std::vector<LauncherOption> open_mpi_options(const Arguments& command) {
+  std::vector<LauncherOption> options = launcher_options(command, open_mpi_syntax());
+  const auto application = std::ranges::find(options, "app", &LauncherOption::name);
+  if (application == options.end()) return options;
+  const auto names_hosts = [](const LauncherOption& option) {
+    return option.is_one_of({"H", "host", "hostfile", "machinefile"});
+  };
+  const bool command_names_hosts = std::ranges::any_of(options, names_hosts);
+  size_t program = 0;
+  for (const Arguments& words : lines_of(application->value)) {
+    auto own = filtered(launcher_options(join({""}, words), open_mpi_syntax()), names_hosts);
+    // Open MPI 4 ignores the command's hosts, and starts such a program on this one.
+    if (own.empty() && command_names_hosts)
+      own = launcher_options({"", "-H", "localhost"}, open_mpi_syntax());
+    ++program;
+    for (const LauncherOption& option : own) options.emplace_back(option).program = program;
+  }
+  return options;
+}
+
+Arguments hosts_of_several_programs(const std::vector<LauncherOption>& options) {
+  std::map<size_t, Arguments> listed, in_files;  // By program. A list chooses among a file's.
+  size_t files = 0;
+  for (const LauncherOption& option : options) {
+    if (option.is_one_of({"H", "host"})) {
+      for (const std::string& host : split_at(option.value, ','))
+        listed[option.program].push_back(host.substr(0, host.find(':')));
+    } else if (option.is_one_of({"hostfile", "machinefile"})) {
+      ++files;
+      for (const Arguments& words : lines_of(option.value)) {
+        if (!words.front().starts_with('^')) in_files[option.program].push_back(words.front());
+      }
+    }
+  }
+  listed.merge(in_files);
+  if (files == 0 || (files == 1 && listed.size() == 1)) return {};
+  std::set<std::string> hosts;
+  for (const auto& [program, names] : listed) hosts.insert(names.begin(), names.end());
+  return {hosts.begin(), hosts.end()};
+}
+
+// Open MPI passes on what -x or its list names, and refuses a command that uses both.
+void pass_through_open_mpi(Arguments& command, Variables& variables, const fs::path& folder) {
+  const std::vector<LauncherOption> options = launcher_options(command, open_mpi_syntax());
+  const PassedOn passed = ask_open_mpi(command.front(), options);
+  const std::string preloads = own_preloads(variables);
+  // Ours come first, since the last mention of a variable counts.
+  const std::string ours = fmt::format(
+      "{}{}", fmt::join(boost::adaptors::keys(variables), passed.separator), passed.separator);
+  Arguments exports;
+  if (const auto list = std::ranges::find(command, kList); command.end() - list > 1) {
+    list[1].insert(0, ours);
+  } else if (!passed.list.empty()) {
+    variables["OMPI_MCA_mca_base_env_list"] = ours + also_preloading(passed.list, preloads);
+  } else {
+    exports = exports_of(variables, passed.tuned);
+  }
+  const auto application = std::ranges::find(options, "app", &LauncherOption::name);
+  if (application != options.end())
+    return change_application_file(*application, exports, preloads, folder / "programs", command);
+  Arguments changed;
+  for (const std::string& word : command) {
+    changed.push_back(word);
+    if (changed.size() == 1 || word == ":") changed = join(std::move(changed), exports);
+  }
+  command = std::move(changed);
+}
+
+}  // namespace laggard::launch

@@ -1,0 +1,26 @@
+// What Open MPI's launchers need beyond the others: their settings and their files. Main thread
+// only.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "launch/process/process.h"
+#include "launch/site/launcher_options.h"
+
+namespace laggard::launch {
+
+const OptionSyntax& open_mpi_syntax();
+
+// Those of the command, and of the programs in its application file.
+std::vector<LauncherOption> open_mpi_options(const Arguments& command);
+
+// All hosts of a command whose programs name their own, some in host files, since one program may
+// have only one such file. Empty for any other command.
+Arguments hosts_of_several_programs(const std::vector<LauncherOption>& options);
+
+// It may leave a changed copy of the command's application file in `folder`.
+void pass_through_open_mpi(Arguments& command, Variables& variables,
+                           const std::filesystem::path& folder);
+
+}  // namespace laggard::launch
