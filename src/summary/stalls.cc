@@ -35,12 +35,9 @@ struct Streak {
   double severity = 0;
 };
 
-// Ratio counts besides excess, or noise in large regions would crowd out stalls in small ones.
-double severity_of(const Stall& stall) {
-  const double over =
-      std::min(static_cast<double>(stall.ns) / static_cast<double>(stall.usual_ns + 1) - 1,
-               kMostTellingExcess);
-  return static_cast<double>(stall.excess_ns()) * over * over;
+// A lag in several regions is no kin of the stalls in one of them.
+uint64_t crowd_of(const Stall& stall) {
+  return 2 * (stall.step * kMaxRegions + stall.region) + (stall.elsewhere_ns > 0 ? 1 : 0);
 }
 
 std::vector<Streak> streaks_of(std::vector<Stall>& stalls) {
@@ -51,10 +48,10 @@ std::vector<Streak> streaks_of(std::vector<Stall>& stalls) {
     const Stall* before = streaks.empty() ? nullptr : &streaks.back().stalls.back();
     if (before == nullptr || std::tuple(before->rank, before->region, before->step + 1) !=
                                  std::tie(stall.rank, stall.region, stall.step))
-      streaks.push_back({{&stall, 0}, stall.step * kMaxRegions + stall.region});
+      streaks.push_back({{&stall, 0}, crowd_of(stall)});
     Streak& streak = streaks.back();
     streak.stalls = {streak.stalls.data(), &stall + 1};
-    streak.severity += severity_of(stall);
+    streak.severity += severity_of(stall.ns, stall.usual_ns, stall.excess_ns());
   }
   return streaks;
 }
@@ -91,6 +88,11 @@ bool values_prove(const Stall& stall, const ErrorBounds& bounds, const BlockShap
 int64_t rounded_estimate(double ns) { return estimate_of(estimate_code(static_cast<int64_t>(ns))); }
 
 }  // namespace
+
+double severity_of(double ns, double usual_ns, double excess_ns) {
+  const double over = std::min(ns / (usual_ns + 1) - 1, kMostTellingExcess);
+  return excess_ns * over * over;
+}
 
 bool has_peers(const Tiling& tiling, RankRange tile) {
   return tile.count >= std::min({tiling.ranks, tiling.tile_ranks, kLeastPeers});
@@ -152,14 +154,14 @@ void keep_worst_stalls(const BlockShape& shape, Summary& summary,
       });
     };
     keep(summary.most_stalls, [](auto) { return true; });
-    // Then the lone ones that the default bounds hide, and those that a tight budget's do. The
-    // block's own bounds have no say, so that it keeps the same stalls on any budget.
+    // Then the lone ones that the default bounds hide, and those that a tight budget's do. No
+    // one region's values prove a lag in several. The block's own bounds have no say, so that it keeps the same stalls on any budget.
     const size_t most =
         shape.widened() ? 0 : std::min(kRoomWithLone * summary.most_stalls, kMostStalls);
     for (const ErrorBounds& bounds : {ErrorBounds{}, ErrorBounds{.region_ppm = std::nullopt}}) {
       keep(most, [&](std::span<const Stall> of) {
         return of.size() <= kLongestLone && !std::ranges::binary_search(recurring, of[0]) &&
-               !values_prove(of[0], bounds, shape, summary.windows);
+               (of[0].elsewhere_ns > 0 || !values_prove(of[0], bounds, shape, summary.windows));
       });
     }
     summary.stalls_dropped |= kept.size() < summary.stalls.size();

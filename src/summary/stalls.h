@@ -14,6 +14,9 @@ namespace laggard {
 // The stored form allows this many in a block. stall_limit() is never more.
 inline constexpr uint32_t kMostStalls = 4096;
 
+// Ratio counts besides excess, or noise in large regions would crowd out stalls in small ones.
+double severity_of(double ns, double usual_ns, double excess_ns);
+
 // Whether the tile has enough ranks to tell what the whole run does together. The stalls of one
 // that has not still include such changes.
 bool has_peers(const Tiling& tiling, RankRange tile);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/check.h"
+#include "summary/joint_lags.h"
 #include "summary/line_tallier.h"
 #include "summary/stalls.h"
 
@@ -75,7 +76,9 @@ Summary summarize_tile(const BlockShape& shape, const GridSource& windows) {
     if (!levels[region].empty()) finder.examine(region, levels[region]);
   }
   summary.stalls_dropped = !finder.examined_all();
-  set_stalls(std::move(finder).finish(&work), sheet, shape, windows, summary);
+  std::vector<Excursion> found = std::move(finder).finish(&work);
+  add_joint_lags(sheet, levels, found);
+  set_stalls(found, sheet, shape, windows, summary);
   return summary;
 }
 
