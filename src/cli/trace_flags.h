@@ -37,9 +37,9 @@ class TraceFlags {
 
   // Everything, unless flags narrow it. Throws Error if they name what the trace cannot have.
   query::Selection selection(const query::Trace& trace, bool follows = false) const;
-  bool selects_by_name() const { return !selection_.regions.empty() || !selection_.group.empty(); }
   bool selects() const {
-    return selects_by_name() || !selection_.steps.empty() || !selection_.ranks.empty();
+    return !selection_.regions.empty() || !selection_.group.empty() || !selection_.steps.empty() ||
+           !selection_.ranks.empty();
   }
 
  private:

@@ -66,13 +66,7 @@ void WindowPrinter::print(std::string_view heading,
     });
   }
   query::Trace trace = opened ? *std::move(opened) : flags_.open(flags_.source(flags_.name()));
-  const auto refresh = [&] {
-    trace.refresh();
-    return trace.ended();
-  };
-  // Regions and groups can be checked only once a block has named some.
-  if (follow && flags_.selects_by_name())
-    poll_until(flags_, [&] { return refresh() || trace.block_count() > 0; });
+  if (follow) await_names(trace);
 
   query::Selection selection = flags_.selection(trace, follow);
   if (!json_ && query::count_steps(trace).ticks > 0) {
@@ -81,11 +75,28 @@ void WindowPrinter::print(std::string_view heading,
   if (!json_) write_stdout(heading);
   if (!follow) return print_new(trace, selection, to_text);
   poll_until(flags_, [&] {
-    const bool ended = refresh();
+    trace.refresh();
     // Times turn into steps as those are saved, and later blocks may name more regions.
     selection = flags_.selection(trace, follow);
     print_new(trace, selection, to_text);
-    return ended || printed_steps_ >= selection.steps.end();
+    return trace.ended() || printed_steps_ >= selection.steps.end();
+  });
+}
+
+// Any later block may be the first to name a region or a group.
+void WindowPrinter::await_names(query::Trace& trace) const {
+  bool told = false;
+  poll_until(flags_, [&] {
+    trace.refresh();
+    try {
+      flags_.selection(trace, true);
+    } catch (const query::UnknownName& error) {
+      if (trace.ended()) throw;
+      if (trace.block_count() > 0 && !std::exchange(told, true))
+        fmt::print(stderr, "laggard: {}; waiting for a block that has it\n", error.what());
+      return false;
+    }
+    return true;
   });
 }
 

@@ -29,6 +29,7 @@ class WindowPrinter {
   void print(std::string_view heading, const std::function<std::string(const Batch&)>& to_text);
 
  private:
+  void await_names(query::Trace& trace) const;
   void print_new(const query::Trace& trace, const query::Selection& selection,
                  const std::function<std::string(const Batch&)>& to_text);
 

@@ -21,7 +21,9 @@ std::string_view trimmed(std::string_view cell) {
 }
 
 // RFC 4180, and as people write it: blanks may surround a cell, and a quote that neither opens nor
-// closes one is text. A line ends with LF, CR or both.
+// closes one is text. A line ends with LF, CR or both. Only a cell that is well quoted, in a row
+// that is no comment, may go on over a line's end: a stray quote would otherwise swallow the rows
+// after it.
 class RowParser {
  public:
   explicit RowParser(char delimiter) : delimiter_(delimiter) {}
@@ -32,6 +34,8 @@ class RowParser {
     cells.clear();
     if (!rewritten_.empty()) rewritten_.clear();
     const char* at = text.data();
+    const char* const first = past_blanks(at);
+    in_comment_ = first != end_ && *first == '#';
     for (;; ++at) {
       at = past_blanks(at);
       at = at != end_ && *at == '"' ? take_quoted(at + 1) : take_bare(at);
@@ -64,9 +68,14 @@ class RowParser {
     return at;
   }
   const char* take_quoted(const char* first) {
+    const char* const opening = first - 1;
+    const uint64_t first_line = line;
+    bool has_stray_quote = false;
     std::string* text = nullptr;  // Only if there are doubled quotes: all before `first`.
     for (const char* at = first; at != end_; ++at) {
       const char next = at + 1 == end_ ? '\0' : at[1];
+      if ((*at == '\n' || *at == '\r') && (has_stray_quote || in_comment_))
+        return take_bare(opening);
       line += *at == '\n' || (*at == '\r' && next != '\n');
       if (*at != '"') continue;
       if (next == '"') {
@@ -76,13 +85,18 @@ class RowParser {
       } else if (const char* after = past_blanks(at + 1); ends_cell(after)) {
         cells.push_back(text ? text->append(first, at) : std::string_view(first, at));
         return after;
+      } else if (line != first_line) {
+        return nullptr;
+      } else {
+        has_stray_quote = true;
       }
     }
-    return nullptr;
+    return has_stray_quote || in_comment_ ? take_bare(opening) : nullptr;
   }
 
   char delimiter_;
   const char* end_ = nullptr;
+  bool in_comment_ = false;
   std::deque<std::string> rewritten_;
 };
 

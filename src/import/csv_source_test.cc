@@ -47,6 +47,8 @@ TEST(Csv, FilesAsPeopleSaveThemGiveTheSameValues) {
            "step,rank,region,ns\n1000,0,a,250000000\nstep,rank,region,ns\n1000,1,a,"
            "1234500000000\n",
            "# step,rank,region,s\n1000,0,a,0.25\n#Step,Rank,Region,time_s\n1000,1,a,1234.5\n",
+           "\"Fine\" mesh\nstep,rank,region,s,note\n# a, \"b\n1000,0,a,0.25,\"c\" "
+           "d\n1000,1,\"a\",1234.5,\"e\nf\"",
            "step|rank|region|time\n1000|0|a|250 ms\n# note\n1000|1|a|1234.5s\n",
            "step,rank,region,value,unit\n1000,0,a,250000,us\n1000,1,a,1234.5,s\n",
            "first_step,rank,region,ns,error_ns,gap\n1000,0,a,25e7,5,\n1000,1,a,12345e8,0,\n",
@@ -144,6 +146,8 @@ TEST(Csv, FlawsAndAmbiguitiesAreNamed) {
            {header + "0,0,a,0.5\n0,1,a", "line 3: the time is missing"},
            {header + "0,0,a,0,5\n", "line 2: the row has 5 cells"},
            {header + "0,0,\"a,0.5\n0,1,a,0.5\n", "line 2: a quote is never closed"},
+           {"step,rank,region,s,note\n0,0,a,1,\"b\n0,1,\"a\",1,\n",
+            "line 2: a quote is never closed"},
            {header + "0,0.5,a,0.5\n", "line 2: the rank '0.5' is not a whole number"},
            {"step,rank,thread,region,s\n0,0,0,a,1\n0,0,1,a,1\n", "the column 'thread' varies"},
            {"step,rank,region,time,duration_ms\n", "both 'time' and 'duration_ms'"},

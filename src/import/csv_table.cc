@@ -3,7 +3,6 @@
 #include <boost/algorithm/string.hpp>
 
 #include <algorithm>
-#include <cctype>
 #include <cmath>
 #include <unordered_map>
 
@@ -226,8 +225,7 @@ class Reading {
     // Most files go through their regions in turn.
     const uint32_t next = last_region_ + 1 < spellings_.size() ? last_region_ + 1 : 0;
     last_region_ = next < spellings_.size() && text == spellings_[next] ? next : find_region(text);
-    if (std::ranges::equal(kind, std::string_view("wait"), {},
-                           [](unsigned char c) { return std::tolower(c); }))
+    if (!kind.empty() && boost::istarts_with(kind, "wait", std::locale::classic()))
       table_.regions[last_region_].kind = RegionKind::kWait;
     return last_region_;
   }

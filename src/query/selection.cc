@@ -101,7 +101,8 @@ std::optional<size_t> column_called(std::string_view text, const Trace& trace) {
 Range<uint64_t> columns_named(std::string_view text, const Trace& trace) {
   if (const auto column = column_called(text, trace)) return {*column, 1};
   if (const auto numbered = parse_range(text, trace.regions().size())) return *numbered;
-  throw Error("the trace has no region '{}'; `laggard info` lists its regions", printable(text));
+  throw UnknownName("the trace has no region '{}'; `laggard info` lists its regions",
+                    printable(text));
 }
 
 }  // namespace
@@ -192,7 +193,8 @@ size_t parse_group(std::string_view text, const Trace& trace) {
   const auto found = std::ranges::find(groups, unescaped(text), &Group::name);
   if (found != groups.end()) return found - groups.begin();
   if (const auto number = parse_number(text); number && *number < groups.size()) return *number;
-  throw Error("the trace has no group '{}'; `laggard info` lists its groups", printable(text));
+  throw UnknownName("the trace has no group '{}'; `laggard info` lists its groups",
+                    printable(text));
 }
 
 Selection select(const Trace& trace, const SelectionText& text) {

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "model/error.h"
 #include "model/range.h"
 #include "query/rank_grid.h"
 #include "query/trace.h"
@@ -15,6 +16,12 @@
 namespace laggard::query {
 
 inline constexpr StepRange kEveryStep = {0, std::numeric_limits<uint64_t>::max()};
+
+// The trace has no region or group of that name, or none yet.
+class UnknownName : public Error {
+ public:
+  using Error::Error;
+};
 
 struct Selection {
   StepRange steps = kEveryStep;  // Takes each window that it overlaps, whole.

@@ -73,7 +73,8 @@ LAGGARD_VECTORISED void add_evidence(std::span<const Level> line, const float* _
   const float scale = 0.5F / (noise * noise);
   for (size_t i = 0; i < line.size(); ++i) {
     const float over = std::max(line[i] - mean[i] - common, 0.0F);
-    const float own = std::clamp(over * over * scale - kPriceOfARegion, 0.0F, kMostEvidenceOfARegion);
+    const float own =
+        std::clamp(over * over * scale - kPriceOfARegion, 0.0F, kMostEvidenceOfARegion);
     evidence[i] += over >= kRaised ? own : 0;
   }
 }
@@ -85,7 +86,8 @@ int height_over_sides(const Lines& lines, size_t planes, size_t plane, size_t ra
                           indexes(plane + 1, std::min(plane + 1 + kSidePlanes, planes))}) {
     if (side.empty()) continue;
     const auto over = mapped(side, [&](size_t other) {
-      return lines.at(plane, rank) - lines.at(other, rank) - std::max(lines.common[plane] - lines.common[other], 0.0F);
+      return lines.at(plane, rank) - lines.at(other, rank) -
+             std::max(lines.common[plane] - lines.common[other], 0.0F);
     });
     height = std::min(height, quantile(over, 0.5));
   }
@@ -93,25 +95,35 @@ int height_over_sides(const Lines& lines, size_t planes, size_t plane, size_t ra
 }
 
 // The rank's raised regions in that plane, if they make a lag.
-std::vector<Excursion> parts_of_lag(const Sheet& sheet, std::span<const Lines> regions, uint32_t plane, uint32_t rank) {
+std::vector<Excursion> parts_of_lag(const Sheet& sheet, std::span<const Lines> regions,
+                                    uint32_t plane, uint32_t rank) {
   std::vector<Excursion> parts;
   for (const Lines& lines : regions) {
     if (lines.at(plane, rank) - lines.mean[rank] - lines.common[plane] < kRaised) continue;
     const int height = height_over_sides(lines, sheet.planes, plane, rank);
     if (height < kRaised) continue;
     const double ns = sheet.work_ns(lines.region, plane, rank), usual_ns = ns / ratio_of(height);
-    parts.push_back({.rank = rank, .region = lines.region, .planes = {plane, 1},
-                     .usual_of_plane = {static_cast<float>(usual_ns)}, .ns = ns, .usual_ns = usual_ns});
+    parts.push_back({.rank = rank,
+                     .region = lines.region,
+                     .planes = {plane, 1},
+                     .usual_of_plane = {static_cast<float>(usual_ns)},
+                     .ns = ns,
+                     .usual_ns = usual_ns});
   }
   if (parts.size() < 2) return {};
   // The part that stands out most names the lag.
-  std::ranges::sort(parts, std::greater{}, [](const Excursion& of) { return severity_of(of.ns, of.usual_ns, of.excess_ns()); });
+  std::ranges::sort(parts, std::greater{}, [](const Excursion& of) {
+    return severity_of(of.ns, of.usual_ns, of.excess_ns());
+  });
   const double excess_ns = sum_of(parts, [](const Excursion& of) { return of.excess_ns(); });
   double work_ns = -excess_ns;
   for (size_t region = 0; region < sheet.regions; ++region)
-    work_ns += sum_of(indexes(sheet.planes), [&](size_t of) { return sheet.work_ns(region, of, rank); });
+    work_ns +=
+        sum_of(indexes(sheet.planes), [&](size_t of) { return sheet.work_ns(region, of, rank); });
   const bool matters = excess_ns >= std::min(kLeastShare * work_ns / sheet.planes, kEnoughNs);
-  if (!matters || std::ranges::max(parts, {}, &Excursion::excess_ns).excess_ns() >= kOneRegionsShare * excess_ns) return {};
+  if (!matters || std::ranges::max(parts, {}, &Excursion::excess_ns).excess_ns() >=
+                      kOneRegionsShare * excess_ns)
+    return {};
   return parts;
 }
 
@@ -120,11 +132,13 @@ void join(std::vector<Excursion> parts, std::vector<Excursion>& own) {
   for (const Excursion& other : own) {
     if (parts.empty() || !other.planes.overlaps(parts[0].planes)) continue;
     if (other.elsewhere_ns > 0) return;
-    if (other.planes.count > 1) std::erase_if(parts, [&](const Excursion& of) { return of.region == other.region; });
+    if (other.planes.count > 1)
+      std::erase_if(parts, [&](const Excursion& of) { return of.region == other.region; });
   }
   if (parts.size() < 2) return;
   const auto is_part = [&](const Excursion& of) {
-    return of.planes == parts[0].planes && std::ranges::count(parts, of.region, &Excursion::region) > 0;
+    return of.planes == parts[0].planes &&
+           std::ranges::count(parts, of.region, &Excursion::region) > 0;
   };
   // Two stalls at once may be chance, and then each keeps its name.
   if (parts.size() == 2 && std::ranges::count_if(own, is_part) == 2) return;

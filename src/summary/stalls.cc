@@ -155,7 +155,8 @@ void keep_worst_stalls(const BlockShape& shape, Summary& summary,
     };
     keep(summary.most_stalls, [](auto) { return true; });
     // Then the lone ones that the default bounds hide, and those that a tight budget's do. No
-    // one region's values prove a lag in several. The block's own bounds have no say, so that it keeps the same stalls on any budget.
+    // one region's values prove a lag in several. The block's own bounds have no say, so that it
+    // keeps the same stalls on any budget.
     const size_t most =
         shape.widened() ? 0 : std::min(kRoomWithLone * summary.most_stalls, kMostStalls);
     for (const ErrorBounds& bounds : {ErrorBounds{}, ErrorBounds{.region_ppm = std::nullopt}}) {

@@ -70,7 +70,9 @@ TEST(Stalls, ALagThroughSeveralNoisyRegionsIsOneStall) {
   for (uint32_t step = 1; step < 63; ++step) slow_down(grid, {step, 1}, {step * 4, 1}, {1, 5}, 3);
   const std::vector<Stall> stalls = stored_stalls(grid);
   for (uint32_t step = 1; step < 63; ++step) {
-    const auto is_the_lag = [&](const Stall& of) { return of.step == step && of.rank == step * 4 && of.elsewhere_ns > 0; };
+    const auto is_the_lag = [&](const Stall& of) {
+      return of.step == step && of.rank == step * 4 && of.elsewhere_ns > 0;
+    };
     EXPECT_EQ(std::ranges::count_if(stalls, is_the_lag), 1) << step;
   }
 }

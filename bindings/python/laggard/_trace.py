@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import threading
 import warnings
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any
@@ -16,6 +17,8 @@ from ._reader import ENTRY, STRAGGLER, TALLY, WINDOW, Selection, Snapshot
 # pandas takes longer to import than most queries take to run, so only the frames load it.
 if TYPE_CHECKING:
     import pandas as pd
+
+_REPLACING = threading.Lock()
 
 
 def open(
@@ -139,8 +142,13 @@ class Trace:
 
     def refresh(self) -> bool:
         """Takes in what a live run has saved since, and returns whether there was any."""
-        before, self._snapshot = self._snapshot, self._snapshot.newer()
-        return bool(self._snapshot.info["bytes"] != before.info["bytes"])
+        newer = self._snapshot.newer()
+        # Another thread may have asked later, and had its answer sooner.
+        with _REPLACING:
+            grew = bool(newer.info["bytes"] > self._snapshot.info["bytes"])
+            if grew:
+                self._snapshot = newer
+        return grew
 
     def values(
         self,
