@@ -15,6 +15,8 @@ hiding them, changed nothing. Naming a lag after its largest part cost some thei
 named after the part that stands out most. More room for stalls would have needed a new format, and was not needed.
 Now all 120 are listed. `bench/planted_lags.py` plants the same lag in MITgcm's and AMReX's timings at 32,768 ranks,
 stretched and in step: none of 365 is erased, before or after. Smaller stalls can still be lost, as
-[small-stalls](../small-stalls.md) says, and from the fourth rung on a block keeps only 32.
+[small-stalls](../small-stalls.md) says, and from the fourth rung on a block keeps only 32. On
+MITgcm stretched, `stragglers` lists 65 of the 120 where it listed 73, and the rest are in the values. The cause is not
+established: that trace's last block now also has a tenth less room.
 
 **Test.** `tests/bugs/values/known_52_straggler_erased.py`. Also `Stalls.ALagThroughSeveralNoisyRegionsIsOneStall`.
