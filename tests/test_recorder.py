@@ -22,7 +22,7 @@ def rings():
 
 @pytest.mark.parametrize("library, exports, needs", [
     ("liblaggard.so", "laggard_", set()),
-    ("liblaggard_mpi.so", "P?MPI_|mpi_|__gmon_start__$", {"liblaggard"}),
+    ("liblaggard_mpi.so", "P?MPI_|mpi_|__gmon_start__|__asan_default_options$", {"liblaggard"}),
     ("liblaggard_kokkos.so", "kokkosp_", {"liblaggard"}),
 ])
 def test_libraries_cannot_clash_with_the_application(library, exports, needs):
