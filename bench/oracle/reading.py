@@ -73,6 +73,17 @@ class Reading:
         steps = self.truth.program_steps(self.finding["first_step"], self.finding["steps"])
         return np.asarray(fixes.load * fixes.noise)[steps]
 
+    def lasting(self) -> float:
+        """What it would save, once the findings are fixed, to give all ranks the same total in each region."""
+        fixes = Fixes(self.truth)
+        for finding in sorted(self.report["findings"], key=generality):
+            fixes.fix(finding)
+        values = fixes.load * fixes.noise
+        before = self.program.run(values).wall
+        levels = values[:, :, self.program.work].mean(0) + 1
+        values[:, :, self.program.work] *= levels.mean(0) / levels
+        return before - self.program.run(values).wall
+
     def compared(self) -> tuple[Array, Array]:
         """The mean of the finding's ranks and of their peers, in each step of its claim."""
         claim = self.finding["claim"]

@@ -16,6 +16,13 @@ LITTLE = 0.1  # Of the time of the ranks that are named.
 def nobody(read: Reading) -> None:
     sums = read.work.sum(0)
     read.check("nobody stands out", sums.max() < 1.25 * np.quantile(sums, 0.75) or read.uneven < 0.05 * read.wall)
+    if read.truth.saved.all() and not read.truth.by_ticks:
+        read.check("nobody stands out", read.lasting() < 0.05 * read.wall, f"{read.lasting() / read.wall:.0%} lasts")
+
+
+@says(r"^No cause is large or clear enough to name")
+def no_cause(read: Reading) -> None:
+    read.check("no cause", not read.report["findings"])
 
 
 @says(r"took (at least )?{P} longer than the (?:others|mean of)")
@@ -289,7 +296,8 @@ def check_report(truth: Truth, marks: Marks) -> None:
     check_tables(read)
     read_aloud(read, " ".join([report["headline"], *report["notes"]]))
     text = " ".join(truth.text("report").split())
-    for found in pattern(r"No process or host stands out\.|(?:The|A further) [^%]*%\) of waiting.*?\.").findall(text):
+    rest = pattern(r"No (?:process or host|cause is) .*?\.|(?:The|A further) [^%]*%\) of waiting.*?\.")
+    for found in rest.findall(text):
         read_aloud(read, found)
     if not truth.saved.all():
         return  # What a fix saves in a gap is anybody's guess.

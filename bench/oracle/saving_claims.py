@@ -64,9 +64,12 @@ def loosely_coupled(read: Reading) -> None:
     read.check("barriers denied", not all(meets))
 
 
-@says(r"^(?:The|A further) {D} \({P}\) of waiting for slower processes has no pattern")
-def unexplained(read: Reading, told: str, share: str) -> None:
+@says(r"^(?:The|A further) {D} \({P}\) of waiting for slower processes (has no pattern|is in no finding)")
+def unexplained(read: Reading, told: str, share: str, verdict: str) -> None:
     read.check("unexplained waiting", number(told) <= (1 + ROUNDING) * read.waited, f"{read.waited:.3g}")
+    if "pattern" in verdict and read.truth.saved.all() and not read.truth.by_ticks:
+        lasting = read.lasting()
+        read.check("no pattern", lasting < max(number(told) / 2, 0.03 * read.wall), f"{lasting / 1e9:.3g} s lasts")
 
 
 # Findings.
@@ -87,6 +90,11 @@ def saving(read: Reading, *words: str) -> None:
     saves(read, read.finding["title"], read.saving.dealt_out if dealt else read.saving.removed, *words[:5])
     if words[6]:
         saves(read, "dealt out", read.saving.dealt_out, *words[5:])
+
+
+@says(r"^Removing work can save more than the imbalance cost")
+def removes_work(read: Reading) -> None:
+    read.check("removes work", read.finding["dealt_out_ns"] != read.finding["lost_ns"])
 
 
 # Remedies.

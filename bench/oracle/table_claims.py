@@ -2,6 +2,7 @@
 
 import numpy as np
 from reading import Reading, read_aloud, says
+from truth import numbers_in
 from words import pattern
 
 
@@ -14,7 +15,9 @@ def no_change(read: Reading, told: str) -> None:
 def change(read: Reading) -> None:
     told, inside = read.report["change"], np.zeros(len(read.work), bool)
     inside[told["step"]:told["until_step"]] = True
-    for key, work in (("after", read.work[inside]), ("before", read.work[~inside])):
+    counted = np.ones(len(read.work), bool)
+    counted[numbers_in(told["left_out_steps"]) if told["left_out_steps"] else []] = False
+    for key, work in (("after", read.work[inside & counted]), ("before", read.work[~inside & counted])):
         read.near("timeline", told[f"percent_imbalance_{key}"] / 100, work.max(1).sum() / work.mean(1).sum() - 1)
 
 

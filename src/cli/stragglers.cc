@@ -45,9 +45,11 @@ void print_table(const query::Trace& trace, const analysis::Stragglers& found, c
   const size_t rows = table.rows.size();
   std::string text = rows > 0 ? to_terminal(table) : "";
   if (episodes.empty()) {
-    text += flags.periodic
-                ? "No periodic work.\n"
-                : "No stragglers. For processes that are always slow, see `laggard report`.\n";
+    const bool is_limited = !describe_limits(found).empty() || !found.unreadable.empty();
+    text += fmt::format(
+        "No {}{}.{}\n", flags.periodic ? "periodic work" : "stragglers",
+        is_limited ? " found, but the search was limited" : "",
+        flags.periodic ? "" : " For processes that are always slow, see `laggard report`.");
   } else {
     text += fmt::format("{}{}. What each took is exact unless marked ~; the rest are estimates.\n",
                         rows < episodes.size() ? fmt::format("The worst {} of ", rows) : "",

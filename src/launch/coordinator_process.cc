@@ -214,9 +214,11 @@ class CoordinatorProcess {
           "laggard_init, or use MPI as a shared library under a launcher (give --mpi for a single "
           "process)");
     }
+    // What follows matters more, so not even a crash of the analysis may end this process.
     try {
-      answer(launches);
-    } catch (const std::exception& error) {  // What follows matters more.
+      const Ending ending = Process::fork_helper([&] { answer(launches); }).wait();
+      if (ending.signal != 0) say("the report {}; the trace is not affected", ending.description());
+    } catch (const std::exception& error) {
       say("{}", error.what());
     }
     for (const wire::Launch& launch : launches) {

@@ -18,6 +18,8 @@ constexpr double kLastingDeviations = 3;
 
 // A rank's own time is unchanged within this (28%).
 constexpr int kUnchanged = 180;
+// A time that lies this far below that of the steps around it (32 times) is all noise.
+constexpr int kNegligible = 5 * kLevelsPerDoubling;
 // Loads wander, so more than one step must be this high (35%).
 constexpr int kLeastLastingHeight = 222;
 // A long stretch needs a point outside it for every so many inside.
@@ -40,8 +42,14 @@ void ExcursionFinder::raise_baseline(std::span<const Level> levels, const RankSe
   const int beside =
       stretch.first > 0 ? stretch.first - 1 : std::min(stretch.last + 1, series.size() - 1);
   const int fall = common_at(beside) - common_at(middle);
-  // The others did less, and this rank went on as before.
-  if (fall > 0 && std::abs(stretch.height() - fall) < kUnchanged) stretch.baseline += fall;
+  // The others did less, and this rank went on as before. If they often do, it is compared with
+  // what it takes then.
+  const auto recurs = [&](int direction) {
+    const int end = direction > 0 ? stretch.last : stretch.first;
+    return side_levels(levels, series.rank, series.points[end].plane, direction, true).size() > 1;
+  };
+  if (fall > 0 && std::abs(stretch.height() - fall) < kUnchanged && !(recurs(-1) && recurs(1)))
+    stretch.baseline += fall;
   if (!series.mixed) return;
   // Its place among the ranks in steps of another kind says nothing of its place in this one.
   const auto line = levels.subspan(series.points[middle].plane * sheet_.ranks, sheet_.ranks);
@@ -49,16 +57,38 @@ void ExcursionFinder::raise_baseline(std::span<const Level> levels, const RankSe
   stretch.baseline = std::max(stretch.baseline, peers - common_at(middle));
 }
 
+// The rank's levels in the nearest planes on one side in which it worked there. With `as_short`,
+// only in those that were about as short for all ranks.
+ExcursionFinder::Side ExcursionFinder::side_levels(std::span<const Level> levels, size_t rank,
+                                                   uint32_t from, int direction,
+                                                   bool as_short) const {
+  const auto is_alike = [&](uint32_t plane) {
+    return std::abs(jumps_.steps()[plane].common - jumps_.steps()[from].common) <= kUnchanged;
+  };
+  Side side;
+  for (uint32_t plane = from + direction, left = as_short ? kReachOfShortSteps : sheet_.planes;
+       plane < sheet_.planes && side.size() < kSidePlanes && left > 0; plane += direction, --left) {
+    const Level level = levels[plane * sheet_.ranks + rank];
+    if (level != 0 && (!as_short || is_alike(plane))) side.push_back(level);
+  }
+  return side;
+}
+
 // What the rank really took beside those planes, whatever the others did. That is on the slower
 // side if `both` count, or if too few planes show that the other side is quicker.
 Level ExcursionFinder::level_beside(std::span<const Level> levels, size_t rank,
                                     Range<uint32_t> planes, bool both) const {
-  std::array<boost::container::small_vector<Level, kSidePlanes>, 2> sides;
+  std::array<Side, 2> sides;
   for (const int direction : {-1, 1}) {
     auto& side = sides[direction > 0 ? 1 : 0];
-    for (uint32_t plane = direction > 0 ? planes.end() : planes.first - 1;
-         plane < sheet_.planes && side.size() < kSidePlanes; plane += direction) {
-      if (const Level level = levels[plane * sheet_.ranks + rank]) side.push_back(level);
+    const uint32_t from = direction > 0 ? planes.end() - 1 : planes.first;
+    side = side_levels(levels, rank, from, direction, false);
+    // Steps that were longer for all say nothing of this one.
+    Side as_short = side_levels(levels, rank, from, direction, true);
+    if (as_short.size() > 1 && std::ranges::max(side) > std::ranges::max(as_short) + kUnchanged) {
+      const auto least = static_cast<Level>(std::max(std::ranges::max(side) - kNegligible, 0));
+      for (Level& level : as_short) level = std::max(level, least);
+      side = as_short;
     }
     std::ranges::sort(side);
   }

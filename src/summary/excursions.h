@@ -21,6 +21,8 @@ namespace laggard {
 
 // A slowdown that lasts longer is that rank's usual load.
 inline constexpr uint32_t kLongestStallSteps = 128;
+// Steps that are as short as some other are sought among so many planes on each side of it.
+inline constexpr uint32_t kReachOfShortSteps = 32;
 // From this ratio to the usual time, nothing but a stall is likely. It is well under three, so that
 // noise cannot hide a threefold slowdown.
 inline constexpr double kSevereRatio = 2.3;
@@ -109,6 +111,9 @@ class ExcursionFinder {
   std::optional<int> spike_height(std::span<const Level> levels, size_t rank, size_t plane) const;
   void join_regions(std::vector<Excursion>& own) const;
   bool matters(const Excursion& excursion) const;
+  using Side = boost::container::small_vector<Level, kSidePlanes>;
+  Side side_levels(std::span<const Level> levels, size_t rank, uint32_t from, int direction,
+                   bool as_short) const;
   Level level_beside(std::span<const Level> levels, size_t rank, Range<uint32_t> planes,
                      bool both) const;
   void add(uint32_t region, std::span<const Level> levels, const RankSeries& series,

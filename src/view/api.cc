@@ -143,7 +143,10 @@ Response Api::answer(const Request& request) {
   if (path == "api/hosts") return json_reply(describe_hosts(trace));
   if (path == "api/gaps") return json_reply(describe_gaps(trace));
   if (path == "api/report") return json_reply(*report(trace, scope_of(request, trace)));
-  if (path == "api/episodes") return json_reply(*episodes(trace, scope_of(request, trace)));
+  if (path == "api/episodes")
+    return json_reply(episodes(trace, scope_of(request, trace))->at("episodes"));
+  if (path == "api/episode-limits")
+    return json_reply(episodes(trace, scope_of(request, trace))->at("limits"));
   if (path == "api/order") return json_reply(ordering(trace, request).lane_of_rank);
   if (path == "api/process") return profile(trace, request);
   if (path == "api/timeline") return timeline(trace, request);
@@ -167,8 +170,10 @@ void Api::warm_up() {
                            kTotalWork, kAllRanks, attempts, [](size_t, const Sketch&) {});
 }
 
-void Api::warm_up_report() {
-  Attempts().run([&] { report(state()->trace, kAllRanks); });
+void Api::warm_up_report() try {
+  report(state()->trace, kAllRanks);
+} catch (const std::exception&) {
+  return;  // A request for it meets the same failure, and shows it.
 }
 
 std::shared_ptr<const json> Api::report(const query::Trace& trace, Scope scope) {

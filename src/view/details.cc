@@ -225,7 +225,7 @@ json describe_episodes(const query::Trace& trace, const query::Selection& select
                         {"usual_ns", episode.usual_ns},
                         {"exact", episode.exact}});
   }
-  return episodes;
+  return {{"episodes", std::move(episodes)}, {"limits", analysis::describe_limits(found)}};
 }
 
 json describe_step(const query::Trace& trace, uint64_t step, Series series, Scope scope) {

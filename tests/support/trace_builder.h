@@ -61,6 +61,8 @@ class TraceBuilder {
   TraceBuilder& end(format::End::How how = format::End::FINISHED,
                     const std::vector<Whereabouts>& whereabouts = {});
 
+  void flip_bit(size_t byte) { bytes_->at(byte) ^= 1; }
+
   // The contents of a .lag file.
   const std::string& bytes() const { return *bytes_; }
   void write(const std::filesystem::path& path) const;

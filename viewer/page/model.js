@@ -102,6 +102,8 @@ export class Model {
       report: jsonFeed("report"),
       /** @type {Feed<Query, Episode[]>} */
       episodes: jsonFeed("episodes"),
+      /** @type {Feed<Query, string[]>} */
+      episodeLimits: jsonFeed("episode-limits"),
       /** @type {Feed<Query, {count: number, gaps: Gap[]}>} */
       gaps: jsonFeed("gaps"),
     };

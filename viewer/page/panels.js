@@ -111,12 +111,17 @@ export function isSelected({ view }, { first_step, rank, region }) {
   return view.step === first_step && view.rank === rank && view.region === region;
 }
 
+const ALL_CLEAR = "No process took far longer than it usually does.";
+
 /** @param {Model} model */
 function episodeList(model) {
   const { value: episodes, problem } = model.feeds.episodes;
   if (problem) return [note("The search failed.")];
   if (!episodes) return [note(model.run.steps ? "Searching…" : "None yet.")];
-  if (episodes.length === 0) return [note("No process took far longer than it usually does.")];
+  if (episodes.length === 0) {
+    const limits = model.feeds.episodeLimits.value;
+    return [note(limits?.length === 0 ? ALL_CLEAR : "None was found.")];
+  }
   const wall_ns = model.feeds.report.value?.wall_ns;
   /** @param {number} ns */
   const ofRun = (ns) => (wall_ns ? ` · ${percent(ns / wall_ns)} of the run` : "");
@@ -158,7 +163,7 @@ function gapList(model) {
 export function showPanels(model) {
   const { feeds, view, run } = model;
   const { region, step, rank } = view;
-  const { profile, episodes } = feeds;
+  const { profile, episodes, episodeLimits } = feeds;
   fill("step", [feeds.step.shown, rank], () => stepDetails(model), feeds.step.stale);
   fill(
     "profile",
@@ -168,9 +173,10 @@ export function showPanels(model) {
   );
   fill("gaps", [feeds.gaps.shown], () => gapList(model));
   const searched = [episodes.shown, episodes.problem, feeds.report.shown, run.steps];
-  fill("episodes", [...searched, region, step, rank], () => [
+  fill("episodes", [...searched, episodeLimits.shown, region, step, rank], () => [
     heading("Worst episodes", coverage(model)),
     note("Time over the process's usual"),
     ...episodeList(model),
+    ...(episodeLimits.value ?? []).map((limit) => note(limit)),
   ]);
 }

@@ -56,7 +56,10 @@ export function loadDetails(model, { width }) {
   const { region, group, rank } = model.view;
   // These would compete with the first picture, and with each other, for the processors.
   if (feeds.totalWork.shown) feeds.report.want({ group }, {}, [run.steps, run.state]);
-  if (feeds.report.shown || feeds.report.problem) feeds.episodes.want({ group }, {}, run.steps);
+  if (feeds.report.shown || feeds.report.problem) {
+    feeds.episodes.want({ group }, {}, run.steps);
+    feeds.episodeLimits.want({ group }, {}, run.steps);
+  }
   model.followFinding();
   const { view } = model;
   const oneRank = {

@@ -8,6 +8,21 @@
 namespace laggard::analysis {
 namespace {
 
+constexpr std::array kFigures = {
+    &Account::work_ns,          &Account::imbalance_ns, &Account::turns_ns,
+    &Account::communication_ns, &Account::held_ns,      &Account::untimed_ns,
+    &Account::finished_ns,      &Account::doubtful_ns,  &Account::unlisted_ns,
+    &Account::harmless_ns,      &Account::hidden_ns};
+
+// By how much the rank that recorded least of a step was longer outside any region than the mean.
+double untimed_lead_ns(const Replay& replay, size_t plane) {
+  if (!has_untimed_code(replay.series)) return 0;
+  const std::vector<size_t> columns = mapped(indexes(replay.sample.columns()), std::identity());
+  const std::vector<float> sums =
+      replay.sample.totals(plane, columns, flattened(mapped(replay.groups, &Peers::ranks)));
+  return mean(sums) - std::ranges::min(sums);
+}
+
 // No call can have been quicker than its shortest, so this much was transfer at the least.
 double least_transfer_ns(const query::Trace& trace, const Series& series) {
   double ns = 0;
@@ -26,7 +41,12 @@ double least_transfer_ns(const query::Trace& trace, const Series& series) {
 
 }  // namespace
 
-// The waiting that the phases explain, or that no wait's quickest rank had.
+bool has_untimed_code(const Series& series) {
+  return series.source == WallSource::kClock && series.has_waits &&
+         series.wall_ns - series.recorded_ns > kLeastSaving * series.wall_ns;
+}
+
+// The waiting that the phases explain, or that neither a wait's quickest rank nor untimed code had.
 double least_turns_ns(const Replay& replay, size_t plane) {
   const std::vector<uint32_t> ranks = all_but({}, replay.sample.ranks());
   const Moment& moment = replay.moment(plane);
@@ -37,20 +57,27 @@ double least_turns_ns(const Replay& replay, size_t plane) {
         is_wait(replay.trace, column) ? largest(replay.sample.line(plane, column)) : 0;
   const double between_phases_ns =
       replay.paced_ns(plane) - largest(replay.read(plane, std::nullopt, ranks));
-  return std::clamp(std::max(between_phases_ns, waited_ns - most_transfer_ns), 0.0,
-                    std::max(waited_ns, 0.0));
+  const double unexplained_ns = waited_ns - most_transfer_ns - untimed_lead_ns(replay, plane);
+  return std::clamp(std::max(between_phases_ns, unexplained_ns), 0.0, std::max(waited_ns, 0.0));
 }
 
 Account& Account::operator+=(const Account& other) {
-  for (double Account::*part :
-       {&Account::work_ns, &Account::imbalance_ns, &Account::turns_ns, &Account::communication_ns,
-        &Account::held_ns, &Account::untimed_ns, &Account::doubtful_ns, &Account::unlisted_ns,
-        &Account::harmless_ns})
-    this->*part += other.*part;
+  for (double Account::*part : kFigures) this->*part += other.*part;
   return *this;
 }
 
-Account take_account(const query::Trace& trace, const Series& series) {
+Account& Account::operator*=(double factor) {
+  for (double Account::*part : kFigures) this->*part *= factor;
+  return *this;
+}
+
+Account take_account(const query::Trace& trace, const Series& series, size_t ranks) {
+  // The series' means are over the ranks that still ran, and the account's over all.
+  const auto over_all = [&](const auto& figure) {
+    return sum_of(series.moments, [&](const Moment& of) {
+      return figure(of) * (static_cast<double>(of.running_ranks) / ranks);
+    });
+  };
   // The ranks' sums may pass the clock a little, and then the last parts give way.
   double left_ns = series.wall_ns;
   const auto take = [&](double ns) {
@@ -58,11 +85,16 @@ Account take_account(const query::Trace& trace, const Series& series) {
     left_ns -= ns;
     return ns;
   };
-  Account account = {.work_ns = take(series.work.mean_ns)};
-  const double waited_ns = series.recorded_ns - series.work.mean_ns;
-  account.imbalance_ns = take(series.work.imbalance_ns());
+  const double work_ns = over_all([](const Moment& of) { return of.work.mean_ns; });
+  const double waited_ns = over_all([](const Moment& of) { return of.recorded_ns; }) - work_ns;
+  Account account = {.work_ns = take(work_ns)};
+  account.finished_ns = take(sum_of(series.moments, [&](const Moment& of) {
+    return of.wall_ns * (1 - static_cast<double>(of.running_ranks) / ranks);
+  }));
+  account.imbalance_ns = take(over_all([](const Moment& of) { return of.work.imbalance_ns(); }));
   account.communication_ns = take(waited_ns - account.imbalance_ns);
-  account.untimed_ns = left_ns;
+  // Without a clock, a run passes the mean rank's sum only because some rank's is longer.
+  (series.source == WallSource::kClock ? account.untimed_ns : account.finished_ns) += left_ns;
   account.doubtful_ns = std::max(account.communication_ns - least_transfer_ns(trace, series), 0.0);
   for (const Moment& moment : series.moments)
     account.unlisted_ns += moment.steps.count > 1 ? moment.recorded_ns - moment.work.max_ns : 0;
@@ -71,9 +103,9 @@ Account take_account(const query::Trace& trace, const Series& series) {
 }
 
 Account take_account(const Replay& replay) {
-  Account account = take_account(replay.trace, replay.series);
+  Account account = take_account(replay.trace, replay.series, replay.rank_count());
   // Delays that overlap cost less than their sum, and those of several phases more.
-  const double beyond_ns = replay.play_ns() - account.work_ns - account.imbalance_ns;
+  const double beyond_ns = replay.play_ns() - replay.series.work.mean_ns - account.imbalance_ns;
   const double overlap_ns =
       replay.has_barriers() ? 0 : std::clamp(-beyond_ns, 0.0, account.imbalance_ns);
   account.imbalance_ns -= overlap_ns;
@@ -91,6 +123,11 @@ Account take_account(const Replay& replay) {
                                 account.doubtful_ns);
   account.communication_ns -= account.turns_ns;
   account.doubtful_ns -= account.turns_ns;
+  const double hiding_ns = sum_of(replay.phases.slack, [&](size_t of) {
+    return is_wait(replay.trace, of) ? 0 : replay.series.regions[of].mean_ns;
+  });
+  account.hidden_ns = std::clamp(all.most_ns - account.imbalance_ns - account.turns_ns, 0.0,
+                                 std::min(hiding_ns, account.work_ns));
   return account;
 }
 

@@ -6,7 +6,7 @@
 
 namespace laggard::analysis {
 
-// The six times add up to the wall time.
+// The seven times add up to the wall time.
 struct Account {
   double work_ns = 0;
   double imbalance_ns = 0;      // Waiting for the processes with the most work.
@@ -14,24 +14,31 @@ struct Account {
   double communication_ns = 0;  // The rest of the waiting.
   double held_ns = 0;           // Waiting for a process that could not run.
   double untimed_ns = 0;        // In no region.
+  double finished_ns = 0;       // After a process's own end.
   // So much of the communication may be turns that the trace cannot see.
   double doubtful_ns = 0;
   // So much of both may be imbalance, in windows that lost their steps' lists.
   double unlisted_ns = 0;
   // So much of the imbalance may have cost nothing.
   double harmless_ns = 0;
+  // So much of the work is waiting for heavier processes.
+  double hidden_ns = 0;
 
   Account& operator+=(const Account& other);
+  Account& operator*=(double factor);
 };
 
-// From the exact series alone, in which no turns can be seen.
-Account take_account(const query::Trace& trace, const Series& series);
+// From the exact series of so many ranks alone, in which no turns can be seen.
+Account take_account(const query::Trace& trace, const Series& series, size_t ranks);
 
 // Before anything is taken out of the replay.
 Account take_account(const Replay& replay);
 
 // How much of one step's waiting counts as turns in that account.
 double least_turns_ns(const Replay& replay, size_t plane);
+
+// Whether the clock shows notably more time than the regions recorded.
+bool has_untimed_code(const Series& series);
 
 // Moves what all ranks waited for one that could not run to a part of its own.
 void book_held(const Cause& cause, Account& account);

@@ -76,6 +76,13 @@ std::vector<float> Band::field(size_t place) const {
   return line;
 }
 
+std::vector<float> Band::load(size_t place) const {
+  std::vector<float> line = low(place);
+  const std::vector<float> over = field(place);
+  for (size_t i = 0; i < line.size(); ++i) line[i] = std::min(line[i], lasting_[i]) + over[i];
+  return line;
+}
+
 bool Band::lingers() const {
   const auto places = filtered(indexes(1, planes_.size()), [&](size_t place) {
     const Moment& a = replay.moment(planes_[place - 1]);

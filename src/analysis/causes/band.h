@@ -33,6 +33,8 @@ class Band {
   // All that stands over what lasts, if that is much, up to the height of the load around that
   // time.
   std::vector<float> field(size_t place) const;
+  // The low band, with the field in place of its moving part.
+  std::vector<float> load(size_t place) const;
   // Whether the ranks that are unusually slow in one window tend to be so in the next.
   bool lingers() const;
 

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "analysis/causes/leftover.h"
 #include "analysis/causes/regrids.h"
 #include "analysis/sample/replay.h"
 
@@ -70,7 +71,7 @@ void take_as_told(Replay& replay, Cause& cause);
 
 // Gives each its saving, and puts them in the order in which to fix them. All must have been put
 // back, and the replay is then spent. Returns the imbalance that is in none of them.
-double price(Replay& replay, std::vector<Cause>& causes);
+Leftover price(Replay& replay, std::vector<Cause>& causes);
 
 // In ticks, ranks that run ahead or stall for long look like load that moves without a direction.
 bool may_be_rhythm(const Replay& replay, const Finding& finding);

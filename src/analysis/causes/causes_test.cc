@@ -180,7 +180,7 @@ TEST(Causes, ARankThatFinishedMakesNoOtherOverloaded) {
   const auto work = [](size_t step, uint32_t rank) { return rank < 2 && step >= 40 ? 0 : 50; };
   const Program program = Program(4).add({"work"}, work);
   const Answer answer(program.trace(program.builder().depart({{{0, 2}}, 40})));
-  EXPECT_THAT(answer.kinds(), IsEmpty());
+  EXPECT_THAT(answer.kinds(), ElementsAre(Kind::kRunsOn));
   EXPECT_GT(answer.report.series.work.balance(), 0.95);
   EXPECT_THAT(notes(answer.report), ElementsAre(HasSubstr("finished after step 39"),
                                                 HasSubstr("communication was not seen")));

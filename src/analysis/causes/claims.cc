@@ -74,10 +74,14 @@ Readings read(const Replay& replay, const Claim& claim, std::span<const size_t> 
     Reading& of = readings[i];
     of.ns = mean(replay.sample.totals(of.plane, columns, claim.ranks));
     of.peers_ns = mean(replay.sample.totals(of.plane, columns, claim.peers));
-    // Decoding may miss a small region's level, but its longest time is exact.
-    if (replay.blurred_reach() == 0 && (columns.size() == 1 || !claim.column))
-      of.ns =
-          std::min(of.ns, replay.load(of.plane, columns.size() == 1 ? columns[0] : Where()).max_ns);
+    if (replay.blurred_reach() > 0 || (columns.size() > 1 && claim.column)) return;
+    // Decoding may miss a small region's level, but its longest time and its mean are exact. The
+    // peers have at least what is left if all others took the longest.
+    const Load exact = replay.load(of.plane, columns.size() == 1 ? columns[0] : Where());
+    const double others = replay.moment(of.plane).running_ranks / (claim.peers.size() + 0.0) - 1;
+    of.ns = std::min(of.ns, exact.max_ns);
+    if (!claim.peers.empty() && others > 0)
+      of.peers_ns = std::max(of.peers_ns, exact.mean_ns - others * exact.imbalance_ns());
   });
   return readings;
 }
@@ -235,8 +239,11 @@ uint64_t climbing_steps(const Replay& replay, const Claim& claim, uint32_t first
   const Readings before =
       read(replay, claim, mapped(indexes(first), [](uint32_t of) { return Reading{of}; }));
   std::vector<double> excess = mapped(before, &Reading::excess_ns);
-  const double least_ns = quantile(excess, shape == Shape::kDrift ? kYardstickQuantile : 0.5) +
-                          std::max(kLeastSaving / 2 * claim.excess_ns(), 2 * jitter(excess));
+  // It may have been climbing since the start.
+  const bool all_along = climbs(before) && 2 * std::abs(excess[0]) < median(excess);
+  const double least_ns =
+      (all_along ? 0 : quantile(excess, shape == Shape::kDrift ? kYardstickQuantile : 0.5)) +
+      std::max(kLeastSaving / 2 * claim.excess_ns(), 2 * jitter(excess));
   while (!excess.empty() && excess.back() > least_ns) excess.pop_back();
   return climbs(std::span(before).subspan(excess.size()))
              ? replay.steps()[first] - replay.steps()[excess.size()]
@@ -254,6 +261,31 @@ bool is_staggered(const Replay& replay, const Claim& claim, std::span<const Read
          std::ranges::any_of(thinned<uint32_t>(claim.ranks, kFewestPlanes), is_late);
 }
 
+// The search saw values from which other causes had been taken. Those of a step that was set aside
+// are gone, but it was long for all.
+bool are_all_slower(const Replay& replay, const Finding& finding, const Readings& readings) {
+  std::vector<uint32_t> then = mapped(readings, &Reading::plane);
+  const std::vector<uint32_t> usual = all_but(then, replay.planes());
+  std::erase_if(then, [&](uint32_t of) { return replay.weights()[of] == 0; });
+  if (finding.shape == Shape::kDrift || then.empty() || usual.empty()) return true;
+  const auto ranks = thinned<uint32_t>(flattened(mapped(replay.groups, &Peers::ranks)), kFewRanks);
+  const auto lines = [&, columns = columns_in(replay.trace, finding.column)](const auto& planes) {
+    return mapped(thinned<uint32_t>(planes, kFewPlanes), [&](size_t of) {
+      std::vector<float> line = replay.sample.totals(of, columns, ranks);
+      for (float& ns : line) ns /= static_cast<float>(unit_of(replay.series, replay.moment(of)));
+      return line;
+    });
+  };
+  auto before = lines(usual);
+  std::vector<float> rises = mapped(medians_across(before), std::negate{});
+  const auto during = lines(then);
+  for (const std::vector<float>& line : during) {
+    for (size_t i = 0; i < line.size(); ++i)
+      rises[i] += line[i] / static_cast<float>(during.size());
+  }
+  return quantile(rises, kRestQuantile) > 0;
+}
+
 // What its kind needs beyond the excess itself.
 bool is_borne_out(const Replay& replay, const Finding& finding, const Readings& readings) {
   // Those that wait for a slower rank's work are not slow themselves.
@@ -266,7 +298,8 @@ bool is_borne_out(const Replay& replay, const Finding& finding, const Readings& 
          ((finding.steady || finding.shape == Shape::kDrift ||
            finding.excess_ns > finding.claim->peers_ns / 2) &&
           (2 * finding.touched_steps < replay.series.saved_steps ||
-           finding.claim->peers_ns > kLeastSaving * finding.claim->ns));
+           finding.claim->peers_ns > kLeastSaving * finding.claim->ns) &&
+          are_all_slower(replay, finding, readings));
 }
 
 // Fills in the claim. Fails if that does not show them slower.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analysis/causes/causes.h"
+#include "analysis/causes/outside.h"
 #include "analysis/sample/ticks.h"
 #include "analysis/series/parts.h"
 #include "model/sequences.h"
@@ -33,6 +34,8 @@ void find_causes(Replay& replay, Explanation& found) {
   std::vector<Cause> causes;
   take_interference(replay, causes);
   for (const Cause& cause : causes) book_held(cause, found.account);
+  const std::optional<Finding> untimed =
+      causes.empty() ? find_untimed_work(replay, found.account) : std::nullopt;
   take_turns(replay, causes);
   take_long_steps(replay, causes);
   const Regrids regrids = find_regrids(replay.trace, series);
@@ -65,18 +68,29 @@ void find_causes(Replay& replay, Explanation& found) {
                                ? std::min(account.imbalance_ns + account.turns_ns,
                                           series.recorded_ns - series.work.mean_ns)
                                : account.imbalance_ns + account.turns_ns + account.communication_ns;
-  found.unexplained_ns = std::min(price(replay, causes), waited_ns);
+  found.leftover = price(replay, causes).at_most(waited_ns);
   if (!causes.empty() && causes.back().kind() >= Kind::kLingering)
     place_remainder(replay, first_of(causes, causes.size() - 1), causes.back().finding);
   for (Cause& cause : causes) found.findings.push_back(std::move(cause.finding));
+  if (untimed) merge_findings({&*untimed, 1}, found.findings);
 }
 
 }  // namespace
 
+void merge_findings(std::span<const Finding> more, std::vector<Finding>& findings) {
+  auto place = findings.begin();
+  for (const Finding& finding : more) {
+    const auto larger = [&](const Finding& of) { return of.lost_ns >= finding.lost_ns; };
+    const auto after = std::find_if(findings.rbegin(), findings.rend(), larger).base();
+    place = findings.insert(std::max(place, after), finding) + 1;
+  }
+}
+
 Explanation explain(const query::Trace& trace, const Series& series, Sample& sample,
                     const std::vector<Peers>& groups) {
-  Explanation found = {{series.steps, series.wall_ns, largest_column(trace, series, false)},
-                       take_account(trace, series)};
+  Explanation found = {
+      {series.steps, series.wall_ns, largest_column(trace, series, false)},
+      take_account(trace, series, flattened(mapped(groups, &Peers::ranks)).size())};
   if (stands_still(series.work, series.recorded_ns, series.in_ticks()) &&
       series.steps.count < trace.steps()) {
     found.findings = {standstill(trace, series)};

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "analysis/causes/account.h"
+#include "analysis/causes/leftover.h"
 #include "analysis/causes/remedies.h"
 
 namespace laggard::analysis {
@@ -20,10 +21,13 @@ struct Explanation {
   Part part;
   Account account;
   std::vector<Finding> findings = {};  // In the order in which to fix them.
-  double unexplained_ns = 0;           // Imbalance that is in no finding.
+  Leftover leftover = {};
   std::optional<Remedies> remedies = {};
   std::vector<size_t> hiding_columns = {};  // Work regions in which ranks wait for each other.
 };
+
+// For findings that cannot hide each other. They are merged by cost, each list in its own order.
+void merge_findings(std::span<const Finding> more, std::vector<Finding>& findings);
 
 // It may change the sample's values.
 Explanation explain(const query::Trace& trace, const Series& series, Sample& sample,

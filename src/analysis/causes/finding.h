@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -43,6 +44,7 @@ struct Saving {
   Saving at_most(double top_ns) const {
     return {std::min(ns, top_ns), std::min(least_ns, top_ns), std::min(most_ns, top_ns)};
   }
+  Saving times(double factor) const { return {factor * ns, factor * least_ns, factor * most_ns}; }
 };
 
 // A comparison that was measured on the untouched values, and that anyone can test. One without
@@ -75,6 +77,8 @@ struct Finding {
     kStandstill,          // None works any more.
     kIdleThreads,         // The threads of a rank wait for one of them.
     kTurns,               // Ranks run a region one after another.
+    kUntimedWork,         // They take longer outside any region.
+    kRunsOn,              // They go on after the others have finished.
     kGrowsToRegrid,       // Imbalance builds up, falls at once, and builds up again.
     kFront,               // The heavy ranks move steadily through the rank order.
     kLastingDifferences,  // Ranks differ by degrees, with no set apart from the rest.
@@ -120,7 +124,17 @@ struct Finding {
   double more_ns = 0;
   // The same if the extra work cannot go, but is dealt out among the peers.
   std::optional<double> shared_ns = {};
+  double most_shared_ns = INFINITY;  // The imbalance that the findings before it leave.
+  bool passes_imbalance = false;     // With it, the savings come to more than that cost.
 
+  Saving saving() const { return {lost_ns, lost_ns - less_ns, lost_ns + more_ns}; }
+  void set_saving(const Saving& saving) {
+    lost_ns = saving.ns;
+    less_ns = saving.ns - saving.least_ns;
+    more_ns = saving.most_ns - saving.ns;
+  }
+  // Whether its saving is that of moving work, and not of doing without it.
+  bool keeps_the_work() const { return kind >= Kind::kGrowsToRegrid || shared_ns == lost_ns; }
   uint64_t periods() const { return (steps.count - 1) / period + 1; }
   uint64_t steps_a_period() const {
     return std::max<uint64_t>((2 * touched_steps + periods()) / (2 * periods()), 1);

@@ -51,6 +51,20 @@ Replay::Scale level(const Replay& replay, const Removal& removal, size_t column,
   };
 }
 
+// Gives all the removal's ranks the same total. Each keeps its own ups and downs, but one that is
+// nearly idle has none to speak of, and takes on those of the mean.
+Replay::Scale even_out(const Replay& replay, const Removal& removal, size_t column) {
+  std::vector<double> shares = totals(replay, column, removal.ranks, removal.planes);
+  for (const double mean_ns = mean(shares) + 1; double& ns : shares) ns /= mean_ns;
+  return [shares](size_t, size_t, std::span<float> ns) {
+    const double mean_ns = mean(ns);
+    for (size_t i = 0; i < ns.size(); ++i) {
+      const double factor = 1 / std::max(shares[i], kBorneOut);
+      ns[i] = static_cast<float>(factor * ns[i] + (1 - factor * shares[i]) * mean_ns);
+    }
+  };
+}
+
 // How the finding would change one column.
 Replay::Scale fix_in(const Replay& replay, const Cause& cause, const Removal& removal,
                      size_t column) {
@@ -61,21 +75,17 @@ Replay::Scale fix_in(const Replay& replay, const Cause& cause, const Removal& re
     return [](size_t, size_t, std::span<float> ns) {
       std::ranges::fill(ns, static_cast<float>(mean(ns)));
     };
-  if (finding.kind == Kind::kLastingDifferences) {
-    std::vector<double> shares = totals(replay, column, removal.ranks, removal.planes);
-    for (const double mean_ns = mean(shares); double& ns : shares) ns = mean_ns / (ns + 1);
-    return [shares](size_t, size_t, std::span<float> ns) {
-      std::ranges::transform(ns, shares, ns.begin(), std::multiplies{});
-    };
-  }
+  if (finding.kind == Kind::kLastingDifferences) return even_out(replay, removal, column);
   if (finding.claim) return level(replay, removal, column, cause);
-  // Load that moves is the low band, and stalls are what stands above it.
+  // Stalls are what stands above the low band. Load is all that the search for it takes.
   return [&finding, band = Band(replay, *cause.peers, column)](size_t plane, size_t,
                                                                std::span<float> ns) {
     const auto found = std::ranges::lower_bound(band.planes(), plane);
     if (found == band.planes().end() || *found != plane) return;
-    const std::span<const float> excess = band.excess(found - band.planes().begin());
-    const std::vector<float> low = band.low(found - band.planes().begin());
+    const size_t place = found - band.planes().begin();
+    const std::span<const float> excess = band.excess(place);
+    const std::vector<float> low =
+        finding.kind == Kind::kStalls ? band.low(place) : band.load(place);
     const auto mean_ns = static_cast<float>(mean(low));
     for (size_t i = 0; i < ns.size(); ++i) {
       if (finding.kind != Kind::kStalls) {
@@ -102,10 +112,12 @@ void take_as_told(Replay& replay, Cause& cause) {
   std::set<uint32_t> planes;
   for (const Removal& removal : cause.removals)
     planes.insert(removal.planes.begin(), removal.planes.end());
+  // Between the steps of a rhythm, the peers may be the heavy ones.
+  const bool fills_span =
+      of_all || (2 * finding.touched_steps >= finding.steps.count &&
+                 finding.shape != Shape::kPeriodic && finding.shape != Shape::kScattered);
   for (const uint32_t plane : replay.all_planes()) {
-    if ((of_all || 2 * finding.touched_steps >= finding.steps.count) &&
-        replay.moment(plane).steps.overlaps(finding.steps))
-      planes.insert(plane);
+    if (fills_span && replay.moment(plane).steps.overlaps(finding.steps)) planes.insert(plane);
   }
   if (!of_all && !replay.series.in_ticks()) cause.other = std::move(cause.removals);
   cause.removals = {

@@ -104,15 +104,13 @@ void confirm(const Replay& replay, std::vector<Cause>& causes) {
     if (finding.lost_ns < most_ns || replay.is_summed()) finding.stay_steps = 0;
     // Summing steps into windows lowers what comes and goes.
     finding.at_least = finding.shape != Shape::kAlways && finding.shape != Shape::kDrift &&
-                       replay.trace.windows(finding.steps).size() < finding.steps.count &&
+                       has_widened_windows(replay.trace, finding.steps) &&
                        (finding.shape != Shape::kSpell || finding.steps.count < kFewestPlanes);
     if (!measure_claim(replay, named, cause) || is_scrap(replay, cause, most_ns)) return true;
     if (has_its_habit(replay, cause)) return false;
     // That the work is uneven is still so.
-    finding = {.kind = Kind::kLingering,
-
-               .steps = finding.steps,
-               .touched_steps = finding.touched_steps};
+    finding = {
+        .kind = Kind::kLingering, .steps = finding.steps, .touched_steps = finding.touched_steps};
     return !alone;
   });
 }

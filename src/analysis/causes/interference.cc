@@ -122,12 +122,18 @@ void take_away(Replay& replay, uint32_t worst, std::span<const double> shares,
     };
     for (size_t column = 0; column < sample.columns(); ++column)
       by_column[column] += lost_ns(column);
-    // Time lost inside a wait is in no phase. It held the others up as far as all were waiting.
-    const double ns =
-        std::clamp(replay.unpaced_ns(plane), 0.0, sum(mapped(replay.phases.slack, lost_ns)));
-    cause.held_ns += removal.weights[place] * ns;
-    cause.held_as_turns_ns +=
-        removal.weights[place++] * std::min(ns, least_turns_ns(replay, plane));
+    // Time lost inside a wait is in no phase. It held the others up as far as all were waiting. A
+    // rank that is stopped after its part of a step's last wait holds them up in the next step.
+    double left_ns = sum(mapped(replay.phases.slack, lost_ns));
+    const bool carries = finding.kind == Kind::kStopped && sample.whole() &&
+                         !replay.moment(plane).by_clock && plane + 1 < replay.planes();
+    for (const size_t held : indexes(plane, plane + (carries ? 2 : 1))) {
+      const double ns = replay.take_unpaced(held, left_ns);
+      left_ns -= ns;
+      cause.held_ns += removal.weights[place] * ns;
+      cause.held_as_turns_ns += removal.weights[place] * std::min(ns, least_turns_ns(replay, held));
+    }
+    ++place;
   }
   finding.lost_ns = steps.empty() ? finding.excess_ns * finding.touched_steps : cause.held_ns;
   finding.column = main_column(by_column);

@@ -37,7 +37,7 @@ bool flanks(const Finding& side, const Finding& middle) {
 }
 
 // Whether a smaller term is part of the same cause: what one shape left of the same ranks, or other
-// ranks and regions in the very same stall.
+// ranks or regions in the very same stall.
 bool are_one(const Cause& first, const Cause& second, bool ticks) {
   const Finding& a = first.finding;
   const Finding& b = second.finding;
@@ -48,6 +48,9 @@ bool are_one(const Cause& first, const Cause& second, bool ticks) {
   if (a.is_interference())
     return during && within && 2 * second.excess_ns < a.excess_ns * a.touched_steps;
   if (first.peers != second.peers || a.kind != b.kind) return false;
+  // Other ranks in another region are another cause, even at the very same time.
+  if (a.column != b.column && a.column && b.column && !within && !have_same_ranks(a, b))
+    return false;
   if (first.plain) return during && (a.ranks == b.ranks || a.steps == b.steps);
   // Dealing work out evenly mends every lasting difference at once.
   if ((first.must_be_shared || second.must_be_shared) && a.column == b.column &&

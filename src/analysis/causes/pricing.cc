@@ -17,9 +17,11 @@ constexpr double kTieBreak = 0.01;
 
 bool is_of_load(const Finding& finding) { return finding.kind >= Kind::kGrowsToRegrid; }
 
-// Each of the sharers takes on as much more, and no more can be saved than they waited.
-double shared_ns(const Replay& replay, const Cause& cause, double saved_ns) {
-  const double ns = saved_ns - sum(cause.by_rank(replay.sample.ranks())) / cause.sharers;
+// Each of the sharers takes on as much more, and no more can be saved than they waited. Where work
+// varies at random, the slowest takes `over_mean` times as long for its part.
+double shared_ns(const Replay& replay, const Cause& cause, double saved_ns, double over_mean = 1) {
+  const double ns =
+      saved_ns - over_mean * sum(cause.by_rank(replay.sample.ranks())) / cause.sharers;
   return std::clamp(ns, 0.0, replay.waited_ns());
 }
 
@@ -100,12 +102,6 @@ void drop_unless(Replay& replay, std::vector<Cause>& causes, Replay::Depth depth
   while (std::erase_if(causes, drop) > 0);
 }
 
-void note(const Saving& saving, Finding& finding) {
-  finding.lost_ns = saving.ns;
-  finding.less_ns = saving.ns - saving.least_ns;
-  finding.more_ns = saving.most_ns - saving.ns;
-}
-
 // Takes away the one that saves most, and moves it to the front. Each one's `lost_ns` must be what
 // it saves when all the others are fixed.
 Saving take_best(Replay& replay, std::span<Cause> causes) {
@@ -144,7 +140,8 @@ bool needs_fit(std::span<const Cause> all) {
 
 // Widens each set's range by its other reading. The words also take a set's own noise, so the
 // figure is the fit's, as far as a range of twofold can hold both.
-void hold_other_readings(Replay& replay, std::span<Cause> causes, std::span<Saving> savings) {
+void hold_other_readings(Replay& replay, std::span<Cause> causes, bool by_fit,
+                         std::span<Saving> savings) {
   if (std::ranges::all_of(causes, [](const Cause& of) { return of.other.empty(); })) return;
   for (const Cause& cause : causes) replay.put_back(cause, kSums);
   for (size_t i = 0; i < causes.size(); ++i) {
@@ -152,9 +149,8 @@ void hold_other_readings(Replay& replay, std::span<Cause> causes, std::span<Savi
       causes[i].removals.swap(causes[i].other);
       const double other_ns = net_savings_ns(replay, causes.subspan(i, 1), false)[0];
       savings[i] =
-          needs_fit(causes)
-              ? savings[i].holding({other_ns})
-              : Saving{std::clamp(other_ns, ns / kRoughly, ns * kRoughly)}.holding(savings[i]);
+          by_fit ? savings[i].holding({other_ns})
+                 : Saving{std::clamp(other_ns, ns / kRoughly, ns * kRoughly)}.holding(savings[i]);
     }
     replay.take_again(causes[i], kSums);
   }
@@ -174,25 +170,24 @@ void drop_slight_causes(Replay& replay, std::vector<Cause>& causes) {
               [&](const Cause& of) { return is_worth_telling(replay, of, rest_ns); });
 }
 
-double price(Replay& replay, std::vector<Cause>& causes) {
+Leftover price(Replay& replay, std::vector<Cause>& causes) {
   const auto is_rest = [](const Cause& of) { return of.finding.kind >= Kind::kLingering; };
   std::vector<Cause> rest = filtered(causes, is_rest);
   std::erase_if(causes, is_rest);
   std::ranges::stable_sort(causes, {}, generality);
   const double all_ns = replay.play_ns();
   for (Cause& cause : causes) take_as_told(replay, cause);
+  const bool by_fit = needs_fit(causes);
+  for (Cause& cause : causes) {
+    if (!by_fit || cause.other.empty()) continue;
+    replay.put_back(cause, kSums);
+    cause.removals.swap(cause.other);
+    replay.take_again(cause, kSums);
+  }
   drop_unless(replay, causes, kSums, [&](const Cause& of) {
     return of.plain || of.finding.is_interference() ||
            2 * of.finding.lost_ns >= kLeastSaving * replay.series.recorded_ns;
   });
-  if (needs_fit(causes)) {
-    for (Cause& cause : causes) {
-      replay.put_back(cause, kSums);
-      if (!cause.other.empty()) cause.removals.swap(cause.other);
-      replay.take_again(cause, kSums);
-    }
-    price_alone(replay, causes);
-  }
   for (const Cause& cause : causes) replay.put_back(cause, kSums);
   std::vector<Saving> savings;
   while (savings.size() < causes.size())
@@ -200,7 +195,10 @@ double price(Replay& replay, std::vector<Cause>& causes) {
   const Saving left =
       replay.rough(replay.saving_of_all(), !replay.is_summed()).at_most(replay.waited_ns());
   const double left_ns = replay.uneven_ns();
-  hold_other_readings(replay, causes, savings);
+  const bool is_noisy = !rest.empty() && rest.back().kind() == Kind::kNoise;
+  const double over_mean = is_noisy ? 1 + left_ns / (replay.play_ns() - left_ns + 1) : 1;
+  Leftover leftover = examine_leftover(replay);
+  hold_other_readings(replay, causes, by_fit, savings);
   for (size_t i = 0; i < causes.size(); ++i) {
     Cause& cause = causes[i];
     Finding& finding = cause.finding;
@@ -213,15 +211,21 @@ double price(Replay& replay, std::vector<Cause>& causes) {
     // Whatever was joined to it, its steps cannot take less than none.
     if (finding.is_interference()) saving = saving.at_most(finding.work_ns * finding.touched_steps);
     const bool keeps_the_work = cause.must_be_shared || is_of_load(finding);
-    note(saving.at_most(keeps_the_work ? replay.waited_ns() : all_ns + cause.unplayed_ns), finding);
+    finding.set_saving(
+        saving.at_most(keeps_the_work ? replay.waited_ns() : all_ns + cause.unplayed_ns));
     if (finding.shared_ns)
-      finding.shared_ns =
-          cause.must_be_shared ? finding.lost_ns : shared_ns(replay, cause, finding.lost_ns);
+      finding.shared_ns = cause.must_be_shared
+                              ? finding.lost_ns
+                              : shared_ns(replay, cause, finding.lost_ns, over_mean);
   }
+  // Causes that were dropped may have left a large loss behind.
+  if (rest.empty() && left.ns >= kLargeLoss * replay.series.recorded_ns &&
+      (causes.empty() || !replay.series.in_ticks()))
+    rest.push_back(new_cause(replay, {Kind::kLingering}, replay.groups.data()));
   // The other fixes may have taken most of the rest.
-  if (rest.empty() || 2 * left.ns < kLargeLoss * replay.series.recorded_ns) return left_ns;
-  note(left, causes.emplace_back(std::move(rest.back())).finding);
-  return 0;
+  if (rest.empty() || 2 * left.ns < kLargeLoss * replay.series.recorded_ns) return leftover;
+  causes.emplace_back(std::move(rest.back())).finding.set_saving(left);
+  return {};
 }
 
 }  // namespace laggard::analysis

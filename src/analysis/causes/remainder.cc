@@ -46,7 +46,7 @@ bool put_back_if_grade(Replay& replay, const Cause& rest, const Cause& set) {
   const Finding& of = set.finding;
   if (of.kind != Kind::kOverloaded || of.period != 0 || of.shape == Shape::kDrift ||
       set.peers != rest.peers || of.touched_steps < kNearlyAlways * replay.counted_steps() ||
-      of.ranks == rest.finding.ranks ||
+      of.ranks == rest.finding.ranks || of.ranks.size() == replay.sample.ranks() ||
       (of.column && rest.finding.column && of.column != rest.finding.column))
     return false;
   replay.put_back(set);
@@ -86,20 +86,26 @@ void add_remainder(Replay& replay, std::vector<Cause>& causes) {
   double left_ns = replay.uneven_ns();
   // Among many ranks the slowest is always some deviations over the mean.
   const double large_ns = kLargeLoss * replay.series.recorded_ns;
-  if (2 * left_ns < large_ns) return;
+  const double least_ns = kLeastExcess * replay.series.recorded_ns;
+  if (left_ns < least_ns) return;
   Cause lasting = lasting_differences(replay);
   const Peers* peers = lasting.peers;
-  if (lasting.finding.lost_ns >= std::max(kLeastExcess * replay.series.recorded_ns,
-                                          left_ns < large_ns ? left_ns / 2 : 0) &&
+  if (lasting.finding.lost_ns >= least_ns &&
       habit_of(replay, *lasting.peers, lasting.finding.column).lasts) {
     left_ns -= lasting.finding.lost_ns;
     const auto is_grade = [&](const Cause& of) { return put_back_if_grade(replay, lasting, of); };
     while (std::erase_if(causes, is_grade) > 0) lasting = lasting_differences(replay);
     // What is left of an overloaded rank is the same overload.
-    const auto names_them = [&](const Cause& of) {
-      return of.finding.ranks == lasting.finding.ranks;
-    };
-    if (std::ranges::none_of(causes, names_them)) causes.push_back(std::move(lasting));
+    const std::vector<uint32_t> heaviest = lasting.finding.ranks;
+    std::erase_if(lasting.finding.ranks, [&](uint32_t rank) {
+      return std::ranges::any_of(causes, [&](const Cause& cause) {
+        const Finding& of = cause.finding;
+        return of.names(rank) &&
+               (of.ranks == heaviest || (2 * of.touched_steps >= replay.counted_steps() &&
+                                         of.ranks.size() < cause.sharers));
+      });
+    });
+    if (!lasting.finding.ranks.empty()) causes.push_back(std::move(lasting));
   }
   if (left_ns < large_ns) return;
   const bool is_noise = std::ranges::count(causes, Kind::kStalls, &Cause::kind) == 0 &&

@@ -93,7 +93,7 @@ std::vector<Interval> extrapolate_intervals(const Series& series, const Regrids&
 Remedies price_remedies(const Replay& replay, const Regrids& regrids,
                         std::span<const Cause> causes) {
   const Saving all = replay.saving_of_all();
-  Remedies remedies = {replay.series.steps, replay.uneven_ns()};
+  Remedies remedies = {replay.series.steps, replay.series.saved_steps, replay.uneven_ns()};
   const double least_ns = kLeastSaving * replay.series.recorded_ns;
   remedies.unsavable_ns = remedies.uneven_ns;
   if (remedies.uneven_ns < least_ns || replay.planes() <= 2 * kStallSteps) return remedies;

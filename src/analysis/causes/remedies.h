@@ -14,6 +14,7 @@ struct Interval {
 
 struct Remedies {
   StepRange steps;
+  uint64_t saved_steps = 0;
   double uneven_ns = 0;                  // Saved if every phase were even within each group.
   Saving weights = {};                   // Of the best fixed weights.
   std::optional<Saving> spot = {};       // The same, if the load that moves is too small to be cut.

@@ -36,7 +36,7 @@ std::vector<double> common_ns(const Replay& replay, bool in_waits,
 // The planes in which that alone would make a usual step twice as long.
 std::vector<uint32_t> long_planes(const Replay& replay, std::span<const double> common) {
   const double usual_ns = median(replay.by_plane([&](size_t of) { return step_ns(replay, of); }));
-  if (common.size() <= 2 * kStallSteps + 1 || jitter(common) > kRegular * usual_ns) return {};
+  if (common.size() <= 2 * kStallSteps + 1 || jitter(common) >= kRegular * usual_ns) return {};
   const std::vector<double> around = despiked(common, kStallSteps);
   return filtered(replay.all_planes(), [&](uint32_t of) {
     return common[of] - around[of] >= usual_ns && replay.weights()[of] > 0;
@@ -55,6 +55,7 @@ std::vector<uint32_t> usual_planes(const Replay& replay, Shape shape,
 std::optional<Cause> slowdown(const Replay& replay, const When& when, bool in_waits,
                               std::span<const double> common) {
   const std::vector<uint32_t> usual = usual_planes(replay, when.shape, when.members);
+  if (usual.empty() || when.members.empty()) return std::nullopt;
   const auto ranks = thinned<uint32_t>(flattened(mapped(replay.groups, &Peers::ranks)), kFewRanks);
   const auto least_rise_ns = [&](Where where) {
     const auto level = [&](std::span<const uint32_t> planes) {
@@ -77,10 +78,13 @@ std::optional<Cause> slowdown(const Replay& replay, const When& when, bool in_wa
                     unit_of(replay.series, replay.moment(usual[usual.size() / 2]));
   const double usual_ns = median(pick(common, usual));
   double usual_time_ns = 0;
+  double longer_ns = 0;  // Work that all have may be uneven too, and then costs more.
   for (const size_t plane : when.members) {
     finding.lost_ns += replay.weights()[plane] * (common[plane] - usual_ns) *
                        unit_of(replay.series, replay.moment(plane));
     usual_time_ns += replay.weights()[plane] * step_ns(replay, plane);
+    longer_ns += replay.weights()[plane] *
+                 (replay.paced_ns(plane) - replay.paced_ns(usual[usual.size() / 2]));
   }
   // A tick cannot grow. What is lost is the share of the usual work that was not done.
   if (replay.series.in_ticks())
@@ -88,7 +92,8 @@ std::optional<Cause> slowdown(const Replay& replay, const When& when, bool in_wa
         finding.lost_ns / std::max(1 - usual_ns / finding.work_ns, kLargeLoss), usual_time_ns);
   const double rise_ns = finding.column ? rises[*finding.column] : in_waits ? 0 : least_rise_ns({});
   if (2 * rise_ns * finding.touched_steps < finding.lost_ns ||
-      finding.lost_ns < kLeastSaving * replay.series.recorded_ns)
+      std::clamp(in_waits ? 0 : longer_ns, finding.lost_ns, std::abs(finding.lost_ns) / kBorneOut) <
+          kLeastSaving * replay.series.recorded_ns)
     return std::nullopt;
   return cause;
 }

@@ -19,6 +19,8 @@ constexpr double kSureChange = 0.2;
 constexpr double kStandardErrors = 3;
 // Neighbouring steps are alike, so noise is also judged from this many long parts of each run.
 constexpr size_t kParts = 16;
+// A spike stands above the steps within so many of it.
+constexpr size_t kSpikeReach = 3;
 // With more or fewer steps, a step is still the same thing if its work is within this ratio.
 constexpr double kLikeWork = 1.1;
 
@@ -49,12 +51,41 @@ double standard_error(const std::vector<double>& a_ns, const std::vector<double>
          sum(a_ns);
 }
 
+// The standard error that rare long steps give the difference of the totals, as a share of A's. No
+// median sees them. They are chance only as far as both runs have them, and in different steps.
+double error_of_spikes(const std::array<RunProfile, 2>& runs, bool by_wall_clock) {
+  const auto& [a, b] = runs;
+  if (!a.counts_steps || !b.counts_steps) return 0;
+  std::array<std::vector<double>, 2> spikes;
+  double total_ns = 1;
+  for (size_t side = 0; side < runs.size(); ++side) {
+    const std::vector<double> ns = mapped(runs[side].rows, [&](const RunProfile::Row& row) {
+      return time_of(row, runs[side].source(by_wall_clock));
+    });
+    if (side == 0) total_ns += sum(ns);
+    spikes[side] = despiked(ns, kSpikeReach);
+    for (size_t i = 0; i < ns.size(); ++i) spikes[side][i] = std::max(ns[i] - spikes[side][i], 0.0);
+  }
+  std::array<double, 2> squares = {};
+  for (size_t side = 0; side < runs.size(); ++side) {
+    const std::vector<RunProfile::Row>& others = runs[1 - side].rows;
+    for (size_t i = 0; i < spikes[side].size(); ++i) {
+      const auto same = std::ranges::lower_bound(others, runs[side].rows[i].steps.first, {},
+                                                 [](const auto& of) { return of.steps.first; });
+      const double theirs_ns = same == others.end() ? 0 : spikes[1 - side][same - others.begin()];
+      if (spikes[side][i] > 2 * theirs_ns)
+        squares[side] += std::pow(spikes[side][i] - theirs_ns, 2);
+    }
+  }
+  return std::sqrt(2 * std::sqrt(squares[0] * squares[1])) / total_ns;
+}
+
 // The share by which two such runs may differ by chance. Single steps count where a few long ones
 // are much of the run.
 double noise_share(const std::array<RunProfile, 2>& runs, bool by_wall_clock) {
   const auto& [a, b] = runs;
   const size_t rows = std::min(a.rows.size(), b.rows.size());
-  double error = 0;
+  double error = error_of_spikes(runs, by_wall_clock);
   for (const size_t parts : {kParts, a.rows.size() == b.rows.size() ? rows : kParts}) {
     const auto times = [&](const RunProfile& of) {
       return times_of_parts(of, of.source(by_wall_clock), std::min(parts, rows));
@@ -172,6 +203,9 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
       regions(match_regions(runs)) {
   fold_lone_regions(regions, a.trace, b.trace);
   mark_doubtful(regions);
+  for (RegionChange& change : regions) {
+    for (const RunProfile& run : runs) change.doubtful |= run.folded.contains(change.region.name);
+  }
   sort_by_change(regions, runs);
   by_busiest = std::ranges::any_of(runs, [&](const RunProfile& run) {
     return run.coarse && run.source(by_wall_clock) == WallSource::kSupposed;
@@ -181,7 +215,7 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
     const RunProfile& run = runs[side];
     double ns = 0;
     for (const RunProfile::Row& row : run.rows) ns += time_of(row, run.source(by_wall_clock));
-    if (by_busiest && !run.has_waits) ns = busiest_rank_ns(side == 0 ? a : b);
+    if (by_busiest) ns = busiest_rank_ns(side == 0 ? a : b);
     each_step.ns[side] = by_wall_clock
                              ? (ns + run.inner_gap_ns) / (run.saved_steps + run.inner_gap_steps)
                              : ns / run.saved_steps;

@@ -66,7 +66,7 @@ Section totals_section(const Comparison& comparison) {
                                   comparison.total.ns[1] * comparison.runs[1].ranks});
   }
   if (!comparison.runs[0].coarse && !comparison.runs[1].coarse) {
-    const Pair balance = both(comparison, [](const RunProfile& run) { return run.work.balance(); });
+    const Pair balance = both(comparison, [](const RunProfile& run) { return run.balance(); });
     table.rows.push_back({"Load balance", fmt::format("{:.2f}", balance[0]),
                           fmt::format("{:.2f}", balance[1]), "", change_text(balance)});
   }
@@ -235,6 +235,7 @@ Json to_json(const Comparison& comparison) {
                           {"step_ns", comparison.total.ns[side] / run.steps()}};
     json[kSides[side]].update(
         load_json({run.work.max_ns / run.saved_steps, run.work.mean_ns / run.saved_steps}));
+    json[kSides[side]]["load_balance"] = run.balance();
   }
   json["regions"] = Json::array();
   for (const RegionChange& change : comparison.regions)

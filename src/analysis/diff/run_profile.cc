@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "model/error.h"
+#include "model/sequences.h"
 #include "model/text.h"
 #include "query/figures.h"
 #include "query/parallel.h"
@@ -36,6 +37,7 @@ Piece read_piece(const query::Trace& trace, size_t index, StepRange selected,
       row.all_regions_ns += load.mean_ns;
     }
     row.work = Load::of(tallies.total_work(index), figures.ranks());
+    row.running_share = 1.0 * trace.running_ranks(row.steps.first, group) / figures.ranks();
     piece.rows.push_back(row);
   }
   return piece;
@@ -44,6 +46,11 @@ Piece read_piece(const query::Trace& trace, size_t index, StepRange selected,
 }
 
 }  // namespace
+
+double RunProfile::balance() const {
+  const auto mean_ns = [](const Row& of) { return of.work.mean_ns / of.running_share; };
+  return Load{work.max_ns, sum_of(rows, mean_ns)}.balance();
+}
 
 RunProfile::RunProfile(const query::Trace& trace, const query::Selection& selection,
                        std::string name)
@@ -92,11 +99,14 @@ RunProfile::RunProfile(const query::Trace& trace, const query::Selection& select
   gap_steps = std::max(selected.end(), rows.back().steps.end()) -
               std::min(selected.first, rows.front().steps.first) - saved_steps;
   gaps = describe_gaps(trace, selected, unreadable);
+  if (std::string folding = describe_folding(trace, selected); !folding.empty())
+    gaps.push_back(std::move(folding));
   for (const size_t column : trace.columns_of_kind(RegionKind::kWait))
     has_waits |= by_column[column].max_ns > 0;
   for (const size_t column : selection.columns) {
     if (by_column[column].max_ns > 0)
       regions.emplace_back(trace.regions()[column], by_column[column]);
+    if (trace.may_have_folded(column, selected)) folded.insert(trace.regions()[column].name);
   }
 }
 

@@ -2,6 +2,7 @@
 // profile uses all workers.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,7 @@ struct RunProfile {
     double clock_ns = 0;
     double all_regions_ns = 0;  // The mean of work and waits together.
     Load work{};
+    double running_share = 1;  // Of the ranks: those that had not finished.
   };
 
   // Throws Error if no selected step is saved.
@@ -33,6 +35,8 @@ struct RunProfile {
   }
   // A sum over the saved steps, with the gaps filled by their mean.
   double with_gaps(double ns) const { return ns / saved_steps * steps(); }
+  // As in a report, among the ranks that still ran.
+  double balance() const;
 
   std::string name;
   std::string group;  // Empty if all ranks count.
@@ -49,6 +53,7 @@ struct RunProfile {
   // These are summed over the saved steps.
   Load work;
   std::vector<std::pair<Region, Load>> regions;  // The selected ones that ran.
+  std::set<std::string> folded;                  // Those whose times here are only lower bounds.
   double all_regions_ns = 0;                     // The mean of all work and waits.
   double off_core_ns = 0;  // The mean time without a core or stopped, as far as it is known.
   std::vector<Row> rows;
@@ -57,7 +62,7 @@ struct RunProfile {
   double inner_gap_ns = 0;
 
   std::vector<Unreadable> unreadable;
-  std::vector<std::string> gaps;  // In words.
+  std::vector<std::string> gaps;  // Those, and whatever else is missing, in words.
 };
 
 }  // namespace laggard::analysis

@@ -65,6 +65,7 @@ class Contest {
  public:
   Contest(const Replay& replay, std::span<const double> excess, const Noise& noise)
       : steps_(replay.steps()),
+        is_whole_(replay.sample.whole()),
         excess_(excess),
         smooth_(despiked(excess, 2)),
         logs_(mapped(excess, log_of)) {
@@ -94,6 +95,8 @@ class Contest {
     const std::vector<double> evidence = evidence_for(raised, level, noise_.of_one_step());
     auto patterns = best_shapes(evidence, steps_);
     auto& [range, periodic, scattered] = patterns;
+    // Among the few steps of a sample, some ordinary ones fall in with any period.
+    if (!is_whole_) std::erase_if(periodic.members, [&](uint32_t i) { return evidence[i] < 0; });
     // A shape with a few more steps beside it is two causes.
     if (range.score >= kMostInSpell * scattered.score ||
         periodic.score >= kMostInPeriod * scattered.score)
@@ -152,6 +155,7 @@ class Contest {
   }
 
   std::span<const uint64_t> steps_;
+  bool is_whole_;
   std::span<const double> excess_;
   std::vector<double> smooth_;
   std::vector<double> logs_;  // Noise grows with the time, so it is the same all over in these.

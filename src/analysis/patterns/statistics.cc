@@ -27,6 +27,7 @@ LAGGARD_VECTORISED int32_t most_bits(std::span<const float> values) {
 float largest(std::span<const float> values) { return std::bit_cast<float>(most_bits(values)); }
 
 std::vector<float> medians_across(std::vector<std::vector<float>>& lines, double share) {
+  if (lines.empty()) return {};
   const auto wanted = static_cast<size_t>(lines.size() * share);
   for (size_t low = 0; low <= wanted; ++low) {
     for (size_t other = low + 1; other < lines.size(); ++other)

@@ -41,7 +41,7 @@ std::string numbers_text(std::span<const uint32_t> ranks) {
   bool even = runs.size() >= kLeastStructure;
   for (size_t i = 1; even && i < runs.size(); ++i) {
     even = runs[i].first - runs[i - 1].first == runs[1].first - runs[0].first &&
-           (runs[i].count == runs[0].count || i + 1 == runs.size());
+           (runs[i].count == runs[0].count || (i + 1 == runs.size() && runs[0].count > 1));
   }
   if (!even) return fmt::format("rank{} {}", ranks.size() == 1 ? "" : "s", ranks_text(ranks));
   if (runs[0].count == 1)

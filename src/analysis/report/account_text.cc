@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "analysis/patterns/statistics.h"
+#include "analysis/report/sums.h"
 #include "analysis/report/wording.h"
 #include "analysis/wording/figures.h"
 #include "query/whereabouts.h"
@@ -21,6 +22,22 @@ constexpr double kLeastCoreHours = 0.1;
 std::string share_text(const Report& report, const AccountPart& part) {
   const double wall_ns = report.series.wall_ns;
   return fmt::format("{} {}", percent_text(part.ns / wall_ns), part.label);
+}
+
+bool have_ranks_left(const Report& report) {
+  return report.series.moments.back().running_ranks < report.rank_count &&
+         2 * report.account.finished_ns > kLeastSaving * report.series.wall_ns;
+}
+
+std::string cost_text(const Report& report) {
+  const auto [least_ns, most_ns, besides] = imbalance_cost(report);
+  std::string text = duration_text(least_ns);
+  if (besides.empty() && most_ns > least_ns) return text + " to " + duration_text(most_ns);
+  if (const double core_hours = least_ns * report.cores / 3.6e12; core_hours >= kLeastCoreHours)
+    text += fmt::format(" ({} core-hours)", number_text(core_hours));
+  if (besides.empty()) return text;
+  return fmt::format("{}, or {} with {}", text, duration_text(most_ns),
+                     fmt::join(besides, " and "));
 }
 
 std::string balance_text(const Report& report) {
@@ -47,24 +64,13 @@ std::string balance_text(const Report& report) {
                     std::ranges::all_of(report.findings, small) &&
                     report.account.turns_ns < (1 - kGoodBalance) * report.series.wall_ns &&
                     report.account.work_ns >= kPoorBalance * report.series.wall_ns;
-  const Account& account = report.account;
-  const double core_hours = account.imbalance_ns * report.cores / 3.6e12;
-  std::string cost = duration_text(std::max(account.imbalance_ns - account.harmless_ns, 0.0));
-  if (!is_exact || account.harmless_ns > kLeastSaving * report.series.wall_ns) {
-    cost += " to " + duration_text(report.series.wall_ns - account.work_ns - account.held_ns -
-                                   (account.communication_ns -
-                                    std::max(account.doubtful_ns, account.unlisted_ns)));
-  } else {
-    cost = duration_text(account.imbalance_ns);
-    if (core_hours >= kLeastCoreHours)
-      cost += fmt::format(" ({} core-hours)", number_text(core_hours));
-  }
-  return fmt::format(" Load balance is {}{:.2f}{}, and imbalance cost {}.",
+  return fmt::format(" Load balance is {}{:.2f}{}{}, and imbalance cost {}.",
                      is_exact ? "" : "at most ", work.balance(),
+                     have_ranks_left(report) ? " among those still running" : "",
                      work.balance() < kPoorBalance ? ", which is poor"
                      : good                        ? ", which is good"
                                                    : "",
-                     cost);
+                     cost_text(report));
 }
 
 std::string waiting_text(const Report& report) {
@@ -75,13 +81,13 @@ std::string waiting_text(const Report& report) {
   std::ranges::stable_sort(waits, std::greater{}, mean_ns);
   std::vector<std::string> places;
   for (const size_t column : first_of(waits, kMostListed)) {
-    const double share = series.regions[column].mean_ns / series.wall_ns;
+    const double share = report.share_of_run(mean_ns(column));
     if (share >= kLeastExcess || places.empty())
       places.push_back(
           fmt::format("{} in {}", percent_text(share), region_text(report.trace, column)));
   }
   return fmt::format("Processes waited for {} of the run: {}.",
-                     percent_text(sum(mapped(waits, mean_ns)) / series.wall_ns),
+                     percent_text(report.share_of_run(sum(mapped(waits, mean_ns)))),
                      fmt::join(places, ", "));
 }
 
@@ -114,18 +120,24 @@ std::vector<AccountPart> parts_of(const Report& report) {
   const bool doubtful = 2 * of.doubtful_ns >= kLargeLoss * report.series.wall_ns;
   const bool unlisted = 2 * of.unlisted_ns > of.communication_ns + of.turns_ns;
   const double least_turns_ns = std::max(of.turns_ns - of.unlisted_ns, 0.0);
+  // Without a clock, that comes from the longest rank's decoded sum.
+  const bool decoded = report.series.longest_over_mean > 1;
   return {{"work", "work", of.work_ns, of.work_ns, of.work_ns},
           {"imbalance", "waiting for heavier processes", of.imbalance_ns,
            std::max(of.imbalance_ns - of.harmless_ns, 0.0), of.imbalance_ns + of.unlisted_ns},
           {"turns", "waiting as they take turns", of.turns_ns, least_turns_ns,
            of.turns_ns + of.doubtful_ns},
           {"communication",
-           unlisted   ? "communication or imbalance that the budget hid"
-           : doubtful ? "communication or turns too short to see"
-                      : "communication",
+           unlisted    ? "communication or imbalance that the budget hid"
+           : !doubtful ? "communication"
+           : of.untimed_ns > of.doubtful_ns / 2 && report.series.has_waits
+               ? "communication or waiting for code that is not timed"
+               : "communication or turns too short to see",
            of.communication_ns, of.communication_ns - of.doubtful_ns, of.communication_ns},
           {"held", "waiting for a process that could not run", of.held_ns, of.held_ns, of.held_ns},
-          {"untimed", "outside any region", of.untimed_ns, of.untimed_ns, of.untimed_ns}};
+          {"untimed", "outside any region", of.untimed_ns, of.untimed_ns, of.untimed_ns},
+          {"finished", "idle after finishing", of.finished_ns, decoded ? 0 : of.finished_ns,
+           of.finished_ns}};
 }
 
 std::string headline(const Report& report) {
@@ -166,6 +178,11 @@ std::vector<std::string> notes(const Report& report) {
     found.push_back(fmt::format("Before the end, {}. The rest are compared among themselves.",
                                 fmt::join(departures, "; ")));
 
+  if (report.clock_share < 1)
+    found.push_back(fmt::format(
+        "The regions hold {} times as much time as passed on the clock, so the shares above and "
+        "the savings are scaled down to it.",
+        number_text(1 / report.clock_share)));
   if (report.series.work.max_ns > 0 && trace.ranks() > 1 && !report.series.has_waits) {
     found.emplace_back(
         "No wait was recorded, so the run's communication was not seen. If processes waited inside "

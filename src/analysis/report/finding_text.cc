@@ -32,6 +32,8 @@ constexpr std::pair<std::string_view, std::string_view> kNames[] = {
     {"standstill", "Standstill"},
     {"idle_threads", "Uneven threads"},
     {"turns", "Taking turns"},
+    {"untimed_work", "Untimed work"},
+    {"runs_on", "Running on alone"},
     {"grows_until_regrid", "Grows until a regrid"},
     {"front", "Moving front"},
     {"uneven_load", "Lasting differences"},
@@ -90,20 +92,21 @@ struct Writer {
     const std::string regrid = "when " + region_text(trace, finding.regrid_column) + " runs";
     switch (finding.kind) {
       case Kind::kDrift:
-        return fmt::format("{} got steadily slower{} {}, and at last {}.", who, place, when(),
-                           boost::trim_right_copy_if(took(), boost::is_any_of(",")));
+        return fmt::format("{} {}.", who, got_slower(place));
       case Kind::kSlowGroup:
         return fmt::format(
-            "{} ({}) {} {}{}.{}", printable(finding.group), numbers_text(finding.ranks),
-            took("the mean of " + printable(finding.next_group)), when(),
+            "{} ({}) {}{}.{}", printable(finding.group), numbers_text(finding.ranks),
+            finding.shape == Shape::kDrift
+                ? got_slower("", "the mean of " + printable(finding.next_group))
+                : took("the mean of " + printable(finding.next_group)) + " " + when(),
             finding.column && region_text(trace, finding.column) != printable(finding.group)
                 ? ", most of all" + place
                 : "",
             &finding == report.findings.data() ? "" : " It sets the pace once the above is fixed.");
       case Kind::kSlowCommunication:
         return fmt::format(
-            "{} {}{} {}. Their messages are slow, or those of a rank that they wait for.", who,
-            took(), place, when());
+            "{} {}. Their messages are slow, or those of a rank that they wait for.", who,
+            finding.shape == Shape::kDrift ? got_slower(place) : took() + place + " " + when());
       case Kind::kCoreTaken:
         return fmt::format("{} {} ready to run but had no core for {}, {} of the time {}.", who,
                            was, lost, over, when());
@@ -127,6 +130,20 @@ struct Writer {
               printable(finding.group), printable(finding.next_group));
         return fmt::format("processes run {} one after another, while the rest wait.",
                            region_text(trace, finding.column));
+      case Kind::kUntimedWork:
+        return fmt::format(
+            "{} spent {} longer than the others outside any region, and the others waited. Time "
+            "that code to learn what it is.",
+            who, lost);
+      case Kind::kRunsOn:
+        return fmt::format(
+            "{} ran on for {} after the others had {}, {}.{}", who, lost,
+            std::ranges::any_of(trace.departures(), &Departure::died) ? "ended" : "finished",
+            when(),
+            place.empty() && most.empty()
+                ? ""
+                : fmt::format(" The extra time is most of all{}.",
+                              in(finding.column ? finding.column : finding.top_column)));
       case Kind::kGrowsToRegrid:
         return fmt::format("imbalance{} climbs for about {}, then falls {}.{}", place, period(),
                            finding.regrid_column ? regrid : "at once", path());
@@ -206,6 +223,12 @@ struct Writer {
                          none ? little : percent_text(claim.peers_ns / claim.step_ns), others);
     return fmt::format("took {}{}{} against {} for {}", bound, duration_text(claim.ns), each,
                        none ? little : duration_text(claim.peers_ns), others);
+  }
+
+  // The claim of a drift is that of its end.
+  std::string got_slower(const std::string& place, std::string others = "the others") const {
+    return fmt::format("got steadily slower{} {}, and at last {}", place, when(),
+                       boost::trim_right_copy_if(took(std::move(others)), boost::is_any_of(",")));
   }
 
   std::string path() const {

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <future>
 
+#include "analysis/causes/outside.h"
 #include "analysis/patterns/statistics.h"
+#include "analysis/report/sums.h"
 #include "analysis/series/parts.h"
 #include "query/parallel.h"
 
@@ -12,14 +14,6 @@ namespace {
 
 // Reading a region's list takes as long as searching so many values for stalls.
 constexpr double kValuesLikeList = 100;
-
-std::vector<double> sums_over_run(const Sample& sample, size_t column,
-                                  std::span<const uint32_t> ranks) {
-  return mapped(ranks, [&](uint32_t rank) {
-    return sum_over(sample.planes(),
-                    [&](size_t of) { return sample.weight(of) * sample.line(of, column)[rank]; });
-  });
-}
 
 // Groups that have no work in a region are left out of its mean.
 void note_groups(const Sample& sample, const std::vector<Peers>& groups, Report& report) {
@@ -31,8 +25,9 @@ void note_groups(const Sample& sample, const std::vector<Peers>& groups, Report&
     }
   }
   for (size_t column = 0; column < sample.columns(); ++column) {
-    const auto means_ns = mapped(
-        groups, [&](const Peers& of) { return mean(sums_over_run(sample, column, of.few)); });
+    const auto means_ns = mapped(groups, [&](const Peers& of) {
+      return mean(sample.over_run({&column, 1}, of.few));
+    });
     size_t& working = report.working_ranks[column] = 0;
     for (const size_t i : ranks_over(means_ns, kLeastShareOfRegion))
       working += groups[i].ranks.size();
@@ -42,28 +37,40 @@ void note_groups(const Sample& sample, const std::vector<Peers>& groups, Report&
 }
 
 // Without a clock, a run lasts as long as its longest rank. Decoding errs either way, so that seems
-// a little longer than it is.
+// a little longer than it is, and the more so the fewer windows there are.
 void measure_longest_rank(const Sample& sample, Series& series) {
   if (series.source == WallSource::kClock || !sample.whole()) return;
   const std::vector<uint32_t> ranks = all_but({}, sample.ranks());
-  const auto columns = query::parallel_map(
-      sample.columns(), [&](size_t of) { return sums_over_run(sample, of, ranks); });
+  const auto columns = query::parallel_map(sample.columns(), [&](size_t of) {
+    return sample.over_run({&of, 1}, ranks);
+  });
   const auto ratios = mapped(ranks, [&](uint32_t rank) {
     return sum(mapped(columns, [&](auto& of) { return of[rank]; })) / series.wall_ns;
   });
-  const double ratio = std::ranges::max(ratios) - kLeastSaving / 2;
+  const double error_ns = kLeastSaving * std::ranges::max(mapped(series.regions, &Load::max_ns)) *
+                          std::sqrt(4.0 * sample.columns() / sample.planes());
+  const double ratio =
+      std::ranges::max(ratios) - std::max(kLeastSaving / 2, error_ns / series.wall_ns);
   if (ratio <= 1) return;
   series.longest_over_mean = ratio;
   series.add_up();
 }
 
+// The same run as if it had no clock.
+Series by_sums(Series series) {
+  series.source = series.has_waits ? WallSource::kSums : WallSource::kSupposed;
+  series.add_up();
+  return series;
+}
+
 void add_part(Explanation found, Report& report) {
+  if (report.clock_share < 1) scale_to_clock(report.clock_share, found);
   const auto longest = std::ranges::max_element(report.parts, {}, &Part::wall_ns);
   if (longest == report.parts.end() || found.part.wall_ns > longest->wall_ns)
     report.remedies = found.remedies;
   report.parts.push_back(found.part);
   report.account += found.account;
-  report.unexplained_ns += found.unexplained_ns;
+  report.leftover += found.leftover;
   for (const size_t column : found.hiding_columns) {
     if (std::ranges::count(report.hiding_columns, column) == 0)
       report.hiding_columns.push_back(column);
@@ -75,47 +82,56 @@ void add_part(Explanation found, Report& report) {
                                    kLeastSaving * report.series.wall_ns,
                                    kLargeLoss * report.series.wall_ns);
   });
-  // Parts cannot hide each other's findings, so those are merged by cost, each list in its own
-  // order.
-  auto place = report.findings.begin();
-  for (const Finding& finding : found.findings) {
-    const auto larger = [&](const Finding& of) { return of.lost_ns >= finding.lost_ns; };
-    const auto after =
-        std::find_if(report.findings.rbegin(), report.findings.rend(), larger).base();
-    place = report.findings.insert(std::max(place, after), finding) + 1;
-  }
+  merge_findings(found.findings, report.findings);
 }
 
-void explain_run(Sample& sample, Report& report) {
+// Time in which some ranks ran on alone may be another finding's already.
+void add_running_on(Finding finding, Report& report) {
+  double taken_ns = 0;
+  for (const Finding& of : report.findings)
+    taken_ns += of.lost_ns * of.steps.within(finding.steps).count / of.steps.count;
+  const double share = report.clock_share - taken_ns / (finding.excess_ns * finding.touched_steps);
+  finding.lost_ns *= share;
+  finding.shared_ns = finding.shared_ns.value_or(0) * share;
+  if (finding.lost_ns >= kLeastSaving * report.series.wall_ns)
+    merge_findings({&finding, 1}, report.findings);
+}
+
+void explain_run(const Series& series, std::span<const uint32_t> ranks, Sample& sample,
+                 Report& report) {
   const query::Trace& trace = report.trace;
-  const Series& series = report.series;
   report.decoded_moments = sample.planes();
   report.loads = series.regions;
   report.working_ranks.assign(series.regions.size(), report.rank_count);
   if (series.work.max_ns == 0) {
-    report.account = take_account(trace, series);
+    report.account = take_account(trace, report.series, report.rank_count);
     return;
   }
   const std::vector<Peers> groups = find_peers(trace, series, sample, report.group);
+  const std::optional<Finding> running_on = find_running_on(trace, series, sample, ranks);
   stand_in_for_finished(trace, series, groups, sample);
   if (groups.size() > 1) note_groups(sample, groups, report);
   const std::vector<Range<size_t>> parts = find_parts(trace, series);
-  if (parts.size() == 1) return add_part(explain(trace, series, sample, groups), report);
-  for (const Range<size_t> moments : parts) {
-    const Series own = series.slice(moments);
-    Sample values(sample, series, moments);
-    add_part(explain(trace, own, values, find_peers(trace, own, values, report.group)), report);
+  if (parts.size() == 1) {
+    add_part(explain(trace, series, sample, groups), report);
+  } else {
+    for (const Range<size_t> moments : parts) {
+      const Series own = series.slice(moments);
+      Sample values(sample, series, moments);
+      add_part(explain(trace, own, values, find_peers(trace, own, values, report.group)), report);
+    }
   }
+  if (running_on) add_running_on(*running_on, report);
+  settle_sums(report);
 }
 
 }  // namespace
 
 Report::Report(const query::Trace& trace, const query::Selection& selection, const Effort& effort)
     : trace(trace), group(selection.group), grid(selection.grid) {
-  for (const uint32_t rank : rank_list(selection.peers(trace))) {
-    ++rank_count;
-    cores += trace.threads_of(rank);
-  }
+  const std::vector<uint32_t> peers = rank_list(selection.peers(trace));
+  rank_count = peers.size();
+  for (const uint32_t rank : peers) cores += trace.threads_of(rank);
   StragglerSearch search(trace, selection,
                          kUsualSearchValues * trace.ranks() / (trace.ranks() + kValuesLikeList),
                          Leads::kIgnored);
@@ -125,7 +141,8 @@ Report::Report(const query::Trace& trace, const query::Selection& selection, con
   const bool searches_values = search.searches_all_values();
   if (searches_values) stragglers = search.finish();
   Sample sample(trace, series, effort);
-  if (group) narrow_to(trace, trace.groups()[*group], sample, series);
+  if (group) narrow_to(trace, *group, sample, series);
+  if (series.wall_ns == 0) series = by_sums(std::move(series));
   if (series.work.max_ns > 0) measure_longest_rank(sample, series);
   // Explaining leaves workers idle now and then, so the tables are made beside it.
   std::future<void> tables = std::async(std::launch::async, [&] {
@@ -135,7 +152,13 @@ Report::Report(const query::Trace& trace, const query::Selection& selection, con
     ranks = find_culprits(trace, series, Unit::kRank);
     hosts = find_culprits(trace, series, Unit::kHost);
   });
-  explain_run(sample, *this);
+  if (sum_of(series.regions, &Load::mean_ns) > (1 + kLargeLoss) * series.wall_ns) {
+    const Series recorded = by_sums(series);
+    clock_share = series.wall_ns / recorded.wall_ns;
+    explain_run(recorded, peers, sample, *this);
+  } else {
+    explain_run(series, peers, sample, *this);
+  }
   tables.get();
 
   columns = filtered(work_columns(trace),

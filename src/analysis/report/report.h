@@ -30,6 +30,9 @@ struct Report {
   Report(const query::Trace& trace, const query::Selection& selection, const Effort& effort = {});
 
   double core_hours_lost() const { return series.work.imbalance_ns() * cores / 3.6e12; }
+  double share_of_run(double recorded_ns) const {
+    return clock_share * recorded_ns / series.wall_ns;
+  }
   uint64_t gap_steps() const { return series.steps.count - series.saved_steps; }
 
   const query::Trace& trace;
@@ -39,12 +42,13 @@ struct Report {
   uint64_t cores = 0;  // One for each thread of those ranks.
   Series series;
   size_t decoded_moments = 0;
+  double clock_share = 1;  // Of the recorded time, where regions overlap and so hold more.
 
   // These are of all parts together, but for the remedies, which are those of the longest.
   std::vector<Part> parts;
   Account account;
   std::vector<Finding> findings;  // In the order in which to fix them.
-  double unexplained_ns = 0;      // Imbalance that is in no finding.
+  Leftover leftover;
   std::optional<Remedies> remedies;
   std::vector<GroupLoad> groups;
   std::vector<size_t> hiding_columns;  // Work regions in which ranks wait for each other.

@@ -14,6 +14,8 @@ namespace {
 
 // Less of the wall time than this is not mentioned as unexplained, or shown in the tree.
 constexpr double kLeastMentioned = 0.01;
+// A process or host stands out if it is the slowest for this share of the imbalance.
+constexpr double kLeadingShare = 0.35;
 
 Section opening(const Report& report) {
   return {"", flattened<std::string>({{headline(report)}, notes(report)})};
@@ -46,17 +48,52 @@ Section causes(const Report& report, size_t rows) {
   return section;
 }
 
+// Whether the exact lists, or the search of what is left, show some ranks ahead of the others.
+bool does_any_stand_out(const Report& report) {
+  const double least_ns = kLeastSaving * report.series.wall_ns;
+  const auto leads = [&](std::span<const Culprit> all, size_t count) {
+    // Of two alike, each is the slowest half of the time.
+    const double by_chance = std::max(kLeadingShare, 1.5 / count);
+    return report.groups.empty() && !all.empty() &&
+           all[0].lost_ns * report.clock_share >= 2 * least_ns &&
+           all[0].lost_ns >= by_chance * report.series.work.imbalance_ns();
+  };
+  return std::max({report.leftover.lasting_ns, report.account.finished_ns}) >= least_ns ||
+         leads(report.ranks, report.rank_count) ||
+         leads(report.hosts, report.trace.hosts().names.size());
+}
+
+std::string patterns_text(const Report& report) {
+  const Leftover& left = report.leftover;
+  std::vector<std::string_view> patterns;
+  if (left.lasting_ns > 0) patterns.emplace_back("stays on the same ranks");
+  if (left.periodic_ns > 0) patterns.emplace_back("comes at even intervals");
+  if (left.moving_ns > 0) patterns.emplace_back("lingers on some ranks for a while");
+  if (!patterns.empty())
+    return fmt::format("is in no finding, though some of it {}",
+                       fmt::join(patterns, ", and some "));
+  return fmt::format(
+      "has no pattern that {}",
+      report.decoded_moments < report.series.moments.size()    ? "the decoded steps show"
+      : has_widened_windows(report.trace, report.series.steps) ? "the widened windows show"
+                                                               : "the trace shows");
+}
+
 // What the findings leave, or that there are none.
 Section rest(const Report& report) {
-  const double share = report.unexplained_ns / report.series.wall_ns;
+  const double share = report.leftover.ns / report.series.wall_ns;
   std::vector<std::string> sentences;
-  if (report.findings.empty() && report.rank_count > 1)
-    sentences.emplace_back("No process or host stands out.");
+  if (report.findings.empty() && report.rank_count > 1) {
+    sentences.emplace_back(does_any_stand_out(report) ? "No cause is large or clear enough to name."
+                           : report.series.moments.size() < report.series.saved_steps
+                               ? "No process or host stands out over whole windows."
+                               : "No process or host stands out.");
+  }
   if (share >= kLeastMentioned) {
-    sentences.push_back(fmt::format(
-        "{} {} ({}) of waiting for slower processes has no pattern that the trace shows.",
-        report.findings.empty() ? "The" : "A further", duration_text(report.unexplained_ns),
-        percent_text(share)));
+    sentences.push_back(fmt::format("{} {} ({}) of waiting for slower processes {}.",
+                                    report.findings.empty() ? "The" : "A further",
+                                    duration_text(report.leftover.ns), percent_text(share),
+                                    patterns_text(report)));
   }
   if (std::string text = remedies_text(report); !text.empty()) sentences.push_back(std::move(text));
   if (sentences.empty()) return {};
@@ -80,10 +117,11 @@ Section regions(const Report& report, size_t rows) {
                      1};
   for (const size_t column : first_of(report.columns, rows)) {
     const Load& load = report.loads[column];
+    const bool in_part = report.trace.may_have_folded(column, report.series.steps);
     section.table.rows.push_back(
-        {region_text(report.trace, column), duration_text(load.imbalance_ns()),
-         fmt::format("{:.2f}", load.balance()), percent_text(load.over_mean()),
-         duration_text(load.mean_ns / report.series.saved_steps)});
+        {region_text(report.trace, column) + (in_part ? " (in part)" : ""),
+         duration_text(load.imbalance_ns()), fmt::format("{:.2f}", load.balance()),
+         percent_text(load.over_mean()), duration_text(load.mean_ns / report.series.saved_steps)});
   }
   return section;
 }
@@ -105,8 +143,8 @@ Section tree(const Report& report, size_t rows) {
     any_source |= !region.source.empty();
     section.table.rows.push_back(
         {fmt::format("{:{}}{}", "", 2 * branch.depth, printable(region.name)),
-         percent_text(branch.inclusive_ns / wall_ns),
-         percent_text(report.series.regions[branch.column].mean_ns / wall_ns),
+         percent_text(report.share_of_run(branch.inclusive_ns)),
+         percent_text(report.share_of_run(report.series.regions[branch.column].mean_ns)),
          printable(region.source)});
   }
   if (!any_source) section.table.heads.back().clear();
@@ -116,11 +154,13 @@ Section tree(const Report& report, size_t rows) {
 Section timeline(const Report& report) {
   Section section = {.title = "When (the slowest process's work over the mean)", .timeline = true};
   if (!report.change) {
-    section.lines.push_back(fmt::format("No lasting change: {} on average.",
+    const bool is_exact = report.series.moments.size() == report.series.saved_steps;
+    section.lines.push_back(fmt::format("No lasting change{} {} on average.",
+                                        is_exact ? ":" : " shows in whole windows: at least",
                                         percent_text(report.series.work.over_mean())));
     return section;
   }
-  const auto& [step, until, before, after] = *report.change;
+  const auto& [step, until, before, after, spikes, window_steps] = *report.change;
   const int64_t label = report.trace.time_of(step).label;
   const bool own_label =
       label != static_cast<int64_t>(step) && !report.series.moments.back().by_clock;
@@ -134,13 +174,21 @@ Section timeline(const Report& report) {
                           after.over_mean() > before.over_mean() ? "worse" : "better",
                           span_text(report.trace, {step, 1}), labelled,
                           percent_text(before.over_mean()), percent_text(after.over_mean())));
+  if (!spikes.empty())
+    section.lines.back() +=
+        fmt::format(" That leaves out {} with far more.", count_text(count_of(spikes), "step"));
+  if (report.series.moments.size() < report.series.saved_steps)
+    section.lines.back() +=
+        fmt::format(" Only windows of {} are compared.", count_text(window_steps, "step"));
   return section;
 }
 
 Section culprits(const Report& report, size_t rows) {
   const query::Hosts& hosts = report.trace.hosts();
   Section section = {
-      "Who was the slowest",
+      report.series.moments.size() < report.series.saved_steps
+          ? "Who was the slowest (estimates: a widened window's slowest counts for all its steps)"
+          : "Who was the slowest",
       {},
       {{"Rank", hosts.names.empty() ? "" : "Host", "Slowest in", "Others waited", "Mostly in"},
        "><>><"},
@@ -174,7 +222,7 @@ std::string exactness_text(const Report& report) {
       "{} estimates, from decoded values{}.",
       report.group ? "A group's figures are"
       : moments < report.series.saved_steps || report.account.harmless_ns > 0 ||
-              report.account.imbalance_ns < std::floor(report.series.work.imbalance_ns())
+              std::abs(report.account.imbalance_ns - report.series.work.imbalance_ns()) >= 1
           ? "Work is exact. Findings, savings and the split of the waiting are"
           : "Work and imbalance are exact. Findings, savings and the split of other waiting are",
       sample);
@@ -205,6 +253,8 @@ Section coverage(const Report& report) {
   Section section = {"What the trace holds", describe_gaps(trace, series.steps, series.unreadable)};
   if (std::string given_up = describe_lost_detail(trace); !given_up.empty())
     section.lines.push_back(std::move(given_up));
+  if (std::string folding = describe_folding(trace, series.steps); !folding.empty())
+    section.lines.push_back(std::move(folding));
   if (section.lines.empty()) section.lines.emplace_back("Every step, at full detail.");
   if (std::string ticks = ticks_text(report); !ticks.empty())
     section.lines.push_back(std::move(ticks));

@@ -132,7 +132,8 @@ Json change_json(const std::optional<Change>& change) {
   return {{"step", change->step},
           {"until_step", change->until ? Json(*change->until) : Json()},
           {"percent_imbalance_before", 100 * change->before.over_mean()},
-          {"percent_imbalance_after", 100 * change->after.over_mean()}};
+          {"percent_imbalance_after", 100 * change->after.over_mean()},
+          {"left_out_steps", list_text(change->spikes)}};
 }
 
 void add_answer(const Report& report, Json& json) {
@@ -155,7 +156,7 @@ void add_answer(const Report& report, Json& json) {
   });
   json["findings"] =
       array_of(report.findings, [&](const Finding& of) { return finding_json(report, of); });
-  json["unexplained_ns"] = std::round(report.unexplained_ns);
+  json["unexplained_ns"] = std::round(report.leftover.ns);
   json["remedies"] = remedies_json(report);
   json["notes"] = notes(report);
   json["groups"] = array_of(report.groups, [](const GroupLoad& of) {
@@ -172,9 +173,10 @@ void add_tables(const Report& report, Json& json) {
   std::ranges::stable_sort(columns, std::greater{},
                            [&](size_t of) { return report.series.regions[of].imbalance_ns(); });
   json["regions"] = array_of(columns, [&](size_t column) {
-    return with_load(
-        {{"name", region_name(trace, column)}, {"working_ranks", report.working_ranks[column]}},
-        report.series.regions[column]);
+    return with_load({{"name", region_name(trace, column)},
+                      {"working_ranks", report.working_ranks[column]},
+                      {"in_part", trace.may_have_folded(column, report.series.steps)}},
+                     report.series.regions[column]);
   });
   json["tree"] = array_of(region_tree(trace, report.series), [&](const Branch& of) {
     return Json{{"name", region_name(trace, of.column)},
@@ -184,6 +186,8 @@ void add_tables(const Report& report, Json& json) {
                 {"inclusive_ns", std::round(of.inclusive_ns)}};
   });
   json["change"] = change_json(report.change);
+  json["processes_exact"] =
+      !report.group && report.series.moments.size() == report.series.saved_steps;
   json["processes"] = array_of(
       report.ranks,
       [&](const Culprit& of) {
@@ -201,6 +205,7 @@ void add_tables(const Report& report, Json& json) {
       },
       kJsonRows);
   json["episode_count"] = report.stragglers.episodes.size();
+  json["episode_limits"] = describe_limits(report.stragglers);
   json["episodes"] = array_of(
       report.stragglers.episodes,
       [&](const Episode& of) { return Json::parse(to_json_line(trace, of)); }, kJsonRows);

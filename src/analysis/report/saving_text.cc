@@ -29,7 +29,7 @@ std::string saving_text(const Report& report, const Saving& saving) {
 
 std::string saving_sentence(const Report& report, const Finding& finding) {
   const auto around = [&](double ns) {
-    return Saving{ns, ns - finding.less_ns, ns + finding.more_ns};
+    return Saving{ns, ns - finding.less_ns, ns + finding.more_ns}.at_most(finding.most_shared_ns);
   };
   std::string text =
       fmt::format("{} would save {}",
@@ -37,14 +37,16 @@ std::string saving_sentence(const Report& report, const Finding& finding) {
                   : finding.shared_ns == finding.lost_ns ? "Dealing that work out evenly"
                   : finding.kind >= Kind::kGrowsToRegrid ? "Evening it out"
                                                          : "Fixing it",
-                  saving_text(report, around(finding.lost_ns)));
+                  saving_text(report, finding.saving()));
   const double shared_ns = finding.shared_ns.value_or(0);
   if (shared_ns > 0 && shared_ns < kNotablyLess * finding.lost_ns && !finding.masked) {
     const bool is_vague = 2 * (shared_ns - finding.less_ns) < shared_ns + finding.more_ns;
     text += fmt::format(", or {} if that work must be dealt out",
                         is_vague ? "less" : saving_text(report, around(shared_ns)));
   }
-  return text + (finding.masked ? ", and clears the way for what follows." : ".");
+  text += finding.masked ? ", and clears the way for what follows." : ".";
+  if (finding.passes_imbalance) text += " Removing work can save more than the imbalance cost.";
+  return text;
 }
 
 std::string remedies_text(const Report& report) {
@@ -76,7 +78,7 @@ std::string remedies_text(const Report& report) {
     text += fmt::format(" Rebalancing every {} would save {}", every(of.advice->steps),
                         saving_text(report, of.advised));
     const double added =
-        of.steps.count * (1.0 / of.advice->steps - (own.period == 0 ? 0 : 1.0 / own.period));
+        of.saved_steps * (1.0 / of.advice->steps - (own.period == 0 ? 0 : 1.0 / own.period));
     text += own.cost_ns
                 ? "."
                 : fmt::format(" less its own cost, and pays if one rebalance takes under {}.",

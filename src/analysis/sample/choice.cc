@@ -11,6 +11,7 @@
 #include "analysis/causes/finding.h"
 #include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
+#include "analysis/sample/leaders.h"
 #include "analysis/sample/peers.h"
 
 namespace laggard::analysis {
@@ -48,6 +49,7 @@ class Chooser {
  public:
   Chooser(const query::Trace& trace, const Series& series)
       : series_(series),
+        leads_(leads_of_leaders(trace, series)),
         distances_(series.moments.size(), std::numeric_limits<float>::max()),
         nearest_(series.moments.size()) {
     const std::vector<size_t> columns = telling_columns(series);
@@ -60,6 +62,7 @@ class Chooser {
         if (!is_wait(trace, column)) add(series.load_of(i, column).imbalance_ns());
       }
       add(moment.work.imbalance_ns());
+      for (const std::vector<float>& leads : leads_) features_.push_back(leads[i]);
       features_.push_back(time_ns * i / series.moments.size());
       features_.resize((features_.size() + kLanes - 1) / kLanes * kLanes);
       if (i == 0) features_.reserve(features_.size() * series.moments.size());
@@ -79,6 +82,17 @@ class Chooser {
       distances_[other] = found;
       nearest_[other] = moment;
     });
+  }
+
+  // Sees to it that each leader leads in some of the chosen moments, in whatever block.
+  void choose_leaders() {
+    for (const std::vector<float>& leads : leads_) {
+      const double least_ns = typical({leads.begin(), leads.end()});
+      const auto shows = [&](uint32_t of) { return 2 * leads[of] >= least_ns; };
+      if (std::ranges::any_of(chosen_, shows)) continue;
+      const auto moments = filtered(all_but({}, leads.size()), shows);
+      choose(moments[moments.size() / 2]);
+    }
   }
 
   // Adds the next window to some of the chosen moments: to those after which the ten slowest change
@@ -148,6 +162,7 @@ class Chooser {
   }
 
   const Series& series_;
+  std::vector<std::vector<float>> leads_;
   std::vector<float> features_;
   size_t width_ = 0;
   std::vector<float> distances_;
@@ -168,7 +183,8 @@ void choose_evenly(const Series& series, size_t count, size_t most_blocks, Choos
       chooser.choose((i + share) * moments / count);
       continue;
     }
-    const uint32_t block = series.moments[(i % places + 0.5) * moments / places].block;
+    const double place = i % places + std::fmod((i % places + 1) * std::numbers::phi, 1);
+    const uint32_t block = series.moments[place * moments / places].block;
     const auto start_of = [&](uint32_t of) {
       return std::ranges::lower_bound(series.moments, of, {}, &Moment::block) -
              series.moments.begin();
@@ -196,6 +212,7 @@ Choice choose_moments(const query::Trace& trace, const Series& series, const Eff
       std::max<size_t>(effort.decoded_values / plane_values / kBlockSteps, kLeastBlocks);
   Chooser chooser(trace, series);
   choose_evenly(series, count / 2, most_blocks, chooser);
+  chooser.choose_leaders();
   chooser.choose_neighbours();
   for (size_t draw = chooser.count(); draw < count; ++draw)
     chooser.choose_unlike_the_others(chooser.block_count() < most_blocks, draw);

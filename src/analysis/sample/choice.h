@@ -1,6 +1,6 @@
 // Chooses the moments to decode. A run too large to decode whole is stood for by some of its
-// moments: each of the others by the one whose exact tallies are most like its own. Uses all
-// workers.
+// moments: each of the others by the one whose exact tallies and lists are most like its own.
+// Uses all workers.
 #pragma once
 
 #include <cstddef>

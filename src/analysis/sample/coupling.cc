@@ -145,6 +145,12 @@ Coupling search(const Sample& sample, const std::vector<Peers>& groups, const Or
 
 }  // namespace
 
+bool Partners::joins(std::span<const uint32_t> ranks) const {
+  return everyone || (!teams.empty() && std::ranges::all_of(ranks, [&](uint32_t rank) {
+           return teams[rank] == teams[ranks[0]];
+         }));
+}
+
 void Partners::wait(std::span<const float> arrivals, float pull, std::span<float> ends) const {
   std::ranges::copy(arrivals, ends.begin());
   for (size_t i = 0; i < teams.size(); ++i) ends[teams[i]] = std::max(ends[teams[i]], arrivals[i]);

@@ -17,6 +17,8 @@ struct Partners {
   std::vector<uint32_t> strides = {};  // Of a grid's dimensions, and last the number of ranks.
   bool wraps = false;
 
+  // Whether these all wait for each other.
+  bool joins(std::span<const uint32_t> ranks) const;
   // From when each rank arrives to when it may leave. `pull` stands in for partners that are not
   // known: it is the share of its lead over the last rank that each gives up.
   void wait(std::span<const float> arrivals, float pull, std::span<float> ends) const;

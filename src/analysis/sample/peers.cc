@@ -129,20 +129,24 @@ std::vector<Peers> find_peers(const query::Trace& trace, const Series& series, c
   return all;
 }
 
-void narrow_to(const query::Trace& trace, const Group& group, Sample& sample, Series& series) {
-  const std::vector<uint32_t> ranks = rank_list(group.ranks);
+void narrow_to(const query::Trace& trace, size_t group, Sample& sample, Series& series) {
+  const std::vector<uint32_t> ranks = rank_list(trace.groups()[group].ranks);
+  const auto running_in = [&](const Moment& of) {
+    return trace.running_ranks(of.steps.first, group);
+  };
   std::vector<Moment> moments(sample.planes());
   std::vector<std::vector<Load>> loads(sample.planes());
   for_each_plane(sample.planes(), [&](size_t plane) {
     Moment& moment = moments[plane];
     std::vector<RankValue> totals = mapped(ranks, [](uint32_t rank) { return RankValue{rank, 0}; });
+    const uint32_t running = running_in(series.moments[sample.moment_of(plane)]);
     double furthest_ns = 0;
     for (size_t column = 0; column < sample.columns(); ++column) {
       const std::span<float> line = sample.line(plane, column);
       const std::vector<float> own = gather(line, ranks);
       std::ranges::fill(line, 0.0F);
       for (size_t i = 0; i < ranks.size(); ++i) line[ranks[i]] = own[i];
-      const Load& load = loads[plane].emplace_back(Load{std::ranges::max(own), mean(own)});
+      const Load& load = loads[plane].emplace_back(Load{std::ranges::max(own), sum(own) / running});
       moment.recorded_ns += load.mean_ns;
       if (is_wait(trace, column)) continue;
       for (size_t i = 0; i < ranks.size(); ++i) totals[i].ns += std::llround(own[i]);
@@ -163,7 +167,7 @@ void narrow_to(const query::Trace& trace, const Group& group, Sample& sample, Se
       return Load{of.max_ns * steps, of.mean_ns * steps};
     };
     moment.work = all_steps(own.work);
-    moment.running_ranks = ranks.size();
+    moment.running_ranks = running_in(moment);
     moment.recorded_ns = own.recorded_ns * steps;
     moment.slowest_column = own.slowest_column;
     moment.listed = own.listed;

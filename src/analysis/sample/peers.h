@@ -33,7 +33,7 @@ std::vector<Peers> find_peers(const query::Trace& trace, const Series& series, c
 
 // Zeroes all other ranks, and takes the series' figures from these alone, so that they are no
 // longer exact.
-void narrow_to(const query::Trace& trace, const Group& group, Sample& sample, Series& series);
+void narrow_to(const query::Trace& trace, size_t group, Sample& sample, Series& series);
 
 // Gives ranks that had finished their peers' usual values, so that they are neither a yardstick nor
 // a cause.

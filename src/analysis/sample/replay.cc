@@ -13,16 +13,22 @@ namespace {
 // for other moments too.
 constexpr size_t kLeastUnlistedPlanes = 4;
 
+// A moment is unlike its stand-in if the slow ranks there had over so many times its excess.
+constexpr double kLeastLikeness = 3;
+
 // The noise in whether a moment was touched, which is one or zero.
 constexpr double kDoubtOfStandIns = 0.25;
 
 // Ticks do not show whom ranks wait for, so they may meet as rarely as with this pull.
 constexpr double kLoosePull = 0.05;
 
-bool lists_any(const Moment& moment, std::span<const uint32_t> ranks, size_t places) {
-  return std::ranges::any_of(
-      moment.slowest().first(std::min<size_t>(places, moment.listed)),
-      [&](const RankValue& entry) { return std::ranges::binary_search(ranks, entry.rank); });
+// The most by which any of the ranks can have been over the mean in a step, by the exact list.
+double most_excess_ns(const Moment& moment, std::span<const uint32_t> ranks) {
+  const std::span<const RankValue> list = moment.slowest();
+  const auto found = std::find_if(list.begin(), list.end() - 1, [&](const RankValue& entry) {
+    return std::ranges::binary_search(ranks, entry.rank);
+  });
+  return (static_cast<double>(found->ns) - moment.work.mean_ns) / moment.steps.count;
 }
 
 // A field touches every rank, and a loop over consecutive ones can use vectors.
@@ -80,9 +86,12 @@ void Replay::calibrate() {
       if (play_ns(pull_ * factor, weights_) + transfer_ns > series.wall_ns) pull_ *= factor;
     }
   }
+  const std::vector<uint32_t> ranks = flattened(mapped(groups, &Peers::ranks));
   double meetings = 0;
   for (size_t plane = 0; plane < planes(); ++plane) {
-    const auto meet = [&](size_t of) { return coupling_.at(plane * phase_count() + of).everyone; };
+    const auto meet = [&](size_t of) {
+      return coupling_.at(plane * phase_count() + of).joins(ranks);
+    };
     meetings += std::ranges::any_of(indexes(phase_count()), meet) ? 1 : pull_;
   }
   horizon_ = planes() / std::max(meetings, 1.0);
@@ -266,6 +275,12 @@ void Replay::take_away(Removal& removal, bool by_phase,
   }
 }
 
+double Replay::take_unpaced(size_t plane, double most_ns) {
+  const double ns = std::clamp(unpaced_ns_[plane], 0.0, most_ns);
+  unpaced_ns_[plane] -= ns;
+  return ns;
+}
+
 void Replay::set_aside(size_t plane, size_t usual) {
   for (size_t column = 0; column < sample.columns(); ++column)
     std::ranges::copy(sample.line(usual, column), values_.line(plane, column).begin());
@@ -346,8 +361,9 @@ std::vector<double> Replay::weigh(const When& when, Removal& removal) const {
     // Moments with like tallies may have other ranks behind them.
     const Moment& own = series.moments[i];
     if (i != sample.moment_of(plane) && !removal.ranks.empty()) {
-      const bool alike = lists_any(moment(plane), removal.ranks, 1)
-                             ? lists_any(own, removal.ranks, kSlowest)
+      const bool alike = std::ranges::binary_search(removal.ranks, moment(plane).entries[0].rank)
+                             ? kLeastLikeness * most_excess_ns(own, removal.ranks) >=
+                                   most_excess_ns(moment(plane), removal.ranks)
                              : removal.planes.size() >= kLeastUnlistedPlanes;
       if (!alike) continue;
     }
@@ -365,13 +381,15 @@ void Replay::date(const When& when, Removal& removal, Finding& finding) const {
   for (size_t i = 0; i < touched.size(); ++i) {
     if (touched[i] > 0) finding.touch(series.moments[i].steps);
   }
-  const bool has_edges = when.shape == When::Shape::kScattered ||
-                         when.shape == When::Shape::kPeriodic || when.shape == When::Shape::kSpell;
+  const bool has_holes = !removal.ranks.empty() && mean(touched) < kNearlyWhole;
+  const bool has_edges =
+      when.shape == When::Shape::kAlways ? has_holes : when.shape != When::Shape::kDrift;
   if (sample.whole() || !has_edges) return;
   // A few planes show a period or an edge poorly. All the moments that they stand for show it well.
   const auto steps = mapped(series.moments, [](const Moment& of) { return of.steps.first; });
   if (const std::optional<When> seen = find_when(touched, 1, kDoubtOfStandIns, steps)) {
     std::tie(finding.shape, finding.period) = std::tie(seen->shape, seen->period);
+    if (seen->shape == When::Shape::kAlways && has_holes) finding.shape = When::Shape::kScattered;
     const uint64_t first = steps[seen->members.front()];
     finding.steps = {first, series.moments[seen->members.back()].steps.end() - first};
   }

@@ -128,7 +128,7 @@ class Replay {
   // Widens it to twofold, unless the fix is plain and the replay is the program's very steps.
   Saving rough(const Saving& saving, bool is_plain = true) const;
   // Whether widened windows show single steps only roughly.
-  bool is_summed() const { return trace.windows(series.steps).size() < series.steps.count; }
+  bool is_summed() const { return is_summed_; }
   // By the mean rank, which is the most that dealing work out can save.
   double waited_ns() const { return waited_ns_; }
   // The waiting that neither the replay nor a steady transfer explains.
@@ -139,8 +139,10 @@ class Replay {
   // In how many planes all ranks meet once.
   double horizon() const { return horizon_; }
 
-  // What the phases did not explain of a step, before anything was taken away.
+  // What the phases did not explain of a step, before any work was taken away.
   double unpaced_ns(size_t plane) const { return unpaced_ns_[plane]; }
+  // Takes up to so much of that away, and returns how much.
+  double take_unpaced(size_t plane, double most_ns);
 
   // Multiplies the values of the removal's ranks in its planes, and notes what that took.
   using Scale = std::function<void(size_t plane, size_t column, std::span<float> values)>;
@@ -177,6 +179,7 @@ class Replay {
   void shift(const Cause& cause, float sign, Depth depth);
 
   Sample& values_;
+  bool is_summed_ = has_widened_windows(trace, series.steps);
   std::vector<uint64_t> steps_;
   std::vector<double> weights_;
   std::unique_ptr<float[]> sums_;

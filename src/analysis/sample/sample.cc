@@ -134,6 +134,18 @@ std::vector<float> Sample::totals(size_t plane, std::span<const size_t> columns,
   return sums;
 }
 
+std::vector<double> Sample::over_run(std::span<const size_t> columns,
+                                     std::span<const uint32_t> ranks) const {
+  std::vector<double> sums(ranks.size());
+  for (size_t plane = 0; plane < planes(); ++plane) {
+    for (const size_t column : columns) {
+      const std::span<const float> own = line(plane, column);
+      for (size_t i = 0; i < ranks.size(); ++i) sums[i] += weight(plane) * own[ranks[i]];
+    }
+  }
+  return sums;
+}
+
 bool are_consecutive(std::span<const uint32_t> ranks) {
   return !ranks.empty() && ranks.back() - ranks.front() + 1 == ranks.size() && rise_by_one(ranks);
 }

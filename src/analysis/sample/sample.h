@@ -49,6 +49,9 @@ class Sample {
   // The same for some ranks, and over so many planes from that one on.
   std::vector<float> totals(size_t plane, std::span<const size_t> columns,
                             std::span<const uint32_t> ranks, size_t count = 1) const;
+  // The same over the whole run.
+  std::vector<double> over_run(std::span<const size_t> columns,
+                               std::span<const uint32_t> ranks) const;
 
  private:
   // Returns whether it could read all.

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <map>
 
 #include "analysis/wording/figures.h"
@@ -41,6 +42,22 @@ std::vector<std::string> describe_gaps(const query::Trace& trace, StepRange sele
   }
   for (const std::string& flaw : trace.damage()) sentences.push_back("Damage: " + flaw);
   return sentences;
+}
+
+std::string describe_folding(const query::Trace& trace, StepRange steps) {
+  const size_t count = std::ranges::count_if(
+      indexes(trace.regions().size()), [&](size_t of) { return trace.may_have_folded(of, steps); });
+  if (count == 0) return "";
+  return fmt::format(
+      "There are more regions than a block can name, so {} were at times summed with others. "
+      "Their own figures are lower bounds.",
+      count_text(count));
+}
+
+bool has_widened_windows(const query::Trace& trace, StepRange steps) {
+  return std::ranges::any_of(trace.windows(steps), [](const query::Window& of) {
+    return of.saved() && of.steps.count > 1;
+  });
 }
 
 std::vector<std::string> list_damage(const query::Trace& trace,

@@ -18,6 +18,12 @@ struct Unreadable {
 std::vector<std::string> describe_gaps(const query::Trace& trace, StepRange steps,
                                        std::span<const Unreadable> unreadable);
 
+// A sentence if some regions' times in these steps are only lower bounds, or else nothing.
+std::string describe_folding(const query::Trace& trace, StepRange steps);
+
+// Whether some of these steps are known only together with others. A gap does not count.
+bool has_widened_windows(const query::Trace& trace, StepRange steps);
+
 // What is wrong with the file or its blocks, as clauses.
 std::vector<std::string> list_damage(const query::Trace& trace,
                                      std::span<const Unreadable> unreadable);

@@ -38,6 +38,8 @@ struct Change {
   std::optional<uint64_t> until;  // The step after a spell. Then `before` is the rest of the run.
   Load before;
   Load after;
+  std::vector<StepRange> spikes = {};  // Left out of both, because they would hide the change.
+  uint64_t window_steps = 1;           // Only moments of so many steps are compared.
 };
 
 // Empty if the imbalance stays about the same.

@@ -59,7 +59,23 @@ std::vector<Spell> Digests::spells() const {
     for (const Digest& of : digests_) {
       if (!of.columns.empty()) append(spells, of.columns[column].spells);
     }
-    return filtered(joined(std::move(spells)), [&](const Spell& of) { return uphold(of); });
+    spells = joined(std::move(spells));
+    std::vector<Spell> upheld;
+    for (size_t first = 0, end = 0; first < spells.size(); first = end) {
+      // A gap may have cut one spell into several.
+      const auto goes_on = [&](const Spell& last, const Spell& next) {
+        return last.rank == next.rank &&
+               std::ranges::none_of(
+                   trace_.windows({last.steps.end(), next.steps.first - last.steps.end()}),
+                   &query::Window::saved);
+      };
+      for (end = first + 1; end < spells.size() && goes_on(spells[end - 1], spells[end]);) ++end;
+      const uint64_t from = spells[first].steps.first;
+      for (const Spell& spell : std::span(spells).subspan(first, end - first)) {
+        if (uphold(spell, {from, spells[end - 1].steps.end() - from})) upheld.push_back(spell);
+      }
+    }
+    return upheld;
   }));
 }
 
@@ -89,8 +105,7 @@ bool Digests::may_go_on(const Spell& spell, uint64_t step) const {
          });
 }
 
-bool Digests::uphold(const Spell& spell) const {
-  const StepRange steps = spell.steps;
+bool Digests::uphold(const Spell& spell, StepRange steps) const {
   const Tiling& tiling = trace_.tiling();
   // A tile without peers takes a step in which all ranks were slow for a stall.
   if (!has_peers(tiling, tiling.ranks_of({0, tiling.tile_of(spell.rank)})) &&

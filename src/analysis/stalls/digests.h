@@ -62,8 +62,9 @@ class Digests {
   // Of those of the steps in which the region ran, with that share of them below it.
   Peak usual_peak(StepRange steps, size_t column, double share) const;
   bool may_go_on(const Spell& spell, uint64_t step) const;
-  // Whether one of the writer's spells is a stall, as far as the lists can tell.
-  bool uphold(const Spell& spell) const;
+  // Whether one of the writer's spells is a stall, as far as the lists can tell. `steps` are its
+  // own, with those of its other parts beyond gaps.
+  bool uphold(const Spell& spell, StepRange steps) const;
 
   const query::Trace& trace_;
   Range<size_t> blocks_;

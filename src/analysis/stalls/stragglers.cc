@@ -121,6 +121,13 @@ Stragglers StragglerSearch::finish() {
     if (digests_.has(index) && !is_searched(block.steps()) && !planes_in(block).empty())
       found.unsearched_steps += block.shape.saved_steps();
     if (digests_.is_overfull(index)) found.overfull_steps += block.shape.saved_steps();
+    if (block.shape.wide()) {
+      found.blind_steps += block.shape.saved_steps();
+    } else if (block.cut() == query::Cut::kClock) {
+      found.ticks += block.shape.saved_steps();
+    } else if (!block.shape.has_work_steps()) {
+      found.summed_steps += block.shape.saved_steps();
+    }
   }
   return found;
 }

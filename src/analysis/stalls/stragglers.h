@@ -40,6 +40,10 @@ struct Stragglers {
   // writer had more stalls than room.
   uint64_t unsearched_steps = 0;
   uint64_t overfull_steps = 0;
+  // Those whose work is known only by windows, those of blocks that are one window, and ticks.
+  uint64_t summed_steps = 0;
+  uint64_t blind_steps = 0;
+  uint64_t ticks = 0;
 };
 
 // Fills the two lists. All spells take part in what recurs, but only selected ones are listed.

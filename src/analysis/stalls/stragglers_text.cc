@@ -79,6 +79,22 @@ Table episode_table(const query::Trace& trace, std::span<const Episode> episodes
 
 std::vector<std::string> describe_limits(const Stragglers& found) {
   std::vector<std::string> sentences;
+  if (found.blind_steps > 0) {
+    sentences.push_back(fmt::format(
+        "In {} stalls cannot be found, because the budget made whole blocks into single windows.",
+        count_text(found.blind_steps, "step")));
+  }
+  if (found.summed_steps > 0) {
+    sentences.push_back(
+        fmt::format("In {} the budget summed the work into windows, so all but the worst stalls "
+                    "may be missing.",
+                    count_text(found.summed_steps, "step")));
+  }
+  if (found.ticks > 0) {
+    sentences.push_back(
+        fmt::format("In {} of the clock, a stall cannot be found unless it fills two or more.",
+                    count_text(found.ticks, "tick")));
+  }
   if (found.overfull_steps > 0) {
     sentences.push_back(fmt::format(
         "In {} there were more stalls than the trace keeps exactly, so mild ones, or some ranks of "

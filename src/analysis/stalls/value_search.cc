@@ -22,6 +22,9 @@ constexpr double kDecodedSevereRatio = 2;
 // A time that may be off by more than this share is not worth giving.
 constexpr double kMostErrorShare = 0.2;
 
+// So many ranks tell how long a step was for all.
+constexpr size_t kRanksOfCommon = 16;
+
 // One group's levels in one chapter.
 class GroupSearch {
  public:
@@ -99,8 +102,9 @@ class GroupSearch {
                        sum(of.usual_of_plane[own - of.planes.first]),
                        sum(of.elsewhere_ns / planes.count), exact_ns.has_value()});
     }
+    const StepRange whole = {parts[0].steps.first, parts.back().steps.end() - parts[0].steps.first};
     for (Spell& spell : joined(std::move(parts))) {
-      if (is_stall(spell)) spells.push_back(spell);
+      if (is_stall(spell, whole)) spells.push_back(spell);
     }
   }
 
@@ -113,27 +117,27 @@ class GroupSearch {
     Spell decoded = spell;
     decoded.exact = false;
     if ((levels_.grouped || shape.codec_version == 1) && shape.has_work_steps() &&
-        is_stall(decoded))
+        is_stall(decoded, spell.steps))
       return false;
     const auto refutes = [&](int direction) {
-      const std::optional<Side> side = side_of(spell, direction);
+      const std::optional<Side> side = side_of(spell, spell.steps, direction);
       return side && side->ns - side->error_ns > kLeastRise * spell.per_step(spell.usual_ns);
     };
     const bool may_be_load = spell.steps.count > kBriefSteps && shape.has_work_steps();
-    return !(may_be_load || refutes(-1) || refutes(1)) || is_stall(spell);
+    return !(may_be_load || refutes(-1) || refutes(1)) || is_stall(spell, spell.steps);
   }
 
   // Whether it holds even if each value is at its bound. Also raises its usual time to what its
-  // rank took on the slower side of it.
-  bool is_stall(Spell& spell) {
+  // rank took on the slower side of it. Gaps may have cut it out of a `whole`.
+  bool is_stall(Spell& spell, StepRange whole) {
     const size_t first = plane_of(spell.steps.first);
     const auto planes = planes_.subspan(first, plane_of(spell.steps.end() - 1) + 1 - first);
     const auto steps = static_cast<double>(spell.steps.count);
-    const bool brief = spell.steps.count <= kBriefSteps;
+    const bool brief = whole.count <= kBriefSteps;
     double side_error_ns = 0;
     double swell_ns = INFINITY;
     for (const int direction : {-1, 1}) {
-      const std::optional<Side> side = side_of(spell, direction);
+      const std::optional<Side> side = side_of(spell, whole, direction);
       if (!side && !brief) return false;
       if (!side) continue;
       spell.usual_ns = std::max<int64_t>(spell.usual_ns, std::llround(side->ns * steps));
@@ -151,15 +155,37 @@ class GroupSearch {
            (brief || spell.per_step(spell.ns - spell.usual_ns) >= kLikeness * swell_ns);
   }
 
-  // From the nearest planes in which the region ran.
-  std::optional<Side> side_of(const Spell& spell, int direction) const {
+  // What the middle rank took in a step of a plane.
+  double common_ns(size_t column, size_t plane) const {
+    const size_t stride = levels_.ranks.size() / kRanksOfCommon + 1;
+    return quantile(mapped(boost::irange<size_t>(0, levels_.ranks.size(), stride),
+                           [&](size_t place) { return levels_.ns(column, plane, place); }),
+                    0.5);
+  }
+
+  // The nearest planes in which the region ran. Steps that were far longer for all ranks are passed
+  // over, if there are others nearby.
+  std::vector<size_t> planes_beside(size_t column, size_t from, int direction) const {
+    std::vector<size_t> near;
+    std::vector<size_t> as_short;
+    const double most_ns = kLikeness * common_ns(column, from);
+    for (size_t plane = from + direction;
+         plane < planes_.size() && as_short.size() < kSideSteps && near.size() < kReachOfShortSteps;
+         plane += direction) {
+      if (planes_[plane].tally(column).sum_ns == 0) continue;
+      near.push_back(plane);
+      if (common_ns(column, plane) <= most_ns) as_short.push_back(plane);
+    }
+    near.resize(std::min<size_t>(near.size(), kSideSteps));
+    return as_short.size() > 1 ? as_short : near;
+  }
+
+  std::optional<Side> side_of(const Spell& spell, StepRange whole, int direction) const {
     const size_t place =
         std::ranges::lower_bound(levels_.ranks, spell.rank) - levels_.ranks.begin();
     std::vector<Side> near;
-    for (size_t plane =
-             plane_of(direction < 0 ? spell.steps.first : spell.steps.end() - 1) + direction;
-         plane < planes_.size() && near.size() < kSideSteps; plane += direction) {
-      if (planes_[plane].tally(spell.column).sum_ns == 0) continue;
+    const size_t from = plane_of(direction < 0 ? whole.first : whole.end() - 1);
+    for (const size_t plane : planes_beside(spell.column, from, direction)) {
       near.push_back({levels_.ns(spell.column, plane, place),
                       planes_[plane].error_ns(spell.column, spell.rank), plane,
                       planes_[plane].steps.count});

@@ -1,0 +1,114 @@
+#include "analysis/causes/outside.h"
+
+#include <algorithm>
+
+#include "analysis/causes/causes.h"
+#include "analysis/patterns/statistics.h"
+
+namespace laggard::analysis {
+namespace {
+
+// Those that had finished, and not died, by that step.
+std::vector<uint32_t> finished_by(const query::Trace& trace, uint64_t step,
+                                  std::span<const uint32_t> ranks) {
+  std::vector<uint32_t> finished;
+  for (const Departure& departure : trace.departures()) {
+    if (departure.step <= step && !departure.died)
+      std::ranges::set_intersection(rank_list(departure.ranks), ranks,
+                                    std::back_inserter(finished));
+  }
+  return finished;
+}
+
+}  // namespace
+
+std::optional<Finding> find_untimed_work(const Replay& replay, Account& account) {
+  const Series& series = replay.series;
+  if (!has_untimed_code(series)) return std::nullopt;
+  std::vector<uint32_t> ranks = flattened(mapped(replay.groups, &Peers::ranks));
+  std::ranges::sort(ranks);
+  const std::vector<double> waits_ns = replay.sample.over_run(replay.phases.slack, ranks);
+  std::vector<double> untimed_ns = replay.sample.over_run(replay.phases.pace_columns(), ranks);
+  for (size_t i = 0; i < ranks.size(); ++i)
+    untimed_ns[i] = series.wall_ns - untimed_ns[i] - waits_ns[i];
+  const double split = best_split(untimed_ns);
+  const std::vector<uint32_t> slow =
+      filtered(all_but({}, ranks.size()), [&](size_t i) { return untimed_ns[i] > split; });
+  const std::vector<uint32_t> others = all_but(slow, ranks.size());
+  if (slow.empty() || slow.size() > others.size()) return std::nullopt;
+  const auto lead_in = [&](std::span<const double> ns) {
+    return mean(pick(ns, slow)) - mean(pick(ns, others));
+  };
+  // Ranks that are done early record less too, but nobody waits for them.
+  const double lead_ns = lead_in(untimed_ns);
+  const double others_share = 1.0 * others.size() / ranks.size();
+  const double waited_ns =
+      std::min(others_share * std::min(lead_ns, -lead_in(waits_ns)), replay.unplayed_ns());
+  if (waited_ns < kLeastExcess * series.wall_ns || waited_ns < kBorneOut * others_share * lead_ns)
+    return std::nullopt;
+
+  const double booked_ns = std::min(waited_ns, account.communication_ns);
+  account.imbalance_ns += booked_ns;
+  account.communication_ns -= booked_ns;
+  account.doubtful_ns = std::max(account.doubtful_ns - booked_ns, 0.0);
+  account.unlisted_ns = std::min(account.unlisted_ns, account.communication_ns);
+  Finding finding = {.kind = Kind::kUntimedWork,
+                     .ranks = mapped(slow, [&](size_t i) { return ranks[i]; }),
+                     .steps = series.steps,
+                     .touched_steps = series.saved_steps,
+                     .excess_ns = lead_ns / series.saved_steps,
+                     .work_ns = series.work.mean_ns / series.saved_steps,
+                     .shared_ns = waited_ns};
+  // Uneven work in the regions may take its place.
+  const double ns = waited_ns / others_share;
+  finding.set_saving({ns, std::max(ns - replay.uneven_ns(), ns / 2), ns});
+  return finding;
+}
+
+std::optional<Finding> find_running_on(const query::Trace& trace, const Series& series,
+                                       const Sample& sample, std::span<const uint32_t> ranks) {
+  if (trace.departures().empty()) return std::nullopt;
+  // From each moment to the end.
+  std::vector<double> walls_ns = mapped(series.moments, &Moment::wall_ns);
+  std::partial_sum(walls_ns.rbegin(), walls_ns.rend(), walls_ns.rbegin());
+  // The end of some ranks after which most time is wasted.
+  size_t first = 0;
+  double idle_ns = 0;
+  size_t finished = 0;
+  for (const Departure& departure : trace.departures()) {
+    if (!departure.died) finished += count_of(overlap(departure.ranks, query::ranges_of(ranks)));
+    const size_t moment = series.moment_from(departure.step);
+    if (moment == 0 || moment == walls_ns.size() || finished == ranks.size()) continue;
+    if (const double ns = walls_ns[moment] * finished / ranks.size(); ns > idle_ns)
+      std::tie(idle_ns, first) = std::pair(ns, moment);
+  }
+  if (idle_ns < kLeastExcess * series.wall_ns ||
+      walls_ns[first] < std::min(kLeastSpellNs, kLargeLoss * series.wall_ns))
+    return std::nullopt;
+
+  Finding finding = {
+      .kind = Kind::kRunsOn, .ranks = {ranks.begin(), ranks.end()}, .shape = Shape::kSpell};
+  for (const Moment& moment : std::span(series.moments).subspan(first)) finding.touch(moment.steps);
+  const uint64_t step = series.moments[first].steps.end() - 1;
+  for (const Departure& departure : trace.departures()) {
+    if (departure.step > step) break;
+    const std::vector<uint32_t> gone = rank_list(departure.ranks);
+    std::erase_if(finding.ranks, [&](uint32_t of) { return std::ranges::binary_search(gone, of); });
+  }
+  if (finding.ranks.empty()) return std::nullopt;
+  const auto own = thinned<uint32_t>(finding.ranks, kFewRanks);
+  const auto others = thinned<uint32_t>(finished_by(trace, step, ranks), kFewRanks);
+  std::vector<double> excess_ns(sample.columns());
+  for (const size_t of : work_columns(trace))
+    excess_ns[of] = mean(sample.over_run({&of, 1}, own)) - mean(sample.over_run({&of, 1}, others));
+  if (std::ranges::max(excess_ns) > kYardstickQuantile * walls_ns[first])
+    name_region(trace, excess_ns, finding);
+  finding.other_columns.clear();
+  finding.excess_ns = walls_ns[first] / finding.touched_steps;
+  finding.shared_ns = idle_ns;
+  // The work of many cannot vanish.
+  finding.lost_ns = 4 * finding.ranks.size() > ranks.size() ? idle_ns : walls_ns[first];
+  return finding;
+}
+
+}  // namespace laggard::analysis

@@ -1,0 +1,20 @@
+// Finds ranks that are slow where no region shows it: in code that is not timed, or after the
+// others have finished. Pure functions.
+#pragma once
+
+#include <optional>
+
+#include "analysis/causes/account.h"
+
+namespace laggard::analysis {
+
+// Ranks that the others wait for while they are outside any region. It books that waiting as
+// imbalance. Nothing may have been taken out of the replay.
+std::optional<Finding> find_untimed_work(const Replay& replay, Account& account);
+
+// Those of the `ranks` that kept the run going after the others had finished. The sample must
+// still have the finished ranks' own zeros.
+std::optional<Finding> find_running_on(const query::Trace& trace, const Series& series,
+                                       const Sample& sample, std::span<const uint32_t> ranks);
+
+}  // namespace laggard::analysis

@@ -1,0 +1,138 @@
+#include "analysis/report/sums.h"
+
+#include <algorithm>
+
+namespace laggard::analysis {
+namespace {
+
+using Kind = Finding::Kind;
+
+// Time that findings share out in their order. One's range may reach into what an earlier one
+// need not have taken.
+class Allowance {
+ public:
+  explicit Allowance(double ns) : left_ns_(ns), most_left_ns_(ns) {}
+
+  double left_ns() const { return left_ns_; }
+  double most_left_ns() const { return most_left_ns_; }
+  Saving fitted(const Saving& saving) const {
+    const Saving own = saving.at_most(left_ns_);
+    return {own.ns, own.least_ns, std::min(saving.most_ns, most_left_ns_)};
+  }
+  void spend(const Saving& saving) {
+    left_ns_ -= saving.ns;
+    most_left_ns_ -= saving.least_ns;
+  }
+
+ private:
+  double left_ns_;
+  double most_left_ns_;
+};
+
+// Whether some ranks have more to do than others, rather than all being held up.
+bool is_of_imbalance(const Finding& finding) {
+  constexpr std::array kOthers = {
+      Kind::kSlowCommunication, Kind::kCoreTaken,   Kind::kStopped, Kind::kSlowdown,
+      Kind::kStandstill,        Kind::kIdleThreads, Kind::kTurns};
+  return std::ranges::count(kOthers, finding.kind) == 0;
+}
+
+void settle_finding(Allowance& run, Allowance& imbalance, Finding& finding) {
+  const bool keeps_the_work = finding.keeps_the_work();
+  Saving saving = run.fitted(finding.saving());
+  if (keeps_the_work) saving = imbalance.fitted(saving);
+  finding.set_saving(saving);
+  run.spend(saving);
+  finding.most_shared_ns = imbalance.most_left_ns();
+  if (finding.shared_ns)
+    finding.shared_ns =
+        keeps_the_work ? saving.ns : std::min({*finding.shared_ns, saving.ns, imbalance.left_ns()});
+  const double moved_ns = keeps_the_work ? saving.ns : finding.shared_ns.value_or(0);
+  imbalance.spend({moved_ns, std::max(moved_ns - finding.less_ns, 0.0)});
+}
+
+void settle_remedies(double most_ns, double wall_ns, Remedies& remedies) {
+  remedies.uneven_ns = std::min(remedies.uneven_ns, most_ns);
+  remedies.weights = remedies.weights.at_most(most_ns);
+  if (remedies.spot) remedies.spot = remedies.spot->at_most(most_ns);
+  remedies.unsavable_ns = std::min(remedies.unsavable_ns, most_ns - remedies.weights.ns);
+  // A program that rebalances more seldom also saves what that costs.
+  const auto top_ns = [&, &own = remedies.rebalances](const Interval& of) {
+    const double fewer = own.period == 0 ? 0 : 1.0 / own.period - 1.0 / of.steps;
+    return std::min(
+        wall_ns, most_ns + std::max(fewer, 0.0) * remedies.saved_steps * own.cost_ns.value_or(0));
+  };
+  for (Interval& of : remedies.intervals) of.saved_ns = std::min(of.saved_ns, top_ns(of));
+  if (!remedies.advice) return;
+  remedies.advised = remedies.advised.at_most(top_ns(*remedies.advice));
+  remedies.advice->saved_ns = remedies.advised.ns;
+}
+
+}  // namespace
+
+ImbalanceCost imbalance_cost(const Report& report) {
+  const Account& account = report.account;
+  const Series& series = report.series;
+  const double notable_ns = kLeastSaving * series.wall_ns;
+  const bool is_range =
+      series.moments.size() < series.saved_steps || account.harmless_ns > notable_ns ||
+      (series.saved_steps > 0 && series.in_ticks() && account.doubtful_ns > notable_ns);
+  if (is_range)
+    return {std::max(account.imbalance_ns - account.harmless_ns, 0.0),
+            account.imbalance_ns + account.turns_ns + account.hidden_ns + account.finished_ns +
+                std::max(account.doubtful_ns, account.unlisted_ns)};
+  ImbalanceCost cost = {account.imbalance_ns, account.imbalance_ns};
+  for (const auto& [ns, name] : {std::pair(account.turns_ns, "the turns"),
+                                 {account.hidden_ns, "the waiting inside work"},
+                                 {account.finished_ns, "the time after processes had finished"}}) {
+    if (2 * ns <= notable_ns) continue;
+    cost.most_ns += ns;
+    cost.besides.emplace_back(name);
+  }
+  return cost;
+}
+
+void scale_to_clock(double factor, Explanation& found) {
+  found.part.wall_ns *= factor;
+  found.account *= factor;
+  found.leftover = found.leftover.at_most(factor * found.leftover.ns);
+  for (Finding& finding : found.findings) {
+    finding.set_saving(finding.saving().times(factor));
+    if (finding.shared_ns) *finding.shared_ns *= factor;
+  }
+  if (!found.remedies) return;
+  Remedies& remedies = *found.remedies;
+  remedies.uneven_ns *= factor;
+  remedies.unsavable_ns *= factor;
+  remedies.weights = remedies.weights.times(factor);
+  remedies.advised = remedies.advised.times(factor);
+  if (remedies.spot) remedies.spot = remedies.spot->times(factor);
+  for (Interval& interval : remedies.intervals) interval.saved_ns *= factor;
+  if (remedies.rebalances.cost_ns) *remedies.rebalances.cost_ns *= factor;
+}
+
+void settle_sums(Report& report) {
+  const double most_ns = imbalance_cost(report).most_ns;
+  Allowance run(report.series.wall_ns);
+  Allowance imbalance(most_ns);
+  for (Finding& finding : report.findings) settle_finding(run, imbalance, finding);
+  std::erase_if(report.findings, [](const Finding& of) {
+    return of.saving().most_ns == 0 && of.keeps_the_work() && !of.masked;
+  });
+  report.leftover = report.leftover.at_most(std::min(run.left_ns(), imbalance.left_ns()));
+  if (report.remedies) settle_remedies(most_ns, report.series.wall_ns, *report.remedies);
+
+  double told_ns = report.leftover.ns;
+  bool passes = false;
+  for (const Finding& finding : filtered(report.findings, is_of_imbalance)) {
+    passes |= finding.saving().most_ns > (1 + kLeastSaving) * most_ns;
+    told_ns += finding.lost_ns;
+  }
+  const auto removal = std::ranges::find_if(report.findings, [](const Finding& of) {
+    return is_of_imbalance(of) && !of.keeps_the_work();
+  });
+  if (removal != report.findings.end())
+    removal->passes_imbalance = passes || told_ns > (1 + kLeastSaving) * most_ns;
+}
+
+}  // namespace laggard::analysis
