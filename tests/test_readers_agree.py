@@ -99,7 +99,6 @@ def answers_about(trace, steps):
             "findings": [(of["kind"], of["ranks"], of["region"]) for of in report["findings"]]}
 
 
-@pytest.mark.xfail(reason="one damaged block forgets who has finished")
 @pytest.mark.filterwarnings("ignore:.*(damaged|lost|stops)")
 @pytest.mark.parametrize("seed", [0, 14, 21, 28, 35])
 def test_damage_to_a_record_changes_no_answer_about_the_other_steps(laggard, package, seed):

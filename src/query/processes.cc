@@ -1,8 +1,11 @@
 #include "query/processes.h"
 
+#include <algorithm>
+
 #include "format/manifest.h"
 #include "format/process_facts.h"
 #include "model/sequences.h"
+#include "query/selection.h"
 
 namespace laggard::query {
 namespace {
@@ -38,6 +41,8 @@ void Processes::take(const format::Manifest& manifest, double saved_ns) {
         std::make_shared<Hosts>(hosts_of(format::decompress_placement(block.placement(), ranks_)));
   }
   if (saved_ns > 0) take_groups(manifest, saved_ns);
+  if (manifest.has_block() && block.first_step() > next_step_) recall_departures(manifest);
+  next_step_ = manifest.ledger().next_step();
   for (const format::Departure& departure : block.departures()) {
     departures_.push_back(format::from_message(departure, ranks_));
   }
@@ -46,6 +51,32 @@ void Processes::take(const format::Manifest& manifest, double saved_ns) {
   const bool closed_later = manifest.end().how() == format::End::CLOSED;
   whereabouts_ =
       closed_later ? at_last_block_ : read_whereabouts(manifest.end().whereabouts(), ranks_);
+}
+
+// The blocks before this one are lost. Its ledger has all who have left, in them or elsewhere.
+void Processes::recall_departures(const format::Manifest& manifest) {
+  const format::Block& block = manifest.block();
+  // Ledgers before release 1.3 have neither.
+  if (!manifest.ledger().has_last_opened_ms() && manifest.ledger().departed().empty())
+    forgotten_.push_back({next_step_, block.first_step() - next_step_});
+  std::vector<bool> known(ranks_);
+  const auto note = [&](const Departure& departure) {
+    for (const uint32_t rank : rank_list(departure.ranks)) known[rank] = true;
+  };
+  std::ranges::for_each(departures_, note);
+  for (const format::Departure& own : block.departures()) note(format::from_message(own, ranks_));
+  for (const bool died : {false, true}) {
+    std::vector<uint32_t> ranks;
+    for (const format::Departed& tile : manifest.ledger().departed()) {
+      for (const format::Departure& some : tile.ranks()) {
+        if (some.died() == died) append(ranks, rank_list(format::from_message(some, ranks_).ranks));
+      }
+    }
+    std::erase_if(ranks, [&](uint32_t rank) { return known[rank]; });
+    std::ranges::sort(ranks);
+    ranks.erase(std::unique(ranks.begin(), ranks.end()), ranks.end());
+    if (!ranks.empty()) departures_.push_back({ranges_of(ranks), block.first_step(), died});
+  }
 }
 
 // Ranks may all do one job while they start up, and some may idle for a block. So the run's groups

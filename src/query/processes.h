@@ -34,6 +34,8 @@ class Processes {
   const Hosts& hosts() const { return *hosts_; }
   const Groups& groups() const { return *groups_; }
   const std::vector<Departure>& departures() const { return departures_; }
+  // Lost steps in which ranks may have left, with no later word of it.
+  const std::vector<StepRange>& forgotten() const { return forgotten_; }
   const std::vector<Whereabouts>& whereabouts() const { return whereabouts_; }
   const std::vector<Whereabouts>& at_last_block() const { return at_last_block_; }
 
@@ -43,6 +45,7 @@ class Processes {
     double held_ns = 0;
   };
 
+  void recall_departures(const format::Manifest& manifest);
   void take_groups(const format::Manifest& manifest, double saved_ns);
 
   uint32_t ranks_;
@@ -50,7 +53,9 @@ class Processes {
   std::map<uint32_t, Grouping> groupings_;  // By their digests.
   double longest_held_ns_ = 0;
   std::shared_ptr<const Groups> groups_;
+  uint64_t next_step_ = 0;
   std::vector<Departure> departures_;
+  std::vector<StepRange> forgotten_;
   std::vector<Whereabouts> at_last_block_;
   std::vector<Whereabouts> whereabouts_;
 };
