@@ -1,23 +1,20 @@
-#!/usr/bin/python3
+"""Shared by the scripts on long runs."""
 import json
 import os
 import subprocess
 import sys
 import tempfile
-import time
 
-CONTROL = os.environ.get("CONTROL") == "1"
+import lib_case
+from lib_case import CONTROL, LAGGARD, give_up  # noqa: F401
 
 
 def laggard():
-    if len(sys.argv) < 2:
-        give_up("give the path of laggard")
-    return os.path.abspath(sys.argv[1])
+    return LAGGARD
 
 
-def give_up(why):
-    print(f"set-up failed: {why}")
-    sys.exit(2)
+def until(holds, seconds):
+    return lib_case.until(holds, seconds, 0.2)
 
 
 def verdict(shown, text):
@@ -76,12 +73,3 @@ class Children:
         for child in self.all:
             child.kill()
             child.wait()
-
-
-def until(holds, seconds):
-    end = time.monotonic() + seconds
-    while time.monotonic() < end:
-        if holds():
-            return True
-        time.sleep(0.2)
-    return False

@@ -6,15 +6,14 @@ import re
 import signal
 import subprocess
 import sys
-import tempfile
-import traceback
 import urllib.request
 from contextlib import contextmanager
 from pathlib import Path
 
-LAGGARD = Path(sys.argv[1]).resolve()
-BUILD, SOURCE = LAGGARD.parent, LAGGARD.parents[1]
-CONTROL = os.environ.get("CONTROL") == "1"
+import lib_case
+from lib_case import CONTROL, RECORDER, judge, new_folder  # noqa: F401
+
+LAGGARD, BUILD, SOURCE = map(Path, (lib_case.LAGGARD, lib_case.BUILD, lib_case.SOURCE))
 NS_OF_UNIT = {"ns": 1, "us": 1e3, "µs": 1e3, "ms": 1e6, "s": 1e9}
 MPIRUN = ["mpirun", "--bind-to", "none", "--oversubscribe"]
 os.environ.update(OMPI_ALLOW_RUN_AS_ROOT="1", OMPI_ALLOW_RUN_AS_ROOT_CONFIRM="1")
@@ -22,16 +21,13 @@ os.environ.update(OMPI_ALLOW_RUN_AS_ROOT="1", OMPI_ALLOW_RUN_AS_ROOT_CONFIRM="1"
 
 def main(check):
     """Runs `check` in a temporary folder. It returns whether all is right, what was expected, and what came."""
-    with tempfile.TemporaryDirectory() as folder:
-        os.chdir(folder)
-        try:
-            right, expected, came = check()
-        except Exception as error:
-            traceback.print_exc()
-            print(f"set-up failed: {error!r}")
-            sys.exit(2)
-    print(f"{'right' if right else 'BUG'}: expected {expected}; got {came}")
-    sys.exit(0 if right else 1)
+
+    def ask():
+        right, expected, came = check()
+        return right, f"expected {expected}; came {came}"
+
+    os.chdir(new_folder())
+    sys.exit(judge(ask))
 
 
 def run(*words):
@@ -66,7 +62,7 @@ def replay(trace, work_ns, *words):
 
 def compile_c(compiler, text, recorder=False):
     Path("app.c").write_text(text)
-    link = [f"-I{SOURCE}/include", f"-L{BUILD}", f"-Wl,-rpath,{BUILD}", "-llaggard"] if recorder else []
+    link = RECORDER if recorder else []
     run(compiler, "-O1", "-g", "app.c", "-o", "app", *link)
 
 
