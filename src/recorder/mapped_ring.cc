@@ -16,6 +16,7 @@
 #include "recorder/library/descriptor.h"
 #include "recorder/piece_reader.h"
 #include "recorder/process_handles.h"
+#include "recorder/process_numbers.h"
 
 namespace laggard {
 
@@ -96,11 +97,15 @@ int64_t monotonic_offset_ns(const std::string& process) {
   return seconds * 1'000'000'000 + ns;
 }
 
+bool has_our_clock(RingHeader* ring, const RingShape& shape) {
+  static const uint64_t own_identity = monotonic_clock_identity();
+  return shape.magic == kRingMagic &&
+         part_of<RingState>(ring, sizeof(RingHeader))->clock_identity == own_identity;
+}
+
 // Only the calendar relates our clock to that of a process that we cannot see, as on another host.
 int64_t clock_ahead_ns(RingHeader* ring, const RingShape& shape) {
-  if (shape.magic != kRingMagic) return 0;
-  static const uint64_t own_identity = monotonic_clock_identity();
-  if (part_of<RingState>(ring, sizeof(RingHeader))->clock_identity == own_identity) return 0;
+  if (shape.magic != kRingMagic || has_our_clock(ring, shape)) return 0;
   if (shape.process.pid_namespace == this_process().pid_namespace && !has_ended(shape.process)) {
     return monotonic_offset_ns(std::to_string(shape.process.pid)) - monotonic_offset_ns("self");
   }
@@ -156,7 +161,8 @@ std::unique_ptr<Ring> map_ring(const std::filesystem::path& folder, const IndexE
   std::shared_ptr<ProcessProbe>& probe = probes.by_process[{pid_namespace, start_ticks, pid}];
   if (!probes.handles) probes.handles = std::make_shared<ProcessHandles>();
   if (!probe) {
-    probe = std::make_shared<KernelProbe>(shape.process, clock_ahead_ns(ring.get(), shape),
+    const ProcessId process = as_seen_here(shape.process, has_our_clock(ring.get(), shape));
+    probe = std::make_shared<KernelProbe>(process, clock_ahead_ns(ring.get(), shape),
                                           probes.handles);
   }
   return read_ring(std::move(ring), shape, probe);
