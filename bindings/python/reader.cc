@@ -265,8 +265,14 @@ std::string stragglers(const Trace& trace, const Selection& selection) {
   const analysis::Stragglers found = analysis::find_stragglers(trace, selection);
   // A list with a silent hole in it would pass for a clean bill of health.
   if (!found.unreadable.empty()) throw Error("{}", found.unreadable[0].complaint);
-  // One record for each rank of each episode. JSON would take three times as long.
+  std::vector<std::string> limits = describe_limits(found);
+  if (!found.periodic.empty()) limits.push_back(describe_periodic(found));
+  const std::string json = nlohmann::json(limits).dump();
+  // The limits' length, those, and one record for each rank of each episode. JSON would take three
+  // times as long.
   std::string records;
+  append(records, uint64_t{json.size()});
+  records += json;
   for (int64_t number = 0; const analysis::Episode& of : found.episodes) {
     const StepTime& time = trace.time_of(of.steps.first);
     const Range<int64_t> steps = {static_cast<int64_t>(of.steps.first),

@@ -72,10 +72,7 @@ int run(const Flags& flags) {
     print_table(trace, found, flags, selection.grid);
   }
   std::vector<std::string> notes = describe_limits(found);
-  if (!flags.periodic && !found.periodic.empty()) {
-    notes.push_back(fmt::format("Left out as periodic output: {}. --periodic lists them.",
-                                count_text(found.periodic.size(), "episode")));
-  }
+  if (!flags.periodic && !found.periodic.empty()) notes.push_back(describe_periodic(found));
   std::ranges::move(describe_gaps(trace, selection.steps, found.unreadable),
                     std::back_inserter(notes));
   for (const std::string& note : notes) fmt::print(flags.json ? stderr : stdout, "{}\n", note);

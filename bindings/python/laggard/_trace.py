@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 import os
 import threading
 import warnings
@@ -246,11 +247,18 @@ class Trace:
     def stragglers(
         self, steps: Steps = None, ranks: Ranks = None, regions: Regions = None, *, group: Group = None
     ) -> pd.DataFrame:
-        """A row for each episode, worst first, with the fields of `laggard stragglers --json`."""
+        """A row for each episode, worst first, with the fields of `laggard stragglers --json`.
+
+        What that command says of episodes that it left out, or could not find, comes as warnings.
+        """
         from . import _frames
 
         snapshot = self._snapshot
-        records = np.frombuffer(snapshot.ask("stragglers", _select(snapshot, steps, ranks, regions, group)), STRAGGLER)
+        answer = snapshot.ask("stragglers", _select(snapshot, steps, ranks, regions, group))
+        start = 8 + int(np.frombuffer(answer, np.uint64, 1)[0])
+        for limit in json.loads(answer[8:start]):
+            warnings.warn(f"laggard stragglers: {limit}", stacklevel=2)
+        records = np.frombuffer(answer, STRAGGLER, offset=start)
         return _frames.stragglers(records, snapshot.regions, snapshot.hosts() or [""] * snapshot.info["ranks"])
 
     def weights(

@@ -43,7 +43,8 @@ std::vector<Spell> without_repeats(std::vector<Spell> spells) {
   for (auto a = spells.begin(); a != spells.end(); ++a) {
     for (auto b = a + 1; b != spells.end() && b->rank == a->rank && b->steps.overlaps(a->steps);
          ++b) {
-      const bool joint = a->elsewhere_ns + b->elsewhere_ns > 0 && a->has_ratio_like(*b);
+      const bool joint =
+          a->elsewhere_ns + b->elsewhere_ns > 0 && (a->steps == b->steps || a->has_ratio_like(*b));
       if (a->ns > 0 && b->ns > 0 && (a->column == b->column || joint))
         (worth_of(*b) > worth_of(*a) ? a : b)->ns = 0;
     }

@@ -90,6 +90,8 @@ Table episode_table(const query::Trace& trace, std::span<const Episode> episodes
                     const query::RankGrid& grid = {});
 // A sentence for each way in which the list may be incomplete.
 std::vector<std::string> describe_limits(const Stragglers& found);
+// That the periodic episodes are not among the others.
+std::string describe_periodic(const Stragglers& found);
 std::string to_json_line(const query::Trace& trace, const Episode& episode);
 
 }  // namespace laggard::analysis

@@ -77,6 +77,11 @@ Table episode_table(const query::Trace& trace, std::span<const Episode> episodes
   return table;
 }
 
+std::string describe_periodic(const Stragglers& found) {
+  return fmt::format("Left out as periodic output: {}. --periodic lists them.",
+                     count_text(found.periodic.size(), "episode"));
+}
+
 std::vector<std::string> describe_limits(const Stragglers& found) {
   std::vector<std::string> sentences;
   if (found.blind_steps > 0) {
