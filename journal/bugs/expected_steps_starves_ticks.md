@@ -9,4 +9,4 @@
 **Fix** The ledger counts the program's steps where they are more than the trace's, and the plan goes by the greater. It costs up
 to 7 bytes a record in such runs.
 
-**Test** `long_runs/expected_steps_starves_ticks`.
+**Test** `long_runs/expected_steps_starves_ticks`; `Pace.CountsTheProgramsStepsInTicks`.

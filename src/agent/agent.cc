@@ -125,6 +125,7 @@ void Agent::on_stop_request() {
 
 void Agent::flush_all_steps() {
   flush_through_ = 0;
+  flush_asked_ns_ = run_clock_ns();
   const auto flush = [this](const Source& source) {
     // That a process has ended is saved with the step after its last.
     const RingStatus status = source.ring->status();
@@ -319,6 +320,7 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
   rows.set_serial(stream.serial);
   rows.set_host(host_);
   rows.set_flush_through(flush_through_);
+  rows.set_flush_asked_ns(flush_asked_ns_);
   *rows.mutable_schedule() = to_wire(schedule_);
   rows.mutable_pace()->set_sent_ns(run_clock_ns());
   rows.mutable_pace()->set_released(plan_.released());

@@ -115,6 +115,7 @@ class Agent : public net::Node {
 
   std::optional<net::Time> stop_deadline_;
   uint64_t flush_through_ = 0;
+  int64_t flush_asked_ns_ = 0;
 };
 
 }  // namespace laggard::tree

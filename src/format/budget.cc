@@ -13,6 +13,8 @@ constexpr double kHeadStartOfTimedPlan = 0.05;
 // slowly over half a day, so it is always ahead of a run that planned for those 12 hours.
 constexpr double kHeadStartWithoutPlan = 0.3;
 constexpr double kSecondsWithoutPlan = 12 * 3600;
+// In a budget of a few kilobytes, the share that the plan leaves over would not hold a last block.
+constexpr uint64_t kSmallBlockBytes = 1024;
 
 double plan_elapsed(const Header& header, uint64_t steps, int64_t elapsed_ms) {
   if (header.expected_steps() != 0) return static_cast<double>(steps) / header.expected_steps();
@@ -41,7 +43,8 @@ BlockRoom room_for(const Header& header, const Ledger& ledger, bool is_last_bloc
     paced = left_of(paced, kReservedBytes);
   BlockRoom room;
   room.cap_bytes = left_of(header.budget_bytes(), ledger.bytes_before() + kReservedBytes);
-  room.paced_bytes = std::min(room.cap_bytes, left_of(paced, ledger.bytes_before()));
+  const uint64_t for_last = is_last_block ? 0 : std::min(room.cap_bytes / 2, kSmallBlockBytes);
+  room.paced_bytes = std::min(room.cap_bytes - for_last, left_of(paced, ledger.bytes_before()));
   // Pacing saves room for later, which is no reason to start or to end with a gap.
   const bool unpaced = is_last_block || !ledger.placement_saved();
   // Nor is it a reason for one later. A block that a stopping node cuts short may have earned less

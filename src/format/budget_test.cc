@@ -67,5 +67,26 @@ TEST(Budget, ABlockBorrowsFromLaterOnlyToAvoidAGap) {
   }
 }
 
+TEST(Pace, LeavesRoomForALastBlockInATinyBudget) {
+  Header header;
+  header.set_budget_bytes(5000);
+  header.set_expected_steps(100);
+  Ledger ledger;
+  ledger.set_next_step(100);
+  ledger.set_bytes_before(2700);
+  EXPECT_LE(room_for(header, ledger, false).paced_bytes, 1024);
+  EXPECT_EQ(room_for(header, ledger, true).paced_bytes, 5000 - 2700 - kReservedBytes);
+}
+
+TEST(Pace, CountsTheProgramsStepsInTicks) {
+  Header header;
+  header.set_budget_bytes(1'000'000);
+  header.set_expected_steps(100'000);
+  Ledger ledger;
+  ledger.set_next_step(200);
+  ledger.set_program_steps(50'000);
+  EXPECT_EQ(room_for(header, ledger, false).paced_bytes, 450'000);
+}
+
 }  // namespace
 }  // namespace laggard::format

@@ -380,6 +380,7 @@ struct Proposer::State {
   net::Time patience = kLease;
   Phase phase = Phase::kIdle;
   net::Time phase_since{};
+  net::Time challenged_at = net::kAtOnce;
   int failed_rounds = 0;  // Its own and its rivals', in this campaign.
   net::Time backoff = kFirstBackoff;
   uint64_t rivals_epoch = 0;  // Of the last of theirs.
@@ -405,6 +406,7 @@ void Proposer::on_message(const net::Address& from, net::Service, std::string_vi
   if (parsed->has_data()) state.fetcher.on_data(from, *parsed->mutable_data());
   if (parsed->has_status()) state.take_status(parsed->status());
   if (parsed->has_doubt() && state.phase > Phase::kPreparing) {
+    if (parsed->doubt().for_candidate()) state.challenged_at = state.io.now();
     if (const auto store = state.directory.store_at(from)) state.await_word(*store, Ask::LEAD);
   }
   state.advance();
@@ -451,6 +453,8 @@ net::Time Proposer::heard_at() const {
   std::ranges::sort(links, std::greater{}, &Link::heard_at);
   return links[1].heard_at;
 }
+
+net::Time Proposer::challenged_at() const { return state_->challenged_at; }
 
 void Proposer::expect_stores_at(const std::vector<net::Address>& stores) {
   state_->excuse_silence();

@@ -29,6 +29,8 @@ class Proposer final : public net::Node {
   net::Time idle_until() const override;
   // When it last had word from two stores.
   net::Time heard_at() const;
+  // When a store last said that another wants to lead.
+  net::Time challenged_at() const;
   // Only a leader hears of replacements from the stores, and it may have to start over.
   void expect_stores_at(const std::vector<net::Address>& stores);
   // How long it goes on without two stores, if not for a lease.

@@ -44,7 +44,7 @@ void Replica::load() {
 }
 
 void Replica::on_ask(const net::Address& from, Ask& ask) {
-  if (ask.intent() == Ask::CANVASS) return doubt_leader();
+  if (ask.intent() == Ask::CANVASS) return doubt_leader(/*for_candidate=*/true);
   if (ask.epoch() < promise_ || is_other_log(ask.chosen())) return;
   if (ask.intent() == Ask::PREPARE && !led()) promise_ = ask.epoch();
   if (ask.intent() == Ask::RESERVE && promise_ == 0) promise_ = ask.epoch();
@@ -58,14 +58,14 @@ void Replica::on_ask(const net::Address& from, Ask& ask) {
 }
 
 // It goes on after the lease has ended, so that a leader that was only cut off gets it back.
-void Replica::doubt_leader() {
+void Replica::doubt_leader(bool for_candidate) {
   const net::Time now = context_.io.now();
   if (leader_.empty() || now - leader_heard_at_ < kLease - kDoubtTime) return;
   led_until_ = std::min(led_until_, now + kDoubtTime);
   if (now < doubt_after_) return;
   doubt_after_ = now + kDoubtRetry;
   Message message;
-  message.mutable_doubt();
+  message.mutable_doubt()->set_for_candidate(for_candidate);
   send(context_.io, leader_, message);
 }
 

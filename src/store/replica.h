@@ -28,7 +28,7 @@ class Replica {
   // Ends its lease, if it is the leader.
   void on_gone(const net::Address& peer);
   // Ends the lease of a leader that has been silent, unless it answers.
-  void doubt_leader();
+  void doubt_leader(bool for_candidate = false);
   void learn_chosen(const Mark& mark);
   bool on_data(const net::Address& from, Data& data);
   void on_tick();

@@ -92,7 +92,7 @@ void Aggregator::on_tick() {
   if (misses_root() && plan_.awake_for(now) < kSuspicion) to_aggregator(plan_.wire().root(), {});
   if (flush_again_at_ && now >= *flush_again_at_) {
     flush_again_at_.reset();
-    flush_through_ = std::max(flush_through_, nodes_.recorded_steps());
+    ask_to_flush();
   }
   if (root_ && now >= next_heartbeat()) send_heartbeats(/*may_relay=*/true);
   settle();
@@ -125,10 +125,15 @@ void Aggregator::on_stop_request() {
   stopping_ = true;
   rouse();
   flush_again_at_ = io_.now() + kBeat + kLate;  // For the rows that agents are holding.
-  flush_through_ = nodes_.recorded_steps();
+  ask_to_flush();
   if (!leave_at_) leave_at_ = io_.now() + kStopPatience;
   reply_to_root();
   settle();
+}
+
+void Aggregator::ask_to_flush() {
+  flush_through_ = std::max(flush_through_, nodes_.recorded_steps());
+  flush_asked_ns_ = plan_.clock().ns_at(io_.now());
 }
 
 bool Aggregator::done() const {
@@ -236,6 +241,7 @@ void Aggregator::reply_to_root(bool only_with_news) {
   reply.set_aggregator(index_);
   reply.set_ranks(ranks_heard_);
   reply.set_flush_through(flush_through_);
+  reply.set_flush_asked_ns(flush_asked_ns_);
   if (suspect_) reply.add_suspects(*suspect_);
   // Either end may be at fault, and finding out which would take as long again.
   if (const auto child =

@@ -43,6 +43,7 @@ class Aggregator final : public net::Node, private Outbox {
   void take_hello(const net::Address& from, const wire::Hello& hello);
   void take_heartbeat(const wire::Message& message);
   void reply_to_root(bool only_with_news = false);
+  void ask_to_flush();
   void learn(const wire::Plan& plan);
   void rouse() { learn(plan_.roused(io_.now())); }
   void pass_on_rousing();
@@ -89,6 +90,7 @@ class Aggregator final : public net::Node, private Outbox {
   uint32_t ranks_heard_ = 0;
   std::optional<uint32_t> suspect_;
   uint64_t flush_through_ = 0;
+  int64_t flush_asked_ns_ = 0;
 
   std::optional<net::Time> leave_at_;
   std::optional<net::Time> flush_again_at_;

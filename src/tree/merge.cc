@@ -98,6 +98,7 @@ void merge_progress(wire::Progress& into, const wire::Progress& higher) {
   into.set_ring_rows(smaller_ring(into.ring_rows(), higher.ring_rows()));
   into.set_may_drop(into.may_drop() || higher.may_drop());
   into.set_flush_through(std::max(into.flush_through(), higher.flush_through()));
+  into.set_flush_asked_ns(std::max(into.flush_asked_ns(), higher.flush_asked_ns()));
   into.set_heartbeat(std::min(into.heartbeat(), higher.heartbeat()));
   join_own_time(*into.mutable_agents(), higher.agents());
   join_own_time(*into.mutable_aggregators(), higher.aggregators());

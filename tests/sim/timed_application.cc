@@ -16,10 +16,11 @@ constexpr uint64_t kUnequalRatio = 3;
 
 // What the recorder that is being called reads. Each host's wall clock is as wrong as its other.
 int64_t callers_ns = 0;
+int64_t calendars_error_ns = 0;  // That part of it is taken out again, if calendars are set.
 
 int64_t read_clock(clockid_t clock) {
   constexpr Time kWallClockAhead = 1'800'000'000s;
-  return callers_ns + (clock == CLOCK_REALTIME ? kWallClockAhead.count() : 0);
+  return callers_ns + (clock == CLOCK_REALTIME ? kWallClockAhead.count() - calendars_error_ns : 0);
 }
 
 }  // namespace
@@ -93,6 +94,7 @@ TimedApplication::TimedApplication(World& world, const Scenario& scenario)
 
 void TimedApplication::roughen() {
   Random& random = world_.random;
+  calendars_agree_ = true;
   const Time usual_end = phases_.back().until, more = random.between(0s, 30s);
   if (random.one_in(2)) phases_.front().pace = Pace::kEqual;
   for (Phase& phase : phases_) phase.until += phase.pace == Pace::kTooFast ? 0s : more;
@@ -109,6 +111,11 @@ void TimedApplication::roughen() {
     if (has_late && random.one_in(3)) process.starts_at = random.between(0s, end * 2 / 3);
   }
   if (random.one_in(6)) processes_.back().windows = Windows::kSteps;
+}
+
+bool TimedApplication::may_overlap_unseen() const {
+  return !calendars_agree_ &&
+         std::ranges::any_of(phases_, [](Phase phase) { return phase.pace == Pace::kUnequal; });
 }
 
 bool TimedApplication::has_late_ranks() const {
@@ -174,6 +181,7 @@ void TimedApplication::act(uint32_t rank, Pace pace, bool ends_step) {
   TimedProcess& process = processes_[rank];
   if (process.state != ProcessState::kRunning || world_.now() < process.starts_at) return;
   callers_ns = host_ns(process.host);
+  calendars_error_ns = calendars_agree_ ? clocks_[process.host].offset.count() : 0;
   if (!process.ring) return start(rank);
   if (world_.now() >= process.ends_at) {
     if (fate_ == ProcessState::kFinished) {

@@ -48,6 +48,8 @@ class TimedApplication {
   // Before it starts: makes it longer, and gives some ranks a late start, no steps or no ticks.
   void roughen();
   bool has_late_ranks() const;
+  // Only calendars tell steps that lie beside a finished rank's last from those of a late rank.
+  bool may_overlap_unseen() const;
 
   std::unique_ptr<RingFinder> rings_of(uint32_t host);
   const std::deque<TimedProcess>& processes() const { return processes_; }
@@ -82,6 +84,7 @@ class TimedApplication {
   std::vector<Phase> phases_;
   std::deque<TimedProcess> processes_;
   ProcessState fate_;
+  bool calendars_agree_ = false;
   Time last_step_at_{};
   uint64_t steps_ = 0;
 };

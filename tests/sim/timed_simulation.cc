@@ -128,13 +128,13 @@ class TimedCheck {
   // The trace's clock is the age of the oldest rank that still runs.
   bool has_true_times() const { return !application_.has_late_ranks(); }
 
-  // Steps that ranks end far apart overlap in time, once the slowest has finished.
   void check_length(bool finished) const {
+    if (application_.may_overlap_unseen()) return;
     const auto [began, ended] = life_of_run();
     const Time elapsed(trace_.elapsed_ns());
     const bool is_whole = finished && has_true_times() && !trace_.windows().empty() &&
                           trace_.windows().back().saved();
-    require(!calm_.run_clock || (elapsed <= ended - began + kTimesAgreeWithin + widest_step_ &&
+    require(!calm_.run_clock || (elapsed <= ended - began + kTimesAgreeWithin &&
                                  (!is_whole || elapsed >= ended - began - kTimesAgreeWithin)),
             "a run of {} ms is saved as one of {} ms", (ended - began) / 1ms, elapsed / 1ms);
   }
@@ -150,7 +150,7 @@ class TimedCheck {
       const bool is_known = has_true_times() || (began < start + kTimesAgreeWithin &&
                                                  ended >= life_of_run().second - 100ms);
       require(!is_known || std::chrono::abs(stretch->spent[rank] - lived) <=
-                               2 * kTimesAgreeWithin + longest_tick_ + widest_step_,
+                               2 * kTimesAgreeWithin + longest_tick_,
               "rank {} spent {} ms in the ticks after a gap, which hold {} ms of it", rank,
               lived / 1ms, stretch->spent[rank] / 1ms);
     }
@@ -165,19 +165,6 @@ class TimedCheck {
     stretch_->end = end;
     for (size_t rank = 0; rank < values.size(); ++rank)
       stretch_->spent[rank] += Time(std::reduce(values[rank].begin(), values[rank].end()));
-  }
-
-  void note_width(size_t own_step) {
-    Time first = Time::max(), last = Time::min();
-    for (const TimedProcess& process : processes_) {
-      const std::vector<int64_t>& ends = process.step_ends_ns;
-      if (own_step > ends.size()) continue;
-      const Time end = application_.time_at(
-          process.host, own_step < ends.size() ? ends[own_step] : process.end_ns);
-      first = std::min(first, end);
-      last = std::max(last, end);
-    }
-    if (first < last) widest_step_ = std::max(widest_step_, last - first);
   }
 
   // A step of the program says exactly where each life goes on.
@@ -224,7 +211,6 @@ class TimedCheck {
     if (by_clock) longest_tick_ = std::max(longest_tick_, Time(reader.block().tick_ns));
     if (reached_ns_[0] == kAfterGap && by_clock) return add_to_stretch(window, values);
     if (reached_ns_[0] == kAfterGap) find_place(own_step);
-    if (!by_clock) note_width(own_step);
     Time earliest = Time::max(), latest = Time::min();
     for (size_t rank = 0; rank < processes_.size(); ++rank) {
       const TimedProcess& process = processes_[rank];
@@ -253,7 +239,6 @@ class TimedCheck {
   std::vector<int64_t> reached_ns_;
   std::optional<Stretch> stretch_;
   Time longest_tick_{};
-  Time widest_step_{};  // From the first rank's end of a saved step to the last one's.
   bool was_by_clock_ = false;
   TraceCounts counts_;
 };

@@ -119,6 +119,7 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
     process->ring_rows = rows.ring_rows();
     may_drop_ |= rows.may_drop();
     flush_through_ = std::max(flush_through_, rows.flush_through());
+    flush_asked_ns_ = std::max(flush_asked_ns_, rows.flush_asked_ns());
     process->dropped_until = std::clamp(batch.dropped_until(), process->dropped_until, kNever - 1);
     // An ending is final, even with a lower count: it may lie before the schedule's beginning.
     if (process->state == wire::Rows::RUNNING &&
@@ -265,6 +266,7 @@ wire::Progress TileBuffer::progress(net::Time now) const {
   progress.set_launch(launch_of(processes_));
   progress.set_may_drop(may_drop_);
   progress.set_flush_through(flush_through_);
+  progress.set_flush_asked_ns(flush_asked_ns_);
   for (const auto& [rank, news] : agents_) {
     wire::Pace pace = news.pace;
     if (now - news.heard_at > kSilence) pace.clear_released();

@@ -135,6 +135,7 @@ class TileBuffer {
   std::optional<wire::Opening> opening_;
   bool may_drop_ = false;
   uint64_t flush_through_ = 0;
+  int64_t flush_asked_ns_ = 0;
 };
 
 }  // namespace laggard::tree

@@ -48,7 +48,7 @@ void BlockClock::observe(const wire::Progress& progress, net::Time now) {
   progress_ = progress;
   progress_.set_recorded(recorded);
   if (progress.recorded() > recorded) progress_.set_died(true);  // So it ends as interrupted.
-  ask_to_flush(progress.flush_through(), now);
+  ask_to_flush(progress.flush_through(), progress.flush_asked_ns(), now);
   // The mark is the fastest rank's. To chase it would make a block of each step of the slowest.
   const bool has_backlog = complete >= settled_ + full_block_steps();
   if (progress.silent() == 0 && !has_backlog && now - asked_to_flush_.at >= kBeat + kHeartbeat)
@@ -64,9 +64,10 @@ void BlockClock::note_step(const wire::Pace& pace, net::Time now) {
   moved_at_ = now;
 }
 
-void BlockClock::ask_to_flush(uint64_t step, net::Time now) {
-  if (step <= asked_to_flush_.recorded) return;
-  asked_to_flush_ = {step, now};
+void BlockClock::ask_to_flush(uint64_t step, int64_t asked_ns, net::Time now) {
+  if (step <= asked_to_flush_.recorded && asked_ns <= flush_asked_ns_) return;
+  asked_to_flush_ = {std::max(step, asked_to_flush_.recorded), now};
+  flush_asked_ns_ = std::max(flush_asked_ns_, asked_ns);
   flush_through_ = std::max(flush_through_, step);
 }
 
@@ -120,6 +121,7 @@ void BlockClock::review_schedule(uint32_t ranks, net::Time now) {
                                   .ranks = ranks,
                                   .run_is_over = is_over,
                                   .gives_up_on_rows = is_over || overdue_end(now) > settled_,
+                                  .is_in_debt = is_in_debt_,
                                   .is_hurrying = flush_through_ > settled_,
                                   .now = now});
   save_below_ = advice.save_below;
@@ -233,11 +235,7 @@ uint64_t BlockClock::overdue_end(net::Time now) const {
   if (gave_up_on_last_rows(now)) return progress_.recorded();
   if (is_excused_ || now - moved_at_ < kStall) return 0;
 
-  // A process that is merely slow, with its agent in touch, is what the trace is for: no deadline.
-  const bool is_past_deadline =
-      progress_.silent() > 0 &&
-      now - heard_holders_at_ >= std::chrono::seconds(settings_.deadline_seconds);
-  uint64_t end = is_past_deadline ? seen_before(now, settings_.deadline_seconds) : 0;
+  uint64_t end = past_deadline_end(now);
   // Other rings are about to overflow. Giving up an eighth of them at a time keeps records few.
   // Ticks only get longer.
   const uint64_t ring = progress_.ring_rows();
@@ -246,6 +244,17 @@ uint64_t BlockClock::overdue_end(net::Time now) const {
     end = std::max(end, progress_.recorded() - (ring - ring / 4));
   }
   return end;
+}
+
+// A process that is merely slow, with its agent in touch, is what the trace is for: no deadline.
+// Each record takes from the budget, so a gap that goes on is written in parts that double.
+uint64_t BlockClock::past_deadline_end(net::Time now) const {
+  if (progress_.silent() == 0 ||
+      now - heard_holders_at_ < std::chrono::seconds(settings_.deadline_seconds))
+    return 0;
+  const uint64_t end = seen_before(now, settings_.deadline_seconds);
+  const uint64_t least_end = settled_ + std::min(settled_ - saved_through_, full_block_steps());
+  return end >= std::min(least_end, progress_.recorded()) ? end : 0;
 }
 
 uint64_t BlockClock::seen_before(net::Time now, uint64_t seconds) const {

@@ -27,17 +27,22 @@ class BlockClock {
   void observe(const wire::Progress& progress, net::Time now);
   // Nodes have moved, so rows may be late through no fault of their own.
   void restart_patience(net::Time now) { moved_at_ = restarted_at_ = now; }
+  // A block took so long to save. Agents get no credit meanwhile, so their rows are not late.
+  void discount_block(net::Time took, net::Time now) {
+    moved_at_ = std::min(moved_at_ + took, now);
+  }
   // This process was paused, so it does not know whether the program has hung either.
   void discount_pause(net::Time now) { moved_at_ = stepped_at_ = now; }
   // In a rest and just after it, progress may be a long beat old.
   void excuse_silence(bool is_excused) { is_excused_ = is_excused; }
   // A role is stopping. Of the steps below, those that are whole by the next beat are saved now.
-  void ask_to_flush(uint64_t step, net::Time now);
+  // A request is known by its step, and by when it was made on the run's clock.
+  void ask_to_flush(uint64_t step, int64_t asked_ns, net::Time now);
   void end_run(net::Time now) { told_to_end_at_ = told_to_end_at_.value_or(now); }
   // Every step below is saved or marked as a gap.
   void settle(uint64_t steps);
 
-  // With each record. `is_in_debt` if the trace is larger than the budget's pace allows.
+  // With each record. `is_in_debt` if the budget's pace has no room to spare for another like it.
   void note_ledger(const format::Ledger& ledger, bool is_in_debt);
   // For a new root: the schedule that the last saved record was cut by.
   void resume() { schedule_ = saved_schedule_; }
@@ -84,6 +89,7 @@ class BlockClock {
   uint64_t seen_before(net::Time now, uint64_t seconds) const;
   // The end of the steps that may wait no longer for their missing rows.
   uint64_t overdue_end(net::Time now) const;
+  uint64_t past_deadline_end(net::Time now) const;
   bool gave_up_on_last_rows(net::Time now) const;
 
   const RunSettings settings_;
@@ -114,6 +120,7 @@ class BlockClock {
   net::Time step_time_{};               // Zero until it has been measured.
   uint64_t flush_through_ = 0;
   Sighting asked_to_flush_{0, {}};
+  int64_t flush_asked_ns_ = 0;
   bool is_excused_ = false;
   bool in_outage_ = false;    // A silent agent has held everything up for as long as a hang would.
   uint64_t held_up_end_ = 0;  // Of the steps that were recorded when the last outage ended.

@@ -207,5 +207,40 @@ TEST_F(BlockClockTest, AHangClosesAWideBlockButLongStepsDoNotWhileThatIsOwed) {
   EXPECT_TRUE(clock_.due_block(17s));
 }
 
+TEST_F(BlockClockTest, FlushesAgainForALaterRequestWithALowerMark) {
+  clock_.ask_to_flush(60, 1, 1s);
+  clock_.observe(running(10, 60), 3s);
+  clock_.settle(10);
+  clock_.observe(running(20, 60), 5s);
+  EXPECT_FALSE(clock_.due_block(5s));
+  clock_.ask_to_flush(20, 2, 5s);
+  EXPECT_EQ(clock_.due_block(5s)->steps, (StepRange{10, 10}));
+}
+
+TEST_F(BlockClockTest, DoesNotTakeItsOwnSlowSaveForLateRows) {
+  clock_.observe(running(100, 400), 1s);
+  clock_.end_run(2s);
+  clock_.settle(64);
+  clock_.discount_block(16s, 17s);
+  EXPECT_FALSE(clock_.run_is_over(17s));
+  EXPECT_FALSE(clock_.due_block(17s)->give_up_on_late_rows);
+}
+
+TEST_F(BlockClockTest, WritesALongOutageInFewRecords) {
+  int records = 0;
+  uint64_t settled = 0;
+  for (uint64_t second = 1; second <= 900 + 256; ++second) {
+    wire::Progress progress = running(settled, second, 1);
+    progress.set_ring_rows(4096);
+    clock_.observe(progress, second * 1s);
+    if (const auto order = clock_.due_block(second * 1s)) {
+      clock_.settle(settled = order->steps.end());
+      ++records;
+    }
+  }
+  EXPECT_EQ(settled, 256);
+  EXPECT_LE(records, 10);
+}
+
 }  // namespace
 }  // namespace laggard::tree

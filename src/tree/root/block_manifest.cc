@@ -4,6 +4,7 @@
 
 #include "format/manifest.h"
 #include "format/record.h"
+#include "tree/census/departed.h"
 #include "tree/census/grouping.h"
 #include "tree/census/region_census.h"
 #include "tree/merge.h"
@@ -18,6 +19,9 @@ constexpr int64_t kLongestNs = int64_t{50} * 365 * 24 * 3600 * 1'000'000'000;
 
 // A copy against damage takes no more than one part in so many of its block's room.
 constexpr uint64_t kRoomForACopy = 8;
+
+// The least that a trace can hold.
+constexpr int64_t kShortestStepNs = 1000;
 
 // Zero for the one nameless group of single threads that a reader assumes. Names that only tell
 // groups apart may change from block to block, and do not count.
@@ -35,13 +39,27 @@ uint32_t digest_of(format::Profiles profiles) {
 
 // A step ends when its last rank ends it. That moves on by no less than the shortest length that a
 // rank measured, and no more than the longest, whatever happens to a host's calendar. So it is with
-// the first tick too, which begins earlier for the ranks that were ahead.
-int64_t measured_length_ns(const wire::Census::Step& step, int64_t begin_ns, int64_t tick_ns) {
+// the first tick too, which begins earlier for the ranks that were ahead. But once the slowest has
+// finished, the others' steps may lie beside its last, and then end by `latest_end_ns`.
+int64_t measured_length_ns(const wire::Census::Step& step, int64_t begin_ns, int64_t tick_ns,
+                           int64_t latest_end_ns) {
   const int64_t longest_ns = std::clamp<int64_t>(step.longest_ns(), 0, kMaxStepNs);
   if (longest_ns == tick_ns) return longest_ns;  // A process's last tick is cut short.
   const int64_t end_ns = std::clamp<int64_t>(step.since_open_ns(), 0, kLongestNs);
-  return std::clamp(end_ns - begin_ns, std::clamp<int64_t>(step.shortest_ns(), 0, longest_ns),
-                    longest_ns);
+  const int64_t least_ns =
+      std::min(step.shortest_ns(), std::max(latest_end_ns - begin_ns, kShortestStepNs));
+  return std::clamp(end_ns - begin_ns, std::clamp<int64_t>(least_ns, 0, longest_ns), longest_ns);
+}
+
+// A rank's age says too little if it began late. Hosts' calendars that differ only say too much.
+int64_t latest_end_ns(const wire::Census& census, const wire::Census::Step& step,
+                      const format::Ledger& ledger) {
+  if (!census.has_first_opened_ns()) return kLongestNs;
+  const std::optional<wire::Opening> opening = opening_of(ledger);
+  const int64_t first_ns =
+      std::min(census.first_opened_ns(), opening ? opening->first_ns() : INT64_MAX);
+  const auto since_ns = static_cast<int64_t>(static_cast<uint64_t>(step.end_unix_ns()) - first_ns);
+  return std::clamp<int64_t>(since_ns, 0, kLongestNs);
 }
 
 }  // namespace
@@ -134,7 +152,9 @@ std::vector<format::StepTime> time_steps(const wire::Census& census, const forma
     const wire::Census::Step& found = census.steps(i);
     if (found.lack() != Gap::UNKNOWN) continue;
     const uint64_t step = block.first_step() + i, skipped = step - ledger.saved_through();
-    const int64_t measured_ns = measured_length_ns(found, elapsed_ns, tick_ns);
+    const int64_t measured_ns = measured_length_ns(
+        found, elapsed_ns, tick_ns,
+        census.some_gone() || tick_ns != 0 ? latest_end_ns(census, found, ledger) : kLongestNs);
     const bool adds_up = measured_ns > 0 && skipped == 0;
     if (ledger.start_unix_ms() == 0) {
       const int64_t since_start_ns = adds_up ? measured_ns : found.since_open_ns();

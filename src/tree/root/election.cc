@@ -55,9 +55,13 @@ void Election::lead(bool isolated, bool hears_most, bool run_has_ended, net::Tim
     return;
   }
   if (!isolated_since_) isolated_since_ = now;
-  // If nobody took over the last time, the others are dead, and a poor root is better than none.
+  // If nobody took over the last time, the others were dead, and a poor root is better than none.
+  // One that has come since gets a turn, but ever more rarely, as it may be no better off.
+  const bool has_new_rival = log_.challenged_at() >= now - kSuspicion && now >= next_turn_at_;
   const bool too_long = now - *isolated_since_ >= kGrace + timeout_.at(now) - kFailure;
-  if (!too_long || stepped_down_in_vain_ || run_has_ended) return;
+  if (!too_long || (stepped_down_in_vain_ && !has_new_rival) || run_has_ended) return;
+  between_turns_ = stepped_down_in_vain_ ? 2 * between_turns_ : kStall;
+  next_turn_at_ = now + between_turns_;
   stepped_down_in_vain_ = true;
   log_.resign();
   campaign_at_ = now + campaign_delay(now) + kFailure;  // The others get the first turn.

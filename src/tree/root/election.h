@@ -42,6 +42,8 @@ class Election {
   std::optional<net::Time> isolated_since_;
   // It stepped down for being isolated, and no other root has been heard since.
   bool stepped_down_in_vain_ = false;
+  net::Time between_turns_{};
+  net::Time next_turn_at_{};  // For another, if it stays isolated.
 };
 
 }  // namespace laggard::tree

@@ -57,7 +57,8 @@ void Root::read_log() {
   ledger_ = last.ledger();
   ledger_.set_bytes_before(ledger_.bytes_before() + log_.last_saved()->header.record_bytes());
   exhausted_ = last.has_exhausted();
-  clock_.note_ledger(ledger_, ledger_.bytes_before() > paced_bytes());
+  const uint64_t with_another = ledger_.bytes_before() + log_.last_saved()->header.record_bytes();
+  clock_.note_ledger(ledger_, with_another > paced_bytes());
   if (const auto opening = opening_of(ledger_)) *plan_.mutable_opening() = *opening;
 
   const format::Block& block = last.block();
@@ -78,6 +79,7 @@ void Root::advance() {
     appending_ = false;
     const uint64_t first = ledger_.next_step(), bytes = ledger_.bytes_before();
     times_.note("stores", io_.now());
+    clock_.discount_block(times_.total(), io_.now());
     read_log();
     LAGGARD_CHECK(ledger_.next_step() >= first && ledger_.bytes_before() > bytes);
     if (ledger_.next_step() > first) {
@@ -330,7 +332,7 @@ void Root::take_reply(const wire::HeartbeatReply& reply) {
   for (const uint32_t suspect : reply.suspects())
     has_suspects_ |= liveness_.suspect(suspect, io_.now());
   if (ranks_heard_ == 0 && reply.ranks() <= kMaxRanks) ranks_heard_ = reply.ranks();
-  clock_.ask_to_flush(reply.flush_through(), io_.now());
+  clock_.ask_to_flush(reply.flush_through(), reply.flush_asked_ns(), io_.now());
 }
 
 void Root::take_refusal(uint32_t aggregator) {

@@ -251,7 +251,8 @@ ScheduleChooser::Advice ScheduleChooser::advise_on_clock(const Schedule& schedul
   // The ticks so far are saved after a hang, and before the way back: then again if the rings were
   // so full that the latest steps were merged.
   const bool is_common = steps_are_common_again(at);
-  const int hurries = is_common && pace.too_fast() ? kMostHurries : is_common || !pace.busy();
+  const bool hangs = ticks_hang(at);
+  const int hurries = is_common && pace.too_fast() ? kMostHurries : is_common || hangs;
   if (hurries == 0) hurries_ = 0;
   const uint64_t whole_end = std::min(at.progress.complete(), at.progress.recorded());
   if (hurries_ < hurries && !at.is_hurrying && (hurries_ == 0 || whole_end > at.settled)) {
@@ -272,6 +273,19 @@ ScheduleChooser::Advice ScheduleChooser::advise_on_clock(const Schedule& schedul
                    .begin = begin,
                    .first_end = {steps, 0},
                    .tick_level = schedule.tick_level}};
+}
+
+// A block that a hang closes may borrow. Until that is paid back, the quiet must be unusual to
+// count, or a program with long regions would spend all on them.
+bool ScheduleChooser::ticks_hang(const Situation& at) {
+  if (at.progress.pace().busy()) {
+    if (quiet_since_) longest_quiet_ = std::max(longest_quiet_, at.now - *quiet_since_);
+    quiet_since_.reset();
+    return false;
+  }
+  if (!quiet_since_) quiet_since_ = at.now - kHang;
+  // One that has been saved stays a hang, so that it is saved once.
+  return hurries_ > 0 || !at.is_in_debt || at.now - *quiet_since_ >= 2 * longest_quiet_;
 }
 
 bool ScheduleChooser::steps_are_common_again(const Situation& at) {

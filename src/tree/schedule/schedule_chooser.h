@@ -21,6 +21,7 @@ class ScheduleChooser {
     uint32_t ranks = 0;
     bool run_is_over = false;
     bool gives_up_on_rows = false;  // So those of silent ranks are not worth waiting for.
+    bool is_in_debt = false;        // One more block now would pass the budget's pace.
     bool is_hurrying = false;
     net::Time now;
   };
@@ -53,6 +54,7 @@ class ScheduleChooser {
   bool one_has_ended_apart(const Situation& at, uint64_t unsettled, bool& wait);
   bool steps_have_parted(const Situation& at, uint64_t unsettled, bool& wait);
   bool steps_have_ceased(const Situation& at);
+  bool ticks_hang(const Situation& at);
   bool steps_are_common_again(const Situation& at);
   uint32_t least_level(const Schedule& schedule, const Situation& at) const;
   Schedule clock_from(const Schedule& schedule, const Situation& at, uint32_t level) const;
@@ -67,6 +69,8 @@ class ScheduleChooser {
       after_end_;  // The leader's first count since the one with the fewest ended.
   std::optional<net::Time> stepless_since_;
   std::optional<Sample> common_since_;
+  std::optional<net::Time> quiet_since_;  // No process has made a call.
+  net::Time longest_quiet_{};             // That has ended.
   int hurries_ = 0;
   int returns_ = 0;
 };
