@@ -118,3 +118,13 @@ def test_damage_to_a_record_changes_no_answer_about_the_other_steps(laggard, pac
             lost += is_lost
             assert is_lost or answers_about(trace, steps) == answers, (at, steps)
         assert lost <= 2, at  # The steps that are asked about may lie in two blocks.
+
+
+@pytest.mark.parametrize("seed", [0, 42])
+def test_an_export_replays_with_its_finished_ranks(laggard, package, seed):
+    path = Run(seed).record(laggard)
+    laggard("export", path, "--out", "t.csv")
+    laggard("replay", "t.csv", "--out", "again.lag")
+    first, again = package.open(path), package.open(laggard.folder / "again.lag")
+    assert again.info["departures"] == first.info["departures"] != []
+    assert again.report()["load_balance"] == pytest.approx(first.report()["load_balance"], abs=0.01)

@@ -214,6 +214,7 @@ CsvHeader find_csv_header(std::string_view text, const ReplayOptions& options) {
   };
   header.gap = called("gap");
   if (called("firststep") == header.places[kStep]) header.steps = called("steps");
+  if (header.exported()) header.finished = called("finished");
   return header;
 }
 

@@ -26,6 +26,7 @@ struct CsvHeader {
   // Only in an exported trace: the steps that a row covers, and why it holds no value.
   std::optional<size_t> steps;
   std::optional<size_t> gap;
+  std::optional<size_t> finished;  // And whether its rank had finished.
 
   std::optional<double> ns_per_unit;  // If the options or the time column's name give a unit.
 

@@ -6,6 +6,7 @@
 
 #include "import/csv_table.h"
 #include "model/error.h"
+#include "model/sequences.h"
 #include "model/text.h"
 
 namespace laggard::importer {
@@ -31,6 +32,7 @@ class CsvSource final : public Source {
     ranks_in_file = number_ranks(options);
     take_hosts(table, options);
     lay_out_windows(table.windows, options);
+    note_finishes(table.finishing_labels);
     tell_of_absent_rows(options);
     tell_of_rising_times(options);
   }
@@ -164,6 +166,24 @@ class CsvSource final : public Source {
         "{} steps lie in widened windows; each gets an even share, so only the windows' sums are "
         "the run's own",
         widened_steps));
+  }
+
+  void note_finishes(const std::unordered_map<uint32_t, int64_t>& labels) {
+    if (labels.empty()) return;
+    steps_of_rank_ = mapped(ranks_in_file, [&](uint32_t rank) {
+      const auto found = labels.find(rank);
+      return found == labels.end()
+                 ? steps_
+                 : std::ranges::lower_bound(windows_, found->second, {}, &Window::label)
+                       ->steps.first;
+    });
+    for (const CsvTiming& timing : timings_) {
+      const uint64_t steps = steps_of_rank_[timing.rank];
+      if (timing.ns > 0 && steps < steps_ && timing.label >= label(steps))
+        throw Error("line {}: the rank has finished before this step", +timing.line);
+    }
+    // Of a selection, all may finish early. The last ones then stay, so that no step is lost.
+    std::ranges::replace(steps_of_rank_, std::ranges::max(steps_of_rank_), steps_);
   }
 
   // That is normal, but it is also how a cut-off file or a misspelt region shows.

@@ -147,6 +147,11 @@ class Reading {
     const uint32_t column = region(cell(cells, kRegion), cell(cells, kKind));
     const double ns = time(cell(cells, kTime), cell(cells, kUnit));
     table_.timings.push_back({label, ns, rank, column, line_});
+    if (!cell(cells, header_.finished).empty()) {
+      table_.timings.back().ns = 0;  // Whatever it was decoded as.
+      int64_t& first = table_.finishing_labels.try_emplace(rank, label).first->second;
+      first = std::min(first, label);
+    }
     if (header_.places[kHost]) take_host(rank, cell(cells, kHost));
     if (!header_.places[kThread]) return;
     if (table_.timings.size() == 1) first_thread_ = cell(cells, kThread);

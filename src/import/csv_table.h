@@ -38,6 +38,8 @@ struct CsvTable {
   std::string assumed_unit;        // If neither the file nor the options name one.
   std::string several_threads;     // The name of the column of threads or trials, if it varies.
   std::map<int64_t, CsvWindow> windows;  // By label.
+  std::unordered_map<uint32_t, int64_t>
+      finishing_labels;  // By rank: the first that it did not run.
 
   HostNames hosts;
   std::unordered_map<uint32_t, uint32_t> host_of_rank;

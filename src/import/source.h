@@ -25,6 +25,10 @@ class Source {
   virtual int64_t label(uint64_t step) const { return static_cast<int64_t>(step); }
   // False for a step whose values are unknown, as in an exported gap. It is never read.
   virtual bool has_step(uint64_t /*step*/) const { return true; }
+  // How many steps a rank runs before it finishes. Its later values are zero.
+  uint64_t steps_of(uint32_t rank) const {
+    return steps_of_rank_.empty() ? steps_ : steps_of_rank_[rank];
+  }
   // No value is larger. It sizes the rings.
   int64_t largest_ns() const { return largest_ns_; }
   // Writes a row of regions().size() values, each from 0 to kMaxStepNs, for each of `ranks`.
@@ -43,6 +47,7 @@ class Source {
       : steps_(steps), ranks_(ranks), regions_(std::move(regions)) {}
 
   uint64_t steps_;
+  std::vector<uint64_t> steps_of_rank_;  // Empty if all run to the end. At least one does.
   uint32_t ranks_;
   std::vector<Region> regions_;
   int64_t largest_ns_ = UINT32_MAX;

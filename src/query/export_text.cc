@@ -59,14 +59,26 @@ constexpr Dialect kJsonLines = {.quote = json_string,
                                 .none = "null",
                                 .gap = "{{\"first_step\":{},\"steps\":{},\"gap\":\"{}\"{}}}\n"};
 
+// The step from which each rank had finished. Empty if none did before the run's end.
+std::vector<uint64_t> finishing_steps(const Trace& trace) {
+  std::vector<uint64_t> steps;
+  for (const Departure& departure : trace.departures()) {
+    if (departure.died) continue;
+    steps.resize(trace.ranks(), UINT64_MAX);
+    for (const uint32_t rank : rank_list(departure.ranks)) steps[rank] = departure.step;
+  }
+  return steps;
+}
+
 class LineWriter {
  public:
   LineWriter(const Trace& trace, const Selection& selection, const Dialect& dialect,
-             bool with_times)
+             bool with_times, std::vector<uint64_t> finishing_steps)
       : trace_(trace),
         dialect_(dialect),
         with_times_(with_times),
-        first_rank_(selection.ranks.at(0).first) {
+        first_rank_(selection.ranks.at(0).first),
+        finishing_steps_(std::move(finishing_steps)) {
     const auto add_host = [&](std::string_view name) {
       hosts_.push_back(fmt::format(fmt::runtime(dialect.host), dialect.quote(name)));
     };
@@ -103,6 +115,11 @@ class LineWriter {
                        when ? std::to_string(when->count) : none);
   }
 
+  // The cells at the end of a line.
+  std::string last_cells(const Window& window, bool finished = false) const {
+    return times_of(window) + (finishing_steps_.empty() ? "" : finished ? ",1" : ",");
+  }
+
   std::string text_of(const Portion& portion, Range<size_t> rows) const {
     std::string text;
     text.reserve(rows.count * (column_bytes_ + columns_.size() * kAmpleLineBytes));
@@ -114,7 +131,7 @@ class LineWriter {
         write_rows(portion, window, {row, end_row - row}, text);
       } else if (portion.ranks[row % portion.ranks.size()] == first_rank_) {
         text += fmt::format(fmt::runtime(dialect_.gap), window.steps.first, window.steps.count,
-                            window.gap->reason(), times_of(window));
+                            window.gap->reason(), last_cells(window));
       }
       row = end_row;
     }
@@ -125,10 +142,13 @@ class LineWriter {
                   std::string& text) const {
     const std::string start =
         fmt::format(fmt::runtime(dialect_.window), window.steps.first, window.steps.count);
-    const std::string end = fmt::format(fmt::runtime(dialect_.end), times_of(window));
+    const std::string running = fmt::format(fmt::runtime(dialect_.end), last_cells(window));
+    const std::string finished = fmt::format(fmt::runtime(dialect_.end), last_cells(window, true));
     std::string row_start;
     for (size_t row = rows.first; row < rows.end(); ++row) {
       const uint32_t rank = portion.ranks[row % portion.ranks.size()];
+      const bool runs = finishing_steps_.empty() || window.steps.first < finishing_steps_[rank];
+      const std::string& end = runs ? running : finished;
       const std::vector<uint32_t>& host_of = trace_.hosts().of_rank;
       row_start.assign(start)
           .append(std::to_string(rank))
@@ -160,14 +180,15 @@ class LineWriter {
   const Dialect& dialect_;
   bool with_times_;
   uint32_t first_rank_;
+  std::vector<uint64_t> finishing_steps_;  // Empty if there is no column for them.
   std::vector<std::string> hosts_;
   std::vector<std::string> columns_;
   size_t column_bytes_ = 0;  // Of all of them.
 };
 
 void export_lines(const Trace& trace, const Selection& selection, const Dialect& dialect,
-                  bool with_times, const Output& output) {
-  const LineWriter writer(trace, selection, dialect, with_times);
+                  bool with_times, std::vector<uint64_t> finishing_steps, const Output& output) {
+  const LineWriter writer(trace, selection, dialect, with_times, std::move(finishing_steps));
   for_each_portion(trace, selection, /*with_errors=*/true,
                    [&](const Portion& portion) { writer.write(portion, output); });
 }
@@ -177,13 +198,15 @@ void export_lines(const Trace& trace, const Selection& selection, const Dialect&
 void export_csv(const Trace& trace, const Selection& selection, const Output& output,
                 bool with_times) {
   output("first_step,steps,rank,host,region,kind,ns,error_ns,gap");
-  output(with_times ? ",cut,begin_ns,wall_ns\n" : "\n");
-  export_lines(trace, selection, kCsv, with_times, output);
+  if (with_times) output(",cut,begin_ns,wall_ns");
+  std::vector<uint64_t> finishing = finishing_steps(trace);
+  output(finishing.empty() ? "\n" : ",finished\n");
+  export_lines(trace, selection, kCsv, with_times, std::move(finishing), output);
 }
 
 void export_json_lines(const Trace& trace, const Selection& selection, const Output& output,
                        bool with_times) {
-  export_lines(trace, selection, kJsonLines, with_times, output);
+  export_lines(trace, selection, kJsonLines, with_times, {}, output);
 }
 
 }  // namespace laggard::query

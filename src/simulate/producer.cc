@@ -4,6 +4,7 @@
 #include <cerrno>
 #include <cstring>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include "laggard/laggard.h"
@@ -56,8 +57,8 @@ class Producer {
     }
   }
 
-  // The recorders are closed only after the last step, because a closed one reads as a process that
-  // finished early and took no time from then on.
+  // The recorders are closed only after their last step, because a closed one reads as a process
+  // that finished early and took no time from then on.
   std::chrono::nanoseconds play(const std::function<StartTime()>& agree_on_start) {
     const StartTime start = agree_on_start();
     start_ = Clock::now() + (start - StartTime::clock::now());
@@ -95,25 +96,27 @@ class Producer {
     // Each rank's turn would begin with a chain of cache misses, so earlier turns start them.
     for (uint32_t place = 0; place < slice.count; ++place) {
       const uint32_t rank = slice.first + place;
-      recorder_near(rank + 3).warm_up_self();
-      recorder_near(rank + 2).warm_up_counters();
+      if (const Recorder* later = recorder_near(rank + 3)) later->warm_up_self();
+      if (const Recorder* later = recorder_near(rank + 2)) later->warm_up_counters();
       for (uint64_t i = 0; i < steps.count; ++i) {
         const std::span row(&rows_[i * plane + place * regions], regions);
-        recorder_near(rank + 1).warm_up_row(i);
+        if (const Recorder* next = recorder_near(rank + 1)) next->warm_up_row(i);
         if (place + 1 < slice.count) warm_up(row.data() + regions, row.size_bytes());
         record(rank, steps.first + i, row);
       }
     }
   }
 
-  // Or the last one.
-  const Recorder& recorder_near(uint32_t rank) const {
+  // Or the last one. Null if that has finished.
+  const Recorder* recorder_near(uint32_t rank) const {
     const size_t place = std::min(rank, ranks_.end() - 1) - ranks_.first;
-    return *reinterpret_cast<const Recorder*>(recorders_[place]);
+    return reinterpret_cast<const Recorder*>(recorders_[place]);
   }
 
   void record(uint32_t rank, uint64_t step, std::span<const int64_t> row) {
-    laggard_recorder* const recorder = recorders_[rank - ranks_.first];
+    laggard_recorder*& recorder = recorders_[rank - ranks_.first];
+    if (step >= source_.steps_of(rank))
+      return laggard_recorder_close(std::exchange(recorder, nullptr));
     while (production_.patient() && laggard_recorder_has_room(recorder) == 0) {
       std::this_thread::sleep_for(kRoomPoll);
     }
