@@ -17,9 +17,10 @@ namespace {
 constexpr auto kRelaxed = std::memory_order_relaxed;
 constexpr int16_t kNoMeter = MeterTable::kNoMeter;
 
-// A block has room for 256 regions, and most of that is for those that a program names itself.
-constexpr uint32_t kMetersBesideOwnRegions = 64;
-constexpr uint32_t kMetersAlone = 240;
+// Nearly all that a path file has. The agent decides which become regions.
+constexpr uint32_t kMostMeters = 240;
+// Work after the last step makes one more if it lasts this long. Tidying up does not.
+constexpr int64_t kShortestLastStepNs = 100'000'000;
 
 }  // namespace
 
@@ -27,9 +28,10 @@ CallTimer::CallTimer(const OwnPathFile& file, bool times_work)
     : file_(file.contents()),
       times_work_(times_work),
       logged_visit_ticks_(file.rate().to_ticks(paths::kShortestLoggedVisitNs)),
+      last_step_ticks_(file.rate().to_ticks(kShortestLastStepNs)),
       loop_(file.rate()),
       sites_(file_, stack_),
-      meters_(file, times_work_ ? kMetersAlone : kMetersBesideOwnRegions) {
+      meters_(file, kMostMeters) {
   std::ranges::fill(meter_after_, kNoMeter);
   if (times_work_) open_work(laggard_now().ticks);
 }
@@ -90,7 +92,8 @@ void CallTimer::before_step(const paths::Registers& caller) {
 }
 
 void CallTimer::finish(const paths::Registers& caller) {
-  end_stretch(caller, 0);
+  const int64_t began_at = changed_at_;
+  if (end_stretch(caller, 0) && changed_at_ - began_at >= last_step_ticks_) open_work(changed_at_);
   file_.ran_until_ns = clock_ns(CLOCK_THREAD_CPUTIME_ID);
 }
 

@@ -2,6 +2,7 @@
 // lock, allocates nothing, and makes no system call but OwnStack's. The recording thread only.
 #pragma once
 
+#include "file_requests.h"
 #include "meter_table.h"
 #include "paths/polling_loop.h"
 #include "site_table.h"
@@ -17,6 +18,7 @@ class CallTimer {
   CallTimer(const OwnPathFile& file, bool times_work);
 
   const OwnStack& stack() const { return stack_; }
+  FileRequests& files() { return files_; }
 
   // If leave() does not follow, the call was given up at once, and the time since is work.
   void enter(const Call& call);
@@ -46,6 +48,7 @@ class CallTimer {
   paths::PathFile& file_;
   const bool times_work_;
   const int64_t logged_visit_ticks_;
+  const int64_t last_step_ticks_;
 
   int64_t changed_at_ = 0;
   int past_region_ = -1;  // Gets the time up to the next change.
@@ -62,6 +65,7 @@ class CallTimer {
   // The meter of the work that last followed each site. Until work has ended, that stands in for
   // its own in the ring, and the agent names it by its time and samples.
   int16_t meter_after_[paths::kMaxSites];
+  FileRequests files_;
 };
 
 }  // namespace laggard::mpi

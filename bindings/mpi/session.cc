@@ -18,6 +18,7 @@ namespace laggard::mpi {
 
 [[gnu::tls_model("initial-exec")]] constinit thread_local CallTimer* timer = nullptr;
 constinit std::atomic<const OwnPathFile*> path_file = nullptr;
+constinit uint8_t request_bytes = 0;
 constinit uint8_t step_call = paths::kNoCall;
 
 namespace {
@@ -54,6 +55,8 @@ const char* variable(const char* name, const char* otherwise) {
   return text != nullptr && *text != '\0' ? text : otherwise;
 }
 
+constexpr Word kMpichWorld = 0x44000000;  // Also Cray's, Intel's and MVAPICH's.
+
 // MPI_COMM_WORLD in the three families of binary interfaces, or zero in any other.
 Word world() {
   if (const auto abi_version =
@@ -64,7 +67,6 @@ Word world() {
     if (abi_version(&major, &minor) == 0 && major >= 1) return kStandardWorld;
   }
   if (void* open_mpi = find_symbol("ompi_mpi_comm_world")) return reinterpret_cast<Word>(open_mpi);
-  constexpr Word kMpichWorld = 0x44000000;  // Also Cray's, Intel's and MVAPICH's.
   return find_symbol("MPIR_Dup_fn") != nullptr ? kMpichWorld : 0;
 }
 
@@ -119,6 +121,8 @@ void start_timing(const char* folder) {
   if (memory == nullptr || !own_file.create(folder)) return;
 
   timer = new (memory) CallTimer(own_file, /*times_work=*/owns_recorder);
+  if (const Word handle = world())
+    request_bytes = handle == kMpichWorld ? sizeof(int) : sizeof(Word);
   path_file = &own_file;
   laggard_before_steps(before_step);
   in_forked_children(stop_timing);

@@ -20,6 +20,8 @@ enum class Model : uint8_t { kWorld, kSessions };
 [[gnu::tls_model("initial-exec")]] extern constinit thread_local CallTimer* timer;
 // Set for all threads, for as long.
 extern constinit std::atomic<const OwnPathFile*> path_file;
+// The size of an MPI_Request in C, or zero if that is not known.
+extern constinit uint8_t request_bytes;
 // The number of the collective that ends steps, or kNoCall.
 extern constinit uint8_t step_call;
 

@@ -4,6 +4,7 @@
 #include <boost/preprocessor/arithmetic/add.hpp>
 #include <boost/preprocessor/cat.hpp>
 #include <boost/preprocessor/repetition/enum_params.hpp>
+#include <boost/preprocessor/repetition/enum_trailing_params.hpp>
 
 #include "address.h"
 #include "next_symbol.h"
@@ -26,34 +27,90 @@ constexpr CallKind kind_of_wait(CallNumber number) {
   return number >= kAccumulate && number <= kWin_wait ? CallKind::kOneSided : CallKind::kOther;
 }
 
-template <typename Forward>
-int as_wait(CallNumber number, const Registers& caller, Forward forward) {
-  if (is_nested(caller.sp)) return forward();
-  begin_call({number, kind_of_wait(number), caller});
-  const int result = as_outermost(forward);
-  end_call(/*polled_in_vain=*/false);
-  return result;
+// The first two, which say what a call waits for.
+struct Arguments {
+  Language language = Language::kC;
+  Word first = 0;
+  Word second = 0;
+
+  template <typename... Rest>
+  static Arguments of(Language language, Word first, Word second, Rest... /*rest*/) {
+    return {language, first, second};
+  }
+};
+
+constexpr bool takes_one_request(CallNumber number) { return number == kWait || number == kTest; }
+constexpr bool takes_requests(CallNumber number) {
+  return (number >= kWaitall && number <= kWaitsome) || (number >= kTestall && number <= kTestsome);
 }
 
-template <typename Forward>
-int as_collective(CallNumber number, Word communicator, Language language, const Registers& caller,
-                  Forward forward) {
-  const int result = as_wait(number, caller, forward);
-  if (number == step_call && !is_nested(caller.sp)) {
-    end_step_if_all_took_part(communicator, language);
-  }
-  return result;
+Requests requests_of(CallNumber number, const Arguments& arguments) {
+  const auto [language, first, second] = arguments;
+  if (takes_one_request(number)) return {first, first != 0 ? 1 : 0};
+  const int bytes = language == Language::kC ? request_bytes : static_cast<int>(sizeof(int));
+  const int count =
+      language == Language::kC ? static_cast<int>(first) : *pointer_at<const int>(first);
+  return {second, bytes != 0 && second != 0 ? count : 0, bytes};
 }
 
 // `found` points to a flag or a count. In both languages zero means that nothing had come.
 bool is_in_vain(Word found) { return found != 0 && *pointer_at<const int>(found) == 0; }
 
 template <typename Forward>
-int as_poll(CallNumber number, Word found, const Registers& caller, Forward forward) {
-  if (is_nested(caller.sp)) return forward();
-  begin_call({number, number == kWin_sync ? CallKind::kSync : CallKind::kPoll, caller});
+[[gnu::always_inline]] inline int as_timed(Call call, const Arguments& arguments, Word found,
+                                           Forward forward) {
+  if (is_nested(call.caller.sp)) return forward();
+  const auto number = static_cast<CallNumber>(call.number);
+  const bool has_requests = takes_one_request(number) || takes_requests(number);
+  if (has_requests) call.subject = takes_one_request(number) ? arguments.first : arguments.second;
+  FileRequests* const files =
+      has_requests && timer != nullptr && !timer->files().is_empty() ? &timer->files() : nullptr;
+  const bool is_work = files != nullptr && files->are_all_of(requests_of(number, arguments));
+  if (!is_work) begin_call(call);
   const int result = as_outermost(forward);
-  end_call(is_in_vain(found));
+  if (!is_work) end_call(is_in_vain(found));
+  if (files != nullptr) files->forget_completed(requests_of(number, arguments));
+  return result;
+}
+
+template <typename Forward>
+int as_wait(CallNumber number, const Arguments& arguments, const Registers& caller,
+            Forward forward) {
+  return as_timed({number, kind_of_wait(number), caller}, arguments, 0, forward);
+}
+
+template <typename Forward>
+int as_collective(CallNumber number, Word communicator, Language language, const Registers& caller,
+                  Forward forward) {
+  const int result = as_wait(number, {}, caller, forward);
+  if (number == step_call && !is_nested(caller.sp)) {
+    end_step_if_all_took_part(communicator, language);
+  }
+  return result;
+}
+
+template <typename Forward>
+int as_poll(CallNumber number, const Arguments& arguments, Word found, const Registers& caller,
+            Forward forward) {
+  return as_timed({number, number == kWin_sync ? CallKind::kSync : CallKind::kPoll, caller},
+                  arguments, found, forward);
+}
+
+template <typename Forward>
+int as_start_of_io(Word request, const Registers& caller, Forward forward) {
+  if (is_nested(caller.sp)) return forward();
+  const int result = as_outermost(forward);
+  if (timer != nullptr && request != 0) timer->files().add(Requests{request}[0]);
+  return result;
+}
+
+template <typename Forward>
+int as_freeing(Word request, const Registers& caller, Forward forward) {
+  if (is_nested(caller.sp) || timer == nullptr || timer->files().is_empty() || request == 0)
+    return forward();
+  timer->files().are_all_of({request, 1});
+  const int result = as_outermost(forward);
+  timer->files().forget_completed({request, 1});
   return result;
 }
 
@@ -82,13 +139,16 @@ int as_pcontrol(int level, const Registers& caller, Forward forward) {
 
 }  // namespace
 
-// Defines `symbol` with `count` arguments a0, a1, ... The rest is what it does, given `caller`
-// and `forward`.
+// Defines `symbol` with `count` arguments a0, a1, ... The rest is what it does, given `caller`,
+// `forward`, and its Arguments `in` a language.
 #define WRAP(symbol, count, ...)                                                              \
   LAGGARD_NEXT_SYMBOL(next_##symbol, #symbol);                                                \
   extern "C" [[gnu::visibility("default")]] int symbol(BOOST_PP_ENUM_PARAMS(count, Word a)) { \
     const Registers caller{CALLER_WORDS()};                                                   \
     const auto forward = [&] { return next_##symbol(BOOST_PP_ENUM_PARAMS(count, a)); };       \
+    [[maybe_unused]] const auto in = [&](Language language) {                                 \
+      return Arguments::of(language BOOST_PP_ENUM_TRAILING_PARAMS(count, a), 0, 0);           \
+    };                                                                                        \
     return __VA_ARGS__;                                                                       \
   }
 
@@ -124,15 +184,29 @@ int as_pcontrol(int level, const Registers& caller, Forward forward) {
 constexpr int kNothing = 0;
 #define aNONE reinterpret_cast<Word>(&kNothing)  // NOLINT(readability-identifier-naming)
 
-#define POLL(Name, name, arguments, found)                                 \
-  WRAP_C_ONE(Name, arguments, as_poll(k##Name, a##found, caller, forward)) \
-  WRAP_FORTRAN(name, BOOST_PP_INC(arguments), as_poll(k##Name, a##found, caller, forward))
+#define POLL(Name, name, arguments, found)                                                   \
+  WRAP_C_ONE(Name, arguments, as_poll(k##Name, in(Language::kC), a##found, caller, forward)) \
+  WRAP_FORTRAN(name, BOOST_PP_INC(arguments),                                                \
+               as_poll(k##Name, in(Language::kFortran), a##found, caller, forward))
 
-#define WAIT(Name, name, arguments, strings, forms)                                        \
-  WRAP_C_##forms(Name, arguments, as_wait(k##Name, caller, forward)) WRAP_FORTRAN_##forms( \
-      name, BOOST_PP_ADD(BOOST_PP_INC(arguments), strings), as_wait(k##Name, caller, forward))
+#define WAIT(Name, name, arguments, strings, forms)                                    \
+  WRAP_C_##forms(Name, arguments, as_wait(k##Name, in(Language::kC), caller, forward)) \
+      WRAP_FORTRAN_##forms(name, BOOST_PP_ADD(BOOST_PP_INC(arguments), strings),       \
+                           as_wait(k##Name, in(Language::kFortran), caller, forward))
 
 #include "paths/calls.inc"
+
+#define STARTS_IO(Name, name, arguments)                                         \
+  WRAP_C_BOTH(Name, arguments, as_start_of_io(LAST(arguments), caller, forward)) \
+  WRAP_FORTRAN_BOTH(name, BOOST_PP_INC(arguments), as_start_of_io(LAST(arguments), caller, forward))
+STARTS_IO(File_iread, file_iread, 5)
+STARTS_IO(File_iread_at, file_iread_at, 6)
+STARTS_IO(File_iread_shared, file_iread_shared, 5)
+STARTS_IO(File_iwrite, file_iwrite, 5)
+STARTS_IO(File_iwrite_at, file_iwrite_at, 6)
+STARTS_IO(File_iwrite_shared, file_iwrite_shared, 5)
+WRAP_C_ONE(Request_free, 1, as_freeing(a0, caller, forward))
+WRAP_FORTRAN(request_free, 2, as_freeing(a0, caller, forward))
 
 WRAP_C_ONE(Init, 2, as_start(Model::kWorld, caller, forward))
 WRAP_FORTRAN(init, 1, as_start(Model::kWorld, caller, forward))

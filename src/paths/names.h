@@ -56,6 +56,7 @@ class Names {
   void inherit(const std::vector<Region>& regions);
   // Throws std::out_of_range if there is none.
   Name& region_numbered(size_t number) { return *admitted_.at(number); }
+  size_t region_count() const { return admitted_.size(); }
   const SharedList& regions() const { return regions_; }
 
   // Gives `naming` the regions, and says which of them takes each name's time: its own, a caller's,

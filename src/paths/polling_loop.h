@@ -19,6 +19,7 @@ struct Call {
   uint8_t number;  // Its place in kCallNames.
   CallKind kind;
   Registers caller;
+  uint64_t subject = 0;  // Where the requests lie that it asks about, if any.
 
   bool is_poll() const { return kind == CallKind::kPoll || kind == CallKind::kSync; }
 };
@@ -40,12 +41,14 @@ class PollingLoop {
   int64_t begin_call(const Call& call, int64_t now) {
     const int64_t gap = now - std::exchange(changed_at_, now);
     int64_t idle = 0;
+    follows_at_once_ = false;
     if (is_in_vain_ && call.is_poll()) {
       // Programs also put syncs around their work. Only one that is repeated is a poll.
       const bool has_sync = call.kind == CallKind::kSync || kind_ == CallKind::kSync;
       if (has_sync && call.caller.pc != pc_) napped_ = 0;
       if (napped_ > 0) known_nap_ = latest_nap_;
       idle = idle_part_of(gap);
+      follows_at_once_ = idle > 0 || has_napped_;
     } else {
       // With one-sided calls, a program polls another's memory.
       if (call.kind == CallKind::kOneSided && kind_ == call.kind && gap <= spin_gap_) idle = gap;
@@ -54,14 +57,18 @@ class PollingLoop {
     kind_ = call.kind;
     pc_ = call.caller.pc;
     sp_ = call.caller.sp;
+    subject_ = call.subject;
     napped_ = 0;
+    has_napped_ = false;
     return idle;
   }
 
   void end_call(bool polled_in_vain, int64_t now) {
     const int64_t ticks = now - std::exchange(changed_at_, now);
-    is_in_vain_ = polled_in_vain;
+    // A loop over several requests goes on while one is open, whatever it finds of the others.
+    is_in_vain_ = polled_in_vain || (follows_at_once_ && subject_ != open_subject_);
     if (!polled_in_vain) return;
+    open_subject_ = subject_;
     if (ticks < kPauseGaps * spin_gap_) {
       spun_in_polls_ += ticks;
     } else if (is_spinning()) {
@@ -89,6 +96,7 @@ class PollingLoop {
     const int64_t began_at = std::exchange(nap_began_at_, 0);
     if (latest_nap_ == known_nap_) {
       changed_at_ = now;
+      has_napped_ = true;
     } else if (began_at != 0) {
       napped_ += now - began_at;
     }
@@ -98,7 +106,7 @@ class PollingLoop {
   int64_t longest_idle_gap() const { return is_in_vain_ ? spin_gap_ : 0; }
 
   void end() {
-    is_in_vain_ = false;
+    is_in_vain_ = follows_at_once_ = false;
     kind_ = CallKind::kOther;
     known_nap_ = 0;
     nap_began_at_ = spun_in_polls_ = spun_in_gaps_ = 0;
@@ -138,13 +146,17 @@ class PollingLoop {
   // Of the last call.
   uint64_t pc_ = 0;
   uint64_t sp_ = 0;
+  uint64_t subject_ = 0;
   CallKind kind_ = CallKind::kOther;
+  bool follows_at_once_ = false;  // It is a poll, and came at once or after a nap.
   bool is_in_vain_ = false;
 
-  uint64_t known_nap_ = 0;  // An instruction from which this loop has napped between two polls.
+  uint64_t open_subject_ = 0;  // Of the last poll that found nothing.
+  uint64_t known_nap_ = 0;     // An instruction from which this loop has napped between two polls.
   uint64_t latest_nap_ = 0;
   int64_t nap_began_at_ = 0;
-  int64_t napped_ = 0;  // Since the last call, in naps that are not known.
+  bool has_napped_ = false;  // Since the last call, in a nap that is known.
+  int64_t napped_ = 0;       // Since the last call, in naps that are not known.
 
   int64_t spun_in_polls_ = 0;
   int64_t spun_in_gaps_ = 0;

@@ -56,6 +56,20 @@ TEST_F(PollingLoopTest, SleepThatNoPollFollowsIsWork) {
   EXPECT_EQ(idle_ns_, kMs);
 }
 
+TEST_F(PollingLoopTest, ALoopGoesOnUntilItsOpenRequestIsDone) {
+  const auto test = [&](uint64_t request, bool in_vain) {
+    idle_ns_ += loop_.begin_call({0, CallKind::kPoll, {1, 0, 0}, request}, now_ += 10);
+    loop_.end_call(in_vain, now_ += 80);
+  };
+  for (int round = 0; round <= 10; ++round) {
+    test(/*request=*/1, round < 10);
+    test(/*request=*/2, false);
+    nap(kMs);
+  }
+  test(/*request=*/1, true);
+  EXPECT_NEAR(idle_ns_, 10 * kMs, 1000);
+}
+
 TEST_F(PollingLoopTest, SleepBetweenTwoDifferentSyncsIsWork) {
   for (uint64_t sync = 0; sync < 10; ++sync) {
     call(CallKind::kSync, true, 80, 1 + sync % 2);

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <boost/container_hash/hash.hpp>
@@ -13,6 +12,7 @@
 #include "model/error.h"
 #include "paths/note.h"
 #include "paths/release_1_1.h"
+#include "recorder/process_numbers.h"
 
 namespace laggard::paths {
 namespace {
@@ -42,30 +42,10 @@ constexpr double kBurstNs = 60e6;
 constexpr int64_t kShortestRunNs = 10'000'000'000;
 // A process with no more meters than this has a region for each call, however small.
 constexpr size_t kFewMeters = 16;
+// So has one with regions of its own, while the host has made fewer regions than this.
+constexpr size_t kFewRegions = 32;
 // A function is divided among its callers if two have this share of the process's time in it.
 constexpr double kLargeCallerShare = 0.04;
-
-// The agent's number for a thread of the process, which in a container has another of its own. Zero
-// if it is out of reach.
-int number_here(const ProcessId& process, int64_t own_number) {
-  if (has_ended(process)) return 0;
-  if (process.pid_namespace == this_process().pid_namespace) return static_cast<int>(own_number);
-  std::error_code gone;
-  for (const fs::directory_entry& other : fs::directory_iterator("/proc", gone)) {
-    struct stat space {};
-    if (stat((other.path() / "ns/pid").c_str(), &space) != 0 ||
-        space.st_ino != process.pid_namespace)
-      continue;
-    for (fs::directory_iterator task(other.path() / "task", gone), end; task != end;
-         task.increment(gone)) {
-      // Its numbers in nested namespaces end the line before this one.
-      const std::string numbers_end = fmt::format("\t{}\nNSpgid:", own_number);
-      if (read_note(task->path() / "status").find(numbers_end) != std::string::npos)
-        return std::atoi(task->path().filename().c_str());
-    }
-  }
-  return 0;
-}
 
 const Region* own_region(const Purpose& purpose, const std::vector<Region>& own_regions) {
   const auto number = static_cast<size_t>(purpose.within);
@@ -375,7 +355,8 @@ void WatchedProcess::offer_names() {
   ByName large_callers;
   for (const auto& [name, share] : shares) {
     const bool is_wanted = name->region.kind == RegionKind::kWait &&
-                           (named_.size() <= kFewMeters || !name->region.parent.empty());
+                           (named_.size() <= kFewMeters ||
+                            (!name->region.parent.empty() && names_.region_count() < kFewRegions));
     if (name->whole == nullptr) names_.offer(*name, is_wanted ? 1 : std::min(share, 1.0));
     const bool is_large = share * run_ns >= kLargeCallerShare * age_ns;
     if (name->whole != nullptr && is_large && !is_too_early) ++large_callers[name->whole];
