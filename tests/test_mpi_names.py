@@ -1,5 +1,6 @@
 """`laggard run` with no flags names the slow code of a program that knows nothing of Laggard."""
 
+import json
 import os
 import signal
 import subprocess
@@ -62,6 +63,18 @@ def test_the_uneven_function_is_named_with_its_source(tmp_path, mpi):
     # It has 3/4 and 1/3 of their work, however much of a core each gets.
     advect, work = trace.totals_ns()["advect"], trace.work_ns()
     assert advect[0] / work[0] > 0.5 > advect[1] / work[1] > 0.15
+
+
+@sampled
+def test_a_sampled_time_is_never_called_exact(tmp_path):
+    trace = trace_of(tmp_path, "two_functions")
+    errors = {region["name"]: region.get("sampling_error_ns", 0) for region in trace.read("info")[0]["regions"]}
+    assert 0 < errors["melt_ice"] <= 1.25 * trace.work_ns()[1] and errors["MPI_Allreduce in sum_up"] == 0
+    rows = [json.loads(line) for line in call(LAGGARD, "export", trace.path, "--format", "jsonl").stdout.splitlines()]
+    assert all(row["error_ns"] > 0 for row in rows if row["region"] == "melt_ice" and row["ns"] > 0)
+    assert all("error_ns" in line for line in trace.read("slowest", "--regions", "melt_ice") if any(line["ns"]))
+    assert not any("error_ns" in line for line in trace.read("slowest", "--total"))
+    assert "estimates from samples" in call(LAGGARD, "report", trace.path).stdout
 
 
 @sampled

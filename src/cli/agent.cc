@@ -76,7 +76,8 @@ class EndAwareAgent final : public tree::Agent {
 };
 
 int run_agent(const Flags& flags) {
-  keep_freed_memory(16 << 20);  // A few messages.
+  keep_freed_memory(16 << 20);    // A few messages.
+  net::allow_many_descriptors();  // Each thread of each rank has a sampler.
   const net::Cluster cluster = flags.cluster.cluster_with_run();
   net::EventLoop loop({.secret = net::read_secret_file(cluster.secret_file),
                        .listen = {},

@@ -84,6 +84,11 @@ void tell_what_was_written(const Flags& flags, const query::Trace& trace,
       printable(flags.out.string()), count_text(windows.size(), "window"), windows.size() - saved,
       count_text(selection.rank_count(), "rank"), count_text(selection.columns.size(), "region"),
       query::cuts_text(trace), trace.header().window_error_ppm() / 1e4);
+  if (trace.has_sampled_regions()) {
+    fmt::print(stderr,
+               "That holds for the recorded values. Those of functions are estimates from samples, "
+               "and error_ns takes that in.\n");
+  }
   const auto is_widened = [&](const query::Window& window) {
     return window.saved() && trace.block(window.block).whole(window).steps.count > 1;
   };

@@ -37,13 +37,15 @@ std::string steps_text(const query::Trace& trace) {
   return text;
 }
 
-std::string bounds_text(const format::Header& header) {
+std::string bounds_text(const query::Trace& trace) {
+  const format::Header& header = trace.header();
   std::string text =
       fmt::format("within {:g}% of each window's maximum", header.window_error_ppm() / 1e4);
   if (header.region_error_ppm() != 0) {
     text += fmt::format(" and {:g}% of each region's", header.region_error_ppm() / 1e4);
   }
-  return text + "; sums and the ten slowest are exact";
+  return text + "; sums and the ten slowest are exact" +
+         (trace.has_sampled_regions() ? ", except in sampled regions" : "");
 }
 
 std::string stored_text(const query::Trace& trace) {
@@ -75,6 +77,8 @@ std::string region_text(const query::Trace& trace, size_t column) {
   std::string text = printable(region.name);
   if (trace.parent_of(column)) text += fmt::format("  (inside {})", printable(region.parent));
   if (!region.source.empty()) text += fmt::format("  ({})", printable(region.source));
+  if (region.is_sampled())
+    text += fmt::format("  (sampled, ±{} a rank)", duration_text(region.sampling_error_ns));
   if (region.kind_disputed) {
     text += fmt::format("  (some ranks marked it as {})",
                         region.kind == RegionKind::kWork ? "a wait" : "work");
@@ -111,7 +115,7 @@ std::string for_people(const query::Trace& trace, const nlohmann::ordered_json& 
   if (!trace.departures().empty()) line("Left early", departures_text(trace));
   if (!trace.whereabouts().empty())
     line("At the end", query::whereabouts_text(trace.whereabouts()));
-  line("Values", bounds_text(trace.header()));
+  line("Values", bounds_text(trace));
   line("Size", stored_text(trace));
   if (facts.contains("bytes_on_all_stores")) {
     line("On stores", size_text(facts["bytes_on_all_stores"]) + " in all");

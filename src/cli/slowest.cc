@@ -106,7 +106,8 @@ void define(CLI::App& app, Flags& flags) {
       ->excludes("--regions");
   app.footer(
       "The lists are exact, and are over all ranks: --ranks keeps only those ranks' entries.\n"
-      "With --group they are over that group, and say how far off they can be.\n\n"
+      "With --group they are over that group. Those, and lists of functions whose time was\n"
+      "sampled, say how far off they can be.\n\n"
       "Examples:\n"
       "  laggard slowest run.lag --steps 1200 --regions advect\n"
       "  laggard slowest run.lag --total --json");

@@ -58,6 +58,7 @@ Region to_message(const laggard::Region& region) {
   message.set_kind_disputed(region.kind_disputed);
   message.set_nature(static_cast<uint32_t>(region.nature));
   message.set_at_top(region.at_top);
+  message.set_sampling_error_ms(region.sampling_error_ms());
   return message;
 }
 
@@ -65,7 +66,7 @@ laggard::Region from_message(const Region& message) {
   return {message.name(),          message.wait() ? RegionKind::kWait : RegionKind::kWork,
           message.parent(),        message.source(),
           message.kind_disputed(), nature_numbered(message.nature()),
-          message.at_top()};
+          message.at_top(),        laggard::Region::error_of_ms(message.sampling_error_ms())};
 }
 
 void write_regions(const std::vector<laggard::Region>& regions, Block& block) {

@@ -52,7 +52,14 @@ struct Region {
   Nature nature = Nature::kPlain;
   // It was begun outside every region, or inside several. Otherwise no parent means none yet.
   bool at_top = false;
+  // Not zero if samples gave it its time. Then it is the most by which any rank's total in it may
+  // be off, over any steps so far: three standard errors, and what no sample explained.
+  int64_t sampling_error_ns = 0;
 
+  bool is_sampled() const { return sampling_error_ns != 0; }
+  // It is stored in milliseconds.
+  uint32_t sampling_error_ms() const { return (sampling_error_ns + 999'999) / 1'000'000; }
+  static int64_t error_of_ms(uint32_t ms) { return ms * int64_t{1'000'000}; }
   bool operator==(const Region&) const = default;
 };
 

@@ -1,5 +1,6 @@
 // Each region is a byte for its kind and nature, and then its name. If that byte has kHasPlace, its
-// parent and its source follow. Each text has its length in one byte before it.
+// parent and its source follow. With kIsSampled, four bytes of its error in milliseconds come last.
+// Each text has its length in one byte before it.
 #include "model/packed_regions.h"
 
 #include "model/limits.h"
@@ -10,6 +11,7 @@ namespace {
 constexpr uint8_t kIsWait = 1;
 constexpr uint8_t kHasPlace = 2;
 constexpr int kNatureShift = 2;
+constexpr uint8_t kIsSampled = 64;
 constexpr uint8_t kAtTop = 128;
 
 void put_text(std::string& bytes, std::string_view text) {
@@ -33,11 +35,15 @@ std::string pack_regions(std::span<const Region> regions) {
     const bool has_place = !region.parent.empty() || !region.source.empty();
     bytes += static_cast<char>((region.kind == RegionKind::kWait ? kIsWait : 0) |
                                (has_place ? kHasPlace : 0) | (region.at_top ? kAtTop : 0) |
+                               (region.is_sampled() ? kIsSampled : 0) |
                                static_cast<int>(region.nature) << kNatureShift);
     put_text(bytes, region.name);
-    if (!has_place) continue;
-    put_text(bytes, region.parent);
-    put_text(bytes, region.source);
+    if (has_place) {
+      put_text(bytes, region.parent);
+      put_text(bytes, region.source);
+    }
+    if (const uint32_t ms = region.sampling_error_ms(); ms != 0)
+      bytes.append(reinterpret_cast<const char*>(&ms), sizeof ms);
   }
   return bytes;
 }
@@ -49,12 +55,18 @@ std::vector<Region> unpack_regions(std::string_view bytes) {
     bytes.remove_prefix(1);
     Region region;
     region.kind = (flags & kIsWait) != 0 ? RegionKind::kWait : RegionKind::kWork;
-    region.nature = nature_numbered((flags & ~kAtTop) >> kNatureShift);
+    region.nature = nature_numbered((flags & ~(kAtTop | kIsSampled)) >> kNatureShift);
     region.at_top = (flags & kAtTop) != 0;
     if (!take_text(bytes, region.name)) break;
     if ((flags & kHasPlace) != 0 &&
         !(take_text(bytes, region.parent) && take_text(bytes, region.source))) {
       break;
+    }
+    if ((flags & kIsSampled) != 0) {
+      uint32_t ms = 0;
+      if (bytes.copy(reinterpret_cast<char*>(&ms), sizeof ms) != sizeof ms) break;
+      bytes.remove_prefix(sizeof ms);
+      region.sampling_error_ns = Region::error_of_ms(ms);
     }
     regions.push_back(std::move(region));
   }

@@ -31,15 +31,14 @@ constexpr Time kSameMoment = 100us;
 
 Time steady_now() { return Clock::now().time_since_epoch(); }
 
-// A leaf has a connection for each host, and the usual soft limit is 1,024.
-void allow_many_connections() {
+}  // namespace
+
+void allow_many_descriptors() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
 }
-
-}  // namespace
 
 class EventLoop::Impl final : public Link::Owner {
  public:
@@ -124,7 +123,7 @@ class EventLoop::Impl final : public Link::Owner {
   }
 
   void listen(const Address& address) {
-    allow_many_connections();
+    allow_many_descriptors();  // A leaf has a connection for each host.
     const auto [host, port] = split_address(address);
     try {
       const auto places =

@@ -21,6 +21,10 @@ struct LoopOptions {
   std::chrono::seconds keep_alive{5};
 };
 
+// Raises the process's soft limit, which is usually 1,024, to its hard one. A loop that listens
+// does.
+void allow_many_descriptors();
+
 class EventLoop : public Io {
  public:
   // Throws Error if it cannot listen.

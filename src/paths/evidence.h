@@ -47,8 +47,9 @@ double worth_of_phases(std::vector<double> phases, double share_asleep);
 
 // The shares of some time that more samples would help with.
 struct Doubt {
-  double unnamed = 0;  // A small function may have grown by so much.
-  double error = 0;    // Known names may be off by so much.
+  double unnamed = 0;      // A small function may have grown by so much.
+  double error = 0;        // Known names may be off by so much.
+  double unexplained = 0;  // This much has been left with the function around it.
 };
 
 // How a visit's time divides, as far as that is known.

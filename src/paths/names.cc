@@ -12,6 +12,9 @@ constexpr double kSmallestShare = 0.005;
 // Past this many regions, the share that it takes doubles with each so many more.
 constexpr size_t kPlentyOfRegions = 64;
 constexpr double kRegionsPerDoubling = 24;
+// Each change makes the trace store its table of regions again, so errors are stated with room to
+// grow, and all at once.
+constexpr double kRoomOfErrors = 1.2;
 
 }  // namespace
 
@@ -43,6 +46,35 @@ void Names::count_line(Name& name, const std::string& line) {
   if (samples <= 3 * name.samples_of_line[name.region.source] / 2) return;
   name.region.source = line;
   may_have_changed_ = true;
+}
+
+void Names::note_error(Name& name, double ns) {
+  errors_have_grown_ |= ns > name.error_ns;
+  name.error_ns = std::max(name.error_ns, ns);
+}
+
+// A function's error covers its parts under each caller. Other names add theirs to their region's.
+void Names::restate_errors() {
+  std::vector<double> errors_ns(admitted_.size());
+  for (const auto& [key, name] : names_) {
+    if (name.number || name.whole != nullptr || name.error_ns == 0) continue;
+    const uint16_t number = number_of(name);
+    errors_ns.resize(admitted_.size());
+    errors_ns[number] = std::hypot(errors_ns[number], name.error_ns);
+  }
+  bool is_passed = false;
+  for (size_t number = 0; number < admitted_.size(); ++number) {
+    const Name& name = *admitted_[number];
+    errors_ns[number] = name.earlier_error_ns + std::hypot(errors_ns[number], name.error_ns);
+    is_passed |= errors_ns[number] > static_cast<double>(name.region.sampling_error_ns);
+  }
+  for (size_t number = 0; is_passed && number < admitted_.size(); ++number) {
+    const double ms =
+        std::min<double>(std::ceil(kRoomOfErrors * errors_ns[number] / 1e6), UINT32_MAX);
+    int64_t& stated_ns = admitted_[number]->region.sampling_error_ns;
+    stated_ns = std::max(stated_ns, Region::error_of_ms(static_cast<uint32_t>(ms)));
+  }
+  may_have_changed_ |= is_passed;
 }
 
 void Names::mark(Name& name, Nature nature) {
@@ -77,6 +109,7 @@ void Names::inherit(const std::vector<Region>& regions) {
   for (const Region& region : regions) {
     Name& name = *intern({region});
     name.region = region;
+    name.earlier_error_ns = static_cast<double>(region.sampling_error_ns);
     name.number = admitted_.size();
     admitted_.push_back(&name);
   }
@@ -95,6 +128,7 @@ uint32_t Names::id_of(Name& name) {
 }
 
 void Names::describe(Naming& naming) {
+  if (std::exchange(errors_have_grown_, false) || may_have_changed_) restate_errors();
   if (may_have_changed_) renew_lists();
   naming.regions = regions_;
   naming.region_of_name = region_of_name_;

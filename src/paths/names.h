@@ -26,6 +26,8 @@ struct Name {
   // For "f in g", which is a region only if f has another large caller: f.
   Name* whole = nullptr;
   std::unordered_map<std::string, int> samples_of_line{};
+  double error_ns = 0;           // The largest of any process's total in it.
+  double earlier_error_ns = 0;   // The same under earlier agents.
   std::optional<uint32_t> id{};  // By which splits know it.
 };
 
@@ -42,6 +44,8 @@ class Names {
 
   // A name's source is its hottest line.
   void count_line(Name& name, const std::string& line);
+  // Some process's total in it may be off by so much.
+  void note_error(Name& name, double ns);
   // Says why the name lacks detail.
   void mark(Name& name, Nature nature);
 
@@ -65,6 +69,7 @@ class Names {
 
  private:
   void admit(Name& name);
+  void restate_errors();
   void renew_lists();
   const Name* enclosing_region(const Name& name) const;
   uint16_t number_of(const Name& name);
@@ -74,6 +79,7 @@ class Names {
   std::shared_ptr<const std::vector<uint16_t>> region_of_name_;
   std::vector<Name*> by_id_;
   bool may_have_changed_ = true;
+  bool errors_have_grown_ = false;
   std::vector<Name*> admitted_;
 };
 

@@ -20,7 +20,8 @@ double OtherThreads::share_behind(const Interval& interval) {
   const double least_ns =
       std::clamp(waited_ns + asleep_ns - (wall_ns - outside_ns) - wall_ns, 0.0, most_ns);
   const double seen_ns = peeks_ > 0 ? waited_ns * peeks_asleep_ / peeks_ : 0;
-  needs_peeks_ = most_ns - least_ns > kCloseEnough * wall_ns;
+  open_ns_ = most_ns - least_ns;
+  needs_peeks_ = open_ns_ > kCloseEnough * wall_ns;
   const double kept = std::exp(-wall_ns / kRecentNs);
   peeks_ *= kept;
   peeks_asleep_ *= kept;

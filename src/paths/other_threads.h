@@ -18,11 +18,15 @@ class OtherThreads {
   // The share of its time outside calls that was such.
   double share_behind(const Interval& interval);
 
+  // How far apart the bounds of that time lay.
+  double open_ns() const { return open_ns_; }
+
   bool needs_peeks() const { return needs_peeks_; }
   // At a moment when another thread waited.
   void note_peek(bool slept_outside_calls);
 
  private:
+  double open_ns_ = 0;
   bool needs_peeks_ = false;
   // Sums that fade.
   double peeks_ = 0;

@@ -28,7 +28,8 @@ struct Spell {  // NOLINT(bugprone-exception-escape): moving a flat_map cannot t
   bool is_unfinished = false;  // Part of a visit whose end, and so whose stretch, had yet to come.
   // Its stretch, if that is not its meter's: it is unfinished, or its code has been replaced.
   Stretch* stretch = nullptr;
-  SharedSplit split{};  // As it was last named.
+  SharedSplit split{};  // As it was last named, like the next.
+  double unexplained = 0;
 
   // How much longer than this spell's such visits took. All of it, if this has had none.
   double excess_ns(double more_ns, double more_visits) const;

@@ -116,6 +116,9 @@ void WatchedProcess::look() {
   if (!is_calm || is_reviewed || doubt_ >= kLeastDoubt || others_wait_ ||
       idleness_.asleep_ns() + idleness_.queued_ns() > kSmallestChangeNs)
     note_idleness(others_waited_ns);
+  samples_a_ns_ =
+      collector_.samples_due(looked_ns_ - static_cast<int64_t>(period_ns_), looked_ns_) /
+      (period_ns_ + 1);
   const Purpose open{.before = log_.purpose().before};
   profile_.credit_samples(
       static_cast<double>(collector_.period_ns()) / static_cast<double>(host_.thin_period_ns),
@@ -188,6 +191,7 @@ void WatchedProcess::note_idleness(double others_waited_ns) {
   if (share * wall_ns < kLeastWaitOfOthersNs) return;
   Name& wait = *names_.intern({{"MPI on other threads", RegionKind::kWait}});
   names_.offer(wait, 1);
+  uncertainty_.add_range(wait, other_threads_.open_ns());
   history_.settle(
       {0, from_ns, until_ns, Naming::Earlier::Kind::kBehind,
        std::make_shared<Split>(1, Share{names_.id_of(wait), static_cast<float>(share)})});
@@ -249,11 +253,14 @@ SharedSplit WatchedProcess::name_spell(const Spell& spell, const Use* use, Doubt
   const bool is_call = use != nullptr && use->is_call();
   if (!stretch.split)
     stretch.split = split_of(is_call ? all_in(stretch.name) : stretch.usual.shares, *stretch.outer);
+  if (const auto rest = stretch.usual.shares.find(nullptr); rest != stretch.usual.shares.end())
+    doubt.unexplained = rest->second;
   if (is_call || spell.ns < kSmallestChangeNs) return stretch.split;
 
   Profile profile =
       stretch.estimate(use != nullptr ? use->past.evidence : Evidence{}, spell, names_);
   doubt = profile.doubt;
+  doubt.unexplained = profile.shares[nullptr];
   SharedSplit split = split_of(std::move(profile.shares), *stretch.outer);
   const int64_t end_ns = use != nullptr && &spell == &use->present ? looked_ns_ : spell.span.end_ns;
   const auto lasted_ns =
@@ -263,6 +270,25 @@ SharedSplit WatchedProcess::name_spell(const Spell& spell, const Use* use, Doubt
       names_.offer(*whole_of(&names_.with_id(id)), std::min(1.0, part * spell.ns / lasted_ns));
   }
   return split;
+}
+
+// The time of usual visits is counted look by look.
+void WatchedProcess::count_error(const Spell& spell, Uncertainty& uncertainty) {
+  if (spell.is_one_visit)
+    uncertainty.add(*spell.split, spell.ns, spell.evidence.expected, spell.unexplained, names_);
+}
+
+void WatchedProcess::state_errors() {
+  for (size_t meter = 0; meter < named_.size(); ++meter) {
+    const Use& use = profile_.uses()[meter];
+    if (use.is_call() || use.purpose.within != kNoRegion) continue;
+    uncertainty_.add(*naming_.meters[meter].split, use.recent_ns, samples_a_ns_ * use.recent_ns,
+                     named_[meter].doubt.unexplained, names_);
+  }
+  if (!has_news_) return;
+  Uncertainty so_far = uncertainty_;
+  for (const Spell& spell : profile_.unsettled()) count_error(spell, so_far);
+  so_far.report(names_);
 }
 
 void WatchedProcess::name_earlier() {
@@ -277,12 +303,16 @@ void WatchedProcess::name_earlier() {
     Doubt doubt;
     spell.split = name_spell(
         spell, spell.is_unfinished ? nullptr : &profile_.uses()[spell.span.meter], doubt);
+    spell.unexplained = doubt.unexplained;
     if (spell.is_one_visit && spell.span.end_ns > looked_ns_ - kSettlingNs)
       doubt_ += std::max(doubt.unnamed, doubt.error) * spell.ns /
                 std::min<double>(kSettlingNs, 2 * period_ns_);
     has_new_history_ = true;
   }
-  for (const Spell& spell : profile_.take_settled()) history_.settle(earlier_of(spell));
+  for (const Spell& spell : profile_.take_settled()) {
+    history_.settle(earlier_of(spell));
+    count_error(spell, uncertainty_);
+  }
   std::vector<Naming::Earlier> unsettled;
   for (const Spell& spell : profile_.unsettled()) unsettled.push_back(earlier_of(spell));
 
@@ -401,6 +431,7 @@ void WatchedProcess::name_meters() {
   }
   doubt_ = std::max(doubt_, error);
   name_earlier();
+  state_errors();
   if (collector_.period_ns() == 0) doubt_ = 0;
   if (has_news_) offer_names();
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "paths/other_threads.h"
+#include "paths/uncertainty.h"
 #include "paths/work_profile.h"
 
 namespace laggard::paths {
@@ -60,6 +61,8 @@ class WatchedProcess {
   // An unfinished visit has no `use`.
   SharedSplit name_spell(const Spell& spell, const Use* use, Doubt& doubt);
   void bridge_absence();
+  void count_error(const Spell& spell, Uncertainty& uncertainty);
+  void state_errors();
   void name_earlier();
   void offer_names();
 
@@ -75,6 +78,7 @@ class WatchedProcess {
   SampleCollector collector_;
   Idleness idleness_;
   OtherThreads other_threads_;
+  Uncertainty uncertainty_;
   History history_;
   WorkProfile profile_;
   const std::map<uint16_t, ByName> shares_of_1_1_;
@@ -92,7 +96,8 @@ class WatchedProcess {
   int64_t counted_ns_ = file_->opened_ns;
   double in_calls_ns_ = 0;
   uint64_t others_reading_ = 0;
-  double period_ns_ = 0;  // Since the look before.
+  double period_ns_ = 0;  // Since the look before, like the next.
+  double samples_a_ns_ = 0;
   int64_t reviewed_ns_ = 0;
   double doubt_ = 0;
   std::vector<Named> named_;

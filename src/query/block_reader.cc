@@ -89,6 +89,16 @@ int64_t BlockReader::tolerance_ns(size_t plane, size_t column) const {
                                        summary_.windows.at(plane, *own).max_ns());
 }
 
+// Samples only move time between a rank's work and this region.
+int64_t BlockReader::sampling_error_ns(size_t plane, size_t column) const {
+  const std::optional<size_t> own = block_.region_of(column);
+  if (!own) return 0;
+  const Region& region = block_.shape.regions[*own];
+  const int64_t own_ns =
+      region.kind == RegionKind::kWait ? summary_.windows.at(plane, *own).max_ns() : 0;
+  return std::min(region.sampling_error_ns, summary_.windows.total_work(plane).max_ns() + own_ns);
+}
+
 std::optional<int64_t> BlockReader::step_tolerance_ns(size_t step_plane, size_t column) const {
   const std::optional<size_t> own = block_.region_of(column);
   const Window window = block_.window_of_step(step_plane);

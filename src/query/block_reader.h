@@ -49,6 +49,9 @@ class BlockReader {
   // The same for one of the block's saved steps, as decode_steps() gives it. Empty if the block
   // keeps only the window's sum, so that the step's values are estimates.
   std::optional<int64_t> step_tolerance_ns(size_t step_plane, size_t column) const;
+  // Both are of the recorded value. If samples gave that, the true time may be this much further
+  // off.
+  int64_t sampling_error_ns(size_t plane, size_t column) const;
 
   // Calls `take(plane, column, ns)` once for each of the part's lines, in any order, with the
   // part's ranks that lie in the tile. It holds one line at a time, and reads no further than it

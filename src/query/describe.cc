@@ -22,6 +22,7 @@ Json describe_regions(const Trace& trace) {
     if (trace.parent_of(column)) facts["parent"] = valid_utf8(region.parent);
     if (!region.source.empty()) facts["source"] = valid_utf8(region.source);
     if (trace.may_have_folded(column, {0, trace.steps()})) facts["partly_folded"] = true;
+    if (region.is_sampled()) facts["sampling_error_ns"] = region.sampling_error_ns;
     if (region.kind_disputed) facts["kind_disputed"] = true;
     regions.push_back(std::move(facts));
   }

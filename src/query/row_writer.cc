@@ -69,6 +69,12 @@ void ErrorWriter::write(const Window& window, std::span<const uint32_t> ranks, c
       if (stall.step == window.steps.first && stall.region == region) mark_exact(stall.rank);
     }
   }
+  for (size_t c = 0; c < columns; ++c) {
+    const auto sampled_ns =
+        static_cast<double>(reader_.sampling_error_ns(whole.plane, columns_[c]));
+    for (size_t r = 0; sampled_ns > 0 && r < ranks.size(); ++r)
+      error_ns[r * columns + c] += sampled_ns;
+  }
 }
 
 }  // namespace laggard::query

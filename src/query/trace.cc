@@ -281,6 +281,8 @@ std::vector<uint32_t> Trace::add_columns(const SharedRegions& regions) {
     if (column == regions_.size()) regions_.push_back(region);
     if (!region.source.empty()) regions_[column].source = region.source;
     regions_[column].nature = std::max(regions_[column].nature, region.nature);
+    regions_[column].sampling_error_ns =
+        std::max(regions_[column].sampling_error_ns, region.sampling_error_ns);
     if (region.kind_disputed) {
       regions_[column].kind = region.kind;
       regions_[column].kind_disputed = true;

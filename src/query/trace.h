@@ -134,6 +134,7 @@ class Trace {
   std::optional<size_t> column_of(std::string_view name) const;
   // Whether a block with some of these steps may have summed that column with others.
   bool may_have_folded(size_t column, StepRange steps) const;
+  bool has_sampled_regions() const { return std::ranges::any_of(regions(), &Region::is_sampled); }
   const Hosts& hosts() const { return processes_.hosts(); }
   // The column of that region's parent. Following parents always ends.
   std::optional<size_t> parent_of(size_t column) const;

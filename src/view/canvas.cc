@@ -132,7 +132,7 @@ void Canvas::paint_lists(const Listings& listings) {
   });
 }
 
-void Canvas::paint_stall(const Listings& listings, const Stall& stall) {
+void Canvas::paint_stall(const Listings& listings, const Stall& stall, bool is_sampled) {
   const std::optional<uint32_t> lane_bin = down_.bin_of(stall.rank);
   if (!lane_bin) return;
   const size_t place = listings.overlapping({stall.step, 1}).first;
@@ -142,7 +142,7 @@ void Canvas::paint_stall(const Listings& listings, const Stall& stall) {
     const std::scoped_lock lock(bin_mutexes_[bin]);
     offer(bin, *lane_bin, steps,
           Cell{.ns = static_cast<float>(ns), .rank = stall.rank, .shared = 1},
-          over_usual ? kUnbounded : zero_error_ns(listings, place));
+          over_usual || is_sampled ? kUnbounded : zero_error_ns(listings, place));
   });
 }
 

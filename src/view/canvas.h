@@ -47,7 +47,7 @@ class Canvas {
                     std::span<const Spot> spots);
   void paint_lists(const Listings& listings);
   // The stall lies in one of the listings.
-  void paint_stall(const Listings& listings, const Stall& stall);
+  void paint_stall(const Listings& listings, const Stall& stall, bool is_sampled);
   void mark_damaged(const Listings& windows, std::span<const Spot> spots);
 
   // For each bin of steps, the most by which any of its bounded cells is off.

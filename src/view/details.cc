@@ -51,7 +51,8 @@ json describe_regions(const query::Trace& trace) {
     regions.push_back({{"name", valid_utf8(region.name)},
                        {"kind", query::kind_name(region.kind)},
                        {"parent", parent ? json(*parent) : json()},
-                       {"source", valid_utf8(region.source)}});
+                       {"source", valid_utf8(region.source)},
+                       {"sampling_error_ns", region.sampling_error_ns}});
   }
   return regions;
 }
@@ -154,7 +155,8 @@ json describe_saved(const query::Trace& trace, const query::Window& window, uint
           {"clock", reader.block().cut() == query::Cut::kClock},
           {"mean_ns", analysis::Load::of(tally, running).mean_ns},
           {"of_ranks", running},
-          {"exact", is_exact(trace, scope) && !(series && reader.block().may_have_folded(*series))},
+          {"exact", is_exact(trace, scope) && !is_sampled(trace, series) &&
+                        !(series && reader.block().may_have_folded(*series))},
           {"ranks", mapped(tally.slowest(), &RankValue::rank)},
           {"ns", mapped(tally.slowest(), &RankValue::ns)}};
 }

@@ -117,7 +117,7 @@ class Painter {
       if (!across_.steps().contains(stall.step) || !down_.bin_of(stall.rank)) continue;
       in_view.push_back(stall);
       if (subject_.measure == Measure::kStalls || subject_.series != kTotalWork) {
-        canvas_.paint_stall(sketch.finest(), stall);
+        canvas_.paint_stall(sketch.finest(), stall, is_sampled(trace_, stall.region));
       }
     }
     // Regions fill ticks unevenly, so there only the search can tell a stall from the rhythm.

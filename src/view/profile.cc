@@ -220,6 +220,12 @@ class Profiles::Job {
     query::parallel_for(others.size(),
                         [&](size_t i) { attempts.run([&] { add_part(*share_of(others[i])); }); });
     sums.problem = attempts.problem();
+    double all_ns = 0;
+    for (const RegionShare& share : sums.regions) all_ns += share.ns + share.error_ns;
+    for (size_t column = 0; column < sums.regions.size(); ++column) {
+      sums.regions[column].error_ns +=
+          std::min(static_cast<double>(trace_.regions()[column].sampling_error_ns), all_ns);
+    }
     return sums;
   }
 

@@ -16,6 +16,11 @@ inline constexpr Series kTotalWork = std::nullopt;
 using Scope = std::optional<size_t>;
 inline constexpr Scope kAllRanks = std::nullopt;
 
+// Then no figure of it is exact, and those of single steps are estimates.
+inline bool is_sampled(const query::Trace& trace, Series series) {
+  return series && trace.regions()[*series].is_sampled();
+}
+
 inline bool is_exact(const query::Trace& trace, Scope scope) {
   return scope == kAllRanks || query::lists_hold_every_rank(trace);
 }

@@ -113,7 +113,7 @@ export function probeHeatmap(plot, model, x, y) {
   if (ringed) {
     const { step, rank, region, ns, usual_ns, steps = 1, exact = true } = ringed.stall;
     const title = `Stall of ${signedDuration(ns - usual_ns)} in ${model.regionName(region)}`;
-    const took = figure(ns, exact ? 0 : null);
+    const took = figure(ns, exact && !model.run.regions[region].sampling_error_ns ? 0 : null);
     const span = steps > 1 ? ` in ${counted(steps, "step")}` : "";
     const times = `Took ${took}${span && `,${span}`}; usually about ${duration(usual_ns)}`;
     return { step, rank, lines: [title, who(model, rank, step), times] };

@@ -13,6 +13,13 @@ void note_missing_names(const Report& report, std::vector<std::string>& notes) {
     if (region != among.end()) notes.push_back(fmt::format(text, printable(region->name)));
   };
   const std::span<const Region> regions = report.trace.regions();
+  if (const auto least_sure = std::ranges::max_element(regions, {}, &Region::sampling_error_ns);
+      report.trace.has_sampled_regions()) {
+    notes.push_back(fmt::format(
+        "The times of functions are estimates from samples. A rank's total may be off by up to {}, "
+        "as in {}; `laggard info` has the figure for each.",
+        duration_text(least_sure->sampling_error_ns), printable(least_sure->name)));
+  }
   note(regions, Nature::kUnsampled,
        "The kernel refused to sample the program, so {} and its like hold all the functions that "
        "they call. For finer names, set kernel.perf_event_paranoid to 2 or less. A container must "

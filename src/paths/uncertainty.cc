@@ -1,0 +1,51 @@
+#include "paths/uncertainty.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "paths/evidence.h"
+
+namespace laggard::paths {
+namespace {
+
+constexpr double kErrors = 3;
+// Time with fewer samples than this for each second had none.
+constexpr double kLeastRate = 0.01;
+
+}  // namespace
+
+void Uncertainty::add(const Split& split, double ns, double samples, double unexplained,
+                      Names& names) {
+  if (!(ns > 0)) return;
+  const bool is_sampled = samples > kLeastRate * ns / 1e9;
+  const double period_ns = is_sampled ? ns / samples : 0;
+  ByName parts;
+  for (const auto& [id, part] : split) {
+    Name& name = names.with_id(id);
+    parts[&name] += part;
+    if (name.whole != nullptr) parts[name.whole] += part;
+  }
+  for (const auto& [name, part] : parts) {
+    Tally& tally = tallies_[name];
+    tally.ns += ns;
+    tally.period_ns += period_ns * ns;
+    tally.variance += std::max(part * (1 - part), 0.0) * period_ns * ns;
+    tally.unexplained_ns += (is_sampled ? unexplained : 1) * ns;
+  }
+}
+
+void Uncertainty::add_range(Name& name, double ns) {
+  tallies_[&name].ns += ns;
+  tallies_[&name].unexplained_ns += ns;
+}
+
+// Even a name that had every sample may lack the time of a few that went astray by chance.
+void Uncertainty::report(Names& names) const {
+  for (const auto& [name, tally] : tallies_) {
+    const double unseen_ns = kErrors * kErrors * tally.period_ns / (tally.ns + 1);
+    const double chance_ns = std::hypot(kErrors * std::sqrt(tally.variance), unseen_ns);
+    names.note_error(*name, std::min(tally.unexplained_ns + chance_ns, tally.ns));
+  }
+}
+
+}  // namespace laggard::paths

@@ -1,0 +1,58 @@
+#include "paths/uncertainty.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace laggard::paths {
+namespace {
+
+class UncertaintyTest : public testing::Test {
+ protected:
+  uint32_t id(const char* text) {
+    Name& name = *names_.intern({{text}});
+    names_.offer(name, 1);
+    return names_.id_of(name);
+  }
+  double stated_ns(size_t region) {
+    uncertainty_.report(names_);
+    Naming naming;
+    names_.describe(naming);
+    return static_cast<double>(naming.regions->at(region).sampling_error_ns);
+  }
+
+  Names names_;
+  Uncertainty uncertainty_;
+};
+
+TEST_F(UncertaintyTest, HoldsWhatTheSamplesGiveAndLittleMore) {
+  for (int second = 0; second < 100; ++second)
+    uncertainty_.add({{id("a"), 0.7F}, {id("b"), 0.3F}}, 1e9, 25, 0, names_);
+  std::mt19937 random(1);
+  std::vector<double> errors_ns(1000);
+  for (double& ns : errors_ns)
+    ns = std::abs(std::binomial_distribution<int>(2500, 0.3)(random) * 40e6 - 30e9);
+  std::ranges::sort(errors_ns);
+  EXPECT_GT(stated_ns(1), errors_ns[990]);
+  EXPECT_LT(stated_ns(1), 2 * errors_ns[990]);
+}
+
+TEST_F(UncertaintyTest, TakesInAllTimeThatIsUnexplainedOrUnsampled) {
+  uncertainty_.add({{id("a"), 0.8F}, {id("main"), 0.2F}}, 100e9, 1e6, 0.2, names_);
+  uncertainty_.add({{id("c"), 1}}, 5e9, 0, 0, names_);
+  EXPECT_GE(stated_ns(0), 20e9);
+  EXPECT_GE(stated_ns(1), 20e9);
+  EXPECT_GE(stated_ns(2), 5e9);
+}
+
+TEST_F(UncertaintyTest, ChangesTheRegionsSeldom) {
+  int changes = 0;
+  for (double last_ns = 0, second = 0; second < 10'000; ++second) {
+    uncertainty_.add({{id("a"), 0.5F}, {id("b"), 0.5F}}, 1e9, 25, 0, names_);
+    changes += std::exchange(last_ns, stated_ns(0)) != stated_ns(0) ? 1 : 0;
+  }
+  EXPECT_LT(changes, 30);
+}
+
+}  // namespace
+}  // namespace laggard::paths
