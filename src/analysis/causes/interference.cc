@@ -193,8 +193,7 @@ void take_interference(Replay& replay, std::vector<Cause>& causes) {
   if (!replay.trace.has_clock()) return;  // Then the processes only played the values.
   for (const Kind kind : {Kind::kStopped, Kind::kCoreTaken}) {
     const std::vector<Interval> intervals = intervals_of(replay, kind, causes);
-    std::vector<uint32_t> rest = flattened(mapped(replay.groups, &Peers::ranks));
-    std::ranges::sort(rest);
+    std::vector<uint32_t> rest = ranks_of(replay.groups);
     for (size_t sets = 0; sets < kMostCauses && take_worst(replay, kind, intervals, rest, causes);)
       ++sets;
   }

@@ -25,8 +25,7 @@ std::vector<uint32_t> finished_by(const query::Trace& trace, uint64_t step,
 std::optional<Finding> find_untimed_work(const Replay& replay, Account& account) {
   const Series& series = replay.series;
   if (!has_untimed_code(series)) return std::nullopt;
-  std::vector<uint32_t> ranks = flattened(mapped(replay.groups, &Peers::ranks));
-  std::ranges::sort(ranks);
+  const std::vector<uint32_t> ranks = ranks_of(replay.groups);
   const std::vector<double> waits_ns = replay.sample.over_run(replay.phases.slack, ranks);
   std::vector<double> untimed_ns = replay.sample.over_run(replay.phases.pace_columns(), ranks);
   for (size_t i = 0; i < ranks.size(); ++i)
@@ -66,8 +65,9 @@ std::optional<Finding> find_untimed_work(const Replay& replay, Account& account)
 }
 
 std::optional<Finding> find_running_on(const query::Trace& trace, const Series& series,
-                                       const Sample& sample, std::span<const uint32_t> ranks) {
+                                       const Sample& sample, const std::vector<Peers>& groups) {
   if (trace.departures().empty()) return std::nullopt;
+  const std::vector<uint32_t> ranks = ranks_of(groups);
   // From each moment to the end.
   std::vector<double> walls_ns = mapped(series.moments, &Moment::wall_ns);
   std::partial_sum(walls_ns.rbegin(), walls_ns.rend(), walls_ns.rbegin());
@@ -95,7 +95,11 @@ std::optional<Finding> find_running_on(const query::Trace& trace, const Series& 
     const std::vector<uint32_t> gone = rank_list(departure.ranks);
     std::erase_if(finding.ranks, [&](uint32_t of) { return std::ranges::binary_search(gone, of); });
   }
-  if (finding.ranks.empty()) return std::nullopt;
+  // A group that goes on as a whole has a longer job, and no slow ranks.
+  const auto goes_on = [&](const Peers& of) {
+    return std::ranges::includes(finding.ranks, of.ranks) && of.ranks.size() > 1;
+  };
+  if (finding.ranks.empty() || std::ranges::any_of(groups, goes_on)) return std::nullopt;
   const auto own = thinned<uint32_t>(finding.ranks, kFewRanks);
   const auto others = thinned<uint32_t>(finished_by(trace, step, ranks), kFewRanks);
   std::vector<double> excess_ns(sample.columns());

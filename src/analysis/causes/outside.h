@@ -12,9 +12,9 @@ namespace laggard::analysis {
 // imbalance. Nothing may have been taken out of the replay.
 std::optional<Finding> find_untimed_work(const Replay& replay, Account& account);
 
-// Those of the `ranks` that kept the run going after the others had finished. The sample must
-// still have the finished ranks' own zeros.
+// Ranks that kept the run going after their peers had finished. The sample must still have the
+// finished ranks' own zeros.
 std::optional<Finding> find_running_on(const query::Trace& trace, const Series& series,
-                                       const Sample& sample, std::span<const uint32_t> ranks);
+                                       const Sample& sample, const std::vector<Peers>& groups);
 
 }  // namespace laggard::analysis

@@ -75,7 +75,12 @@ void take_slow_group(Replay& replay, std::vector<Cause>& causes) {
     if ((apart || (waiting == 1 && peers.ranks.size() > 1)) &&
         (own[0].next_ns < kLeastBurst * own[0].own_ns || own[0].lead_ns == 0))
       continue;
+    const std::vector<RankRange> ranges = query::ranges_of(peers.ranks);
     std::vector<double> own_leads = replay.by_plane([&](size_t plane) {
+      // Groups that have finished do not wait.
+      if (replay.trace.running_among(ranges, replay.steps()[plane]) >=
+          replay.moment(plane).running_ranks)
+        return 0.0;
       if (!apart) own[plane] = race_of(replay, peers, {&planes[plane], 1});
       return own[plane].lead_ns / step_ns;
     });

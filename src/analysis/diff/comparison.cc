@@ -25,7 +25,7 @@ constexpr size_t kSpikeReach = 3;
 constexpr double kLikeWork = 1.1;
 
 double time_of(const RunProfile::Row& row, WallSource source) {
-  return wall_ns(source, row.clock_ns, row.all_regions_ns, row.work.max_ns);
+  return wall_ns(source, row.clock_ns, row.all_regions_ns, row.work.among_running.max_ns);
 }
 
 // The median step in each of `parts` equal numbers of rows, which a program's own rare long steps
@@ -77,7 +77,7 @@ double error_of_spikes(const std::array<RunProfile, 2>& runs, bool by_wall_clock
         squares[side] += std::pow(spikes[side][i] - theirs_ns, 2);
     }
   }
-  return std::sqrt(2 * std::sqrt(squares[0] * squares[1])) / total_ns;
+  return std::sqrt(2 * std::ranges::min(squares)) / total_ns;
 }
 
 // The share by which two such runs may differ by chance. Single steps count where a few long ones
@@ -97,10 +97,33 @@ double noise_share(const std::array<RunProfile, 2>& runs, bool by_wall_clock) {
 }
 
 // The one measure of a run without clock or waits that is the same at every width of window.
-double busiest_rank_ns(const ComparedRun& run) {
+double busiest_rank_ns(const ComparedRun& run, StepRange steps) {
   query::Selection work = run.selection;
+  work.steps = steps;
   work.columns = run.trace.columns_of_kind(RegionKind::kWork);
   return std::ranges::max(query::sum_by_rank(run.trace, work));
+}
+
+// A range of steps takes whole windows. Each run gets the steps that the other's windows add too.
+RunProfile profile_of(const ComparedRun& run, const ComparedRun& other) {
+  query::Selection selection = run.selection;
+  StepRange& steps = selection.steps;
+  if (steps == other.selection.steps) {
+    for (const query::Trace* trace : {&run.trace, &other.trace}) {
+      if (run.selection.steps.first < trace->steps())
+        steps = merged<uint64_t>({steps, trace->whole_windows(run.selection.steps)})[0];
+    }
+  }
+  return {run.trace, selection, run.name};
+}
+
+// Whether both totals are the time of the same job. That of a range of times or of ticks is only
+// the range's length, and widened windows may add other steps to a range in each run.
+bool totals_are_alike(const RunProfile& a, const RunProfile& b) {
+  if (a.cut_short || b.cut_short) return false;
+  if (a.reaches_end && b.reaches_end)
+    return a.covered.first == b.covered.first || a.selected.first != b.selected.first;
+  return a.counts_steps && b.counts_steps && a.covered == b.covered;
 }
 
 // Where a library guesses the steps, a change to the program can cut the same job differently.
@@ -110,8 +133,8 @@ bool steps_are_alike(const RunProfile& a, const RunProfile& b) {
   const auto alike = [](double x, double y) { return x <= y * kLikeWork && y <= x * kLikeWork; };
   const double a_ns = a.work.mean_ns / static_cast<double>(a.saved_steps);
   const double b_ns = b.work.mean_ns / static_cast<double>(b.saved_steps);
-  // How far an unfinished run got is all that tells its speed.
-  return alike(a_ns, b_ns) || alike(a_ns * a.ranks, b_ns * b.ranks) || a.cut_short || b.cut_short;
+  // How far a run got is then all that tells its speed.
+  return alike(a_ns, b_ns) || alike(a_ns * a.ranks, b_ns * b.ranks) || !totals_are_alike(a, b);
 }
 
 auto named(std::vector<RegionChange>& regions, const std::string& name) {
@@ -126,7 +149,8 @@ std::vector<RegionChange> match_regions(const std::array<RunProfile, 2>& runs) {
       auto found = named(regions, region.name);
       if (found == regions.end()) found = regions.insert(found, {region});
       found->total_ns[side] = runs[side].with_gaps(load.mean_ns);
-      found->step_loads[side] = {load.max_ns / steps, load.mean_ns / steps};
+      found->step_loads[side] = {load.among_running.max_ns / steps,
+                                 load.among_running.mean_ns / steps};
     }
   }
   return regions;
@@ -198,8 +222,9 @@ std::string_view TimeChange::verdict() const {
 }
 
 Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
-    : runs{RunProfile(a.trace, a.selection, a.name), RunProfile(b.trace, b.selection, b.name)},
+    : runs{profile_of(a, b), profile_of(b, a)},
       by_wall_clock(runs[0].has_wall_clock && runs[1].has_wall_clock),
+      by_totals(totals_are_alike(runs[0], runs[1])),
       regions(match_regions(runs)) {
   fold_lone_regions(regions, a.trace, b.trace);
   mark_doubtful(regions);
@@ -215,7 +240,7 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
     const RunProfile& run = runs[side];
     double ns = 0;
     for (const RunProfile::Row& row : run.rows) ns += time_of(row, run.source(by_wall_clock));
-    if (by_busiest) ns = busiest_rank_ns(side == 0 ? a : b);
+    if (by_busiest) ns = busiest_rank_ns(side == 0 ? a : b, run.selected);
     each_step.ns[side] = by_wall_clock
                              ? (ns + run.inner_gap_ns) / (run.saved_steps + run.inner_gap_steps)
                              : ns / run.saved_steps;

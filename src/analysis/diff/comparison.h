@@ -47,14 +47,18 @@ struct Comparison {
   // Throws Error if either run has no saved step.
   Comparison(const ComparedRun& a, const ComparedRun& b);
 
-  // A run that was cut short has no total worth comparing, so then a step decides.
-  bool decided_by_step() const { return step && (runs[0].cut_short || runs[1].cut_short); }
-  std::string_view verdict() const { return (decided_by_step() ? *step : total).verdict(); }
+  bool decided_by_step() const { return step && !by_totals; }
+  // "unknown" if neither the totals nor the steps can be compared.
+  std::string_view verdict() const {
+    return by_totals ? total.verdict() : step ? step->verdict() : "unknown";
+  }
   // Whether the totals rest on no estimate for gaps, widened windows or a group.
   bool exact() const;
 
   std::array<RunProfile, 2> runs;
   bool by_wall_clock = false;  // If not, the time is what the regions recorded.
+  // A run that was cut short has no total worth comparing, and nor have ranges of other steps.
+  bool by_totals = false;
   TimeChange total;
   bool by_busiest = false;  // It is the busiest rank's work, since single steps are unknown.
   // An average step. Empty unless a step means the same in both runs.

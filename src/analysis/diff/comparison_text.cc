@@ -66,7 +66,8 @@ Section totals_section(const Comparison& comparison) {
                                   comparison.total.ns[1] * comparison.runs[1].ranks});
   }
   if (!comparison.runs[0].coarse && !comparison.runs[1].coarse) {
-    const Pair balance = both(comparison, [](const RunProfile& run) { return run.balance(); });
+    const Pair balance =
+        both(comparison, [](const RunProfile& run) { return run.work.among_running.balance(); });
     table.rows.push_back({"Load balance", fmt::format("{:.2f}", balance[0]),
                           fmt::format("{:.2f}", balance[1]), "", change_text(balance)});
   }
@@ -178,7 +179,9 @@ std::string describe_verdict(const Comparison& comparison) {
                                 ? "it"
                                 : "the mean process",
                             against_text(comparison.total.ns));
-  std::string text = comparison.verdict() == "same"
+  std::string text = comparison.verdict() == "unknown"
+                         ? fmt::format("Which run is faster is unknown: for B, {}.", times)
+                     : comparison.verdict() == "same"
                          ? fmt::format("B shows no clear change: {}.", times)
                          : fmt::format("B is {}: {}.", comparison.verdict(), times);
   text += steps_sentence(comparison);
@@ -187,9 +190,11 @@ std::string describe_verdict(const Comparison& comparison) {
                         !a.cut_short   ? "B did not"
                         : !b.cut_short ? "A did not"
                                        : "Neither run was seen to");
+  } else if (!comparison.by_totals) {
+    text += " The selection is not the same steps in both, so the totals say only how long it is.";
   }
   const double off_core_ns = b.off_core_ns - a.off_core_ns;
-  if (comparison.verdict() != "same" &&
+  if (comparison.verdict() != "same" && comparison.verdict() != "unknown" &&
       off_core_ns / comparison.total.change_ns() >= kTellingOffCoreShare) {
     text += fmt::format(
         " The machine has a part in that: a process was kept off its core for {} against {}.",
@@ -233,9 +238,9 @@ Json to_json(const Comparison& comparison) {
                           {"outside_ns", comparison.outside.ns[side]},
                           {"off_core_ns", run.off_core_ns},
                           {"step_ns", comparison.total.ns[side] / run.steps()}};
+    const Load& work = run.work.among_running;
     json[kSides[side]].update(
-        load_json({run.work.max_ns / run.saved_steps, run.work.mean_ns / run.saved_steps}));
-    json[kSides[side]]["load_balance"] = run.balance();
+        load_json({work.max_ns / run.saved_steps, work.mean_ns / run.saved_steps}));
   }
   json["regions"] = Json::array();
   for (const RegionChange& change : comparison.regions)

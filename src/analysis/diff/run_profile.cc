@@ -3,7 +3,6 @@
 #include <optional>
 
 #include "model/error.h"
-#include "model/sequences.h"
 #include "model/text.h"
 #include "query/figures.h"
 #include "query/parallel.h"
@@ -14,7 +13,7 @@ namespace {
 // What one block adds. It is empty if the block cannot be read.
 struct Piece {
   std::vector<RunProfile::Row> rows;
-  std::vector<Load> regions;
+  std::vector<RunProfile::Sums> regions;
   std::string complaint;
 };
 
@@ -31,13 +30,16 @@ Piece read_piece(const query::Trace& trace, size_t index, StepRange selected,
     RunProfile::Row row = {by_step ? StepRange{time->step, 1} : block.shape.windows[index]};
     for (uint64_t i = 0; i < row.steps.count; ++i) row.clock_ns += (time++)->wall_ns;
     if (!selected.overlaps(row.steps)) continue;
+    const auto sums_of = [&,
+                          running = trace.running_ranks(row.steps.first, group)](const Tally& of) {
+      return RunProfile::Sums{Load::of(of, figures.ranks()).mean_ns, Load::of(of, running)};
+    };
     for (size_t region = 0; region < tallies.regions(); ++region) {
-      const Load load = Load::of(tallies.at(index, region), figures.ranks());
+      const RunProfile::Sums load = sums_of(tallies.at(index, region));
       piece.regions[region] += load;
       row.all_regions_ns += load.mean_ns;
     }
-    row.work = Load::of(tallies.total_work(index), figures.ranks());
-    row.running_share = 1.0 * trace.running_ranks(row.steps.first, group) / figures.ranks();
+    row.work = sums_of(tallies.total_work(index));
     piece.rows.push_back(row);
   }
   return piece;
@@ -47,24 +49,20 @@ Piece read_piece(const query::Trace& trace, size_t index, StepRange selected,
 
 }  // namespace
 
-double RunProfile::balance() const {
-  const auto mean_ns = [](const Row& of) { return of.work.mean_ns / of.running_share; };
-  return Load{work.max_ns, sum_of(rows, mean_ns)}.balance();
-}
-
 RunProfile::RunProfile(const query::Trace& trace, const query::Selection& selection,
                        std::string name)
     : name(std::move(name)),
       ranks(count_of(selection.peers(trace))),
+      selected(selection.steps.within({0, trace.steps()})),
       has_wall_clock(wall_source(trace, false) == WallSource::kClock) {
   const std::optional<size_t> only = trace.groups().size() > 1 ? selection.group : std::nullopt;
   if (only) group = trace.groups()[*only].name;
   decoded = only && !query::lists_hold_every_rank(trace);
   const std::vector<RankRange> peers = selection.peers(trace);
-  const StepRange selected = selection.steps.within({0, trace.steps()});
+  reaches_end = selected.end() == trace.steps();
   cut_short = trace.state() != "finished" && selection.steps.count > selected.count;
   const Range<size_t> blocks = trace.blocks(selected);
-  std::vector<Load> by_column(trace.regions().size());
+  std::vector<RunProfile::Sums> by_column(trace.regions().size());
   query::parallel_in_order(
       blocks.count, [&](size_t i) { return read_piece(trace, blocks.first + i, selected, only); },
       [&](size_t i, const Piece& piece) {
@@ -96,15 +94,16 @@ RunProfile::RunProfile(const query::Trace& trace, const query::Selection& select
     work += row.work;
     all_regions_ns += row.all_regions_ns;
   }
-  gap_steps = std::max(selected.end(), rows.back().steps.end()) -
-              std::min(selected.first, rows.front().steps.first) - saved_steps;
+  covered.first = std::min(selected.first, rows.front().steps.first);
+  covered.count = std::max(selected.end(), rows.back().steps.end()) - covered.first;
+  gap_steps = covered.count - saved_steps;
   gaps = describe_gaps(trace, selected, unreadable);
   if (std::string folding = describe_folding(trace, selected); !folding.empty())
     gaps.push_back(std::move(folding));
   for (const size_t column : trace.columns_of_kind(RegionKind::kWait))
-    has_waits |= by_column[column].max_ns > 0;
+    has_waits |= by_column[column].among_running.max_ns > 0;
   for (const size_t column : selection.columns) {
-    if (by_column[column].max_ns > 0)
+    if (by_column[column].among_running.max_ns > 0)
       regions.emplace_back(trace.regions()[column], by_column[column]);
     if (trace.may_have_folded(column, selected)) folded.insert(trace.regions()[column].name);
   }

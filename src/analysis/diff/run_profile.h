@@ -15,13 +15,23 @@
 namespace laggard::analysis {
 
 struct RunProfile {
+  // Totals are over all ranks. The balance is among those that still ran, as in a report.
+  struct Sums {
+    double mean_ns = 0;
+    Load among_running = {};
+
+    Sums& operator+=(const Sums& other) {
+      mean_ns += other.mean_ns;
+      among_running += other.among_running;
+      return *this;
+    }
+  };
   // A step, or a widened window that kept no lists for its steps.
   struct Row {
     StepRange steps;
     double clock_ns = 0;
     double all_regions_ns = 0;  // The mean of work and waits together.
-    Load work{};
-    double running_share = 1;  // Of the ranks: those that had not finished.
+    Sums work{};
   };
 
   // Throws Error if no selected step is saved.
@@ -35,24 +45,25 @@ struct RunProfile {
   }
   // A sum over the saved steps, with the gaps filled by their mean.
   double with_gaps(double ns) const { return ns / saved_steps * steps(); }
-  // As in a report, among the ranks that still ran.
-  double balance() const;
 
   std::string name;
   std::string group;  // Empty if all ranks count.
   uint32_t ranks = 0;
+  StepRange selected;
+  StepRange covered;  // Those, with the rest of the windows that they lie in.
   uint64_t saved_steps = 0;
   uint64_t gap_steps = 0;  // Unreadable ones too.
   bool has_wall_clock = false;
   bool has_waits = false;
   bool counts_steps = true;  // If not, the clock cut some of them.
-  bool cut_short = false;    // The selection reaches the end of a run that did not finish.
-  bool coarse = false;       // Some rows are whole windows, whose slowest times are too low.
-  bool decoded = false;      // The sums are a group's, and only within the error bounds.
+  bool reaches_end = false;
+  bool cut_short = false;  // The selection reaches the end of a run that did not finish.
+  bool coarse = false;     // Some rows are whole windows, whose slowest times are too low.
+  bool decoded = false;    // The sums are a group's, and only within the error bounds.
 
   // These are summed over the saved steps.
-  Load work;
-  std::vector<std::pair<Region, Load>> regions;  // The selected ones that ran.
+  Sums work;
+  std::vector<std::pair<Region, Sums>> regions;  // The selected ones that ran.
   std::set<std::string> folded;                  // Those whose times here are only lower bounds.
   double all_regions_ns = 0;                     // The mean of all work and waits.
   double off_core_ns = 0;  // The mean time without a core or stopped, as far as it is known.

@@ -105,8 +105,14 @@ RankStructure best_periodic(std::span<const double> evidence, std::span<const ui
         place = place + 1 < period ? place + 1 : 0;
       }
     }
+    // A rhythm may begin late, or end early.
+    const std::vector<double> own = pick(evidence, members);
+    const RankStructure stretch = best_range(own);
+    if (stretch.members.empty()) continue;
+    members = mapped(stretch.members, [&](uint32_t i) { return members[i]; });
     if (numbers[members.back()] - numbers[members.front()] >= (kLeastRepeats - 1) * period)
-      return {RankStructure::Shape::kPeriodic, std::move(members), period, score};
+      return {RankStructure::Shape::kPeriodic, std::move(members), period,
+              score - sum(own) + stretch.score};
   }
   return {};
 }

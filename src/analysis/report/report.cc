@@ -15,6 +15,21 @@ namespace {
 // Reading a region's list takes as long as searching so many values for stalls.
 constexpr double kValuesLikeList = 100;
 
+// A region's mean over those of the `working` ranks that still ran, as a multiple of that over all.
+double share_among(const Report& report, size_t column, const std::vector<RankRange>& working) {
+  const Series& series = report.series;
+  double all_ns = 0;
+  double own_ns = 0;
+  for (size_t i = 0; i < series.moments.size(); ++i) {
+    const Moment& moment = series.moments[i];
+    const double ns = series.load_of(i, column).mean_ns;
+    all_ns += ns;
+    own_ns += ns * moment.running_ranks /
+              std::max(report.trace.running_among(working, moment.steps.first), 1U);
+  }
+  return all_ns > 0 ? own_ns / all_ns : 1;
+}
+
 // Groups that have no work in a region are left out of its mean.
 void note_groups(const Sample& sample, const std::vector<Peers>& groups, Report& report) {
   for (const Peers& peers : groups) {
@@ -28,11 +43,12 @@ void note_groups(const Sample& sample, const std::vector<Peers>& groups, Report&
     const auto means_ns = mapped(groups, [&](const Peers& of) {
       return mean(sample.over_run({&column, 1}, of.few));
     });
-    size_t& working = report.working_ranks[column] = 0;
-    for (const size_t i : ranks_over(means_ns, kLeastShareOfRegion))
-      working += groups[i].ranks.size();
+    const std::vector<uint32_t> working = ranks_of(
+        mapped(ranks_over(means_ns, kLeastShareOfRegion), [&](size_t i) { return groups[i]; }));
+    report.working_ranks[column] = working.size();
     Load& load = report.loads[column];
-    load.mean_ns = std::min(load.mean_ns * report.rank_count / working, load.max_ns);
+    load.mean_ns = std::min(load.mean_ns * share_among(report, column, query::ranges_of(working)),
+                            load.max_ns);
   }
 }
 
@@ -97,8 +113,7 @@ void add_running_on(Finding finding, Report& report) {
     merge_findings({&finding, 1}, report.findings);
 }
 
-void explain_run(const Series& series, std::span<const uint32_t> ranks, Sample& sample,
-                 Report& report) {
+void explain_run(const Series& series, Sample& sample, Report& report) {
   const query::Trace& trace = report.trace;
   report.decoded_moments = sample.planes();
   report.loads = series.regions;
@@ -108,7 +123,7 @@ void explain_run(const Series& series, std::span<const uint32_t> ranks, Sample& 
     return;
   }
   const std::vector<Peers> groups = find_peers(trace, series, sample, report.group);
-  const std::optional<Finding> running_on = find_running_on(trace, series, sample, ranks);
+  const std::optional<Finding> running_on = find_running_on(trace, series, sample, groups);
   stand_in_for_finished(trace, series, groups, sample);
   if (groups.size() > 1) note_groups(sample, groups, report);
   const std::vector<Range<size_t>> parts = find_parts(trace, series);
@@ -155,9 +170,9 @@ Report::Report(const query::Trace& trace, const query::Selection& selection, con
   if (sum_of(series.regions, &Load::mean_ns) > (1 + kLargeLoss) * series.wall_ns) {
     const Series recorded = by_sums(series);
     clock_share = series.wall_ns / recorded.wall_ns;
-    explain_run(recorded, peers, sample, *this);
+    explain_run(recorded, sample, *this);
   } else {
-    explain_run(series, peers, sample, *this);
+    explain_run(series, sample, *this);
   }
   tables.get();
 

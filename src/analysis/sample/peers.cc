@@ -109,6 +109,12 @@ std::vector<Peers> split_by_regions(const query::Trace& trace, const Habits& hab
 
 }  // namespace
 
+std::vector<uint32_t> ranks_of(std::span<const Peers> groups) {
+  std::vector<uint32_t> ranks = flattened(mapped(groups, &Peers::ranks));
+  std::ranges::sort(ranks);
+  return ranks;
+}
+
 std::vector<uint32_t> others_than(const Peers& peers, std::span<const uint32_t> ranks) {
   std::vector<uint32_t> others;
   std::ranges::set_difference(peers.ranks, ranks, std::back_inserter(others));

@@ -40,6 +40,9 @@ void narrow_to(const query::Trace& trace, size_t group, Sample& sample, Series& 
 void stand_in_for_finished(const query::Trace& trace, const Series& series,
                            const std::vector<Peers>& groups, Sample& sample);
 
+// Those of all groups, rising.
+std::vector<uint32_t> ranks_of(std::span<const Peers> groups);
+
 // A few of the peers that are not among `ranks`.
 std::vector<uint32_t> others_than(const Peers& peers, std::span<const uint32_t> ranks);
 

@@ -33,12 +33,13 @@ std::vector<std::string> describe_gaps(const query::Trace& trace, StepRange sele
   if (!trace.ended()) {
     sentences.emplace_back(
         "The run is unfinished: it is still going, or was killed and not closed.");
-  } else if (trace.end()->may_lack_windows()) {
-    sentences.emplace_back(
-        "The run was closed from one store alone, so later steps may be missing.");
   } else if (trace.end()->how() != format::End::FINISHED) {
     sentences.push_back(
         fmt::format("The run was {} before its processes finished.", trace.state()));
+  }
+  if (trace.ended() && trace.end()->may_lack_windows()) {
+    sentences.emplace_back(
+        "The trace was made without the word of two stores, so saved steps may be missing.");
   }
   for (const std::string& flaw : trace.damage()) sentences.push_back("Damage: " + flaw);
   return sentences;

@@ -124,7 +124,8 @@ bool Digests::uphold(const Spell& spell, StepRange steps) const {
     return slowest_ns > 0 && spell.per_step(spell.ns) >= kLikeness * slowest_ns;
   };
   return steps.count <= kLongestStallSteps && tops({steps.end(), kSideSteps}) &&
-         tops(widened_by(steps, kSideSteps).within({0, steps.first}));
+         (is_start_up(steps, trace_.steps()) ||
+          tops(widened_by(steps, kSideSteps).within({0, steps.first})));
 }
 
 std::vector<Lead> Digests::leads() const {

@@ -9,6 +9,7 @@
 #include <unordered_map>
 
 #include "analysis/stalls/stragglers.h"
+#include "model/quantile.h"
 #include "model/sequences.h"
 #include "query/parallel.h"
 
@@ -24,6 +25,8 @@ constexpr size_t kLeastSpaced = 3;
 constexpr size_t kLeastSampled = 8;
 // So many equal intervals are a period wherever they lie. Fewer must span most of the run.
 constexpr size_t kSureIntervals = 6;
+// An episode with over so many times the excess of its series is no part of it.
+constexpr int64_t kOutlierOfSeries = 3;
 
 using Members = boost::container::small_vector<const Spell*, 2>;
 
@@ -34,6 +37,7 @@ struct Draft {          // NOLINT(bugprone-exception-escape): moving a small_vec
   uint64_t period = 0;
 
   uint64_t first_step() const { return members[0]->steps.first; }
+  int64_t excess_ns() const { return std::ranges::max(mapped(members, &Spell::excess_ns)); }
   // Programs leave their output to the first rank, or to one in every so many.
   bool writes() const { return stride > 1 || (members.size() == 1 && members[0]->rank == 0); }
 };
@@ -188,7 +192,10 @@ void mark_period(std::span<Draft*> series, StepRange searched) {
       mapped(indexes(1, steps.size()), [&](size_t i) { return steps[i] - steps[i - 1]; }));
   const bool spans = count >= kSureIntervals || (count + 2) * period >= searched.count;
   if (period == 0 || count < 2 || !spans || 2 * count < steps.size() - 1) return;
+  // One that takes far longer than the others is a stall, whatever else it is.
+  const int64_t usual_ns = quantile(mapped(series, &Draft::excess_ns), 0.5);
   for (Draft* draft : series) {
+    if (draft->excess_ns() > kOutlierOfSeries * usual_ns) continue;
     for (const int times : {-2, -1, 1, 2}) {
       if (std::ranges::binary_search(steps, draft->first_step() + times * period))
         draft->period = period;

@@ -26,6 +26,12 @@ inline StepRange widened_by(StepRange steps, uint64_t reach) {
   return {steps.first - before, before + steps.count + reach};
 }
 
+// Whether a spell needs no earlier steps to be judged by: it begins with the run, and so many more
+// steps follow, up to `end`, that those are what is usual.
+inline bool is_start_up(StepRange steps, uint64_t end) {
+  return steps.first == 0 && 5 * steps.count <= end;
+}
+
 // Consecutive steps in which one rank took far longer in a work region than it usually does.
 struct Spell {
   StepRange steps;

@@ -138,7 +138,7 @@ class GroupSearch {
     double swell_ns = INFINITY;
     for (const int direction : {-1, 1}) {
       const std::optional<Side> side = side_of(spell, whole, direction);
-      if (!side && !brief) return false;
+      if (!side && !brief && !is_start_up(whole, planes_.back().steps.end())) return false;
       if (!side) continue;
       spell.usual_ns = std::max<int64_t>(spell.usual_ns, std::llround(side->ns * steps));
       side_error_ns = std::max(side_error_ns, side->error_ns * steps);
