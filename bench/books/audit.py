@@ -22,7 +22,8 @@ from typing import Any
 import programs
 
 HERE = Path(__file__).resolve().parent
-LAUNCHERS: dict[str, list[str]] = {"openmpi": ["--allow-run-as-root", "--oversubscribe", "--bind-to", "none"], "mpich": []}
+LAUNCHERS: dict[str, list[str]] = {
+    "openmpi": ["--allow-run-as-root", "--oversubscribe", "--bind-to", "none"], "mpich": []}
 MOST_ERROR = 0.02
 # Reading the stopwatch and calling a function are in nobody's books.
 SLACK = 0.005
