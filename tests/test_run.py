@@ -366,6 +366,16 @@ def test_a_batch_job_runs_its_own_command_whatever_the_tracer_lacks(laggard, fla
     assert done.stdout == "libm.so.6\n" and "running without a trace" in done.stderr
 
 
+def test_a_file_that_never_answers_holds_up_neither_a_batch_job_nor_a_signal(laggard, tmp_path, wait_until):
+    os.mkfifo(tmp_path / "stores.json")
+    words = ["run", "--cluster", "stores.json", "--", "echo", "ran"]
+    waiting = laggard.start(*words)
+    done = laggard(*words, env=os.environ | {"PBS_NODEFILE": "/dev/null"})
+    assert done.stdout == "ran\n" and "running without a trace" in done.stderr
+    waiting.terminate()
+    assert laggard.finish(waiting, status=-signal.SIGTERM).stdout == ""
+
+
 def test_jobs_that_take_one_name_at_once_each_get_their_own_run(laggard, stores):
     lengths = [3, 4, 5, 6]
     jobs = [laggard.start("run", "--cluster", stores.file, "--run", "tide", "--out", f"{steps}.lag", "--",

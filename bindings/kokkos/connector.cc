@@ -1,10 +1,12 @@
 // A Kokkos Tools library that times profiling regions. It leaves kernels alone: to report those,
 // Kokkos would fence the device around each one, and so change the run that is being measured.
 #include <cstdint>
+#include <cstdio>
 #include <cstdlib>
 #include <cstring>
 
-#include "laggard/laggard.h"
+#include "laggard/tool.h"
+#include "mpi/recorder_copies.h"
 
 namespace {
 
@@ -42,8 +44,11 @@ void kokkosp_init_library(int /*load_order*/, uint64_t /*version*/, uint32_t /*d
   if (const char* name = std::getenv("LAGGARD_KOKKOS_STEP")) step_region = name;
   if (const char* names = std::getenv("LAGGARD_KOKKOS_WAIT")) wait_regions = names;
   // With no region named to end steps, only the program itself could, and few do.
-  if (*step_region == '\0' && std::getenv("LAGGARD_FIRST_STEP_SECONDS") == nullptr) {
-    laggard_set("first_step_seconds", "3");
+  if (*step_region == '\0') laggard_expect_no_steps();
+  if (laggard::mpi::has_recorder_out_of_reach()) {
+    std::fputs("laggard: Kokkos regions are not timed, since the program has the static recorder\n",
+               stderr);
+    return;
   }
   laggard_init(LAGGARD_AUTO, LAGGARD_AUTO);
 }

@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <new>
+#include <string_view>
 #include <utility>
 
 #include "choice.h"
@@ -13,6 +14,7 @@
 #include "outermost_call.h"
 #include "path_file.h"
 #include "recorder/library/c_library.h"
+#include "recorder_copies.h"
 
 namespace laggard::mpi {
 
@@ -31,9 +33,6 @@ constexpr uint8_t kCollectives = 0
 #include "paths/calls.inc"
     ;
 
-// A program that is given no step soon goes over to the clock.
-constexpr char kFirstStepSeconds[] = "3";
-
 LAGGARD_NEXT_SYMBOL(initialized, "PMPI_Initialized");
 LAGGARD_NEXT_SYMBOL(comm_rank, "PMPI_Comm_rank");
 LAGGARD_NEXT_SYMBOL(comm_size, "PMPI_Comm_size");
@@ -41,6 +40,8 @@ LAGGARD_NEXT_SYMBOL(fortran_comm_size, "pmpi_comm_size_");
 
 constinit OwnPathFile own_file;
 constinit std::atomic<bool> started = false;
+constinit std::atomic<bool> is_launched = false;
+constinit std::atomic<int> open_sessions = 0;
 constinit bool owns_recorder = false;
 constinit bool pcontrol_ends_steps = false;
 constinit bool pcontrol_switches = true;
@@ -79,23 +80,41 @@ bool choose_step_call(const char* choice) {
   return pcontrol_ends_steps || step_call != paths::kNoCall || strcasecmp(choice, "none") == 0;
 }
 
-bool start_recorder(Model model, bool unasked) {
+// LAGGARD_AUTO if MPI cannot be asked.
+std::pair<int, int> rank_and_size(Model model) {
   int rank = LAGGARD_AUTO;
   int size = LAGGARD_AUTO;
   if (const Word communicator = model == Model::kWorld ? world() : 0; communicator != 0) {
     comm_rank(communicator, &rank);
     comm_size(communicator, &size);
   }
+  return {rank, size};
+}
+
+bool ends_own_steps() {
+  bool ends_some = false;
+  for_each_object([&](const LoadedObject& object) {
+    if (object.is_this_library() || !object.needs("liblaggard.so")) return;
+    object.for_each_reference([&](const char* name, uintptr_t /*place*/, bool /*asks*/) {
+      ends_some |= std::string_view(name).starts_with("laggard_step");
+    });
+  });
+  return ends_some;
+}
+
+bool start_recorder(Model model, bool unasked) {
+  const auto [rank, size] = rank_and_size(model);
   // A serial tool in a job's script, such as a mesh generator, must not take the trace.
-  const bool launched = variable("PMIX_RANK", variable("PMI_RANK", nullptr)) != nullptr;
-  if (unasked && size == 1 && !launched) return false;
+  if (unasked && !is_launched && (size == LAGGARD_AUTO ? laggard_launched_size() : size) == 1)
+    return false;
 
   pcontrol_switches = variable("LAGGARD_MPI_STEP", nullptr) == nullptr;
   const char* choice = variable("LAGGARD_MPI_STEP", "MPI_Pcontrol");
   const bool known = choose_step_call(choice);
-  if (step_call == paths::kNoCall && variable("LAGGARD_FIRST_STEP_SECONDS", nullptr) == nullptr) {
-    laggard_set("first_step_seconds", kFirstStepSeconds);
-  }
+  const bool is_given_steps = step_call != paths::kNoCall ||
+                              (pcontrol_ends_steps && !pcontrol_switches) ||
+                              variable("LAGGARD_KOKKOS_STEP", nullptr) != nullptr;
+  if (!is_given_steps && !ends_own_steps()) laggard_expect_no_steps();
   laggard_init(rank, size);
   if (laggard_rank() == 0 && !known) {
     std::fprintf(
@@ -130,7 +149,16 @@ void start_timing(const char* folder) {
 
 }  // namespace
 
+// Open MPI gives itself such a variable when no launcher has.
+void prepare_start() {
+  NextSymbol::find_all();
+  if (!started) is_launched = variable("PMIX_RANK", variable("PMI_RANK", nullptr)) != nullptr;
+}
+
+void end_session() { --open_sessions; }
+
 void start(Model model) {
+  if (model == Model::kSessions) ++open_sessions;
   int has_begun = find_next_symbol("MPI_Init") != nullptr;
   if (model == Model::kWorld && initialized.is_found()) initialized(&has_begun);
   if (has_begun == 0) return;
@@ -147,14 +175,21 @@ void start(Model model) {
     links_recorder |= object.needs("liblaggard.so");
     links_this_library |= object.needs("liblaggard_mpi.so");
   });
-  if (unasked && recorders > 1) return;  // The program's static copy is out of reach.
+  if (unasked && recorders > 1) return;  // The program has a copy of its own.
+  if (has_recorder_out_of_reach()) {
+    if (rank_and_size(model).first == 0)
+      std::fputs("laggard: MPI calls are not timed, since the program has the static recorder\n",
+                 stderr);
+    return;
+  }
+  if (model == Model::kWorld) laggard_join_world();
   const bool is_guest = unasked && ((links_recorder && !links_this_library) || laggard_rank() >= 0);
   owns_recorder = !is_guest && start_recorder(model, unasked);
   if (is_guest || owns_recorder) start_timing(folder != nullptr ? folder : "");
 }
 
 void finish(const paths::Registers& caller) {
-  if (timer == nullptr) return;
+  if (timer == nullptr || open_sessions > 0) return;  // Then the process's exit finishes.
   timer->finish(caller);
   if (marks == 1 && pcontrol_switches) laggard_turn_to_clock();  // It only turned profiling on.
   if (owns_recorder) laggard_finish();

@@ -25,9 +25,12 @@ extern constinit uint8_t request_bytes;
 // The number of the collective that ends steps, or kNoCall.
 extern constinit uint8_t step_call;
 
-// Call these when a call that begins either model has returned, and before one that ends it.
+// Call these before and after a call that begins either model, and before one that ends the world.
+void prepare_start();
 void start(Model model);
 void finish(const paths::Registers& caller);
+// After MPI_Session_finalize.
+void end_session();
 
 // A collective of only some processes cannot end a step: the others' steps would not match.
 void end_step_if_all_took_part(Word communicator, Language language);

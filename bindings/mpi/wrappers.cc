@@ -70,6 +70,7 @@ template <typename Forward>
   const int result = as_outermost(forward);
   if (!is_work) end_call(is_in_vain(found));
   if (files != nullptr) files->forget_completed(requests_of(number, arguments));
+  if (number == kSession_finalize) end_session();
   return result;
 }
 
@@ -117,7 +118,7 @@ int as_freeing(Word request, const Registers& caller, Forward forward) {
 template <typename Forward>
 int as_start(Model model, const Registers& caller, Forward forward) {
   if (is_nested(caller.sp)) return forward();
-  NextSymbol::find_all();
+  prepare_start();
   const int result = as_outermost(forward);
   start(model);
   return result;

@@ -38,6 +38,17 @@ LAGGARD_API void laggard_before_steps(void (*hook)(void));
 /* Whether the ticks are, or will be, the processor's cycles and not CLOCK_MONOTONIC. */
 LAGGARD_API int laggard_counts_cycles(void);
 
+/* Before set-up: the program will end no step, so unless it or the user sets first_step_seconds,
+ * the run soon turns to the clock. */
+LAGGARD_API void laggard_expect_no_steps(void);
+
+/* Before set-up: the process has started MPI, so all others of its launch are alive. */
+LAGGARD_API void laggard_join_world(void);
+
+/* How many processes the launcher's variables say there are: 1 without any, 0 if they do not say.
+ */
+LAGGARD_API int laggard_launched_size(void);
+
 /* Has the clock cut whatever is not saved yet, unless the program insists on steps. */
 LAGGARD_API void laggard_turn_to_clock(void);
 

@@ -96,6 +96,13 @@ launch::Arguments words_after_dashes(const std::string& program) {
 launch::ApplicationOptions traced(const Flags& flags, launch::Arguments command) {
   launch::TracerOptions tracer = flags.tracer;
   tracer.recording = flags.recording.options();
+  // The user counts the program's steps, and the budget those of the trace.
+  const uint64_t summed = std::max<int64_t>(
+      flags.sum_steps != 0 ? flags.sum_steps
+                           : std::atoll(launch::variable("LAGGARD_SUM_STEPS").c_str()),
+      1);
+  uint64_t& steps = tracer.recording.settings.expected_steps;
+  steps = (steps + summed - 1) / summed;
   tree::check_budget(tracer.recording.settings);
   if (flags.mpi || !flags.mpi_step.empty()) {
     tracer.recording.advice_on_one_step =
@@ -111,7 +118,7 @@ launch::ApplicationOptions traced(const Flags& flags, launch::Arguments command)
 
 int perform(const Flags& flags) {
   const launch::Arguments command = words_after_dashes(flags.command->results().front());
-  return launch::run_application(command, [&] { return traced(flags, command); });
+  return launch::run_application(command, [&flags, command] { return traced(flags, command); });
 }
 
 void define(CLI::App& app, Flags& flags) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <csignal>
 #include <functional>
+#include <future>
+#include <thread>
 #include <utility>
 
 #include "launch/coordinator_child.h"
@@ -16,6 +18,7 @@
 #include "launch/protocol/timing.h"
 #include "launch/site/interface.h"
 #include "launch/site/site.h"
+#include "model/error.h"
 #include "store/client.h"
 
 namespace laggard::launch {
@@ -27,6 +30,8 @@ using Clock = std::chrono::steady_clock;
 constexpr const char* kUsualTrace = "trace.lag";
 // Someone who presses Ctrl-C twice at the application still wants the trace.
 constexpr auto kDeafToCtrlC = 1s;
+// A batch job waits so long for the tracer.
+constexpr auto kLatestStart = 10s;
 
 void add_users_settings(Variables& variables) {
   for (const auto& [name, value] : environment()) {
@@ -71,6 +76,31 @@ Prepared prepare(ApplicationOptions& options, std::optional<ReservedPort>& port)
   return prepared;
 }
 
+struct Ready {
+  ApplicationOptions options;
+  std::optional<ReservedPort> port;  // The coordinator's, which outlasts it.
+  std::optional<Prepared> prepared;
+};
+
+// A disk or a name server may hang, so this takes a thread that can be left behind. Meanwhile a
+// signal ends this process, as it would a command that has only just started.
+Ready get_ready(const std::function<ApplicationOptions()>& traced) {
+  std::packaged_task<Ready()> task([traced] {
+    Ready ready = {traced(), {}, {}};
+    ready.prepared = prepare(ready.options, ready.port);
+    return ready;
+  });
+  std::future<Ready> ready = task.get_future();
+  std::thread thread(std::move(task));
+  with_usual_signals([&] { in_batch_job() ? void(ready.wait_for(kLatestStart)) : ready.wait(); });
+  if (ready.wait_for(0s) != std::future_status::ready) {
+    thread.detach();
+    throw Error("the tracer's files or network have not answered in {} s", kLatestStart / 1s);
+  }
+  thread.join();
+  return ready.get();
+}
+
 // Without the coordinator, only the disk can tell.
 bool is_written(const wire::Launch& launch) {
   return launch.assignment().has_outcome() ||
@@ -80,16 +110,14 @@ bool is_written(const wire::Launch& launch) {
 class Application {
  public:
   Application(const Arguments& command, const std::function<ApplicationOptions()>& traced) {
-    ApplicationOptions options;
-    std::optional<Prepared> prepared;
+    auto& [options, port, prepared] = ready_;
     try {
-      options = traced();
       notes_.emplace(notes_file_.emplace().path());
-      prepared = prepare(options, port_);
+      ready_ = get_ready(traced);
     } catch (const std::exception& error) {
       if (!in_batch_job()) throw;
       say("{}; running without a trace", error.what());
-      options = {command, {}, {}};
+      options.command = command;
     }
     process_.emplace(Process::start_application(options.command, options.variables));
     signals_.attach(*process_, command);
@@ -161,7 +189,7 @@ class Application {
   SignalRelay signals_;
   std::optional<MemoryFile> notes_file_;
   std::optional<LaunchNotes> notes_;
-  std::optional<ReservedPort> port_;  // The coordinator's, which outlasts it.
+  Ready ready_;
   std::optional<Process> process_;
   std::optional<CoordinatorChild> coordinator_;
   fs::path folder_;

@@ -1,7 +1,11 @@
 // The process's own recorder. It can be set up only once, so each application is a forked child.
+#include <sys/ptrace.h>
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <atomic>
+#include <climits>
+#include <csignal>
 #include <thread>
 
 #include "laggard/laggard.hpp"
@@ -58,10 +62,81 @@ TEST_F(ApplicationTest, FailedSetUpPrintsOneLine) {
   run(
       [] {
         EXPECT_EQ(laggard_init(4, 4), LAGGARD_INVALID);
-        EXPECT_EQ(laggard_init(4, 4), LAGGARD_OFF);
+        EXPECT_EQ(laggard_init(4, 4), LAGGARD_INVALID);
         make_every_call();
+        EXPECT_EQ(laggard_init(3, 4), LAGGARD_OK);
+        laggard_region("", LAGGARD_WORK);
       },
       kOneLine);
+  EXPECT_EQ(only_ring()->status().rank, 3U);
+}
+
+TEST_F(ApplicationTest, ExitFinishesWhicheverThreadRecords) {
+  for (const bool has_ended : {false, true}) {
+    remove_all(folder_);
+    run([&] {
+      static std::atomic<bool> is_ready = false;
+      std::thread model([has_ended] {
+        laggard_init(0, 1);
+        const int region = laggard_region("solve", LAGGARD_WORK);
+        laggard_add(region, 7);
+        for (is_ready = true; !has_ended;) pause();
+      });
+      while (!is_ready) std::this_thread::yield();
+      has_ended ? model.join() : model.detach();
+    });
+    EXPECT_EQ(only_ring()->status().state, ProcessState::kFinished);
+    ASSERT_THAT(steps_of(rows()), ElementsAre(0));
+    EXPECT_THAT(rows()[0].ns, ElementsAre(7));
+  }
+}
+
+// After so many instructions. Returns how many the child's calls took if they were fewer, or else
+// zero.
+int finish_from_a_handler(const std::filesystem::path& folder, int instructions) {
+  const pid_t child = fork();
+  if (child == 0) {
+    setenv("LAGGARD_RINGS", folder.c_str(), 1);
+    std::signal(SIGUSR1, [](int) { laggard_finish(), _exit(0); });
+    laggard_init(0, 1);
+    const int timed = laggard_region("timed", LAGGARD_WORK);
+    const int added = laggard_region("added", LAGGARD_WORK);
+    laggard_add(added, 5);
+    laggard_begin(timed);
+    if (ptrace(PTRACE_TRACEME, 0, nullptr, nullptr) != 0) _exit(1);
+    kill(getpid(), SIGSTOP);
+    laggard_end(timed);
+    laggard_add(added, 2);
+    laggard_step();
+    _exit(1);
+  }
+  int status = 0;
+  waitpid(child, &status, 0);
+  int done = 0;
+  for (; WIFSTOPPED(status); waitpid(child, &status, 0)) {
+    const bool is_due = done++ == instructions;
+    ptrace(is_due ? PTRACE_DETACH : PTRACE_SINGLESTEP, child, nullptr, is_due ? SIGUSR1 : 0);
+  }
+  return WEXITSTATUS(status) == 0 ? 0 : done;
+}
+
+TEST_F(ApplicationTest, AFinishInTheMiddleOfAnyCallLosesNothing) {
+  setenv("LAGGARD_WINDOWS", "steps", 1);  // Or each call would publish a tick, at this pace.
+  const int all_calls = finish_from_a_handler(folder_, INT_MAX);
+  for (int instructions = 0; instructions < all_calls; instructions += 1 + all_calls / 64) {
+    SCOPED_TRACE(instructions);
+    remove_all(folder_);
+    if (finish_from_a_handler(folder_, instructions) != 0) continue;
+    ASSERT_EQ(only_ring()->status().state, ProcessState::kFinished);
+    const std::vector<TestRow> all = rows();
+    ASSERT_THAT(all.size(), testing::AnyOf(1, 2));
+    for (const TestRow& row : all) ASSERT_EQ(row.header.lack, Lack::kNone);
+    ASSERT_THAT(all[0].ns, ElementsAre(Gt(0), testing::AnyOf(5, 7)));
+    ASSERT_LE(all[0].ns[0], only_ring()->status().age_ns);
+    ASSERT_TRUE(all.size() == 1 || all[1].ns == std::vector<int64_t>(2));
+  }
+  unsetenv("LAGGARD_WINDOWS");
+  if (all_calls == 0) GTEST_SKIP() << "this process may not trace its children";
 }
 
 TEST_F(ApplicationTest, CallsOutOfOrderAreHarmlessAndEarlyNamesHold) {

@@ -31,6 +31,8 @@ struct Folder {
   uint32_t size;
   std::vector<Rank> ranks;
   bool is_closed = false;
+  std::string parent = {};
+  bool is_of_world = false;
 };
 
 // It has rings, and starts no roles.
@@ -52,6 +54,8 @@ struct BareHost final : launch::Platform {
       wire::RingSet& set = all.emplace_back();
       set.set_running(machine->now() < ends_at);
       set.set_ranks(folder.size);
+      set.set_parent(folder.parent);
+      set.set_is_of_world(folder.is_of_world);
       set.set_rings(folder.ranks.size());
       set.set_began_ns(folder.ranks.front().began_at.count());
       set.set_grew_ns(folder.ranks.back().began_at.count());
@@ -81,6 +85,7 @@ struct BareHost final : launch::Platform {
   std::string complaint() override { return {}; }
 
   std::string name;
+  std::string called;  // By itself.
   Machine* machine = nullptr;
   uint32_t ports = 0;
   uint32_t most_ports = UINT32_MAX;
@@ -95,11 +100,13 @@ class Script {
   explicit Script(uint64_t seed) : world(seed, false) {
     for (uint32_t index = 0; index < kHosts; ++index) {
       BareHost& host = hosts[index];
-      host.name = fmt::format("host{}", index);
+      host.name = host.called = fmt::format("host{}", index);
       host.machine = &world.add(host.name, launch::kHostTick, [&host](Machine& machine) {
         return std::make_unique<launch::HostNode>(
-            machine, host, launch::Identity{host.name, host.name, kCoordinator}, kHosts,
-            host.memory);
+            machine, host,
+            launch::Identity{host.called, host.name, kCoordinator,
+                             std::hash<std::string>{}(host.name)},
+            kHosts, host.memory);
       });
       host.machine->restarts_after_exit = false;
       host.machine->crash(world.random.spread(10ms, 1s));
@@ -246,6 +253,61 @@ TEST(Coordinator, DoesNotFillALaunchThatIsOverWithTheNext) {
     script.launch(2, 0, 0s, 1s, 0);
     script.wait(10s);
     EXPECT_EQ(script.traces(), (std::map<uint32_t, std::multiset<uint32_t>>{{1, {1}}, {2, {2}}}));
+  }
+}
+
+TEST(Coordinator, TellsNamelessLaunchesApartByTheirParents) {
+  spdlog::set_level(spdlog::level::off);
+  struct Case {
+    const char* second_parent;
+    Time between_ranks;
+    size_t traces;
+  };
+  for (const auto [second_parent, between_ranks, traces] :
+       {Case{"7", 10ms, 2}, Case{"7", 600ms, 0}, Case{"8", 600ms, 2}, Case{"", 10ms, 0}}) {
+    Script script(0);
+    BareHost& host = script.hosts[0];
+    for (const uint32_t launch : {1, 2}) {
+      host.start(2, launch, 0, 20s);
+      host.folders.back().parent = launch == 1 ? "7" : second_parent;
+      script.wait(between_ranks);
+      host.start(2, launch, 1, 20s);
+      script.wait(800ms);
+    }
+    script.wait(10s);
+    EXPECT_EQ(script.traces().size(), traces) << second_parent << " " << between_ranks.count();
+  }
+}
+
+TEST(Coordinator, KeepsAWrappersToolOutOfTheLaunchThatFollowsIt) {
+  spdlog::set_level(spdlog::level::off);
+  Script script(0);
+  script.wait(3s);
+  script.hosts[0].start(2, 1, 0, 50ms);
+  script.wait(200ms);
+  for (const uint32_t rank : {1, 0}) {
+    script.hosts[rank].start(2, 2, rank, 20s);
+    script.hosts[rank].folders.back().is_of_world = true;
+    script.wait(10ms);
+  }
+  script.wait(10s);
+  EXPECT_EQ(script.traces(), (std::map<uint32_t, std::multiset<uint32_t>>{{1, {1}}, {2, {2, 2}}}));
+}
+
+TEST(Coordinator, TellsHostsOfOneNameApart) {
+  spdlog::set_level(spdlog::level::off);
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    Script script(seed);
+    for (BareHost& host : script.hosts) host.called = "node";
+    script.launch(kHosts, 0, 0s, 30s);
+    script.wait(5s);
+    script.coordinator->crash(10ms);
+    script.hosts[seed % kHosts].machine->crash(10ms);
+    script.wait(10s);
+    std::set<std::string> names;
+    for (const BareHost& host : script.hosts) names.insert(host.memory.host());
+    EXPECT_EQ(names.size(), kHosts);
+    EXPECT_EQ(script.traces(), (std::map<uint32_t, std::multiset<uint32_t>>{{1, {1, 1, 1, 1}}}));
   }
 }
 

@@ -64,7 +64,8 @@ constexpr int kLauncherStops = SIGQUIT;
                                          : "the tracer could not start at first: " + last_failure);
   const auto log = platform.writer().log_for(options.logs / fmt::format("host-{}.log", name));
   dup2(open(log.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC), STDERR_FILENO);
-  HostNode node(loop, platform, {name, loop.listening_address(), options.coordinator},
+  HostNode node(loop, platform,
+                {name, loop.listening_address(), options.coordinator, rings.machine()},
                 launched_count(), memory);
 
   std::optional<Process> new_guard;

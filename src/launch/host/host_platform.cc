@@ -69,6 +69,7 @@ wire::Memory HostPlatform::recall(const RingFolder& rings) {
 
 // If the rings have left no room for it, a restarted supervisor joins as a new host.
 void HostPlatform::remember(const wire::Memory& memory) {
+  host_ = memory.host();
   for (const wire::Launch& launch : memory.launches()) {
     if (released_.contains(launch.number())) continue;
     for (const net::Address& address : addresses_of(launch))
@@ -168,6 +169,7 @@ void HostPlatform::add_ring(RingSet& set, std::unique_ptr<Ring> ring) const {
     seen.set_name(launch_name(set.folder));
     seen.set_began_ns(seen.grew_ns());
   }
+  read_signs(set.folder, seen);
   seen.set_ranks(status.ranks);
   seen.set_rings(seen.rings() + 1);
   set.running.push_back({std::move(ring), opened_at});

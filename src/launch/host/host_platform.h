@@ -88,7 +88,7 @@ class HostPlatform final : public Platform, private net::Node {
   net::EventLoop& loop_;
   net::Node* node_ = nullptr;
   std::function<void()> chores_;
-  const std::string host_;
+  std::string host_;
   const MemoryFile secret_;
   RingFolder* const rings_;
   FolderWriter writer_;

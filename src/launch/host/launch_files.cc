@@ -65,6 +65,15 @@ std::vector<fs::path> with_notes(const fs::path& folder, const std::set<std::str
 
 }  // namespace
 
+void read_signs(const fs::path& folder, wire::RingSet& set) {
+  std::error_code absent;
+  const auto text_of = [&](const char* link) {
+    return fs::read_symlink(folder / link, absent).string();
+  };
+  set.set_is_of_world(!text_of(kWorldName).empty());
+  set.set_parent(text_of(kOtherParentsName).empty() ? text_of(kParentName) : "");
+}
+
 void gather_path_files(const fs::path& first, const fs::path& folder) {
   std::error_code is_there;
   for (const fs::path& file : with_notes(first, own_path_files(first, folder)))

@@ -4,9 +4,14 @@
 
 #include <filesystem>
 
+#include "launch/launch.pb.h"
+
 namespace laggard::launch {
 
-// Links them into the launch's own folder, where no agent has done so.
+// What its processes have left there for the coordinator.
+void read_signs(const std::filesystem::path& folder, wire::RingSet& set);
+
+// Links the path files into the launch's own folder, where no agent has done so.
 void gather_path_files(const std::filesystem::path& first, const std::filesystem::path& folder);
 
 // Frees the memory of its rings and path files.

@@ -6,9 +6,11 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <fstream>
 #include <random>
 #include <regex>
 
+#include "format/record.h"
 #include "model/error.h"
 #include "recorder/library/descriptor.h"
 #include "recorder/ring.h"
@@ -94,6 +96,14 @@ void RingFolder::check(const fs::path& path) {
 bool RingFolder::is_unheld(const fs::path& path) {
   const Descriptor folder(open_folder(path));
   return folder.is_open() && flock(folder.get(), LOCK_EX | LOCK_NB) == 0;
+}
+
+uint64_t RingFolder::machine() const {
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  struct stat status = {};
+  fstat(lock_, &status);
+  return format::checksum(fmt::format("{} {}", boot, status.st_dev));
 }
 
 bool RingFolder::is_gone() const {

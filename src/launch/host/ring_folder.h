@@ -28,6 +28,8 @@ class RingFolder {
   static bool is_unheld(const std::filesystem::path& path);
 
   const std::filesystem::path& path() const { return path_; }
+  // The same for just those hosts that share this memory.
+  uint64_t machine() const;
   // Whether the process that held it before has removed it.
   bool is_gone() const;
   // The job is over, so it goes, unless it was left behind. Nothing else removes it.

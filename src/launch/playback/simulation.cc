@@ -84,6 +84,12 @@ void check_shared_memory(uint64_t ring_bytes, uint32_t ranks) {
       ranks, needed / 1'000'000, kSharedMemory, free / 1'000'000);
 }
 
+// Its rows can be made again, so it goes however the simulation ends.
+struct ScratchRings : RingFolder {
+  using RingFolder::RingFolder;
+  ~ScratchRings() { finish(); }
+};
+
 class Simulation {
  public:
   Simulation(const Source& source, const SimulationOptions& options)
@@ -96,7 +102,7 @@ class Simulation {
       const fs::path& path = own_rings_.emplace(RingFolder::fresh_path()).path();
       sweeper_.emplace(Process::fork_detached([&] {
         block_all_signals();
-        const RingFolder swept(path);  // Waits until this process is gone, even if it is killed.
+        const ScratchRings swept(path);  // Waits until this process is gone, even if it is killed.
       }));
     }
     if (!own_rings_ && !options.wait_for_end) return;
@@ -295,7 +301,7 @@ class Simulation {
   query::Hosts agents_;  // Named like hosts, which they are unless they stand in for them.
   uint64_t ring_bytes_;
   SignalCatcher signals_;
-  std::optional<RingFolder> own_rings_;
+  std::optional<ScratchRings> own_rings_;
   std::optional<Process> sweeper_;
   std::optional<Recording> recording_;
   std::optional<Producers> producers_;

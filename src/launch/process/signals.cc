@@ -80,6 +80,13 @@ int queue_all_signals() {
   return signalfd(-1, &all, SFD_NONBLOCK | SFD_CLOEXEC);
 }
 
+void with_usual_signals(const std::function<void()>& wait) {
+  sigset_t all;
+  pthread_sigmask(SIG_SETMASK, mask_before ? &*mask_before : nullptr, &all);
+  wait();
+  pthread_sigmask(SIG_SETMASK, &all, nullptr);
+}
+
 void suffer_pending(int number) {
   const struct sigaction usual = {};
   struct sigaction own = {};

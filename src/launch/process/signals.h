@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <csignal>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -33,6 +34,8 @@ bool sleep_until_news(std::optional<std::chrono::nanoseconds> patience = {},
 
 // Makes every signal wait, and returns a signalfd(2) that has them.
 int queue_all_signals();
+// During `wait`, signals act on this thread as they did before that.
+void with_usual_signals(const std::function<void()>& wait);
 // Lets one that waits have its default effect.
 void suffer_pending(int number);
 

@@ -47,7 +47,22 @@ void Coordinator::on_message(const net::Address& from, net::Service service,
   }
 }
 
+// Places, rings and kept rows all go by a host's name, so the first to come keeps it.
+bool Coordinator::rename_namesake(const net::Address& from, const wire::Hello& hello) {
+  const auto holder = hosts_.find(hello.host());
+  if (holder == hosts_.end() || holder->second.reply_to.empty() ||
+      holder->second.hello.machine() == hello.machine()) {
+    return false;
+  }
+  wire::Message message;
+  message.mutable_welcome()->set_new_name(
+      fmt::format("{}-{:06x}", hello.host(), hello.machine() % 0x1000000));
+  post(io_, from, message);
+  return true;
+}
+
 void Coordinator::take_hello(const net::Address& from, wire::Hello hello) {
+  if (rename_namesake(from, hello)) return;
   const auto [entry, is_new] = hosts_.try_emplace(hello.host());
   auto& [name, host] = *entry;
   if (is_new) joined_at_ = io_.now();
@@ -156,7 +171,7 @@ void Coordinator::on_tick() {
   if (terminated_at_ && io_.now() - *terminated_at_ >= kGraceAfterSigterm) on_application_end();
   if (has_news_) {
     has_news_ = !place_strays();
-    find_mixed_launches();
+    has_news_ |= !find_mixed_launches();
   }
   assign_those_due();
   for (uint32_t number = 1; number <= launches_.size(); ++number) tend(number);

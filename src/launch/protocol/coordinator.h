@@ -98,7 +98,10 @@ class Coordinator final : public net::Node {
     net::Time began_at = net::Time::max();
     net::Time grew_at = net::Time::min();
     net::Time alive_at = net::Time::min();
+    std::string parent;  // With its host, if they all have the same.
   };
+
+  enum class Verdict { kApart, kMixed, kUnknown };
 
   // The host of each role.
   struct Placement {
@@ -106,6 +109,7 @@ class Coordinator final : public net::Node {
     std::vector<std::string> aggregators;
   };
 
+  bool rename_namesake(const net::Address& from, const wire::Hello& hello);
   void take_hello(const net::Address& from, wire::Hello hello);
   void welcome(const std::string& name, bool wants_hello = false);
   net::Address parent_of(const std::string& name);
@@ -137,7 +141,8 @@ class Coordinator final : public net::Node {
   bool place_strays();  // Returns whether none is left.
   uint32_t owner_for(const Stray& stray);
   bool is_named(const wire::RingSet& set) const;
-  void find_mixed_launches();
+  Verdict judge(const Launch& first, const Launch& second) const;
+  bool find_mixed_launches();  // Returns whether it is sure of all.
   bool runs(const Launch& launch) const;
   Span span_of(const Launch& launch) const;
   void refuse(uint32_t number);

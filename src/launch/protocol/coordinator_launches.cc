@@ -17,6 +17,7 @@ void Coordinator::count_rings(const std::string& name, uint32_t index) {
   member.set_host(name);
   member.set_ring_set(index);
   if (rings <= member.rings()) return;
+  if (host.hello.ring_sets(index).is_of_world()) launch.set.set_is_of_world(true);
   launch.set.set_rings(launch.set.rings() + rings - member.rings());
   launch.grew_at = io_.now();
   member.set_rings(rings);
@@ -75,6 +76,8 @@ uint32_t Coordinator::owner_for(const Stray& stray) {
         launch.set.rings() >= set.ranks() || launch.members.contains(stray.host)) {
       continue;
     }
+    // All of an MPI's processes are alive when one begins, so those were a wrapper's tools.
+    if (set.is_of_world() && !launch.set.is_of_world() && !runs(launch)) continue;
     if (is_named(set) || runs(launch)) return index + 1;
     const Span span = span_of(launch);
     if (stray.began_at <= std::max(span.alive_at, span.grew_at + kRingsAppear)) return index + 1;
@@ -103,6 +106,8 @@ Coordinator::Span Coordinator::span_of(const Launch& launch) const {
     const Host& host = hosts_.at(name);
     if (std::cmp_greater_equal(member.ring_set(), host.hello.ring_sets_size())) continue;
     const wire::RingSet& set = host.hello.ring_sets(member.ring_set());
+    if (launch.members.size() == 1 && !set.parent().empty())
+      span.parent = name + ' ' + set.parent();
     span.began_at = std::min(span.began_at, host.ours(set.began_ns()));
     span.grew_at = std::max(span.grew_at, host.ours(set.grew_ns()));
     span.alive_at = std::max(span.alive_at, host.ours(set.alive_ns()));
@@ -110,31 +115,50 @@ Coordinator::Span Coordinator::span_of(const Launch& launch) const {
   return span;
 }
 
+// For two nameless launches whose starts overlap. Each must have a single parent. If that is one
+// and the same, they are what it started in two bursts, well apart.
+Coordinator::Verdict Coordinator::judge(const Launch& first, const Launch& second) const {
+  constexpr int kBurstsApart = 4;
+  const Span one = span_of(first), other = span_of(second);
+  if (one.parent.empty() || other.parent.empty()) return Verdict::kMixed;
+  if (one.parent != other.parent) return Verdict::kApart;
+  const net::Time longer = std::max(one.grew_at - one.began_at, other.grew_at - other.began_at);
+  if (first.set.rings() < first.set.ranks() || other.began_at - one.grew_at < kBurstsApart * longer)
+    return Verdict::kMixed;
+  if (second.set.rings() == second.set.ranks()) return Verdict::kApart;
+  return io_.now() - second.grew_at < kRingsAppear ? Verdict::kUnknown : Verdict::kMixed;
+}
+
 // A process that lands in the wrong launch is one too many there, or else takes another's place. It
 // then starts beside the others of its own launch, so the two launches' starts overlap.
-void Coordinator::find_mixed_launches() {
+bool Coordinator::find_mixed_launches() {
   const auto doubt = [&](uint32_t number) {
     Launch& launch = launches_[number - 1];
     if (!std::exchange(launch.may_be_mixed, true) && launch.supervisor) refuse(number);
   };
   const net::Time leeway = hosts_.size() > 1 ? kClocksAgree : net::Time::zero();
-  // Of each name and size, the launch whose start ends last, and when.
-  std::map<std::pair<std::string, uint32_t>, std::pair<net::Time, uint32_t>> starting;
+  bool is_sure = true;
+  // Of each name and size, the launches whose starts are not over, and when they will be.
+  std::map<std::pair<std::string, uint32_t>, std::map<uint32_t, net::Time>> starting;
   for (uint32_t number = 1; number <= launches_.size(); ++number) {
     const wire::RingSet& set = launches_[number - 1].set;
     if (set.rings() > set.ranks()) doubt(number);
     if (is_named(set) || set.ranks() == 1) continue;
     const Span span = span_of(launches_[number - 1]);
     if (span.began_at == net::Time::max()) continue;
-    const net::Time last = std::min(span.grew_at + kLateRingsAppear, span.alive_at);
-    const auto [entry, is_new] = starting.try_emplace({set.name(), set.ranks()}, last, number);
-    const auto [until, earlier] = entry->second;
-    if (!is_new && span.began_at + leeway < until) {
+    std::map<uint32_t, net::Time>& others = starting[{set.name(), set.ranks()}];
+    std::erase_if(others,
+                  [&](const auto& other) { return span.began_at + leeway >= other.second; });
+    for (const auto& [earlier, until] : others) {
+      const Verdict verdict = judge(launches_[earlier - 1], launches_[number - 1]);
+      is_sure &= verdict != Verdict::kUnknown;
+      if (verdict != Verdict::kMixed) continue;
       doubt(earlier);
       doubt(number);
     }
-    entry->second = std::max(entry->second, {last, number});
+    others[number] = std::min(span.grew_at + kLateRingsAppear, span.alive_at);
   }
+  return is_sure;
 }
 
 // An outcome sends the launch's roles home, and nobody writes its trace.

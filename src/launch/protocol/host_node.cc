@@ -19,6 +19,7 @@ HostNode::HostNode(net::Io& io, Platform& platform, Identity self, uint32_t laun
       owners_(memory.owners().begin(), memory.owners().end()),
       first_(memory.first()),
       welcomed_at_(io.now()) {
+  if (!memory.host().empty()) self_.host = memory.host();
   for (const wire::Launch& launch : memory.launches()) join(launch);
   remember();
 }
@@ -37,6 +38,11 @@ void HostNode::on_message(const net::Address& from, net::Service service, std::s
 }
 
 void HostNode::take_welcome(const wire::Welcome& welcome) {
+  if (!welcome.new_name().empty()) {
+    self_.host = welcome.new_name();
+    remembered_.clear();
+    return on_tick();
+  }
   welcomed_at_ = io_.now();
   hello_interval_ = hello_interval(welcome.hosts());
   hello_is_answered_ |= welcome.clock_ns() == hello_at_.count();
@@ -142,6 +148,7 @@ void HostNode::say_hello(const std::vector<wire::RingSet>& rings, bool is_calm) 
   wire::Hello& hello = *message.mutable_hello();
   hello.set_supervisor(self_.address);
   hello.set_host(self_.host);
+  hello.set_machine(self_.machine);
   hello.set_launched(launched_);
   hello.mutable_offers()->Assign(offers_.begin(), offers_.end());
   for (const wire::RingSet& set : rings) (*hello.add_ring_sets() = set).clear_alive_ns();
@@ -179,6 +186,7 @@ void HostNode::remember() {
   if (std::exchange(remembered_, state) == state) return;
   wire::Memory memory;
   memory.set_supervisor(self_.address);
+  memory.set_host(self_.host);
   *memory.mutable_first() = first_;
   memory.mutable_owners()->Assign(owners_.begin(), owners_.end());
   for (const auto& [number, supervisor] : supervisors_) {

@@ -40,7 +40,7 @@ class HostNode final : public net::Node {
 
   net::Io& io_;
   Platform& platform_;
-  const Identity self_;
+  Identity self_;
   const uint32_t launched_;
   std::map<uint32_t, Supervisor> supervisors_;  // By launch.
   std::vector<uint32_t> owners_;                // The launch of each ring set, or zero.

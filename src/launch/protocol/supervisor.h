@@ -22,6 +22,7 @@ struct Identity {
   std::string host;
   net::Address address;
   net::Address coordinator;
+  uint64_t machine = 0;
 
   bool coordinates() const { return address == coordinator; }
 };

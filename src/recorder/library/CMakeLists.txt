@@ -6,6 +6,7 @@ laggard_in_application(laggard_shared EXPORTS exports.map)
 # A program may load a copy of its own beside the preloaded one, and each must call only itself.
 target_link_options(laggard_shared PRIVATE LINKER:-Bsymbolic-functions)
 laggard_compile_as_recorder(laggard_static)
+target_compile_definitions(laggard_static PRIVATE LAGGARD_STATIC)
 # Before glibc 2.34 it is a library of its own.
 target_link_libraries(laggard_static PRIVATE pthread)
 add_library(Laggard::laggard ALIAS laggard_shared)

@@ -15,6 +15,10 @@
 extern "C" [[gnu::visibility("default")]] int __register_atfork(void (*)(), void (*)(), void (*)(),
                                                                 void*);
 
+// Stands for the program or the library that holds this code.
+// NOLINTNEXTLINE(bugprone-reserved-identifier, readability-identifier-naming)
+extern "C" [[gnu::visibility("hidden")]] void* __dso_handle;
+
 // A static program would not get them by a weak reference.
 #ifdef LAGGARD_ANY_C_LIBRARY
 #pragma weak on_exit
@@ -29,8 +33,9 @@ inline bool has_glibc() {
   return address != nullptr;
 }
 
+// Until this code is unloaded.
 inline void in_forked_children(void (*handler)()) {
-  __register_atfork(nullptr, nullptr, handler, nullptr);
+  __register_atfork(nullptr, nullptr, handler, &__dso_handle);
 }
 
 // `stat` is a symbol only since glibc 2.33. An empty path stands for the descriptor itself.

@@ -30,6 +30,12 @@ inline constexpr uint64_t kMaxRingBytes = uint64_t{1} << 30;
 inline constexpr char kIndexName[] = "index";
 // A symbolic link whose text, "RANKS-NAME", tells the folder's launch from others of the same job.
 inline constexpr char kLaunchName[] = "launch";
+// Further links. One is there if a process of the folder had started MPI before it began to record.
+inline constexpr char kWorldName[] = "world";
+// If the launch has no name, one has the number of its first process's parent, and the other is
+// there if some process has another.
+inline constexpr char kParentName[] = "parent";
+inline constexpr char kOtherParentsName[] = "other-parents";
 inline constexpr uint32_t kMaxLaunches = 10'000;
 
 // The first entry fixes `ranks` for the folder. Entries that differ are from another launch.

@@ -12,6 +12,9 @@
 namespace laggard {
 namespace {
 
+// A program that is given no step soon goes over to the clock.
+constexpr uint32_t kSecondsWithoutSteps = 3;
+
 struct Launcher {
   const char* rank;
   const char* size;
@@ -150,6 +153,14 @@ bool in_range(const Options& options) {
 
 }  // namespace
 
+constinit ToolsWord tools_word;
+
+int launched_size() {
+  int32_t rank = 0;
+  int32_t size = 0;
+  return read_rank_and_size(rank, size) ? size : 0;
+}
+
 bool copy_name(std::string_view name, char (&place)[RingState::kNameBytes]) {
   if (name.size() >= sizeof place) return false;
   std::fill(std::ranges::copy(name, place).out, std::end(place), '\0');
@@ -174,6 +185,7 @@ bool avoids_cycle_counter() {
 int complete_options(const laggard_options& given, Options& options) {
   options.folder = given.folder != nullptr ? given.folder : variable("LAGGARD_RINGS");
   if (options.folder == nullptr) return LAGGARD_OFF;
+  if (tools_word.expects_no_steps) options.first_step_seconds = kSecondsWithoutSteps;
   if (!read_settings(options)) return LAGGARD_INVALID;
 
   options.rank = given.rank;

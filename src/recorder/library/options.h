@@ -38,6 +38,16 @@ struct Options {
 // False, with `place` unchanged, if the name is too long.
 bool copy_name(std::string_view name, char (&place)[RingState::kNameBytes]);
 
+// What a tool has said before set-up.
+struct ToolsWord {
+  bool expects_no_steps = false;
+  bool is_in_world = false;
+};
+extern constinit ToolsWord tools_word;
+
+// By the launcher's variables. One without any, and zero if they do not say.
+int launched_size();
+
 // Both return a result from laggard.h.
 int choose_setting(const char* name, const char* value);
 int complete_options(const laggard_options& given, Options& options);

@@ -124,10 +124,41 @@ LAGGARD_PUBLISHES void PieceWriter::mend_start() {
   start_.drift_ns = copy.drift_ns;
 }
 
+LAGGARD_PUBLISHES int64_t PieceWriter::timed_until() const {
+  return sum_of(std::array{sum_of({ticks_, regions_.size()}), ticks_[no_region_], start_.ticks});
+}
+
 LAGGARD_PUBLISHES bool PieceWriter::is_intact() const {
-  const auto timed =
-      std::array{sum_of({ticks_, regions_.size()}), ticks_[no_region_], start_.ticks};
-  return sum_of(timed) == open_.last_ticks && sum_of({ns_, regions_.size()}) == open_.added_ns;
+  return timed_until() == open_.last_ticks && sum_of({ns_, regions_.size()}) == open_.added_ns;
+}
+
+// A region has had its time, and the total has not. Anything else is a stray write.
+void PieceWriter::complete_booking() {
+  if (const int64_t until = timed_until(); until > open_.last_ticks && until <= clock_.ticks())
+    open_.last_ticks = until;
+  if (std::exchange(open_.is_adding, 0) != 0) open_.added_ns = sum_of({ns_, regions_.size()});
+}
+
+bool PieceWriter::complete_last_call(uint16_t region) {
+  const Stage stage = underway_.stage.exchange(Stage::kNone);
+  if (stage != Stage::kAppending && stage != Stage::kAppended) {
+    complete_booking();
+    return false;
+  }
+  ring_.mend();
+  const bool ends_step = underway_.ends_step;
+  if (stage == Stage::kAppended || ring_.head() != underway_.head) {
+    if (ends_step && ring_.steps() == underway_.steps) ring_.count_step();
+    begins_step_ = ends_step;
+    start_piece(underway_.end_ns + start_.drift_ns, clock_.unix_ns(), clock_.read_both());
+    return ends_step;
+  }
+  // The sum tells how many regions' ticks have been converted.
+  for (size_t next = 0; next < regions_.size() && sum_of({ns_, regions_.size()}) != open_.added_ns;
+       ++next)
+    ns_[next] -= underway_.rate.to_ns(ticks_[next]);
+  if (ends_step) end_step(region, Lack::kNone);
+  return ends_step;
 }
 
 LAGGARD_PUBLISHES void PieceWriter::convert_ticks(TickRate rate) {
@@ -158,6 +189,12 @@ LAGGARD_PUBLISHES void PieceWriter::publish(Reason reason, Still still, Lack lac
   piece.begins_step = begins_step_;
   piece.ends_step = ends_step && !merged;
 
+  underway_.ends_step = ends_step;
+  underway_.head = ring_.head();
+  underway_.steps = ring_.steps();
+  underway_.end_ns = end_ns;
+  underway_.rate = rate;
+  reach(Stage::kAppending);
   const bool for_tick = reason == Reason::kTick;
   if (ring_.is_wanted()) {
     if (piece.lack == Lack::kNone) {
@@ -167,12 +204,14 @@ LAGGARD_PUBLISHES void PieceWriter::publish(Reason reason, Still still, Lack lac
     if (piece.lack != Lack::kNone) (void)ring_.append(piece, {}, for_tick);
     state_.level_heads[start_.tick_level].store(ring_.head(), std::memory_order_relaxed);
   }
+  reach(Stage::kAppended);
   if (ends_step) ring_.count_step();
   const bool was_in_haste = start_.in_haste != 0;
   note_pace(reason, piece.end_ns);
   if (merged && (was_in_haste || start_.in_haste != 0)) start_.hasty_head = ring_.head();
   begins_step_ = ends_step;
   start_piece(piece.end_ns + take_drift(), piece.end_unix_ns, now);
+  reach(Stage::kNone);
 }
 
 // Between two pieces, since the agent may already have read the open one.

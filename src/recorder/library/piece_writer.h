@@ -42,6 +42,13 @@ class PieceWriter {
   // These two first charge `region`.
   void end_step(uint16_t region, Lack lack);
   void finish(uint16_t region, bool ends_step);
+  // Before the finish, which a signal's handler may bring in the middle of any call. Returns
+  // whether that call has now ended a step.
+  bool complete_last_call(uint16_t region);
+  // May be asked on another thread.
+  bool is_publishing() const {
+    return underway_.stage.load(std::memory_order_acquire) != Stage::kNone;
+  }
   // Makes a whole step of `ns`, unless a value is out of range. The open piece must be empty.
   [[nodiscard]] bool hand_in(std::span<const int64_t> ns);
 
@@ -52,10 +59,27 @@ class PieceWriter {
     int64_t ticks;
   };
   enum class Reason : uint8_t { kTick, kStep, kLastStep, kFinish };
+  enum class Stage : uint8_t { kNone, kAppending, kAppended };
+
+  // What complete_last_call() needs of a publication.
+  struct Underway {
+    std::atomic<Stage> stage = Stage::kNone;
+    bool ends_step = false;
+    uint64_t head = 0;
+    uint64_t steps = 0;
+    int64_t end_ns = 0;
+    TickRate rate;
+  };
+
+  void reach(Stage stage) {
+    underway_.stage.store(stage, std::memory_order_release);
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+  }
 
   int64_t book(uint16_t region, int64_t now_ticks) {
     const int64_t ticks = now_ticks - open_.last_ticks;
     ticks_[region] += ticks;
+    std::atomic_signal_fence(std::memory_order_seq_cst);
     open_.last_ticks = now_ticks;
     return ticks;
   }
@@ -68,7 +92,9 @@ class PieceWriter {
   void publish(Reason reason, Still still, Lack lack);
   int64_t take_drift();
   void mend_start();
+  int64_t timed_until() const;
   bool is_intact() const;
+  void complete_booking();
   void convert_ticks(TickRate rate);
   bool is_too_fast(int64_t step_ns) const;
   void note_pace(Reason reason, int64_t end_ns);
@@ -94,6 +120,7 @@ class PieceWriter {
   uint64_t fast_steps_ = 0;  // In a row.
   uint32_t unbalanced_ = 0;
   bool begins_step_ = true;
+  Underway underway_;
 };
 
 }  // namespace laggard

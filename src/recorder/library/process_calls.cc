@@ -10,6 +10,7 @@
 #include "laggard/laggard.h"
 #include "laggard/tool.h"
 #include "recorder/library/c_library.h"
+#include "recorder/library/life_cycle.h"
 #include "recorder/library/ring_file.h"
 #include "recorder/library/warm_up.h"
 
@@ -23,8 +24,13 @@ struct Note {
 };
 [[gnu::section(".note.laggard"), gnu::used, gnu::aligned(4)]] constexpr Note kNote;
 
-// Set on the recording thread alone, so that one load settles whether a call counts.
-[[gnu::tls_model("initial-exec")]] constinit thread_local Recorder* recording = nullptr;
+// Set on the recording thread alone, so that one load settles whether a call counts. A thread that
+// calls exit may clear it.
+[[gnu::tls_model("initial-exec")]] constinit thread_local std::atomic<Recorder*> threads_recorder =
+    nullptr;
+std::atomic<std::atomic<Recorder*>*> recording_threads = nullptr;  // That one's.
+
+Recorder* own_recorder() { return threads_recorder.load(std::memory_order_relaxed); }
 
 // Regions that are named before set-up keep their numbers after it.
 RegionEntry early_entries[kMaxRegions];
@@ -58,15 +64,36 @@ struct ChangeLock {
   ~ChangeLock() { pthread_mutex_unlock(&changes); }
 };
 
+// The thread that held the lock is not in the child.
 void leave_recording_to_parent() {
-  recording = nullptr;
+  changes = PTHREAD_MUTEX_INITIALIZER;
+  if (regions == &early_regions) return;
+  threads_recorder = nullptr;
+  recording_threads = nullptr;
   regions = nullptr;
   stage = Stage::kOver;
 }
 
-// After any other status the agent reports that the process died.
-void finish_if_successful(int status, void* /*unused*/) {
-  if (status == 0) laggard_finish();
+[[gnu::constructor]] void watch_forks() {
+  if (has_glibc()) in_forked_children(leave_recording_to_parent);
+}
+
+// A process prints one line at most.
+bool may_speak() {
+  static constinit std::atomic<bool> has_spoken = false;
+  return !has_spoken.exchange(true);
+}
+
+// On any thread. The ring stays mapped, because others may be looking up names in it.
+void finish() {
+  std::atomic<Recorder*>* const threads = recording_threads.exchange(nullptr);
+  if (threads == nullptr) return;
+  Recorder* const recorder = threads->exchange(nullptr);
+  stage = Stage::kOver;
+  if (threads != &threads_recorder) recorder->await_last_call();
+  recorder->finish();
+  if (const char* text = complaint; text != nullptr && may_speak())
+    std::fprintf(stderr, "laggard: %s\n", text);
 }
 
 void report_failure(int result) {
@@ -82,21 +109,22 @@ int start(const laggard_options& options) {
   const int result =
       open_recorder(options, /*is_handle=*/false, room_for_tool, early_used_bytes, &recorder);
   if (result != LAGGARD_OK) {
-    if (result != LAGGARD_OFF) report_failure(result);
-    stage = Stage::kOver;
+    if (result != LAGGARD_OFF && may_speak()) report_failure(result);
+    if (result != LAGGARD_INVALID) stage = Stage::kOver;
     return result;
   }
   recorder->regions().copy_from(early_regions);
   regions = &recorder->regions();
-  recording = recorder;
+  threads_recorder = recorder;
+  recording_threads = &threads_recorder;
   stage = Stage::kRecording;
-  in_forked_children(leave_recording_to_parent);
-  on_exit(finish_if_successful, nullptr);
+  finish_at_ends(finish);
   return LAGGARD_OK;
 }
 
 // Losing an end of step would shift all later ones, so that is worth a message.
 Recorder* recording_for_step() {
+  Recorder* const recording = own_recorder();
   if (recording == nullptr && stage == Stage::kRecording) {
     complain("ignored an end of step on another thread than the one that called laggard_init");
   }
@@ -107,7 +135,7 @@ Recorder* recording_for_step() {
 }  // namespace
 }  // namespace laggard
 
-using laggard::recording;
+using laggard::own_recorder;
 
 int laggard_init(int rank, int size) {
   laggard_options options{};
@@ -126,15 +154,22 @@ int laggard_init_with(const laggard_options* options) {
 
 int laggard_set(const char* name, const char* value) {
   using namespace laggard;
+  Recorder* const recording = own_recorder();
   if (recording != nullptr) return recording->set(name, value);
   if (stage != Stage::kBefore) return LAGGARD_OFF;
   const ChangeLock lock;
   return choose_setting(name, value);
 }
 
-int laggard_rank(void) { return recording != nullptr ? recording->rank() : LAGGARD_OFF; }
+int laggard_rank(void) {
+  auto* const recording = own_recorder();
+  return recording != nullptr ? recording->rank() : LAGGARD_OFF;
+}
 
-int laggard_size(void) { return recording != nullptr ? recording->size() : LAGGARD_OFF; }
+int laggard_size(void) {
+  auto* const recording = own_recorder();
+  return recording != nullptr ? recording->size() : LAGGARD_OFF;
+}
 
 int laggard_region(const char* name, int kind) {
   using namespace laggard;
@@ -152,22 +187,27 @@ int laggard_region(const char* name, int kind) {
 }
 
 LAGGARD_PUBLISHES void laggard_begin(int region) {
+  auto* const recording = own_recorder();
   if (recording != nullptr) recording->begin(region, /*lasting=*/false);
 }
 
 void laggard_begin_lasting(int region) {
+  auto* const recording = own_recorder();
   if (recording != nullptr) recording->begin(region, /*lasting=*/true);
 }
 
 LAGGARD_PUBLISHES void laggard_end(int region) {
+  auto* const recording = own_recorder();
   if (recording != nullptr) recording->end(region);
 }
 
 void laggard_outside(int region) {
+  auto* const recording = own_recorder();
   if (recording != nullptr) recording->set_outside(region);
 }
 
 int laggard_add(int region, int64_t ns) {
+  auto* const recording = own_recorder();
   if (recording == nullptr) return LAGGARD_OFF;
   const int result = recording->add(region, ns);
   if (result != LAGGARD_OK) {
@@ -177,6 +217,7 @@ int laggard_add(int region, int64_t ns) {
 }
 
 void laggard_label(int64_t label) {
+  auto* const recording = own_recorder();
   if (recording != nullptr) recording->set_label(label);
 }
 
@@ -188,35 +229,34 @@ void laggard_step_within(void) {
   if (laggard::Recorder* recorder = laggard::recording_for_step()) recorder->step(/*within=*/true);
 }
 
-// The ring stays mapped, because other threads may be looking up names in it.
 void laggard_finish(void) {
-  using namespace laggard;
-  if (recording == nullptr) return;
-  recording->finish();
-  recording = nullptr;
-  stage = Stage::kOver;
-  if (const char* text = complaint) std::fprintf(stderr, "laggard: %s\n", text);
+  if (own_recorder() != nullptr) laggard::finish();
 }
 
 LAGGARD_PUBLISHES laggard_moment laggard_now(void) {
+  auto* const recording = own_recorder();
   if (recording == nullptr) return {0, LAGGARD_OFF};
   return {recording->ticks(), recording->innermost()};
 }
 
 LAGGARD_PUBLISHES void laggard_switch(int past, int next, int64_t ticks) {
+  auto* const recording = own_recorder();
   if (recording != nullptr) recording->switch_outside(past, next, ticks);
 }
 
 LAGGARD_PUBLISHES void laggard_enter(int region) {
+  auto* const recording = own_recorder();
   if (recording != nullptr && recording->regions().has(region))
     recording->enter(region, /*lasting=*/true);
 }
 
 LAGGARD_PUBLISHES void laggard_leave(int region) {
+  auto* const recording = own_recorder();
   if (recording != nullptr) recording->leave(region);
 }
 
 LAGGARD_PUBLISHES void laggard_hold(int64_t ticks) {
+  auto* const recording = own_recorder();
   if (recording != nullptr) recording->hold(ticks);
 }
 
@@ -224,12 +264,26 @@ void laggard_before_steps(void (*hook)(void)) { laggard::before_step = hook; }
 
 int laggard_counts_cycles(void) {
   using namespace laggard;
+  Recorder* const recording = own_recorder();
   if (recording != nullptr) return recording->clock_source() == ClockSource::kCycleCounter;
   const ChangeLock lock;
   return !avoids_cycle_counter() && host_clock_source() == ClockSource::kCycleCounter;
 }
 
+void laggard_expect_no_steps(void) {
+  const laggard::ChangeLock lock;
+  laggard::tools_word.expects_no_steps = true;
+}
+
+void laggard_join_world(void) {
+  const laggard::ChangeLock lock;
+  laggard::tools_word.is_in_world = true;
+}
+
+int laggard_launched_size(void) { return laggard::launched_size(); }
+
 void laggard_turn_to_clock(void) {
+  auto* const recording = own_recorder();
   if (recording != nullptr) recording->turn_to_clock();
 }
 
@@ -247,6 +301,7 @@ void laggard_make_room(void) {
 
 int laggard_try_region(const char* name, int kind) {
   using namespace laggard;
+  Recorder* const recording = own_recorder();
   if (recording == nullptr) return LAGGARD_OFF;
   if (const int known = recording->regions().find(name); known >= 0) return known;
   if (pthread_mutex_trylock(&changes) != 0) return LAGGARD_FULL;

@@ -215,7 +215,20 @@ int Recorder::step_with(std::span<const int64_t> ns) {
   return LAGGARD_OK;
 }
 
+// Calls take microseconds, and nothing marks the short ones. One that has lost its core for longer
+// is completed by the finish.
+void Recorder::await_last_call() const {
+  constexpr useconds_t kPauseUs = 2000;
+  constexpr int kMostPauses = 100;
+  for (int pauses = 0; pauses == 0 || (pauses < kMostPauses && pieces_.is_publishing()); ++pauses)
+    usleep(kPauseUs);
+}
+
 void Recorder::finish() {
+  if (pieces_.complete_last_call(current())) {
+    summed_steps_ = 0;
+    begin_step();
+  }
   const bool ends_step = fresh_ || summed_steps_ > 0;
   if (ends_step) close_forgotten_regions();
   pieces_.finish(current(), ends_step);

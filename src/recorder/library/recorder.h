@@ -107,6 +107,8 @@ class Recorder {
   int step_with(std::span<const int64_t> ns);
   void skip();
   void finish();
+  // For another thread that is to finish, once this one can begin no further call.
+  void await_last_call() const;
 
   bool has_room() const { return pieces_.ring().has_room(piece_bytes(regions_.size(), true)); }
 

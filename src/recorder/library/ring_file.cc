@@ -76,21 +76,34 @@ int reserve(const Descriptor& file, size_t bytes) {
   return reason == 0 ? LAGGARD_OK : fail(reason);
 }
 
-// A folder belongs to the launch whose process came first.
-int join_launch(const Descriptor& folder, const char* launch) {
-  if (*launch == '\0' || symlinkat(launch, folder.get(), kLaunchName) == 0) return LAGGARD_OK;
+// The first process to come makes the link. LAGGARD_TAKEN if its text is another.
+int agree_on(const Descriptor& folder, const char* link, const char* text) {
+  if (symlinkat(text, folder.get(), link) == 0) return LAGGARD_OK;
   char first[sizeof(Options::launch)] = {};
-  if (errno != EEXIST || readlinkat(folder.get(), kLaunchName, first, sizeof first - 1) < 0) {
+  if (errno != EEXIST || readlinkat(folder.get(), link, first, sizeof first - 1) < 0) {
     return LAGGARD_SYSTEM;
   }
-  return std::strcmp(first, launch) == 0 ? LAGGARD_OK : LAGGARD_TAKEN;
+  return std::strcmp(first, text) == 0 ? LAGGARD_OK : LAGGARD_TAKEN;
 }
 
-// Where the launcher gives no name, only their lives tell a launch's processes from the next one's.
-// One that is started a second after all in the folder, and finds them ended, is of a later launch.
-bool launch_is_over(const Descriptor& folder) {
+bool has_no_name(const Options& options) {
+  const char* const dash = std::strchr(options.launch, '-');
+  return dash != nullptr && dash[1] == '\0';
+}
+
+// By these the coordinator tells launches apart. The first process adopts anyone's orphans.
+void leave_signs(const Descriptor& folder, const Options& options) {
+  if (tools_word.is_in_world) agree_on(folder, kWorldName, "yes");
+  if (!has_no_name(options)) return;
+  char parent[16];
+  std::snprintf(parent, sizeof parent, "%d", getppid());
+  if (getppid() <= 1 || agree_on(folder, kParentName, parent) != LAGGARD_OK)
+    agree_on(folder, kOtherParentsName, "yes");
+}
+
+// Whether it has processes, which have all ended, and began at least so long before this one.
+bool all_have_ended(const Descriptor& folder, int64_t ticks_before) {
   const Descriptor index(openat(folder.get(), kIndexName, O_RDONLY | O_CLOEXEC));
-  const uint64_t second_in_ticks = sysconf(_SC_CLK_TCK);
   bool has_rings = false;
   for (IndexEntry entry{}; read(index.get(), &entry, sizeof entry) == sizeof entry;) {
     const Descriptor ring(
@@ -98,12 +111,23 @@ bool launch_is_over(const Descriptor& folder) {
     RingShape shape{};
     has_rings = true;
     if (read(ring.get(), &shape, sizeof shape) != sizeof shape) continue;  // It has been freed.
-    if (host().process.start_ticks < shape.process.start_ticks + second_in_ticks ||
+    if (static_cast<int64_t>(host().process.start_ticks - shape.process.start_ticks) <
+            ticks_before ||
         !has_ended(shape.process)) {
       return false;
     }
   }
   return has_rings;
+}
+
+// Where the launcher gives no name, only their lives tell a launch's processes from the next one's.
+// One that is started a second after all in the folder, and finds them ended, is of a later launch.
+// Nor is an MPI's process of one launch with a tool that a rank's wrapper has run before it.
+bool launch_is_over(const Descriptor& folder, const Options& options) {
+  char text = 0;
+  return (has_no_name(options) && all_have_ended(folder, sysconf(_SC_CLK_TCK))) ||
+         (tools_word.is_in_world && readlinkat(folder.get(), kWorldName, &text, 1) < 0 &&
+          all_have_ended(folder, INT64_MIN));
 }
 
 // Half of what is free is for all the ranks that the host may have.
@@ -163,13 +187,17 @@ int create_in(const char* folder_path, const Options& options, Recorder** record
   const Descriptor folder(open_folder(folder_path));
   if (!folder.is_open()) return LAGGARD_SYSTEM;
   if (!is_private(folder)) return fail(EPERM);
-  if (const int result = join_launch(folder, options.launch); result != LAGGARD_OK) return result;
-  const char* const dash = std::strchr(options.launch, '-');
-  if (dash != nullptr && dash[1] == '\0' && launch_is_over(folder)) return LAGGARD_TAKEN;
+  const bool tells_launches_apart = options.launch[0] != '\0';
+  if (tells_launches_apart) {  // A folder belongs to the launch whose process came first.
+    if (const int result = agree_on(folder, kLaunchName, options.launch); result != LAGGARD_OK)
+      return result;
+    if (launch_is_over(folder, options)) return LAGGARD_TAKEN;
+  }
 
   const auto name = ring_file_name(options.rank);
   const Descriptor file(openat(folder.get(), name.data(), kFileFlags | O_EXCL, S_IRUSR | S_IWUSR));
   if (!file.is_open()) return errno == EEXIST ? LAGGARD_TAKEN : LAGGARD_SYSTEM;
+  if (tells_launches_apart) leave_signs(folder, options);
   const int result = fill(folder, file, options, recorder);
   if (result != LAGGARD_OK) unlinkat(folder.get(), name.data(), 0);
   return result;

@@ -41,6 +41,11 @@ class RingWriter {
   // does nothing, if a value is negative or past kMaxStepNs.
   [[nodiscard]] bool append(PieceHeader piece, std::span<const int64_t> ns, bool for_tick);
   void count_step() { header_->steps.store(seal_steps(++steps_), std::memory_order_release); }
+  // After either of those two was cut short. A piece counts if the agent can see it.
+  void mend() {
+    head_ = header_->head.load(std::memory_order_relaxed);
+    header_->steps.store(seal_steps(steps_), std::memory_order_release);
+  }
   void finish() { header_->finished.store(RingHeader::kFinished, std::memory_order_release); }
 
  private:

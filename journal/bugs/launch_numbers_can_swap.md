@@ -1,0 +1,14 @@
+# Two launches that begin together can get each other's numbers
+
+**Found by** A reading of the code.
+
+**How it showed** `T.lag` and `T.launch2.lag` may be the other way round if two launches begin on different hosts within
+a message's delay, or the first one's host is silent for 1.5 s. Both traces are whole.
+
+**Cause** Launches are numbered by their starts, on different hosts' clocks.
+
+**Still open** No fix is possible for the first: clocks cannot be compared more closely than a message takes. For the
+second, the later launch would have to wait for a host that may be dead, while its rings fill. A number is part of the
+names of its run and folders, so it cannot be given later.
+
+**Test** `NumbersLaunchesAsTheyBegan` requires the order outside those cases.
