@@ -6,6 +6,7 @@
 
 #include "format/new_file.h"
 #include "model/error.h"
+#include "store/client.h"
 #include "store/proposer.h"
 #include "store/remains.h"
 
@@ -16,6 +17,7 @@ namespace fs = std::filesystem;
 
 // Long enough for the lease of a root that has only just died to run out.
 constexpr net::Time kCloseTimeout = 3 * kLease;
+constexpr int kMostRounds = 20;
 
 Closed describe(const format::RecordHead& last, const std::string& run) {
   const format::Manifest manifest = manifest_of(last, run);
@@ -47,7 +49,16 @@ Closed close_run(const net::Cluster& cluster, const std::string& run) {
   Proposer proposer(loop, cluster.stores, run);
   const auto leads = [&] { return proposer.role() == Proposer::Role::kLeading; };
   proposer.campaign();
-  if (!loop.run_until(proposer, leads, kCloseTimeout)) {
+  // Stores that answer and can write are only slow.
+  const auto wait_for = [&](const std::function<bool()>& is_done) {
+    for (int rounds = 0; !loop.run_until(proposer, is_done, kCloseTimeout); ++rounds) {
+      const Health health = check_health(cluster);
+      if (rounds == kMostRounds || !health.can_save()) return false;
+      if (!leads() && health.run(run).has_root && proposer.epoch() == 0) return false;
+    }
+    return true;
+  };
+  if (!wait_for(leads)) {
     session.find_saved();
     if (!session.reader().led()) throw Error("cannot close run {}: two stores must take it", run);
     throw Error("run {} is still being recorded; stop its aggregators first", run);
@@ -60,7 +71,7 @@ Closed close_run(const net::Cluster& cluster, const std::string& run) {
   end.mutable_end()->set_may_lack_windows(closed.may_lack_windows);
   proposer.append(end.SerializeAsString(), "", true);
   const auto settled = [&] { return !proposer.appending(); };
-  if (!loop.run_until(proposer, settled, kCloseTimeout) || !leads()) {
+  if (!wait_for(settled) || !leads()) {
     throw Error("two stores did not confirm the end of run {}; try again", run);
   }
   return closed;

@@ -84,7 +84,7 @@ format::RecordHead Session::read_last_head(const Mark& saved) {
 void Session::read(uint64_t index, const std::function<void(LogReader&)>& start) {
   for (int round = 0; round < kReadRounds; ++round) {
     start(reader_);
-    wait(kReadTimeout);
+    while (!wait(kReadTimeout) && is_receiving(loop_.now() - kQuorumTimeout)) continue;
     if (reader_.fetcher().result() == Fetcher::Result::kAccepted) return;
     if (reader_.fetcher().result() == Fetcher::Result::kDamaged) {
       throw Error("record {} of run {} is damaged on every store that answers", index, run_);

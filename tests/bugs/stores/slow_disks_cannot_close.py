@@ -1,0 +1,45 @@
+#!/usr/bin/python3
+"""`close` gives up on three sound stores whose disks take 2 s to sync.
+
+Promise: `close` ends a killed run on live stores. A slow disk costs only time.
+Trigger: a job is killed, and then each sync of the stores takes 2 s. With CONTROL=1 they stay fast.
+"""
+
+import os
+import subprocess
+
+from lib_operator import CONTROL, SetUpFailed, Stores, kill_descendants, main, wait_until
+
+DISK = r"""
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int fd) {
+  if (!access("slow", F_OK)) sleep(2);
+  return syscall(SYS_fsync, fd);
+}
+int fdatasync(int) __attribute__((alias("fsync")));
+"""
+
+
+def case(laggard):
+    open("disk.c", "w").write(DISK)
+    if subprocess.run(["cc", "-shared", "-fPIC", "disk.c", "-o", "disk.so"]).returncode:
+        raise SetUpFailed("cc failed")
+    stores = Stores(laggard, start=False)
+    for index in range(3):
+        stores.start(index, env={**os.environ, "LD_PRELOAD": os.path.abspath("disk.so")})
+    wait_until(stores.level, 20, "three serving stores")
+    played = "--ranks", 16, "--block-steps", 8, "--steps", 100000, "--steps-per-second", 40
+    laggard.start("simulate", *played, "--run", "tide", "--cluster", stores.file, log="job.txt")
+    seen = wait_until(lambda: laggard.saved_steps("tide", "--cluster", stores.file), 20, "saved steps")
+    kill_descendants(spare=[process.pid for process in stores.processes.values()])
+    if not CONTROL:
+        open("slow", "w").close()
+    done = stores("close", "tide", "--out", "tide.lag", timeout=200)
+    return (
+        done.returncode == 0 and seen <= laggard.saved_steps("tide.lag"),
+        f"expected the run's trace; came status {done.returncode} {done.stderr.strip()}",
+    )
+
+
+main(case)
