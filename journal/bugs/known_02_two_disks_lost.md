@@ -11,6 +11,7 @@ and nothing said so.
 failed store stop all saving. The loss is no longer silent. A store that sees both peers come back with empty folders
 logs it, and `runs` shows it until that store restarts. Runs that were open are marked on all three stores, so that
 `close` warns and the trace says that windows may be missing. The names of runs that the third store never heard of
-cannot be known, nor the loss if the two come back with old backups.
+cannot be known, nor
+the loss of records that it never heard of, if the two come back with old backups.
 
 **Test** `tests/bugs/stores/known_02_two_disks_lost.py` still fails. `tests/test_stores.py` has the notice.

@@ -66,7 +66,7 @@ void print_tables(const store::Health& found) {
 }
 
 int list(const Flags& flags) {
-  const store::Health found = store::check_health(flags.cluster.cluster(), store::Roots::kChecked);
+  const store::Health found = store::check_health(flags.cluster.cluster(), store::Look::kThorough);
   flags.json ? print_json(found) : print_tables(found);
   if (!found.can_read()) {
     std::fflush(stdout);

@@ -162,7 +162,7 @@ int show(const Flags& flags) {
     if (cluster.aggregators.empty() || cluster.run.empty()) return std::nullopt;
     return tree::RootContact(cluster).ask(tree::RootContact::News::kFresh);
   });
-  const store::Health found = store::check_health(cluster, store::Roots::kChecked);
+  const store::Health found = store::check_health(cluster, store::Look::kThorough);
 
   Status status;
   add_stores(status, found);

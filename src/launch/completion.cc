@@ -88,9 +88,9 @@ class Completer {
       return false;
     }
     result_.on_stores = OnStores::kOpen;
-    result_.hindrance = hindrance_on_stores();
-    if (!result_.hindrance.empty()) return false;
     try {
+      result_.hindrance = hindrance_on_stores();
+      if (!result_.hindrance.empty()) return false;
       rows_.rings > 0 ? save_rows_on_stores() : void(store::close_run(*job_.cluster, job_.run));
       if (!job_.out.empty()) store::save_trace_file(*job_.cluster, job_.run, job_.out);
     } catch (const Error& error) {
@@ -106,11 +106,18 @@ class Completer {
   std::string hindrance_on_stores() const {
     if (remains_->met_namesake()) return "they hold another run of its name";
     if (!remains_->is_vouched_for()) return "two of them do not answer, or lost their disks";
-    if (remains_->furthest().records() == 0 && rows_.released.anything)
-      return "they no longer hold its earlier steps";
+    if (rings_know_more(rows_, last_on_stores())) return "they no longer hold all that they saved";
     if (!rows_.are_of_all_ranks() && (rows_.rings > 0 || job_.makes_do))
       return "the rows of some ranks have not come, and an end there is final";
-    return store::check_health(*job_.cluster).can_save() ? "" : "two of them cannot write";
+    const auto look = job_.makes_do ? store::Look::kQuick : store::Look::kThorough;
+    return store::check_health(*job_.cluster, look).can_save() ? "" : "two of them cannot write";
+  }
+
+  format::Manifest last_on_stores() const {
+    const uint64_t records = remains_->furthest().records();
+    if (records == 0) return {};
+    return store::manifest_of(
+        store::open_live_log(*job_.cluster, job_.run)->heads(records - 1).at(0), job_.run);
   }
 
   RecordingOptions options() const {

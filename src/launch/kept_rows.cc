@@ -174,8 +174,7 @@ KeptRows::KeptRows(const std::vector<fs::path>& rows) {
     for (const IndexEntry& ring : rings_in(host)) {
       seen.insert(ring.rank);
       ranks = std::max(ranks, ring.ranks);
-      const Released freed = released_from(host / ring_file_name(ring.rank).data());
-      released = {released.anything || freed.anything, std::max(released.steps, freed.steps)};
+      released.add(released_from(host / ring_file_name(ring.rank).data()));
     }
     if (std::exchange(rings, seen.size()) < seen.size()) hosts.push_back(host);
   }

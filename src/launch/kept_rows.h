@@ -41,7 +41,7 @@ struct KeptRows {
   Arguments settings;    // The aggregators' flags.
   uint32_t ranks = 0;    // Of the launch.
   size_t rings = 0;      // How many of those have rows here.
-  Released released;     // The most of any ring.
+  Released released;
 };
 
 }  // namespace laggard::launch

@@ -76,8 +76,10 @@ class TraceWriter {
     }
   }
 
+  // One that `close` has made is no trace of the whole job.
   bool is_own(const fs::path& trace) const {
-    return store::is_trace_of(trace, launch_.run(), launch_.identity());
+    return store::is_trace_of(trace, launch_.run(), launch_.identity()) &&
+           query::Trace::open_file(trace).state() != "closed";
   }
 
   // Another host may be quicker, at any moment.

@@ -1,13 +1,17 @@
 #include "launch/ring_copy.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 
+#include <algorithm>
 #include <cstddef>
 #include <cstring>
 
 #include "format/file.h"
 #include "paths/layout.h"
+#include "recorder/library/descriptor.h"
 #include "recorder/library/layout.h"
+#include "recorder/piece_reader.h"
 #include "recorder/process_numbers.h"
 
 namespace laggard::launch {
@@ -102,11 +106,45 @@ void copy_ring_folder_as_ended(const fs::path& from, const fs::path& to) {
   copy_files(from, to, true);
 }
 
-Released released_from(const fs::path& ring) {
-  const std::string header = format::File(ring, O_RDONLY).read(0, sizeof(RingHeader));
-  if (header.size() < sizeof(RingHeader)) return {};
-  const auto steps = field_at<uint64_t>(header, offsetof(RingHeader, released));
-  return {steps > 0 || field_at<uint64_t>(header, offsetof(RingHeader, tail)) > 0, steps};
+void Released::add(const Released& other) {
+  anything |= other.anything;
+  steps = std::max(steps, other.steps);
+  ns = std::max(ns, other.ns);
+}
+
+bool Released::passes(const Schedule& schedule, uint64_t step) const {
+  const Mark mark = schedule.mark_of(step);
+  if (step == 0) return anything;
+  return schedule.by_clock() && mark.ns != 0 ? ns > mark.ns : steps > mark.own_steps;
+}
+
+// The mapping is private, so the file may be read-only.
+Released released_from(const fs::path& path) {
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const size_t bytes = fs::file_size(path);
+  if (bytes < sizeof(RingHeader) + sizeof(RingState)) return {};
+  void* const memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE, file.get(), 0);
+  if (memory == MAP_FAILED) format::fail_to("read", path);
+  const std::shared_ptr<RingHeader> ring(static_cast<RingHeader*>(memory),
+                                         [bytes](RingHeader* mapped) { munmap(mapped, bytes); });
+  Released released{.anything = ring->released > 0 || ring->tail > 0, .steps = ring->released};
+  const RingShape shape = ring->shape;
+  const RingState& state = *part_of<RingState>(ring.get(), sizeof(RingHeader));
+  const bool is_sound = shape.magic == kRingMagic && shape.max_regions <= kMaxProcessRegions &&
+                        shape.pieces_offset >= RingOffsets(shape.max_regions).recorder &&
+                        shape.ring_bytes > 0 && ring_file_bytes(shape) == bytes;
+  if (!is_sound || state.windows == Windows::kSteps || ring->tail == 0) return released;
+  // Ticks free the pieces of steps that were never counted.
+  PieceReader pieces(ring.get(), shape);
+  pieces.refresh();
+  const std::optional<Piece> oldest = pieces.at(pieces.tail());
+  if (oldest && oldest->after_damage) return released;
+  released.ns = (oldest ? oldest->header.begin_ns : pieces.start().ns) + state.base_ns;
+  if (oldest) {
+    const PieceHeader& header = oldest->header;
+    released.steps = std::max(released.steps, header.step + (header.begins_step == 0 ? 1 : 0));
+  }
+  return released;
 }
 
 }  // namespace laggard::launch

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <filesystem>
 
+#include "model/schedule.h"
+
 namespace laggard::launch {
 
 // Copies a ring folder, with holes in the place of the rows that are already saved, and of all that
@@ -15,10 +17,15 @@ void copy_ring_folder(const std::filesystem::path& from, const std::filesystem::
 // that has ended, wherever and in whichever namespace it ran.
 void copy_ring_folder_as_ended(const std::filesystem::path& from, const std::filesystem::path& to);
 
-// What a ring's agent has freed, which only the stores can have.
+// What rings' agents have freed, which only the stores can have.
 struct Released {
+  void add(const Released& other);
+  // Whether that reaches past the beginning of the trace's `step`.
+  bool passes(const Schedule& schedule, uint64_t step) const;
+
   bool anything = false;
-  uint64_t steps = 0;  // Of the program's own.
+  uint64_t steps = 0;  // Of the program's own, whole or in part.
+  int64_t ns = 0;      // On the run's clock.
 };
 Released released_from(const std::filesystem::path& ring);
 

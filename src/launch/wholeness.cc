@@ -1,6 +1,7 @@
 #include "launch/wholeness.h"
 
 #include "model/error.h"
+#include "tree/schedule/pace.h"
 
 namespace laggard::launch {
 namespace {
@@ -11,17 +12,21 @@ constexpr const char* kLacksRows =
 
 }  // namespace
 
+bool rings_know_more(const KeptRows& rows, const format::Manifest& last) {
+  tree::wire::Schedule cut;
+  if (last.has_exhausted() || last.has_end() || !cut.ParseFromString(last.ledger().cut()))
+    return false;
+  return rows.released.passes(tree::schedule_of(cut), last.ledger().next_step());
+}
+
 void Marker::note_saved(const format::Manifest& manifest) {
   known_steps_ = manifest.ledger().next_step();
-  counts_own_steps_ &= manifest.block().tick_us() == 0 && !manifest.has_exhausted();
+  rings_know_more_ = rings_know_more(rows_, manifest);
   has_end_ = manifest.has_end();
 }
 
-// The rings are a witness too: they have freed only what the stores held, and have all the rest.
 void Marker::note_word_of_stores(bool vouches) {
-  const bool rings_know_more = counts_own_steps_ && rows_.released.steps > known_steps_;
-  may_lack_windows_ =
-      !has_end_ && rows_.released.anything && (!vouches || known_steps_ == 0 || rings_know_more);
+  may_lack_windows_ = !has_end_ && rows_.released.anything && (!vouches || rings_know_more_);
 }
 
 void Marker::mark(format::Manifest& manifest) {

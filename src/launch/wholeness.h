@@ -14,10 +14,14 @@
 
 namespace laggard::launch {
 
+// The rings are a witness too: they have freed only what the stores held. So if they have freed
+// more than a log with this last record has, that is an old copy, whoever vouches for it.
+bool rings_know_more(const KeptRows& rows, const format::Manifest& last);
+
 // Writes into a trace that was completed from kept rows what it may lack.
 class Marker {
  public:
-  explicit Marker(const KeptRows& rows) : rows_(rows) {}
+  explicit Marker(const KeptRows& rows) : rows_(rows), rings_know_more_(rows.released.anything) {}
 
   // First for each record that came from the run's stores,
   void note_saved(const format::Manifest& manifest);
@@ -34,7 +38,7 @@ class Marker {
   const KeptRows& rows_;
   uint64_t budget_bytes_ = 0;
   uint64_t known_steps_ = 0;  // From here on, gaps may stand for windows that were saved.
-  bool counts_own_steps_ = true;
+  bool rings_know_more_;
   bool has_end_ = false;
   bool may_lack_windows_ = false;
 };

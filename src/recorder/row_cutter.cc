@@ -86,9 +86,10 @@ void RowCutter::seek(Mark mark) {
 }
 
 bool RowCutter::was_freed(Mark begin) {
-  if (begin.ns == INT64_MIN) return false;
+  const bool is_timed = begin.ns != INT64_MIN;
+  if (!is_timed && pieces_.tail() == 0) return false;
   const std::optional<Piece> oldest = pieces_.at(pieces_.tail());
-  if (!oldest) return pieces_.finished() && pieces_.start().ns > begin.ns;
+  if (!oldest) return is_timed && pieces_.finished() && pieces_.start().ns > begin.ns;
   const PieceHeader& header = oldest->header;
   const bool follows_saved_steps =
       header.step < begin.own_steps || (header.step == begin.own_steps && header.begins_step != 0);

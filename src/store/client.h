@@ -72,11 +72,11 @@ struct Health {
   bool can_save() const;  // and their disks take writes.
 };
 
-// An idle root says nothing, so it takes a moment to find out that one has gone silent.
-enum class Roots { kAsKnown, kChecked };
+// A quick look waits up to a second for each store. A thorough one also waits for answers that are
+// still arriving, and for the stores to find out whether an idle root has gone silent.
+enum class Look { kQuick, kThorough };
 
-// Waits up to a second for each store to begin its answer, and does not throw for those that stay
-// silent.
-Health check_health(const net::Cluster& cluster, Roots roots = Roots::kAsKnown);
+// Does not throw for stores that stay silent.
+Health check_health(const net::Cluster& cluster, Look look = Look::kQuick);
 
 }  // namespace laggard::store

@@ -12,6 +12,7 @@ constexpr uint32_t kMostAttempts = 2 * kStores;
 constexpr net::Time kLeastPatience = 200ms;
 // Also for a transfer that has begun, since TCP halts for a while after a lost packet.
 constexpr net::Time kMostPatience = 1s;
+constexpr net::Time kSlowTransfer = 2s;
 // The bytes that arrive may be those of other answers, and its own request lost.
 constexpr net::Time kLongestTransfer = 2min;
 
@@ -128,7 +129,20 @@ bool Fetcher::on_data(const net::Address& from, Data& data) {
 }
 
 void Fetcher::on_tick() {
-  if (busy() && io_.now() >= deadline()) try_next_store();
+  if (!busy()) return;
+  if (io_.now() >= deadline()) return try_next_store();
+  if (io_.now() - asked_at_[source_].value_or(io_.now()) >= kSlowTransfer) race_another_store();
+}
+
+// The thin link may be that store's own. If it is this node's, each race is a piece wasted.
+void Fetcher::race_another_store() {
+  has_raced_[source_] = true;
+  for (uint32_t store = 0; store < kStores; ++store) {
+    if (store == except_ || has_raced_[store] || asked_at_[store]) continue;
+    has_raced_[store] = true;
+    source_ = store;
+    return request();
+  }
 }
 
 Read read_request(const std::string& run, Read::Kind kind, uint64_t offset, uint64_t end) {

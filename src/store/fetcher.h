@@ -50,6 +50,7 @@ class Fetcher {
   net::Time deadline() const;
   void request();
   void try_next_store();
+  void race_another_store();
 
   net::Io& io_;
   const Directory& directory_;
@@ -66,6 +67,7 @@ class Fetcher {
   std::array<std::optional<net::Time>, kStores> asked_at_;  // First, under the present id.
   net::Time patience_;  // It follows how long the last answer took.
   net::Time silent_at_{};
+  std::array<bool, kStores> has_raced_{};  // Each does once in its life.
   Result result_ = Result::kMissing;
 };
 

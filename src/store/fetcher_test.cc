@@ -58,18 +58,22 @@ class Fetching : public testing::Test, public net::Io {
   Fetcher fetcher_{*this, directory_};
 };
 
-TEST_F(Fetching, AsksOnlyOnceWhileTheAnswerIsArriving) {
+TEST_F(Fetching, AsksEachStoreOnlyOnceWhileAnAnswerIsArriving) {
   sending_ = directory_.address(0);
   fetch();
   wait(1min);
-  EXPECT_EQ(asked_.size(), 1U);
+  EXPECT_EQ(asked_.size(), kStores);
   EXPECT_TRUE(takes_first_answer());
+  asked_.clear();
+  fetch();
+  wait(1min);
+  EXPECT_EQ(asked_.size(), 1U);
 }
 
 TEST_F(Fetching, TurnsToAnotherStoreIfATransferStops) {
   sending_ = directory_.address(0);
   fetch();
-  wait(5s);
+  wait(500ms);
   sending_.clear();
   wait(1100ms);
   EXPECT_EQ(asked_.at(1).first, "b");

@@ -17,8 +17,8 @@ constexpr net::Time kAskAfterDoubt = std::chrono::milliseconds(40);
 
 class HealthCheck : public net::Node {
  public:
-  HealthCheck(net::Io& io, const std::vector<net::Address>& stores, Roots roots)
-      : io_(io), directory_(stores), roots_(roots), began_at_(io.now()) {}
+  HealthCheck(net::Io& io, const std::vector<net::Address>& stores, Look look)
+      : io_(io), directory_(stores), look_(look), began_at_(io.now()) {}
 
   void on_message(const net::Address&, net::Service, std::string_view bytes) override {
     const std::optional<Message> message = parse(bytes);
@@ -72,14 +72,14 @@ class HealthCheck : public net::Node {
   }
 
   bool awaits_root(uint32_t store) const {
-    return roots_ == Roots::kChecked && report(store) &&
+    return look_ == Look::kThorough && report(store) &&
            io_.now() < began_at_ + kDoubtTime + kPatience &&
            std::ranges::any_of(report(store)->holdings().runs(), &RunEntry::doubted);
   }
 
   net::Io& io_;
   Directory directory_;
-  const Roots roots_;
+  const Look look_;
   const net::Time began_at_;
   net::Time ask_at_{};
   std::array<std::optional<Report>, kStores> reports_;
@@ -130,10 +130,11 @@ bool Health::can_save() const {
          }) >= 2;
 }
 
-Health check_health(const net::Cluster& cluster, Roots roots) {
+Health check_health(const net::Cluster& cluster, Look look) {
   net::EventLoop loop(client_options(cluster));
-  HealthCheck check(loop, cluster.stores, roots);
-  loop.run_until(check, std::bind_front(&HealthCheck::done, &check), kLongestCheck);
+  HealthCheck check(loop, cluster.stores, look);
+  loop.run_until(check, std::bind_front(&HealthCheck::done, &check),
+                 look == Look::kQuick ? kPatience : kLongestCheck);
 
   Health survey;
   std::map<std::string, RunListing> runs;

@@ -20,6 +20,9 @@ constexpr net::Time kGossipInterval = std::chrono::seconds(2);
 constexpr net::Time kLedGossipDelay = std::chrono::seconds(10);
 // A store that missed the word of its replacement finds out by asking.
 constexpr net::Time kLongestSilence = std::chrono::minutes(1);
+// Larger gossip is sent again only once it is answered, or could have been at 400 kbit/s.
+constexpr size_t kSmallGossipBytes = 4096;
+constexpr net::Time kSlowestByte = std::chrono::microseconds(20);
 
 constexpr const char* kAlsoEmpty =
     ", which is a replacement too; if both old stores' folders are lost, give up what only they "
@@ -121,6 +124,10 @@ Membership::Holdings Membership::on_gossip(const net::Address& from, const Gossi
   context_.directory.learn(gossip.members());
   Peer& peer = peers_[sender];
   peer.heard_at = context_.io.now();
+  if (peer.asked_at && context_.directory.store_at(from) == sender) {
+    peer.ask_after = peer.heard_at + 2 * (peer.heard_at - *peer.asked_at);
+    peer.asked_at.reset();
+  }
   peer.members = gossip.members();
   const bool heard_both =
       !peers_[others_[0]].members.empty() && !peers_[others_[1]].members.empty();
@@ -145,7 +152,10 @@ void Membership::note_lost_disk(Peer& peer, const Gossip& gossip) {
   const bool is_new =
       !peer.confirmed_by || !is_same(*peer.confirmed_by, gossip.members(gossip.index()));
   peer.has_lost_disk = gossip.blank() && (peer.has_lost_disk || (is_new && synced_.recovered()));
-  if (!peers_[others_[0]].has_lost_disk || !peers_[others_[1]].has_lost_disk) return;
+  if (peers_[others_[0]].has_lost_disk && peers_[others_[1]].has_lost_disk) note_lost_peers();
+}
+
+void Membership::note_lost_peers() {
   if (!std::exchange(has_lost_both_peers_, true)) spdlog::error("store {}: {}", self_, kLostPeers);
 }
 
@@ -250,6 +260,16 @@ void Membership::on_tick() {
   if (!retirement_ && claim_is_synced && context_.io.now() >= announce_at_) announce();
 }
 
+// The gossip of thousands of runs must leave a thin link time for records.
+bool Membership::is_link_busy(uint32_t peer) const {
+  const net::Time now = context_.io.now();
+  const std::optional<net::Time>& asked_at = peers_[peer].asked_at;
+  const bool reply_may_be_arriving =
+      asked_at && now < *asked_at + kLongestSilence &&
+      context_.io.receiving_at(context_.directory.address(peer)) >= now - kGossipInterval;
+  return now < peers_[peer].ask_after || reply_may_be_arriving;
+}
+
 void Membership::announce() {
   announce_at_ = context_.io.now() + (!joined_     ? kJoiningInterval
                                       : recovered_ ? kGossipInterval
@@ -262,8 +282,12 @@ void Membership::announce() {
   }
   const Directory& directory = context_.directory;
   for (const uint32_t peer : others_) {
-    if (!needs_gossip(peer)) continue;
-    send_gossip(directory.address(peer), true);
+    if (!needs_gossip(peer) || is_link_busy(peer)) continue;
+    const size_t bytes = send_gossip(directory.address(peer), true);
+    if (bytes > kSmallGossipBytes) {
+      peers_[peer].asked_at = context_.io.now();
+      peers_[peer].ask_after = context_.io.now() + static_cast<int64_t>(bytes) * kSlowestByte;
+    }
     // The address on this disk may be older than the one in the cluster file.
     if (!confirmed(peer) && directory.configured().at(peer) != directory.address(peer)) {
       send_gossip(directory.configured().at(peer), true);
@@ -281,11 +305,12 @@ Gossip Membership::gossip() const {
   return gossip;
 }
 
-void Membership::send_gossip(const net::Address& to, bool wants_reply) {
+size_t Membership::send_gossip(const net::Address& to, bool wants_reply) {
   Message message;
   *message.mutable_gossip() = gossip();
   message.mutable_gossip()->set_wants_reply(wants_reply);
   send(context_.io, to, message);
+  return message.ByteSizeLong();
 }
 
 std::string Membership::awaited() const {

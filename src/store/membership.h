@@ -52,7 +52,8 @@ class Membership {
   // Both peers have synced this incarnation and sent their holdings.
   bool joined() const { return joined_; }
   bool filling() const { return synced_.filling(); }
-  // Both peers have come back with empty folders, so what only they held is lost.
+  // Both peers have come back with empty or old folders, so what only they held is lost.
+  void note_lost_peers();
   bool has_lost_both_peers() const { return has_lost_both_peers_; }
   // Set once another store has taken this one's place.
   const std::optional<std::string>& retirement() const { return retirement_; }
@@ -66,6 +67,8 @@ class Membership {
     net::Time heard_at{};
     std::optional<Member> confirmed_by;
     std::optional<net::Address> reply_to;
+    std::optional<net::Time> asked_at;  // If its reply has yet to come.
+    net::Time ask_after{};
     bool reply_may_ask = false;
     bool is_level = false;
     bool has_lost_disk = false;
@@ -83,7 +86,9 @@ class Membership {
   void save(const Roster& roster);
   void tell_replaced(const Roster& before);
   void announce();
-  void send_gossip(const net::Address& to, bool wants_reply);
+  bool is_link_busy(uint32_t peer) const;
+  // Returns its size.
+  size_t send_gossip(const net::Address& to, bool wants_reply);
 
   Context& context_;
   const uint32_t self_;

@@ -19,6 +19,10 @@ std::pair<uint64_t, uint64_t> progress(const RunState& state) {
   return {state.committed().records(), state.vote().epoch()};
 }
 
+uint64_t records_with_vote(const RunState& state) {
+  return state.committed().records() + (state.has_vote() ? 1 : 0);
+}
+
 bool covers(const RunState& ours, const RunState& theirs) {
   return !are_of_different_logs(ours.committed(), theirs.committed()) &&
          ours.promised() >= theirs.promised() && progress(ours) >= progress(theirs);
@@ -40,6 +44,7 @@ void Replica::load() {
   vote_record_ = std::make_shared<std::string>(std::move(loaded.vote_record));
   promise_ = state_.promised();
   chosen_ = state_.committed();
+  had_records_ = chosen_.records() > 0;
   may_lack_records_ = state_.may_lack_records();
 }
 
@@ -106,6 +111,8 @@ void Replica::owe(uint32_t peer, const RunEntry& entry) {
   if (!is_other_log(entry.state().committed()))
     promise_ = std::max(promise_, entry.state().promised());
   must_match_.at(peer) = entry;
+  never_had_any_.at(peer) = had_records_ && entry.standing() == RunEntry::MERGED &&
+                            entry.state().committed().records() == 0 && !entry.state().has_vote();
 }
 
 void Replica::renegotiate(uint32_t peer, const RunEntry& entry) {
@@ -114,8 +121,27 @@ void Replica::renegotiate(uint32_t peer, const RunEntry& entry) {
   if (now.records() <= owed.records() || is_other_log(owed)) owe(peer, entry);
 }
 
+// It forgets what was chosen, or it would never commit the records that take those places.
+void Replica::note_lost_records() {
+  if (state_.committed().ended()) return;
+  may_lack_records_ = true;
+  chosen_ = state_.committed();
+}
+
+void Replica::note_restart(uint32_t peer) { had_before_restart_.at(peer) = chosen_.records(); }
+
+bool Replica::finds_records_lost(uint32_t peer, const RunState& state) {
+  has_lost_records_.at(peer) =
+      std::max(records_with_vote(state), records_with_vote(state_)) < had_before_restart_[peer];
+  if (std::ranges::count(has_lost_records_, true) < 2) return false;
+  note_lost_records();
+  had_before_restart_ = {};
+  has_lost_records_ = {};
+  return true;
+}
+
 bool Replica::recovered() const {
-  return std::ranges::none_of(must_match_, &std::optional<RunEntry>::has_value);
+  return std::ranges::none_of(must_match_, &std::optional<RunEntry>::has_value) && !must_yield();
 }
 
 bool Replica::is_disputed() const {
@@ -125,7 +151,9 @@ bool Replica::is_disputed() const {
 }
 
 // To a peer that has merged its log with the cluster's, or to both peers if they agree.
+// Each record was on a peer too, so if neither has any, a promise of theirs is to a later job.
 bool Replica::must_yield() const {
+  if (std::ranges::count(never_had_any_, true) == 2 && peers_promise_ != 0) return true;
   const Mark* rival = nullptr;
   for (const std::optional<RunEntry>& owed : must_match_) {
     if (!owed || !is_other_log(owed->state().committed())) continue;
@@ -162,6 +190,8 @@ void Replica::set_aside() {
         promise_ = peers_promise_;
         vote_record_ = std::make_shared<std::string>();
         chosen_.Clear();
+        had_records_ = false;
+        never_had_any_ = {};
         may_lack_records_ = false;
         copied_.reset();
         advance();

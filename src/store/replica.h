@@ -53,7 +53,11 @@ class Replica {
   bool copying() const { return fetcher_.busy() || copied_.has_value(); }
 
   // As in RunState.
-  void note_lost_records() { may_lack_records_ |= !state_.committed().ended(); }
+  void note_lost_records();
+  // What is chosen and not here was on both peers. It is lost if both start again without it.
+  void note_restart(uint32_t peer);
+  // Returns whether that has just come out.
+  bool finds_records_lost(uint32_t peer, const RunState& state);
   bool may_lack_records() const { return may_lack_records_; }
 
   void rewrite_state() { rewrite_ = true; }
@@ -108,6 +112,10 @@ class Replica {
   bool may_lack_records_ = false;
   std::array<std::optional<RunEntry>, kStores> must_match_;
   uint64_t peers_promise_ = 0;
+  std::array<uint64_t, kStores> had_before_restart_{};
+  std::array<bool, kStores> has_lost_records_{};
+  bool had_records_ = false;                   // When it was loaded.
+  std::array<bool, kStores> never_had_any_{};  // Those peers had merged it, and held nothing.
 
   net::Address leader_;
   net::Time leader_heard_at_{};

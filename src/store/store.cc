@@ -178,7 +178,7 @@ void Store::on_read(const net::Address& from, Read read) {
     word.set_working(true);
     return read.wants_word() ? send_data(from, read.id(), word) : void();
   }
-  replica->learn_chosen(read.chosen());
+  if (!replica->may_lack_records()) replica->learn_chosen(read.chosen());
   replica->advance();
   some_behind_ |= replica->is_behind();
 
@@ -256,7 +256,12 @@ void Store::start_copies() {
 void Store::on_gossip(const net::Address& from, const Gossip& gossip) {
   using Holdings = Membership::Holdings;
   const bool had_lost_peers = membership_.has_lost_both_peers();
+  const Directory before = context_.directory;
   const Holdings holdings = membership_.on_gossip(from, gossip);
+  for (uint32_t peer = 0; peer < kStores; ++peer) {
+    if (is_same(before.member(peer), context_.directory.member(peer))) continue;
+    for (auto& [run, replica] : replicas_) replica.note_restart(peer);
+  }
   if (membership_.has_lost_both_peers() && !had_lost_peers) {
     for (auto& [run, replica] : replicas_) replica.note_lost_records();
   }
@@ -266,13 +271,16 @@ void Store::on_gossip(const net::Address& from, const Gossip& gossip) {
   for (const RunEntry& entry : gossip.runs()) {
     if (holdings == Holdings::kStale || !is_run_name(entry.name())) continue;
     Replica& replica = *find_or_add(entry.name());
+    if (replica.finds_records_lost(gossip.index(), entry.state())) membership_.note_lost_peers();
     // A copy that is not merged may be that of a removed run, whose name a later one has taken.
     const bool is_merging =
         entry.standing() == RunEntry::MERGING || entry.standing() == RunEntry::DISPUTED;
     if (!is_merging || replica.state().committed().records() > 0)
       replica.learn_chosen(entry.state().committed());
-    if (entry.state().may_lack_records() && !replica.is_other_log(entry.state().committed()))
+    if (entry.state().may_lack_records() && !replica.may_lack_records() &&
+        !replica.is_other_log(entry.state().committed())) {
       replica.note_lost_records();
+    }
     if (holdings == Holdings::kConfirming) replica.owe(gossip.index(), entry);
     if (holdings == Holdings::kLater) replica.renegotiate(gossip.index(), entry);
     replica.advance();

@@ -52,7 +52,16 @@ bool Supervisor::should_abandon() const {
   const bool would_lose_rows = !assignment().lacks_ranks() &&
                                prober_->told_to_end_for() >= kBeforeRootGivesUp &&
                                prober_->missed_ranks_for() >= kBeforeRootGivesUp - tree::kSilence;
-  return waited >= kAbandonRegardless || would_lose_rows || assignment().lost_its_log() ||
+  // A program that went on after SIGTERM has used up the time that an outage had to heal.
+  const std::optional<net::Time>& terminated_at = circumstances_.terminated_at;
+  const tree::wire::Status* root = prober_->root();
+  const bool is_out_of_time =
+      assignment().hurried() && terminated_at && io_.now() - *terminated_at >= kAbandonInAHurry &&
+      prober_->standstill() >= kStandstill &&
+      (!root || root->saving_ms() * 1ms >= kStandstill ||
+       (!assignment().lacks_ranks() && prober_->missed_ranks_for() >= kUnanswered));
+  return waited >= kAbandonRegardless || would_lose_rows || is_out_of_time ||
+         assignment().lost_its_log() ||
          (waited >= (assignment().hurried() ? kAbandonInAHurry : kAbandon) &&
           prober_->standstill() >= kStandstill);
 }

@@ -50,7 +50,8 @@ std::map<std::string, Warnings::Trouble> Warnings::troubles(const Supervisor& su
   const tree::wire::Status* root = prober.root();
   if (assignment.lost_its_log()) {
     return {{"saving",
-             {"saving has stopped: the run has been closed on the stores; rows wait in the rings",
+             {"saving has stopped: the run was closed on the stores, or another has its name; rows "
+              "wait in the rings",
               ""}}};
   }
   if (!root || root->saving_ms() * 1ms > 2 * kProbe) {

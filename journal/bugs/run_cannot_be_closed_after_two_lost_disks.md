@@ -1,0 +1,16 @@
+# After two lost disks a run could not be closed, or its loss was not marked
+
+**Found by** an independent test of the mended stores and salvage.
+
+**How it showed** With the third store lagging, `close` never got its end saved. With the two restored from backups, 470
+saved steps were gone without a word.
+
+**Cause** The third store still held the lost records for chosen, taught that to its peers, and so none committed others
+in their place. It noticed only peers with empty folders.
+
+**Fix** A record that is chosen and not on this store was on both peers. If both start again without it, the store marks
+the run and tells of the loss. A marked run forgets what was chosen. See also
+[known_02_two_disks_lost](known_02_two_disks_lost.md).
+
+**Test** `tests/bugs/stores/run_cannot_be_closed_after_two_lost_disks.py` and
+`tests/bugs/stores/two_disks_restored_from_backups_unmarked.py`.

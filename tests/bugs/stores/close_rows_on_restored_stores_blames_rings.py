@@ -1,0 +1,42 @@
+#!/usr/bin/python3
+"""On stores restored from backups, `close --rows` ends the run for good with a false `ring_full` gap, and no
+warning.
+
+Trigger: documented steps. The stores are backed up during a job, go down before its end, and are restored ("Restore
+all three"). Then the user runs the command that `run` printed. With CONTROL=1 the backups are the latest.
+"""
+import shlex
+import shutil
+
+from lib_operator import CONTROL, Stores, main, wait_until
+
+
+def case(laggard):
+    stores, program = Stores(laggard), laggard.build_program()
+    job = laggard.start_job(
+        "a", ["--cluster", stores.file, "--run", "tide", "--out", "tide.lag"], [program, 4, 700, 640, 5]
+    )
+
+    def saved():
+        return laggard.saved_steps("tide", "--cluster", stores.file)
+
+    wait_until(saved, 30, "saved steps")
+    for index in range(3):
+        shutil.copytree(stores.folder(index), f"backup{index}")
+    wait_until(lambda: len(saved()) >= 632, 30, "more saved steps")
+    stores.stop()
+    open("a/go", "w").close()
+    job.wait(80)
+    for index in range(3):
+        stores.start(index, data=None if CONTROL else f"backup{index}")
+    wait_until(stores.level, 20, "three serving stores")
+    command = [line for line in open("a/run.txt") if "laggard close" in line][-1]
+    done = laggard(*shlex.split(command)[1:], cwd="a")
+    print(done.stdout, done.stderr)
+    gaps = [window for window in laggard.windows("a/tide.2.lag") or [] if window["state"] != "saved"]
+    reasons = {gap["reason"]: gap["steps"] for gap in gaps}
+    right = "ring_full" not in reasons and (not gaps or "warning" in done.stderr)
+    return right, f"expected no gap, or a true cause and a warning; gaps are {reasons}, warnings {done.stderr!r}"
+
+
+main(case)

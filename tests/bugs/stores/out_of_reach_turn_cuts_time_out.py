@@ -1,0 +1,90 @@
+#!/usr/bin/python3
+"""If a run turned to ticks on stores that are now out of reach, their time is cut out of the trace without a gap.
+
+Trigger: rank 0 stops ending steps, so the run turns to the clock. Store 2's disk is full from before that, which
+costs nothing. Near the job's end stores 0 and 1 go down. With CONTROL=1 store 2 keeps up.
+"""
+import os
+
+from lib_operator import CONTROL, SetUpFailed, Stores, fill_disk, main, wait_until
+
+# Four ranks are inside the region `work` all the time, until 2 s after the file `go` appears. Ranks 1 to 3 end a
+# step every 10 ms, and rank 0 does so only for its first argv[1] steps.
+SOURCE = r"""
+#include <laggard/laggard.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/wait.h>
+#include <unistd.h>
+int main(int argc, char** argv) {
+  FILE* note = fopen("rings", "a");
+  fprintf(note, "%s\n", getenv("LAGGARD_RINGS"));
+  fclose(note);
+  for (int rank = 0; rank < 4; ++rank) {
+    if (fork()) continue;
+    laggard_init(rank, 4);
+    int work = laggard_region("work", LAGGARD_WORK);
+    for (int step = 0, after = 0; after < 200; ++step, after += !access("go", F_OK)) {
+      laggard_begin(work);
+      usleep(10000);
+      laggard_end(work);
+      if (rank > 0 || step < atoi(argv[1])) laggard_step();
+    }
+    laggard_finish();
+    return 0;
+  }
+  while (wait(NULL) > 0) continue;
+  return 0;
+}
+"""
+
+
+def case(laggard):
+    stores, program = Stores(laggard), laggard.build_program(source=SOURCE)
+    os.mkdir("a")
+    job = laggard.start(
+        "run",
+        "--no-mpi",
+        "--block-steps",
+        16,
+        "--cluster",
+        stores.file,
+        "--run",
+        "tide",
+        "--out",
+        "tide.lag",
+        "--",
+        program,
+        400,
+        log="a/run.txt",
+        cwd="a",
+        env={**os.environ, "TMPDIR": os.path.abspath("a")},
+    )
+
+    def saved_seconds():
+        return sum(window["wall_ns"] for window in laggard.windows("tide", "--cluster", stores.file) or []) / 1e9
+
+    wait_until(saved_seconds, 30, "saved steps")
+    if not CONTROL:
+        fill_disk(stores.processes[2].pid)
+    wait_until(lambda: saved_seconds() > 13 and (not CONTROL or stores.level()), 40, "saved ticks")
+    seen = saved_seconds()
+    stores.stop(0, 1)
+    open("a/go", "w").close()
+    job.wait(80)
+    print(open("a/run.txt").read())
+    windows = laggard.windows("a/tide.lag")
+    if not windows:
+        raise SetUpFailed("there is no trace")
+    length = sum(window["wall_ns"] for window in windows) / 1e9
+    gaps = sum(window["steps"] for window in windows if window["state"] != "saved")
+    return (
+        gaps > 0 or length >= seen,
+        (
+            f"expected over the {seen:.1f} s that a reader saw saved, or a gap; the trace "
+            f"has {length:.1f} s, and {gaps} steps in gaps"
+        ),
+    )
+
+
+main(case)
