@@ -11,6 +11,7 @@
 #include "model/limits.h"
 #include "model/nesting.h"
 #include "model/sequences.h"
+#include "model/text.h"
 
 namespace laggard::query {
 namespace {
@@ -312,7 +313,15 @@ std::string_view Trace::state() const {
   return end_->how() == format::End::CLOSED ? "closed" : "interrupted";
 }
 
-std::vector<std::string> Trace::damage() const { return source_->damage(); }
+std::vector<std::string> Trace::damage() const {
+  std::vector<std::string> flaws = source_->damage();
+  for (const StepRange lost : processes_.forgotten()) {
+    flaws.push_back(fmt::format(
+        "ranks that finished in the lost steps {} are unknown, and would look idle in later ones",
+        to_text(lost)));
+  }
+  return flaws;
+}
 
 std::vector<size_t> Trace::columns_of_kind(RegionKind kind) const {
   return filtered(indexes(regions_.size()), [&](size_t of) { return regions_[of].kind == kind; });
