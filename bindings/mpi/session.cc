@@ -47,6 +47,8 @@ constinit bool pcontrol_ends_steps = false;
 constinit bool pcontrol_switches = true;
 constinit bool is_switched_off = false;
 constinit uint64_t marks = 0;
+constinit int all_ranks = 0;
+constinit std::atomic<bool> has_lost_a_step = false;
 
 // The program may set the recorder up before it starts MPI.
 [[gnu::constructor]] void make_room_for_meters() { laggard_make_room(); }
@@ -126,6 +128,13 @@ bool start_recorder(Model model, bool unasked) {
   return laggard_rank() >= 0;
 }
 
+// Only the recording thread can end a step. Once one is lost, the ranks' steps no longer match.
+void end_step() {
+  if (timer == nullptr) return has_lost_a_step.store(true);
+  if (has_lost_a_step) laggard_turn_to_clock();
+  laggard_step_within();
+}
+
 void stop_timing() {
   timer = nullptr;
   path_file = nullptr;
@@ -142,6 +151,7 @@ void start_timing(const char* folder) {
   timer = new (memory) CallTimer(own_file, /*times_work=*/owns_recorder);
   if (const Word handle = world())
     request_bytes = handle == kMpichWorld ? sizeof(int) : sizeof(Word);
+  all_ranks = laggard_size();
   path_file = &own_file;
   laggard_before_steps(before_step);
   in_forked_children(stop_timing);
@@ -192,13 +202,14 @@ void finish(const paths::Registers& caller) {
   if (timer == nullptr || open_sessions > 0) return;  // Then the process's exit finishes.
   timer->finish(caller);
   if (marks == 1 && pcontrol_switches) laggard_turn_to_clock();  // It only turned profiling on.
+  if (has_lost_a_step) laggard_turn_to_clock();
   if (owns_recorder) laggard_finish();
   own_file.save_maps();
   stop_timing();
 }
 
 void end_step_if_all_took_part(Word communicator, Language language) {
-  if (timer == nullptr) return;
+  if (path_file == nullptr) return;
   int size = 0;
   if (language == Language::kC) {
     comm_size(communicator, &size);
@@ -206,17 +217,18 @@ void end_step_if_all_took_part(Word communicator, Language language) {
     int error = 0;  // mpi_f08's communicator holds just the older bindings' integer.
     fortran_comm_size(communicator, &size, &error);
   }
-  if (size == laggard_size()) laggard_step_within();
+  if (size == all_ranks) end_step();
 }
 
 // In the standard, level 0 turns profiling off and the others turn it on. A call that would change
 // nothing by that is taken for a mark.
 void on_pcontrol(int level) {
-  if (timer == nullptr || !pcontrol_ends_steps) return;
+  if (path_file == nullptr || !pcontrol_ends_steps) return;
+  if (timer == nullptr) return end_step();
   const bool switches = std::exchange(is_switched_off, level == 0) != (level == 0);
   if (switches && pcontrol_switches) return;
   ++marks;
-  laggard_step_within();
+  end_step();
 }
 
 }  // namespace laggard::mpi

@@ -14,3 +14,8 @@ usual one hands its samples back.
 
 **Test** `tests/bugs/clients/long_function_partly_booked_to_main.py`, `tests/bugs/answers/long_stretch_booked_to_main.py`, and
 `Translator.AVisitThatGoesOnIsFoundInWhicheverMeterHoldsIt`.
+
+The seeded programs of `bench/books` then showed three more ways into `main`. A function that blocked once for a second was over before the
+agent looked, so the agent now glances at the ranks four times a second, and looks where one sleeps if its visit is unusually long. The
+samples that were due in some visits were averaged over a span that held a long visit or call, in which the rate had changed. And sleep
+that lay before a look was forgotten if its visit ended after it.

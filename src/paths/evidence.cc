@@ -143,7 +143,7 @@ void Evidence::add(const Evidence& other, double weight) {
   add_to(blocked, other.blocked, weight);
   threads = std::max(threads, other.threads);
   for (const auto sum : {&Evidence::expected, &Evidence::asleep, &Evidence::visits,
-                         &Evidence::paced, &Evidence::pooled})
+                         &Evidence::paced, &Evidence::pooled, &Evidence::certain})
     this->*sum += weight * other.*sum;
 }
 
@@ -173,6 +173,8 @@ double worth_of_phases(std::vector<double> phases, double share_asleep) {
   return unevenness > kMostUnevenness ? std::pow(kUsualUnevenness / unevenness, 2) : 1;
 }
 
+double Profile::share_asleep() const { return sum_of(of_nature(shares, {Nature::kOffProcessor})); }
+
 Profile Profile::of(const Evidence& evidence, const Profile* usual) {
   const double samples = evidence.expected;
   if (!(samples > 0)) return {};
@@ -183,7 +185,7 @@ Profile Profile::of(const Evidence& evidence, const Profile* usual) {
   double slept = std::min(shortfall, evidence.asleep);
   ByName places = evidence.blocked;
   // Samples also fall short by chance. So sleep needs a witness: the agent has seen it, it is usual
-  // here, or the visits have grown as the process's sleep has.
+  // here, the shortfall is beyond chance, or the visits have grown as the process's sleep has.
   if (sum_of(places) < kFewestSamples) {
     profile.doubt.unnamed = slept / samples;
     places = usual != nullptr
@@ -193,8 +195,9 @@ Profile Profile::of(const Evidence& evidence, const Profile* usual) {
       const double grown_ns = usual == nullptr ? 0
                                                : std::min(profile.visit_ns - usual->visit_ns,
                                                           profile.asleep_ns - usual->asleep_ns);
-      if (grown_ns > kAlike * profile.visit_ns) places.clear();
-      slept = std::min(slept, std::max(most, grown_ns * evidence.visits));
+      const bool is_sure = shortfall > kChanceErrors * std::sqrt(samples - evidence.certain + 1);
+      if (grown_ns > kAlike * profile.visit_ns || is_sure) places.clear();
+      if (!is_sure) slept = std::min(slept, std::max(most, grown_ns * evidence.visits));
     }
   }
   const double missing = shortfall > kChanceErrors * std::sqrt(samples) ? shortfall : slept;

@@ -29,6 +29,8 @@ struct Evidence {       // NOLINT(bugprone-exception-escape): moving a flat_map 
   double paced = 0;     // The same, each counted by how slow the process's other stretches were.
   double pooled = 0;    // What `expected` counts for in the host's pool.
   double threads = 1;
+  // How many of `expected` were sure to come, since their visits lasted for whole periods.
+  double certain = 0;
   int64_t faded_ns = 0;
   ByName running{};  // The main thread's, while it had a processor.
   ByName beside{};   // Those of the process's other working threads.
@@ -61,6 +63,8 @@ struct Profile {  // NOLINT(bugprone-exception-escape): moving a flat_map cannot
   double asleep_ns = 0;  // For each visit.
   double in_usual = 0;   // The share of the usual profile's samples that are these same ones.
   Doubt doubt{};
+
+  double share_asleep() const;
 
   // Sleep that has not been seen yet lies where `usual` has it, unless it is far more.
   static Profile of(const Evidence& evidence, const Profile* usual = nullptr);

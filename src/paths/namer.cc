@@ -49,6 +49,8 @@ constexpr double kMinuteNs = 60e9;
 constexpr double kGraveDoubt = 0.1;
 // If one of them sleeps, the agent looks where. Mostly it then has that one's core.
 constexpr int64_t kPeekNs = 23'000'000;
+// A process that blocks just once gives no samples, and may be back before the next look.
+constexpr int64_t kGlanceNs = 250'000'000;
 
 // The next agent lacks the samples of a third of the run, or of this long.
 constexpr int64_t kLongestSavingNs = 60'000'000'000;
@@ -99,18 +101,24 @@ class Watches {
     return wait_ns;
   }
 
-  bool needs_peeks() const {
-    return std::ranges::any_of(close_, &WatchedProcess::sleeps) ||
-           std::ranges::any_of(processes_, &WatchedProcess::needs_peeks_at_threads);
-  }
-  void peek() {
+  // Returns how long the next can wait.
+  int64_t peek() {
+    bool is_due = false;
+    size_t unusual = 0;
     for (WatchedProcess& process : processes_) {
       if (process.needs_peeks_at_threads()) process.peek_at_threads();
+      is_due |= process.needs_peeks_at_threads();
+      if (process.sleeps() && std::ranges::count(close_, &process) > 0) {
+        process.collector().peek();
+        is_due = true;
+      } else if (unusual < kMostClose && process.is_in_unusual_visit()) {
+        ++unusual;
+        is_due |= process.collector().peek();
+      }
     }
-    for (WatchedProcess* process : close_) {
-      if (process->sleeps()) process->collector().peek();
-    }
+    return is_due ? kPeekNs : kGlanceNs;
   }
+  bool are_sampled() const { return std::ranges::any_of(processes_, &WatchedProcess::is_sampled); }
 
  private:
   void choose_periods() {
@@ -193,7 +201,7 @@ void Namer::run(const std::stop_token& stop) {
   epoll_ctl(epoll.get(), EPOLL_CTL_ADD, alarm_.get(), &alarm);
   Watches watches(folder_, epoll.get());
   for (int64_t look_ns = 0, peek_ns = 0; !stop.stop_requested();) {
-    const int64_t wake_ns = watches.needs_peeks() ? std::min(look_ns, peek_ns) : look_ns;
+    const int64_t wake_ns = watches.are_sampled() ? std::min(look_ns, peek_ns) : look_ns;
     const auto wait = std::chrono::ceil<std::chrono::milliseconds>(
         std::chrono::nanoseconds(std::max<int64_t>(wake_ns - now_ns(), 0)));
     std::array<epoll_event, 16> events;
@@ -203,10 +211,7 @@ void Namer::run(const std::stop_token& stop) {
       if (event.data.ptr == nullptr) look_ns = 0;
       if (event.data.ptr != nullptr) static_cast<SampleCollector*>(event.data.ptr)->take();
     }
-    if (now_ns() >= peek_ns) {
-      watches.peek();
-      peek_ns = now_ns() + kPeekNs;
-    }
+    if (now_ns() >= peek_ns) peek_ns = now_ns() + watches.peek();
     if (now_ns() < look_ns) continue;
 
     looked_ns_ = now_ns();
@@ -215,6 +220,7 @@ void Namer::run(const std::stop_token& stop) {
     lock.unlock();
     for (const auto& exchange : requests) watches.add(exchange);
     look_ns = looked_ns_ + watches.look();
+    peek_ns = now_ns() + watches.peek();
   }
 }
 

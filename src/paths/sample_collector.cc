@@ -133,10 +133,10 @@ void SampleCollector::on_sample(Thread& thread, int64_t at_ns, const Snapshot& s
 
 // See proc_pid_syscall(5). The kernel's own samples of a thread that goes to sleep need a
 // privilege.
-void SampleCollector::peek() {
+bool SampleCollector::peek() {
   if (is_memory_refused_ || threads_.empty() ||
       file_.now.purpose.load().activity != Activity::kWork)
-    return;
+    return false;
   const Descriptor file(
       open(fmt::format("/proc/{}/task/{}/syscall", paths_.map().pid(), thread_).c_str(),
            O_RDONLY | O_CLOEXEC));
@@ -152,13 +152,13 @@ void SampleCollector::peek() {
   const size_t ending = state.rfind(' ', state.rfind(' ') - 1);
   if (ending == state.npos ||
       std::sscanf(&state[ending], "%" SCNx64 " %" SCNx64, &registers.sp, &registers.pc) != 2)
-    return;
+    return false;
 
   const int64_t at_ns = clock_ns(CLOCK_MONOTONIC);
   std::array<uint64_t, kStackCopyBytes / sizeof(uint64_t)> stack;
   const size_t bytes = paths_.map().copy_memory(registers.sp, stack.data(), sizeof stack);
   Name* python = python_function();
-  if (read_state() != state) return;
+  if (read_state() != state) return false;
   const Sighted sighted =
       paths_.name_of_sample({registers, std::span(stack).first(bytes / sizeof(uint64_t))}, python);
   const bool waits_for_threads =
@@ -166,6 +166,7 @@ void SampleCollector::peek() {
   const Nature nature = waits_for_threads ? Nature::kIdleThreads : Nature::kOffProcessor;
   Name* name = sighted.name != nullptr ? names_.part_of(*whole_of(sighted.name), nature) : nullptr;
   samples_.push_back({at_ns, &Evidence::blocked, name});
+  return true;
 }
 
 void SampleCollector::move_samples(const Span& span, bool is_repeated, Evidence& evidence) {

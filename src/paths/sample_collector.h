@@ -22,8 +22,9 @@ class SampleCollector {
   int64_t period_ns() const { return periods_ns_.rbegin()->second; }
   // Takes the samples that wait in the kernel's buffers. Refreshes the log.
   void take();
-  // Finds out where the main thread sleeps, if it does so now and outside MPI.
-  void peek();
+  // Finds out where the main thread sleeps, if it does so now and outside MPI, and says whether it
+  // does.
+  bool peek();
 
   // Adds the samples in those visits of a meter that lie within the span, and forgets them.
   // If a visit `is_repeated` and they have kept step with it, all of `evidence` counts for less.

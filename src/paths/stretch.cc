@@ -191,8 +191,7 @@ Profile Stretch::estimate(const Evidence& past, const Spell& spell, Names& names
   const auto is_off = [](const Name* part) {
     return part != nullptr && part->region.nature == Nature::kOffProcessor;
   };
-  double off = 0;
-  for (const auto& [part, share] : profile.shares) off += is_off(part) ? share : 0;
+  const double off = profile.share_asleep();
   if (const double most = spell.evidence.asleep / spell.evidence.expected; off > most && off < 1) {
     for (auto& [part, share] : profile.shares)
       share *= is_off(part) ? most / off : (1 - most) / (1 - off);
@@ -231,6 +230,7 @@ Stretches load_stretches(const std::string& bytes, Names& names) try {
       (count.at(0) ? evidence.running : evidence.blocked)[loaded(count.at(1), names)] = count.at(2);
     stretch.news += evidence.expected;
   }
+  for (auto& [key, stretch] : stretches) stretch.renew(0);
   return stretches;
 } catch (const Json::exception&) {
   return {};

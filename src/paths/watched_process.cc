@@ -28,6 +28,7 @@ constexpr int64_t kLongestReviewNs = 30'000'000'000;
 // An estimate is renewed when its samples have grown by this share.
 constexpr double kLeastNews = 0.25;
 constexpr double kLeastWaitOfOthersNs = 1e6;
+constexpr double kShortestUnusualNs = 50e6;
 // A change matters from this share of a beat, and from so much on.
 constexpr double kLeastChange = 0.02;
 constexpr double kSmallestChangeNs = 10e6;
@@ -210,6 +211,16 @@ void WatchedProcess::peek_at_threads() {
 
 bool WatchedProcess::sleeps() const {
   return idleness_.asleep_ns() > kLeastDoubt * period_ns_ && !collector_.is_memory_refused();
+}
+
+bool WatchedProcess::is_in_unusual_visit() {
+  if (collector_.period_ns() == 0) return false;
+  log_.refresh();
+  const Span& visit = log_.present();
+  if (log_.purpose().activity == Activity::kCall || visit.ns() < kShortestUnusualNs) return false;
+  if (visit.meter >= profile_.uses().size()) return true;
+  const Use& use = profile_.uses()[visit.meter];
+  return visit.ns() * use.visits >= 2 * use.ns;
 }
 
 // The visits of a program with regions of its own take in those regions' time.

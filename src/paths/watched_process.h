@@ -36,6 +36,9 @@ class WatchedProcess {
   // The share of its time that its own samples would help to name.
   double doubt() const { return doubt_; }
   bool sleeps() const;
+  // Whether the agent samples its work, or would if the kernel let it.
+  bool is_sampled() const { return own_regions_->empty(); }
+  bool is_in_unusual_visit();
   bool needs_peeks_at_threads() const { return others_wait_ && other_threads_.needs_peeks(); }
   void peek_at_threads();
   void sample_every(int64_t period_ns);

@@ -17,6 +17,8 @@ constexpr double kUnfinishedNs = 0.3e9;
 constexpr double kAlwaysLongNs = kSettlingNs - 0.1e9;
 // A visit that goes on is cut into parts with so many samples, since its work may change.
 constexpr double kSamplesOfPart = 200;
+// With so many in each, samples cannot keep step with visits.
+constexpr double kSamplesOfEvenVisit = 5;
 // The log can place a change if it has this share of the visits.
 constexpr double kWellLogged = 0.9;
 // Other stretches can speak for one if they take this share of its time.
@@ -78,7 +80,7 @@ void WorkProfile::take_as_usual(const Span& visit) {
   for (; !unsettled_.empty() && unsettled_.back().span.meter == kUnknownMeter;
        unsettled_.pop_back())
     early.add(unsettled_.back().evidence);
-  early.expected = early.visits = early.paced = 0;
+  early.expected = early.certain = early.visits = early.paced = 0;
   last_goes_on_ = false;
 }
 
@@ -90,11 +92,18 @@ Evidence WorkProfile::gather(const Span& span, double ns, double visits, const S
       std::max(collector_.samples_due(logged_ns, span.end_ns) / (span.ns() + 1), kLeastRate);
   const double usual_ns = visits * stretch.usual.visit_ns;
   const double excess_ns = usual_ns > 0 ? std::min(ns - usual_ns, idleness_.queued_ns()) : 0;
+  // Where the scheduler's counts are gone, it can only have slept beyond the usual time awake.
+  const double asleep_ns = idleness_.is_known()
+                               ? idleness_.asleep_ns() + slept_before_ns_
+                               : std::max(ns - usual_ns * (1 - stretch.usual.share_asleep()), 0.0);
   Evidence evidence{.expected = rate * std::min(ns * idleness_.share_unqueued(), ns - excess_ns),
-                    .asleep = rate * (idleness_.is_known() ? idleness_.asleep_ns() : ns),
+                    .asleep = rate * (asleep_ns),
                     .visits = rate * visits,
                     .paced = rate * visits};
-  collector_.move_samples(span, /*is_repeated=*/visits > 1, evidence);
+  evidence.certain = std::max(evidence.expected - visits, 0.0);
+  collector_.move_samples(
+      span, /*is_repeated=*/visits > 1 && evidence.expected < kSamplesOfEvenVisit * visits,
+      evidence);
   return evidence;
 }
 
@@ -126,7 +135,10 @@ void WorkProfile::add_long_visit(Span visit, Stretch& stretch, bool goes_on) {
   last_goes_on_ = goes_on;
   if (goes_on) return;
 
-  if (went_on) meter_of_ended_ = visit.meter;
+  if (went_on) {
+    meter_of_ended_ = visit.meter;
+    credited_ns_ = visit.end_ns;
+  }
   for (Spell& earlier : unsettled_) {
     if (earlier.span.meter == kUnknownMeter) earlier.span.meter = visit.meter;
   }
@@ -231,8 +243,10 @@ void WorkProfile::credit_samples(double weight, Stretch& open) {
       credit_usual_visits(meter, usual);
   }
   if (lasts) add_long_visit(log_.present(), open, /*goes_on=*/true);
+  const bool works = log_.purpose().activity != Activity::kCall;
+  slept_before_ns_ = works && !lasts ? std::min(idleness_.asleep_ns(), log_.present().ns()) : 0;
   next_visit_ = log_.count();
-  credited_ns_ = log_.present().begin_ns;
+  credited_ns_ = works ? log_.present().begin_ns : log_.now_ns();
   collector_.forget_before(credited_ns_);
 }
 

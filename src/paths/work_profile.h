@@ -68,7 +68,8 @@ class WorkProfile {
   std::vector<Use> uses_;
   std::deque<Spell> unsettled_;
   bool last_goes_on_ = false;
-  int parts_ = 0;  // Of the latest long visit.
+  double slept_before_ns_ = 0;  // Perhaps in the visit that was under way at the look before.
+  int parts_ = 0;               // Of the latest long visit.
   // The first visit that has not been credited, and a time before its beginning.
   uint64_t next_visit_;
   int64_t credited_ns_;

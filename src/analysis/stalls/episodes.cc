@@ -238,7 +238,9 @@ void list_episodes(const query::Trace& trace, const std::vector<Spell>& spells, 
     mark_periods(drafts, searched);
     Stragglers some;
     for (const Draft& draft : drafts) {
-      if (Episode episode = episode_of(draft, selection); !episode.ranks.empty())
+      Episode episode = episode_of(draft, selection);
+      episode.exact &= !trace.regions()[episode.column].is_sampled();
+      if (!episode.ranks.empty())
         (draft.period != 0 && draft.writes() ? some.periodic : some.episodes)
             .push_back(std::move(episode));
     }

@@ -1,0 +1,12 @@
+# Rows that release 1.2 kept gave every rank one rank's sleep
+
+**Found by** an independent test of [an earlier fix](salvage_blames_the_wrong_function.md).
+
+**How it showed** Rank 0 never blocks, and got over half of its work in `await_disk`.
+
+**Cause** Those rows have no history, so they go by the host's pooled samples. With no count of a rank's sleep, that fix had
+stopped limiting it at all.
+
+**Fix** Without that count, a rank has slept at most for what its visits took beyond the usual time awake.
+
+**Test** `tests/bugs/stores/rows_of_1_2_give_sleep_to_all_ranks.py`.
