@@ -17,7 +17,7 @@ module laggard
 
   public :: laggard_init, laggard_rank, laggard_region, laggard_begin, laggard_begin_lasting
   public :: laggard_end, laggard_outside, laggard_add, laggard_label, laggard_step
-  public :: laggard_step_within, laggard_finish, laggard_set
+  public :: laggard_step_within, laggard_finish, laggard_set, laggard_size
 
   integer, parameter, public :: LAGGARD_WORK = 0, LAGGARD_WAIT = 1
   integer, parameter, public :: LAGGARD_OK = 0, LAGGARD_OFF = -1, LAGGARD_INVALID = -2, &
@@ -48,9 +48,25 @@ module laggard
     module procedure end_name
   end interface
 
+  interface laggard_begin_lasting
+    subroutine begin_lasting_number(region) bind(C, name="laggard_begin_lasting")
+      import
+      integer(c_int), value :: region
+    end subroutine
+    module procedure begin_lasting_name
+  end interface
+
+  interface laggard_outside
+    subroutine outside_number(region) bind(C, name="laggard_outside")
+      import
+      integer(c_int), value :: region
+    end subroutine
+    module procedure outside_name
+  end interface
+
   ! Takes 64-bit integer nanoseconds, or double precision seconds.
   interface laggard_add
-    module procedure add_ns, add_seconds
+    module procedure add_ns, add_seconds, add_ns_to_name, add_seconds_to_name
   end interface
 
   interface laggard_label
@@ -72,15 +88,9 @@ module laggard
       import
     end function
 
-    subroutine laggard_begin_lasting(region) bind(C)
+    integer(c_int) function laggard_size() bind(C)
       import
-      integer(c_int), value :: region
-    end subroutine
-
-    subroutine laggard_outside(region) bind(C)
-      import
-      integer(c_int), value :: region
-    end subroutine
+    end function
 
     subroutine laggard_step_within() bind(C)
     end subroutine
@@ -160,6 +170,18 @@ contains
     call begin_number(int(laggard_region(name, kind), c_int))
   end subroutine
 
+  subroutine begin_lasting_name(name, kind)
+    character(*), intent(in) :: name
+    integer, intent(in), optional :: kind
+    call begin_lasting_number(int(laggard_region(name, kind), c_int))
+  end subroutine
+
+  subroutine outside_name(name, kind)
+    character(*), intent(in) :: name
+    integer, intent(in), optional :: kind
+    call outside_number(int(laggard_region(name, kind), c_int))
+  end subroutine
+
   subroutine end_name(name)
     character(*), intent(in) :: name
     call end_number(int(laggard_region(name), c_int))
@@ -184,6 +206,20 @@ contains
     ns = -1  ! Refused, like everything that does not convert.
     if (seconds >= 0 .and. seconds < 1d9) ns = int(seconds * 1d9 + 0.5d0, c_int64_t)
     call add_ns(region, ns, status)
+  end subroutine
+
+  subroutine add_ns_to_name(name, ns, status)
+    character(*), intent(in) :: name
+    integer(c_int64_t), intent(in) :: ns
+    integer, intent(out), optional :: status
+    call add_ns(laggard_region(name), ns, status)
+  end subroutine
+
+  subroutine add_seconds_to_name(name, seconds, status)
+    character(*), intent(in) :: name
+    real(c_double), intent(in) :: seconds
+    integer, intent(out), optional :: status
+    call add_seconds(laggard_region(name), seconds, status)
   end subroutine
 
   subroutine label_int32(label)

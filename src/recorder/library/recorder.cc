@@ -1,5 +1,7 @@
 #include "recorder/library/recorder.h"
 
+#include <utility>
+
 #include <cstring>
 #include <new>
 
@@ -186,16 +188,16 @@ void Recorder::begin_step() {
 void Recorder::step(bool within) {
   if (!within) close_forgotten_regions();
   if (++summed_steps_ == sum_steps_) {
-    pieces_.end_step(current(), Lack::kNone);
+    pieces_.end_step(current(), std::exchange(skipped_, false) ? Lack::kSkipped : Lack::kNone);
     summed_steps_ = 0;
   }
   begin_step();
 }
 
+// The whole sum that the step is part of is unknown, but still ends where other ranks' sums do.
 void Recorder::skip() {
-  pieces_.end_step(current(), Lack::kSkipped);
-  summed_steps_ = 0;
-  begin_step();
+  skipped_ = true;
+  step(/*within=*/true);
 }
 
 int Recorder::step_with(std::span<const int64_t> ns) {
@@ -228,6 +230,10 @@ void Recorder::finish() {
   if (pieces_.complete_last_call(current())) {
     summed_steps_ = 0;
     begin_step();
+  }
+  if (skipped_) {
+    summed_steps_ = sum_steps_ - 1;
+    step(/*within=*/false);
   }
   const bool ends_step = fresh_ || summed_steps_ > 0;
   if (ends_step) close_forgotten_regions();

@@ -151,6 +151,7 @@ class Recorder {
   uint32_t forks_at_open_ = forks_;
   uint32_t too_deep_ = 0;  // Open regions past kMaxDepth. They count as their parent.
   bool fresh_ = false;     // A region was begun or a time added since the last row.
+  bool skipped_ = false;   // One of the steps that are being summed.
   bool carried_ = false;   // A region was already running at the last row.
   bool has_own_outside_ = false;
   uint16_t held_ticks_ = 0;
