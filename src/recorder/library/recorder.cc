@@ -1,9 +1,8 @@
 #include "recorder/library/recorder.h"
 
-#include <utility>
-
 #include <cstring>
 #include <new>
+#include <utility>
 
 #include "recorder/library/c_library.h"
 
