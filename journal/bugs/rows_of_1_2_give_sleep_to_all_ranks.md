@@ -7,6 +7,7 @@
 **Cause** Those rows have no history, so they go by the host's pooled samples. With no count of a rank's sleep, that fix had
 stopped limiting it at all.
 
-**Fix** Without that count, a rank has slept at most for what its visits took beyond the usual time awake.
+**Fix** Without that count, a rank has slept at most for what its visits took beyond the usual time awake, and not at all
+if that is within the samples' error.
 
 **Test** `tests/bugs/stores/rows_of_1_2_give_sleep_to_all_ranks.py`.

@@ -175,6 +175,12 @@ double worth_of_phases(std::vector<double> phases, double share_asleep) {
 
 double Profile::share_asleep() const { return sum_of(of_nature(shares, {Nature::kOffProcessor})); }
 
+double Profile::most_asleep_ns(double ns, double visits) const {
+  const double beyond_ns = ns - visits * visit_ns * (1 - share_asleep());
+  const double error_ns = visits * visit_ns * 0.5 / std::sqrt(samples + 1);
+  return beyond_ns > kChanceErrors * error_ns ? beyond_ns : 0;
+}
+
 Profile Profile::of(const Evidence& evidence, const Profile* usual) {
   const double samples = evidence.expected;
   if (!(samples > 0)) return {};

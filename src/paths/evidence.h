@@ -65,6 +65,9 @@ struct Profile {  // NOLINT(bugprone-exception-escape): moving a flat_map cannot
   Doubt doubt{};
 
   double share_asleep() const;
+  // For such visits of a process whose sleep was not counted: what they surely took beyond the
+  // usual time awake.
+  double most_asleep_ns(double ns, double visits) const;
 
   // Sleep that has not been seen yet lies where `usual` has it, unless it is far more.
   static Profile of(const Evidence& evidence, const Profile* usual = nullptr);

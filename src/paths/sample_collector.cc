@@ -78,6 +78,12 @@ double SampleCollector::samples_due(int64_t begin_ns, int64_t end_ns) const {
   return samples;
 }
 
+void SampleCollector::rest_idle_threads() {
+  for (const Thread& thread : threads_) {
+    if (thread.id != thread_) thread.sampler->rest_unless_working(log_.now_ns());
+  }
+}
+
 void SampleCollector::take() {
   log_.refresh();
   bool threads_changed = false;

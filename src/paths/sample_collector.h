@@ -22,6 +22,8 @@ class SampleCollector {
   int64_t period_ns() const { return periods_ns_.rbegin()->second; }
   // Takes the samples that wait in the kernel's buffers. Refreshes the log.
   void take();
+  // Call this at each look.
+  void rest_idle_threads();
   // Finds out where the main thread sleeps, if it does so now and outside MPI, and says whether it
   // does.
   bool peek();

@@ -25,6 +25,9 @@ constexpr uint32_t kWorkerStackBytes = 2 << 10;
 constexpr unsigned kWorkersOfCore = 3;
 constexpr size_t kStacksInBuffer = 32;
 constexpr size_t kStacksToWake = 27;
+// A thread is idle if it has not run for the second of these after the first.
+constexpr int64_t kPatienceNs = 1'000'000'000;
+constexpr int64_t kLeastWorkNs = 5'000'000;
 constexpr size_t kWordBytes = sizeof(uint64_t);
 
 // The words of a sample's record. The stack is followed by the number of its bytes that are valid.
@@ -83,16 +86,35 @@ std::unique_ptr<Sampler> Sampler::open(int thread, Role role, int epoll, void* k
 }
 
 Sampler::Sampler(int descriptor, uint32_t stack_bytes)
-    : event_(descriptor),
-      stack_bytes_(stack_bytes),
-      buffer_(mmap(nullptr, getpagesize() + kStacksInBuffer * stack_bytes, PROT_READ | PROT_WRITE,
-                   MAP_SHARED, descriptor, 0)) {
+    : event_(descriptor), stack_bytes_(stack_bytes) {
+  map_buffer();
   workers_sampled += stack_bytes_ == kWorkerStackBytes ? 1 : 0;
 }
 
 Sampler::~Sampler() {
   workers_sampled -= stack_bytes_ == kWorkerStackBytes ? 1 : 0;
+  unmap_buffer();
+}
+
+void Sampler::map_buffer() {
+  buffer_ = mmap(nullptr, getpagesize() + kStacksInBuffer * stack_bytes_, PROT_READ | PROT_WRITE,
+                 MAP_SHARED, event_.get(), 0);
+}
+
+void Sampler::unmap_buffer() {
   if (buffer_ != MAP_FAILED) munmap(buffer_, getpagesize() + kStacksInBuffer * stack_bytes_);
+  buffer_ = MAP_FAILED;
+}
+
+// The event counts the thread's time on a processor, with or without a buffer.
+void Sampler::rest_unless_working(int64_t now_ns) {
+  if (has_worked_) return;
+  if (opened_ns_ == 0) opened_ns_ = now_ns;
+  int64_t ran_ns = 0;
+  if (now_ns - opened_ns_ < kPatienceNs || read(event_.get(), &ran_ns, sizeof ran_ns) < 0) return;
+  if (ran_ns < kLeastWorkNs) return unmap_buffer();
+  if (buffer_ == MAP_FAILED) map_buffer();
+  has_worked_ = buffer_ != MAP_FAILED;
 }
 
 void Sampler::set_period(int64_t period_ns) {
@@ -101,6 +123,7 @@ void Sampler::set_period(int64_t period_ns) {
 
 Sampler::News Sampler::take(const std::function<void(int64_t, const Snapshot&)>& on_sample,
                             const std::function<void(Mapping)>& on_mapping) {
+  if (buffer_ == MAP_FAILED) return {};
   auto* page = static_cast<perf_event_mmap_page*>(buffer_);
   const std::span words(static_cast<const uint64_t*>(buffer_) + page->data_offset / kWordBytes,
                         page->data_size / kWordBytes);

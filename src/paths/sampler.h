@@ -40,14 +40,22 @@ class Sampler {
 
   // Samples after each so much processor time, counted from now. It takes none before.
   void set_period(int64_t period_ns);
+  // An idle thread gives up its buffer, whose locked memory all of the user's jobs share, until
+  // this finds that it has worked.
+  void rest_unless_working(int64_t now_ns);
   // Tells what the thread did, in order. Times are on CLOCK_MONOTONIC.
   News take(const std::function<void(int64_t, const Snapshot&)>& on_sample,
             const std::function<void(Mapping)>& on_mapping);
 
  private:
+  void map_buffer();
+  void unmap_buffer();
+
   Descriptor event_;
   const uint32_t stack_bytes_;
-  void* buffer_;
+  void* buffer_ = nullptr;
+  int64_t opened_ns_ = 0;
+  bool has_worked_ = false;
 };
 
 }  // namespace laggard::paths

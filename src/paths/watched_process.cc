@@ -98,6 +98,7 @@ void WatchedProcess::look() {
   const bool is_replaced = paths_.has_replaced_code();
   has_new_paths |= paths_.unwind_new_sites();
   collector_.take();
+  collector_.rest_idle_threads();
   if (is_replaced || paths_.has_replaced_code()) profile_.note_replaced_code();
   has_new_paths |= paths_.unwind_new_sites();
   period_ns_ = static_cast<double>(log_.now_ns() - std::exchange(looked_ns_, log_.now_ns()));

@@ -92,10 +92,8 @@ Evidence WorkProfile::gather(const Span& span, double ns, double visits, const S
       std::max(collector_.samples_due(logged_ns, span.end_ns) / (span.ns() + 1), kLeastRate);
   const double usual_ns = visits * stretch.usual.visit_ns;
   const double excess_ns = usual_ns > 0 ? std::min(ns - usual_ns, idleness_.queued_ns()) : 0;
-  // Where the scheduler's counts are gone, it can only have slept beyond the usual time awake.
-  const double asleep_ns = idleness_.is_known()
-                               ? idleness_.asleep_ns() + slept_before_ns_
-                               : std::max(ns - usual_ns * (1 - stretch.usual.share_asleep()), 0.0);
+  const double asleep_ns = idleness_.is_known() ? idleness_.asleep_ns() + slept_before_ns_
+                                                : stretch.usual.most_asleep_ns(ns, visits);
   Evidence evidence{.expected = rate * std::min(ns * idleness_.share_unqueued(), ns - excess_ns),
                     .asleep = rate * (asleep_ns),
                     .visits = rate * visits,

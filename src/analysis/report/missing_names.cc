@@ -23,7 +23,8 @@ void note_missing_names(const Report& report, std::vector<std::string>& notes) {
   note(regions, Nature::kUnsampled,
        "The kernel refused to sample the program, so {} and its like hold all the functions that "
        "they call. For finer names, set kernel.perf_event_paranoid to 2 or less. A container must "
-       "allow perf_event_open.");
+       "allow perf_event_open. If both hold, the user's locked memory was used up: raise ulimit "
+       "-l.");
   note(regions, Nature::kUnreadMemory,
        "The ranks' memory could not be read, so Python's functions and those that block have no "
        "names, and their time is in {}. That needs kernel.yama.ptrace_scope at 0, and for Python a "
