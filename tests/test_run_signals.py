@@ -14,7 +14,9 @@ import pytest
 from processes import children_of, descendants_of
 from under_test import HUNG_SECONDS
 
-CATCHABLE = sorted(set(map(int, signal.valid_signals())) - {signal.SIGKILL, signal.SIGSTOP})
+# SIGCONT comes first, since it and a stop undo each other if they come together.
+CATCHABLE = sorted(set(map(int, signal.valid_signals())) - {signal.SIGKILL, signal.SIGSTOP},
+                   key=lambda number: (number != signal.SIGCONT, number))
 LAST = int(signal.SIGRTMAX)
 
 # It prints each signal that it gets. At the last it waits a little for any copy that is still on its way.
@@ -53,14 +55,24 @@ def started(words, folder, **options):
                 os.killpg(process.pid, signal.SIGKILL)
 
 
+def witness_of(pid):
+    """The one in its group, which starts last."""
+    for child, words in children_of(pid).items():
+        with contextlib.suppress(ProcessLookupError):
+            if words[0] == "witness" and os.getpgid(child) == pid:
+                return child
+    return None
+
+
 def await_witness(pid, wait_until):
-    wait_until(lambda: any(words[0] == "witness" for words in children_of(pid).values()))
+    wait_until(lambda: witness_of(pid))
 
 
 @pytest.mark.parametrize("traced", [False, True])
 @pytest.mark.parametrize("send", [os.kill, os.killpg, to_every_process])
-def test_every_catchable_signal_arrives_once(laggard, tmp_path, wait_until, send, traced):
-    with started([laggard, "run", "--"] * traced + [sys.executable, "-c", LISTENER], tmp_path) as process:
+@pytest.mark.parametrize("prelude", ["", "import os; os.getpgrp() == os.getpid() or os.setpgrp()"], ids=len)
+def test_every_catchable_signal_arrives_once(laggard, tmp_path, wait_until, prelude, send, traced):
+    with started([laggard, "run", "--"] * traced + [sys.executable, "-c", prelude + LISTENER], tmp_path) as process:
         if traced:
             await_witness(process.pid, wait_until)
         for number in CATCHABLE:
@@ -99,10 +111,9 @@ def test_real_time_signals_are_counted(laggard, tmp_path, wait_until):
 
 def test_signals_are_passed_on_after_the_witness_was_stopped_or_killed(laggard, tmp_path, wait_until):
     with started([laggard, "run", "--", sys.executable, "-c", LISTENER], tmp_path) as process:
-        struck = []
+        struck = [None]
         for blow in (signal.SIGSTOP, signal.SIGKILL):
-            struck += wait_until(lambda: [pid for pid, words in children_of(process.pid).items()
-                                          if words[0] == "witness" and pid not in struck])
+            struck.append(wait_until(lambda: (pid := witness_of(process.pid)) not in struck and pid))
             os.kill(struck[-1], blow)
             os.kill(process.pid, signal.SIGUSR1)
             assert next_line(process) == str(int(signal.SIGUSR1))

@@ -44,7 +44,7 @@ void kokkosp_init_library(int /*load_order*/, uint64_t /*version*/, uint32_t /*d
   if (const char* name = std::getenv("LAGGARD_KOKKOS_STEP")) step_region = name;
   if (const char* names = std::getenv("LAGGARD_KOKKOS_WAIT")) wait_regions = names;
   // With no region named to end steps, only the program itself could, and few do.
-  if (*step_region == '\0') laggard_expect_no_steps();
+  if (*step_region == '\0' && std::getenv("LAGGARD_MPI_STEP") == nullptr) laggard_expect_no_steps();
   if (laggard::mpi::has_recorder_out_of_reach()) {
     std::fputs("laggard: Kokkos regions are not timed, since the program has the static recorder\n",
                stderr);

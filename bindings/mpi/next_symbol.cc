@@ -19,6 +19,12 @@ void NextSymbol::find_all() {
   }
 }
 
+void NextSymbol::renew_all() {
+  for (NextSymbol& symbol : all()) {
+    if (symbol.is_found()) symbol.address_ = find_next_symbol(symbol.name_);
+  }
+}
+
 void* NextSymbol::find() const {
   if (void* address = find_next_symbol(name_)) return address;
   // The system may have refused to hide it, or MPI may have been unloaded. The call fails, and the

@@ -28,6 +28,8 @@ class NextSymbol {
   // Finding a symbol takes the loader's lock. This does it ahead of time for each one that is
   // declared with LAGGARD_NEXT_SYMBOL.
   static void find_all();
+  // A library may have been unloaded, and have come back at another address.
+  static void renew_all();
   static std::span<NextSymbol> all();
   // A quick test that every wrapper's name passes.
   static bool may_be_called(const char* name) {

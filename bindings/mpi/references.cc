@@ -32,7 +32,12 @@ class Scope {
   explicit Scope(const LoadedObject& object) : object_(object) {}
 
   void* find(const char* name) {
-    if (void* address = find_public(name)) return address;
+    void* address = find_public(name);
+    return address != nullptr ? address : find_own(name);
+  }
+
+  // In the object and what it needs. With RTLD_DEEPBIND those come first.
+  void* find_own(const char* name) {
     if (needed_.none()) add(object_);
     void* address = nullptr;
     for_each_object([&](const LoadedObject& other) {
@@ -126,7 +131,7 @@ void mend(const LoadedObject& object) {
     } else if (target != next) {
       object.rebind(place,
                     watching_rival(name, target, std::make_index_sequence<std::size(kStarts)>()));
-    } else if (!is_lazy) {
+    } else if (!is_lazy || scope.find_own(name) == next) {
       object.rebind(place, wrapper);
     }
   });
@@ -148,7 +153,10 @@ void mend_new_objects() {
     if (object.is_this_library()) return void(self.emplace(object));
     has_mpi |= (is_first || is_new(object)) && object.can_start_mpi();
   });
-  if (has_mpi) review_choice();
+  if (has_mpi) {
+    review_choice();
+    NextSymbol::renew_all();
+  }
   if (has_mpi || is_first) show_calls_that_mpi_has(has_mpi);
   // MPI may come late, as under Python.
   const bool begins_watching = has_mpi && find_c_library();

@@ -93,10 +93,22 @@ std::pair<int, int> rank_and_size(Model model) {
   return {rank, size};
 }
 
+// It calls the recorder, but is no part of the program.
+bool is_kokkos_tool(const LoadedObject& object) {
+  return std::string_view(object.name()).starts_with("liblaggard_kokkos.so");
+}
+
+bool has_kokkos_tool() {
+  bool has_it = false;
+  for_each_object([&](const LoadedObject& object) { has_it |= is_kokkos_tool(object); });
+  return has_it;
+}
+
 bool ends_own_steps() {
   bool ends_some = false;
   for_each_object([&](const LoadedObject& object) {
-    if (object.is_this_library() || !object.needs("liblaggard.so")) return;
+    if (object.is_this_library() || is_kokkos_tool(object) || !object.needs("liblaggard.so"))
+      return;
     object.for_each_reference([&](const char* name, uintptr_t /*place*/, bool /*asks*/) {
       ends_some |= std::string_view(name).starts_with("laggard_step");
     });
@@ -111,11 +123,11 @@ bool start_recorder(Model model, bool unasked) {
     return false;
 
   pcontrol_switches = variable("LAGGARD_MPI_STEP", nullptr) == nullptr;
-  const char* choice = variable("LAGGARD_MPI_STEP", "MPI_Pcontrol");
+  const bool has_kokkos_step = variable("LAGGARD_KOKKOS_STEP", nullptr) != nullptr;
+  const char* choice = variable("LAGGARD_MPI_STEP", has_kokkos_step ? "none" : "MPI_Pcontrol");
   const bool known = choose_step_call(choice);
-  const bool is_given_steps = step_call != paths::kNoCall ||
-                              (pcontrol_ends_steps && !pcontrol_switches) ||
-                              variable("LAGGARD_KOKKOS_STEP", nullptr) != nullptr;
+  const bool is_given_steps =
+      step_call != paths::kNoCall || (pcontrol_ends_steps && !pcontrol_switches) || has_kokkos_step;
   if (!is_given_steps && !ends_own_steps()) laggard_expect_no_steps();
   laggard_init(rank, size);
   if (laggard_rank() == 0 && !known) {
@@ -180,7 +192,7 @@ void start(Model model) {
   bool links_recorder = false;
   bool links_this_library = false;
   for_each_object([&](const LoadedObject& object) {
-    if (object.is_this_library()) return;
+    if (object.is_this_library() || is_kokkos_tool(object)) return;
     recorders += object.has_note("laggard");  // Each copy of the recorder carries one.
     links_recorder |= object.needs("liblaggard.so");
     links_this_library |= object.needs("liblaggard_mpi.so");
@@ -193,7 +205,8 @@ void start(Model model) {
     return;
   }
   if (model == Model::kWorld) laggard_join_world();
-  const bool is_guest = unasked && ((links_recorder && !links_this_library) || laggard_rank() >= 0);
+  const bool is_guest = unasked && ((links_recorder && !links_this_library) ||
+                                    (laggard_rank() >= 0 && !has_kokkos_tool()));
   owns_recorder = !is_guest && start_recorder(model, unasked);
   if (is_guest || owns_recorder) start_timing(folder != nullptr ? folder : "");
 }
@@ -203,7 +216,9 @@ void finish(const paths::Registers& caller) {
   timer->finish(caller);
   if (marks == 1 && pcontrol_switches) laggard_turn_to_clock();  // It only turned profiling on.
   if (has_lost_a_step) laggard_turn_to_clock();
-  if (owns_recorder) laggard_finish();
+  // Regions may yet follow, and then the process's exit finishes.
+  if (owns_recorder)
+    has_kokkos_tool() || ends_own_steps() ? laggard_leave_outside() : laggard_finish();
   own_file.save_maps();
   stop_timing();
 }

@@ -24,6 +24,9 @@ LAGGARD_API laggard_moment laggard_now(void);
  * once the program has called laggard_outside. */
 LAGGARD_API void laggard_switch(int past, int next, int64_t ticks);
 
+/* Undoes laggard_switch's `next`: time outside all regions goes nowhere again. */
+LAGGARD_API void laggard_leave_outside(void);
+
 /* Like laggard_begin_lasting and laggard_end, but as of the last laggard_switch. */
 LAGGARD_API void laggard_enter(int region);
 LAGGARD_API void laggard_leave(int region);

@@ -5,7 +5,7 @@ target_compile_definitions(laggard PRIVATE LAGGARD_VERSION="${PROJECT_VERSION}")
 string(COMPARE NOTEQUAL "${LAGGARD_SANITIZE}" "" sanitized)
 set_source_files_properties(run.cc PROPERTIES COMPILE_DEFINITIONS
   "LAGGARD_LIBRARIES=\"${libraries}\";LAGGARD_SANITIZED=${sanitized}")
-add_dependencies(laggard laggard_mpi)
+add_dependencies(laggard laggard_mpi signal-witness)
 target_precompile_headers(laggard PRIVATE <CLI/CLI.hpp> <nlohmann/json.hpp>)
 target_link_libraries(laggard PRIVATE CLI11::CLI11 nlohmann_json::nlohmann_json spdlog::spdlog)
 foreach(component format paths net store tree agent query analysis view simulate launch)

@@ -26,12 +26,18 @@ struct Flags {
 };
 
 // Beside the program in a build tree, and in the library folder once installed.
-std::string own_library(const char* name) {
+std::filesystem::path own_file(const std::filesystem::path& installed) {
   const std::filesystem::path folder = launch::this_program().parent_path();
-  for (const std::filesystem::path& path : {folder / name, folder / LAGGARD_LIBRARIES / name}) {
-    if (std::filesystem::exists(path)) return path.lexically_normal();
-  }
-  throw Error("{} is not installed in {}", name, (folder / LAGGARD_LIBRARIES).string());
+  std::error_code absent;
+  return std::filesystem::exists(folder / installed.filename(), absent)
+             ? folder / installed.filename()
+             : (folder / LAGGARD_LIBRARIES / installed).lexically_normal();
+}
+
+std::string own_library(const char* name) {
+  const std::filesystem::path path = own_file(name);
+  if (std::filesystem::exists(path)) return path;
+  throw Error("{} is not installed in {}", name, path.parent_path().string());
 }
 
 bool can_preload() {
@@ -118,7 +124,9 @@ launch::ApplicationOptions traced(const Flags& flags, launch::Arguments command)
 
 int perform(const Flags& flags) {
   const launch::Arguments command = words_after_dashes(flags.command->results().front());
-  return launch::run_application(command, [&flags, command] { return traced(flags, command); });
+  return launch::run_application(
+      command, [&flags, command] { return traced(flags, command); },
+      own_file("laggard/signal-witness"));
 }
 
 void define(CLI::App& app, Flags& flags) {

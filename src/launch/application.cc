@@ -109,7 +109,9 @@ bool is_written(const wire::Launch& launch) {
 
 class Application {
  public:
-  Application(const Arguments& command, const std::function<ApplicationOptions()>& traced) {
+  Application(const Arguments& command, const std::function<ApplicationOptions()>& traced,
+              const fs::path& witness_program)
+      : signals_(witness_program) {
     auto& [options, port, prepared] = ready_;
     try {
       notes_.emplace(notes_file_.emplace().path());
@@ -197,8 +199,9 @@ class Application {
 
 }  // namespace
 
-int run_application(const Arguments& command, const std::function<ApplicationOptions()>& traced) {
-  return Application(command, traced).run();
+int run_application(const Arguments& command, const std::function<ApplicationOptions()>& traced,
+                    const fs::path& witness_program) {
+  return Application(command, traced, witness_program).run();
 }
 
 }  // namespace laggard::launch

@@ -18,6 +18,7 @@ struct ApplicationOptions {
 // Returns the exit status of `command`, as a shell would. `traced` gives what is run in its place.
 // Throws Error before starting it if that throws or its options cannot work, except in a batch job,
 // which may have waited for days: there `command` itself runs, untraced.
-int run_application(const Arguments& command, const std::function<ApplicationOptions()>& traced);
+int run_application(const Arguments& command, const std::function<ApplicationOptions()>& traced,
+                    const std::filesystem::path& witness_program);
 
 }  // namespace laggard::launch

@@ -55,16 +55,6 @@ void give_way() {
   setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kNiceness);
 }
 
-[[noreturn]] void execute(const Arguments& command) {
-  std::vector<char*> words;
-  for (const std::string& word : command) words.push_back(const_cast<char*>(word.c_str()));
-  words.push_back(nullptr);
-  execvp(words[0], words.data());
-  const int cause = errno;
-  say("cannot run {}: {}", in_quotes(command[0]), std::strerror(cause));
-  _exit(cause == ENOENT ? kNotFound : kCannotExecute);
-}
-
 [[noreturn]] void perform(const std::function<void()>& work) {
   try {
     work();
@@ -99,11 +89,21 @@ int open_log(const std::filesystem::path& log) {
 
 }  // namespace
 
+void execute(const std::string& program, const Arguments& words) {
+  std::vector<char*> texts;
+  for (const std::string& word : words) texts.push_back(const_cast<char*>(word.c_str()));
+  texts.push_back(nullptr);
+  execvp(program.c_str(), texts.data());
+  const int cause = errno;
+  say("cannot run {}: {}", in_quotes(program), std::strerror(cause));
+  _exit(cause == ENOENT ? kNotFound : kCannotExecute);
+}
+
 void become(const Arguments& command, const std::filesystem::path& input,
             const std::filesystem::path& log) {
   const int output = open_log(log);
   redirect(input, output, output);
-  execute(command);
+  execute(command[0], command);
 }
 
 std::string Ending::description() const {
@@ -145,7 +145,7 @@ Process Process::fork_deaf(const std::function<void()>& work, int output) {
 Process Process::start_application(const Arguments& command, const Variables& variables) {
   if (const pid_t id = fork_or_throw(); id != 0) return Process(id);
   for (const auto& [name, value] : variables) setenv(name.c_str(), value.c_str(), 1);
-  execute(command);
+  execute(command[0], command);
 }
 
 Process::Process(Process&& other) noexcept
@@ -200,7 +200,8 @@ std::string output_of(const Arguments& command) {
   try {
     const MemoryFile output;
     const Arguments limited = join({"timeout", "-s", "KILL", "5"}, command);
-    Process child = Process::fork_detached([&] { execute(limited); }, -1, output.path());
+    Process child =
+        Process::fork_detached([&] { execute(limited[0], limited); }, -1, output.path());
     return child.wait().clean() ? output.read_from(0) : "";
   } catch (const Error&) {
     return {};

@@ -68,6 +68,9 @@ class Process {
   std::optional<Ending> ending_;
 };
 
+// Turns this process into `program`, which gets `words` for its name and arguments.
+[[noreturn]] void execute(const std::string& program, const Arguments& words);
+
 // Turns this process into a command that reads `input`, and appends its output to `log`.
 [[noreturn]] void become(const Arguments& command, const std::filesystem::path& input,
                          const std::filesystem::path& log);

@@ -2,8 +2,8 @@
 //
 // The command stays in the process group that it would have had, so a pipeline, a terminal and
 // SIGKILL to the group all work as ever. But a signal does not say whether it was sent to this
-// process alone, or to the command too. So a third process of the group, the witness, tells which
-// signals it has had, and only the others are passed on. Main thread only.
+// process alone, or to the command too. So a witness in the group tells which signals it has had,
+// and only the others are passed on. Main thread only.
 #pragma once
 
 #include <sys/signalfd.h>
@@ -15,6 +15,7 @@
 
 #include "launch/process/process.h"
 #include "launch/process/signals.h"
+#include "launch/process/witness.h"
 #include "recorder/library/descriptor.h"
 
 namespace laggard::launch {
@@ -22,7 +23,7 @@ namespace laggard::launch {
 class SignalRelay {
  public:
   // From now on signals wait for tend(). Children start with what this process had before.
-  SignalRelay();
+  explicit SignalRelay(std::filesystem::path witness_program);
 
   // `command` has just been started with `words`, and must outlive this.
   void attach(Process& command, const Arguments& words);
@@ -43,15 +44,12 @@ class SignalRelay {
 
   struct Signal {
     signalfd_siginfo info;
-    Clock::time_point until;  // So long it waits for its twin.
+    Clock::time_point until;  // So long it waits for a witness to have it too.
   };
 
-  void keep_witness();
-  bool hear_witness();  // Returns whether it has answered a question.
-  void question_witness();
-  bool was_witnessed(const signalfd_siginfo& signal);
   void settle();
   void pass_on(const signalfd_siginfo& signal, bool to_group);
+  bool command_has_terminal() const;
   bool command_has_left() const;
   void lend_terminal() const;
   void take_terminal_back() const;
@@ -60,11 +58,12 @@ class SignalRelay {
   const Descriptor signals_;
   const Descriptor terminal_;
   Process* command_ = nullptr;
-  Arguments words_;
-  std::optional<Process> witness_;
-  std::optional<Descriptor> witness_line_;
-  std::deque<Signal> held_;       // Its own, until it is known whether the command had them.
-  std::deque<Signal> witnessed_;  // The witness's latest.
+  const std::filesystem::path witness_program_;
+  std::optional<Witness> in_group_;
+  // If the command leaves the group, this one tells the group's signals from those for everyone.
+  std::optional<Witness> outside_;
+  std::deque<Signal> held_;  // Its own, until it is known whether the command had them.
+  pid_t waker_ = 0;
   Clock::time_point attached_at_;
   bool is_asked_to_stop_ = false;
   bool is_interrupted_at_terminal_ = false;

@@ -260,6 +260,11 @@ LAGGARD_PUBLISHES void laggard_hold(int64_t ticks) {
   if (recording != nullptr) recording->hold(ticks);
 }
 
+void laggard_leave_outside(void) {
+  auto* const recording = own_recorder();
+  if (recording != nullptr) recording->leave_outside();
+}
+
 void laggard_before_steps(void (*hook)(void)) { laggard::before_step = hook; }
 
 int laggard_counts_cycles(void) {

@@ -95,6 +95,10 @@ class Recorder {
     open_.stack[0].region = static_cast<uint16_t>(next);
     fresh_ = true;
   }
+  void leave_outside() {
+    pieces_.charge(current(), ticks());
+    if (!has_own_outside_) open_.stack[0].region = ring()->shape.max_regions;
+  }
   void hold(int64_t ticks) {
     held_ticks_ = static_cast<uint16_t>(std::clamp<int64_t>(ticks, 0, UINT16_MAX));
   }
