@@ -426,8 +426,13 @@ void Agent::look_for_plan() {
   // A leaf that fails with the block's rows in hand leaves no message unanswered.
   const net::Time unsaved_for = now - block_sent_at_.value_or(now);
   bool lost = streams_.empty() || (unsaved_for >= kSavePatience && unsaved_for < kSuspicion);
-  for (const auto& [tile, stream] : streams_) {
-    lost |= stream.needs_plan || now - stream.waiting_since.value_or(now) >= kLeafPatience;
+  for (auto& [tile, stream] : streams_) {
+    const bool is_overdue = now - stream.waiting_since.value_or(now) >= kLeafPatience;
+    lost |= stream.needs_plan || is_overdue;
+    if (is_overdue && stream.leaf) {
+      stream.sending_at =
+          std::max(stream.sending_at, io_.sending_at(cluster_.aggregators[*stream.leaf]));
+    }
     if (const auto ms = unreachable_for(stream) / 1ms; ms > hello.unreachable_ms()) {
       hello.set_unreachable(*stream.leaf);
       hello.set_unreachable_ms(std::min<int64_t>(ms, UINT32_MAX));
@@ -466,11 +471,12 @@ net::Time Agent::unreachable_for(const Stream& stream) const {
   const bool others_answer =
       stream.hellos_answered >= kAnswersBeforeAccusing && now - heard_at_ < kRoundOfHellos;
   if (!stream.leaf || !stream.waiting_since || !others_answer) return 0s;
+  const net::Time since = std::max(*stream.waiting_since, stream.sending_at);
   if (stream.answered_at < in_touch_since_)
-    return now - std::max(*stream.waiting_since, in_touch_since_) - kOpening;
+    return now - std::max(since, in_touch_since_) - kOpening;
   const net::Time opening =
       stream.leaf_has_answered ? 0s : opening_after_move(plan_.tiling().ranks);
-  return now - *stream.waiting_since - opening;
+  return now - since - opening;
 }
 
 }  // namespace laggard::tree

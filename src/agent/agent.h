@@ -67,6 +67,7 @@ class Agent : public net::Node {
     net::Time told_all_at{};
     Cadence cadence;
     std::optional<net::Time> waiting_since;
+    net::Time sending_at = net::kAtOnce;                  // Its message was last seen on its way.
     uint32_t hellos_answered = 0;                         // By others, while it was waiting.
     uint64_t row_bytes = kMaxRegions * sizeof(uint32_t);  // In the last message that had any.
   };

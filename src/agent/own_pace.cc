@@ -45,12 +45,17 @@ wire::Pace pace_of(const RingStatus& status) {
   if (status.state != ProcessState::kDied || own.steps == 0 || pace.long_tail()) {
     fewest.set_at_ns(own.known_ns);
   }
+  // The next report may be a beat away, in which a crowded ring's ticks would double again.
+  const net::Time first_step_patience =
+      net::Time(own.first_step_patience_ns) - (own.is_crowded ? kBeat : 0s);
   pace.set_stepless(runs &&
-                    (own.steps == 0 ? since_step.count() >= own.first_step_patience_ns
+                    (own.steps == 0 ? since_step >= first_step_patience
                                     : pace.long_tail() && since_step >= kPatienceWithNextStep));
   pace.set_busy(runs && net::Time(own.known_ns - own.last_call_ns) < kHang);
   pace.set_wants_clock(own.windows == Windows::kClock);
   pace.set_too_fast(own.too_fast);
+  pace.set_crowded(runs && own.is_crowded);
+  pace.set_latest_tick_level(own.latest_tick_level);
   pace.set_never_waits(!own.has_waits);
   pace.set_has_regions(!status.regions.empty());
   pace.set_tick_level(own.tick_level);

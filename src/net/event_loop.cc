@@ -224,6 +224,11 @@ Time EventLoop::receiving_at(const Address& peer) {
   return found == impl_->links_.end() ? kAtOnce : found->second->receiving_at();
 }
 
+Time EventLoop::sending_at(const Address& peer) {
+  const auto found = impl_->links_.find(peer);
+  return found == impl_->links_.end() ? kAtOnce : found->second->sending_at();
+}
+
 void EventLoop::offload_brief(std::function<void()> work, std::function<void()> done) {
   work();
   asio::post(impl_->context_, std::move(done));

@@ -48,6 +48,7 @@ class EventLoop : public Io {
   uint64_t random() override;
   void send(const Address& to, Service service, Bytes message) override;
   Time receiving_at(const Address& peer) override;
+  Time sending_at(const Address& peer) override;
   void offload(std::function<void()> work, std::function<void()> done) override;
   void offload_brief(std::function<void()> work, std::function<void()> done) override;
 

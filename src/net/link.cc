@@ -1,6 +1,7 @@
 #include "net/link.h"
 
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <boost/asio/connect.hpp>
@@ -183,6 +184,19 @@ void Link::send(Service service, Bytes message) {
   queued_bytes_ += bytes;
   queue_.push_back({service, std::move(message)});
   if (open_) write_next();
+}
+
+// Only the kernel knows, since it takes megabytes at once. See tcp(7).
+Time Link::sending_at() {
+  int queued_bytes = 0;
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (!open_ || ioctl(socket_.native_handle(), TIOCOUTQ, &queued_bytes) != 0 ||
+      std::cmp_less(queued_bytes, kSmallBytes) ||
+      getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
+    return kAtOnce;
+  }
+  return std::chrono::steady_clock::now().time_since_epoch() - info.tcpi_last_ack_recv * 1ms;
 }
 
 void Link::write_next() {

@@ -41,6 +41,7 @@ class Link : public std::enable_shared_from_this<Link> {
   void send(Service service, Bytes message);
   // As in Io, by the steady clock.
   Time receiving_at() const { return receiving_at_; }
+  Time sending_at();
 
  private:
 #pragma pack(push, 1)

@@ -44,6 +44,8 @@ class Io {
   // When a part of a message last came from `peer`, ahead of the rest. Such a peer is not silent,
   // however long its link takes to carry the whole.
   virtual Time receiving_at(const Address& /*peer*/) { return kAtOnce; }
+  // When `peer` last took a part of what is still queued for it. The way there is slow, not broken.
+  virtual Time sending_at(const Address& /*peer*/) { return kAtOnce; }
   // Runs `work` on another thread, then `done` on the node's own. Neither may throw.
   virtual void offload(std::function<void()> work, std::function<void()> done) = 0;
   // The same for work of a few milliseconds, which may be done at once rather than wake a thread.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "recorder/library/tick_level.h"
 #include "recorder/library/warm_up.h"
 #include "recorder/ring_names.h"
 #include "recorder/row_cutter.h"
@@ -273,6 +274,10 @@ class ProcessRing final : public Ring {
       }
     }
     if (!pieces_.finished()) pace.tick_level = std::max(pace.tick_level, start.tick_level);
+    pace.latest_tick_level = pieces_.finished() ? 0 : start.tick_level;
+    pace.is_crowded =
+        pieces_.used_bytes() >= (shape_.ring_bytes - step_bytes_) / 2 &&
+        start.tick_level > roomy_tick_level(start.ns - start.opened_ns, state_->asked_level);
     return pace;
   }
 

@@ -39,6 +39,8 @@ struct Pace {
   uint64_t ticks_since_step = 0;  // Those with a call in them.
   bool too_fast = false;          // Unreleased steps were merged, which only ticks can make use of.
   uint32_t tick_level = 0;        // The shortest ticks that its unreleased time can be cut into.
+  bool is_crowded = false;        // Its ticks get longer for lack of room.
+  uint32_t latest_tick_level = 0;  // Of the one in progress.
 };
 
 struct RingStatus {

@@ -201,6 +201,7 @@ struct Proposer::State {
 
   void take_over(const Quorum::Pair& promises) {
     chosen = furthest_commit(promises);
+    fetcher.keep_to(chosen);
     const Status* voter = nullptr;
     for (const Status* status : promises) {
       if (status->state().vote().mark().records() != chosen.records() + 1) continue;
@@ -258,13 +259,6 @@ struct Proposer::State {
            state.vote().mark() == proposal->mark;
   }
 
-  bool any_status(const std::function<bool(const Status&)>& holds) const {
-    for (uint32_t store = 0; store < kStores; ++store) {
-      if (quorum.status(store) && holds(*quorum.status(store))) return true;
-    }
-    return false;
-  }
-
   // Moves the proposal on, and returns whether all that was proposed is committed on two stores.
   bool replicate() {
     if (proposal) {
@@ -273,7 +267,7 @@ struct Proposer::State {
         return status.state().committed() == proposal->mark;
       };
       for (uint32_t store = 0; store < kStores; ++store) feed(store);
-      if (!quorum.two(voted) && !any_status(committed)) return false;
+      if (!quorum.two(voted) && !quorum.any(committed)) return false;
       LAGGARD_CHECK(proposal->mark.records() == chosen.records() + 1);
       chosen = proposal->mark;
       proposal.reset();
@@ -291,7 +285,7 @@ struct Proposer::State {
   // the third store before its own.
   bool fenced() const {
     const auto is_fenced = std::bind_front(&State::is_fenced_at, this);
-    if (!any_status(is_fenced)) return false;
+    if (!quorum.any(is_fenced)) return false;
     const auto follows = [&](const Status& status) {
       return status.state().promised() == epoch && (status.led() || phase < Phase::kLeading);
     };
@@ -337,7 +331,7 @@ struct Proposer::State {
           return status.state().promised() == epoch && !status.promising();
         };
         if (const auto promises = quorum.two(promised)) return take_over(*promises);
-        const net::Time longest = any_status(&Status::promising) ? kLongestSync : 4 * kLease;
+        const net::Time longest = quorum.any(&Status::promising) ? kLongestSync : 4 * kLease;
         if (quorum.two(&Status::led) ||
             io.now() - phase_since >= std::max(longest, 4 * patience_now()))
           lose();

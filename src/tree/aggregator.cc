@@ -242,6 +242,7 @@ void Aggregator::reply_to_root(bool only_with_news) {
   reply.set_ranks(ranks_heard_);
   reply.set_flush_through(flush_through_);
   reply.set_flush_asked_ns(flush_asked_ns_);
+  reply.set_lacks_memory(std::exchange(lacks_memory_, false));
   if (suspect_) reply.add_suspects(*suspect_);
   // Either end may be at fault, and finding out which would take as long again.
   if (const auto child =
@@ -282,7 +283,8 @@ void Aggregator::learn(const wire::Plan& plan) {
   }
   tell_listeners(change.failover);
   if (change.owners) suspect_.reset();
-  if (change.settled && plan_.ended()) leave_at_ = io_.now() + kLinger;
+  if (change.settled && plan_.ended())
+    leave_at_ = std::min(leave_at_.value_or(net::kNoDeadline), io_.now() + kLinger);
   nodes_.follow_plan(change);
 }
 
@@ -414,18 +416,26 @@ void Aggregator::to_peer(const net::Address& peer, wire::Message message) {
 }
 
 void Aggregator::offload(std::function<void()> work, std::function<void()> done) {
-  work = [work = std::move(work)] {
+  const auto lacked_memory = std::make_shared<bool>(false);
+  work = [work = std::move(work), lacked_memory] {
     try {
       work();
+    } catch (const std::bad_alloc&) {
+      *lacked_memory = true;
     } catch (const std::exception& error) {
       spdlog::warn("a block must start again: {}", error.what());
     }
   };
   if (guard_)
     work = std::bind_front(&CrashGuard::perform, guard_, std::move(work), plan_.released());
-  done = [this, done = std::move(done)] {
+  done = [this, done = std::move(done), lacked_memory] {
     notice_pause();
     follow_election();
+    if (*lacked_memory) {
+      spdlog::warn("a block must start again: out of memory");
+      lacks_memory_ = true;
+      reply_to_root();
+    }
     done();
     settle();
   };

@@ -89,6 +89,7 @@ class Aggregator final : public net::Node, private Outbox {
   // For the next reply to the root.
   uint32_t ranks_heard_ = 0;
   std::optional<uint32_t> suspect_;
+  bool lacks_memory_ = false;
   uint64_t flush_through_ = 0;
   int64_t flush_asked_ns_ = 0;
 

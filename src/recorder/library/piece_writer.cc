@@ -1,20 +1,14 @@
 #include "recorder/library/piece_writer.h"
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
+#include "recorder/library/tick_level.h"
 #include "recorder/library/warm_up.h"
 
 namespace laggard {
 namespace {
 
-// Ticks double as the process ages, so that a run of any length has hundreds or more.
-constexpr int64_t kTicksOfAge = 1000;
-// They double sooner until a block of them lasts five seconds. Saving a block takes the tracer over
-// 10 ms however small it is, which a host without a spare core takes from the application.
-constexpr int64_t kEarlyTicksOfAge = 128;
-constexpr uint32_t kLastEarlyLevel = 3;
 // The usual step follows about so many of the latest.
 constexpr uint64_t kUsualOfSteps = 64;
 // Steps that fill the ring sooner than this are too fast for it even when nothing fails.
@@ -28,12 +22,6 @@ constexpr int64_t kLateByNs = 1000;
 constexpr uint64_t kMomentTicks = 10'000;
 // What a stray write could leave in place of a drift is far more than clocks do.
 constexpr int64_t kMostDriftAtOnceNs = 3'600'000'000'000;
-
-// The level of the longest tick within `ns`, up to the usual one.
-uint32_t level_within(int64_t ns) {
-  const auto ticks = static_cast<uint64_t>(std::max<int64_t>(ns / kShortestTickNs, 1));
-  return std::min<uint32_t>(std::bit_width(ticks) - 1, kUsualTickLevel);
-}
 
 }  // namespace
 
@@ -248,12 +236,8 @@ LAGGARD_PUBLISHES void PieceWriter::note_pace(Reason reason, int64_t end_ns) {
 }
 
 LAGGARD_PUBLISHES uint32_t PieceWriter::next_tick_level(int64_t now_ns) const {
-  const uint32_t asked = state_.asked_level.load(std::memory_order_relaxed) - 1;
-  const int64_t age_ns = now_ns - start_.opened_ns;
-  const uint32_t level =
-      std::max({level_within(age_ns / kTicksOfAge),
-                std::min(level_within(age_ns / kEarlyTicksOfAge), kLastEarlyLevel),
-                asked < kTickLevels ? asked : 0});
+  const uint32_t level = roomy_tick_level(now_ns - start_.opened_ns,
+                                          state_.asked_level.load(std::memory_order_relaxed));
   return std::min(level + ring_.tick_doublings(), kTickLevels - 1);
 }
 

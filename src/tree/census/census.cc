@@ -121,19 +121,6 @@ class RowCount {
   std::array<int64_t, kSlabRows> column_{};
 };
 
-// `more` is of later ranks than all that are listed.
-void add_departure(wire::Census& census, const format::Departure& more) {
-  const auto when = [](const format::Departure& some) {
-    return std::pair(some.step(), some.died());
-  };
-  auto& listed = *census.mutable_departures();
-  const auto same = std::ranges::find(listed, when(more), when);
-  if (same != listed.end())
-    return format::append_runs(*same->mutable_ranks(), more.ranks(), kMaxRanks);
-  *listed.Add() = more;
-  std::ranges::sort(listed, {}, when);
-}
-
 void list_departures(const TileView& tile, wire::Census& census) {
   for (uint32_t place = 0; place < tile.ranks.count; ++place) {
     const HeardProcess& process = tile.processes[place];

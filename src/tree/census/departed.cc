@@ -67,6 +67,48 @@ void join_launch(wire::Census& into, const wire::Census& higher) {
     add_opening(into, higher.first_opened_ns(), higher.last_opened_ns());
 }
 
+void add_departure(wire::Census& census, const format::Departure& more) {
+  const auto when = [](const format::Departure& some) {
+    return std::pair(some.step(), some.died());
+  };
+  auto& listed = *census.mutable_departures();
+  const auto same = std::ranges::find(listed, when(more), when);
+  if (same != listed.end())
+    return format::append_runs(*same->mutable_ranks(), more.ranks(), kMaxRanks);
+  *listed.Add() = more;
+  std::ranges::sort(listed, {}, when);
+}
+
+void add_earlier_departures(const format::Header& header, const format::Ledger& ledger,
+                            uint64_t step, wire::Census& census) {
+  if (!ledger.has_last_opened_ms() || census.departed().empty()) return;
+  std::vector<bool> is_listed(header.ranks());
+  const auto ranks_of = [&](const format::Departure& some) {
+    return format::from_runs(some.ranks(), header.ranks());
+  };
+  const auto note = [&](const format::Departure& some) {
+    for (const RankRange range : ranks_of(some))
+      std::fill_n(is_listed.begin() + range.first, range.count, true);
+  };
+  std::ranges::for_each(census.departures(), note);
+  for (const format::Departed& tile : ledger.departed()) std::ranges::for_each(tile.ranks(), note);
+
+  format::Ledger next = ledger;  // Any that it has no room for would be listed again and again.
+  note_departed(header, census, next);
+  for (const format::Departed& tile : next.departed()) {
+    for (const format::Departure& some : tile.ranks()) {
+      std::vector<RankRange> ranks;
+      for (const RankRange range : ranks_of(some)) {
+        for (uint32_t rank = range.first; rank < range.end(); ++rank) {
+          if (!is_listed[rank]) ranks.push_back({rank, 1});
+        }
+      }
+      if (!ranks.empty())
+        add_departure(census, format::to_message(Departure{merged(ranks), step, some.died()}));
+    }
+  }
+}
+
 void note_opening(const wire::Census& census, format::Ledger& ledger) {
   if (ledger.has_last_opened_ms() || !census.has_first_opened_ns() || ledger.start_unix_ms() == 0)
     return;

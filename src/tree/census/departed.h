@@ -10,6 +10,12 @@ namespace laggard::tree {
 void describe_launch(const wire::Task& task, const TileView& tile, wire::Census& census);
 void join_launch(wire::Census& into, const wire::Census& higher);
 
+void add_departure(wire::Census& census, const format::Departure& more);
+// Lists those ranks as gone from `step` on that the ledger has yet to hear of, and that ended
+// before it: at the very end of the last block, or within a gap.
+void add_earlier_departures(const format::Header& header, const format::Ledger& ledger,
+                            uint64_t step, wire::Census& census);
+
 // For a block that saves steps, once the ledger has the run's start.
 void note_opening(const wire::Census& census, format::Ledger& ledger);
 // Empty until the ledger has it.

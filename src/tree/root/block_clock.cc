@@ -50,17 +50,19 @@ void BlockClock::observe(const wire::Progress& progress, net::Time now) {
   if (progress.recorded() > recorded) progress_.set_died(true);  // So it ends as interrupted.
   ask_to_flush(progress.flush_through(), progress.flush_asked_ns(), now);
   // The mark is the fastest rank's. To chase it would make a block of each step of the slowest.
+  // That ranks have ended is saved only with the step after their last.
   const bool has_backlog = complete >= settled_ + full_block_steps();
   if (progress.silent() == 0 && !has_backlog && now - asked_to_flush_.at >= kBeat + kHeartbeat)
-    flush_through_ = std::min(flush_through_, complete);
+    flush_through_ = std::min(flush_through_, complete + (progress.running() < ranks_ ? 1 : 0));
 }
 
 // To a new root all steps are news, however long ago they ended.
 void BlockClock::note_step(const wire::Pace& pace, net::Time now) {
   const bool is_first = !std::exchange(has_stepped_, true);
   const net::Time longest = is_first ? kStall : is_excused_ ? kLongBeat : kBeat;
+  const bool was_stall = !is_first && has_stalled(now) && progress_.silent() == 0;
   const net::Time before = std::exchange(stepped_at_, now - held_for(pace, longest));
-  if (least_block_steps_ > 0) longest_stall_ = std::max(longest_stall_, stepped_at_ - before);
+  if (was_stall) longest_stall_ = std::max(longest_stall_, stepped_at_ - before);
   moved_at_ = now;
 }
 
@@ -82,11 +84,10 @@ bool BlockClock::has_stalled(net::Time now) const {
   return !is_excused_ && now - stepped_at_ >= kHang;
 }
 
-// Where the budget asks for wide blocks, a short one borrows. Until that is paid back, a stall must
-// be unusual to count, or a program with long steps would spend all on them.
+// In a tight budget, the short block of a hang borrows. Until that is paid back, a stall must be
+// unusual to count, or a program with long steps would spend all on them.
 bool BlockClock::is_hung(net::Time now) const {
-  const bool can_afford =
-      least_block_steps_ == 0 || !is_in_debt_ || now - stepped_at_ >= 2 * longest_stall_;
+  const bool can_afford = !is_in_debt_ || now - stepped_at_ >= 2 * longest_stall_;
   const bool has_all_again = progress_.complete() >= most_complete_ || now - moved_at_ >= kHang;
   return progress_.may_drop() && has_stalled(now) && can_afford && has_all_again;
 }

@@ -112,7 +112,7 @@ class BlockClock {
   net::Time restarted_at_ = net::kAtOnce;
   net::Time stepped_at_;  // When the last whole step ended.
   bool has_stepped_ = false;
-  net::Time longest_stall_{};   // That has ended, since the budget asked for wide blocks.
+  net::Time longest_stall_{};   // That has ended.
   net::Time heard_holders_at_;  // When no silent rank last held the next step up.
   net::Time active_at_;         // When a running rank was last in touch, or none had ended.
   std::deque<Sighting> sightings_;

@@ -242,5 +242,14 @@ TEST_F(BlockClockTest, WritesALongOutageInFewRecords) {
   EXPECT_LE(records, 10);
 }
 
+TEST_F(BlockClockTest, AFlushWaitsForTheStepThatSavesADeparture) {
+  clock_.review_schedule(/*ranks=*/6, 0s);
+  clock_.ask_to_flush(3, 1, 1s);
+  clock_.observe(running(2, 2), 3s);
+  clock_.settle(2);
+  clock_.observe(running(3, 3), 5s);
+  EXPECT_EQ(clock_.due_block(5s)->steps, (StepRange{2, 1}));
+}
+
 }  // namespace
 }  // namespace laggard::tree

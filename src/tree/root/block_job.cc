@@ -117,6 +117,7 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
   if (!order_.give_up_on_late_rows && std::ranges::any_of(census.steps(), is_late))
     return Failure{};
   census_ = std::move(census);
+  add_earlier_departures(header_, ledger_before_, order_.steps.first, census_);
   format::Block& block = *manifest_.mutable_block();
   format::Ledger& ledger = *manifest_.mutable_ledger();
   const size_t saved_runs = describe_gaps(census_, Gap::UNKNOWN, block);
@@ -293,6 +294,8 @@ BlockJob::Next BlockJob::give_up() {
   }
   start_manifest();
   describe_gaps(census_, Gap::BUDGET, *manifest_.mutable_block());
+  if (ledger_before_.placement_saved())
+    note_departed(header_, census_, *manifest_.mutable_ledger());
   manifest_.mutable_block()->set_full_detail_bytes(fit_ ? fit_->full_detail_bytes()
                                                         : first_miss_.value_or(RecordSize{}).bytes);
   return Record{manifest_, {}, std::max<uint64_t>(order_.steps.count, kBlockSteps)};

@@ -80,13 +80,13 @@ void Liveness::note_refusal(uint32_t aggregator) {
   peers_.at(aggregator).given_up |= peers_.at(aggregator).has_replied;
 }
 
-bool Liveness::suspect(uint32_t aggregator, net::Time now) {
+bool Liveness::suspect(uint32_t aggregator, net::Time now, std::string_view why) {
   if (aggregator >= peers_.size() || now < changed_at_ + settling_) return false;
   Peer& peer = peers_[aggregator];
   if (!hears(aggregator, now) || is_overdue(aggregator, now) || now < peer.unsuspected_until)
     return false;
   const bool is_news = now >= peer.benched_until;
-  if (is_news) spdlog::info("aggregator {} is at one end of a broken link", aggregator);
+  if (is_news) spdlog::info("aggregator {} {}", aggregator, why);
   peer.benched_until = std::max(peer.benched_until, now + kExclusion);
   return is_news;
 }

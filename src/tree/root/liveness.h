@@ -1,6 +1,7 @@
 // The root's view of which aggregators can be given work. One thread.
 #pragma once
 
+#include <string_view>
 #include <vector>
 
 #include "net/node.h"
@@ -31,9 +32,10 @@ class Liveness {
   net::Time heard_from(uint32_t aggregator, net::Time now);
   // Nobody listens at its address. One that has never replied may still be starting.
   void note_refusal(uint32_t aggregator);
-  // Leaves it without nodes for a while, because it and some other cannot reach each other.
-  // Returns whether that is news.
-  bool suspect(uint32_t aggregator, net::Time now);
+  // Leaves it without nodes for a while, for the reason that the log gives. Returns whether that is
+  // news.
+  bool suspect(uint32_t aggregator, net::Time now,
+               std::string_view why = "is at one end of a broken link");
   // After a pause of this process, in which it could hear nobody.
   void discount_pause(net::Time pause);
 

@@ -84,6 +84,7 @@ void Root::advance() {
     LAGGARD_CHECK(ledger_.next_step() >= first && ledger_.bytes_before() > bytes);
     if (ledger_.next_step() > first) {
       failed_tries_ = 0;
+      if (ledger_.saved_through() == ledger_.next_step()) short_of_memory_.reset();
       spdlog::info(
           "settled steps {}-{} in {} bytes, {} ms after they were due ({}); the last saved step "
           "ended at {}",
@@ -150,6 +151,7 @@ void Root::update_owners(bool just_settled) {
 
 // A schedule needs no record of its own: it counts once a block that was cut by it is saved.
 void Root::update_schedule() {
+  const bool had_given_up = misses_ranks() && clock_.run_is_over(io_.now());
   clock_.review_schedule(plan_.ranks(), io_.now());
   const Schedule& schedule = clock_.schedule();
   const bool is_new = schedule != schedule_of(plan_.schedule());
@@ -163,6 +165,8 @@ void Root::update_schedule() {
   *plan_.mutable_schedule() = to_wire(schedule);
   plan_.set_widest_block_steps(clock_.widest_block_steps());
   announce_new_plan();
+  // Silent ranks have had their time, and the others need only send their rows again.
+  if (had_given_up) clock_.restart_patience(io_.now() - (kStall - kLastRows));
 }
 
 // Nodes forget their children's progress when the plan changes, so the root does too. It starts the
@@ -196,6 +200,7 @@ void Root::start_next() {
 // A block that cannot be coded is tried again a step at a time, and a step that cannot be is a gap.
 void Root::start_block(BlockOrder order) {
   LAGGARD_CHECK(order.steps.first == ledger_.next_step() && order.steps.count > 0);
+  if (order.steps.first < one_by_one_until_ && lacks_memory()) failed_tries_ = 0;
   if (failed_tries_ >= kMostFailedTries) {
     if (order.steps.first < one_by_one_until_) {
       spdlog::error("step {} cannot be coded, and is a gap", order.steps.first);
@@ -213,6 +218,12 @@ void Root::start_block(BlockOrder order) {
   note_own_time();
   job_ = std::make_shared<BlockJob>(*header_, ledger_, order);
   follow(job_->start());
+}
+
+// That says nothing against the rows, unless it goes on for as long as rows may be late.
+bool Root::lacks_memory() const {
+  return short_of_memory_ && io_.now() - short_of_memory_->last < kStall &&
+         io_.now() - short_of_memory_->first < std::chrono::seconds(settings_.deadline_seconds);
 }
 
 // The busiest agent and aggregator may share a core. Processes that wait for room are no real run.
@@ -331,6 +342,10 @@ void Root::take_reply(const wire::HeartbeatReply& reply) {
   timeout_.note_delay(liveness_.heard_from(reply.aggregator(), io_.now()), io_.now());
   for (const uint32_t suspect : reply.suspects())
     has_suspects_ |= liveness_.suspect(suspect, io_.now());
+  if (reply.lacks_memory()) {
+    short_of_memory_ = {short_of_memory_ ? short_of_memory_->first : io_.now(), io_.now()};
+    has_suspects_ |= liveness_.suspect(reply.aggregator(), io_.now(), "is short of memory");
+  }
   if (ranks_heard_ == 0 && reply.ranks() <= kMaxRanks) ranks_heard_ = reply.ranks();
   clock_.ask_to_flush(reply.flush_through(), reply.flush_asked_ns(), io_.now());
 }

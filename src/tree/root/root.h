@@ -60,6 +60,7 @@ class Root : public std::enable_shared_from_this<Root> {
   void announce_new_plan();
   void start_next();
   void start_block(BlockOrder order);
+  bool lacks_memory() const;
   void note_own_time();
   void append_gap(uint64_t end_step, format::Gap::Cause cause, const wire::Ranks& lacking);
   void follow(BlockJob::Next next);
@@ -95,6 +96,10 @@ class Root : public std::enable_shared_from_this<Root> {
   uint64_t last_task_ = 0;
   int failed_tries_ = 0;  // At coding the steps that come next.
   uint64_t one_by_one_until_ = 0;
+  struct Span {
+    net::Time first, last;
+  };
+  std::optional<Span> short_of_memory_;  // When aggregators said so, since the last saved step.
   BlockTimes times_;
   std::optional<net::Time> retry_at_;
 };

@@ -232,7 +232,7 @@ bool ScheduleChooser::steps_have_ceased(const Situation& at) {
   if (!pace.has_regions()) return false;
   if (at.run_is_over) return pace.most().steps() == 0 || pace.long_tail();
   return (pace.long_tail() && !pace.busy()) ||
-         (stepless_since_ && at.now - *stepless_since_ >= kWatchStepless);
+         (stepless_since_ && (pace.crowded() || at.now - *stepless_since_ >= kWatchStepless));
 }
 
 ScheduleChooser::Advice ScheduleChooser::advise_on_clock(const Schedule& schedule,
@@ -241,12 +241,19 @@ ScheduleChooser::Advice ScheduleChooser::advise_on_clock(const Schedule& schedul
   const uint32_t least = least_level(schedule, at);
   const uint32_t level = std::max(pace.tick_level(), least);
   const bool all_heard = at.progress.silent() == 0;
-  if (level > schedule.tick_level || least > schedule.least_tick_level) {
+  const bool is_worth_asking = least > schedule.least_tick_level && (all_heard || !at.run_is_over);
+  if (pace.tick_level() > schedule.tick_level || is_worth_asking) {
     if (!all_heard && !at.gives_up_on_rows) return {{}, at.settled};
     return {clock_from(schedule, at, std::max(level, schedule.tick_level))};
   }
   if (!all_heard || at.run_is_over) return {};
   if (level + kLevelsToShorten <= schedule.tick_level) return {clock_from(schedule, at, level)};
+  const bool would_shorten =
+      std::max(pace.latest_tick_level(), least) + kLevelsToShorten <= schedule.tick_level;
+  // Longer ticks make fewer of the same time, so a full block might never come to free the rings.
+  // Nor can they shorten until the long ones are saved.
+  if ((pace.crowded() || would_shorten) && pace.released() >= at.settled)
+    return {{}, UINT64_MAX, !at.is_hurrying};
 
   // The ticks so far are saved after a hang, and before the way back: then again if the rings were
   // so full that the latest steps were merged.

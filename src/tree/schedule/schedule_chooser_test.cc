@@ -95,5 +95,14 @@ TEST_F(ScheduleChooserTest, LongRegionsAreNoHangsWhileTheLastOneIsOwedFor) {
   EXPECT_TRUE(advise(ticks).hurry);
 }
 
+TEST_F(ScheduleChooserTest, CrowdedRingsHaveTheirTicksSavedAtOnce) {
+  pace_.set_wants_clock(true);
+  pace_.set_busy(true);
+  const Schedule ticks = advise().change.value();
+  EXPECT_FALSE(advise(ticks).hurry);
+  pace_.set_crowded(true);
+  EXPECT_TRUE(advise(ticks).hurry);
+}
+
 }  // namespace
 }  // namespace laggard::tree

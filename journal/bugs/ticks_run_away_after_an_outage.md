@@ -1,0 +1,18 @@
+# Ticks doubled without end, and nothing was saved
+
+**Found by** an independent test of the agents, aggregators and the election.
+
+**How it showed** With 100 regions and an aggregator that came 12 s late, nothing was saved for minutes
+(`ticks_run_away_after_an_outage`). With 250 regions it took no fault (`wide_rows_get_long_ticks`).
+
+**Cause** A full ring doubles its ticks. The root then cut all unsaved time again, into less than a block, so nothing was freed
+and they doubled again.
+
+**Fix** A ring says when its ticks are longer than its age and the root ask for, and the root then saves what is whole. To save at
+every change of length was rejected, since each young run would pay for three more blocks.
+The ticks then stayed four times too long, as the rings always held some long ones. So it also saves when only those keep
+them from shortening. A crowded ring also stops waiting for a first step a beat early. Before that, nothing is freed, so
+the first ticks of a run with many regions are still longer than its age asks for.
+
+**Test** `core/ticks_run_away_after_an_outage`, `core/wide_rows_get_long_ticks`;
+`ScheduleChooserTest.CrowdedRingsHaveTheirTicksSavedAtOnce`.
