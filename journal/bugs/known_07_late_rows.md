@@ -12,4 +12,6 @@ the run stays open. If `close` has ended it meanwhile, the copy leaves that end 
 Without `--out` that is an error. Rows that a root has given up at the deadline stay lost, since the other hosts have
 freed theirs.
 
+A job without `--out` whose rows have not all come prints a command that names a file, since no other could work.
+
 **Test** `tests/bugs/stores/known_07_late_rows.py`, and `tests/bugs/stores/every_ending_keeps_its_windows.py`.

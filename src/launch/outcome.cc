@@ -143,9 +143,20 @@ class TraceWriter {
     return with_advice(completed_.hindrance.empty() ? lack : lack + ": " + completed_.hindrance);
   }
 
+  // The stores take neither rows after an end, nor those of only some ranks.
+  bool may_need_a_file() const {
+    if (launch_.assignment().ended()) return false;
+    try {
+      return launch_.assignment().lost_its_log() ||
+             !KeptRows(own_rows_folders_of(launch_)).are_of_all_ranks();
+    } catch (const std::exception&) {
+      return true;
+    }
+  }
+
   std::string with_advice(const std::string& problem) const {
     fs::path out = launch_.out();
-    if (out.empty() && launch_.assignment().lost_its_log()) out = launch_.folder() + ".lag";
+    if (out.empty() && may_need_a_file()) out = launch_.folder() + ".lag";
     return fmt::format("{}. {}", problem, how_to_complete(launch_, first_free(out)));
   }
 

@@ -40,5 +40,28 @@ TEST(Outcome, AnEndedRunWhoseStoresDoNotAnswerIsCopiedFromTheirFolders) {
   fs::remove_all(folder);
 }
 
+TEST(Outcome, ACommandForRowsThatHaveNotAllComeNamesAFile) {
+  std::string top = testing::TempDir() + "outcome-XXXXXX";
+  ASSERT_NE(mkdtemp(top.data()), nullptr);
+  const fs::path folder = top;
+  net::create_secret_file(folder / "secret");
+  wire::Launch launch;
+  launch.set_run("tide");
+  launch.set_folder(folder);
+  launch.set_spare_folder(folder / "spare");
+  launch.set_secret_file(folder / "secret");
+  launch.set_lasting_stores(true);
+  wire::Assignment& assignment = *launch.mutable_assignment();
+  assignment.set_abandoned(true);
+  std::vector<ReservedPort> silent;
+  for (uint32_t store = 0; store < kStores; ++store)
+    assignment.add_stores()->set_address(silent.emplace_back("127.0.0.1", PortRange{}).address());
+
+  const wire::Outcome outcome = write_trace_of(launch, {});
+  EXPECT_FALSE(outcome.verified());
+  EXPECT_TRUE(outcome.problem().ends_with("--out " + top + ".lag")) << outcome.problem();
+  fs::remove_all(folder);
+}
+
 }  // namespace
 }  // namespace laggard::launch
