@@ -44,11 +44,15 @@ class Run:
 class Program:
     """`load` is by step, rank and region: the work, and in a wait the transfer. `noise` multiplies it."""
 
-    def __init__(self, seed: int, measured: Sequence[Array] = ()) -> None:
+    def __init__(self, seed: int, measured: Sequence[Array] = (), long: bool = False) -> None:
+        """A `long` one has few ranks, and so many steps that the report decodes only some."""
         self.random = np.random.default_rng(seed)
         self.story: list[str] = []
         self.steps = int(self._between(100, 600))
         self.grid = [int(self._between(*sides)) for sides in self._pick([[(8, 256)], [(3, 24)] * 2, [(2, 8)] * 3])]
+        self.long = long
+        if long:
+            self.steps, self.grid = int(self._between(66_000, 72_000)), [int(self._between(4, 17))]
         self.ranks = int(np.prod(self.grid))
         self.host_ranks = self._pick([0] + [n for n in (4, 8, 16, 32, 64) if 3 * n <= self.ranks] * 2)
         self.places = np.stack(np.unravel_index(np.arange(self.ranks), self.grid))
@@ -81,7 +85,7 @@ class Program:
         load, phases = self.undealt * speeds, list(self.phases)
         firsts = np.flatnonzero(self.solving)[::interval] if interval else np.zeros(0, int)
         for first in firsts:
-            steps = self.solving & (np.arange(self.steps) >= first) & (np.arange(self.steps) < first + interval)
+            steps = first + np.flatnonzero(self.solving[first:first + interval])
             load[steps] = self.dealt(load[steps], load[first][:, self.mesh].sum(1))
         load /= speeds
         if self.interval:

@@ -28,8 +28,8 @@ COMMANDS = ("report", "stragglers", "diff")
 
 
 def mark(seed: int, laggard: Path, writer: Path, measured: Sequence[Array] = (), commands: Sequence[str] = COMMANDS,
-         keep: Path | None = None) -> Marks:
-    program = Program(seed, measured)
+         keep: Path | None = None, long: bool = False) -> Marks:
+    program = Program(seed, measured, long)
     run = program.run()
     tracing = Tracing(program, run.wall, laggard, writer)
     marks = Marks()
@@ -85,6 +85,7 @@ def main() -> int:
     parser.add_argument("--noise", type=Path, nargs="+", default=[],
                         help="measured timings, each with a .json file that gives its wait_regions")
     parser.add_argument("--commands", nargs="+", choices=COMMANDS, default=COMMANDS)
+    parser.add_argument("--long", action="store_true", help="runs so long that some steps stand for the others")
     parser.add_argument("--show", type=int, default=1, help="examples of each kind of failure")
     parser.add_argument("--keep", type=Path, help="a folder for the traces; also says what each program is")
     args = parser.parse_args()
@@ -96,7 +97,7 @@ def main() -> int:
     seeds = range(args.seed, args.seed + args.runs)
     writer = args.writer or args.laggard.with_name("clocked_trace")
     each = partial(mark, laggard=args.laggard.resolve(), writer=writer.resolve(),
-                   measured=measured, commands=args.commands, keep=args.keep)
+                   measured=measured, commands=args.commands, keep=args.keep, long=args.long)
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         marks = dict(zip(seeds, pool.map(each, seeds)))
     print_score(marks, args.show)

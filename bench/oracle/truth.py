@@ -40,6 +40,8 @@ class Tracing:
         self.program, self.laggard, self.writer = program, laggard, writer
         random = program.random
         self.kind = str(random.choice(["replay", "clock", "ticks", "budget", "windows"], p=[.3, .3, .15, .15, .1]))
+        if program.long:
+            self.kind = "replay"
         self.tick: float = 1e7 * 2.0 ** np.ceil(np.log2(max(wall / random.uniform(150, 900) / 1e7, 1)))
         self.window_steps = int(random.choice([2, 4, 8, 16]))
         self.budget_share = random.uniform(0.25, 0.8)

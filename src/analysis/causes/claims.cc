@@ -5,6 +5,7 @@
 
 #include "analysis/causes/band.h"
 #include "analysis/causes/causes.h"
+#include "analysis/fit/noise.h"
 #include "analysis/patterns/statistics.h"
 #include "analysis/patterns/structure.h"
 
@@ -124,6 +125,18 @@ std::vector<double> excess_by_quarter(std::span<const Reading> readings) {
         readings.first(readings.size() * (i + 1) / count).subspan(readings.size() * i / count);
     return excess_of(part) / mean_of(part, &Reading::unit) * mean_of(readings, &Reading::unit);
   });
+}
+
+// Whether the ranks are no slower at all in a good part of the steps in which their region ran,
+// beyond what noise does.
+bool has_holes(const Readings& readings) {
+  const Readings ran =
+      filtered(readings, [](const Reading& of) { return of.ns + of.peers_ns > 0; });
+  const double excess_ns = excess_of(ran);
+  return excess_ns > kDeviationsApart * jitter(mapped(ran, &Reading::excess_ns)) &&
+         mean_of(ran, [&](const Reading& of) {
+           return of.excess_ns() < kLargeLoss * excess_ns ? 1.0 : 0;
+         }) > 1 - kNearlyWhole;
 }
 
 // Each quarter lies above the last, and no one step up makes most of the climb.
@@ -323,6 +336,8 @@ bool compare(const Replay& replay, Claim claim, Readings readings, Finding& find
   finding.steady = finding.shape == Shape::kDrift ? climbs(readings)
                                                   : std::ranges::min(excess_by_quarter(readings)) >=
                                                         kBorneOut * excess_of(readings);
+  finding.has_holes =
+      finding.shape == Shape::kAlways && !replay.series.in_ticks() && has_holes(readings);
   if (finding.shape == Shape::kDrift) {
     // One that has stopped climbing by the middle was only a set-up.
     const std::vector<double> quarters = excess_by_quarter(readings);

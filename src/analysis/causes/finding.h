@@ -98,6 +98,7 @@ struct Finding {
 
   When::Shape shape = When::Shape::kAlways;
   bool steady = true;           // Each quarter of its steps bears its claim out.
+  bool has_holes = false;       // Some of its steps plainly do not.
   bool beside_unnamed = false;  // Its claim leaves out the peers that other findings name.
   bool beneath = false;         // It shows only apart from the other findings.
   bool staggered = false;       // Some of its ranks show nothing in the first quarter.

@@ -25,8 +25,9 @@ double periodic_ns(const Replay& replay) {
   const auto steps = mapped(series.moments, [](const Moment& of) { return of.steps.first; });
   const std::optional<When> when = find_when(over, typical(over), jitter(over), steps);
   if (!when || when->shape != Shape::kPeriodic) return 0;
-  return sum(
-      mapped(when->members, [&](size_t i) { return over[i] * series.moments[i].steps.count; }));
+  const double rise_ns =
+      mean(pick(over, when->members)) - mean(pick(over, all_but(when->members, over.size())));
+  return rise_ns * sum_of(when->members, [&](size_t i) { return series.moments[i].steps.count; });
 }
 
 }  // namespace
@@ -58,7 +59,9 @@ Leftover examine_leftover(const Replay& replay) {
   if (any_group([&](const Peers& of) { return habit_of(replay, of, std::nullopt).lasts; }))
     found.lasting_ns = if_much(Levels(replay).saving(Weights::kOneForEachPhase).ns);
   found.periodic_ns = if_much(periodic_ns(replay));
-  if (any_group([&](const Peers& of) { return Band(replay, of, std::nullopt).lingers(); }))
+  // Among few ranks, what lasts seems to linger too.
+  if (2 * found.lasting_ns < found.ns &&
+      any_group([&](const Peers& of) { return Band(replay, of, std::nullopt).lingers(); }))
     found.moving_ns = if_much(found.ns - found.lasting_ns);
   return found;
 }

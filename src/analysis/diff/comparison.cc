@@ -202,6 +202,12 @@ void mark_doubtful(std::vector<RegionChange>& regions) {
   }
 }
 
+// Zero unless samples gave the region its time in that run.
+double sampling_error_ns(const query::Trace& trace, const RegionChange& change) {
+  const std::optional<size_t> column = trace.column_of(change.region.name);
+  return column ? static_cast<double>(trace.regions()[*column].sampling_error_ns) : 0;
+}
+
 void sort_by_change(std::vector<RegionChange>& regions, const std::array<RunProfile, 2>& runs) {
   // Work that was only dealt out differently has the same mean, but its slowest process shows it.
   const bool knows_slowest = !runs[0].coarse && !runs[1].coarse;
@@ -229,6 +235,8 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
   fold_lone_regions(regions, a.trace, b.trace);
   mark_doubtful(regions);
   for (RegionChange& change : regions) {
+    const double error_ns = sampling_error_ns(a.trace, change) + sampling_error_ns(b.trace, change);
+    change.doubtful |= error_ns > 0 && std::abs(change.change_ns()) <= error_ns;
     for (const RunProfile& run : runs) change.doubtful |= run.folded.contains(change.region.name);
   }
   sort_by_change(regions, runs);

@@ -18,6 +18,10 @@ constexpr double kLeastSpread = 0.15;
 constexpr double kOvershoot = 0.25;
 constexpr uint64_t kLongestPeriodTried = 64;
 constexpr uint64_t kLeastRepeats = 3;
+// The ends of a rhythm need this share of its evidence against the beats beyond, and so much in
+// all.
+constexpr double kPlainlyAbsent = 0.7;
+constexpr double kCostOfEnds = 20;
 
 struct Chosen {
   std::vector<bool> classes;
@@ -77,6 +81,20 @@ std::vector<double> folded(std::span<const double> evidence, std::span<const uin
   return sums;
 }
 
+// A rhythm may begin late, or end early. Noise that lingers may hide some beats too, but does not
+// speak as plainly against them as the rest speak for the rhythm.
+void trim(std::span<const double> evidence, RankStructure& pattern) {
+  const std::vector<double> own = pick(evidence, pattern.members);
+  const RankStructure stretch = best_range(own);
+  const std::vector<double> outside = pick(own, all_but(stretch.members, own.size()));
+  if (stretch.members.empty() || outside.size() < kLeastRepeats ||
+      -median(outside) < kPlainlyAbsent * mean(pick(own, stretch.members)) ||
+      stretch.score - sum(own) < kCostOfEnds)
+    return;
+  pattern.members = mapped(stretch.members, [&](uint32_t i) { return pattern.members[i]; });
+  pattern.score += stretch.score - sum(own);
+}
+
 // `scattered` suggests periods too long to try.
 RankStructure best_periodic(std::span<const double> evidence, std::span<const uint64_t> numbers,
                             const RankStructure& scattered) {
@@ -105,14 +123,11 @@ RankStructure best_periodic(std::span<const double> evidence, std::span<const ui
         place = place + 1 < period ? place + 1 : 0;
       }
     }
-    // A rhythm may begin late, or end early.
-    const std::vector<double> own = pick(evidence, members);
-    const RankStructure stretch = best_range(own);
-    if (stretch.members.empty()) continue;
-    members = mapped(stretch.members, [&](uint32_t i) { return members[i]; });
-    if (numbers[members.back()] - numbers[members.front()] >= (kLeastRepeats - 1) * period)
-      return {RankStructure::Shape::kPeriodic, std::move(members), period,
-              score - sum(own) + stretch.score};
+    RankStructure found = {RankStructure::Shape::kPeriodic, std::move(members), period, score};
+    trim(evidence, found);
+    if (numbers[found.members.back()] - numbers[found.members.front()] >=
+        (kLeastRepeats - 1) * period)
+      return found;
   }
   return {};
 }

@@ -158,6 +158,15 @@ TEST(Answers, ASampleTellsSlowRanksThatTakeTurnsApart) {
   EXPECT_THAT(flowing(answer), Not(HasSubstr("throughout")));
 }
 
+TEST(Answers, ARankThatIsSlowInMostStepsIsNotSlowThroughout) {
+  const auto solve = [](size_t step, uint32_t rank) {
+    return rank == 3 && step / 16 % 4 != 2 ? 150 : 100;
+  };
+  const Answer answer(Program(32, 256).add({"solve"}, solve).barrier().trace());
+  EXPECT_THAT(answer.finding().ranks, ElementsAre(3));
+  EXPECT_THAT(answer.text(), Not(HasSubstr("throughout")));
+}
+
 TEST(Answers, RegionsThatOverlapAreScaledToTheClock) {
   Grid grid(kSteps, 1, {0, 4});
   for (size_t step = 0; step < kSteps; ++step) {

@@ -76,7 +76,10 @@ struct Writer {
     const uint64_t all = moments.back().steps.end() - moments.front().steps.first;
     const bool whole =
         steps.count >= all * (finding.shape == Shape::kAlways ? 1 - kLeastExcess : 1);
-    const bool steady = finding.steady || finding.shape == Shape::kDrift;
+    const bool steady = (finding.steady && !finding.has_holes) || finding.shape == Shape::kDrift;
+    if (whole && steady && finding.shape == Shape::kAlways &&
+        moments.size() < report.series.saved_steps)
+      return "throughout, as far as whole windows show";
     if (whole) return steady ? "throughout" : "on average, though not at all times";
     if (steps.count == 1) return "at " + first;
     return (to_the_end ? fmt::format("from {} on", first) : (by_clock ? "from " : "in ") + span) +

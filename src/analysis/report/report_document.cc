@@ -50,6 +50,7 @@ Section causes(const Report& report, size_t rows) {
 
 // Whether the exact lists, or the search of what is left, show some ranks ahead of the others.
 bool does_any_stand_out(const Report& report) {
+  const Leftover& left = report.leftover;
   const double least_ns = kLeastSaving * report.series.wall_ns;
   const auto leads = [&](std::span<const Culprit> all, size_t count) {
     // Of two alike, each is the slowest half of the time.
@@ -58,20 +59,19 @@ bool does_any_stand_out(const Report& report) {
            all[0].lost_ns * report.clock_share >= 2 * least_ns &&
            all[0].lost_ns >= by_chance * report.series.work.imbalance_ns();
   };
-  return std::max({report.leftover.lasting_ns, report.account.finished_ns}) >= least_ns ||
+  return std::max({left.lasting_ns, left.periodic_ns, left.moving_ns,
+                   report.account.finished_ns}) >= least_ns ||
          leads(report.ranks, report.rank_count) ||
          leads(report.hosts, report.trace.hosts().names.size());
 }
 
 std::string patterns_text(const Report& report) {
   const Leftover& left = report.leftover;
-  std::vector<std::string_view> patterns;
-  if (left.lasting_ns > 0) patterns.emplace_back("stays on the same ranks");
-  if (left.periodic_ns > 0) patterns.emplace_back("comes at even intervals");
-  if (left.moving_ns > 0) patterns.emplace_back("lingers on some ranks for a while");
-  if (!patterns.empty())
-    return fmt::format("is in no finding, though some of it {}",
-                       fmt::join(patterns, ", and some "));
+  const auto [most_ns, pattern] =
+      std::max({std::pair<double, std::string_view>(left.lasting_ns, "stays on the same ranks"),
+                {left.periodic_ns, "comes at even intervals"},
+                {left.moving_ns, "lingers on some ranks for a while"}});
+  if (most_ns > 0) return fmt::format("is in no finding, though some of it {}", pattern);
   return fmt::format(
       "has no pattern that {}",
       report.decoded_moments < report.series.moments.size()    ? "the decoded steps show"

@@ -104,7 +104,11 @@ void Replay::calibrate() {
   for (const size_t column : phases.pace_columns())
     waited_ns_ = std::max(waited_ns_ - series.regions[column].mean_ns, 0.0);
   const double steady_ns = series.in_ticks() ? 0 : quantile(slack, kRestQuantile) * counted_steps();
-  unplayed_ns_ = std::max(series.recorded_ns - played_ns - steady_ns, 0.0);
+  // Where ranks end apart, the last may be held up by transfers that the mean rank does not have.
+  const std::vector<size_t> columns = mapped(indexes(sample.columns()), std::identity());
+  const double longest_ns =
+      pull_ == 0 ? (1 - kLeastSaving) * std::ranges::max(sample.over_run(columns, ranks)) : 0;
+  unplayed_ns_ = std::max(std::max(series.recorded_ns, longest_ns) - played_ns - steady_ns, 0.0);
   if (!has_barriers() || series.in_ticks() || is_summed()) return;
   // A transfer that sets the pace seems the longer, the less a step's ranks differ.
   const std::vector<double> uneven = mapped(indexes(planes()), [&](size_t plane) {

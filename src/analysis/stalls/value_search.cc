@@ -127,8 +127,9 @@ class GroupSearch {
     return !(may_be_load || refutes(-1) || refutes(1)) || is_stall(spell, spell.steps);
   }
 
-  // Whether it holds even if each value is at its bound. Also raises its usual time to what its
-  // rank took on the slower side of it. Gaps may have cut it out of a `whole`.
+  // Whether it holds, with half of its excess, even if each value is at its bound. Also raises its
+  // usual time to what its rank took on the slower side of it. Gaps may have cut it out of a
+  // `whole`.
   bool is_stall(Spell& spell, StepRange whole) {
     const size_t first = plane_of(spell.steps.first);
     const auto planes = planes_.subspan(first, plane_of(spell.steps.end() - 1) + 1 - first);
@@ -151,6 +152,7 @@ class GroupSearch {
     const double least = planes[0].steps.count > 1 ? kLikeness : kLeastRise;
     return spell.ns - error_ns - side_error_ns >= least * spell.usual_ns &&
            error_ns <= kMostErrorShare * spell.ns &&
+           2 * (error_ns + side_error_ns) <= spell.ns - spell.usual_ns &&
            (spell.steps.count <= kLongestStallSteps || planes.size() <= kBriefSteps) &&
            (brief || spell.per_step(spell.ns - spell.usual_ns) >= kLikeness * swell_ns);
   }
