@@ -101,6 +101,14 @@ std::vector<uint32_t> place_ranks_of(const Source& source, std::vector<Mention> 
   const std::vector<uint32_t>& in_file = source.ranks_in_file;
   const uint32_t in_job = in_file.empty() ? source.ranks() : in_file.back() + 1;
   if (in_job == source.ranks()) return place_ranks(std::move(mentions), hosts, in_job, tell);
+  const uint64_t places =
+      sum_of(mentions, [](const Mention& of) -> uint64_t { return of.slots.value_or(1); });
+  // Ranks from 1 are more common than timings of all but rank 0, unless the hosts have room for
+  // just that.
+  if (in_file.front() == 1 && in_job == source.ranks() + 1 && places != in_job) {
+    tell("the ranks seem to count from 1, so rank 1 gets the host file's first place");
+    return place_ranks(std::move(mentions), hosts, source.ranks(), tell);
+  }
   const bool counted =
       std::ranges::any_of(mentions, [](const Mention& of) { return of.slots.has_value(); });
   const bool plain = !counted && std::ranges::none_of(mentions, [](const Mention& of) {

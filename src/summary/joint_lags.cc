@@ -142,7 +142,8 @@ void join(std::vector<Excursion> parts, std::vector<Excursion>& own) {
   };
   // Two stalls at once may be chance, and then each keeps its name.
   if (parts.size() == 2 && std::ranges::count_if(own, is_part) == 2) return;
-  std::erase_if(own, is_part);
+  std::erase_if(own,
+                [&](const Excursion& of) { return is_part(of) && of.region == parts[0].region; });
   Excursion& lag = own.emplace_back(parts[0]);
   lag.lone = true;
   for (const Excursion& other : std::span(parts).subspan(1)) lag.elsewhere_ns += other.excess_ns();

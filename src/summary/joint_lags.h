@@ -11,7 +11,8 @@
 namespace laggard {
 
 // `levels` has each work region's lines, one plane after another. Each lag becomes one excursion,
-// in the region in which it stands out most, and replaces the parts of it that `found` has.
+// in the region in which it stands out most, in place of any that `found` has there. Its other
+// parts that stand out alone stay.
 void add_joint_lags(const Sheet& sheet, std::span<const std::vector<Level>> levels,
                     std::vector<Excursion>& found);
 

@@ -111,6 +111,8 @@ Stragglers StragglerSearch::finish() {
   std::erase_if(spells, [&](const Spell& of) { return is_searched({of.steps.first, 1}); });
   append(spells, shown);
   append(spells, digests_.holdups());
+  // A lag in several regions must not lose its part in a selected one to the account of another.
+  std::erase_if(spells, [&](const Spell& of) { return !selection_.has_column(of.column); });
   list_episodes(trace_, without_repeats(std::move(spells)), steps_of(trace_, blocks), selection_,
                 found);
 
