@@ -1,13 +1,17 @@
-# A drained host was waited for again, if the next step was slow to come
+# A drained host was waited for again, if no further step came soon
 
 **Found by** an independent test of the fixes to the tree.
 
-**How it showed** With steps of 4 s, a finished host was given back, and one failover made the rest of the run a gap.
+**How it showed** With steps of 4 s, a finished host was given back, and one failover made the rest of the run a gap
+(`drained_host_is_waited_for`). If the other ranks wrote output instead, the change to ticks did so with no failure
+(`host_given_back_during_output`).
 
-**Cause** Two fixes undid each other. The agent asked for the step after its ranks' last, which saves their departure, and 1.8 s
-later the root shrank that request to the whole steps.
+**Cause** A departure was saved only with the step after the rank's last. The agent asked for that step, but 1.8 s later the root
+shrank the request to the whole ones.
 
-**Fix** If any rank has ended, the request keeps one more step. A failover between the agent's exit and the end of that step still
-forgets the departure.
+**Fix** The ledger also lists the ranks whose last step is the block's last. If any rank has ended, a request keeps one more step.
+What remains is a rank whose last step was saved before it finished, and whose agent then goes: until the next step is saved, a
+fresh leaf waits for it.
 
-**Test** `core/drained_host_is_waited_for`; `BlockClockTest.AFlushWaitsForTheStepThatSavesADeparture`.
+**Test** Both scripts; `TileBufferTest.TheBlockWithARanksLastStepAlreadySaysThatItHasFinished`,
+`BlockClockTest.AFlushWaitsForTheStepThatSavesADeparture`.

@@ -6,7 +6,9 @@
 
 **Cause** The plan advanced by the trace's steps, and a tick holds hundreds of the program's.
 
-**Fix** The ledger counts the program's steps where they are more than the trace's, and the plan goes by the greater. It costs up
+**Fix** From the first tick on, the ledger counts the program's steps, and the plan goes by those. Until there is one, the run counts
+as of unknown length. At first it went by the greater of the two counts, and a further test (`ticks_outrun_expected_steps`) showed that
+ticks which are shorter than steps then spend the budget early. It costs up
 to 7 bytes a record in such runs.
 
-**Test** `long_runs/expected_steps_starves_ticks`; `Pace.CountsTheProgramsStepsInTicks`.
+**Test** `long_runs/expected_steps_starves_ticks`, `core/ticks_outrun_expected_steps`; `Pace.CountsTheProgramsStepsInTicks`.

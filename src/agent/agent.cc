@@ -349,6 +349,9 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
     wire::Pace pace = pace_of(status);
     if (status.state == ProcessState::kRunning)
       pace.set_stepped_ns(plan_.clock().ns_at(source.watch.stepped_at()));
+    if (status.state != ProcessState::kRunning && status.steps < plan_.released() &&
+        schedule_ != Schedule{})
+      forget_count(pace);
     join_pace(*rows.mutable_pace(), pace);
 
     wire::Rows::Batch& batch = *rows.add_batches();

@@ -65,4 +65,10 @@ wire::Pace pace_of(const RingStatus& status) {
   return pace;
 }
 
+void forget_count(wire::Pace& pace) {
+  if (pace.has_most()) pace.mutable_most()->set_steps(0);
+  pace.clear_fewest_ended();
+  pace.clear_long_tail();
+}
+
 }  // namespace laggard::tree

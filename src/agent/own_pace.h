@@ -1,5 +1,5 @@
-// What one ring says about its process's steps, in the terms in which the root decides. A pure
-// function.
+// What one ring says about its process's steps, in the terms in which the root decides. Pure
+// functions.
 #pragma once
 
 #include "recorder/ring.h"
@@ -8,5 +8,7 @@
 namespace laggard::tree {
 
 wire::Pace pace_of(const RingStatus& status);
+// For a process whose life is all settled, and whose steps no longer compare with the others'.
+void forget_count(wire::Pace& pace);
 
 }  // namespace laggard::tree

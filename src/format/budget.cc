@@ -36,8 +36,15 @@ uint64_t paced_bytes(const Header& header, uint64_t steps, int64_t elapsed_ms) {
   return share * header.budget_bytes();
 }
 
+uint64_t paced_bytes(const Header& header, const Ledger& ledger) {
+  const uint64_t steps = ledger.has_program_steps() ? ledger.program_steps() : ledger.next_step();
+  Header plan = header;
+  if (ledger.has_program_steps() && steps == 0) plan.clear_expected_steps();
+  return paced_bytes(plan, steps, elapsed_ms(ledger));
+}
+
 BlockRoom room_for(const Header& header, const Ledger& ledger, bool is_last_block) {
-  uint64_t paced = paced_bytes(header, planned_steps(ledger), elapsed_ms(ledger));
+  uint64_t paced = paced_bytes(header, ledger);
   // The record that ends the run lies within the plan's share too.
   if (is_last_block && paced <= kPlannedShare * header.budget_bytes())
     paced = left_of(paced, kReservedBytes);

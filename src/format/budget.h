@@ -11,17 +11,14 @@ namespace laggard::format {
 // Kept back so that a run can always say that its budget is spent, and then end.
 inline constexpr uint64_t kReservedBytes = 256;
 
-// What `expected_steps` is compared with. A tick may hold thousands of the program's steps.
-inline uint64_t planned_steps(const Ledger& ledger) {
-  return ledger.program_steps() > ledger.next_step() ? ledger.program_steps() : ledger.next_step();
-}
-
 inline int64_t elapsed_ms(const Ledger& ledger) {
   return static_cast<int64_t>(ledger.elapsed_us() / 1000);
 }
 
 // The most that the trace should hold after `steps`, `elapsed_ms` after its start.
 uint64_t paced_bytes(const Header& header, uint64_t steps, int64_t elapsed_ms);
+// The same by a ledger's end. A plan in steps counts the program's, and is none until it marks one.
+uint64_t paced_bytes(const Header& header, const Ledger& ledger);
 
 // What one record may take.
 struct BlockRoom {

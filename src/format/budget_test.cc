@@ -86,6 +86,10 @@ TEST(Pace, CountsTheProgramsStepsInTicks) {
   ledger.set_next_step(200);
   ledger.set_program_steps(50'000);
   EXPECT_EQ(room_for(header, ledger, false).paced_bytes, 450'000);
+  ledger.set_program_steps(100);
+  EXPECT_EQ(paced_bytes(header, ledger), 900);
+  ledger.set_program_steps(0);
+  EXPECT_NEAR(paced_bytes(header, ledger), 270'000, 1);
 }
 
 }  // namespace

@@ -143,6 +143,8 @@ struct Proposer::State {
   // A leader leaves it to its owner whether to try again. A candidate tries after a random pause.
   void lose() {
     const bool was_leading = phase == Phase::kLeading;
+    if (proposal && proposal->record.size() > kPartBytes)
+      lost_records = std::min(lost_records + 1, kMostDoublings / 2);
     stop();
     if (was_leading) return;
     count_round();
@@ -183,9 +185,10 @@ struct Proposer::State {
            link.contested_at <= io.now() - backoff;
   }
 
-  // A campaign bears more silence with each round that has failed.
+  // A campaign bears more silence with each round that has failed, and a leader with each term
+  // that it has lost over a large record.
   net::Time patience_now() const {
-    return phase == Phase::kLeading ? patience
+    return phase == Phase::kLeading ? patience * (1 << lost_records)
                                     : std::max(patience, kLease * (1 << failed_rounds) / 4);
   }
 
@@ -294,7 +297,9 @@ struct Proposer::State {
 
   bool out_of_touch() const {
     const auto heard = [this](const Status& status) {
-      return io.now() - links[status.index()].heard_at < patience_now() && !is_fenced_at(status);
+      const net::Time at = std::max(links[status.index()].heard_at,
+                                    io.sending_at(directory.address(status.index())));
+      return io.now() - at < patience_now() && !is_fenced_at(status);
     };
     return io.now() - phase_since >= patience_now() && !quorum.two(heard);
   }
@@ -349,6 +354,7 @@ struct Proposer::State {
       case Phase::kLeading:
         if (appending && replicate()) {
           appending = false;
+          lost_records = 0;
           last = std::move(appended);
           if (!first) first = last;
         }
@@ -375,6 +381,7 @@ struct Proposer::State {
   Phase phase = Phase::kIdle;
   net::Time phase_since{};
   net::Time challenged_at = net::kAtOnce;
+  int lost_records = 0;
   int failed_rounds = 0;  // Its own and its rivals', in this campaign.
   net::Time backoff = kFirstBackoff;
   uint64_t rivals_epoch = 0;  // Of the last of theirs.

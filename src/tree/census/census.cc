@@ -76,6 +76,7 @@ class RowCount {
 
   // In ticks, a row's label is the number of steps that its process had marked.
   std::span<const int64_t> last_labels() const { return last_labels_; }
+  int64_t highest_label() const { return highest_label_; }
 
  private:
   std::span<const int64_t> read(const RowRun& run, Field field) {
@@ -87,6 +88,8 @@ class RowCount {
   void add_fields(const RowRun& run, wire::Census::Step& step) {
     const uint32_t first = run.places.first;
     std::ranges::copy(read(run, Field::kLabel), &last_labels_[first]);
+    highest_label_ = std::max(
+        highest_label_, std::ranges::max(std::span(last_labels_).subspan(first, run.places.count)));
     if (!step.has_label()) step.set_label(last_labels_[first]);
     for (uint32_t place = first; const int64_t regions : read(run, Field::kRegions)) {
       regions_[place] = std::max(regions_[place], regions);
@@ -118,6 +121,7 @@ class RowCount {
   // For each rank.
   std::vector<int64_t> regions_;
   std::vector<int64_t> last_labels_;
+  int64_t highest_label_ = 0;
   std::array<int64_t, kSlabRows> column_{};
 };
 
@@ -164,8 +168,7 @@ wire::Census take_census(const wire::Task& task, const TileView& tile) {
                census);
   list_departures(tile, census);
   describe_launch(task, tile, census);
-  if (task.block().tick_us() != 0)
-    census.set_most_marked_steps(std::max<int64_t>(std::ranges::max(count.last_labels()), 0));
+  if (task.block().tick_us() != 0) census.set_most_marked_steps(count.highest_label());
   list_interference(tile, task.block().tick_us() != 0, census);
   if (task.census().with_placement()) {
     HostList hosts{*census.mutable_placement()};

@@ -24,9 +24,11 @@ void add_opening(wire::Census& census, int64_t first_ns, int64_t last_ns) {
 
 uint64_t count_of(const format::Departed& departed) {
   uint64_t count = 0;
-  for (const format::Departure& some : departed.ranks()) {
-    for (int i = 1; i < some.ranks_size(); i += 2) count += some.ranks(i);
-  }
+  const auto add = [&](const format::RankRuns& runs) {
+    for (int i = 1; i < runs.size(); i += 2) count += runs[i];
+  };
+  for (const format::Departure& some : departed.ranks()) add(some.ranks());
+  add(departed.just_finished());
   return count;
 }
 
@@ -42,21 +44,25 @@ int64_t ns_of(const format::Ledger& ledger, int64_t ms) {
 void describe_launch(const wire::Task& task, const TileView& tile, wire::Census& census) {
   format::Departed departed;
   std::array<std::vector<RankRange>, 2> ended;  // Those that finished, and those that died.
+  std::vector<RankRange> just_finished;
   for (uint32_t rank = tile.ranks.first; const HeardProcess& process : tile.processes) {
     const RankRange own{rank++, 1};
     if (process.opened_unix_ns != 0)
       add_opening(census, process.opened_unix_ns, process.opened_unix_ns);
-    if (process.state == wire::Rows::RUNNING || process.recorded >= tile.steps.end() ||
-        process.unreadable != Lack::kNone)
+    // One that died after its last step may still have ticks to come.
+    const bool died = process.state == wire::Rows::DIED;
+    if (process.state == wire::Rows::RUNNING || process.unreadable != Lack::kNone ||
+        process.recorded + (died ? 1 : 0) > tile.steps.end())
       continue;
-    ended.at(process.state == wire::Rows::DIED ? 1 : 0).push_back(own);
+    (process.recorded == tile.steps.end() ? just_finished : ended.at(died ? 1 : 0)).push_back(own);
     departed.set_launch(departed.launch() + process.share_of_launch());
   }
   for (const bool died : {false, true}) {
     if (const auto& ranks = ended.at(died ? 1 : 0); !ranks.empty())
       *departed.add_ranks() = format::to_message(Departure{merged(ranks), 0, died});
   }
-  if (departed.ranks().empty()) return;
+  *departed.mutable_just_finished() = format::to_runs(merged(std::move(just_finished)));
+  if (count_of(departed) == 0) return;
   departed.set_tile(format::tiling_of(task.header()).tile_of(tile.ranks.first));
   *census.add_departed() = std::move(departed);
 }
@@ -132,7 +138,7 @@ void note_departed(const format::Header& header, const wire::Census& census,
     const auto known = std::ranges::find(all, found.tile(), &format::Departed::tile);
     if (known == all.end()) {
       *all.Add() = found;
-    } else if (count_of(found) > count_of(*known)) {
+    } else if (count_of(found) >= count_of(*known)) {
       *known = found;
     }
   }
@@ -151,6 +157,7 @@ void forget_launch(format::Ledger& ledger) {
 bool fits(const format::Departed& departed, const Tiling& tiling) try {
   for (const format::Departure& some : departed.ranks())
     format::from_runs(some.ranks(), tiling.ranks);
+  format::from_runs(departed.just_finished(), tiling.ranks);
   return true;
 } catch (const Error&) {
   return false;

@@ -232,18 +232,21 @@ void TileBuffer::release(uint64_t step) {
 
 void TileBuffer::take_departed(const format::Departed& departed) {
   uint64_t launch = departed.launch();
-  for (const format::Departure& some : departed.ranks()) {
-    for (const RankRange range : format::from_runs(some.ranks(), kMaxRanks)) {
+  const auto take = [&](const format::RankRuns& runs, wire::Rows::State state) {
+    for (const RankRange range : format::from_runs(runs, kMaxRanks)) {
       const RankRange here = range.within(ranks_);
       for (uint32_t rank = here.first; rank < here.end(); ++rank) {
         HeardProcess& process = processes_[rank - ranks_.first];
         process.departed_launch = std::exchange(launch, 0);
-        if (process.state == wire::Rows::RUNNING) process.recorded = 0;
-        process.state = some.died() ? wire::Rows::DIED : wire::Rows::FINISHED;
+        process.recorded = process.state == wire::Rows::RUNNING ? 0 : process.recorded;
+        process.state = state;
         process.unreadable = Lack::kNone;
       }
     }
-  }
+  };
+  for (const format::Departure& some : departed.ranks())
+    take(some.ranks(), some.died() ? wire::Rows::DIED : wire::Rows::FINISHED);
+  take(departed.just_finished(), wire::Rows::FINISHED);
 }
 
 wire::Progress TileBuffer::progress(net::Time now) const {

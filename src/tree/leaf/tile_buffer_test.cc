@@ -229,5 +229,16 @@ TEST_F(TileBufferTest, ARingIsAsLargeAsItsAgentLastSaid) {
   EXPECT_EQ(tile_.progress({}).ring_rows(), 999);
 }
 
+TEST_F(TileBufferTest, TheBlockWithARanksLastStepAlreadySaysThatItHasFinished) {
+  offer({.rank = 0, .steps = {0, 1}, .rows = {{0, {1, 1}}}, .state = wire::Rows::FINISHED});
+  offer({.rank = 1, .steps = {0, 1}, .rows = {{0, {1, 1}}}, .state = wire::Rows::DIED});
+  format::Ledger ledger;
+  note_departed({}, census(1), ledger);
+  tile_ = {{0, 2}, Plan(1)};
+  tile_.take_departed(ledger.departed(0));
+  EXPECT_EQ(tile_.processes()[0].state, wire::Rows::FINISHED);
+  EXPECT_EQ(tile_.processes()[1].state, wire::Rows::RUNNING);
+}
+
 }  // namespace
 }  // namespace laggard::tree

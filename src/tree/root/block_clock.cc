@@ -54,6 +54,9 @@ void BlockClock::observe(const wire::Progress& progress, net::Time now) {
   const bool has_backlog = complete >= settled_ + full_block_steps();
   if (progress.silent() == 0 && !has_backlog && now - asked_to_flush_.at >= kBeat + kHeartbeat)
     flush_through_ = std::min(flush_through_, complete + (progress.running() < ranks_ ? 1 : 0));
+  // The stopping host's rows may by then be in no other place than its leaf.
+  if (complete >= asked_to_flush_.recorded)
+    flush_through_ = std::max(flush_through_, asked_to_flush_.recorded);
 }
 
 // To a new root all steps are news, however long ago they ended.

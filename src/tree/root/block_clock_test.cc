@@ -173,6 +173,8 @@ TEST_F(BlockClockTest, FlushesWhatIsWholeWithinABeatAndDoesNotChaseTheFastestRan
   clock_.settle(14);
   clock_.observe(asking(18), 4s);
   EXPECT_FALSE(clock_.due_block(4s));
+  clock_.observe(asking(60), 9s);
+  EXPECT_EQ(clock_.due_block(9s)->steps, (StepRange{14, 46}));
 }
 
 TEST_F(BlockClockTest, ANewPlanDoesNotPutOffAHang) {

@@ -120,9 +120,8 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
   add_earlier_departures(header_, ledger_before_, order_.steps.first, census_);
   format::Block& block = *manifest_.mutable_block();
   format::Ledger& ledger = *manifest_.mutable_ledger();
+  count_program_steps();
   const size_t saved_runs = describe_gaps(census_, Gap::UNKNOWN, block);
-  const uint64_t program_steps = std::max(order_.program_steps, census_.most_marked_steps());
-  ledger.set_program_steps(program_steps > ledger.next_step() ? program_steps : 0);
   if (!order_.is_last && (saved_runs > 0 || ledger.placement_saved()))
     note_departed(header_, census_, ledger);
   if (saved_runs == 0) return Record{manifest_, {}};
@@ -142,6 +141,12 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
   block.set_codec_version(kCodecVersion);
   // A wide block is ordered only when nothing finer fits.
   return attempt(is_wide() ? least_detail(order_.steps.count) : full_detail(header_));
+}
+
+void BlockJob::count_program_steps() {
+  if (order_.tick_us == 0 && !ledger_before_.has_program_steps()) return;
+  manifest_.mutable_ledger()->set_program_steps(std::max(
+      {ledger_before_.program_steps(), order_.program_steps, census_.most_marked_steps()}));
 }
 
 BlockShape BlockJob::shape() const {
@@ -293,6 +298,7 @@ BlockJob::Next BlockJob::give_up() {
     return TooNarrow{std::min<uint64_t>(2 * order_.steps.count, kMaxWideBlockSteps)};
   }
   start_manifest();
+  count_program_steps();
   describe_gaps(census_, Gap::BUDGET, *manifest_.mutable_block());
   if (ledger_before_.placement_saved())
     note_departed(header_, census_, *manifest_.mutable_ledger());

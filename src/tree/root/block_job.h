@@ -76,6 +76,7 @@ class BlockJob {
   bool is_wide() const { return order_.steps.count > kBlockSteps; }
   wire::Task start_shorter(uint64_t steps);
   void start_manifest();
+  void count_program_steps();
   wire::Task task() const;
   uint64_t allowed_bytes() const;
   bool can_widen() const { return order_.can_widen && order_.steps.count < kMaxWideBlockSteps; }

@@ -58,7 +58,7 @@ void Root::read_log() {
   ledger_.set_bytes_before(ledger_.bytes_before() + log_.last_saved()->header.record_bytes());
   exhausted_ = last.has_exhausted();
   const uint64_t with_another = ledger_.bytes_before() + log_.last_saved()->header.record_bytes();
-  clock_.note_ledger(ledger_, with_another > paced_bytes());
+  clock_.note_ledger(ledger_, with_another > format::paced_bytes(*header_, ledger_));
   if (const auto opening = opening_of(ledger_)) *plan_.mutable_opening() = *opening;
 
   const format::Block& block = last.block();
@@ -66,10 +66,6 @@ void Root::read_log() {
   plan_.set_saved_through(ledger_.saved_through());
   plan_.set_released(exhausted_ ? kNever : ledger_.next_step());
   plan_.set_ended(last.has_end());
-}
-
-uint64_t Root::paced_bytes() const {
-  return format::paced_bytes(*header_, format::planned_steps(ledger_), format::elapsed_ms(ledger_));
 }
 
 void Root::advance() {
@@ -385,7 +381,7 @@ wire::Status Root::take_request(const wire::Ask& ask) {
   if (last_gap_) *status.mutable_last_gap() = *last_gap_;
   if (header_) {
     *status.mutable_header() = *header_;
-    status.set_paced_bytes(paced_bytes());
+    status.set_paced_bytes(format::paced_bytes(*header_, ledger_));
   }
   return status;
 }

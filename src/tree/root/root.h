@@ -53,7 +53,6 @@ class Root : public std::enable_shared_from_this<Root> {
  private:
   bool is_idle() const;
   void read_log();
-  uint64_t paced_bytes() const;
   void update_owners(bool just_settled);
   void update_schedule();
   void update_rest(bool just_settled);

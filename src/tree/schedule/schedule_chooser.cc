@@ -304,7 +304,7 @@ bool ScheduleChooser::steps_are_common_again(const Situation& at) {
     common_since_.reset();
     return false;
   }
-  if (!common_since_) common_since_ = now;
+  if (!common_since_ || most.steps() < common_since_->most.steps()) common_since_ = now;
   if (most.steps() < common_since_->most.steps() + kLeastLead) return false;
 
   // The leader's count may be the newer one.
