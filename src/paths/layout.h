@@ -154,7 +154,7 @@ class SharedStopwatch {
   std::atomic<uint64_t> word_;
 };
 
-struct PathFile {
+struct PathFile {  // NOLINT(clang-analyzer-optin.performance.Padding): by who writes what.
   uint64_t magic;
   ProcessId process;
   int32_t thread;

@@ -1,7 +1,6 @@
 #include "paths/watched_process.h"
 
 #include <fcntl.h>
-#include <fmt/format.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -27,7 +26,6 @@ constexpr int64_t kHurriedLookNs = 25'000'000;
 constexpr int64_t kLongestReviewNs = 30'000'000'000;
 // An estimate is renewed when its samples have grown by this share.
 constexpr double kLeastNews = 0.25;
-constexpr double kLeastWaitOfOthersNs = 1e6;
 constexpr double kShortestUnusualNs = 50e6;
 // A change matters from this share of a beat, and from so much on.
 constexpr double kLeastChange = 0.02;
@@ -75,14 +73,14 @@ WatchedProcess::WatchedProcess(std::shared_ptr<Exchange> exchange, Host& host)
       file_(map_file(exchange_->path_file)),
       pid_(number_here(file_->process, file_->process.pid)),
       thread_(number_here(file_->process, file_->thread)),
-      thread_times_(fmt::format("/proc/{}/task/{}", pid_, thread_)),
       host_(host),
       names_(host.names),
       log_(*file_),
+      threads_(*file_, log_, pid_, thread_),
       paths_(*file_, with_suffix(exchange_->path_file, kMapsSuffix), pid_, host.programs, names_),
       collector_(*file_, thread_, log_, paths_, names_, host.epoll),
       history_(with_suffix(exchange_->path_file, kHistorySuffix), names_),
-      profile_(*file_, log_, collector_, idleness_, history_.inherited()),
+      profile_(*file_, log_, collector_, threads_.idleness(), history_.inherited()),
       shares_of_1_1_(read_shares_of_1_1(exchange_->path_file, names_)),
       looked_ns_(file_->opened_ns) {}
 
@@ -110,14 +108,11 @@ void WatchedProcess::look() {
   has_news_ = is_reviewed;
   if (has_new_paths || is_reviewed || named_.size() != profile_.uses().size()) find_stretches();
 
+  threads_.look_at_others();
   // Reading the scheduler's counts would be half of a look.
-  const double others_waited_ns =
-      static_cast<double>(file_->other_threads.ticks_since(others_reading_, log_.now_ticks())) *
-      file_->ns_per_tick;
-  others_wait_ = others_waited_ns > kLeastWaitOfOthersNs && own_regions_->empty();
-  if (!is_calm || is_reviewed || doubt_ >= kLeastDoubt || others_wait_ ||
-      idleness_.asleep_ns() + idleness_.queued_ns() > kSmallestChangeNs)
-    note_idleness(others_waited_ns);
+  if (!is_calm || is_reviewed || doubt_ >= kLeastDoubt || others_wait() ||
+      threads_.idleness().asleep_ns() + threads_.idleness().queued_ns() > kSmallestChangeNs)
+    note_idleness();
   samples_a_ns_ =
       collector_.samples_due(looked_ns_ - static_cast<int64_t>(period_ns_), looked_ns_) /
       (period_ns_ + 1);
@@ -169,49 +164,23 @@ void WatchedProcess::find_stretches() {
   }
 }
 
-void WatchedProcess::note_idleness(double others_waited_ns) {
-  std::optional<ThreadTimes> counts = thread_times_.read();
-  int64_t until_ns = looked_ns_;
-  if (const int64_t ran_ns = file_->ran_until_ns; ran_ns != 0) {
-    counts = {ran_ns, counts.value_or(counts_).runnable_ns};
-    until_ns = log_.present().begin_ns;
-  }
-  if (!counts || until_ns <= counted_ns_) return;
-  counts->running_ns -= file_->ran_before_ns;
-  double in_calls_ns = log_.purpose().activity == Activity::kCall ? log_.present().ns() : 0;
+void WatchedProcess::note_idleness() {
+  double in_calls_ns = 0;
   for (const Use& use : profile_.uses()) in_calls_ns += use.is_call() ? use.ns : 0;
-  idleness_.note({static_cast<double>(until_ns - file_->opened_ns), *counts, in_calls_ns});
-
-  const int64_t from_ns = std::exchange(counted_ns_, until_ns);
-  const ThreadTimes before = std::exchange(counts_, *counts);
-  const auto wall_ns = static_cast<double>(until_ns - from_ns);
-  const auto awake_ns = static_cast<double>(counts->running_ns - before.running_ns +
-                                            counts->runnable_ns - before.runnable_ns);
-  const double share = other_threads_.share_behind(
-      {wall_ns, wall_ns - (in_calls_ns - std::exchange(in_calls_ns_, in_calls_ns)),
-       wall_ns - awake_ns, others_wait_ ? others_waited_ns : 0});
-  if (share * wall_ns < kLeastWaitOfOthersNs) return;
+  const std::optional<ThreadWatch::Behind> behind = threads_.read_counts(in_calls_ns);
+  if (!behind || !is_sampled()) return;
   Name& wait = *names_.intern({{"MPI on other threads", RegionKind::kWait}});
   names_.offer(wait, 1);
-  uncertainty_.add_range(wait, other_threads_.open_ns());
-  history_.settle(
-      {0, from_ns, until_ns, Naming::Earlier::Kind::kBehind,
-       std::make_shared<Split>(1, Share{names_.id_of(wait), static_cast<float>(share)})});
+  uncertainty_.add_range(wait, behind->error_ns);
+  const Share share{names_.id_of(wait), static_cast<float>(behind->share)};
+  history_.settle({0, behind->begin_ns, behind->end_ns, Naming::Earlier::Kind::kBehind,
+                   std::make_shared<Split>(1, share)});
   has_new_history_ = true;
 }
 
-// See proc_pid_stat(5). The state follows the name, which may hold anything.
-void WatchedProcess::peek_at_threads() {
-  if (!file_->other_threads.is_running()) return;
-  const bool is_in_call = file_->now.purpose.load().activity == Activity::kCall;
-  const std::string stat = read_note(fmt::format("/proc/{}/task/{}/stat", pid_, thread_));
-  const size_t state = stat.rfind(')') + 2;
-  if (state < stat.size() && file_->other_threads.is_running())
-    other_threads_.note_peek(!is_in_call && (stat[state] == 'S' || stat[state] == 'D'));
-}
-
 bool WatchedProcess::sleeps() const {
-  return idleness_.asleep_ns() > kLeastDoubt * period_ns_ && !collector_.is_memory_refused();
+  return threads_.idleness().asleep_ns() > kLeastDoubt * period_ns_ &&
+         !collector_.is_memory_refused();
 }
 
 bool WatchedProcess::is_in_unusual_visit() {
@@ -458,7 +427,7 @@ int64_t WatchedProcess::hand_over() {
     exchange_->naming = std::make_shared<Naming>(naming_);
   if (doubt_ < kLeastDoubt)
     exchange_->good_through_ns =
-        (works ? log_.present().begin_ns : looked_ns_) + (others_wait_ ? 0 : kSameBeatNs);
+        (works ? log_.present().begin_ns : looked_ns_) + (others_wait() ? 0 : kSameBeatNs);
   if (ended_) exchange_->good_through_ns = INT64_MAX;
   const int64_t age_ns = looked_ns_ - file_->opened_ns;
   if (has_more_stacks_) return kHurriedLookNs;

@@ -1,7 +1,7 @@
 // Follows one process through its path file, and names its meters. One thread at a time.
 #pragma once
 
-#include "paths/other_threads.h"
+#include "paths/thread_watch.h"
 #include "paths/uncertainty.h"
 #include "paths/work_profile.h"
 
@@ -39,8 +39,8 @@ class WatchedProcess {
   // Whether the agent samples its work, or would if the kernel let it.
   bool is_sampled() const { return own_regions_->empty(); }
   bool is_in_unusual_visit();
-  bool needs_peeks_at_threads() const { return others_wait_ && other_threads_.needs_peeks(); }
-  void peek_at_threads();
+  bool needs_peeks_at_threads() const { return is_sampled() && threads_.needs_peeks(); }
+  void peek_at_threads() { threads_.peek(); }
   void sample_every(int64_t period_ns);
   SampleCollector& collector() { return collector_; }
 
@@ -57,7 +57,8 @@ class WatchedProcess {
 
   Stretch& stretch_of(Purpose purpose, double ns);
   void find_stretches();
-  void note_idleness(double others_waited_ns);
+  bool others_wait() const { return is_sampled() && threads_.others_wait(); }
+  void note_idleness();
   Name* name_of(const Purpose& purpose, double ns, bool may_leave = false);
   // Gives unexplained time to the function that enclosed it.
   SharedSplit split_of(ByName shares, Name& outer);
@@ -73,14 +74,12 @@ class WatchedProcess {
   const std::shared_ptr<PathFile> file_;
   const int pid_;  // Zero if the process is out of reach.
   const int thread_;
-  ThreadTimesFile thread_times_;
   Host& host_;
   Names& names_;
   VisitLog log_;
+  ThreadWatch threads_;
   CallPaths paths_;
   SampleCollector collector_;
-  Idleness idleness_;
-  OtherThreads other_threads_;
   Uncertainty uncertainty_;
   History history_;
   WorkProfile profile_;
@@ -92,13 +91,7 @@ class WatchedProcess {
   bool has_more_stacks_ = false;
   bool has_news_ = false;
   bool has_new_history_ = true;
-  bool others_wait_ = false;  // Other threads have, since the look before.
   int64_t looked_ns_;
-  // As of the last reading of the scheduler's counts.
-  ThreadTimes counts_;
-  int64_t counted_ns_ = file_->opened_ns;
-  double in_calls_ns_ = 0;
-  uint64_t others_reading_ = 0;
   double period_ns_ = 0;  // Since the look before, like the next.
   double samples_a_ns_ = 0;
   int64_t reviewed_ns_ = 0;

@@ -1,0 +1,53 @@
+// Reads what the scheduler has counted of a process's recording thread, and what the process's
+// other threads have waited meanwhile. One thread at a time.
+#pragma once
+
+#include <string>
+
+#include "paths/idleness.h"
+#include "paths/other_threads.h"
+#include "paths/visit_log.h"
+
+namespace laggard::paths {
+
+class ThreadWatch {
+ public:
+  // A time in which the thread slept while another waited in MPI.
+  struct Behind {
+    int64_t begin_ns;
+    int64_t end_ns;
+    double share;  // Of its time outside calls.
+    double error_ns;
+  };
+
+  // The last two are the agent's numbers for the process and the thread.
+  ThreadWatch(const PathFile& file, const VisitLog& log, int pid, int thread);
+
+  // Call this at each look, and then the next if they wait, or the counts are wanted.
+  // `ended_calls_ns` is the thread's total in calls that have ended.
+  void look_at_others();
+  std::optional<Behind> read_counts(double ended_calls_ns);
+
+  const Idleness& idleness() const { return idleness_; }
+  // Since the look before.
+  bool others_wait() const { return others_waited_ns_ > 0; }
+  bool needs_peeks() const { return others_wait() && other_threads_.needs_peeks(); }
+  void peek();
+
+ private:
+  const PathFile& file_;
+  const VisitLog& log_;
+  const std::filesystem::path folder_;
+  ThreadTimesFile times_{folder_};
+  Idleness idleness_;
+  OtherThreads other_threads_;
+
+  uint64_t others_reading_ = 0;
+  double others_waited_ns_ = 0;
+  // As of the last reading of the counts.
+  ThreadTimes counts_;
+  int64_t counted_ns_ = file_.opened_ns;
+  double in_calls_ns_ = 0;
+};
+
+}  // namespace laggard::paths
