@@ -162,8 +162,8 @@ std::unique_ptr<Ring> map_ring(const std::filesystem::path& folder, const IndexE
   if (!probes.handles) probes.handles = std::make_shared<ProcessHandles>();
   if (!probe) {
     const ProcessId process = as_seen_here(shape.process, has_our_clock(ring.get(), shape));
-    probe = std::make_shared<KernelProbe>(process, clock_ahead_ns(ring.get(), shape),
-                                          probes.handles);
+    probe =
+        std::make_shared<KernelProbe>(process, clock_ahead_ns(ring.get(), shape), probes.handles);
   }
   return read_ring(std::move(ring), shape, probe);
 }
