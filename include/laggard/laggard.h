@@ -112,8 +112,8 @@ LAGGARD_API void laggard_step(void);
 LAGGARD_API void laggard_step_within(void);
 
 /* Stops recording, without waiting for anything. If a region was begun or a time added since the
- * last end of a step, that becomes one last step. So do the end of the recording thread, an exit
- * with status 0 on any thread, and unloading a plug-in that holds the static library. */
+ * last end of a step, that becomes one last step. Exiting with status 0 does the same,
+ * on any thread. */
 LAGGARD_API void laggard_finish(void);
 
 /* ---- Handles, for a program that plays many processes. They always keep their steps. ---- */

@@ -6,7 +6,7 @@
 
 **Cause** The finish did nothing on any other thread.
 
-**Fix** The recording thread finishes when it ends. If it is still alive, the exiting thread shuts it out of further
+**Fix** The exiting thread finishes. If the recording one is still alive, it shuts that out of further
 calls, waits 2 ms for the one in progress, and finishes in its place. A lock in every call would be surer, but costs
 each of them.
 

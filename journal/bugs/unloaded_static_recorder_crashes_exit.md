@@ -6,7 +6,7 @@
 
 **Cause** The handlers for exit and fork outlived their code.
 
-**Fix** They are registered for the object that holds them, so unloading finishes the recording and removes them.
+**Fix** They are registered for the object that holds them, so unloading removes them.
 Pinning the plug-in was rejected, since a program that loads it again expects fresh variables. The static library relies
 on glibc passing the status to a handler of `__cxa_atexit`.
 

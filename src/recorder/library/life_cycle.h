@@ -3,9 +3,9 @@
 
 namespace laggard {
 
-// Has `finish` called when the calling thread ends, when any thread calls exit(0), and when this
-// copy of the library is unloaded. It is never called on two threads at once. After any other
-// status the agent reports that the process died. Call this once.
-void finish_at_ends(void (*finish)());
+// Has `leave` called when the calling thread ends, and `finish` when any thread calls exit(0). They
+// are never called at once, nor after this copy of the library is unloaded. After any other status
+// the agent reports that the process died. Call this once.
+void watch_ends(void (*leave)(), void (*finish)());
 
 }  // namespace laggard

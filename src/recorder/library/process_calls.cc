@@ -84,6 +84,13 @@ bool may_speak() {
   return !has_spoken.exchange(true);
 }
 
+// The recording thread is ending, and its variables with it. The process may go on for long.
+void leave_to_exit() {
+  static constinit std::atomic<Recorder*> left = nullptr;
+  left = threads_recorder.exchange(nullptr);
+  if (left != nullptr) recording_threads = &left;
+}
+
 // On any thread. The ring stays mapped, because others may be looking up names in it.
 void finish() {
   std::atomic<Recorder*>* const threads = recording_threads.exchange(nullptr);
@@ -118,7 +125,7 @@ int start(const laggard_options& options) {
   threads_recorder = recorder;
   recording_threads = &threads_recorder;
   stage = Stage::kRecording;
-  finish_at_ends(finish);
+  watch_ends(leave_to_exit, finish);
   return LAGGARD_OK;
 }
 
