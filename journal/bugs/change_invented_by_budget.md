@@ -6,6 +6,7 @@
 
 **Cause** Wider windows hide more of the imbalance that moves, and windows of all widths were compared.
 
-**Fix** Only those of the width that holds most steps are compared, and the sentence says so, also when it finds no change.
+**Fix** A change must be more than the widths can explain. Comparing only one width was tried first, and
+[missed plain changes](change_judged_by_one_window_width.md).
 
 **Test** `tests/bugs/answers/change_invented_by_budget.py`.

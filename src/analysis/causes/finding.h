@@ -101,7 +101,7 @@ struct Finding {
   bool has_holes = false;       // Some of its steps plainly do not.
   bool beside_unnamed = false;  // Its claim leaves out the peers that other findings name.
   bool beneath = false;         // It shows only apart from the other findings.
-  bool staggered = false;       // Some of its ranks show nothing in the first quarter.
+  bool staggered = false;       // Some of its ranks begin later, or of kRunsOn end earlier.
   bool at_least = false;        // Its figures may be far too low.
   bool masked = false;          // It saves far more once later findings are fixed too.
   StepRange steps = {};         // From the first that it touched to the last.

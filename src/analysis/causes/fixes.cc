@@ -119,7 +119,8 @@ void take_as_told(Replay& replay, Cause& cause) {
   for (const uint32_t plane : replay.all_planes()) {
     if (fills_span && replay.moment(plane).steps.overlaps(finding.steps)) planes.insert(plane);
   }
-  if (!of_all && !replay.series.in_ticks()) cause.other = std::move(cause.removals);
+  if (finding.kind < Kind::kGrowsToRegrid && !replay.series.in_ticks())
+    cause.other = std::move(cause.removals);
   cause.removals = {
       {of_all ? std::vector<uint32_t>() : finding.ranks, {}, replay.phases.pace_columns()}};
   Removal& removal = cause.removals[0];

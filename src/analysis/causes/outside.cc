@@ -41,9 +41,20 @@ std::optional<Finding> find_untimed_work(const Replay& replay, Account& account)
   // Ranks that are done early record less too, but nobody waits for them.
   const double lead_ns = lead_in(untimed_ns);
   const double others_share = 1.0 * others.size() / ranks.size();
+  const double share = std::min(-lead_in(waits_ns) / lead_ns, 1.0);
+  if (share < kBorneOut || share * others_share * lead_ns < kLeastExcess * series.wall_ns)
+    return std::nullopt;
+  // They may be slow together, or in turn.
+  const std::vector<size_t> columns = mapped(indexes(replay.sample.columns()), std::identity());
+  const double steps_lead_ns = replay.over_run([&](size_t plane) {
+    const std::vector<float> sums = replay.sample.totals(plane, columns, ranks);
+    return mean(gather(sums, others)) - std::ranges::min(gather(sums, slow));
+  });
+  const double own_ns = share * (1 - others_share) * lead_ns;  // As a part of the mean rank's time.
   const double waited_ns =
-      std::min(others_share * std::min(lead_ns, -lead_in(waits_ns)), replay.unplayed_ns());
-  if (waited_ns < kLeastExcess * series.wall_ns || waited_ns < kBorneOut * others_share * lead_ns)
+      std::min(share * std::clamp(steps_lead_ns, lead_ns, lead_ns * slow.size()) - own_ns,
+               replay.unplayed_ns());
+  if (waited_ns < std::max(kLeastExcess * series.wall_ns, kBorneOut * others_share * lead_ns))
     return std::nullopt;
 
   const double booked_ns = std::min(waited_ns, account.communication_ns);
@@ -59,7 +70,7 @@ std::optional<Finding> find_untimed_work(const Replay& replay, Account& account)
                      .work_ns = series.work.mean_ns / series.saved_steps,
                      .shared_ns = waited_ns};
   // Uneven work in the regions may take its place.
-  const double ns = waited_ns / others_share;
+  const double ns = waited_ns + own_ns;
   finding.set_saving({ns, std::max(ns - replay.uneven_ns(), ns / 2), ns});
   return finding;
 }
@@ -74,11 +85,15 @@ std::optional<Finding> find_running_on(const query::Trace& trace, const Series& 
   // The end of some ranks after which most time is wasted.
   size_t first = 0;
   double idle_ns = 0;
+  double all_idle_ns = 0;
   size_t finished = 0;
   for (const Departure& departure : trace.departures()) {
-    if (!departure.died) finished += count_of(overlap(departure.ranks, query::ranges_of(ranks)));
+    const size_t count =
+        departure.died ? 0 : count_of(overlap(departure.ranks, query::ranges_of(ranks)));
+    finished += count;
     const size_t moment = series.moment_from(departure.step);
     if (moment == 0 || moment == walls_ns.size() || finished == ranks.size()) continue;
+    all_idle_ns += walls_ns[moment] * count / ranks.size();
     if (const double ns = walls_ns[moment] * finished / ranks.size(); ns > idle_ns)
       std::tie(idle_ns, first) = std::pair(ns, moment);
   }
@@ -109,9 +124,11 @@ std::optional<Finding> find_running_on(const query::Trace& trace, const Series& 
     name_region(trace, excess_ns, finding);
   finding.other_columns.clear();
   finding.excess_ns = walls_ns[first] / finding.touched_steps;
-  finding.shared_ns = idle_ns;
+  finding.staggered = all_idle_ns > (1 + kLeastExcess) * idle_ns;
+  finding.shared_ns = all_idle_ns;
   // The work of many cannot vanish.
-  finding.lost_ns = 4 * finding.ranks.size() > ranks.size() ? idle_ns : walls_ns[first];
+  finding.lost_ns =
+      std::max(all_idle_ns, 4 * finding.ranks.size() > ranks.size() ? 0 : walls_ns[first]);
   return finding;
 }
 

@@ -76,7 +76,11 @@ auto generality(const Cause& cause) {
 
 // Whether they may claim the same time, so that the split of their saving is a guess.
 bool overlap(const Finding& a, const Finding& b) {
-  const bool in_field = (is_of_load(a) && b.claim) || (is_of_load(b) && a.claim);
+  const auto holds = [](const Finding& all, const Finding& some) {
+    return (is_of_load(all) && some.claim) ||
+           (all.kind == Kind::kSlowdown && some.kind == Kind::kStalls);
+  };
+  const bool in_field = holds(a, b) || holds(b, a);
   return &a != &b && a.steps.overlaps(b.steps) &&
          (a.column == b.column || !a.column || !b.column) &&
          (in_field || std::ranges::any_of(a.ranks, [&](uint32_t of) { return b.names(of); }));
@@ -192,8 +196,12 @@ Leftover price(Replay& replay, std::vector<Cause>& causes) {
   std::vector<Saving> savings;
   while (savings.size() < causes.size())
     savings.push_back(take_best(replay, std::span(causes).subspan(savings.size())));
-  const Saving left =
-      replay.rough(replay.saving_of_all(), !replay.is_summed()).at_most(replay.waited_ns());
+  // No sharp line parts the noise from stalls, or from what all ranks have in long steps.
+  const bool borders_noise = std::ranges::any_of(causes, [](const Cause& of) {
+    return of.finding.ranks.empty() && (of.kind() == Kind::kStalls || of.kind() == Kind::kSlowdown);
+  });
+  const Saving left = replay.rough(replay.saving_of_all(), !replay.is_summed() && !borders_noise)
+                          .at_most(replay.waited_ns());
   const double left_ns = replay.uneven_ns();
   const bool is_noisy = !rest.empty() && rest.back().kind() == Kind::kNoise;
   const double over_mean = is_noisy ? 1 + left_ns / (replay.play_ns() - left_ns + 1) : 1;

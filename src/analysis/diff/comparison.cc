@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <utility>
 
 #include "analysis/patterns/statistics.h"
 #include "query/rank_sums.h"
@@ -51,18 +52,20 @@ double standard_error(const std::vector<double>& a_ns, const std::vector<double>
          sum(a_ns);
 }
 
-// The standard error that rare long steps give the difference of the totals, as a share of A's. No
-// median sees them. They are chance only as far as both runs have them, and in different steps.
-double error_of_spikes(const std::array<RunProfile, 2>& runs, bool by_wall_clock) {
+// What chance can have added to the difference of the totals by rare long steps, as a share of A's.
+// No median sees them. They are chance only as far as both runs have them, and in different steps,
+// and they excuse no more than their own sums differ by.
+double noise_of_spikes(const std::array<RunProfile, 2>& runs, bool by_wall_clock) {
   const auto& [a, b] = runs;
   if (!a.counts_steps || !b.counts_steps) return 0;
   std::array<std::vector<double>, 2> spikes;
   double total_ns = 1;
   for (size_t side = 0; side < runs.size(); ++side) {
     const std::vector<double> ns = mapped(runs[side].rows, [&](const RunProfile::Row& row) {
-      return time_of(row, runs[side].source(by_wall_clock));
+      return time_of(row, runs[side].source(by_wall_clock)) / row.steps.count;
     });
-    if (side == 0) total_ns += sum(ns);
+    if (side == 0)
+      total_ns += dot(ns, mapped(a.rows, [](const auto& of) { return of.steps.count; }));
     spikes[side] = despiked(ns, kSpikeReach);
     for (size_t i = 0; i < ns.size(); ++i) spikes[side][i] = std::max(ns[i] - spikes[side][i], 0.0);
   }
@@ -72,12 +75,18 @@ double error_of_spikes(const std::array<RunProfile, 2>& runs, bool by_wall_clock
     for (size_t i = 0; i < spikes[side].size(); ++i) {
       const auto same = std::ranges::lower_bound(others, runs[side].rows[i].steps.first, {},
                                                  [](const auto& of) { return of.steps.first; });
+      // A widened window holds enough steps for the medians to see.
+      if (runs[side].rows[i].steps.count > 1 ||
+          (same != others.end() && same->steps != runs[side].rows[i].steps))
+        continue;
       const double theirs_ns = same == others.end() ? 0 : spikes[1 - side][same - others.begin()];
       if (spikes[side][i] > 2 * theirs_ns)
         squares[side] += std::pow(spikes[side][i] - theirs_ns, 2);
     }
   }
-  return std::sqrt(2 * std::ranges::min(squares)) / total_ns;
+  return std::min(kStandardErrors * std::sqrt(2 * std::ranges::min(squares)),
+                  std::abs(sum(spikes[1]) - sum(spikes[0]))) /
+         total_ns;
 }
 
 // The share by which two such runs may differ by chance. Single steps count where a few long ones
@@ -85,15 +94,16 @@ double error_of_spikes(const std::array<RunProfile, 2>& runs, bool by_wall_clock
 double noise_share(const std::array<RunProfile, 2>& runs, bool by_wall_clock) {
   const auto& [a, b] = runs;
   const size_t rows = std::min(a.rows.size(), b.rows.size());
-  double error = error_of_spikes(runs, by_wall_clock);
+  double error = 0;
   for (const size_t parts : {kParts, a.rows.size() == b.rows.size() ? rows : kParts}) {
     const auto times = [&](const RunProfile& of) {
       return times_of_parts(of, of.source(by_wall_clock), std::min(parts, rows));
     };
     error = std::max(error, standard_error(times(a), times(b)));
   }
-  return std::clamp(kStandardErrors * error, by_wall_clock ? kLeastWallChange : kLeastChange,
-                    kSureChange);
+  const double least = by_wall_clock ? kLeastWallChange : kLeastChange;
+  return std::min(std::max(kStandardErrors * error, least) + noise_of_spikes(runs, by_wall_clock),
+                  kSureChange);
 }
 
 // The one measure of a run without clock or waits that is the same at every width of window.
@@ -108,10 +118,11 @@ double busiest_rank_ns(const ComparedRun& run, StepRange steps) {
 RunProfile profile_of(const ComparedRun& run, const ComparedRun& other) {
   query::Selection selection = run.selection;
   StepRange& steps = selection.steps;
-  if (steps == other.selection.steps) {
+  for (StepRange last = {}; run.selection.steps == other.selection.steps && last != steps;) {
+    last = steps;
     for (const query::Trace* trace : {&run.trace, &other.trace}) {
-      if (run.selection.steps.first < trace->steps())
-        steps = merged<uint64_t>({steps, trace->whole_windows(run.selection.steps)})[0];
+      if (last.first < trace->steps())
+        steps = merged<uint64_t>({steps, trace->whole_windows(last)})[0];
     }
   }
   return {run.trace, selection, run.name};
@@ -248,7 +259,10 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
     const RunProfile& run = runs[side];
     double ns = 0;
     for (const RunProfile::Row& row : run.rows) ns += time_of(row, run.source(by_wall_clock));
-    if (by_busiest) ns = busiest_rank_ns(side == 0 ? a : b, run.selected);
+    if (by_busiest) {
+      const double seen_ns = std::exchange(ns, busiest_rank_ns(side == 0 ? a : b, run.selected));
+      is_blind |= run.has_waits && seen_ns > kLikeWork * ns;
+    }
     each_step.ns[side] = by_wall_clock
                              ? (ns + run.inner_gap_ns) / (run.saved_steps + run.inner_gap_steps)
                              : ns / run.saved_steps;

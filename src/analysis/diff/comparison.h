@@ -50,6 +50,7 @@ struct Comparison {
   bool decided_by_step() const { return step && !by_totals; }
   // "unknown" if neither the totals nor the steps can be compared.
   std::string_view verdict() const {
+    if (is_blind) return "unknown";
     return by_totals ? total.verdict() : step ? step->verdict() : "unknown";
   }
   // Whether the totals rest on no estimate for gaps, widened windows or a group.
@@ -61,6 +62,7 @@ struct Comparison {
   bool by_totals = false;
   TimeChange total;
   bool by_busiest = false;  // It is the busiest rank's work, since single steps are unknown.
+  bool is_blind = false;    // One run is known to have taken far longer than that.
   // An average step. Empty unless a step means the same in both runs.
   std::optional<TimeChange> step;
   // The largest change first: of the mean process or, for work, of the slowest.

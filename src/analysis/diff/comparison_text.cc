@@ -193,6 +193,8 @@ std::string describe_verdict(const Comparison& comparison) {
   } else if (!comparison.by_totals) {
     text += " The selection is not the same steps in both, so the totals say only how long it is.";
   }
+  if (comparison.is_blind)
+    text += " That is only the busiest process's work, which is all that one trace can tell.";
   const double off_core_ns = b.off_core_ns - a.off_core_ns;
   if (comparison.verdict() != "same" && comparison.verdict() != "unknown" &&
       off_core_ns / comparison.total.change_ns() >= kTellingOffCoreShare) {

@@ -203,7 +203,7 @@ std::vector<std::string> notes(const Report& report) {
   if (trace.tracer_ns() > kLeastSaving / 2 * trace.elapsed_ns())
     found.push_back(
         fmt::format("The tracer itself took up to {} of a core, for which no process is blamed.",
-                    percent_text(1.0 * trace.tracer_ns() / trace.elapsed_ns())));
+                    percent_text(std::min(1.0 * trace.tracer_ns() / trace.elapsed_ns(), 1.0))));
   if (!report.hiding_columns.empty())
     found.push_back(
         fmt::format("Processes wait for each other inside {}, which counts as work above.",

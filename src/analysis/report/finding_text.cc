@@ -42,8 +42,21 @@ constexpr std::pair<std::string_view, std::string_view> kNames[] = {
     {"uneven_load", "Uneven steps"}};
 static_assert(std::size(kNames) == static_cast<size_t>(Kind::kNoise) + 1);
 
+// The step itself, or in a gap the nearest saved one: after it for choice, unless it is an `end`.
+uint64_t saved_step(const query::Trace& trace, uint64_t step, bool end = false) {
+  const std::span<const query::Window> before = trace.windows({0, step + 1});
+  const std::span<const query::Window> after = trace.windows({step, trace.steps() - step});
+  const auto last =
+      std::find_if(before.rbegin(), before.rend(), std::mem_fn(&query::Window::saved));
+  const auto next = std::ranges::find_if(after, &query::Window::saved);
+  return next == after.end() || (end && last != before.rend())
+             ? std::min(step, last->steps.end() - 1)
+             : std::max(step, next->steps.first);
+}
+
 bool is_tick(const query::Trace& trace, uint64_t step) {
-  return trace.block(trace.blocks({step, 1}).first).cut() == query::Cut::kClock;
+  return trace.block(trace.blocks({saved_step(trace, step, true), 1}).first).cut() ==
+         query::Cut::kClock;
 }
 
 struct Writer {
@@ -140,7 +153,8 @@ struct Writer {
             who, lost);
       case Kind::kRunsOn:
         return fmt::format(
-            "{} ran on for {} after the others had {}, {}.{}", who, lost,
+            "{} ran on for {}{} after the others had {}, {}.{}", who,
+            finding.staggered ? "up to " : "", lost,
             std::ranges::any_of(trace.departures(), &Departure::died) ? "ended" : "finished",
             when(),
             place.empty() && most.empty()
@@ -192,7 +206,7 @@ struct Writer {
   }
 
   std::string elsewhere() const {
-    std::string late = finding.staggered ? " Some of them began later." : "";
+    std::string late = finding.staggered && finding.claim ? " Some of them began later." : "";
     if (finding.other_columns.empty() || !finding.column) return late;
     return fmt::format("{} Some of the loss is in {}.", late,
                        names_text(trace, finding.other_columns));
@@ -309,14 +323,16 @@ std::string region_text(const query::Trace& trace, std::optional<size_t> column)
 
 std::string span_text(const query::Trace& trace, StepRange steps) {
   if (!trace.has_clock() || trace.format_version() == 1) return steps_text(steps);
-  std::string times = elapsed_text(trace.time_of(steps.first).begin_ns());
-  if (steps.count > 1) times += " to " + elapsed_text(trace.time_of(steps.end() - 1).end_ns);
+  std::string times = elapsed_text(trace.time_of(saved_step(trace, steps.first)).begin_ns());
+  if (steps.count > 1)
+    times += " to " + elapsed_text(trace.time_of(saved_step(trace, steps.end() - 1, true)).end_ns);
   return is_tick(trace, steps.first) ? times : fmt::format("{} ({})", steps_text(steps), times);
 }
 
 std::string length_text(const query::Trace& trace, uint64_t step, double steps) {
-  return is_tick(trace, step) ? duration_text(steps * trace.time_of(step).wall_ns)
-                              : count_text(std::llround(steps), "step");
+  return is_tick(trace, step)
+             ? duration_text(steps * trace.time_of(saved_step(trace, step, true)).wall_ns)
+             : count_text(std::llround(steps), "step");
 }
 
 FindingText describe(const Report& report, const Finding& finding) {

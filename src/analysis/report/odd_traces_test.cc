@@ -127,6 +127,10 @@ TEST_P(OddTraces, AreAnsweredWithFiguresThatAddUp) {
   }
 }
 
+TEST(OddTrace, ThoseThatOnceFailedAreAnsweredToo) {
+  for (const uint64_t seed : {865, 4642, 6849, 8475, 12712}) check(seed);
+}
+
 INSTANTIATE_TEST_SUITE_P(Shards, OddTraces, ::testing::Range(uint64_t{0}, kShards));
 
 }  // namespace

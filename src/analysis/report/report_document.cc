@@ -160,7 +160,7 @@ Section timeline(const Report& report) {
                                         percent_text(report.series.work.over_mean())));
     return section;
   }
-  const auto& [step, until, before, after, spikes, window_steps] = *report.change;
+  const auto& [step, until, before, after, spikes] = *report.change;
   const int64_t label = report.trace.time_of(step).label;
   const bool own_label =
       label != static_cast<int64_t>(step) && !report.series.moments.back().by_clock;
@@ -178,8 +178,7 @@ Section timeline(const Report& report) {
     section.lines.back() +=
         fmt::format(" That leaves out {} with far more.", count_text(count_of(spikes), "step"));
   if (report.series.moments.size() < report.series.saved_steps)
-    section.lines.back() +=
-        fmt::format(" Only windows of {} are compared.", count_text(window_steps, "step"));
+    section.lines.back() += " Those figures are of whole windows.";
   return section;
 }
 

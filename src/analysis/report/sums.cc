@@ -38,8 +38,9 @@ bool is_of_imbalance(const Finding& finding) {
 }
 
 void settle_finding(Allowance& run, Allowance& imbalance, Finding& finding) {
-  const bool keeps_the_work = finding.keeps_the_work();
   Saving saving = run.fitted(finding.saving());
+  // If so little of the run is left, removing the work saves no more than moving it.
+  const bool keeps_the_work = finding.keeps_the_work() || finding.shared_ns >= saving.ns;
   if (keeps_the_work) saving = imbalance.fitted(saving);
   finding.set_saving(saving);
   run.spend(saving);

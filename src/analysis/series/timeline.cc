@@ -1,7 +1,6 @@
 #include "analysis/series/timeline.h"
 
 #include <algorithm>
-#include <map>
 
 #include "analysis/causes/finding.h"
 #include "analysis/patterns/pattern.h"
@@ -38,14 +37,6 @@ std::pair<Range<size_t>, double> stretch_above(std::span<const double> values, d
   const auto inside =
       mapped(indexes(values.size()), [&](size_t i) { return best.contains(i) ? 1.0 : 0; });
   return {best, std::pow(correlation(values, inside), 2)};
-}
-
-// That of the moments which hold most steps. Wider ones hide more of the imbalance, so only those
-// of one width can be compared.
-uint64_t usual_width(const Series& series) {
-  std::map<uint64_t, uint64_t> steps;
-  for (const Moment& moment : series.moments) steps[moment.steps.count] += moment.steps.count;
-  return std::ranges::max_element(steps, {}, [](const auto& of) { return of.second; })->first;
 }
 
 }  // namespace
@@ -94,35 +85,36 @@ Timeline draw_up_timeline(const query::Trace& trace, const Series& series) {
 }
 
 std::optional<Change> find_change(const Series& series) {
-  if (series.moments.empty()) return std::nullopt;
-  const uint64_t width = usual_width(series);
-  const std::vector<size_t> places = filtered(indexes(series.moments.size()), [&](size_t i) {
-    return series.moments[i].steps.count == width;
-  });
-  const auto moment = [&](size_t i) -> const Moment& { return series.moments[places[i]]; };
-  if (places.size() < 2 * kLeastMoments) return std::nullopt;
+  const std::vector<Moment>& moments = series.moments;
+  if (moments.size() < 2 * kLeastMoments) return std::nullopt;
   const std::vector<double> raw =
-      mapped(places, [&](size_t of) { return over_mean(series, series.moments[of]); });
+      mapped(moments, [&](const Moment& of) { return over_mean(series, of); });
   const std::vector<double> values = despiked(raw, 1);
   auto [part, explained] = stretch_above(values, best_split(values));
   if (explained < kLeastExplained) return std::nullopt;
   const bool falls = part.first == 0;
-  if (falls) part = {part.count, places.size() - part.count};
+  if (falls) part = {part.count, moments.size() - part.count};
 
+  // Windows that are twice as wide may hide twice as much of an imbalance that moves.
+  const double steps = sum_of(std::span(moments).subspan(part.first, part.count),
+                              [](const Moment& of) { return of.steps.count; });
+  const double widening =
+      steps / part.count / ((series.saved_steps - steps) / (moments.size() - part.count));
+  const double least_factor = kLeastFactor * std::max(falls ? widening : 1 / widening, 1.0);
   const double most = 2 * std::ranges::max(values);
   for (const bool with_spikes : {true, false}) {
-    Change change = {moment(part.first).steps.first, {}, {}, {}, {}, width};
-    if (part.end() < places.size()) change.until = moment(part.end() - 1).steps.end();
-    for (size_t i = 0; i < places.size(); ++i) {
+    Change change = {moments[part.first].steps.first, {}, {}, {}};
+    if (part.end() < moments.size()) change.until = moments[part.end() - 1].steps.end();
+    for (size_t i = 0; i < moments.size(); ++i) {
       if (with_spikes || raw[i] <= most) {
-        (part.contains(i) ? change.after : change.before) += moment(i).work;
+        (part.contains(i) ? change.after : change.before) += moments[i].work;
       } else {
-        change.spikes.push_back(moment(i).steps);
+        change.spikes.push_back(moments[i].steps);
       }
     }
     const Load& low = falls ? change.after : change.before;
     const Load& high = falls ? change.before : change.after;
-    if (high.over_mean() > kLeastFactor * low.over_mean() + kLeastSaving) return change;
+    if (high.over_mean() > least_factor * low.over_mean() + kLeastSaving) return change;
   }
   return std::nullopt;
 }

@@ -39,7 +39,6 @@ struct Change {
   Load before;
   Load after;
   std::vector<StepRange> spikes = {};  // Left out of both, because they would hide the change.
-  uint64_t window_steps = 1;           // Only moments of so many steps are compared.
 };
 
 // Empty if the imbalance stays about the same.

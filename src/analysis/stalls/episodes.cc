@@ -9,7 +9,6 @@
 #include <unordered_map>
 
 #include "analysis/stalls/stragglers.h"
-#include "model/quantile.h"
 #include "model/sequences.h"
 #include "query/parallel.h"
 
@@ -25,7 +24,7 @@ constexpr size_t kLeastSpaced = 3;
 constexpr size_t kLeastSampled = 8;
 // So many equal intervals are a period wherever they lie. Fewer must span most of the run.
 constexpr size_t kSureIntervals = 6;
-// An episode with over so many times the excess of its series is no part of it.
+// An episode with over so many times the excess of those beside it is no part of their series.
 constexpr int64_t kOutlierOfSeries = 3;
 
 using Members = boost::container::small_vector<const Spell*, 2>;
@@ -192,15 +191,22 @@ void mark_period(std::span<Draft*> series, StepRange searched) {
       mapped(indexes(1, steps.size()), [&](size_t i) { return steps[i] - steps[i - 1]; }));
   const bool spans = count >= kSureIntervals || (count + 2) * period >= searched.count;
   if (period == 0 || count < 2 || !spans || 2 * count < steps.size() - 1) return;
-  // One that takes far longer than the others is a stall, whatever else it is.
-  const int64_t usual_ns = quantile(mapped(series, &Draft::excess_ns), 0.5);
-  for (Draft* draft : series) {
-    if (draft->excess_ns() > kOutlierOfSeries * usual_ns) continue;
+  // One that takes far longer than those beside it is a stall, or part of a series of its own.
+  std::vector<Draft*> larger;
+  for (size_t i = 0; i < series.size(); ++i) {
+    Draft* draft = series[i];
+    const int64_t beside_ns = std::max(series[i > 0 ? i - 1 : 1]->excess_ns(),
+                                       series[i + 1 < series.size() ? i + 1 : i - 1]->excess_ns());
+    if (draft->excess_ns() > kOutlierOfSeries * std::max<int64_t>(beside_ns, 0)) {
+      larger.push_back(draft);
+      continue;
+    }
     for (const int times : {-2, -1, 1, 2}) {
       if (std::ranges::binary_search(steps, draft->first_step() + times * period))
         draft->period = period;
     }
   }
+  if (larger.size() < series.size()) mark_period(larger, searched);
 }
 
 void mark_periods(std::vector<Draft>& drafts, StepRange searched) {
