@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "format/record.h"
+#include "model/sequences.h"
 #include "query/parallel.h"
 #include "query/selection.h"
 #include "view/decoding.h"
@@ -47,11 +48,21 @@ double time_of(const query::Selection& who, RankRange ranks, std::span<const int
   return sum;
 }
 
-// Turns sums over ranks into the means of those that ran at `step`.
-Profile averaged(Profile sums, const query::Trace& trace, const Cast& cast, uint64_t step) {
-  const double all = trace.running_ranks(step);
-  const double own = trace.running_among(cast.own.ranks, step);
-  const double peers = trace.running_among(cast.peers.ranks, step);
+// How many of these ranks ran in the average one of these steps.
+double mean_running(const query::Trace& trace, const std::vector<RankRange>& ranks,
+                    StepRange steps) {
+  const uint32_t at_first = trace.running_among(ranks, steps.first);
+  if (at_first == trace.running_among(ranks, steps.end() - 1)) return at_first;
+  return sum_of(indexes(steps.first, steps.end()),
+                [&](uint64_t step) -> double { return trace.running_among(ranks, step); }) /
+         steps.count;
+}
+
+// Turns sums over ranks into the means of those that ran in these steps.
+Profile averaged(Profile sums, const query::Trace& trace, const Cast& cast, StepRange steps) {
+  const double all = std::max(1.0, mean_running(trace, {{0, trace.ranks()}}, steps));
+  const double own = mean_running(trace, cast.own.ranks, steps);
+  const double peers = mean_running(trace, cast.peers.ranks, steps);
   for (RegionShare& share : sums.regions) {
     share.peers_ns = cast.peers.ranks.empty()
                          ? std::max(0.0, share.mean_ns - share.ns) / std::max(1.0, all - own)
@@ -144,11 +155,13 @@ Profile share_of_block(const query::Trace& trace, size_t block, const Cast& cast
   sums.regions.resize(trace.regions().size());
   for (std::span<const query::Window> windows = trace.windows(steps); !windows.empty();) {
     const uint64_t first = windows[0].steps.first;
-    const auto end = std::ranges::partition_point(windows, [&](const query::Window& of) {
-      return trace.running_ranks(of.steps.first) == trace.running_ranks(first);
-    });
+    // A window in which ranks leave is a part by itself.
+    const auto end =
+        std::partition_point(windows.begin() + 1, windows.end(), [&](const query::Window& of) {
+          return trace.running_ranks(of.steps.end() - 1) == trace.running_ranks(first);
+        });
     add(sums, averaged(sum_windows(trace, reader, cast, {windows.begin(), end}, depth), trace, cast,
-                       first));
+                       {first, end[-1].steps.end() - first}));
     windows = {end, windows.end()};
   }
   return sums;
@@ -215,7 +228,7 @@ class Profiles::Job {
         trace_, sketched, kTotalWork, kAllRanks, attempts, [&](size_t block, const Sketch& sketch) {
           const query::Block& own = trace_.block(block);
           add_part(averaged(exact_share(cast_, sketch.rank_sums, own.times.size()), trace_, cast_,
-                            own.steps().first));
+                            own.steps()));
         });
     query::parallel_for(others.size(),
                         [&](size_t i) { attempts.run([&] { add_part(*share_of(others[i])); }); });

@@ -94,7 +94,8 @@ void add_totals(const Totals& totals, std::span<const Listing> listings, BinnedT
 BinnedTimeline make_timeline(const query::Trace& trace, Library& library, Series series,
                              const StepBins& across, Scope scope) {
   BinnedTimeline timeline;
-  timeline.decoded = !is_exact(trace, scope) || is_sampled(trace, series);
+  timeline.decoded = !is_exact(trace, scope) || is_sampled(trace, series) ||
+                     (series && trace.may_have_folded(*series, across.steps()));
   timeline.bins.resize(across.count());
   timeline.steps = across.steps().within({0, trace.steps()});
   timeline.totals.resize(trace.regions().size() + 1);

@@ -76,7 +76,8 @@ function title(model) {
   if (saved_steps === 0)
     return [heading("Imbalance time", "unknown"), note(`No values for ${span}`)];
   const covered = [span, less(steps, saved_steps)].filter(Boolean).join(", ");
-  const estimated = decoded || run.regions.some((region) => region.sampling_error_ns > 0);
+  const estimated =
+    decoded || run.regions.some((region) => region.sampling_error_ns > 0 || region.partly_folded);
   return [
     heading("Imbalance time", estimated ? "estimated" : exact ? "exact" : "at least"),
     note(`Slowest minus mean, over ${covered}${among}`),
