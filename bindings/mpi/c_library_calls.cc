@@ -1,5 +1,6 @@
 #include "c_library_calls.h"
 
+#include <cerrno>
 #include <cstring>
 #include <utility>
 
@@ -9,10 +10,17 @@
 namespace laggard::mpi {
 namespace {
 
+using paths::Nap;
+
 enum class Effect : uint8_t {
   kSleeps,
-  kSelects,  // It only sleeps if its first argument counts no descriptors.
+  kYields,
+  kSelects,  // It sleeps if its first argument counts no descriptors, and else awaits them.
   kPolls,    // The same, by its second.
+  // These have slept if they say that their time ran out: by 0, by ETIMEDOUT, or by that in errno.
+  kAwaitsEvents,
+  kAwaitsCondition,
+  kAwaitsSemaphore,
   kJumps,
 };
 
@@ -23,15 +31,21 @@ struct Watched {
 
 constexpr Watched kWatched[] = {{"clock_nanosleep", Effect::kSleeps},
                                 {"nanosleep", Effect::kSleeps},
-                                {"sched_yield", Effect::kSleeps},
                                 {"sleep", Effect::kSleeps},
                                 {"thrd_sleep", Effect::kSleeps},
-                                {"thrd_yield", Effect::kSleeps},
                                 {"usleep", Effect::kSleeps},
+                                {"sched_yield", Effect::kYields},
+                                {"thrd_yield", Effect::kYields},
                                 {"pselect", Effect::kSelects},
                                 {"select", Effect::kSelects},
                                 {"poll", Effect::kPolls},
                                 {"ppoll", Effect::kPolls},
+                                {"epoll_pwait", Effect::kAwaitsEvents},
+                                {"epoll_wait", Effect::kAwaitsEvents},
+                                {"pthread_cond_clockwait", Effect::kAwaitsCondition},
+                                {"pthread_cond_timedwait", Effect::kAwaitsCondition},
+                                {"sem_clockwait", Effect::kAwaitsSemaphore},
+                                {"sem_timedwait", Effect::kAwaitsSemaphore},
                                 {"_longjmp", Effect::kJumps},
                                 {"__longjmp_chk", Effect::kJumps},
                                 {"longjmp", Effect::kJumps},
@@ -55,10 +69,16 @@ int in_place_of(Word a0, Word a1, Word a2, Word a3, Word a4, Word a5) {
   const auto descriptors = static_cast<int>(kEffect == Effect::kSelects ? a0
                                             : kEffect == Effect::kPolls ? a1
                                                                         : 0);
-  if (descriptors != 0 || !begin_nap(reinterpret_cast<uint64_t>(__builtin_return_address(0))))
-    return forward();
+  const Nap nap = kEffect == Effect::kYields                             ? Nap::kYield
+                  : descriptors != 0 || kEffect >= Effect::kAwaitsEvents ? Nap::kTimedWait
+                                                                         : Nap::kSleep;
+  if (!begin_nap(nap, reinterpret_cast<uint64_t>(__builtin_return_address(0)))) return forward();
+  asm(".cfi_personality 0x1b, laggard_on_unwind");  // The thread may be cancelled in here.
   const int result = forward();
-  end_nap();
+  const bool timed_out = kEffect == Effect::kAwaitsCondition   ? result == ETIMEDOUT
+                         : kEffect == Effect::kAwaitsSemaphore ? result != 0 && errno == ETIMEDOUT
+                                                               : result == 0;
+  end_nap(nap != Nap::kTimedWait || timed_out);
   return result;
 }
 
@@ -87,7 +107,7 @@ bool find_c_library() {
 
 void watch_c_library(const LoadedObject& object) {
   if (!is_found) return;
-  object.for_each_reference([&](const char* name, uintptr_t place, bool /*asks*/) {
+  object.for_each_versioned_call([&](const char* name, uintptr_t place) {
     for (size_t number = 0; number < std::size(kWatched); ++number) {
       if (*name != *kWatched[number].name || std::strcmp(name, kWatched[number].name) != 0)
         continue;

@@ -63,11 +63,11 @@ CallTimer::CallTimer(const OwnPathFile& file, bool times_work)
 }
 
 // A nap that is known to be part of a wait is booked as it goes, like the poll before it.
-bool CallTimer::begin_nap(uint64_t pc) {
+bool CallTimer::begin_nap(paths::Nap nap, uint64_t pc) {
   if (is_in_call_ || !loop_.may_nap()) return false;
   const auto [now, innermost] = laggard_now();
-  if (now == 0 || !is_timed_in(innermost, now)) return false;
-  if (const std::optional<int64_t> idle_ticks = loop_.begin_nap(pc, now)) {
+  if (now == 0 || !loop_.may_be_nap(nap, now) || !is_timed_in(innermost, now)) return false;
+  if (const std::optional<int64_t> idle_ticks = loop_.begin_nap(nap, pc, now)) {
     is_in_call_ = true;
     book_gap(site_, nullptr, *idle_ticks, now);
     const uint16_t site = within_ == kNoRegion ? sites_.first_alike(site_) : kNoSite;
@@ -76,9 +76,9 @@ bool CallTimer::begin_nap(uint64_t pc) {
   return true;
 }
 
-void CallTimer::end_nap() {
+void CallTimer::end_nap(bool has_slept) {
   const int64_t now = laggard_now().ticks;
-  loop_.end_nap(now);
+  loop_.end_nap(has_slept, now);
   if (!is_in_call_) return;
   meters_.add_time(*call_bid_, now - changed_at_, now);
   close_call(now);

@@ -25,8 +25,8 @@ class CallTimer {
   void leave(bool polled_in_vain);
 
   // Around a sleep that the program begins at `pc`. The second is due if the first returns true.
-  bool begin_nap(uint64_t pc);
-  void end_nap();
+  bool begin_nap(paths::Nap nap, uint64_t pc);
+  void end_nap(bool has_slept);
 
   // Both book the work since the last call, which ends here.
   void before_step(const paths::Registers& caller);

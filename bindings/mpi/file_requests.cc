@@ -26,6 +26,7 @@ void FileRequests::add(uint32_t handle) {
   if (handle == 0 || handle == null_ || find(handle, handle) != nullptr) return;
   if (Slot* slot = find(handle, 0)) {
     slot->handle = handle;
+    ++of_hash_[hash(handle, kSlotBits)];
     ++used_;
   }
 }
@@ -35,7 +36,8 @@ bool FileRequests::are_all_of(const Requests& requests) {
   for (; in_call_ != nullptr; in_call_ = in_call_->next_in_call) in_call_->place = -1;
   for (int place = 0; place < requests.count; ++place) {
     const uint32_t handle = requests[place];
-    Slot* slot = handle != 0 ? find(handle, handle) : nullptr;
+    Slot* slot =
+        handle != 0 && of_hash_[hash(handle, kSlotBits)] != 0 ? find(handle, handle) : nullptr;
     has_others |= slot == nullptr && handle != null_;
     if (slot == nullptr || slot->place >= 0) continue;  // A program may give one request twice.
     *slot = {handle, place, in_call_};
@@ -49,7 +51,7 @@ void FileRequests::forget_completed(const Requests& requests) {
     const uint32_t handle = requests[std::exchange(in_call_->place, -1)];
     if (handle == in_call_->handle) continue;
     null_ = handle;
-    in_call_->handle = 0;
+    --of_hash_[hash(std::exchange(in_call_->handle, 0), kSlotBits)];
     --used_;
   }
 }

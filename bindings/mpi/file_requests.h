@@ -39,6 +39,7 @@ class FileRequests {
   int used_ = 0;
   uint32_t null_ = 0;  // What MPI last left in place of one.
   Slot* in_call_ = nullptr;
+  uint8_t of_hash_[1 << kSlotBits] = {};  // How many there are. It spares most searches.
   Slot slots_[1 << kSlotBits];
 };
 

@@ -118,6 +118,11 @@ bool LoadedObject::has_note(const char* name) const {
   });
 }
 
+bool LoadedObject::has_version(uint32_t symbol) const {
+  const auto* versions = table<ElfW(Half)>(DT_VERSYM);
+  return versions != nullptr && versions[symbol] > VER_NDX_GLOBAL;
+}
+
 // A hidden version is an old one that is kept for old programs.
 bool LoadedObject::exports(uint32_t symbol, const char* name) const {
   constexpr ElfW(Half) kHidden = 0x8000;

@@ -50,6 +50,23 @@ class LoadedObject {
       }
     }
   }
+  // Calls `visit(name, place)` for each place through which it calls a symbol with a version. These
+  // are the loader's alone, unlike a variable that starts with the symbol's address.
+  template <typename Visit>
+  void for_each_versioned_call(Visit visit) const {
+#ifdef __x86_64__
+    constexpr uint32_t kAddressSlot = R_X86_64_GLOB_DAT;
+#else
+    constexpr uint32_t kAddressSlot = R_AARCH64_GLOB_DAT;
+#endif
+    for (const bool is_call : {false, true}) {
+      for (const ElfW(Rela) & relocation : relocations(is_call)) {
+        const uint32_t symbol = ELF64_R_SYM(relocation.r_info);
+        if ((is_call || ELF64_R_TYPE(relocation.r_info) == kAddressSlot) && has_version(symbol))
+          visit(names_ + symbols_[symbol].st_name, base_ + relocation.r_offset);
+      }
+    }
+  }
   void rebind(uintptr_t place, void* address) const;
   void map_in_code() const;
 
@@ -68,6 +85,7 @@ class LoadedObject {
   template <typename Entry>
   const Entry* table(ElfW(Sxword) tag) const;
   std::span<const ElfW(Rela)> relocations(bool of_calls) const;
+  bool has_version(uint32_t symbol) const;
   bool exports(uint32_t symbol, const char* name) const;
   const ElfW(Sym) * exported(const char* name) const;
   bool protect_symbols(bool is_protected) const;

@@ -22,17 +22,18 @@ class OtherThread {
     end_waiting(file, now);
   }
 
-  bool begin_nap(const OwnPathFile& file, uint64_t pc) {
+  bool begin_nap(const OwnPathFile& file, paths::Nap nap, uint64_t pc) {
     if (is_waiting_ || !loop_.may_nap()) return false;
     const int64_t now = file.ticks();
-    if (const std::optional<int64_t> idle = loop_.begin_nap(pc, now))
+    if (!loop_.may_be_nap(nap, now)) return false;
+    if (const std::optional<int64_t> idle = loop_.begin_nap(nap, pc, now))
       begin_waiting(file, now - *idle);
     return true;
   }
 
-  void end_nap(const OwnPathFile& file) {
+  void end_nap(const OwnPathFile& file, bool has_slept) {
     const int64_t now = file.ticks();
-    loop_.end_nap(now);
+    loop_.end_nap(has_slept, now);
     end_waiting(file, now);
   }
 

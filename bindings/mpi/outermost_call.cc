@@ -27,16 +27,16 @@ void before_step() {
   if (timer != nullptr) timer->before_step({CALLER_WORDS()});
 }
 
-bool begin_nap(uint64_t pc) {
+bool begin_nap(paths::Nap nap, uint64_t pc) {
   if (outermost.frame != nullptr) return false;
-  if (timer != nullptr) return timer->begin_nap(pc);
+  if (timer != nullptr) return timer->begin_nap(nap, pc);
   const OwnPathFile* file = path_file;
-  return file != nullptr && outermost.other_thread.begin_nap(*file, pc);
+  return file != nullptr && outermost.other_thread.begin_nap(*file, nap, pc);
 }
 
-void end_nap() {
-  if (timer != nullptr) return timer->end_nap();
-  if (const OwnPathFile* file = path_file) outermost.other_thread.end_nap(*file);
+void end_nap(bool has_slept) {
+  if (timer != nullptr) return timer->end_nap(has_slept);
+  if (const OwnPathFile* file = path_file) outermost.other_thread.end_nap(*file, has_slept);
 }
 
 extern "C" [[gnu::used]] _Unwind_Reason_Code laggard_on_unwind(int /*version*/,

@@ -50,7 +50,7 @@ void give_up_call();
 
 // See CallTimer.
 void before_step();
-bool begin_nap(uint64_t pc);
-void end_nap();
+bool begin_nap(paths::Nap nap, uint64_t pc);
+void end_nap(bool has_slept);
 
 }  // namespace laggard::mpi

@@ -45,8 +45,8 @@ constinit std::atomic<int> open_sessions = 0;
 constinit bool owns_recorder = false;
 constinit bool pcontrol_ends_steps = false;
 constinit bool pcontrol_switches = true;
-constinit bool is_switched_off = false;
-constinit uint64_t marks = 0;
+constinit std::atomic<bool> is_switched_off = false;
+constinit std::atomic<uint64_t> marks = 0;
 constinit int all_ranks = 0;
 constinit std::atomic<bool> has_lost_a_step = false;
 
@@ -239,8 +239,7 @@ void end_step_if_all_took_part(Word communicator, Language language) {
 // nothing by that is taken for a mark.
 void on_pcontrol(int level) {
   if (path_file == nullptr || !pcontrol_ends_steps) return;
-  if (timer == nullptr) return end_step();
-  const bool switches = std::exchange(is_switched_off, level == 0) != (level == 0);
+  const bool switches = is_switched_off.exchange(level == 0) != (level == 0);
   if (switches && pcontrol_switches) return;
   ++marks;
   end_step();

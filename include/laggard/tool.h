@@ -32,7 +32,8 @@ LAGGARD_API void laggard_enter(int region);
 LAGGARD_API void laggard_leave(int region);
 
 /* Regions that begin or end within `ticks` of the last laggard_switch, up to 65,535, leave that
- * time to whichever call comes next. */
+ * time to whichever call comes next. The begin of any but the one that is innermost now ends that.
+ */
 LAGGARD_API void laggard_hold(int64_t ticks);
 
 /* Has the recording thread call `hook` whenever it is about to end a step. */

@@ -10,7 +10,7 @@ after them, for part of that spin.
 **Fix** That rule is gone, and the time between polls is work. One case needs more: a true spin on a shared core is also put off
 its core between two polls, and nothing in the process can tell that from work without a system call. But it is put off inside its
 polls as well, where we measure it, and the two happen in proportion to the polls' and gaps' lengths. So after 50 µs of spinning,
-a gap counts as waiting if it is at most twice as long as the pauses seen inside the polls, and only up to twice their due share
+a gap counts as waiting if it is at most four times as long as the pauses seen inside the polls, and only up to four times their due share
 in all. A rank that keeps its core has no such credit, and a round of a few requests is no spin.
 
 This is the one inference that is left. It can book as waiting short tasks that come amid long spins on a shared core, by about as

@@ -24,6 +24,9 @@ struct Call {
   bool is_poll() const { return kind == CallKind::kPoll || kind == CallKind::kSync; }
 };
 
+// A timed wait is a nap only if its time runs out.
+enum class Nap : uint8_t { kSleep, kYield, kTimedWait };
+
 class PollingLoop {
  public:
   // Calls that follow each other this closely have no work between them worth the name.
@@ -75,29 +78,35 @@ class PollingLoop {
       longest_pause_ = std::max(ticks, longest_pause_ - longest_pause_ / kPausesKept);
       owed_ = std::min(
           owed_ + kOwedTimes * ticks / (spun_in_polls_ / kScale + 1) * (spun_in_gaps_ / kScale),
-          kPausesKept * longest_pause_);
+          kMostPausesOwed * longest_pause_);
     }
   }
 
   bool may_nap() const { return is_in_vain_ && nap_began_at_ == 0; }
 
+  // Threads also yield and wait for each other, but then after work.
+  bool may_be_nap(Nap nap, int64_t now) const {
+    const int64_t gaps = nap == Nap::kYield ? kGapsBeforeYield : kGapsBeforeTimedWait;
+    return nap == Nap::kSleep || now - changed_at_ - napped_ <= gaps * spin_gap_;
+  }
+
   // A loop's first nap proves to be one when the next poll comes. Later ones from the same place
   // are waiting from their start, and then this returns what begin_call would.
-  std::optional<int64_t> begin_nap(uint64_t pc, int64_t now) {
+  std::optional<int64_t> begin_nap(Nap nap, uint64_t pc, int64_t now) {
     nap_began_at_ = now;
-    latest_nap_ = pc;
-    if (pc != known_nap_) return {};
+    latest_nap_ = nap == Nap::kTimedWait ? 0 : pc;
+    if (!is_known_nap()) return {};
     const int64_t idle = idle_part_of(now - changed_at_);
     napped_ = 0;
     return idle;
   }
 
-  void end_nap(int64_t now) {
+  void end_nap(bool has_slept, int64_t now) {
     const int64_t began_at = std::exchange(nap_began_at_, 0);
-    if (latest_nap_ == known_nap_) {
+    if (is_known_nap()) {
       changed_at_ = now;
       has_napped_ = true;
-    } else if (began_at != 0) {
+    } else if (began_at != 0 && has_slept) {
       napped_ += now - began_at;
     }
   }
@@ -117,10 +126,16 @@ class PollingLoop {
   // round of several requests.
   static constexpr int64_t kPauseGaps = 50;
   static constexpr int64_t kSpinGaps = 50;
-  static constexpr int64_t kOwedTimes = 2;
+  // The most that a loop does between a poll and these. An event loop in Python takes that long.
+  static constexpr int64_t kGapsBeforeYield = 10;
+  static constexpr int64_t kGapsBeforeTimedWait = 300;
+  static constexpr int64_t kMostPausesOwed = 64;
+  static constexpr int64_t kOwedTimes = 4;
+  static constexpr int64_t kLongestOfPauses = 4;
   static constexpr int64_t kPausesKept = 8;
   static constexpr int64_t kScale = 64;
 
+  bool is_known_nap() const { return latest_nap_ == known_nap_ && known_nap_ != 0; }
   bool is_spinning() const { return spun_in_polls_ + spun_in_gaps_ >= kSpinGaps * spin_gap_; }
 
   // A spin loses its core inside its polls and between them, as their lengths are. So a gap amid a
@@ -132,7 +147,7 @@ class PollingLoop {
     }
     if (napped_ == 0 && is_spinning()) {
       if (gap < kPauseGaps * spin_gap_) return 0;  // An interrupt, or a little work.
-      if (owed_ > 0 && gap <= kOwedTimes * longest_pause_) {
+      if (owed_ > 0 && gap <= kLongestOfPauses * longest_pause_) {
         owed_ -= gap;
         return gap;
       }

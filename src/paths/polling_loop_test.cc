@@ -20,10 +20,10 @@ class PollingLoopTest : public testing::Test {
   void spin(int polls) {
     for (; polls > 0; --polls, now_ += 20) poll();
   }
-  void nap(int64_t ns, uint64_t pc = 7) {
-    if (!loop_.may_nap()) return void(now_ += ns);
-    if (const std::optional<int64_t> idle = loop_.begin_nap(pc, now_)) idle_ns_ += *idle + ns;
-    loop_.end_nap(now_ += ns);
+  void nap(int64_t ns, uint64_t pc = 7, Nap kind = Nap::kSleep, bool has_slept = true) {
+    if (!loop_.may_nap() || !loop_.may_be_nap(kind, now_)) return void(now_ += ns);
+    if (const std::optional<int64_t> idle = loop_.begin_nap(kind, pc, now_)) idle_ns_ += *idle + ns;
+    loop_.end_nap(has_slept, now_ += ns);
   }
 
   PollingLoop loop_{TickRate()};
@@ -43,6 +43,28 @@ TEST_F(PollingLoopTest, OfWorkAndANapOnlyTheNapIsWaiting) {
     nap(kMs);
   }
   EXPECT_EQ(idle_ns_, 100 * kMs);
+}
+
+TEST_F(PollingLoopTest, AYieldOrATimedWaitIsANapOnlyStraightAfterThePoll) {
+  for (const Nap kind : {Nap::kYield, Nap::kTimedWait}) {
+    for (const int64_t work_ns : {int64_t{2'000}, 2 * kMs}) {
+      idle_ns_ = 0;
+      for (int round = 0; round < 10; ++round, poll()) {
+        poll();
+        now_ += work_ns;
+        nap(kMs, 7, kind);
+      }
+      EXPECT_EQ(idle_ns_, work_ns < kMs ? 10 * kMs : 0);
+    }
+  }
+}
+
+TEST_F(PollingLoopTest, ATimedWaitThatIsAnsweredIsWork) {
+  for (int round = 0; round < 10; ++round) {
+    poll();
+    nap(kMs, 7, Nap::kTimedWait, /*has_slept=*/false);
+  }
+  EXPECT_EQ(idle_ns_, 0);
 }
 
 TEST_F(PollingLoopTest, SleepThatNoPollFollowsIsWork) {

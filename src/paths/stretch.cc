@@ -196,6 +196,15 @@ Profile Stretch::estimate(const Evidence& past, const Spell& spell, Names& names
     for (auto& [part, share] : profile.shares)
       share *= is_off(part) ? most / off : (1 - most) / (1 - off);
   }
+  // The shares are of the time without a queue for a core. That came as it ran, or else as it woke.
+  const double visits = spell.is_one_visit ? 1 : spell.visits;
+  const double unqueued = spell.evidence.visit_ns() * visits / spell.ns;
+  if (const double asleep = profile.share_asleep();
+      unqueued < 1 - kAlike && asleep > 0 && asleep < 1) {
+    for (auto& [part, share] : profile.shares)
+      share *= is_off(part) ? unqueued : (1 - asleep * unqueued) / (1 - asleep);
+    doubt.unexplained = 1 - unqueued;
+  }
   profile.doubt = doubt;
   return profile;
 }

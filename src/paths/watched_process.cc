@@ -241,7 +241,7 @@ SharedSplit WatchedProcess::name_spell(const Spell& spell, const Use* use, Doubt
   Profile profile =
       stretch.estimate(use != nullptr ? use->past.evidence : Evidence{}, spell, names_);
   doubt = profile.doubt;
-  doubt.unexplained = profile.shares[nullptr];
+  doubt.unexplained += profile.shares[nullptr];
   SharedSplit split = split_of(std::move(profile.shares), *stretch.outer);
   const int64_t end_ns = use != nullptr && &spell == &use->present ? looked_ns_ : spell.span.end_ns;
   const auto lasted_ns =

@@ -42,6 +42,8 @@ class Recorder {
   void begin(int region, bool lasting) {
     if (!regions_.has(region)) [[unlikely]]
       return;
+    if (held_ticks_ != 0 && region != held_region_) [[unlikely]]
+      held_ticks_ = 0;
     charge_until_now();
     enter(region, lasting);
   }
@@ -100,6 +102,7 @@ class Recorder {
     if (!has_own_outside_) open_.stack[0].region = ring()->shape.max_regions;
   }
   void hold(int64_t ticks) {
+    held_region_ = current();
     held_ticks_ = static_cast<uint16_t>(std::clamp<int64_t>(ticks, 0, UINT16_MAX));
   }
 
@@ -159,6 +162,7 @@ class Recorder {
   bool carried_ = false;   // A region was already running at the last row.
   bool has_own_outside_ = false;
   uint16_t held_ticks_ = 0;
+  uint16_t held_region_ = 0;
   uint32_t sum_steps_;
   uint32_t summed_steps_ = 0;
   int64_t label_ = 0;
