@@ -493,6 +493,24 @@ def test_a_later_launch_is_traced_when_every_process_of_the_command_is_killed(la
     wait_until(lambda: not any(map(words_of, hosts)))
 
 
+def test_a_host_starts_a_coordinator_for_a_launch_that_outlasts_the_command(laggard, tmp_path, wait_until):
+    script = f"{steppers(laggard, 5, 0)}; until [ -e go ]; do sleep 0.1; done; {steppers(laggard, 10**6, 20)}"
+    process = laggard.start("run", "--out", "t.lag", "--", "sh", "-c", script)
+    wait_until((tmp_path / "t.lag").exists)
+    hosts = wait_until(lambda: host_processes(process.pid))
+    victims = [process.pid, *(pid for pid, words in children_of(process.pid).items() if words[1] == "run")]
+    for blow in (signal.SIGSTOP, signal.SIGKILL):
+        for victim in victims:
+            os.kill(victim, blow)
+    (tmp_path / "go").touch()
+    try:
+        wait_until(lambda: list(tmp_path.glob("t.lag.work-*/launch2/cluster.json")))
+    finally:
+        os.killpg(process.pid, signal.SIGKILL)
+    wait_until(lambda: not any(map(words_of, hosts)))
+    require_steps(laggard, "t.launch2.lag", RANKS, steps_done(tmp_path, RANKS))
+
+
 def test_a_launch_that_comes_when_the_whole_tracer_has_gone_says_so(laggard, tmp_path, wait_until):
     script = (f"({steppers(laggard, 5, 0)}) 2>first; until [ -e go ]; do sleep 0.1; done; "
               f"({steppers(laggard, 9, 0)}) 2>second; echo $LAGGARD_RINGS >rings; mv rings done")

@@ -178,10 +178,11 @@ extern "C" [[gnu::visibility("default")]] void __gmon_start__() { mend_new_objec
 
 // The address sanitizer otherwise refuses to run after a preloaded library. A script may replace
 // ASAN_OPTIONS, where `laggard run` says the same for a program that has this function itself.
-// NOLINTNEXTLINE(bugprone-reserved-identifier, readability-identifier-naming)
+// NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming)
 extern "C" [[gnu::visibility("default"), gnu::no_sanitize_address]] const char*
 __asan_default_options() {
   return "verify_asan_link_order=0";
 }
+// NOLINTEND(bugprone-reserved-identifier, readability-identifier-naming)
 
 }  // namespace laggard::mpi

@@ -16,6 +16,7 @@
 #include "launch/protocol/coordinator.h"
 #include "launch/site/launchers.h"
 #include "launch/site/site.h"
+#include "launch/successor.h"
 #include "model/text.h"
 #include "query/trace.h"
 
@@ -31,8 +32,8 @@ constexpr net::Time kLauncherExits = 3s;
 constexpr net::Time kHostsLeave = 300ms;
 constexpr size_t kMostHostsNamed = 8;
 
-CoordinatorOptions coordinator_options(const TracerOptions& options, const Prepared& prepared,
-                                       LaunchNotes& notes) {
+wire::Job note_job(const TracerOptions& options, const Prepared& prepared,
+                   const ProcessId& application, LaunchNotes& notes) {
   const RecordingOptions& recording = options.recording;
   wire::Launch first;
   first.set_run(prepared.cluster.run);
@@ -49,20 +50,24 @@ CoordinatorOptions coordinator_options(const TracerOptions& options, const Prepa
   if (const auto left = recording.has_expected_length ? std::nullopt : job_time_left())
     settings.expected_seconds = std::clamp<int64_t>(left->count(), 1, int64_t{365} * 24 * 3600);
   for (const std::string& flag : flags_of(settings)) first.add_settings(flag);
-  std::set<std::string> variables;
+  wire::LaunchNote note;
+  wire::Job& job = *note.mutable_job();
+  job.set_address(options.host.coordinator);
+  *job.mutable_first() = first;
+  for (const net::Address& store : prepared.cluster.stores) job.add_stores(store);
+  for (const net::Address& aggregator : prepared.cluster.aggregators)
+    job.add_aggregators(aggregator);
+  job.set_tile_ranks(settings.tile_ranks);
+  job.set_aggregator_count(recording.aggregator_count);
+  job.set_launched(options.host_launcher.empty() ? 1 : 0);
+  job.set_advice_on_unheard_ranks(options.advice_on_unheard_ranks);
   for (const auto& [name, value] : environment())
-    variables.insert(fmt::format("{}={}", name, value));
-  return {.address = options.host.coordinator,
-          .first = first,
-          .stores = prepared.cluster.stores,
-          .aggregators = prepared.cluster.aggregators,
-          .tile_ranks = settings.tile_ranks,
-          .aggregator_count = recording.aggregator_count,
-          .launched = options.host_launcher.empty() ? 1U : 0U,
-          .advice_on_unheard_ranks = options.advice_on_unheard_ranks,
-          .environment = std::move(variables),
-          .remember = std::bind_front(&LaunchNotes::add, &notes),
-          .recalled = notes.latest()};
+    job.add_environment(fmt::format("{}={}", name, value));
+  job.set_pid_namespace(application.pid_namespace);
+  job.set_start_ticks(application.start_ticks);
+  job.set_pid(application.pid);
+  notes.add(note);
+  return job;
 }
 
 class CoordinatorProcess {
@@ -81,7 +86,9 @@ class CoordinatorProcess {
                                                             : options.launcher_for(hosts);
             },
             host_command(options.host), launcher_log_),
-        coordinator_(loop_, platform_, coordinator_options(options, prepared, notes)) {
+        coordinator_(
+            loop_, platform_,
+            coordinator_options(note_job(options, prepared, job.application, notes), notes)) {
     if (job.terminated) coordinator_.on_stop_request();
   }
 
@@ -93,10 +100,7 @@ class CoordinatorProcess {
         if (number == SIGTERM) coordinator_.on_stop_request();
       }
       // A batch system may signal the tasks of a job's steps alone, and this process is none.
-      if (loop_.now() >= asks_again_at_ && coordinator_.take_warning()) {
-        if (job_is_ending()) coordinator_.on_stop_request();
-        asks_again_at_ = loop_.now() + kSignalReachesAll;
-      }
+      if (coordinator_.take_warning() && job_is_ending()) coordinator_.on_stop_request();
       if (!ended_at && job.application_has_ended()) {
         coordinator_.on_application_end();
         ended_at = loop_.now();
@@ -276,7 +280,6 @@ class CoordinatorProcess {
   Launchers launchers_;
   Coordinator coordinator_;
   const net::Time started_at_ = loop_.now();
-  net::Time asks_again_at_{};
   bool told_of_delay_ = false;
 };
 

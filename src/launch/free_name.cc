@@ -40,7 +40,7 @@ fs::path private_name(const fs::path& wanted) {
 
 fs::path write_under_free_name(const fs::path& wanted, const PathTest& is_own,
                                const std::function<void(const fs::path&)>& write) {
-  const fs::path first =
+  fs::path first =
       take_name(wanted, [&](const fs::path& path) { return !is_taken(path) || is_own(path); });
   if (is_own(first)) return first;
   const fs::path draft = private_name(wanted);

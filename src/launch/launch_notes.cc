@@ -16,6 +16,7 @@ namespace laggard::launch {
 
 struct LaunchNotes::Contents {
   std::map<uint32_t, wire::LaunchNote> latest;  // By launch. Number 0 says that all is done.
+  wire::Job job;
   int64_t whole_bytes = 0;
 };
 
@@ -32,7 +33,9 @@ LaunchNotes::Contents LaunchNotes::read() const {
   std::string bytes;
   wire::LaunchNote note;
   for (int size = 0; stream.ReadVarintSizeAsInt(&size) && stream.ReadString(&bytes, size);) {
-    if (note.ParseFromString(bytes)) contents.latest[note.number()] = note;
+    if (note.ParseFromString(bytes))
+      note.has_job() ? void(contents.job = note.job())
+                     : void(contents.latest[note.number()] = note);
     contents.whole_bytes = stream.CurrentPosition();
   }
   return contents;
@@ -45,6 +48,8 @@ std::vector<wire::LaunchNote> LaunchNotes::latest() const {
   }
   return notes;
 }
+
+wire::Job LaunchNotes::job() const { return read().job; }
 
 bool LaunchNotes::take_over() {
   while (flock(file_.get(), LOCK_EX) != 0 && errno == EINTR) continue;

@@ -17,6 +17,8 @@ class LaunchNotes {
 
   // Of each launch, in order.
   std::vector<wire::LaunchNote> latest() const;
+  // Empty until a coordinator has added it.
+  wire::Job job() const;
 
   // The rest is for a coordinator. This waits until no other is alive, and returns false if one of
   // them has finished.

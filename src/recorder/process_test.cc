@@ -80,7 +80,8 @@ TEST_F(ApplicationTest, ExitFinishesWhicheverThreadRecords) {
         laggard_init(0, 1);
         const int region = laggard_region("solve", LAGGARD_WORK);
         laggard_add(region, 7);
-        for (is_ready = true; !has_ended;) pause();
+        is_ready = true;
+        if (!has_ended) pause();
       });
       while (!is_ready) std::this_thread::yield();
       has_ended ? model.join() : model.detach();

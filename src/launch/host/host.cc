@@ -9,12 +9,14 @@
 #include <thread>
 #include <utility>
 
+#include "launch/host/coordinator_reviver.h"
 #include "launch/host/host_platform.h"
 #include "launch/process/console.h"
 #include "launch/process/signals.h"
 #include "launch/protocol/host_node.h"
 #include "launch/site/interface.h"
 #include "launch/site/site.h"
+#include "launch/successor.h"
 #include "model/error.h"
 
 namespace laggard::launch {
@@ -68,6 +70,7 @@ constexpr int kLauncherStops = SIGQUIT;
                 {name, loop.listening_address(), options.coordinator, rings.machine()},
                 launched_count(), memory);
 
+  CoordinatorReviver reviver(options, log);
   std::optional<Process> new_guard;
   prctl(PR_SET_PDEATHSIG, SIGCHLD);  // The guard's end then wakes it like a child's.
   const auto chores = [&] {
@@ -76,6 +79,7 @@ constexpr int kLauncherStops = SIGQUIT;
       if (number == SIGTERM) node.on_stop_request();
       if (number == kLauncherStops) node.on_launcher_stop();
     }
+    reviver.tend(node.coordinators_process(), node.wants_coordinator());
     if (getppid() == guard || (new_guard && !new_guard->poll())) return;
     HostOptions again = options;
     again.secret_file = "/dev/stdin";
@@ -108,6 +112,7 @@ std::vector<std::string> host_command(const HostOptions& options) {
 }
 
 void serve_host(const HostOptions& options) {
+  if (options.coordinate) succeed_coordinator("/proc/self/fd/0");
   SignalCatcher signals;
   ignore_other_signals();
   net::split_address(options.coordinator);

@@ -19,6 +19,7 @@ struct HostOptions {
   std::string interface;
   std::string ports;    // As PortRange::parse takes them.
   bool revive = false;  // Do nothing, unless this host was in the job and has lost both processes.
+  bool coordinate = false;  // Be the coordinator instead, from the notes on standard input.
 };
 
 // The command that calls serve_host with these options.

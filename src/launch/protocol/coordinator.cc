@@ -113,6 +113,7 @@ void Coordinator::welcome(const std::string& name, bool wants_hello) {
   }
   if (host.hello.known().empty()) *welcome.mutable_first() = options_.first;
   welcome.set_clock_ns(host.hello.clock_ns());
+  welcome.set_process(options_.process);
   welcome.set_hosts(hosts_.size());
   welcome.set_application_ended(application_ended_at_.has_value());
   welcome.set_over(over_);
@@ -160,6 +161,13 @@ void Coordinator::on_stop_request() {
   if (!terminated_at_) terminated_at_ = io_.now();
 }
 
+bool Coordinator::take_warning() {
+  if (!has_warning_ || io_.now() < next_warning_at_) return false;
+  has_warning_ = false;
+  next_warning_at_ = io_.now() + kSignalReachesAll;
+  return true;
+}
+
 void Coordinator::on_application_end() {
   if (application_ended_at_) return;
   application_ended_at_ = io_.now();
@@ -191,7 +199,8 @@ void Coordinator::assign_those_due() {
       due.push_back(number);
     }
   }
-  std::ranges::stable_partition(due, [&](uint32_t number) { return runs(launches_[number - 1]); });
+  std::stable_partition(due.begin(), due.end(),
+                        [&](uint32_t number) { return runs(launches_[number - 1]); });
   bool has_news = false;
   for (const uint32_t number : due) {
     std::optional<wire::Assignment> assignment = assignment_for(number);

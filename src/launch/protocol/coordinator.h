@@ -28,6 +28,7 @@ struct CoordinatorOptions {
   uint32_t tile_ranks = 0;
   uint32_t aggregator_count = 0;  // If zero, it follows from the launch's size.
   uint32_t launched = 0;          // How many hosts there are, or zero if only they can tell.
+  int64_t process = 0;            // Its own number.
   uint32_t fan_in = kHostFanIn;
   uint32_t least_resting_ranks = tree::RunSettings{}.least_resting_ranks;
   std::string advice_on_unheard_ranks;
@@ -50,7 +51,8 @@ class Coordinator final : public net::Node {
   void on_stop_request() override;
   void on_application_end();
   // Whether some host has had SIGTERM since the last call. That may or may not be the job's end.
-  bool take_warning() { return std::exchange(has_warning_, false); }
+  // It is seldom true, however many hosts there are.
+  bool take_warning();
 
   // There will be no further launch, and each has its outcome. The hosts leave when they hear it.
   bool over() const { return over_; }
@@ -166,6 +168,7 @@ class Coordinator final : public net::Node {
   std::optional<net::Time> application_ended_at_;
   bool has_news_ = true;  // Of the hosts' rings, some of which it has yet to act on.
   bool has_warning_ = false;
+  net::Time next_warning_at_ = net::Time::min();
   bool over_ = false;
 };
 

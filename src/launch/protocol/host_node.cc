@@ -49,6 +49,7 @@ void HostNode::take_welcome(const wire::Welcome& welcome) {
   bool news = !welcome.launches().empty() || (welcome.application_ended() && !application_ended_);
   application_ended_ |= welcome.application_ended();
   over_ |= welcome.over();
+  coordinators_process_ = welcome.process();
   if (welcome.has_first()) first_ = welcome.first();
   for (std::optional<net::Time>* at : {&terminated_at_, &launcher_stopped_at_}) {
     if (*at && !welcome.terminated() && io_.now() - **at >= kSignalReachesAll) at->reset();
@@ -95,12 +96,14 @@ void HostNode::on_tick() {
 // A launch that comes when there is no coordinator any more gets no roles. Its hosts put their rows
 // in a folder that they each name after it, and the last of them makes a trace of those.
 void HostNode::rescue_orphans(const std::vector<wire::RingSet>& rings) {
-  has_orphans_ = false;
+  has_orphans_ = wants_coordinator_ = false;
   uint32_t number = supervisors_.empty() ? 0 : supervisors_.rbegin()->first;
   for (uint32_t index = 0; index < rings.size() && !first_.run().empty(); ++index) {
     const wire::RingSet& set = rings[index];
     if (set.rings() == 0 || (index < owners_.size() && owners_[index] != 0)) continue;
     ++number;
+    wants_coordinator_ |= set.running() && !terminated_at_ && io_.now() - welcomed_at_ >= kMissed &&
+                          io_.now() - net::Time(set.began_ns()) >= kRollCall;
     const bool is_due = !set.running() && io_.now() - welcomed_at_ >= kKeepRows;
     has_orphans_ |=
         !(orphans_.contains(index) && orphans_[index]) && !(set.running() && terminated_at_);

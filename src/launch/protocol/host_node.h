@@ -29,6 +29,10 @@ class HostNode final : public net::Node {
   bool done() const override;
   // It has had no word that the application is over, which may yet start a launch.
   bool may_be_needed() const { return !application_ended_ && !terminated_at_; }
+  // As the coordinator last said it, or zero.
+  int64_t coordinators_process() const { return coordinators_process_; }
+  // The coordinator is silent, while the rings of a launch without roles are filling.
+  bool wants_coordinator() const { return wants_coordinator_; }
 
  private:
   void take_welcome(const wire::Welcome& welcome);
@@ -58,6 +62,8 @@ class HostNode final : public net::Node {
   net::Time hello_interval_ = kHostTick;
   net::Time welcomed_at_;
   bool application_ended_ = false;
+  int64_t coordinators_process_ = 0;
+  bool wants_coordinator_ = false;
   bool over_ = false;
   std::optional<net::Time> terminated_at_;
   std::optional<net::Time> launcher_stopped_at_;

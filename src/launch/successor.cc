@@ -1,0 +1,59 @@
+#include "launch/successor.h"
+
+#include <unistd.h>
+
+#include <csignal>
+#include <functional>
+
+#include "launch/coordinator_process.h"
+#include "launch/host/host_platform.h"
+#include "launch/process/console.h"
+#include "launch/site/site.h"
+
+namespace laggard::launch {
+
+CoordinatorOptions coordinator_options(const wire::Job& job, LaunchNotes& notes) {
+  return {.address = job.address(),
+          .first = job.first(),
+          .stores = {job.stores().begin(), job.stores().end()},
+          .aggregators = {job.aggregators().begin(), job.aggregators().end()},
+          .tile_ranks = job.tile_ranks(),
+          .aggregator_count = job.aggregator_count(),
+          .launched = job.launched(),
+          .process = getpid(),
+          .advice_on_unheard_ranks = job.advice_on_unheard_ranks(),
+          .environment = {job.environment().begin(), job.environment().end()},
+          .remember = std::bind_front(&LaunchNotes::add, &notes),
+          .recalled = notes.latest()};
+}
+
+// It ends without destructors, which would wait for any thread that is stuck in a disk.
+void succeed_coordinator(const std::filesystem::path& notes_file) {
+  LaunchNotes notes(notes_file);
+  if (!notes.take_over()) _exit(0);
+  const wire::Job job = notes.job();
+  const JobSoFar so_far = {.application = {job.pid_namespace(), job.start_ticks(), job.pid()}};
+  SignalCatcher signals;
+  const std::string secret = net::read_secret_file(job.first().secret_file());
+  net::EventLoop loop(HostPlatform::loop_options(secret, job.address()));
+  HostPlatform platform(loop, "", secret, nullptr, {});
+  Coordinator coordinator(loop, platform, coordinator_options(job, notes));
+  say("the coordinator is gone, so this host has started another");
+  const auto chores = [&] {
+    if (std::ranges::count(signals.take(), SIGTERM) > 0 ||
+        (coordinator.take_warning() && job_is_ending()))
+      coordinator.on_stop_request();
+    if (so_far.application_has_ended()) coordinator.on_application_end();
+  };
+  platform.drive(coordinator, signals, chores, [&] { return coordinator.over(); });
+  loop.run_until(
+      coordinator, [] { return false; }, kUnanswered);  // For the hosts to hear of it.
+  for (const wire::Launch& launch : coordinator.launches()) {
+    const std::string& problem = launch.assignment().outcome().problem();
+    if (!problem.empty()) say_line(problem);
+  }
+  platform.flush(coordinator);
+  _exit(0);
+}
+
+}  // namespace laggard::launch

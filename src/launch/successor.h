@@ -1,0 +1,19 @@
+// A coordinator that a host starts once every process of `laggard run` has died. It needs nothing
+// but the job's notes, which the supervisor on that host has kept open. Main thread only.
+#pragma once
+
+#include <filesystem>
+
+#include "launch/launch_notes.h"
+#include "launch/protocol/coordinator.h"
+
+namespace laggard::launch {
+
+// For any coordinator. `notes` must outlive it.
+CoordinatorOptions coordinator_options(const wire::Job& job, LaunchNotes& notes);
+
+// Waits until no other coordinator is alive, and ends the process when the job is over. It starts
+// no hosts, and tells only the log what came of the job.
+[[noreturn]] void succeed_coordinator(const std::filesystem::path& notes);
+
+}  // namespace laggard::launch
