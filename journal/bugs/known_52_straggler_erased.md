@@ -19,4 +19,4 @@ stretched and in step: none of 365 is erased, before or after. Smaller stalls ca
 MITgcm stretched, `stragglers` lists 65 of the 120 where it listed 73, and the rest are in the values. The cause is not
 established: that trace's last block now also has a tenth less room.
 
-**Test.** `tests/bugs/values/known_52_straggler_erased.py`. Also `Stalls.ALagThroughSeveralNoisyRegionsIsOneStall`.
+**Test.** `tests/bugs/values/known_52_straggler_erased.py`. Also `Stalls.ALagThroughSeveralNoisyRegionsIsKeptWhole`.

@@ -231,7 +231,10 @@ bool is_other_header(const CsvHeader& header, std::span<const std::string_view> 
   // A remark may well name a column or two.
   if (found + 1 < kRequiredRoles) return false;
   const size_t time = *header.places[kTime];
-  return in_place < kRequiredRoles || unit_in_name(names[time]) != unit_in_name(header.cells[time]);
+  if (in_place < kRequiredRoles) return true;
+  // Under a plain header, a remark that names no unit changes none.
+  const std::optional<double> unit = unit_in_name(names[time]);
+  return (unit || header.cells[0].starts_with('#')) && unit != unit_in_name(header.cells[time]);
 }
 
 }  // namespace laggard::importer

@@ -49,6 +49,7 @@ TEST(Csv, FilesAsPeopleSaveThemGiveTheSameValues) {
            "# step,rank,region,s\n1000,0,a,0.25\n#Step,Rank,Region,time_s\n1000,1,a,1234.5\n",
            "\"Fine\" mesh\nstep,rank,region,s,note\n# a, \"b\n1000,0,a,0.25,\"c\" "
            "d\n1000,1,\"a\",1234.5,\"e\nf\"",
+           "step,rank,region,s\n# step,rank,region,duration\n1000,0,a,0.25\n1000,1,a,1234.5\n",
            "step|rank|region|time\n1000|0|a|250 ms\n# note\n1000|1|a|1234.5s\n",
            "step,rank,region,value,unit\n1000,0,a,250000,us\n1000,1,a,1234.5,s\n",
            "first_step,rank,region,ns,error_ns,gap\n1000,0,a,25e7,5,\n1000,1,a,12345e8,0,\n",

@@ -140,8 +140,8 @@ void join(std::vector<Excursion> parts, std::vector<Excursion>& own) {
     return of.planes == parts[0].planes &&
            std::ranges::count(parts, of.region, &Excursion::region) > 0;
   };
-  // Two stalls at once may be chance, and then each keeps its name.
-  if (parts.size() == 2 && std::ranges::count_if(own, is_part) == 2) return;
+  // Parts that all stand out alone keep their names, so that each region's rhythm can be seen.
+  if (std::ranges::count_if(own, is_part) == std::ssize(parts)) return;
   std::erase_if(own,
                 [&](const Excursion& of) { return is_part(of) && of.region == parts[0].region; });
   Excursion& lag = own.emplace_back(parts[0]);
