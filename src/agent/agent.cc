@@ -39,10 +39,6 @@ uint64_t rows_per_message(std::span<const RingStatus> statuses, uint64_t row_byt
   return in_proportion((patient ? 2 : 1) * kUsualRowsPerMessage, row_bytes);
 }
 
-bool share_a_host(std::string_view one, std::string_view other) {
-  return one.substr(0, one.rfind(':')) == other.substr(0, other.rfind(':'));
-}
-
 void squeeze(wire::Rows& rows) {
   const auto round_rows = std::ranges::count_if(rows.batches(), &wire::Rows::Batch::steps);
   std::string squeezed = squeeze_slabs(rows.slabs(), round_rows);

@@ -5,8 +5,11 @@
 #include <sys/eventfd.h>
 #include <unistd.h>
 
+#include <chrono>
+#include <condition_variable>
 #include <map>
 #include <mutex>
+#include <set>
 #include <system_error>
 #include <thread>
 #include <utility>
@@ -19,6 +22,7 @@ namespace {
 
 // An agent looks more often than this. If it did not, its thread may not have run either.
 constexpr int64_t kLongestBetweenLooksNs = 3'000'000'000;
+constexpr std::chrono::milliseconds kLongestWaitForThread(100);
 
 bool watch(const Descriptor& set, const Descriptor& handle, uint64_t place) {
   epoll_event end{.events = EPOLLIN | EPOLLONESHOT, .data = {.u64 = place}};
@@ -38,11 +42,16 @@ class ProcessHandles::EndTimer {
 
   // One that has ended already would be timed too late.
   void add(const Descriptor& handle, size_t place) {
-    if (pollfd ended{handle.get(), POLLIN, 0}; poll(&ended, 1, 0) == 0) watch(ends_, handle, place);
+    const std::scoped_lock lock(mutex_);
+    pollfd ended{handle.get(), POLLIN, 0};
+    if (thread_.joinable() && poll(&ended, 1, 0) == 0 && watch(ends_, handle, place))
+      awaited_.insert(place);
   }
 
+  // The thread has been woken by the same end, but may not yet have had a core.
   int64_t end_ns(size_t place) {
-    const std::scoped_lock lock(mutex_);
+    std::unique_lock lock(mutex_);
+    news_.wait_for(lock, kLongestWaitForThread, [&] { return !awaited_.contains(place); });
     return end_ns_[place];
   }
 
@@ -56,16 +65,22 @@ class ProcessHandles::EndTimer {
       epoll_event end{};
       const int found = epoll_wait(ends_.get(), &end, 1, is_late ? 0 : -1);
       if (found > 0 && end.data.u64 == kStop) return;
-      if (found <= 0) is_late = found < 0;
-      if (found <= 0 || is_late) continue;
+      if (found <= 0) {
+        is_late = found < 0;
+        continue;
+      }
       const std::scoped_lock lock(mutex_);
-      end_ns_[end.data.u64] = clock_ns(CLOCK_MONOTONIC);
+      if (!is_late) end_ns_[end.data.u64] = clock_ns(CLOCK_MONOTONIC);
+      awaited_.erase(end.data.u64);
+      news_.notify_one();
     }
   }
 
   const Descriptor ends_{epoll_create1(EPOLL_CLOEXEC)};
   const Descriptor stop_{eventfd(0, EFD_CLOEXEC)};
   std::mutex mutex_;
+  std::condition_variable news_;
+  std::set<size_t> awaited_;
   std::map<size_t, int64_t> end_ns_;
   std::thread thread_;
 };

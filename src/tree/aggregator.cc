@@ -214,7 +214,8 @@ void Aggregator::take_heartbeat(const wire::Message& message) {
   heartbeat_heard_ = heartbeat.serial();
   const net::Time delay = now - heartbeat_due_at_;
   // Its root may not yet have heard that the rest ends.
-  const bool misses_end = plan.rest().until_ns() == kNoEnd && !plan_.rests();
+  const bool misses_end = plan.rest().from_ns() == plan_.wire().rest().from_ns() &&
+                          plan.rest().until_ns() - kLate / 1ns > plan_.wire().rest().until_ns();
   const net::Time longest = misses_end ? kHeartbeat : kBeat + (plan_.rests() ? kLongBeat : kBeat);
   const net::Time next_at = now + std::min<net::Time>(heartbeat.next_ms() * 1ms, longest);
   // A root that cannot hear keeps nobody from standing. If it can, the stores keep its lease.
@@ -222,8 +223,9 @@ void Aggregator::take_heartbeat(const wire::Message& message) {
       !root_ && same_root &&
       (heartbeat.is_unanswered() || (misses_end && plan_.awake_for(now) >= kHeartbeat));
   heartbeat_due_at_ = is_deaf ? std::min(heartbeat_due_at_, next_at) : next_at;
+  const bool was_promised = !std::exchange(root_is_deaf_, is_deaf) && !misses_end;
   if (!root_ && !is_deaf) {
-    if (same_root && !misses_end) failure_timeout_.note_delay(delay, now);
+    if (same_root && was_promised) failure_timeout_.note_delay(delay, now);
     failure_timeout_.adopt(heartbeat.timeout_ms() * 1ms, now);
     election_.heard_root(plan.root(), heartbeat_due_at_, now);
   }
@@ -374,6 +376,16 @@ bool Aggregator::is_answered() const {
          (!(is_relayed_ || plan_.rests()) || root_->last_wave() == heartbeats_sent_);
 }
 
+bool Aggregator::hears_only_own_host() const {
+  bool has_other_hosts = false;
+  for (uint32_t index = 0; index < cluster_.aggregators.size(); ++index) {
+    if (share_a_host(cluster_.aggregators[index], cluster_.aggregators[index_])) continue;
+    if (!root_->awaits_reply_of(index)) return false;
+    has_other_hosts = true;
+  }
+  return has_other_hosts;
+}
+
 net::Time Aggregator::next_heartbeat() const {
   return root_->is_calm() && is_answered()
              ? heartbeat_due_at_
@@ -396,7 +408,8 @@ void Aggregator::send_heartbeats(bool may_relay) {
   message.mutable_heartbeat()->set_serial(++heartbeats_sent_);
   message.mutable_heartbeat()->set_relayed(is_relayed_);
   const bool was_heard = std::exchange(has_heard_others_, false);
-  message.mutable_heartbeat()->set_is_unanswered(may_relay && !was_heard);
+  message.mutable_heartbeat()->set_is_unanswered(may_relay &&
+                                                 (!was_heard || hears_only_own_host()));
   if (root_->misses_ranks()) *message.mutable_heartbeat()->mutable_departed() = root_->departed();
   for (uint32_t index = 0; index < cluster_.aggregators.size(); ++index) {
     const bool is_asked = !is_relayed_ || !plan_.has_nodes(index);

@@ -57,6 +57,7 @@ class Aggregator final : public net::Node, private Outbox {
   void send_heartbeats(bool may_relay);
   bool is_large() const;
   bool is_answered() const;
+  bool hears_only_own_host() const;
   void tell_below(const wire::Message& message);
   void tell_others(const wire::Message& message);
 
@@ -84,6 +85,7 @@ class Aggregator final : public net::Node, private Outbox {
   bool has_heard_others_ = false;  // Since then.
   uint64_t heartbeat_heard_ = 0;   // Its serial, and its epoch.
   uint64_t epoch_heard_ = 0;
+  bool root_is_deaf_ = false;  // By that heartbeat.
   net::Time epoch_learnt_at_{};
 
   // For the next reply to the root.

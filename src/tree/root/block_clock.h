@@ -99,9 +99,7 @@ class BlockClock {
   Schedule saved_schedule_;
   uint64_t saved_through_ = 0;
   int64_t elapsed_ns_ = 0;
-  bool is_in_debt_ = false;
   uint64_t save_below_ = UINT64_MAX;
-  bool will_change_ = false;
   uint64_t least_block_steps_ = 0;
   uint32_t widest_block_steps_ = 0;
 
@@ -110,8 +108,7 @@ class BlockClock {
   uint64_t most_complete_ = 0;
   net::Time moved_at_;  // When rows last came, or could not.
   net::Time restarted_at_ = net::kAtOnce;
-  net::Time stepped_at_;  // When the last whole step ended.
-  bool has_stepped_ = false;
+  net::Time stepped_at_;        // When the last whole step ended.
   net::Time longest_stall_{};   // That has ended.
   net::Time heard_holders_at_;  // When no silent rank last held the next step up.
   net::Time active_at_;         // When a running rank was last in touch, or none had ended.
@@ -121,10 +118,14 @@ class BlockClock {
   uint64_t flush_through_ = 0;
   Sighting asked_to_flush_{0, {}};
   int64_t flush_asked_ns_ = 0;
-  bool is_excused_ = false;
-  bool in_outage_ = false;    // A silent agent has held everything up for as long as a hang would.
   uint64_t held_up_end_ = 0;  // Of the steps that were recorded when the last outage ended.
   std::optional<net::Time> told_to_end_at_;
+
+  bool is_in_debt_ = false;
+  bool will_change_ = false;
+  bool has_stepped_ = false;
+  bool is_excused_ = false;
+  bool in_outage_ = false;  // A silent agent has held everything up for as long as a hang would.
 };
 
 }  // namespace laggard::tree

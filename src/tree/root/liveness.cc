@@ -97,7 +97,9 @@ void Liveness::discount_pause(net::Time pause) {
 
 bool Liveness::hears(uint32_t aggregator, net::Time now) const {
   const Peer& peer = peers_[aggregator];
-  const net::Time timeout = timeout_ + (overdue_ > 1 ? kPatienceWithSeveral : 0s);
+  const net::Time timeout = peer.is_doubted && !peer.has_replied
+                                ? kFailure
+                                : timeout_ + (overdue_ > 1 ? kPatienceWithSeveral : 0s);
   const bool may_yet_reply = is_opening_ && !peer.has_replied;
   return aggregator == self_ ||
          (!peer.given_up && (may_yet_reply || silence_of(peer, now) < timeout));

@@ -26,10 +26,13 @@ class Liveness {
   void set_settling(net::Time settling) { settling_ = settling; }
   // The root asks it for a word. Silence counts only while one is owed.
   void note_heartbeat(uint32_t aggregator, net::Time now);
+  bool owes_reply(uint32_t aggregator) const { return peers_.at(aggregator).owes_reply; }
   // Whether all but those that were given up have answered it.
   bool has_all_replies() const;
   // Returns how much later than a heartbeat this came after its last reply, unless it was absent.
   net::Time heard_from(uint32_t aggregator, net::Time now);
+  // It has probably failed with the old root, so load is no reason to wait longer for a first word.
+  void expect_failure(uint32_t aggregator) { peers_.at(aggregator).is_doubted = true; }
   // Nobody listens at its address. One that has never replied may still be starting.
   void note_refusal(uint32_t aggregator);
   // Leaves it without nodes for a while, for the reason that the log gives. Returns whether that is
@@ -55,6 +58,7 @@ class Liveness {
     net::Time heard_at{};
     bool has_replied = false;
     bool owes_reply = true;
+    bool is_doubted = false;
     bool given_up = false;  // Only a reply brings it back, not a longer timeout.
     net::Time unsuspected_until{};
     net::Time benched_until{};

@@ -128,5 +128,14 @@ TEST(FailureTimeout, StretchesTheTimeoutOnlyWhileChangesSaveNothing) {
   EXPECT_EQ(timeout.at(17s), kFailure);
 }
 
+TEST(Liveness, WaitsNoLongerUnderLoadForOneThatSharedTheOldRootsHost) {
+  wire::Plan inherited;
+  inherited.set_epoch(1);
+  Liveness liveness(4, 2, inherited, 0s);
+  liveness.set_timeout(kFailure + 1s);
+  liveness.expect_failure(1);
+  EXPECT_EQ(liveness.review({}, 4, false, 800ms), (std::vector<uint32_t>{0, 1}));
+}
+
 }  // namespace
 }  // namespace laggard::tree

@@ -37,6 +37,12 @@ Root::Root(net::Io& io, Outbox& outbox, store::Proposer& log, FailureTimeout& ti
       clock_(settings, io.now()) {
   plan_.set_epoch(log.epoch());
   plan_.set_root(self);
+  const std::vector<net::Address>& all = cluster.aggregators;
+  const net::Address& old_root = all[known.wire().root()];
+  for (uint32_t index = 0; known.wire().epoch() != 0 && index < all.size(); ++index) {
+    if (share_a_host(all[index], old_root) && !share_a_host(all[self], old_root))
+      liveness_.expect_failure(index);
+  }
   read_log();
   clock_.resume();
   *plan_.mutable_schedule() = to_wire(clock_.schedule());

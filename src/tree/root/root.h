@@ -31,6 +31,7 @@ class Root : public std::enable_shared_from_this<Root> {
   // Whether a failure could be noticed a little later at no cost to the next block.
   bool is_calm() const;
   void note_heartbeat(uint32_t to) { liveness_.note_heartbeat(to, io_.now()); }
+  bool awaits_reply_of(uint32_t aggregator) const { return liveness_.owes_reply(aggregator); }
   bool has_all_replies() const { return liveness_.has_all_replies(); }
   // The serial of the last heartbeat that every leaf is known to have heard.
   uint64_t last_wave() const { return clock_.progress().heartbeat(); }

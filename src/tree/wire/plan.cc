@@ -151,6 +151,10 @@ uint32_t Plan::home_of(uint32_t tile) const {
   return (run + 1) % aggregators_;
 }
 
+bool share_a_host(std::string_view one, std::string_view other) {
+  return one.substr(0, one.rfind(':')) == other.substr(0, other.rfind(':'));
+}
+
 void post(net::Io& io, const net::Address& to, const std::string& run, const Plan& plan,
           wire::Message message) {
   message.set_run(run);

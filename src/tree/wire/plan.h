@@ -92,6 +92,8 @@ class Plan {
   std::vector<bool> busy_;  // By aggregator: it has a node.
 };
 
+bool share_a_host(std::string_view one, std::string_view other);
+
 // Puts the run's name and the sender's plan and clock on a message, and sends it.
 void post(net::Io& io, const net::Address& to, const std::string& run, const Plan& plan,
           wire::Message message);
