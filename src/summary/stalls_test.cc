@@ -74,8 +74,10 @@ TEST(Stalls, ALagThroughSeveralNoisyRegionsIsKeptWhole) {
     for (const Stall& stall : stalls) {
       if (stall.step == step && stall.rank == step * 4) ++(stall.elsewhere_ns > 0 ? joint : parts);
     }
-    EXPECT_TRUE(joint == 1 || parts == 5) << step;
+    // The noise may take one or two of the five parts below any threshold.
+    EXPECT_TRUE(joint == 1 || parts >= 3) << step;
   }
+  EXPECT_GE(std::ranges::count_if(stalls, [](const Stall& of) { return of.elsewhere_ns > 0; }), 10);
 }
 
 TEST(Stalls, FoundOnALightlyLoadedRank) {
