@@ -19,7 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-import programs
+import seeded_programs
 
 HERE = Path(__file__).resolve().parent
 LAUNCHERS: dict[str, list[str]] = {
@@ -49,7 +49,7 @@ def faults_of_rank(rank: int, books: Seconds, traced: Seconds, regions: list[dic
     waits = sum(traced[region["name"]] for region in regions if region["kind"] == "wait")
     pairs = [("waiting", waits, books["waited"], MOST_ERROR * whole),
              ("work", sum(traced.values()) - waits, whole - books["waited"], MOST_ERROR * whole)]
-    for function in programs.FUNCTIONS:
+    for function in seeded_programs.FUNCTIONS:
         own = [region for region in regions if function_of(region["name"]) == function]
         # One that has no region lies in its caller's or with the rest, whose errors must cover it.
         stated = [region.get("sampling_error_ns", 0) / 1e9 for region in own or regions]
@@ -64,7 +64,7 @@ def faults_of_findings(findings: list[dict[str, Any]], books: list[Seconds]) -> 
     for finding in findings:
         function, ranks = function_of(finding["region"] or ""), finding["ranks"]
         others = [rank for rank in range(len(books)) if rank not in ranks]
-        if function not in programs.FUNCTIONS or not ranks or not others or finding["kind"] == "core_taken":
+        if function not in seeded_programs.FUNCTIONS or not ranks or not others or finding["kind"] == "core_taken":
             continue
         own, theirs = (sum(books[rank][function] for rank in some) / len(some) for some in (ranks, others))
         if own - theirs < 0.1 * finding["lost_ns"] / 1e9:
@@ -74,7 +74,7 @@ def faults_of_findings(findings: list[dict[str, Any]], books: list[Seconds]) -> 
 
 def audit(seed: int, args: argparse.Namespace, folder: Path, cores: str) -> tuple[list[str], float, float]:
     """The faults, the worst error of any rank's waiting, and the most of its time that is in no right function."""
-    program = programs.make(seed, args.ranks, args.longest)
+    program = seeded_programs.make(seed, args.ranks, args.longest)
     mpi = args.mpi or list(LAUNCHERS)[seed % 2]
     build = args.laggard.parent
     (folder / "app.c").write_text(program.source)
@@ -103,7 +103,7 @@ def audit(seed: int, args: argparse.Namespace, folder: Path, cores: str) -> tupl
         waits = sum(came[region["name"]] for region in regions if region["kind"] == "wait")
         waiting = max(waiting, abs(waits - own["waited"]) / sum(own.values()))
         lacking = (own[function] - sum(seconds for name, seconds in came.items() if function_of(name) == function)
-                   for function in programs.FUNCTIONS)
+                   for function in seeded_programs.FUNCTIONS)
         misplaced = max(misplaced, sum(max(seconds, 0) for seconds in lacking) / sum(own.values()))
     return faults, waiting, misplaced
 

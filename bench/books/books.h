@@ -1,4 +1,5 @@
-/* What the programs of programs.py are made of. Each keeps its own books with a stopwatch. */
+/* What the programs of seeded_programs.py are made of. Each keeps its own books with a stopwatch.
+ */
 #define _GNU_SOURCE 1
 #include <mpi.h>
 #include <pthread.h>

@@ -230,7 +230,7 @@ SharedSplit WatchedProcess::split_of(ByName shares, Name& outer) {
 }
 
 SharedSplit WatchedProcess::name_spell(const Spell& spell, const Use* use, Doubt& doubt) {
-  Stretch& stretch = *(spell.stretch != nullptr ? spell.stretch : use->stretch);
+  Stretch& stretch = *(spell.stretch != nullptr || use == nullptr ? spell.stretch : use->stretch);
   const bool is_call = use != nullptr && use->is_call();
   if (!stretch.split)
     stretch.split = split_of(is_call ? all_in(stretch.name) : stretch.usual.shares, *stretch.outer);

@@ -167,8 +167,8 @@ class Recorder {
   uint32_t summed_steps_ = 0;
   int64_t label_ = 0;
   int64_t row_label_ = 0;  // That of the first of the summed steps.
-  PieceWriter pieces_;
   std::bitset<kMaxProcessRegions> begun_too_deep_;
+  PieceWriter pieces_;
 };
 
 }  // namespace laggard

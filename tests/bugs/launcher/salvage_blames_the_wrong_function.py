@@ -63,12 +63,11 @@ def scenario(site):
         totals[key] = totals.get(key, 0) + float(row["ns"] or 0)
     true = sum(map(float, Path("spent").read_text().split()))
     of_0, of_1 = (totals.get(f"regrid of rank {rank}", 0) / 1e9 for rank in (0, 1))
-    warns = any(word in said.lower() for word in ["names", "not named", "unnamed", "sample"])
     return (
-        of_0 + abs(of_1 - true) < 0.3 * true or warns,
+        of_0 + abs(of_1 - true) < 0.3 * true,
         (
-            f"expected regrid to have about {true:.1f} s on rank 1 and none on rank 0, or word that names are missing; "
-            f"came {of_1:.1f} s and {of_0:.1f} s, and {'a' if warns else 'no'} warning"
+            f"expected regrid to have about {true:.1f} s on rank 1 and none on rank 0; "
+            f"came {of_1:.1f} s and {of_0:.1f} s"
         ),
     )
 
