@@ -7,6 +7,6 @@
 **Cause** The agent took all time between polls for naps until it had two readings of the scheduler's counts.
 
 **Fix** [Naps are now timed where they happen](sleep_elsewhere_turns_work_into_waits.md). The ring holds work and waiting apart,
-whether or not an agent lives. In rows that an earlier release kept, the time between polls now reads as work.
+whether or not an agent lives.
 
 **Test** `tests/bugs/clients/polled_work_is_wait_after_agent_restart.py`.

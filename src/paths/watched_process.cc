@@ -241,6 +241,19 @@ SharedSplit WatchedProcess::name_spell(const Spell& spell, const Use* use, Doubt
   Profile profile =
       stretch.estimate(use != nullptr ? use->past.evidence : Evidence{}, spell, names_);
   doubt = profile.doubt;
+  // Earlier releases did not time naps. They are what samples have not seen running between polls.
+  if (use != nullptr && use->purpose.activity == Activity::kBetweenPolls &&
+      (!threads_.idleness().is_known() ||
+       spell.evidence.asleep > kAlike * spell.evidence.expected)) {
+    Purpose poll = use->purpose;
+    poll.activity = Activity::kCall;
+    double napped = 0;
+    for (auto& [name, share] : profile.shares) {
+      if (name == nullptr || name->region.nature == Nature::kOffProcessor)
+        napped += std::exchange(share, 0);
+    }
+    profile.shares[name_of(poll, 0)] += napped;
+  }
   doubt.unexplained += profile.shares[nullptr];
   SharedSplit split = split_of(std::move(profile.shares), *stretch.outer);
   const int64_t end_ns = use != nullptr && &spell == &use->present ? looked_ns_ : spell.span.end_ns;
