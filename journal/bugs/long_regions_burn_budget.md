@@ -11,4 +11,7 @@ ended.
 At first that held only once the pace was passed, and a last such block still took the room of the run's end.
 So did ordinary blocks, in two runs of three: a tenth of such a budget holds no block. The pace now leaves 1 KiB for the last.
 
+**Still open** in part. Eight runs of eight then passed, but a later one still had its last 22 ticks of 801 as a gap. A record is a sixth of
+that budget, so whether the last one fits depends on where the blocks fall.
+
 **Test** `core/long_regions_burn_budget`; `ScheduleChooserTest.LongRegionsAreNoHangsWhileTheLastOneIsOwedFor`.
