@@ -7,7 +7,7 @@
 **Cause** Whatever the witness had was taken for the group's, and sent on to the command's new group. This came with the
 witness.
 
-**Fix** When `run` leads its group, a second witness stands outside it. What both have had is not sent on. That costs
+**Fix** A second witness stands outside the group. What both have had is not sent on. That costs
 one more sleeping process.
 
 **Test** `own_group_gets_job_signal_twice.py`, and `test_every_catchable_signal_arrives_once`.

@@ -53,7 +53,7 @@ SignalRelay::SignalRelay(std::filesystem::path witness_program)
 void SignalRelay::attach(Process& command, const Arguments& words) {
   command_ = &command;
   attached_at_ = Clock::now();
-  if (getpgrp() == getpid()) outside_.emplace(witness_program_, words, Witness::Place::kOutside);
+  outside_.emplace(witness_program_, words, Witness::Place::kOutside);
   in_group_.emplace(witness_program_, words, Witness::Place::kInGroup);
 }
 
@@ -118,11 +118,16 @@ void SignalRelay::settle() {
     // A hang-up may go to the session's leader alone.
     const bool is_typed =
         signal.ssi_code == SI_KERNEL && signal.ssi_signo != SIGHUP && signal.ssi_signo != SIGCONT;
-    const bool has_left = command_has_left();
+    const bool has_left = getpgid(command_->id()) != getpgrp();
     if (!has_left && in_group_->has_told_of(signal)) continue;
     if (Clock::now() < until && !is_typed) return;
     const bool was_for_group = in_group_->has_had(signal) || (is_typed && !in_group_->is_there());
-    if (!was_for_group || (has_left && !outside_->has_had(signal))) pass_on(signal, was_for_group);
+    // Even if the group's signals are none of the command's, this one may also have been for it:
+    // GNU timeout signals its child and then its group.
+    const bool is_for_its_group = was_for_group && command_has_left();
+    if (!was_for_group ||
+        (has_left && (is_for_its_group || !is_typed) && !outside_->has_had(signal)))
+      pass_on(signal, is_for_its_group);
   }
 }
 
@@ -143,7 +148,7 @@ void SignalRelay::pass_on(const signalfd_siginfo& signal, bool to_group) {
 
 // As GNU timeout does. In this process's place it would have led the group, and so stayed in it.
 bool SignalRelay::command_has_left() const {
-  return outside_ && getpgid(command_->id()) == command_->id();
+  return outside_ && getpgrp() == getpid() && getpgid(command_->id()) == command_->id();
 }
 
 // Unless the rest of a pipeline may need it. Whatever has read it too early has been stopped.

@@ -1,6 +1,7 @@
 #include "launch/site/open_mpi.h"
 
 #include <fmt/ranges.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <boost/range/adaptor/map.hpp>
@@ -34,6 +35,22 @@ std::vector<Arguments> lines_of(const std::string& path) {
     if (!words.empty()) lines.push_back(words);
   }
   return lines;
+}
+
+// A switch that is not known takes the program for its value, and the program may have an --app
+// too.
+std::vector<LauncherOption>::const_iterator application_in(
+    const std::vector<LauncherOption>& options) {
+  const auto application = std::ranges::find(options, "app", &LauncherOption::name);
+  const auto starts_program = [](const LauncherOption& option) {
+    std::error_code none;
+    return option.is_one_of({"c", "n", "np"}) ||
+           (!option.is_one_of(
+                {"H", "host", "hostfile", "default-hostfile", "machinefile", "launch-agent"}) &&
+            !option.value.empty() && fs::is_regular_file(find_program(option.value), none) &&
+            access(find_program(option.value).c_str(), X_OK) == 0);
+  };
+  return std::any_of(options.begin(), application, starts_program) ? options.end() : application;
 }
 
 // As it names them: each is NAME or NAME=VALUE.
@@ -112,7 +129,7 @@ const OptionSyntax& open_mpi_syntax() {
 
 std::vector<LauncherOption> open_mpi_options(const Arguments& command) {
   std::vector<LauncherOption> options = launcher_options(command, open_mpi_syntax());
-  const auto application = std::ranges::find(options, "app", &LauncherOption::name);
+  const auto application = application_in(options);
   if (application == options.end()) return options;
   const auto names_hosts = [](const LauncherOption& option) {
     return option.is_one_of({"H", "host", "hostfile", "machinefile"});
@@ -133,8 +150,10 @@ std::vector<LauncherOption> open_mpi_options(const Arguments& command) {
 Arguments hosts_of_several_programs(const std::vector<LauncherOption>& options) {
   std::map<size_t, Arguments> listed, in_files;  // By program. A list chooses among a file's.
   size_t files = 0;
+  bool is_relative = false;  // As in +n0, which means nothing without its file.
   for (const LauncherOption& option : options) {
     if (option.is_one_of({"H", "host"})) {
+      is_relative |= option.value.find('+') != std::string::npos;
       for (const std::string& host : split_at(option.value, ','))
         listed[option.program].push_back(host.substr(0, host.find(':')));
     } else if (option.is_one_of({"hostfile", "machinefile"})) {
@@ -145,7 +164,7 @@ Arguments hosts_of_several_programs(const std::vector<LauncherOption>& options) 
     }
   }
   listed.merge(in_files);
-  if (files == 0 || (files == 1 && listed.size() == 1)) return {};
+  if (is_relative || files == 0 || (files == 1 && listed.size() == 1)) return {};
   std::set<std::string> hosts;
   for (const auto& [program, names] : listed) hosts.insert(names.begin(), names.end());
   return {hosts.begin(), hosts.end()};
@@ -167,7 +186,7 @@ void pass_through_open_mpi(Arguments& command, Variables& variables, const fs::p
   } else {
     exports = exports_of(variables, passed.tuned);
   }
-  const auto application = std::ranges::find(options, "app", &LauncherOption::name);
+  const auto application = application_in(options);
   if (application != options.end())
     return change_application_file(*application, exports, preloads, folder / "programs", command);
   Arguments changed;

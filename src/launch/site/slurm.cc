@@ -93,7 +93,8 @@ OptionSyntax srun_syntax() {
 
 // Of a value of --export. srun reads no further than NONE, in any case of letters.
 Arguments exports_in(const std::string& exported) {
-  Arguments entries = split_at(exported, ',');
+  static const std::regex form(R"((?:[^,"']|"[^"]*"?|'[^']*'?)+)");  // Quotes may hold commas.
+  Arguments entries(std::sregex_token_iterator(exported.begin(), exported.end(), form), {});
   const auto is_none = [](const std::string& entry) {
     return boost::iequals(entry, "NONE") || boost::iequals(entry, "NIL");
   };
@@ -161,7 +162,9 @@ void pass_through_srun(bool command_is_srun, Arguments& command, Variables& vari
   if (!command_is_srun) return;
   for (const LauncherOption& option : launcher_options(command, srun_syntax())) {
     if (option.name != "export") continue;
-    option.set_value(command, also_exporting(option.value, ours));
+    const bool clears_preload = option.value.ends_with("LD_PRELOAD=");
+    option.set_value(
+        command, also_exporting(option.value + (clears_preload ? own_preloads(ours) : ""), ours));
     leave_to_option(option.value, variables);
   }
 }
