@@ -53,7 +53,7 @@ def require_same_in_python_and_commands(laggard, path, trace):
     np.testing.assert_array_equal(rows["error_ns"], trace.errors(ranks=1)[saved].ravel())
     assert trace.slowest()[["first_step", "steps", "rank", "ns"]].values.tolist() == [
         [of["first_step"], of["steps"], *pair] for of in laggard.json("slowest", path)
-        for pair in zip(of["ranks"], of["ns"])]
+        for pair in zip(of["ranks"], of["ns"]) if "error_ns" not in of]
     assert trace.report() == laggard.json("report", path)[0]
 
 

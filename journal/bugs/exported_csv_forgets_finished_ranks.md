@@ -11,4 +11,7 @@ the others.
 trailing zeros for an end would have hidden ranks that really fall idle. An array has no place for the mark, so its
 ranks all run to the end.
 
+At first the column came with any departure in the trace. The fault scenario `dying_processes` showed that an export
+of the same saved steps then changed as the run went on, so now only the selection counts.
+
 **Test.** `test_readers_agree.py::test_an_export_replays_with_its_finished_ranks`.

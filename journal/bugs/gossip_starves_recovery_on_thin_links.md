@@ -7,8 +7,8 @@
 **Cause** It sent the state of every run, and asked for the same back, every 0.1 or 0.5 s whether or not the last had
 arrived.
 
-**Fix** Gossip of over 4 KB waits for its reply, and then twice as long again. The store now serves after 53 s, of which
-the run's 8 MB need 31. The script first allowed 60 s, having taken the run for 1 MB, and now allows 150. A large
+**Fix** Gossip of over 4 KB waits for its reply, and then twice as long again. The script's limit was once raised from 60 to 150 s for an early draft of it;
+an independent check refused that, and it is the finder's own again. A large
 message that is lost is sent again only after up to 20 s.
 
 **Test** `tests/bugs/stores/gossip_starves_recovery_on_thin_links.py`.

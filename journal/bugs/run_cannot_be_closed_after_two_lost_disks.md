@@ -13,4 +13,4 @@ the run and tells of the loss. A marked run forgets what was chosen. See also
 [known_02_two_disks_lost](known_02_two_disks_lost.md).
 
 **Test** `tests/bugs/stores/run_cannot_be_closed_after_two_lost_disks.py` and
-`tests/bugs/stores/two_disks_restored_from_backups_unmarked.py`.
+`tests/bugs/stores/two_disks_restored_beside_a_full_store.py`.

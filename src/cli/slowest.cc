@@ -74,7 +74,7 @@ std::string lists_of(const Batch& batch, query::ListKind kind, bool json) {
     for (const RankValue& entry : list.tally.slowest()) {
       if (batch.selection.has_rank(entry.rank)) entries.push_back(entry);
     }
-    if (entries.empty() || list.folded) return;
+    if (entries.empty()) return;
     const std::string& name = list.column ? names[*list.column] : total_name;
     if (std::exchange(timed, list.steps) != list.steps) {
       when = json ? when_as_json(batch.trace, timed, cut) : begin_text(batch.trace, timed);

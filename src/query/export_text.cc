@@ -59,13 +59,16 @@ constexpr Dialect kJsonLines = {.quote = json_string,
                                 .none = "null",
                                 .gap = "{{\"first_step\":{},\"steps\":{},\"gap\":\"{}\"{}}}\n"};
 
-// The step from which each rank had finished. Empty if none did before the run's end.
-std::vector<uint64_t> finishing_steps(const Trace& trace) {
+// The step from which each rank had finished. Empty if no selected one had in the selected steps,
+// so that an export of saved steps never changes as the run goes on.
+std::vector<uint64_t> finishing_steps(const Trace& trace, const Selection& selection) {
   std::vector<uint64_t> steps;
   for (const Departure& departure : trace.departures()) {
-    if (departure.died) continue;
-    steps.resize(trace.ranks(), UINT64_MAX);
-    for (const uint32_t rank : rank_list(departure.ranks)) steps[rank] = departure.step;
+    if (departure.died || departure.step >= trace.whole_windows(selection.steps).end()) continue;
+    for (const uint32_t rank : rank_list(overlap(departure.ranks, selection.ranks))) {
+      steps.resize(trace.ranks(), UINT64_MAX);
+      steps[rank] = departure.step;
+    }
   }
   return steps;
 }
@@ -199,7 +202,7 @@ void export_csv(const Trace& trace, const Selection& selection, const Output& ou
                 bool with_times) {
   output("first_step,steps,rank,host,region,kind,ns,error_ns,gap");
   if (with_times) output(",cut,begin_ns,wall_ns");
-  std::vector<uint64_t> finishing = finishing_steps(trace);
+  std::vector<uint64_t> finishing = finishing_steps(trace, selection);
   output(finishing.empty() ? "\n" : ",finished\n");
   export_lines(trace, selection, kCsv, with_times, std::move(finishing), output);
 }

@@ -14,10 +14,10 @@ void BlockLists::for_each(const Window& window, ListKind kind,
   const auto visit_plane = [&](StepRange steps, const Tallies& tallies, size_t plane, bool finest) {
     const uint32_t running = trace_.running_ranks(steps.first, group_);
     const auto visit_list = [&](std::optional<size_t> column) {
-      const int64_t error_ns =
-          (group_ ? figures_.tolerance_ns(plane, column) : 0) +
-          (column ? figures_.reader().sampling_error_ns(window.plane, *column) : 0);
       const bool folded = column && figures_.reader().block().may_have_folded(*column);
+      const int64_t error_ns =
+          (group_ || folded ? figures_.tolerance_ns(window.plane, column) : 0) +
+          (column ? figures_.reader().sampling_error_ns(window.plane, *column) : 0);
       visit({steps, column, figures_.tally(tallies, plane, column), running, folded, error_ns,
              finest});
     };

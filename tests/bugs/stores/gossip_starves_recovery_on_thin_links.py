@@ -1,13 +1,11 @@
 #!/usr/bin/python3
-"""With thousands of runs and thin links, a store that restarts a little behind never recovers: gossip fills the
-links.
+"""With thousands of runs and thin links, gossip leaves a recovering store almost none of the link.
 
-Trigger: the stores hold 3,000 runs, and each link carries 2 Mbit/s. Store 0 is down for one run, and is
+Trigger: the stores hold 6,000 runs, and each link carries 4 Mbit/s. Store 0 is down for one small run, and is
 started again. With CONTROL=1 they hold 30 runs.
 """
 import contextlib
 import json
-import os
 import shutil
 import socket
 import threading
@@ -50,10 +48,10 @@ def case(laggard):
     stores.record("tide", 6400, "tide.lag")
     stores.stop(1, 2)
     for runs in (f"{stores.folder(index)}/runs" for index in range(3)):
-        for number in range(30 if CONTROL else int(os.environ.get("RUNS", 3000))):
+        for number in range(30 if CONTROL else 6000):
             for suffix in ("log", "state"):
                 shutil.copy(f"{runs}/old.{suffix}", f"{runs}/run-20270107-120000-{number:08}.{suffix}")
-    thin = [thin_link_to(address, int(os.environ.get("RATE", 250000))) for address in stores.addresses]
+    thin = [thin_link_to(address, 500000) for address in stores.addresses]
     with open("thin.json", "w") as file:
         json.dump({"secret_file": stores.file + ".secret", "stores": thin}, file)
     for index in range(3):
@@ -70,7 +68,7 @@ def case(laggard):
             log=f"thin{index}.txt",
         )
     began = time.monotonic()
-    served = wait_until(lambda: "is serving" in open("thin0.txt").read(), int(os.environ.get("WAIT", 150)))
+    served = wait_until(lambda: "is serving" in open("thin0.txt").read(), 60)
     print(stores("runs").stdout[:330], open("thin0.txt").read()[-500:])
     return (
         bool(served),

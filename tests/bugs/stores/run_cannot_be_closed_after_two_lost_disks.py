@@ -29,6 +29,7 @@ def case(laggard):
     for index in range(2):
         stores.start(index, data=f"empty{index}")
     wait_until(lambda: stores.states() == ["serving"] * 3, 20)
+    time.sleep(5)  # For store 2 to ask both peers for what it lacks.
     said = []
     for _ in range(4):
         done = stores("close", "tide", "--out", "tide.lag")

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """One store behind a thin link holds the job's command back until its list of runs has arrived, for up to a minute.
 
-Trigger: the stores hold 3,000 runs. The link from store 0 carries 200 kbit/s; the other two are fast. With
+Trigger: the stores hold 3,000 runs. The link from store 0 carries 100 kbit/s; the other two are fast. With
 CONTROL=1 store 0's link carries next to nothing, which costs one second.
 """
 import contextlib
@@ -57,7 +57,7 @@ def case(laggard):
     for index in range(3):
         stores.start(index)
     wait_until(stores.level, 60, "three serving stores")
-    view = write_view(stores, thin_link_to(stores.addresses[0], 10 if CONTROL else 25000))
+    view = write_view(stores, thin_link_to(stores.addresses[0], 10 if CONTROL else 12500))
     began = time.monotonic()
     laggard.start_job("a", ["--cluster", view, "--run", "tide"], ["touch", "started"])
     wait_until(lambda: os.path.exists("a/started"), 70, "the command")

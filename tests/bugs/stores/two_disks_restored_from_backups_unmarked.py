@@ -1,13 +1,12 @@
 #!/usr/bin/python3
 """If two lost disks are restored from backups, and not left empty, the loss of saved windows is not marked or told.
 
-Trigger: store 2 lags (its disk is full), the job is killed, and the disks of stores 0 and 1 are lost. Both are
-started on backups from before the job, as docs/stores.md#backing-up-and-restoring says. With CONTROL=1 on empty
-folders.
+Trigger: store 2 is down for a while, the job is killed, and the disks of stores 0 and 1 are lost. Both are started
+on backups from before the job, as docs/stores.md#backing-up-and-restoring says. With CONTROL=1 on empty folders.
 """
 import shutil
 
-from lib_operator import CONTROL, Stores, descendants, fill_disk, kill_descendants, main, wait_until
+from lib_operator import CONTROL, Stores, descendants, kill_descendants, main, wait_until
 
 
 def case(laggard):
@@ -22,12 +21,12 @@ def case(laggard):
         return len(laggard.saved_steps("tide", "--cluster", stores.file))
 
     early = wait_until(saved, 30, "saved steps")
-    fill_disk(stores.processes[2].pid)
+    stores.stop(2)
     wait_until(lambda: saved() > early + 400, 30, "more saved steps")
     kill_descendants(spare=before)
     seen = saved()
     stores.stop(0, 1)
-    fill_disk(stores.processes[2].pid, False)
+    stores.start(2)
     for index in range(2):
         stores.start(index, data=f"empty{index}" if CONTROL else f"backup{index}")
     wait_until(stores.level, 30, "three serving stores")
