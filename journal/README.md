@@ -3,6 +3,8 @@
 Each file has one decision: the problem, the options with their numbers, and what failed. Its figures are those of its day;
 [today's](../docs/performance.md) are in the manual.
 
+[Bugs](bugs/README.md) have a folder of their own, with a file for each.
+
 ## The starting point
 
 - [starting-point](starting-point.md): The job, the target, and the peers' sizes.

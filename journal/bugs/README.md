@@ -1,0 +1,311 @@
+# Bugs
+
+Each file has one bug: who found it, how it showed, its cause, its fix with what failed on the way, and its test.
+Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
+
+## Still open
+
+- [five_seconds_on_slow_or_starved_hosts](five_seconds_on_slow_or_starved_hosts.md): Saving can take over 5 s to resume where links open slowly or cores are starved.
+- [host_outlives_its_stores](host_outlives_its_stores.md): A `laggard host` was once found alive 40 minutes after its stores had gone.
+- [known_02_two_disks_lost](known_02_two_disks_lost.md): Saved windows vanish when a second disk is lost before the first has recovered.
+- [known_10_two_launches_mix](known_10_two_launches_mix.md): Two nameless launches that each lack a rank are mixed in one trace.
+- [known_37_old_job_cannot_fail_over](known_37_old_job_cannot_fail_over.md): A job of release 1.0 cannot replace a silent root on today's stores.
+- [known_38_cut_ring_kills_program](known_38_cut_ring_kills_program.md): Cutting a ring's file short kills the program with SIGBUS.
+- [known_40_restart_with_one_down](known_40_restart_with_one_down.md): With one store down, restarting another stops saving.
+- [known_44_cold_calls_over_10_us](known_44_cold_calls_over_10_us.md): Recording calls take over 10 µs once the program's work has emptied the caches.
+- [known_47_polling_loses_over_1_percent](known_47_polling_loses_over_1_percent.md): A program that polls between tiny pieces of work loses far more than 1%.
+- [known_51_steps_lose_their_bound](known_51_steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
+- [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
+- [long_regions_burn_budget](long_regions_burn_budget.md): In ticks, regions of over 6 s spent a tight budget early.
+- [losing_a_tenth_of_10000_hosts](losing_a_tenth_of_10000_hosts.md): Losing a tenth of 10,000 hosts does not finish in the simulation.
+- [programs_with_their_own_books](programs_with_their_own_books.md): Some seeded programs' traces still differ from their own books.
+- [stall_beside_a_communication_thread_is_a_wait](stall_beside_a_communication_thread_is_a_wait.md): Beside a communication thread, one rank's stall is saved mostly as a wait.
+- [two_disks_restored_from_backups_unmarked](two_disks_restored_from_backups_unmarked.md): Two lost disks that are restored from backups take saved windows with them, unmarked.
+
+## Saved data: stores, `close` and salvage
+
+- [all_stores_out_leaves_no_trace_file](all_stores_out_leaves_no_trace_file.md): With all long-lived stores out of reach, a job got no file.
+- [bad_sector_in_log_blames_sound_records](bad_sector_in_log_blames_sound_records.md): One unreadable sector of a log was told as 198 repaired records.
+- [bad_sector_keeps_cluster_down](bad_sector_keeps_cluster_down.md): One unreadable sector of a state file kept all stores down.
+- [close_at_the_jobs_out_passes_for_its_trace](close_at_the_jobs_out_passes_for_its_trace.md): A file that `close` wrote at a job's `--out` passed for its trace.
+- [close_rows_drops_saved_windows](close_rows_drops_saved_windows.md): `close --rows` turned saved windows into a gap, without a word.
+- [close_rows_gives_another_jobs_trace](close_rows_gives_another_jobs_trace.md): `close --rows` wrote another job's trace.
+- [close_rows_in_ticks_trusts_old_backups](close_rows_in_ticks_trusts_old_backups.md): `close --rows` trusted old backups, in ticks or once they were restored.
+- [close_rows_invents_time_for_killed_ranks](close_rows_invents_time_for_killed_ranks.md): Ranks that were killed in a container went on getting ticks.
+- [close_run_flag_ignored_with_data](close_run_flag_ignored_with_data.md): `close --run NAME --data` ignored the name.
+- [close_trusts_a_retired_folder](close_trusts_a_retired_folder.md): `close --data` counted a replaced store's old folder as a witness.
+- [closed_job_goes_on_untraced_in_silence](closed_job_goes_on_untraced_in_silence.md): A suspended job that was closed lost its later steps in silence.
+- [foreign_spare_folder_stops_salvage](foreign_spare_folder_stops_salvage.md): Another user's folder was taken for kept rows.
+- [full_stores_leave_no_trace_file](full_stores_leave_no_trace_file.md): Full long-lived stores left a job without its file.
+- [gossip_starves_recovery_on_thin_links](gossip_starves_recovery_on_thin_links.md): Gossip about thousands of runs kept a store from recovering over thin links.
+- [known_07_late_rows](known_07_late_rows.md): Rows that came after a run's end on long-lived stores were lost.
+- [known_32_end_seen_then_not](known_32_end_seen_then_not.md): One reader saw a run's end, and the next did not.
+- [lagging_store_turns_saved_steps_into_gaps](lagging_store_turns_saved_steps_into_gaps.md): With two long-lived stores out, `run` copied the third however far behind it was.
+- [live_backup_commits_a_lost_vote](live_backup_commits_a_lost_vote.md): A folder copied during a change of root committed a vote that was never chosen.
+- [long_run_unreadable_on_slow_file_system](long_run_unreadable_on_slow_file_system.md): A long run could not be read from stores on a slow file system.
+- [moved_stores_leave_no_trace_file](moved_stores_leave_no_trace_file.md): A job whose three stores had all moved got no file.
+- [old_folder_brings_back_removed_run](old_folder_brings_back_removed_run.md): A restored folder wrecked a newer run that had a removed run's name.
+- [one_stale_folder_passes_for_the_whole](one_stale_folder_passes_for_the_whole.md): Without a shared disk, `run` took one stale folder for the whole run.
+- [out_of_reach_ticks_blame_the_rings](out_of_reach_ticks_blame_the_rings.md): Ticks that only unreachable stores had were cut out, or blamed on the rings.
+- [reader_stays_with_the_slow_store](reader_stays_with_the_slow_store.md): A reader stayed with the one slow store.
+- [restore_takes_a_reserved_name](restore_takes_a_reserved_name.md): A restored folder took the name that a live job had reserved.
+- [restored_copy_stops_live_stores](restored_copy_stops_live_stores.md): A trial restore at other addresses made the live stores exit.
+- [rows_of_1_2_give_sleep_to_all_ranks](rows_of_1_2_give_sleep_to_all_ranks.md): Rows that release 1.2 kept gave every rank one rank's sleep.
+- [run_cannot_be_closed_after_two_lost_disks](run_cannot_be_closed_after_two_lost_disks.md): After two lost disks a run could not be closed, or its loss was not marked.
+- [run_empties_folder_behind_a_link](run_empties_folder_behind_a_link.md): `run` emptied a folder behind another user's link.
+- [secret_change_after_replacements](secret_change_after_replacements.md): Changing the secret after two replacements left all stores recovering.
+- [sigterm_in_an_outage_deletes_whole_steps](sigterm_in_an_outage_deletes_whole_steps.md): SIGTERM during a host's outage deleted its whole steps.
+- [slow_disks_cannot_close](slow_disks_cannot_close.md): `close` gave up on sound stores with slow disks.
+- [slow_link_cannot_read](slow_link_cannot_read.md): Nothing large could be read over a slow link.
+- [slow_store_delays_the_command](slow_store_delays_the_command.md): One store behind a thin link held a job's command back.
+- [status_calls_a_stopped_job_recording](status_calls_a_stopped_job_recording.md): The first `status` after a root went silent said that it was recording.
+- [status_says_full_stores_can_save](status_says_full_stores_can_save.md): `status` said that full stores can save.
+- [third_replacement_never_joins](third_replacement_never_joins.md): With the first cluster file, the third store's replacement never joined.
+- [time_limit_with_stores_out_leaves_no_trace](time_limit_with_stores_out_leaves_no_trace.md): At a time limit with the stores silent, the trace came after SIGKILL.
+- [unused_names_fill_the_stores](unused_names_fill_the_stores.md): Jobs that recorded nothing used up the stores' 10,000 runs.
+
+## The tree: agents, aggregators and the network
+
+- [broken_link_never_reported](broken_link_never_reported.md): With two aggregators, a broken link from an agent was never reported.
+- [climb_dated_late](climb_dated_late.md): A climb from the first step on was dated from its middle.
+- [crash_in_container_invents_time](crash_in_container_invents_time.md): A crash of ranks in a container stretches the run.
+- [deaf_root_keeps_the_lease](deaf_root_keeps_the_lease.md): A root that reached only the stores held the run for good.
+- [drained_host_is_waited_for](drained_host_is_waited_for.md): A drained host was waited for again, if no further step came soon.
+- [drained_host_was_ahead](drained_host_was_ahead.md): The last steps of a drained host that was ahead waited in its leaf.
+- [early_finish_turns_to_clock](early_finish_turns_to_clock.md): A rank that finished early after one long step turned the run to the clock.
+- [encoder_that_never_ends](encoder_that_never_ends.md): An encoder that never ended, or was killed for its memory, stopped saving again and again.
+- [expected_steps_starves_ticks](expected_steps_starves_ticks.md): A true --expected-steps starved a run in ticks.
+- [final_output_stretches_the_run](final_output_stretches_the_run.md): Steps that lay beside a finished rank's were added to the run's length.
+- [finish_before_a_change_is_unlisted](finish_before_a_change_is_unlisted.md): A rank that finished just before a change of schedule was never listed as finished.
+- [finished_ranks_forgotten](finished_ranks_forgotten.md): Finished ranks were waited for again after a failover.
+- [flush_mark_keeps_the_clock](flush_mark_keeps_the_clock.md): A flush that was asked for in steps was chased in ticks.
+- [gap_records_burn_budget](gap_records_burn_budget.md): An outage past the deadline wrote a record each second.
+- [hang_unsaved_in_tight_budget](hang_unsaved_in_tight_budget.md): A hang was never saved where the budget asks for wide blocks.
+- [killed_stranger_ends_run](killed_stranger_ends_run.md): A second job under a live run's name could end the run, or keep it from ending.
+- [known_04_killed_run_loses_its_last_ticks](known_04_killed_run_loses_its_last_ticks.md): A run in ticks that was killed while it hung lost its last second or two.
+- [known_3_lost_host_in_a_rest](known_3_lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
+- [known_48_deaf_root_in_a_rest](known_48_deaf_root_in_a_rest.md): Saving paused for over 5 s when the root's host went deaf in a rest.
+- [known_50_failure_during_a_hang](known_50_failure_during_a_hang.md): A failure during a hang put off saving the steps before it.
+- [last_block_counted_twice](last_block_counted_twice.md): The last block of steps was saved again as empty ticks.
+- [long_steps_burn_budget](long_steps_burn_budget.md): Steps of over 6 s spent a tight budget on blocks of one step.
+- [many_hosts](many_hosts.md): The check of 1,000 machines had not passed.
+- [one_long_step_halves_rings](one_long_step_halves_rings.md): One long value halved the rings for good.
+- [second_deaf_root_is_late](second_deaf_root_is_late.md): A deaf root that ended its rest by itself still held up saving for 6 s.
+- [second_sigterm_saves_nothing](second_sigterm_saves_nothing.md): A second SIGTERM with a lower mark saved nothing.
+- [short_memory_makes_uncodable_gaps](short_memory_makes_uncodable_gaps.md): An aggregator that was short of memory made sound steps gaps.
+- [sigterm_burns_budget](sigterm_burns_budget.md): One SIGTERM spent the budget on tiny blocks.
+- [slow_disk_no_root](slow_disk_no_root.md): Candidates for root outbid each other for ever.
+- [slow_name_blocks_all_links](slow_name_blocks_all_links.md): One slow name kept a process from all named hosts.
+- [slow_rank_given_up](slow_rank_given_up.md): A slow process was given up because another host was away.
+- [slow_root_link_saves_nothing](slow_root_link_saves_nothing.md): A root on a link of 20 Mbit/s never saved a large block.
+- [slow_save_at_the_end_drops_steps](slow_save_at_the_end_drops_steps.md): A stall of the stores at a job's end made a final gap.
+- [slow_uplink_moves_tiles_to_and_fro](slow_uplink_moves_tiles_to_and_fro.md): A slow link from an agent was taken for a broken one.
+- [status_after_a_failover_in_a_rest](status_after_a_failover_in_a_rest.md): After a failover in a rest, status called healthy ranks silent.
+- [steps_only_rank_saved_as_zero](steps_only_rank_saved_as_zero.md): A late rank without ticks was saved as zero.
+- [steps_stay_ticks_after_a_quick_component](steps_stay_ticks_after_a_quick_component.md): Steps did not return after a component with more steps had finished.
+- [stopped_inside_a_call](stopped_inside_a_call.md): A process that was stopped inside a recording call got no more ticks.
+- [thin_link_loses_every_term](thin_link_loses_every_term.md): On a link of 2 Mbit/s no root lasted until a block was saved.
+- [throughout_with_holes](throughout_with_holes.md): A rank that was slow in three steps of four was slow "throughout".
+- [ticks_run_away_after_an_outage](ticks_run_away_after_an_outage.md): Ticks doubled without end, and nothing was saved.
+- [ticks_zero_after_gap](ticks_zero_after_gap.md): After a gap, working ranks were saved as zero.
+- [times_of_steps_in_gaps](times_of_steps_in_gaps.md): The report read the time of a step that lies in a gap.
+- [woken_agent_spoils_rings](woken_agent_spoils_rings.md): An agent that woke beside its successor spoiled the rings.
+
+## The job: `run`, and the libraries' start and end
+
+- [app_file_gets_no_trace](app_file_gets_no_trace.md): Open MPI's `--app` got no trace.
+- [array_with_one_work_dir_runs_untraced](array_with_one_work_dir_runs_untraced.md): Jobs of an array with one `--work-dir` ran without a trace.
+- [ctrl_c_does_not_leave_loop_with_timeout](ctrl_c_does_not_leave_loop_with_timeout.md): Ctrl-C did not end a loop over `laggard run -- timeout ...`.
+- [ctrl_c_does_nothing_with_timeout](ctrl_c_does_nothing_with_timeout.md): At a terminal, `laggard run -- timeout 1h PROGRAM` ignored Ctrl-C.
+- [dlsym_for_a_newer_call_ends_program](dlsym_for_a_newer_call_ends_program.md): `dlsym` found wrappers of calls that the program's MPI lacks, or of no MPI at all.
+- [each_launch_leaks_shared_memory](each_launch_leaks_shared_memory.md): Each launch could leave 1.4 MB a rank in shared memory until the job's end.
+- [empty_preload_in_export_gets_no_trace](empty_preload_in_export_gets_no_trace.md): `srun --export=ALL,LD_PRELOAD=` got no trace.
+- [empty_work_dir_is_passed_over](empty_work_dir_is_passed_over.md): In a batch job an empty `--work-dir` was passed over.
+- [env_list_in_a_file_stops_the_program](env_list_in_a_file_stops_the_program.md): Open MPI refused to start the program if `mca_base_env_list` was set in a file.
+- [exit_0_in_signal_handler_makes_gap](exit_0_in_signal_handler_makes_gap.md): `exit(0)` in a signal handler now and then made a gap that blamed a stray write.
+- [exit_0_on_another_thread_is_a_death](exit_0_on_another_thread_is_a_death.md): An exit with status 0 was a death unless the recording thread made it.
+- [export_none_in_small_letters_gets_no_trace](export_none_in_small_letters_gets_no_trace.md): `--export=none` in small letters got no trace.
+- [failing_supervisor_deletes_live_rings](failing_supervisor_deletes_live_rings.md): A supervisor that met a passing error deleted the rings of running ranks.
+- [first_step_setting_overridden](first_step_setting_overridden.md): The MPI library turned a program's first steps into ticks.
+- [forked_child_hangs_without_tracer](forked_child_hangs_without_tracer.md): Without a tracer, a forked child could hang in `laggard_region`.
+- [hanging_file_holds_up_the_job](hanging_file_holds_up_the_job.md): A file or name server that did not answer kept a batch job from starting.
+- [host_file_for_each_program_gets_no_trace](host_file_for_each_program_gets_no_trace.md): A coupled job with a host file for each program got no trace.
+- [host_launcher_splits_paths](host_launcher_splits_paths.md): With a host launcher like ssh, a folder with a space in its name got no trace.
+- [ignored_stop_hangs_run_later](ignored_stop_hangs_run_later.md): `run` could stay stopped after its command had gone on.
+- [jobs_that_end_together_lose_their_traces](jobs_that_end_together_lose_their_traces.md): Jobs that ended together in one folder lost their traces to the temporary folder.
+- [known_05_nameless_launches_get_no_trace](known_05_nameless_launches_get_no_trace.md): Two nameless launches of one size that overlapped got no trace.
+- [known_06_later_launch_after_run_has_died](known_06_later_launch_after_run_has_died.md): After all three `laggard run` processes had died, a later launch was traced only as far as its rings held.
+- [known_08_sweep_takes_a_live_folder](known_08_sweep_takes_a_live_folder.md): After a jump of the calendar, another run swept a live job's rings.
+- [known_09_hosts_of_one_name](known_09_hosts_of_one_name.md): Two hosts of one name counted as one.
+- [kokkos_before_mpi_gives_empty_trace](kokkos_before_mpi_gives_empty_trace.md): With `--kokkos`, starting Kokkos before MPI lost steps, waits and work.
+- [lazy_deepbind_module_is_untimed](lazy_deepbind_module_is_untimed.md): A module that was loaded lazily with `RTLD_DEEPBIND` was not timed.
+- [long_script_runs_out_of_descriptors](long_script_runs_out_of_descriptors.md): Each launch cost the supervisor 11 descriptors for good.
+- [mpi_finalize_ends_a_live_session](mpi_finalize_ends_a_live_session.md): `MPI_Finalize` ended the trace while an MPI session went on.
+- [mpi_started_on_a_passing_thread_ends_trace](mpi_started_on_a_passing_thread_ends_trace.md): The trace ended in silence with the thread that had started MPI.
+- [no_trace_at_time_limit_with_cgroups](no_trace_at_time_limit_with_cgroups.md): Where Slurm tracks processes by cgroup, a program that outlived SIGTERM left no trace.
+- [other_signals_kill_the_job](other_signals_kill_the_job.md): A warning signal other than six known ones killed `run`, and the job with it.
+- [outer_timeout_never_reaches_own_group](outer_timeout_never_reaches_own_group.md): Under `timeout`, `run` swallowed the signal if its command had taken its own group.
+- [own_asan_options_abort_program](own_asan_options_abort_program.md): A sanitized program aborted under `run` if its script set `ASAN_OPTIONS`.
+- [own_group_gets_job_signal_twice](own_group_gets_job_signal_twice.md): A command with a group of its own got a signal to every process twice.
+- [programs_app_argument_is_replaced](programs_app_argument_is_replaced.md): A program's own `--app FILE` was replaced after an mpirun switch that `run` does not know.
+- [quoted_none_cuts_export_list](quoted_none_cuts_export_list.md): A quoted value with `none` in it cut `srun --export` short.
+- [reachable_static_recorder_is_refused](reachable_static_recorder_is_refused.md): `--mpi` refused a static recorder whose calls it could reach.
+- [refused_init_ends_recording](refused_init_ends_recording.md): A `laggard_init` that was refused turned the recorder off for good.
+- [regions_after_mpi_finalize_vanish](regions_after_mpi_finalize_vanish.md): Kokkos regions after `MPI_Finalize` were missing, with no gap.
+- [relative_hosts_get_no_trace](relative_hosts_get_no_trace.md): Hosts that were chosen by position, as in `-H +n0`, got no trace.
+- [reloaded_fortran_plugin_crashes](reloaded_fortran_plugin_crashes.md): A program that loaded a Fortran plug-in again crashed under `run`.
+- [serial_tool_takes_trace](serial_tool_takes_trace.md): A serial tool in the job's script took the trace file.
+- [signal_by_pidof_is_swallowed](signal_by_pidof_is_swallowed.md): A signal to the processes of Laggard's executable never reached the command.
+- [signal_to_the_group_arrives_twice](signal_to_the_group_arrives_twice.md): A signal to the process group reached the command twice.
+- [static_recorder_in_library_takes_failure_for_finish](static_recorder_in_library_takes_failure_for_finish.md): `exit(1)` counted as a finish if a library's constructor had started the static recorder.
+- [static_recorder_splits_a_launch](static_recorder_splits_a_launch.md): With the static recorder, `--mpi` or `--kokkos` recorded each process twice.
+- [sum_steps_starves_expected_steps](sum_steps_starves_expected_steps.md): With `--sum-steps`, a true `--expected-steps` left most of the budget unspent.
+- [taken_names_delay_the_command](taken_names_delay_the_command.md): Each earlier job of the same name held the command back by 14 ms.
+- [task_farm_loses_its_last_launches](task_farm_loses_its_last_launches.md): Launches that had no roles 42 s after their script's end were given up and deleted.
+- [tool_on_one_rank_takes_its_place](tool_on_one_rank_takes_its_place.md): A tool that rank 0's wrapper ran first was saved as rank 0 of the model.
+- [unloaded_static_recorder_crashes_exit](unloaded_static_recorder_crashes_exit.md): A plug-in with the static recorder crashed the program once it was unloaded.
+- [unreadable_cluster_file_stops_the_job](unreadable_cluster_file_stops_the_job.md): In a batch job, a cluster file that could not be read kept the program from running.
+- [unsynced_identity_spoils_kept_rows](unsynced_identity_spoils_kept_rows.md): A power cut could empty the identity of kept rows, and `close` then refused them all.
+- [unused_second_mpi_kills_program](unused_second_mpi_kills_program.md): A Python program died under `run` if one of its modules was linked with another MPI.
+- [users_preload_is_dropped](users_preload_is_dropped.md): `srun --export=ALL,LD_PRELOAD=LIB` ran the ranks without the library.
+
+## Booking: the recorder, the MPI library and naming
+
+- [agent_keeps_soft_file_limit](agent_keeps_soft_file_limit.md): With the usual limit of open files, an agent stopped sampling some of 128 ranks.
+- [cancelled_progress_thread_hides_io](cancelled_progress_thread_hides_io.md): After a progress thread was cancelled in its nap, all blocking was `MPI on other threads`.
+- [earlier_mpi_librarys_naps_become_work](earlier_mpi_librarys_naps_become_work.md): Naps between polls became work, if release 1.2's MPI library had recorded them.
+- [early_region_number_given_twice](early_region_number_given_twice.md): A region that was named before set-up lost its number to a later one.
+- [finished_request_turns_naps_into_work](finished_request_turns_naps_into_work.md): A loop of tests and naps was work, if the last request that it tested had completed.
+- [fortran_names_do_not_compile](fortran_names_do_not_compile.md): Fortran that follows the manual does not compile.
+- [function_vanishes_after_setup](function_vanishes_after_setup.md): A function vanished from one rank when its peer slowed down.
+- [idle_threads_of_other_jobs_take_names](idle_threads_of_other_jobs_take_names.md): Idle threads of a user's other jobs took the locked memory for samples.
+- [known_25_clock_setting_loses_names](known_25_clock_setting_loses_names.md): After laggard_set("clock", "monotonic"), samples were not placed.
+- [known_26_longjmp_turns_waits_into_work](known_26_longjmp_turns_waits_into_work.md): After a longjmp out of an MPI call, deeper calls went untimed.
+- [largest_wait_is_other_waits](largest_wait_is_other_waits.md): Beside 40 own regions, a wait that grew late got no name.
+- [late_mpi_resets_function_pointers](late_mpi_resets_function_pointers.md): Loading MPI reset a variable of the program.
+- [long_function_partly_booked_to_main](long_function_partly_booked_to_main.md): Whole seconds of a long function were booked to main.
+- [long_poll_booked_as_work](long_poll_booked_as_work.md): Time inside MPI_Test was booked as the program's work.
+- [lost_core_between_polls_is_wait](lost_core_between_polls_is_wait.md): A rank that shared its core was shown as waiting, if it tested several requests as it computed.
+- [lost_core_in_a_slow_spin_is_work](lost_core_in_a_slow_spin_is_work.md): A spin that was mostly between its polls had much of a lost core booked as work.
+- [missed_ends_swallow_later_regions](missed_ends_swallow_later_regions.md): After 63 missed ends, later regions' time went to the wrong one.
+- [mpi_step_in_omp_single_loses_steps](mpi_step_in_omp_single_loses_steps.md): With the step's collective in `omp single`, ranks ended different steps.
+- [name_refuses_program_with_a_space](name_refuses_program_with_a_space.md): `name` refused a program with a space in its name.
+- [nonblocking_output_is_a_wait](nonblocking_output_is_a_wait.md): Independent output was booked as waiting if it was nonblocking.
+- [open_file_request_slows_every_poll](open_file_request_slows_every_poll.md): An outstanding nonblocking write slowed each call on many requests.
+- [openmp_barrier_between_polls_is_mpi_wait](openmp_barrier_between_polls_is_mpi_wait.md): OpenMP loops between polls were booked as waiting in MPI_Test.
+- [other_threads_waits_are_a_coin_toss](other_threads_waits_are_a_coin_toss.md): `MPI on other threads` took whole seconds or nothing.
+- [outside_region_lost_with_mpi_library](outside_region_lost_with_mpi_library.md): laggard_outside held only until the first MPI call.
+- [pcontrol_doubles_kokkos_steps](pcontrol_doubles_kokkos_steps.md): MPI_Pcontrol ended steps although LAGGARD_KOKKOS_STEP named them.
+- [pcontrol_off_on_in_a_thread_ends_steps](pcontrol_off_on_in_a_thread_ends_steps.md): Switching profiling off and on in a helper thread lost the program's steps.
+- [polled_work_is_wait_after_agent_restart](polled_work_is_wait_after_agent_restart.md): Computing between polls was saved as waiting, for as long as the agent was away.
+- [polling_regions_become_other_work](polling_regions_become_other_work.md): Time in a program's own regions was saved as `other work`, if they polled.
+- [rows_of_1_1_lose_their_names](rows_of_1_1_lose_their_names.md): Rows that release 1.1 kept lost all their names.
+- [salvage_blames_the_wrong_function](salvage_blames_the_wrong_function.md): Rows that were completed from kept rows had the wrong functions.
+- [sampled_times_called_exact](sampled_times_called_exact.md): The report blamed the wrong function, and sampled times were called exact.
+- [shared_core_inflates_sleep_past_stated_error](shared_core_inflates_sleep_past_stated_error.md): On a shared core, a function that sleeps got far more than its time and stated error.
+- [short_own_regions_between_polls_vanish](short_own_regions_between_polls_vanish.md): An own region of under a microsecond between polls lost its time.
+- [skip_shifts_summed_steps](skip_shifts_summed_steps.md): With summed steps, a skipped step shifts that rank's later rows.
+- [sleep_elsewhere_turns_work_into_waits](sleep_elsewhere_turns_work_into_waits.md): Computing between polls was booked as waiting, if the rank blocked anywhere else.
+- [spin_through_a_region_is_work](spin_through_a_region_is_work.md): A loop that waits on MPI_Test was booked as work, if the function that polls had a region.
+- [timed_wait_between_polls_is_work](timed_wait_between_polls_is_work.md): A loop that napped in a timed wait was booked as work.
+- [work_after_a_polling_loop_is_wait](work_after_a_polling_loop_is_wait.md): Computing after a loop of polls and naps was booked as waiting, if a step ended first.
+- [work_after_last_step_is_dropped](work_after_last_step_is_dropped.md): Work between the last step and MPI_Finalize was missing from the trace.
+- [work_before_step_end_gets_wrong_function](work_before_step_end_gets_wrong_function.md): A function that ran at the end of some steps vanished, and another got its time.
+
+## The answer: `report`, `stragglers` and `diff`
+
+- [async_checkpoint](async_checkpoint.md): An uneven checkpoint that cost 5.3% had "no pattern".
+- [break_even_counts_gap](break_even_counts_gap.md): A gap lowered what one rebalance may cost.
+- [change_invented_by_budget](change_invented_by_budget.md): A run that never changes "got worse", because the budget narrowed its windows.
+- [change_judged_by_one_window_width](change_judged_by_one_window_width.md): Over budget, a plain spell was told as "It got better", or missed.
+- [change_told_backwards](change_told_backwards.md): "It got better" was said of the step at which it got worse.
+- [day_and_night_priced_at_nothing](day_and_night_priced_at_nothing.md): Of two sets that are heavy in turn, fixing one saved next to nothing.
+- [diff_by_time_is_always_same](diff_by_time_is_always_same.md): `diff` gave verdicts on totals that were only the length of what was read.
+- [diff_checkpoints_hide_slowdown](diff_checkpoints_hide_slowdown.md): `diff` missed a slowdown of 15% beside checkpoints that go by the clock.
+- [diff_drops_recorded_waits](diff_drops_recorded_waits.md): `diff` called a run faster that took half as long again.
+- [diff_ignores_stalls_in_noise](diff_ignores_stalls_in_noise.md): `diff` called equal runs different if steps stall at random.
+- [diff_mixes_two_measures](diff_mixes_two_measures.md): `diff` called the very same work 58% faster.
+- [diff_open_range_flips_verdict](diff_open_range_flips_verdict.md): Over budget, `diff --steps 100-` called a faster run slower.
+- [drift_blamed_twice](drift_blamed_twice.md): Drifting ranks were named again as "the heaviest of the rest".
+- [false_all_clear_on_stalls](false_all_clear_on_stalls.md): Where the budget ended the search for stalls, `stragglers` and the viewer said that there were none.
+- [finished_group_has_a_slowdown](finished_group_has_a_slowdown.md): `report --group` called the life of a group that ends early a slowdown.
+- [finished_group_makes_the_other_slow](finished_group_makes_the_other_slow.md): After one group had finished, the other was a "slow group".
+- [free_running_slow_rank_unseen](free_running_slow_rank_unseen.md): A slow rank that ran on after the others had finished got "Load balance is 1.00".
+- [gap_makes_at_least_false](gap_makes_at_least_false.md): A gap turned a typical stall into a false "at least".
+- [group_denies_barrier](group_denies_barrier.md): `report --group` denied a barrier that all ranks meet in.
+- [group_report_counts_finished_ranks](group_report_counts_finished_ranks.md): `report --group` and `diff` counted finished ranks as zero.
+- [group_takes_all_cost](group_takes_all_cost.md): Savings of 288 s and 136 s stood beside an imbalance of 327 s.
+- [growing_group_figure_of_its_end](growing_group_figure_of_its_end.md): A group that slows steadily was given the figure of its end for the whole span.
+- [halves_that_swap_have_no_pattern](halves_that_swap_have_no_pattern.md): Two halves that are heavy in turn lost 30% of the run to "no pattern".
+- [handles_get_false_savings](handles_get_false_savings.md): Rows that were handed in faster than their times got savings of 0 ns, or of 2,432%.
+- [identical_ranks_blamed](identical_ranks_blamed.md): Sixteen ranks with identical times had ten "overloaded" ones.
+- [idle_rank_counted_twice](idle_rank_counted_twice.md): With an idle rank, the same waiting was both a finding and "a further" loss.
+- [joint_lag_vanishes_from_its_regions](joint_lag_vanishes_from_its_regions.md): `stragglers --regions` misses a stall that is part of a lag in several regions.
+- [known16_lasting_differences_at_scale](known16_lasting_differences_at_scale.md): At 32,768 ranks, lasting differences of 6% were "no pattern".
+- [known17_saving_passes_cost](known17_saving_passes_cost.md): Dealing work out was said to save more than the imbalance cost.
+- [land_tiles](land_tiles.md): An ocean with land lost 34% to imbalance that never changes, and got "No process or host stands out".
+- [larger_periodic_output_called_stragglers](larger_periodic_output_called_stragglers.md): Regular checkpoints were listed as stalls beside smaller output.
+- [late_output_dated_from_step_0](late_output_dated_from_step_0.md): Periodic work that begins late or stops early was told as lasting the whole run.
+- [late_spell](late_spell.md): Two causes at one time were joined into one false claim.
+- [long_run_blames_wrong_rank](long_run_blames_wrong_rank.md): In a long run of few ranks, one rank got the stalls of all the others.
+- [long_run_dilutes_output_step](long_run_dilutes_output_step.md): In a long run, rank 0's output step was told as several steps of a fraction of its length.
+- [output_in_three_regions_called_stragglers](output_in_three_regions_called_stragglers.md): Regular output that runs through three regions fills the list of stragglers.
+- [region_table_wrong_after_a_group_ends](region_table_wrong_after_a_group_ends.md): After a group had finished, the table of regions gave no imbalance to one that lost 15 s.
+- [report_crashes_on_empty_steps](report_crashes_on_empty_steps.md): `report` died of SIGSEGV if half of the steps recorded no time.
+- [report_crashes_on_two_components](report_crashes_on_two_components.md): `report` died of SIGSEGV on some runs whose halves have regions of their own.
+- [report_samples_miss_who_is_slow](report_samples_miss_who_is_slow.md): At 32,768 ranks the report misstated who was slow, and for how long.
+- [saving_over_the_run](saving_over_the_run.md): Where the recorded times exceed the clock's, the report saved several times the run.
+- [slow_checkpoint_hidden_as_periodic](slow_checkpoint_hidden_as_periodic.md): A stall of 3 s was left out as output, because it hit an output step.
+- [slowdown_of_all_that_were_quicker](slowdown_of_all_that_were_quicker.md): "All processes took longer" was said of steps in which a quarter were quicker.
+- [staggered_ends_priced_at_half](staggered_ends_priced_at_half.md): Ranks that finish at different times were priced at half.
+- [stall_from_step_0_unlisted](stall_from_step_0_unlisted.md): A stall in the first 20 steps was not listed.
+- [stall_in_short_step_missed](stall_in_short_step_missed.md): A threefold stall was not listed if the steps around it were longer for every rank.
+- [stall_with_gap_missed](stall_with_gap_missed.md): A long stall vanished from `stragglers` if one step inside it was a gap.
+- [stop_counted_twice](stop_counted_twice.md): One stop gave two findings, which saved more than the run took.
+- [stop_in_wait_mispriced](stop_in_wait_mispriced.md): A stop at the end of a wait was priced at its length over the number of ranks.
+- [stride_hides_ranks](stride_hides_ranks.md): Ranks 0, 8, 16 and 24-31 were worded "one rank in 8".
+- [swinging_load_underpriced](swinging_load_underpriced.md): A load that moves quickly was priced at a quarter of its cost.
+- [three_random_stalls_make_a_period](three_random_stalls_make_a_period.md): Three random stalls at even distances became periodic work.
+- [untimed_invented](untimed_invented.md): At the fifth rung, the report invented time outside any region.
+- [untimed_work_called_turns](untimed_work_called_turns.md): Waiting for a rank that is slow outside any region was called "waiting as they take turns".
+- [untimed_work_in_turn_priced_at_half](untimed_work_in_turn_priced_at_half.md): Untimed work on different ranks at different times was priced at half.
+- [who_was_slowest_over_budget](who_was_slowest_over_budget.md): Over budget, "Who was the slowest" gave one rank all the steps of a window, unmarked.
+
+## Readers: values in and out, Python and the viewer
+
+- [commented_csv_row_is_data](commented_csv_row_is_data.md): A CSV row that is commented out is counted as data.
+- [damaged_block_forgets_finished_ranks](damaged_block_forgets_finished_ranks.md): One flipped bit makes `report` wrong about all later, sound blocks.
+- [damaged_first_block_loses_all_hosts](damaged_first_block_loses_all_hosts.md): One flipped bit in the first block takes the hosts from the whole trace.
+- [each_step_export_fills_tmpdir](each_step_export_fills_tmpdir.md): `export --each-step` keeps a whole wide block in the temporary folder.
+- [each_step_ignores_stored_stalls](each_step_ignores_stored_stalls.md): `--each-step` does not give stored stalls exactly.
+- [exported_csv_forgets_finished_ranks](exported_csv_forgets_finished_ranks.md): An exported run replays with an overload that it never had.
+- [folded_region_reads_as_exact_zero](folded_region_reads_as_exact_zero.md): A region that a block folded reads as an exact zero.
+- [follower_gives_up](follower_gives_up.md): `--follow` exits if it starts during an outage, or with a time still to come.
+- [follower_refuses_a_later_region](follower_refuses_a_later_region.md): `--follow --regions` fails if the first block lacks that region.
+- [follower_waits_after_the_end](follower_waits_after_the_end.md): `--follow` waits for 30 minutes if the run ends before `--steps`.
+- [goto_group_all](goto_group_all.md): Go-to offers "group all" on a run without groups.
+- [goto_range_in_words](goto_range_in_words.md): Go-to reads "steps 100 to 199" as step 100.
+- [host_file_ignores_renumbered_ranks](host_file_ignores_renumbered_ranks.md): `--host-file` misplaces the ranks of a CSV file that lacks some.
+- [inclusive_time_goes_to_wrong_parent](inclusive_time_goes_to_wrong_parent.md): A region with two callers keeps the first as its parent.
+- [joined_csv_with_commented_headers](joined_csv_with_commented_headers.md): Joined CSV files with commented headers are all read by the first.
+- [known_28_csv_milliseconds](known_28_csv_milliseconds.md): Whole milliseconds without a unit are read as nanoseconds.
+- [known_52_straggler_erased](known_52_straggler_erased.md): A process that lags threefold for 200 ms is erased.
+- [pair_drops_doubts](pair_drops_doubts.md): The page for two traces drops the doubts of `diff`.
+- [pair_region_number](pair_region_number.md): `#region=1` is refused on the page for two traces.
+- [path_crosses_the_wrap](path_crosses_the_wrap.md): The page joins a front's path across its wrap.
+- [planned_end_passes_90_percent](planned_end_passes_90_percent.md): A run of the planned length takes more than 90% of its budget.
+- [python_refresh_goes_back_in_threads](python_refresh_goes_back_in_threads.md): With threads, Python's `refresh()` can go back to fewer steps.
+- [python_stragglers_hides_its_limits](python_stragglers_hides_its_limits.md): Python's `stragglers()` does not say that its list is incomplete.
+- [python_summary_counts_finished_ranks](python_summary_counts_finished_ranks.md): Readers count finished ranks as running ones with no time.
+- [python_text_keys_raise_the_wrong_error](python_text_keys_raise_the_wrong_error.md): Python raises `laggard.Error` for an absent step or rank that is given as text.
+- [python_windows_lack_columns](python_windows_lack_columns.md): Python's `windows()` lacks `step_error` and `region_errors`.
+- [quote_in_csv_comment_swallows_rows](quote_in_csv_comment_swallows_rows.md): A quoted word in a CSV comment swallows the rows after it.
+- [ranks_from_1_get_wrong_hosts](ranks_from_1_get_wrong_hosts.md): `--host-file` misplaces ranks that count from 1.
+- [report_gives_up_after_16_damaged_blocks](report_gives_up_after_16_damaged_blocks.md): Flaws in 1% of a long trace make `report` answer nothing.
+- [slowest_order_sampled](slowest_order_sampled.md): "Slowest ranks first" can put the slowest rank last.
+- [timedelta_arrays_refused](timedelta_arrays_refused.md): Arrays of `timedelta64` in any unit but nanoseconds are refused.
+- [unreadable_sector_loses_whole_trace](unreadable_sector_loses_whole_trace.md): One unreadable sector makes readers refuse a whole trace.
+- [viewer_calls_folded_totals_exact](viewer_calls_folded_totals_exact.md): The viewer calls the totals of a partly folded region exact.
+- [viewer_peers_finish_in_wide_window](viewer_peers_finish_in_wide_window.md): The viewer's panel counts peers that finish inside a widened window.
+- [wide_window_sum_is_clamped](wide_window_sum_is_clamped.md): A wide window's value is cut off at 104 days, and called exact.
+- [window_time_is_the_pointers](window_time_is_the_pointers.md): A window's panel gives the time of the step under the pointer.
