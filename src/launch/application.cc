@@ -122,7 +122,7 @@ class Application {
       options.command = command;
     }
     process_.emplace(Process::start_application(options.command, options.variables));
-    signals_.attach(*process_, command);
+    signals_.attach(*process_, options.command);
     if (!prepared) return;
     folder_ = prepared->folder.path;
     coordinator_.emplace(std::bind_front(coordinate, options.tracer, *prepared),

@@ -60,7 +60,7 @@ void SignalRelay::attach(Process& command, const Arguments& words) {
 void SignalRelay::detach() {
   if (command_has_terminal()) {
     tcsetpgrp(terminal_.get(), getpgrp());
-    is_interrupted_at_terminal_ |= command_->wait().signal == SIGINT;
+    is_interrupted_ |= command_->wait().signal == SIGINT;
   }
   command_ = nullptr;
   in_group_.reset();
@@ -90,8 +90,10 @@ std::vector<int> SignalRelay::tend() {
     if ((number == SIGCHLD && signal->ssi_code > 0) || std::cmp_equal(signal->ssi_pid, getpid()) ||
         (waker_ != 0 && std::cmp_equal(signal->ssi_pid, waker_)))
       continue;
-    numbers.push_back(number);
-    is_interrupted_at_terminal_ |= number == SIGINT && signal->ssi_code == SI_KERNEL;
+    // A script may end its own helpers with `kill 0`, and go on.
+    if (command_ == nullptr || std::cmp_not_equal(signal->ssi_pid, command_->id()))
+      numbers.push_back(number);
+    is_interrupted_ |= number == SIGINT && (signal->ssi_code == SI_KERNEL || getpgrp() != getpid());
     if (is_job_control_stop(number) || number == SIGCONT) {
       is_asked_to_stop_ = number != SIGCONT;
       // The kernel drops the other kind if that still waits, and may have done so for the witness.
@@ -190,7 +192,7 @@ void SignalRelay::stop_with_command() {
 }
 
 void SignalRelay::share_interruption(const Ending& ending) const {
-  if (ending.signal != SIGINT || !is_interrupted_at_terminal_) return;
+  if (ending.signal != SIGINT || !is_interrupted_) return;
   raise(SIGINT);
   suffer_pending(SIGINT);
 }

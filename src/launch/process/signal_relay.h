@@ -31,12 +31,12 @@ class SignalRelay {
   std::vector<int> descriptors() const;
   std::optional<std::chrono::nanoseconds> patience() const;
   // Passes signals on, and stops while the command is stopped. Returns the signals that this
-  // process has had since the last call.
+  // process has had since the last call, but for the command's own.
   std::vector<int> tend();
   // The command has ended.
   void detach();
-  // If Ctrl-C has killed the command, this process dies of it too. Only then does a shell leave the
-  // loop or the script that it is in.
+  // If Ctrl-C, or SIGINT to a script's group, has killed the command, this process dies of it too.
+  // Only then does a shell leave the loop or the script that it is in.
   void share_interruption(const Ending& ending) const;
 
  private:
@@ -66,7 +66,7 @@ class SignalRelay {
   pid_t waker_ = 0;
   Clock::time_point attached_at_;
   bool is_asked_to_stop_ = false;
-  bool is_interrupted_at_terminal_ = false;
+  bool is_interrupted_ = false;
 };
 
 }  // namespace laggard::launch
