@@ -19,6 +19,7 @@ class Reading:
     def __init__(self, truth: Truth, marks: Marks) -> None:
         self.truth, self.marks, self.program = truth, marks, truth.program
         self.report = truth.ask("report")[0]
+        self.page = " ".join(truth.text("report").split())
         self.values = truth.values * truth.saved[:, None, None]
         self.work = self.values[:, :, self.program.work].sum(2)
         self.waited = float(self.values[:, :, self.program.waits].sum(2).mean(1).sum())

@@ -295,9 +295,8 @@ def check_report(truth: Truth, marks: Marks) -> None:
     report = read.report
     check_tables(read)
     read_aloud(read, " ".join([report["headline"], *report["notes"]]))
-    text = " ".join(truth.text("report").split())
     rest = pattern(r"No (?:process or host|cause is) .*?\.|(?:The|A further) [^%]*%\) of waiting.*?\.")
-    for found in rest.findall(text):
+    for found in rest.findall(read.page):
         read_aloud(read, found)
     if not truth.saved.all():
         return  # What a fix saves in a gap is anybody's guess.

@@ -17,6 +17,13 @@ def change(read: Reading) -> None:
     inside[told["step"]:told["until_step"]] = True
     counted = np.ones(len(read.work), bool)
     counted[numbers_in(told["left_out_steps"]) if told["left_out_steps"] else []] = False
+    if not counted.all():
+        # Only lone spikes may be left out. A very short step counts for no more than it costs.
+        means = read.work.mean(1)[read.truth.saved]
+        over = (read.work.max(1)[read.truth.saved] - means) / np.maximum(means, 0.1 * means.mean())
+        lasting = np.median(np.lib.stride_tricks.sliding_window_view(over, 3), 1).max()
+        read.check("steps left out", (over[~counted[read.truth.saved]] > 1.99 * lasting).all())
+        read.check("steps left out", f"leaves out {(~counted).sum():,} step" in read.page)
     for key, work in (("after", read.work[inside & counted]), ("before", read.work[~inside & counted])):
         read.near("timeline", told[f"percent_imbalance_{key}"] / 100, work.max(1).sum() / work.mean(1).sum() - 1)
 
@@ -40,6 +47,5 @@ def check_tables(read: Reading) -> None:
         own = np.arange(read.program.ranks) // read.program.host_ranks == int(told["host"].removeprefix("host"))
         slowest = read.work[:, own].max(1) == read.work.max(1)
         read.check("others waited", told["lost_ns"] <= waited[slowest].sum() * (1 + 1e-9) + 1)
-    text = " ".join(read.truth.text("report").split())
-    for found in pattern(r"(?:No lasting change|It got \w+ around|It was worse in).*?[a-z]\.").findall(text):
+    for found in pattern(r"(?:No lasting change|It got \w+ around|It was worse in).*?[a-z]\.").findall(read.page):
         read_aloud(read, found)

@@ -4,7 +4,8 @@
 
 **How it showed** In 1,000 runs from seed 7,300,001, 45 had a false statement in release 1.2 and 41 have now, with new rules for the
 all-clears. 87.0% of 1,793 savings were close, and 86.5% of 1,836 are: losses that got no finding now get one, and those are harder to
-price. Of 1,000 fresh runs from seed 9,100,001, 56 have one, and 87.2% of savings are close. Of 12 runs with `--long`, one has.
+price. Of 1,000 fresh runs from seed 9,100,001, 54 had one and 56 have, and the close savings went from 87.8% to 87.2%. Of 12 runs with
+`--long`, one has.
 
 **Cause** The runs were sorted by cause. About a quarter have a slow transfer on a few ranks, whose values are those of a transfer that all
 have, or in ticks those of light ranks. About a fifth are in ticks. Most others have causes that share ranks or steps, so that the split of
