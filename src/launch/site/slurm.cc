@@ -129,6 +129,26 @@ void leave_to_option(const std::string& exported, Variables& variables) {
   }
 }
 
+// A heterogeneous step's components share srun's environment, so once ours has left that, each
+// needs it in its option. One without any takes that of the component before it.
+void preload_by_options(const std::string& preloads, const Variables& variables,
+                        Arguments& command) {
+  const std::string assignment = ",LD_PRELOAD=" + preloads;
+  bool first_has_option = false;
+  for (const LauncherOption& option : launcher_options(command, srun_syntax())) {
+    if (option.name != "export") continue;
+    first_has_option |= option.program == 0;
+    if (!boost::contains(option.value, "LD_PRELOAD="))
+      option.set_value(command, option.value + assignment);
+  }
+  if (first_has_option) return;
+  std::string exported = "ALL";
+  for (const char* name : {"SLURM_EXPORT_ENV", "SRUN_EXPORT_ENV"}) {
+    if (variables.contains(name)) exported = variables.at(name);
+  }
+  command.insert(command.begin() + 1, fmt::format("--export={}{}", exported, assignment));
+}
+
 // `field` is one of squeue's formats.
 std::string ask_about_job(const std::string& field) {
   // One job of an array has the number of the whole array.
@@ -167,6 +187,8 @@ void pass_through_srun(bool command_is_srun, Arguments& command, Variables& vari
         command, also_exporting(option.value + (clears_preload ? own_preloads(ours) : ""), ours));
     leave_to_option(option.value, variables);
   }
+  if (ours.contains("LD_PRELOAD") && !variables.contains("LD_PRELOAD"))
+    preload_by_options(own_preloads(ours), variables, command);
 }
 
 // A time limit, scancel and preemption all make it that before they send SIGTERM.
