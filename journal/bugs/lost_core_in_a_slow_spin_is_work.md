@@ -12,3 +12,5 @@ more than that between two losses inside a poll.
 **Test** `tests/bugs/clients/lost_core_in_a_slow_spin_is_work.py`.
 
 With pauses of up to four times the longest seen inside a poll, 94 to 98% of that spin was waiting in four runs on a busy machine.
+
+**Still open** That is too near the script's 90% to call it mended, so the script is on the open list.

@@ -11,3 +11,6 @@ stopped limiting it at all.
 if that is within the samples' error.
 
 **Test** `tests/bugs/stores/rows_of_1_2_give_sleep_to_all_ranks.py`.
+
+**Still open** After that fix the script failed once on a machine with three times more work than cores: 23% of rank
+0's work went to the other rank's sleep. The cause is not established, so the script is expected to fail.

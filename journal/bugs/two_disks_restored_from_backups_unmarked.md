@@ -14,3 +14,6 @@ the windows cannot come back, but the third store could still notice that both p
 was not tried.
 
 **Test.** `tests/bugs/stores/two_disks_restored_from_backups_unmarked.py`, which is expected to fail.
+
+The mended form, `two_disks_restored_beside_a_full_store.py`, also failed once on a busy machine, with no warning for
+424 lost steps. The cause is not established, so it is expected to fail too.
