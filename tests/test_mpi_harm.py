@@ -124,6 +124,12 @@ def test_waits_take_none_of_a_programs_regions(tmp_path):
     assert totals["phase255"][1] >= 500e6
 
 
+def test_a_list_of_variables_that_empties_ld_preload_leaves_ours(tmp_path):
+    waits = build(tmp_path, "mpicc.openmpi", PROGRAMS / "waits.c")
+    command = [*MPIRUN["openmpi"], "-n", 3, "--mca", "mca_base_env_list", "LD_PRELOAD=", waits]
+    check_waits(Trace(tmp_path / "t.lag", command))
+
+
 @pytest.mark.parametrize("where", ["home", "tune", "variable", "command"])
 def test_open_mpis_list_of_variables_is_kept_wherever_it_is_set(tmp_path, where):
     tool = build(tmp_path, "mpicc.openmpi", PROGRAMS / "site_tool.c", "-shared", "-fPIC")

@@ -6,6 +6,6 @@
 
 **Cause** Our variable gave way to the option's, and an empty assignment did not get our libraries.
 
-**Fix** It gets them.
+**Fix** It gets them, also at the end of Open MPI's `mca_base_env_list`.
 
 **Test** `empty_preload_in_export_gets_no_trace.py`.

@@ -180,9 +180,11 @@ void pass_through_open_mpi(Arguments& command, Variables& variables, const fs::p
       "{}{}", fmt::join(boost::adaptors::keys(variables), passed.separator), passed.separator);
   Arguments exports;
   if (const auto list = std::ranges::find(command, kList); command.end() - list > 1) {
-    list[1].insert(0, ours);
+    list[1] = ours + list[1] + (list[1].ends_with("LD_PRELOAD=") ? preloads : "");
   } else if (!passed.list.empty()) {
-    variables["OMPI_MCA_mca_base_env_list"] = ours + also_preloading(passed.list, preloads);
+    variables["OMPI_MCA_mca_base_env_list"] =
+        ours + also_preloading(passed.list, preloads) +
+        (passed.list.ends_with("LD_PRELOAD=") ? preloads : "");
   } else {
     exports = exports_of(variables, passed.tuned);
   }
