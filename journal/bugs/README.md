@@ -8,6 +8,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [estimates_that_miss](estimates_that_miss.md): About one drawn program in twenty gets a false statement, mostly a saving that is off by over twofold.
 - [five_seconds_on_slow_or_starved_hosts](five_seconds_on_slow_or_starved_hosts.md): Saving can take over 5 s to resume where links open slowly or cores are starved.
 - [host_outlives_its_stores](host_outlives_its_stores.md): A `laggard host` was once found alive 40 minutes after its stores had gone.
+- [kill_in_an_outage_loses_a_long_tick](kill_in_an_outage_loses_a_long_tick.md): A kill during an outage can lose far more than 2.6 s.
 - [known_02_two_disks_lost](known_02_two_disks_lost.md): Saved windows vanish when a second disk is lost before the first has recovered.
 - [known_10_two_launches_mix](known_10_two_launches_mix.md): Two nameless launches that each lack a rank are mixed in one trace.
 - [known_37_old_job_cannot_fail_over](known_37_old_job_cannot_fail_over.md): A job of release 1.0 cannot replace a silent root on today's stores.
@@ -157,6 +158,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [regions_after_mpi_finalize_vanish](regions_after_mpi_finalize_vanish.md): Kokkos regions after `MPI_Finalize` were missing, with no gap.
 - [relative_hosts_get_no_trace](relative_hosts_get_no_trace.md): Hosts that were chosen by position, as in `-H +n0`, got no trace.
 - [reloaded_fortran_plugin_crashes](reloaded_fortran_plugin_crashes.md): A program that loaded a Fortran plug-in again crashed under `run`.
+- [role_hangs_between_fork_and_exec](role_hangs_between_fork_and_exec.md): Under the address sanitizer, a role can hang before it starts.
 - [scripts_own_kill_0_ends_tracing](scripts_own_kill_0_ends_tracing.md): A script's own `kill 0` ended the tracing of later launches.
 - [sent_sigint_lets_script_go_on](sent_sigint_lets_script_go_on.md): SIGINT that a program sent to a script's group did not end the script.
 - [serial_tool_takes_trace](serial_tool_takes_trace.md): A serial tool in the job's script took the trace file.

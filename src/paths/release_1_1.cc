@@ -11,7 +11,8 @@ namespace laggard::paths {
 namespace {
 
 // It has the same magic, and another size.
-struct OldPathFile {
+struct OldPathFile {  // NOLINT(clang-analyzer-optin.performance.Padding): as that release laid it
+                      // out.
   uint64_t magic;
   ProcessId process;
   int32_t thread;

@@ -47,7 +47,8 @@ TEST_F(UncertaintyTest, TakesInAllTimeThatIsUnexplainedOrUnsampled) {
 
 TEST_F(UncertaintyTest, ChangesTheRegionsSeldom) {
   int changes = 0;
-  for (double last_ns = 0, second = 0; second < 10'000; ++second) {
+  double last_ns = 0;
+  for (int second = 0; second < 10'000; ++second) {
     uncertainty_.add({{id("a"), 0.5F}, {id("b"), 0.5F}}, 1e9, 25, 0, names_);
     changes += std::exchange(last_ns, stated_ns(0)) != stated_ns(0) ? 1 : 0;
   }

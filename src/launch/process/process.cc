@@ -1,10 +1,12 @@
 #include "launch/process/process.h"
 
+#include <alloca.h>
 #include <dirent.h>
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -65,15 +67,22 @@ void give_way() {
   _exit(0);
 }
 
-// Like closefrom, which glibc lacks before 2.34.
+// Like closefrom, which glibc lacks before 2.34. From a fork to its exec nothing allocates, as
+// opendir would: another thread may have held the allocator's lock, and not every one frees that.
 void close_descriptors_from(int first) {
-  DIR* const open_ones = opendir("/proc/self/fd");
-  if (open_ones == nullptr) return;
-  while (const dirent* entry = readdir(open_ones)) {
-    const int descriptor = std::atoi(entry->d_name);
-    if (descriptor >= first && descriptor != dirfd(open_ones)) close(descriptor);
+  const int open_ones = open("/proc/self/fd", O_RDONLY | O_DIRECTORY);
+  if (open_ones < 0) return;
+  alignas(dirent64) char entries[4096];
+  for (long bytes = 0; (bytes = syscall(SYS_getdents64, open_ones, entries,
+                                        sizeof entries - sizeof(dirent64))) > 0;) {
+    for (long at = 0; at < bytes;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(entries + at);
+      const int descriptor = std::atoi(entry->d_name);
+      if (descriptor >= first && descriptor != open_ones) close(descriptor);
+      at += entry->d_reclen;
+    }
   }
-  closedir(open_ones);
+  close(open_ones);
 }
 
 void redirect(const std::filesystem::path& input, int output, int messages) {
@@ -90,10 +99,10 @@ int open_log(const std::filesystem::path& log) {
 }  // namespace
 
 void execute(const std::string& program, const Arguments& words) {
-  std::vector<char*> texts;
-  for (const std::string& word : words) texts.push_back(const_cast<char*>(word.c_str()));
-  texts.push_back(nullptr);
-  execvp(program.c_str(), texts.data());
+  auto** const texts = static_cast<char**>(alloca((words.size() + 1) * sizeof(char*)));
+  for (size_t i = 0; i < words.size(); ++i) texts[i] = const_cast<char*>(words[i].c_str());
+  texts[words.size()] = nullptr;
+  execvp(program.c_str(), texts);
   const int cause = errno;
   say("cannot run {}: {}", in_quotes(program), std::strerror(cause));
   _exit(cause == ENOENT ? kNotFound : kCannotExecute);

@@ -45,10 +45,11 @@ void Roles::launch(Member& member) {
   const Role& role = member.role;
   member.started = Clock::now();
   member.restart_at.reset();
+  const Arguments command = join({this_program()}, role.arguments);
   const auto play = [&] {
     // A batch system sends SIGTERM to every process of a job at once, long before it kills them.
     if (upkeep_ == Upkeep::kInBatchJob) block_all_signals();
-    become(join({this_program()}, role.arguments), role.input, role.log);
+    become(command, role.input, role.log);
   };
   try {
     member.process.emplace(Process::fork_helper(play, role.priority));
