@@ -232,7 +232,7 @@ def test_the_loss_of_two_disks_is_told_and_marks_the_runs_that_were_open(stores,
         stores.start(index, data=f"first{index}")
         stores.await_three_copies()
         stores.record(f"after{index}")
-    assert not stores.listing("store")[2]["problem"]
+    assert not any(store["problem"] for store in stores.listing("store").values())
     for index in (0, 1):
         stores.kill(index)
     for index in (0, 1):

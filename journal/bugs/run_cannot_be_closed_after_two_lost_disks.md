@@ -8,8 +8,8 @@ saved steps were gone without a word.
 **Cause** The third store still held the lost records for chosen, taught that to its peers, and so none committed others
 in their place. It noticed only peers with empty folders.
 
-**Fix** A record that is chosen and not on this store was on both peers. If both start again without it, the store marks
-the run and tells of the loss. A marked run forgets what was chosen. See also
+**Fix** The stores [find the loss](two_disks_restored_from_backups_unmarked.md) and mark the run. A marked run forgets what
+was chosen, and a leader's mark replaces it in any case. See also
 [known_02_two_disks_lost](known_02_two_disks_lost.md).
 
 **Test** `tests/bugs/stores/run_cannot_be_closed_after_two_lost_disks.py` and

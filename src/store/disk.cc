@@ -53,6 +53,14 @@ class Folder : public Disk {
     File(root_ / path, O_RDONLY).evict(offset, bytes);
   }
 
+  uint64_t birth() override {
+    struct statx status = {};
+    if (statx(AT_FDCWD, (root_ / kRunsFolder).c_str(), 0, STATX_BTIME, &status) != 0)
+      format::fail_to("read", root_ / kRunsFolder);
+    if ((status.stx_mask & STATX_BTIME) == 0) return 0;
+    return status.stx_btime.tv_sec * uint64_t{1'000'000'000} + status.stx_btime.tv_nsec;
+  }
+
   void write(const std::string& path, uint64_t offset, std::string_view bytes) override {
     File file(root_ / path, O_WRONLY | O_CREAT | O_NOFOLLOW);
     file.write(offset, bytes);

@@ -22,6 +22,8 @@ class Disk {
   virtual std::string read(const std::string& path, uint64_t offset, uint64_t bytes) = 0;
   // Makes the next read of these bytes come from the device, not from the system's cache.
   virtual void evict(const std::string& path, uint64_t offset, uint64_t bytes) = 0;
+  // When the folder was made, in nanoseconds, which no copy of it keeps. Zero if that is not known.
+  virtual uint64_t birth() { return 0; }
 
   // Creates the file if it is missing.
   virtual void write(const std::string& path, uint64_t offset, std::string_view bytes) = 0;

@@ -52,6 +52,7 @@ Membership::Membership(Context& context, std::function<void(Gossip&)> add_runs,
       on_joined_(std::move(on_joined)),
       file_(roster_file(context.disk)) {
   const bool had_roster = context_.disk.size(file_.path()) > 0;
+  const uint64_t birth = context_.disk.birth();
   if (const std::optional<Roster> roster = load(file_)) {
     if (roster->cluster() != 0 && roster->cluster() != context_.options.cluster) {
       throw Error(
@@ -64,6 +65,7 @@ Membership::Membership(Context& context, std::function<void(Gossip&)> add_runs,
     context_.disk.sync(file_.path());
     context_.disk.sync(".");
     synced_ = *roster;
+    if (birth != 0 && roster->born() != 0 && roster->born() != birth) synced_.set_restored(true);
     // A folder at a new address may be a copy, which must leave the stores of its roster alone.
     const Member& last = synced_.members(self_);
     const bool has_moved = !last.address().empty() && last.address() != own_address() &&
@@ -74,6 +76,7 @@ Membership::Membership(Context& context, std::function<void(Gossip&)> add_runs,
   while (synced_.members_size() < int{kStores}) synced_.add_members();
   synced_.set_index(self_);
   synced_.set_cluster(context_.options.cluster);
+  synced_.set_born(birth);
   const bool has_runs = !list_runs(context_.disk).empty();
   if (!had_roster && !has_runs) synced_.set_blank(true);
   replacing_ = context_.options.replace && synced_.replaced_at() != own_address();
@@ -116,6 +119,12 @@ bool Membership::confirmed(uint32_t peer) const {
   return joined_ || (by && is_same(*by, context_.directory.member(peer)));
 }
 
+bool Membership::is_current(const Gossip& gossip) const {
+  const uint32_t sender = gossip.index();
+  return is_well_formed(sender, gossip.members()) && sender != self_ &&
+         is_same(gossip.members(sender), context_.directory.member(sender));
+}
+
 Membership::Holdings Membership::on_gossip(const net::Address& from, const Gossip& gossip) {
   const uint32_t sender = gossip.index();
   if (retirement_ || !is_well_formed(sender, gossip.members()) || sender == self_) {
@@ -133,30 +142,17 @@ Membership::Holdings Membership::on_gossip(const net::Address& from, const Gossi
       !peers_[others_[0]].members.empty() && !peers_[others_[1]].members.empty();
   if (claim_ ? is_later(context_.directory.member(self_), *claim_) : heard_both) claim();
 
-  const bool current = is_same(gossip.members(sender), context_.directory.member(sender));
+  const bool current = is_current(gossip);
   if (gossip.wants_reply() || !current) {
     peer.reply_to = from;
     peer.reply_may_ask = current;
   }
-  if (current) note_lost_disk(peer, gossip);
   if (!current || !claim_ || !is_same(gossip.members(self_), *claim_)) return Holdings::kStale;
   peer.is_shunned = context_.options.replace_alone && synced_.filling() && gossip.filling();
   if (peer.is_shunned) return Holdings::kStale;
   if (confirmed(sender)) return Holdings::kLater;
   peer.confirmed_by = gossip.members(sender);
   return Holdings::kConfirming;
-}
-
-// In a new cluster all are blank at first, but are then the very ones that it has joined.
-void Membership::note_lost_disk(Peer& peer, const Gossip& gossip) {
-  const bool is_new =
-      !peer.confirmed_by || !is_same(*peer.confirmed_by, gossip.members(gossip.index()));
-  peer.has_lost_disk = gossip.blank() && (peer.has_lost_disk || (is_new && synced_.recovered()));
-  if (peers_[others_[0]].has_lost_disk && peers_[others_[1]].has_lost_disk) note_lost_peers();
-}
-
-void Membership::note_lost_peers() {
-  if (!std::exchange(has_lost_both_peers_, true)) spdlog::error("store {}: {}", self_, kLostPeers);
 }
 
 void Membership::on_word_of_predecessor(const Gossip& gossip) {
@@ -174,6 +170,7 @@ Roster Membership::wanted() const {
   if (recovered_) {
     roster.clear_filling();
     roster.clear_blank();
+    roster.clear_restored();
   }
   return roster;
 }
@@ -182,7 +179,7 @@ bool Membership::is_synced() const {
   for (uint32_t index = 0; index < kStores; ++index) {
     if (!is_same(synced_.members(index), context_.directory.member(index))) return false;
   }
-  if (recovered_ && (synced_.filling() || synced_.blank())) return false;
+  if (recovered_ && (synced_.filling() || synced_.blank() || synced_.restored())) return false;
   return !joined_ || synced_.recovered() == recovered_;
 }
 
@@ -197,10 +194,8 @@ void Membership::save(const Roster& roster) {
                      return;
                    }
                    const bool claimed = !is_same(roster.members(self_), synced_.members(self_));
-                   const bool was_filled = synced_.blank() && !roster.blank();
                    tell_replaced(std::exchange(synced_, roster));
-                   if (was_filled) note_change(false);
-                   if (claimed || was_filled) announce();
+                   if (claimed) announce();
                    advance();
                  });
 }
@@ -301,6 +296,8 @@ Gossip Membership::gossip() const {
   *gossip.mutable_members() = synced_.members();
   gossip.set_filling(synced_.filling());
   gossip.set_blank(synced_.blank());
+  gossip.set_restored(synced_.restored());
+  gossip.set_recovering(!recovered_ && claim_ && is_same(*claim_, synced_.members(self_)));
   add_runs_(gossip);
   return gossip;
 }

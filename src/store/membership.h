@@ -34,6 +34,8 @@ class Membership {
              std::function<void()> on_joined);
 
   Holdings on_gossip(const net::Address& from, const Gossip& gossip);
+  // After that: whether it is from a peer's latest incarnation.
+  bool is_current(const Gossip& gossip) const;
   // The store that it is to replace knows where the other two are.
   void on_word_of_predecessor(const Gossip& gossip);
   // Call once the holdings have been taken, and on every tick.
@@ -52,14 +54,11 @@ class Membership {
   // Both peers have synced this incarnation and sent their holdings.
   bool joined() const { return joined_; }
   bool filling() const { return synced_.filling(); }
-  // Both peers have come back with empty or old folders, so what only they held is lost.
-  void note_lost_peers();
-  bool has_lost_both_peers() const { return has_lost_both_peers_; }
   // Set once another store has taken this one's place.
   const std::optional<std::string>& retirement() const { return retirement_; }
   // Which peers it has yet to hear from, in words.
   std::string awaited() const;
-  const Members& synced() const { return synced_.members(); }
+  const Roster& synced() const { return synced_; }
   Gossip gossip() const;
 
  private:
@@ -71,7 +70,6 @@ class Membership {
     net::Time ask_after{};
     bool reply_may_ask = false;
     bool is_level = false;
-    bool has_lost_disk = false;
     bool is_shunned = false;  // Both it and this store are replacements that are being filled.
     Members members;          // In its latest gossip, if it has sent any.
   };
@@ -80,7 +78,6 @@ class Membership {
   bool confirmed(uint32_t peer) const;
   bool needs_gossip(uint32_t peer) const;
   void claim();
-  void note_lost_disk(Peer& peer, const Gossip& gossip);
   Roster wanted() const;
   bool is_synced() const;
   void save(const Roster& roster);
@@ -107,7 +104,6 @@ class Membership {
   std::array<Peer, kStores> peers_;
   bool joined_ = false;
   bool recovered_ = false;
-  bool has_lost_both_peers_ = false;
   std::optional<std::string> retirement_;
 };
 

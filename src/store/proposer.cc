@@ -295,6 +295,14 @@ struct Proposer::State {
     return phase == Phase::kPreparing || !quorum.two(follows);
   }
 
+  // Two stores have lost their disks. A new term finds out what is left.
+  bool log_is_cut() const {
+    const auto lacks = [this](const Status& status) {
+      return records_with_vote(status.state()) < chosen.records();
+    };
+    return phase == Phase::kLeading && quorum.two(lacks) && !quorum.any(std::not_fn(lacks));
+  }
+
   bool out_of_touch() const {
     const auto heard = [this](const Status& status) {
       const net::Time at = std::max(links[status.index()].heard_at,
@@ -363,7 +371,7 @@ struct Proposer::State {
   }
 
   void advance() {
-    if (phase > Phase::kPolling && fenced()) lose();
+    if (phase > Phase::kPolling && (fenced() || log_is_cut())) lose();
     for (Phase before = Phase::kIdle; before < phase;) {
       before = phase;
       step();

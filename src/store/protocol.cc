@@ -45,6 +45,10 @@ bool are_of_different_logs(const Mark& a, const Mark& b) {
   return a.origin() != 0 && b.origin() != 0 && a.origin() != b.origin();
 }
 
+uint64_t records_with_vote(const RunState& state) {
+  return state.committed().records() + (state.has_vote() ? 1 : 0);
+}
+
 bool follows(const Mark& mark, const format::RecordHeader& header) {
   return !mark.ended() && header.index == mark.records() && header.previous == mark.chain() &&
          header.record_bytes() <= kMaxRecordBytes;

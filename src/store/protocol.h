@@ -22,9 +22,6 @@ inline constexpr net::Time kDoubtTime = kLease / 2;
 
 // How a store's problem begins if it is only that its peers have not answered.
 inline constexpr const char* kAwaitsPeers = "waiting for ";
-inline constexpr const char* kLostPeers =
-    "both other stores lost their folders together, so runs and windows that only they held are "
-    "lost";
 
 // Names become file names: letters, digits, '.', '_' and '-', and not '.' or '-' at the front.
 bool is_run_name(std::string_view name);
@@ -39,6 +36,8 @@ bool operator==(const Vote& a, const Vote& b);
 bool operator==(const RunState& a, const RunState& b);
 // Two logs can have one name if a run was removed, and an old folder still has it.
 bool are_of_different_logs(const Mark& a, const Mark& b);
+
+uint64_t records_with_vote(const RunState& state);
 
 // Whether `header` is that of the record that comes next after `mark`.
 bool follows(const Mark& mark, const format::RecordHeader& header);

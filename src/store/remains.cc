@@ -93,7 +93,7 @@ void Remains::look_in_folders(const std::string& run, const std::string& identit
       if (!is_wanted(*found)) continue;
       identities.insert(*found);
     }
-    if (roster && roster->recovered() && !loaded.salvaged)
+    if (roster && roster->recovered() && !roster->restored() && !loaded.salvaged)
       witnesses.emplace_back(*roster, files.state_is_whole() ? 0 : files.log_bytes());
     if (committed.records() > furthest_.records()) furthest_ = committed;
     lost_disks_ |= loaded.state.may_lack_records();

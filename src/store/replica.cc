@@ -19,10 +19,6 @@ std::pair<uint64_t, uint64_t> progress(const RunState& state) {
   return {state.committed().records(), state.vote().epoch()};
 }
 
-uint64_t records_with_vote(const RunState& state) {
-  return state.committed().records() + (state.has_vote() ? 1 : 0);
-}
-
 bool covers(const RunState& ours, const RunState& theirs) {
   return !are_of_different_logs(ours.committed(), theirs.committed()) &&
          ours.promised() >= theirs.promised() && progress(ours) >= progress(theirs);
@@ -46,6 +42,8 @@ void Replica::load() {
   chosen_ = state_.committed();
   had_records_ = chosen_.records() > 0;
   may_lack_records_ = state_.may_lack_records();
+  if (state_.held_size() == int{kStores}) std::ranges::copy(state_.held(), held_.begin());
+  state_.clear_held();
 }
 
 void Replica::on_ask(const net::Address& from, Ask& ask) {
@@ -59,7 +57,17 @@ void Replica::on_ask(const net::Address& from, Ask& ask) {
   leader_ = from;
   leader_heard_at_ = context_.io.now();
   led_until_ = net::kNoDeadline;  // Until it leaves a doubt unanswered.
+  follow(ask.chosen());
   if (ask.has_piece()) receive(ask.epoch(), *ask.mutable_piece());
+}
+
+// The leader's word replaces any other, which may be of records that two lost disks took along.
+void Replica::follow(const Mark& chosen) {
+  if (chosen.records() < state_.committed().records()) return;
+  chosen_ = chosen;
+  if (chosen.records() <= records_with_vote(state_)) return;
+  // It has not voted for that record, so both peers have.
+  for (uint64_t& held : held_) held = std::max(held, chosen.records());
 }
 
 // It goes on after the lease has ended, so that a leader that was only cut off gets it back.
@@ -128,16 +136,12 @@ void Replica::note_lost_records() {
   chosen_ = state_.committed();
 }
 
-void Replica::note_restart(uint32_t peer) { had_before_restart_.at(peer) = chosen_.records(); }
+void Replica::note_held(uint32_t peer, const RunState& state) {
+  held_.at(peer) = is_other_log(state.committed()) ? 0 : state.committed().records();
+}
 
-bool Replica::finds_records_lost(uint32_t peer, const RunState& state) {
-  has_lost_records_.at(peer) =
-      std::max(records_with_vote(state), records_with_vote(state_)) < had_before_restart_[peer];
-  if (std::ranges::count(has_lost_records_, true) < 2) return false;
-  note_lost_records();
-  had_before_restart_ = {};
-  has_lost_records_ = {};
-  return true;
+bool Replica::held_more(uint32_t peer, const RunState& state) const {
+  return !is_other_log(state.committed()) && held_.at(peer) > records_with_vote(state);
 }
 
 bool Replica::recovered() const {
@@ -193,6 +197,7 @@ void Replica::set_aside() {
         had_records_ = false;
         never_had_any_ = {};
         may_lack_records_ = false;
+        held_ = {};
         copied_.reset();
         advance();
         on_change_();
@@ -313,9 +318,11 @@ void Replica::write(const RunState& next, const net::Bytes& records) {
   const uint64_t offset = state_.committed().bytes() + kept_bytes;
   writing_ = true;
   rewrite_ = false;
+  RunState on_disk = next;
+  on_disk.mutable_held()->Assign(held_.begin(), held_.end());
   context_.write(
-      [this, next, records, kept_bytes, offset] {
-        files_.save(next, offset, records ? std::string_view(*records).substr(kept_bytes) : "");
+      [this, on_disk, records, kept_bytes, offset] {
+        files_.save(on_disk, offset, records ? std::string_view(*records).substr(kept_bytes) : "");
       },
       [this, next, records](bool saved) {
         writing_ = false;
@@ -338,6 +345,7 @@ void Replica::write(const RunState& next, const net::Bytes& records) {
 
 void Replica::describe(Status& status) const {
   *status.mutable_state() = state_;
+  status.mutable_state()->set_may_lack_records(may_lack_records_);
   status.set_led(led());
   status.set_promising(promise_ > state_.promised());
   if (!incoming_) return;

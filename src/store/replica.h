@@ -54,11 +54,10 @@ class Replica {
 
   // As in RunState.
   void note_lost_records();
-  // What is chosen and not here was on both peers. It is lost if both start again without it.
-  void note_restart(uint32_t peer);
-  // Returns whether that has just come out.
-  bool finds_records_lost(uint32_t peer, const RunState& state);
   bool may_lack_records() const { return may_lack_records_; }
+  // What a peer holds, so that it shows if that one starts again with less.
+  void note_held(uint32_t peer, const RunState& state);
+  bool held_more(uint32_t peer, const RunState& state) const;
 
   void rewrite_state() { rewrite_ = true; }
   void describe(Status& status) const;
@@ -84,6 +83,7 @@ class Replica {
     net::Bytes records;
   };
 
+  void follow(const Mark& chosen);
   void receive(uint64_t epoch, Piece& piece);
   bool must_yield() const;
   void set_aside();
@@ -112,8 +112,7 @@ class Replica {
   bool may_lack_records_ = false;
   std::array<std::optional<RunEntry>, kStores> must_match_;
   uint64_t peers_promise_ = 0;
-  std::array<uint64_t, kStores> had_before_restart_{};
-  std::array<bool, kStores> has_lost_records_{};
+  std::array<uint64_t, kStores> held_{};
   bool had_records_ = false;                   // When it was loaded.
   std::array<bool, kStores> never_had_any_{};  // Those peers had merged it, and held nothing.
 

@@ -14,12 +14,17 @@ constexpr size_t kMostQueuedReads = 1024;
 constexpr uint32_t kMostRunningReads = 4;
 constexpr size_t kMostIdleRunsCopying = 3;
 
+constexpr const char* kLostDisks =
+    "it and another store have lost their folders or been restored together, so runs and windows "
+    "that only those two held are lost";
+
 }  // namespace
 
 Store::Store(net::Io& io, Disk& disk, StoreOptions options)
     : context_(io, disk, std::move(options)),
       membership_(
           context_, [this](Gossip& gossip) { add_runs(gossip); }, [this] { on_joined(); }),
+      lost_disks_(context_.directory, membership_.synced()),
       scrubber_(context_, replicas_) {
   for (const std::string& run : list_runs(disk)) find_or_add(run)->load();
   if (!replicas_.empty()) disk.sync(kRunsFolder);
@@ -119,7 +124,9 @@ void Store::on_ask(const net::Address& from, Ask& ask) {
   if (!replica && changes && why_it_takes_no_more().empty()) replica = find_or_add(run);
   const bool was_writing = replica && replica->writing();
   if (replica) {
-    replica->learn_chosen(ask.chosen());
+    // A candidate's mark is from its last term, and the stores may have lost those records since.
+    if (ask.intent() != Ask::CANVASS && ask.intent() != Ask::PREPARE)
+      replica->learn_chosen(ask.chosen());
     if (ready(replica)) replica->on_ask(from, ask);
     replica->advance();
     start_copy(run, *replica);
@@ -140,7 +147,7 @@ void Store::send_status(const net::Address& to, const std::string& run, uint64_t
   status.set_serial(serial);
   status.set_sequence(++status_sequence_);
   status.set_index(context_.options.index);
-  *status.mutable_members() = membership_.synced();
+  *status.mutable_members() = membership_.synced().members();
   status.set_piece_bytes(context_.options.piece_bytes);
   const Replica* replica = find(run);
   status.set_ready(ready(replica));
@@ -159,6 +166,7 @@ void Store::notify(const std::string& run) {
 }
 
 void Store::on_joined() {
+  look_for_loss();
   note_recovery();
   for (const auto& [key, watch] : watches_) send_status(key.second, key.first, watch.serial);
 }
@@ -255,23 +263,15 @@ void Store::start_copies() {
 
 void Store::on_gossip(const net::Address& from, const Gossip& gossip) {
   using Holdings = Membership::Holdings;
-  const bool had_lost_peers = membership_.has_lost_both_peers();
-  const Directory before = context_.directory;
   const Holdings holdings = membership_.on_gossip(from, gossip);
-  for (uint32_t peer = 0; peer < kStores; ++peer) {
-    if (is_same(before.member(peer), context_.directory.member(peer))) continue;
-    for (auto& [run, replica] : replicas_) replica.note_restart(peer);
-  }
-  if (membership_.has_lost_both_peers() && !had_lost_peers) {
-    for (auto& [run, replica] : replicas_) replica.note_lost_records();
-  }
+  if (membership_.is_current(gossip)) note_holdings(gossip);
   if (holdings == Holdings::kConfirming) {
+    lost_disks_.on_confirmation(gossip);
     for (auto& [run, replica] : replicas_) replica.stop_awaiting(gossip.index());
   }
   for (const RunEntry& entry : gossip.runs()) {
     if (holdings == Holdings::kStale || !is_run_name(entry.name())) continue;
     Replica& replica = *find_or_add(entry.name());
-    if (replica.finds_records_lost(gossip.index(), entry.state())) membership_.note_lost_peers();
     // A copy that is not merged may be that of a removed run, whose name a later one has taken.
     const bool is_merging =
         entry.standing() == RunEntry::MERGING || entry.standing() == RunEntry::DISPUTED;
@@ -286,8 +286,45 @@ void Store::on_gossip(const net::Address& from, const Gossip& gossip) {
     replica.advance();
   }
   if (holdings != Holdings::kStale) membership_.note_level(gossip.index(), is_level_with(gossip));
+  look_for_loss();
   membership_.advance();
   start_copies();
+}
+
+void Store::note_holdings(const Gossip& gossip) {
+  std::map<std::string_view, const RunState*> listed;
+  for (const RunEntry& entry : gossip.runs()) listed[entry.name()] = &entry.state();
+  bool has_less = false;
+  for (auto& [run, replica] : replicas_) {
+    const auto found = listed.find(run);
+    const RunState& state = found == listed.end() ? RunState::default_instance() : *found->second;
+    has_less |= replica.held_more(gossip.index(), state);
+    replica.note_held(gossip.index(), state);
+  }
+  lost_disks_.on_gossip(gossip, has_less);
+}
+
+void Store::look_for_loss() {
+  if (has_told_of_loss_ || !membership_.joined() || !lost_disks_.include_own_and_a_peers()) return;
+  has_told_of_loss_ = true;
+  spdlog::error("store {}: {}", context_.options.index, kLostDisks);
+  for (auto& [run, replica] : replicas_) {
+    replica.note_lost_records();
+    replica.advance();
+  }
+  membership_.note_change(false);
+}
+
+std::string Store::what_is_lost() const {
+  if (has_told_of_loss_) return kLostDisks;
+  for (const auto& [run, replica] : replicas_) {
+    const Mark& committed = replica.state().committed();
+    if (replica.may_lack_records() && committed.records() > 0 && !committed.ended()) {
+      return fmt::format(
+          "two stores lost their folders while run {} was open, so it may lack windows", run);
+    }
+  }
+  return {};
 }
 
 bool Store::is_level_with(const Gossip& gossip) const {
@@ -300,6 +337,7 @@ bool Store::is_level_with(const Gossip& gossip) const {
 }
 
 void Store::add_runs(Gossip& gossip) const {
+  lost_disks_.describe(gossip);
   for (const auto& [run, replica] : replicas_) {
     RunEntry& entry = *gossip.add_runs();
     entry.set_name(run);
@@ -329,7 +367,7 @@ void Store::on_report_request(const net::Address& from) {
     report.set_problem(fmt::format(
         "a peer has another run called {}; if that lasts, move the older one's files away", run));
   }
-  if (report.problem().empty() && membership_.has_lost_both_peers()) report.set_problem(kLostPeers);
+  if (report.problem().empty()) report.set_problem(what_is_lost());
   if (report.problem().empty()) report.set_problem(why_it_takes_no_more());
   report.set_damaged_records(scrubber_.damaged_records());
   report.set_repaired_records(scrubber_.repaired_records());

@@ -9,6 +9,7 @@
 #include <string>
 #include <utility>
 
+#include "store/lost_disks.h"
 #include "store/membership.h"
 #include "store/scrubber.h"
 
@@ -69,6 +70,9 @@ class Store : public net::Node {
   void forget_old_watches();
   void on_joined();
   void note_recovery();
+  void note_holdings(const Gossip& gossip);
+  void look_for_loss();
+  std::string what_is_lost() const;
   void start_reads();
   void start_copy(const std::string& run, Replica& replica);
   void start_copies();
@@ -78,6 +82,7 @@ class Store : public net::Node {
   Context context_;
   Replicas replicas_;
   Membership membership_;
+  LostDisks lost_disks_;
   Scrubber scrubber_;
 
   std::map<std::pair<std::string, net::Address>, Watch> watches_;  // By run and client.
@@ -89,6 +94,7 @@ class Store : public net::Node {
   std::string last_to_copy_;
   bool some_behind_ = false;  // A run may have something to copy.
   bool has_recovered_ = false;
+  bool has_told_of_loss_ = false;
 };
 
 }  // namespace laggard::store

@@ -185,6 +185,85 @@ TEST_F(Log, ScrubbingIsNotHeldToOneReadATick) {
   EXPECT_TRUE(disk.durable("runs/run.log") == log);
 }
 
+// Stores 0 and 1 come back with the disks of their first second, in either order.
+class LostDisks : public Log, public testing::WithParamInterface<Time> {
+ protected:
+  LostDisks() {
+    wait(1s);
+    for (size_t index = 0; index < 2; ++index) snapshots_[index] = store(index).disk->image();
+  }
+
+  void roll_back(size_t index, Time downtime) {
+    store(index).crash(downtime);
+    store(index).disk->restore(snapshots_[index]);
+  }
+
+  // Whether both tell the next writer that the run may lack records.
+  bool tell_of_loss() {
+    std::array<std::optional<bool>, 2> tells;
+    world_.on_send = [&](net::Service, const std::string& message) {
+      const store::Status status = store::parse(message).value().status();
+      if (status.ready() && status.index() != 2)
+        tells[status.index()] = status.state().may_lack_records();
+    };
+    add_writer();
+    wait(10s);
+    world_.on_send = {};
+    EXPECT_TRUE(tells[0] && tells[0] == tells[1]);
+    return tells[0].value_or(false);
+  }
+
+  std::array<MemoryDisk::Image, 2> snapshots_;
+};
+
+TEST_P(LostDisks, TwoAreKnownToAThirdThatWasFull) {
+  Machine& leader = add_writer();
+  wait(1s);
+  store(2).disk->health = MemoryDisk::Health::kFull;
+  wait(1s);
+  leader.crash(1h);
+  roll_back(0, 2s);
+  roll_back(1, 2s + GetParam());
+  store(2).disk->health = MemoryDisk::Health::kGood;
+  EXPECT_TRUE(tell_of_loss());
+}
+
+TEST_P(LostDisks, TwoAreKnownToAThirdThatWasDown) {
+  Machine& leader = add_writer();
+  wait(12s);
+  store(2).crash(3s);
+  wait(1s);
+  leader.crash(1h);
+  roll_back(0, 2s);
+  roll_back(1, 2s + GetParam());
+  EXPECT_TRUE(tell_of_loss());
+}
+
+TEST_P(LostDisks, OneAfterTheOtherIsNoLoss) {
+  Machine& leader = add_writer();
+  wait(12s);
+  leader.crash(1h);
+  roll_back(0, 2s);
+  store(1).crash(2s + GetParam());
+  wait(10s);
+  roll_back(1, 1s);
+  EXPECT_FALSE(tell_of_loss());
+}
+
+TEST_P(LostDisks, ALeaderGoesOnFromWhatIsLeft) {
+  Machine& leader = add_writer();
+  wait(1s);
+  store(2).crash(3s);
+  wait(1s);
+  leader.pause(5s);
+  roll_back(0, 2s);
+  roll_back(1, 2s + GetParam());
+  wait(10s);
+  EXPECT_TRUE(saves_undisturbed(leader));
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, LostDisks, testing::Values(-1s, 0s, 30ms, 1s));
+
 // Each seed has its own disks, links and number of candidates, and has lost one store.
 class UnevenLog : public Log, public testing::WithParamInterface<uint64_t> {
  protected:

@@ -46,6 +46,8 @@ class BlockClock {
   void note_ledger(const format::Ledger& ledger, bool is_in_debt);
   // For a new root: the schedule that the last saved record was cut by.
   void resume() { schedule_ = saved_schedule_; }
+  // If the record that had it is lost.
+  void resume_with(const Schedule& schedule) { schedule_ = schedule; }
   // Only between blocks. After a change of schedule, all progress is forgotten.
   void review_schedule(uint32_t ranks, net::Time now);
   const Schedule& schedule() const { return schedule_; }

@@ -45,6 +45,7 @@ Root::Root(net::Io& io, Outbox& outbox, store::Proposer& log, FailureTimeout& ti
   }
   read_log();
   clock_.resume();
+  if (log_has_lost_steps()) clock_.resume_with(schedule_of(known.wire().schedule()));
   *plan_.mutable_schedule() = to_wire(clock_.schedule());
   update_owners(false);
 }
@@ -74,6 +75,11 @@ void Root::read_log() {
   plan_.set_ended(last.has_end());
 }
 
+// Rows are freed only once they are saved, so two stores have lost their disks since.
+bool Root::log_has_lost_steps() const {
+  return !exhausted_ && known_.released() > ledger_.next_step();
+}
+
 void Root::advance() {
   clock_.excuse_silence(known_.awake_for(io_.now()) < kWaking);
   const bool just_settled = appending_ && !log_.appending();
@@ -96,7 +102,8 @@ void Root::advance() {
     update_owners(true);
   }
   if (retry_at_ && io_.now() >= *retry_at_) retry_at_.reset();
-  if (!appending_ && !job_ && plan_.ranks() != 0 && !exhausted_ && !plan_.ended())
+  if (!appending_ && !job_ && plan_.ranks() != 0 && !exhausted_ && !plan_.ended() &&
+      !log_has_lost_steps())
     update_schedule();
   if (!appending_ && !job_ && !plan_.ended() && !retry_at_) start_next();
   plan_.set_block_steps(clock_.full_block_steps());
@@ -188,6 +195,10 @@ void Root::start_next() {
   times_ = BlockTimes(now);
   if (!header_) {
     if (ranks_heard_ != 0 || clock_.run_is_over(now)) append_header();
+  } else if (log_has_lost_steps()) {
+    spdlog::error("the stores have lost what was saved from step {} on", ledger_.next_step());
+    known_.released() == kNever ? append_exhausted()
+                                : append_gap(known_.released(), format::Gap::OUT_OF_REACH, {});
   } else if (!exhausted_ && progress.dropped_until() >= ledger_.next_step() + kLongGapSteps) {
     append_gap(progress.dropped_until(), format::Gap::RING_FULL, progress.dropping());
   } else if (const auto order = exhausted_ ? std::nullopt : clock_.due_block(now)) {
@@ -286,12 +297,16 @@ void Root::follow(BlockJob::Next next) {
     trials_ = std::move(record->trials);
     append(record->manifest, std::move(record->body));
   } else {
-    spdlog::warn("the budget is spent: every step from {} on is a gap", ledger_.next_step());
-    format::Manifest manifest = manifest_at(ledger_.next_step());
-    manifest.mutable_exhausted();
-    forget_launch(*manifest.mutable_ledger());
-    append(manifest);
+    append_exhausted();
   }
+}
+
+void Root::append_exhausted() {
+  spdlog::warn("the budget is spent: every step from {} on is a gap", ledger_.next_step());
+  format::Manifest manifest = manifest_at(ledger_.next_step());
+  manifest.mutable_exhausted();
+  forget_launch(*manifest.mutable_ledger());
+  append(manifest);
 }
 
 void Root::append_header() {

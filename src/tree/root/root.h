@@ -54,6 +54,7 @@ class Root : public std::enable_shared_from_this<Root> {
  private:
   bool is_idle() const;
   void read_log();
+  bool log_has_lost_steps() const;
   void update_owners(bool just_settled);
   void update_schedule();
   void update_rest(bool just_settled);
@@ -64,6 +65,7 @@ class Root : public std::enable_shared_from_this<Root> {
   void note_own_time();
   void append_gap(uint64_t end_step, format::Gap::Cause cause, const wire::Ranks& lacking);
   void follow(BlockJob::Next next);
+  void append_exhausted();
   void append_header();
   void append_end();
   void append(const format::Manifest& manifest, std::string body = {});

@@ -6,41 +6,11 @@ costs nothing. Near the job's end stores 0 and 1 go down. With CONTROL=1 store 2
 """
 import os
 
-from lib_operator import CONTROL, SetUpFailed, Stores, fill_disk, main, wait_until
-
-# Four ranks are inside the region `work` all the time, until 2 s after the file `go` appears. Ranks 1 to 3 end a
-# step every 10 ms, and rank 0 does so only for its first argv[1] steps.
-SOURCE = r"""
-#include <laggard/laggard.h>
-#include <stdio.h>
-#include <stdlib.h>
-#include <sys/wait.h>
-#include <unistd.h>
-int main(int argc, char** argv) {
-  FILE* note = fopen("rings", "a");
-  fprintf(note, "%s\n", getenv("LAGGARD_RINGS"));
-  fclose(note);
-  for (int rank = 0; rank < 4; ++rank) {
-    if (fork()) continue;
-    laggard_init(rank, 4);
-    int work = laggard_region("work", LAGGARD_WORK);
-    for (int step = 0, after = 0; after < 200; ++step, after += !access("go", F_OK)) {
-      laggard_begin(work);
-      usleep(10000);
-      laggard_end(work);
-      if (rank > 0 || step < atoi(argv[1])) laggard_step();
-    }
-    laggard_finish();
-    return 0;
-  }
-  while (wait(NULL) > 0) continue;
-  return 0;
-}
-"""
+from lib_operator import CONTROL, UNEVEN_PROGRAM, SetUpFailed, Stores, fill_disk, main, wait_until
 
 
 def case(laggard):
-    stores, program = Stores(laggard), laggard.build_program(source=SOURCE)
+    stores, program = Stores(laggard), laggard.build_program(source=UNEVEN_PROGRAM)
     os.mkdir("a")
     job = laggard.start(
         "run",
