@@ -9,6 +9,8 @@ namespace laggard::store {
 namespace {
 
 constexpr net::Time kWatchTime = std::chrono::seconds(1);
+// Followers and watchers ask less often.
+constexpr net::Time kImpatience = std::chrono::milliseconds(200);
 constexpr size_t kMostWatches = 4096;
 constexpr size_t kMostQueuedReads = 1024;
 constexpr uint32_t kMostRunningReads = 4;
@@ -128,6 +130,7 @@ void Store::on_ask(const net::Address& from, Ask& ask) {
     if (ask.intent() != Ask::CANVASS && ask.intent() != Ask::PREPARE)
       replica->learn_chosen(ask.chosen());
     if (ready(replica)) replica->on_ask(from, ask);
+    if (ask.intent() == Ask::LOOK && keeps_asking(from, run)) replica->doubt_leader();
     replica->advance();
     start_copy(run, *replica);
   }
@@ -139,6 +142,13 @@ void Store::on_ask(const net::Address& from, Ask& ask) {
     if (changes && replica && replica->writing() && !was_writing) return;
   }
   send_status(from, run, ask.serial());
+}
+
+// Then it waits for something, such as a vote that only a leader can settle.
+bool Store::keeps_asking(const net::Address& client, const std::string& run) const {
+  const auto watch = watches_.find({run, client});
+  return watch != watches_.end() &&
+         context_.io.now() < watch->second.until - kWatchTime + kImpatience;
 }
 
 void Store::send_status(const net::Address& to, const std::string& run, uint64_t serial) {

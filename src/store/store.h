@@ -64,6 +64,7 @@ class Store : public net::Node {
   void on_gossip(const net::Address& from, const Gossip& gossip);
   void on_report_request(const net::Address& from);
 
+  bool keeps_asking(const net::Address& client, const std::string& run) const;
   void send_status(const net::Address& to, const std::string& run, uint64_t serial);
   void send_data(const net::Address& to, uint64_t id, Data data);
   void notify(const std::string& run);

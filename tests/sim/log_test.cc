@@ -145,6 +145,41 @@ TEST_F(Log, ACandidateTakesOverSoonAfterTheLeaseEnds) {
   EXPECT_GE(writer(candidate).records(), records);
 }
 
+TEST_F(Log, WritersOfRelease10TakeOverFromEachOther) {
+  world_.tamper = [](net::Service, net::Bytes& bytes) {
+    store::Message message = store::parse(*bytes).value();
+    if (!message.has_ask()) return;
+    store::Ask& ask = *message.mutable_ask();
+    if (ask.intent() == store::Ask::CANVASS) ask.set_intent(store::Ask::LOOK);
+    bytes = net::serialize(message);
+  };
+  Machine& leader = add_writer();
+  wait(1s);
+  const Machine& candidate = add_writer();
+  EXPECT_TRUE(saves_undisturbed(leader));
+  leader.pause(1h);
+  wait(store::kLease + 300ms);
+  EXPECT_TRUE(writer(candidate).leads());
+}
+
+TEST_F(Log, AFollowerDoesNotWakeAnIdleLeader) {
+  const Machine& leader = add_writer();
+  wait(1s);
+  writer(leader).has_records = false;
+  wait(15s);
+  int doubts = 0;
+  world_.on_send = [&](net::Service, const std::string& message) {
+    doubts += store::parse(message).value().has_doubt();
+  };
+  store::Message look;
+  look.mutable_ask()->set_run(run_);
+  for (int looks = 0; looks < 40; ++looks) {
+    world_.deliver({world_.now(), 0, "#follower", net::Service::kStore, net::serialize(look)});
+    wait(250ms);
+  }
+  EXPECT_EQ(doubts, 0);
+}
+
 TEST_F(Log, APausedStoreDelaysNothingAndIsSentOnePieceAtMost) {
   const Machine& leader = add_writer();
   wait(1s);

@@ -51,7 +51,7 @@ def restore_under(laggard, name, even_steps, pauses):
     marked = reasons == {"out_of_reach"} and "gap" in said
     goes_on = end_of(final) > len(seen) + 100 and all(window["state"] == "saved" for window in final[-100:])
     return bool(resumed) and goes_on and (kept or marked), (
-        f"{name}: saving {'resumed' if resumed else 'stopped'}, {end_of(final)} steps after {len(seen)}, gaps {reasons}")
+        f"{name}: saving {'resumed' if resumed else 'stopped'}, {end_of(final)} steps of {len(seen)}, gaps {reasons}")
 
 
 def case(laggard):
