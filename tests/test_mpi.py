@@ -80,8 +80,10 @@ def test_wrapped_calls_stay_out_of_the_kernel(tmp_path):
     assert (tmp_path / "rings" / "0.ring").read_bytes().count(b"paths-") > 10  # The calls were booked.
 
 
-def test_own_regions_are_kept_and_their_waits_taken_out(tmp_path):
-    program = build(tmp_path, "mpicc.mpich", PROGRAMS / "own_regions.c", *RECORDER)
+@pytest.mark.parametrize("linking", [RECORDER, [RECORDER[0], BUILD / "liblaggard.a", "-s", "-Wl,--gc-sections"]],
+                         ids=["shared", "static"])
+def test_own_regions_are_kept_and_their_waits_taken_out(tmp_path, linking):
+    program = build(tmp_path, "mpicc.mpich", PROGRAMS / "own_regions.c", *linking)
     trace = Trace(tmp_path / "t.lag", [*MPIRUN["mpich"], "-n", 3, program])
     assert trace.states() == ["saved"] * 5
     regions = {region["name"]: region for region in trace.read("info")[0]["regions"]}
@@ -92,11 +94,9 @@ def test_own_regions_are_kept_and_their_waits_taken_out(tmp_path):
     assert totals["MPI_Allreduce in solve"][0] > 5 * totals["solve"][0]
 
 
-@pytest.mark.parametrize("flags, linking", [(["--no-mpi"], RECORDER), ([], [RECORDER[0], BUILD / "liblaggard.a"])],
-                         ids=["turned off", "static recorder"])
-def test_own_regions_alone(tmp_path, flags, linking):
-    program = build(tmp_path, "mpicc.mpich", PROGRAMS / "own_regions.c", *linking)
-    trace = Trace(tmp_path / "t.lag", [*MPIRUN["mpich"], "-n", 3, program], flags)
+def test_own_regions_alone(tmp_path):
+    program = build(tmp_path, "mpicc.mpich", PROGRAMS / "own_regions.c", *RECORDER)
+    trace = Trace(tmp_path / "t.lag", [*MPIRUN["mpich"], "-n", 3, program], ["--no-mpi"])
     assert trace.states() == ["saved"] * 5
     assert trace.kinds() == {"load": "work", "solve": "work", "halo": "wait"}
     assert trace.busiest("load") == 2

@@ -36,6 +36,14 @@ def test_libraries_cannot_clash_with_the_application(library, exports, needs):
     assert "Version References" not in headers  # An older glibc would refuse to start the program.
 
 
+def test_the_static_recorder_offers_every_call_that_a_tool_makes():
+    def calls(*what):
+        return set(re.findall(r" U (laggard_\w+)", call("nm", *what).stdout))
+
+    offered = calls(*BUILD.glob("**/laggard_static.dir/copy_note.cc.o"))
+    assert calls("-D", BUILD / "liblaggard_mpi.so", BUILD / "liblaggard_kokkos.so") <= offered
+
+
 @pytest.mark.parametrize("clock", ["", "monotonic"])
 @pytest.mark.parametrize("linking", [RECORDER, [RECORDER[0], BUILD / "liblaggard.a"]], ids=["shared", "static"])
 def test_recording_stays_out_of_the_kernel_while_the_ring_fills(tmp_path, rings, linking, clock):

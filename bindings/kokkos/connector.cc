@@ -1,7 +1,6 @@
 // A Kokkos Tools library that times profiling regions. It leaves kernels alone: to report those,
 // Kokkos would fence the device around each one, and so change the run that is being measured.
 #include <cstdint>
-#include <cstdio>
 #include <cstdlib>
 #include <cstring>
 
@@ -45,12 +44,10 @@ void kokkosp_init_library(int /*load_order*/, uint64_t /*version*/, uint32_t /*d
   if (const char* names = std::getenv("LAGGARD_KOKKOS_WAIT")) wait_regions = names;
   // With no region named to end steps, only the program itself could, and few do.
   if (*step_region == '\0' && std::getenv("LAGGARD_MPI_STEP") == nullptr) laggard_expect_no_steps();
-  if (laggard::mpi::has_recorder_out_of_reach()) {
-    std::fputs("laggard: Kokkos regions are not timed, since the program has the static recorder\n",
-               stderr);
-    return;
-  }
   laggard_init(LAGGARD_AUTO, LAGGARD_AUTO);
+  if (laggard_rank() == 0 &&
+      laggard::mpi::programs_copy() == laggard::mpi::ProgramsCopy::kOutOfReach)
+    laggard::mpi::say_that_copy_is_out_of_reach("Kokkos regions");
 }
 
 void kokkosp_push_profile_region(const char* name) {

@@ -110,12 +110,14 @@ bool LoadedObject::needs(const LoadedObject& library) const {
   });
 }
 
-bool LoadedObject::has_note(const char* name) const {
-  return std::ranges::any_of(segments_, [&](const ElfW(Phdr) & segment) {
+const char* LoadedObject::after_note(std::string_view bytes) const {
+  for (const ElfW(Phdr) & segment : segments_) {
     const uintptr_t notes = base_ + segment.p_vaddr;
-    return segment.p_type == PT_NOTE && holds(notes) &&
-           memmem(pointer_at<char>(notes), segment.p_memsz, name, std::strlen(name) + 1) != nullptr;
-  });
+    if (segment.p_type != PT_NOTE || !holds(notes)) continue;
+    if (void* note = memmem(pointer_at<char>(notes), segment.p_memsz, bytes.data(), bytes.size()))
+      return static_cast<const char*>(note) + bytes.size();
+  }
+  return nullptr;
 }
 
 bool LoadedObject::has_version(uint32_t symbol) const {

@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <span>
+#include <string_view>
 
 #include "address.h"
 
@@ -25,7 +26,8 @@ class LoadedObject {
   // Whether it was linked with a library whose name starts so.
   bool needs(const char* library) const;
   bool needs(const LoadedObject& library) const;
-  bool has_note(const char* name) const;
+  // What follows these bytes in its notes, or null.
+  const char* after_note(std::string_view bytes) const;
   // The function or variable that it exports under this name, or null.
   void* definition(const char* name) const;
 

@@ -104,8 +104,10 @@ bool has_kokkos_tool() {
   return has_it;
 }
 
+// Nothing shows which of its calls a program makes to a static copy.
 bool ends_own_steps() {
-  bool ends_some = false;
+  const ProgramsCopy copy = programs_copy();
+  bool ends_some = copy == ProgramsCopy::kReached || copy == ProgramsCopy::kReachedButOld;
   for_each_object([&](const LoadedObject& object) {
     if (object.is_this_library() || is_kokkos_tool(object) || !object.needs("liblaggard.so"))
       return;
@@ -188,22 +190,19 @@ void start(Model model) {
   if (started.exchange(true) || (folder == nullptr && laggard_rank() < 0)) return;
   // `laggard run` says "auto" when it has preloaded this library without being asked to.
   const bool unasked = strcasecmp(variable("LAGGARD_MPI", ""), "auto") == 0;
-  int recorders = 0;
-  bool links_recorder = false;
+  const ProgramsCopy copy = programs_copy();
+  int shared_recorders = 0;
+  bool links_recorder = copy == ProgramsCopy::kReached;
   bool links_this_library = false;
   for_each_object([&](const LoadedObject& object) {
     if (object.is_this_library() || is_kokkos_tool(object)) return;
-    recorders += object.has_note("laggard");  // Each copy of the recorder carries one.
+    shared_recorders += std::string_view(object.name()).starts_with("liblaggard.so");
     links_recorder |= object.needs("liblaggard.so");
     links_this_library |= object.needs("liblaggard_mpi.so");
   });
-  if (unasked && recorders > 1) return;  // The program has a copy of its own.
-  if (has_recorder_out_of_reach()) {
-    if (rank_and_size(model).first == 0)
-      std::fputs("laggard: MPI calls are not timed, since the program has the static recorder\n",
-                 stderr);
-    return;
-  }
+  if (unasked && (copy > ProgramsCopy::kReached || shared_recorders > 1)) return;
+  if (copy == ProgramsCopy::kOutOfReach && rank_and_size(model).first == 0)
+    say_that_copy_is_out_of_reach("MPI calls");
   if (model == Model::kWorld) laggard_join_world();
   const bool is_guest = unasked && ((links_recorder && !links_this_library) ||
                                     (laggard_rank() >= 0 && !has_kokkos_tool()));

@@ -6,7 +6,7 @@
 
 **Cause** The fix for split launches took every other copy for out of reach.
 
-**Fix** A copy whose own calls go through the loader is no other recorder. A program that exports the static recorder of
-an earlier release is still refused, and must be linked again: it lacks calls that the MPI library now needs.
+**Fix** A copy whose own calls go through the loader is no other recorder. [Other
+copies](static_recorder_gets_no_waits.md) were reached later.
 
 **Test** `reachable_static_recorder_is_refused.py`.

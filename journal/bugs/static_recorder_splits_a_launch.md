@@ -6,7 +6,7 @@
 
 **Cause** The libraries looked for the program's own copy only when they had not been asked for.
 
-**Fix** Both always look. They leave the recording to the program, and say so. They cannot reach a copy whose symbols
-the program does not export.
+**Fix** Both always look, and [record with the program's copy](static_recorder_gets_no_waits.md). At first they left the
+recording to the program, which lost the waits.
 
 **Test** `static_recorder_splits_a_launch.py`.

@@ -2,16 +2,18 @@
 
 #include <link.h>
 #include <pthread.h>
-#include <sys/auxv.h>
 
-#include <algorithm>
 #include <cstdint>
+#include <cstring>
 
 #include "recorder/library/c_library.h"
 
 // glibc calls the handler with the status of exit, or with zero when its object is unloaded.
 // NOLINTNEXTLINE(bugprone-reserved-identifier, readability-identifier-naming)
 extern "C" [[gnu::visibility("default")]] int __cxa_atexit(void (*)(void*), void*, void*) noexcept;
+
+// A program that is linked statically has none.
+#pragma weak _DYNAMIC
 
 namespace laggard {
 namespace {
@@ -36,31 +38,44 @@ void at_exit(int status, void* /*unused*/) {
 }
 
 #ifdef LAGGARD_STATIC
-bool is_unloading = false;
+const char* file_name(const char* path) {
+  const char* const slash = std::strrchr(path, '/');
+  return slash != nullptr ? slash + 1 : path;
+}
 
-// It comes before the handler, if that is not called by exit itself and so gets no true status.
-[[gnu::destructor]] void note_unloading() { is_unloading = true; }
+bool is_needed_by_an_earlier(const link_map& library) {
+  for (const link_map* object = library.l_prev; object != nullptr; object = object->l_prev) {
+    uintptr_t names = 0;
+    for (const ElfW(Dyn)* entry = object->l_ld; entry->d_tag != DT_NULL; ++entry) {
+      if (entry->d_tag == DT_STRTAB) names = entry->d_un.d_ptr;
+    }
+    if (names < object->l_addr) names += object->l_addr;  // Not every loader relocates it.
+    for (const ElfW(Dyn)* entry = object->l_ld; entry->d_tag != DT_NULL; ++entry) {
+      // NOLINTNEXTLINE(performance-no-int-to-ptr)
+      const auto* const name = reinterpret_cast<const char*>(names + entry->d_un.d_val);
+      if (entry->d_tag == DT_NEEDED && std::strcmp(file_name(name), file_name(library.l_name)) == 0)
+        return true;
+    }
+  }
+  return false;
+}
 
-// What comes before the loader in its own list was there at the start, and stays.
-bool may_be_unloaded() {
-  enum Found { kNeither, kLoader, kThisCode };
-  const auto look = [](dl_phdr_info* object, size_t /*size*/, void* /*unused*/) -> int {
-    if (object->dlpi_addr != 0 && object->dlpi_addr == getauxval(AT_BASE)) return kLoader;
-    const uintptr_t place = reinterpret_cast<uintptr_t>(&is_unloading) - object->dlpi_addr;
-    const auto holds_it = [&](const ElfW(Phdr) & segment) {
-      return segment.p_type == PT_LOAD && place - segment.p_vaddr < segment.p_memsz;
-    };
-    return std::any_of(object->dlpi_phdr, object->dlpi_phdr + object->dlpi_phnum, holds_it)
-               ? kThisCode
-               : kNeither;
-  };
-  return dl_iterate_phdr(look, nullptr) != kThisCode;
+// The loader lists the program, what is preloaded and what these need, with itself somewhere among
+// the last. The first object after it that none before needs came by dlopen, and so did the rest.
+bool is_after_a_dlopen() {
+  bool is_past_loader = false;
+  for (const link_map* object = _r_debug.r_map; object != nullptr; object = object->l_next) {
+    if (is_past_loader && !is_needed_by_an_earlier(*object)) return true;
+    if (object->l_ld == _DYNAMIC) break;
+    is_past_loader |= object->l_addr == _r_debug.r_ldbase;
+  }
+  return false;
 }
 
 // A handler of on_exit would outlive its code.
 void watch_exit_from_plug_in() {
   void (*const handler)(void*, int) = [](void* /*unused*/, int status) {
-    if (!is_unloading) at_exit(status, nullptr);
+    at_exit(status, nullptr);
     if (has_key) pthread_key_delete(threads_end);
   };
   __cxa_atexit(reinterpret_cast<void (*)(void*)>(reinterpret_cast<void (*)()>(handler)), nullptr,
@@ -70,6 +85,17 @@ void watch_exit_from_plug_in() {
 
 }  // namespace
 
+// The shared library is never unloaded.
+bool is_in_plug_in() {
+#ifdef LAGGARD_STATIC
+  // The list holds still during this call.
+  return dl_iterate_phdr([](dl_phdr_info*, size_t, void*) { return is_after_a_dlopen() ? 1 : -1; },
+                         nullptr) == 1;
+#else
+  return false;
+#endif
+}
+
 void watch_ends(void (*leave)(), void (*finish)()) {
   leave_recording = leave;
   finish_recording = finish;
@@ -78,7 +104,7 @@ void watch_ends(void (*leave)(), void (*finish)()) {
       pthread_key_create(&threads_end, [](void* /*unused*/) { call_alone(leave_recording); }) == 0;
   if (has_key) pthread_setspecific(threads_end, &threads_end);
 #ifdef LAGGARD_STATIC
-  if (may_be_unloaded()) return watch_exit_from_plug_in();
+  if (is_in_plug_in()) return watch_exit_from_plug_in();
 #endif
   on_exit(at_exit, nullptr);
 }

@@ -1,5 +1,4 @@
 // The calls of laggard.h and tool.h that use the process's own recorder.
-#include <link.h>
 #include <pthread.h>
 
 #include <cerrno>
@@ -17,12 +16,15 @@
 namespace laggard {
 namespace {
 
-// Lets the MPI wrappers see that a program has a recorder linked into it.
-struct Note {
-  ElfW(Nhdr) header{.n_namesz = sizeof name, .n_descsz = 0, .n_type = 1};
-  char name[8] = "laggard";
-};
-[[gnu::section(".note.laggard"), gnu::used, gnu::aligned(4)]] constexpr Note kNote;
+// A CopyNote. It is here because a program that records always links this file.
+asm(R"(
+  .pushsection .note.laggard, "a", %note
+  .balign 4
+  .long 8, 4, 2
+  .asciz "laggard"
+  .long laggard_find_call - .
+  .popsection
+)");
 
 // Set on the recording thread alone, so that one load settles whether a call counts. A thread that
 // calls exit may clear it.

@@ -16,6 +16,9 @@
 #include "recorder/library/c_library.h"
 #include "recorder/library/descriptor.h"
 
+// NOLINTNEXTLINE(readability-identifier-naming): null in a program without MPI.
+extern "C" [[gnu::weak, gnu::visibility("default")]] int PMPI_Initialized(int* has_started);
+
 namespace laggard {
 namespace {
 
@@ -91,9 +94,16 @@ bool has_no_name(const Options& options) {
   return dash != nullptr && dash[1] == '\0';
 }
 
+// Only the MPI library knows of an MPI that was loaded later, and it may not be there.
+bool is_in_world() {
+  int has_started = 0;
+  if (PMPI_Initialized != nullptr) PMPI_Initialized(&has_started);
+  return has_started != 0 || tools_word.is_in_world;
+}
+
 // By these the coordinator tells launches apart. The first process adopts anyone's orphans.
 void leave_signs(const Descriptor& folder, const Options& options) {
-  if (tools_word.is_in_world) agree_on(folder, kWorldName, "yes");
+  if (is_in_world()) agree_on(folder, kWorldName, "yes");
   if (!has_no_name(options)) return;
   char parent[16];
   std::snprintf(parent, sizeof parent, "%d", getppid());
@@ -126,7 +136,7 @@ bool all_have_ended(const Descriptor& folder, int64_t ticks_before) {
 bool launch_is_over(const Descriptor& folder, const Options& options) {
   char text = 0;
   return (has_no_name(options) && all_have_ended(folder, sysconf(_SC_CLK_TCK))) ||
-         (tools_word.is_in_world && readlinkat(folder.get(), kWorldName, &text, 1) < 0 &&
+         (is_in_world() && readlinkat(folder.get(), kWorldName, &text, 1) < 0 &&
           all_have_ended(folder, INT64_MIN));
 }
 

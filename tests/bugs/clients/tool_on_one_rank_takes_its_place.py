@@ -4,9 +4,10 @@
 Trigger: plain use, but uncommon. The launcher starts a wrapper, in which rank 0 alone prepares the input with a
 serial tool that also records (LAGGARD_AUTO, as any Kokkos program does under --kokkos). The model follows. The
 first trace has the model's steps without a gap, with zero for rank 0. The second has only gaps.
+It is run with and without the MPI library.
 CONTROL=1 runs the tool before mpirun.
 """
-import os
+import glob
 
 from lib_clients import CONTROL, RECORDER, build, mpirun, run, seconds, verdict
 
@@ -43,10 +44,13 @@ int main(int c, char** v) {
 )
 with open("wrapper", "w") as file:
     file.write(("" if CONTROL else '[ "$OMPI_COMM_WORLD_RANK$PMI_RANK" = 0 ] && ./tool\n') + "exec ./app\n")
-print(run(["sh", "-c", f"{'./tool;' if CONTROL else ''} {' '.join(mpirun(3))} sh wrapper"]).stderr)
-came = {
-    trace: [round(seconds(rank, trace)["solve", "work"], 1) for rank in range(3)]
-    for trace in sorted(os.listdir("."))
-    if trace.endswith(".lag")
-}
-verdict(any(min(times) > 1.9 for times in came.values()), "a trace with 2 s of `solve` on each rank", came)
+came = {}
+for stem, flags in ("t", []), ("u", ["--no-mpi"]):
+    script = f"{'./tool;' if CONTROL else ''} {' '.join(mpirun(3))} sh wrapper"
+    print(run(["sh", "-c", script], *flags, out=f"{stem}.lag").stderr)
+    came[stem] = {
+        trace: [round(seconds(rank, trace)["solve", "work"], 1) for rank in range(3)]
+        for trace in sorted(glob.glob(f"{stem}*.lag"))
+    }
+verdict(all(any(min(times) > 1.9 for times in traces.values()) for traces in came.values()),
+        "a trace with 2 s of `solve` on each rank", came)

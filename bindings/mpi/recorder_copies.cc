@@ -1,0 +1,94 @@
+#include "recorder_copies.h"
+
+#include <algorithm>
+#include <cstdio>
+#include <cstring>
+#include <string_view>
+
+#include "laggard/tool.h"
+#include "loaded_object.h"
+#include "recorder/library/copy_note.h"
+
+namespace laggard::mpi {
+namespace {
+
+constexpr CopyNote kNote;
+
+bool has_static_copy(const LoadedObject& object) {
+  return object.after_note({kNote.name, sizeof kNote.name}) != nullptr &&
+         !std::string_view(object.name()).starts_with("liblaggard.so");
+}
+
+void* call_of(const LoadedObject& object, const char* name) {
+  const char* const place =
+      object.after_note({reinterpret_cast<const char*>(&kNote), sizeof kNote});
+  if (place == nullptr) return nullptr;
+  int32_t distance = 0;
+  std::memcpy(&distance, place, sizeof distance);
+  return pointer_at<FindCall>(reinterpret_cast<uintptr_t>(place) + distance)(name);
+}
+
+// Where this library's calls go now.
+void* own_call() {
+  auto* const volatile call = &laggard_init;
+  return reinterpret_cast<void*>(call);
+}
+
+// The loader has given the tool the calls that such a copy has. Those that it lacks go to the
+// shared one and do nothing, except for these.
+void* stand_in_of(const LoadedObject& object, std::string_view name) {
+  if (name == "laggard_enter") return object.definition("laggard_begin_lasting");
+  if (name == "laggard_leave") return object.definition("laggard_end");
+  return name == "laggard_leave_outside" ? object.definition("laggard_finish") : nullptr;
+}
+
+ProgramsCopy reach_of(const LoadedObject& object) {
+  if (void* const call = call_of(object, "laggard_init"))
+    return call == own_call() ? ProgramsCopy::kReached : ProgramsCopy::kOutOfReach;
+  if (object.holds(reinterpret_cast<uintptr_t>(own_call()))) return ProgramsCopy::kReachedButOld;
+  // A library's own calls may go through the loader, and so to the same copy as the tool's.
+  bool asks_loader = false;
+  object.for_each_reference([&](const char* name, uintptr_t /*place*/, bool /*asks*/) {
+    asks_loader |= std::string_view(name).starts_with("laggard_init");
+  });
+  return asks_loader ? ProgramsCopy::kReached : ProgramsCopy::kOutOfReach;
+}
+
+void follow(const LoadedObject& copy, bool is_old) {
+  for_each_object([&](const LoadedObject& tool) {
+    if (!tool.is_this_library()) return;
+    tool.for_each_reference([&](const char* name, uintptr_t place, bool /*asks*/) {
+      if (!std::string_view(name).starts_with("laggard_")) return;
+      if (void* call = is_old ? stand_in_of(copy, name) : call_of(copy, name))
+        tool.rebind(place, call);
+    });
+  });
+}
+
+[[gnu::constructor(101)]] void follow_first_copy() {
+  bool is_first = true;
+  for_each_object([&](const LoadedObject& object) {
+    if (!is_first || !has_static_copy(object)) return;
+    is_first = false;
+    follow(object, reach_of(object) == ProgramsCopy::kReachedButOld);
+  });
+}
+
+}  // namespace
+
+ProgramsCopy programs_copy() {
+  ProgramsCopy worst = ProgramsCopy::kNone;
+  for_each_object([&](const LoadedObject& object) {
+    if (has_static_copy(object)) worst = std::max(worst, reach_of(object));
+  });
+  return worst;
+}
+
+void say_that_copy_is_out_of_reach(const char* what) {
+  std::fprintf(stderr,
+               "laggard: %s get a trace apart from the program's own regions, since its static "
+               "recorder is in a plug-in or of an earlier release\n",
+               what);
+}
+
+}  // namespace laggard::mpi

@@ -1,0 +1,22 @@
+// Each copy of the recorder carries an ELF note. By it the MPI and Kokkos libraries find a copy
+// that is linked into the program, whose symbols the loader does not know.
+#pragma once
+
+#include <elf.h>
+
+#include <cstdint>
+
+namespace laggard {
+
+// Where the calls of that name go from the copy's own program or library. Null for a name that it
+// does not know, and for all if it may be unloaded.
+using FindCall = void*(const char* name);
+
+// Before release 1.3 the note had only the name. Now an int32_t follows this: the distance from
+// itself to the copy's FindCall.
+struct CopyNote {
+  Elf64_Nhdr header = {.n_namesz = 8, .n_descsz = sizeof(int32_t), .n_type = 2};
+  char name[8] = "laggard";
+};
+
+}  // namespace laggard
