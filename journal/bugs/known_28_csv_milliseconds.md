@@ -8,6 +8,6 @@
 
 **Fix.** Whole numbers without a unit are refused, with the flag that gives it. Times with fractions are still
 seconds, and `replay` says so: that is what timers print, and refusing them would turn away most files that work
-today.
+today, among them a user's own example, which has a bare `duration` column.
 
 **Test.** `tests/bugs/values/known_28_csv_milliseconds.py`.

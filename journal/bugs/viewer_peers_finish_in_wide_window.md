@@ -7,8 +7,7 @@
 **Cause.** [The fix for finished ranks](python_summary_counts_finished_ranks.md) divided a window's sums by those that
 ran in its first step.
 
-**Fix.** The panel divides by the ranks that ran in the window's average step. Where steps have lost their lists, the
-report and Python still take the first step's count for the one window in which ranks leave, and so give it a lower
-mean.
+**Fix.** The panel divides by the ranks that ran in the window's average step.
+The report and Python [followed](wide_window_counts_finished_ranks.md).
 
 **Test.** `tests/bugs/values/viewer_peers_finish_in_wide_window.py`.

@@ -114,7 +114,7 @@ std::string for_people(const query::Trace& trace, const nlohmann::ordered_json& 
   }
   if (!trace.departures().empty()) line("Left early", departures_text(trace));
   if (!trace.whereabouts().empty())
-    line("At the end", query::whereabouts_text(trace.whereabouts()));
+    line("At the end", query::whereabouts_text(trace.whereabouts(), trace.ranks()));
   line("Values", bounds_text(trace));
   line("Size", stored_text(trace));
   if (facts.contains("bytes_on_all_stores")) {

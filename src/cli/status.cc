@@ -100,7 +100,7 @@ void add_progress(Status& status, const tree::wire::Status& root) {
   const std::vector<Whereabouts> whereabouts = tree::whereabouts_of(progress);
   status.json["whereabouts"] = query::describe_whereabouts(whereabouts);
   if (query::says_anything(whereabouts))
-    status.say("now", "{}", query::whereabouts_text(whereabouts));
+    status.say("now", "{}", query::whereabouts_text(whereabouts, root.header().ranks()));
   status.say("steps", "{} recorded, {} saved or marked as gaps, {} waiting", recorded,
              root.settled_steps(), lag);
   status.say("rings", "the fullest is {:.0f}% full, of {} rows", 100 * fill, progress.ring_rows());

@@ -15,7 +15,9 @@ namespace {
 // Times that never fall over this many steps, on any rank, are hardly those of single steps.
 constexpr uint64_t kLeastRisingSteps = 8;
 constexpr size_t kRanksShown = 4;
+constexpr size_t kMostNamed = kMaxRegions - 2;  // Beside the two that others are folded into.
 
+int64_t label_of(const CsvTiming& timing) { return timing.label; }
 uint32_t rank_of(const CsvTiming& timing) { return timing.rank; }
 
 // Holds only the file's rows, so a sparse file takes little memory.
@@ -29,6 +31,7 @@ class CsvSource final : public Source {
           fmt::format("reading the times as {}; --time-unit says otherwise", table.assumed_unit));
     }
     add_up_calls(table.several_threads, options);
+    if (regions_.size() > kMaxRegions) fold_regions(options);
     ranks_in_file = number_ranks(options);
     take_hosts(table, options);
     lay_out_windows(table.windows, options);
@@ -72,7 +75,9 @@ class CsvSource final : public Source {
                                      [](const Window& of) { return of.steps.end(); });
   }
 
-  void add_up_calls(const std::string& several_threads, const ReplayOptions& options) {
+  // Leaves one row for each step, rank and region, in that order. Names two that it added up, if
+  // any.
+  std::string add_up_rows() {
     const auto place = [](const CsvTiming& t) {
       return std::tuple<int64_t, uint32_t, uint32_t>(t.label, t.rank, t.region);
     };
@@ -89,6 +94,14 @@ class CsvSource final : public Source {
       if ((sum.ns += timing.ns) <= kMaxStepNs) continue;
       throw Error("line {}: that step's calls together pass the limit of 39 hours", +timing.line);
     }
+    timings_.resize(kept);
+    largest_ns_ = static_cast<int64_t>(std::ranges::max(timings_, {}, &CsvTiming::ns).ns);
+    return example;
+  }
+
+  void add_up_calls(const std::string& several_threads, const ReplayOptions& options) {
+    const size_t rows = timings_.size();
+    const std::string example = add_up_rows();
     if (!example.empty() && !several_threads.empty()) {
       throw Error(
           "{} have the same step, rank and region, and the column '{}' varies, so they may not be "
@@ -99,10 +112,35 @@ class CsvSource final : public Source {
       options.tell(fmt::format(
           "adding up rows with the same step, rank and region as calls, such as {}: {} rows give "
           "{} times",
-          example, timings_.size(), kept));
+          example, rows, timings_.size()));
     }
-    timings_.resize(kept);
-    largest_ns_ = static_cast<int64_t>(std::ranges::max(timings_, {}, &CsvTiming::ns).ns);
+  }
+
+  // An export may have more regions than a process can record. As in a block, those with the
+  // largest values keep their names.
+  void fold_regions(const ReplayOptions& options) {
+    std::vector<double> most_ns(regions_.size());
+    for (const CsvTiming& row : timings_)
+      most_ns[row.region] = std::max(most_ns[row.region], row.ns);
+    std::vector<size_t> named = filtered(indexes(regions_.size()), [&](size_t of) {
+      return regions_[of].name != kOtherWork && regions_[of].name != kOtherWaits;
+    });
+    std::ranges::stable_sort(named, std::greater{}, [&](size_t of) { return most_ns[of]; });
+    options.tell(fmt::format(
+        "a process can record only {} regions, so the {} smallest are added to '{}' and '{}'",
+        kMaxRegions, named.size() - kMostNamed, kOtherWork, kOtherWaits));
+    named.resize(kMostNamed);
+    std::ranges::sort(named);
+
+    std::vector<size_t> places = mapped(regions_, [](const Region& of) {
+      return kMostNamed + (of.kind == RegionKind::kWait ? 1 : 0);
+    });
+    for (size_t place = 0; place < named.size(); ++place) places[named[place]] = place;
+    regions_ = mapped(named, [&](size_t of) { return regions_[of]; });
+    regions_.push_back({std::string(kOtherWork)});
+    regions_.push_back({std::string(kOtherWaits), RegionKind::kWait});
+    for (CsvTiming& timing : timings_) timing.region = places[timing.region];
+    add_up_rows();
   }
 
   // Closes the holes, since an idle rank that never existed would lower every mean. Returns the
@@ -146,17 +184,16 @@ class CsvSource final : public Source {
 
   void lay_out_windows(std::map<int64_t, CsvWindow> windows, const ReplayOptions& options) {
     for (auto at = timings_.begin(); at != timings_.end();
-         at = std::ranges::upper_bound(at, timings_.end(), at->label, {}, &CsvTiming::label)) {
-      windows.try_emplace(windows.end(), at->label);
+         at = std::ranges::upper_bound(at, timings_.end(), label_of(*at), {}, label_of)) {
+      windows.try_emplace(windows.end(), label_of(*at));
     }
     uint64_t widened_steps = 0;
     for (const auto& [label, window] : windows) {
       if (!windows_.empty() && label <= this->label(steps() - 1))
         throw Error("step {} lies inside the window that starts at {}", label,
                     windows_.back().label);
-      const auto timings =
-          std::span(std::ranges::lower_bound(timings_, label, {}, &CsvTiming::label),
-                    std::ranges::upper_bound(timings_, label, {}, &CsvTiming::label));
+      const auto timings = std::span(std::ranges::lower_bound(timings_, label, {}, label_of),
+                                     std::ranges::upper_bound(timings_, label, {}, label_of));
       windows_.push_back({{steps_, window.steps}, label, timings});
       steps_ += window.steps;
       if (window.steps > 1 && !timings.empty()) widened_steps += window.steps;

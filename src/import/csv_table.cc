@@ -146,7 +146,7 @@ class Reading {
     const auto rank = static_cast<uint32_t>(whole(cell(cells, kRank), "rank", 0, kMaxRanks - 1));
     const uint32_t column = region(cell(cells, kRegion), cell(cells, kKind));
     const double ns = time(cell(cells, kTime), cell(cells, kUnit));
-    table_.timings.push_back({label, ns, rank, column, line_});
+    table_.timings.push_back({label, column, ns, rank, line_});
     if (!cell(cells, header_.finished).empty()) {
       table_.timings.back().ns = 0;  // Whatever it was decoded as.
       int64_t& first = table_.finishing_labels.try_emplace(rank, label).first->second;
@@ -242,7 +242,8 @@ class Reading {
       if (name.empty()) fail("the region is missing");
       if (!header_.exported() && !is_utf8(name))
         fail("the region '{}' is not UTF-8; save the file as UTF-8", printable(name));
-      if (table_.regions.size() == kMaxRegions) fail("there are more than {} regions", kMaxRegions);
+      const size_t most = header_.exported() ? query::kMostColumns : kMaxRegions;
+      if (table_.regions.size() == most) fail("there are more than {} regions", most);
       table_.regions.push_back({name});
       spellings_.emplace_back(text);
     }

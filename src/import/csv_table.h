@@ -11,18 +11,19 @@
 #include "import/host_names.h"
 #include "import/replay.h"
 #include "model/block_shape.h"
+#include "query/trace.h"
 
 namespace laggard::importer {
 
 // A file's rows are all in memory at once, so this is small.
 struct CsvTiming {
-  int64_t label;  // The file's number for the step.
-  double ns;      // A whole number from 0 to kMaxStepNs.
+  int64_t label : 51;  // The file's number for the step.
+  uint64_t region : 13;
+  double ns;  // A whole number from 0 to kMaxStepNs.
   uint64_t rank : 22;
-  uint64_t region : 8;
-  uint64_t line : 34;
+  uint64_t line : 42;
 };
-static_assert(kMaxRanks <= 1 << 22 && kMaxRegions <= 1 << 8);
+static_assert(kMaxRanks <= 1 << 22 && query::kMostColumns <= 1 << 13 && sizeof(CsvTiming) == 24);
 
 // What an exported trace says of a window or a gap.
 struct CsvWindow {
@@ -33,7 +34,7 @@ struct CsvWindow {
 };
 
 struct CsvTable {
-  std::vector<Region> regions;     // In order of first appearance.
+  std::vector<Region> regions;     // In order of first appearance. An export may have too many.
   std::vector<CsvTiming> timings;  // In the file's order, and never empty.
   std::string assumed_unit;        // If neither the file nor the options name one.
   std::string several_threads;     // The name of the column of threads or trials, if it varies.

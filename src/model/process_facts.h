@@ -28,6 +28,7 @@ struct Departure {
   std::vector<RankRange> ranks;
   uint64_t step = 0;
   bool died = false;
+  uint64_t lost_steps = 0;  // If the block that told of it is lost, it may be this much earlier.
 
   bool operator==(const Departure&) const = default;
 };

@@ -41,6 +41,7 @@ Json describe_departures(const Trace& trace) {
   return mapped(trace.departures(), [](const Departure& departure) -> Json {
     return {{"ranks", describe_ranks(departure.ranks)},
             {"step", departure.step},
+            {"earliest_step", departure.step - departure.lost_steps},
             {"how", departure.died ? "died" : "finished"}};
   });
 }

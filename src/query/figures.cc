@@ -90,6 +90,18 @@ Summary summarize_group(const Trace& trace, const BlockReader& reader, const Sel
 
 }  // namespace
 
+double ranks_in_mean(const Trace& trace, StepRange steps, std::optional<size_t> group,
+                     const Tallies& tallies, size_t plane) {
+  double ranks = trace.mean_running(steps, group);
+  const double at_first = steps.count == 1 ? ranks : trace.running_ranks(steps.first, group);
+  for (size_t region = 0; ranks < at_first && region <= tallies.regions(); ++region) {
+    const Tally& tally = tallies.at(plane, region);
+    if (tally.max_ns() > 0)
+      ranks = std::max(ranks, static_cast<double>(tally.sum_ns) / tally.max_ns());
+  }
+  return std::min(ranks, at_first);
+}
+
 Figures::Figures(const Trace& trace, size_t block, std::optional<size_t> group)
     : trace_(trace), reader_(trace, block), ranks_(trace.ranks()) {
   Selection members{.ranks = {{0, trace.ranks()}}, .columns = {}};

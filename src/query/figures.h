@@ -13,6 +13,12 @@ namespace laggard::query {
 // Then no tile need be decoded, and a group's figures are exact too.
 inline bool lists_hold_every_rank(const Trace& trace) { return trace.ranks() <= kSlowest; }
 
+// What turns the sums of one plane of tallies, which covers `steps`, into means: the ranks that ran
+// in its average step. Where ranks left after doing most of the work, it is as many more as keep
+// each mean within its maximum.
+double ranks_in_mean(const Trace& trace, StepRange steps, std::optional<size_t> group,
+                     const Tallies& tallies, size_t plane);
+
 class Figures {
  public:
   // `group` is a place in the trace's groups, or empty for all ranks.

@@ -12,7 +12,7 @@ void BlockLists::for_each(const Window& window, ListKind kind,
                           const std::function<void(const List&)>& visit) const {
   const Summary& summary = figures_.summary();
   const auto visit_plane = [&](StepRange steps, const Tallies& tallies, size_t plane, bool finest) {
-    const uint32_t running = trace_.running_ranks(steps.first, group_);
+    const double running = ranks_in_mean(trace_, steps, group_, tallies, plane);
     const auto visit_list = [&](std::optional<size_t> column) {
       const bool folded = column && figures_.reader().block().may_have_folded(*column);
       const int64_t error_ns =

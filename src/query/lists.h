@@ -16,7 +16,7 @@ struct List {
   StepRange steps;               // A window, or one step inside a widened window.
   std::optional<size_t> column;  // Empty for total work.
   const Tally& tally;            // Over the selection's peers, whichever of them are selected.
-  uint32_t running_ranks;        // The peers that had not left, over which means are taken.
+  double running_ranks;          // The peers that had not left, over which means are taken.
   bool folded = false;           // The block may have folded the column, so its zeros say nothing.
   int64_t error_ns = 0;          // The most by which any one rank's value can be off.
   bool finest = true;            // No lists of single steps follow it.

@@ -75,7 +75,9 @@ void Processes::recall_departures(const format::Manifest& manifest) {
     std::erase_if(ranks, [&](uint32_t rank) { return known[rank]; });
     std::ranges::sort(ranks);
     ranks.erase(std::unique(ranks.begin(), ranks.end()), ranks.end());
-    if (!ranks.empty()) departures_.push_back({ranges_of(ranks), block.first_step(), died});
+    if (ranks.empty()) continue;
+    departures_.push_back(
+        {ranges_of(ranks), block.first_step(), died, block.first_step() - next_step_});
   }
 }
 

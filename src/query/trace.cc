@@ -19,7 +19,6 @@ namespace {
 // Beyond any run, and low enough that no sum of steps overflows.
 constexpr uint64_t kMostSteps = uint64_t{1} << 62;
 constexpr uint64_t kMostSingleSteps = 50'000'000;  // Their windows take 2.4 GB.
-constexpr size_t kMostColumns = 32 * kMaxRegions;
 
 void require(bool holds, const format::RecordHead& head) {
   if (!holds) throw Error("the manifest of record {} is invalid", head.header.index);
@@ -376,19 +375,27 @@ StepRange Trace::whole_windows(StepRange steps) const {
 }
 
 uint32_t Trace::running_ranks(uint64_t step, std::optional<size_t> group) const {
-  if (departures().empty() && !group) return ranks();
-  return std::max(
-      running_among(group ? groups()[*group].ranks : std::vector<RankRange>{{0, ranks()}}, step),
-      1U);
+  return static_cast<uint32_t>(mean_running({step, 1}, group));
 }
 
 uint32_t Trace::running_among(const std::vector<RankRange>& ranks, uint64_t step) const {
-  int64_t running = count_of(ranks);
+  return static_cast<uint32_t>(mean_running_among(ranks, {step, 1}));
+}
+
+double Trace::mean_running(StepRange steps, std::optional<size_t> group) const {
+  if (departures().empty() && !group) return ranks();
+  const std::vector<RankRange> all = {{0, ranks()}};
+  return std::max(mean_running_among(group ? groups()[*group].ranks : all, steps), 1.0);
+}
+
+double Trace::mean_running_among(const std::vector<RankRange>& ranks, StepRange steps) const {
+  auto running = static_cast<double>(count_of(ranks));
   for (const Departure& left : departures()) {
-    if (left.step > step) break;
-    running -= count_of(overlap(left.ranks, ranks));
+    if (left.step >= steps.end()) break;
+    const auto missed_steps = static_cast<double>(steps.end() - std::max(left.step, steps.first));
+    running -= count_of(overlap(left.ranks, ranks)) * missed_steps / steps.count;
   }
-  return std::max<int64_t>(running, 0);
+  return std::max(running, 0.0);
 }
 
 std::span<const StepTime> Trace::times(const Window& window) const {

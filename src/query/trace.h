@@ -22,6 +22,9 @@
 
 namespace laggard::query {
 
+// Blocks may name different regions, so a trace can have more than any one of them.
+inline constexpr size_t kMostColumns = 32 * kMaxRegions;
+
 // A saved window or a gap. Together they cover every step once, in order.
 struct Window {
   StepRange steps;
@@ -150,6 +153,9 @@ class Trace {
   uint32_t running_ranks(uint64_t step, std::optional<size_t> group = {}) const;
   // The same for any ranks, which may all have left.
   uint32_t running_among(const std::vector<RankRange>& ranks, uint64_t step) const;
+  // Each of the two in the average one of some steps.
+  double mean_running(StepRange steps, std::optional<size_t> group = {}) const;
+  double mean_running_among(const std::vector<RankRange>& ranks, StepRange steps) const;
   // Where the processes were at the end of a run that did not finish.
   const std::vector<Whereabouts>& whereabouts() const { return processes_.whereabouts(); }
   // Where they were when the last block was saved, if the run hung then.

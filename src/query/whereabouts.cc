@@ -70,6 +70,25 @@ std::string whereabouts_text(std::vector<Whereabouts> all) {
   return fmt::format("{}", fmt::join(clauses, "; "));
 }
 
+std::string whereabouts_text(const std::vector<Whereabouts>& some, uint32_t ranks) {
+  const uint32_t listed = sum_of(some, &Whereabouts::count);
+  if (listed >= ranks) return whereabouts_text(some);
+  std::vector<RankRange> named;
+  for (const Whereabouts& place : some) append(named, place.ranks);
+  std::vector<RankRange> others;
+  uint32_t next = 0;
+  for (const RankRange range : merged(std::move(named))) {
+    if (range.first > next) others.push_back({next, range.first - next});
+    next = range.end();
+  }
+  if (next < ranks) others.push_back({next, ranks - next});
+  // The list may name only some of its own ranks.
+  const std::string unknown = count_of(others) == ranks - listed
+                                  ? who(others, ranks - listed)
+                                  : count_text(ranks - listed, "rank");
+  return fmt::format("{}; nothing is known of {}", whereabouts_text(some), unknown);
+}
+
 bool says_anything(const std::vector<Whereabouts>& all) {
   return std::ranges::any_of(all, [](const Whereabouts& some) {
     return some.state != State::kRunning || !some.region.empty() || some.shortest_ms >= kNotableMs;
@@ -92,10 +111,14 @@ Json describe_whereabouts(const std::vector<Whereabouts>& all) {
 }
 
 std::string departure_text(const Departure& departure) {
-  return fmt::format(
-      "{} {} {}", who(departure.ranks, count_of(departure.ranks)),
-      departure.died ? "died" : "finished",
-      departure.step == 0 ? "before step 0" : fmt::format("after step {}", departure.step - 1));
+  std::string when =
+      departure.step == 0 ? "before step 0" : fmt::format("after step {}", departure.step - 1);
+  if (departure.lost_steps > 0) {
+    when = "in the lost steps " +
+           to_text(StepRange{departure.step - departure.lost_steps, departure.lost_steps});
+  }
+  return fmt::format("{} {} {}", who(departure.ranks, count_of(departure.ranks)),
+                     departure.died ? "died" : "finished", when);
 }
 
 Json describe_ranks(const std::vector<RankRange>& ranks) {

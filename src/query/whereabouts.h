@@ -14,6 +14,8 @@ namespace laggard::query {
 // "rank 1 has been in solve for 90.0 s; 511 ranks wait in MPI_Allreduce". The fewest come first,
 // since the ranks that differ are the ones to look at.
 std::string whereabouts_text(std::vector<Whereabouts> all);
+// The same for a whole run's list, with those of its `ranks` that it lacks, such as a lost host's.
+std::string whereabouts_text(const std::vector<Whereabouts>& some, uint32_t ranks);
 // False if all are running, in no region, and have only just been seen to move.
 bool says_anything(const std::vector<Whereabouts>& all);
 nlohmann::ordered_json describe_whereabouts(const std::vector<Whereabouts>& all);

@@ -143,9 +143,9 @@ json describe_saved(const query::Trace& trace, const query::Window& window, uint
   const size_t offset = step - window.steps.first;
   const bool own_list = summary.steps.planes() > 0;
   const StepRange steps = own_list ? StepRange{step, 1} : window.steps;
-  const Tally& tally =
-      figures.tally(figures.finest(), own_list ? window.step_plane + offset : window.plane, series);
-  const uint32_t running = trace.running_ranks(steps.first, scope);
+  const size_t plane = own_list ? window.step_plane + offset : window.plane;
+  const Tally& tally = figures.tally(figures.finest(), plane, series);
+  const double running = query::ranks_in_mean(trace, steps, scope, figures.finest(), plane);
   const query::StepTime& time = trace.time_of(steps.first);
   return {{"state", "saved"},
           {"first_step", steps.first},
@@ -155,7 +155,7 @@ json describe_saved(const query::Trace& trace, const query::Window& window, uint
           {"elapsed_ms", elapsed_ms(trace, time.begin_ns())},
           {"clock", reader.block().cut() == query::Cut::kClock},
           {"mean_ns", analysis::Load::of(tally, running).mean_ns},
-          {"of_ranks", running},
+          {"of_ranks", trace.running_ranks(steps.first, scope)},
           {"exact", is_exact(trace, scope) && !is_sampled(trace, series) &&
                         !(series && reader.block().may_have_folded(*series))},
           {"ranks", mapped(tally.slowest(), &RankValue::rank)},

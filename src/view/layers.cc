@@ -77,7 +77,8 @@ Totals sum_totals(const query::Trace& trace, const query::Figures& figures, Scop
   const Tallies& tallies = figures.finest();
   Totals totals(trace.regions().size() + 1);
   for (size_t place = places.first; place < places.end(); ++place) {
-    const uint32_t ranks = trace.running_ranks(finest.all()[place].steps.first, scope);
+    const double ranks =
+        query::ranks_in_mean(trace, finest.all()[place].steps, scope, tallies, place);
     totals[0] += analysis::Load::of(tallies.total_work(place), ranks);
     for (size_t region = 0; region < tallies.regions(); ++region) {
       totals[1 + figures.reader().block().columns[region]] +=
@@ -115,10 +116,10 @@ Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope
       const Tally& tally = figures.tally(tallies, place, series);
       const StepRange steps = of_windows ? reader.block().shape.windows[place]
                                          : StepRange{reader.block().times[place].step, 1};
-      const uint32_t ranks = trace.running_ranks(steps.first, scope);
+      const double ranks = query::ranks_in_mean(trace, steps, scope, tallies, place);
       Listing listing{steps, analysis::Load::of(tally, ranks)};
       for (const size_t wait : waits) {
-        listing.waits_ns += static_cast<float>(figures.tally(tallies, place, wait).sum_ns) / ranks;
+        listing.waits_ns += static_cast<float>(figures.tally(tallies, place, wait).sum_ns / ranks);
       }
       if (&tallies == &figures.finest() && listing.steps.count == 1 && !sampled) {
         // Nobody outside the trace's list can exceed its last entry, and ranks inside it are exact.

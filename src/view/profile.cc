@@ -48,21 +48,11 @@ double time_of(const query::Selection& who, RankRange ranks, std::span<const int
   return sum;
 }
 
-// How many of these ranks ran in the average one of these steps.
-double mean_running(const query::Trace& trace, const std::vector<RankRange>& ranks,
-                    StepRange steps) {
-  const uint32_t at_first = trace.running_among(ranks, steps.first);
-  if (at_first == trace.running_among(ranks, steps.end() - 1)) return at_first;
-  return sum_of(indexes(steps.first, steps.end()),
-                [&](uint64_t step) -> double { return trace.running_among(ranks, step); }) /
-         steps.count;
-}
-
 // Turns sums over ranks into the means of those that ran in these steps.
 Profile averaged(Profile sums, const query::Trace& trace, const Cast& cast, StepRange steps) {
-  const double all = std::max(1.0, mean_running(trace, {{0, trace.ranks()}}, steps));
-  const double own = mean_running(trace, cast.own.ranks, steps);
-  const double peers = mean_running(trace, cast.peers.ranks, steps);
+  const double all = trace.mean_running(steps);
+  const double own = trace.mean_running_among(cast.own.ranks, steps);
+  const double peers = trace.mean_running_among(cast.peers.ranks, steps);
   for (RegionShare& share : sums.regions) {
     share.peers_ns = cast.peers.ranks.empty()
                          ? std::max(0.0, share.mean_ns - share.ns) / std::max(1.0, all - own)

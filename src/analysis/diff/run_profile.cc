@@ -30,8 +30,8 @@ Piece read_piece(const query::Trace& trace, size_t index, StepRange selected,
     RunProfile::Row row = {by_step ? StepRange{time->step, 1} : block.shape.windows[index]};
     for (uint64_t i = 0; i < row.steps.count; ++i) row.clock_ns += (time++)->wall_ns;
     if (!selected.overlaps(row.steps)) continue;
-    const auto sums_of = [&,
-                          running = trace.running_ranks(row.steps.first, group)](const Tally& of) {
+    const double running = query::ranks_in_mean(trace, row.steps, group, tallies, index);
+    const auto sums_of = [&](const Tally& of) {
       return RunProfile::Sums{Load::of(of, figures.ranks()).mean_ns, Load::of(of, running)};
     };
     for (size_t region = 0; region < tallies.regions(); ++region) {

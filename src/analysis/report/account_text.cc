@@ -163,7 +163,8 @@ std::vector<std::string> notes(const Report& report) {
   const double wall_ns = report.series.wall_ns;
   std::vector<std::string> found;
   if (!trace.whereabouts().empty())
-    found.push_back(fmt::format("At the end, {}.", query::whereabouts_text(trace.whereabouts())));
+    found.push_back(fmt::format("At the end, {}.",
+                                query::whereabouts_text(trace.whereabouts(), trace.ranks())));
   std::vector<std::string> departures;
   for (const Departure& departure : trace.departures()) {
     const StepRange steps = report.series.steps;

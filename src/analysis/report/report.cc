@@ -25,7 +25,7 @@ double share_among(const Report& report, size_t column, const std::vector<RankRa
     const double ns = series.load_of(i, column).mean_ns;
     all_ns += ns;
     own_ns += ns * moment.running_ranks /
-              std::max(report.trace.running_among(working, moment.steps.first), 1U);
+              std::max(report.trace.mean_running_among(working, moment.steps), 1.0);
   }
   return all_ns > 0 ? own_ns / all_ns : 1;
 }

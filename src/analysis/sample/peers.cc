@@ -137,22 +137,22 @@ std::vector<Peers> find_peers(const query::Trace& trace, const Series& series, c
 
 void narrow_to(const query::Trace& trace, size_t group, Sample& sample, Series& series) {
   const std::vector<uint32_t> ranks = rank_list(trace.groups()[group].ranks);
-  const auto running_in = [&](const Moment& of) {
-    return trace.running_ranks(of.steps.first, group);
-  };
+  const auto running_in = [&](const Moment& of) { return trace.mean_running(of.steps, group); };
   std::vector<Moment> moments(sample.planes());
   std::vector<std::vector<Load>> loads(sample.planes());
   for_each_plane(sample.planes(), [&](size_t plane) {
     Moment& moment = moments[plane];
     std::vector<RankValue> totals = mapped(ranks, [](uint32_t rank) { return RankValue{rank, 0}; });
-    const uint32_t running = running_in(series.moments[sample.moment_of(plane)]);
+    const double running = running_in(series.moments[sample.moment_of(plane)]);
     double furthest_ns = 0;
     for (size_t column = 0; column < sample.columns(); ++column) {
       const std::span<float> line = sample.line(plane, column);
       const std::vector<float> own = gather(line, ranks);
       std::ranges::fill(line, 0.0F);
       for (size_t i = 0; i < ranks.size(); ++i) line[ranks[i]] = own[i];
-      const Load& load = loads[plane].emplace_back(Load{std::ranges::max(own), sum(own) / running});
+      const double most_ns = std::ranges::max(own);
+      const Load& load =
+          loads[plane].emplace_back(Load{most_ns, std::min(sum(own) / running, most_ns)});
       moment.recorded_ns += load.mean_ns;
       if (is_wait(trace, column)) continue;
       for (size_t i = 0; i < ranks.size(); ++i) totals[i].ns += std::llround(own[i]);

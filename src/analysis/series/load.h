@@ -1,8 +1,6 @@
 // The slowest rank's time beside the mean, from which all imbalance figures follow. Plain data.
 #pragma once
 
-#include <cstdint>
-
 #include "summary/summary.h"
 
 namespace laggard::analysis {
@@ -12,7 +10,7 @@ struct Load {
   double max_ns = 0;
   double mean_ns = 0;
 
-  static Load of(const Tally& tally, uint32_t ranks) {
+  static Load of(const Tally& tally, double ranks) {
     return {static_cast<double>(tally.max_ns()), static_cast<double>(tally.sum_ns) / ranks};
   }
   double imbalance_ns() const { return max_ns - mean_ns; }

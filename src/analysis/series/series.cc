@@ -9,6 +9,7 @@
 #include "model/error.h"
 #include "model/sequences.h"
 #include "query/block_reader.h"
+#include "query/figures.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {
@@ -56,7 +57,8 @@ Series piece_of(const query::Trace& trace, size_t index, const Summary& summary,
       moment.block = index;
       moment.window_row = row;
       moment.tally_row = by_step ? step_row : row;
-      moment.running_ranks = trace.running_ranks(step);
+      moment.running_ranks =
+          query::ranks_in_mean(trace, moment.steps, {}, summary.finest(), moment.tally_row);
       moment.by_clock = block.cut() == query::Cut::kClock;
       for (const query::StepTime& time : std::span(block.times).subspan(step_row, length))
         moment.wall_ns += time.wall_ns;

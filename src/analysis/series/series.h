@@ -24,8 +24,8 @@ struct Moment {
   StepRange steps;
   uint32_t block = 0;
   uint32_t window_row = 0;
-  uint32_t tally_row = 0;  // In the block's finest tallies.
-  uint32_t running_ranks = 0;
+  uint32_t tally_row = 0;    // In the block's finest tallies.
+  double running_ranks = 0;  // Over which its means are taken.
   bool by_clock = false;
   Load work;
   double recorded_ns = 0;  // The mean of work and waits. In a run without waits, the most work.

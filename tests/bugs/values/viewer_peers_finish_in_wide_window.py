@@ -11,18 +11,13 @@ import subprocess
 import urllib.request
 
 import numpy as np
-from lib_values import CONTROL, LAGGARD, folder, must, verdict
+from lib_values import CONTROL, LAGGARD, folder, must, verdict, write_export
 
 folder()
 ns = (np.random.default_rng(1).lognormal(0, 0.15, (192, 1024, 4)) * [60e6, 30e6, 10e6, 5e6]).astype(np.int64)
 work = ns[:, :, :3].sum(axis=2)
 ns[:, :, 3] = work.max(axis=1, keepdims=True) - work + 10**6
-with open("t.csv", "w") as file:
-    file.write("first_step,steps,rank,host,region,kind,ns,error_ns,gap,finished\n")
-    for (step, rank, region), value in np.ndenumerate(ns):
-        gone = step >= 70 and rank % 8 == 7
-        kind = "wait" if region == 3 else "work"
-        file.write(f"{step},1,{rank},,r{region},{kind},{0 if gone else value},0,,{1 if gone else ''}\n")
+write_export("t.csv", ns, ends=np.where(np.arange(1024) % 8 == 7, 70, 192), waits=[3])
 must("replay", "t.csv", "--out", "t.lag", *([] if CONTROL else ["--budget", 8000]))
 print(must("windows", "t.lag", "--steps", "64-127").stdout[:600])
 viewer = subprocess.Popen([LAGGARD, "view", "t.lag"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
