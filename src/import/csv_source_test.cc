@@ -121,6 +121,19 @@ TEST(Csv, ExportedWindowsAndGapsKeepTheirSteps) {
   EXPECT_THAT(said, HasSubstr("even share"));
 }
 
+TEST(Csv, OnlyAMarkMakesARankFinish) {
+  const auto steps_with = [](std::string_view cell) {
+    const std::string text = fmt::format(
+        "first_step,steps,rank,region,ns,finished\n0,1,0,a,1,\n0,1,1,a,1,\n1,1,0,a,1,\n1,1,1,a,0,{}"
+        "\n",
+        cell);
+    return open_csv(text, {})->steps_of(1);
+  };
+  for (const char* yes : {"1", "1.0", "TRUE"}) EXPECT_EQ(steps_with(yes), 1) << yes;
+  for (const char* no : {"", "0", "0.0", "NA", "nan", "False"}) EXPECT_EQ(steps_with(no), 2) << no;
+  EXPECT_THAT([&] { steps_with("soon"); }, ThrowsMessage<Error>(HasSubstr("line 5: 'soon'")));
+}
+
 TEST(Csv, ExportedNamesComeBack) {
   const std::vector<Region> regions = {{"x"},   {"x "},   {" x"},    {"=1"},
                                        {"'=1"}, {"\x1b"}, {"\\x1b"}, {"\xff"}};

@@ -3,6 +3,7 @@
 #include <boost/algorithm/string.hpp>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <unordered_map>
 
@@ -20,6 +21,7 @@ constexpr double kLargestLabel = 1e15;
 // No run is longer, so a gap that is must be a mistake, and would take days to play.
 constexpr double kLongestGapSteps = 1e9;
 constexpr uint64_t kLinesBetweenReleases = 1 << 19;  // Some tens of megabytes.
+constexpr std::array<std::string_view, 5> kWordsForNo = {"false", "na", "nan", "null", "none"};
 
 bool is_utf8(std::string_view text) {
   const std::string plain = boost::erase_all_copy(std::string(text), "\\");
@@ -147,7 +149,7 @@ class Reading {
     const uint32_t column = region(cell(cells, kRegion), cell(cells, kKind));
     const double ns = time(cell(cells, kTime), cell(cells, kUnit));
     table_.timings.push_back({label, column, ns, rank, line_});
-    if (!cell(cells, header_.finished).empty()) {
+    if (is_marked(cell(cells, header_.finished))) {
       table_.timings.back().ns = 0;  // Whatever it was decoded as.
       int64_t& first = table_.finishing_labels.try_emplace(rank, label).first->second;
       first = std::min(first, label);
@@ -157,6 +159,17 @@ class Reading {
     if (table_.timings.size() == 1) first_thread_ = cell(cells, kThread);
     if (first_thread_ != cell(cells, kThread))
       table_.several_threads = header_.cells[*header_.places[kThread]];
+  }
+
+  // An export has 1 or nothing there, and tools that it passes through spell both their own way.
+  bool is_marked(std::string_view text) const {
+    if (text.empty()) return false;
+    const std::optional<CsvNumber> read = parse_csv_number(text, mark_);
+    if (read && (read->value == 0 || read->value == 1)) return read->value == 1;
+    const std::string word = boost::to_lower_copy(std::string(text), std::locale::classic());
+    if (word != "true" && std::ranges::count(kWordsForNo, word) == 0)
+      fail("'{}' under finished is neither 1 nor empty", printable(text.substr(0, 60)));
+    return word == "true";
   }
 
   void take_window(int64_t label, std::string_view steps, bool gap) {
