@@ -6,7 +6,7 @@
 Each array is (steps, ranks, regions), and a .json file beside it may give `wait_regions`. A planted stall stands out
 if it is at least 2.5 times the rank's median in that region over the five steps on each side, twice the largest of
 those, and 1.5 times its largest in the run, and if its excess is a microsecond and --least-share of a step's work.
-No more than a quarter of the ranks stall in one step and region, since most ranks together are no stragglers.
+Under three quarters of the ranks stall in one step and region, since nearly all together are no stragglers.
 It is listed if an episode has its rank, its region and one of its steps.
 
 An episode is unfounded if its worst rank's true time is under 1.1 times both its own median beside the episode and
@@ -45,7 +45,8 @@ def plant(values: Values, work: list[int], args: argparse.Namespace) -> list[Pla
         series = values[:, rank, region]
         near, lowest = beside(series, step, args.steps), 3 * series[step:step + args.steps].min()
         apart = all(rank != other or abs(step - when) > SIDE_STEPS + args.steps for when, other, _ in places)
-        apart &= sum((step, region) == (when, where) for when, _, where in places) < max(values.shape[1] // 4, 1)
+        together = 1 + sum((step, region) == (when, where) for when, _, where in places)
+        apart &= together == 1 or 4 * together < 3 * values.shape[1]
         highest = 2 * near.max() if args.locally else max(2 * near.max(), 1.5 * series.max())
         if apart and near.min() > 0 and lowest >= max(2.5 * np.median(near), highest, 1.5 * least_ns):
             series[step:step + args.steps] *= 3
