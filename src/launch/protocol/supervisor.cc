@@ -180,8 +180,9 @@ void Supervisor::follow_replacement() {
   announce([&](wire::Assignment& news) { *news.mutable_stores(*store) = replacement; });
 }
 
-// Two replacements that were accepted at once would wait for each other for ever. Another store's
-// host can tell that one has not started, since that needs its own word.
+// Two replacements that were accepted at once would wait for each other for ever, and so would one
+// and that of a lost store, whose word it needs. Another store's host can tell that one has not
+// started, since that needs its own word.
 void Supervisor::withdraw_rivals() {
   const auto holds = [&](uint32_t store) {
     return assignment().stores(store).supervisor() == self_.address;
@@ -190,7 +191,11 @@ void Supervisor::withdraw_rivals() {
   for (uint32_t store = 0; store < kStores; ++store) {
     const wire::Place* replacement = replacement_of(assignment(), store);
     const bool is_asked = holds((store + 1) % kStores) || holds((store + 2) % kStores);
-    if (!replacement || !is_asked || !has_other_replacement(assignment(), store) ||
+    const bool has_rival = has_other_replacement(assignment(), store) ||
+                           std::ranges::any_of(missed_, [&](uint32_t place) {
+                             return place < kStores && place != store;
+                           });
+    if (!replacement || !is_asked || !has_rival ||
         replacement_may_have_started(assignment(), store)) {
       continue;
     }
