@@ -7,7 +7,8 @@
 **Cause** Only a crash in a rehearsal made a task fail. One that was killed or took too long was then done for real.
 
 **Fix** A task that has taken a minute of a core kills its process, and so does its rehearsal. A rehearsal offers itself to the
-kernel's killer first, and a kill counts as its failure. It costs three system calls a task. A crash outside the coding threads is
+kernel's killer first, and a kill counts as its failure if the kernel's count of such kills has risen. One from outside does not. It costs three system calls a task. A crash outside the coding threads is
 still not turned into a gap, since nothing says which rows caused it.
 
-**Test** `CrashGuardTest.ATaskThatNeverEndsKillsOneProcessAndIsThenLeftUndone`, `LeavesUndoneWhatCrashesAfterADeathWhileCoding`.
+**Test** `CrashGuardTest.ATaskThatNeverEndsKillsOneProcessAndIsThenLeftUndone`, `LeavesUndoneWhatIsKilledForItsMemory`,
+`AKillCostsNoTaskAndOneBlocksRehearsal`.

@@ -34,10 +34,10 @@ std::filesystem::path mark_of(std::string_view place) {
 }
 
 // Only the thread's own time counts, so that neither load nor a pause can end a task.
-void do_within(std::chrono::milliseconds longest, const std::function<void()>& work) {
+void do_within(std::chrono::milliseconds longest, int signal, const std::function<void()>& work) {
   sigevent alarm{};
   alarm.sigev_notify = SIGEV_SIGNAL;
-  alarm.sigev_signo = SIGKILL;
+  alarm.sigev_signo = signal;
   timer_t timer{};
   const bool has_timer = timer_create(CLOCK_THREAD_CPUTIME_ID, &alarm, &timer) == 0;
   const itimerspec limit{{}, {longest / 1s, longest % 1s / 1ns}};
@@ -59,20 +59,31 @@ std::chrono::nanoseconds time_taken_by(pid_t process) {
   const rlimit no_core{};
   setrlimit(RLIMIT_CORE, &no_core);
   spdlog::set_level(spdlog::level::off);
-  do_within(longest, work);
+  do_within(longest, SIGXCPU, work);
   _exit(0);
 }
 
-// A sanitizer exits with a status. A kill from outside is taken for one for the task's memory, and
-// would have to hit six rehearsals in a row to cost a step.
-bool is_crash(int status) {
-  return WIFSIGNALED(status) ? WTERMSIG(status) != SIGTERM : WEXITSTATUS(status) != 0;
+// The kernel counts one before it sends the signal, also at the limit of a control group.
+uint64_t kills_for_memory(const std::filesystem::path& vmstat) {
+  std::ifstream counts(vmstat);
+  std::string name;
+  for (uint64_t count = 0; counts >> name >> count;) {
+    if (name == "oom_kill") return count;
+  }
+  return 0;
+}
+
+// As opposed to being killed from outside. A sanitizer exits with a status instead.
+bool is_crash(int status, bool memory_ran_out) {
+  if (!WIFSIGNALED(status)) return WEXITSTATUS(status) != 0;
+  return WTERMSIG(status) == SIGKILL ? memory_ran_out : WTERMSIG(status) != SIGTERM;
 }
 
 }  // namespace
 
-CrashGuard::CrashGuard(std::string_view place, std::chrono::milliseconds longest)
-    : mark_(mark_of(place)), longest_(longest) {
+CrashGuard::CrashGuard(std::string_view place, std::chrono::milliseconds longest,
+                       std::filesystem::path vmstat)
+    : mark_(mark_of(place)), longest_(longest), vmstat_(std::move(vmstat)) {
   if (rmdir(mark_.c_str()) != 0) wary_below_ = 0;
 }
 
@@ -84,7 +95,7 @@ void CrashGuard::perform(const std::function<void()>& work, uint64_t next_step) 
     wary_below_ = next_step + kStepsWaryAfterACrash;
   } else {
     const std::shared_lock lock(working_);
-    do_within(longest_, work);
+    do_within(longest_, SIGKILL, work);
   }
   count_tasks(-1);
 }
@@ -96,6 +107,7 @@ bool CrashGuard::is_wary_of(uint64_t next_step) {
 }
 
 bool CrashGuard::crashes(const std::function<void()>& work) {
+  const uint64_t kills_before = kills_for_memory(vmstat_);
   std::unique_lock between_tasks(working_);
   const pid_t child = fork();
   if (child == 0) rehearse(longest_, work);
@@ -109,7 +121,7 @@ bool CrashGuard::crashes(const std::function<void()>& work) {
     if (asleep > kLongestSleep) kill(child, SIGKILL);
     std::this_thread::sleep_for(kBetweenLooks);
   }
-  return asleep <= kLongestSleep && is_crash(status);
+  return asleep <= kLongestSleep && is_crash(status, kills_for_memory(vmstat_) > kills_before);
 }
 
 void CrashGuard::count_tasks(int change) {

@@ -1,9 +1,8 @@
 // Keeps an encoder that crashes on some rows from killing its aggregator again and again. A mark in
 // shared memory tells the next process in the same place that the last one died while coding. That
 // one rehearses each task in a child, and leaves undone those that crash it. To the root they are
-// like any that fail, so they end as a gap. So do tasks that never end, or are killed for their
-// memory. A death from outside costs one block's rehearsal, and
-// never a step. Any thread.
+// like any that fail, so they end as a gap. So do tasks that never end, or that the kernel kills
+// for their memory. A death from outside costs one block's rehearsal, and never a step. Any thread.
 #pragma once
 
 #include <chrono>
@@ -22,7 +21,8 @@ class CrashGuard {
   // `place` is the same for an aggregator and its successors on this host, and for no other.
   // A task that takes `longest` of a core is taken never to end, and kills its process.
   explicit CrashGuard(std::string_view place,
-                      std::chrono::milliseconds longest = std::chrono::minutes(1));
+                      std::chrono::milliseconds longest = std::chrono::minutes(1),
+                      std::filesystem::path vmstat = "/proc/vmstat");
 
   // Does `work`, unless that would crash. `next_step` is the first that the run has yet to settle.
   void perform(const std::function<void()>& work, uint64_t next_step);
@@ -34,6 +34,7 @@ class CrashGuard {
 
   const std::filesystem::path mark_;
   const std::chrono::milliseconds longest_;
+  const std::filesystem::path vmstat_;
   // A child must not inherit a lock that another task holds, so it is made between tasks.
   std::shared_mutex working_;
   std::mutex mutex_;  // For the rest.

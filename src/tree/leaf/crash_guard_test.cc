@@ -4,12 +4,21 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 
 namespace laggard::tree {
 namespace {
 
 class CrashGuardTest : public testing::Test {
  protected:
+  CrashGuardTest() { count_kills(7); }
+  ~CrashGuardTest() override { std::filesystem::remove(vmstat_); }
+
+  // As the kernel does when memory runs out.
+  void count_kills(int kills) const {
+    std::ofstream(vmstat_) << "pgfault 99\noom_kill " << kills << "\npgrotated 3\n";
+  }
+
   void die_while_coding(int signal) {
     EXPECT_DEATH(CrashGuard(place_).perform([signal] { raise(signal); }, 0), "");
   }
@@ -27,6 +36,7 @@ class CrashGuardTest : public testing::Test {
   }
 
   const std::string place_ = "test " + std::to_string(getpid());
+  const std::string vmstat_ = testing::TempDir() + "vmstat of " + place_;
 };
 
 TEST_F(CrashGuardTest, RehearsesNothingAfterAnIdleEnd) {
@@ -37,7 +47,7 @@ TEST_F(CrashGuardTest, RehearsesNothingAfterAnIdleEnd) {
 }
 
 TEST_F(CrashGuardTest, LeavesUndoneWhatCrashesAfterADeathWhileCoding) {
-  for (const int signal : {SIGABRT, SIGSEGV, SIGFPE, SIGKILL}) {
+  for (const int signal : {SIGABRT, SIGSEGV, SIGFPE}) {
     die_while_coding(signal);
     CrashGuard guard(place_);
     EXPECT_FALSE(does(guard, 10, signal));
@@ -49,9 +59,26 @@ TEST_F(CrashGuardTest, LeavesUndoneWhatCrashesAfterADeathWhileCoding) {
 
 TEST_F(CrashGuardTest, AKillCostsNoTaskAndOneBlocksRehearsal) {
   die_while_coding(SIGKILL);
-  CrashGuard guard(place_);
-  EXPECT_TRUE(does(guard, 10, 0));
+  CrashGuard guard(place_, std::chrono::minutes(1), vmstat_);
+  EXPECT_TRUE(does(guard, 10, SIGKILL));
   EXPECT_TRUE(does(guard, 11, SIGABRT));
+}
+
+TEST_F(CrashGuardTest, LeavesUndoneWhatIsKilledForItsMemory) {
+  die_while_coding(SIGKILL);
+  CrashGuard guard(place_, std::chrono::minutes(1), vmstat_);
+  bool done = false;
+  guard.perform(
+      [&, own = getpid()] {
+        if (getpid() != own) {
+          count_kills(8);
+          raise(SIGKILL);
+        }
+        done = true;
+      },
+      10);
+  EXPECT_FALSE(done);
+  EXPECT_TRUE(does(guard, 11, SIGKILL));
 }
 
 TEST_F(CrashGuardTest, ATaskThatNeverEndsKillsOneProcessAndIsThenLeftUndone) {
