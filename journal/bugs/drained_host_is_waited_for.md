@@ -10,8 +10,7 @@
 shrank the request to the whole ones.
 
 **Fix** The ledger also lists the ranks whose last step is the block's last. If any rank has ended, a request keeps one more step.
-What remains is a rank whose last step was saved before it finished, and whose agent then goes: until the next step is saved, a
-fresh leaf waits for it.
+A rank whose last step was saved before it finished [gets a record of its own](finished_after_its_last_save.md).
 
 **Test** Both scripts; `TileBufferTest.TheBlockWithARanksLastStepAlreadySaysThatItHasFinished`,
 `BlockClockTest.AFlushWaitsForTheStepThatSavesADeparture`.

@@ -1,13 +1,15 @@
-# A kill during an outage can lose far more than 2.6 s
+# A kill during an outage lost far more than 2.6 s
 
-**Found by.** An independent check of the promises under load, once.
+**Found by** an independent check of the promises under load.
 
-**How it showed.** With rings of 32 KB for 103 regions, ticks grew to 164 s during an outage of 25 s. A rank was
-killed at 40.9 s, and the trace ends at 16.3 s with a `process_died` gap.
+**How it showed** With rings of 32 KB for 103 regions, a job was killed after 30 s, in an outage of 25 s. Its trace had 3.8 s.
 
-**Cause.** By reading: an outage lengthens ticks so that the rings last, and a killed rank's tick in progress is a
-gap.
+**Cause** An outage lengthens ticks so that the rings last, and a killed rank's tick in progress had no row.
 
-**Still open.** It was not repeated, and no fix was tried.
+**Fix** A dead rank's open piece is closed at its last call or the last look at it. If that is over 1.28 s into a tick, it has a
+row there, as a rank that finishes has. Where other ranks outlive it, that one window has it with less time than they have;
+their pieces cannot be cut at its death. The simulation's check that all ranks end a tick together allows just that, and
+requires that no later window is saved.
 
-**Test.** None yet.
+**Test** `core/kill_in_an_outage_loses_a_long_tick`, which fails before the fix;
+`TickTest.ADeathKeepsALongTickInProgressEvenUnseenAndInsideACall`.

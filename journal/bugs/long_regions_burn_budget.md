@@ -8,10 +8,12 @@
 
 **Fix** While the budget's pace has no block to spare, a quiet counts as a hang only at twice the length of the longest that has
 ended.
-At first that held only once the pace was passed, and a last such block still took the room of the run's end.
-So did ordinary blocks, in two runs of three: a tenth of such a budget holds no block. The pace now leaves 1 KiB for the last.
 
-**Still open** in part. Eight runs of eight then passed, but a later one still had its last 22 ticks of 801 as a gap. A record is a sixth of
-that budget, so whether the last one fits depends on where the blocks fall.
+That left the last 20 ticks a gap in two runs of four, under load. The pace kept only half of what was left for the last block,
+so each small block took from it, and a hang could borrow it all. Now it keeps 1 KiB, or as much as the coarsest record has
+taken, within the plan's 90%. A hang that does not fit beside that waits in the rings. If the job is then killed, its steps are
+the last block.
 
-**Test** `core/long_regions_burn_budget`; `ScheduleChooserTest.LongRegionsAreNoHangsWhileTheLastOneIsOwedFor`.
+**Test** `core/long_regions_burn_budget`; `ScheduleChooserTest.LongRegionsAreNoHangsWhileTheLastOneIsOwedFor`,
+`BlockClockTest.AHangWaitsIfTheBudgetSaysSoButAFlushDoesNot`,
+`Pace.LeavesTheLastBlockWhatTheCoarsestHaveTakenWithinThePlansShare`.

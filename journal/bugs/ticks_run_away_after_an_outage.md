@@ -12,7 +12,8 @@ and they doubled again.
 every change of length was rejected, since each young run would pay for three more blocks.
 The ticks then stayed four times too long, as the rings always held some long ones. So it also saves when only those keep
 them from shortening. A crowded ring also stops waiting for a first step a beat early. Before that, nothing is freed, so
-the first ticks of a run with many regions are still longer than its age asks for.
+the first ticks of a run with many regions can still be longer than its age asks for. With 250 regions they reached 320 ms, since word of
+the crowded ring waited for a beat and a heartbeat. It now goes up the tree at once, and they stay at 80 ms.
 
 **Test** `core/ticks_run_away_after_an_outage`, `core/wide_rows_get_long_ticks`;
 `ScheduleChooserTest.CrowdedRingsHaveTheirTicksSavedAtOnce`.

@@ -151,11 +151,16 @@ bool Agent::done() const {
 
 void Agent::adopt_rings() {
   if (!plan_.has_tree() || !plan_.clock().is_known()) return;
+  // If every role has restarted, only the rings still know the run's clock: to within a tick.
+  for (const Source& source : newcomers_) {
+    if (const auto ns = source.ring->status().run_clock_ns)
+      plan_.clock().hear(*ns - kShortestTickNs, io_.now());
+  }
   for (Source& source : std::exchange(newcomers_, {})) {
     Ring* ring = source.ring.get();
-    // If every role has restarted, only the rings still know the run's clock: to within a tick.
-    if (const auto ns = ring->status().run_clock_ns) {
-      plan_.clock().hear(*ns - kShortestTickNs, io_.now());
+    if (!plan_.clock().is_started(io_.now()) && ring->status().awaits_run_clock) {
+      newcomers_.push_back(std::move(source));
+      continue;
     }
     ring->follow(schedule_, run_clock_ns());
     const RingStatus status = ring->status();
@@ -282,6 +287,8 @@ Sight Agent::sight_of(const Stream& stream, std::span<const RingStatus> statuses
     rows += steps;
     sight.has_backlog |= steps > 0 && source.next_step < source.told_steps;
     sight.has_ending |= status.state != source.told_state;
+    sight.is_newly_pressed |=
+        status.pace.is_crowded && !stream.told_pressed && is_pressed(pace_of(status), schedule_);
     sight.is_in_trouble |= status.patient || awaits_names || source.watch.is_stopped();
     if (!runs) continue;
     sight.ready = std::min({sight.ready, status.steps, status.ready_steps});
@@ -377,6 +384,7 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
     }
     batch.set_table(rows.tables_size() - 1);
   }
+  stream.told_pressed = is_pressed(rows.pace(), schedule_);
   const auto read = [&](uint32_t batch, StepRange steps, std::string& into) {
     stream.sources[(batch + kRingsAhead) % statuses.size()].ring->expect_read(steps.count);
     stream.sources[batch].ring->read(steps.first, steps.end(), into);

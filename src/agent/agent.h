@@ -61,7 +61,8 @@ class Agent : public net::Node {
     bool in_step = false;  // The leaf has answered the last message, so rows are worth sending.
     bool leaf_has_answered = false;
     bool needs_plan = false;  // The leaf has died, or lost the root.
-    bool resends = false;     // The tile has moved, and the next block waits for its rows.
+    bool told_pressed = false;
+    bool resends = false;  // The tile has moved, and the next block waits for its rows.
     // By this leaf or an earlier one.
     net::Time answered_at = net::Time::min();
     net::Time told_all_at{};
@@ -98,7 +99,7 @@ class Agent : public net::Node {
   Plan plan_;
   OwnTime own_time_;
   Schedule schedule_;              // The plan's, once the rings follow it.
-  std::vector<Source> newcomers_;  // Found before the tiles were known.
+  std::vector<Source> newcomers_;  // Found before the tiles and the run's clock were known.
   std::map<uint32_t, Stream> streams_;
   uint32_t rings_ = 0;    // In all streams.
   net::Time found_at_{};  // When the latest ring was.

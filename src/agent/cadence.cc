@@ -48,13 +48,13 @@ bool Cadence::take(const Sight& sight, Plan& plan, net::Time now) {
                                                sight.ring_rows / 2 < plan.block_steps());
   // The root usually saves the block and begins a new rest before this one has ended.
   if (is_awaited) plan.learn(plan.roused(plan.clock().next_beat(now + kSavePatience)));
-  if (sight.has_ending || sight.is_in_trouble || sight.still_for >= kSilence)
-    plan.learn(plan.roused(now));
+  const bool has_news = sight.has_ending || sight.is_newly_pressed;
+  if (has_news || sight.is_in_trouble || sight.still_for >= kSilence) plan.learn(plan.roused(now));
   // In a large run, the rows of a long beat would hold up the block's last one on its way.
   const bool clears_way = plan.wire().ranks() > kMostRanksOnEachBeat && sight.sent + 1 < end &&
                           steps_left(sight, plan) == 1 && !plan.schedule().by_clock();
   const bool speaks =
-      now >= report_at(plan) || is_awaited || clears_way || sight.has_ending || sight.has_backlog;
+      now >= report_at(plan) || is_awaited || clears_way || has_news || sight.has_backlog;
   if (speaks) spoke_at_ = now;
   return speaks;
 }

@@ -16,11 +16,12 @@ struct Sight {
   uint64_t sent = kNever;      // Steps that the leaf has.
   uint64_t credited = kNever;  // Steps that the leaf would take.
   uint64_t ring_rows = kNever;
-  net::Time still_for{};         // See time_held_up().
-  bool has_backlog = false;      // Rows were left out of the last message, or would be of the next.
-  bool has_ending = false;       // A process has ended, and the leaf does not know.
-  bool is_in_trouble = false;    // A process is stopped or waits for the agent.
-  bool has_other_hosts = false;  // The run would outlive this one.
+  net::Time still_for{};     // See time_held_up().
+  bool has_backlog = false;  // Rows were left out of the last message, or would be of the next.
+  bool has_ending = false;   // A process has ended, and the leaf does not know.
+  bool is_newly_pressed = false;  // The leaf does not know that either.
+  bool is_in_trouble = false;     // A process is stopped or waits for the agent.
+  bool has_other_hosts = false;   // The run would outlive this one.
 
   bool completes_block(const Plan& plan) const {
     return ready == kNever || plan.block_start(ready) > sent;

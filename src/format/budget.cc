@@ -13,7 +13,7 @@ constexpr double kHeadStartOfTimedPlan = 0.05;
 // slowly over half a day, so it is always ahead of a run that planned for those 12 hours.
 constexpr double kHeadStartWithoutPlan = 0.3;
 constexpr double kSecondsWithoutPlan = 12 * 3600;
-// In a budget of a few kilobytes, the share that the plan leaves over would not hold a last block.
+// The pace leaves the last block this much, or what the coarsest blocks have taken if that is more.
 constexpr uint64_t kSmallBlockBytes = 1024;
 
 double plan_elapsed(const Header& header, uint64_t steps, int64_t elapsed_ms) {
@@ -43,15 +43,23 @@ uint64_t paced_bytes(const Header& header, const Ledger& ledger) {
   return paced_bytes(plan, steps, elapsed_ms(ledger));
 }
 
+uint64_t reserved_bytes(const Ledger& ledger) {
+  Ledger list;
+  *list.mutable_departed() = ledger.departed();
+  return kReservedBytes + list.ByteSizeLong();
+}
+
 BlockRoom room_for(const Header& header, const Ledger& ledger, bool is_last_block) {
-  uint64_t paced = paced_bytes(header, ledger);
-  // The record that ends the run lies within the plan's share too.
-  if (is_last_block && paced <= kPlannedShare * header.budget_bytes())
-    paced = left_of(paced, kReservedBytes);
+  const uint64_t paced = paced_bytes(header, ledger);
+  const uint64_t taken = ledger.bytes_before() + reserved_bytes(ledger);
   BlockRoom room;
-  room.cap_bytes = left_of(header.budget_bytes(), ledger.bytes_before() + kReservedBytes);
-  const uint64_t for_last = is_last_block ? 0 : std::min(room.cap_bytes / 2, kSmallBlockBytes);
-  room.paced_bytes = std::min(room.cap_bytes - for_last, left_of(paced, ledger.bytes_before()));
+  room.cap_bytes = left_of(header.budget_bytes(), taken);
+  // The last block and the record that ends the run lie within the plan's share too.
+  const auto planned = static_cast<uint64_t>(kPlannedShare * header.budget_bytes());
+  const uint64_t for_last = is_last_block ? 0 : std::max(kSmallBlockBytes, ledger.coarsest_bytes());
+  const uint64_t spare =
+      left_of(paced <= planned ? planned : header.budget_bytes(), taken + for_last);
+  room.paced_bytes = std::min(spare, left_of(paced, ledger.bytes_before()));
   // Pacing saves room for later, which is no reason to start or to end with a gap.
   const bool unpaced = is_last_block || !ledger.placement_saved();
   // Nor is it a reason for one later. A block that a stopping node cuts short may have earned less
@@ -60,6 +68,7 @@ BlockRoom room_for(const Header& header, const Ledger& ledger, bool is_last_bloc
   room.last_resort_bytes =
       unpaced ? room.cap_bytes
               : std::min(room.cap_bytes, left_of(paced + borrowed, ledger.bytes_before()));
+  room.early_bytes = std::min(room.last_resort_bytes, spare);
   return room;
 }
 

@@ -10,6 +10,8 @@ namespace laggard::format {
 
 // Kept back so that a run can always say that its budget is spent, and then end.
 inline constexpr uint64_t kReservedBytes = 256;
+// The same, with the list of departed ranks that the first of those two records repeats.
+uint64_t reserved_bytes(const Ledger& ledger);
 
 inline int64_t elapsed_ms(const Ledger& ledger) {
   return static_cast<int64_t>(ledger.elapsed_us() / 1000);
@@ -23,6 +25,7 @@ uint64_t paced_bytes(const Header& header, const Ledger& ledger);
 // What one record may take.
 struct BlockRoom {
   uint64_t paced_bytes = 0;
+  uint64_t early_bytes = 0;        // For the coarsest attempt at a block that could still wait.
   uint64_t last_resort_bytes = 0;  // For the coarsest attempt, before the block becomes a gap.
   uint64_t cap_bytes = 0;          // All that is left.
 };

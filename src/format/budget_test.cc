@@ -78,6 +78,21 @@ TEST(Pace, LeavesRoomForALastBlockInATinyBudget) {
   EXPECT_GT(room_for(header, ledger, true).paced_bytes, 1024);
 }
 
+TEST(Pace, LeavesTheLastBlockWhatTheCoarsestHaveTakenWithinThePlansShare) {
+  Header header;
+  header.set_budget_bytes(30'000);
+  header.set_expected_steps(100);
+  Ledger ledger;
+  ledger.set_placement_saved(true);
+  ledger.set_next_step(99);
+  ledger.set_coarsest_bytes(4000);
+  ledger.set_bytes_before(27'000 - kReservedBytes - 4100);
+  EXPECT_EQ(room_for(header, ledger, false).paced_bytes, 100);
+  EXPECT_EQ(room_for(header, ledger, false).early_bytes, 100);
+  ledger.set_next_step(100);
+  EXPECT_EQ(room_for(header, ledger, true).paced_bytes, 4100);
+}
+
 TEST(Pace, CountsTheProgramsStepsInTicks) {
   Header header;
   header.set_budget_bytes(1'000'000);

@@ -15,6 +15,8 @@ constexpr size_t kAlignment = 8;
 // wait, so that a short stop costs none. Of one that has died, only a long stay is worth a gap.
 constexpr int64_t kStoppedInCallNs = 3'000'000'000;
 constexpr int64_t kDiedInCallNs = 250'000'000;
+// Two ways to convert one reading of the clock differ by less.
+constexpr int64_t kSameCallNs = 1'000'000;
 
 struct alignas(64) Copy {
   PieceHeader header;
@@ -134,26 +136,26 @@ int64_t PieceReader::last_call_ns() const {
   return start_.ns + to_ns(ticks_since(start_, last_ticks), start_);
 }
 
-void PieceReader::close_open_piece(int64_t ns, bool for_good) {
-  if (ns <= known_ns() ||
-      ns < start_.ns + to_ns(ticks_since(start_, start_.deadline_ticks), start_)) {
-    return;
-  }
-  if (start_.position == head_ && close_sound_piece(ns)) return half_written_.reset();
-  close_around_call(ns, for_good);
+void PieceReader::close_open_piece(int64_t ns) {
+  const bool is_over = ns > known_ns() &&
+                       ns >= start_.ns + to_ns(ticks_since(start_, start_.deadline_ticks), start_);
+  if (!is_over && !(has_died_ && (!open_ || ns > known_ns()))) return;
+  if (start_.position == head_ && close_sound_piece(ns, has_died_)) return half_written_.reset();
+  if (is_over) close_around_call(ns);
 }
 
 // What is known stays, and from the call on the process is in the region that was open.
-void PieceReader::close_around_call(int64_t ns, bool for_good) {
+void PieceReader::close_around_call(int64_t ns) {
   const OpenPiece open = part_of<RingState>(ring_, sizeof(RingHeader))->open;
   if (!half_written_ || half_written_->head != head_ ||
       half_written_->last_ticks != open.last_ticks) {
     half_written_ = {head_, open.last_ticks, ns};
   }
   const int64_t called_ns = std::min(last_call_ns(), half_written_->since_ns);
-  const bool stays =
-      for_good ? ns - called_ns >= kDiedInCallNs : ns - half_written_->since_ns >= kStoppedInCallNs;
+  const bool stays = has_died_ ? ns - called_ns >= kDiedInCallNs
+                               : ns - half_written_->since_ns >= kStoppedInCallNs;
   if (!stays || open.depth > OpenPiece::kMaxDepth || ring_->head.load() != head_) return;
+  if (start_.position == head_ && close_sound_piece(ns, /*is_in_call=*/true)) return;
 
   if (!open_) {
     PieceHeader piece{};
@@ -171,9 +173,12 @@ void PieceReader::close_around_call(int64_t ns, bool for_good) {
     open_ns_.assign(shape_.max_regions, 0);
     unknown_ = {};
   }
-  if (unknown_.first_ns == INT64_MAX) {
+  // A piece that has been published left nothing behind.
+  const bool is_empty = start_.position < head_ && called_ns <= open_->begin_ns + kSameCallNs &&
+                        (open.is_adding == 0 || has_died_);
+  if (unknown_.first_ns == INT64_MAX && !is_empty) {
     const int64_t from_ns = open_->end_ns;
-    unknown_ = {from_ns, called_ns >= from_ns || for_good || open_->still_ns == 0
+    unknown_ = {from_ns, called_ns >= from_ns || has_died_ || open_->still_ns == 0
                              ? std::max(called_ns, from_ns)
                              : half_written_->since_ns};
   }
@@ -186,21 +191,38 @@ void PieceReader::close_around_call(int64_t ns, bool for_good) {
   open_->count = std::max<uint16_t>(open_->count, open_->still_region + 1);
 }
 
-bool PieceReader::close_sound_piece(int64_t ns) {
+// A call that was cut short may have given a region its time before the total, or begun to convert
+// ticks. A time that it was adding counts if it got there, unless the call may yet go on.
+bool PieceReader::close_sound_piece(int64_t ns, bool is_in_call) {
   const RingOffsets offsets(shape_.max_regions);
   const OpenPiece& live = part_of<RingState>(ring_, offsets.state)->open;
   const OpenPiece open = live;
   const int64_t* live_ticks = part_of<int64_t>(ring_, offsets.ticks);
   const int64_t* live_ns = part_of<int64_t>(ring_, offsets.ns);
-  const std::vector<int64_t> ticks(live_ticks, live_ticks + shape_.max_regions + 1);
+  std::vector<int64_t> ticks(live_ticks, live_ticks + shape_.max_regions + 1);
   std::vector<int64_t> values(live_ns, live_ns + shape_.max_regions);
   std::atomic_thread_fence(std::memory_order_acquire);
+  if (open.depth > OpenPiece::kMaxDepth || open.stack[open.depth].region > shape_.max_regions)
+    return false;
 
   const int64_t busy_ticks = ticks_since(start_, open.last_ticks);
+  const auto unbooked = static_cast<int64_t>(static_cast<uint64_t>(sum_of(ticks)) - busy_ticks);
+  int64_t& open_ticks = ticks[open.stack[open.depth].region];
+  if (is_in_call && unbooked > 0 && unbooked <= open_ticks &&
+      to_ns(unbooked, start_) <= ns - last_call_ns() + kDiedInCallNs)
+    open_ticks -= unbooked;
+  for (size_t region = 0; is_in_call && open.added_ns == 0 && region < values.size(); ++region) {
+    const int64_t timed_ns = to_ns(ticks[region], start_);
+    if (open.is_adding == 0 && values[region] > timed_ns - kSameCallNs &&
+        values[region] < timed_ns + kSameCallNs)
+      values[region] = 0;
+  }
+  const bool adds_up = open.is_adding == 0 ? sum_of(values) == open.added_ns
+                                           : has_died_ && sum_of(values) >= open.added_ns;
   const bool is_sound = live.start.checksum == start_.checksum && ring_->head.load() == head_ &&
-                        sum_of(ticks) == busy_ticks && open.is_adding == 0 &&
-                        sum_of(values) == open.added_ns && open.depth <= OpenPiece::kMaxDepth &&
-                        open.stack[open.depth].region <= shape_.max_regions;
+                        sum_of(ticks) == busy_ticks && adds_up;
+  // The last look at one that has died may have been long before its last call.
+  if (has_died_) ns = std::max(ns, start_.ns + to_ns(busy_ticks, start_));
   const int64_t still_ns = ns - start_.ns - to_ns(busy_ticks, start_);
   if (!is_sound || still_ns < 0 || still_ns > kMaxStepNs) return is_sound;
 

@@ -45,6 +45,8 @@ class PieceReader {
   // Looks at the recorder's counters again. One that makes no sense keeps its last value.
   void refresh();
   bool finished() const { return finished_; }
+  void note_death() { has_died_ = true; }
+  bool has_ended() const { return finished_ || has_died_; }
   uint64_t steps() const { return steps_; }
   // So many have ended since the open piece began, at the least.
   uint64_t open_steps() const { return open_steps_; }
@@ -56,9 +58,9 @@ class PieceReader {
   int64_t unix_ahead_ns() const { return start_.unix_ns - (start_.ns - start_.drift_ns); }
 
   // Takes the open piece as going on until `ns`, if no call can add to it any more. One that a
-  // process has left half written for long, or `for_good`, goes on too, but for the time of that
-  // call.
-  void close_open_piece(int64_t ns, bool for_good);
+  // process has left half written for long, or by its death, goes on too. Only if that call cannot
+  // be accounted for is its time unknown.
+  void close_open_piece(int64_t ns);
   // The pieces reach up to here.
   int64_t known_ns() const { return open_ ? open_->end_ns : start_.ns; }
 
@@ -78,8 +80,8 @@ class PieceReader {
  private:
   bool is_version_1() const { return shape_.magic == kVersion1Magic; }
   std::optional<PieceStart> sound_start() const;
-  bool close_sound_piece(int64_t ns);
-  void close_around_call(int64_t ns, bool for_good);
+  bool close_sound_piece(int64_t ns, bool is_in_call);
+  void close_around_call(int64_t ns);
   void follow_other_reader(uint64_t head);
   const char* place_of(uint64_t position) const;
   // These two return whether a sound piece begins right there.
@@ -90,6 +92,7 @@ class PieceReader {
   RingShape shape_;
   bool frees_ = false;
   bool finished_ = false;
+  bool has_died_ = false;
   uint64_t steps_ = 0;
   uint64_t open_steps_ = 0;
   uint64_t tail_;

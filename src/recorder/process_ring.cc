@@ -83,6 +83,7 @@ class ProcessRing final : public Ring {
     const bool hands_in = !has_clock() && pieces_.steps() > pieces_.start().step;
     if (state_ != nullptr && !hands_in && !pieces_.finished()) locate(status);
     if (has_clock()) status.pace = pace();
+    status.awaits_run_clock = has_clock() && !base_ns_;
     if (base_ns_ && process_state_ == ProcessState::kRunning) {
       status.run_clock_ns = process_->now_ns() + pieces_.start().drift_ns + *base_ns_;
     }
@@ -165,6 +166,7 @@ class ProcessRing final : public Ring {
       names_.refresh();
       if (ended) process_state_ = ProcessState::kDied;
       if (pieces_.finished()) process_state_ = ProcessState::kFinished;
+      if (process_state_ == ProcessState::kDied) pieces_.note_death();
       const PieceStart& start = pieces_.start();
       alive_ns_ = std::max({alive_ns_, process_->alive_ns(), start.ns - start.drift_ns});
     }
@@ -172,10 +174,8 @@ class ProcessRing final : public Ring {
     free_settled_pieces();
     if (!has_clock()) return;
     keep(state_->alive_ns, alive_ns_);
-    if (schedule_.by_clock() && !pieces_.finished()) {
-      pieces_.close_open_piece(alive_ns_ + pieces_.start().drift_ns - kCallMarginNs,
-                               process_state_ == ProcessState::kDied);
-    }
+    if (schedule_.by_clock() && !pieces_.finished())
+      pieces_.close_open_piece(alive_ns_ + pieces_.start().drift_ns - kCallMarginNs);
   }
 
   // Steps that were given up before the process got to them may yet be wanted as ticks. So one with
@@ -201,7 +201,16 @@ class ProcessRing final : public Ring {
     // A ring without a clock has no row for it, unless all its steps were settled before.
     const bool ends_within = pieces_.finished() && !schedule_.is_own(steps) &&
                              (has_clock() || known.own_steps > schedule_.begin.own_steps);
-    return steps + (ends_within ? 1 : 0);
+    return steps + (ends_within || died_late_in_tick(steps, known.ns) ? 1 : 0);
+  }
+
+  // A tick that is cut short by a death is a gap, unless that would lose more than a usual one.
+  bool died_late_in_tick(uint64_t step, int64_t died_ns) const {
+    if (!schedule_.by_clock() || !has_clock()) return false;
+    const int64_t begin_ns =
+        std::max(schedule_.mark_of(step + 1).ns - tick_ns_at(schedule_.tick_level),
+                 schedule_.mark_of(step).ns);
+    return died_ns - begin_ns > tick_ns_at(kUsualTickLevel);
   }
 
   // The inverse of laggard_ring_bytes. One wide row in the ring makes it count all as wide.

@@ -67,6 +67,7 @@ struct RingStatus {
   Pace pace{};
   // What the run's clock must be showing, if an earlier agent has told the ring.
   std::optional<int64_t> run_clock_ns{};
+  bool awaits_run_clock = false;  // The first follow() will fix where its time lies on that clock.
 };
 
 class Ring {

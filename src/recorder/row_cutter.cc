@@ -170,7 +170,7 @@ void RowCutter::cut_span(uint64_t step, Mark begin, Mark end, int64_t tick_ns, s
   const PieceStart& start = pieces_.start();
   sum.row.label = static_cast<int64_t>(begin.own_steps);
   int64_t reached_ns = std::max(begin.ns, start.opened_ns);
-  bool goes_on = !pieces_.finished();
+  bool goes_on = !pieces_.has_ended();
   if (end.ns > start.opened_ns && was_freed(begin)) sum.lacks(Lack::kDropped);
   for (uint64_t position = position_;;) {
     const std::optional<Piece> piece = position == UINT64_MAX ? std::nullopt : pieces_.at(position);
@@ -205,7 +205,7 @@ void RowCutter::cut_span(uint64_t step, Mark begin, Mark end, int64_t tick_ns, s
     sum.row.wall_ns += reached_ns - std::max(header.begin_ns, begin.ns);
     sum.row.label = static_cast<int64_t>(header.step);
     if (header.end_ns >= end.ns) break;
-    goes_on = !pieces_.finished();
+    goes_on = !pieces_.has_ended();
   }
   // A tick has its full length even where it comes before the process's start.
   const bool is_whole_tick = goes_on && end.ns != INT64_MAX;

@@ -20,12 +20,13 @@ constexpr int64_t kStartNs = 1000 * tick_ns_at(kUsualTickLevel);
 constexpr int64_t kHourMs = 3'600'000;
 
 int64_t now_ns = 0;
+std::optional<int64_t> last_seen_ns;  // Once the process has died.
 
 class Probe : public ProcessProbe {
  public:
   int64_t now_ns() override { return laggard::now_ns; }
-  bool has_ended(int64_t /*within_ns*/) override { return false; }
-  int64_t alive_ns() override { return laggard::now_ns; }
+  bool has_ended(int64_t /*within_ns*/) override { return last_seen_ns.has_value(); }
+  int64_t alive_ns() override { return last_seen_ns.value_or(laggard::now_ns); }
   int64_t pid() override { return 0; }
 };
 
@@ -33,6 +34,7 @@ class TickTest : public testing::Test {
  protected:
   TickTest() {
     now_ns = kStartNs;
+    last_seen_ns.reset();
     options_.max_regions = 2;
     options_.ring_bytes = 30'000;
     shape_ = shape_for(options_, 0);
@@ -249,6 +251,49 @@ TEST_F(TickTest, AProcessThatIsStoppedInACallLacksOnlyThatTick) {
   ASSERT_EQ(ring->status().steps, 4);
   EXPECT_EQ(read_rows(*ring, 1, 2).at(0).header.lack, Lack::kUnfinished);
   EXPECT_THAT(values(*ring, 2, 4), ElementsAre(Pair(0, 1280), Pair(0, 1280)));
+}
+
+TEST_F(TickTest, AProcessThatIsStoppedWhileItBooksItsTimeLacksNoTick) {
+  const auto ring = ring_cut_by(ticks(7));
+  spend(0, 1300);
+  recorder_->begin(1, /*lasting=*/false);
+  now_ns += 2 * kMs;
+  part_of<int64_t>(memory_.data(), RingOffsets(2).ticks)[1] += 2 * kMs;
+  now_ns += 2000 * kMs;
+  ring->status();
+  now_ns += 3000 * kMs;
+  EXPECT_THAT(values(*ring, 1, 4), ElementsAre(Pair(20, 1260), Pair(0, 1280), Pair(0, 1280)));
+}
+
+TEST_F(TickTest, AProcessThatIsStoppedAfterPublishingLacksNoTick) {
+  ring_cut_by(ticks(7));
+  PieceStart& start = part_of<RingState>(memory_.data(), sizeof(RingHeader))->open.start;
+  recorder_->begin(0, /*lasting=*/false);
+  const PieceStart before = start;
+  spend(0, 1300);
+  start = before;
+  now_ns += 2000 * kMs;
+  const auto later = ring_cut_by(ticks(7));
+  later->status();
+  now_ns += 3000 * kMs;
+  EXPECT_THAT(values(*later, 0, 4), testing::Each(Pair(1280, 0)));
+}
+
+TEST_F(TickTest, ADeathKeepsALongTickInProgressEvenUnseenAndInsideACall) {
+  Schedule long_ticks = ticks(10);
+  long_ticks.least_tick_level = 10;
+  ring_cut_by(long_ticks);
+  last_seen_ns = now_ns;
+  for (int turn = 0; turn < 100; ++turn) spend(0, 10);
+  EXPECT_EQ(ring_cut_by(long_ticks)->status().steps, 0);
+
+  for (int turn = 0; turn < 400; ++turn) spend(1, 10);
+  part_of<RingState>(memory_.data(), sizeof(RingHeader))->open.is_adding = 1;
+  now_ns += kHourMs * kMs;
+  const auto ring = ring_cut_by(long_ticks);
+  ASSERT_EQ(ring->status().steps, 1);
+  EXPECT_THAT(values(*ring, 0, 1), ElementsAre(Pair(1000, 4000)));
+  EXPECT_EQ(read_rows(*ring, 0, 1).at(0).header.wall_ns, 5000 * kMs);
 }
 
 TEST_F(TickTest, AnAgentThatWakesFollowsTheOneThatStoodInForIt) {

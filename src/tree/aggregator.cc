@@ -337,8 +337,9 @@ void Aggregator::settle() {
   for (;;) {
     follow_election();
     if (root_) {
-      plan_.clock().start(io_.now());
+      plan_.clock().stand_in(io_.now());
       root_->advance();
+      if (root_->may_start_clock() && !plan_.clock().is_started(io_.now())) start_clock();
       learn(wire::Plan(root_->plan()));
       LAGGARD_CHECK(!root_ || plan_.wire().epoch() == log_.epoch());
     }
@@ -348,6 +349,13 @@ void Aggregator::settle() {
     dispatch(cluster_.aggregators[index_], std::move(message));
   }
   due_at_ = std::max(due_at_, idle_until());
+}
+
+// Others hear of it at once, or a successor might wait for a clock that nobody knows.
+void Aggregator::start_clock() {
+  plan_.clock().start(io_.now());
+  tell_others({});
+  tell_listeners(/*is_failover=*/false);
 }
 
 void Aggregator::follow_election() {

@@ -51,6 +51,7 @@ class Aggregator final : public net::Node, private Outbox {
   void notice_pause();
   void settle();
   bool misses_root() const;
+  void start_clock();
   void follow_election();
   void root_has_gone();
   net::Time next_heartbeat() const;

@@ -7,6 +7,7 @@
 #include "tree/census/whereabouts.h"
 #include "tree/leaf/tile_task.h"
 #include "tree/merge.h"
+#include "tree/schedule/pace.h"
 #include "tree/timing.h"
 
 namespace laggard::tree {
@@ -101,12 +102,13 @@ wire::Credit OwnedNodes::take_rows(wire::Rows rows) {
       rows.flush_through() > plan_.released() || owned.reported.flush_through > 0 ||
       std::ranges::any_of(rows.batches(),
                           [](const auto& batch) { return batch.state() != wire::Rows::RUNNING; });
+  const bool presses = !owned.reported.is_pressed && is_pressed(rows.pace(), plan_.schedule());
   owned.tile->take(std::move(rows), io_.now(), credit);
   // Finding the milestone means looking at every rank of the tile.
   const auto is_in_later_block = [&](uint64_t step) {
     return plan_.block_start(step) > owned.reported.complete;
   };
-  if (may_end || std::ranges::any_of(credit.next_steps(), is_in_later_block))
+  if (may_end || presses || std::ranges::any_of(credit.next_steps(), is_in_later_block))
     report(found->first, owned, /*is_wave=*/false);
   owned.answers.work_ahead(*owned.tile, worker(found->first, *owned.tile));
   return credit;
@@ -150,7 +152,8 @@ wire::Progress OwnedNodes::progress_of(const OwnedNode& owned) const {
 void OwnedNodes::report(TreeNode node, OwnedNode& owned, bool is_wave) {
   wire::Message message;
   wire::Progress& progress = *message.mutable_progress() = progress_of(owned);
-  Milestone milestone{progress.complete(), progress.flush_through(), progress.running() == 0};
+  Milestone milestone{progress.complete(), progress.flush_through(), progress.running() == 0,
+                      is_pressed(progress.pace(), plan_.schedule())};
   if (milestone.flush_through <= plan_.released()) milestone.flush_through = 0;
   if (!milestone.all_ended && milestone.flush_through == 0)
     milestone.complete = plan_.block_start(milestone.complete);

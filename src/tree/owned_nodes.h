@@ -66,6 +66,7 @@ class OwnedNodes {
     uint64_t complete = 0;
     uint64_t flush_through = 0;
     bool all_ended = false;
+    bool is_pressed = false;
 
     bool operator==(const Milestone&) const = default;
   };

@@ -12,7 +12,7 @@ namespace {
 
 constexpr int64_t kMsNs = 1'000'000;
 // Every record repeats the list, so one of ranks that end in no order stops growing at this share
-// of the budget.
+// of the budget, while their agents are there to tell a new leaf.
 constexpr uint64_t kBudgetsPerList = 4096;
 constexpr uint64_t kBytesOfAnyList = 64;
 
@@ -49,11 +49,8 @@ void describe_launch(const wire::Task& task, const TileView& tile, wire::Census&
     const RankRange own{rank++, 1};
     if (process.opened_unix_ns != 0)
       add_opening(census, process.opened_unix_ns, process.opened_unix_ns);
-    // One that died after its last step may still have ticks to come.
+    if (!process.has_departed_by(tile.steps.end())) continue;
     const bool died = process.state == wire::Rows::DIED;
-    if (process.state == wire::Rows::RUNNING || process.unreadable != Lack::kNone ||
-        process.recorded + (died ? 1 : 0) > tile.steps.end())
-      continue;
     (process.recorded == tile.steps.end() ? just_finished : ended.at(died ? 1 : 0)).push_back(own);
     departed.set_launch(departed.launch() + process.share_of_launch());
   }
@@ -131,8 +128,8 @@ std::optional<wire::Opening> opening_of(const format::Ledger& ledger) {
 }
 
 // A leaf that has just started may know of fewer than the ledger does.
-void note_departed(const format::Header& header, const wire::Census& census,
-                   format::Ledger& ledger) {
+void note_departed(const format::Header& header, const wire::Census& census, format::Ledger& ledger,
+                   bool at_any_cost) {
   auto all = ledger.departed();
   for (const format::Departed& found : census.departed()) {
     const auto known = std::ranges::find(all, found.tile(), &format::Departed::tile);
@@ -144,11 +141,18 @@ void note_departed(const format::Header& header, const wire::Census& census,
   }
   uint64_t bytes = 0;
   for (const format::Departed& some : all) bytes += some.ByteSizeLong();
-  if (bytes <= kBytesOfAnyList + header.budget_bytes() / kBudgetsPerList)
+  if (at_any_cost || bytes <= kBytesOfAnyList + header.budget_bytes() / kBudgetsPerList)
     *ledger.mutable_departed() = std::move(all);
 }
 
-void forget_launch(format::Ledger& ledger) {
+uint64_t count_departed(const format::Ledger& ledger) {
+  uint64_t count = 0;
+  for (const format::Departed& tile : ledger.departed()) count += count_of(tile);
+  return count;
+}
+
+void shorten_for_the_end(format::Ledger& ledger) {
+  ledger.clear_coarsest_bytes();
   ledger.clear_departed();
   ledger.clear_first_opened_ms();
   ledger.clear_last_opened_ms();

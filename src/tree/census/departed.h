@@ -21,11 +21,13 @@ void note_opening(const wire::Census& census, format::Ledger& ledger);
 // Empty until the ledger has it.
 std::optional<wire::Opening> opening_of(const format::Ledger& ledger);
 
-// Needs a ledger that knows its launch.
-void note_departed(const format::Header& header, const wire::Census& census,
-                   format::Ledger& ledger);
+// Needs a ledger that knows its launch. Unless `at_any_cost`, a list that is long for the budget
+// stays as it was.
+void note_departed(const format::Header& header, const wire::Census& census, format::Ledger& ledger,
+                   bool at_any_cost = false);
+uint64_t count_departed(const format::Ledger& ledger);
 // For the last records of a trace, whose room is reserved.
-void forget_launch(format::Ledger& ledger);
+void shorten_for_the_end(format::Ledger& ledger);
 
 bool fits(const format::Departed& departed, const Tiling& tiling);
 

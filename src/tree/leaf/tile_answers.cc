@@ -17,6 +17,11 @@ constexpr size_t kMostKept = 16;
 std::shared_ptr<Answer> TileAnswers::take(const wire::Task& task, const TileBuffer& tile,
                                           const Start& start) {
   const StepRange steps = steps_of(task);
+  if (steps.count == 0) {  // Its answer changes as ranks end.
+    auto answer = std::make_shared<Answer>();
+    start(task, answer);
+    return answer;
+  }
   Guess& guess = guesses_[task.has_census() ? 0 : 1];
   const bool is_first_of_kind = steps_of(guess.task).first != steps.end();
   if ((task.has_census() || task.has_summarize()) && is_first_of_kind) {

@@ -116,6 +116,7 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
       process->table_bytes = rows.tables(static_cast<int>(batch.table())).size();
     }
     process->heard_at = now;
+    process->agent_leaves = rows.flush_asked_ns() != 0;
     process->ring_rows = rows.ring_rows();
     may_drop_ |= rows.may_drop();
     flush_through_ = std::max(flush_through_, rows.flush_through());
@@ -263,6 +264,10 @@ wire::Progress TileBuffer::progress(net::Time now) const {
     if (process.unreadable != Lack::kNone) progress.set_some_nameless(true);
     if (process.state == wire::Rows::DIED) progress.set_died(true);
     if (in_touch && !runs) progress.set_some_ended(true);
+    if (process.has_departed_by(released_)) {
+      progress.set_departed(progress.departed() + 1);
+      if (!in_touch || process.agent_leaves) progress.set_departed_lack_agent(true);
+    }
     if (process.owes_rows()) add_holding(progress, process.next_step, own);
     if (process.dropped_until > released_) add_dropping(progress, process.dropped_until, own);
   }

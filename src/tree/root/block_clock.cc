@@ -53,7 +53,8 @@ void BlockClock::observe(const wire::Progress& progress, net::Time now) {
   // That ranks have ended is saved only with the step after their last.
   const bool has_backlog = complete >= settled_ + full_block_steps();
   if (progress.silent() == 0 && !has_backlog && now - asked_to_flush_.at >= kBeat + kHeartbeat)
-    flush_through_ = std::min(flush_through_, complete + (progress.running() < ranks_ ? 1 : 0));
+    flush_through_ =
+        std::min(flush_through_, most_complete_ + (progress.running() < ranks_ ? 1 : 0));
   // The stopping host's rows may by then be in no other place than its leaf.
   if (complete >= asked_to_flush_.recorded)
     flush_through_ = std::max(flush_through_, asked_to_flush_.recorded);
@@ -109,12 +110,13 @@ void BlockClock::note_ledger(const format::Ledger& ledger, bool is_in_debt) {
   saved_through_ = ledger.saved_through();
   elapsed_ns_ = static_cast<int64_t>(ledger.elapsed_us()) * 1000;
   is_in_debt_ = is_in_debt;
+  puts_off_hangs_ = false;
   settle(ledger.next_step());
 }
 
 void BlockClock::review_schedule(uint32_t ranks, net::Time now) {
   ranks_ = ranks;
-  const bool is_over = run_is_over(now);
+  const bool is_over = is_time_for_last_cut(now);
   const uint64_t whole_end = std::min(progress_.complete(), progress_.recorded());
   const ScheduleChooser::Advice advice =
       chooser_.advise(schedule_, {.progress = progress_,
@@ -126,18 +128,19 @@ void BlockClock::review_schedule(uint32_t ranks, net::Time now) {
                                   .run_is_over = is_over,
                                   .gives_up_on_rows = is_over || overdue_end(now) > settled_,
                                   .is_in_debt = is_in_debt_,
-                                  .is_hurrying = flush_through_ > settled_,
+                                  .is_hurrying = is_hurrying(),
                                   .now = now});
   save_below_ = advice.save_below;
   will_change_ = advice.will_change;
-  if (advice.hurry) flush_through_ = std::max(flush_through_, std::min(whole_end, save_below_));
+  uint64_t& through = advice.is_for_hang ? hung_through_ : flush_through_;
+  if (advice.hurry) through = std::max(through, std::min(whole_end, save_below_));
   if (!advice.change) return;
 
   LAGGARD_CHECK(advice.change->first_step == settled_ || advice.change == saved_schedule_);
   if (!advice.change->by_clock() || !schedule_.by_clock()) least_block_steps_ = 0;
   schedule_ = *advice.change;
   progress_ = no_progress({0, ranks});
-  most_complete_ = flush_through_ = held_up_end_ = asked_to_flush_.recorded = 0;
+  most_complete_ = flush_through_ = hung_through_ = held_up_end_ = asked_to_flush_.recorded = 0;
   sightings_.clear();
   paced_from_.reset();
   step_time_ = {};
@@ -155,6 +158,11 @@ void BlockClock::widen_to(uint64_t steps) {
   }
 }
 
+void BlockClock::allow_shorter_ticks() {
+  if (schedule_.by_clock() && least_block_steps_ == 0)
+    chooser_.shorten_ticks(schedule_.least_tick_level);
+}
+
 // A ring must be able to hold one block while the next is recorded.
 uint64_t BlockClock::most_block_steps() const {
   const uint64_t half_ring = progress_.ring_rows() == 0 ? kBlockSteps : progress_.ring_rows() / 2;
@@ -169,8 +177,12 @@ uint64_t BlockClock::full_block_steps() const {
                   std::max<uint64_t>(least_block_steps_, settings_.block_steps));
 }
 
+bool BlockClock::is_hurrying() const {
+  return flush_through_ > settled_ || (hung_through_ > settled_ && !puts_off_hangs_);
+}
+
 bool BlockClock::is_needed_soon() const {
-  return progress_.silent() > 0 || told_to_end_at_ || flush_through_ > settled_;
+  return progress_.silent() > 0 || told_to_end_at_ || is_hurrying();
 }
 
 bool BlockClock::may_go_on_resting() const {
@@ -220,15 +232,18 @@ std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
   const bool is_old = seen_before(now, settings_.block_seconds) > settled_ && !catching_up;
   // The outage closed a block early, and the rest of its steps should not wait for a whole new one.
   const bool was_held_up = held_up_end_ > settled_ && end >= held_up_end_;
-  const bool may_be_short = ((is_old || was_held_up) && end >= least_end) || is_hung(now);
+  const bool is_due = end >= full_end || ((is_old || was_held_up) && end >= least_end);
+  const bool hangs = !puts_off_hangs_ && (is_hung(now) || hung_through_ > settled_);
   const bool cannot_wait = overdue > settled_ || flush_through_ > settled_ ||
                            (told_to_end_at_ && now - *told_to_end_at_ > kFailure);
-  if (end < full_end && !is_last && !cannot_wait && !may_be_short) return std::nullopt;
+  if (!is_due && !is_last && !cannot_wait && !hangs) return std::nullopt;
 
   BlockOrder order{{settled_, end - settled_}, end > whole_end, is_last};
-  const bool has_more = !is_last && end >= least_end && (!cannot_wait || end < whole_end);
+  const bool takes_all = cannot_wait || (!is_due && hung_through_ > settled_);
+  const bool has_more = !is_last && end >= least_end && (!takes_all || end < whole_end);
   order.can_widen = has_more && (order.steps.count < most_steps ||
                                  (schedule_.by_clock() && schedule_.tick_level + 1 < kTickLevels));
+  order.can_wait = !is_due && !is_last && !cannot_wait;
   if (!schedule_.is_own(settled_)) order.tick_us = tick_ns_at(schedule_.tick_level) / 1000;
   order.cut = cut_for_ledger();
   order.program_steps = schedule_.mark_of(end).own_steps;
@@ -280,6 +295,14 @@ bool BlockClock::gave_up_on_last_rows(net::Time now) const {
 
 bool BlockClock::run_is_over(net::Time now) const {
   return progress_.running() == 0 || gave_up_on_last_rows(now);
+}
+
+// A change to ticks asks for all rows again, which is best done while silent ranks are waited for.
+bool BlockClock::is_time_for_last_cut(net::Time now) const {
+  const bool has_no_steps = !schedule_.by_clock() && progress_.active() == 0 &&
+                            progress_.pace().has_most() && progress_.pace().most().steps() == 0;
+  return run_is_over(now) ||
+         (has_no_steps && told_to_end_at_ && now - *told_to_end_at_ >= kLastRows);
 }
 
 }  // namespace laggard::tree

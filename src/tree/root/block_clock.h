@@ -55,6 +55,10 @@ class BlockClock {
 
   // The budget has room for the next block only if it has so many steps, or any number if zero.
   void widen_to(uint64_t steps);
+  // The pace has much room to spare.
+  void allow_shorter_ticks();
+  // The budget has no room for a block that a hang closes, until another has been saved.
+  void put_off_hangs() { puts_off_hangs_ = true; }
   uint32_t widest_block_steps() const { return widest_block_steps_; }
 
   const wire::Progress& progress() const { return progress_; }
@@ -71,6 +75,8 @@ class BlockClock {
   bool has_time_for_moves(net::Time now) const;
   // Whether no step will be recorded beyond progress().recorded().
   bool run_is_over(net::Time now) const;
+  // The same, or it soon will be, and no rank that is heard has marked a step.
+  bool is_time_for_last_cut(net::Time now) const;
   // Whether the steps after the settled ones are about to be cut in another way.
   bool schedule_will_change() const { return will_change_; }
 
@@ -81,6 +87,7 @@ class BlockClock {
   };
 
   void measure_pace(Sighting latest);
+  bool is_hurrying() const;
   bool is_needed_soon() const;
   bool has_stalled(net::Time now) const;
   bool is_hung(net::Time now) const;
@@ -118,12 +125,14 @@ class BlockClock {
   std::optional<Sighting> paced_from_;  // About when the last block closed.
   net::Time step_time_{};               // Zero until it has been measured.
   uint64_t flush_through_ = 0;
+  uint64_t hung_through_ = 0;  // Of the ticks before a hang.
   Sighting asked_to_flush_{0, {}};
   int64_t flush_asked_ns_ = 0;
   uint64_t held_up_end_ = 0;  // Of the steps that were recorded when the last outage ended.
   std::optional<net::Time> told_to_end_at_;
 
   bool is_in_debt_ = false;
+  bool puts_off_hangs_ = false;
   bool will_change_ = false;
   bool has_stepped_ = false;
   bool is_excused_ = false;

@@ -244,6 +244,23 @@ TEST_F(BlockClockTest, WritesALongOutageInFewRecords) {
   EXPECT_LE(records, 10);
 }
 
+TEST_F(BlockClockTest, AHangWaitsIfTheBudgetSaysSoButAFlushDoesNot) {
+  clock_.observe(running(20, 20), 1s);
+  EXPECT_TRUE(clock_.due_block(8s)->can_wait);
+  clock_.put_off_hangs();
+  EXPECT_FALSE(clock_.due_block(9s));
+  clock_.ask_to_flush(20, 1, 9s);
+  EXPECT_FALSE(clock_.due_block(9s)->can_wait);
+}
+
+TEST_F(BlockClockTest, AFlushOutlastsALeafThatMoves) {
+  clock_.ask_to_flush(60, 1, 1s);
+  clock_.observe(running(10, 60), 3s);
+  clock_.observe(running(0, 60), 4s);
+  clock_.observe(running(10, 60), 5s);
+  EXPECT_EQ(clock_.due_block(5s).value().steps, (StepRange{0, 10}));
+}
+
 TEST_F(BlockClockTest, AFlushWaitsForTheStepThatSavesADeparture) {
   clock_.review_schedule(/*ranks=*/6, 0s);
   clock_.ask_to_flush(3, 1, 1s);

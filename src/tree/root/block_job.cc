@@ -59,7 +59,7 @@ wire::Task BlockJob::start() {
 
 wire::Task BlockJob::start_shorter(uint64_t steps) {
   order_.steps.count = steps;
-  order_.is_last = order_.can_widen = false;
+  order_.is_last = order_.can_widen = order_.can_wait = false;
   *this = BlockJob(header_, ledger_before_, order_);
   return start();
 }
@@ -123,8 +123,8 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
   count_program_steps();
   const size_t saved_runs = describe_gaps(census_, Gap::UNKNOWN, block);
   if (!order_.is_last && (saved_runs > 0 || ledger.placement_saved()))
-    note_departed(header_, census_, ledger);
-  if (saved_runs == 0) return Record{manifest_, {}};
+    note_departed(header_, census_, ledger, order_.departed_lack_agent);
+  if (saved_runs == 0) return take_only_gaps();
   if (saved_runs > kBlockSteps) return start_shorter(kBlockSteps);
   if (is_wide() && may_pass_widest_value(census_)) return start_shorter(order_.steps.count / 2);
   // Every saved window comes from the very processes that the first one came from.
@@ -141,6 +141,19 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
   block.set_codec_version(kCodecVersion);
   // A wide block is ordered only when nothing finer fits.
   return attempt(is_wide() ? least_detail(order_.steps.count) : full_detail(header_));
+}
+
+// After a death all steps are gaps. Their records keep to the pace, since none is urgent.
+BlockJob::Next BlockJob::take_only_gaps() {
+  const format::Ledger& ledger = manifest_.ledger();
+  Record record{.manifest = manifest_, .body = {}, .trials = order_.trials};
+  if (order_.steps.count == 0)
+    return count_departed(ledger) > count_departed(ledger_before_) ? Next(record) : Failure{};
+  if (census_.steps().rbegin()->lack() != Gap::PROCESS_DIED) return record;
+  const uint64_t room = format::room_for(header_, ledger, order_.is_last).paced_bytes;
+  if (record.bytes() > room && can_widen()) return too_narrow();
+  record.next_steps = order_.steps.count;
+  return record;
 }
 
 void BlockJob::count_program_steps() {
@@ -225,8 +238,8 @@ wire::Task BlockJob::encoding() {
 }
 
 uint64_t BlockJob::allowed_bytes() const {
-  const bool last_resort = (fit_ ? fit_->at_least_detail() : is_wide()) && !can_widen();
-  return std::min<uint64_t>(last_resort ? room_.last_resort_bytes : room_.paced_bytes,
+  const uint64_t with_loan = order_.can_wait ? room_.early_bytes : room_.last_resort_bytes;
+  return std::min<uint64_t>(is_coarsest() && !can_widen() ? with_loan : room_.paced_bytes,
                             kMaxBlockBytes);
 }
 
@@ -246,6 +259,10 @@ BlockJob::Next BlockJob::take_coding(const wire::Coded& coded) {
   }
   note_cost(coded.bytes(), record.manifest);
   const uint64_t body_bytes = summary_->stored.size() + coded.bytes();
+  if (is_coarsest()) {
+    record.manifest.mutable_ledger()->set_coarsest_bytes(
+        std::max(ledger_before_.coarsest_bytes(), record.bytes() + body_bytes));
+  }
   const uint64_t bytes = record.bytes() + body_bytes;
   if (bytes > allowed_bytes()) return take_miss({coded.bytes(), bytes});
 
@@ -293,15 +310,18 @@ BlockJob::Next BlockJob::take_miss(RecordSize size) {
   return noise_measuring();
 }
 
+BlockJob::TooNarrow BlockJob::too_narrow() const {
+  return {std::min<uint64_t>(2 * order_.steps.count, kMaxWideBlockSteps)};
+}
+
 BlockJob::Next BlockJob::give_up() {
-  if (can_widen()) {
-    return TooNarrow{std::min<uint64_t>(2 * order_.steps.count, kMaxWideBlockSteps)};
-  }
+  if (can_widen()) return too_narrow();
+  if (order_.can_wait) return TooEarly{};
   start_manifest();
   count_program_steps();
   describe_gaps(census_, Gap::BUDGET, *manifest_.mutable_block());
   if (ledger_before_.placement_saved())
-    note_departed(header_, census_, *manifest_.mutable_ledger());
+    note_departed(header_, census_, *manifest_.mutable_ledger(), order_.departed_lack_agent);
   manifest_.mutable_block()->set_full_detail_bytes(fit_ ? fit_->full_detail_bytes()
                                                         : first_miss_.value_or(RecordSize{}).bytes);
   return Record{manifest_, {}, std::max<uint64_t>(order_.steps.count, kBlockSteps)};

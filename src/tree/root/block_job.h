@@ -23,7 +23,7 @@ struct Trials {
 };
 
 struct BlockOrder {
-  StepRange steps;
+  StepRange steps;  // None, for a record that only saves who has departed.
   bool give_up_on_late_rows = false;
   bool is_last = false;
   bool can_widen = false;                  // A block of more steps could be ordered instead.
@@ -32,6 +32,8 @@ struct BlockOrder {
   uint64_t program_steps = 0;              // How many the schedule has counted by their end.
   std::vector<Whereabouts> whereabouts{};  // To keep, in case this is the last block that is saved.
   Trials trials{};                         // As the last record left them.
+  bool departed_lack_agent = false;        // So only the ledger can tell a new leaf of them.
+  bool can_wait = false;                   // Only a hang closes it.
 };
 
 class BlockJob {
@@ -50,7 +52,9 @@ class BlockJob {
   struct TooNarrow {
     uint64_t steps = 0;
   };
-  using Next = std::variant<wire::Task, Record, Failure, TooNarrow>;
+  // A block that can wait would take the room of the run's last.
+  struct TooEarly {};
+  using Next = std::variant<wire::Task, Record, Failure, TooNarrow, TooEarly>;
 
   // `ledger` is that of the trace so far, with the size of all its records.
   BlockJob(const format::Header& header, const format::Ledger& ledger, const BlockOrder& order);
@@ -61,6 +65,7 @@ class BlockJob {
 
  private:
   Next take_census(wire::Census census, uint64_t launch);
+  Next take_only_gaps();
   Next take_summary(Summary summary);
   Next take_noise(const wire::Noise& noise);
   Next take_coding(const wire::Coded& coded);
@@ -68,8 +73,10 @@ class BlockJob {
   Next take_miss(RecordSize size);
   Next search_on();
   Next give_up();
+  TooNarrow too_narrow() const;
   wire::Task encoding();
   wire::Task noise_measuring() const;
+  bool is_coarsest() const { return fit_ ? fit_->at_least_detail() : is_wide(); }
   void note_cost(uint64_t value_bytes, format::Manifest& manifest) const;
   std::vector<wire::Trial>& trials();
   BlockShape shape() const;

@@ -94,6 +94,17 @@ TEST(BlockJob, TheGroupsAreThoseThatHeldTheLongestAndOutliveRanksThatFinish) {
   EXPECT_THAT(trace.departures(), ElementsAre(Departure{{{4, 2}}, 14, false}));
 }
 
+TEST(BlockJob, SavesALateFinishInARecordWithoutStepsAndListsItOnce) {
+  RowsToTrace run(ranks_of(6, steady({{{"a"}, 20}})));
+  run.add_block(8);
+  EXPECT_TRUE(std::holds_alternative<BlockJob::Failure>(run.add_block(0)));
+  run.processes[5].finishes_after = 8;
+  EXPECT_EQ(std::get<BlockJob::Record>(run.add_block(0)).manifest.ledger().departed_size(), 1);
+  run.add_block(8);
+  EXPECT_EQ(run.open().windows().size(), 16);
+  EXPECT_THAT(run.open().departures(), ElementsAre(Departure{{{5, 1}}, 8, false}));
+}
+
 TEST(BlockJob, MostRanksDecideARegionsKindAndTheDisputeIsKept) {
   auto ranks = ranks_of(6, steady({{{"solve"}, 5}, {{"halo", RegionKind::kWait}, 1}, {{"io"}, 1}}));
   ranks[0] = steady({{{"solve", RegionKind::kWait}, 9}, {{"halo"}, 1}});

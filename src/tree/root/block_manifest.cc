@@ -131,7 +131,10 @@ void describe_processes(const format::Header& header, const wire::Census& census
     if (changed || !block.profiles().empty()) ledger.set_profiles_lack_copy(changed && digest != 0);
     ledger.set_profiles(digest);
   }
-  if (census.has_placement() && !header.no_hosts()) {
+  // A new leaf does not know the hosts of departed ranks whose agent has gone.
+  const auto& hosts = census.placement().names();
+  const bool is_partial = ledger.placement_saved() && std::ranges::count(hosts, "") > 0;
+  if (census.has_placement() && !header.no_hosts() && !is_partial) {
     std::string packed = format::compress_placement(census.placement());
     if (!ledger.placement_saved() || affords(packed)) {
       block.set_placement(std::move(packed));

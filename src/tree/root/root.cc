@@ -18,6 +18,8 @@ namespace {
 constexpr int kMostFailedTries = 3;
 // A shorter gap goes through the tree block by block, which finds all the ranks that it lacks.
 constexpr uint64_t kLongGapSteps = uint64_t{16} * kBlockSteps;
+// With room for so many more like the last, ticks that the budget has lengthened are halved.
+constexpr uint64_t kRecordsForShorterTicks = 8;
 
 }  // namespace
 
@@ -33,6 +35,7 @@ Root::Root(net::Io& io, Outbox& outbox, store::Proposer& log, FailureTimeout& ti
       settings_(settings),
       known_(known),
       announced_at_(io.now()),
+      clock_due_at_(io.now() + kClockPatience),
       liveness_(cluster.aggregators.size(), self, known.wire(), io.now(), follows_rival),
       clock_(settings, io.now()) {
   plan_.set_epoch(log.epoch());
@@ -64,8 +67,12 @@ void Root::read_log() {
   ledger_ = last.ledger();
   ledger_.set_bytes_before(ledger_.bytes_before() + log_.last_saved()->header.record_bytes());
   exhausted_ = last.has_exhausted();
-  const uint64_t with_another = ledger_.bytes_before() + log_.last_saved()->header.record_bytes();
-  clock_.note_ledger(ledger_, with_another > format::paced_bytes(*header_, ledger_));
+  const uint64_t paced = format::paced_bytes(*header_, ledger_);
+  const uint64_t spare_records =
+      (paced - std::min(paced, ledger_.bytes_before())) / log_.last_saved()->header.record_bytes();
+  clock_.note_ledger(ledger_, spare_records == 0);
+  if (spare_records >= kRecordsForShorterTicks && last.block().section_bytes_size() > 0)
+    clock_.allow_shorter_ticks();
   if (const auto opening = opening_of(ledger_)) *plan_.mutable_opening() = *opening;
 
   const format::Block& block = last.block();
@@ -160,7 +167,7 @@ void Root::update_owners(bool just_settled) {
 
 // A schedule needs no record of its own: it counts once a block that was cut by it is saved.
 void Root::update_schedule() {
-  const bool had_given_up = misses_ranks() && clock_.run_is_over(io_.now());
+  const bool had_given_up = misses_ranks() && clock_.is_time_for_last_cut(io_.now());
   clock_.review_schedule(plan_.ranks(), io_.now());
   const Schedule& schedule = clock_.schedule();
   const bool is_new = schedule != schedule_of(plan_.schedule());
@@ -207,7 +214,16 @@ void Root::start_next() {
     if (exhausted_ ||
         (ledger_.next_step() >= progress.recorded() && !clock_.schedule_will_change()))
       append_end();
+  } else if (owes_departures()) {
+    start_job({.steps = {ledger_.next_step(), 0}, .cut = ledger_.cut()});
   }
+}
+
+// No next step may come before a leaf moves, and the new one would wait for those ranks.
+bool Root::owes_departures() const {
+  const wire::Progress& progress = clock_.progress();
+  return progress.departed_lack_agent() && progress.departed() > count_departed(ledger_) &&
+         !exhausted_ && ledger_.placement_saved() && clock_.cut_for_ledger() == ledger_.cut();
 }
 
 // A block that cannot be coded is tried again a step at a time, and a step that cannot be is a gap.
@@ -226,6 +242,11 @@ void Root::start_block(BlockOrder order) {
     order.steps.count = 1;
     order.is_last = order.can_widen = false;
   }
+  start_job(std::move(order));
+}
+
+void Root::start_job(BlockOrder order) {
+  order.departed_lack_agent = clock_.progress().departed_lack_agent();
   order.whereabouts = whereabouts_if_hung(clock_.progress());
   order.trials = trials_;
   note_own_time();
@@ -288,12 +309,14 @@ void Root::follow(BlockJob::Next next) {
   if (const auto* narrow = std::get_if<BlockJob::TooNarrow>(&next)) {
     return clock_.widen_to(narrow->steps);
   }
+  if (std::holds_alternative<BlockJob::TooEarly>(next)) return clock_.put_off_hangs();
   auto* record = std::get_if<BlockJob::Record>(&next);
   if (!record) {
     retry_at_ = io_.now() + kBlockRetry;
-  } else if (ledger_.bytes_before() + record->bytes() + format::kReservedBytes <=
-             header_->budget_bytes()) {
-    clock_.widen_to(record->next_steps > kBlockSteps ? record->next_steps : 0);
+  } else if (record->bytes() <=
+             format::room_for(*header_, record->manifest.ledger(), true).cap_bytes) {
+    if (record->manifest.ledger().next_step() > ledger_.next_step())
+      clock_.widen_to(record->next_steps > kBlockSteps ? record->next_steps : 0);
     trials_ = std::move(record->trials);
     append(record->manifest, std::move(record->body));
   } else {
@@ -305,11 +328,16 @@ void Root::append_exhausted() {
   spdlog::warn("the budget is spent: every step from {} on is a gap", ledger_.next_step());
   format::Manifest manifest = manifest_at(ledger_.next_step());
   manifest.mutable_exhausted();
-  forget_launch(*manifest.mutable_ledger());
+  shorten_for_the_end(*manifest.mutable_ledger());
+  *manifest.mutable_ledger()->mutable_departed() = ledger_.departed();
   append(manifest);
 }
 
+// Rings learn the run's clock only once there is a header, so whoever writes that may start it.
+bool Root::may_start_clock() const { return io_.now() >= clock_due_at_; }
+
 void Root::append_header() {
+  clock_due_at_ = io_.now();
   format::Manifest manifest = manifest_at(0);
   format::Header& header = *manifest.mutable_header();
   header.set_run(run_);
@@ -331,7 +359,7 @@ void Root::append_header() {
 void Root::append_end() {
   const wire::Progress& progress = clock_.progress();
   format::Manifest manifest = manifest_at(std::max(ledger_.next_step(), progress.recorded()));
-  forget_launch(*manifest.mutable_ledger());
+  shorten_for_the_end(*manifest.mutable_ledger());
   const bool finished = progress.running() == 0 && !progress.died();
   manifest.mutable_end()->set_how(finished ? format::End::FINISHED : format::End::INTERRUPTED);
   format::copy_header_if_due(*header_, manifest);
@@ -387,7 +415,10 @@ void Root::take_progress(const wire::Progress& progress) {
 }
 
 wire::Status Root::take_request(const wire::Ask& ask) {
-  if (ask.end_run()) clock_.end_run(io_.now());
+  if (ask.end_run()) {
+    clock_.end_run(io_.now());
+    clock_due_at_ = std::min(clock_due_at_, io_.now());
+  }
   wire::Status status;
   *status.mutable_progress() = clock_.progress();
   // An agent that rested may hear of a move only on its long beat.

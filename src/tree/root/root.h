@@ -40,6 +40,9 @@ class Root : public std::enable_shared_from_this<Root> {
   bool misses_ranks() const { return clock_.progress().silent() > 0; }
   const auto& departed() const { return ledger_.departed(); }
 
+  // Whether no other run's clock can exist, or one that may is no longer worth waiting for.
+  bool may_start_clock() const;
+
   void take_reply(const wire::HeartbeatReply& reply);
   void take_refusal(uint32_t aggregator);
   void take_progress(const wire::Progress& progress);
@@ -61,6 +64,8 @@ class Root : public std::enable_shared_from_this<Root> {
   void announce_new_plan();
   void start_next();
   void start_block(BlockOrder order);
+  void start_job(BlockOrder order);
+  bool owes_departures() const;
   bool lacks_memory() const;
   void note_own_time();
   void append_gap(uint64_t end_step, format::Gap::Cause cause, const wire::Ranks& lacking);
@@ -81,6 +86,7 @@ class Root : public std::enable_shared_from_this<Root> {
   const Plan& known_;
   wire::Plan plan_;
   net::Time announced_at_;
+  net::Time clock_due_at_;
   Liveness liveness_;
   BlockClock clock_;
   uint32_t ranks_heard_ = 0;

@@ -10,6 +10,11 @@ namespace laggard::tree {
 wire::Schedule to_wire(const Schedule& schedule);
 Schedule schedule_of(const wire::Schedule& message);
 
+// Whether some ring's ticks double until the root turns to the clock, or saves those so far.
+inline bool is_pressed(const wire::Pace& pace, const Schedule& schedule) {
+  return pace.crowded() && (schedule.by_clock() || pace.stepless());
+}
+
 void join_pace(wire::Pace& into, const wire::Pace& other);
 
 }  // namespace laggard::tree

@@ -27,11 +27,15 @@ class RunClock {
     if (ns > ns_at(now) && ns < 2 * kOriginNs) ahead_ns_ = ns - now.count();
   }
 
-  // For a root that has heard of no clock. Any that exists is ahead of this one, or nearly so. The
-  // ticks that recorders on this host have already cut fit it.
-  void start(net::Time now) {
-    if (!is_known()) hear(kOriginNs + now.count() % tick_ns_at(kUsualTickLevel), now);
+  // For a root that has heard of no clock. This one only gives the beat: no ring is told of it, and
+  // it lies so far back that the run's own replaces it as soon as that is heard.
+  void stand_in(net::Time now) {
+    if (!is_known()) hear(kOriginNs / 2 + now.count() % tick_ns_at(kUsualTickLevel), now);
   }
+  bool is_started(net::Time now) const { return ns_at(now) > kOriginNs / 4 * 3; }
+  // Any other that exists is ahead of this one, or nearly so. The ticks that recorders on this host
+  // have already cut fit it.
+  void start(net::Time now) { hear(kOriginNs + now.count() % tick_ns_at(kUsualTickLevel), now); }
 
  private:
   // 43 years, so that no process began before zero.

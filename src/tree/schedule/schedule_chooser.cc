@@ -43,7 +43,7 @@ constexpr int64_t kMostRowsASecond = 30'000;
 constexpr int64_t kQuietRowsASecond = 200;
 // but a short run still gets this many of them.
 constexpr int64_t kTicksOfAge = 32;
-// Ticks get shorter again only by this many levels or more.
+// Ticks that an outage has lengthened get shorter again only by this many levels or more.
 constexpr uint32_t kLevelsToShorten = 2;
 
 // Whether `most` is ahead of `fewest` by more than the later time of its count explains.
@@ -102,6 +102,7 @@ ScheduleChooser::Advice ScheduleChooser::advise(const Schedule& schedule, const 
                         : schedule.by_clock() ? advise_on_clock(schedule, at)
                                               : advise_on_steps(schedule, at);
   if (advice.change) {
+    if (advice.change->tick_level != schedule.tick_level) asked_for_shorter_ = false;
     turns_to_clock_ = false;
     after_end_.reset();
     rate_since_.reset();
@@ -247,9 +248,14 @@ ScheduleChooser::Advice ScheduleChooser::advise_on_clock(const Schedule& schedul
     return {clock_from(schedule, at, std::max(level, schedule.tick_level))};
   }
   if (!all_heard || at.run_is_over) return {};
-  if (level + kLevelsToShorten <= schedule.tick_level) return {clock_from(schedule, at, level)};
+  if (least < schedule.least_tick_level) {
+    asked_for_shorter_ = true;
+    return {clock_from(schedule, at, schedule.tick_level)};
+  }
+  const uint32_t levels = asked_for_shorter_ ? 1 : kLevelsToShorten;
+  if (level + levels <= schedule.tick_level) return {clock_from(schedule, at, level)};
   const bool would_shorten =
-      std::max(pace.latest_tick_level(), least) + kLevelsToShorten <= schedule.tick_level;
+      std::max(pace.latest_tick_level(), least) + levels <= schedule.tick_level;
   // Longer ticks make fewer of the same time, so a full block might never come to free the rings.
   // Nor can they shorten until the long ones are saved.
   if ((pace.crowded() || would_shorten) && pace.released() >= at.settled)
@@ -264,7 +270,7 @@ ScheduleChooser::Advice ScheduleChooser::advise_on_clock(const Schedule& schedul
   const uint64_t whole_end = std::min(at.progress.complete(), at.progress.recorded());
   if (hurries_ < hurries && !at.is_hurrying && (hurries_ == 0 || whole_end > at.settled)) {
     ++hurries_;
-    return {{}, UINT64_MAX, true};
+    return {.change = {}, .hurry = true, .is_for_hang = !is_common};
   }
 
   // Each process has ended a step since the last tick, and none has gone past `steps`.
@@ -319,7 +325,7 @@ bool ScheduleChooser::steps_are_common_again(const Situation& at) {
 }
 
 uint32_t ScheduleChooser::least_level(const Schedule& schedule, const Situation& at) const {
-  uint32_t level = std::max(least_level_, schedule.least_tick_level);
+  uint32_t level = budget_level_.value_or(schedule.least_tick_level);
   while (at.ranks * (1s / 1ns) > kMostRowsASecond * tick_ns_at(level)) ++level;
   const int64_t age_ns = at.progress.pace().sent_ns() - at.progress.pace().opened_ns();
   while (level < kUsualTickLevel && at.ranks * (1s / 1ns) > kQuietRowsASecond * tick_ns_at(level) &&

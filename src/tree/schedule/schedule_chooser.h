@@ -31,11 +31,14 @@ class ScheduleChooser {
     uint64_t save_below = UINT64_MAX;  // Later steps may yet be cut in another way.
     bool hurry = false;                // Those that are whole should be saved now.
     bool will_change = false;          // So the trace is not over, even if the run is.
+    bool is_for_hang = false;          // The hurry, which may then give way to the budget.
   };
 
   Advice advise(const Schedule& schedule, const Situation& at);
   // The budget cannot hold ticks of `level`.
-  void lengthen_ticks(uint32_t level) { least_level_ = std::min(level + 1, kTickLevels - 1); }
+  void lengthen_ticks(uint32_t level) { budget_level_ = std::min(level + 1, kTickLevels - 1); }
+  // It can hold shorter ones than those.
+  void shorten_ticks(uint32_t level) { budget_level_ = level - std::min(level, 1U); }
 
  private:
   // The counts at some moment, to see later how they have moved.
@@ -59,7 +62,8 @@ class ScheduleChooser {
   uint32_t least_level(const Schedule& schedule, const Situation& at) const;
   Schedule clock_from(const Schedule& schedule, const Situation& at, uint32_t level) const;
 
-  uint32_t least_level_ = 0;
+  std::optional<uint32_t> budget_level_;  // Until it is known, the schedule has it.
+  bool asked_for_shorter_ = false;        // Of the recorders, and the schedule has yet to follow.
   bool turns_to_clock_ = false;
   std::optional<Sample> rate_since_;
   std::optional<net::Time> apart_since_;

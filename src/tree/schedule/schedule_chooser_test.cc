@@ -95,6 +95,21 @@ TEST_F(ScheduleChooserTest, LongRegionsAreNoHangsWhileTheLastOneIsOwedFor) {
   EXPECT_TRUE(advise(ticks).hurry);
 }
 
+TEST_F(ScheduleChooserTest, TicksThatTheBudgetLengthenedShortenOnceRecordersCutThem) {
+  pace_.set_wants_clock(true);
+  pace_.set_busy(true);
+  Schedule ticks = advise().change.value();
+  chooser_.lengthen_ticks(4);
+  ticks = advise(ticks).change.value();
+  pace_.set_tick_level(5);
+  pace_.set_latest_tick_level(5);
+  chooser_.shorten_ticks(5);
+  ticks = advise(ticks).change.value();
+  EXPECT_EQ(std::pair(ticks.tick_level, ticks.least_tick_level), std::pair(5U, 4U));
+  pace_.set_tick_level(4);
+  EXPECT_EQ(advise(ticks).change.value().tick_level, 4);
+}
+
 TEST_F(ScheduleChooserTest, CrowdedRingsHaveTheirTicksSavedAtOnce) {
   pace_.set_wants_clock(true);
   pace_.set_busy(true);
