@@ -224,7 +224,7 @@ def test_a_removed_run_in_a_backup_is_set_aside_for_the_one_that_has_its_name(st
     laggard("verify", aside)
 
 
-def test_the_loss_of_two_disks_is_told_and_marks_the_runs_that_were_open(stores, laggard):
+def test_the_loss_of_two_disks_is_told_and_marks_the_runs_that_were_open(stores, laggard, wait_until):
     os.killpg(stores.start_endless_run("open").pid, signal.SIGKILL)
     stores.await_three_copies()
     for index in (0, 1):  # One at a time loses nothing.
@@ -238,7 +238,19 @@ def test_the_loss_of_two_disks_is_told_and_marks_the_runs_that_were_open(stores,
     for index in (0, 1):
         stores.start(index, data=f"second{index}")
     stores.await_three_copies()
-    assert "lost their folders" in stores.listing("store")[2]["problem"]
+    assert any("lost their folders" in store["problem"] for store in stores.listing("store").values())
+    wait_until(lambda: "lost their folders" in stores.listing("store")[2]["problem"])
     stores.kill(2)
     assert "may be missing" in stores("close", "open", "--out", "open.lag").stderr
     assert laggard.json("info", "open.lag")[0]["may_lack_windows"]
+
+
+def test_close_says_when_its_folders_are_copies(stores, laggard):
+    os.killpg(stores.start_endless_run("open").pid, signal.SIGKILL)
+    for index in range(3):
+        stores.kill(index)
+        shutil.copytree(laggard.folder / f"store{index}", laggard.folder / f"copy{index}")
+    own = laggard("close", "open", "--data", "store0", "--data", "store1", "--out", "own.lag")
+    copied = laggard("close", "open", "--data", "copy0", "--data", "copy1", "--out", "copied.lag")
+    assert "are copies" in copied.stdout and "are copies" not in own.stdout
+    assert not own.stderr and not copied.stderr

@@ -96,6 +96,9 @@ int close(const Flags& given) {
                                : "later windows may be missing, since only the whole and latest "
                                  "folders of two different "
                                  "stores are sure to hold them all");
+  } else if (closed.is_from_copies && !closed.had_ended) {
+    fmt::print(
+        "These folders are copies, so it lacks any steps that were saved after they were made.\n");
   }
   return 0;
 }

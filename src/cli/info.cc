@@ -58,8 +58,9 @@ std::string stored_text(const query::Trace& trace) {
 
 std::string time_text(const query::Trace& trace, const nlohmann::ordered_json& facts) {
   if (!trace.has_clock()) return "not recorded";
+  const int64_t last_ms = facts["last_unix_ms"];
   return fmt::format("{}, {} to {}", duration_text(trace.elapsed_ns()),
-                     local_time(facts["first_unix_ms"]), local_time(facts["last_unix_ms"]));
+                     local_time(last_ms - trace.elapsed_ns() / 1'000'000), local_time(last_ms));
 }
 
 std::string departures_text(const query::Trace& trace) {

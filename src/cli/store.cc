@@ -17,6 +17,8 @@ namespace {
 
 // Each wake-up may take a core from the application, and only retries and scrubbing wait for one.
 constexpr std::chrono::milliseconds kTick(100);
+// Reads that have failed for so long are taken for bad sectors, which only a write mends.
+constexpr std::chrono::seconds kPassingFault(5);
 
 struct Flags {
   ClusterFlags cluster;
@@ -62,6 +64,7 @@ int serve(const Flags& flags) {
        .listen = flags.listen.empty() ? options.stores[options.index] : flags.listen,
        .tick = kTick,
        .worker_threads = flags.scratch ? 0 : store::kStoreThreads});
+  const net::Time began_at = loop.now();
   for (bool first = true;; first = false) {
     try {
       serve_folder(loop, flags, options);
@@ -71,6 +74,8 @@ int serve(const Flags& flags) {
       store::StandIn stand_in(loop, options.index, fault.what());
       loop.serve(stand_in);
       if (stand_in.was_stopped()) return 0;
+      if (loop.now() - began_at >= kPassingFault)
+        options.unreadable_state = store::Unreadable::kIsLost;
     }
   }
 }

@@ -25,7 +25,7 @@ GapWords words_for(const Gap& gap) {
       {format::Gap::TOO_MANY_REGIONS, {"too_many_regions", "the processes named too many regions"}},
       {format::Gap::NOT_IN_INPUT, {"not_in_input", "the replayed file has no values there"}},
       {format::Gap::OUT_OF_REACH,
-       {"out_of_reach", "they were saved, but only on stores that were then lost or out of reach"}},
+       {"out_of_reach", "only stores that were then lost or out of reach had taken them"}},
       {format::Gap::UNCODABLE, {"uncodable", "the encoder failed on it"}},
       // Programs that read release 1.0's reasons know this one, and the row did never arrive.
       {format::Gap::RING_DAMAGED, {"missing", "a recorder's ring was overwritten or unreadable"}},

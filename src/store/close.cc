@@ -138,6 +138,7 @@ Closed write_trace_file(Remains& remains, const fs::path& out,
   file.finish_durably();
   Closed closed = describe(*last, remains.run());
   closed.had_ended = had_ended;
+  closed.is_from_copies = remains.has_copies();
   return closed;
 }
 

@@ -20,6 +20,7 @@ struct Closed {
   uint64_t steps = 0;
   bool had_ended = false;
   bool may_lack_windows = false;
+  bool is_from_copies = false;  // Of folders, which the stores may have gone on with.
 };
 
 // Ends `run` after its last saved window, unless it has ended. Refuses while it has a live root,

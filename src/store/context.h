@@ -9,6 +9,7 @@
 
 #include "store/directory.h"
 #include "store/disk.h"
+#include "store/slot_file.h"
 
 namespace laggard::store {
 
@@ -24,6 +25,8 @@ struct StoreOptions {
   // what only the two old stores held would be lost. Turn it off once both of those are gone for
   // good, to get the cluster going again. See journal/store-identity.md.
   bool replace_alone = true;
+  // A state that is given up is recovered from the peers, but counts as damage to this disk.
+  Unreadable unreadable_state = Unreadable::kThrows;
   // Records travel in pieces of this size, so that heartbeats never wait long behind one.
   uint64_t piece_bytes = uint64_t{2} << 20;
   uint64_t scrub_bytes_per_second = 8'000'000;

@@ -30,9 +30,10 @@ constexpr const char* kAlsoEmpty =
 
 SlotFile roster_file(Disk& disk) { return {disk, ".", "roster"}; }
 
-std::optional<Roster> load(SlotFile& file) {
+std::optional<Roster> load(SlotFile& file, Unreadable unreadable) {
   Roster roster;
-  if (!file.load(roster) || !is_well_formed(roster.index(), roster.members())) return std::nullopt;
+  if (!file.load(roster, unreadable) || !is_well_formed(roster.index(), roster.members()))
+    return std::nullopt;
   return roster;
 }
 
@@ -40,7 +41,11 @@ std::optional<Roster> load(SlotFile& file) {
 
 std::optional<Roster> read_roster(Disk& disk) {
   SlotFile file = roster_file(disk);
-  return load(file);
+  return load(file, Unreadable::kIsLost);
+}
+
+bool is_copy(const Roster& roster, uint64_t birth) {
+  return birth != 0 && roster.born() != 0 && roster.born() != birth;
 }
 
 Membership::Membership(Context& context, std::function<void(Gossip&)> add_runs,
@@ -53,7 +58,7 @@ Membership::Membership(Context& context, std::function<void(Gossip&)> add_runs,
       file_(roster_file(context.disk)) {
   const bool had_roster = context_.disk.size(file_.path()) > 0;
   const uint64_t birth = context_.disk.birth();
-  if (const std::optional<Roster> roster = load(file_)) {
+  if (const std::optional<Roster> roster = load(file_, context_.options.unreadable_state)) {
     if (roster->cluster() != 0 && roster->cluster() != context_.options.cluster) {
       throw Error(
           "this data folder belongs to another cluster; if only the cluster's secret has changed, "
@@ -65,7 +70,7 @@ Membership::Membership(Context& context, std::function<void(Gossip&)> add_runs,
     context_.disk.sync(file_.path());
     context_.disk.sync(".");
     synced_ = *roster;
-    if (birth != 0 && roster->born() != 0 && roster->born() != birth) synced_.set_restored(true);
+    if (is_copy(*roster, birth)) synced_.set_restored(true);
     // A folder at a new address may be a copy, which must leave the stores of its roster alone.
     const Member& last = synced_.members(self_);
     const bool has_moved = !last.address().empty() && last.address() != own_address() &&

@@ -16,8 +16,10 @@
 
 namespace laggard::store {
 
-// Empty if no store has used the folder. Throws Error if it cannot be read.
+// Empty if no store has used the folder, or the file is lost.
 std::optional<Roster> read_roster(Disk& disk);
+// Whether a folder of this birth is not the one in which the roster was written.
+bool is_copy(const Roster& roster, uint64_t birth);
 
 class Membership {
  public:

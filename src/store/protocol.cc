@@ -45,6 +45,10 @@ bool are_of_different_logs(const Mark& a, const Mark& b) {
   return a.origin() != 0 && b.origin() != 0 && a.origin() != b.origin();
 }
 
+uint64_t identity_digest(std::string_view identity) {
+  return identity.empty() ? 0 : format::checksum(identity);
+}
+
 uint64_t records_with_vote(const RunState& state) {
   return state.committed().records() + (state.has_vote() ? 1 : 0);
 }

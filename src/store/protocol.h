@@ -37,6 +37,8 @@ bool operator==(const RunState& a, const RunState& b);
 // Two logs can have one name if a run was removed, and an old folder still has it.
 bool are_of_different_logs(const Mark& a, const Mark& b);
 
+// Of a run's identity. Zero if that is empty.
+uint64_t identity_digest(std::string_view identity);
 uint64_t records_with_vote(const RunState& state);
 
 // Whether `header` is that of the record that comes next after `mark`.

@@ -11,19 +11,6 @@ namespace {
 
 constexpr uint64_t kCopyBytes = uint64_t{4} << 20;
 
-// Empty if the first record cannot tell.
-std::optional<std::string> identity_in(const RunFiles& files) {
-  try {
-    const std::string record = files.read_records(0, 1, 0);
-    std::string_view rest = record;
-    format::Manifest first;
-    const auto head = take_head(rest);
-    if (head && first.ParseFromString(head->manifest)) return first.header().identity();
-  } catch (const Error&) {  // Another copy may do.
-  }
-  return std::nullopt;
-}
-
 // A roster, and how far its log may be committed if a damaged slot hides the latest state.
 using Witness = std::pair<Roster, uint64_t>;
 
@@ -55,8 +42,9 @@ Remains::Remains(const std::vector<std::filesystem::path>& folders, InUse in_use
   std::set<uint64_t> clusters;
   for (const std::filesystem::path& folder : folders) {
     disks_.push_back(open_data_folder_to_read(folder, in_use));
-    const uint64_t cluster = read_roster(*disks_.back()).value_or(Roster()).cluster();
-    if (cluster != 0) clusters.insert(cluster);
+    const Roster roster = read_roster(*disks_.back()).value_or(Roster());
+    if (roster.cluster() != 0) clusters.insert(roster.cluster());
+    copied_folders_ += is_copy(roster, disks_.back()->birth());
   }
   if (clusters.size() > 1) throw Error("these folders belong to different clusters");
 }
@@ -85,11 +73,11 @@ void Remains::look_in_folders(const std::string& run, const std::string& identit
   std::set<std::string> identities;
   for (const auto& disk : disks_) {
     RunFiles files(*disk, run);
-    const LoadedRun loaded = files.load();
+    const LoadedRun loaded = files.load(Unreadable::kIsLost);
     const Mark& committed = loaded.state.committed();
     const std::optional<Roster> roster = read_roster(*disk);
     if (roster) rosters.push_back(*roster);
-    if (const auto found = committed.records() > 0 ? identity_in(files) : std::nullopt) {
+    if (const auto found = committed.records() > 0 ? files.identity() : std::nullopt) {
       if (!is_wanted(*found)) continue;
       identities.insert(*found);
     }

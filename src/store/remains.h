@@ -44,6 +44,8 @@ class Remains {
   // Nothing after furthest() can have been saved: it is an end, or two stores say so that were
   // current when they last wrote.
   bool is_vouched_for() const { return furthest_.ended() || (has_two_witnesses_ && !lost_disks_); }
+  // Fewer than two of the folders are those that their stores wrote.
+  bool has_copies() const { return copied_folders_ > 0 && disks_.size() - copied_folders_ < 2; }
   bool met_namesake() const { return met_namesake_; }
 
  private:
@@ -56,6 +58,7 @@ class Remains {
   std::string next_records(Mark& from);
 
   std::vector<std::unique_ptr<Disk>> disks_;
+  size_t copied_folders_ = 0;
   std::string run_;
   std::string identity_;
   std::vector<Copy> copies_;

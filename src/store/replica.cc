@@ -35,12 +35,14 @@ Replica::Replica(Context& context, std::string run, std::function<void()> on_cha
 
 void Replica::load() {
   files_.sync();
-  LoadedRun loaded = files_.load();
+  LoadedRun loaded = files_.load(context_.options.unreadable_state);
   state_ = std::move(loaded.state);
   vote_record_ = std::make_shared<std::string>(std::move(loaded.vote_record));
   promise_ = state_.promised();
   chosen_ = state_.committed();
   had_records_ = chosen_.records() > 0;
+  identity_ =
+      had_records_ ? identity_digest(files_.identity().value_or("")) : state_.reserved_for();
   may_lack_records_ = state_.may_lack_records();
   if (state_.held_size() == int{kStores}) std::ranges::copy(state_.held(), held_.begin());
   state_.clear_held();
@@ -50,7 +52,10 @@ void Replica::on_ask(const net::Address& from, Ask& ask) {
   if (ask.intent() == Ask::CANVASS) return doubt_leader(/*for_candidate=*/true);
   if (ask.epoch() < promise_ || is_other_log(ask.chosen())) return;
   if (ask.intent() == Ask::PREPARE && !led()) promise_ = ask.epoch();
-  if (ask.intent() == Ask::RESERVE && promise_ == 0) promise_ = ask.epoch();
+  if (ask.intent() == Ask::RESERVE && promise_ == 0) {
+    promise_ = ask.epoch();
+    identity_ = ask.reserved_for();
+  }
   if (ask.intent() == Ask::RESIGN && ask.epoch() == promise_) leader_.clear();
   if (ask.intent() != Ask::LEAD) return;
   promise_ = ask.epoch();
@@ -119,6 +124,8 @@ void Replica::owe(uint32_t peer, const RunEntry& entry) {
   if (!is_other_log(entry.state().committed()))
     promise_ = std::max(promise_, entry.state().promised());
   must_match_.at(peer) = entry;
+  if (identity_ == 0 && state_.committed().records() == 0) identity_ = entry.state().reserved_for();
+  peers_identity_.at(peer) = std::max(entry.identity(), entry.state().reserved_for());
   never_had_any_.at(peer) = had_records_ && entry.standing() == RunEntry::MERGED &&
                             entry.state().committed().records() == 0 && !entry.state().has_vote();
 }
@@ -158,6 +165,7 @@ bool Replica::is_disputed() const {
 // Each record was on a peer too, so if neither has any, a promise of theirs is to a later job.
 bool Replica::must_yield() const {
   if (std::ranges::count(never_had_any_, true) == 2 && peers_promise_ != 0) return true;
+  if (had_records_ && identity_ != 0 && peers_agree_on_another_run()) return true;
   const Mark* rival = nullptr;
   for (const std::optional<RunEntry>& owed : must_match_) {
     if (!owed || !is_other_log(owed->state().committed())) continue;
@@ -167,6 +175,11 @@ bool Replica::must_yield() const {
     rival = &mark;
   }
   return false;
+}
+
+bool Replica::peers_agree_on_another_run() const {
+  const uint64_t theirs = std::ranges::max(peers_identity_);
+  return theirs != 0 && theirs != identity_ && std::ranges::count(peers_identity_, theirs) == 2;
 }
 
 // It then recovers as if its disk had been empty.
@@ -198,6 +211,7 @@ void Replica::set_aside() {
         never_had_any_ = {};
         may_lack_records_ = false;
         held_ = {};
+        identity_ = std::ranges::max(std::exchange(peers_identity_, {}));
         copied_.reset();
         advance();
         on_change_();
@@ -299,6 +313,7 @@ void Replica::advance() {
     *next.mutable_vote()->mutable_mark() = mark;
     records = incoming_->record;
   }
+  next.set_reserved_for(next.committed().records() == 0 ? identity_ : 0);
   write(next, records);
 }
 

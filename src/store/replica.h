@@ -59,6 +59,8 @@ class Replica {
   void note_held(uint32_t peer, const RunState& state);
   bool held_more(uint32_t peer, const RunState& state) const;
 
+  // As in RunEntry.
+  uint64_t loaded_identity() const { return had_records_ ? identity_ : 0; }
   void rewrite_state() { rewrite_ = true; }
   void describe(Status& status) const;
   bool writing() const { return writing_; }
@@ -86,6 +88,7 @@ class Replica {
   void follow(const Mark& chosen);
   void receive(uint64_t epoch, Piece& piece);
   bool must_yield() const;
+  bool peers_agree_on_another_run() const;
   void set_aside();
   void drop_what_is_overtaken();
   bool can_vote() const;
@@ -113,6 +116,8 @@ class Replica {
   std::array<std::optional<RunEntry>, kStores> must_match_;
   uint64_t peers_promise_ = 0;
   std::array<uint64_t, kStores> held_{};
+  uint64_t identity_ = 0;
+  std::array<uint64_t, kStores> peers_identity_{};
   bool had_records_ = false;                   // When it was loaded.
   std::array<bool, kStores> never_had_any_{};  // Those peers had merged it, and held nothing.
 

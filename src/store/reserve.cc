@@ -15,7 +15,8 @@ class Reserver : public net::Node {
   Reserver(net::Io& io, const net::Cluster& cluster)
       : directory_(cluster.stores),
         quorum_(io, directory_, cluster.run),
-        epoch_(number_after(0, io.random())) {}
+        epoch_(number_after(0, io.random())),
+        identity_(identity_digest(cluster.run_identity)) {}
 
   void on_message(const net::Address&, net::Service, std::string_view bytes) override {
     const std::optional<Message> message = parse(bytes);
@@ -29,6 +30,7 @@ class Reserver : public net::Node {
     Ask ask;
     ask.set_intent(Ask::RESERVE);
     ask.set_epoch(epoch_);
+    ask.set_reserved_for(identity_);
     for (uint32_t store = 0; store < kStores; ++store) quorum_.ask(store, ask);
   }
 
@@ -42,6 +44,7 @@ class Reserver : public net::Node {
   Directory directory_;
   Quorum quorum_;
   const uint64_t epoch_;
+  const uint64_t identity_;
   bool taken_ = false;
 };
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "format/file.h"
+#include "format/trace.pb.h"
 #include "model/error.h"
 
 namespace laggard::store {
@@ -63,10 +64,10 @@ RunFiles::RunFiles(Disk& disk, const std::string& run)
       log_(std::string(kRunsFolder) + "/" + run + ".log"),
       state_(disk, kRunsFolder, run + ".state") {}
 
-LoadedRun RunFiles::load() {
+LoadedRun RunFiles::load(Unreadable unreadable) {
   LoadedRun run;
   RunState& state = run.state;
-  const bool has_state = state_.load(state);
+  const bool has_state = state_.load(state, unreadable);
   const uint64_t log_bytes = disk_.size(log_);
   Mark& committed = *state.mutable_committed();
   const bool fits = has_state && log_bytes >= committed.bytes();
@@ -175,6 +176,18 @@ bool RunFiles::holds(uint64_t offset, std::string_view record) const {
 
 std::optional<format::RecordHeader> RunFiles::header_at(uint64_t offset) const {
   return header_in(disk_.read(log_, offset, sizeof(format::RecordHeader)));
+}
+
+std::optional<std::string> RunFiles::identity() const {
+  try {
+    const std::string bytes = read_heads(0, 1, 0);
+    std::string_view rest = bytes;
+    format::Manifest first;
+    const auto head = take_head(rest);
+    if (head && first.ParseFromString(head->manifest)) return first.header().identity();
+  } catch (const Error&) {  // Another copy may do.
+  }
+  return std::nullopt;
 }
 
 uint64_t RunFiles::span_of_records(uint64_t offset, uint64_t end, uint64_t most_bytes) const {

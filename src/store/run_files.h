@@ -27,7 +27,7 @@ class RunFiles {
 
   // Claims no more than the files hold: a torn vote is dropped, and if the state is lost or the log
   // is not the one that it describes, the commit mark is worked out from the log.
-  LoadedRun load();
+  LoadedRun load(Unreadable unreadable = Unreadable::kThrows);
   // A process that was killed may have left writes that are not yet synced.
   void sync();
   // Syncs `records` at `offset`, if there are any, and then `state`.
@@ -41,6 +41,8 @@ class RunFiles {
   // The whole records that start in [offset, end), unchecked: about `most_bytes`, and at least one.
   std::string read_records(uint64_t offset, uint64_t end, uint64_t most_bytes) const;
   std::optional<format::RecordHeader> header_at(uint64_t offset) const;
+  // The run's, unless the first record cannot tell.
+  std::optional<std::string> identity() const;
   void evict(uint64_t offset, uint64_t bytes) const { disk_.evict(log_, offset, bytes); }
   uint64_t log_bytes() const { return disk_.size(log_); }
   bool state_is_whole() const { return state_.is_whole(); }

@@ -58,7 +58,8 @@ std::optional<Slot> read_slot(Disk& disk, const std::string& path, size_t place)
 
 // A sector that cannot be read is mended by writing it, like any other damage. But a read may also
 // fail only once, and to take the other slot then would forget the last change.
-std::array<std::optional<Slot>, 2> read_slots(Disk& disk, const std::string& path) {
+std::array<std::optional<Slot>, 2> read_slots(Disk& disk, const std::string& path,
+                                              Unreadable unreadable) {
   std::array<std::optional<Slot>, 2> slots;
   std::exception_ptr fault;
   for (const size_t place : {0, 1}) {
@@ -71,7 +72,8 @@ std::array<std::optional<Slot>, 2> read_slots(Disk& disk, const std::string& pat
       }
     }
   }
-  if (fault && !slots[0] && !slots[1]) std::rethrow_exception(fault);
+  if (fault && !slots[0] && !slots[1] && unreadable == Unreadable::kThrows)
+    std::rethrow_exception(fault);
   return slots;
 }
 
@@ -80,8 +82,8 @@ std::array<std::optional<Slot>, 2> read_slots(Disk& disk, const std::string& pat
 SlotFile::SlotFile(Disk& disk, std::string folder, const std::string& name)
     : disk_(disk), folder_(std::move(folder)), path_(folder_ + "/" + name) {}
 
-bool SlotFile::load(google::protobuf::MessageLite& message) {
-  for (const std::optional<Slot>& slot : read_slots(disk_, path_)) {
+bool SlotFile::load(google::protobuf::MessageLite& message, Unreadable unreadable) {
+  for (const std::optional<Slot>& slot : read_slots(disk_, path_, unreadable)) {
     if (!slot) continue;
     if (slot->header.version != kLayoutVersion) {
       throw Error("{} has layout version {}, and this program knows only version {}", path_,

@@ -14,14 +14,17 @@ namespace laggard::store {
 
 inline constexpr uint32_t kLayoutVersion = 1;
 
+// What it means if the disk fails and neither slot is intact.
+enum class Unreadable { kThrows, kIsLost };
+
 class SlotFile {
  public:
   // `folder` is synced when the file is first written.
   SlotFile(Disk& disk, std::string folder, const std::string& name);
 
   // Reads the latest intact message, and returns whether there is one. Throws Error if the file was
-  // written in another version of the layout, or if its disk fails and neither slot is intact.
-  bool load(google::protobuf::MessageLite& message);
+  // written in another version of the layout.
+  bool load(google::protobuf::MessageLite& message, Unreadable unreadable = Unreadable::kThrows);
   // Returns once the message is synced.
   void save(const google::protobuf::MessageLite& message);
   // Whether both slots are intact. May be called from any thread.

@@ -353,6 +353,7 @@ void Store::add_runs(Gossip& gossip) const {
     entry.set_name(run);
     *entry.mutable_state() = replica.state();
     entry.mutable_state()->set_may_lack_records(replica.may_lack_records());
+    if (!ready(&replica)) entry.set_identity(replica.loaded_identity());
     entry.set_led(replica.led());
     entry.set_doubted(replica.doubted());
     entry.set_standing(ready(&replica)         ? RunEntry::MERGED

@@ -180,6 +180,19 @@ TEST_F(Log, AFollowerDoesNotWakeAnIdleLeader) {
   EXPECT_EQ(doubts, 0);
 }
 
+TEST_F(Log, AStoreThatDiesOrIsCutOffDelaysNoSave) {
+  const Machine& leader = add_writer();
+  writer(leader).record_bytes = 1000;
+  for (size_t index = 0; index < store::kStores; ++index) {
+    wait(20s);
+    store(index).crash(6s);
+    EXPECT_TRUE(saves_undisturbed(leader));
+    wait(20s);
+    world_.cut(leader, store(index), 6s, /*holds=*/true);
+    EXPECT_TRUE(saves_undisturbed(leader));
+  }
+}
+
 TEST_F(Log, APausedStoreDelaysNothingAndIsSentOnePieceAtMost) {
   const Machine& leader = add_writer();
   wait(1s);

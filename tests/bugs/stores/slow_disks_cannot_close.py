@@ -5,10 +5,8 @@ Promise: `close` ends a killed run on live stores. A slow disk costs only time.
 Trigger: a job is killed, and then each sync of the stores takes 2 s. With CONTROL=1 they stay fast.
 """
 
-import os
-import subprocess
-
-from lib_operator import CONTROL, SetUpFailed, Stores, kill_descendants, main, wait_until
+from lib_faults import preloading
+from lib_operator import CONTROL, Stores, kill_descendants, main, wait_until
 
 DISK = r"""
 #include <sys/syscall.h>
@@ -22,12 +20,10 @@ int fdatasync(int) __attribute__((alias("fsync")));
 
 
 def case(laggard):
-    open("disk.c", "w").write(DISK)
-    if subprocess.run(["cc", "-shared", "-fPIC", "disk.c", "-o", "disk.so"]).returncode:
-        raise SetUpFailed("cc failed")
+    disk = preloading(DISK)
     stores = Stores(laggard, start=False)
     for index in range(3):
-        stores.start(index, env={**os.environ, "LD_PRELOAD": os.path.abspath("disk.so")})
+        stores.start(index, env=disk)
     wait_until(stores.level, 20, "three serving stores")
     played = "--ranks", 16, "--block-steps", 8, "--steps", 100000, "--steps-per-second", 40
     laggard.start("simulate", *played, "--run", "tide", "--cluster", stores.file, log="job.txt")

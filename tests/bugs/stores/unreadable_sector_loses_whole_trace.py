@@ -4,10 +4,8 @@
 Trigger: reads that touch 512 bytes at the header of a block in the middle fail with EIO, as a disk reports a bad
 sector. With CONTROL=1 the same sector reads as zeros.
 """
-import os
-import subprocess
-
-from lib_operator import CONTROL, SetUpFailed, main, records_of
+from lib_faults import preloading, spoil_sector
+from lib_operator import CONTROL, main, records_of
 
 DISK = r"""
 #define _GNU_SOURCE
@@ -32,19 +30,12 @@ ssize_t pread64(int, void*, size_t, off_t) __attribute__((alias("pread")));
 
 
 def case(laggard):
-    open("disk.c", "w").write(DISK)
-    if subprocess.run(["cc", "-shared", "-fPIC", "disk.c", "-o", "disk.so"]).returncode:
-        raise SetUpFailed("cc failed")
     laggard("simulate", "--ranks", 64, "--steps", 1280, "--out", "tide.lag", must=True)
     records = records_of("tide.lag")
     sector = records[len(records) // 2][0] // 512 * 512
-    env = dict(os.environ)
+    env = None if CONTROL else preloading(DISK, BAD_SECTOR=str(sector))
     if CONTROL:
-        with open("tide.lag", "r+b") as trace:
-            trace.seek(sector)
-            trace.write(bytes(512))
-    else:
-        env.update(LD_PRELOAD=os.path.abspath("disk.so"), BAD_SECTOR=str(sector))
+        spoil_sector("tide.lag", sector, reads_as_zeros=True)
     for words in (["verify"], ["report"], ["slowest", "--steps", "0"]):
         done = laggard(words[0], "tide.lag", *words[1:], env=env)
         print(words, done.returncode, (done.stdout + done.stderr)[:300])

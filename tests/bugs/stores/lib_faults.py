@@ -1,0 +1,60 @@
+"""Faulty disks and links for the operator's cases."""
+
+import glob
+import os
+import subprocess
+
+from lib_case import SetUpFailed
+
+# A read of BAD_FILE fails with EIO if it touches a sector that has a file `bad.OFFSET`. A write there removes that.
+BAD_SECTORS = r"""
+#define _GNU_SOURCE
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static int touches_bad(int fd, off_t offset, size_t count, int mends) {
+  char link[64], path[4096] = "", bad[32];
+  int found = 0;
+  snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+  if (readlink(link, path, sizeof path - 1) <= 0 || !strstr(path, getenv("BAD_FILE"))) return 0;
+  for (off_t sector = offset / 512 * 512; sector < offset + count; sector += 512) {
+    snprintf(bad, sizeof bad, "bad.%ld", sector);
+    found |= !(mends ? unlink(bad) : access(bad, F_OK));
+  }
+  return found;
+}
+ssize_t pread(int fd, void* to, size_t count, off_t offset) {
+  if (touches_bad(fd, offset, count, 0)) return errno = EIO, -1;
+  return syscall(SYS_pread64, fd, to, count, offset);
+}
+ssize_t pwrite(int fd, const void* from, size_t count, off_t offset) {
+  touches_bad(fd, offset, count, 1);
+  return syscall(SYS_pwrite64, fd, from, count, offset);
+}
+ssize_t pread64(int, void*, size_t, off_t) __attribute__((alias("pread")));
+ssize_t pwrite64(int, const void*, size_t, off_t) __attribute__((alias("pwrite")));
+"""
+
+
+def preloading(source, **variables):
+    """An environment in which that C code stands in for the C library's."""
+    open("disk.c", "w").write(source)
+    if subprocess.run(["cc", "-shared", "-fPIC", "disk.c", "-o", "disk.so"]).returncode:
+        raise SetUpFailed("cc failed")
+    return {**os.environ, "LD_PRELOAD": os.path.abspath("disk.so"), **variables}
+
+
+def spoil_sector(file, offset, reads_as_zeros):
+    if reads_as_zeros:
+        with open(file, "r+b") as spoilt:
+            spoilt.seek(offset)
+            spoilt.write(bytes(512))
+    else:
+        open(f"bad.{offset}", "w").close()
+
+
+def has_bad_sectors():
+    return bool(glob.glob("bad.*"))
