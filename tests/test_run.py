@@ -371,7 +371,7 @@ def test_a_file_that_never_answers_holds_up_neither_a_batch_job_nor_a_signal(lag
     words = ["run", "--cluster", "stores.json", "--", "echo", "ran"]
     waiting = laggard.start(*words)
     done = laggard(*words, env=os.environ | {"PBS_NODEFILE": "/dev/null"})
-    assert done.stdout == "ran\n" and "running without a trace" in done.stderr
+    assert done.stdout == "ran\n" and "have not answered, so there is no trace" in done.stderr
     waiting.terminate()
     assert laggard.finish(waiting, status=-signal.SIGTERM).stdout == ""
 

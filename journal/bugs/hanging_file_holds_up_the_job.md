@@ -6,7 +6,7 @@
 
 **Cause** `run` read, checked and made its files before the start, with no limit.
 
-**Fix** That happens on a thread. A batch job waits 10 s for it, and then runs untraced and says so. Elsewhere `run`
+**Fix** That happens on a thread. A batch job [waits 1 s for it](slow_tracer_holds_up_the_command.md). Elsewhere `run`
 waits, and a signal ends it.
 
 **Test** `test_a_file_that_never_answers_holds_up_neither_a_batch_job_nor_a_signal`.

@@ -6,6 +6,6 @@
 
 **Cause** Any SIGTERM to `run` was taken for the job's end.
 
-**Fix** One from the command's own process is not. One from a subshell, or any other descendant, still is.
+**Fix** One from the command's own process is not, nor [one from a descendant](subshells_kill_0_ends_tracing.md).
 
 **Test** `scripts_own_kill_0_ends_tracing.py`.

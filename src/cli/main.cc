@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <pthread.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -34,7 +35,20 @@ bool is_command_or_flag(const std::string& word) {
   return word.starts_with('-') || std::ranges::count(Command::all(), word, &Command::name) > 0;
 }
 
+// Otherwise each would be as large as `ulimit -s`, which some jobs raise beyond the host's memory.
+void limit_threads_stacks() {
+  constexpr size_t kMostBytes = size_t{8} << 20;
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  size_t bytes = 0;
+  pthread_attr_getstacksize(&attributes, &bytes);
+  pthread_attr_setstacksize(&attributes, std::min(bytes, kMostBytes));
+  pthread_setattr_default_np(&attributes);
+  pthread_attr_destroy(&attributes);
+}
+
 int run(int argc, char** argv) {
+  limit_threads_stacks();
   spdlog::set_default_logger(spdlog::stderr_logger_mt("laggard"));
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");
   spdlog::cfg::load_env_levels();

@@ -1,4 +1,7 @@
 // laggard run: traces an application.
+#include <climits>
+#include <regex>
+
 #include "cli/command.h"
 #include "cli/recording_flags.h"
 #include "launch/application.h"
@@ -49,6 +52,11 @@ bool can_preload() {
   return false;
 }
 
+// As in `-genv NAME VALUE`.
+bool is_value_for_hydra(const launch::Arguments& command, size_t word) {
+  return word > 1 && (command[word - 2] == "-genv" || command[word - 2] == "-env");
+}
+
 // Ours come first, so that they see the program's own calls, and pass them on to a site's tools.
 // A command that sets the variable itself, as `-genv LD_PRELOAD` does, gets them there too.
 void preload(launch::Arguments& command, launch::Variables& variables) {
@@ -58,10 +66,37 @@ void preload(launch::Arguments& command, launch::Variables& variables) {
   variables["LD_PRELOAD"] = others.empty() ? ours : ours + ':' + others;
   for (size_t i = 1; i < command.size(); ++i) {
     command[i] = launch::also_preloading(command[i], ours);
-    if (i > 1 && command[i - 1] == "LD_PRELOAD" &&
-        (command[i - 2] == "-genv" || command[i - 2] == "-env")) {
+    if (is_value_for_hydra(command, i) && command[i - 1] == "LD_PRELOAD")
       command[i].insert(0, ours + ':');
+  }
+}
+
+// Debian 12's Kokkos knows only the second variable. Later ones refuse to run unless both agree, so
+// what a launcher's option or `env` assigns to either counts as if it had been set here.
+void add_kokkos_tool(launch::Arguments& command, launch::Variables& variables) {
+  static const std::regex name("KOKKOS_TOOLS_LIBS|KOKKOS_PROFILE_LIBRARY");
+  static const std::regex assignment(
+      R"(((?:\S*[=,])?(?:KOKKOS_TOOLS_LIBS|KOKKOS_PROFILE_LIBRARY)=)([^\s,]*)(\S*))");
+  const std::string ours = own_library("liblaggard_kokkos.so");
+  const auto with_ours = [&](const std::string& others) {
+    return others.empty() || others == ours ? ours : others + ';' + ours;
+  };
+  std::string tools = with_ours(launch::variable(
+      launch::is_set("KOKKOS_TOOLS_LIBS") ? "KOKKOS_TOOLS_LIBS" : "KOKKOS_PROFILE_LIBRARY"));
+  for (size_t i = 1; i < command.size(); ++i) {
+    std::smatch parts;
+    if (is_value_for_hydra(command, i) && std::regex_match(command[i - 1], name)) {
+      tools = command[i] = with_ours(command[i]);
+    } else if (command[i - 1] != "mca_base_env_list" && command[i].size() < PATH_MAX &&
+               std::regex_match(command[i], parts, assignment)) {
+      tools = with_ours(parts[2]);
+      command[i] = parts.str(1) + tools + parts.str(3);
     }
+  }
+  variables["KOKKOS_TOOLS_LIBS"] = variables["KOKKOS_PROFILE_LIBRARY"] = tools;
+  if (!tools.starts_with(ours)) {
+    launch::say("Kokkos loads only its first tool, so regions are timed only if {} passes them on",
+                printable(tools.substr(0, tools.find(';'))));
   }
 }
 
@@ -75,14 +110,7 @@ launch::Variables variables_for(const Flags& flags, launch::Arguments& command) 
     // The address sanitizer otherwise refuses to run after any preloaded library.
     variables["ASAN_OPTIONS"] = "verify_asan_link_order=0:" + launch::variable("ASAN_OPTIONS");
   }
-  if (flags.kokkos) {
-    const std::string others = launch::variable(
-        launch::is_set("KOKKOS_TOOLS_LIBS") ? "KOKKOS_TOOLS_LIBS" : "KOKKOS_PROFILE_LIBRARY");
-    variables["KOKKOS_TOOLS_LIBS"] =
-        others + (others.empty() ? "" : ";") + own_library("liblaggard_kokkos.so");
-    // Debian 12's Kokkos knows only this name. Later ones accept it if both agree.
-    variables["KOKKOS_PROFILE_LIBRARY"] = variables["KOKKOS_TOOLS_LIBS"];
-  }
+  if (flags.kokkos) add_kokkos_tool(command, variables);
   if (!flags.mpi_step.empty()) variables["LAGGARD_MPI_STEP"] = flags.mpi_step;
   if (flags.sum_steps != 0) variables["LAGGARD_SUM_STEPS"] = std::to_string(flags.sum_steps);
   return variables;
@@ -99,7 +127,7 @@ launch::Arguments words_after_dashes(const std::string& program) {
   return {dashes + 1, words.end()};
 }
 
-launch::ApplicationOptions traced(const Flags& flags, launch::Arguments command) {
+launch::TracerOptions tracer_for(const Flags& flags) {
   launch::TracerOptions tracer = flags.tracer;
   tracer.recording = flags.recording.options();
   // The user counts the program's steps, and the budget those of the trace.
@@ -118,15 +146,14 @@ launch::ApplicationOptions traced(const Flags& flags, launch::Arguments command)
   if (!flags.host_launcher.empty()) {
     tracer.host_launcher = {"sh", "-c", flags.host_launcher + R"( "$@")", "sh"};
   }
-  const launch::Variables variables = variables_for(flags, command);
-  return {command, variables, tracer};
+  return tracer;
 }
 
 int perform(const Flags& flags) {
-  const launch::Arguments command = words_after_dashes(flags.command->results().front());
-  return launch::run_application(
-      command, [&flags, command] { return traced(flags, command); },
-      own_file("laggard/signal-witness"));
+  return launch::run_application({.command = words_after_dashes(flags.command->results().front()),
+                                  .instrument = std::bind_front(variables_for, flags),
+                                  .tracer = std::bind_front(tracer_for, flags),
+                                  .witness_program = own_file("laggard/signal-witness")});
 }
 
 void define(CLI::App& app, Flags& flags) {

@@ -11,14 +11,17 @@ namespace laggard::launch {
 
 struct ApplicationOptions {
   Arguments command;
-  Variables variables;   // For its ranks, beside LAGGARD_RINGS and the user's own LAGGARD_ ones.
-  TracerOptions tracer;  // What the user has not given of `host` and its launcher is chosen here.
+  // Makes the command record, and gives its ranks' variables, beside LAGGARD_RINGS and the user's
+  // own LAGGARD_ ones.
+  std::function<Variables(Arguments& command)> instrument;
+  // On another thread. What the user has not given of `host` and its launcher is chosen later.
+  std::function<TracerOptions()> tracer;
+  std::filesystem::path witness_program;
 };
 
-// Returns the exit status of `command`, as a shell would. `traced` gives what is run in its place.
-// Throws Error before starting it if that throws or its options cannot work, except in a batch job,
-// which may have waited for days: there `command` itself runs, untraced.
-int run_application(const Arguments& command, const std::function<ApplicationOptions()>& traced,
-                    const std::filesystem::path& witness_program);
+// Returns the exit status of the command, as a shell would. Throws Error before starting it if the
+// tracer cannot start, except in a batch job, which may have waited for days: there the command
+// runs as it was given.
+int run_application(const ApplicationOptions& options);
 
 }  // namespace laggard::launch

@@ -9,6 +9,7 @@
 
 #include "analysis/report/report.h"
 #include "format/file.h"
+#include "launch/end_watch.h"
 #include "launch/host/host_platform.h"
 #include "launch/launch_notes.h"
 #include "launch/process/console.h"
@@ -99,8 +100,7 @@ class CoordinatorProcess {
       for (const int number : signals_.take()) {
         if (number == SIGTERM) coordinator_.on_stop_request();
       }
-      // A batch system may signal the tasks of a job's steps alone, and this process is none.
-      if (coordinator_.take_warning() && job_is_ending()) coordinator_.on_stop_request();
+      end_watch_.tend(coordinator_);
       if (!ended_at && job.application_has_ended()) {
         coordinator_.on_application_end();
         ended_at = loop_.now();
@@ -115,6 +115,7 @@ class CoordinatorProcess {
       platform_.tend();
     }
     if (is_hopeless) return platform_.flush(coordinator_);
+    if (!ended_at) say("the job has had SIGTERM, so tracing has ended, though the command goes on");
     // The user hears first, because a host that hangs is slow to leave and `run` may not wait.
     loop_.run_until(
         coordinator_, [] { return false; }, kQuickTick);
@@ -279,6 +280,7 @@ class CoordinatorProcess {
   const fs::path launcher_log_;
   Launchers launchers_;
   Coordinator coordinator_;
+  EndWatch end_watch_;
   const net::Time started_at_ = loop_.now();
   bool told_of_delay_ = false;
 };

@@ -131,19 +131,22 @@ void claim_run(RecordingOptions& options, bool must_record) {
   options.run = cluster.run;
 }
 
-Prepared prepare_run(const RecordingOptions& options) {
+WorkFolder make_work_folder(const RecordingOptions& options) {
   check_out(options);
   if (options.out.empty() && options.owns_stores())
     throw Error("give --out, the trace file to write");
+  if (!options.run.empty()) store::require_run_name(options.run);
+  if (options.cluster) net::read_secret_file(options.cluster->secret_file);
+  return make_folder(options);
+}
+
+Prepared prepare_run(const RecordingOptions& options, const WorkFolder& folder) {
+  check_out(options);
   store::require_run_name(options.run);
   net::Cluster cluster = options.cluster.value_or(net::Cluster{});
   cluster.run = options.run;
   cluster.run_identity = options.run_identity;
-  if (options.cluster) {
-    cluster.secret_file = fs::absolute(cluster.secret_file);
-    net::read_secret_file(cluster.secret_file);
-  }
-  const WorkFolder folder = make_folder(options);
+  if (options.cluster) cluster.secret_file = fs::absolute(cluster.secret_file);
   if (options.owns_stores()) {
     cluster.secret_file = folder.path / "secret";
     cluster.trace_file = fs::absolute(options.out);
@@ -161,7 +164,7 @@ std::string describe_trace(const fs::path& path) {
 
 Recording::Recording(RecordingOptions options, Upkeep upkeep)
     : options_(std::move(options)), roles_(upkeep) {
-  Prepared prepared = prepare_run(options_);
+  Prepared prepared = prepare_run(options_, make_work_folder(options_));
   folder_ = std::move(prepared.folder);
   cluster_ = std::move(prepared.cluster);
 }

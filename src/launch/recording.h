@@ -46,9 +46,11 @@ struct Prepared {
 // Otherwise a name that is taken throws Error.
 void claim_run(RecordingOptions& options, bool must_record);
 
-// Makes the working folder and the secret. Throws Error if that cannot be done, or the trace could
-// not be written.
-Prepared prepare_run(const RecordingOptions& options);
+// Throws Error if that cannot be done, the run could not reach its stores' secret, or the trace
+// could not be written.
+WorkFolder make_work_folder(const RecordingOptions& options);
+// Makes the secret in that folder, if the stores are the run's own. Throws Error likewise.
+Prepared prepare_run(const RecordingOptions& options, const WorkFolder& folder);
 
 // One line on what a trace file holds.
 std::string describe_trace(const std::filesystem::path& path);

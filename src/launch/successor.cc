@@ -6,9 +6,9 @@
 #include <functional>
 
 #include "launch/coordinator_process.h"
+#include "launch/end_watch.h"
 #include "launch/host/host_platform.h"
 #include "launch/process/console.h"
-#include "launch/site/site.h"
 
 namespace laggard::launch {
 
@@ -39,10 +39,10 @@ void succeed_coordinator(const std::filesystem::path& notes_file) {
   HostPlatform platform(loop, "", secret, nullptr, {});
   Coordinator coordinator(loop, platform, coordinator_options(job, notes));
   say("the coordinator is gone, so this host has started another");
+  EndWatch end_watch;
   const auto chores = [&] {
-    if (std::ranges::count(signals.take(), SIGTERM) > 0 ||
-        (coordinator.take_warning() && job_is_ending()))
-      coordinator.on_stop_request();
+    if (std::ranges::count(signals.take(), SIGTERM) > 0) coordinator.on_stop_request();
+    end_watch.tend(coordinator);
     if (so_far.application_has_ended()) coordinator.on_application_end();
   };
   platform.drive(coordinator, signals, chores, [&] { return coordinator.over(); });

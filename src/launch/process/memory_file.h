@@ -18,6 +18,10 @@ class MemoryFile : public format::File {
 
   // By which this process opens it, and a child that has not yet run another program.
   std::filesystem::path path() const { return fmt::format("/proc/self/fd/{}", number_); }
+  // By which the user's other processes do, while this one lives.
+  std::filesystem::path path_for_others() const {
+    return std::filesystem::canonical("/proc/self/fd") / std::to_string(number_);
+  }
   int number() const { return number_; }
   std::string read_from(size_t offset) const { return read(offset, size() - offset); }
 

@@ -6,10 +6,12 @@
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
 #include <csignal>
 #include <cstring>
@@ -17,7 +19,6 @@
 #include <utility>
 
 #include "launch/process/console.h"
-#include "launch/process/memory_file.h"
 #include "launch/process/signals.h"
 #include "model/error.h"
 #include "model/text.h"
@@ -85,16 +86,14 @@ void close_descriptors_from(int first) {
   close(open_ones);
 }
 
-void redirect(const std::filesystem::path& input, int output, int messages) {
-  dup2(open(input.c_str(), O_RDONLY), STDIN_FILENO);
+void redirect(const char* input, int output, int messages) {
+  dup2(open(input, O_RDONLY), STDIN_FILENO);
   dup2(messages, STDERR_FILENO);
   dup2(output, STDOUT_FILENO);
   close_descriptors_from(STDERR_FILENO + 1);
 }
 
-int open_log(const std::filesystem::path& log) {
-  return open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600);
-}
+int open_log(const char* log) { return open(log, O_WRONLY | O_CREAT | O_APPEND, 0600); }
 
 }  // namespace
 
@@ -110,8 +109,8 @@ void execute(const std::string& program, const Arguments& words) {
 
 void become(const Arguments& command, const std::filesystem::path& input,
             const std::filesystem::path& log) {
-  const int output = open_log(log);
-  redirect(input, output, output);
+  const int output = open_log(log.c_str());
+  redirect(input.c_str(), output, output);
   execute(command[0], command);
 }
 
@@ -131,7 +130,7 @@ Process Process::fork_detached(const std::function<void()>& work, int messages,
                                const std::filesystem::path& output) {
   if (const pid_t id = fork_or_throw(); id != 0) return Process(id);
   setsid();
-  redirect(kNowhere, open_log(output), messages >= 0 ? messages : open_log(kNowhere));
+  redirect(kNowhere, open_log(output.c_str()), messages >= 0 ? messages : open_log(kNowhere));
   perform(work);
 }
 
@@ -152,9 +151,28 @@ Process Process::fork_deaf(const std::function<void()>& work, int output) {
 }
 
 Process Process::start_application(const Arguments& command, const Variables& variables) {
-  if (const pid_t id = fork_or_throw(); id != 0) return Process(id);
+  return HeldApplication(command, variables).release();
+}
+
+HeldApplication::HeldApplication(const Arguments& command, const Variables& variables) {
+  std::array<int, 2> ends = {};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0)
+    throw Error("cannot start a process: {}", std::strerror(errno));
+  gate_.emplace(ends[0]);
+  const Descriptor its_end(ends[1]);
+  if (const pid_t id = fork_or_throw(); id != 0) {
+    process_.emplace(Process(id));
+    return;
+  }
+  gate_.reset();
   for (const auto& [name, value] : variables) setenv(name.c_str(), value.c_str(), 1);
+  if (char word = 0; read(its_end.get(), &word, 1) != 1) _exit(1);
   execute(command[0], command);
+}
+
+Process HeldApplication::release() {
+  send(gate_->get(), "!", 1, MSG_NOSIGNAL);
+  return std::move(*process_);
 }
 
 Process::Process(Process&& other) noexcept
@@ -203,18 +221,6 @@ void wait_for_death_of_parent(pid_t parent) {
   prctl(PR_SET_PDEATHSIG, 0);
   std::signal(SIGHUP, SIG_IGN);  // It may be pending.
   sigprocmask(SIG_SETMASK, &before, nullptr);
-}
-
-std::string output_of(const Arguments& command) {
-  try {
-    const MemoryFile output;
-    const Arguments limited = join({"timeout", "-s", "KILL", "5"}, command);
-    Process child =
-        Process::fork_detached([&] { execute(limited[0], limited); }, -1, output.path());
-    return child.wait().clean() ? output.read_from(0) : "";
-  } catch (const Error&) {
-    return {};
-  }
 }
 
 std::filesystem::path find_program(const std::string& name) {

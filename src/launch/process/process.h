@@ -10,6 +10,7 @@
 #include <string>
 
 #include "launch/process/shell_words.h"
+#include "recorder/library/descriptor.h"
 
 namespace laggard::launch {
 
@@ -61,11 +62,25 @@ class Process {
   pid_t id() const { return id_; }
 
  private:
+  friend class HeldApplication;
+
   explicit Process(pid_t id) : id_(id) {}
   void reap(int flags);
 
   pid_t id_;
   std::optional<Ending> ending_;
+};
+
+// Process::start_application, in two parts. Unless it is released, it ends without running
+// anything.
+class HeldApplication {
+ public:
+  HeldApplication(const Arguments& command, const Variables& variables);
+  Process release();
+
+ private:
+  std::optional<Descriptor> gate_;
+  std::optional<Process> process_;
 };
 
 // Turns this process into `program`, which gets `words` for its name and arguments.
@@ -80,8 +95,6 @@ bool any_child_has_ended();
 // `parent` is the process that made this one.
 void wait_for_death_of_parent(pid_t parent);
 
-// What a quick command prints. Empty if it fails or takes more than a few seconds.
-std::string output_of(const Arguments& command);
 // The file that a shell would run for `name`, without links. Empty if there is none.
 std::filesystem::path find_program(const std::string& name);
 

@@ -5,11 +5,11 @@
 #include <unistd.h>
 
 #include <cstring>
-#include <fstream>
 #include <thread>
 #include <utility>
 
 #include "model/error.h"
+#include "recorder/library/process.h"
 
 namespace laggard::launch {
 namespace {
@@ -32,14 +32,10 @@ std::optional<signalfd_siginfo> next_signal(int descriptor) {
 
 // For a process that is about to stop, in case somebody continues or kills the command alone.
 void wake_parent_with(pid_t command) {
-  const auto is_stopped = [&] {
-    std::string line;
-    std::getline(std::ifstream(fmt::format("/proc/{}/stat", command)), line);
-    return line.empty() || line.compare(line.rfind(')'), 3, ") T") == 0;
-  };
   for (;;) {
     std::this_thread::sleep_for(kLookAtStoppedCommand);
-    if (!is_stopped()) kill(getppid(), SIGCONT);
+    if (const auto status = read_proc_stat(command); status && !status->is_stopped())
+      kill(getppid(), SIGCONT);
   }
 }
 
@@ -65,6 +61,7 @@ void SignalRelay::detach() {
   command_ = nullptr;
   in_group_.reset();
   outside_.reset();
+  guard_.reset();
   held_.clear();
 }
 
@@ -77,7 +74,7 @@ std::optional<std::chrono::nanoseconds> SignalRelay::patience() const {
   const bool holds_any = !held_.empty() || (in_group_ && in_group_->holds_any()) ||
                          (outside_ && outside_->holds_any());
   if (holds_any || !signals_.is_open()) return kSenderReachesAll / 4;
-  if (command_ == nullptr || !terminal_.is_open() || command_has_left()) return std::nullopt;
+  if (command_ == nullptr || getpgrp() != getpid() || guard_) return std::nullopt;
   return Clock::now() - attached_at_ + kFirstLookAtGroup;
 }
 
@@ -90,8 +87,7 @@ std::vector<int> SignalRelay::tend() {
     if ((number == SIGCHLD && signal->ssi_code > 0) || std::cmp_equal(signal->ssi_pid, getpid()) ||
         (waker_ != 0 && std::cmp_equal(signal->ssi_pid, waker_)))
       continue;
-    // A script may end its own helpers with `kill 0`, and go on.
-    if (command_ == nullptr || std::cmp_not_equal(signal->ssi_pid, command_->id()))
+    if (command_ == nullptr || number != SIGTERM || !is_commands_own(*signal))
       numbers.push_back(number);
     is_interrupted_ |= number == SIGINT && (signal->ssi_code == SI_KERNEL || getpgrp() != getpid());
     if (is_job_control_stop(number) || number == SIGCONT) {
@@ -110,8 +106,31 @@ std::vector<int> SignalRelay::tend() {
   in_group_->tend(settled_until);
   if (outside_) outside_->tend(settled_until);
   if (held_.empty()) stop_with_command();
+  keep_guard();
   lend_terminal();
   return numbers;
+}
+
+// A script may end its own helpers with `kill 0`, and go on. If it does so in a subshell, that may
+// be gone by now, which no batch system's daemon is.
+bool SignalRelay::is_commands_own(const signalfd_siginfo& signal) {
+  auto sender = static_cast<pid_t>(signal.ssi_pid);
+  while (sender > 1 && sender != command_->id()) {
+    const std::optional<ProcStat> status = read_proc_stat(sender);
+    if (!status) return kill(sender, 0) != 0 && errno == ESRCH && in_group_->has_had(signal);
+    sender = status->parent;
+  }
+  return sender == command_->id();
+}
+
+void SignalRelay::keep_guard() {
+  if (guard_ || !command_has_left()) return;
+  const Arguments words = {"guard", std::to_string(command_->id())};
+  try {
+    guard_.emplace(Process::fork_deaf([&] { execute(witness_program_.native(), words); }, -1));
+  } catch (const Error&) {  // The host is out of processes, perhaps only for now.
+    return;
+  }
 }
 
 void SignalRelay::settle() {

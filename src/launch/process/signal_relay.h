@@ -47,7 +47,9 @@ class SignalRelay {
     Clock::time_point until;  // So long it waits for a witness to have it too.
   };
 
+  bool is_commands_own(const signalfd_siginfo& signal);
   void settle();
+  void keep_guard();
   void pass_on(const signalfd_siginfo& signal, bool to_group);
   bool command_has_terminal() const;
   bool command_has_left() const;
@@ -62,7 +64,8 @@ class SignalRelay {
   std::optional<Witness> in_group_;
   // If the command leaves the group, this one tells the group's signals from those for everyone.
   std::optional<Witness> outside_;
-  std::deque<Signal> held_;  // Its own, until it is known whether the command had them.
+  std::optional<Process> guard_;  // It then also passes on the two that cannot be caught.
+  std::deque<Signal> held_;       // Its own, until it is known whether the command had them.
   pid_t waker_ = 0;
   Clock::time_point attached_at_;
   bool is_asked_to_stop_ = false;

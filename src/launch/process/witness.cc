@@ -33,9 +33,9 @@ void Witness::start() {
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) return;
   line_.emplace(ends[0]);
   const Descriptor its_end(ends[1]);
-  const auto bear_witness = [this] {
+  const auto bear_witness = [this, words = join({"witness", "of"}, command_)] {
     if (place_ == Place::kOutside) setpgid(0, 0);
-    execute(program_, join({"witness", "of"}, command_));
+    execute(program_.native(), words);
   };
   try {
     process_.emplace(Process::fork_deaf(bear_witness, its_end.get()));

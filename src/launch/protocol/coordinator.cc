@@ -77,7 +77,10 @@ void Coordinator::take_hello(const net::Address& from, wire::Hello hello) {
   host.reply_to = from;
   asked_at_.erase(name);
   has_news_ = true;
-  has_warning_ |= hello.terminated_ns() != 0 && hello.terminated_ns() != host.hello.terminated_ns();
+  if (hello.terminated_ns() != 0 && hello.terminated_ns() != host.hello.terminated_ns()) {
+    host.warned_at = io_.now();
+    if (!warned_at_) warned_at_ = io_.now();
+  }
   host.hello = std::move(hello);
   host.owners.resize(std::max<size_t>(host.owners.size(), host.hello.ring_sets_size()));
   for (int index = 0; index < host.hello.ring_sets_size(); ++index) {
@@ -162,10 +165,22 @@ void Coordinator::on_stop_request() {
 }
 
 bool Coordinator::take_warning() {
-  if (!has_warning_ || io_.now() < next_warning_at_) return false;
-  has_warning_ = false;
+  if ((!warned_at_ && !doubted_since_) || io_.now() < next_warning_at_) return false;
+  if (!doubted_since_) doubted_since_ = warned_at_;
+  warned_at_.reset();
   next_warning_at_ = io_.now() + kSignalReachesAll;
   return true;
+}
+
+// The time that the job has left counts from the signal, however late the word comes.
+void Coordinator::on_word_of_job(bool is_ending) {
+  if (is_ending && !terminated_at_) terminated_at_ = doubted_since_.value_or(io_.now());
+  doubted_since_.reset();
+}
+
+bool Coordinator::most_were_warned(net::Time since) const {
+  const auto was_warned = [&](const auto& entry) { return entry.second.warned_at >= since; };
+  return 2 * std::ranges::count_if(hosts_, was_warned) > std::ssize(hosts_);
 }
 
 void Coordinator::on_application_end() {
@@ -176,6 +191,8 @@ void Coordinator::on_application_end() {
 
 void Coordinator::on_tick() {
   ticked_at_ = io_.now();
+  if (doubted_since_ && io_.now() - *doubted_since_ >= kGraceAfterSigterm)
+    on_word_of_job(most_were_warned(*doubted_since_));
   if (terminated_at_ && io_.now() - *terminated_at_ >= kGraceAfterSigterm) on_application_end();
   if (has_news_) {
     has_news_ = !place_strays();
@@ -244,8 +261,8 @@ net::Time Coordinator::idle_until() const {
     if (!launch.supervisor->finished()) until = std::min(until, launch.supervisor->idle_until());
   }
   if (until == net::kNoDeadline) until = ticked_at_ + kHostBeat;  // For its process's own chores.
-  return has_news_ || has_warning_ || application_ended_at_ || terminated_at_ ? net::kAtOnce
-                                                                              : until;
+  const bool is_ending = warned_at_ || doubted_since_ || terminated_at_ || application_ended_at_;
+  return has_news_ || is_ending ? net::kAtOnce : until;
 }
 
 // Each host has looked at its rings since the application ended, or is not waited for.

@@ -50,9 +50,11 @@ class Coordinator final : public net::Node {
   // The job got SIGTERM: its application has kGraceAfterSigterm left.
   void on_stop_request() override;
   void on_application_end();
-  // Whether some host has had SIGTERM since the last call. That may or may not be the job's end.
-  // It is seldom true, however many hosts there are.
+  // Whether to ask if the job is ending, since some host has had SIGTERM. It is seldom true,
+  // however many hosts there are. Without a word within kGraceAfterSigterm, it is if most of them
+  // had one.
   bool take_warning();
+  void on_word_of_job(bool is_ending);
 
   // There will be no further launch, and each has its outcome. The hosts leave when they hear it.
   bool over() const { return over_; }
@@ -69,8 +71,9 @@ class Coordinator final : public net::Node {
   struct Host {
     wire::Hello hello;
     net::Address reply_to;
-    net::Time behind{};            // Its clock, by the quickest of its recent hellos.
-    std::vector<uint32_t> owners;  // The launch of each ring set, or zero.
+    net::Time behind{};                      // Its clock, by the quickest of its recent hellos.
+    std::vector<uint32_t> owners;            // The launch of each ring set, or zero.
+    net::Time warned_at = net::Time::min();  // When it last told of a SIGTERM.
 
     net::Time ours(int64_t its_ns) const { return net::Time(its_ns) + behind; }
     net::Time looked_at() const { return ours(hello.clock_ns()); }
@@ -125,6 +128,7 @@ class Coordinator final : public net::Node {
   bool is_traceable(uint32_t number) const;
   void assign_those_due();
   void advance();
+  bool most_were_warned(net::Time since) const;
 
   // In coordinator_places.cc.
   std::vector<net::Address> free_offers(const std::string& name) const;
@@ -167,7 +171,9 @@ class Coordinator final : public net::Node {
   std::optional<net::Time> terminated_at_;
   std::optional<net::Time> application_ended_at_;
   bool has_news_ = true;  // Of the hosts' rings, some of which it has yet to act on.
-  bool has_warning_ = false;
+  // Of the first warning that has not been taken, and of the first that was but is unexplained.
+  std::optional<net::Time> warned_at_;
+  std::optional<net::Time> doubted_since_;
   net::Time next_warning_at_ = net::Time::min();
   bool over_ = false;
 };

@@ -8,6 +8,7 @@
 #include <fstream>
 #include <set>
 
+#include "launch/process/question.h"
 #include "launch/site/launcher_options.h"
 #include "launch/site/open_mpi.h"
 
@@ -116,7 +117,7 @@ Arguments hosts_of_hydras_programs(const std::vector<LauncherOption>& options) {
 }  // namespace
 
 Launcher kind_of_mpirun(const std::string& program) {
-  const std::string version = output_of({program, "--version"});
+  const std::string version = output_of({program, "--version"}, kLauncherLoads);
   const auto mentions = [&](const char* text) { return boost::contains(version, text); };
   if (mentions("Open MPI") || mentions("OpenRTE")) return Launcher::kOpenMpi;
   if (mentions("HYDRA") || mentions("Intel")) return Launcher::kHydra;
@@ -156,7 +157,7 @@ Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_na
 }
 
 void pass_through_mpirun(Launcher launcher, Arguments& command, Variables& variables,
-                         const std::filesystem::path& folder) {
+                         const std::filesystem::path& file) {
   const std::vector<LauncherOption> options =
       launcher_options(command, dialect_of(launcher).syntax);
   if (launcher == Launcher::kPals || launcher == Launcher::kPrte) {
@@ -165,7 +166,7 @@ void pass_through_mpirun(Launcher launcher, Arguments& command, Variables& varia
     if (ranks > 0) variables.emplace("LAGGARD_RANKS", std::to_string(ranks));
   }
   if (launcher == Launcher::kOpenMpi || launcher == Launcher::kPrte) {
-    return pass_through_open_mpi(command, variables, folder);
+    return pass_through_open_mpi(command, variables, file);
   }
   // The others pass on everything, unless they are told not to.
   const auto restricts = [](const LauncherOption& option) {

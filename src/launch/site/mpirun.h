@@ -17,6 +17,6 @@ Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_na
                         const Arguments& some = {});
 
 void pass_through_mpirun(Launcher launcher, Arguments& command, Variables& variables,
-                         const std::filesystem::path& folder);
+                         const std::filesystem::path& file);
 
 }  // namespace laggard::launch

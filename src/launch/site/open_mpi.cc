@@ -12,6 +12,7 @@
 #include <set>
 #include <sstream>
 
+#include "launch/process/question.h"
 #include "launch/site/site.h"
 #include "model/error.h"
 #include "model/sequences.h"
@@ -76,7 +77,7 @@ PassedOn ask_open_mpi(const std::string& mpirun, const std::vector<LauncherOptio
   question = join(question, {find_program(beside).empty() ? "ompi_info" : beside.string(),
                              "--parsable", "--internal", "--level", "9", "--param", "mca", "base"});
   PassedOn passed = {variable("OMPI_MCA_mca_base_env_list")};
-  std::istringstream answer(output_of(question));
+  std::istringstream answer(output_of(question, kLauncherLoads));
   // It quotes a value that has a colon.
   static const std::regex form(R"re(.*:mca_base_env_list(\w*):value:(?:"(.*:.*)"|(.+)))re");
   const std::map<std::string, std::string*> places = {
@@ -171,7 +172,7 @@ Arguments hosts_of_several_programs(const std::vector<LauncherOption>& options) 
 }
 
 // Open MPI passes on what -x or its list names, and refuses a command that uses both.
-void pass_through_open_mpi(Arguments& command, Variables& variables, const fs::path& folder) {
+void pass_through_open_mpi(Arguments& command, Variables& variables, const fs::path& file) {
   const std::vector<LauncherOption> options = launcher_options(command, open_mpi_syntax());
   const PassedOn passed = ask_open_mpi(command.front(), options);
   const std::string preloads = own_preloads(variables);
@@ -190,7 +191,7 @@ void pass_through_open_mpi(Arguments& command, Variables& variables, const fs::p
   }
   const auto application = application_in(options);
   if (application != options.end())
-    return change_application_file(*application, exports, preloads, folder / "programs", command);
+    return change_application_file(*application, exports, preloads, file, command);
   Arguments changed;
   for (const std::string& word : command) {
     changed.push_back(word);

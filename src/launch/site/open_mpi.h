@@ -21,6 +21,6 @@ Arguments hosts_of_several_programs(const std::vector<LauncherOption>& options);
 
 // It may leave a changed copy of the command's application file in `folder`.
 void pass_through_open_mpi(Arguments& command, Variables& variables,
-                           const std::filesystem::path& folder);
+                           const std::filesystem::path& file);
 
 }  // namespace laggard::launch

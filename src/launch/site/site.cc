@@ -7,6 +7,7 @@
 #include <regex>
 
 #include "launch/process/console.h"
+#include "launch/process/question.h"
 #include "launch/site/mpirun.h"
 #include "launch/site/slurm.h"
 #include "model/error.h"
@@ -106,9 +107,9 @@ std::string also_preloading(const std::string& word, const std::string& librarie
 }
 
 void pass_to_ranks(Launcher launcher, Arguments& command, Variables& variables,
-                   const std::filesystem::path& folder) {
+                   const std::filesystem::path& file) {
   if (is_mpirun(launcher)) {
-    pass_through_mpirun(launcher, command, variables, folder);
+    pass_through_mpirun(launcher, command, variables, file);
   } else if (in_slurm_job()) {
     pass_through_srun(launcher == Launcher::kSrun, command, variables);
   }
@@ -128,8 +129,6 @@ std::string advice_on_unheard_ranks(Launcher launcher, bool hosts_were_launched)
                                          : "put mpirun itself after --, with its hosts",
                      kHostLauncher);
 }
-
-bool job_is_ending() { return in_slurm_job() && slurm_job_is_ending(); }
 
 std::optional<std::chrono::seconds> job_time_left() {
   if (in_flux_instance()) {

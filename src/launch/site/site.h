@@ -22,6 +22,10 @@ enum class Launcher {
   kUnsupported,
 };
 
+// So long a launcher may take to say what it is. Its first start can be slow on a shared disk, and
+// the command's own is then that much quicker.
+inline constexpr std::chrono::seconds kLauncherLoads(30);
+
 bool in_slurm_job();
 // Of Slurm, flux, PBS, LSF or Grid Engine.
 bool in_batch_job();
@@ -49,17 +53,14 @@ std::string own_preloads(const Variables& variables);
 // `word` with `libraries` in front of whatever it assigns to LD_PRELOAD.
 std::string also_preloading(const std::string& word, const std::string& libraries);
 
-// Changes either so that `variables` reach the ranks on other hosts. It may leave a file in
-// `folder`.
+// Changes either so that `variables` reach the ranks on other hosts. It may write to `file`, which
+// the launcher must then be able to read.
 void pass_to_ranks(Launcher launcher, Arguments& command, Variables& variables,
-                   const std::filesystem::path& folder);
+                   const std::filesystem::path& file);
 
 // What to do about ranks that no agent hears, depending on whether agents were started on other
 // hosts.
 std::string advice_on_unheard_ranks(Launcher launcher, bool hosts_were_launched);
-
-// Whether the batch system has begun to end the job. Only Slurm is asked.
-bool job_is_ending();
 
 // Empty outside a job of Slurm or flux, and in one without a limit.
 std::optional<std::chrono::seconds> job_time_left();

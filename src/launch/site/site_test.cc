@@ -1,4 +1,5 @@
 #include "launch/site/site.h"
+#include "launch/process/question.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

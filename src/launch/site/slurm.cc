@@ -8,6 +8,7 @@
 #include <cstdlib>
 #include <regex>
 
+#include "launch/process/question.h"
 #include "launch/site/launcher_options.h"
 #include "launch/site/site.h"
 #include "model/error.h"
@@ -150,12 +151,12 @@ void preload_by_options(const std::string& preloads, const Variables& variables,
 }
 
 // `field` is one of squeue's formats.
-std::string ask_about_job(const std::string& field) {
+Arguments question_about_job(const std::string& field) {
   // One job of an array has the number of the whole array.
   const std::string task = variable("SLURM_ARRAY_TASK_ID");
   const std::string job = task.empty() ? variable("SLURM_JOB_ID")
                                        : fmt::format("{}_{}", variable("SLURM_ARRAY_JOB_ID"), task);
-  return output_of({"squeue", "--noheader", "--format=" + field, "--jobs", job});
+  return {"squeue", "--noheader", "--format=" + field, "--jobs", job};
 }
 
 }  // namespace
@@ -191,11 +192,13 @@ void pass_through_srun(bool command_is_srun, Arguments& command, Variables& vari
     preload_by_options(own_preloads(ours), variables, command);
 }
 
+Arguments slurm_question_of_state() { return question_about_job("%T"); }
+
 // A time limit, scancel and preemption all make it that before they send SIGTERM.
-bool slurm_job_is_ending() { return ask_about_job("%T").starts_with("COMPLETING"); }
+bool slurm_state_is_ending(const std::string& state) { return state.starts_with("COMPLETING"); }
 
 std::optional<std::chrono::seconds> slurm_time_left() {
-  return parse_slurm_time(ask_about_job("%L"));
+  return parse_slurm_time(output_of(question_about_job("%L")));
 }
 
 std::optional<std::chrono::seconds> parse_slurm_time(const std::string& text) {

@@ -15,7 +15,9 @@ Arguments slurm_side_step();
 // Adds `variables` to what srun exports, where the job or the command has restricted that.
 void pass_through_srun(bool command_is_srun, Arguments& command, Variables& variables);
 
-bool slurm_job_is_ending();
+// A command that prints the job's state.
+Arguments slurm_question_of_state();
+bool slurm_state_is_ending(const std::string& state);
 std::optional<std::chrono::seconds> slurm_time_left();
 // Reads [[days-]hours:]minutes:seconds.
 std::optional<std::chrono::seconds> parse_slurm_time(const std::string& text);

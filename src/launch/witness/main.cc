@@ -1,14 +1,22 @@
 // Tells `laggard run` which signals it gets: see launch/process/witness.h. It starts with all of
 // them blocked, and sends each down its standard output, which is a socket. A byte that comes from
-// there is answered with signal 0, after all that came before it.
+// there is answered with signal 0, after all that came before it. Under the name "guard" it is one.
 #include <poll.h>
 #include <sys/signalfd.h>
 #include <unistd.h>
 
 #include <array>
 #include <csignal>
+#include <cstdlib>
+#include <cstring>
 
-int main() {
+#include "launch/witness/guard.h"
+
+int main(int count, char** words) {
+  if (count == 2 && std::strcmp(words[0], "guard") == 0) {
+    laggard::launch::guard(std::atoi(words[1]));
+    return 0;
+  }
   constexpr int kLine = STDOUT_FILENO;
   sigset_t all;
   sigfillset(&all);

@@ -16,13 +16,6 @@
 namespace laggard {
 namespace {
 
-struct ProcStat {
-  int64_t pid = 0;
-  char state = 0;
-  int threads = 0;
-  uint64_t start_ticks = 0;
-};
-
 // See proc(5). The command's name, in brackets, may itself hold brackets and spaces.
 std::optional<ProcStat> read_proc_stat(const char* path) {
   const Descriptor file(open(path, O_RDONLY | O_CLOEXEC));
@@ -32,12 +25,14 @@ std::optional<ProcStat> read_proc_stat(const char* path) {
   ProcStat stat;
   std::from_chars(text, std::end(text), stat.pid);
   constexpr int kState = 3;
+  constexpr int kParent = 4;
   constexpr int kThreads = 20;
   constexpr int kStart = 22;
   for (int number = kState; field != nullptr && (field = std::strchr(field, ' ')) != nullptr;
        ++number) {
     ++field;
     if (number == kState) stat.state = *field;
+    if (number == kParent) std::from_chars(field, std::end(text), stat.parent);
     if (number == kThreads) std::from_chars(field, std::end(text), stat.threads);
     if (number == kStart &&
         std::from_chars(field, std::end(text), stat.start_ticks).ec == std::errc{})
@@ -46,13 +41,13 @@ std::optional<ProcStat> read_proc_stat(const char* path) {
   return std::nullopt;
 }
 
+}  // namespace
+
 std::optional<ProcStat> read_proc_stat(int64_t pid) {
   char path[48];
   std::snprintf(path, sizeof path, "/proc/%" PRId64 "/stat", pid);
   return read_proc_stat(path);
 }
-
-}  // namespace
 
 ProcessId this_process() {
   struct stat pid_namespace {};

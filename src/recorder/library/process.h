@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 namespace laggard {
 
@@ -15,6 +16,19 @@ struct ProcessId {
 ProcessId this_process();
 // Of a child that has not been waited for.
 ProcessId child_process(int64_t pid);
+
+struct ProcStat {
+  int64_t pid = 0;
+  char state = 0;
+  int parent = 0;
+  int threads = 0;
+  uint64_t start_ticks = 0;
+
+  bool is_stopped() const { return state == 'T'; }
+};
+
+// Empty if the process is gone, or hidden.
+std::optional<ProcStat> read_proc_stat(int64_t pid);
 
 // True only when it is certain. A zombie has ended; a process in another container may not have.
 bool has_ended(const ProcessId& process);

@@ -10,9 +10,7 @@ import signal
 import time
 from pathlib import Path
 
-from lib_launcher import CONTROL, descendants, main, need, processes, send, until
-
-KILL_WAIT = 30
+from lib_launcher import CONTROL, KILL_WAIT, main, need, send, step_daemons, until
 
 
 def scenario(site):
@@ -20,10 +18,7 @@ def scenario(site):
     job = site.sbatch("-N3 --ntasks-per-node=2",
                       "trap : TERM; COUNTS=$PWD/count $L run --out tide.lag -- srun ./stepper 100000 100 stay")
     need(until(lambda: site.whole_steps("count", 6) > 30, 40), "the job did not run")
-    table = processes()
-    daemons = [pid for pid, (_, words) in table.items() if words[0].startswith("slurmstepd")]
-    tasks = [pid for pid, (parent, _) in table.items() if parent in daemons]
-    everyone = [pid for daemon in daemons for pid in descendants(daemon)]
+    daemons, tasks, everyone = step_daemons()
     send(daemons, signal.SIGSTOP)
     send(tasks, signal.SIGTERM)
     time.sleep(20)
