@@ -302,6 +302,13 @@ Sight Agent::sight_of(const Stream& stream, std::span<const RingStatus> statuses
   return sight;
 }
 
+// All the steps that it marked are settled, and the others have had some time to end the next.
+bool Agent::takes_tail_away(const RingStatus& status) const {
+  return stop_deadline_ && *stop_deadline_ - io_.now() <= kStopPatience - kPatienceWithTail &&
+         status.tail != RingStatus::Tail::kNone &&
+         schedule_.steps_at({status.pace.steps, 0}) == plan_.released();
+}
+
 // The second block of the credit only keeps the link busy while the first is coded, which is not
 // worth doubling a leaf's memory for large rows.
 uint64_t Agent::credit_end(const Stream& stream) const {
@@ -355,6 +362,7 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
     if (status.state != ProcessState::kRunning && status.steps < plan_.released() &&
         schedule_ != Schedule{})
       forget_count(pace);
+    pace.set_takes_tail_away(takes_tail_away(status));
     join_pace(*rows.mutable_pace(), pace);
 
     wire::Rows::Batch& batch = *rows.add_batches();
@@ -365,6 +373,7 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
     batch.set_opened_unix_ns(status.opened_unix_ns);
     batch.set_recorded(status.steps);
     batch.set_state(static_cast<wire::Rows::State>(status.state));
+    batch.set_has_tail(status.tail == RingStatus::Tail::kAfterRows);
     batch.set_dropped_until(status.dropped_until);
     batch.set_unreadable(static_cast<uint32_t>(status.unreadable));
     source.watch.describe(status, plan_.released(), stream.in_step, in_full, now, batch);

@@ -84,6 +84,7 @@ class Agent : public net::Node {
   Sight sight_of(const Stream& stream, std::span<const RingStatus> statuses) const;
   wire::Rows gather_rows(Stream& stream, std::span<const RingStatus> statuses,
                          const Sight& sight) const;
+  bool takes_tail_away(const RingStatus& status) const;
   uint64_t credit_end(const Stream& stream) const;
   uint64_t steps_to_send(const Stream& stream, const Source& source,
                          const RingStatus& status) const;

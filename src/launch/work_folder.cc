@@ -21,9 +21,10 @@ Arguments flags_of(const tree::RunSettings& settings) {
                   fmt::format("--region-error={:.6f}", settings.region_error_ppm / 1e6),
                   fmt::format("--block-steps={}", settings.block_steps),
                   fmt::format("--block-seconds={}", settings.block_seconds),
-                  fmt::format("--deadline-seconds={}", settings.deadline_seconds),
                   fmt::format("--no-clock={}", settings.no_clock),
                   fmt::format("--no-hosts={}", settings.no_hosts)};
+  if (!settings.waits_while_rings_last)
+    words.push_back(fmt::format("--deadline-seconds={}", settings.deadline_seconds));
   if (settings.tile_ranks != 0)
     words.push_back(fmt::format("--tile-ranks={}", settings.tile_ranks));
   if (settings.fan_in != 0) words.push_back(fmt::format("--fan-in={}", settings.fan_in));

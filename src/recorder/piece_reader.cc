@@ -136,9 +136,12 @@ int64_t PieceReader::last_call_ns() const {
   return start_.ns + to_ns(ticks_since(start_, last_ticks), start_);
 }
 
+int64_t PieceReader::deadline_ns() const {
+  return start_.ns + to_ns(ticks_since(start_, start_.deadline_ticks), start_);
+}
+
 void PieceReader::close_open_piece(int64_t ns) {
-  const bool is_over = ns > known_ns() &&
-                       ns >= start_.ns + to_ns(ticks_since(start_, start_.deadline_ticks), start_);
+  const bool is_over = ns > known_ns() && ns >= deadline_ns();
   if (!is_over && !(has_died_ && (!open_ || ns > known_ns()))) return;
   if (start_.position == head_ && close_sound_piece(ns, has_died_)) return half_written_.reset();
   if (is_over) close_around_call(ns);

@@ -55,6 +55,8 @@ class PieceReader {
   // The last sound one that was seen. All zero in version 1.
   const PieceStart& start() const { return start_; }
   int64_t last_call_ns() const;
+  // Whether a call has come after the open piece's deadline, and not published it.
+  bool was_called_when_due() const { return last_call_ns() >= deadline_ns(); }
   int64_t unix_ahead_ns() const { return start_.unix_ns - (start_.ns - start_.drift_ns); }
 
   // Takes the open piece as going on until `ns`, if no call can add to it any more. One that a
@@ -79,6 +81,7 @@ class PieceReader {
 
  private:
   bool is_version_1() const { return shape_.magic == kVersion1Magic; }
+  int64_t deadline_ns() const;
   std::optional<PieceStart> sound_start() const;
   bool close_sound_piece(int64_t ns, bool is_in_call);
   void close_around_call(int64_t ns);

@@ -16,6 +16,10 @@ constexpr int64_t kUsualWatchNs = 1'000'000'000;
 constexpr int64_t kCloseWatchNs = 90'000'000;
 // A call that read the clock before a tick's end has so long to book its time.
 constexpr int64_t kCallMarginNs = 5'000'000;
+// Less in an open region, from a process's last step to its finish, is only its way out.
+constexpr int64_t kLeastTailNs = 100'000'000;
+// A recorder that has no room for a tick's piece tries again after so long.
+constexpr int64_t kRetryNs = kShortestTickNs;
 
 // Whole ticks, so that pieces that were cut before they knew the run's clock still fit it.
 int64_t nearest_ticks(int64_t ns) {
@@ -83,6 +87,7 @@ class ProcessRing final : public Ring {
     const bool hands_in = !has_clock() && pieces_.steps() > pieces_.start().step;
     if (state_ != nullptr && !hands_in && !pieces_.finished()) locate(status);
     if (has_clock()) status.pace = pace();
+    if (has_clock() && pieces_.finished() && !schedule_.by_clock()) status.tail = tail();
     status.awaits_run_clock = has_clock() && !base_ns_;
     if (base_ns_ && process_state_ == ProcessState::kRunning) {
       status.run_clock_ns = process_->now_ns() + pieces_.start().drift_ns + *base_ns_;
@@ -174,8 +179,29 @@ class ProcessRing final : public Ring {
     free_settled_pieces();
     if (!has_clock()) return;
     keep(state_->alive_ns, alive_ns_);
-    if (schedule_.by_clock() && !pieces_.finished())
-      pieces_.close_open_piece(alive_ns_ + pieces_.start().drift_ns - kCallMarginNs);
+    const int64_t until_ns = alive_ns_ + pieces_.start().drift_ns - kCallMarginNs;
+    if (schedule_.by_clock() && !pieces_.finished() &&
+        (process_state_ == ProcessState::kDied || next_call_publishes(until_ns)))
+      pieces_.close_open_piece(until_ns);
+  }
+
+  // Without room, a recorder goes on adding to its open piece. Only it knows how much of the ring
+  // its ticks have taken, but before they run out they have doubled many times.
+  bool next_call_publishes(int64_t ns) const {
+    const size_t largest = piece_bytes(names_.regions(), true);
+    if (pieces_.used_bytes() + 2 * largest > shape_.ring_bytes) return false;
+    const bool has_failed = pieces_.was_called_when_due();
+    if (!has_failed && pieces_.start().tick_level <= kTickDoublings) return true;
+    return pieces_.used_bytes() <= usable_tick_bytes(shape_.ring_bytes - step_bytes_, largest) &&
+           ns > pieces_.last_call_ns() + kRetryNs;
+  }
+
+  bool doubles_ticks() const {
+    const PieceStart& start = pieces_.start();
+    return start.tick_level >
+           std::max(roomy_tick_level(start.ns - start.opened_ns, state_->asked_level),
+                    small_ring_level(shape_.ring_bytes - step_bytes_,
+                                     piece_bytes(names_.regions(), false)));
   }
 
   // Steps that were given up before the process got to them may yet be wanted as ticks. So one with
@@ -202,6 +228,15 @@ class ProcessRing final : public Ring {
     const bool ends_within = pieces_.finished() && !schedule_.is_own(steps) &&
                              (has_clock() || known.own_steps > schedule_.begin.own_steps);
     return steps + (ends_within || died_late_in_tick(steps, known.ns) ? 1 : 0);
+  }
+
+  RingStatus::Tail tail() {
+    using enum RingStatus::Tail;
+    const PieceStart& start = pieces_.start();
+    if (pieces_.steps() > start.marked_steps) return kInLastRow;
+    if (start.ns - start.last_step_end_ns < kLeastTailNs) return kNone;
+    if (!tail_ns_) tail_ns_ = cutter_.booked_after(pieces_.steps());
+    return *tail_ns_ >= kLeastTailNs ? kAfterRows : kNone;
   }
 
   // A tick that is cut short by a death is a gap, unless that would lose more than a usual one.
@@ -284,9 +319,9 @@ class ProcessRing final : public Ring {
     }
     if (!pieces_.finished()) pace.tick_level = std::max(pace.tick_level, start.tick_level);
     pace.latest_tick_level = pieces_.finished() ? 0 : start.tick_level;
-    pace.is_crowded =
-        pieces_.used_bytes() >= (shape_.ring_bytes - step_bytes_) / 2 &&
-        start.tick_level > roomy_tick_level(start.ns - start.opened_ns, state_->asked_level);
+    const size_t room =
+        usable_tick_bytes(shape_.ring_bytes - step_bytes_, piece_bytes(names_.regions(), true));
+    pace.is_crowded = pieces_.used_bytes() >= room / 2 && doubles_ticks();
     return pace;
   }
 
@@ -309,6 +344,7 @@ class ProcessRing final : public Ring {
   Schedule schedule_;
   std::optional<int64_t> base_ns_;
   int64_t drift_ns_ = 0;
+  std::optional<int64_t> tail_ns_;
   uint64_t released_ = 0;
   bool owes_room_ = false;  // Pieces before that may not all be freed.
 };

@@ -67,6 +67,9 @@ struct RingStatus {
   Pace pace{};
   // What the run's clock must be showing, if an earlier agent has told the ring.
   std::optional<int64_t> run_clock_ns{};
+  // It has finished, and after the last step that it marked came time that ticks would hold. That
+  // may be in a last row, or in none.
+  enum class Tail : uint8_t { kNone, kInLastRow, kAfterRows } tail = Tail::kNone;
   bool awaits_run_clock = false;  // The first follow() will fix where its time lies on that clock.
 };
 

@@ -214,6 +214,15 @@ void RowCutter::cut_span(uint64_t step, Mark begin, Mark end, int64_t tick_ns, s
   sum.append_to(rows);
 }
 
+int64_t RowCutter::booked_after(uint64_t own_steps) {
+  std::array<int64_t, kMaxProcessRegions> ns{};
+  for (auto piece = pieces_.at(pieces_.tail()); piece && piece->end_position != UINT64_MAX;
+       piece = pieces_.at(piece->end_position)) {
+    if (piece->header.step >= own_steps) piece->add_to(ns);
+  }
+  return sum_of(ns);
+}
+
 void RowCutter::release(Mark mark) {
   const auto reading = std::pair(position_, passed_);
   seek(mark);

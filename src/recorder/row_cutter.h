@@ -22,6 +22,9 @@ class RowCutter {
   void cut_span(uint64_t step, Mark begin, Mark end, int64_t tick_ns, size_t regions,
                 std::string& rows);
 
+  // The time in any region since the process ended so many steps.
+  int64_t booked_after(uint64_t own_steps);
+
   // Starts to fetch so many steps after the last one that was cut, if they are like it.
   void prefetch(uint64_t steps) const { pieces_.prefetch(position_, steps * last_step_bytes_); }
 

@@ -32,11 +32,13 @@ class Probe : public ProcessProbe {
 
 class TickTest : public testing::Test {
  protected:
-  TickTest() {
+  TickTest() { make_ring(30'000); }
+
+  void make_ring(uint32_t bytes) {
     now_ns = kStartNs;
     last_seen_ns.reset();
     options_.max_regions = 2;
-    options_.ring_bytes = 30'000;
+    options_.ring_bytes = bytes;
     shape_ = shape_for(options_, 0);
     memory_ = std::vector<RingHeader>(ring_file_bytes(shape_) / sizeof(RingHeader) + 1);
     recorder_ =
@@ -294,6 +296,28 @@ TEST_F(TickTest, ADeathKeepsALongTickInProgressEvenUnseenAndInsideACall) {
   ASSERT_EQ(ring->status().steps, 1);
   EXPECT_THAT(values(*ring, 0, 1), ElementsAre(Pair(1000, 4000)));
   EXPECT_EQ(read_rows(*ring, 0, 1).at(0).header.wall_ns, 5000 * kMs);
+}
+
+TEST_F(TickTest, TimeInAnOpenRegionAfterTheLastStepIsATail) {
+  recorder_->begin(0, /*lasting=*/true);
+  recorder_->step(false);
+  now_ns += 4000 * kMs;
+  recorder_->finish();
+  EXPECT_EQ(ring_cut_by({})->status().steps, 1);
+  EXPECT_EQ(ring_cut_by({})->status().tail, RingStatus::Tail::kAfterRows);
+}
+
+TEST_F(TickTest, APieceThatGrowsForLackOfRoomIsNotReadAsEnded) {
+  make_ring(256);
+  for (int turn = 0; turn < 2; ++turn) spend(0, 3 * kHourMs);
+  const uint64_t head = memory_[0].head;
+  spend(0, 3 * kHourMs);
+  ASSERT_EQ(memory_[0].head, head);
+  now_ns += 3 * kHourMs * kMs;
+  const auto ring = ring_cut_by(ticks(7));
+  EXPECT_EQ(ring->status().steps, 6 * kHourMs / 1280);
+  ring->release(6 * kHourMs / 1280);
+  EXPECT_EQ(ring->status().steps, 12 * kHourMs / 1280 - 1);
 }
 
 TEST_F(TickTest, AnAgentThatWakesFollowsTheOneThatStoodInForIt) {

@@ -83,6 +83,9 @@ void Aggregator::on_tick() {
   if (root_) {
     root_->on_tick();
     election_.lead(root_->is_isolated(), root_->hears_most(), plan_.ended(), now);
+    if (root_->is_guest() && election_.give_way(now)) {
+      spdlog::error("the run '{}' is another job's; each launch needs a new name", cluster_.run);
+    }
     follow_election();
   } else {
     election_.follow(plan_.ended(), now);

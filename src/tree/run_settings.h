@@ -23,6 +23,8 @@ struct RunSettings {
   uint32_t block_steps = 64;
   uint64_t block_seconds = 120;     // A block closes after this long, however few steps it has.
   uint64_t deadline_seconds = 900;  // Rows that are this much later than others' become a gap.
+  // Unless the user sets one, the deadline is only for a run's end and for rings that never fill.
+  bool waits_while_rings_last = true;
   // A smaller run costs its ranks little as it is, and keeps the rows of a lost host to the last
   // beat.
   uint32_t least_resting_ranks = 64;

@@ -86,5 +86,7 @@ inline constexpr net::Time kLastRows = kSilence + kLate;
 inline constexpr net::Time kStopPatience = 8s;
 inline constexpr net::Time kTimeToNoticeDeath = 2s;
 inline constexpr net::Time kLinger = 3s;
+// A stopping agent then asks for ticks, if its ranks' last time is in no step that the others end.
+inline constexpr net::Time kPatienceWithTail = 2s;
 
 }  // namespace laggard::tree

@@ -55,6 +55,7 @@ Scenario draw_usual(Random& random) {
   s.steps = (s.storm + random.between(0s, 2s)) / s.step_time + 1;
   s.ring_rows = 2 * s.steps + 256;
   s.settings.deadline_seconds = 900;
+  s.settings.waits_while_rings_last = false;
 
   if (s.kind == kOneFault) {
     s.settings.block_steps = std::max<uint32_t>(1, 500ms / s.step_time);

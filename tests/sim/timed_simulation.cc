@@ -294,6 +294,7 @@ Outcome simulate_timed(uint64_t seed, bool verbose, bool rough) {
   if (rough) {
     scenario.step_time = world.random.pick<Time>({20ms, 20ms, 200ms});
     scenario.settings.deadline_seconds = world.random.pick({5, 900, 900});
+    scenario.settings.waits_while_rings_last = false;
     scenario.settings.most_ranks_on_each_beat = world.random.pick({0, 1024});
     scenario.settings.block_steps = kBlockSteps;
     scenario.storm += 15s;

@@ -238,7 +238,9 @@ LAGGARD_PUBLISHES void PieceWriter::note_pace(Reason reason, int64_t end_ns) {
 LAGGARD_PUBLISHES uint32_t PieceWriter::next_tick_level(int64_t now_ns) const {
   const uint32_t level = roomy_tick_level(now_ns - start_.opened_ns,
                                           state_.asked_level.load(std::memory_order_relaxed));
-  return std::min(level + ring_.tick_doublings(), kTickLevels - 1);
+  const uint32_t least = small_ring_level(ring_.tick_room(), piece_bytes(regions_.size(), false));
+  return std::min(std::max(level, least) + ring_.tick_doublings(largest_piece_bytes()),
+                  kTickLevels - 1);
 }
 
 LAGGARD_PUBLISHES void PieceWriter::start_piece(int64_t ns, int64_t unix_ns, Clock::Reading now) {

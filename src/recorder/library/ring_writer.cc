@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstring>
 
+#include "recorder/library/tick_level.h"
 #include "recorder/library/warm_up.h"
 
 namespace laggard {
@@ -12,9 +13,6 @@ namespace {
 static_assert(std::endian::native == std::endian::little, "pieces are little-endian");
 static_assert(std::has_single_bit(uint64_t{kMaxStepNs} + 1), "append() checks values by bits");
 static_assert(kMaxStepNs >> PieceHeader::kSparseShift == 0);
-
-// In the second half of the ticks' room. Each doubles the time that the next part lasts.
-constexpr uint64_t kDoublings = 16;
 
 void write_values(const PieceHeader& piece, std::span<const int64_t> ns, char* place) {
   if (piece.coding == PieceHeader::kWide) {
@@ -47,12 +45,14 @@ LAGGARD_PUBLISHES bool RingWriter::has_room_for_step(size_t bytes, bool clock_cu
 }
 
 LAGGARD_PUBLISHES bool RingWriter::has_room_for_tick(size_t bytes) const {
-  return has_room(2 * bytes) && used_by_ticks() + 2 * bytes <= ring_bytes_ - step_bytes_;
+  return has_room(2 * bytes) && used_by_ticks() + 2 * bytes <= tick_room();
 }
 
-LAGGARD_PUBLISHES uint32_t RingWriter::tick_doublings() const {
-  const uint64_t parts = used_by_ticks() * 2 * kDoublings / (ring_bytes_ - step_bytes_);
-  return static_cast<uint32_t>(parts < kDoublings ? 0 : parts - kDoublings + 1);
+LAGGARD_PUBLISHES uint32_t RingWriter::tick_doublings(size_t bytes) const {
+  const uint64_t parts =
+      std::min(used_by_ticks() * 2 * kTickDoublings / usable_tick_bytes(tick_room(), bytes),
+               2 * kTickDoublings);
+  return static_cast<uint32_t>(parts < kTickDoublings ? 0 : parts - kTickDoublings + 1);
 }
 
 LAGGARD_PUBLISHES bool RingWriter::append(PieceHeader piece, std::span<const int64_t> ns,

@@ -35,7 +35,8 @@ class RingWriter {
   bool has_room_for_step(size_t bytes, bool clock_cuts) const;
   bool has_room_for_tick(size_t bytes) const;
   // How often to double the ticks, so that their room lasts through any outage.
-  uint32_t tick_doublings() const;
+  uint32_t tick_doublings(size_t bytes) const;
+  uint64_t tick_room() const { return ring_bytes_ - step_bytes_; }
 
   // Fills in how `ns` is coded and appends the piece, unless the ring is full. Returns false, and
   // does nothing, if a value is negative or past kMaxStepNs.

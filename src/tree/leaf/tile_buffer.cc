@@ -127,6 +127,7 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
         (batch.recorded() >= process->recorded || batch.state() != wire::Rows::RUNNING)) {
       process->recorded = std::min(batch.recorded(), kNever - 1);
       process->state = batch.state();
+      process->has_tail = batch.has_tail();
       process->unreadable = static_cast<Lack>(batch.unreadable());
     }
     if (batch.state() != process->state) continue;
@@ -242,6 +243,7 @@ void TileBuffer::take_departed(const format::Departed& departed) {
         process.recorded = process.state == wire::Rows::RUNNING ? 0 : process.recorded;
         process.state = state;
         process.unreadable = Lack::kNone;
+        process.has_tail = false;
       }
     }
   };

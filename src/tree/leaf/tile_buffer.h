@@ -28,6 +28,7 @@ struct HeardProcess {
   wire::Rows::State state = wire::Rows::RUNNING;
   bool stopped = false;
   bool agent_leaves = false;
+  bool has_tail = false;
   uint32_t open_region = UINT32_MAX;
   uint64_t open_for_ms = 0;
   size_t table_bytes = 0;  // As it was last sent.
@@ -48,10 +49,11 @@ struct HeardProcess {
   uint64_t share_of_launch() const { return departed_launch.value_or(opened_unix_ns); }
   bool is_in_touch(net::Time now) const { return host && now - heard_at <= kSilence; }
   bool owes_rows() const { return state == wire::Rows::RUNNING || next_step < recorded; }
-  // Whether nothing more can come of it from `step` on. One that died there may still have ticks.
+  // Whether nothing more can come of it from `step` on. One that died or has a tail may still have
+  // ticks.
   bool has_departed_by(uint64_t step) const {
     return state != wire::Rows::RUNNING && unreadable == Lack::kNone &&
-           recorded + (state == wire::Rows::DIED ? 1 : 0) <= step;
+           recorded + (state == wire::Rows::DIED || has_tail ? 1 : 0) <= step;
   }
   // Why it has no row for `step`. UNKNOWN if it had finished, so that its values are zero.
   format::Gap::Cause why_no_row(uint64_t step) const;

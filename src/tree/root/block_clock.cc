@@ -31,8 +31,10 @@ void BlockClock::observe(const wire::Progress& progress, net::Time now) {
   in_outage_ |= progress_.silent() > 0 && most_complete_ > 0 && has_stalled(now) &&
                 restarted_at_ <= now - kHang;
   if (progress.silent() == 0 && std::exchange(in_outage_, false)) held_up_end_ = recorded;
-  if (complete > std::max(most_complete_, settled_)) note_step(progress.pace(), now);
-  if (progress.silent() == 0 || progress.silent_from() > std::max(progress.complete(), settled_))
+  const bool moves_on = complete > std::max(most_complete_, settled_);
+  if (moves_on) note_step(progress.pace(), now);
+  if (moves_on || progress.silent() == 0 ||
+      progress.silent_from() > std::max(progress.complete(), settled_))
     heard_holders_at_ = now;
   most_complete_ = std::max(most_complete_, complete);
   if (recorded > progress_.recorded()) {
@@ -268,7 +270,7 @@ uint64_t BlockClock::overdue_end(net::Time now) const {
 // A process that is merely slow, with its agent in touch, is what the trace is for: no deadline.
 // Each record takes from the budget, so a gap that goes on is written in parts that double.
 uint64_t BlockClock::past_deadline_end(net::Time now) const {
-  if (progress_.silent() == 0 ||
+  if (progress_.silent() == 0 || (settings_.waits_while_rings_last && progress_.may_drop()) ||
       now - heard_holders_at_ < std::chrono::seconds(settings_.deadline_seconds))
     return 0;
   const uint64_t end = seen_before(now, settings_.deadline_seconds);

@@ -21,8 +21,25 @@ wire::Progress running(uint64_t complete, uint64_t recorded, uint32_t silent = 0
 
 class BlockClockTest : public testing::Test {
  protected:
-  BlockClock clock_{RunSettings{}, 0s};
+  BlockClock clock_{RunSettings{.waits_while_rings_last = false}, 0s};
 };
+
+TEST(BlockClock, WithoutADeadlineWaitsForASilentHostWhileTheRingsLast) {
+  BlockClock clock(RunSettings{}, 0s);
+  clock.observe(running(0, 2, 1), 1s);
+  clock.observe(running(0, 890, 1), 1h);
+  EXPECT_FALSE(clock.due_block(2h));
+  clock.observe(running(0, 900, 1), 2h);
+  EXPECT_TRUE(clock.due_block(2h).value().give_up_on_late_rows);
+}
+
+TEST_F(BlockClockTest, ASecondSilentHostDoesNotInheritTheFirstOnesTime) {
+  clock_.observe(running(0, 500, 1), 1s);
+  clock_.observe(running(64, 500, 1), 800s);
+  clock_.settle(64);
+  EXPECT_FALSE(clock_.due_block(1699s));
+  EXPECT_TRUE(clock_.due_block(1700s));
+}
 
 TEST_F(BlockClockTest, ClosesAFullBlockAtOnceAndAShortOneAtItsTimeLimit) {
   clock_.observe(running(70, 71), 1s);

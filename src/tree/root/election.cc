@@ -45,6 +45,7 @@ void Election::follow(bool run_has_ended, net::Time now) {
 
 void Election::won(net::Time now) {
   concede_at_.reset();
+  won_at_ = now;
   isolated_since_ = now + kFailure;  // Agents need that long to find a new root.
 }
 
@@ -63,6 +64,17 @@ void Election::lead(bool isolated, bool hears_most, bool run_has_ended, net::Tim
   between_turns_ = stepped_down_in_vain_ ? 2 * between_turns_ : kStall;
   next_turn_at_ = now + between_turns_;
   stepped_down_in_vain_ = true;
+  step_down(now);
+}
+
+// Its own aggregators have conceded by then.
+bool Election::give_way(net::Time now) {
+  const bool has_rival = log_.challenged_at() >= std::max(won_at_ + 2 * kGrace, now - kSuspicion);
+  if (has_rival) step_down(now);
+  return has_rival;
+}
+
+void Election::step_down(net::Time now) {
   log_.resign();
   campaign_at_ = now + campaign_delay(now) + kFailure;  // The others get the first turn.
 }

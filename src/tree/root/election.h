@@ -28,9 +28,12 @@ class Election {
   // While it is. `isolated` and `hears_most` are the root's own words.
   void won(net::Time now);
   void lead(bool isolated, bool hears_most, bool run_has_ended, net::Time now);
+  // For a root that is a guest in the run. Returns whether it has given way to another candidate.
+  bool give_way(net::Time now);
   void lost(net::Time now);
 
  private:
+  void step_down(net::Time now);
   net::Time stagger() const;
   net::Time campaign_delay(net::Time now) const;
 
@@ -38,6 +41,7 @@ class Election {
   const FailureTimeout& timeout_;
   const uint32_t index_;
   net::Time campaign_at_;
+  net::Time won_at_{};
   std::optional<net::Time> concede_at_;
   std::optional<net::Time> isolated_since_;
   // It stepped down for being isolated, and no other root has been heard since.

@@ -4,6 +4,7 @@
 
 #include "format/first_record.h"
 #include "format/manifest.h"
+#include "format/record.h"
 #include "model/check.h"
 #include "model/error.h"
 #include "tree/census/departed.h"
@@ -21,6 +22,10 @@ constexpr uint64_t kLongGapSteps = uint64_t{16} * kBlockSteps;
 // With room for so many more like the last, ticks that the budget has lengthened are halved.
 constexpr uint64_t kRecordsForShorterTicks = 8;
 
+uint32_t digest_of(const std::vector<net::Address>& addresses) {
+  return static_cast<uint32_t>(format::checksum(fmt::format("{}", fmt::join(addresses, " ")))) | 1;
+}
+
 }  // namespace
 
 Root::Root(net::Io& io, Outbox& outbox, store::Proposer& log, FailureTimeout& timeout,
@@ -32,10 +37,12 @@ Root::Root(net::Io& io, Outbox& outbox, store::Proposer& log, FailureTimeout& ti
       timeout_(timeout),
       run_(cluster.run),
       identity_(cluster.run_identity),
+      aggregators_digest_(identity_.empty() ? digest_of(cluster.aggregators) : 0),
       settings_(settings),
       known_(known),
       announced_at_(io.now()),
       clock_due_at_(io.now() + kClockPatience),
+      guest_waits_until_(io.now() + kReconnection),
       liveness_(cluster.aggregators.size(), self, known.wire(), io.now(), follows_rival),
       clock_(settings, io.now()) {
   plan_.set_epoch(log.epoch());
@@ -109,6 +116,8 @@ void Root::advance() {
     update_owners(true);
   }
   if (retry_at_ && io_.now() >= *retry_at_) retry_at_.reset();
+  // Until a step is saved, nothing tells a guest's ranks from those of the job that began the run.
+  if (is_guest() && !ledger_.placement_saved() && io_.now() < guest_waits_until_) return;
   if (!appending_ && !job_ && plan_.ranks() != 0 && !exhausted_ && !plan_.ended() &&
       !log_has_lost_steps())
     update_schedule();
@@ -342,6 +351,7 @@ void Root::append_header() {
   format::Header& header = *manifest.mutable_header();
   header.set_run(run_);
   header.set_identity(identity_.empty() ? fmt::format("{:x}", log_.epoch()) : identity_);
+  header.set_aggregators(aggregators_digest_);
   header.set_ranks(ranks_heard_);
   const Tiling tiling = settings_.tiling(ranks_heard_, liveness_.aggregators());
   header.set_tile_ranks(tiling.tile_ranks);
@@ -417,7 +427,7 @@ void Root::take_progress(const wire::Progress& progress) {
 wire::Status Root::take_request(const wire::Ask& ask) {
   if (ask.end_run()) {
     clock_.end_run(io_.now());
-    clock_due_at_ = std::min(clock_due_at_, io_.now());
+    clock_due_at_ = guest_waits_until_ = net::kAtOnce;
   }
   wire::Status status;
   *status.mutable_progress() = clock_.progress();
@@ -441,6 +451,12 @@ wire::Status Root::take_request(const wire::Ask& ask) {
 void Root::discount_pause(net::Time pause) {
   liveness_.discount_pause(pause);
   clock_.discount_pause(io_.now());
+}
+
+bool Root::is_guest() const {
+  return header_ && header_->aggregators() != 0 && aggregators_digest_ != 0 &&
+         header_->aggregators() != aggregators_digest_ &&
+         (misses_ranks() || !ledger_.placement_saved());
 }
 
 bool Root::is_isolated() const {

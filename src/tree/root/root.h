@@ -52,6 +52,8 @@ class Root : public std::enable_shared_from_this<Root> {
 
   // Whether it hears neither most aggregators nor all agents, so that another root may do better.
   bool is_isolated() const;
+  // Whether the run was begun by other aggregators, and may well be another job's of the same name.
+  bool is_guest() const;
   bool hears_most() const { return liveness_.hears_most(io_.now()); }
 
  private:
@@ -82,11 +84,13 @@ class Root : public std::enable_shared_from_this<Root> {
   FailureTimeout& timeout_;
   const std::string run_;
   const std::string identity_;
+  const uint32_t aggregators_digest_;  // Zero if the identity tells jobs apart.
   const RunSettings settings_;
   const Plan& known_;
   wire::Plan plan_;
   net::Time announced_at_;
   net::Time clock_due_at_;
+  net::Time guest_waits_until_;
   Liveness liveness_;
   BlockClock clock_;
   uint32_t ranks_heard_ = 0;

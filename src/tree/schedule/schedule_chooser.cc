@@ -148,8 +148,8 @@ ScheduleChooser::Advice ScheduleChooser::advise_on_steps(const Schedule& schedul
   const uint64_t settled_steps = schedule.mark_of(at.settled).own_steps;
   const uint64_t unsettled = pace.most().steps() - std::min(pace.most().steps(), settled_steps);
   bool wait = false;
-  if (steps_stay_too_fast(at) || one_has_ended_apart(at, unsettled, wait) ||
-      steps_have_parted(at, unsettled, wait))
+  if ((pace.takes_tail_away() && !at.run_is_over) || steps_stay_too_fast(at) ||
+      one_has_ended_apart(at, unsettled, wait) || steps_have_parted(at, unsettled, wait))
     return turn_to_clock(schedule, at);
   if (!steps_have_ceased(at)) return {{}, wait ? at.settled : UINT64_MAX};
   // The steps that all have marked stay steps.

@@ -1,0 +1,16 @@
+# A second job under a live run's name took the run at its next change of root
+
+**Found by** an independent test of the core.
+
+**How it showed** The first job saved nothing more and never ended. Before the first block, the second job was saved in its
+place.
+
+**Cause** Its aggregator hears no root, so it stands all the time. Once elected it heard its own aggregators, and had no reason
+to step down.
+
+**Fix** The header has a digest of the aggregators' addresses, if they were started by hand. A root with another list gives way
+to any candidate while it misses ranks, and waits 8 s before it saves a run's first step. To refuse it outright was rejected,
+since an operator may move aggregators. If the first job has no aggregator for those 8 s and has saved nothing, the second still
+takes its place.
+
+**Test** `core/second_jobs_aggregator_takes_the_run`, also with `EARLY=1`.
