@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "model/check.h"
@@ -17,6 +18,12 @@ constexpr net::Time kDoubtRetry = std::chrono::milliseconds(100);
 // How far a log has got. A vote matters only until its record is committed.
 std::pair<uint64_t, uint64_t> progress(const RunState& state) {
   return {state.committed().records(), state.vote().epoch()};
+}
+
+// A copy that has more than the other had at a fork, and has not heard of that.
+bool is_past_fork(const RunState& copy, const RunState& other) {
+  return other.has_forked_after() && !copy.has_forked_after() &&
+         copy.committed().records() > other.forked_after();
 }
 
 bool covers(const RunState& ours, const RunState& theirs) {
@@ -44,6 +51,7 @@ void Replica::load() {
   identity_ =
       had_records_ ? identity_digest(files_.identity().value_or("")) : state_.reserved_for();
   may_lack_records_ = state_.may_lack_records();
+  if (state_.has_forked_after()) forked_after_ = state_.forked_after();
   if (state_.held_size() == int{kStores}) std::ranges::copy(state_.held(), held_.begin());
   state_.clear_held();
 }
@@ -124,6 +132,9 @@ void Replica::owe(uint32_t peer, const RunEntry& entry) {
   if (!is_other_log(entry.state().committed()))
     promise_ = std::max(promise_, entry.state().promised());
   must_match_.at(peer) = entry;
+  if (had_records_ && !forked_after_ && is_past_fork(state_, entry.state()) &&
+      !is_other_log(entry.state().committed()))
+    words_of_fork_.at(peer) = entry.standing() == RunEntry::MERGED ? 2 : 1;
   if (identity_ == 0 && state_.committed().records() == 0) identity_ = entry.state().reserved_for();
   peers_identity_.at(peer) = std::max(entry.identity(), entry.state().reserved_for());
   never_had_any_.at(peer) = had_records_ && entry.standing() == RunEntry::MERGED &&
@@ -141,6 +152,21 @@ void Replica::note_lost_records() {
   if (state_.committed().ended()) return;
   may_lack_records_ = true;
   chosen_ = state_.committed();
+}
+
+void Replica::learn_of_loss(const RunEntry& entry) {
+  const RunState& theirs = entry.state();
+  if (is_other_log(theirs.committed())) return;
+  if (theirs.may_lack_records() && !may_lack_records_) note_lost_records();
+  if (entry.standing() == RunEntry::MERGED && theirs.has_forked_after() && !forked_after_ &&
+      !must_yield()) {
+    forked_after_ = theirs.forked_after();
+    rewrite_ = true;
+  }
+}
+
+bool Replica::has_replaced_records_of(const RunState& peers) const {
+  return is_past_fork(peers, state_);
 }
 
 void Replica::note_held(uint32_t peer, const RunState& state) {
@@ -166,6 +192,7 @@ bool Replica::is_disputed() const {
 bool Replica::must_yield() const {
   if (std::ranges::count(never_had_any_, true) == 2 && peers_promise_ != 0) return true;
   if (had_records_ && identity_ != 0 && peers_agree_on_another_run()) return true;
+  if (std::reduce(words_of_fork_.begin(), words_of_fork_.end()) >= 2) return true;
   const Mark* rival = nullptr;
   for (const std::optional<RunEntry>& owed : must_match_) {
     if (!owed || !is_other_log(owed->state().committed())) continue;
@@ -201,7 +228,7 @@ void Replica::set_aside() {
           write_after_ = context_.io.now() + kDiskRetry;
           return;
         }
-        spdlog::warn("store {}: its peers have another run called {}, so its own is now in {}",
+        spdlog::warn("store {}: its peers have another log of the run {}, so its own is now in {}",
                      context_.options.index, run_, *path);
         state_ = next;
         promise_ = peers_promise_;
@@ -211,6 +238,8 @@ void Replica::set_aside() {
         never_had_any_ = {};
         may_lack_records_ = false;
         held_ = {};
+        forked_after_.reset();
+        words_of_fork_ = {};
         identity_ = std::ranges::max(std::exchange(peers_identity_, {}));
         copied_.reset();
         advance();
@@ -312,7 +341,10 @@ void Replica::advance() {
     next.mutable_vote()->set_epoch(incoming_->vote.epoch());
     *next.mutable_vote()->mutable_mark() = mark;
     records = incoming_->record;
+    if (may_lack_records_ && !forked_after_ && !incoming_->inherited)
+      forked_after_ = state_.committed().records();
   }
+  if (forked_after_) next.set_forked_after(*forked_after_);
   next.set_reserved_for(next.committed().records() == 0 ? identity_ : 0);
   write(next, records);
 }

@@ -55,6 +55,10 @@ class Replica {
   // As in RunState.
   void note_lost_records();
   bool may_lack_records() const { return may_lack_records_; }
+  void learn_of_loss(const RunEntry& entry);
+  // For a peer that has just started: its disk is one of those, and others have taken the places
+  // of its last records.
+  bool has_replaced_records_of(const RunState& peers) const;
   // What a peer holds, so that it shows if that one starts again with less.
   void note_held(uint32_t peer, const RunState& state);
   bool held_more(uint32_t peer, const RunState& state) const;
@@ -115,6 +119,8 @@ class Replica {
   bool may_lack_records_ = false;
   std::array<std::optional<RunEntry>, kStores> must_match_;
   uint64_t peers_promise_ = 0;
+  std::optional<uint64_t> forked_after_;
+  std::array<int, kStores> words_of_fork_{};  // A peer that has merged speaks for two.
   std::array<uint64_t, kStores> held_{};
   uint64_t identity_ = 0;
   std::array<uint64_t, kStores> peers_identity_{};

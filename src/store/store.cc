@@ -285,14 +285,12 @@ void Store::on_gossip(const net::Address& from, const Gossip& gossip) {
     // A copy that is not merged may be that of a removed run, whose name a later one has taken.
     const bool is_merging =
         entry.standing() == RunEntry::MERGING || entry.standing() == RunEntry::DISPUTED;
-    if (!is_merging || replica.state().committed().records() > 0)
+    if (!is_merging || (replica.state().committed().records() > 0 &&
+                        !replica.has_replaced_records_of(entry.state())))
       replica.learn_chosen(entry.state().committed());
-    if (entry.state().may_lack_records() && !replica.may_lack_records() &&
-        !replica.is_other_log(entry.state().committed())) {
-      replica.note_lost_records();
-    }
     if (holdings == Holdings::kConfirming) replica.owe(gossip.index(), entry);
     if (holdings == Holdings::kLater) replica.renegotiate(gossip.index(), entry);
+    replica.learn_of_loss(entry);
     replica.advance();
   }
   if (holdings != Holdings::kStale) membership_.note_level(gossip.index(), is_level_with(gossip));

@@ -72,6 +72,11 @@ RingFolder::RingFolder(fs::path path) : path_(std::move(path)) {
   check(path_);
   if (mkdir(path_.c_str(), S_IRWXU) == 0 || errno == EEXIST) lock_ = open_folder(path_);
   if (lock_ < 0) throw Error("cannot make {}: {}", path_.string(), std::strerror(errno));
+  // Anybody can read its name on a command line, and be first to make it.
+  if (struct stat status = {}; fstat(lock_, &status) != 0 || status.st_uid != geteuid()) {
+    close(lock_);
+    throw Error("{} belongs to another user", path_.string());
+  }
   while (flock(lock_, LOCK_EX) != 0 && errno == EINTR) continue;
   sweep_abandoned();
 }
