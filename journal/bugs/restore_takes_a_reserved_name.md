@@ -7,7 +7,7 @@
 **Cause** A reserved name has no record, and so no origin to differ in.
 
 **Fix** Each committed record was on a peer too. So if both peers have merged the name and hold only a promise, the
-starting store's log is of an earlier run, and is set aside. If all three start together in that state, the old run
-still comes back; the job then says so, and gets a file from its rings.
+starting store's log is of an earlier run, and is set aside. That all three start together in that state was
+[mended later](restore_at_a_restart_takes_a_reserved_name.md).
 
 **Test** `tests/bugs/stores/restore_takes_a_reserved_name.py`.

@@ -120,6 +120,7 @@ void claim_run(RecordingOptions& options, bool must_record) {
   if (options.owns_stores()) return;
   net::Cluster& cluster = *options.cluster;
   cluster.run = options.run;
+  cluster.run_identity = options.run_identity;
   if (reserve_name(cluster, must_record) == store::Reservation::kUnanswered && must_record) {
     options.cluster.reset();
     return say(
