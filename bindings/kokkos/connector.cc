@@ -42,8 +42,10 @@ void kokkosp_init_library(int /*load_order*/, uint64_t /*version*/, uint32_t /*d
                           void* /*devices*/) {
   if (const char* name = std::getenv("LAGGARD_KOKKOS_STEP")) step_region = name;
   if (const char* names = std::getenv("LAGGARD_KOKKOS_WAIT")) wait_regions = names;
-  // With no region named to end steps, only the program itself could, and few do.
-  if (*step_region == '\0' && std::getenv("LAGGARD_MPI_STEP") == nullptr) laggard_expect_no_steps();
+  if (*step_region == '\0' && std::getenv("LAGGARD_MPI_STEP") == nullptr &&
+      !laggard::mpi::ends_own_steps()) {
+    laggard_expect_no_steps();
+  }
   laggard_init(LAGGARD_AUTO, LAGGARD_AUTO);
   if (laggard_rank() == 0 &&
       laggard::mpi::programs_copy() == laggard::mpi::ProgramsCopy::kOutOfReach)

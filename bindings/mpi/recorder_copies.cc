@@ -84,6 +84,20 @@ ProgramsCopy programs_copy() {
   return worst;
 }
 
+// Nothing shows which of its calls a program makes to a static copy.
+bool ends_own_steps() {
+  const ProgramsCopy copy = programs_copy();
+  bool ends_some = copy == ProgramsCopy::kReached || copy == ProgramsCopy::kReachedButOld;
+  for_each_object([&](const LoadedObject& object) {
+    const bool is_tool = std::string_view(object.name()).starts_with("liblaggard_");
+    if (is_tool || !object.needs("liblaggard.so")) return;
+    object.for_each_reference([&](const char* name, uintptr_t /*place*/, bool /*asks*/) {
+      ends_some |= std::string_view(name).starts_with("laggard_step");
+    });
+  });
+  return ends_some;
+}
+
 void say_that_copy_is_out_of_reach(const char* what) {
   std::fprintf(stderr,
                "laggard: %s get a trace apart from the program's own regions, since its static "

@@ -17,6 +17,9 @@ enum class ProgramsCopy : uint8_t {
 
 ProgramsCopy programs_copy();
 
+// Whether the program may end steps by calls of its own.
+bool ends_own_steps();
+
 // `what` is the tool's part of the trace.
 void say_that_copy_is_out_of_reach(const char* what);
 

@@ -104,20 +104,6 @@ bool has_kokkos_tool() {
   return has_it;
 }
 
-// Nothing shows which of its calls a program makes to a static copy.
-bool ends_own_steps() {
-  const ProgramsCopy copy = programs_copy();
-  bool ends_some = copy == ProgramsCopy::kReached || copy == ProgramsCopy::kReachedButOld;
-  for_each_object([&](const LoadedObject& object) {
-    if (object.is_this_library() || is_kokkos_tool(object) || !object.needs("liblaggard.so"))
-      return;
-    object.for_each_reference([&](const char* name, uintptr_t /*place*/, bool /*asks*/) {
-      ends_some |= std::string_view(name).starts_with("laggard_step");
-    });
-  });
-  return ends_some;
-}
-
 bool start_recorder(Model model, bool unasked) {
   const auto [rank, size] = rank_and_size(model);
   // A serial tool in a job's script, such as a mesh generator, must not take the trace.
@@ -213,7 +199,8 @@ void start(Model model) {
 void finish(const paths::Registers& caller) {
   if (timer == nullptr || open_sessions > 0) return;  // Then the process's exit finishes.
   timer->finish(caller);
-  if (marks == 1 && pcontrol_switches) laggard_turn_to_clock();  // It only turned profiling on.
+  // A single mark only turned profiling on.
+  if (marks == 1 && pcontrol_switches && !ends_own_steps()) laggard_turn_to_clock();
   if (has_lost_a_step) laggard_turn_to_clock();
   // Regions may yet follow, and then the process's exit finishes.
   if (owns_recorder)

@@ -8,7 +8,8 @@ namespace {
 
 size_t count_values(const std::string& name, const std::string& next_word,
                     const OptionSyntax& syntax) {
-  if (std::ranges::count(syntax.with_two_values, name) > 0) return 2;
+  if (std::ranges::count(syntax.with_two_values, name) > 0)
+    return next_word.find('=') != std::string::npos ? 1 : 2;
   return std::ranges::count(syntax.switches, name) > 0 || next_word.starts_with('-') ? 0 : 1;
 }
 

@@ -13,7 +13,7 @@ namespace laggard::launch {
 // Names are without dashes. Any other option has one value.
 struct OptionSyntax {
   Arguments switches;
-  Arguments with_two_values;
+  Arguments with_two_values;        // Or with one, as in NAME=VALUE.
   bool joins_short_values = false;  // As in -N3.
 };
 

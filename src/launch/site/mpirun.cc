@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/algorithm/string.hpp>
 #include <cstdlib>
 #include <fstream>
@@ -24,12 +25,18 @@ struct Dialect {
   Arguments once_a_host;
 };
 
+// Two launchers' daemons cannot both have such a port, so ours takes any.
+constexpr std::array kStaticPorts = {"oob_tcp_static_ipv4_ports", "oob_tcp_static_ipv6_ports"};
+
 Dialect open_mpi(const Arguments& recovery) {
+  Arguments once_a_host = join({"--map-by", "ppr:1:node", "--bind-to", "none"}, recovery);
+  for (const char* setting : kStaticPorts)
+    once_a_host = join(once_a_host, {"--mca", setting, "-1"});
   return {.syntax = open_mpi_syntax(),
           .naming_hosts = {"H", "default-hostfile", "host", "hostfile", "machinefile"},
           .reaching_hosts = {"allow-run-as-root", "gmca", "launch-agent", "mca", "nolocal",
                              "prefix", "prtemca", "x"},
-          .once_a_host = join({"--map-by", "ppr:1:node", "--bind-to", "none"}, recovery)};
+          .once_a_host = once_a_host};
 }
 
 Dialect hydra() {
@@ -148,6 +155,7 @@ Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_na
   bool has_hosts = job_names_hosts || std::ranges::any_of(environment(), is_setting_for_hosts,
                                                           &Variables::value_type::first);
   for (const LauncherOption& option : options) {
+    if (std::ranges::count(kStaticPorts, option.value) > 0) continue;
     const bool names_hosts = option.is_one_of(dialect.naming_hosts);
     if ((names_hosts && listed.empty()) || option.is_one_of(dialect.reaching_hosts))
       words = join(words, option.words);

@@ -92,7 +92,8 @@ PassedOn ask_open_mpi(const std::string& mpirun, const std::vector<LauncherOptio
 
 // The command line would override a file of settings, so it repeats what that assigns.
 Arguments exports_of(const Variables& variables, const std::string& tuned) {
-  const Arguments entries = split_at(also_preloading(tuned, own_preloads(variables)), ';');
+  Arguments entries = split_at(tuned, ';');
+  for (std::string& entry : entries) entry = also_preloading(entry, own_preloads(variables));
   Arguments words;
   for (const std::string& name : boost::adaptors::keys(variables)) {
     const auto assigned = std::ranges::find_if(
@@ -109,8 +110,10 @@ void change_application_file(const LauncherOption& option, const Arguments& expo
   const std::vector<Arguments> programs = lines_of(option.value);
   if (programs.empty()) return;
   std::ofstream file(copy);
-  for (const Arguments& words : programs)
-    file << also_preloading(fmt::format("{}\n", fmt::join(join(exports, words), " ")), preloads);
+  for (Arguments words : programs) {
+    for (std::string& word : words) word = also_preloading(word, preloads);
+    file << fmt::format("{}\n", fmt::join(join(exports, words), " "));
+  }
   file.close();
   if (!file) throw Error("cannot write {}", copy.string());
   option.set_value(command, copy);

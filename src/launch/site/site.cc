@@ -102,7 +102,7 @@ std::string own_preloads(const Variables& variables) {
 }
 
 std::string also_preloading(const std::string& word, const std::string& libraries) {
-  static const std::regex assignment(R"(\bLD_PRELOAD=(?=\S))");
+  static const std::regex assignment(R"(\bLD_PRELOAD=(?=\S)|^LD_PRELOAD=$)");
   return libraries.empty() ? word : std::regex_replace(word, assignment, "$&" + libraries + ':');
 }
 
