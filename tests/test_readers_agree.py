@@ -37,7 +37,8 @@ def require_true_values(run, trace):
     for of, row in zip(spans(summary), summary.itertuples()):
         line = run.ns[of, :, run.names.index(row.region)].sum(axis=0)
         assert (row.sum_ns, row.max_ns, row.slowest_rank) == (line.sum(), line.max(), line.argmax())
-        assert row.mean_ns == pytest.approx(line.sum() / np.count_nonzero(run.ends > of.start))
+        running = (np.clip(run.ends, of.start, of.stop) - of.start).sum() / (of.stop - of.start)
+        assert row.mean_ns == pytest.approx(line.sum() / running) and row.mean_ns <= row.max_ns * (1 + 1e-9)
 
 
 def require_same_in_python_and_commands(laggard, path, trace):

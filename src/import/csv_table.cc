@@ -66,7 +66,7 @@ class Reading {
     if (failed()) throw Error("{}", failure_);
     if (table_.timings.empty())
       throw Error("there are no rows after the header on line {}", header_.line);
-    refuse_commented_regions();
+    check_commented_regions();
     const double scale = bare_line_ == 0 ? 1 : assume_unit();
     for (CsvTiming& timing : table_.timings) {
       timing.ns = std::nearbyint(timing.ns * scale);
@@ -120,7 +120,7 @@ class Reading {
   }
 
   // A region's name may begin with '#', but hardly if the rest is another's.
-  void refuse_commented_regions() const {
+  void check_commented_regions() const {
     if (header_.places[kRegion] != 0 || header_.exported()) return;
     for (const CsvTiming& timing : table_.timings) {
       const std::string& name = table_.regions[timing.region].name;
@@ -129,6 +129,11 @@ class Reading {
         throw Error("line {}: '{}' could be a region or a comment; delete the row, or its '#'",
                     +timing.line, printable(name));
       }
+    }
+    for (const Region& region : table_.regions) {
+      if (!region.name.starts_with('#')) continue;
+      options_.tell(fmt::format("taking '{}' for a region; if its rows are comments, delete them",
+                                printable(region.name)));
     }
   }
 

@@ -39,10 +39,11 @@ Json describe_groups(const Trace& trace) {
 
 Json describe_departures(const Trace& trace) {
   return mapped(trace.departures(), [](const Departure& departure) -> Json {
-    return {{"ranks", describe_ranks(departure.ranks)},
-            {"step", departure.step},
-            {"earliest_step", departure.step - departure.lost_steps},
-            {"how", departure.died ? "died" : "finished"}};
+    Json facts = {{"ranks", describe_ranks(departure.ranks)},
+                  {"step", departure.step},
+                  {"how", departure.died ? "died" : "finished"}};
+    if (departure.lost_steps > 0) facts["earliest_step"] = departure.step - departure.lost_steps;
+    return facts;
   });
 }
 

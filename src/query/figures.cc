@@ -37,28 +37,38 @@ void for_each_pair(Summary& own, const Summary& other, Visit visit) {
 }
 
 // Tallies the members that lie in one tile.
-Summary tally_tile(const BlockReader& reader, const Selection& members, uint32_t tile) {
+Summary tally_tile(const Trace& trace, const BlockReader& reader, const Selection& members,
+                   uint32_t tile) {
   const Block& block = reader.block();
   const RankRange all = block.shape.tiling.ranks_of({0, tile});
   const std::vector<uint32_t> ranks = rank_list(overlap(members.ranks, {all}));
-  const auto add_members = [&](Tally& tally, std::span<const int64_t> ns) {
-    for (const uint32_t rank : ranks) add(tally, {rank, ns[rank - all.first]});
-  };
+  // A rank that has left is exactly zero, whatever it decodes as.
+  std::vector<uint64_t> ends(all.count, trace.steps());
+  for (const Departure& left : trace.departures()) {
+    for (const uint32_t rank : rank_list(overlap(left.ranks, {all})))
+      ends[rank - all.first] = left.step;
+  }
   const TileSelection whole = {{block.columns.begin(), block.columns.end()}};
   Summary part = empty_like(reader.summary());
   for (Tallies* tallies : {&part.windows, &part.steps}) {
     if (tallies->planes() == 0) continue;
+    const auto add_members = [&](Tally& tally, size_t plane, std::span<const int64_t> ns) {
+      const uint64_t step =
+          tallies == &part.steps ? block.times[plane].step : block.shape.windows[plane].first;
+      for (const uint32_t rank : ranks)
+        add(tally, {rank, step < ends[rank - all.first] ? ns[rank - all.first] : 0});
+    };
     Grid work(tallies->planes(), 1, all);
     const auto take = [&](size_t plane, size_t column, std::span<const int64_t> ns) {
       const size_t region = block.region_of(column).value_or(0);
-      add_members(tallies->at(plane, region), ns);
+      add_members(tallies->at(plane, region), plane, ns);
       if (block.shape.regions[region].kind == RegionKind::kWork)
         std::ranges::transform(work.line(plane, 0), ns, work.line(plane, 0).begin(), std::plus());
     };
     tallies == &part.steps ? decode_steps(reader, tile, whole, take)
                            : reader.decode_lines(tile, whole, take);
     for (size_t plane = 0; plane < tallies->planes(); ++plane)
-      add_members(tallies->total_work(plane), work.line(plane, 0));
+      add_members(tallies->total_work(plane), plane, work.line(plane, 0));
   }
   return part;
 }
@@ -78,7 +88,7 @@ Summary summarize_group(const Trace& trace, const BlockReader& reader, const Sel
   const std::vector<uint32_t> tiles = members.tiles(trace.tiling());
   std::mutex mutex;
   parallel_for(tiles.size(), [&](size_t i) {
-    const Summary part = tally_tile(reader, members, tiles[i]);
+    const Summary part = tally_tile(trace, reader, members, tiles[i]);
     const std::scoped_lock lock(mutex);
     for_each_pair(summary, part, [](Tally& own, const Tally& other) {
       own.sum_ns += other.sum_ns;

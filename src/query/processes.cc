@@ -92,6 +92,7 @@ void Processes::take_groups(const format::Manifest& manifest, double saved_ns) {
   if (grouping.groups && grouping.held_ns >= longest_held_ns_) {
     longest_held_ns_ = grouping.held_ns;
     groups_ = grouping.groups;
+    groups_digest_ = manifest.ledger().profiles();
   }
 }
 

@@ -33,6 +33,7 @@ class Processes {
 
   const Hosts& hosts() const { return *hosts_; }
   const Groups& groups() const { return *groups_; }
+  uint32_t groups_digest() const { return groups_digest_; }
   const std::vector<Departure>& departures() const { return departures_; }
   // Lost steps in which ranks may have left, with no later word of it.
   const std::vector<StepRange>& forgotten() const { return forgotten_; }
@@ -53,6 +54,7 @@ class Processes {
   std::map<uint32_t, Grouping> groupings_;  // By their digests.
   double longest_held_ns_ = 0;
   std::shared_ptr<const Groups> groups_;
+  uint32_t groups_digest_ = 0;
   uint64_t next_step_ = 0;
   std::vector<Departure> departures_;
   std::vector<StepRange> forgotten_;

@@ -116,6 +116,16 @@ std::vector<RankRange> Selection::peers(const Trace& trace) const {
   return group ? trace.groups().at(*group).ranks : std::vector<RankRange>{{0, trace.ranks()}};
 }
 
+StepRange Selection::steps_of_peers(const Trace& trace) const {
+  const uint64_t end = group ? trace.end_of(peers(trace)) : trace.steps();
+  if (end == trace.steps()) return steps;
+  if (end <= steps.first) {
+    throw Error("the group {} had ended before step {}; select earlier steps",
+                in_quotes(trace.groups()[group.value_or(0)].name), end);
+  }
+  return steps.within({0, end});
+}
+
 std::vector<uint32_t> Selection::rank_list() const { return query::rank_list(ranks); }
 
 bool Selection::has_rank(uint32_t rank) const {

@@ -35,6 +35,8 @@ struct Selection {
 
   // The ranks that means, maxima and lists are over: the group's, or else all.
   std::vector<RankRange> peers(const Trace& trace) const;
+  // Its steps, up to the end of the group's last rank. Throws Error if that came before them.
+  StepRange steps_of_peers(const Trace& trace) const;
   size_t rank_count() const { return count_of(ranks); }
   std::vector<uint32_t> rank_list() const;
   bool has_rank(uint32_t rank) const;

@@ -398,6 +398,15 @@ double Trace::mean_running_among(const std::vector<RankRange>& ranks, StepRange 
   return std::max(running, 0.0);
 }
 
+uint64_t Trace::end_of(const std::vector<RankRange>& ranks) const {
+  auto running = static_cast<int64_t>(count_of(ranks));
+  for (const Departure& left : departures()) {
+    running -= count_of(overlap(left.ranks, ranks));
+    if (running <= 0) return left.step;
+  }
+  return steps();
+}
+
 std::span<const StepTime> Trace::times(const Window& window) const {
   return std::span(block(window.block).times).subspan(window.step_plane, window.steps.count);
 }

@@ -144,6 +144,8 @@ class Trace {
 
   // In order of their lowest ranks. Each rank is in exactly one; an ordinary run has a single one.
   const std::vector<Group>& groups() const { return processes_.groups().all(); }
+  // Changes whenever they do, as they may while a run is live.
+  uint32_t groups_digest() const { return processes_.groups_digest(); }
   // A place in groups().
   size_t group_of(uint32_t rank) const { return processes_.groups().place_of(rank); }
   uint32_t threads_of(uint32_t rank) const { return processes_.groups().threads_of(rank); }
@@ -156,6 +158,8 @@ class Trace {
   // Each of the two in the average one of some steps.
   double mean_running(StepRange steps, std::optional<size_t> group = {}) const;
   double mean_running_among(const std::vector<RankRange>& ranks, StepRange steps) const;
+  // The step before which the last of these ranks left, or else steps().
+  uint64_t end_of(const std::vector<RankRange>& ranks) const;
   // Where the processes were at the end of a run that did not finish.
   const std::vector<Whereabouts>& whereabouts() const { return processes_.whereabouts(); }
   // Where they were when the last block was saved, if the run hung then.

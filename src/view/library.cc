@@ -70,7 +70,7 @@ void Library::for_each_sketch(const query::Trace& trace, std::span<const size_t>
   Found at_hand;
   std::vector<size_t> missing;
   for (const size_t block : blocks) {
-    if (!at_hand.emplace_back(block, sketches_.find({block, series, scope})).second) {
+    if (!at_hand.emplace_back(block, sketches_.find(key_of(trace, block, series, scope))).second) {
       missing.push_back(block);
     }
   }
@@ -85,11 +85,11 @@ void Library::for_each_sketch(const query::Trace& trace, std::span<const size_t>
       const std::scoped_lock lock(sketching_);
       query::parallel_for(batch.size(), [&](size_t i) {
         const size_t block = missing[first + i];
-        batch[i] = {block, sketches_.find({block, series, scope})};
+        batch[i] = {block, sketches_.find(key_of(trace, block, series, scope))};
         if (batch[i].second) return;
         attempts.run([&] {
-          batch[i].second =
-              sketches_.insert({block, series, scope}, make_sketch(trace, block, series, scope));
+          batch[i].second = sketches_.insert(key_of(trace, block, series, scope),
+                                             make_sketch(trace, block, series, scope));
         });
       });
     }
@@ -100,18 +100,20 @@ void Library::for_each_sketch(const query::Trace& trace, std::span<const size_t>
 double Library::sketching_cost(const query::Trace& trace, std::span<const size_t> blocks,
                                Series series) {
   return sum_of(blocks, [&](size_t block) {
-    return sketches_.find({block, series, kAllRanks}) ? 0 : summary_cost(trace, block);
+    return sketches_.find(key_of(trace, block, series, kAllRanks)) ? 0 : summary_cost(trace, block);
   });
 }
 
 size_t Library::prepare_sketches(const query::Trace& trace, StepRange steps, Series series,
                                  Scope scope, size_t ready) {
   const auto cost = [&](size_t block) {
-    return sketches_.find({block, series, scope}) ? 0 : scope_cost(trace, block, scope);
+    return sketches_.find(key_of(trace, block, series, scope)) ? 0
+                                                               : scope_cost(trace, block, scope);
   };
   return prepare_some(trace.blocks(steps), ready, cost, [&](size_t block) {
     Attempts().run([&] {
-      sketches_.insert({block, series, scope}, make_sketch(trace, block, series, scope));
+      sketches_.insert(key_of(trace, block, series, scope),
+                       make_sketch(trace, block, series, scope));
     });
   });
 }

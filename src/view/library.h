@@ -49,6 +49,12 @@ class Library {
                    Series series, Depth depth);
 
  private:
+  // A block, a series and a scope, with the digest of the groups that the scope is one of.
+  using SketchKey = std::tuple<size_t, Series, Scope, uint32_t>;
+
+  static SketchKey key_of(const query::Trace& trace, size_t block, Series series, Scope scope) {
+    return {block, series, scope, scope ? trace.groups_digest() : 0};
+  }
   void set_limits(bool shrunk);
   std::shared_ptr<const Plane> find_plane(const query::Trace& trace, size_t block, RankRange span,
                                           Series series, Depth depth);
@@ -56,7 +62,7 @@ class Library {
   const uint32_t ranks_;
   const size_t sharers_;
   std::mutex sketching_;
-  Cache<std::tuple<size_t, Series, Scope>, Sketch> sketches_{0};
+  Cache<SketchKey, Sketch> sketches_{0};
   Cache<std::tuple<size_t, uint32_t, Series, Depth>, Plane> planes_{0};  // By block and tile.
 };
 

@@ -252,7 +252,8 @@ class Profiles::Job {
     return depth_for(trace_.block(block), estimate ? Depth::kLevels : Depth::kValues);
   }
   Key key_of(size_t block) const {
-    return {who_, steps_in(block).first, steps_in(block).count, depth_in(block)};
+    return {who_, trace_.groups_digest(), steps_in(block).first, steps_in(block).count,
+            depth_in(block)};
   }
   std::shared_ptr<const Profile> share_of(size_t block) {
     if (auto found = shares_.find(key_of(block))) return found;

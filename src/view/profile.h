@@ -46,8 +46,8 @@ class Profiles {
 
  private:
   class Job;
-  // A checksum of the ranks, and a range of steps in one block.
-  using Key = std::tuple<uint64_t, uint64_t, uint64_t, Depth>;
+  // A checksum of the ranks, the digest of the groups, and a range of steps in one block.
+  using Key = std::tuple<uint64_t, uint32_t, uint64_t, uint64_t, Depth>;
   using Shares = Cache<Key, Profile>;
 
   static constexpr size_t kBytes = size_t{16} << 20;

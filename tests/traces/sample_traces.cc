@@ -24,7 +24,11 @@ class Sample {
 
   // Only the first `regions` are in these blocks' tables.
   void add(size_t steps, size_t regions, const BlockOptions& options = {}) {
-    const Grid grid = uneven_grid(steps, regions, ranks_, ++seed_);
+    Grid grid = uneven_grid(steps, regions, ranks_, ++seed_);
+    for (size_t step = 0; step < steps; ++step, ++steps_) {
+      for (size_t region = 0; steps_ >= finish_step_ && region < regions; ++region)
+        std::ranges::fill(grid.line(step, region).subspan(finished_.first, finished_.count), 0);
+    }
     builder.add_steps({regions_.begin(), regions_.begin() + regions}, grid, options);
     const std::vector<int64_t> zeros(ranks_);
     for (size_t step = 0; step < steps; ++step) {
@@ -33,6 +37,12 @@ class Sample {
         truth_.write(reinterpret_cast<const char*>(line.data()), line.size_bytes());
       }
     }
+  }
+
+  void let_finish(RankRange ranks, uint64_t step) {
+    builder.depart({{ranks}, step});
+    finished_ = ranks;
+    finish_step_ = step;
   }
 
   void finish(format::End::How how = format::End::FINISHED) {
@@ -47,6 +57,9 @@ class Sample {
   std::vector<Region> regions_;
   std::ofstream truth_;
   uint64_t seed_ = 0;
+  uint64_t steps_ = 0;
+  RankRange finished_;
+  uint64_t finish_step_ = 0;
 };
 
 void write_samples(const std::filesystem::path& folder) {
@@ -82,7 +95,7 @@ void write_samples(const std::filesystem::path& folder) {
                   {"solve", RegionKind::kWork, "step", "cg.c:7", true}});
   coupled.builder.set_groups({{"ocean", {{0, 20}, {40, 20}}}, {"ice", {{20, 20}}}});
   coupled.add(4, 3);
-  coupled.builder.depart({{{20, 20}}, 9});
+  coupled.let_finish({36, 4}, 9);
   coupled.add(
       6, 3,
       {.gaps = {{6, 2}}, .tick_ns = 100'000'000, .interference = {{{{19, 2}}, {8, 2}, 5000}}});

@@ -132,8 +132,13 @@ RunProfile profile_of(const ComparedRun& run, const ComparedRun& other) {
 // the range's length, and widened windows may add other steps to a range in each run.
 bool totals_are_alike(const RunProfile& a, const RunProfile& b) {
   if (a.cut_short || b.cut_short) return false;
-  if (a.reaches_end && b.reaches_end)
-    return a.covered.first == b.covered.first || a.selected.first != b.selected.first;
+  if (a.reaches_end && b.reaches_end) {
+    // Or from one time on, unless the windows that it cuts begin far enough apart to matter.
+    return a.covered.first == b.covered.first ||
+           (a.selected.first != b.selected.first &&
+            std::abs(a.covered_ns.first - b.covered_ns.first) <
+                kLeastChange * std::min(a.covered_ns.count, b.covered_ns.count));
+  }
   return a.counts_steps && b.counts_steps && a.covered == b.covered;
 }
 
@@ -264,7 +269,7 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
       is_blind |= run.has_waits && seen_ns > kLikeWork * ns;
     }
     each_step.ns[side] = by_wall_clock
-                             ? (ns + run.inner_gap_ns) / (run.saved_steps + run.inner_gap_steps)
+                             ? (ns + run.timed_gap_ns) / (run.saved_steps + run.timed_gap_steps)
                              : ns / run.saved_steps;
     total.ns[side] = each_step.ns[side] * run.steps();
     outside.ns[side] = std::round(total.ns[side] - run.with_gaps(run.all_regions_ns));

@@ -53,14 +53,20 @@ RunProfile::RunProfile(const query::Trace& trace, const query::Selection& select
                        std::string name)
     : name(std::move(name)),
       ranks(count_of(selection.peers(trace))),
-      selected(selection.steps.within({0, trace.steps()})),
+      selected(selection.steps_of_peers(trace).within({0, trace.steps()})),
       has_wall_clock(wall_source(trace, false) == WallSource::kClock) {
   const std::optional<size_t> only = trace.groups().size() > 1 ? selection.group : std::nullopt;
   if (only) group = trace.groups()[*only].name;
   decoded = only && !query::lists_hold_every_rank(trace);
   const std::vector<RankRange> peers = selection.peers(trace);
-  reaches_end = selected.end() == trace.steps();
-  cut_short = trace.state() != "finished" && selection.steps.count > selected.count;
+  const uint64_t end = only ? trace.end_of(peers) : trace.steps();
+  const bool group_finished =
+      end < trace.steps() && std::ranges::none_of(trace.departures(), [&](const Departure& of) {
+        return of.died && !overlap(of.ranks, peers).empty();
+      });
+  reaches_end = selected.end() == end;
+  cut_short =
+      trace.state() != "finished" && !group_finished && selection.steps.count > selected.count;
   const Range<size_t> blocks = trace.blocks(selected);
   std::vector<RunProfile::Sums> by_column(trace.regions().size());
   query::parallel_in_order(
@@ -82,20 +88,24 @@ RunProfile::RunProfile(const query::Trace& trace, const query::Selection& select
     throw Error("{}: {}", printable(this->name), unreadable[0].complaint);
   if (rows.empty()) throw Error("{} has no saved step to compare", printable(this->name));
 
-  uint64_t next = rows[0].steps.first;
+  covered.first = std::min(selected.first, rows.front().steps.first);
+  covered.count = std::max(selected.end(), rows.back().steps.end()) - covered.first;
+  uint64_t next = covered.first;
+  const auto time_gap_until = [&](uint64_t end) {
+    const auto when = end > next ? trace.when({next, end - next}) : std::nullopt;
+    timed_gap_steps += when ? end - next : 0;
+    timed_gap_ns += when ? static_cast<double>(when->count) : 0;
+  };
   for (const Row& row : rows) {
-    if (row.steps.first > next) {
-      inner_gap_steps += row.steps.first - next;
-      inner_gap_ns += trace.time_of(row.steps.first).begin_ns() - trace.time_of(next - 1).end_ns;
-    }
+    time_gap_until(row.steps.first);
     next = row.steps.end();
     saved_steps += row.steps.count;
     coarse |= row.steps.count > 1;
     work += row.work;
     all_regions_ns += row.all_regions_ns;
   }
-  covered.first = std::min(selected.first, rows.front().steps.first);
-  covered.count = std::max(selected.end(), rows.back().steps.end()) - covered.first;
+  time_gap_until(covered.end());
+  covered_ns = trace.when(covered).value_or(Range<int64_t>{});
   gap_steps = covered.count - saved_steps;
   gaps = describe_gaps(trace, selected, unreadable);
   if (std::string folding = describe_folding(trace, selected); !folding.empty())

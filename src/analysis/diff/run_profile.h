@@ -50,7 +50,8 @@ struct RunProfile {
   std::string group;  // Empty if all ranks count.
   uint32_t ranks = 0;
   StepRange selected;
-  StepRange covered;  // Those, with the rest of the windows that they lie in.
+  StepRange covered;          // Those, with the rest of the windows that they lie in.
+  Range<int64_t> covered_ns;  // When those ran. Empty if unknown.
   uint64_t saved_steps = 0;
   uint64_t gap_steps = 0;  // Unreadable ones too.
   bool has_wall_clock = false;
@@ -68,9 +69,9 @@ struct RunProfile {
   double all_regions_ns = 0;                     // The mean of all work and waits.
   double off_core_ns = 0;  // The mean time without a core or stopped, as far as it is known.
   std::vector<Row> rows;
-  // The gaps between rows, whose length the wall clock knows.
-  uint64_t inner_gap_steps = 0;
-  double inner_gap_ns = 0;
+  // The gaps whose length the wall clock knows.
+  uint64_t timed_gap_steps = 0;
+  double timed_gap_ns = 0;
 
   std::vector<Unreadable> unreadable;
   std::vector<std::string> gaps;  // Those, and whatever else is missing, in words.

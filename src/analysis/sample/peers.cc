@@ -126,12 +126,19 @@ std::vector<Peers> find_peers(const query::Trace& trace, const Series& series, c
   const Habits habits(trace, series, sample);
   std::vector<Peers> all;
   for (size_t group = 0; group < trace.groups().size(); ++group) {
-    if (only_group && group != only_group) continue;
-    for (Peers& peers : split_by_regions(trace, habits, trace.groups()[group])) {
-      peers.few = thinned<uint32_t>(peers.ranks, kFewRanks);
-      all.push_back(std::move(peers));
-    }
+    if (!only_group || group == only_group)
+      append(all, split_by_regions(trace, habits, trace.groups()[group]));
   }
+  std::vector<Peers> running = all;
+  for (const Departure& departure : trace.departures()) {
+    if (departure.step > series.steps.first) break;
+    const query::Selection gone = {.ranks = departure.ranks, .columns = {}};
+    for (Peers& peers : running)
+      std::erase_if(peers.ranks, [&](uint32_t rank) { return gone.has_rank(rank); });
+  }
+  std::erase_if(running, [](const Peers& peers) { return peers.ranks.empty(); });
+  if (!running.empty()) all = std::move(running);
+  for (Peers& peers : all) peers.few = thinned<uint32_t>(peers.ranks, kFewRanks);
   return all;
 }
 
@@ -186,32 +193,6 @@ void narrow_to(const query::Trace& trace, size_t group, Sample& sample, Series& 
     }
   }
   series.add_up();
-}
-
-void stand_in_for_finished(const query::Trace& trace, const Series& series,
-                           const std::vector<Peers>& groups, Sample& sample) {
-  if (trace.departures().empty()) return;
-  std::vector<uint64_t> last_steps(sample.ranks(), UINT64_MAX);
-  for (const Departure& departure : trace.departures()) {
-    for (const uint32_t rank : rank_list(departure.ranks)) last_steps[rank] = departure.step;
-  }
-  for_each_plane(sample.planes(), [&](size_t plane) {
-    const Moment& moment = series.moments[sample.moment_of(plane)];
-    // A tick in which a rank finishes is only partly filled.
-    const uint64_t end = moment.steps.end() + (moment.by_clock ? 1 : 0);
-    for (const Peers& peers : groups) {
-      std::vector<uint32_t> running;
-      std::vector<uint32_t> gone;
-      for (const uint32_t rank : peers.ranks)
-        (last_steps[rank] < end ? gone : running).push_back(rank);
-      running = thinned<uint32_t>(running, kFewRanks);
-      for (size_t column = 0; !gone.empty() && column < sample.columns(); ++column) {
-        const std::span<float> line = sample.line(plane, column);
-        const auto usual_ns = static_cast<float>(median(gather(line, running)));
-        for (const uint32_t rank : gone) line[rank] = running.empty() ? line[rank] : usual_ns;
-      }
-    }
-  });
 }
 
 }  // namespace laggard::analysis

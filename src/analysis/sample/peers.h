@@ -27,7 +27,7 @@ inline constexpr size_t kFewestRanks = 48;
 inline constexpr float kLeastShareOfRegion = 0.04F;
 
 // The trace's groups, or `only_group` of them. Each is split further if its ranks do their work in
-// different regions.
+// different regions. Ranks that had left before the series are in none.
 std::vector<Peers> find_peers(const query::Trace& trace, const Series& series, const Sample& sample,
                               std::optional<size_t> only_group);
 
@@ -35,8 +35,8 @@ std::vector<Peers> find_peers(const query::Trace& trace, const Series& series, c
 // longer exact.
 void narrow_to(const query::Trace& trace, size_t group, Sample& sample, Series& series);
 
-// Gives ranks that had finished their peers' usual values, so that they are neither a yardstick nor
-// a cause.
+// Gives ranks that had finished the values of peers that still run, so that they are neither a
+// yardstick nor a cause.
 void stand_in_for_finished(const query::Trace& trace, const Series& series,
                            const std::vector<Peers>& groups, Sample& sample);
 

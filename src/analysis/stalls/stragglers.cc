@@ -31,6 +31,17 @@ Range<size_t> blocks_around(const query::Trace& trace, StepRange steps) {
   return trace.blocks(all);
 }
 
+// The searches take the zeros after a rank's finish for its falling back. So its spells are held to
+// that end, as all others are to the trace's.
+bool is_only_life(const query::Trace& trace, const Spell& spell) {
+  const uint64_t end = trace.end_of({{spell.rank, 1}});
+  if (end == trace.steps()) return false;
+  if (spell.steps.first >= end) return true;
+  if (spell.steps.first == 0) return !is_start_up(spell.steps, end);
+  return spell.steps.count > kBriefSteps &&
+         spell.steps.end() >= trace.whole_windows({end - 1, 1}).first;
+}
+
 // Of two accounts of one event, the one with more excess is better, unless it takes many more steps
 // for that, as a widened window does.
 double worth_of(const Spell& spell) {
@@ -110,6 +121,7 @@ Stragglers StragglerSearch::finish() {
   const std::vector<Spell> shown = search_values(trace_, chapters, selection_, spells, attempts);
   std::erase_if(spells, [&](const Spell& of) { return is_searched({of.steps.first, 1}); });
   append(spells, shown);
+  std::erase_if(spells, [&](const Spell& of) { return is_only_life(trace_, of); });
   append(spells, digests_.holdups());
   // A lag in several regions must not lose its part in a selected one to the account of another.
   std::erase_if(spells, [&](const Spell& of) { return !selection_.has_column(of.column); });

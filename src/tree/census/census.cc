@@ -128,7 +128,7 @@ class RowCount {
 void list_departures(const TileView& tile, wire::Census& census) {
   for (uint32_t place = 0; place < tile.ranks.count; ++place) {
     const HeardProcess& process = tile.processes[place];
-    if (process.state == wire::Rows::RUNNING || process.recorded >= tile.steps.end()) continue;
+    if (!is_gone(tile, place)) continue;
     census.set_some_gone(true);
     if (process.recorded < tile.steps.first) continue;
     const bool died = process.state == wire::Rows::DIED;

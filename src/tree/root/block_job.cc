@@ -137,7 +137,7 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
   if (header_.no_clock()) {
     for (format::StepTime& time : times_) time = {time.step, time.label};
   }
-  describe_processes(header_, census_, room_.paced_bytes, manifest_);
+  describe_processes(header_, census_, order_.profiles, room_.paced_bytes, manifest_);
   block.set_codec_version(kCodecVersion);
   // A wide block is ordered only when nothing finer fits.
   return attempt(is_wide() ? least_detail(order_.steps.count) : full_detail(header_));

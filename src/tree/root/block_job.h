@@ -32,6 +32,7 @@ struct BlockOrder {
   uint64_t program_steps = 0;              // How many the schedule has counted by their end.
   std::vector<Whereabouts> whereabouts{};  // To keep, in case this is the last block that is saved.
   Trials trials{};                         // As the last record left them.
+  std::string profiles{};                  // Those of the latest block that is known to have any.
   bool departed_lack_agent = false;        // So only the ledger can tell a new leaf of them.
   bool can_wait = false;                   // Only a hang closes it.
 };

@@ -62,6 +62,24 @@ int64_t latest_end_ns(const wire::Census& census, const wire::Census::Step& step
   return std::clamp<int64_t>(since_ns, 0, kLongestNs);
 }
 
+// Empty if they must stay as they are, since a new root may not know those of ranks that have
+// ended.
+std::optional<format::Profiles> groups_for(const wire::Census& census, uint32_t ranks,
+                                           const format::Ledger& ledger,
+                                           std::string_view last_profiles) {
+  if (!ledger.placement_saved() || !census.some_gone()) return choose_groups(census, ranks);
+  format::Profiles before;
+  if (ledger.profiles() == 0 || last_profiles.empty()) {
+    before.add_profiles()->set_threads(1);
+    before.add_places(0);
+    before.add_counts(ranks);
+  } else {
+    before = format::decompress_profiles(last_profiles, ranks);
+  }
+  if (digest_of(before) != ledger.profiles()) return std::nullopt;
+  return revise_groups(census, ranks, before);
+}
+
 }  // namespace
 
 void add_gap(format::Block& block, StepRange steps, Gap::Cause cause, const wire::Ranks& lacking) {
@@ -105,7 +123,8 @@ size_t describe_gaps(const wire::Census& census, Gap::Cause cause_of_whole_steps
 }
 
 void describe_processes(const format::Header& header, const wire::Census& census,
-                        uint64_t room_bytes, format::Manifest& manifest) {
+                        std::string_view last_profiles, uint64_t room_bytes,
+                        format::Manifest& manifest) {
   format::Block& block = *manifest.mutable_block();
   format::Ledger& ledger = *manifest.mutable_ledger();
   describe_regions(census, block);
@@ -118,13 +137,11 @@ void describe_processes(const format::Header& header, const wire::Census& census
   const auto affords = [&](const std::string& copy) {
     return copy.size() <= room_bytes / kRoomForACopy;
   };
-  // Ranks that have ended show nothing of their job, so the groups then stay as they were.
-  if (!ledger.placement_saved() || !census.some_gone()) {
-    const format::Profiles profiles = choose_groups(census, header.ranks());
-    const uint32_t digest = digest_of(profiles);
+  if (const auto profiles = groups_for(census, header.ranks(), ledger, last_profiles)) {
+    const uint32_t digest = digest_of(*profiles);
     const bool changed = digest != ledger.profiles();
     if (digest != 0 && (changed || ledger.profiles_lack_copy() || manifest.has_header_copy())) {
-      std::string packed = format::compress_profiles(profiles);
+      std::string packed = format::compress_profiles(*profiles);
       if (changed || manifest.has_header_copy() || affords(packed))
         block.set_profiles(std::move(packed));
     }

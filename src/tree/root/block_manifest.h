@@ -19,8 +19,10 @@ size_t describe_gaps(const wire::Census& census, format::Gap::Cause cause_of_who
                      format::Block& block);
 
 // The rest is for a block that saves steps. These are its regions, hosts, groups and interference.
+// `last_profiles` are those of the latest block that is known to have any.
 void describe_processes(const format::Header& header, const wire::Census& census,
-                        uint64_t room_bytes, format::Manifest& manifest);
+                        std::string_view last_profiles, uint64_t room_bytes,
+                        format::Manifest& manifest);
 
 // When each whole step ran. Moves the ledger's clock on past them.
 std::vector<format::StepTime> time_steps(const wire::Census& census, const format::Block& block,

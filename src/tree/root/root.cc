@@ -83,6 +83,7 @@ void Root::read_log() {
   if (const auto opening = opening_of(ledger_)) *plan_.mutable_opening() = *opening;
 
   const format::Block& block = last.block();
+  if (!block.profiles().empty()) profiles_ = block.profiles();
   if (!block.gaps().empty()) last_gap_ = *block.gaps().rbegin();
   plan_.set_saved_through(ledger_.saved_through());
   plan_.set_released(exhausted_ ? kNever : ledger_.next_step());
@@ -258,6 +259,7 @@ void Root::start_job(BlockOrder order) {
   order.departed_lack_agent = clock_.progress().departed_lack_agent();
   order.whereabouts = whereabouts_if_hung(clock_.progress());
   order.trials = trials_;
+  order.profiles = profiles_;
   note_own_time();
   job_ = std::make_shared<BlockJob>(*header_, ledger_, order);
   follow(job_->start());

@@ -105,6 +105,7 @@ class Root : public std::enable_shared_from_this<Root> {
 
   std::shared_ptr<BlockJob> job_;
   Trials trials_;
+  std::string profiles_;  // Of the latest block with any that this root has seen.
   uint64_t last_task_ = 0;
   int failed_tries_ = 0;  // At coding the steps that come next.
   uint64_t one_by_one_until_ = 0;
