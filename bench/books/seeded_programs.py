@@ -35,7 +35,7 @@ def make(seed: int, ranks: int, longest_seconds: float) -> Program:
     """Steps of two to six functions, of which one may be slow on one rank, and perhaps one long function."""
     draw = random.Random(seed)
     has_own_regions = draw.random() < 0.2
-    may_use_threads = not has_own_regions and draw.random() < 0.3
+    may_use_threads = draw.random() < 0.3
     scale = log_uniform(draw, 0.001, 0.15)
     lengths = {name: scale * draw.uniform(1, 6) for name in draw.sample(FUNCTIONS[:-1], draw.randint(2, 6))}
     slow, factor = draw.choice(list(lengths)), draw.choice([1, 1.3, 2, 2, 4])

@@ -1,9 +1,14 @@
 #include "call_timer.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
+#include <charconv>
+#include <cstring>
 #include <utility>
 
 #include "laggard/tool.h"
+#include "recorder/library/descriptor.h"
 
 namespace laggard::mpi {
 
@@ -19,16 +24,31 @@ constexpr int16_t kNoMeter = MeterTable::kNoMeter;
 
 // Nearly all that a path file has. The agent decides which become regions.
 constexpr uint32_t kMostMeters = 240;
-// Work after the last step makes one more if it lasts this long. Tidying up does not.
-constexpr int64_t kShortestLastStepNs = 100'000'000;
+// Work after the last step makes one more, unless it is as short as tidying up. That may also lose
+// its core, for up to the second of these.
+constexpr int64_t kShortestLastStepNs = 5'000'000;
+constexpr int64_t kLongestQueueNs = 95'000'000;
+
+// How long this thread has waited for a core so far: see the kernel's sched-stats document.
+int64_t queued_ns() {
+  const Descriptor file(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
+  char text[80] = {};
+  const char* const second =
+      read(file.get(), text, sizeof text - 1) > 0 ? std::strchr(text, ' ') : nullptr;
+  int64_t ns = 0;
+  if (second != nullptr) std::from_chars(second + 1, std::end(text), ns);
+  return ns;
+}
 
 }  // namespace
 
 CallTimer::CallTimer(const OwnPathFile& file, bool times_work)
-    : file_(file.contents()),
+    : spin_(file.clock(), file.rate()),
+      file_(file.contents()),
       times_work_(times_work),
       logged_visit_ticks_(file.rate().to_ticks(paths::kShortestLoggedVisitNs)),
-      last_step_ticks_(file.rate().to_ticks(kShortestLastStepNs)),
+      rate_(file.rate()),
+      queued_before_ns_(queued_ns()),
       loop_(file.rate()),
       sites_(file_, stack_),
       meters_(file, kMostMeters) {
@@ -39,6 +59,10 @@ CallTimer::CallTimer(const OwnPathFile& file, bool times_work)
 [[gnu::flatten]] void CallTimer::enter(const Call& call) {
   auto [now, innermost] = laggard_now();
   if (now == 0) return;
+  if (spin_.is_on()) [[unlikely]] {
+    end_spin();
+    innermost = laggard_now().innermost;
+  }
   if (is_in_call_) [[unlikely]]
     innermost = forget_call(now, innermost);
   const int16_t was_within = within_;
@@ -50,20 +74,47 @@ CallTimer::CallTimer(const OwnPathFile& file, bool times_work)
   const int64_t idle_ticks = loop_.begin_call(call, now);
   if (!is_repeated || idle_ticks < now - changed_at_)
     site_ = within_ == kNoRegion ? sites_.find(call.caller, before) : kNoSite;
+  may_spin_ = is_repeated && idle_ticks == now - changed_at_;
+  if (may_spin_) repeated_ = call;
   book_gap(before, &call.caller, idle_ticks, now);
   open_call({Activity::kCall, call.number, within_, kNoSite, sites_.first_alike(site_)}, now);
 }
 
 [[gnu::flatten]] void CallTimer::leave(bool polled_in_vain) {
+  end_spin();
   if (!is_in_call_) return;
   const int64_t now = laggard_now().ticks;
+  if (now == 0) return;
   loop_.end_call(polled_in_vain, now);
   meters_.count_visit(*call_bid_, now - changed_at_, now);
   close_call(now);
+  if (may_spin_ && polled_in_vain) start_spin();
+}
+
+// A poll of a file's request is work, and only the long way can tell.
+void CallTimer::start_spin() {
+  auto* const piece = static_cast<OpenPiece*>(laggard_open_piece());
+  if (piece != nullptr && call_bid_->meter != kNoMeter && files_.is_empty() &&
+      piece->last_ticks == changed_at_)
+    spin_.start(repeated_, meters_.region(call_bid_->meter), *piece);
+}
+
+void CallTimer::book_spin(const Spin::Ending& ending) {
+  const int64_t until = ending.polls.until;
+  loop_.note_repeats(ending.polls);
+  meters_.count_repeats(*call_bid_, ending.polls.polls, until - changed_at_, until);
+  changed_at_ = until;
+  file_.now.since_ticks.store(until, kRelaxed);
+  if (!ending.began_at) return;
+  is_in_call_ = true;
+  repeated_.subject = ending.subject;
+  book_gap(site_, nullptr, loop_.begin_call(repeated_, *ending.began_at), *ending.began_at);
+  open_call(call_bid_->purpose, *ending.began_at);
 }
 
 // A nap that is known to be part of a wait is booked as it goes, like the poll before it.
 bool CallTimer::begin_nap(paths::Nap nap, uint64_t pc) {
+  end_spin();
   if (is_in_call_ || !loop_.may_nap()) return false;
   const auto [now, innermost] = laggard_now();
   if (now == 0 || !loop_.may_be_nap(nap, now) || !is_timed_in(innermost, now)) return false;
@@ -86,14 +137,20 @@ void CallTimer::end_nap(bool has_slept) {
 
 // The recorder gives the step its time for good, so the meter must be the work's own by then.
 void CallTimer::before_step(const paths::Registers& caller) {
+  end_spin();
   if (is_in_call_) return;
   loop_.end();
   if (end_stretch(caller, logged_visit_ticks_)) open_work(changed_at_);
 }
 
 void CallTimer::finish(const paths::Registers& caller) {
+  end_spin();
   const int64_t began_at = changed_at_;
-  if (end_stretch(caller, 0) && changed_at_ - began_at >= last_step_ticks_) open_work(changed_at_);
+  if (end_stretch(caller, 0)) {
+    const int64_t least_ns =
+        kShortestLastStepNs + std::min(queued_ns() - queued_before_ns_, kLongestQueueNs);
+    if (rate_.to_ns(changed_at_ - began_at) >= least_ns) open_work(changed_at_);
+  }
   file_.ran_until_ns = clock_ns(CLOCK_THREAD_CPUTIME_ID);
 }
 

@@ -6,6 +6,7 @@
 #include "meter_table.h"
 #include "paths/polling_loop.h"
 #include "site_table.h"
+#include "spin.h"
 
 namespace laggard::mpi {
 
@@ -19,6 +20,7 @@ class CallTimer {
 
   const OwnStack& stack() const { return stack_; }
   FileRequests& files() { return files_; }
+  Spin& spin() { return spin_; }
 
   // If leave() does not follow, the call was given up at once, and the time since is work.
   void enter(const Call& call);
@@ -33,6 +35,13 @@ class CallTimer {
   void finish(const paths::Registers& caller);
 
  private:
+  void start_spin();
+  // Makes up the books, as if its polls had all come through here.
+  void end_spin() {
+    if (spin_.is_on()) [[unlikely]]
+      book_spin(spin_.end());
+  }
+  void book_spin(const Spin::Ending& ending);
   // False if calls are not timed in that region.
   bool is_timed_in(int innermost, int64_t now);
   int forget_call(int64_t now, int innermost);
@@ -45,10 +54,12 @@ class CallTimer {
   void log_visit(int16_t meter, int64_t ticks, int64_t now);
   void switch_to(paths::Purpose purpose, int16_t meter, int64_t now);
 
+  Spin spin_;
   paths::PathFile& file_;
   const bool times_work_;
   const int64_t logged_visit_ticks_;
-  const int64_t last_step_ticks_;
+  const TickRate rate_;
+  const int64_t queued_before_ns_;
 
   int64_t changed_at_ = 0;
   int past_region_ = -1;  // Gets the time up to the next change.
@@ -57,6 +68,8 @@ class CallTimer {
   int16_t within_ = paths::kNoRegion;
   MeterTable::Bid* call_bid_ = nullptr;
   bool is_in_call_ = false;
+  bool may_spin_ = false;  // The call has repeated a poll at once.
+  Call repeated_{};
   paths::PollingLoop loop_;
 
   OwnStack stack_;

@@ -1,11 +1,8 @@
 #include "meter_table.h"
 
 #include <algorithm>
-#include <charconv>
 #include <iterator>
 #include <tuple>
-
-#include "laggard/tool.h"
 
 namespace laggard::mpi {
 namespace {
@@ -24,7 +21,7 @@ constexpr uint32_t kLongestSearch = 8;
 
 MeterTable::MeterTable(const OwnPathFile& file, uint32_t most_meters)
     : file_(file.contents()),
-      file_name_(file.name()),
+      own_file_(file),
       most_meters_(most_meters),
       epoch_shift_(static_cast<int>(
           std::bit_width(static_cast<uint64_t>(file.rate().to_ticks(kEpochNs) * 2 / 3)))),
@@ -63,11 +60,7 @@ int16_t MeterTable::add_meter(paths::Purpose purpose) {
   file_.meters[meter].purpose = purpose;
   file_.meters[meter].shortest_ticks.store(INT64_MAX, std::memory_order_relaxed);
 
-  char name[paths::kPathFileNameBytes + sizeof "?255"] = {paths::kMeterMark};
-  std::to_chars(std::copy_n(file_name_, paths::kPathFileNameBytes, name + 1), std::end(name),
-                meter);
-  const bool is_call = purpose.activity == paths::Activity::kCall;
-  const int region = laggard_try_region(name, is_call ? LAGGARD_WAIT : LAGGARD_WORK);
+  const int region = own_file_.try_region(meter, purpose.activity == paths::Activity::kCall);
   if (region < 0) return kNoMeter;
   regions_[meter] = static_cast<int16_t>(region);
   file_.meters_used.store(++used_, std::memory_order_release);

@@ -57,6 +57,12 @@ class MeterTable {
     return number;
   }
 
+  // For a bid that has its meter. They do not count for the shortest.
+  void count_repeats(Bid& bid, int64_t visits, int64_t ticks, int64_t now) {
+    paths::Meter& meter = file_.meters[add_time(bid, ticks, now)];
+    meter.visits.store(meter.visits.load(kRelaxed) + visits, kRelaxed);
+  }
+
   // The recorder's number for a meter.
   int region(int16_t meter) const { return meter == kNoMeter ? -1 : regions_[meter]; }
 
@@ -80,7 +86,7 @@ class MeterTable {
   int16_t add_meter(paths::Purpose purpose);
 
   paths::PathFile& file_;
-  const char* file_name_;
+  const OwnPathFile& own_file_;
   uint32_t most_meters_;
   uint32_t used_ = 0;
   int epoch_shift_;

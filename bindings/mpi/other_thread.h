@@ -2,8 +2,10 @@
 // sum, which the agent sets against the recording thread's sleep. That thread only.
 #pragma once
 
+#include "laggard/tool.h"
 #include "path_file.h"
 #include "paths/polling_loop.h"
+#include "recorder/library/layout.h"
 
 namespace laggard::mpi {
 
@@ -12,7 +14,7 @@ class OtherThread {
   void enter(const OwnPathFile& file, const paths::Call& call) {
     if (!std::exchange(has_called_, true)) loop_ = paths::PollingLoop(file.rate());
     const int64_t now = file.ticks();
-    begin_waiting(file, now - loop_.begin_call(call, now));
+    begin_waiting(file, now - loop_.begin_call(call, now), now);
   }
 
   void leave(const OwnPathFile& file, bool polled_in_vain) {
@@ -27,7 +29,7 @@ class OtherThread {
     const int64_t now = file.ticks();
     if (!loop_.may_be_nap(nap, now)) return false;
     if (const std::optional<int64_t> idle = loop_.begin_nap(nap, pc, now))
-      begin_waiting(file, now - *idle);
+      begin_waiting(file, now - *idle, now);
     return true;
   }
 
@@ -38,16 +40,36 @@ class OtherThread {
   }
 
  private:
-  void begin_waiting(const OwnPathFile& file, int64_t ticks) {
-    if (!std::exchange(is_waiting_, true)) file.contents().other_threads.begin(ticks);
+  void begin_waiting(const OwnPathFile& file, int64_t ticks, int64_t now) {
+    if (std::exchange(is_waiting_, true)) return;
+    file.contents().other_threads.begin(ticks);
+    mark(file, now);
   }
   void end_waiting(const OwnPathFile& file, int64_t ticks) {
-    if (std::exchange(is_waiting_, false)) file.contents().other_threads.end(ticks);
+    if (!std::exchange(is_waiting_, false)) return;
+    file.contents().other_threads.end(ticks);
+    mark(file, ticks);
+  }
+
+  // A recording thread that has regions of its own may never make a call, and so have no meter.
+  void mark(const OwnPathFile& file, int64_t now) {
+    const auto* const piece = static_cast<const volatile OpenPiece*>(laggard_open_piece());
+    const uint16_t region = piece != nullptr
+                                ? piece->stack[piece->depth % std::size(piece->stack)].region
+                                : kMaxProcessRegions;
+    paths::PathFile& contents = file.contents();
+    if (!has_signpost_)
+      has_signpost_ = contents.meters_used > 0 || file.try_region(paths::kSignpost, true) >= 0;
+    const int64_t slot = now >> paths::Mark::kSlotBits;
+    contents.marks[slot % paths::Mark::kSlots].store(
+        paths::Mark::of(slot, contents.other_threads.ticks_at(paths::Mark::end_of(slot)), region),
+        std::memory_order_relaxed);
   }
 
   paths::PollingLoop loop_;
   bool has_called_ = false;
   bool is_waiting_ = false;
+  bool has_signpost_ = false;
 };
 
 }  // namespace laggard::mpi

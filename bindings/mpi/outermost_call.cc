@@ -2,11 +2,26 @@
 
 #include <unwind.h>
 
+#include <algorithm>
 #include <utility>
+
+#include "address.h"
 
 namespace laggard::mpi {
 
 [[gnu::tls_model("initial-exec")]] constinit thread_local OutermostCall outermost;
+
+// The wrapper's frame, with its return address, lies in the few words between the two.
+bool is_nested_in_spin(uint64_t callers_sp) {
+  constexpr uint64_t kMostFrameBytes = 512;
+  const paths::Registers& poll = timer->spin().caller();
+  if (callers_sp >= poll.sp || !timer->stack().holds(poll.sp)) return callers_sp < poll.sp;
+  const uint64_t lowest = std::max(callers_sp, poll.sp - kMostFrameBytes);
+  for (uint64_t word = poll.sp - sizeof word; word >= lowest; word -= sizeof word) {
+    if (*pointer_at<const volatile uint64_t>(word) == poll.pc) return true;
+  }
+  return false;
+}
 
 void begin_call(const Call& call) {
   if (timer != nullptr) return timer->enter(call);
@@ -28,7 +43,7 @@ void before_step() {
 }
 
 bool begin_nap(paths::Nap nap, uint64_t pc) {
-  if (outermost.frame != nullptr) return false;
+  if (outermost.frame != nullptr || is_in_spin()) return false;
   if (timer != nullptr) return timer->begin_nap(nap, pc);
   const OwnPathFile* file = path_file;
   return file != nullptr && outermost.other_thread.begin_nap(*file, nap, pc);

@@ -20,9 +20,15 @@ struct OutermostCall {
 };
 [[gnu::tls_model("initial-exec")]] extern constinit thread_local OutermostCall outermost;
 
+// The polls of a spin are outermost calls too, but have no time to say so.
+inline bool is_in_spin() { return timer != nullptr && timer->spin().is_in_poll(); }
+bool is_nested_in_spin(uint64_t callers_sp);
+
 // Nothing tells of a jump that is not the C library's. But the program's next calls write over the
 // frame that it has left.
 inline bool is_nested(uint64_t callers_sp) {
+  if (is_in_spin()) [[unlikely]]
+    return is_nested_in_spin(callers_sp);
   const auto frame = reinterpret_cast<uint64_t>(outermost.frame);
   if (callers_sp > frame) [[likely]]
     return false;

@@ -7,6 +7,8 @@
 #include <sys/statvfs.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
+#include <charconv>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
@@ -62,6 +64,7 @@ bool OwnPathFile::create(const char* folder) {
   if (!is_shared_) memory = map_unnamed(kBytes);
   if (memory == nullptr) return false;
 
+  std::strncpy(name_, std::strrchr(path_, '/') + 1, sizeof name_ - 1);
   save_maps();
   contents_ = static_cast<paths::PathFile*>(memory);
   contents_->process = this_process();
@@ -75,7 +78,11 @@ bool OwnPathFile::create(const char* folder) {
   return true;
 }
 
-const char* OwnPathFile::name() const { return std::strrchr(path_, '/') + 1; }
+int OwnPathFile::try_region(uint32_t meter, bool is_wait) const {
+  char name[paths::kPathFileNameBytes + sizeof "?255"] = {paths::kMeterMark};
+  std::to_chars(std::copy_n(name_, paths::kPathFileNameBytes, name + 1), std::end(name), meter);
+  return laggard_try_region(name, is_wait ? LAGGARD_WAIT : LAGGARD_WORK);
+}
 
 void OwnPathFile::save_maps() const {
   if (!is_shared_) return;

@@ -20,8 +20,10 @@ class OwnPathFile {
 
   paths::PathFile& contents() const { return *contents_; }
   TickRate rate() const { return rate_; }
-  int64_t ticks() const { return clock_->ticks(); }  // NOLINT(bugprone-unchecked-optional-access)
-  const char* name() const;
+  const Clock& clock() const { return *clock_; }  // NOLINT(bugprone-unchecked-optional-access)
+  int64_t ticks() const { return clock().ticks(); }
+  // The recorder's region for a meter, as from laggard_try_region.
+  int try_region(uint32_t meter, bool is_wait) const;
 
   // Notes where the program's libraries lie now.
   void save_maps() const;
@@ -31,6 +33,7 @@ class OwnPathFile {
   std::optional<Clock> clock_;
   TickRate rate_;
   bool is_shared_ = false;
+  char name_[sizeof paths::kPathFileTemplate] = {};
   char path_[PATH_MAX] = {};
 };
 

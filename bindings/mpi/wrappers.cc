@@ -44,6 +44,12 @@ constexpr bool takes_requests(CallNumber number) {
   return (number >= kWaitall && number <= kWaitsome) || (number >= kTestall && number <= kTestsome);
 }
 
+constexpr Word subject_of(CallNumber number, const Arguments& arguments) {
+  return takes_one_request(number) ? arguments.first
+         : takes_requests(number)  ? arguments.second
+                                   : 0;
+}
+
 Requests requests_of(CallNumber number, const Arguments& arguments) {
   const auto [language, first, second] = arguments;
   if (takes_one_request(number)) return {first, first != 0 ? 1 : 0};
@@ -54,7 +60,11 @@ Requests requests_of(CallNumber number, const Arguments& arguments) {
 }
 
 // `found` points to a flag or a count. In both languages zero means that nothing had come.
-bool is_in_vain(Word found) { return found != 0 && *pointer_at<const int>(found) == 0; }
+[[gnu::always_inline]] inline bool is_in_vain(Word found) {
+  if (found == 0) [[unlikely]]
+    return false;
+  return *pointer_at<const int>(found) == 0;
+}
 
 template <typename Forward>
 [[gnu::always_inline]] inline int as_timed(Call call, const Arguments& arguments, Word found,
@@ -62,7 +72,7 @@ template <typename Forward>
   if (is_nested(call.caller.sp)) return forward();
   const auto number = static_cast<CallNumber>(call.number);
   const bool has_requests = takes_one_request(number) || takes_requests(number);
-  if (has_requests) call.subject = takes_one_request(number) ? arguments.first : arguments.second;
+  call.subject = subject_of(number, arguments);
   FileRequests* const files =
       has_requests && timer != nullptr && !timer->files().is_empty() ? &timer->files() : nullptr;
   const bool is_work = files != nullptr && files->are_all_of(requests_of(number, arguments));
@@ -90,11 +100,32 @@ int as_collective(CallNumber number, Word communicator, Language language, const
   return result;
 }
 
-template <typename Forward>
-int as_poll(CallNumber number, const Arguments& arguments, Word found, const Registers& caller,
-            Forward forward) {
-  return as_timed({number, number == kWin_sync ? CallKind::kSync : CallKind::kPoll, caller},
-                  arguments, found, forward);
+[[gnu::noinline]] int end_poll(Word found, int result) {
+  end_call(is_in_vain(found));
+  return result;
+}
+
+// It takes the arguments one by one, so that a spin need not keep them in memory.
+template <CallNumber kNumber, Language kLanguage, typename... Words>
+[[gnu::noinline]] int as_any_poll(Words... words, NextSymbol& next, Word found, uint64_t pc,
+                                  uint64_t sp, uint64_t fp) {
+  return as_timed({kNumber, kNumber == kWin_sync ? CallKind::kSync : CallKind::kPoll, {pc, sp, fp}},
+                  Arguments::of(kLanguage, words..., 0, 0), found, [&] { return next(words...); });
+}
+
+template <CallNumber kNumber, Language kLanguage, typename... Words>
+[[gnu::always_inline]] inline int as_poll(NextSymbol& next, Word found, const Registers& caller,
+                                          Words... words) {
+  CallTimer* const own = timer;
+  const Word subject = subject_of(kNumber, Arguments::of(kLanguage, words..., 0, 0));
+  if (own == nullptr || !own->spin().begin_poll(caller.pc, subject)) [[unlikely]]
+    return as_any_poll<kNumber, kLanguage, Words...>(words..., next, found, caller.pc, caller.sp,
+                                                     Registers{CALLER_WORDS()}.fp);
+  asm(".cfi_personality 0x1b, laggard_on_unwind");
+  const int result = next.call_found(words...);
+  if (!is_in_vain(found) || !own->spin().end_poll_in_vain()) [[unlikely]]
+    return end_poll(found, result);
+  return result;
 }
 
 template <typename Forward>
@@ -141,12 +172,15 @@ int as_pcontrol(int level, const Registers& caller, Forward forward) {
 }  // namespace
 
 // Defines `symbol` with `count` arguments a0, a1, ... The rest is what it does, given `caller`,
-// `forward`, and its Arguments `in` a language.
+// `next`, `forward`, and its Arguments `in` a language.
 #define WRAP(symbol, count, ...)                                                              \
   LAGGARD_NEXT_SYMBOL(next_##symbol, #symbol);                                                \
   extern "C" [[gnu::visibility("default")]] int symbol(BOOST_PP_ENUM_PARAMS(count, Word a)) { \
     const Registers caller{CALLER_WORDS()};                                                   \
-    const auto forward = [&] { return next_##symbol(BOOST_PP_ENUM_PARAMS(count, a)); };       \
+    [[maybe_unused]] NextSymbol& next = next_##symbol;                                        \
+    [[maybe_unused]] const auto forward = [&] {                                               \
+      return next_##symbol(BOOST_PP_ENUM_PARAMS(count, a));                                   \
+    };                                                                                        \
     [[maybe_unused]] const auto in = [&](Language language) {                                 \
       return Arguments::of(language BOOST_PP_ENUM_TRAILING_PARAMS(count, a), 0, 0);           \
     };                                                                                        \
@@ -185,10 +219,12 @@ int as_pcontrol(int level, const Registers& caller, Forward forward) {
 constexpr int kNothing = 0;
 #define aNONE reinterpret_cast<Word>(&kNothing)  // NOLINT(readability-identifier-naming)
 
-#define POLL(Name, name, arguments, found)                                                   \
-  WRAP_C_ONE(Name, arguments, as_poll(k##Name, in(Language::kC), a##found, caller, forward)) \
-  WRAP_FORTRAN(name, BOOST_PP_INC(arguments),                                                \
-               as_poll(k##Name, in(Language::kFortran), a##found, caller, forward))
+#define AS_POLL(Name, language, count, found) \
+  as_poll<k##Name, Language::language>(next, a##found, caller, BOOST_PP_ENUM_PARAMS(count, a))
+#define POLL(Name, name, arguments, found)                         \
+  WRAP_C_ONE(Name, arguments, AS_POLL(Name, kC, arguments, found)) \
+  WRAP_FORTRAN(name, BOOST_PP_INC(arguments),                      \
+               AS_POLL(Name, kFortran, BOOST_PP_INC(arguments), found))
 
 #define WAIT(Name, name, arguments, strings, forms)                                    \
   WRAP_C_##forms(Name, arguments, as_wait(k##Name, in(Language::kC), caller, forward)) \

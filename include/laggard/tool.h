@@ -36,6 +36,20 @@ LAGGARD_API void laggard_leave(int region);
  */
 LAGGARD_API void laggard_hold(int64_t ticks);
 
+/* Time that a tool counts by itself, without a call. */
+typedef struct laggard_loan {
+  uint64_t key;        /* The tool's own. It is set to 0 when the loan ends. */
+  int64_t until_ticks; /* The tool may move this on, but not past the open piece's deadline. */
+  int region;
+} laggard_loan;
+
+/* The next call that books time, or this one again, first gives the loan's region the time up to
+ * `until_ticks`, and ends the loan. NULL makes no new one. */
+LAGGARD_API void laggard_lend(laggard_loan* loan);
+
+/* Any thread: the ring's OpenPiece, or null before set-up. It stays in place. */
+LAGGARD_API void* laggard_open_piece(void);
+
 /* Has the recording thread call `hook` whenever it is about to end a step. */
 LAGGARD_API void laggard_before_steps(void (*hook)(void));
 
@@ -62,8 +76,8 @@ LAGGARD_API int laggard_region_kind(int region);
 /* Before set-up: makes room for 256 regions of laggard_try_region's, beside the program's own. */
 LAGGARD_API void laggard_make_room(void);
 
-/* Like laggard_region, but it never waits or complains. LAGGARD_FULL may also mean that another
- * thread is naming a region. */
+/* Like laggard_region after set-up, but it never waits or complains. LAGGARD_FULL may also mean
+ * that another thread is naming a region. */
 LAGGARD_API int laggard_try_region(const char* name, int kind);
 
 #ifdef __cplusplus

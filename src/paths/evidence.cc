@@ -207,9 +207,16 @@ Profile Profile::of(const Evidence& evidence, const Profile* usual) {
     }
   }
   const double missing = shortfall > kChanceErrors * std::sqrt(samples) ? shortfall : slept;
+  const auto is_used = [](const auto& place) { return place.second > 0; };
+  ByName known = usual != nullptr ? of_nature(usual->shares, {Nature::kOffProcessor}) : ByName{};
+  add_to(known, places, 1);
+  const bool has_several = std::ranges::count_if(known, is_used) > 1;
   ByName counts = evidence.running;
   if (missing > 0) add_to(counts, normalised(std::move(places)), missing);
   profile.samples = sum_of(counts) + 1e-9;
+  // Only peeks divide sleep among several places, and they are far fewer than the samples it lacks.
+  if (const double peeks = sum_of(evidence.blocked); has_several && peeks >= kFewestSamples)
+    profile.samples *= std::min(peeks / missing, 1.0);
   profile.shares = normalised(std::move(counts));
   return profile;
 }

@@ -41,8 +41,11 @@ History::History(std::filesystem::path note, Names& names) : note_(std::move(not
   try {
     const Json all = Json::from_cbor(read_note(note_));
     inherited_ = {all.at(0), all.at(1), all.at(2)};
-    for (const Json& old : all.at(3))
-      insert({old.at(0), old.at(1), old.at(2), old.at(3), loaded(old.at(4), names)}, settled_);
+    for (const Json& old : all.at(3)) {
+      insert({old.at(0), old.at(1), old.at(2), old.at(3), loaded(old.at(4), names), old.at(5),
+              std::make_shared<std::vector<uint8_t>>(old.at(6).get_binary())},
+             settled_);
+    }
     for (const Json& meter : all.at(4)) {
       const SharedSplit split = loaded(meter.at(3), names);
       insert({static_cast<uint16_t>(inherited_.meters.size()), INT64_MIN, inherited_.looked_ns,
@@ -96,8 +99,10 @@ void History::save(const Naming& naming, const Progress& progress, bool is_last)
   if (!is_last && progress.looked_ns - saved_ns_ < entries * kRestOfEntryNs) return;
   saved_ns_ = progress.looked_ns;
   Json earlier = Json::array();
-  for (const auto& [meter, begin_ns, end_ns, kind, split] : *naming.earlier)
-    earlier.push_back({meter, begin_ns, end_ns, kind, saved(*split, naming)});
+  for (const auto& [meter, begin_ns, end_ns, kind, split, slot_ns, slots] : *naming.earlier) {
+    earlier.push_back({meter, begin_ns, end_ns, kind, saved(*split, naming), slot_ns,
+                       Json::binary(slots ? *slots : std::vector<uint8_t>{})});
+  }
   Json meters = Json::array();
   for (const auto& [ns, visits, visit_ns, split] : progress.meters)
     meters.push_back({ns, visits, visit_ns, saved(*split, naming)});

@@ -23,6 +23,8 @@ inline constexpr uint64_t kPathFileMagic = 0x314854415047414c;  // "LAGPATH1"
 // A meter's region is called kMeterMark, the path file's name and the meter's number.
 inline constexpr char kMeterMark = '\x01';
 inline constexpr char kPathFileTemplate[] = "paths-XXXXXX";
+// The number of a meter that takes no time. It only leads the agent to the path file.
+inline constexpr uint32_t kSignpost = kMaxRegions - 1;
 inline constexpr uint32_t kPathFileNameBytes = sizeof kPathFileTemplate - 1;
 // Beside the path file are the process's copies of /proc/PID/maps, for when it has gone, and what
 // an agent leaves for the next: the regions that it has sent, and how it named the process's time.
@@ -40,7 +42,7 @@ inline constexpr const char* kCallNames[] = {
 // Real codes had 90 to 1,600 paths a process.
 inline constexpr uint32_t kMaxSites = 4096;
 inline constexpr uint32_t kMaxFrames = 40;
-inline constexpr uint32_t kMaxReturnAddresses = 12 * kMaxSites;
+inline constexpr uint32_t kMaxReturnAddresses = 11 * kMaxSites;
 inline constexpr uint16_t kNoSite = UINT16_MAX;
 // Copying this much takes just over a microsecond.
 inline constexpr uint32_t kStackCopyBytes = 16 << 10;
@@ -131,6 +133,12 @@ class SharedStopwatch {
     change([&](uint64_t word) { return word - 1 + (threads_of(word) == 1 ? sum_of(ticks) : 0); });
   }
 
+  // What it will show at `ticks`, unless it changes before.
+  uint64_t ticks_at(int64_t ticks) const {
+    uint64_t reading = 0;
+    return ticks_since(reading, ticks);
+  }
+  static uint64_t ticks_of(uint64_t reading) { return reading >> kThreadBits; }
   bool is_running() const { return threads_of(word_) > 0; }
   // The sum goes round. So `reading` is 0 or that of the last call, and this returns what is new.
   int64_t ticks_since(uint64_t& reading, int64_t now_ticks) const {
@@ -152,6 +160,25 @@ class SharedStopwatch {
   }
 
   std::atomic<uint64_t> word_;
+};
+
+// How the other threads' stopwatch stood at the end of a slot of time in which it changed.
+struct Mark {
+  static constexpr int kSlotBits = 22;  // A slot has some milliseconds.
+  static constexpr int64_t kSlots = 4096;
+
+  uint64_t ticks : 36;
+  uint64_t region : 11;  // The recording thread's innermost at that change.
+  uint64_t lap : 17;
+
+  static int64_t end_of(int64_t slot) { return (slot + 1) << kSlotBits; }
+  static Mark of(int64_t slot, uint64_t ticks, uint16_t region) {
+    return {ticks, region, static_cast<uint64_t>(slot / kSlots + 1)};
+  }
+  bool is_of(int64_t slot) const { return lap == of(slot, 0, 0).lap; }
+  int64_t ticks_since(uint64_t earlier) const {
+    return static_cast<int64_t>((ticks - earlier) << 28) >> 28;
+  }
 };
 
 struct PathFile {  // NOLINT(clang-analyzer-optin.performance.Padding): by who writes what.
@@ -182,6 +209,7 @@ struct PathFile {  // NOLINT(clang-analyzer-optin.performance.Padding): by who w
   Meter meters[kMaxRegions];
   Site sites[kMaxSites];
   ReturnAddress return_addresses[kMaxReturnAddresses];
+  std::atomic<Mark> marks[Mark::kSlots];  // The other threads write these.
   Visit visits[kVisits];
   StackCopy stacks[kStackCopies];
 };

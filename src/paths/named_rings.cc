@@ -134,6 +134,7 @@ class NamedRing final : public Ring {
     }
     named.good_through_ns = exchange.good_through_ns;
     exchange.released_ns = named.released_ns;
+    exchange.open_region = status.open_region;
     const size_t sent = named.translator.regions().size();
     bool has_changed =
         exchange.naming && named.translator.learn(std::exchange(exchange.naming, {}));

@@ -118,7 +118,11 @@ class Watches {
     }
     return is_due ? kPeekNs : kGlanceNs;
   }
-  bool are_sampled() const { return std::ranges::any_of(processes_, &WatchedProcess::is_sampled); }
+  bool need_peeks() const {
+    return std::ranges::any_of(processes_, [](const WatchedProcess& process) {
+      return process.is_sampled() || process.needs_peeks_at_threads();
+    });
+  }
 
  private:
   void choose_periods() {
@@ -201,7 +205,7 @@ void Namer::run(const std::stop_token& stop) {
   epoll_ctl(epoll.get(), EPOLL_CTL_ADD, alarm_.get(), &alarm);
   Watches watches(folder_, epoll.get());
   for (int64_t look_ns = 0, peek_ns = 0; !stop.stop_requested();) {
-    const int64_t wake_ns = watches.are_sampled() ? std::min(look_ns, peek_ns) : look_ns;
+    const int64_t wake_ns = watches.need_peeks() ? std::min(look_ns, peek_ns) : look_ns;
     const auto wait = std::chrono::ceil<std::chrono::milliseconds>(
         std::chrono::nanoseconds(std::max<int64_t>(wake_ns - now_ns(), 0)));
     std::array<epoll_event, 16> events;

@@ -21,6 +21,9 @@ inline constexpr int64_t kSettlingNs = 3'500'000'000;
 // That of a visit which has not ended.
 inline constexpr uint16_t kUnknownMeter = UINT16_MAX;
 
+// Where a meter or a region is asked for: the work outside the program's own regions.
+inline constexpr uint16_t kAllMeters = UINT16_MAX - 1;
+
 // For all that has no name of its own.
 inline Region other_region(RegionKind kind) {
   return {std::string(kind == RegionKind::kWork ? kOtherWork : kOtherWaits), kind};
@@ -45,7 +48,7 @@ struct Naming {
     enum class Kind : uint8_t {
       kSpell,
       kVisit,   // All that time was the meter's, and it may lie in a spell.
-      kBehind,  // The split's one part of all work in that time was a wait. It has no meter.
+      kBehind,  // The split's one part of that time was a wait. `meter` is a region of the ring.
     };
 
     uint16_t meter;
@@ -53,7 +56,11 @@ struct Naming {
     int64_t end_ns;
     Kind kind;
     SharedSplit split;
+    // For kBehind: the parts of its last slots of time, in place of the split's.
+    double slot_ns = 0;
+    std::shared_ptr<const std::vector<uint8_t>> slots{};
   };
+  static constexpr double kFullSlot = UINT8_MAX;
 
   // The first two are shared with other processes, and what has not changed with the Naming before.
   SharedList regions;
@@ -71,6 +78,7 @@ struct Exchange {
   // Those of the ring, under its numbers, up to its last that is no meter. Meters are nameless.
   SharedList own_regions = std::make_shared<std::vector<Region>>();
   bool ended = false;
+  int open_region = -1;
   std::shared_ptr<const Naming> naming{};  // Null unless it is new to the ring.
   // Rows that were there by then, on CLOCK_MONOTONIC, will get no better names.
   int64_t good_through_ns = 0;

@@ -10,27 +10,88 @@ constexpr double kRecentNs = 3e9;
 // An overlap that is known to within this share of the time needs no more.
 constexpr double kCloseEnough = 0.02;
 
+using Slot = OtherThreads::Slot;
+
+double least_of(const Slot& slot) {
+  return std::max(slot.others_waited_ns + slot.least_asleep_ns - slot.ns, 0.0);
+}
+double most_of(const Slot& slot) {
+  return std::max(std::min(slot.others_waited_ns, slot.ns - slot.least_awake_ns), least_of(slot));
+}
+
 }  // namespace
 
-// Without a peek, it is the least that the times allow.
-double OtherThreads::share_behind(const Interval& interval) {
-  const auto [wall_ns, outside_ns, asleep_ns, waited_ns] = interval;
-  if (!(outside_ns > 0)) return 0;
-  const double most_ns = std::max(std::min({waited_ns, asleep_ns, outside_ns}), 0.0);
+// Without a peek, the waiting that is in doubt is taken to be like the rest. With no rest it is
+// taken to overlap, since threads mostly sleep for each other.
+std::vector<double> OtherThreads::behind_ns(const Interval& interval) {
+  const auto& [wall_ns, outside_ns, asleep_ns, slots] = interval;
+  double waited_ns = 0;
+  double least_of_slots = 0;
+  double most_of_slots = 0;
+  for (const Slot& slot : slots) {
+    waited_ns += slot.others_waited_ns;
+    least_of_slots += least_of(slot);
+    most_of_slots += most_of(slot);
+  }
+  const double most_ns = std::max(std::min({most_of_slots, asleep_ns, outside_ns}), 0.0);
   const double least_ns =
-      std::clamp(waited_ns + asleep_ns - (wall_ns - outside_ns) - wall_ns, 0.0, most_ns);
-  const double seen_ns = peeks_ > 0 ? waited_ns * peeks_asleep_ / peeks_ : 0;
+      std::clamp(std::max(least_of_slots, waited_ns + asleep_ns - wall_ns) - (wall_ns - outside_ns),
+                 0.0, most_ns);
+  const double share =
+      peeks_ >= 1 ? peeks_asleep_ / peeks_
+                  : (least_of_slots + 1) / (waited_ns - most_of_slots + least_of_slots + 1);
+  const double all_ns = std::clamp(share * waited_ns, least_ns, most_ns);
   open_ns_ = most_ns - least_ns;
   needs_peeks_ = open_ns_ > kCloseEnough * wall_ns;
   const double kept = std::exp(-wall_ns / kRecentNs);
   peeks_ *= kept;
   peeks_asleep_ *= kept;
-  return std::clamp(seen_ns, least_ns, most_ns) / outside_ns;
+
+  const double of_least = std::min(all_ns / (least_of_slots + 1), 1.0);
+  const double of_rest =
+      std::max(all_ns - least_of_slots, 0.0) / (most_of_slots - least_of_slots + 1);
+  std::vector<double> behind;
+  behind.reserve(slots.size());
+  for (const Slot& slot : slots)
+    behind.push_back(of_least * least_of(slot) + of_rest * (most_of(slot) - least_of(slot)));
+  return behind;
 }
 
 void OtherThreads::note_peek(bool slept_outside_calls) {
   ++peeks_;
   peeks_asleep_ += slept_outside_calls ? 1 : 0;
+}
+
+void spread_wait(double waited_ns, size_t first, size_t last, std::vector<Slot>& slots) {
+  const auto fill = [&](Slot& slot, double most_ns) {
+    const double ns =
+        std::max(std::min({waited_ns, most_ns, slot.ns - slot.others_waited_ns}), 0.0);
+    slot.others_waited_ns += ns;
+    waited_ns -= ns;
+  };
+  double before_ns = 0;
+  for (size_t slot = first; slot < last; ++slot) before_ns += slots[slot].ns;
+  if (first == 0) {
+    const double share = waited_ns / (before_ns + slots[last].ns);
+    for (size_t slot = 0; slot <= last; ++slot) fill(slots[slot], share * slots[slot].ns);
+    return;
+  }
+  const bool ran_before = waited_ns >= before_ns - 1;
+  fill(slots[last], ran_before ? waited_ns - before_ns : waited_ns);
+  for (size_t slot = last; slot-- > 0 && waited_ns >= 1;) fill(slots[slot], waited_ns);
+}
+
+void extend_regions(std::vector<Slot>& slots) {
+  std::optional<uint16_t> region;
+  for (size_t number = slots.size(); number-- > 0;) {
+    Slot& slot = slots[number];
+    if (slot.region) {
+      region = slot.region;
+    } else {
+      slot.region = region;
+      if (slot.least_awake_ns > 0) region.reset();
+    }
+  }
 }
 
 }  // namespace laggard::paths

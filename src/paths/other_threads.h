@@ -1,24 +1,36 @@
-// Finds how long the recording thread slept while another one waited in MPI. Both times are
-// measured. Where they leave the overlap open, looks at both threads at once settle it. Plain
+// Finds how long the recording thread slept while another one waited in MPI, and when. Both times
+// are measured. Where they leave the overlap open, looks at both threads at once settle it. Plain
 // arithmetic.
 #pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
 
 namespace laggard::paths {
 
 class OtherThreads {
  public:
-  // Of the time between two readings.
+  // A part of an interval.
+  struct Slot {
+    double ns = 0;
+    double others_waited_ns = 0;
+    double least_asleep_ns = 0;  // The recording thread's, like the next two.
+    double least_awake_ns = 0;
+    std::optional<uint16_t> region{};  // Of the ring, if one was seen open then.
+  };
+  // The time between two readings.
   struct Interval {
     double wall_ns = 0;
     double outside_calls_ns = 0;  // The recording thread's, like the next.
     double asleep_ns = 0;
-    double others_waited_ns = 0;
+    std::vector<Slot> slots{};
   };
 
-  // The share of its time outside calls that was such.
-  double share_behind(const Interval& interval);
+  // How much of each slot was such.
+  std::vector<double> behind_ns(const Interval& interval);
 
-  // How far apart the bounds of that time lay.
+  // How far apart the bounds of their sum lay.
   double open_ns() const { return open_ns_; }
 
   bool needs_peeks() const { return needs_peeks_; }
@@ -32,5 +44,14 @@ class OtherThreads {
   double peeks_ = 0;
   double peeks_asleep_ = 0;
 };
+
+// The stopwatch ran for `waited_ns` from slot `first` to `last`, and changed only in that last one.
+// So the others are full or empty, but for a nap, which is counted when it has ended.
+// Of changes in slot 0 nothing is known.
+void spread_wait(double waited_ns, size_t first, size_t last,
+                 std::vector<OtherThreads::Slot>& slots);
+
+// A sleeping thread stays in its region, so that of a slot holds back to where the sleep began.
+void extend_regions(std::vector<OtherThreads::Slot>& slots);
 
 }  // namespace laggard::paths

@@ -1,5 +1,6 @@
 #include "paths/other_threads.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "paths/layout.h"
@@ -20,23 +21,63 @@ TEST(SharedStopwatch, RunsWhileAnyThreadIsInside) {
   EXPECT_EQ(watch.ticks_since(reading, kStart + 9000), 0);
 }
 
+TEST(Mark, KnowsItsSlotAndGoesRound) {
+  constexpr int64_t kSlot = int64_t{1} << 33;
+  const Mark mark = Mark::of(kSlot, (uint64_t{1} << 36) + 5, 0);
+  EXPECT_TRUE(mark.is_of(kSlot));
+  EXPECT_FALSE(mark.is_of(kSlot + Mark::kSlots));
+  EXPECT_EQ(mark.ticks_since((uint64_t{1} << 36) - 2), 7);
+  EXPECT_EQ(mark.ticks_since((uint64_t{1} << 40) + 9), -4);
+}
+
+using Slot = OtherThreads::Slot;
+using testing::DoubleNear;
+using testing::Pointwise;
+
+auto are_about(const std::vector<double>& ns) { return Pointwise(DoubleNear(10), ns); }
+
 TEST(OtherThreads, EitherTimeDecidesIfTheOtherIsAllOfIt) {
   OtherThreads threads;
-  EXPECT_DOUBLE_EQ(threads.share_behind({1e9, 1e9, 1e9, 0.4e9}), 0.4);
-  EXPECT_DOUBLE_EQ(threads.share_behind({1e9, 1e9, 0.3e9, 1e9}), 0.3);
-  EXPECT_DOUBLE_EQ(threads.share_behind({1e9, 1e9, 0.7e9, 0}), 0);
+  EXPECT_THAT(threads.behind_ns({1e9, 1e9, 1e9, {{1e9, 0.4e9}}}), are_about({0.4e9}));
+  EXPECT_THAT(threads.behind_ns({1e9, 1e9, 0.3e9, {{1e9, 1e9}}}), are_about({0.3e9}));
+  EXPECT_THAT(threads.behind_ns({1e9, 1e9, 0.7e9, {{1e9, 0}}}), are_about({0}));
   EXPECT_FALSE(threads.needs_peeks());
 }
 
-TEST(OtherThreads, AnOpenOverlapIsWorkUntilPeeksShowIt) {
-  const OtherThreads::Interval interval{1e9, 1e9, 0.4e9, 0.4e9};
+TEST(OtherThreads, PeeksSettleAnOpenOverlap) {
+  const OtherThreads::Interval interval{1e9, 1e9, 0.4e9, {{0.6e9, 0}, {0.4e9, 0.4e9}}};
   for (const bool overlaps : {false, true}) {
     OtherThreads threads;
-    EXPECT_DOUBLE_EQ(threads.share_behind(interval), 0);
+    EXPECT_THAT(threads.behind_ns(interval), are_about({0, 0.4e9}));
     EXPECT_TRUE(threads.needs_peeks());
     for (int peek = 0; peek < 10; ++peek) threads.note_peek(overlaps);
-    EXPECT_DOUBLE_EQ(threads.share_behind(interval), overlaps ? 0.4 : 0);
+    EXPECT_THAT(threads.behind_ns(interval), are_about({0, overlaps ? 0.4e9 : 0}));
   }
+}
+
+TEST(OtherThreads, BesideAThreadThatAlwaysWaitsOnlyTheSlotsOfSleepAreWaiting) {
+  const Slot asleep{1e9, 1e9, 1e9, 0};
+  const Slot awake{1e9, 1e9, 0, 1e9};
+  OtherThreads threads;
+  EXPECT_THAT(threads.behind_ns({3e9, 3e9, 2e9, {asleep, awake, asleep}}),
+              are_about({1e9, 0, 1e9}));
+  EXPECT_FALSE(threads.needs_peeks());
+}
+
+TEST(OtherThreads, AWaitFillsTheSlotsThatItLastedThrough) {
+  std::vector<Slot> slots(7, {100});
+  spread_wait(30, 1, 2, slots);
+  spread_wait(240, 3, 5, slots);
+  std::vector<double> waited;
+  for (const Slot& slot : slots) waited.push_back(slot.others_waited_ns);
+  EXPECT_THAT(waited, testing::ElementsAre(0, 0, 30, 100, 100, 40, 0));
+}
+
+TEST(OtherThreads, ARegionHoldsBackToTheStartOfTheSleep) {
+  std::vector<Slot> slots{{9, 9, 9, 0}, {9, 9, 4, 5}, {9, 9, 9, 0}, {9, 9, 8, 1, 7}};
+  extend_regions(slots);
+  EXPECT_EQ(slots[0].region, std::nullopt);
+  EXPECT_EQ(slots[1].region, 7);
 }
 
 }  // namespace

@@ -24,6 +24,15 @@ struct Call {
   bool is_poll() const { return kind == CallKind::kPoll || kind == CallKind::kSync; }
 };
 
+// Polls in vain, which each repeated the call before them at once.
+struct Polls {
+  int64_t until = 0;
+  int64_t polls = 0;
+  // One of these two is known, and stands for all.
+  int64_t last_poll = -1;
+  int64_t last_gap = -1;
+};
+
 // A timed wait is a nap only if its time runs out.
 enum class Nap : uint8_t { kSleep, kYield, kTimedWait };
 
@@ -80,6 +89,15 @@ class PollingLoop {
           owed_ + kOwedTimes * ticks / (spun_in_polls_ / kScale + 1) * (spun_in_gaps_ / kScale),
           kMostPausesOwed * longest_pause_);
     }
+  }
+
+  // In place of the two above for each.
+  void note_repeats(const Polls& repeats) {
+    const int64_t ticks = repeats.until - std::exchange(changed_at_, repeats.until);
+    const int64_t known =
+        std::min(repeats.polls * std::max(repeats.last_poll, repeats.last_gap), ticks);
+    spun_in_polls_ += repeats.last_gap < 0 ? known : ticks - known;
+    spun_in_gaps_ += repeats.last_gap < 0 ? ticks - known : known;
   }
 
   bool may_nap() const { return is_in_vain_ && nap_began_at_ == 0; }

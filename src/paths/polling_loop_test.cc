@@ -113,6 +113,15 @@ TEST_F(PollingLoopTest, WorkAfterARoundOfRequestsIsWorkOnASharedCoreToo) {
   EXPECT_LT(idle_ns_, kMs);
 }
 
+TEST_F(PollingLoopTest, RepeatsThatAreToldAtOnceAreASpinToo) {
+  poll();
+  loop_.note_repeats({.until = now_ += 100'000, .polls = 1000, .last_gap = 20});
+  poll(3 * kMs);
+  now_ += 3 * kMs;
+  poll();
+  EXPECT_EQ(idle_ns_, 3 * kMs);
+}
+
 TEST_F(PollingLoopTest, ASpinThatLosesItsCoreStillWaits) {
   std::mt19937 random(1);
   int64_t lost_between_ns = 0;

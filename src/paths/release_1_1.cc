@@ -25,7 +25,7 @@ struct OldPathFile {  // NOLINT(clang-analyzer-optin.performance.Padding): as th
   uint32_t return_addresses_used;
   alignas(8) char meters[sizeof PathFile::meters];
   char sites[sizeof PathFile::sites];
-  char return_addresses[sizeof PathFile::return_addresses];
+  char return_addresses[sizeof PathFile::return_addresses + sizeof PathFile::marks];
   char visits[8192 * 24];
   char python_samples[256 * 192];
   char stacks[sizeof PathFile::stacks];
@@ -99,7 +99,7 @@ std::shared_ptr<PathFile> read_path_file_of_1_1(const std::filesystem::path& pat
   file->return_addresses_used = old->return_addresses_used;
   std::memcpy(static_cast<void*>(file->meters), old->meters, sizeof old->meters);
   std::memcpy(static_cast<void*>(file->sites), old->sites, sizeof old->sites);
-  std::memcpy(file->return_addresses, old->return_addresses, sizeof old->return_addresses);
+  std::memcpy(file->return_addresses, old->return_addresses, sizeof file->return_addresses);
   for (Meter& meter : file->meters) meter.purpose.call = todays_number(meter.purpose.call);
   return file;
 }

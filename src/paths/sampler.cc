@@ -22,6 +22,8 @@ namespace {
 // A user may lock 516 KiB for each core. That is one main thread's buffer, and three others'.
 constexpr uint32_t kMainStackBytes = 8 << 10;
 constexpr uint32_t kWorkerStackBytes = 2 << 10;
+// As if for such stacks, a buffer holds 8,192 switches.
+constexpr uint32_t kSwitchesStackBytes = 4 << 10;
 constexpr unsigned kWorkersOfCore = 3;
 constexpr size_t kStacksInBuffer = 32;
 constexpr size_t kStacksToWake = 27;
@@ -69,6 +71,12 @@ std::unique_ptr<Sampler> Sampler::open(int thread, Role role, int epoll, void* k
   settings.clockid = CLOCK_MONOTONIC;
   settings.watermark = role == Role::kInterpreter ? 0 : 1;
   settings.wakeup_watermark = settings.watermark ? kStacksToWake * settings.sample_stack_user : 1;
+  if (role == Role::kSwitches) {
+    settings.config = PERF_COUNT_SW_DUMMY;
+    settings.sample_stack_user = kSwitchesStackBytes;
+    settings.mmap = settings.mmap2 = settings.task = 0;
+    settings.context_switch = settings.sample_id_all = 1;
+  }
   const auto try_open = [&] {
     return static_cast<int>(
         syscall(SYS_perf_event_open, &settings, thread, -1, -1, PERF_FLAG_FD_CLOEXEC));
@@ -80,8 +88,9 @@ std::unique_ptr<Sampler> Sampler::open(int thread, Role role, int epoll, void* k
 
   auto sampler = std::make_unique<Sampler>(descriptor, settings.sample_stack_user);
   epoll_event wish{EPOLLIN | EPOLLET, {.ptr = key}};
-  const bool works = sampler->buffer_ != MAP_FAILED && can_keep_open(sampler->event_) &&
-                     epoll_ctl(epoll, EPOLL_CTL_ADD, descriptor, &wish) == 0;
+  const bool works =
+      sampler->buffer_ != MAP_FAILED && can_keep_open(sampler->event_) &&
+      (role == Role::kSwitches || epoll_ctl(epoll, EPOLL_CTL_ADD, descriptor, &wish) == 0);
   return works ? std::move(sampler) : nullptr;
 }
 
@@ -152,6 +161,10 @@ Sampler::News Sampler::take(const std::function<void(int64_t, const Snapshot&)>&
       const auto* made = reinterpret_cast<const MappingRecord*>(record.data());
       on_mapping({made->start, made->start + made->bytes, made->file_offset, made->inode,
                   reinterpret_cast<const char*>(made + 1)});
+    } else if (header.type == PERF_RECORD_SWITCH && size > kTime) {
+      const bool sleeps = header.misc == PERF_RECORD_MISC_SWITCH_OUT;
+      news.switches.push_back(
+          {static_cast<int64_t>(record[kTime]), sleeps ? State::kAsleep : State::kAwake});
     }
     news.of_threads |= header.type == PERF_RECORD_FORK || header.type == PERF_RECORD_EXIT;
     tail += header.size;

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "paths/layout.h"
 #include "paths/memory_map.h"
@@ -26,14 +27,22 @@ class Sampler {
     kMain,
     kInterpreter,  // A main thread whose every sample must be taken at once.
     kWorker,       // Only its innermost functions matter.
+    kSwitches,     // It takes no samples, and tells when the thread leaves its core and returns.
+  };
+
+  enum class State : uint8_t { kUnknown, kAwake, kAsleep };
+  struct Switch {
+    int64_t at_ns;
+    State to;
   };
 
   struct News {
     bool of_threads = false;  // One has begun or ended.
     std::optional<int64_t> lost_since_ns{};
+    std::vector<Switch> switches{};
   };
 
-  // Null where the kernel refuses it. `epoll` wakes with `key` when there is something to take.
+  // Null where the kernel refuses it. `epoll` wakes with `key` when there are samples to take.
   static std::unique_ptr<Sampler> open(int thread, Role role, int epoll, void* key);
   Sampler(int descriptor, uint32_t stack_bytes);
   ~Sampler();

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+#include <numeric>
 #include <utility>
 
 #include "paths/note.h"
@@ -10,16 +12,85 @@ namespace laggard::paths {
 namespace {
 
 constexpr double kLeastWaitNs = 1e6;
+// The process goes on writing over the oldest marks while they are read.
+constexpr int64_t kSafeSlots = Mark::kSlots * 7 / 8;
 
 }  // namespace
 
 ThreadWatch::ThreadWatch(const PathFile& file, const VisitLog& log, int pid, int thread)
-    : file_(file), log_(log), folder_(fmt::format("/proc/{}/task/{}", pid, thread)) {}
+    : file_(file),
+      log_(log),
+      thread_(thread),
+      folder_(fmt::format("/proc/{}/task/{}", pid, thread)) {}
 
-void ThreadWatch::look_at_others() {
-  const int64_t ticks = file_.other_threads.ticks_since(others_reading_, log_.now_ticks());
-  const double ns = static_cast<double>(ticks) * file_.ns_per_tick;
+void ThreadWatch::look_at_others(int open_region) {
+  const int64_t from_ticks = std::exchange(looked_ticks_, log_.now_ticks());
+  const uint64_t from_reading = SharedStopwatch::ticks_of(others_reading_);
+  const int64_t ticks = file_.other_threads.ticks_since(others_reading_, looked_ticks_);
+  const double ns = static_cast<double>(ticks) * log_.ns_a_tick();
   others_waited_ns_ = ns > kLeastWaitNs ? ns : 0;
+  slots_.clear();
+  if (others_wait()) {
+    read_marks(from_ticks, from_reading, ticks);
+    if (!slots_.back().region && open_region >= 0) slots_.back().region = open_region;
+  }
+  if (ticks > 0 && !switches_ && thread_ != 0)
+    switches_ = Sampler::open(thread_, Sampler::Role::kSwitches, -1, nullptr);
+  if (switches_ && *switches_ != nullptr) read_switches();
+  extend_regions(slots_);
+}
+
+// What came before the oldest mark lies in the first slot, which is otherwise empty.
+void ThreadWatch::read_marks(int64_t from_ticks, uint64_t from_reading, int64_t waited_ticks) {
+  const auto ns_of = [&](int64_t ticks) { return static_cast<double>(ticks) * log_.ns_a_tick(); };
+  const int64_t last = std::max<int64_t>(looked_ticks_, 0) >> Mark::kSlotBits;
+  const int64_t first =
+      std::clamp(from_ticks >> Mark::kSlotBits, std::max<int64_t>(last - kSafeSlots, 0), last);
+  slots_end_ns_ = log_.now_ns() + std::llround(ns_of(Mark::end_of(last) - looked_ticks_));
+  slots_.assign(last - first + 2, {ns_of(Mark::end_of(0))});
+  slots_[0].ns = ns_of(std::max<int64_t>(Mark::end_of(first - 1) - from_ticks, 0));
+
+  // From the end, since the marks hold only the low bits.
+  const uint64_t reading = from_reading + waited_ticks;
+  std::vector<std::pair<size_t, int64_t>> ticks_left;
+  for (int64_t slot = first; slot <= last; ++slot) {
+    const Mark mark = file_.marks[slot % Mark::kSlots];
+    if (!mark.is_of(slot)) continue;
+    slots_[slot - first + 1].region = mark.region;
+    if (slot < last) ticks_left.emplace_back(slot - first + 1, -mark.ticks_since(reading));
+  }
+  ticks_left.emplace_back(slots_.size() - 1, 0);
+  size_t next = slots_[0].ns > 0 ? 0 : 1;
+  for (const auto& [slot, left] : ticks_left) {
+    const int64_t ticks = std::clamp<int64_t>(waited_ticks - left, 0, waited_ticks);
+    spread_wait(ns_of(ticks), std::exchange(next, slot + 1), slot, slots_);
+    waited_ticks -= ticks;
+  }
+}
+
+void ThreadWatch::read_switches() {
+  using State = Sampler::State;
+  Sampler::News news = (*switches_)->take({}, {});
+  if (news.lost_since_ns && !news.switches.empty()) news.switches.back().to = State::kUnknown;
+  news.switches.push_back(
+      {slots_end_ns_, (news.switches.empty() ? last_switch_ : news.switches.back()).to});
+  const double slot_ns = slots_.empty() ? 1 : slots_.back().ns;
+  // In slots, of which the first has no switches.
+  const auto count = static_cast<double>(slots_.size());
+  const auto place_of = [&](int64_t at_ns) {
+    return std::clamp(count - static_cast<double>(slots_end_ns_ - at_ns) / slot_ns,
+                      std::min(count, 1.0), count);
+  };
+  for (const Sampler::Switch& next : news.switches) {
+    const auto [since_ns, state] = std::exchange(last_switch_, next);
+    const double end = state == State::kUnknown ? 0 : place_of(next.at_ns);
+    for (double from = place_of(since_ns); from < end; from = std::floor(from + 1)) {
+      OtherThreads::Slot& slot = slots_[static_cast<size_t>(from)];
+      (state == State::kAsleep ? slot.least_asleep_ns : slot.least_awake_ns) +=
+          (std::min(end, std::floor(from + 1)) - from) * slot_ns;
+    }
+  }
+  last_switch_.at_ns = log_.now_ns();
 }
 
 // A process that has finished has left its own last count.
@@ -41,11 +112,13 @@ std::optional<ThreadWatch::Behind> ThreadWatch::read_counts(double ended_calls_n
   const auto wall_ns = static_cast<double>(until_ns - from_ns);
   const auto awake_ns = static_cast<double>(counts->running_ns - before.running_ns +
                                             counts->runnable_ns - before.runnable_ns);
-  const double share = other_threads_.share_behind(
+  std::vector<double> ns = other_threads_.behind_ns(
       {wall_ns, wall_ns - (in_calls_ns - std::exchange(in_calls_ns_, in_calls_ns)),
-       wall_ns - awake_ns, others_waited_ns_});
-  if (share * wall_ns < kLeastWaitNs) return {};
-  return Behind{from_ns, until_ns, share, other_threads_.open_ns()};
+       wall_ns - awake_ns, slots_});
+  if (std::accumulate(ns.begin(), ns.end(), 0.0) < kLeastWaitNs) return {};
+  const double slotted_ns = slots_.back().ns * static_cast<double>(slots_.size() - 1);
+  return Behind{slots_end_ns_ - std::llround(slotted_ns + slots_[0].ns), slots_end_ns_,
+                other_threads_.open_ns(), slots_, std::move(ns)};
 }
 
 // See proc_pid_stat(5). The state follows the name, which may hold anything.

@@ -6,6 +6,7 @@
 
 #include "paths/idleness.h"
 #include "paths/other_threads.h"
+#include "paths/sampler.h"
 #include "paths/visit_log.h"
 
 namespace laggard::paths {
@@ -16,8 +17,10 @@ class ThreadWatch {
   struct Behind {
     int64_t begin_ns;
     int64_t end_ns;
-    double share;  // Of its time outside calls.
     double error_ns;
+    // The first slot reaches from the beginning to the others, which are equally long.
+    std::vector<OtherThreads::Slot> slots;
+    std::vector<double> ns;
   };
 
   // The last two are the agent's numbers for the process and the thread.
@@ -25,7 +28,7 @@ class ThreadWatch {
 
   // Call this at each look, and then the next if they wait, or the counts are wanted.
   // `ended_calls_ns` is the thread's total in calls that have ended.
-  void look_at_others();
+  void look_at_others(int open_region);
   std::optional<Behind> read_counts(double ended_calls_ns);
 
   const Idleness& idleness() const { return idleness_; }
@@ -35,15 +38,28 @@ class ThreadWatch {
   void peek();
 
  private:
+  void read_marks(int64_t from_ticks, uint64_t from_reading, int64_t waited_ticks);
+  void read_switches();
+
   const PathFile& file_;
   const VisitLog& log_;
+  const int thread_;
   const std::filesystem::path folder_;
   ThreadTimesFile times_{folder_};
   Idleness idleness_;
   OtherThreads other_threads_;
 
   uint64_t others_reading_ = 0;
+  int64_t looked_ticks_ =
+      log_.now_ticks() -
+      static_cast<int64_t>(static_cast<double>(log_.now_ns() - file_.opened_ns) / log_.ns_a_tick());
+  // Since the look before, and up to a moment just after this one.
+  std::vector<OtherThreads::Slot> slots_;
+  int64_t slots_end_ns_ = 0;
   double others_waited_ns_ = 0;
+  // It begins when others first wait, if the kernel allows it.
+  std::optional<std::unique_ptr<Sampler>> switches_;
+  Sampler::Switch last_switch_{0, Sampler::State::kUnknown};
   // As of the last reading of the counts.
   ThreadTimes counts_;
   int64_t counted_ns_ = file_.opened_ns;

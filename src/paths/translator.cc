@@ -9,6 +9,27 @@
 #include "paths/layout.h"
 
 namespace laggard::paths {
+namespace {
+
+// Of a spell of kBehind, in that time.
+double waited_ns(const Naming::Earlier& spell, int64_t begin_ns, int64_t end_ns) {
+  // Both count back from its end.
+  const auto from_ns = static_cast<double>(spell.end_ns - std::min(end_ns, spell.end_ns));
+  const auto to_ns = static_cast<double>(spell.end_ns - std::max(begin_ns, spell.begin_ns));
+  const size_t slots = spell.slots && spell.slot_ns >= 1 ? spell.slots->size() : 0;
+  const double slotted_ns = static_cast<double>(slots) * spell.slot_ns;
+  double ns = spell.split->front().part * std::max(to_ns - std::max(from_ns, slotted_ns), 0.0);
+  for (size_t back = slots > 0 ? static_cast<size_t>(from_ns / spell.slot_ns) : 0; back < slots;
+       ++back) {
+    const double edge_ns = static_cast<double>(back) * spell.slot_ns;
+    if (edge_ns >= to_ns) break;
+    ns += (*spell.slots)[slots - 1 - back] / Naming::kFullSlot *
+          (std::min(to_ns, edge_ns + spell.slot_ns) - std::max(from_ns, edge_ns));
+  }
+  return ns;
+}
+
+}  // namespace
 
 std::optional<MeterName> meter_named(const Region& region) {
   const std::string& name = region.name;
@@ -46,7 +67,7 @@ void Translator::learn(std::span<const Region> ring_regions) {
     RingRegion& known = ring_regions_.emplace_back();
     if (name) known.meter = name->meter;
     known.is_meter_of_work = name && region.kind == RegionKind::kWork;
-    if (split_of(ring_regions_.size() - 1) == nullptr)
+    if (known.meter != kSignpost && split_of(ring_regions_.size() - 1) == nullptr)
       known.unnamed_place = place(name ? other_region(region.kind) : region);
   }
 }
@@ -102,7 +123,8 @@ size_t Translator::ring_region_of(uint16_t meter, std::span<const int64_t> ns) c
 }
 
 // It is taken from the time off the processor as far as that goes.
-void Translator::take_wait_from_work(const Share& wait, std::span<int64_t> named) const {
+void Translator::take_wait_from_work(uint32_t name, double wait_ns,
+                                     std::span<int64_t> named) const {
   const auto sum_if = [&](auto is_source) {
     double ns = 0;
     for (size_t place = 0; place < named.size(); ++place)
@@ -114,16 +136,31 @@ void Translator::take_wait_from_work(const Share& wait, std::span<int64_t> named
   const Choice is_idle = [](const Region& region) {
     return region.nature == Nature::kOffProcessor || region.nature == Nature::kIdleThreads;
   };
-  double left_ns = std::min<double>(wait.part, 1) * sum_if(is_work);
+  double left_ns = wait_ns;
   for (const Choice is_source : {is_idle, is_work}) {
     const double share = std::clamp(left_ns / (sum_if(is_source) + 1), 0.0, 1.0);
     for (size_t place = 0; place < named.size(); ++place) {
       if (!is_source(regions_[place])) continue;
       const auto taken_ns = static_cast<int64_t>(share * static_cast<double>(named[place]));
       named[place] -= taken_ns;
-      named[place_of(wait.name)] += taken_ns;
+      named[place_of(name)] += taken_ns;
       left_ns -= static_cast<double>(taken_ns);
     }
+  }
+}
+
+// `named` has the meters' time, and `ns` still that of the program's own regions.
+void Translator::take_waits(std::span<const Naming::Earlier> later, int64_t begin_ns,
+                            int64_t end_ns, std::span<int64_t> ns, std::span<int64_t> named) const {
+  for (const Naming::Earlier& spell : later) {
+    if (spell.kind != Naming::Earlier::Kind::kBehind || spell.begin_ns >= end_ns) continue;
+    const double wait_ns = waited_ns(spell, begin_ns, end_ns);
+    const uint32_t name = spell.split->front().name;
+    if (spell.meter == kAllMeters) take_wait_from_work(name, wait_ns, named);
+    if (spell.meter >= ns.size()) continue;
+    const int64_t taken_ns = std::min(static_cast<int64_t>(wait_ns), ns[spell.meter]);
+    ns[spell.meter] -= taken_ns;
+    named[place_of(name)] += taken_ns;
   }
 }
 
@@ -153,21 +190,18 @@ void Translator::translate_values(std::span<int64_t> ns, int64_t begin_ns, int64
     }
   }
   for (size_t region = 0; region < ns.size(); ++region) {
-    if (ns[region] == 0) continue;
+    if (ns[region] == 0 || ring_regions_[region].meter == UINT32_MAX) continue;
     if (const Split* split = split_of(region)) {
       share_out(ns[region], *split, named);
     } else {
       named[ring_regions_[region].unnamed_place] += ns[region];
     }
+    ns[region] = 0;
   }
-  Share wait{};
-  for (const Naming::Earlier& spell : later) {
-    if (spell.kind != Kind::kBehind || spell.begin_ns >= end_ns) continue;
-    wait.name = spell.split->front().name;
-    wait.part += spell.split->front().part * static_cast<float>(overlap_ns(spell)) /
-                 static_cast<float>(end_ns - begin_ns + 1);
+  take_waits(later, begin_ns, end_ns, ns, named);
+  for (size_t region = 0; region < ns.size(); ++region) {
+    if (ns[region] != 0) named[ring_regions_[region].unnamed_place] += ns[region];
   }
-  if (wait.part > 0) take_wait_from_work(wait, named);
 }
 
 int64_t Translator::translate(std::string_view rows, int64_t unix_ahead_ns,

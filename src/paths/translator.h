@@ -55,7 +55,9 @@ class Translator {
   void share_out(int64_t ns, const Split& split, std::span<int64_t> named) const;
   // Past the end of `ns` if it has none.
   size_t ring_region_of(uint16_t meter, std::span<const int64_t> ns) const;
-  void take_wait_from_work(const Share& wait, std::span<int64_t> named) const;
+  void take_wait_from_work(uint32_t name, double wait_ns, std::span<int64_t> named) const;
+  void take_waits(std::span<const Naming::Earlier> later, int64_t begin_ns, int64_t end_ns,
+                  std::span<int64_t> ns, std::span<int64_t> named) const;
   void translate_values(std::span<int64_t> ns, int64_t begin_ns, int64_t end_ns,
                         std::span<int64_t> named) const;
 

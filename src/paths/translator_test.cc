@@ -110,7 +110,7 @@ TEST(Translator, WaitingBehindOtherThreadsComesOutOfSleepFirst) {
       {{"solve"}, {.name = "off", .nature = Nature::kOffProcessor}, {"wait", RegionKind::kWait}},
       {{{0, 0.75}, {1, 0.25}}});
   naming.earlier = std::make_shared<std::vector<Naming::Earlier>>(
-      1, Naming::Earlier{0, 0, 1'000'000, Naming::Earlier::Kind::kBehind,
+      1, Naming::Earlier{kAllMeters, 0, 1'000'000, Naming::Earlier::Kind::kBehind,
                          std::make_shared<Split>(1, Share{2, 0.5})});
   Translator translator({});
   learn(translator, {meter(0)}, naming);
@@ -118,6 +118,18 @@ TEST(Translator, WaitingBehindOtherThreadsComesOutOfSleepFirst) {
   EXPECT_NEAR(ns[0], 50'000, 5);
   EXPECT_NEAR(ns[1], 0, 5);
   EXPECT_EQ(ns[0] + ns[1] + ns[2], 100'000);
+}
+
+TEST(Translator, AnotherThreadsWaitGoesToTheRowsAndTheRegionThatHadIt) {
+  Naming naming = naming_of({{"wait", RegionKind::kWait}}, {});
+  naming.earlier = std::make_shared<std::vector<Naming::Earlier>>(
+      1, Naming::Earlier{1, 0, 3000, Naming::Earlier::Kind::kBehind,
+                         std::make_shared<Split>(1, Share{0, 0}), 1000,
+                         std::make_shared<std::vector<uint8_t>>(std::vector<uint8_t>{0, 255, 0})});
+  Translator translator({});
+  learn(translator, {{"solve"}, {"exchange"}}, naming);
+  EXPECT_THAT(translated(translator, {500, 500}, 1000), ElementsAre(0, 500, 500));
+  EXPECT_THAT(translated(translator, {400, 600}, 1500), ElementsAre(500, 400, 100));
 }
 
 TEST(Translator, ARowIsSplitAsItsOwnTimeWas) {

@@ -3,6 +3,8 @@
 // arithmetic.
 #pragma once
 
+#include <bitset>
+#include <map>
 #include <unordered_map>
 
 #include "paths/names.h"
@@ -11,9 +13,10 @@ namespace laggard::paths {
 
 class Uncertainty {
  public:
-  // `ns` of the process's time had that many samples and went by `split`. The share `unexplained`
-  // of it may have been any of those names'.
-  void add(const Split& split, double ns, double samples, double unexplained, Names& names);
+  // `ns` of a meter's time had that many samples and went by `split`. The share `unexplained` of it
+  // may have been that of any name which the meter has at any time.
+  void add(uint16_t meter, const Split& split, double ns, double samples, double unexplained,
+           Names& names);
   // For time whose bounds are known.
   void add_range(Name& name, double ns);
 
@@ -25,10 +28,12 @@ class Uncertainty {
     double ns = 0;         // Of all time that the name had a part of.
     double period_ns = 0;  // Times that.
     double variance = 0;
-    double unexplained_ns = 0;
+    double range_ns = 0;
+    std::bitset<kMaxRegions + 1> meters;
   };
 
   std::unordered_map<Name*, Tally> tallies_;
+  std::map<size_t, double> unexplained_ns_;  // The last of the meters stands for one unknown.
 };
 
 }  // namespace laggard::paths

@@ -27,7 +27,7 @@ class UncertaintyTest : public testing::Test {
 
 TEST_F(UncertaintyTest, HoldsWhatTheSamplesGiveAndLittleMore) {
   for (int second = 0; second < 100; ++second)
-    uncertainty_.add({{id("a"), 0.7F}, {id("b"), 0.3F}}, 1e9, 25, 0, names_);
+    uncertainty_.add(0, {{id("a"), 0.7F}, {id("b"), 0.3F}}, 1e9, 25, 0, names_);
   std::mt19937 random(1);
   std::vector<double> errors_ns(1000);
   for (double& ns : errors_ns)
@@ -38,18 +38,26 @@ TEST_F(UncertaintyTest, HoldsWhatTheSamplesGiveAndLittleMore) {
 }
 
 TEST_F(UncertaintyTest, TakesInAllTimeThatIsUnexplainedOrUnsampled) {
-  uncertainty_.add({{id("a"), 0.8F}, {id("main"), 0.2F}}, 100e9, 1e6, 0.2, names_);
-  uncertainty_.add({{id("c"), 1}}, 5e9, 0, 0, names_);
+  uncertainty_.add(0, {{id("a"), 0.8F}, {id("main"), 0.2F}}, 100e9, 1e6, 0.2, names_);
+  uncertainty_.add(1, {{id("c"), 1}}, 5e9, 0, 0, names_);
   EXPECT_GE(stated_ns(0), 20e9);
   EXPECT_GE(stated_ns(1), 20e9);
   EXPECT_GE(stated_ns(2), 5e9);
+}
+
+TEST_F(UncertaintyTest, TimeThatWasUnexplainedCountsForNamesThatComeLater) {
+  uncertainty_.add(0, {{id("main"), 1}}, 2e9, 1e6, 1, names_);
+  uncertainty_.add(0, {{id("a"), 1}}, 5e9, 1e6, 0, names_);
+  uncertainty_.add(1, {{id("b"), 1}}, 5e9, 1e6, 0, names_);
+  EXPECT_GE(stated_ns(1), 2e9);
+  EXPECT_LT(stated_ns(2), 0.1e9);
 }
 
 TEST_F(UncertaintyTest, ChangesTheRegionsSeldom) {
   int changes = 0;
   double last_ns = 0;
   for (int second = 0; second < 10'000; ++second) {
-    uncertainty_.add({{id("a"), 0.5F}, {id("b"), 0.5F}}, 1e9, 25, 0, names_);
+    uncertainty_.add(0, {{id("a"), 0.5F}, {id("b"), 0.5F}}, 1e9, 25, 0, names_);
     changes += std::exchange(last_ns, stated_ns(0)) != stated_ns(0) ? 1 : 0;
   }
   EXPECT_LT(changes, 30);

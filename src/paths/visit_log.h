@@ -28,6 +28,7 @@ class VisitLog {
   void refresh();
   int64_t now_ns() const { return now_.ns; }
   int64_t now_ticks() const { return now_.ticks; }
+  double ns_a_tick() const { return ns_a_tick_; }
   uint64_t count() const { return count_; }
 
   // The work or call that is under way. For work, the meter is the process's guess.

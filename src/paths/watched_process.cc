@@ -52,6 +52,13 @@ const Region* own_region(const Purpose& purpose, const std::vector<Region>& own_
                                                                           : nullptr;
 }
 
+constexpr char kOnOtherThreads[] = "MPI on other threads";
+
+Region wait_in(const std::string& call, const Region* own) {
+  return own != nullptr ? Region{call + " in " + own->name, RegionKind::kWait, own->name}
+                        : Region{call, RegionKind::kWait};
+}
+
 std::shared_ptr<PathFile> map_file(const fs::path& path) {
   if (std::shared_ptr<PathFile> old = read_path_file_of_1_1(path)) return old;
   const Descriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
@@ -90,6 +97,7 @@ void WatchedProcess::look() {
       std::exchange(own_regions_, exchange_->own_regions) != exchange_->own_regions;
   ended_ = all_are_due_ = exchange_->ended;
   history_.forget_before(exchange_->released_ns);
+  const int open_region = exchange_->open_region;
   lock.unlock();
   has_more_stacks_ = file_->stacks_copied - file_->stacks_unwound >= kStackCopies / 2;
   // Stacks that were copied before a library was replaced need the map as it was.
@@ -108,7 +116,7 @@ void WatchedProcess::look() {
   has_news_ = is_reviewed;
   if (has_new_paths || is_reviewed || named_.size() != profile_.uses().size()) find_stretches();
 
-  threads_.look_at_others();
+  threads_.look_at_others(open_region);
   // Reading the scheduler's counts would be half of a look.
   if (!is_calm || is_reviewed || doubt_ >= kLeastDoubt || others_wait() ||
       threads_.idleness().asleep_ns() + threads_.idleness().queued_ns() > kSmallestChangeNs)
@@ -167,15 +175,36 @@ void WatchedProcess::find_stretches() {
 void WatchedProcess::note_idleness() {
   double in_calls_ns = 0;
   for (const Use& use : profile_.uses()) in_calls_ns += use.is_call() ? use.ns : 0;
-  const std::optional<ThreadWatch::Behind> behind = threads_.read_counts(in_calls_ns);
-  if (!behind || !is_sampled()) return;
-  Name& wait = *names_.intern({{"MPI on other threads", RegionKind::kWait}});
-  names_.offer(wait, 1);
-  uncertainty_.add_range(wait, behind->error_ns);
-  const Share share{names_.id_of(wait), static_cast<float>(behind->share)};
-  history_.settle({0, behind->begin_ns, behind->end_ns, Naming::Earlier::Kind::kBehind,
-                   std::make_shared<Split>(1, share)});
-  has_new_history_ = true;
+  if (const auto behind = threads_.read_counts(in_calls_ns)) note_wait_behind(*behind);
+}
+
+// As with a call, the wait lies under the program's own region, unless that is a wait itself.
+void WatchedProcess::note_wait_behind(const ThreadWatch::Behind& behind) {
+  std::map<const Region*, std::vector<uint8_t>> parts_in;
+  for (size_t slot = 0; slot < behind.slots.size(); ++slot) {
+    const std::optional<uint16_t> region = behind.slots[slot].region;
+    const Region* own =
+        own_region({.within = static_cast<int16_t>(region.value_or(kNoRegion))}, *own_regions_);
+    const bool is_work = own != nullptr ? own->kind == RegionKind::kWork : region || is_sampled();
+    const int64_t part =
+        std::lround(Naming::kFullSlot * behind.ns[slot] / (behind.slots[slot].ns + 1));
+    if (!is_work || part == 0) continue;
+    parts_in[own].resize(behind.slots.size());
+    parts_in[own][slot] = static_cast<uint8_t>(std::min<double>(part, Naming::kFullSlot));
+  }
+  for (const auto& [own, parts] : parts_in) {
+    Name& wait = *names_.intern({wait_in(kOnOtherThreads, own)});
+    names_.offer(wait, 1);
+    uncertainty_.add_range(wait, behind.error_ns);
+    if (own != nullptr) uncertainty_.add_range(*names_.intern({*own}), behind.error_ns);
+    const Share share{names_.id_of(wait), static_cast<float>(parts[0] / Naming::kFullSlot)};
+    history_.settle(
+        {own != nullptr ? static_cast<uint16_t>(own - own_regions_->data()) : kAllMeters,
+         behind.begin_ns, behind.end_ns, Naming::Earlier::Kind::kBehind,
+         std::make_shared<Split>(1, share), behind.slots.back().ns,
+         std::make_shared<std::vector<uint8_t>>(parts.begin() + 1, parts.end())});
+    has_new_history_ = true;
+  }
 }
 
 bool WatchedProcess::sleeps() const {
@@ -209,8 +238,7 @@ Name* WatchedProcess::name_of(const Purpose& purpose, double ns, bool may_leave)
   if (purpose.call >= std::size(kCallNames))
     return names_.intern({other_region(RegionKind::kWait)});
   const std::string call = kCallNames[purpose.call];
-  if (own != nullptr)
-    return names_.intern({{call + " in " + own->name, RegionKind::kWait, own->name}});
+  if (own != nullptr) return names_.intern({wait_in(call, own)});
   return names_.intern(paths_.name_of_call(call, purpose.after, ns));
 }
 
@@ -269,15 +297,16 @@ SharedSplit WatchedProcess::name_spell(const Spell& spell, const Use* use, Doubt
 // The time of usual visits is counted look by look.
 void WatchedProcess::count_error(const Spell& spell, Uncertainty& uncertainty) {
   if (spell.is_one_visit)
-    uncertainty.add(*spell.split, spell.ns, spell.evidence.expected, spell.unexplained, names_);
+    uncertainty.add(spell.span.meter, *spell.split, spell.ns, spell.evidence.expected,
+                    spell.unexplained, names_);
 }
 
 void WatchedProcess::state_errors() {
   for (size_t meter = 0; meter < named_.size(); ++meter) {
     const Use& use = profile_.uses()[meter];
     if (use.is_call() || use.purpose.within != kNoRegion) continue;
-    uncertainty_.add(*naming_.meters[meter].split, use.recent_ns, samples_a_ns_ * use.recent_ns,
-                     named_[meter].doubt.unexplained, names_);
+    uncertainty_.add(meter, *naming_.meters[meter].split, use.recent_ns,
+                     samples_a_ns_ * use.recent_ns, named_[meter].doubt.unexplained, names_);
   }
   if (!has_news_) return;
   Uncertainty so_far = uncertainty_;
@@ -293,6 +322,7 @@ void WatchedProcess::name_earlier() {
   };
   if (const std::optional<uint16_t> meter = profile_.meter_of_ended_visit())
     history_.learn_meter(*meter);
+  if (profile_.was_no_visit()) history_.learn_meter(kSignpost);
   for (Spell& spell : profile_.unsettled()) {
     Doubt doubt;
     spell.split = name_spell(

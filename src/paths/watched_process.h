@@ -39,7 +39,7 @@ class WatchedProcess {
   // Whether the agent samples its work, or would if the kernel let it.
   bool is_sampled() const { return own_regions_->empty(); }
   bool is_in_unusual_visit();
-  bool needs_peeks_at_threads() const { return is_sampled() && threads_.needs_peeks(); }
+  bool needs_peeks_at_threads() const { return threads_.needs_peeks(); }
   void peek_at_threads() { threads_.peek(); }
   void sample_every(int64_t period_ns);
   SampleCollector& collector() { return collector_; }
@@ -57,8 +57,9 @@ class WatchedProcess {
 
   Stretch& stretch_of(Purpose purpose, double ns);
   void find_stretches();
-  bool others_wait() const { return is_sampled() && threads_.others_wait(); }
+  bool others_wait() const { return threads_.others_wait(); }
   void note_idleness();
+  void note_wait_behind(const ThreadWatch::Behind& behind);
   Name* name_of(const Purpose& purpose, double ns, bool may_leave = false);
   // Gives unexplained time to the function that enclosed it.
   SharedSplit split_of(ByName shares, Name& outer);

@@ -235,7 +235,12 @@ void WorkProfile::credit_samples(double weight, Stretch& open) {
   const bool lasts = log_.purpose().activity != Activity::kCall &&
                      log_.present().ns() >= kUnfinishedNs && log_.present().meter < uses_.size() &&
                      file_.ran_until_ns == 0;
-  last_goes_on_ = lasts && goes_on_in(log_.present());
+  // What was taken for work can turn out to have been a nap, or a poll of a spin.
+  was_no_visit_ = last_goes_on_ && !(lasts && goes_on_in(log_.present())) &&
+                  log_.whole_since_ns(next_visit_) == 0;
+  if (was_no_visit_)
+    std::erase_if(unsettled_, [](const Spell& part) { return part.span.meter == kUnknownMeter; });
+  last_goes_on_ = !was_no_visit_ && lasts && goes_on_in(log_.present());
   for (size_t meter = 0; meter < uses_.size() && !last_goes_on_; ++meter) {
     if (!uses_[meter].is_call() && uses_[meter].recent_visits > 0)
       credit_usual_visits(meter, usual);

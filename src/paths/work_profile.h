@@ -48,6 +48,8 @@ class WorkProfile {
   std::vector<Spell> take_settled();
   // Of a long visit that went on at the look before, and has ended.
   std::optional<uint16_t> meter_of_ended_visit() const { return meter_of_ended_; }
+  // Whether it has instead proved to be waiting.
+  bool was_no_visit() const { return was_no_visit_; }
   int64_t credited_ns() const { return credited_ns_; }
 
  private:
@@ -76,6 +78,7 @@ class WorkProfile {
   // These are of the present look.
   std::bitset<kMaxRegions> changed_;  // The meters whose visits are worth reading.
   std::optional<uint16_t> meter_of_ended_;
+  bool was_no_visit_ = false;
   double least_ns_ = 0;
   double weight_ = 1;
   double worked_ns_ = 0;

@@ -230,6 +230,43 @@ Claim claim_of(const Replay& replay, Cause& cause, const Readings& planes,
   return finding.beside_unnamed ? fair : claim;
 }
 
+// Whether samples can have put the claim's excess in the wrong function. They cannot if it passes
+// their error, which grows with the root of the time, or if it is most of all that differs.
+bool may_be_misplaced(const Replay& replay, const Claim& claim, size_t column,
+                      const Readings& planes) {
+  const query::Trace& trace = replay.trace;
+  if (is_wait(trace, column) || claim.ranks.empty()) return false;
+  const std::vector<size_t> inside = columns_in(trace, column);
+  const auto error_ns = static_cast<double>(std::ranges::max(
+      mapped(inside, [&](size_t of) { return trace.regions()[of].sampling_error_ns; })));
+  if (error_ns == 0) return false;
+  const Readings few = thinned<Reading>(planes, 4 * kFewPlanes);
+  const double excess_ns = excess_of(read(replay, claim, inside, few));
+  const double steps = sum(mapped(planes, &Reading::steps));
+  const auto ranks = static_cast<double>(std::min(claim.ranks.size(), claim.peers.size()));
+  if (excess_ns * steps > error_ns * std::sqrt(steps / replay.series.saved_steps / ranks))
+    return false;
+  const double elsewhere_ns = sum(mapped(work_columns(trace), [&](size_t other) {
+    const bool is_apart = !lies_within(trace, other, column) && !lies_within(trace, column, other);
+    return is_apart && trace.regions()[other].is_sampled()
+               ? std::abs(excess_of(read(replay, claim, {&other, 1}, few)))
+               : 0;
+  }));
+  return excess_ns < 2 * elsewhere_ns;
+}
+
+// A name that the samples do not bear out gives way to that of the function around it.
+void check_sampled_names(const Replay& replay, const Readings& planes, Claim& claim,
+                         Finding& finding) {
+  const auto is_unsure = [&](Where of) {
+    return of && may_be_misplaced(replay, claim, *of, planes);
+  };
+  while (is_unsure(finding.column))
+    claim.column = finding.column = replay.trace.parent_of(*finding.column);
+  if (is_unsure(finding.top_column)) finding.top_column.reset();
+  std::erase_if(finding.other_columns, is_unsure);
+}
+
 // Leaves the other regions in which the ranks do lose time, or with no ranks the slowest does.
 void check_regions(const Replay& replay, const Readings& planes, Finding& finding) {
   const auto loss_ns = [&](size_t column) {
@@ -404,6 +441,7 @@ bool measure_claim(const Replay& replay, const std::vector<bool>& named, Cause& 
     if (readings.empty() ||
         (kind != Kind::kSlowdown && (claim->ranks.empty() || claim->peers.empty())))
       return false;
+    check_sampled_names(replay, readings, *claim, finding);
     readings = kind == Kind::kSlowdown ? read_all(replay, finding, readings)
                                        : read(replay, *claim, readings);
   }

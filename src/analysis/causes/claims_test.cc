@@ -44,6 +44,24 @@ TEST(Claims, AHostIsSlowOnlyIfItIsSlowInAllItsWork) {
   EXPECT_THAT(kinds(50), ElementsAre(Kind::kOverloaded));
 }
 
+TEST(Claims, ASampledFunctionIsNamedOnlyBeyondItsError) {
+  const auto blamed = [](int64_t error_ns, double melt_ms, double mix_ms) {
+    const auto sampled = [&](const char* name) {
+      return Region{.name = name, .sampling_error_ns = error_ns};
+    };
+    const Answer answer(Program(8)
+                            .add(sampled("melt"), some({3, 1}, melt_ms, 100))
+                            .add(sampled("mix"), some({3, 1}, mix_ms, 100))
+                            .barrier()
+                            .trace());
+    EXPECT_THAT(answer.finding().ranks, ElementsAre(3));
+    return answer.text().find("melt") != std::string::npos;
+  };
+  EXPECT_TRUE(blamed(1'000'000, 160, 60));
+  EXPECT_FALSE(blamed(100'000'000'000, 160, 60));
+  EXPECT_TRUE(blamed(100'000'000'000, 160, 100));
+}
+
 TEST(Claims, OneLongStepIsLeftOutOfALastingRatio) {
   const auto solve = [](size_t step, uint32_t rank) {
     return step == 0 ? 9000 : rank == 7 ? 130 : 100;

@@ -4,7 +4,9 @@
 
 #include <cstdint>
 #include <span>
+#include <utility>
 
+#include "laggard/tool.h"
 #include "recorder/library/clock.h"
 #include "recorder/library/region_table.h"
 #include "recorder/library/ring_writer.h"
@@ -27,6 +29,14 @@ class PieceWriter {
     if (now_ticks >= deadline_ticks_) [[unlikely]] {
       end_tick({region, still_ticks});
     }
+  }
+
+  // See laggard_lend.
+  void lend(laggard_loan* loan) {
+    laggard_loan* const old = std::exchange(loan_, loan);
+    if (old == nullptr) return;
+    old->key = 0;
+    if (old->until_ticks > open_.last_ticks) book_own(old->region, old->until_ticks);
   }
 
   bool can_add(uint32_t region, int64_t ns) const {
@@ -77,6 +87,11 @@ class PieceWriter {
   }
 
   int64_t book(uint16_t region, int64_t now_ticks) {
+    if (loan_ != nullptr) [[unlikely]]
+      lend(nullptr);
+    return book_own(region, now_ticks);
+  }
+  int64_t book_own(int region, int64_t now_ticks) {
     const int64_t ticks = now_ticks - open_.last_ticks;
     ticks_[region] += ticks;
     std::atomic_signal_fence(std::memory_order_seq_cst);
@@ -110,6 +125,7 @@ class PieceWriter {
   int64_t* ns_;
   uint16_t no_region_;
   int64_t deadline_ticks_ = INT64_MAX;
+  laggard_loan* loan_ = nullptr;
 
   Clock clock_;
   TickRate usual_rate_;

@@ -41,6 +41,7 @@ std::atomic<uint32_t> early_used_bytes;
 constinit RegionTable early_regions(early_entries, early_bytes, &early_used_bytes);
 
 std::atomic<RegionTable*> regions = &early_regions;  // Null in the child of a recording process.
+std::atomic<OpenPiece*> open_piece = nullptr;
 
 // The tool's regions take none of the program's. Both are guarded by `changes`.
 uint32_t room_for_tool = 0;
@@ -73,6 +74,7 @@ void leave_recording_to_parent() {
   threads_recorder = nullptr;
   recording_threads = nullptr;
   regions = nullptr;
+  open_piece = nullptr;
   stage = Stage::kOver;
 }
 
@@ -124,6 +126,7 @@ int start(const laggard_options& options) {
   }
   recorder->regions().copy_from(early_regions);
   regions = &recorder->regions();
+  open_piece = &recorder->open_piece();
   threads_recorder = recorder;
   recording_threads = &threads_recorder;
   stage = Stage::kRecording;
@@ -274,6 +277,13 @@ void laggard_leave_outside(void) {
   if (recording != nullptr) recording->leave_outside();
 }
 
+void laggard_lend(laggard_loan* loan) {
+  auto* const recording = own_recorder();
+  if (recording != nullptr) recording->lend(loan);
+}
+
+void* laggard_open_piece(void) { return laggard::open_piece; }
+
 void laggard_before_steps(void (*hook)(void)) { laggard::before_step = hook; }
 
 int laggard_counts_cycles(void) {
@@ -315,11 +325,11 @@ void laggard_make_room(void) {
 
 int laggard_try_region(const char* name, int kind) {
   using namespace laggard;
-  Recorder* const recording = own_recorder();
-  if (recording == nullptr) return LAGGARD_OFF;
-  if (const int known = recording->regions().find(name); known >= 0) return known;
+  if (stage != Stage::kRecording) return LAGGARD_OFF;
+  RegionTable& table = *regions;
+  if (const int known = table.find(name); known >= 0) return known;
   if (pthread_mutex_trylock(&changes) != 0) return LAGGARD_FULL;
-  const int region = recording->regions().find_or_add(name, kind);
+  const int region = table.find_or_add(name, kind);
   if (region >= 0) ++most_regions;
   pthread_mutex_unlock(&changes);
   return region;

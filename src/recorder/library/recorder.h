@@ -33,6 +33,7 @@ class Recorder {
   RingHeader* ring() const { return pieces_.ring().header(); }
   int rank() const { return static_cast<int>(ring()->shape.rank); }
   int size() const { return static_cast<int>(ring()->shape.ranks); }
+  OpenPiece& open_piece() { return open_; }
   RegionTable& regions() { return regions_; }
   int set(const char* name, const char* value);
   void turn_to_clock() {
@@ -101,6 +102,7 @@ class Recorder {
     pieces_.charge(current(), ticks());
     if (!has_own_outside_) open_.stack[0].region = ring()->shape.max_regions;
   }
+  void lend(laggard_loan* loan) { pieces_.lend(loan); }
   void hold(int64_t ticks) {
     held_region_ = current();
     held_ticks_ = static_cast<uint16_t>(std::clamp<int64_t>(ticks, 0, UINT16_MAX));
