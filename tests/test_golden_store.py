@@ -68,6 +68,12 @@ def test_kept_rows_complete_their_run(laggard, kept_rows):
         [5_000_000 + 1000 * rank + step for rank in (3, 2, 1, 0)] for step in range(100)]
 
 
+def test_kept_rows_tell_which_of_two_clusters_folders_are_meant(laggard, kept_rows):
+    foreign = Path(__file__).with_name("golden") / "store-v3"
+    assert not laggard(*kept_rows, "--data", foreign, "--data", "store0", "--data", "store1").stderr
+    assert saved_steps(laggard, "t.lag") == list(range(100))
+
+
 def test_kept_rows_alone_say_where_the_rest_is(laggard, kept_rows):
     assert "give only --rows and --out" in laggard(*kept_rows, "--data", "absent", status=1).stderr
     assert "may be missing" in laggard(*kept_rows).stderr

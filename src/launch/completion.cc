@@ -142,7 +142,11 @@ class Completer {
     };
     for (size_t host = 0; host < rows_.hosts.size(); ++host)
       copy_ring_folder_as_ended(rows_.hosts[host], copy_of(host));
-    recording.start_here(aggregators_for(Tiling{rows_.ranks + 1}.tiles()), rows_.settings);
+    // A root that has a deadline, or is told to end, gives up on rows that are only slow to come.
+    Arguments settings = rows_.settings;
+    std::erase_if(settings, [](const std::string& flag) { return flag.starts_with("--deadline"); });
+    const auto go_on = rows_.are_of_all_ranks() ? tree::NextMove::kGoOn : tree::NextMove::kEndRun;
+    recording.start_here(aggregators_for(Tiling{rows_.ranks + 1}.tiles()), settings);
     for (size_t host = 0; host < rows_.hosts.size(); ++host)
       recording.start_agent(rows_.hosts[host].filename(), copy_of(host));
     StallClock stall;
@@ -150,7 +154,7 @@ class Completer {
       stall.note(progress);
       recording.roles().tend();
       const bool is_stuck = recording.roles().failing() || stall.stalled_for() >= kPatience;
-      return is_stuck ? tree::NextMove::kLeave : tree::NextMove::kEndRun;
+      return is_stuck ? tree::NextMove::kLeave : go_on;
     };
     if (!wait_for_end(recording.cluster(), decide, [] { return true; }))
       throw Error("they did not take the kept rows");

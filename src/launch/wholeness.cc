@@ -32,6 +32,8 @@ void Marker::note_word_of_stores(bool vouches) {
 void Marker::mark(format::Manifest& manifest) {
   if (manifest.has_header()) budget_bytes_ = manifest.header().budget_bytes();
   if (manifest.has_end() && !has_end_) mark_end(manifest);
+  for (const format::Gap& gap : manifest.block().gaps())
+    gave_up_rows_ |= gap.cause() == format::Gap::MISSING && gap.first_step() >= known_steps_;
   if (!may_lack_windows_ || !manifest.has_block()) return;
   // To the tree, a row that was freed looks like one that was dropped.
   for (format::Gap& gap : *manifest.mutable_block()->mutable_gaps()) {
@@ -44,7 +46,8 @@ void Marker::mark(format::Manifest& manifest) {
 void Marker::mark_end(format::Manifest& manifest) const {
   format::End& end = *manifest.mutable_end();
   end.set_may_lack_windows(may_lack_windows_);
-  end.set_may_lack_rows(end.how() != format::End::FINISHED && !rows_.are_of_all_ranks());
+  end.set_may_lack_rows((end.how() != format::End::FINISHED || gave_up_rows_) &&
+                        !rows_.are_of_all_ranks());
   const auto fits = [&] {
     return manifest.ledger().bytes_before() + sizeof(format::RecordHeader) +
                manifest.ByteSizeLong() <=

@@ -41,6 +41,7 @@ class Marker {
   bool rings_know_more_;
   bool has_end_ = false;
   bool may_lack_windows_ = false;
+  bool gave_up_rows_ = false;
 };
 
 // One sentence for each thing that a trace with this end may lack.

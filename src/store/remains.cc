@@ -11,6 +11,8 @@ namespace {
 
 constexpr uint64_t kCopyBytes = uint64_t{4} << 20;
 
+Roster roster_of(Disk& disk) { return read_roster(disk).value_or(Roster()); }
+
 // A roster, and how far its log may be committed if a damaged slot hides the latest state.
 using Witness = std::pair<Roster, uint64_t>;
 
@@ -39,14 +41,26 @@ format::Manifest manifest_of(const format::RecordHead& head, const std::string& 
 }
 
 Remains::Remains(const std::vector<std::filesystem::path>& folders, InUse in_use) {
-  std::set<uint64_t> clusters;
   for (const std::filesystem::path& folder : folders) {
     disks_.push_back(open_data_folder_to_read(folder, in_use));
-    const Roster roster = read_roster(*disks_.back()).value_or(Roster());
-    if (roster.cluster() != 0) clusters.insert(roster.cluster());
-    copied_folders_ += is_copy(roster, disks_.back()->birth());
+    copied_folders_ += is_copy(roster_of(*disks_.back()), disks_.back()->birth());
   }
-  if (clusters.size() > 1) throw Error("these folders belong to different clusters");
+}
+
+// Only a run's identity can tell which cluster is meant.
+void Remains::keep_to_one_cluster() {
+  std::set<uint64_t> clusters, with_run;
+  for (const auto& disk : disks_) {
+    const uint64_t cluster = roster_of(*disk).cluster();
+    if (cluster == 0) continue;
+    clusters.insert(cluster);
+    if (RunFiles(*disk, run_).identity() == identity_) with_run.insert(cluster);
+  }
+  if (clusters.size() <= 1) return;
+  if (identity_.empty() || with_run.size() > 1)
+    throw Error("these folders belong to different clusters");
+  std::erase_if(disks_,
+                [&](const auto& disk) { return !with_run.contains(roster_of(*disk).cluster()); });
 }
 
 std::string Remains::choose_run(const std::string& wanted) const {
@@ -68,6 +82,7 @@ void Remains::look_in_folders(const std::string& run, const std::string& identit
   require_run_name(run);
   run_ = run;
   identity_ = identity;
+  keep_to_one_cluster();
   std::vector<Roster> rosters;
   std::vector<Witness> witnesses;
   std::set<std::string> identities;

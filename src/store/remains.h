@@ -23,12 +23,13 @@ std::string identity_on_stores(Session& session, const std::string& run);
 
 class Remains {
  public:
-  // The folders are not changed. Throws Error unless they are stores' folders of one cluster.
+  // The folders are not changed. Throws Error unless they are stores' folders.
   Remains(const std::vector<std::filesystem::path>& folders, InUse in_use);
 
   // `wanted` if the folders hold it, or their only run if that is empty.
   std::string choose_run(const std::string& wanted) const;
-  // Copies of another run of that name are left out. Without an `identity`, there must be none.
+  // Other clusters' folders, and copies of another run of that name, are left out. Without an
+  // `identity`, there must be none.
   void look_in_folders(const std::string& run, const std::string& identity);
   // After that. Returns why nothing can be had from those stores, if so.
   std::string look_on_stores(const net::Cluster& cluster);
@@ -45,7 +46,7 @@ class Remains {
   // current when they last wrote.
   bool is_vouched_for() const { return furthest_.ended() || (has_two_witnesses_ && !lost_disks_); }
   // Fewer than two of the folders are those that their stores wrote.
-  bool has_copies() const { return copied_folders_ > 0 && disks_.size() - copied_folders_ < 2; }
+  bool has_copies() const { return copied_folders_ > 0 && disks_.size() < copied_folders_ + 2; }
   bool met_namesake() const { return met_namesake_; }
 
  private:
@@ -54,6 +55,7 @@ class Remains {
     Mark committed;
   };
 
+  void keep_to_one_cluster();
   bool is_wanted(const std::string& identity);
   std::string next_records(Mark& from);
 

@@ -260,7 +260,7 @@ uint64_t BlockClock::overdue_end(net::Time now) const {
   // Other rings are about to overflow. Giving up an eighth of them at a time keeps records few.
   // Ticks only get longer.
   const uint64_t ring = progress_.ring_rows();
-  if (progress_.may_drop() && !schedule_.by_clock() &&
+  if (progress_.may_drop() && progress_.active() > 0 && !schedule_.by_clock() &&
       progress_.recorded() > settled_ + ring - ring / 8) {
     end = std::max(end, progress_.recorded() - (ring - ring / 4));
   }

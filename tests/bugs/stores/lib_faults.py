@@ -38,6 +38,32 @@ ssize_t pread64(int, void*, size_t, off_t) __attribute__((alias("pread")));
 ssize_t pwrite64(int, const void*, size_t, off_t) __attribute__((alias("pwrite")));
 """
 
+# An agent that reads kept rows makes the file `paused` in $CASE, and sleeps for 15 s, in the middle of sending them.
+HELD_UP_AGENT = r"""
+#include <fcntl.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static int is_agent, has_kept_rows, sent;
+__attribute__((constructor)) static void look(int count, char** words) {
+  is_agent = count > 1 && !strcmp(words[1], "agent");
+  for (int i = 0; i < count; ++i) has_kept_rows |= !!strstr(words[i], "/rows/");
+}
+static void note_send(void) {
+  if (!is_agent || !has_kept_rows || ++sent != 30) return;
+  close(openat(open(getenv("CASE"), O_RDONLY), "paused", O_CREAT | O_WRONLY, 0600));
+  sleep(15);
+}
+ssize_t send(int fd, const void* bytes, size_t count, int flags) {
+  return note_send(), syscall(SYS_sendto, fd, bytes, count, flags, 0, 0);
+}
+ssize_t sendmsg(int fd, const struct msghdr* message, int flags) {
+  return note_send(), syscall(SYS_sendmsg, fd, message, flags);
+}
+"""
+
 
 def preloading(source, **variables):
     """An environment in which that C code stands in for the C library's."""
@@ -45,6 +71,11 @@ def preloading(source, **variables):
     if subprocess.run(["cc", "-shared", "-fPIC", "disk.c", "-o", "disk.so"]).returncode:
         raise SetUpFailed("cc failed")
     return {**os.environ, "LD_PRELOAD": os.path.abspath("disk.so"), **variables}
+
+
+def hold_up_agents_of_kept_rows():
+    """In all that is started from now on."""
+    os.environ.update(preloading(HELD_UP_AGENT, CASE=os.getcwd()))
 
 
 def spoil_sector(file, offset, reads_as_zeros):
