@@ -21,6 +21,8 @@ namespace laggard {
 inline constexpr uint32_t kCodecVersion = 2;
 
 // Past kMaxRegions, the smallest regions of each kind are summed under these names.
+// The source of a region whose name several functions share.
+inline constexpr std::string_view kSeveralSources = "several functions";
 inline constexpr std::string_view kOtherWork = "other work";
 inline constexpr std::string_view kOtherWaits = "other waits";
 

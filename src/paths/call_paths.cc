@@ -252,6 +252,7 @@ Sighted CallPaths::name_of_sample(const Snapshot& snapshot, Name* python) {
   // A small program's compiler puts all its work into the function that calls MPI.
   const Frame& frame = stack[known.frame];
   if (frame.function->source.empty() || !frame.function->has_symbol()) return sighted;
+  const Function* own = frame.function;
   if (code_.callers_of_mpi.contains(frame.function->name)) {
     if (const Function& inlined = program().inlined_at(map_, frame.address);
         inlined.name != frame.function->name) {
@@ -259,9 +260,12 @@ Sighted CallPaths::name_of_sample(const Snapshot& snapshot, Name* python) {
       Name name{region, whole_of(sighted.name)->callers, known.samples * kSampleNs};
       name.callers.insert(name.callers.begin(), frame.function->name);
       sighted = {names_.intern(std::move(name))};
+      own = &inlined;
     }
   }
-  names_.count_line(*whole_of(sighted.name), program().source_at(map_, frame.address));
+  names_.count_line(
+      *whole_of(sighted.name), program().source_at(map_, frame.address),
+      {own->source.substr(0, own->source.rfind(':')), own->is_part ? "" : own->source});
   return sighted;
 }
 

@@ -40,15 +40,26 @@ std::vector<std::string> scopes_of(std::string_view text) {
   return scopes;
 }
 
+// Such as those of "step.constprop.0", "step._omp_fn.1" and "step@@VERSION".
+std::string_view without_ending(std::string_view symbol) {
+  return symbol.substr(0, symbol.find_first_of(".@", 1));
+}
+
 }  // namespace
 
+bool is_part_of_function(std::string_view symbol) {
+  return symbol.starts_with("_ZZ") || without_ending(symbol).size() < symbol.size();
+}
+
 std::string function_name(std::string_view symbol) {
-  // Such as "step.constprop.0", "step._omp_fn.1" and "step@@VERSION".
-  std::string plain(symbol.substr(0, symbol.find_first_of(".@", 1)));
-  constexpr std::string_view kModuleMark = "_MOD_";  // gfortran's
-  if (const size_t mark = plain.find(kModuleMark); plain.starts_with("__") && mark != plain.npos) {
-    return plain.substr(2, mark - 2) + "::" + plain.substr(mark + kModuleMark.size());
+  // gfortran's, as in "__ocean_MOD_step" or, in a submodule, "__ocean.impl_MOD_step".
+  constexpr std::string_view kModuleMark = "_MOD_";
+  if (const size_t mark = symbol.find(kModuleMark);
+      symbol.starts_with("__") && mark != symbol.npos) {
+    return std::string(without_ending(symbol.substr(2, mark - 2))) +
+           "::" + std::string(without_ending(symbol.substr(mark + kModuleMark.size())));
   }
+  std::string plain(without_ending(symbol));
   if (!plain.starts_with("_Z")) return plain;
   const std::vector<std::string> scopes = scopes_of(boost::core::demangle(plain.c_str()));
   if (scopes.back().empty()) return plain;

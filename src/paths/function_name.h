@@ -10,5 +10,7 @@ namespace laggard::paths {
 // template arguments, and the marks of a compiler's copies: all of them are one function to a
 // reader.
 std::string function_name(std::string_view symbol);
+// Whether it is a lambda, a parallel region or a copy, which begins at a line of its own.
+bool is_part_of_function(std::string_view symbol);
 
 }  // namespace laggard::paths

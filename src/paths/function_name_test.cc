@@ -30,6 +30,7 @@ TEST(FunctionName, CountsCopiesAndLambdasForTheirFunction) {
 
 TEST(FunctionName, SpellsOutFortranModules) {
   EXPECT_EQ(function_name("__sea_ice_MOD_melt"), "sea_ice::melt");
+  EXPECT_EQ(function_name("__ocean.impl_MOD_ice.constprop.0"), "ocean::ice");
   EXPECT_EQ(function_name("dgemm_"), "dgemm_");
 }
 

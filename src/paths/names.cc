@@ -15,6 +15,21 @@ constexpr double kRegionsPerDoubling = 24;
 // Each change makes the trace store its table of regions again, so errors are stated with room to
 // grow, and all at once.
 constexpr double kRoomOfErrors = 1.2;
+// With fewer samples, or a smaller share of the largest one's, a second function of a name does not
+// matter.
+constexpr int kLeastSamplesOfFunction = 5;
+constexpr double kLeastShareOfFunction = 0.05;
+
+bool has_several_functions(const Name& name) {
+  const auto& [main, most] = *std::ranges::max_element(name.samples_of_definition, {},
+                                                       [](const auto& of) { return of.second; });
+  return std::ranges::any_of(name.samples_of_definition, [&, &main = main,
+                                                          most = most](const auto& of) {
+    const auto& [file, line] = of.first;
+    return of.second >= std::max<double>(kLeastSamplesOfFunction, kLeastShareOfFunction * most) &&
+           (file != main.first || (line != main.second && !line.empty() && !main.second.empty()));
+  });
+}
 
 }  // namespace
 
@@ -40,8 +55,14 @@ Name* Names::part_of(Name& function, Nature nature) {
 }
 
 // Each change makes the trace store its table of regions again, so a line must win clearly.
-void Names::count_line(Name& name, const std::string& line) {
-  if (line.empty()) return;
+void Names::count_line(Name& name, const std::string& line, const Definition& definition) {
+  if (line.empty() || name.region.source == kSeveralSources) return;
+  ++name.samples_of_definition[definition];
+  if (has_several_functions(name)) {
+    name.region.source = kSeveralSources;
+    may_have_changed_ = true;
+    return;
+  }
   const int samples = ++name.samples_of_line[line];
   if (samples <= 3 * name.samples_of_line[name.region.source] / 2) return;
   name.region.source = line;

@@ -13,6 +13,9 @@
 
 namespace laggard::paths {
 
+// Where a function begins: its file, and its line unless that says nothing.
+using Definition = std::pair<std::string, std::string>;
+
 struct Name {
   Region region;
   // The functions that it lay in, innermost first, where it was seen for the longest. The first of
@@ -26,6 +29,7 @@ struct Name {
   // For "f in g", which is a region only if f has another large caller: f.
   Name* whole = nullptr;
   std::unordered_map<std::string, int> samples_of_line{};
+  std::map<Definition, int> samples_of_definition{};
   double error_ns = 0;           // The largest of any process's total in it.
   double earlier_error_ns = 0;   // The same under earlier agents.
   std::optional<uint32_t> id{};  // By which splits know it.
@@ -42,8 +46,8 @@ class Names {
   // The time that a function spent off the processor, or its threads idle.
   Name* part_of(Name& function, Nature nature);
 
-  // A name's source is its hottest line.
-  void count_line(Name& name, const std::string& line);
+  // A name's source is its hottest line, unless it stands for several functions, such as overloads.
+  void count_line(Name& name, const std::string& line, const Definition& definition);
   // Some process's total in it may be off by so much.
   void note_error(Name& name, double ns);
   // Says why the name lacks detail.

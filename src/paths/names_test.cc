@@ -49,12 +49,26 @@ TEST(Names, AWaitLiesInTheFunctionThatMadeItThoughThatWasNeverSampled) {
                                  {"check", RegionKind::kWork, "step"}}));
 }
 
+TEST(Names, SeveralFunctionsOfOneNameHaveNoLine) {
+  const auto source_beside = [](const Definition& other, int samples) {
+    Names names;
+    Name& name = *names.intern({{"advance"}});
+    for (int i = 0; i < 200; ++i) names.count_line(name, "sea.cc:5", {"sea.cc", "sea.cc:1"});
+    for (int i = 0; i < samples; ++i) names.count_line(name, "sea.cc:9", other);
+    return name.region.source;
+  };
+  EXPECT_EQ(source_beside({"sea.cc", "sea.cc:8"}, 10), kSeveralSources);
+  EXPECT_EQ(source_beside({"ice.cc", ""}, 10), kSeveralSources);
+  EXPECT_EQ(source_beside({"sea.cc", "sea.cc:8"}, 9), "sea.cc:5");
+  EXPECT_EQ(source_beside({"sea.cc", ""}, 100), "sea.cc:5");  // Its own lambda.
+}
+
 TEST(Names, TheSourceIsTheHottestLine) {
   Names names;
   Name* solve = names.intern({{.name = "solve", .source = "a.c:1"}});
   names.offer(*solve, 1);
   for (const char* line : {"a.c:3", "a.c:5", "", "", "", "a.c:5", "a.c:4"})
-    names.count_line(*solve, line);
+    names.count_line(*solve, line, {});
   EXPECT_EQ(described(names).regions->front().source, "a.c:5");
 }
 

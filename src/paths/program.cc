@@ -398,6 +398,7 @@ const Function& Program::function_at(const MemoryMap& map, uint64_t address) {
   uint64_t end = 0;
   if (symbol != nullptr) {
     function.name = function_name(symbol->name);
+    function.is_part = is_part_of_function(symbol->name);
     // Another tool's wrappers may stand between the program and ours.
     if (function.name == "_start" || function.name.starts_with("MPI_"))
       function.kind = FunctionKind::kRuntime;

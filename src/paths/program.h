@@ -35,6 +35,7 @@ struct Function {
   const void* file = nullptr;
   Nature nature = Nature::kPlain;  // Or why it has no symbol.
   FunctionKind kind = FunctionKind::kProgram;
+  bool is_part = false;  // Of the function that has its name.
 
   bool has_symbol() const { return nature == Nature::kPlain; }
   bool has_own_time() const {

@@ -114,7 +114,7 @@ Name* SampleCollector::python_function() {
   const std::optional<python::Frame> frame = python_->own_frame(file_.thread);
   if (!frame) return nullptr;
   Name* name = names_.intern({{frame->function}});
-  names_.count_line(*name, fmt::format("{}:{}", frame->file, frame->line));
+  names_.count_line(*name, fmt::format("{}:{}", frame->file, frame->line), {frame->file, {}});
   return name;
 }
 

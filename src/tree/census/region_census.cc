@@ -36,6 +36,8 @@ class RegionList {
           std::max(listed.region().nature(), more.region().nature()));
       listed.mutable_region()->set_sampling_error_ms(
           std::max(listed.region().sampling_error_ms(), more.region().sampling_error_ms()));
+      if (more.region().source() == kSeveralSources)
+        listed.mutable_region()->set_source(more.region().source());
       join_nesting(*listed.mutable_region(), more.region());
       listed.set_work_ranks(listed.work_ranks() + more.work_ranks());
       listed.set_wait_ranks(listed.wait_ranks() + more.wait_ranks());
