@@ -10,7 +10,7 @@
 one host and have one parent are told apart if the parents differ. If it is the same, both must be whole, and the pause
 between them four times as long as either's start.
 
-Launches over several hosts, or with a parent for each rank, are still refused if they overlap. There a late rank may
-have changed places with one of the other launch, and nothing would show it.
+Launches over several hosts, or with a parent for each rank, are told apart only
+[by their commands](nameless_launches_on_hosts_get_no_trace.md).
 
 **Test** `known_05_nameless_launches_get_no_trace.py`, and `TellsNamelessLaunchesApartByTheirParents`.

@@ -11,8 +11,7 @@ launch runs there without roles and the notes' lock is free, it starts a success
 coordinator from one that is paused or cut off.
 
 Letting a host give itself roles was rejected: a coordinator that came back would assign the same rings again, and could
-remove the working folder. A launch with no rank on that host, or a job with no supervisor there, is still only rescued
-from its rings.
+remove the working folder. [Launches with no rank on that host](later_launch_elsewhere_after_run_has_died.md) came later.
 
 **Test** `known_06_later_launch_after_run_has_died.py`, and
 `test_a_host_starts_a_coordinator_for_a_launch_that_outlasts_the_command`.

@@ -7,12 +7,16 @@ them does no harm.
 
 **Cause** The kernel answers any access beyond the end of a mapped file so.
 
-**Still open** No change was tried, since each way breaks another promise. A handler for SIGBUS would take a signal from
-the program. Checking the size first is a system call in each recording call, and still a race. Only a memfd can be
-sealed against shrinking, and that has no name and dies with its process, while rings must outlive their processes and
-every part of the tracer. Taking away the right to write stops neither root nor the owner's `chmod`.
+**Still open** Rings in System V segments were tried, which cannot be cut and outlive their process. The ring's file
+then holds only the segment's number. In [that experiment](../../experiments/system-v-rings) the program survived, with
+all its 100 steps. But two other things broke. A rank with an IPC namespace of its own and a shared `/dev/shm`, as in a
+container, had all 100 steps in gaps, where now it has none. And segments stayed after `/dev/shm` had been cleared, as
+sites do between jobs: 1.4 MB a rank until the host restarts, and after 4,096 no program on it gets another. Those are
+commoner than a cut ring, so it was not kept.
 
-System V segments cannot be cut and do outlive their process. They would replace the ring folder, which containers share
-and programs with an earlier static recorder use.
+By fcntl(2), only a memfd can be sealed against shrinking. That has no name and dies with its last descriptor, so a rank
+that is killed before its agent is up, or while that restarts, would lose all its unsaved steps. A handler for SIGBUS
+would take a signal from the program. Checking the size first is a system call in each recording call, and still a race.
+Taking away the right to write stops neither root nor the owner's `chmod`.
 
 **Test** `known_38_cut_ring_kills_program.py`, which is expected to fail.

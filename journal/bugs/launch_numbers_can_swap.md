@@ -9,6 +9,7 @@ a message's delay, or the first one's host is silent for 1.5 s. Both traces are 
 
 **Still open** No fix is possible for the first: clocks cannot be compared more closely than a message takes. For the
 second, the later launch would have to wait for a host that may be dead, while its rings fill. A number is part of the
-names of its run and folders, so it cannot be given later.
+names of its run and folders, which live readers use, so it cannot be given later.
 
-**Test** `NumbersLaunchesAsTheyBegan` requires the order outside those cases.
+**Test** `launch_numbers_can_swap.py` pauses a host, and is expected to fail. `NumbersLaunchesAsTheyBegan` requires the
+order outside those cases.

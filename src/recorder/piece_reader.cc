@@ -94,7 +94,10 @@ void PieceReader::refresh() {
   const uint32_t finished = ring_->finished.load(std::memory_order_acquire);
   const std::optional<PieceStart> start = is_version_1() ? std::nullopt : sound_start();
   if (start && start->ns != start_.ns) open_.reset();
-  if (start) start_ = *start;
+  if (start) {
+    start_ = *start;
+    start_.unix_ns = without_jump(start_.unix_ns, start_.ns);
+  }
   const uint64_t steps = ring_->steps.load(std::memory_order_acquire);
   uint64_t head = ring_->head.load(std::memory_order_acquire);
 
@@ -270,6 +273,18 @@ void PieceReader::prefetch(uint64_t position, uint64_t bytes) const {
     warm_up(place_of(position), std::min(bytes, head_ - position) + kRestOfLine);
 }
 
+// A recorder of release 1.1 reads the calendar anew each time, and that may have been set since.
+int64_t PieceReader::without_jump(int64_t unix_ns, int64_t ring_ns) const {
+  constexpr int64_t kLeastJumpNs = 1'000'000'000;
+  const auto steady_ns = static_cast<int64_t>(static_cast<uint64_t>(shape_.opened_unix_ns) +
+                                              ring_ns - start_.drift_ns - start_.opened_ns);
+  const bool is_known = shape_.opened_unix_ns != 0 && start_.opened_ns != 0;
+  const uint64_t jump_ns =
+      static_cast<uint64_t>(std::max(unix_ns, steady_ns)) - std::min(unix_ns, steady_ns);
+  return is_known && jump_ns > static_cast<uint64_t>(start_.drift_ns) + kLeastJumpNs ? steady_ns
+                                                                                     : unix_ns;
+}
+
 const char* PieceReader::place_of(uint64_t position) const {
   return part_of<char>(ring_, shape_.pieces_offset + position % shape_.ring_bytes);
 }
@@ -282,7 +297,9 @@ const PieceHeader* PieceReader::copy_of(uint64_t position) const {
   const size_t bytes = header.bytes();
   if (header.count > shape_.max_regions || bytes > head_ - position) return nullptr;
   std::memcpy(copied.values, place + sizeof header, bytes - sizeof header);
-  return header.checksum == seal_of(&copied, bytes, position) ? &header : nullptr;
+  if (header.checksum != seal_of(&copied, bytes, position)) return nullptr;
+  if (header.end_ns != 0) header.end_unix_ns = without_jump(header.end_unix_ns, header.end_ns);
+  return &header;
 }
 
 bool PieceReader::read(uint64_t position, Piece& piece) const {

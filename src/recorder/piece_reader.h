@@ -86,6 +86,7 @@ class PieceReader {
   bool close_sound_piece(int64_t ns, bool is_in_call);
   void close_around_call(int64_t ns);
   void follow_other_reader(uint64_t head);
+  int64_t without_jump(int64_t unix_ns, int64_t ring_ns) const;
   const char* place_of(uint64_t position) const;
   // These two return whether a sound piece begins right there.
   bool read(uint64_t position, Piece& piece) const;

@@ -72,6 +72,7 @@ void read_signs(const fs::path& folder, wire::RingSet& set) {
   };
   set.set_is_of_world(!text_of(kWorldName).empty());
   set.set_parent(text_of(kOtherParentsName).empty() ? text_of(kParentName) : "");
+  set.set_command(text_of(kOtherCommandsName).empty() ? text_of(kCommandName) : "");
 }
 
 void gather_path_files(const fs::path& first, const fs::path& folder) {

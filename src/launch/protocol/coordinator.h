@@ -103,7 +103,8 @@ class Coordinator final : public net::Node {
     net::Time began_at = net::Time::max();
     net::Time grew_at = net::Time::min();
     net::Time alive_at = net::Time::min();
-    std::string parent;  // With its host, if they all have the same.
+    std::string parent;                  // With its host, if they all have the same.
+    std::optional<std::string> command;  // Empty unless they all have the same.
   };
 
   enum class Verdict { kApart, kMixed, kUnknown };

@@ -108,6 +108,7 @@ Coordinator::Span Coordinator::span_of(const Launch& launch) const {
     const wire::RingSet& set = host.hello.ring_sets(member.ring_set());
     if (launch.members.size() == 1 && !set.parent().empty())
       span.parent = name + ' ' + set.parent();
+    span.command = span.command.value_or(set.command()) == set.command() ? set.command() : "";
     span.began_at = std::min(span.began_at, host.ours(set.began_ns()));
     span.grew_at = std::max(span.grew_at, host.ours(set.grew_ns()));
     span.alive_at = std::max(span.alive_at, host.ours(set.alive_ns()));
@@ -115,17 +116,27 @@ Coordinator::Span Coordinator::span_of(const Launch& launch) const {
   return span;
 }
 
-// For two nameless launches whose starts overlap. Each must have a single parent. If that is one
-// and the same, they are what it started in two bursts, well apart.
+// For two nameless launches whose starts overlap. Each must have a command of its own, or a single
+// parent. If that is one and the same, they are what it started in two bursts, well apart.
 Coordinator::Verdict Coordinator::judge(const Launch& first, const Launch& second) const {
   constexpr int kBurstsApart = 4;
   const Span one = span_of(first), other = span_of(second);
+  const std::string ones = one.command.value_or(""), others = other.command.value_or("");
+  const auto is_whole = [](const Launch& launch) {
+    return launch.set.rings() == launch.set.ranks();
+  };
+  // One that is not whole may yet take in a process with another command.
+  if (!ones.empty() && !others.empty() && ones != others) {
+    if (is_whole(first) && is_whole(second)) return Verdict::kApart;
+    if (io_.now() - std::max(first.grew_at, second.grew_at) < kLateRingsAppear)
+      return Verdict::kUnknown;
+  }
   if (one.parent.empty() || other.parent.empty()) return Verdict::kMixed;
   if (one.parent != other.parent) return Verdict::kApart;
   const net::Time longer = std::max(one.grew_at - one.began_at, other.grew_at - other.began_at);
   if (first.set.rings() < first.set.ranks() || other.began_at - one.grew_at < kBurstsApart * longer)
     return Verdict::kMixed;
-  if (second.set.rings() == second.set.ranks()) return Verdict::kApart;
+  if (is_whole(second)) return Verdict::kApart;
   return io_.now() - second.grew_at < kRingsAppear ? Verdict::kUnknown : Verdict::kMixed;
 }
 

@@ -96,7 +96,10 @@ void HostNode::on_tick() {
 // A launch that comes when there is no coordinator any more gets no roles. Its hosts put their rows
 // in a folder that they each name after it, and the last of them makes a trace of those.
 void HostNode::rescue_orphans(const std::vector<wire::RingSet>& rings) {
-  has_orphans_ = wants_coordinator_ = false;
+  has_orphans_ = false;
+  const auto is_finished = [](const auto& entry) { return entry.second.finished(); };
+  wants_coordinator_ = may_be_needed() && !over_ && io_.now() - welcomed_at_ >= kMissed &&
+                       std::ranges::all_of(supervisors_, is_finished);
   uint32_t number = supervisors_.empty() ? 0 : supervisors_.rbegin()->first;
   for (uint32_t index = 0; index < rings.size() && !first_.run().empty(); ++index) {
     const wire::RingSet& set = rings[index];

@@ -31,7 +31,8 @@ class HostNode final : public net::Node {
   bool may_be_needed() const { return !application_ended_ && !terminated_at_; }
   // As the coordinator last said it, or zero.
   int64_t coordinators_process() const { return coordinators_process_; }
-  // The coordinator is silent, while the rings of a launch without roles are filling.
+  // The coordinator is silent, while the rings of a launch without roles are filling, or may be on
+  // other hosts.
   bool wants_coordinator() const { return wants_coordinator_; }
 
  private:

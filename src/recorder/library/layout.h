@@ -36,6 +36,9 @@ inline constexpr char kWorldName[] = "world";
 // there if some process has another.
 inline constexpr char kParentName[] = "parent";
 inline constexpr char kOtherParentsName[] = "other-parents";
+// Likewise for a digest of their commands.
+inline constexpr char kCommandName[] = "command";
+inline constexpr char kOtherCommandsName[] = "other-commands";
 inline constexpr uint32_t kMaxLaunches = 10'000;
 
 // The first entry fixes `ranks` for the folder. Entries that differ are from another launch.

@@ -101,6 +101,17 @@ bool is_in_world() {
   return has_started != 0 || tools_word.is_in_world;
 }
 
+// Of its arguments and its working folder.
+uint32_t digest_of_command() {
+  char text[PATH_MAX];
+  uint32_t digest =
+      getcwd(text, sizeof text) != nullptr ? checksum_of(text, std::strlen(text), 0) : 0;
+  const Descriptor arguments(open("/proc/self/cmdline", O_RDONLY | O_CLOEXEC));
+  for (ssize_t bytes = 0; (bytes = read(arguments.get(), text, sizeof text)) > 0;)
+    digest = checksum_of(text, bytes, digest);
+  return digest;
+}
+
 // By these the coordinator tells launches apart. The first process adopts anyone's orphans.
 void leave_signs(const Descriptor& folder, const Options& options) {
   if (is_in_world()) agree_on(folder, kWorldName, "yes");
@@ -109,6 +120,10 @@ void leave_signs(const Descriptor& folder, const Options& options) {
   std::snprintf(parent, sizeof parent, "%d", getppid());
   if (getppid() <= 1 || agree_on(folder, kParentName, parent) != LAGGARD_OK)
     agree_on(folder, kOtherParentsName, "yes");
+  char command[16];
+  std::snprintf(command, sizeof command, "%08x", digest_of_command());
+  if (agree_on(folder, kCommandName, command) != LAGGARD_OK)
+    agree_on(folder, kOtherCommandsName, "yes");
 }
 
 // Whether it has processes, which have all ended, and began at least so long before this one.

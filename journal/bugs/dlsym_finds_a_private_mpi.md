@@ -1,0 +1,13 @@
+# `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately
+
+**Found by** A reading of the first round of fixes.
+
+**How it showed** It found `MPI_Init`, where without Laggard it finds nothing. The call works.
+
+**Cause** [The wrappers are shown](dlsym_for_a_newer_call_ends_program.md) once an MPI is loaded.
+
+**Still open** Our last word in a `dlopen` is before the constructors, and the loader makes a library global only after
+them. Hiding the wrappers of every late MPI would leave calls untimed that a program looks up in a global one, and so
+save its waits as work.
+
+**Test** `dlsym_finds_a_private_mpi.py`, which is expected to fail.

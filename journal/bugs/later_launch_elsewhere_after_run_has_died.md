@@ -1,0 +1,14 @@
+# After `run`'s processes had died, a later launch on other hosts was traced only as far as its rings held
+
+**Found by** A reading of the first round of fixes.
+
+**How it showed** With a small ring, 7 of 1,500 steps were saved.
+
+**Cause** The supervisor on `run`'s host [started a new coordinator](known_06_later_launch_after_run_has_died.md) only
+for a launch that it saw there.
+
+**Fix** It also does once all launches that it knows are finished. So a launch on other hosts still waits while an
+earlier one runs. A job whose launcher leaves out `run`'s host has no process left there, and no other host can listen
+at the address that all dial.
+
+**Test** `later_launch_elsewhere_after_run_has_died.py`, which failed before.
