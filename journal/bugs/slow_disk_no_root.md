@@ -14,4 +14,5 @@ safety are as they were, and stores of earlier releases only lack the first hint
 
 **Test** `core/slow_disk_no_root`; `UnevenLog.AnElectionEndsAndItsWinnerHolds`, with syncs of up to 8 s, slow links and up to 40
 candidates; `Log.ALoserThatReachedTheThirdStoreFirstDoesNotEndTheWinnersTerm`. `Log.ANewLeaderFinishesTheHigherOfTwoVotes` holds
-the real code to the rule that only the model had checked.
+the real code to the rule that only the model had checked, and fails when that rule is taken out. `tests/model/election.pml` shows
+that an election ends and its winner stays, and that it does not without any one of the four rules.

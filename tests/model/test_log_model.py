@@ -1,4 +1,4 @@
-"""Checks log.pml exhaustively with spin, and that it fails when any one safety rule is taken out.
+"""Checks log.pml and election.pml exhaustively with spin, and that each fails when any one rule is taken out.
 
     python3 -m pytest tests/model -n auto -rP     # -rP prints the number of states of each search
 """
@@ -9,6 +9,7 @@ import subprocess
 import pytest
 
 MODEL = pathlib.Path(__file__).with_name("log.pml")
+ELECTION = MODEL.with_name("election.pml")
 
 # The number of states multiplies with each of these, so each world stretches only one.
 WORLDS = {
@@ -39,21 +40,38 @@ RULES = {
 }
 
 
-def search(folder, defines, optimise):
+ELECTION_RULES = ["WORD_OF_A_SYNC", "BACKOFF", "THIRD_STORE", "KNOWN_LEADER"]
+
+
+def search(folder, defines, optimise, model=MODEL):
     def run(*command):
         return subprocess.run(command, cwd=folder, check=True, text=True, stdout=subprocess.PIPE).stdout
 
-    run("spin", "-a", *(f"-D{name}={value}" for name, value in defines.items()), MODEL)
+    run("spin", "-a", *(f"-D{name}={value}" for name, value in defines.items()), model)
     run("cc", "-w", optimise, "-DSAFETY", "-DCOLLAPSE", "-o", "pan", "pan.c")
     # -E: a root that is fenced waits for ever, which is no error.
-    output = run("./pan", "-E", "-n", "-w23")
+    output = run("./pan", *["-E"] * (model == MODEL), "-n", "-w23")
     print(re.search(r"\d+ states, stored", output)[0])
     return output
 
 
 @pytest.mark.parametrize("world", WORLDS)
 def test_the_log_is_safe(world, tmp_path):
-    output = search(tmp_path, WORLDS[world], "-O1")
+    require_no_error(search(tmp_path, WORLDS[world], "-O1"))
+
+
+@pytest.mark.parametrize("stores", [2, 3])
+def test_an_election_ends_and_its_winner_stays(stores, tmp_path):
+    require_no_error(search(tmp_path, dict(LIVE_STORES=stores, CANDIDATES=3), "-O1", ELECTION))
+
+
+@pytest.mark.parametrize("rule", ELECTION_RULES)
+def test_an_election_fails_without(rule, tmp_path):
+    output = search(tmp_path, {"LIVE_STORES": 3, "CANDIDATES": 2, f"NO_{rule}": 1}, "-O0", ELECTION)
+    assert "assertion violated" in output, output
+
+
+def require_no_error(output):
     assert "errors: 0" in output, output
     assert "Search not completed" not in output and "too small" not in output, output
 

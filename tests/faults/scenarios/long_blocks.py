@@ -18,6 +18,18 @@ def start_resting_run(trial):
     return SmallRun(trial, trial.draw, steps_per_second=STEPS_PER_SECOND, block_steps=BLOCK_STEPS)
 
 
+class LongBeatRun(SmallRun):
+    """Of so many ranks that its agents, too, speak only on the long beat."""
+
+    RANKS = 1040
+    MOST_STEPS = 2000
+
+
+def start_long_beat_run(trial):
+    return LongBeatRun(trial, trial.draw, ring_rows=2100, steps_per_second=STEPS_PER_SECOND, block_steps=BLOCK_STEPS,
+                       tile_ranks=160)
+
+
 def await_rest(trial, run):
     """Returns the first step of the block in which the run rests."""
     def rests():
@@ -31,7 +43,15 @@ def await_rest(trial, run):
 
 @scenario
 def nodes_fail_in_a_rest(trial):
-    run = start_resting_run(trial)
+    fail_nodes_in_a_rest(trial, start_resting_run(trial))
+
+
+@scenario
+def nodes_fail_between_long_beats(trial):
+    fail_nodes_in_a_rest(trial, start_long_beat_run(trial))
+
+
+def fail_nodes_in_a_rest(trial, run):
     for name, pick in [("root", run.root), ("aggregator", lambda: run.others()[0]), ("store", lambda: trial.stores[0])]:
         kind = trial.draw.choice(DOWN + CUTS)
         last = await_rest(trial, run) + BLOCK_STEPS - 1
@@ -46,7 +66,15 @@ def nodes_fail_in_a_rest(trial):
 
 @scenario
 def status_and_hangs_end_a_rest(trial):
-    run = start_resting_run(trial)
+    end_rests_by_status_and_a_hang(trial, start_resting_run(trial))
+
+
+@scenario
+def status_and_hangs_between_long_beats(trial):
+    end_rests_by_status_and_a_hang(trial, start_long_beat_run(trial))
+
+
+def end_rests_by_status_and_a_hang(trial, run):
     await_rest(trial, run)
     with paused(trial, run.agents[0]):
         trial.sleep(4)
@@ -77,9 +105,23 @@ class RestingJob(Job):
 
 @scenario
 def job_loses_a_host_in_a_rest(trial):
+    lose_a_host_in_a_rest(trial, RestingJob)
+
+
+class LongBeatJob(RestingJob):
+    RANKS = LongBeatRun.RANKS
+    TILE_RANKS = 160
+
+
+@scenario
+def job_loses_a_host_between_long_beats(trial):
+    lose_a_host_in_a_rest(trial, LongBeatJob)
+
+
+def lose_a_host_in_a_rest(trial, kind_of_job):
     """The supervisors are on the long beat too. The lost roles must move, and the run must rest again."""
     site = Site(trial)
-    job = RestingJob(site, "--aggregator-count=4", block_steps=BLOCK_STEPS).watched()
+    job = kind_of_job(site, "--aggregator-count=4", block_steps=BLOCK_STEPS).watched()
     await_rest_of_job(job)
     trial.sleep(trial.draw.uniform(0, 10))
     host, since = trial.draw.choice(SPARE), job.step_now()
