@@ -97,6 +97,7 @@ void Agent::on_tick() {
   // The tree may be slow to form, and the scheduler's counts do not say when a loss was.
   for (Source& source : newcomers_) source.watch.look(source.ring->status(), true, io_.now());
   for (auto& [tile, stream] : streams_) poll(tile, stream);
+  if (spare_links_due_at_ && io_.now() >= *spare_links_due_at_) open_spare_links();
   look_for_plan();
 }
 
@@ -149,6 +150,14 @@ bool Agent::done() const {
                                        left <= kStopPatience - kTimeToNoticeDeath);
 }
 
+bool Agent::has_running_ranks() const {
+  return std::ranges::any_of(streams_, [](const auto& entry) {
+    return std::ranges::any_of(entry.second.sources, [](const Source& source) {
+      return source.ring->status().state == ProcessState::kRunning;
+    });
+  });
+}
+
 void Agent::adopt_rings() {
   if (!plan_.has_tree() || !plan_.clock().is_known()) return;
   // If every role has restarted, only the rings still know the run's clock: to within a tick.
@@ -179,6 +188,18 @@ void Agent::adopt_rings() {
     stream.sources.insert(later, std::move(source));
     if (rings_++ == 0 && !plan_.wire().rows_on_each_beat()) make_acquaintances();
     stream.leaf.reset();
+    spare_links_due_at_ = io_.now() + kSettling;
+  }
+}
+
+// A first connection can take seconds, which a failover does not have.
+void Agent::open_spare_links() {
+  spare_links_due_at_.reset();
+  wire::Message message;
+  message.mutable_hello();
+  for (const auto& [tile, stream] : streams_) {
+    if (rings_ < plan_.wire().ranks())
+      post(io_, cluster_.aggregators[plan_.stand_in({0, tile})], cluster_.run, plan_, message);
   }
 }
 
@@ -210,7 +231,10 @@ void Agent::follow_plan(Plan::Change change) {
   if (change.addresses) plan_.relocate(cluster_);
   if (change.owners && plan_.schedule() != schedule_) recut();
   if (change.owners) adopt_rings();
+  if (change.failover) spare_links_due_at_ = io_.now() + kSettling;
   if (!change.owners && !change.settled) return;
+  if (change.settled && plan_.ended() && has_running_ranks())
+    spdlog::warn("'{}' has ended, and what ranks on this host still do is not saved", cluster_.run);
   block_sent_at_.reset();
   moved_at_ = change.settled ? std::nullopt : std::optional(io_.now());
   for (auto& [tile, stream] : streams_) {

@@ -73,8 +73,10 @@ class Agent : public net::Node {
     uint64_t row_bytes = kMaxRegions * sizeof(uint32_t);  // In the last message that had any.
   };
 
+  bool has_running_ranks() const;
   void adopt_rings();
   void make_acquaintances();
+  void open_spare_links();
   void recut();
   void flush_all_steps();
   int64_t run_clock_ns() const { return plan_.clock().ns_at(io_.now()); }
@@ -104,6 +106,7 @@ class Agent : public net::Node {
   std::map<uint32_t, Stream> streams_;
   uint32_t rings_ = 0;    // In all streams.
   net::Time found_at_{};  // When the latest ring was.
+  std::optional<net::Time> spare_links_due_at_;
   uint64_t last_serial_;
 
   uint32_t first_contact_;

@@ -288,6 +288,16 @@ class ProcessRing final : public Ring {
     return (pieces_.finished() ? start.ns - start.drift_ns : alive_ns_) - start.opened_ns;
   }
 
+  // Where the pieces begin that need ticks of their own level. One that has only its still part
+  // left can be cut anywhere.
+  uint64_t first_busy_position() {
+    const std::optional<Piece> oldest =
+        schedule_.by_clock() ? pieces_.at(pieces_.tail()) : std::nullopt;
+    const bool is_still =
+        oldest && oldest->header.end_ns - oldest->header.still_ns < mark_of(released_).ns;
+    return is_still ? oldest->end_position : pieces_.tail();
+  }
+
   Pace pace() {
     const PieceStart& start = pieces_.start();
     const int64_t base_ns = base_ns_.value_or(0);
@@ -311,14 +321,15 @@ class ProcessRing final : public Ring {
         .ticks_since_step = start.pieces_since_step,
         .too_fast = start.hasty_head > pieces_.tail() || (start.in_haste != 0 && merges_now),
         .tick_level = 0};
+    const uint64_t first = first_busy_position();
     for (uint32_t level = 0; level < kTickLevels; ++level) {
       const uint64_t head = state_->level_heads[level].load(std::memory_order_relaxed);
-      if (head > pieces_.tail() && head - pieces_.tail() <= shape_.ring_bytes) {
-        pace.tick_level = level;
-      }
+      if (head > first && head - first <= shape_.ring_bytes) pace.tick_level = level;
     }
-    if (!pieces_.finished()) pace.tick_level = std::max(pace.tick_level, start.tick_level);
-    pace.latest_tick_level = pieces_.finished() ? 0 : start.tick_level;
+    if (!pieces_.finished() && first != UINT64_MAX)
+      pace.tick_level = std::max(pace.tick_level, start.tick_level);
+    const bool may_grow = !pieces_.finished() && pieces_.known_ns() == start.ns;
+    pace.latest_tick_level = may_grow ? start.tick_level : 0;
     const size_t room =
         usable_tick_bytes(shape_.ring_bytes - step_bytes_, piece_bytes(names_.regions(), true));
     pace.is_crowded = pieces_.used_bytes() >= room / 2 && doubles_ticks();

@@ -307,6 +307,22 @@ TEST_F(TickTest, TimeInAnOpenRegionAfterTheLastStepIsATail) {
   EXPECT_EQ(ring_cut_by({})->status().tail, RingStatus::Tail::kAfterRows);
 }
 
+TEST_F(TickTest, AnIdleProcessNeedsLongTicksOnlyUntilItsLastCallIsSaved) {
+  Schedule long_ticks = ticks(10);
+  long_ticks.least_tick_level = 10;
+  const auto ring = ring_cut_by(long_ticks);
+  spend(0, 20);
+  recorder_->begin(1, /*lasting=*/false);
+  now_ns += 30'000 * kMs;
+  ring->follow(ticks(10), now_ns);
+  EXPECT_EQ(ring->status().pace.tick_level, 10);
+  EXPECT_EQ(ring->status().pace.latest_tick_level, 0);
+  ring->release(1);
+  EXPECT_EQ(ring->status().pace.tick_level, 0);
+  recorder_->end(1);
+  EXPECT_LT(ring->status().pace.tick_level, 10);
+}
+
 TEST_F(TickTest, APieceThatGrowsForLackOfRoomIsNotReadAsEnded) {
   make_ring(256);
   for (int turn = 0; turn < 2; ++turn) spend(0, 3 * kHourMs);

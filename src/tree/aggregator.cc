@@ -237,6 +237,18 @@ void Aggregator::take_heartbeat(const wire::Message& message) {
   suspect_.reset();
   for (const format::Departed& some : heartbeat.departed()) nodes_.take_departed(some);
   nodes_.on_heartbeat(heartbeat.serial());
+  if (spare_links_due_at_ && now >= *spare_links_due_at_) open_spare_links();
+}
+
+// A first connection can take seconds, which a failover does not have. Any message opens one.
+void Aggregator::open_spare_links() {
+  spare_links_due_at_.reset();
+  for (const uint32_t index : plan_.peers_after_a_failure(index_)) {
+    if (!share_a_host(cluster_.aggregators[index], cluster_.aggregators[index_]))
+      to_aggregator(index, {});
+  }
+  if (std::ranges::count(plan_.successors(), index_) == 0) return;
+  for (const net::Address& store : cluster_.stores) to_peer(store, {});
 }
 
 void Aggregator::reply_to_root(bool only_with_news) {
@@ -288,6 +300,8 @@ void Aggregator::learn(const wire::Plan& plan) {
   }
   tell_listeners(change.failover);
   if (change.owners) suspect_.reset();
+  if (change.owners && plan_.has_tree() && (change.failover || plan_.released() == 0))
+    spare_links_due_at_ = io_.now() + kSettling;
   if (change.settled && plan_.ended())
     leave_at_ = std::min(leave_at_.value_or(net::kNoDeadline), io_.now() + kLinger);
   nodes_.follow_plan(change);

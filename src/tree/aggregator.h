@@ -42,6 +42,7 @@ class Aggregator final : public net::Node, private Outbox {
   void dispatch(const net::Address& from, wire::Message message);
   void take_hello(const net::Address& from, const wire::Hello& hello);
   void take_heartbeat(const wire::Message& message);
+  void open_spare_links();
   void reply_to_root(bool only_with_news = false);
   void ask_to_flush();
   void learn(const wire::Plan& plan);
@@ -88,6 +89,7 @@ class Aggregator final : public net::Node, private Outbox {
   uint64_t epoch_heard_ = 0;
   bool root_is_deaf_ = false;  // By that heartbeat.
   net::Time epoch_learnt_at_{};
+  std::optional<net::Time> spare_links_due_at_;
 
   // For the next reply to the root.
   uint32_t ranks_heard_ = 0;

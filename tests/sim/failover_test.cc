@@ -111,7 +111,7 @@ TEST(Heartbeats, BringTheBusiestProcessFewMoreMessagesInAFarLargerRun) {
     return std::ranges::max_element(run.received, {}, &std::pair<const size_t, int>::second)
         ->second;
   };
-  EXPECT_LE(most_messages(128), 2 * most_messages(16));
+  EXPECT_LE(most_messages(128), 1.5 * most_messages(16));
 }
 
 TEST(Rest, LeavesOneExchangeOnEachLongBeat) {
@@ -224,7 +224,7 @@ TEST(Rest, GivesNoStatusAsFreshUntilANewRootHasHeardTheRanks) {
     tree::wire::Ask ask;
     ask.set_rouses(true);
     run.deployment.start_asking(ask);
-    run.world.run_until(run.world.now() + (seed < 8 ? 5s : 6s));
+    run.world.run_until(run.world.now() + 5s);
     EXPECT_GT(fresh, 0) << seed;
   }
 }
@@ -290,8 +290,20 @@ TEST(Failover, MovesFewNodesThoughANewRootsLinksTakeTenSecondsToOpen) {
     run.world.weather.slowest_opening = seed % 2 ? 6s : 10s;
     run.deployment.root()->pause(1h);
     run.failovers = 0;
-    EXPECT_TRUE(run.world.run_until(120s, [&] { return run.plan.released() >= 64; })) << seed;
-    EXPECT_LE(run.failovers, 8) << seed;
+    EXPECT_TRUE(run.world.run_until(94s, [&] { return run.plan.released() >= 64; })) << seed;
+    EXPECT_LE(run.failovers, 6) << seed;
+  }
+}
+
+TEST(Failover, HoldsUpNoBlockForFiveSecondsThoughNewLinksTakeTenToOpen) {
+  for (const uint32_t victim : {0, 1, 32, 77}) {
+    Watched run(victim, resting(many_tiles(125, 0)));
+    run.world.weather = {.slowest_opening = 10s, .ways_stay_open = true};
+    run.world.run_until(127s);
+    ASSERT_EQ(run.plan.released(), 64);
+    ASSERT_TRUE(run.plan.wire().absent().empty());
+    run.deployment.aggregators[(run.plan.wire().root() + victim) % 126]->pause(1h);
+    EXPECT_TRUE(run.world.run_until(133s, [&] { return run.plan.released() >= 128; })) << victim;
   }
 }
 
@@ -369,6 +381,17 @@ TEST(Failover, ComesWithinTwoSecondsOfAPauseNearABlock) {
     ASSERT_GT(run.tiles_of(1), 0);
     run.deployment.aggregators[1]->pause(1h);
     EXPECT_TRUE(run.world.run_until(at + 2s, [&] { return run.tiles_of(1) == 0; })) << at / 1ms;
+  }
+}
+
+// Between blocks the next heartbeat may be a beat away.
+TEST(Failover, ComesWithinASecondOfTheNextHeartbeatWheneverThePauseBegins) {
+  for (Time at = 20s; at < 20s + 16s; at += 160ms) {
+    Watched run(1, 3);
+    run.world.run_until(at);
+    run.deployment.aggregators[1]->pause(1h);
+    const Time limit = at + tree::kBeat + 1s + 2 * run.scenario.tick;
+    EXPECT_TRUE(run.world.run_until(limit, [&] { return run.tiles_of(1) == 0; })) << at / 1ms;
   }
 }
 

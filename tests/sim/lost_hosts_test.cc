@@ -12,7 +12,7 @@ namespace {
 constexpr Time kPromise = 5s;
 constexpr Time kTimeToRepair = 45s;
 constexpr Time kForGood = 1000h;
-constexpr uint64_t kSeeds = 4;
+constexpr uint64_t kSeeds = 6;
 
 struct Shape {
   uint32_t spare_hosts;
@@ -119,8 +119,8 @@ TEST_P(LostHosts, DelayNoBlockForFiveSecondsAndRestartNobody) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Job, LostHosts,
-                         testing::Values(Shape{1, 4}, Shape{1, 16}, Shape{2, 2}, Shape{2, 8},
-                                         Shape{3, 12}, Shape{5, 5}));
+                         testing::Values(Shape{1, 4}, Shape{1, 16}, Shape{1, 17}, Shape{2, 2},
+                                         Shape{2, 8}, Shape{3, 12}, Shape{5, 5}));
 
 TEST(MovedRoles, AnAgentFindsAggregatorsThatAllMovedWhileItWasCutOff) {
   TimedJob run(1, {5, 2});

@@ -195,7 +195,8 @@ void World::send(Machine& from, const net::Address& to, net::Service service, ne
   }
   if (weather.slowest_opening > 0s) {
     Time& through = last_through_.try_emplace({from.id(), receiver->id()}, -1h).first->second;
-    if (now_ - through > 30s) through = now_ + random.between(0s, weather.slowest_opening);
+    const bool is_closed = weather.ways_stay_open ? through < 0s : now_ - through > 30s;
+    if (is_closed) through = now_ + random.between(0s, weather.slowest_opening);
     through = std::max(through, now_);
     held = std::max(held, through - now_);
   }

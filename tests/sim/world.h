@@ -23,6 +23,7 @@ struct Weather {
   uint64_t late_percent = 0;  // Messages and jobs that take up to `latest`.
   Time latest = 1s;
   Time slowest_opening{};  // Of the way to a peer, if nothing has gone there for half a minute.
+  bool ways_stay_open = false;  // As they do under a connection, whose kernel keeps it alive.
 };
 
 // A place for one process, which a supervisor starts again whenever it dies.

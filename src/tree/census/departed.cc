@@ -84,7 +84,8 @@ void add_departure(wire::Census& census, const format::Departure& more) {
 
 void add_earlier_departures(const format::Header& header, const format::Ledger& ledger,
                             uint64_t step, wire::Census& census) {
-  if (!ledger.has_last_opened_ms() || census.departed().empty()) return;
+  const bool is_of_earlier_release = ledger.placement_saved() && !ledger.has_last_opened_ms();
+  if (is_of_earlier_release || census.departed().empty()) return;
   std::vector<bool> is_listed(header.ranks());
   const auto ranks_of = [&](const format::Departure& some) {
     return format::from_runs(some.ranks(), header.ranks());
@@ -100,6 +101,7 @@ void add_earlier_departures(const format::Header& header, const format::Ledger& 
   note_departed(header, census, next);
   for (const format::Departed& tile : next.departed()) {
     for (const format::Departure& some : tile.ranks()) {
+      if (some.died() && !ledger.placement_saved()) continue;  // No ledger has noted those listed.
       std::vector<RankRange> ranks;
       for (const RankRange range : ranks_of(some)) {
         for (uint32_t rank = range.first; rank < range.end(); ++rank) {

@@ -118,7 +118,7 @@ TEST(RungSearch, SpendsItsRoomInFewAttemptsThoughTheEstimatesAreOff) {
   const std::vector<Rung> ladder = ladder_for(measured_block(), 1);
   for (uint64_t most_bytes = 15'000; most_bytes < 30'000; most_bytes += 997) {
     const Outcome right = search(ladder, most_bytes, std::identity{});
-    EXPECT_GE(right.bytes, most_bytes * 96 / 100);
+    EXPECT_GT(right.bytes, 0.96 * most_bytes);
     EXPECT_LE(right.attempts, 2);
     for (const double power : {0.9, 1.05}) {
       const Outcome off = search(ladder, most_bytes, [&](double b) { return std::pow(b, power); });

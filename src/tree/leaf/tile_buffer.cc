@@ -143,6 +143,10 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
   AgentNews& latest = agents_[rows.batches(0).rank()];
   if (rows.pace().sent_ns() < latest.pace.sent_ns()) return;
   latest = {rows.pace(), rows.own_time(), now};
+  for (const wire::Rows::Batch& batch : rows.batches()) {
+    latest.end_step =
+        std::max(latest.end_step, batch.state() == wire::Rows::RUNNING ? kNever : batch.recorded());
+  }
   // The agent may have spoken before it found its first rank's ring.
   for (int i = 1; i < rows.batches_size(); ++i) agents_.erase(rows.batches(i).rank());
 }
@@ -196,6 +200,8 @@ void TileBuffer::take_rows(wire::Rows& rows, std::span<HeardProcess* const> send
       if (!process || place->step != process->next_step || place->step >= released_ + credit_steps_)
         continue;
       ++process->next_step;
+      // The ledger may have spoken for it, and the block must not depend on whether this came.
+      if (process->departed_launch && place->step >= process->recorded) continue;
       const auto lack = static_cast<Lack>(lacks[row]);
       if (lack == Lack::kNone && process->table &&
           static_cast<uint64_t>(regions.at(row)) <= process->table->size()) {
@@ -279,8 +285,9 @@ wire::Progress TileBuffer::progress(net::Time now) const {
   progress.set_flush_asked_ns(flush_asked_ns_);
   for (const auto& [rank, news] : agents_) {
     wire::Pace pace = news.pace;
-    if (now - news.heard_at > kSilence) pace.clear_released();
-    join_pace(*progress.mutable_pace(), pace);
+    const bool is_silent = now - news.heard_at > kSilence;
+    if (is_silent) pace.clear_released();
+    if (!is_silent || news.end_step > released_) join_pace(*progress.mutable_pace(), pace);
     join_own_time(*progress.mutable_agents(), news.own_time);
   }
   return progress;

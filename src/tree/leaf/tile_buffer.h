@@ -116,6 +116,7 @@ class TileBuffer {
     wire::Pace pace;
     wire::OwnTime own_time;
     net::Time heard_at;
+    uint64_t end_step = 0;  // Once the steps below are settled, its last word says nothing more.
   };
   struct Slot {
     Slab slab;  // None if there is no row.

@@ -47,6 +47,8 @@ void BlockClock::observe(const wire::Progress& progress, net::Time now) {
     }
   }
   if (progress.active() > 0 || !progress.some_ended()) active_at_ = now;
+  if (progress.running() < progress_.running()) rank_ended_at_ = now;
+  if (progress.silent() == 0) heard_all_at_ = now;
   progress_ = progress;
   progress_.set_recorded(recorded);
   if (progress.recorded() > recorded) progress_.set_died(true);  // So it ends as interrupted.
@@ -225,7 +227,8 @@ std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
   const uint64_t full_end = settled_ + std::min(most_steps, full_block_steps());
   const uint64_t whole_end = std::min(progress_.complete(), progress_.recorded());
   const uint64_t overdue = overdue_end(now);
-  const uint64_t end = std::min({std::max(whole_end, overdue), full_end, save_below_});
+  const uint64_t end = std::min(
+      {std::max(whole_end, overdue), leads_back ? full_end : backlog_end(now), save_below_});
   if (end <= settled_) return std::nullopt;
 
   const bool is_last = run_is_over(now) && end == progress_.recorded() && !will_change_;
@@ -250,6 +253,16 @@ std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
   order.cut = cut_for_ledger();
   order.program_steps = schedule_.mark_of(end).own_steps;
   return order;
+}
+
+// A block takes about as long however few steps it has. So a run that has fallen behind joins short
+// ones, or a starved tracer would never catch up.
+uint64_t BlockClock::backlog_end(net::Time now) const {
+  const uint64_t steps = full_block_steps();
+  if (!progress_.may_drop() || seen_before(now, kStall / 1s) <= settled_) return settled_ + steps;
+  const uint64_t end = std::min({progress_.complete(), progress_.recorded(),
+                                 settled_ + std::min<uint64_t>(most_block_steps(), kBlockSteps)});
+  return settled_ + std::max<uint64_t>((end - std::min(end, settled_)) / steps, 1) * steps;
 }
 
 uint64_t BlockClock::overdue_end(net::Time now) const {
@@ -285,10 +298,12 @@ uint64_t BlockClock::seen_before(net::Time now, uint64_t seconds) const {
 }
 
 bool BlockClock::gave_up_on_last_rows(net::Time now) const {
-  // All that can be heard have ended, and the rest are on hosts that were lost.
+  // All that can be heard have ended, and the rest are on hosts that were lost. Ranks that had
+  // ended well before that say nothing of the job's end.
   const net::Time deadline = std::chrono::seconds(settings_.deadline_seconds);
-  if (progress_.silent() > 0 && progress_.some_ended() && now - active_at_ >= deadline &&
-      now - moved_at_ >= kStall)
+  const bool ended_since = rank_ended_at_ >= heard_all_at_ - kSilence - kBeat - kLate;
+  if (progress_.silent() > 0 && progress_.some_ended() && ended_since &&
+      now - active_at_ >= deadline && now - moved_at_ >= kStall)
     return true;
   if (!told_to_end_at_) return false;
   const bool all_in_touch = progress_.silent() == 0;

@@ -96,6 +96,8 @@ class BlockClock {
   uint64_t most_block_steps() const;
   // The end of the steps that had been seen so many seconds ago.
   uint64_t seen_before(net::Time now, uint64_t seconds) const;
+  // Of a full block, or of several if they are long overdue.
+  uint64_t backlog_end(net::Time now) const;
   // The end of the steps that may wait no longer for their missing rows.
   uint64_t overdue_end(net::Time now) const;
   uint64_t past_deadline_end(net::Time now) const;
@@ -121,6 +123,8 @@ class BlockClock {
   net::Time longest_stall_{};   // That has ended.
   net::Time heard_holders_at_;  // When no silent rank last held the next step up.
   net::Time active_at_;         // When a running rank was last in touch, or none had ended.
+  net::Time rank_ended_at_{};
+  net::Time heard_all_at_{};
   std::deque<Sighting> sightings_;
   std::optional<Sighting> paced_from_;  // About when the last block closed.
   net::Time step_time_{};               // Zero until it has been measured.

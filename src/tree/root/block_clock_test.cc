@@ -33,6 +33,31 @@ TEST(BlockClock, WithoutADeadlineWaitsForASilentHostWhileTheRingsLast) {
   EXPECT_TRUE(clock.due_block(2h).value().give_up_on_late_rows);
 }
 
+TEST(BlockClock, JoinsShortBlocksOnceItIsTenSecondsBehind) {
+  BlockClock clock(RunSettings{.block_steps = 3}, 0s);
+  clock.observe(running(100, 200), 1s);
+  EXPECT_EQ(clock.due_block(10s).value().steps, (StepRange{0, 3}));
+  EXPECT_EQ(clock.due_block(11s).value().steps, (StepRange{0, 63}));
+}
+
+TEST_F(BlockClockTest, EndsWithoutASilentHostOnlyIfOthersHaveEndedSince) {
+  const auto with_ended = [](uint32_t running_ranks, uint32_t silent) {
+    wire::Progress progress = running(20, 20, silent);
+    progress.set_running(running_ranks);
+    progress.set_active(running_ranks - silent);
+    progress.set_some_ended(true);
+    return progress;
+  };
+  clock_.observe(with_ended(4, 0), 1s);
+  clock_.observe(with_ended(2, 0), 2s);
+  clock_.observe(with_ended(2, 0), 20s);
+  clock_.observe(with_ended(2, 2), 21s);
+  EXPECT_FALSE(clock_.run_is_over(10h));
+  clock_.observe(with_ended(2, 0), 30s);
+  clock_.observe(with_ended(1, 1), 31s);
+  EXPECT_TRUE(clock_.run_is_over(930s));
+}
+
 TEST_F(BlockClockTest, ASecondSilentHostDoesNotInheritTheFirstOnesTime) {
   clock_.observe(running(0, 500, 1), 1s);
   clock_.observe(running(64, 500, 1), 800s);

@@ -121,7 +121,7 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
   format::Block& block = *manifest_.mutable_block();
   format::Ledger& ledger = *manifest_.mutable_ledger();
   count_program_steps();
-  const size_t saved_runs = describe_gaps(census_, Gap::UNKNOWN, block);
+  const size_t saved_runs = note_gaps(Gap::UNKNOWN);
   if (!order_.is_last && (saved_runs > 0 || ledger.placement_saved()))
     note_departed(header_, census_, ledger, order_.departed_lack_agent);
   if (saved_runs == 0) return take_only_gaps();
@@ -141,6 +141,19 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
   block.set_codec_version(kCodecVersion);
   // A wide block is ordered only when nothing finer fits.
   return attempt(is_wide() ? least_detail(order_.steps.count) : full_detail(header_));
+}
+
+// Until a step is saved, the ledger cannot say who has been listed. So the block that saves the
+// first lists all that have finished by then.
+size_t BlockJob::note_gaps(Gap::Cause cause_of_whole_steps) {
+  format::Block& block = *manifest_.mutable_block();
+  const size_t saved_runs = describe_gaps(census_, cause_of_whole_steps, block);
+  if (saved_runs > 0 || ledger_before_.placement_saved()) return saved_runs;
+  block.clear_departures();
+  for (const format::Departure& some : census_.departures()) {
+    if (some.died()) *block.add_departures() = some;
+  }
+  return 0;
 }
 
 // After a death all steps are gaps. Their records keep to the pace, since none is urgent.
@@ -319,7 +332,7 @@ BlockJob::Next BlockJob::give_up() {
   if (order_.can_wait) return TooEarly{};
   start_manifest();
   count_program_steps();
-  describe_gaps(census_, Gap::BUDGET, *manifest_.mutable_block());
+  note_gaps(Gap::BUDGET);
   if (ledger_before_.placement_saved())
     note_departed(header_, census_, *manifest_.mutable_ledger(), order_.departed_lack_agent);
   manifest_.mutable_block()->set_full_detail_bytes(fit_ ? fit_->full_detail_bytes()

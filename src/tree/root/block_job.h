@@ -85,6 +85,7 @@ class BlockJob {
   wire::Task start_shorter(uint64_t steps);
   void start_manifest();
   void count_program_steps();
+  size_t note_gaps(format::Gap::Cause cause_of_whole_steps);
   wire::Task task() const;
   uint64_t allowed_bytes() const;
   bool can_widen() const { return order_.can_widen && order_.steps.count < kMaxWideBlockSteps; }

@@ -260,12 +260,14 @@ TEST(BlockJob, WidensPastABlockBeforeAnyGap) {
   const query::Window& widest = *std::ranges::max_element(
       trace.windows(), {}, [](const query::Window& window) { return window.steps.count; });
   ASSERT_GT(widest.steps.count, kBlockSteps);
-  int64_t sum_ns = 0;
-  for (uint64_t step = widest.steps.first; step < widest.steps.end(); ++step)
-    sum_ns += process.ns(step, 1);
-  Grid values;
-  query::BlockReader(trace, widest.block).decode_tile(1, values);
-  EXPECT_EQ(values.line(0, 1)[3], sum_ns);
+  for (const query::Window& window : trace.windows()) {
+    int64_t sum_ns = 0;
+    for (uint64_t step = window.steps.first; step < window.steps.end(); ++step)
+      sum_ns += process.ns(step, 1);
+    Grid values;
+    query::BlockReader(trace, window.block).decode_tile(1, values);
+    EXPECT_EQ(values.line(window.plane, 1)[3], sum_ns) << window.steps.first;
+  }
   EXPECT_EQ(trace.elapsed_ns(), static_cast<int64_t>(trace.steps()) * process.step_ns);
 }
 

@@ -132,11 +132,52 @@ bool Plan::has_same_owners(const wire::Plan& other) const {
 uint32_t Plan::owner(TreeNode node) const {
   LAGGARD_CHECK(has_tree() && !present_.empty());
   if (node == tiling().top()) return plan_.root();
-  const RankRange ranks = tiling().ranks_of(node);
-  const uint32_t tile = tiling().tile_of(ranks.first + ranks.count / 2);
+  const uint32_t tile = middle_tile(node);
   const uint32_t home = home_of(tile);
   if (!std::ranges::binary_search(plan_.absent(), home)) return home;
   return present_[(tile + 1) % present_.size()];
+}
+
+std::vector<uint32_t> Plan::successors() const {
+  constexpr size_t kMost = 3;  // The first two groups of candidates, after a root 0.
+  std::vector<uint32_t> first;
+  for (const uint32_t aggregator : present_) {
+    if (aggregator != plan_.root() && first.size() < kMost) first.push_back(aggregator);
+  }
+  return first;
+}
+
+uint32_t Plan::stand_in(TreeNode node) const {
+  const uint32_t failed = owner(node);
+  if (present_.size() == 1) return failed;
+  if (node == tiling().top() || tiling().tiles() == 1) return successors().front();
+  const size_t place = (middle_tile(node) + 1) % (present_.size() - 1);
+  return present_[place + (present_[place] >= failed ? 1 : 0)];
+}
+
+std::set<uint32_t> Plan::peers_after_a_failure(uint32_t aggregator) const {
+  std::set<uint32_t> peers;
+  const auto link = [&](uint32_t one, uint32_t other) {
+    if (one == aggregator) peers.insert(other);
+    if (other == aggregator) peers.insert(one);
+  };
+  for (const uint32_t successor : successors()) {
+    for (const uint32_t other : present_) link(successor, other);
+  }
+  for (uint32_t level = 0; level < tiling().top().level; ++level) {
+    for (uint32_t index = 0; index < tiling().nodes_at(level); ++index) {
+      const TreeNode node{level, index}, parent = tiling().parent(node);
+      link(stand_in(node), owner(node) == owner(parent) ? stand_in(parent) : owner(parent));
+      link(owner(node), stand_in(parent));
+    }
+  }
+  peers.erase(aggregator);
+  return peers;
+}
+
+uint32_t Plan::middle_tile(TreeNode node) const {
+  const RankRange ranks = tiling().ranks_of(node);
+  return tiling().tile_of(ranks.first + ranks.count / 2);
 }
 
 // Each aggregator has a run of neighbouring tiles. Aggregator 0 starts as the root, so it comes

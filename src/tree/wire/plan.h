@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -51,6 +52,12 @@ class Plan {
   bool has_tree() const { return plan_.ranks() != 0; }
   Tiling tiling() const { return {plan_.ranks(), plan_.tile_ranks(), plan_.fan_in()}; }
   uint32_t owner(TreeNode node) const;
+  // Those that would stand for root first.
+  std::vector<uint32_t> successors() const;
+  // Who would get the node if its owner alone failed.
+  uint32_t stand_in(TreeNode node) const;
+  // With whom that aggregator would then have to speak.
+  std::set<uint32_t> peers_after_a_failure(uint32_t aggregator) const;
   bool has_nodes(uint32_t aggregator) const {
     return aggregator < busy_.size() && busy_[aggregator];
   }
@@ -83,6 +90,7 @@ class Plan {
   bool is_valid(const wire::Plan& other) const;
   bool learn_moves(const wire::Plan& other);
   bool learn_rest(const wire::Plan& other);
+  uint32_t middle_tile(TreeNode node) const;
   uint32_t home_of(uint32_t tile) const;
 
   uint32_t aggregators_;

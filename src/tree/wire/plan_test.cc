@@ -107,5 +107,23 @@ TEST(Plan, IgnoresOneWithNobodyPresent) {
   EXPECT_FALSE(plan.has_tree());
 }
 
+TEST(Plan, NamesTheAggregatorThatAFailureGivesEachNodeTo) {
+  wire::Plan all;
+  all.set_epoch(1);
+  all.set_ranks(46);
+  all.set_tile_ranks(2);
+  all.set_fan_in(4);
+  Plan plan(7);
+  plan.learn(all);
+  for (uint32_t tile = 0; tile < 23; ++tile) {
+    wire::Plan without = all;
+    without.set_version(1);
+    without.add_absent(plan.owner({0, tile}));
+    Plan after = plan;
+    after.learn(without);
+    EXPECT_EQ(plan.stand_in({0, tile}), after.owner({0, tile}));
+  }
+}
+
 }  // namespace
 }  // namespace laggard::tree

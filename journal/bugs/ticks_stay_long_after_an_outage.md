@@ -1,0 +1,14 @@
+# After an outage, ticks stayed long if a rank idled or a finished host was given back
+
+**Found by** an independent test of the core.
+
+**How it showed** They stayed at 10 s to the run's end.
+
+**Cause** The run takes the highest level of all rings. An idle rank's open piece kept its level, and so did the last word of an
+agent that had gone.
+
+**Fix** A piece needs no level once its last call is in a saved tick. A leaf forgets the pace of a silent agent whose ranks are
+all ended and settled.
+
+**Test** `core/ticks_stay_long_after_an_outage`, also with `DRAIN=1`;
+`TickTest.AnIdleProcessNeedsLongTicksOnlyUntilItsLastCallIsSaved`.
