@@ -10,4 +10,4 @@
 subshell soon is and no batch system's daemon. If that was an outsider after all, its SIGKILL for the group misses the
 tracer, which then finishes the trace. When a SIGTERM does end the tracing of a command that goes on, `run` says so.
 
-**Test** `subshells_kill_0_ends_tracing.py`, which failed before.
+**Test** `subshells_kill_0_ends_tracing.py`, which failed before, and an independent `kill_0_from_a_child_ends_tracing.py`.

@@ -52,6 +52,13 @@ bool can_preload() {
   return false;
 }
 
+// A traced job may submit the next, and each would add to that list until no program could start.
+void drop_inherited(const char* name, const std::string& ours) {
+  const std::string list = launch::variable(name);
+  if (list == ours) unsetenv(name);
+  if (list.starts_with(ours + ':')) setenv(name, list.substr(ours.size() + 1).c_str(), 1);
+}
+
 // As in `-genv NAME VALUE`.
 bool is_value_for_hydra(const launch::Arguments& command, size_t word) {
   return word > 1 && (command[word - 2] == "-genv" || command[word - 2] == "-env");
@@ -62,6 +69,7 @@ bool is_value_for_hydra(const launch::Arguments& command, size_t word) {
 void preload(launch::Arguments& command, launch::Variables& variables) {
   // Without ours it would get the recorder that the program was linked with, which may be too old.
   const std::string ours = own_library(kMpiLibrary) + ':' + own_library(kRecorderLibrary);
+  drop_inherited("LD_PRELOAD", ours);
   const std::string others = launch::variable("LD_PRELOAD");
   variables["LD_PRELOAD"] = others.empty() ? ours : ours + ':' + others;
   for (size_t i = 1; i < command.size(); ++i) {
@@ -79,7 +87,7 @@ void add_kokkos_tool(launch::Arguments& command, launch::Variables& variables) {
       R"(((?:\S*[=,])?(?:KOKKOS_TOOLS_LIBS|KOKKOS_PROFILE_LIBRARY)=)([^\s,]*)(\S*))");
   const std::string ours = own_library("liblaggard_kokkos.so");
   const auto with_ours = [&](const std::string& others) {
-    return others.empty() || others == ours ? ours : others + ';' + ours;
+    return others.ends_with(ours) ? others : others + (others.empty() ? "" : ";") + ours;
   };
   std::string tools = with_ours(launch::variable(
       launch::is_set("KOKKOS_TOOLS_LIBS") ? "KOKKOS_TOOLS_LIBS" : "KOKKOS_PROFILE_LIBRARY"));
@@ -108,7 +116,9 @@ launch::Variables variables_for(const Flags& flags, launch::Arguments& command) 
     preload(command, variables);
     variables["LAGGARD_MPI"] = asked_for_mpi ? "on" : "auto";
     // The address sanitizer otherwise refuses to run after any preloaded library.
-    variables["ASAN_OPTIONS"] = "verify_asan_link_order=0:" + launch::variable("ASAN_OPTIONS");
+    const std::string ours = "verify_asan_link_order=0";
+    drop_inherited("ASAN_OPTIONS", ours);
+    variables["ASAN_OPTIONS"] = ours + ':' + launch::variable("ASAN_OPTIONS");
   }
   if (flags.kokkos) add_kokkos_tool(command, variables);
   if (!flags.mpi_step.empty()) variables["LAGGARD_MPI_STEP"] = flags.mpi_step;

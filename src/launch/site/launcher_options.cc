@@ -1,6 +1,7 @@
 #include "launch/site/launcher_options.h"
 
 #include <algorithm>
+#include <cctype>
 #include <cstddef>
 
 namespace laggard::launch {
@@ -11,6 +12,15 @@ size_t count_values(const std::string& name, const std::string& next_word,
   if (std::ranges::count(syntax.with_two_values, name) > 0)
     return next_word.find('=') != std::string::npos ? 1 : 2;
   return std::ranges::count(syntax.switches, name) > 0 || next_word.starts_with('-') ? 0 : 1;
+}
+
+// As in -ln, for -l -n.
+std::string after_switches(std::string letters, const OptionSyntax& syntax) {
+  while (letters.size() > 1 && std::isalpha(static_cast<unsigned char>(letters[1])) != 0 &&
+         std::ranges::count(syntax.switches, letters.substr(0, 1)) > 0) {
+    letters.erase(0, 1);
+  }
+  return letters;
 }
 
 }  // namespace
@@ -29,7 +39,8 @@ std::vector<LauncherOption> launcher_options(const Arguments& command, const Opt
       continue;
     }
     const bool is_long = word->starts_with("--");
-    const std::string spelled = word->substr(is_long ? 2 : 1);
+    std::string spelled = word->substr(is_long ? 2 : 1);
+    if (syntax.joins_short_values && !is_long) spelled = after_switches(spelled, syntax);
     const size_t name_end = syntax.joins_short_values && !is_long ? 1 : spelled.find('=');
     LauncherOption& option = options.emplace_back();
     option.name = spelled.substr(0, name_end);

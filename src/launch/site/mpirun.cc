@@ -146,20 +146,25 @@ Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_na
     return join(join(start, dialect.once_a_host), with_host_count(hosts.size()));
   }
   Arguments words = {command.front()};
-  const Arguments listed = !is_open_mpi   ? hosts_of_hydras_programs(options)
-                           : some.empty() ? hosts_of_several_programs(options)
-                                          : some;
+  Arguments listed = !is_open_mpi   ? hosts_of_hydras_programs(options)
+                     : some.empty() ? hosts_of_several_programs(options)
+                                    : some;
+  const auto names_hosts = [&](const LauncherOption& option) {
+    return option.is_one_of(dialect.naming_hosts);
+  };
+  if (listed.empty() && is_open_mpi && std::ranges::none_of(options, names_hosts))
+    listed = hosts_of_rank_file(options);
   if (!listed.empty())
     words =
         join(words, {is_open_mpi ? "--host" : "-hosts", fmt::format("{}", fmt::join(listed, ","))});
-  bool has_hosts = job_names_hosts || std::ranges::any_of(environment(), is_setting_for_hosts,
-                                                          &Variables::value_type::first);
+  bool has_hosts =
+      job_names_hosts || !listed.empty() ||
+      std::ranges::any_of(environment(), is_setting_for_hosts, &Variables::value_type::first);
   for (const LauncherOption& option : options) {
-    if (std::ranges::count(kStaticPorts, option.value) > 0) continue;
-    const bool names_hosts = option.is_one_of(dialect.naming_hosts);
-    if ((names_hosts && listed.empty()) || option.is_one_of(dialect.reaching_hosts))
+    if (std::ranges::count(kStaticPorts, option.value) > 0 || names_rank_file(option)) continue;
+    if ((names_hosts(option) && listed.empty()) || option.is_one_of(dialect.reaching_hosts))
       words = join(words, option.words);
-    has_hosts |= names_hosts || is_setting_for_hosts(option.value);
+    has_hosts |= names_hosts(option) || is_setting_for_hosts(option.value);
   }
   return has_hosts ? join(words, dialect.once_a_host) : Arguments();
 }

@@ -174,6 +174,25 @@ Arguments hosts_of_several_programs(const std::vector<LauncherOption>& options) 
   return {hosts.begin(), hosts.end()};
 }
 
+bool names_rank_file(const LauncherOption& option) {
+  return option.is_one_of({"rankfile", "rf"}) ||
+         (option.is_one_of({"gmca", "mca"}) && option.value == "rmaps_rank_file_path");
+}
+
+// Its lines are like `rank 0=HOST slot=1`.
+Arguments hosts_of_rank_file(const std::vector<LauncherOption>& options) {
+  const auto option = std::ranges::find_if(options, names_rank_file);
+  if (option == options.end()) return {};
+  static const std::regex form(R"(rank ?\d+ ?= ?([^\s+]\S*).*)");
+  std::set<std::string> hosts;
+  for (const Arguments& words :
+       lines_of(option->words.size() > 1 ? option->words.back() : option->value)) {
+    const std::string line = fmt::format("{}", fmt::join(words, " "));
+    if (std::smatch parts; std::regex_match(line, parts, form)) hosts.insert(parts[1]);
+  }
+  return {hosts.begin(), hosts.end()};
+}
+
 // Open MPI passes on what -x or its list names, and refuses a command that uses both.
 void pass_through_open_mpi(Arguments& command, Variables& variables, const fs::path& file) {
   const std::vector<LauncherOption> options = launcher_options(command, open_mpi_syntax());

@@ -19,6 +19,10 @@ std::vector<LauncherOption> open_mpi_options(const Arguments& command);
 // have only one such file. Empty for any other command.
 Arguments hosts_of_several_programs(const std::vector<LauncherOption>& options);
 
+bool names_rank_file(const LauncherOption& option);
+// Empty without one, or if it only counts among other hosts.
+Arguments hosts_of_rank_file(const std::vector<LauncherOption>& options);
+
 // It may leave a changed copy of the command's application file in `folder`.
 void pass_through_open_mpi(Arguments& command, Variables& variables,
                            const std::filesystem::path& file);
