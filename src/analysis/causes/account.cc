@@ -111,11 +111,11 @@ Account take_account(const Replay& replay) {
   account.imbalance_ns -= overlap_ns;
   account.communication_ns += overlap_ns;
   account.doubtful_ns += overlap_ns;
-  const Saving all =
-      replay.series.in_ticks() ? replay.rough(replay.saving_of_all()) : replay.saving_of_all();
+  Saving all = replay.saving_of_all();
+  if (replay.series.in_ticks() || replay.is_summed()) all = replay.rough(all);
+  all.least_ns = std::clamp(replay.play_ns() - replay.floor_ns(), 0.0, all.least_ns);
   // A slow transfer that sets the pace hides any imbalance beneath it.
-  const bool hidden = std::ranges::any_of(replay.phases.pace_columns(),
-                                          [&](size_t of) { return is_wait(replay.trace, of); });
+  const bool hidden = replay.waits_set_pace();
   if (hidden || 4 * all.least_ns < 3 * all.ns)
     account.harmless_ns = account.imbalance_ns * (hidden ? 1 : 1 - all.least_ns / all.ns);
   const auto turns_ns = [&](size_t plane) { return least_turns_ns(replay, plane); };
@@ -129,6 +129,13 @@ Account take_account(const Replay& replay) {
   account.hidden_ns = std::clamp(all.most_ns - account.imbalance_ns - account.turns_ns, 0.0,
                                  std::min(hiding_ns, account.work_ns));
   return account;
+}
+
+void book_turns(double ns, Account& account) {
+  ns = std::min(ns, account.imbalance_ns);
+  account.imbalance_ns -= ns;
+  account.turns_ns += ns;
+  account.harmless_ns = std::min(account.harmless_ns, account.imbalance_ns);
 }
 
 void book_held(const Cause& cause, Account& account) {

@@ -68,10 +68,18 @@ std::vector<float> Band::moving(size_t place) const {
 // The low band alone would round off its peaks and edges, and leave those to pass for stalls.
 std::vector<float> Band::field(size_t place) const {
   std::vector<float> line = moving(place);
-  const auto top_ns = static_cast<float>(tops_[place]);
+  // Where every step has a stall, the top is theirs and not the load's.
+  float low_ns = 0;
+  for (size_t i = 0; i < line.size(); ++i) low_ns = std::max(low_ns, line[i] + lasting_[i]);
+  const auto top_ns = std::min(static_cast<float>(tops_[place]), 2 * low_ns);
+  const auto is_high = [&](size_t i) {
+    return i < line.size() && 4 * (excess_[place][i] - lasting_[i]) > top_ns;
+  };
   for (size_t i = 0; i < line.size(); ++i) {
     const float ns = std::min(excess_[place][i], 1.5F * top_ns) - lasting_[i];
-    if (4 * std::max(ns, line[i]) > top_ns) line[i] = std::max(ns, 0.0F);
+    // A rank that stands alone, in time and among its neighbours, has a stall.
+    const bool is_load = 8 * line[i] > top_ns || is_high(i - 1) || is_high(i + 1);
+    if (is_load && 4 * std::max(ns, line[i]) > top_ns) line[i] = std::max(ns, 0.0F);
   }
   return line;
 }

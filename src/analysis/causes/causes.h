@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "analysis/causes/account.h"
 #include "analysis/causes/leftover.h"
 #include "analysis/causes/regrids.h"
 #include "analysis/sample/replay.h"
@@ -24,8 +25,9 @@ void take_interference(Replay& replay, std::vector<Cause>& causes);
 // One or two steps that were long for all ranks. They are set aside.
 void take_long_steps(Replay& replay, std::vector<Cause>& causes);
 
-// Regions that the ranks run one after another.
-void take_turns(Replay& replay, std::vector<Cause>& causes);
+// Regions that the ranks run one after another. Ticks show that as imbalance, so the account
+// changes too.
+void take_turns(Replay& replay, std::vector<Cause>& causes, Account& account);
 
 // The time that the threads of a rank wait for each other.
 void take_idle_threads(Replay& replay, std::vector<Cause>& causes);
@@ -62,6 +64,9 @@ void take_stalls(Replay& replay, std::vector<Cause>& causes);
 
 // A spell or a drift, or else `recurring` steps, in which all ranks were slower.
 void take_slowdowns(Replay& replay, bool recurring, std::vector<Cause>& causes);
+
+// Scales each step of a slowdown's regions down to their usual mean. That prices it anew.
+void scale_down(Replay& replay, Cause& cause);
 
 // Those that would save too little are put back and dropped, and the rest stay taken away.
 void drop_slight_causes(Replay& replay, std::vector<Cause>& causes);

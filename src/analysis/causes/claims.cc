@@ -268,10 +268,14 @@ void check_sampled_names(const Replay& replay, const Readings& planes, Claim& cl
 }
 
 // Leaves the other regions in which the ranks do lose time, or with no ranks the slowest does.
-void check_regions(const Replay& replay, const Readings& planes, Finding& finding) {
+void check_regions(const Replay& replay, const Readings& planes, Cause& cause) {
+  Finding& finding = cause.finding;
+  std::optional<Claim> claim = finding.claim;
+  if (!claim && finding.kind == Kind::kStalls && !finding.ranks.empty())
+    claim = {{}, finding.ranks, others_than(*cause.peers, finding.ranks)};
   const auto loss_ns = [&](size_t column) {
-    return finding.claim ? excess_of(read(replay, *finding.claim, {&column, 1}, planes))
-                         : replay.series.regions[column].imbalance_ns();
+    return claim ? excess_of(read(replay, *claim, {&column, 1}, planes))
+                 : replay.series.regions[column].imbalance_ns();
   };
   std::erase_if(finding.other_columns, [&](size_t column) {
     return loss_ns(column) <= (finding.claim ? kLargeLoss * finding.excess_ns : 0);
@@ -334,6 +338,25 @@ bool are_all_slower(const Replay& replay, const Finding& finding, const Readings
       rises[i] += line[i] / static_cast<float>(during.size());
   }
   return quantile(rises, kRestQuantile) > 0;
+}
+
+// Whether the peers do as much in a spell's region just before or after it.
+bool is_made_up(const Replay& replay, const Cause& cause) {
+  const Finding& finding = cause.finding;
+  const Claim claim = {finding.column, finding.ranks, others_than(*cause.peers, finding.ranks)};
+  const auto excess_in = [&](StepRange steps) {
+    Readings readings;
+    for (const uint32_t plane : replay.all_planes()) {
+      if (replay.moment(plane).steps.overlaps(steps))
+        readings.push_back({plane, replay.weights()[plane]});
+    }
+    return excess_of(read(replay, claim, readings)) * sum_of(readings, &Reading::steps);
+  };
+  const StepRange spell = finding.steps;
+  const uint64_t first = spell.first - std::min(spell.first, 2 * spell.count);
+  return finding.column && !claim.ranks.empty() && !claim.peers.empty() &&
+         excess_in({first, spell.end() + 2 * spell.count - first}) <
+             kYardstickQuantile * excess_in(spell);
 }
 
 // What its kind needs beyond the excess itself.
@@ -424,6 +447,7 @@ bool keep_heavy_ranks(const Replay& replay, Cause& cause) {
   std::erase_if(finding.ranks, [&](uint32_t rank) { return by_rank[rank] <= even_ns; });
   if (!replay.series.in_ticks() || (finding.column && is_wait(replay.trace, *finding.column)))
     return true;
+  if (finding.shape == Shape::kSpell && is_made_up(replay, cause)) return false;
   const Readings all =
       read(replay, {{}, finding.ranks, cause.peers->ranks}, planes_of(replay, cause));
   return excess_of(all) > (finding.shape == Shape::kAlways ? -kLeastExcess : kLeastExcess) *
@@ -450,7 +474,7 @@ bool measure_claim(const Replay& replay, const std::vector<bool>& named, Cause& 
     std::tie(finding.shape, finding.period) = std::pair(Shape::kScattered, 0);
   if (claim && !compare(replay, *claim, readings, finding)) return false;
   if (finding.kind == Kind::kSlowHost && !cause.must_be_shared) finding.shared_ns.reset();
-  check_regions(replay, thinned<Reading>(readings, 2 * kFewPlanes), finding);
+  check_regions(replay, thinned<Reading>(readings, 2 * kFewPlanes), cause);
   return true;
 }
 

@@ -36,7 +36,7 @@ void find_causes(Replay& replay, Explanation& found) {
   for (const Cause& cause : causes) book_held(cause, found.account);
   const std::optional<Finding> untimed =
       causes.empty() ? find_untimed_work(replay, found.account) : std::nullopt;
-  take_turns(replay, causes);
+  take_turns(replay, causes, found.account);
   take_long_steps(replay, causes);
   const Regrids regrids = find_regrids(replay.trace, series);
   take_idle_threads(replay, causes);
@@ -91,8 +91,11 @@ Explanation explain(const query::Trace& trace, const Series& series, Sample& sam
   Explanation found = {
       {series.steps, series.wall_ns, largest_column(trace, series, false)},
       take_account(trace, series, flattened(mapped(groups, &Peers::ranks)).size())};
+  // Hundreds of ranks that take turns each do next to nothing in a tick.
+  const bool one_works_at_a_time = std::abs(series.work.mean_ns * sample.ranks() -
+                                            series.recorded_ns) < kLargeLoss * series.recorded_ns;
   if (stands_still(series.work, series.recorded_ns, series.in_ticks()) &&
-      series.steps.count < trace.steps()) {
+      series.steps.count < trace.steps() && !one_works_at_a_time) {
     found.findings = {standstill(trace, series)};
     return found;
   }

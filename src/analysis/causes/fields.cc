@@ -181,8 +181,10 @@ bool take_field(Replay& replay, const Band& band, const Regrids& regrids, Search
   replay.date({Shape::kAlways, removal.planes, regrids.period}, finding);
   const std::vector<double> rises = rises_of(band, thinned<Picture>(pictures, kFewestPlanes));
   name_region(replay.trace, rises, finding);
-  if (grows && !replay.series.in_ticks() &&
-      !is_sawtooth(replay.series, regrids.period, finding.column))
+  // In ticks, ranks that fall idle one by one before a barrier make teeth too, but on any ranks.
+  if (grows && (replay.series.in_ticks()
+                    ? !regrids.column && !habit_of(replay, band.peers, finding.column).lasts
+                    : !is_sawtooth(replay.series, regrids.period, finding.column)))
     return false;
   const size_t stops = std::min(kPathMoments, pictures.size());
   for (size_t i = 0; i < stops; ++i) {

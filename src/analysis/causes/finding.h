@@ -147,8 +147,15 @@ struct Finding {
     touched_steps += more.count;
   }
   bool names(uint32_t rank) const { return std::ranges::binary_search(ranks, rank); }
+  // The edge of a fixed load flickers, so a good part of the ranks must be others.
   bool path_moves() const {
-    return std::ranges::any_of(path, [&](const Claim& of) { return of.ranks != path[0].ranks; });
+    return std::ranges::any_of(path, [&](const Claim& of) {
+      const auto stays = [&](uint32_t rank) {
+        return std::ranges::binary_search(path[0].ranks, rank);
+      };
+      return 3 * static_cast<size_t>(std::ranges::count_if(of.ranks, stays)) <
+             2 * std::max(of.ranks.size(), path[0].ranks.size());
+    });
   }
   bool is_interference() const { return kind == Kind::kCoreTaken || kind == Kind::kStopped; }
   double over_mean() const { return work_ns > 1 ? excess_ns / work_ns : 0; }

@@ -105,6 +105,9 @@ void take_as_told(Replay& replay, Cause& cause) {
   const Finding& finding = cause.finding;
   const bool of_all =
       finding.kind >= Kind::kGrowsToRegrid || (finding.kind == Kind::kStalls && !finding.claim);
+  // Causes that were dropped since its search have left their time in its steps.
+  if (finding.kind == Kind::kSlowdown && !cause.removals[0].ranks.empty())
+    return scale_down(replay, cause);
   // The other searches take no more and no less than their words say.
   if (!of_all &&
       (!finding.claim || finding.kind == Kind::kSlowGroup || finding.kind == Kind::kSlowdown))

@@ -39,8 +39,9 @@ Levels::Levels(const Replay& replay) : replay_(replay), halves_(replay.planes())
       const auto add = [steps = static_cast<float>(replay.weights()[plane])](
                            float all_ns, float ns) { return all_ns + steps * ns; };
       for (size_t phase = 0; phase < replay.phase_count(); ++phase) {
+        const std::vector<float> work = replay.work_of(plane, phase);
         for (std::vector<float>* sums : {&sums_[half][phase], &sums_[half].back()})
-          std::ranges::transform(*sums, replay.sums(plane, phase), sums->begin(), add);
+          std::ranges::transform(*sums, work, sums->begin(), add);
       }
     }
   });
@@ -51,7 +52,7 @@ Saving Levels::saving(Weights kind, bool stays_whole) const {
   for_each_plane(usual.size(), [&](size_t phase) {
     std::vector<std::vector<float>> lines;
     for (const size_t plane : thinned<uint32_t>(replay_.all_planes(), kFewestPlanes))
-      lines.emplace_back(replay_.sums(plane, phase).begin(), replay_.sums(plane, phase).end());
+      lines.push_back(replay_.work_of(plane, phase));
     usual[phase] = medians_across(lines, kYardstickQuantile);
   });
   const auto deal_out = [&](size_t plane, size_t phase, std::span<float> ns) {
@@ -59,7 +60,7 @@ Saving Levels::saving(Weights kind, bool stays_whole) const {
     deal(replay_, kind == Weights::kOneForEachPhase ? weights[phase] : weights.back(),
          stays_whole ? usual[phase] : ns, ns);
   };
-  return replay_.saving(replay_.play(), replay_.play(deal_out));
+  return replay_.saving(replay_.play(), replay_.play(replay_.of_work(deal_out)));
 }
 
 std::vector<double> Levels::excess_ns() const {

@@ -14,6 +14,10 @@ using enum Replay::Depth;
 // Two causes of one size hide each other, so that neither saves anything first. This share of what
 // each would save alone breaks the tie.
 constexpr double kTieBreak = 0.01;
+// Widened windows hide up to so many times the imbalance that they show, and of stalls so many
+// times as much as of noise.
+constexpr double kMostHidden = 1.75;
+constexpr double kStallsHideMore = 3;
 
 bool is_of_load(const Finding& finding) { return finding.kind >= Kind::kGrowsToRegrid; }
 
@@ -124,11 +128,35 @@ Saving take_best(Replay& replay, std::span<Cause> causes) {
   replay.take_again(causes[0], kSums);
   // What all ranks lose does not depend on who waits for whom.
   if (finding.kind == Kind::kTurns || finding.kind == Kind::kSlowdown) return {ns};
-  // A window hides part of each stall.
-  if (finding.kind == Kind::kStalls && replay.is_summed())
-    return {ns, ns, ns + std::min(replay.unplayed_ns(), ns)};
+  if (finding.kind == Kind::kStalls && replay.is_summed()) return {ns};  // See add_hidden().
   const Saving played = replay.saving(before, replay.play());
   return {ns, std::max(ns + played.least_ns - played.ns, 0.0), ns + played.most_ns - played.ns};
+}
+
+// Widened windows hide part of the stalls and the noise, but not the waiting for them. Far more
+// waiting than they show is for something else, such as a delay inside a wait.
+void add_hidden(const Replay& replay, std::span<const Cause> causes, std::span<Saving> savings,
+                Saving& left) {
+  auto stalls =
+      filtered(indexes(causes.size()), [&](size_t i) { return causes[i].kind() == Kind::kStalls; });
+  // Most is hidden of those that fall on any rank.
+  const auto is_of_set = [&](size_t i) { return causes[i].finding.claim.has_value(); };
+  if (!std::ranges::all_of(stalls, is_of_set)) std::erase_if(stalls, is_of_set);
+  const double stalls_ns = sum_of(stalls, [&](size_t i) { return savings[i].ns; });
+  const double noise_ns = replay.is_unlisted() ? left.ns : 0;
+  const double hidden_ns = replay.unplayed_ns();
+  if (hidden_ns > kMostHidden * (stalls_ns + noise_ns)) {
+    for (const size_t i : stalls) savings[i].most_ns += savings[i].ns;
+    return;
+  }
+  const auto add = [&](double weight_ns, Saving& to) {
+    const double ns = hidden_ns * weight_ns / (kStallsHideMore * stalls_ns + noise_ns + 1);
+    to = {to.ns + ns, to.least_ns + ns / 2, to.most_ns + ns};
+  };
+  for (const size_t i : stalls) add(kStallsHideMore * savings[i].ns, savings[i]);
+  if (noise_ns >= kLargeLoss * replay.series.recorded_ns) add(noise_ns, left);
+  // What seems to be left may be no more than the stalls' thin ends.
+  if (stalls_ns > 2 * noise_ns && noise_ns > 0) left.least_ns = 0;
 }
 
 // The words give all of a shared rank to one set, and name only some of the ranks whose work must
@@ -196,12 +224,15 @@ Leftover price(Replay& replay, std::vector<Cause>& causes) {
   std::vector<Saving> savings;
   while (savings.size() < causes.size())
     savings.push_back(take_best(replay, std::span(causes).subspan(savings.size())));
-  // No sharp line parts the noise from stalls, or from what all ranks have in long steps.
+  // No sharp line parts the noise from stalls, from load that moves, or from what all ranks have in
+  // long steps.
   const bool borders_noise = std::ranges::any_of(causes, [](const Cause& of) {
-    return of.finding.ranks.empty() && (of.kind() == Kind::kStalls || of.kind() == Kind::kSlowdown);
+    return of.finding.ranks.empty() &&
+           (of.kind() == Kind::kStalls || of.kind() == Kind::kSlowdown || is_of_load(of.finding));
   });
-  const Saving left = replay.rough(replay.saving_of_all(), !replay.is_summed() && !borders_noise)
-                          .at_most(replay.waited_ns());
+  Saving left = replay.saving_of_all();
+  if (replay.is_summed()) add_hidden(replay, causes, savings, left);
+  left = replay.rough(left, !replay.is_summed() && !borders_noise).at_most(replay.waited_ns());
   const double left_ns = replay.uneven_ns();
   const bool is_noisy = !rest.empty() && rest.back().kind() == Kind::kNoise;
   const double over_mean = is_noisy ? 1 + left_ns / (replay.play_ns() - left_ns + 1) : 1;
@@ -210,7 +241,12 @@ Leftover price(Replay& replay, std::vector<Cause>& causes) {
   for (size_t i = 0; i < causes.size(); ++i) {
     Cause& cause = causes[i];
     Finding& finding = cause.finding;
+    // Load that moves takes some of the noise with it, and noise that cannot be seen hides a set.
+    const bool is_in_noise =
+        finding.ranks.empty() ? is_of_load(finding) && left.ns > kYardstickQuantile * savings[i].ns
+                              : replay.is_unlisted() && left.ns > 2 * savings[i].ns;
     const bool is_rough =
+        is_in_noise ||
         (replay.is_summed() &&
          (finding.kind == Kind::kStalls || is_of_load(finding) || !finding.claim)) ||
         std::ranges::any_of(causes, [&](const Cause& of) { return overlap(finding, of.finding); });

@@ -59,6 +59,19 @@ uint64_t period_of(const query::Trace& trace, const Series& series,
              : std::llround(middle(distances));
 }
 
+// In ticks, a region of a long step runs now and then too. A regrid comes between many steps, so
+// another region must fill the time between, or run several times in it.
+bool has_steps_between(const query::Trace& trace, const Series& series, const Regrids& regrids) {
+  return std::ranges::any_of(work_columns(trace), [&](size_t column) {
+    const auto runs = [&](size_t i) { return series.load_of(i, column).max_ns > 0; };
+    const double ticks = sum_over(series.moments.size(), runs);
+    const double starts =
+        sum_over(series.moments.size() - 1, [&](size_t i) { return !runs(i) && runs(i + 1); });
+    return series.regions[column].mean_ns > kLargeLoss * series.work.mean_ns &&
+           (ticks > kNearlyAlways * series.moments.size() || starts > 2 * regrids.moments.size());
+  });
+}
+
 bool is_regridding(const Series& series, const Regrids& regrids, size_t moment) {
   return regrids.column ? series.load_of(moment, *regrids.column).max_ns > 0
                         : std::ranges::binary_search(regrids.moments, moment);
@@ -128,7 +141,8 @@ Regrids find_regrids(const query::Trace& trace, const Series& series) {
   Regrids best;
   for (Regrids& regrids : candidates) {
     regrids.period = period_of(trace, series, regrids.moments);
-    if (regrids.period == 0) continue;
+    if (regrids.period == 0 || (series.in_ticks() && !has_steps_between(trace, series, regrids)))
+      continue;
     regrids.growth_ns = growth_ns(series, regrids);
     if (regrids.growth_ns > 0) {
       regrids.cost_ns = cost_ns(series, regrids);

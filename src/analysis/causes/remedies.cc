@@ -35,16 +35,17 @@ double saving_ns(const Replay& replay, uint64_t first_step, uint64_t steps, doub
     }
   }
   const double before_ns = replay.play_ns(replay.pull(), weights);
-  const double after_ns = replay.play_ns(
-      replay.pull(), weights, [&](size_t plane, size_t phase, std::span<float> sums) {
-        std::vector<float> load(sums.size());
-        for (size_t other = 0; other < replay.phase_count(); ++other) {
-          if (other == phase || kind == Weights::kOneForEachRank)
-            std::transform(load.begin(), load.end(), replay.sums(sources[plane], other).begin(),
-                           load.begin(), std::plus{});
-        }
-        deal(replay, load, sums, sums);
-      });
+  const double after_ns =
+      replay.play_ns(replay.pull(), weights,
+                     replay.of_work([&](size_t plane, size_t phase, std::span<float> sums) {
+                       std::vector<float> load(sums.size());
+                       for (size_t other = 0; other < replay.phase_count(); ++other) {
+                         if (other == phase || kind == Weights::kOneForEachRank)
+                           std::ranges::transform(load, replay.work_of(sources[plane], other),
+                                                  load.begin(), std::plus{});
+                       }
+                       deal(replay, load, sums, sums);
+                     }));
   const double seen_ns = before_ns - replay.even_ns(weights);
   return seen_ns > 0 ? std::min((before_ns - after_ns) / seen_ns, 1.0) * uneven_ns : 0;
 }
@@ -113,7 +114,7 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
         regrids.cost_ns > kLargeLoss * replay.series.recorded_ns / replay.series.saved_steps));
   if (rebalances) remedies.rebalances = regrids;
   // Ranks that ran ahead wait there for delays that would have reached them anyway.
-  if (rebalances && !replay.has_barriers()) {
+  if (rebalances && (!replay.has_barriers() || (regrids.column && !replay.series.in_ticks()))) {
     remedies.rebalances.cost_ns = replay.over_run([&](size_t plane) {
       const double ns = replay.load(plane, regrids.column).max_ns;
       return ns > 0 ? ns + least_slack_ns(replay.sample, plane, replay.groups, replay.phases) : 0;
@@ -129,8 +130,13 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
                 regrids.growth_ns * (regrids.period - 1.0) / 2 * replay.series.saved_steps});
   savable_ns = std::max({savable_ns, levels.saving(Weights::kOneForEachPhase).ns,
                          saving_ns(replay, 0, 2, remedies.uneven_ns, Weights::kOneForEachPhase)});
-  remedies.unsavable_ns = std::max(
-      std::min(all.least_ns, remedies.uneven_ns) - std::max(savable_ns, weights.most_ns), 0.0);
+  remedies.unsavable_ns =
+      std::max(std::min({all.least_ns, remedies.uneven_ns, replay.play_ns() - replay.floor_ns()}) -
+                   std::max(savable_ns, weights.most_ns),
+               0.0);
+  // A window does not show how quickly load changes, nor loose ranks what each change cost.
+  const bool is_noise = any([](const Finding& of) { return of.kind == Finding::Kind::kNoise; });
+  if (replay.is_summed() || !(replay.has_barriers() || is_noise)) remedies.unsavable_ns = 0;
   // Noise that lingers gives rebalancing a little, of a loss that it mostly cannot touch.
   const double left_ns = remedies.uneven_ns - remedies.weights.ns;
   const double needed_ns = moves

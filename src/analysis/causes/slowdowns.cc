@@ -98,23 +98,6 @@ std::optional<Cause> slowdown(const Replay& replay, const When& when, bool in_wa
   return cause;
 }
 
-// Scales each step of the finding's regions down to their usual mean. That prices it anew.
-void scale_down(Replay& replay, Cause& cause) {
-  Removal& removal = cause.removals[0];
-  removal.ranks = all_but({}, replay.sample.ranks());
-  if (cause.finding.column) removal.columns = {*cause.finding.column};
-  const std::vector<uint32_t> usual =
-      thinned<uint32_t>(usual_planes(replay, cause.finding.shape, removal.planes), kFewestPlanes);
-  const auto usual_ns = mapped(indexes(replay.sample.columns()), [&](size_t column) {
-    return median(mapped(usual, [&](size_t of) { return mean(replay.sample.line(of, column)); }));
-  });
-  replay.take_away(removal, [&](size_t, size_t column, std::span<float> values) {
-    const auto share = static_cast<float>(std::min(usual_ns[column] / (mean(values) + 1), 1.0));
-    for (float& ns : values) ns *= share;
-  });
-  cause.finding.lost_ns = 0;
-}
-
 // Spells or a drift, apart from the planes in which ranks could not run and those of known ones.
 std::optional<When> slow_time(const Replay& replay, std::vector<double> common,
                               std::span<const Cause> known) {
@@ -140,6 +123,22 @@ std::optional<When> slow_time(const Replay& replay, std::vector<double> common,
 }
 
 }  // namespace
+
+void scale_down(Replay& replay, Cause& cause) {
+  Removal& removal = cause.removals[0];
+  removal.ranks = all_but({}, replay.sample.ranks());
+  if (cause.finding.column) removal.columns = {*cause.finding.column};
+  const std::vector<uint32_t> usual =
+      thinned<uint32_t>(usual_planes(replay, cause.finding.shape, removal.planes), kFewestPlanes);
+  const auto usual_ns = mapped(indexes(replay.sample.columns()), [&](size_t column) {
+    return median(mapped(usual, [&](size_t of) { return mean(replay.sample.line(of, column)); }));
+  });
+  replay.take_away(removal, [&](size_t, size_t column, std::span<float> values) {
+    const auto share = static_cast<float>(std::min(usual_ns[column] / (mean(values) + 1), 1.0));
+    for (float& ns : values) ns *= share;
+  });
+  cause.finding.lost_ns = 0;
+}
 
 void take_long_steps(Replay& replay, std::vector<Cause>& causes) {
   for (const bool in_waits : {false, true}) {

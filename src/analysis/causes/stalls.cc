@@ -19,7 +19,8 @@ struct Stall {
   uint32_t rank = 0;
   size_t column = 0;
   float ns = 0;
-  float least_ns = 0;  // Less would have been noise.
+  float least_ns = 0;           // Less would have been noise.
+  float column_ns = -INFINITY;  // Over its peers, in that column alone.
 };
 
 std::vector<Stall> stalls_at(const Band& band, size_t place) {
@@ -46,12 +47,11 @@ std::vector<Stall> stalls_at(const Band& band, size_t place) {
       stalls.push_back({band.peers.ranks[i], 0, above[i], static_cast<float>(least_ns)});
   }
   if (stalls.empty()) return stalls;
-  std::vector<float> rises(stalls.size(), -INFINITY);
   for (const size_t column : replay.phases.pace_columns()) {
     const auto usual_ns = static_cast<float>(median(replay.read(plane, column, band.peers.few)));
-    for (size_t i = 0; i < stalls.size(); ++i) {
-      const float rise = replay.sample.line(plane, column)[stalls[i].rank] - usual_ns;
-      if (rise > rises[i]) std::tie(rises[i], stalls[i].column) = std::pair(rise, column);
+    for (Stall& stall : stalls) {
+      const float rise = replay.sample.line(plane, column)[stall.rank] - usual_ns;
+      if (rise > stall.column_ns) std::tie(stall.column_ns, stall.column) = std::pair(rise, column);
     }
   }
   return stalls;
@@ -94,6 +94,7 @@ std::optional<Cause> take_stalls_of(Replay& replay, const Peers& peers) {
   const std::vector<Stall> all = flattened(found);
   const auto typical_in = [&](Where where) {
     return typical(mapped(all, [&](const Stall& of) -> double {
+      if (where == of.column) return std::clamp(of.column_ns, 0.0F, of.ns);
       return !where || lies_within(replay.trace, of.column, *where) ? of.ns : 0;
     }));
   };

@@ -48,24 +48,23 @@ bool is_waited_for(const Replay& replay, size_t column) {
          (!series.in_ticks() && !replay.is_summed() && correlation(own, waits) > 0.5);
 }
 
-// Whether every rank has its part in the region's first run, and waits for those of the others. A
+// Each rank's part in the region's first run, or nothing unless all wait for those of the others. A
 // run is a step or some ticks in a row, and the last wait may end in the next.
-bool all_take_part(const Replay& replay, size_t column, std::span<const uint32_t> planes) {
+std::vector<float> parts_in(const Replay& replay, size_t column, std::span<const uint32_t> planes) {
   size_t count = 1;
   while (replay.series.in_ticks() && count < planes.size() && planes[count] == planes[0] + count)
     ++count;
   const std::vector<uint32_t> ranks = all_but({}, replay.sample.ranks());
   const auto own = replay.sample.totals(planes[0], {&column, 1}, ranks, count);
   const auto waits = replay.sample.totals(planes[0], replay.phases.slack, ranks, count + 1);
-  return 3 * quantile(own, kRestQuantile) > largest(own) &&
-         2 * std::ranges::min(waits) > mean(own) * (own.size() - 1);
+  return 2 * std::ranges::min(waits) > sum(own) - largest(own) ? own : std::vector<float>();
 }
 
 }  // namespace
 
 // The time that such a region fills is that of all ranks there, added up. Any other amount may be
 // communication, or ranks that ran ahead and now meet again.
-void take_turns(Replay& replay, std::vector<Cause>& causes) {
+void take_turns(Replay& replay, std::vector<Cause>& causes, Account& account) {
   const Series& series = replay.series;
   const uint32_t ranks = replay.sample.ranks();
   const std::vector<size_t> columns = replay.phases.pace_columns();
@@ -76,17 +75,30 @@ void take_turns(Replay& replay, std::vector<Cause>& causes) {
     const double own_ns = series.regions[column].mean_ns;
     if ((1 - kLargeLoss) * own_ns * ranks > series.recorded_ns) continue;  // No span is so long.
     const std::vector<uint32_t> planes = replay.planes_with(column);
-    if (ranks == 1 || planes.empty() || own_ns * ranks < kLeastExcess * series.recorded_ns ||
-        std::abs(span_ns(series, paced_ns, column) - own_ns * ranks) >
-            kLargeLoss * own_ns * (ranks - 1) ||
+    const double all_ns = own_ns * ranks;
+    const double misfit_ns = std::abs(span_ns(series, paced_ns, column) - all_ns);
+    if (ranks == 1 || planes.empty() || all_ns < kLeastExcess * series.recorded_ns ||
+        misfit_ns > kLargeLoss * (all_ns - own_ns) ||
         (4 * planes.size() > 3 * replay.planes() &&
-         (ranks < 2 * kMostCauses || !is_waited_for(replay, column))) ||
-        !all_take_part(replay, column, planes))
+         (ranks < 2 * kMostCauses || !is_waited_for(replay, column))))
       continue;
+    const std::vector<float> parts = parts_in(replay, column, planes);
+    if (sum(parts) == 0) continue;
+    // The parts of a few heavy ranks add up to the span more easily by chance.
+    const bool is_even = 3 * quantile(parts, kRestQuantile) > largest(parts);
+    const double longest_ns = largest(parts) / sum(parts) * all_ns;
+    if (!is_even && (longest_ns > kNearlyAlways * all_ns || misfit_ns > kLeastExcess * all_ns))
+      continue;
+    const When when = {Shape::kScattered, planes};
     const double before_ns = replay.play_ns();
-    causes.push_back(take_region(replay, Kind::kTurns, column, When{Shape::kScattered, planes}));
+    // Steps show the heavy ranks as they would be if all ran at once, so the next search may too.
+    causes.push_back(is_even || series.in_ticks()
+                         ? take_region(replay, Kind::kTurns, column, when)
+                         : new_cause(replay, {.kind = Kind::kTurns, .column = column},
+                                     replay.groups.data(), {}, when));
     // Pricing adds what the replay shows of it.
-    causes.back().finding.lost_ns = own_ns * (ranks - 1) - (before_ns - replay.play_ns());
+    causes.back().finding.lost_ns = all_ns - longest_ns - (before_ns - replay.play_ns());
+    if (series.in_ticks()) book_turns(all_ns - own_ns, account);
   }
 }
 

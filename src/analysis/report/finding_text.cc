@@ -79,7 +79,7 @@ struct Writer {
     if (finding.shape == Shape::kPeriodic) return fmt::format("every {} from {}", period(), first);
     if (const auto& claim = finding.claim;
         finding.shape == Shape::kScattered && claim && !by_clock && !finding.at_least &&
-        claim->excess_ns() > claim->peers_ns / 4 && claim->steps.size() > 1 &&
+        finding.steady && claim->excess_ns() > claim->peers_ns / 4 && claim->steps.size() > 1 &&
         claim->steps.size() <= kMostCauses)
       return fmt::format("in steps {}", list_text(claim->steps, ", "));
     if (finding.shape == Shape::kScattered && steps.count > finding.touched_steps)
@@ -232,7 +232,7 @@ struct Writer {
       return fmt::format("took {}{} longer than {}", bound,
                          percent_text(claim.excess_ns() / claim.peers_ns), others);
     // Values are decoded to a share of the largest.
-    const bool none = claim.peers_ns < kLargeLoss / 2 * claim.ns;
+    const bool none = claim.peers_ns < kLargeLoss * claim.ns;
     const std::string little = claim.peers_ns < 1 ? "none" : "little";
     if (by_clock)
       return fmt::format("spent {} of the time, against {} for {},",

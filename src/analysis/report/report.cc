@@ -4,6 +4,7 @@
 #include <future>
 
 #include "analysis/causes/outside.h"
+#include "analysis/fit/noise.h"
 #include "analysis/patterns/statistics.h"
 #include "analysis/report/sums.h"
 #include "analysis/series/parts.h"
@@ -63,10 +64,22 @@ void measure_longest_rank(const Sample& sample, Series& series) {
   const auto ratios = mapped(ranks, [&](uint32_t rank) {
     return sum(mapped(columns, [&](auto& of) { return of[rank]; })) / series.wall_ns;
   });
+  const double exact_mean = sum_of(indexes(series.moments.size()),
+                                   [&](size_t i) {
+                                     const auto mean_ns = [&](size_t column) {
+                                       return series.load_of(i, column).mean_ns;
+                                     };
+                                     return sum_over(sample.columns(), mean_ns) *
+                                            series.moments[i].running_ranks / ranks.size();
+                                   }) /
+                            series.wall_ns;
   const double error_ns = kLeastSaving * std::ranges::max(mapped(series.regions, &Load::max_ns)) *
                           std::sqrt(4.0 * sample.columns() / sample.planes());
-  const double ratio =
-      std::ranges::max(ratios) - std::max(kLeastSaving / 2, error_ns / series.wall_ns);
+  // Neighbours end together as a rule, so how they differ shows the error too. The mean is exact.
+  const double chance =
+      std::min(chance_deviations(ranks.size()) * jitter(ratios), 0.75 * kLeastSaving);
+  const double ratio = std::ranges::max(ratios) - mean(ratios) + exact_mean -
+                       std::max({kLeastSaving / 2, error_ns / series.wall_ns, chance});
   if (ratio <= 1) return;
   series.longest_over_mean = ratio;
   series.add_up();
@@ -91,8 +104,9 @@ Series by_sums(Series series) {
 
 void add_part(Explanation found, Report& report) {
   if (report.clock_share < 1) scale_to_clock(report.clock_share, found);
-  const auto longest = std::ranges::max_element(report.parts, {}, &Part::wall_ns);
-  if (longest == report.parts.end() || found.part.wall_ns > longest->wall_ns)
+  // A partitioner serves the main loop, even if the set-up takes longer.
+  if (std::ranges::all_of(report.parts,
+                          [&](const Part& of) { return of.steps.count < found.part.steps.count; }))
     report.remedies = found.remedies;
   report.parts.push_back(found.part);
   report.account += found.account;

@@ -64,9 +64,10 @@ std::string remedies_text(const Report& report) {
     return is_slight ? "next to nothing" : saving_text(report, saving);
   };
   std::string text = "Fixed weights in the partitioner would save " + weights_text(of.weights);
-  // A trace does not show where load lies inside a rank.
+  // A trace does not show where load lies inside a rank, and ticks not even its work at rest.
   if (of.spot && of.spot->ns < kNotablyLess * of.weights.ns && !text.ends_with("nothing"))
-    text += fmt::format(", or {} if the load is too concentrated to split", weights_text(*of.spot));
+    text += fmt::format(", or {} if the load is too concentrated to split",
+                        report.series.in_ticks() ? "less" : weights_text(*of.spot));
   text += ".";
   const Regrids& own = of.rebalances;
   if (own.period != 0) {

@@ -78,10 +78,14 @@ ImbalanceCost imbalance_cost(const Report& report) {
   const bool is_range =
       series.moments.size() < series.saved_steps || account.harmless_ns > notable_ns ||
       (series.saved_steps > 0 && series.in_ticks() && account.doubtful_ns > notable_ns);
-  if (is_range)
-    return {std::max(account.imbalance_ns - account.harmless_ns, 0.0),
+  if (is_range) {
+    const double least_ns = account.imbalance_ns - account.harmless_ns;
+    return {least_ns < kLargeLoss * account.imbalance_ns + kLargeLoss * account.doubtful_ns
+                ? 0
+                : least_ns,
             account.imbalance_ns + account.turns_ns + account.hidden_ns + account.finished_ns +
                 std::max(account.doubtful_ns, account.unlisted_ns)};
+  }
   ImbalanceCost cost = {account.imbalance_ns, account.imbalance_ns};
   for (const auto& [ns, name] : {std::pair(account.turns_ns, "the turns"),
                                  {account.hidden_ns, "the waiting inside work"},

@@ -195,8 +195,10 @@ Coupling fit_coupling(const Series& series, const Sample& sample, const std::vec
   barriers.waits.assign(phases.columns.size(), {});
   barriers.waits.back() = phases.slack;
   const double barriers_ns = barriers.follow(sample, planes, {{true}, {true}}).misfit_ns;
+  // Even work shows no barrier, but one is there if it has a wait of its own.
+  const bool fits = best.misfit_ns < floor_ns && !order.waits.back().empty();
   if (best.is_loose() ? kClearlyLess * barriers_ns < best.misfit_ns
-                      : barriers_ns < kClearlyLess * best.misfit_ns ||
+                      : (!fits && barriers_ns < kClearlyLess * best.misfit_ns) ||
                             order.work.size() <= phases.columns.size())
     return {.misfit_ns = scale * barriers_ns};
   phases.columns = order.work;

@@ -22,6 +22,9 @@ constexpr double kDoubtOfStandIns = 0.25;
 // Ticks do not show whom ranks wait for, so they may meet as rarely as with this pull.
 constexpr double kLoosePull = 0.05;
 
+// A slow transfer is up to so many times the part of it that shows.
+constexpr double kMostBeneath = 6;
+
 // The most by which any of the ranks can have been over the mean in a step, by the exact list.
 double most_excess_ns(const Moment& moment, std::span<const uint32_t> ranks) {
   const std::span<const RankValue> list = moment.slowest();
@@ -68,6 +71,7 @@ Replay::Replay(const query::Trace& trace, const Series& series, Sample& sample,
     return moment(plane).recorded_ns / moment(plane).steps.count - paced_ns(plane);
   });
   calibrate();
+  find_floor();
 }
 
 // With barriers, the phases cannot take longer than the steps did. If they do, and the waits do not
@@ -79,6 +83,7 @@ void Replay::calibrate() {
       over_run([&](size_t plane) { return std::clamp(unpaced_ns_[plane], 0.0, slack[plane]); });
   pull_ = coupling_.waits.empty() ? 1 : 0;
   if (has_barriers() && !series.in_ticks() && series.source != WallSource::kSupposed &&
+      !waits_set_pace() &&
       play_ns(1, weights_) + transfer_ns > (1 + kLeastSaving) * series.wall_ns) {
     // It may be anything from one down to next to none, so it is sought by ratios.
     for (int halving = 0; halving < 8; ++halving) {
@@ -119,6 +124,20 @@ void Replay::calibrate() {
       std::max(-correlation(uneven, unpaced_ns_), 0.0) * 2 * deviation_ns * counted_steps();
 }
 
+// Some unexplained waiting may be the tip of one rank's slow transfer, which the others' imbalance
+// mostly hides. No fix of the work then takes the run below that rank's work and shortest wait.
+void Replay::find_floor() {
+  if (series.in_ticks() || is_unlisted() || unplayed_ns_ < kLeastSaving * series.recorded_ns)
+    return;
+  const std::vector<uint32_t> ranks = ranks_of(groups);
+  auto waits = mapped(thinned<uint32_t>(all_planes(), 2 * kFewPlanes),
+                      [&](size_t plane) { return sample.totals(plane, phases.slack, ranks); });
+  const std::vector<float> shortest = medians_across(waits, kRestQuantile / 2);
+  std::vector<double> ns = sample.over_run(phases.pace_columns(), ranks);
+  for (size_t i = 0; i < ns.size(); ++i) ns[i] += shortest[i] * counted_steps();
+  floor_ns_ = std::min(std::ranges::max(ns), even_ns(weights_) + kMostBeneath * unplayed_ns_);
+}
+
 double Replay::play_ns(const Change& change) const {
   if (change) return play_ns(pull_, weights_, change);
   return played_ns_ < 0 ? played_ns_ = play_ns(pull_, weights_) : played_ns_.load();
@@ -136,6 +155,11 @@ Saving Replay::saving(Times before, Times after) const {
       Saving{std::max(before[0] - after[0], 0.0)}.holding({std::max(before[1] - after[1], 0.0)});
   const double explained = std::max(1 - unplayed_ns_ / (waited_ns_ + 1), 0.0);
   both.least_ns *= series.in_ticks() || is_summed() ? std::sqrt(explained) : explained * explained;
+  // Only much unexplained waiting makes it likely that a slow transfer takes the whole gain.
+  const bool is_likely = unplayed_ns_ > kLargeLoss * series.recorded_ns;
+  const double above_ns =
+      std::max(before[0] - floor_ns_, is_likely ? 0 : both.most_ns / (kRoughly * kRoughly));
+  both.least_ns = std::min(both.least_ns, above_ns);
   return both;
 }
 
@@ -143,7 +167,12 @@ Saving Replay::saving(Times before, Times after) const {
 Saving Replay::saving_of_all() const {
   const Times before = play();
   const double even = even_ns(weights_) - blurred_ns_;
-  return saving({before[0] - even, std::min(before[0] - even, kRoughly * (before[1] - even))}, {});
+  Saving all =
+      saving(before, {even, before[1] - std::min(before[0] - even, kRoughly * (before[1] - even))});
+  // Where nobody works for much of the time, delays inside the waits may be all that puts the ranks
+  // out of step.
+  if (series.in_ticks() && unplayed_ns_ > kYardstickQuantile * waited_ns_) all.least_ns = 0;
+  return all;
 }
 
 Saving Replay::rough(const Saving& saving, bool is_plain) const {
@@ -156,12 +185,36 @@ Saving Replay::rough(const Saving& saving, bool is_plain) const {
 
 // Even ranks never wait for each other, and barriers are the quickest to play.
 double Replay::even_ns(std::span<const double> weights) const {
-  return play_ns(groups.size() == 1 ? 1 : pull_, weights, [&](size_t, size_t, std::span<float> ns) {
+  const auto even_out = [&](size_t, size_t, std::span<float> ns) {
     for (const Peers& peers : groups) {
       const auto mean_ns = static_cast<float>(mean(gather(ns, peers.ranks)));
       for (const uint32_t rank : peers.ranks) ns[rank] = mean_ns;
     }
-  });
+  };
+  return play_ns(groups.size() == 1 && !waits_set_pace() ? 1 : pull_, weights, of_work(even_out));
+}
+
+bool Replay::waits_set_pace() const {
+  return std::ranges::any_of(phases.pace_columns(), [&](size_t of) { return is_wait(trace, of); });
+}
+
+std::vector<float> Replay::work_of(size_t plane, size_t phase) const {
+  std::vector<float> ns(sums(plane, phase).begin(), sums(plane, phase).end());
+  for (const size_t column : phases.columns[phase]) {
+    if (is_wait(trace, column))
+      std::ranges::transform(ns, sample.line(plane, column), ns.begin(), std::minus{});
+  }
+  return ns;
+}
+
+Replay::Change Replay::of_work(Change change) const {
+  if (!waits_set_pace()) return change;
+  return [this, change = std::move(change)](size_t plane, size_t phase, std::span<float> ns) {
+    std::vector<float> work = work_of(plane, phase);
+    std::ranges::transform(ns, work, ns.begin(), std::minus{});
+    change(plane, phase, work);
+    std::ranges::transform(ns, work, ns.begin(), std::plus{});
+  };
 }
 
 double Replay::play_ns(double pull, std::span<const double> weights, const Change& change) const {

@@ -115,6 +115,12 @@ class Replay {
   double even_ns(std::span<const double> weights) const;  // If each group's ranks were even.
   double uneven_ns() const { return std::max(play_ns() - even_ns(weights_), 0.0); }
 
+  // Whether some ranks are slow in a wait. That is no work, so it cannot be dealt out.
+  bool waits_set_pace() const;
+  // A phase's sums without such waits, and a change that leaves those as they are.
+  std::vector<float> work_of(size_t plane, size_t phase) const;
+  Change of_work(Change change) const;
+
   // As if so many times the cause were added. The cause must outlive it.
   Change shifted(const Cause& cause, float times) const;
 
@@ -129,10 +135,14 @@ class Replay {
   Saving rough(const Saving& saving, bool is_plain = true) const;
   // Whether widened windows show single steps only roughly.
   bool is_summed() const { return is_summed_; }
+  // Whether some do not show them at all.
+  bool is_unlisted() const { return series.moments.size() < series.saved_steps; }
   // By the mean rank, which is the most that dealing work out can save.
   double waited_ns() const { return waited_ns_; }
   // The waiting that neither the replay nor a steady transfer explains.
   double unplayed_ns() const { return unplayed_ns_; }
+  // A slow transfer may keep the replay from becoming shorter than this. Zero if none shows.
+  double floor_ns() const { return floor_ns_; }
   // The one with which the recorded work gives the recorded time. See Partners::wait().
   double pull() const { return pull_; }
   bool has_barriers() const { return pull_ == 1; }
@@ -174,6 +184,7 @@ class Replay {
 
  private:
   void calibrate();
+  void find_floor();
   void add_up(size_t plane);
   std::span<float> own_sums(size_t plane, size_t phase) const;
   void shift(const Cause& cause, float sign, Depth depth);
@@ -191,6 +202,7 @@ class Replay {
   double horizon_ = 1;
   double waited_ns_ = 0;
   double unplayed_ns_ = 0;
+  double floor_ns_ = 0;
   double blurred_ns_ = 0;  // The imbalance that blurring hid.
   size_t reach_ = 0;
 };

@@ -40,7 +40,10 @@ void cut(const query::Trace& trace, const Series& series, Range<size_t> whole,
     add_mix(trace, series, i, -1, after);
     before_ns += series.moments[i].wall_ns;
     after_ns -= series.moments[i].wall_ns;
-    if (std::min(before_ns, after_ns) < kLeastSaving * series.wall_ns) continue;
+    // Many quick steps of a set-up would pass for the usual ones.
+    if (std::min(before_ns, after_ns) < kLeastSaving * series.wall_ns &&
+        std::min(i + 1 - whole.first, whole.end() - i - 1) < kLeastSaving * series.moments.size())
+      continue;
     const auto [less, more] = std::minmax({purity(before, after), purity(after, before)});
     if (less >= kLeastPurity && less * more > most)
       std::tie(most, best) = std::pair(less * more, i + 1);
