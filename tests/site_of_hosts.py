@@ -38,8 +38,6 @@ for host in "$@"; do
   until [ -s "/run/$host.pid" ]; do sleep 0.01; done
   number=$((number + 1))
 done
-echo ready
-read -r _
 """
 
 # Like ssh, it passes on no environment, starts elsewhere, and lets the command outlive it.
@@ -83,19 +81,33 @@ def namespaces_work():
                           stderr=subprocess.DEVNULL).returncode == 0
 
 
+def write_site_files(folder, hosts, remote_shell):
+    """What SET_UP needs, which runs in that folder with the hosts for its arguments."""
+    remote_shell.write_text(REMOTE_SHELL)
+    remote_shell.chmod(0o755)
+    names = "".join(f"192.0.2.{10 + index} {host}\n" for index, host in enumerate(hosts))
+    (folder / "hosts").write_text(f"127.0.0.1 localhost\n192.0.2.1 {HEAD}\n{names}")
+
+
+def slurm_daemons(folder, hosts, remote_shell, settings):
+    """Writes Slurm's files, and returns the command that starts it."""
+    (folder / "slurm.conf").write_text(settings.format(folder=folder, hosts=",".join(hosts)))
+    # No job uses cgroups. Named, this plugin asks nothing of the machine; the other needs systemd.
+    (folder / "cgroup.conf").write_text("CgroupPlugin=cgroup/v1\n")
+    return " && ".join(["mkdir /run/slurmctld", "/usr/sbin/slurmctld",
+                        *(f"{remote_shell} {host} SLURM_CONF={folder}/slurm.conf slurmd" for host in hosts)])
+
+
 class Site:
     def __init__(self, folder, host_count):
         self.folder = folder
         self._commands = []
         self.hosts = [f"n{index}" for index in range(host_count)]
         self.remote_shell = folder / "remote-shell"
-        self.remote_shell.write_text(REMOTE_SHELL)
-        self.remote_shell.chmod(0o755)
-        names = "".join(f"192.0.2.{10 + index} {host}\n" for index, host in enumerate(self.hosts))
-        (folder / "hosts").write_text(f"127.0.0.1 localhost\n192.0.2.1 {HEAD}\n{names}")
+        write_site_files(folder, self.hosts, self.remote_shell)
         self._owner = subprocess.Popen(
             ["unshare", "--net", "--uts", "--mount", "--pid", "--mount-proc", "--kill-child",
-             "bash", "-c", SET_UP, "site", *self.hosts],
+             "bash", "-c", SET_UP + "echo ready; read -r _", "site", *self.hosts],
             cwd=folder, text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         assert self._owner.stdout.readline() == "ready\n"
 
@@ -149,12 +161,7 @@ class Site:
         return found
 
     def start_slurm(self):
-        (self.folder / "slurm.conf").write_text(SLURM_CONF.format(folder=self.folder, hosts=",".join(self.hosts)))
-        # No job uses cgroups. Named, this plugin asks nothing of the machine; the other needs systemd.
-        (self.folder / "cgroup.conf").write_text("CgroupPlugin=cgroup/v1\n")
-        self.run("mkdir /run/slurmctld && /usr/sbin/slurmctld")
-        for host in self.hosts:
-            self.on(host, f"SLURM_CONF={self.folder}/slurm.conf slurmd")
+        self.run(slurm_daemons(self.folder, self.hosts, self.remote_shell, SLURM_CONF))
         self.run(f"until [ \"$(sinfo -h -t idle -o %D)\" = {len(self.hosts)} ]; do sleep 0.1; done")
 
     def leftovers(self):

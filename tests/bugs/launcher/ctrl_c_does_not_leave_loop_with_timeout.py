@@ -5,22 +5,17 @@ Trigger: `for n in 1 2; do laggard run -- timeout 1h PROGRAM; done`, typed at ba
 ends the loop.
 CONTROL=1 leaves `timeout` out.
 """
-import pty
 import threading
 import os
-import signal
 import time
 from pathlib import Path
 
-from lib_launcher import CONTROL, main, need, until
+from lib_launcher import CONTROL, interactive_bash, main, need, until
 
 
 def cases_started(site, words):
     site.must("rm -f started.* over")
-    pid, terminal = pty.fork()
-    if pid == 0:
-        signal.signal(signal.SIGINT, signal.SIG_DFL)
-        os.execvpe("bash", ["bash", "--norc", "-i"], dict(os.environ, HISTFILE="/dev/null"))
+    terminal = interactive_bash()
     threading.Thread(target=lambda: [None for _ in iter(lambda: os.read(terminal, 4096), b"")], daemon=True).start()
     os.write(
         terminal, f"PROMPT_COMMAND='test -e started.1 && touch over'; for n in 1 2; do {words} $n; done\n".encode()

@@ -5,20 +5,15 @@ Trigger: a command that puts itself in a process group of its own, as GNU timeou
 the foreground group already, so nothing changes. Under `run` it leaves that group.
 CONTROL=1 leaves `timeout` out.
 """
-import pty
 import os
-import signal
 from pathlib import Path
 
-from lib_launcher import CONTROL, main, need, processes, until
+from lib_launcher import CONTROL, interactive_bash, main, need, processes, until
 
 
 def stops_at_ctrl_c(site, words):
     site.must("rm -f count.*")
-    pid, terminal = pty.fork()
-    if pid == 0:
-        signal.signal(signal.SIGINT, signal.SIG_DFL)
-        os.execvpe("bash", ["bash", "--norc", "-i"], dict(os.environ, COUNTS="count", HISTFILE="/dev/null"))
+    terminal = interactive_bash(COUNTS="count")
     os.write(terminal, words.encode() + b"\n")
     need(
         until(lambda: any(int(file.read_text() or 0) > 10 for file in Path().glob("count.*")), 20),

@@ -14,9 +14,7 @@ import signal
 import time
 from pathlib import Path
 
-from lib_launcher import CONTROL, descendants, main, need, processes, send, until
-
-KILL_WAIT = 30
+from lib_launcher import CONTROL, KILL_WAIT, descendants, main, need, processes, send, step_daemons, until
 
 
 def scenario(site):
@@ -24,10 +22,9 @@ def scenario(site):
     site.sbatch("-N3 --ntasks-per-node=2", "COUNTS=$PWD/count $L run --out tide.lag -- srun ./stepper 100000 100 stay")
     need(until(lambda: site.whole_steps("count", 6) > 50, 40), "the job did not run")
     table = processes()
-    daemons = [pid for pid, (_, words) in table.items() if words[0].startswith("slurmstepd")]
+    daemons, tasks, _ = step_daemons()
     batch = next(pid for pid in daemons if "batch" in table[pid][1][0])
     script = next(pid for pid, (parent, _) in table.items() if parent == batch)
-    tasks = [pid for pid, (parent, _) in table.items() if parent in daemons]
     of_batch = descendants(batch)
     of_steps = [pid for daemon in daemons if daemon != batch for pid in descendants(daemon)]
     send(daemons, signal.SIGSTOP)

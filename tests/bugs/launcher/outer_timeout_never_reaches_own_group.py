@@ -7,10 +7,9 @@ CONTROL=1 leaves out the setpgid.
 """
 import signal
 import sys
-import time
 from pathlib import Path
 
-from lib_launcher import CONTROL, main, need, until
+from lib_launcher import CONTROL, main, need, signal_arrives
 
 DRIVER = """
 import os, signal, sys
@@ -27,13 +26,8 @@ def scenario(site):
     Path("driver.py").write_text(DRIVER)
 
     def arrives(front):
-        site.must("rm -f ready had")
-        job = site.start(f"exec timeout 1h {front} {sys.executable} driver.py {'same' if CONTROL else 'own'}")
-        need(until(Path("ready").exists, 30), "the driver did not start")
-        time.sleep(1)
-        job.send_signal(signal.SIGALRM)  # Its time is up.
-        job.wait(70)
-        return Path("had").exists()
+        command = f"timeout 1h {front} {sys.executable} driver.py {'same' if CONTROL else 'own'}"
+        return signal_arrives(site, command, lambda job: job.send_signal(signal.SIGALRM), 70)  # Its time is up.
 
     need(arrives(""), "the signal does not come without run either")
     came = arrives("$L run --")

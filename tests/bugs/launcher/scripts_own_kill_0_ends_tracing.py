@@ -4,18 +4,13 @@
 Trigger: `trap '' TERM; kill 0` between two launches, the usual way to end a script's background monitors.
 CONTROL=1 sends SIGUSR1 instead.
 """
-from pathlib import Path
-
-from lib_launcher import CONTROL, main, need
+from lib_launcher import CONTROL, main, second_launch_of
 
 
 def scenario(site):
     name = "USR1" if CONTROL else "TERM"
-    Path("job.sh").write_text(f"./stepper 20 10; trap '' {name}; kill -{name} 0; sleep 20; ./stepper 30 10\n")
-    status, said = site.sh("setsid -w $L run --out t.lag -- bash job.sh")
-    print(said)
-    need(status == 0 and site.saved("t.lag") == 20, "the first launch has no trace")
-    saved = site.saved("t.launch2.lag")
+    script = f"./stepper 20 10; trap '' {name}; kill -{name} 0; sleep 20; ./stepper 30 10\n"
+    saved, said = second_launch_of(site, script)
     warned = any(word in said for word in ("SIGTERM", "untraced", "not traced"))
     return saved == 30 or warned, f"expected the second launch's 30 steps, or a warning; came {saved} and {warned}"
 

@@ -6,10 +6,9 @@ chooses them from /proc in its own process namespace. After SIGTERM the job runs
 CONTROL=1 matches only the first word.
 """
 import signal
-import time
 from pathlib import Path
 
-from lib_launcher import CONTROL, main, need, processes, send, until
+from lib_launcher import CONTROL, main, need, processes, send, signal_arrives
 
 
 def scenario(site):
@@ -19,14 +18,11 @@ def scenario(site):
     Path("rank").chmod(0o755)
     pattern = "mpirun.openmpi" if CONTROL else "mpirun.openmpi -np 1"
 
-    def arrives(front):
-        site.must("rm -f ready had")
-        job = site.start(f"exec {front} mpirun.openmpi -np 1 ./rank")
-        need(until(Path("ready").exists, 30), "the rank did not start")
-        time.sleep(1)
+    def pkill(_):
         send([pid for pid, (_, words) in processes().items() if pattern in " ".join(words)], signal.SIGUSR1)
-        job.wait(90)
-        return Path("had").exists()
+
+    def arrives(front):
+        return signal_arrives(site, f"{front} mpirun.openmpi -np 1 ./rank", pkill, 90)
 
     need(arrives(""), "the signal does not come without run either")
     came = arrives("$L run --")

@@ -4,24 +4,18 @@
 Trigger: `trap '' TERM`, and then `kill 0` in a subshell that is gone at once, in one that stays, and by /bin/kill.
 CONTROL=1 sends SIGUSR1 instead.
 """
-from pathlib import Path
-
-from lib_launcher import CONTROL, main, need
+from lib_launcher import CONTROL, main, second_launch_of
 
 
 def scenario(site):
     name = "USR1" if CONTROL else "TERM"
     kill = f"kill -{name} 0"
     # While `run` is held, the sender is sure to be gone before it looks.
-    Path("job.sh").write_text(f"""./stepper 20 10; trap '' {name}
+    saved, _ = second_launch_of(site, f"""./stepper 20 10; trap '' {name}
         ({kill}); sleep 0.5; ({kill}; sleep 0.5; true); /bin/{kill}; sleep 0.5
         kill -STOP $PPID; ({kill}); kill -CONT $PPID
         sleep 20; ./stepper 30 10
     """)
-    status, said = site.sh("setsid -w $L run --out t.lag -- bash job.sh")
-    print(said)
-    need(status == 0 and site.saved("t.lag") == 20, "the first launch has no trace")
-    saved = site.saved("t.launch2.lag")
     return saved == 30, f"expected the second launch's 30 steps; came {saved}"
 
 
