@@ -171,6 +171,7 @@ Json describe_trace(const Trace& trace) {
       {"departures", describe_departures(trace)},
       {"whereabouts", describe_whereabouts(trace.whereabouts())},
       {"may_lack_windows", trace.ended() && trace.end()->may_lack_windows()},
+      {"may_lack_rows", trace.ended() && trace.end()->may_lack_rows()},
       {"damage", trace.damage()},
       {"format_version", trace.format_version()},
   };

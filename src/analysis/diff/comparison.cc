@@ -26,7 +26,8 @@ constexpr size_t kSpikeReach = 3;
 constexpr double kLikeWork = 1.1;
 
 double time_of(const RunProfile::Row& row, WallSource source) {
-  return wall_ns(source, row.clock_ns, row.all_regions_ns, row.work.among_running.max_ns);
+  return wall_ns(source, row.clock_ns, row.all_regions.among_running.mean_ns,
+                 row.work.among_running.max_ns);
 }
 
 // The median step in each of `parts` equal numbers of rows, which a program's own rare long steps

@@ -37,7 +37,7 @@ Piece read_piece(const query::Trace& trace, size_t index, StepRange selected,
     for (size_t region = 0; region < tallies.regions(); ++region) {
       const RunProfile::Sums load = sums_of(tallies.at(index, region));
       piece.regions[region] += load;
-      row.all_regions_ns += load.mean_ns;
+      row.all_regions += load;
     }
     row.work = sums_of(tallies.total_work(index));
     piece.rows.push_back(row);
@@ -102,7 +102,7 @@ RunProfile::RunProfile(const query::Trace& trace, const query::Selection& select
     saved_steps += row.steps.count;
     coarse |= row.steps.count > 1;
     work += row.work;
-    all_regions_ns += row.all_regions_ns;
+    all_regions_ns += row.all_regions.mean_ns;
   }
   time_gap_until(covered.end());
   covered_ns = trace.when(covered).value_or(Range<int64_t>{});

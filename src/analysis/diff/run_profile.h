@@ -30,7 +30,7 @@ struct RunProfile {
   struct Row {
     StepRange steps;
     double clock_ns = 0;
-    double all_regions_ns = 0;  // The mean of work and waits together.
+    Sums all_regions{};  // Work and waits together. Only the means say anything.
     Sums work{};
   };
 
