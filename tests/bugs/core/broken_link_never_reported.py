@@ -15,9 +15,7 @@ from lib_core import CONTROL, main
 def test(lab):
     hosts = ["a0", "a1", "a2"] if CONTROL else ["a0", "a1"] * (int(os.environ.get("AGGREGATORS", 2)) // 2)
     lab.cluster(aggregators=hosts, flags=["--block-steps", 8])
-    lab.services()
-    for host in ("h0", "h1"):
-        lab.agent(host)
+    lab.roles_for("h0", "h1")
     lab.launch([("h0", "s:250:400"), ("h1", "s:250:400")] * 2)
     lab.at(6)
     lab.cut("h1", hosts[lab.root()])

@@ -12,8 +12,7 @@ from lib_core import CONTROL, SetUp, main, wait_for
 
 def test(lab):
     lab.cluster(aggregators=["a0", "a1"], flags=["--block-steps", 16])
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     lab.launch([("h0", "s:100:900")] * 2)
     if not wait_for(lambda: lab.settled() > 0, 20):
         raise SetUp("the run did not begin")

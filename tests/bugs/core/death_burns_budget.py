@@ -8,8 +8,7 @@ from lib_core import CONTROL, gap_text, main
 
 def test(lab):
     lab.cluster(flags=["--budget", "1GB" if CONTROL else 12000, "--expected-steps", 800, "--block-steps", 4])
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     lab.launch([("h0", "s:25:800")] * 4, {"NO_WAIT_REGION": "1"})
     lab.at(2)
     lab.ranks.pop(3).kill()

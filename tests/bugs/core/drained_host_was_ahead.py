@@ -7,37 +7,21 @@ second 10.3, while it still waits, but it exits at second 12 with its last steps
 restarted.
 CONTROL=1 leaves the root alone.
 """
-import signal
-
-from lib_core import CONTROL, gap_text, main, wait_for
+from lib_core import CONTROL, main
 
 
 def test(lab):
     lab.cluster(flags=["--deadline-seconds", 10])
-    lab.services()
-    for host in ("h0", "h1"):
-        lab.agent(host)
+    lab.roles_for("h0", "h1")
     lab.launch([("h0", "s:250:70")] * 2 + [("h1", "s:100:40")] * 2, {"NO_WAIT_REGION": "1"})
     for rank in (2, 3):
         lab.ranks[rank].wait()
-    lab.signal("agent-h1", signal.SIGTERM)
-    lab.roles["agent-h1"].wait()
+    lab.stop("agent-h1")
     lab.at(13)
     before = lab.settled()
     if not CONTROL:
-        name = f"aggregator{lab.root()}"
-        lab.kill(name)
-        lab.start(name)
-    lab.books()
-    has_ended = wait_for(lab.has_ended, 40, 0.5)
-    gaps = lab.gaps()
-    return (
-        has_ended and not gaps,
-        (
-            f"expected the whole run, as ranks 2-3 had finished after 40 steps and {before} were saved;"
-            f" got {gap_text(gaps)}{'' if has_ended else ', and no end'}"
-        ),
-    )
+        lab.restart_root()
+    return lab.outcome(f"the whole run, as ranks 2-3 had finished after 40 steps and {before} were saved")
 
 
 main(test)

@@ -10,8 +10,7 @@ from lib_core import CONTROL, main
 
 def test(lab):
     lab.cluster()
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     start = "s:100:6" if CONTROL else "s:100:5 l:8000:1"
     lab.launch([("h0", f"{start} s:100:200")] * 3 + [("h0", f"{start} s:100:2")])
     lab.books()

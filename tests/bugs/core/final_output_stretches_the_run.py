@@ -10,8 +10,7 @@ from lib_core import CONTROL, SetUp, main
 
 def test(lab):
     lab.cluster(aggregators=["a0"])
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     others = "s:100:100" + (" h:1:1" if CONTROL else "")
     lab.launch([("h0", "s:50:100 h:4900:1")] + [("h0", others)] * 3, {"NO_WAIT_REGION": "1"})
     lived = max(book["lived_ns"] for book in lab.books()) / 1e9

@@ -12,8 +12,7 @@ RANKS = 64
 
 def test(lab):
     lab.cluster(flags=["--block-steps", 8])
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     first = 800 if CONTROL else 130
     turns = [first + 3 * rank for rank in range(RANKS - 1)] + [first + 500]
     lab.launch([("h0", f"n:20:{count}") for count in turns], {"LAGGARD_WINDOWS": "clock"}, delay=2)

@@ -10,8 +10,7 @@ from lib_core import CONTROL, SetUp, main
 
 def test(lab):
     lab.cluster(flags=["--deadline-seconds", 4, "--block-steps", 16])
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     if CONTROL:
         lab.agent("h1")
     lab.launch([("h0", "s:100:300")] * 2 + [("h1", "s:100:50")] * 2, delay=1.5)

@@ -10,9 +10,7 @@ from lib_core import CONTROL, SetUp, gap_text, main, wait_for
 
 def test(lab):
     lab.cluster(aggregators=["a0"], flags=["--block-steps", 16, "--deadline-seconds", 15])
-    lab.services()
-    for host in ("h0", "h1", "h2"):
-        lab.agent(host)
+    lab.roles_for("h0", "h1", "h2")
     early = "s:100:16 i:6000:1"
     lab.launch([("h0", "s:100:16 l:30000:1 s:100:30")] * 2 + [("h1", early), ("h2", early)], {"NO_WAIT_REGION": "1"})
     if not wait_for(lambda: lab.settled() == 16, 7.5):

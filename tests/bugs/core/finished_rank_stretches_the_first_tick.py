@@ -15,9 +15,7 @@ GAP = os.environ.get("GAP") == "1"
 
 def test(lab):
     lab.cluster(flags=["--deadline-seconds", 4, "--block-steps", 16] if GAP else [])
-    lab.services()
-    for host in ("h0", "h1"):
-        lab.agent(host)
+    lab.roles_for("h0", "h1")
     steps, output = ("s:100:30", "n:100:200") if GAP else ("s:300:30", "n:100:100")
     both = f"{steps} {output}"
     ranks = [("h0", both if GAP else "s:100:30 n:100:160"), ("h1", both), ("h1", both if CONTROL else steps)]

@@ -6,37 +6,23 @@ Trigger: one host's ranks finish early. Once the trace holds all their steps and
 is stopped with SIGTERM, as when the host is given back. Saving goes on well. Then the root is restarted. (In ticks,
 a change of their length does the same with no fault.) CONTROL=1 leaves the root alone.
 """
-import signal
-
-from lib_core import CONTROL, SetUp, gap_text, main, wait_for
+from lib_core import CONTROL, SetUp, main, wait_for
 
 
 def test(lab):
     lab.cluster(flags=["--block-steps", 16, "--deadline-seconds", 15])
-    lab.services()
-    for host in ("h0", "h1"):
-        lab.agent(host)
+    lab.roles_for("h0", "h1")
     lab.launch([("h0", "s:100:400")] * 2 + [("h1", "s:100:10")] * 2, {"NO_WAIT_REGION": "1"})
     lab.at(3.5)
     if not wait_for(lambda: lab.lines("info", lab.run)[0]["departures"], 5):
         raise SetUp("the departure was not saved")
-    lab.signal("agent-h1", signal.SIGTERM)
-    lab.roles["agent-h1"].wait()
+    lab.stop("agent-h1")
     lab.at(16)
     before = lab.settled()
     if not CONTROL:
-        name = f"aggregator{lab.root()}"
-        lab.kill(name)
-        lab.start(name)
-    lab.books()
-    has_ended = wait_for(lab.has_ended, 40, 0.5)
-    gaps = lab.gaps()
-    return (
-        has_ended and not gaps,
-        (
-            f"expected the whole run, as ranks 2-3 had finished and {before} steps were saved without them by second"
-            f" 16; got {gap_text(gaps)}{'' if has_ended else ', and no end'}"
-        ),
+        lab.restart_root()
+    return lab.outcome(
+        f"the whole run, as ranks 2-3 had finished and {before} steps were saved without them by second 16"
     )
 
 

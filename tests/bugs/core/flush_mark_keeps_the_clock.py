@@ -13,8 +13,7 @@ from lib_core import CONTROL, SetUp, main
 
 def test(lab):
     lab.cluster(flags=["--tile-ranks", 2])
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     lab.launch([("h0", "s:100:20 s:5:1600 n:5:1600 s:100:250"), ("h0", "s:100:20 n:5:1600 s:5:1600 s:100:250")] * 2)
     lab.at(6)
     name = "aggregator2" if lab.root() == 1 else "aggregator1"

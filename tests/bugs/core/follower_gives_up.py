@@ -14,8 +14,7 @@ from lib_core import CONTROL, main
 
 def test(lab):
     lab.cluster(flags=["--block-steps", 8])
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     lab.launch([("h0", "s:200:90")] * 2)
 
     def follow(*words):

@@ -29,8 +29,7 @@ int main(int argc, char** argv) {
 
 def test(lab):
     lab.cluster(aggregators=["a0"], flags=["--block-steps", 16])
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     words = ["slowest", lab.run, "--regions", "output", "--json"]
     job = subprocess.Popen(
         [lab.compile("late", APP, "-llaggard"), *(["early"] if CONTROL else [])],

@@ -16,9 +16,7 @@ BUDGET = int(os.environ.get("BUDGET", 4800))
 
 def test(lab):
     lab.cluster(aggregators=["a0"], flags=["--budget", BUDGET, "--expected-steps", 280, "--deadline-seconds", 10])
-    lab.services()
-    for host in ("h0", "h1"):
-        lab.agent(host)
+    lab.roles_for("h0", "h1")
     lab.launch([("h0", "s:250:280"), ("h1", "s:250:280")])
     lab.at(3)
     if not CONTROL:

@@ -10,8 +10,7 @@ from lib_core import CONTROL, main, wait_for
 
 def test(lab):
     lab.cluster(flags=["--budget", "1GB" if CONTROL else 45000, "--expected-steps", 20000])
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     lab.launch([("h0", "s:20:700 h:90000:1")] * 12, {"MORE_REGIONS": "37"})
     lab.at(14)
     wait_for(lambda: lab.settled() == 700, 30, 1)

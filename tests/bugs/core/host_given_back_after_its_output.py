@@ -6,7 +6,6 @@ finish, and its agent gets SIGTERM. The other host's ranks take 20 s. STEPS=0 is
 CONTROL=1 leaves the agent running.
 """
 import os
-import signal
 
 from lib_core import CONTROL, gap_text, main, wait_for
 
@@ -15,15 +14,12 @@ STEPS = int(os.environ.get("STEPS", 30))
 
 def test(lab):
     lab.cluster(flags=["--deadline-seconds", 15])
-    lab.services()
-    for host in ("h0", "h1"):
-        lab.agent(host)
+    lab.roles_for("h0", "h1")
     lab.launch([("h0", f"s:100:{STEPS} n:100:200")] * 2 + [("h1", f"s:100:{STEPS} n:100:10")] * 2)
     for rank in (2, 3):
         lab.ranks[rank].wait()
     if not CONTROL:
-        lab.signal("agent-h1", signal.SIGTERM)
-        lab.roles["agent-h1"].wait()
+        lab.stop("agent-h1")
     books = lab.books()
     has_ended = wait_for(lab.has_ended, 40, 0.5)
     gaps, counts = lab.gaps(), lab.exact("count")

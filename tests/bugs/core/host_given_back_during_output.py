@@ -5,22 +5,17 @@ Trigger: all ranks end 30 steps. One host's ranks then finish, and its agent get
 steps. The other host's ranks go on for 15 s without a step, and finish.
 CONTROL=1 leaves the agent running.
 """
-import signal
-
 from lib_core import CONTROL, gap_text, main, wait_for
 
 
 def test(lab):
     lab.cluster(flags=["--deadline-seconds", 15])
-    lab.services()
-    for host in ("h0", "h1"):
-        lab.agent(host)
+    lab.roles_for("h0", "h1")
     lab.launch([("h0", "s:100:30 n:100:150")] * 2 + [("h1", "s:100:30")] * 2)
     for rank in (2, 3):
         lab.ranks[rank].wait()
     if not CONTROL:
-        lab.signal("agent-h1", signal.SIGTERM)
-        lab.roles["agent-h1"].wait()
+        lab.stop("agent-h1")
     lab.books()
     has_ended = wait_for(lab.has_ended, 40, 0.5)
     gaps = lab.gaps()

@@ -13,8 +13,7 @@ RANKS = 3
 
 def test(lab):
     lab.cluster(aggregators=["a0"])
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     began = lab.launch(
         [("h0", "n:5:100000")] * RANKS,
         {"LAGGARD_WINDOWS": "clock", "LAGGARD_RING_BYTES": "32768", "MORE_REGIONS": "100"},

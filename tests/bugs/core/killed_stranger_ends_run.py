@@ -17,8 +17,7 @@ from lib_core import CONTROL, gap_text, main
 def test(lab):
     env = {"LAGGARD_WINDOWS": os.environ.get("WINDOWS", "clock")}
     lab.cluster()
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     lab.launch([("h0", "s:100:500")] * 8, env)
     live, t0 = dict(lab.ranks), lab.t0
     lab.at(1)

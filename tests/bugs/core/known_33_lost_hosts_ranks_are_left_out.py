@@ -11,9 +11,7 @@ from lib_core import CONTROL, main
 
 def test(lab):
     lab.cluster(flags=["--deadline-seconds", 10])
-    lab.services()
-    for host in ("h0", "h1"):
-        lab.agent(host)
+    lab.roles_for("h0", "h1")
     lab.launch([("h0", "s:100:600")] * 2 + [("h1", "s:100:600")] * 2)
     lab.at(5)
     if not CONTROL:

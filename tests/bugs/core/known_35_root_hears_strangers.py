@@ -12,9 +12,7 @@ from lib_core import CONTROL, gap_text, main, wait_for
 
 def test(lab):
     lab.cluster(flags=["--deadline-seconds", 8, "--block-steps", 16])
-    lab.services()
-    for host in ("h0", "h1"):
-        lab.agent(host)
+    lab.roles_for("h0", "h1")
     env = {"LAGGARD_WINDOWS": "clock"}
     lab.launch([("h0", "s:100:80"), ("h1", "s:100:80")], env)
     lab.at(4)

@@ -15,9 +15,7 @@ STEP, BLOCK = 0.4, 64
 
 def test(lab):
     lab.cluster(stores=["x0", "x1", "h0"], aggregators=["x0", "x1", "x0", "x1"])
-    lab.services()
-    for host in ("h0", "h1"):
-        lab.agent(host)
+    lab.roles_for("h0", "h1")
     lab.launch(
         [(host, f"s:{STEP * 1000}:{2 * BLOCK}") for host in ("h0", "h1") for _ in range(36)],
         delay=float(os.environ.get("DELAY", 2.5)),

@@ -12,8 +12,7 @@ from lib_core import CONTROL, main, wait_for
 
 def test(lab):
     lab.cluster()
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     lab.launch([("h0", "s:250:20 h:60000:1")] * 4)
     if not CONTROL:
         lab.at(5 + 5)

@@ -19,9 +19,7 @@ lib_core.APP = lib_core.APP.replace("laggard_begin(work);", "if (turns == 0) lag
 
 def test(lab):
     lab.cluster()
-    lab.services()
-    for host in ("h0", "h1"):
-        lab.agent(host)
+    lab.roles_for("h0", "h1")
     lab.launch([("h0", "s:100:30 n:100:150")] * 2 + [("h1", f"s:100:30 {'n' if CONTROL else 'h'}:4000:1")] * 2)
     if os.environ.get("PAUSE"):
         lab.at(14)

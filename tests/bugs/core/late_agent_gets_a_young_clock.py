@@ -12,8 +12,7 @@ from lib_core import CONTROL, SetUp, gap_text, main
 
 def test(lab):
     lab.cluster(aggregators=["a0"])
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     lab.launch([("h0", "n:20:1000")] * 2 + [("h1", "n:20:1000")] * 2, env={"LAGGARD_WINDOWS": "clock"})
     lab.at(8)
     lab.kill("aggregator0")

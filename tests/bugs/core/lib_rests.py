@@ -8,9 +8,7 @@ from lib_core import wait_for
 
 def lose_a_host_late_in_a_rest(lab, each, delay):
     lab.cluster()
-    lab.services()
-    for host in ("h0", "h1"):
-        lab.agent(host)
+    lab.roles_for("h0", "h1")
     lab.launch([("h0", "s:1000:60")] * each + [("h1", "s:1000:60")] * each, delay=delay)
     lab.at(12)
 

@@ -14,8 +14,7 @@ BUDGET = int(os.environ.get("BUDGET", 5000))
 
 def test(lab):
     lab.cluster(aggregators=["a0"], flags=["--budget", BUDGET, "--expected-seconds", 64])
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     lab.launch(
         [("h0", "n:4000:16" if CONTROL else "n:8000:8")] * 12,
         {"LAGGARD_WINDOWS": "clock", "MORE_REGIONS": os.environ.get("MORE_REGIONS", "37")},

@@ -13,8 +13,7 @@ STEPS, BUDGET = 8, 4300
 
 def test(lab):
     lab.cluster(flags=["--budget", BUDGET, "--expected-steps", STEPS])
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     lab.launch([("h0", f"s:{3000 if CONTROL else 7500}:{STEPS}")] * 8, {"MORE_REGIONS": "40"})
     lab.books()
     lab.await_end()

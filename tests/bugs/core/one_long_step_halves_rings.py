@@ -13,9 +13,7 @@ RING_ROWS = 1000
 
 def test(lab):
     lab.cluster()
-    lab.services()
-    for host in ("h0", "h1"):
-        lab.agent(host)
+    lab.roles_for("h0", "h1")
     phases = ("l:4000:1 s:25:40" if CONTROL else "l:5000:1") + " s:25:1400"
     # The usual ring has 917,504 bytes for 4,096 rows of 40 regions.
     lab.launch(

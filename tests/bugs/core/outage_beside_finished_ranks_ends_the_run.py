@@ -12,9 +12,7 @@ from lib_core import CONTROL, gap_text, main
 
 def test(lab):
     lab.cluster(flags=["--deadline-seconds", 10])
-    lab.services()
-    for host in ("h0", "h1"):
-        lab.agent(host)
+    lab.roles_for("h0", "h1")
     lab.launch([("h0", "s:100:350")] * 2 + [("h0" if CONTROL else "h1", "s:100:20")] * 2, delay=1.5)
     lab.at(9)
     lab.signal("agent-h0", signal.SIGSTOP)

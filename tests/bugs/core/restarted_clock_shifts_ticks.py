@@ -12,8 +12,7 @@ from lib_core import CONTROL, gap_text, main
 
 def test(lab):
     lab.cluster(aggregators=["a0"])
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     phases = "n:20:450 i:2000:1 n:20:500"
     lab.launch([("h0", phases), ("h1", phases)], {"LAGGARD_WINDOWS": "clock"})
     lab.at(10)

@@ -9,9 +9,7 @@ from lib_core import CONTROL, gap_text, main, wait_for
 
 def test(lab):
     lab.cluster(flags=["--budget", "1GB" if CONTROL else "100kB", "--expected-steps", 150, "--deadline-seconds", 15])
-    lab.services()
-    for host in ("h0", "h1"):
-        lab.agent(host)
+    lab.roles_for("h0", "h1")
     lab.launch([("h0", "s:200:150"), ("h1", "s:200:10")] * 48, {"NO_WAIT_REGION": "1"}, delay=2)
     lab.at(5)
     lab.stop("agent-h1")

@@ -18,8 +18,7 @@ EARLY = os.environ.get("EARLY") == "1"
 
 def test(lab):
     lab.cluster(aggregators=["a0"], flags=["--block-steps", 64 if EARLY else 16])
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     lab.launch([("h0", "s:200:100")] * 2)
     first = dict(lab.ranks)
     lab.at(1)

@@ -5,7 +5,6 @@ Trigger: ranks go at different speeds, or some have finished. An aggregator is r
 slower host's agent gets SIGTERM, as when that host is drained. It waits its 8 s and exits with the steps unsaved.
 CONTROL=1 leaves out the first SIGTERM.
 """
-import signal
 import time
 
 from lib_core import CONTROL, SetUp, main
@@ -13,22 +12,18 @@ from lib_core import CONTROL, SetUp, main
 
 def test(lab):
     lab.cluster()
-    lab.services()
-    for host in ("h0", "h1"):
-        lab.agent(host)
+    lab.roles_for("h0", "h1")
     lab.launch([("h0", "s:100:60")] * 2 + [("h1", "s:700:60")] * 2, {"NO_WAIT_REGION": "1"})
     lab.at(6)
     root = lab.root()
     if root is None:
         raise SetUp("no root")
     if not CONTROL:
-        lab.signal("agent-h0", signal.SIGTERM)
-        lab.roles["agent-h0"].wait()
+        lab.stop("agent-h0")
         lab.start("agent-h0")
     lab.at(24)
     whole = int((time.monotonic() - lab.t0) / 0.7) - 1
-    lab.signal("agent-h1", signal.SIGTERM)
-    lab.roles["agent-h1"].wait()
+    lab.stop("agent-h1")
     saved = lab.settled()
     if lab.root() != root or any(w["cut"] == "clock" for w in lab.windows()):
         raise SetUp("the run did not go as planned")

@@ -11,9 +11,7 @@ from lib_core import CONTROL, SetUp, gap_text, main
 
 def test(lab):
     lab.cluster(aggregators=["h0", "h1", "a2"], flags=["--deadline-seconds", 900 if CONTROL else 30, "--tile-ranks", 2])
-    lab.services()
-    for host in ("h0", "h1"):
-        lab.agent(host)
+    lab.roles_for("h0", "h1")
     lab.launch([("h1", "s:700:64")] * 2 + [("h0", "s:700:64")] * 2)  # The first tile is at home on h1.
     lab.at(28)
     if lab.root() == 1 or lab.settled() > 0:

@@ -16,9 +16,7 @@ BUDGET = int(os.environ.get("BUDGET", 11000))
 
 def test(lab):
     lab.cluster(flags=["--budget", BUDGET, "--expected-steps", 240, "--tile-ranks", 4])
-    lab.services()
-    for host in ("h0", "h1"):
-        lab.agent(host)
+    lab.roles_for("h0", "h1")
     lab.launch([("h0", "s:100:240")] * 4 + [("h1", "s:300:240")] * 4, {"NO_WAIT_REGION": "1", "MORE_REGIONS": "38"})
     lab.at(20)
     lab.signal("aggregator1", signal.SIGKILL if CONTROL else signal.SIGTERM)

@@ -12,7 +12,7 @@ import shutil
 import subprocess
 import time
 
-from lib_core import CONTROL, SetUp, main, sh, wait_for
+from lib_core import CONTROL, SetUp, main, wait_for
 
 
 def test(lab):
@@ -29,21 +29,7 @@ def test(lab):
     size = sum(line["bytes"] for line in lab.lines("runs") if "run" in line)
     host = "s2" if os.environ.get("STORE") == "1" else "reader"
     lab.host(host)
-    sh(
-        "tc",
-        "qdisc",
-        "add",
-        "dev",
-        f"v{host}",
-        "root",
-        "tbf",
-        "rate",
-        f"{mbit}mbit",
-        "burst",
-        "64k",
-        "latency",
-        "100ms",
-    )
+    lab.throttle(host, f"{mbit}mbit", "burst 64k latency 100ms", receiving=True)
     expected = f"{size / 1e6:.1f} MB over {mbit} Mbit/s in some {size * 8 / mbit / 1e6:.1f} s"
     since = time.monotonic()
     if host == "s2":

@@ -8,7 +8,7 @@ CONTROL=1 has 1,000 Mbit/s.
 import os
 import subprocess
 
-from lib_core import CONTROL, SetUp, main, sh, wait_for
+from lib_core import CONTROL, SetUp, main, wait_for
 
 
 def test(lab):
@@ -20,7 +20,7 @@ def test(lab):
     ):
         raise SetUp("the run was not saved")
     lab.host("reader")
-    sh("tc", "qdisc", "add", "dev", "vreader", "root", "tbf", "rate", f"{mbit}mbit", "burst", "256k", "latency", "50ms")
+    lab.throttle("reader", f"{mbit}mbit", "burst 256k latency 50ms", receiving=True)
     done = subprocess.run(
         [
             "nsenter",

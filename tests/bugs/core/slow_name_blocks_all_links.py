@@ -33,8 +33,7 @@ def test(lab):
     ):
         (lab.folder / name).write_text(text)
         sh("mount", "--bind", lab.folder / name, f"/etc/{name}")
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     lab.launch([("h0", "s:100:900")] * 2)
     lab.at(4)
     if lab.settled() == 0:

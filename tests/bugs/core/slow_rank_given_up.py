@@ -10,9 +10,7 @@ from lib_core import CONTROL, gap_text, main
 
 def test(lab):
     lab.cluster(flags=["--deadline-seconds", 12])
-    lab.services()
-    for host in ("h0", "h1"):
-        lab.agent(host)
+    lab.roles_for("h0", "h1")
     slow, others = "s:200:10 l:30000:1 s:20:49", "s:200:60 h:21000:1"
     lab.launch([("h0", slow), ("h0", others), ("h1", others), ("h1", others)], {"LAGGARD_WINDOWS": "steps"})
     lab.at(22)

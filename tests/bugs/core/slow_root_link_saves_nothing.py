@@ -9,32 +9,14 @@ import os
 import subprocess
 import time
 
-from lib_core import CONTROL, main, sh, wait_for
+from lib_core import CONTROL, main, wait_for
 
 
 def test(lab):
     mbit = 100 if CONTROL else int(os.environ.get("MBIT", 20))
     lab.cluster(aggregators=["a0"] * int(os.environ.get("AGGREGATORS", 2)))
     lab.services()
-    sh(
-        "ip",
-        "netns",
-        "exec",
-        "a0",
-        "tc",
-        "qdisc",
-        "add",
-        "dev",
-        "eth0",
-        "root",
-        "tbf",
-        "rate",
-        f"{mbit}mbit",
-        "burst",
-        "64k",
-        "latency",
-        "50ms",
-    )
+    lab.throttle("a0", f"{mbit}mbit")
     subprocess.Popen(
         [
             lab.laggard,

@@ -9,30 +9,13 @@ import signal
 import subprocess
 import time
 
-from lib_core import CONTROL, SetUp, main, sh, wait_for
+from lib_core import CONTROL, SetUp, main, wait_for
 
 
 def test(lab):
     lab.cluster(aggregators=["a0"] if CONTROL else ["a0", "a1", "a2"], flags=["--tile-ranks", 64])
-    lab.services()
-    lab.agent("h0")
-    sh(
-        "tc",
-        "-n",
-        "h0",
-        "qdisc",
-        "add",
-        "dev",
-        "eth0",
-        "root",
-        "tbf",
-        "rate",
-        "700kbit",
-        "burst",
-        "16k",
-        "latency",
-        "50ms",
-    )
+    lab.roles_for("h0")
+    lab.throttle("h0", "700kbit", "burst 16k latency 50ms")
     job = subprocess.Popen(
         [
             lab.laggard,

@@ -11,22 +11,11 @@ from lib_core import CONTROL, main
 RUNS = 8
 
 
-def launch(lab, run, env):
-    """On a host and an aggregator of its own."""
-    own = ["--cluster", lab.file, "--run", run, "--aggregators", f"{lab.host(run)}:7100"]
-    lab.start(f"aggregator-{run}", run, [lab.laggard, "aggregator", *own, "--index", 0])
-    lab.start(f"agent-{run}", run, [lab.laggard, "agent", *own, "--rings", lab.rings(run)])
-    lab.launch([(run, "n:20:750")] * 2, env={"LAGGARD_WINDOWS": "clock", **env}, delay=1 + 0.33 * int(run[1:]))
-    return lab.t0, list(lab.ranks.values())
-
-
 def test(lab):
     lab.cluster()
-    for index in range(3):
-        lab.store(index)
-    lab.await_stores()
-    env = {"MORE_REGIONS": "250", **({} if CONTROL else {"LAGGARD_RING_BYTES": "65536"})}
-    jobs = {f"r{n}": launch(lab, f"r{n}", env) for n in range(RUNS)}
+    lab.stores()
+    env = {"LAGGARD_WINDOWS": "clock", "MORE_REGIONS": "250", **({} if CONTROL else {"LAGGARD_RING_BYTES": "65536"})}
+    jobs = {f"r{n}": lab.launch_apart(f"r{n}", "n:20:750", env) for n in range(RUNS)}
     lived, lost = {}, []
     for run, (lab.t0, ranks) in jobs.items():
         lab.at(10)

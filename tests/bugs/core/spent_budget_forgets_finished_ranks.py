@@ -9,9 +9,7 @@ from lib_core import CONTROL, SetUp, main, wait_for
 
 def test(lab):
     lab.cluster(flags=["--budget", 4200, "--block-steps", 4])
-    lab.services()
-    for host in ("h0", "h1"):
-        lab.agent(host)
+    lab.roles_for("h0", "h1")
     lab.launch(
         [("h0", "s:100:350")] * 2 + [("h1", "s:100:2")] * 2, {"NO_WAIT_REGION": "1", "LAGGARD_RING_BYTES": "1024"}
     )

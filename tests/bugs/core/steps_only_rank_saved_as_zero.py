@@ -15,8 +15,7 @@ from lib_core import APP, CONTROL, gap_text, main
 
 def test(lab):
     lab.cluster()
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     if CONTROL:
         lab.agent("h1")
     program, at = lab.compile("app", APP, "-llaggard"), time.monotonic_ns() + 10**9

@@ -10,8 +10,7 @@ from lib_core import CONTROL, SetUp, main
 
 def test(lab):
     lab.cluster()
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     lab.launch([("h0", "s:250:120")] * 2 + [("h0", "s:1000:10" if CONTROL else "s:20:500")] * 2)
     lab.books()
     lab.await_end()

@@ -27,8 +27,7 @@ int main(int argc, char** argv) {
 
 def test(lab):
     lab.cluster()
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     program, began = lab.compile("poller", PROGRAM, "-llaggard"), time.monotonic()
     env = {**os.environ, "LAGGARD_RINGS": str(lab.rings("h0")), "LAGGARD_WINDOWS": "clock"}
     ranks = [

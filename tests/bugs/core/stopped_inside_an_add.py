@@ -31,8 +31,7 @@ int main(int argc, char** argv) {
 
 def test(lab):
     lab.cluster()
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     env = {**os.environ, "LAGGARD_RINGS": str(lab.rings("h0")), "LAGGARD_WINDOWS": "clock"}
     rank = subprocess.Popen([lab.compile("adder", PROGRAM, "-llaggard"), str(int(not CONTROL))], env=env)
     for _ in range(3):

@@ -7,7 +7,7 @@ CONTROL=1 has 20 Mbit/s.
 import os
 import subprocess
 
-from lib_core import CONTROL, main, sh, wait_for
+from lib_core import CONTROL, main, wait_for
 
 
 def test(lab):
@@ -16,7 +16,7 @@ def test(lab):
     lab.cluster(aggregators=["a0"] * count)
     lab.services()
     queue = os.environ.get("QUEUE", "burst 64k latency 50ms")
-    sh(*f"tc -n a0 qdisc add dev eth0 root tbf rate {mbit}mbit {queue}".split())
+    lab.throttle("a0", f"{mbit}mbit", queue)
     words = "simulate --pattern incompressible --ranks 1024 --steps 64 --cluster".split()
     subprocess.Popen([lab.laggard, *words, lab.file], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     is_saved = wait_for(lambda: lab.settled() > 0, 80, 1)

@@ -16,8 +16,7 @@ lib_core.APP = lib_core.APP.replace("1000 + r)", "1000 + random() % 900000)").re
 
 def test(lab):
     lab.cluster(flags=["--budget", 15000, "--expected-seconds" if CONTROL else "--expected-steps", 40])
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     lab.launch([("h0", "n:50:19 s:50:1 " * 40)] * 7 + [("h0", "n:50:800")], {"MORE_REGIONS": "40"})
     lab.books()
     lab.await_end()

@@ -16,9 +16,7 @@ WAIT = int(os.environ.get("WAIT", 25))
 
 def test(lab):
     lab.cluster(aggregators=["a0"])
-    for i in range(3):
-        lab.store(i)
-    lab.await_stores()
+    lab.stores()
     lab.agent("h0")
     if CONTROL:
         lab.aggregator(0)

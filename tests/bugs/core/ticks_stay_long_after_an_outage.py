@@ -16,9 +16,7 @@ IDLE = os.environ.get("DRAIN") != "1" and not CONTROL
 
 def test(lab):
     lab.cluster()
-    lab.services()
-    for host in ("h0", "h1"):
-        lab.agent(host)
+    lab.roles_for("h0", "h1")
     env = {"LAGGARD_WINDOWS": "clock", "LAGGARD_RING_BYTES": "65536", "MORE_REGIONS": "37"}
     lab.launch([("h0", "n:20:2800")] * 2 + [("h1", "n:20:700 h:42000:1" if IDLE else "n:20:1000")] * 2, env, 1.5)
     lab.at(2)

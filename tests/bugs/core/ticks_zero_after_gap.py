@@ -12,8 +12,7 @@ from lib_core import CONTROL, SetUp, gap_text, main, wait_for
 
 def test(lab):
     lab.cluster()
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     if CONTROL:
         lab.agent("h1")
     lab.launch([("h0", "s:20:2000")] * 2 + [("h1", "n:20:2000")] * 2, {"LAGGARD_RING_BYTES": "65536"})

@@ -12,9 +12,7 @@ from lib_core import CONTROL, gap_text, main
 
 def test(lab):
     lab.cluster(flags=["--deadline-seconds", 20])
-    lab.services()
-    for host in ("h0", "h1"):
-        lab.agent(host)
+    lab.roles_for("h0", "h1")
     lab.launch([("h0", "s:50:700")] * 2 + [("h1", "s:50:700")] * 2, delay=1.5)
     stop, go = signal.SIGSTOP, signal.SIGCONT
     for second, host, number in ((3, "h0", stop), (14, "h1", stop), (18, "h0", go), (31, "h1", go)):

@@ -9,8 +9,7 @@ from lib_core import CONTROL, SetUp, main
 
 def test(lab):
     lab.cluster(aggregators=["a0"])
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     lab.launch(
         [("h0", "n:5:8000")] * 2, {"LAGGARD_FIRST_STEP_SECONDS": "3", "MORE_REGIONS": "37" if CONTROL else "247"}
     )

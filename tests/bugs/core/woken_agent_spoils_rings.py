@@ -12,8 +12,7 @@ from lib_core import CONTROL, gap_text, main
 
 def test(lab):
     lab.cluster()
-    lab.services()
-    lab.agent("h0")
+    lab.roles_for("h0")
     lab.launch([("h0", "s:25:1600")] * 4, {"LAGGARD_RING_BYTES": "30000"})
     lab.at(3)
     first = lab.roles["agent-h0"]
