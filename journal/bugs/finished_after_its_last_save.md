@@ -4,7 +4,7 @@
 
 **How it showed** A host was given back, and after the next failover all later steps were a gap. Its ranks had finished after
 their last step was saved (`finished_after_its_last_save`), or lay on hosts in turn under a budget of 100 kB
-(`scattered_ranks_are_forgotten`). With the budget spent, the run ended only at the deadline
+(`scattered_ranks_are_forgotten`, `cyclic_ranks_are_forgotten`). With the budget spent, the run ended only at the deadline
 (`spent_budget_forgets_finished_ranks`).
 
 **Cause** Only a block with steps could add to the ledger's list of departed ranks. The list had a cap, and the record that says
@@ -20,5 +20,5 @@ still cannot be listed. No step is saved then anyway, but a failover after their
 Two more leads of that test were mended by reading. A later copy of the placement is left out if a fresh leaf lacks a host's
 name, and a request to flush no longer shrinks while a moved leaf gets its rows again.
 
-**Test** The three scripts, which fail before the fix; `BlockJob.SavesALateFinishInARecordWithoutStepsAndListsItOnce`,
+**Test** The four scripts, which fail before the fix; `BlockJob.SavesALateFinishInARecordWithoutStepsAndListsItOnce`,
 `BlockClockTest.AFlushOutlastsALeafThatMoves`.

@@ -406,10 +406,9 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
     batch.set_steps(std::min({share, steps_to_send(stream, source, status),
                               source.told_steps - std::min(source.told_steps, source.next_step)}));
 
-    const size_t table_bytes = status.regions.size();
-    if (std::exchange(source.told_table_bytes, table_bytes) == table_bytes && table_bytes > 0 &&
-        !in_full) {
-      batch.set_told_table_bytes(table_bytes);
+    const uint32_t table = digest_of_table(status.regions);
+    if (std::exchange(source.told_table, table) == table && !in_full) {
+      batch.set_told_table(table);
       continue;
     }
     if (rows.tables().empty() || *rows.tables().rbegin() != status.regions) {

@@ -48,7 +48,7 @@ class Agent : public net::Node {
     uint64_t next_step = 0;  // The first one that the leaf lacks.
     // What the leaf was last told.
     uint64_t told_steps = 0;
-    size_t told_table_bytes = 0;
+    uint32_t told_table = 0;
     ProcessState told_state = ProcessState::kRunning;
     ProcessWatch watch{};
   };

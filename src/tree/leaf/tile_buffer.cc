@@ -108,12 +108,12 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
   for (const wire::Rows::Batch& batch : rows.batches()) {
     HeardProcess* process = senders.emplace_back(claim(batch, host));
     if (!process) continue;
-    if (batch.told_table_bytes() != 0) {
-      if (batch.told_table_bytes() != process->table_bytes) return;
+    if (batch.told_table() != 0) {
+      if (batch.told_table() != process->table_digest) return;
     } else if (batch.table() < tables.size()) {
       const auto& table = tables[batch.table()];
       if (!process->table || table->size() >= process->table->size()) process->table = table;
-      process->table_bytes = rows.tables(static_cast<int>(batch.table())).size();
+      process->table_digest = digest_of_table(rows.tables(static_cast<int>(batch.table())));
     }
     process->heard_at = now;
     process->agent_leaves = rows.flush_asked_ns() != 0;
@@ -246,7 +246,8 @@ void TileBuffer::take_departed(const format::Departed& departed) {
       for (uint32_t rank = here.first; rank < here.end(); ++rank) {
         HeardProcess& process = processes_[rank - ranks_.first];
         process.departed_launch = std::exchange(launch, 0);
-        process.recorded = process.state == wire::Rows::RUNNING ? 0 : process.recorded;
+        if (process.state == wire::Rows::RUNNING || process.recorded > released_)
+          process.recorded = 0;
         process.state = state;
         process.unreadable = Lack::kNone;
         process.has_tail = false;

@@ -31,7 +31,7 @@ struct HeardProcess {
   bool has_tail = false;
   uint32_t open_region = UINT32_MAX;
   uint64_t open_for_ms = 0;
-  size_t table_bytes = 0;  // As it was last sent.
+  uint32_t table_digest = 0;  // As it was last sent.
   std::shared_ptr<const RegionTable> table;
   std::shared_ptr<const std::string> host;  // Null until it has been heard of.
   int64_t opened_unix_ns = 0;               // Zero if its ring cannot be read.

@@ -157,19 +157,21 @@ TEST_F(TileBufferTest, LeavesOutAnImpossibleValueAndASecondClaimToARank) {
 }
 
 TEST_F(TileBufferTest, TakesNothingThatRestsOnATableWhichItLacks) {
-  const auto answers = [&](uint32_t told_table_bytes) {
+  const auto answers = [&](const std::string& table) {
     wire::Rows rows;
     rows.add_batches()->set_rank(tile_.ranks().first);
     rows.mutable_batches(0)->set_opened_unix_ns(100);
-    rows.mutable_batches(0)->set_told_table_bytes(told_table_bytes);
+    rows.mutable_batches(0)->set_told_table(digest_of_table(table));
     wire::Credit credit;
     tile_.take(rows, {}, credit);
     return !credit.next_steps().empty();
   };
-  EXPECT_FALSE(answers(6));
+  const std::string table("\0\1a\0\1b", 6);
+  EXPECT_FALSE(answers(table));
   offer({.rank = tile_.ranks().first, .steps = {}, .rows = {}});
-  EXPECT_TRUE(answers(6));
-  EXPECT_FALSE(answers(9));
+  EXPECT_TRUE(answers(table));
+  EXPECT_FALSE(answers(table + table.substr(3)));
+  EXPECT_FALSE(answers(table.substr(0, 5) + 'c'));
 }
 
 TEST_F(TileBufferTest, AFreshLeafLearnsFromTheLedgerWhoHasFinished) {

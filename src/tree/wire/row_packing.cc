@@ -5,6 +5,8 @@
 #include "model/row.h"
 #include "tree/wire/slab.h"
 
+#include "format/record.h"
+
 namespace laggard::tree {
 
 namespace {
@@ -79,6 +81,10 @@ size_t pack_rows(const RowReader& read, wire::Rows& message) {
     }
   }
   return count;
+}
+
+uint32_t digest_of_table(std::string_view table) {
+  return static_cast<uint32_t>(format::checksum(table)) | 1;
 }
 
 }  // namespace laggard::tree

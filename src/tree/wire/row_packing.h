@@ -47,4 +47,7 @@ using RowReader = std::function<void(uint32_t batch, StepRange steps, std::strin
 // Fills in the slabs of `message`, whose batches are complete. Returns the number of rows.
 size_t pack_rows(const RowReader& read, wire::Rows& message);
 
+// Of a packed table of regions. Never zero.
+uint32_t digest_of_table(std::string_view table);
+
 }  // namespace laggard::tree
