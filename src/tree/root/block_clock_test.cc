@@ -14,6 +14,7 @@ wire::Progress running(uint64_t complete, uint64_t recorded, uint32_t silent = 0
   progress.set_recorded(recorded);
   progress.set_running(4);
   progress.set_silent(silent);
+  progress.set_active(4 - silent);
   progress.set_ring_rows(1024);
   progress.set_may_drop(true);
   return progress;
