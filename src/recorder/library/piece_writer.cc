@@ -250,6 +250,8 @@ LAGGARD_PUBLISHES void PieceWriter::start_piece(int64_t ns, int64_t unix_ns, Clo
   }
   ticks_[no_region_] = open_.added_ns = 0;
   unbalanced_ = 0;
+  added_before_ns_ = begins_step_ || clock_cuts() ? 0 : added_before_ns_ + most_added_ns_;
+  most_added_ns_ = 0;
 
   start_.position = ring_.head();
   start_.step = ring_.steps();

@@ -2,6 +2,7 @@
 // It never waits for room: it makes pieces longer instead. One thread at a time.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <utility>
@@ -40,11 +41,13 @@ class PieceWriter {
   }
 
   bool can_add(uint32_t region, int64_t ns) const {
-    return ns >= 0 && ns <= kMaxStepNs - ns_[region];
+    const int64_t before_ns = added_before_ns_ <= kMaxStepNs ? added_before_ns_ : 0;  // Or stray.
+    return ns >= 0 && ns <= kMaxStepNs - before_ns - ns_[region];
   }
   void add(uint32_t region, int64_t ns) {
     ns_[region] += ns;
     open_.added_ns += ns;
+    most_added_ns_ = std::max<uint64_t>(most_added_ns_, ns_[region]);
   }
   void count_unbalanced(uint32_t calls) { unbalanced_ += calls; }
   bool has_unbalanced() const { return unbalanced_ != 0; }
@@ -125,6 +128,9 @@ class PieceWriter {
   int64_t* ns_;
   uint16_t no_region_;
   int64_t deadline_ticks_ = INT64_MAX;
+  // No region has had more added: in the open piece, and in the earlier ones of its step.
+  uint64_t most_added_ns_ = 0;
+  uint64_t added_before_ns_ = 0;
   laggard_loan* loan_ = nullptr;
 
   Clock clock_;
