@@ -129,10 +129,10 @@ bool CallTimer::begin_nap(paths::Nap nap, uint64_t pc) {
 
 void CallTimer::end_nap(bool has_slept) {
   const int64_t now = laggard_now().ticks;
-  loop_.end_nap(has_slept, now);
+  const bool was_waiting = loop_.end_nap(has_slept, now);
   if (!is_in_call_) return;
-  meters_.add_time(*call_bid_, now - changed_at_, now);
-  close_call(now);
+  if (was_waiting) meters_.add_time(*call_bid_, now - changed_at_, now);
+  close_call(was_waiting ? now : changed_at_);
 }
 
 // The recorder gives the step its time for good, so the meter must be the work's own by then.
@@ -144,6 +144,8 @@ void CallTimer::before_step(const paths::Registers& caller) {
 }
 
 void CallTimer::finish(const paths::Registers& caller) {
+  // An exit handler may call MPI_Finalize after the recorder's. Then the stretch never ends.
+  if (laggard_now().ticks == 0) return;
   end_spin();
   const int64_t began_at = changed_at_;
   if (end_stretch(caller, 0)) {
@@ -176,20 +178,30 @@ int CallTimer::forget_call(int64_t now, int innermost) {
 
 void CallTimer::book_gap(uint16_t before, const paths::Registers* caller, int64_t idle_ticks,
                          int64_t now) {
-  const int64_t worked_until = std::max(now - idle_ticks, changed_at_);
   past_region_ = -1;
-  if (within_ == kNoRegion && (worked_until > changed_at_ || idle_ticks == 0)) {
-    const int64_t ticks = worked_until - changed_at_;
-    MeterTable::Bid& bid = meters_.bid_of({.before = before, .after = site_});
-    const int16_t meter = meters_.count_visit(bid, ticks, now);
-    past_region_ = meters_.region(meter);
-    if (caller != nullptr) sites_.copy_stack(site_, *caller, /*matters=*/bid.meter != kNoMeter);
-    if (before != kNoSite) meter_after_[before] = meter;
-    if (ticks >= logged_visit_ticks_) log_visit(meter, ticks, worked_until);
+  if (idle_ticks == 0) return book_work(before, caller, changed_at_, now);
+  const int64_t idle_until = std::max(now - loop_.worked_after_idle(), changed_at_);
+  const int64_t worked_until = std::max(idle_until - idle_ticks, changed_at_);
+  if (worked_until > changed_at_) {
+    book_work(before, caller, changed_at_, worked_until);
+    laggard_switch(past_region_, -1, worked_until);
   }
-  if (idle_ticks == 0) return;
-  if (worked_until > changed_at_) laggard_switch(past_region_, -1, worked_until);
-  past_region_ = meters_.region(meters_.add_time(*call_bid_, now - worked_until, now));
+  past_region_ = meters_.region(meters_.add_time(*call_bid_, idle_until - worked_until, now));
+  if (idle_until == now) return;
+  laggard_switch(std::exchange(past_region_, -1), -1, idle_until);
+  book_work(before, caller, idle_until, now);
+}
+
+void CallTimer::book_work(uint16_t before, const paths::Registers* caller, int64_t from,
+                          int64_t until) {
+  if (within_ != kNoRegion) return;
+  const int64_t ticks = until - from;
+  MeterTable::Bid& bid = meters_.bid_of({.before = before, .after = site_});
+  const int16_t meter = meters_.count_visit(bid, ticks, until);
+  past_region_ = meters_.region(meter);
+  if (caller != nullptr) sites_.copy_stack(site_, *caller, /*matters=*/bid.meter != kNoMeter);
+  if (before != kNoSite) meter_after_[before] = meter;
+  if (ticks >= logged_visit_ticks_) log_visit(meter, ticks, until);
 }
 
 void CallTimer::open_call(Purpose purpose, int64_t now) {

@@ -45,8 +45,9 @@ class CallTimer {
   // False if calls are not timed in that region.
   bool is_timed_in(int innermost, int64_t now);
   int forget_call(int64_t now, int innermost);
-  // Books the time since the last call, of which the last `idle_ticks` were part of its wait.
+  // Books the time since the last call, of which `idle_ticks` were part of its wait.
   void book_gap(uint16_t before, const paths::Registers* caller, int64_t idle_ticks, int64_t now);
+  void book_work(uint16_t before, const paths::Registers* caller, int64_t from, int64_t until);
   void open_call(paths::Purpose purpose, int64_t now);
   void close_call(int64_t now);
   void open_work(int64_t now);

@@ -2,6 +2,8 @@
 // sum, which the agent sets against the recording thread's sleep. That thread only.
 #pragma once
 
+#include <pthread.h>
+
 #include "laggard/tool.h"
 #include "path_file.h"
 #include "paths/polling_loop.h"
@@ -12,7 +14,7 @@ namespace laggard::mpi {
 class OtherThread {
  public:
   void enter(const OwnPathFile& file, const paths::Call& call) {
-    if (!std::exchange(has_called_, true)) loop_ = paths::PollingLoop(file.rate());
+    if (!std::exchange(has_called_, true)) introduce(file);
     const int64_t now = file.ticks();
     begin_waiting(file, now - loop_.begin_call(call, now), now);
   }
@@ -28,18 +30,30 @@ class OtherThread {
     if (is_waiting_ || !loop_.may_nap()) return false;
     const int64_t now = file.ticks();
     if (!loop_.may_be_nap(nap, now)) return false;
-    if (const std::optional<int64_t> idle = loop_.begin_nap(nap, pc, now))
-      begin_waiting(file, now - *idle, now);
+    const std::optional<int64_t> idle = loop_.begin_nap(nap, pc, now);
+    has_counted_nap_ = idle.has_value();
+    if (idle) begin_waiting(file, now - *idle, now);
     return true;
   }
 
   void end_nap(const OwnPathFile& file, bool has_slept) {
     const int64_t now = file.ticks();
-    loop_.end_nap(has_slept, now);
+    const bool was_waiting = loop_.end_nap(has_slept, now);
     end_waiting(file, now);
+    // The stopwatch cannot give the nap back, so it must not count again.
+    if (!was_waiting && has_counted_nap_) loop_.forget_naps(now);
   }
 
  private:
+  // A thread's clock has its number in it, and gettid is a system call. See clock_getcpuclockid(3).
+  void introduce(const OwnPathFile& file) {
+    loop_ = paths::PollingLoop(file.rate());
+    clockid_t clock = 0;
+    if (pthread_getcpuclockid(pthread_self(), &clock) != 0) return;
+    paths::PathFile& contents = file.contents();
+    contents.callers[contents.callers_seen++ % std::size(contents.callers)] = ~clock >> 3;
+  }
+
   void begin_waiting(const OwnPathFile& file, int64_t ticks, int64_t now) {
     if (std::exchange(is_waiting_, true)) return;
     file.contents().other_threads.begin(ticks);
@@ -69,6 +83,7 @@ class OtherThread {
   paths::PollingLoop loop_;
   bool has_called_ = false;
   bool is_waiting_ = false;
+  bool has_counted_nap_ = false;
   bool has_signpost_ = false;
 };
 

@@ -6,7 +6,8 @@
 
 **Cause** The library booked that stretch, but did not tell the recorder that a step had begun.
 
-**Fix** It makes a last step if it lasts 0.1 s. Making one always would add a step of a few microseconds to every run that marks
+**Fix** It makes a last step if it lasts 5 ms, without up to 95 ms for which the thread may have queued for a core. At first that was
+0.1 s in all, which lost 5% of a run of two seconds. Making one always would add a step of a few microseconds to every run that marks
 steps, and change its count.
 
 **Test** `tests/bugs/clients/work_after_last_step_is_dropped.py`.

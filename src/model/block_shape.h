@@ -38,11 +38,13 @@ enum class Nature : uint8_t {
   kUnsampled,     // All inside a function, because the kernel refused samples.
   kUnreadMemory,  // Python code or blocked time, because the kernel refused a look into the
                   // process.
+  kUnsampledKernel,   // Its functions' time in the kernel, where samples were refused.
+  kUnsampledThreads,  // The work of threads that ended before they could be sampled.
 };
 // One that this release does not know is plain.
 inline Nature nature_numbered(uint32_t number) {
-  return number <= static_cast<uint32_t>(Nature::kUnreadMemory) ? static_cast<Nature>(number)
-                                                                : Nature::kPlain;
+  return number <= static_cast<uint32_t>(Nature::kUnsampledThreads) ? static_cast<Nature>(number)
+                                                                    : Nature::kPlain;
 }
 
 struct Region {

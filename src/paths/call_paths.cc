@@ -111,7 +111,10 @@ uint64_t CallPaths::key_of(uint16_t site) {
   size_t& key = keys_[site];
   if (key != 0) return key;
   key = latest_replacement_ + (map_.program() != nullptr ? map_.program()->inode : 0);
-  for (const Frame& frame : stack_of(site)) {
+  const Stack& stack = stack_of(site);
+  for (const Frame& frame : stack) {
+    // All depths of a recursion are one path.
+    if (&*std::ranges::find(stack, frame.address, &Frame::address) != &frame) continue;
     constexpr uint64_t kSmallestPage = 4096;  // Files are loaded by whole pages.
     boost::hash_combine(key, frame.function->name);
     boost::hash_combine(key, frame.address % kSmallestPage);

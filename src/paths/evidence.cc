@@ -137,6 +137,11 @@ ByName likely_parts(const ByName& holders, const Profile& usual, double nats_of_
 
 }  // namespace
 
+bool Evidence::has_run_unseen() const {
+  return expected - asleep - sum_of(running) >
+         kAlike * expected + kChanceErrors * std::sqrt(expected + 1);
+}
+
 void Evidence::add(const Evidence& other, double weight) {
   add_to(running, other.running, weight);
   add_to(beside, other.beside, weight);

@@ -37,6 +37,8 @@ struct Evidence {       // NOLINT(bugprone-exception-escape): moving a flat_map 
   ByName blocked{};  // Where the main thread was found asleep. Only their proportions count.
 
   double visit_ns() const { return expected / visits; }
+  // Whether far more samples are lacking than sleep or chance explains.
+  bool has_run_unseen() const;
   void add(const Evidence& other, double weight = 1);
   void scale(double weight);
   // Forgets half in each half-life.

@@ -201,6 +201,8 @@ struct PathFile {  // NOLINT(clang-analyzer-optin.performance.Padding): by who w
 
   // Its other threads write this.
   alignas(64) SharedStopwatch other_threads;  // It runs while any of them waits in MPI.
+  std::atomic<uint32_t> callers_seen;
+  std::atomic<int32_t> callers[13];  // The numbers of the latest to make their first call.
 
   // The agent writes these.
   alignas(64) std::atomic<uint32_t> stacks_unwound;

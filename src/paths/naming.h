@@ -41,6 +41,8 @@ struct Naming {
   struct Meter {
     SharedSplit split;    // For all time that no Earlier covers.
     RegionCalls calls{};  // Since the start.
+    // An earlier meter of the same stretch. Its time is then named as that one's.
+    std::optional<uint16_t> leader{};
   };
   // Times are on CLOCK_MONOTONIC.
   struct Earlier {

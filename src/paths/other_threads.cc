@@ -24,7 +24,7 @@ double most_of(const Slot& slot) {
 // Without a peek, the waiting that is in doubt is taken to be like the rest. With no rest it is
 // taken to overlap, since threads mostly sleep for each other.
 std::vector<double> OtherThreads::behind_ns(const Interval& interval) {
-  const auto& [wall_ns, outside_ns, asleep_ns, slots] = interval;
+  const auto& [wall_ns, outside_ns, asleep_ns, slots, pool_ns] = interval;
   double waited_ns = 0;
   double least_of_slots = 0;
   double most_of_slots = 0;
@@ -34,13 +34,14 @@ std::vector<double> OtherThreads::behind_ns(const Interval& interval) {
     most_of_slots += most_of(slot);
   }
   const double most_ns = std::max(std::min({most_of_slots, asleep_ns, outside_ns}), 0.0);
-  const double least_ns =
-      std::clamp(std::max(least_of_slots, waited_ns + asleep_ns - wall_ns) - (wall_ns - outside_ns),
-                 0.0, most_ns);
+  const double least_ns = std::clamp(
+      std::max(least_of_slots, waited_ns + asleep_ns - wall_ns) - (wall_ns - outside_ns) - pool_ns,
+      0.0, most_ns);
   const double share =
       peeks_ >= 1 ? peeks_asleep_ / peeks_
                   : (least_of_slots + 1) / (waited_ns - most_of_slots + least_of_slots + 1);
-  const double all_ns = std::clamp(share * waited_ns, least_ns, most_ns);
+  const double all_ns =
+      std::clamp(share * waited_ns - (peeks_ >= 1 ? 0 : pool_ns), least_ns, most_ns);
   open_ns_ = most_ns - least_ns;
   needs_peeks_ = open_ns_ > kCloseEnough * wall_ns;
   const double kept = std::exp(-wall_ns / kRecentNs);
@@ -57,9 +58,9 @@ std::vector<double> OtherThreads::behind_ns(const Interval& interval) {
   return behind;
 }
 
-void OtherThreads::note_peek(bool slept_outside_calls) {
+void OtherThreads::note_peek(bool none_worked) {
   ++peeks_;
-  peeks_asleep_ += slept_outside_calls ? 1 : 0;
+  peeks_asleep_ += none_worked ? 1 : 0;
 }
 
 void spread_wait(double waited_ns, size_t first, size_t last, std::vector<Slot>& slots) {

@@ -1,6 +1,6 @@
-// Finds how long the recording thread slept while another one waited in MPI, and when. Both times
-// are measured. Where they leave the overlap open, looks at both threads at once settle it. Plain
-// arithmetic.
+// Finds how long the recording thread slept while another one waited in MPI and none worked, and
+// when. These times are measured. Where they leave the overlap open, looks at all threads at once
+// settle it. Plain arithmetic.
 #pragma once
 
 #include <cstdint>
@@ -25,6 +25,7 @@ class OtherThreads {
     double outside_calls_ns = 0;  // The recording thread's, like the next.
     double asleep_ns = 0;
     std::vector<Slot> slots{};
+    double pool_ns = 0;  // For which threads that never call MPI were awake, all added up.
   };
 
   // How much of each slot was such.
@@ -35,7 +36,7 @@ class OtherThreads {
 
   bool needs_peeks() const { return needs_peeks_; }
   // At a moment when another thread waited.
-  void note_peek(bool slept_outside_calls);
+  void note_peek(bool none_worked);
 
  private:
   double open_ns_ = 0;

@@ -64,6 +64,12 @@ TEST(OtherThreads, BesideAThreadThatAlwaysWaitsOnlyTheSlotsOfSleepAreWaiting) {
   EXPECT_FALSE(threads.needs_peeks());
 }
 
+TEST(OtherThreads, SleepBesideAPoolThatWorksIsNoWait) {
+  OtherThreads threads;
+  EXPECT_THAT(threads.behind_ns({1e9, 1e9, 1e9, {{1e9, 1e9, 1e9}}, 2e9}), are_about({0}));
+  EXPECT_TRUE(threads.needs_peeks());
+}
+
 TEST(OtherThreads, AWaitFillsTheSlotsThatItLastedThrough) {
   std::vector<Slot> slots(7, {100});
   spread_wait(30, 1, 2, slots);

@@ -49,17 +49,18 @@ class PollingLoop {
     return is_in_vain_ && call.caller.pc == pc_ && call.caller.sp == sp_;
   }
 
-  // Returns how much of the time since the last call or nap was waiting.
+  // Returns how much of the time since the last call or nap was waiting. That is one span.
   int64_t begin_call(const Call& call, int64_t now) {
     const int64_t gap = now - std::exchange(changed_at_, now);
     int64_t idle = 0;
     follows_at_once_ = false;
+    worked_after_idle_ = 0;
     if (is_in_vain_ && call.is_poll()) {
       // Programs also put syncs around their work. Only one that is repeated is a poll.
       const bool has_sync = call.kind == CallKind::kSync || kind_ == CallKind::kSync;
       if (has_sync && call.caller.pc != pc_) napped_ = 0;
       if (napped_ > 0) known_nap_ = latest_nap_;
-      idle = idle_part_of(gap);
+      idle = idle_part_of(gap, now);
       follows_at_once_ = idle > 0 || has_napped_;
     } else {
       // With one-sided calls, a program polls another's memory.
@@ -74,6 +75,9 @@ class PollingLoop {
     has_napped_ = false;
     return idle;
   }
+
+  // The time from the end of that span on.
+  int64_t worked_after_idle() const { return worked_after_idle_; }
 
   void end_call(bool polled_in_vain, int64_t now) {
     const int64_t ticks = now - std::exchange(changed_at_, now);
@@ -108,25 +112,40 @@ class PollingLoop {
     return nap == Nap::kSleep || now - changed_at_ - napped_ <= gaps * spin_gap_;
   }
 
-  // A loop's first nap proves to be one when the next poll comes. Later ones from the same place
-  // are waiting from their start, and then this returns what begin_call would.
+  // A loop's first nap proves to be one when the next poll comes. One like it, from the same place
+  // and as soon after the poll, is waiting from its start. Then this returns what begin_call would.
   std::optional<int64_t> begin_nap(Nap nap, uint64_t pc, int64_t now) {
     nap_began_at_ = now;
-    latest_nap_ = nap == Nap::kTimedWait ? 0 : pc;
-    if (!is_known_nap()) return {};
-    const int64_t idle = idle_part_of(now - changed_at_);
-    napped_ = 0;
-    return idle;
+    const int64_t delay = now - changed_at_;
+    is_in_known_nap_ = nap != Nap::kTimedWait && pc == known_nap_.pc && !has_napped_ &&
+                       napped_ == 0 && delay <= 2 * known_nap_.delay + longest_delay();
+    if (napped_ > 0 && now - napped_until_ > longest_delay()) napped_ = 0;  // Work came between.
+    if (napped_ == 0) latest_nap_ = {nap == Nap::kTimedWait ? 0 : pc, delay};
+    if (!is_in_known_nap_) return {};
+    worked_after_idle_ = 0;
+    return idle_part_of(delay, now);
   }
 
-  void end_nap(bool has_slept, int64_t now) {
+  // Returns whether it was waiting for certain. One that is far too long must prove that again.
+  bool end_nap(bool has_slept, int64_t now) {
     const int64_t began_at = std::exchange(nap_began_at_, 0);
-    if (is_known_nap()) {
-      changed_at_ = now;
-      has_napped_ = true;
-    } else if (began_at != 0 && has_slept) {
-      napped_ += now - began_at;
+    if (began_at == 0) return false;
+    latest_nap_.ticks = now - began_at;
+    if (std::exchange(is_in_known_nap_, false)) {
+      has_napped_ = latest_nap_.ticks <= kLongestOfNaps * known_nap_.ticks + longest_delay();
+      changed_at_ = has_napped_ ? now : began_at;
+      if (has_napped_) return true;
     }
+    if (!has_slept) return false;
+    napped_ += now - began_at;
+    napped_until_ = now;
+    return false;
+  }
+
+  void forget_naps(int64_t now) {
+    changed_at_ = now;
+    napped_ = 0;
+    has_napped_ = true;
   }
 
   // The longest time from now on that may yet prove to be waiting, without a nap.
@@ -135,7 +154,8 @@ class PollingLoop {
   void end() {
     is_in_vain_ = follows_at_once_ = false;
     kind_ = CallKind::kOther;
-    known_nap_ = 0;
+    known_nap_ = {};
+    is_in_known_nap_ = false;
     nap_began_at_ = spun_in_polls_ = spun_in_gaps_ = 0;
   }
 
@@ -147,18 +167,25 @@ class PollingLoop {
   // The most that a loop does between a poll and these. An event loop in Python takes that long.
   static constexpr int64_t kGapsBeforeYield = 10;
   static constexpr int64_t kGapsBeforeTimedWait = 300;
+  static constexpr int64_t kLongestOfNaps = 4;
   static constexpr int64_t kMostPausesOwed = 64;
   static constexpr int64_t kOwedTimes = 4;
   static constexpr int64_t kLongestOfPauses = 4;
   static constexpr int64_t kPausesKept = 8;
   static constexpr int64_t kScale = 64;
 
-  bool is_known_nap() const { return latest_nap_ == known_nap_ && known_nap_ != 0; }
+  struct PastNap {
+    uint64_t pc = 0;
+    int64_t delay = 0;  // After the poll.
+    int64_t ticks = 0;
+  };
+
+  int64_t longest_delay() const { return kGapsBeforeTimedWait * spin_gap_; }
   bool is_spinning() const { return spun_in_polls_ + spun_in_gaps_ >= kSpinGaps * spin_gap_; }
 
   // A spin loses its core inside its polls and between them, as their lengths are. So a gap amid a
   // spin is such a loss if it is like those inside the polls, and only up to their due share.
-  int64_t idle_part_of(int64_t gap) {
+  int64_t idle_part_of(int64_t gap, int64_t now) {
     if (gap - napped_ <= spin_gap_) {
       if (napped_ == 0) spun_in_gaps_ += gap;
       return gap;
@@ -171,6 +198,7 @@ class PollingLoop {
       }
     }
     spun_in_polls_ = spun_in_gaps_ = 0;
+    if (napped_ > 0) worked_after_idle_ = now - napped_until_;
     return napped_;
   }
 
@@ -185,11 +213,14 @@ class PollingLoop {
   bool is_in_vain_ = false;
 
   uint64_t open_subject_ = 0;  // Of the last poll that found nothing.
-  uint64_t known_nap_ = 0;     // An instruction from which this loop has napped between two polls.
-  uint64_t latest_nap_ = 0;
+  PastNap known_nap_;          // This loop has made it between two polls.
+  PastNap latest_nap_;
+  bool is_in_known_nap_ = false;
   int64_t nap_began_at_ = 0;
   bool has_napped_ = false;  // Since the last call, in a nap that is known.
   int64_t napped_ = 0;       // Since the last call, in naps that are not known.
+  int64_t napped_until_ = 0;
+  int64_t worked_after_idle_ = 0;
 
   int64_t spun_in_polls_ = 0;
   int64_t spun_in_gaps_ = 0;

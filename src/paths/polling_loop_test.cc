@@ -22,8 +22,8 @@ class PollingLoopTest : public testing::Test {
   }
   void nap(int64_t ns, uint64_t pc = 7, Nap kind = Nap::kSleep, bool has_slept = true) {
     if (!loop_.may_nap() || !loop_.may_be_nap(kind, now_)) return void(now_ += ns);
-    if (const std::optional<int64_t> idle = loop_.begin_nap(kind, pc, now_)) idle_ns_ += *idle + ns;
-    loop_.end_nap(has_slept, now_ += ns);
+    idle_ns_ += loop_.begin_nap(kind, pc, now_).value_or(0);
+    if (loop_.end_nap(has_slept, now_ += ns)) idle_ns_ += ns;
   }
 
   PollingLoop loop_{TickRate()};
@@ -76,6 +76,26 @@ TEST_F(PollingLoopTest, SleepThatNoPollFollowsIsWork) {
   nap(40 * kMs);
   poll();
   EXPECT_EQ(idle_ns_, kMs);
+}
+
+TEST_F(PollingLoopTest, ASleepFromALoopsPlaceIsWorkUnlessItIsLikeItsNaps) {
+  for (const auto& [work_ns, sleep_ns] : {std::pair{5 * kMs, kMs}, {0, 100 * kMs}}) {
+    for (int round = 0; round < 3; ++round, poll()) nap(kMs);
+    idle_ns_ = 0;
+    now_ += work_ns;
+    nap(sleep_ns);
+    call(CallKind::kOther, false);
+    EXPECT_EQ(idle_ns_, 0);
+  }
+}
+
+TEST_F(PollingLoopTest, WorkAfterANapStaysAfterIt) {
+  poll();
+  nap(kMs);
+  now_ += 7 * kMs;
+  poll();
+  EXPECT_EQ(idle_ns_, kMs);
+  EXPECT_EQ(loop_.worked_after_idle(), 7 * kMs);
 }
 
 TEST_F(PollingLoopTest, ALoopGoesOnUntilItsOpenRequestIsDone) {

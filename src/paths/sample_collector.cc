@@ -12,6 +12,8 @@
 #include <numbers>
 #include <utility>
 
+#include "recorder/process_numbers.h"
+
 namespace laggard::paths {
 namespace {
 
@@ -21,6 +23,7 @@ constexpr int64_t kFreshSampleNs = 5'000'000;
 constexpr int64_t kWorkingPeriods = 30;
 constexpr int64_t kShortestWorkingNs = 10'000'000'000;
 constexpr double kWidestSkew = 0.2;
+constexpr double kMissesKept = 0.8;  // From look to look.
 
 }  // namespace
 
@@ -32,7 +35,7 @@ void SampleCollector::start() {
                             epoll_, this);
   is_refused_ = main == nullptr && errno != ESRCH;
   if (main == nullptr) return;
-  threads_.push_back({thread_, std::move(main)});
+  threads_.push_back({thread_, std::move(main), file_.thread});
   list_threads();
 }
 
@@ -46,10 +49,12 @@ void SampleCollector::list_threads() {
        task.increment(gone)) {
     const int thread = std::stoi(task->path().filename());
     if (std::ranges::find(threads_, thread, &Thread::id) != threads_.end()) continue;
-    auto sampler = Sampler::open(thread, Sampler::Role::kWorker, epoll_, this);
+    auto sampler =
+        Sampler::open(thread, python_ ? Sampler::Role::kInterpretersWorker : Sampler::Role::kWorker,
+                      epoll_, this);
     if (sampler == nullptr) continue;
     sampler->set_period(period_ns());
-    threads_.push_back({thread, std::move(sampler)});
+    threads_.push_back({thread, std::move(sampler), python_ ? own_number_of(task->path()) : 0});
   }
 }
 
@@ -79,6 +84,7 @@ double SampleCollector::samples_due(int64_t begin_ns, int64_t end_ns) const {
 }
 
 void SampleCollector::rest_idle_threads() {
+  missed_threads_ *= kMissesKept;
   for (const Thread& thread : threads_) {
     if (thread.id != thread_) thread.sampler->rest_unless_working(log_.now_ns());
   }
@@ -87,15 +93,19 @@ void SampleCollector::rest_idle_threads() {
 void SampleCollector::take() {
   log_.refresh();
   bool threads_changed = false;
+  std::vector<int> begun;
   for (Thread& thread : threads_) {
     const Sampler::News news = thread.sampler->take(
         [&](int64_t at_ns, const Snapshot& snapshot) { on_sample(thread, at_ns, snapshot); },
         [&](Mapping mapping) { paths_.note_mapping(std::move(mapping)); });
     threads_changed |= news.of_threads;
+    begun.insert(begun.end(), news.begun_threads.begin(), news.begun_threads.end());
     if (news.lost_since_ns && thread.id == thread_)
       periods_ns_.insert({{*news.lost_since_ns, 0}, {log_.now_ns(), period_ns()}});
   }
   if (threads_changed) list_threads();
+  for (const int id : begun)
+    missed_threads_ += std::ranges::count(threads_, id, &Thread::id) == 0 ? 1 : 0;
   const int64_t since_ns =
       log_.now_ns() - std::max(kWorkingPeriods * period_ns(), kShortestWorkingNs);
   working_threads_ = 1;
@@ -109,9 +119,9 @@ void SampleCollector::take() {
   }
 }
 
-Name* SampleCollector::python_function() {
+Name* SampleCollector::python_function(int thread) {
   if (python_ == nullptr) return nullptr;
-  const std::optional<python::Frame> frame = python_->own_frame(file_.thread);
+  const std::optional<python::Frame> frame = python_->own_frame(thread);
   if (!frame) return nullptr;
   Name* name = names_.intern({{frame->function}});
   names_.count_line(*name, fmt::format("{}:{}", frame->file, frame->line), {frame->file, {}});
@@ -123,8 +133,9 @@ void SampleCollector::on_sample(Thread& thread, int64_t at_ns, const Snapshot& s
   if (is_present ? log_.purpose().activity == Activity::kCall : !log_.visit_at(at_ns)) return;
 
   const bool is_main = thread.id == thread_;
-  const bool is_fresh = is_main && is_present && log_.now_ns() - at_ns < kFreshSampleNs;
-  const Sighted sighted = paths_.name_of_sample(snapshot, is_fresh ? python_function() : nullptr);
+  const bool is_fresh = is_present && log_.now_ns() - at_ns < kFreshSampleNs;
+  const Sighted sighted =
+      paths_.name_of_sample(snapshot, is_fresh ? python_function(thread.own_number) : nullptr);
   Sample sample{at_ns, &Evidence::running, sighted.name};
   if (!is_main) {
     if (sighted.name != nullptr || sighted.waits_for_threads) thread.worked_ns = at_ns;
@@ -163,7 +174,7 @@ bool SampleCollector::peek() {
   const int64_t at_ns = clock_ns(CLOCK_MONOTONIC);
   std::array<uint64_t, kStackCopyBytes / sizeof(uint64_t)> stack;
   const size_t bytes = paths_.map().copy_memory(registers.sp, stack.data(), sizeof stack);
-  Name* python = python_function();
+  Name* python = python_function(file_.thread);
   if (read_state() != state) return false;
   const Sighted sighted =
       paths_.name_of_sample({registers, std::span(stack).first(bytes / sizeof(uint64_t))}, python);
@@ -179,8 +190,8 @@ void SampleCollector::move_samples(const Span& span, bool is_repeated, Evidence&
   evidence.threads = working_threads_;
   std::vector<double> phases;
   std::erase_if(samples_, [&](const Sample& sample) {
-    const bool is_in_meter =
-        sample.meter ? sample.meter == span.meter : span.begin_ns >= log_.present().begin_ns;
+    const bool is_in_meter = sample.meter ? log_.leader_of(*sample.meter) == span.meter
+                                          : span.begin_ns >= log_.present().begin_ns;
     if (!is_in_meter || sample.at_ns < span.begin_ns || sample.at_ns > span.end_ns) return false;
     ++(evidence.*sample.kind)[sample.name];
     if (sample.kind == &Evidence::running && is_repeated) phases.push_back(sample.phase);

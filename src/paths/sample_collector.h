@@ -39,12 +39,16 @@ class SampleCollector {
   int working_threads() const { return working_threads_; }
   bool is_refused() const { return is_refused_; }
   bool is_memory_refused() const { return is_memory_refused_; }
+  bool omits_kernel() const { return !threads_.empty() && threads_[0].sampler->omits_kernel(); }
+  // Whether several threads have lately begun and ended between two looks.
+  bool misses_threads() const { return missed_threads_ > 1; }
   bool runs_python() const { return python_ != nullptr; }
 
  private:
   struct Thread {
     int id;
     std::unique_ptr<Sampler> sampler;
+    int own_number;
     int64_t worked_ns = INT64_MIN;
   };
   struct Sample {
@@ -58,7 +62,7 @@ class SampleCollector {
   void on_sample(Thread& thread, int64_t at_ns, const Snapshot& snapshot);
   void start();
   void list_threads();
-  Name* python_function();
+  Name* python_function(int thread);
 
   const PathFile& file_;
   const int thread_;
@@ -69,6 +73,7 @@ class SampleCollector {
 
   std::vector<Thread> threads_;  // The main one first.
   int working_threads_ = 1;
+  double missed_threads_ = 0;  // A sum that fades.
   std::unique_ptr<python::Interpreter> python_;
   std::optional<bool> started_with_python_;
   bool is_refused_ = false;

@@ -54,11 +54,17 @@ struct MappingRecord {
   uint32_t protection, flags;  // The file's name follows.
 };
 
+struct ForkRecord {
+  perf_event_header header;
+  uint32_t pid, parent, thread;
+};
+
 }  // namespace
 
 std::unique_ptr<Sampler> Sampler::open(int thread, Role role, int epoll, void* key) {
   static const unsigned most_workers = kWorkersOfCore * sysconf(_SC_NPROCESSORS_ONLN);
-  if (role == Role::kWorker && workers_sampled >= most_workers) return nullptr;
+  const bool is_worker = role == Role::kWorker || role == Role::kInterpretersWorker;
+  if (is_worker && workers_sampled >= most_workers) return nullptr;
   perf_event_attr settings{};
   settings.size = sizeof settings;
   settings.type = PERF_TYPE_SOFTWARE;
@@ -66,10 +72,10 @@ std::unique_ptr<Sampler> Sampler::open(int thread, Role role, int epoll, void* k
   settings.sample_period = INT64_MAX / 4;
   settings.sample_type = PERF_SAMPLE_TIME | PERF_SAMPLE_REGS_USER | PERF_SAMPLE_STACK_USER;
   settings.sample_regs_user = kRegisters;
-  settings.sample_stack_user = role == Role::kWorker ? kWorkerStackBytes : kMainStackBytes;
+  settings.sample_stack_user = is_worker ? kWorkerStackBytes : kMainStackBytes;
   settings.mmap = settings.mmap2 = settings.task = settings.use_clockid = settings.exclude_hv = 1;
   settings.clockid = CLOCK_MONOTONIC;
-  settings.watermark = role == Role::kInterpreter ? 0 : 1;
+  settings.watermark = role == Role::kInterpreter || role == Role::kInterpretersWorker ? 0 : 1;
   settings.wakeup_watermark = settings.watermark ? kStacksToWake * settings.sample_stack_user : 1;
   if (role == Role::kSwitches) {
     settings.config = PERF_COUNT_SW_DUMMY;
@@ -83,10 +89,11 @@ std::unique_ptr<Sampler> Sampler::open(int thread, Role role, int epoll, void* k
   };
   // Samples in the kernel show whose system call or page fault it was, but they need a privilege.
   int descriptor = try_open();
-  settings.exclude_kernel = 1;
+  settings.exclude_kernel = descriptor < 0 ? 1 : 0;
   if (descriptor < 0) descriptor = try_open();
 
   auto sampler = std::make_unique<Sampler>(descriptor, settings.sample_stack_user);
+  sampler->omits_kernel_ = settings.exclude_kernel;
   epoll_event wish{EPOLLIN | EPOLLET, {.ptr = key}};
   const bool works =
       sampler->buffer_ != MAP_FAILED && can_keep_open(sampler->event_) &&
@@ -165,6 +172,10 @@ Sampler::News Sampler::take(const std::function<void(int64_t, const Snapshot&)>&
       const bool sleeps = header.misc == PERF_RECORD_MISC_SWITCH_OUT;
       news.switches.push_back(
           {static_cast<int64_t>(record[kTime]), sleeps ? State::kAsleep : State::kAwake});
+    } else if (header.type == PERF_RECORD_FORK) {
+      const auto* begun = reinterpret_cast<const ForkRecord*>(record.data());
+      if (begun->pid == begun->parent)
+        news.begun_threads.push_back(static_cast<int>(begun->thread));
     }
     news.of_threads |= header.type == PERF_RECORD_FORK || header.type == PERF_RECORD_EXIT;
     tail += header.size;

@@ -25,9 +25,10 @@ class Sampler {
  public:
   enum class Role : uint8_t {
     kMain,
-    kInterpreter,  // A main thread whose every sample must be taken at once.
-    kWorker,       // Only its innermost functions matter.
-    kSwitches,     // It takes no samples, and tells when the thread leaves its core and returns.
+    kInterpreter,         // A main thread whose every sample must be taken at once.
+    kWorker,              // Only its innermost functions matter.
+    kInterpretersWorker,  // Both of the two above.
+    kSwitches,  // It takes no samples, and tells when the thread leaves its core and returns.
   };
 
   enum class State : uint8_t { kUnknown, kAwake, kAsleep };
@@ -38,6 +39,7 @@ class Sampler {
 
   struct News {
     bool of_threads = false;  // One has begun or ended.
+    std::vector<int> begun_threads{};
     std::optional<int64_t> lost_since_ns{};
     std::vector<Switch> switches{};
   };
@@ -47,6 +49,7 @@ class Sampler {
   Sampler(int descriptor, uint32_t stack_bytes);
   ~Sampler();
 
+  bool omits_kernel() const { return omits_kernel_; }
   // Samples after each so much processor time, counted from now. It takes none before.
   void set_period(int64_t period_ns);
   // An idle thread gives up its buffer, whose locked memory all of the user's jobs share, until
@@ -65,6 +68,7 @@ class Sampler {
   void* buffer_ = nullptr;
   int64_t opened_ns_ = 0;
   bool has_worked_ = false;
+  bool omits_kernel_ = false;
 };
 
 }  // namespace laggard::paths

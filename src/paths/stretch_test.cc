@@ -22,7 +22,7 @@ class StretchTest : public testing::TestWithParam<int> {
     for (const auto& [name, part] : parts) ms += weights.emplace_back(part);
     const double visits = 1000 / ms;
     Evidence more{.expected = samples, .visits = visits * samples / 1e9};
-    more.paced = more.visits;
+    more.paced = more.visits * pace_;
     if (sleeper != nullptr) more.asleep = samples * visit_ms.at(sleeper) / ms;
     std::discrete_distribution<int> draw(weights.begin(), weights.end());
     for (int sample = 0; sample < samples; ++sample) {
@@ -56,6 +56,7 @@ class StretchTest : public testing::TestWithParam<int> {
   const Region ice_region_{.name = "ice \xff", .source = "ice.f90:7"};
   Name* ice_ = names_.intern({ice_region_, {"step", "main"}});
   Stretch stretch_;
+  double pace_ = 1;  // Of the process's other stretches.
   std::array<std::pair<Spell, Spell>, 4> own_;
   int64_t now_ns_ = kSecond;
   std::mt19937 random_{static_cast<unsigned>(GetParam())};
@@ -69,11 +70,30 @@ TEST_P(StretchTest, EqualProcessesGetEqualShares) {
   EXPECT_LT(estimate(0).doubt.unnamed, 0.03);
 }
 
+// That is what noise does: a slow core, or a neighbour, hits all of a process's stretches.
+TEST_P(StretchTest, ABurstOfNoiseChangesNoShare) {
+  run_evenly(120);
+  pace_ = 1.5;
+  run_second(2, {{dynamics_, 24}, {mixing_, 4.5}, {ice_, 1.5}}, kThin);
+  EXPECT_EQ(estimate(2).shares[nullptr], 0);
+  EXPECT_NEAR(estimate(2).shares[dynamics_], estimate(0).shares[dynamics_], 1e-9);
+}
+
 TEST_P(StretchTest, ABurstThatSamplesCannotPlaceChangesNoFunction) {
   run_evenly(120);
   run_second(2, {{dynamics_, 24}, {mixing_, 4.5}, {ice_, 1.5}}, 1);
-  EXPECT_NEAR(30 * estimate(2).shares[nullptr], 10, 0.1);
-  EXPECT_NEAR(30 * estimate(2).shares[dynamics_], 20 * estimate(0).shares[dynamics_], 0.1);
+  EXPECT_NEAR(30 * estimate(2).shares[nullptr], 10, 1e-6);
+  for (Name* name : {dynamics_, mixing_, ice_})
+    EXPECT_NEAR(30 * estimate(2).shares[name], 20 * estimate(0).shares[name], 1e-6);
+}
+
+TEST_P(StretchTest, ABurstInOneStretchGivesNoFunctionMoreThanItsShareOfIt) {
+  run_evenly(120);
+  run_second(2, {{dynamics_, 24}, {mixing_, 4.5}, {ice_, 1.5}}, kThin);
+  for (Name* name : {dynamics_, mixing_, ice_}) {
+    EXPECT_LE(estimate(2).shares[name], estimate(0).shares[name] + 1e-9);
+    EXPECT_GE(30 * estimate(2).shares[name], 20 * estimate(0).shares[name] - 1e-6);
+  }
 }
 
 TEST_P(StretchTest, AnExcessInOneLargeFunctionIsNeverSpreadOverTheLargest) {

@@ -2,11 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
 #include <numeric>
 #include <utility>
 
 #include "paths/note.h"
+#include "recorder/process_numbers.h"
 
 namespace laggard::paths {
 namespace {
@@ -14,6 +16,14 @@ namespace {
 constexpr double kLeastWaitNs = 1e6;
 // The process goes on writing over the oldest marks while they are read.
 constexpr int64_t kSafeSlots = Mark::kSlots * 7 / 8;
+constexpr size_t kMostPeekedAt = 8;
+
+// See proc_pid_stat(5). The state follows the name, which may hold anything.
+char state_of(const std::filesystem::path& task) {
+  const std::string stat = read_note(task / "stat");
+  const size_t state = stat.rfind(')') + 2;
+  return state < stat.size() ? stat[state] : '\0';
+}
 
 }  // namespace
 
@@ -31,6 +41,7 @@ void ThreadWatch::look_at_others(int open_region) {
   others_waited_ns_ = ns > kLeastWaitNs ? ns : 0;
   slots_.clear();
   if (others_wait()) {
+    read_pool();
     read_marks(from_ticks, from_reading, ticks);
     if (!slots_.back().region && open_region >= 0) slots_.back().region = open_region;
   }
@@ -65,6 +76,29 @@ void ThreadWatch::read_marks(int64_t from_ticks, uint64_t from_reading, int64_t 
     const int64_t ticks = std::clamp<int64_t>(waited_ticks - left, 0, waited_ticks);
     spread_wait(ns_of(ticks), std::exchange(next, slot + 1), slot, slots_);
     waited_ticks -= ticks;
+  }
+}
+
+// After a time without waits this counts too much, which only calls for peeks.
+void ThreadWatch::read_pool() {
+  std::map<std::filesystem::path, Member> earlier = std::exchange(members_, {});
+  busy_members_.clear();
+  pool_ns_ = 0;
+  std::error_code gone;
+  for (std::filesystem::directory_iterator task(folder_.parent_path(), gone), end; task != end;
+       task.increment(gone)) {
+    if (task->path() == folder_) continue;
+    Member& member = members_[task->path()] = earlier[task->path()];
+    if (member.own_number == 0) member.own_number = own_number_of(task->path());
+    for (const int caller : file_.callers) member.has_called |= caller == member.own_number;
+    const std::optional<ThreadTimes> times =
+        member.has_called ? std::nullopt : ThreadTimesFile(task->path()).read();
+    if (!times) continue;
+    const int64_t awake_ns = times->running_ns + times->runnable_ns;
+    const auto ns = static_cast<double>(awake_ns - std::exchange(member.awake_ns, awake_ns));
+    if (ns < kLeastWaitNs) continue;
+    pool_ns_ += ns;
+    if (busy_members_.size() < kMostPeekedAt) busy_members_.push_back(task->path());
   }
 }
 
@@ -114,21 +148,21 @@ std::optional<ThreadWatch::Behind> ThreadWatch::read_counts(double ended_calls_n
                                             counts->runnable_ns - before.runnable_ns);
   std::vector<double> ns = other_threads_.behind_ns(
       {wall_ns, wall_ns - (in_calls_ns - std::exchange(in_calls_ns_, in_calls_ns)),
-       wall_ns - awake_ns, slots_});
+       wall_ns - awake_ns, slots_, pool_ns_});
   if (std::accumulate(ns.begin(), ns.end(), 0.0) < kLeastWaitNs) return {};
   const double slotted_ns = slots_.back().ns * static_cast<double>(slots_.size() - 1);
   return Behind{slots_end_ns_ - std::llround(slotted_ns + slots_[0].ns), slots_end_ns_,
                 other_threads_.open_ns(), slots_, std::move(ns)};
 }
 
-// See proc_pid_stat(5). The state follows the name, which may hold anything.
 void ThreadWatch::peek() {
   if (!file_.other_threads.is_running()) return;
   const bool is_in_call = file_.now.purpose.load().activity == Activity::kCall;
-  const std::string stat = read_note(folder_ / "stat");
-  const size_t state = stat.rfind(')') + 2;
-  if (state < stat.size() && file_.other_threads.is_running())
-    other_threads_.note_peek(!is_in_call && (stat[state] == 'S' || stat[state] == 'D'));
+  const char state = state_of(folder_);
+  const bool none_works =
+      !is_in_call && (state == 'S' || state == 'D') &&
+      std::ranges::none_of(busy_members_, [](const auto& task) { return state_of(task) == 'R'; });
+  if (state != 0 && file_.other_threads.is_running()) other_threads_.note_peek(none_works);
 }
 
 }  // namespace laggard::paths

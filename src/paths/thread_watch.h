@@ -2,6 +2,7 @@
 // other threads have waited meanwhile. One thread at a time.
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "paths/idleness.h"
@@ -40,6 +41,7 @@ class ThreadWatch {
  private:
   void read_marks(int64_t from_ticks, uint64_t from_reading, int64_t waited_ticks);
   void read_switches();
+  void read_pool();
 
   const PathFile& file_;
   const VisitLog& log_;
@@ -48,6 +50,16 @@ class ThreadWatch {
   ThreadTimesFile times_{folder_};
   Idleness idleness_;
   OtherThreads other_threads_;
+
+  // The other threads, by their folders. The pool is those that have never called MPI.
+  struct Member {
+    int own_number = 0;
+    bool has_called = false;
+    int64_t awake_ns = 0;
+  };
+  std::map<std::filesystem::path, Member> members_;
+  std::vector<std::filesystem::path> busy_members_;  // Since the look before, like the next.
+  double pool_ns_ = 0;
 
   uint64_t others_reading_ = 0;
   int64_t looked_ticks_ =

@@ -89,7 +89,7 @@ uint16_t Translator::open_region(uint32_t ring_region) const {
 
 std::vector<RegionCalls> Translator::calls() const {
   std::vector<RegionCalls> sums(regions_.size());
-  for (const auto& [split, calls] : naming_->meters) {
+  for (const auto& [split, calls, leader] : naming_->meters) {
     if (calls.count == 0) continue;
     RegionCalls& sum = sums[place_of(split->front().name)];
     sum = {sum.count + calls.count,
@@ -173,6 +173,13 @@ void Translator::translate_values(std::span<int64_t> ns, int64_t begin_ns, int64
   const auto overlap_ns = [&](const Naming::Earlier& spell) {
     return std::min(end_ns, spell.end_ns) - std::max(begin_ns, spell.begin_ns);
   };
+  for (size_t region = 0; region < ns.size(); ++region) {
+    const uint32_t meter = ring_regions_[region].meter;
+    if (ns[region] == 0 || meter >= naming_->meters.size()) continue;
+    const std::optional<uint16_t> leader = naming_->meters[meter].leader;
+    if (const size_t place = leader ? ring_region_of(*leader, ns) : region; place < region)
+      ns[place] += std::exchange(ns[region], 0);
+  }
   const int64_t middle_ns = std::midpoint(begin_ns, end_ns);
   // Single visits take their own time. The rest goes by the spell that holds the row's middle.
   for (const Kind kind : {Kind::kVisit, Kind::kSpell}) {

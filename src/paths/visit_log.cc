@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/iterator/counting_iterator.hpp>
+#include <numeric>
 
 namespace laggard::paths {
 namespace {
@@ -18,7 +19,9 @@ VisitLog::VisitLog(const PathFile& file)
       clock_(file.clock),
       now_(clock_.read_both()),
       rate_from_(now_),
-      ns_a_tick_(file.ns_per_tick) {}
+      ns_a_tick_(file.ns_per_tick) {
+  std::iota(leaders_.begin(), leaders_.end(), 0);
+}
 
 void VisitLog::refresh() {
   const int64_t since_ticks = file_.now.since_ticks;
@@ -43,7 +46,7 @@ uint64_t VisitLog::oldest() const { return count_ - std::min(count_, kSafeVisits
 Span VisitLog::visit(uint64_t number) const {
   const Visit logged = file_.visits[number % kVisits];
   const int64_t end_ns = ns_at(logged.end_ticks);
-  return {static_cast<uint16_t>(logged.meter % kMaxRegions),
+  return {leader_of(logged.meter),
           end_ns - static_cast<int64_t>(static_cast<double>(logged.ticks) * ns_a_tick_), end_ns};
 }
 
@@ -59,7 +62,7 @@ std::vector<Span> VisitLog::visits_from(uint64_t first,
                                         const std::bitset<kMaxRegions>& meters) const {
   std::vector<Span> visits;
   for (uint64_t number = std::max(first, oldest()); meters.any() && number < count_; ++number) {
-    if (meters[file_.visits[number % kVisits].meter % kMaxRegions]) visits.push_back(visit(number));
+    if (meters[leader_of(file_.visits[number % kVisits].meter)]) visits.push_back(visit(number));
   }
   return visits;
 }

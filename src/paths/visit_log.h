@@ -2,6 +2,7 @@
 // a time.
 #pragma once
 
+#include <array>
 #include <bitset>
 #include <optional>
 #include <vector>
@@ -31,8 +32,12 @@ class VisitLog {
   double ns_a_tick() const { return ns_a_tick_; }
   uint64_t count() const { return count_; }
 
+  // Several meters can time one stretch. The log then tells of the first of them alone.
+  void set_leader(uint16_t meter, uint16_t leader) { leaders_[meter] = leader; }
+  uint16_t leader_of(uint64_t meter) const { return leaders_[meter % kMaxRegions]; }
+
   // The work or call that is under way. For work, the meter is the process's guess.
-  const Span& present() const { return present_; }
+  Span present() const { return {leader_of(present_.meter), present_.begin_ns, present_.end_ns}; }
   const Purpose& purpose() const { return purpose_; }
   // The logged visit that holds the moment. There is none in calls, or in the shortest work.
   std::optional<Span> visit_at(int64_t at_ns) const;
@@ -53,6 +58,7 @@ class VisitLog {
   double ns_a_tick_;
   uint64_t count_ = 0;
   Span present_{};
+  std::array<uint16_t, kMaxRegions> leaders_{};
   Purpose purpose_;
 };
 

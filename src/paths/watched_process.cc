@@ -35,6 +35,8 @@ constexpr int64_t kLastingNs = 250'000'000;
 // The agent's own thread sees its rows at about the time of a look.
 constexpr int64_t kSameBeatNs = 50'000'000;
 
+// From this share of a stretch on, sleep beside threads that were missed is probably their work.
+constexpr double kLargeSleep = 0.2;
 // A name that is small in the whole run still matters if it takes this much in one spell.
 constexpr double kBurstNs = 60e6;
 // The first moments of a run say little of what will matter, so shares are of at least this long.
@@ -108,13 +110,14 @@ void WatchedProcess::look() {
   if (is_replaced || paths_.has_replaced_code()) profile_.note_replaced_code();
   has_new_paths |= paths_.unwind_new_sites();
   period_ns_ = static_cast<double>(log_.now_ns() - std::exchange(looked_ns_, log_.now_ns()));
-  const bool is_calm = profile_.read_meters(std::max(kLeastChange * period_ns_, kSmallestChangeNs));
+  profile_.find_meters();
   const bool is_reviewed =
       ended_ ||
       looked_ns_ - reviewed_ns_ >= std::min(reviewed_ns_ - file_->opened_ns, kLongestReviewNs);
   if (is_reviewed) reviewed_ns_ = looked_ns_;
   has_news_ = is_reviewed;
   if (has_new_paths || is_reviewed || named_.size() != profile_.uses().size()) find_stretches();
+  const bool is_calm = profile_.read_meters(std::max(kLeastChange * period_ns_, kSmallestChangeNs));
 
   threads_.look_at_others(open_region);
   // Reading the scheduler's counts would be half of a look.
@@ -156,15 +159,23 @@ void WatchedProcess::find_stretches() {
   const auto main_path = [&](uint16_t site) -> auto& { return main_paths[file_->sites[site].pc]; };
   for (const Use& work : uses) {
     if (const uint16_t site = work.purpose.after; !work.is_call() && site < kMaxSites)
-      main_path(site) = std::max(main_path(site), {work.ns, site});
+      main_path(site) = std::max(main_path(site), {work.read_ns, site});
   }
+  // An array on the stack, or a recursion, makes many sites of one path. Each of their meters alone
+  // would have too few samples to differ from the host's.
+  boost::container::flat_map<const Stretch*, uint16_t> leaders;
   for (size_t meter = 0; meter < uses.size(); ++meter) {
     Use& use = uses[meter];
     Purpose purpose = use.purpose;
-    double ns = use.ns;
+    double ns = use.read_ns;
     if (use.is_call() && purpose.after < kMaxSites && (ns = main_path(purpose.after).first) > 0)
       purpose.after = main_path(purpose.after).second;
     Stretch& stretch = stretch_of(purpose, ns);
+    const uint16_t leader = use.is_call() || !shares_of_1_1_.empty()
+                                ? meter
+                                : leaders.emplace(&stretch, meter).first->second;
+    log_.set_leader(meter, leader);
+    naming_.meters[meter].leader = leader != meter ? std::optional(leader) : std::nullopt;
     if (std::exchange(use.stretch, &stretch) == &stretch) continue;
     named_[meter] = {};
     use.past = {};
@@ -215,7 +226,7 @@ bool WatchedProcess::sleeps() const {
 bool WatchedProcess::is_in_unusual_visit() {
   if (collector_.period_ns() == 0) return false;
   log_.refresh();
-  const Span& visit = log_.present();
+  const Span visit = log_.present();
   if (log_.purpose().activity == Activity::kCall || visit.ns() < kShortestUnusualNs) return false;
   if (visit.meter >= profile_.uses().size()) return true;
   const Use& use = profile_.uses()[visit.meter];
@@ -269,6 +280,14 @@ SharedSplit WatchedProcess::name_spell(const Spell& spell, const Use* use, Doubt
   Profile profile =
       stretch.estimate(use != nullptr ? use->past.evidence : Evidence{}, spell, names_);
   doubt = profile.doubt;
+  for (const auto& [name, share] : profile.shares) {
+    if (name != nullptr && name->region.nature == Nature::kOffProcessor &&
+        name->made_by != nullptr && share > kLargeSleep && collector_.misses_threads() &&
+        !others_wait())
+      names_.mark(*name->made_by, Nature::kUnsampledThreads);
+  }
+  if (collector_.omits_kernel() && spell.evidence.has_run_unseen())
+    names_.mark(*stretch.outer, Nature::kUnsampledKernel);
   // Earlier releases did not time naps. They are what samples have not seen running between polls.
   if (use != nullptr && use->purpose.activity == Activity::kBetweenPolls &&
       (!threads_.idleness().is_known() ||
@@ -340,7 +359,7 @@ void WatchedProcess::name_earlier() {
   std::vector<Naming::Earlier> unsettled;
   for (const Spell& spell : profile_.unsettled()) unsettled.push_back(earlier_of(spell));
 
-  const Span& present = log_.present();
+  const Span present = log_.present();
   has_news_ |= std::exchange(naming_.stuck_in, std::nullopt).has_value();
   if (log_.purpose().activity == Activity::kCall &&
       present.ns() >= std::min<double>(period_ns_, kLastingNs)) {
@@ -381,7 +400,8 @@ void WatchedProcess::save_history() {
   for (size_t meter = 0; meter < naming_.meters.size(); ++meter) {
     const Use& use = profile_.uses()[meter];
     const double visit_ns = use.present.visits > 0 ? use.present.ns / use.present.visits : 0;
-    progress.meters.push_back({use.ns, use.visits, visit_ns, naming_.meters[meter].split});
+    progress.meters.push_back(
+        {use.read_ns, use.read_visits, visit_ns, naming_.meters[meter].split});
   }
   history_.save(naming_, progress, ended_);
 }
@@ -428,6 +448,11 @@ void WatchedProcess::name_meters() {
     const Use& use = profile_.uses()[meter];
     const Spell& spell = use.present;
     Named& named = named_[meter];
+    if (const std::optional<uint16_t> leader = naming_.meters[meter].leader) {
+      naming_.meters[meter].split = naming_.meters[*leader].split;
+      named = {};
+      continue;
+    }
     use.stretch->renew(ended_ ? 0 : kLeastNews);
     const bool is_in_doubt = named.doubt.unnamed * use.recent_ns > kSmallestChangeNs;
     if (all_are_due_ || is_in_doubt || named.version != use.stretch->version ||

@@ -42,14 +42,28 @@ WorkProfile::WorkProfile(const PathFile& file, const VisitLog& log, SampleCollec
   }
 }
 
-bool WorkProfile::read_meters(double least_ns) {
+void WorkProfile::find_meters() {
   const size_t used = std::min(file_.meters_used.load(std::memory_order_acquire), kMaxRegions);
   while (uses_.size() < used) uses_.push_back({file_.meters[uses_.size()].purpose});
+  read_.clear();
+  for (const Meter& meter : std::span(file_.meters).first(uses_.size())) {
+    read_.emplace_back(static_cast<double>(meter.ticks) * file_.ns_per_tick,
+                       static_cast<double>(meter.visits));
+  }
+}
+
+bool WorkProfile::read_meters(double least_ns) {
   least_ns_ = least_ns;
   for (size_t meter = 0; meter < uses_.size(); ++meter) {
     Use& use = uses_[meter];
-    use.recent_ns = static_cast<double>(file_.meters[meter].ticks) * file_.ns_per_tick - use.ns;
-    use.recent_visits = static_cast<double>(file_.meters[meter].visits) - use.visits;
+    const auto [ns, visits] = read_[meter];
+    use.recent_ns = use.recent_visits = 0;
+    Use& leader = uses_[log_.leader_of(meter)];
+    leader.recent_ns += ns - std::exchange(use.read_ns, ns);
+    leader.recent_visits += visits - std::exchange(use.read_visits, visits);
+  }
+  for (size_t meter = 0; meter < uses_.size(); ++meter) {
+    Use& use = uses_[meter];
     use.ns += use.recent_ns;
     use.visits += use.recent_visits;
     const double excess_ns = use.present.excess_ns(use.recent_ns, use.recent_visits);
@@ -84,6 +98,18 @@ void WorkProfile::take_as_usual(const Span& visit) {
   last_goes_on_ = false;
 }
 
+// Nothing tells sleep from a queue for a core then. But a queue spares some visits, so a process
+// whose shortest has no room for sleep is taken to have had none.
+double WorkProfile::uncounted_sleep_ns(uint16_t meter, double ns, double visits,
+                                       const Profile& usual) const {
+  const double most_ns = usual.most_asleep_ns(ns, visits);
+  if (visits <= 1 || meter >= uses_.size()) return most_ns;
+  const double shortest_ns =
+      static_cast<double>(file_.meters[meter].shortest_ticks) * file_.ns_per_tick;
+  const double sure_ns = usual.most_asleep_ns(shortest_ns * visits, visits);
+  return 2 * sure_ns < most_ns ? sure_ns : most_ns;
+}
+
 // Visits that took longer while the process queued for a core were the ones that queued.
 Evidence WorkProfile::gather(const Span& span, double ns, double visits, const Stretch& stretch) {
   const int64_t logged_ns =
@@ -92,8 +118,9 @@ Evidence WorkProfile::gather(const Span& span, double ns, double visits, const S
       std::max(collector_.samples_due(logged_ns, span.end_ns) / (span.ns() + 1), kLeastRate);
   const double usual_ns = visits * stretch.usual.visit_ns;
   const double excess_ns = usual_ns > 0 ? std::min(ns - usual_ns, idleness_.queued_ns()) : 0;
-  const double asleep_ns = idleness_.is_known() ? idleness_.asleep_ns() + slept_before_ns_
-                                                : stretch.usual.most_asleep_ns(ns, visits);
+  const double asleep_ns = idleness_.is_known()
+                               ? idleness_.asleep_ns() + slept_before_ns_
+                               : uncounted_sleep_ns(span.meter, ns, visits, stretch.usual);
   Evidence evidence{.expected = rate * std::min(ns * idleness_.share_unqueued(), ns - excess_ns),
                     .asleep = rate * (asleep_ns),
                     .visits = rate * visits,

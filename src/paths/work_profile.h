@@ -15,8 +15,11 @@ class WorkProfile {
  public:
   struct Use {
     Purpose purpose;
-    double ns = 0;  // These two are totals.
-    double visits = 0;
+    double read_ns = 0;  // These two are the meter's totals.
+    double read_visits = 0;
+    // The rest holds what the meters that follow it have had, and nothing while it follows one.
+    double ns = read_ns;
+    double visits = read_visits;
     double recent_ns = 0;  // Since the look before, but for long visits.
     double recent_visits = 0;
     Stretch* stretch = nullptr;
@@ -31,9 +34,10 @@ class WorkProfile {
   WorkProfile(const PathFile& file, const VisitLog& log, SampleCollector& collector,
               const Idleness& idleness, const History::Progress& inherited);
 
-  // Call both at each look, and give each use its stretch between them. The first says whether all
-  // is as it was, give or take `least_ns`. `weight` is the period of the samples over that of thin
-  // sampling.
+  // Call these three at each look, and after the first give each use its stretch, and the log its
+  // leaders. The second says whether all is as it was, give or take `least_ns`. `weight` is the
+  // period of the samples over that of thin sampling.
+  void find_meters();
   bool read_meters(double least_ns);
   // `open` is the stretch of the work that is under way, as far as that is known before its end.
   void credit_samples(double weight, Stretch& open);
@@ -57,6 +61,7 @@ class WorkProfile {
   bool goes_on_in(const Span& visit) const;
   void take_as_usual(const Span& visit);
   double pace_of(const Use& use) const;
+  double uncounted_sleep_ns(uint16_t meter, double ns, double visits, const Profile& usual) const;
   Evidence gather(const Span& span, double ns, double visits, const Stretch& stretch);
   void add_long_visit(Span visit, Stretch& stretch, bool goes_on);
   void begin_spell(Use& use, int64_t at_ns);
@@ -68,6 +73,7 @@ class WorkProfile {
   const Idleness& idleness_;
 
   std::vector<Use> uses_;
+  std::vector<std::pair<double, double>> read_;  // Each one's time and visits, as of the log.
   std::deque<Spell> unsettled_;
   bool last_goes_on_ = false;
   double slept_before_ns_ = 0;  // Perhaps in the visit that was under way at the look before.

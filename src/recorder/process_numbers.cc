@@ -1,6 +1,5 @@
 #include "recorder/process_numbers.h"
 
-#include <fmt/format.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -18,13 +17,8 @@ constexpr uint64_t kFirstNamespace = 0xeffffffc;
 
 int number_of(const fs::path& entry) { return std::atoi(entry.filename().c_str()); }
 
-// Its numbers in nested namespaces are on one line, the innermost last.
 bool calls_itself(const fs::path& task, int64_t number) {
-  std::ifstream status(task / "status");
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with("NSpid:")) return line.ends_with(fmt::format("\t{}", number));
-  }
-  return false;
+  return number != 0 && own_number_of(task) == number;
 }
 
 // A process may hide its namespace, and /proc other users' processes, but neither a start time.
@@ -42,6 +36,15 @@ bool none_began_with(const ProcessId& process) {
 }
 
 }  // namespace
+
+// Its numbers in nested namespaces are on one line, the innermost last.
+int own_number_of(const fs::path& task) {
+  std::ifstream status(task / "status");
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("NSpid:")) return std::atoi(&line[line.rfind('\t') + 1]);
+  }
+  return 0;
+}
 
 int number_here(const ProcessId& process, int64_t own_number) {
   if (has_ended(process)) return 0;

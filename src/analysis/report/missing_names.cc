@@ -29,6 +29,15 @@ void note_missing_names(const Report& report, std::vector<std::string>& notes) {
        "The ranks' memory could not be read, so Python's functions and those that block have no "
        "names, and their time is in {}. That needs kernel.yama.ptrace_scope at 0, and for Python a "
        "release that Laggard knows.");
+  note(
+      regions, Nature::kUnsampledKernel,
+      "Time in the kernel, as for input and output, could not be sampled, and is in {} in place of "
+      "the functions that spent it. For their names, set kernel.perf_event_paranoid to 1 or less.");
+  note(
+      regions, Nature::kUnsampledThreads,
+      "Threads ended before they could be sampled, so their functions have no names. Their time is "
+      "that for which the main thread slept, in {} and its like. Threads that last for seconds are "
+      "named.");
   note(regions, Nature::kUnreadFile,
        "The functions of {} have no names, because that file could not be read or was no longer "
        "the one that ran. Keep it readable and in place while the program runs.");
