@@ -136,14 +136,10 @@ void join(std::vector<Excursion> parts, std::vector<Excursion>& own) {
       std::erase_if(parts, [&](const Excursion& of) { return of.region == other.region; });
   }
   if (parts.size() < 2) return;
-  const auto is_part = [&](const Excursion& of) {
-    return of.planes == parts[0].planes &&
-           std::ranges::count(parts, of.region, &Excursion::region) > 0;
-  };
-  // Parts that all stand out alone keep their names, so that each region's rhythm can be seen.
-  if (std::ranges::count_if(own, is_part) == std::ssize(parts)) return;
-  std::erase_if(own,
-                [&](const Excursion& of) { return is_part(of) && of.region == parts[0].region; });
+  // Other parts that stand out alone stay beside it, and the reader lists them under their names.
+  std::erase_if(own, [&](const Excursion& of) {
+    return of.planes == parts[0].planes && of.region == parts[0].region;
+  });
   Excursion& lag = own.emplace_back(parts[0]);
   lag.lone = true;
   for (const Excursion& other : std::span(parts).subspan(1)) lag.elsewhere_ns += other.excess_ns();

@@ -69,6 +69,7 @@ std::string pack_summary(const Summary& summary) {
     for (const uint64_t number : {stall.step, uint64_t{stall.rank}, uint64_t{stall.region}})
       put(bytes, number);
     for (const int64_t ns : {stall.ns, stall.usual_ns, stall.elsewhere_ns}) put(bytes, ns);
+    put(bytes, stall.recurs);
   }
   return bytes;
 }
@@ -87,6 +88,7 @@ Summary unpack_summary(const BlockShape& shape, std::string_view bytes) {
     if (stall.region >= shape.regions.size()) throw Error("a stall is in no region");
     for (int64_t* const ns : {&stall.ns, &stall.usual_ns, &stall.elsewhere_ns})
       *ns = static_cast<int64_t>(take(bytes, kMaxTallyNs));
+    stall.recurs = take(bytes, 1) != 0;
   }
   return summary;
 }

@@ -110,7 +110,6 @@ Sheet sheet_of(const BlockShape& shape, RankRange tile,
 void set_stalls(const std::vector<Excursion>& excursions, const Sheet& sheet,
                 const BlockShape& shape, const GridSource& steps, Summary& summary) {
   std::vector<Stall>& stalls = summary.stalls;
-  std::vector<Stall> recurring;
   for (const Excursion& excursion : excursions) {
     for (uint32_t plane = excursion.planes.first; plane < excursion.planes.end(); ++plane) {
       const double usual_ns = excursion.usual_of_plane[plane - excursion.planes.first];
@@ -120,13 +119,11 @@ void set_stalls(const std::vector<Excursion>& excursions, const Sheet& sheet,
            .region = excursion.region,
            .ns = static_cast<int64_t>(sheet.work_ns(excursion.region, plane, excursion.rank)),
            .usual_ns = rounded_estimate(usual_ns),
-           .elsewhere_ns = rounded_estimate(excursion.elsewhere_ns / excursion.planes.count)});
-      if (!excursion.lone && excursion.planes.count <= kLongestLone)
-        recurring.push_back(stalls.back());
+           .elsewhere_ns = rounded_estimate(excursion.elsewhere_ns / excursion.planes.count),
+           .recurs = !excursion.lone && excursion.planes.count <= kLongestLone});
     }
   }
-  std::ranges::sort(recurring);
-  keep_worst_stalls(shape, summary, recurring);
+  keep_worst_stalls(shape, summary);
   for (Stall& stall : stalls) {
     stall.ns = steps.at(plane_of(stall, shape), stall.region, stall.rank - steps.ranks().first);
     stall.usual_ns = std::min(stall.usual_ns, rounded_estimate(static_cast<double>(stall.ns)));
@@ -140,8 +137,7 @@ uint32_t stall_limit(const BlockShape& shape) {
   return each_step * std::max<uint32_t>(shape.saved_steps(), kLeastRoomSteps);
 }
 
-void keep_worst_stalls(const BlockShape& shape, Summary& summary,
-                       std::span<const Stall> recurring) {
+void keep_worst_stalls(const BlockShape& shape, Summary& summary) {
   if (summary.stalls.size() > summary.most_stalls) {
     std::vector<Streak> streaks = streaks_of(summary.stalls);
     sort_by_claim(streaks);
@@ -161,7 +157,7 @@ void keep_worst_stalls(const BlockShape& shape, Summary& summary,
         shape.widened() ? 0 : std::min(kRoomWithLone * summary.most_stalls, kMostStalls);
     for (const ErrorBounds& bounds : {ErrorBounds{}, ErrorBounds{.region_ppm = std::nullopt}}) {
       keep(most, [&](std::span<const Stall> of) {
-        return of.size() <= kLongestLone && !std::ranges::binary_search(recurring, of[0]) &&
+        return of.size() <= kLongestLone && !of[0].recurs &&
                (of[0].elsewhere_ns > 0 || !values_prove(of[0], bounds, shape, summary.windows));
       });
     }

@@ -31,10 +31,8 @@ void set_stalls(const std::vector<Excursion>& excursions, const Sheet& sheet,
 
 // Sorts its stalls, drops those beyond its limit, and notes if there were any. A rank's
 // consecutive steps stay or go together, and no crowd of ranks pushes out another's worst. Brief
-// ones that the decoded values would lose have room beyond the limit, unless they are among
-// `recurring`, which are sorted.
-void keep_worst_stalls(const BlockShape& shape, Summary& summary,
-                       std::span<const Stall> recurring = {});
+// ones that the decoded values would lose have room beyond the limit, unless they recur.
+void keep_worst_stalls(const BlockShape& shape, Summary& summary);
 
 // Estimates are stored to seven significant bits, as these numbers, which rise with them.
 uint32_t estimate_code(int64_t ns);

@@ -70,14 +70,15 @@ TEST(Stalls, ALagThroughSeveralNoisyRegionsIsKeptWhole) {
   for (uint32_t step = 1; step < 63; ++step) slow_down(grid, {step, 1}, {step * 4, 1}, {1, 5}, 3);
   const std::vector<Stall> stalls = stored_stalls(grid);
   for (uint32_t step = 1; step < 63; ++step) {
-    int parts = 0, joint = 0;
-    for (const Stall& stall : stalls) {
-      if (stall.step == step && stall.rank == step * 4) ++(stall.elsewhere_ns > 0 ? joint : parts);
-    }
-    // The noise may take one or two of the five parts below any threshold.
-    EXPECT_TRUE(joint == 1 || parts >= 3) << step;
+    const auto is_the_lag = [&](const Stall& of) {
+      return of.step == step && of.rank == step * 4 && of.elsewhere_ns > 0;
+    };
+    ASSERT_EQ(std::ranges::count_if(stalls, is_the_lag), 1) << step;
+    double excess_ns = 0;
+    for (size_t region = 1; region <= 5; ++region)
+      excess_ns += grid.line(step, region)[step * 4] * 2.0 / 3;
+    EXPECT_NEAR(std::ranges::find_if(stalls, is_the_lag)->excess_ns() / excess_ns, 1, 0.3) << step;
   }
-  EXPECT_GE(std::ranges::count_if(stalls, [](const Stall& of) { return of.elsewhere_ns > 0; }), 10);
 }
 
 TEST(Stalls, FoundOnALightlyLoadedRank) {
@@ -253,7 +254,7 @@ TEST(Stalls, TheWorstOutlastAFlood) {
     slow_down(grid, {i * 7 % 64, 1}, {i % 1000, 1}, {4 + i % 2, 1}, 4);
   slow_down(grid, {9, 1}, {1020, 1}, {3, 1}, 3);
   const std::vector<Stall> stalls = stored_stalls(grid);
-  EXPECT_LE(stalls.size(), 2 * 7 * 64U);  // The room, and lone ones that a budget would hide.
+  EXPECT_LE(stalls.size(), 7 * 64U);
   EXPECT_THAT(places_of(stalls), ::testing::Contains(Place{9, 1020, 3}));
 }
 

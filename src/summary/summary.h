@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <vector>
 
 #include "model/block_shape.h"
@@ -82,9 +83,14 @@ struct Stall {
   int64_t ns = 0;            // Exact.
   int64_t usual_ns = 0;      // Estimated from that process's neighbouring steps.
   int64_t elsewhere_ns = 0;  // The estimated excess in other regions that stalled with it.
+  // It is brief, and its process is as slow at other times. Only the writers know: it is not
+  // stored.
+  bool recurs = false;
 
   int64_t excess_ns() const { return ns - usual_ns + elsewhere_ns; }
-  auto operator<=>(const Stall&) const = default;  // NOLINT(modernize-use-nullptr): a clang 14 bug.
+  auto stored() const { return std::tie(step, rank, region, ns, usual_ns, elsewhere_ns); }
+  bool operator==(const Stall& other) const { return stored() == other.stored(); }
+  auto operator<=>(const Stall& other) const { return stored() <=> other.stored(); }
 };
 
 // The most stalls that a block keeps. The mildest make way.

@@ -85,16 +85,6 @@ void measure_longest_rank(const Sample& sample, Series& series) {
   series.add_up();
 }
 
-// The selected ones, up to the end of the selected group's last rank.
-StepRange steps_of(const query::Trace& trace, const query::Selection& selection) {
-  for (const Departure& departure : trace.departures()) {
-    if (selection.group && departure.step > selection.steps.first &&
-        trace.running_among(selection.peers(trace), departure.step) == 0)
-      return selection.steps.within({0, departure.step});
-  }
-  return selection.steps;
-}
-
 // The same run as if it had no clock.
 Series by_sums(Series series) {
   series.source = series.has_waits ? WallSource::kSums : WallSource::kSupposed;
@@ -174,7 +164,7 @@ Report::Report(const query::Trace& trace, const query::Selection& selection, con
   StragglerSearch search(trace, selection,
                          kUsualSearchValues * trace.ranks() / (trace.ranks() + kValuesLikeList),
                          Leads::kIgnored);
-  series = read_series(trace, steps_of(trace, selection),
+  series = read_series(trace, selection.steps_of_peers(trace),
                        [&](size_t block, const Summary& summary) { search.add(block, summary); });
   // Searching values for stalls takes too much memory to go on beside the rest.
   const bool searches_values = search.searches_all_values();

@@ -26,9 +26,11 @@ void Digests::add(size_t index, const Summary& summary) {
     return holdups_.add(block, block.shape.widened() ? summary.steps : summary.windows);
   }
   digest.overfull = summary.stalls_dropped;
-  for (const auto& [step, rank, region, ns, usual_ns, elsewhere_ns] : summary.stalls)
-    digest.columns[block.columns[region]].spells.push_back(
-        {{step, 1}, rank, block.columns[region], ns, usual_ns, elsewhere_ns});
+  for (const Stall& of : summary.stalls) {
+    const uint32_t column = block.columns[of.region];
+    digest.columns[column].spells.push_back(
+        {{of.step, 1}, of.rank, column, of.ns, of.usual_ns, of.elsewhere_ns, true, true});
+  }
 
   digest.planes = summary.steps.planes() > 0 ? block.shape.single_steps() : block.shape.windows;
   digest.work_ns = static_cast<double>(summary.finest().total_work(0).sum_ns) / trace_.ranks() /

@@ -41,7 +41,8 @@ struct Spell {
   int64_t ns = 0;
   int64_t usual_ns = 0;
   int64_t elsewhere_ns = 0;
-  bool exact = true;  // Whether `ns` is.
+  bool exact = true;    // Whether `ns` is.
+  bool stored = false;  // The writer found it, in the values as they were recorded.
 
   std::pair<uint32_t, uint32_t> who() const { return {rank, column}; }
   int64_t excess_ns() const { return ns - usual_ns + elsewhere_ns; }

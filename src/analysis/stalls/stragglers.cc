@@ -48,19 +48,38 @@ double worth_of(const Spell& spell) {
   return spell.excess_ns() * (spell.exact ? kLeastRise : 1) / std::pow(spell.steps.count, 0.25);
 }
 
-std::vector<Spell> without_repeats(std::vector<Spell> spells) {
-  std::ranges::stable_sort(spells, {},
-                           [](const Spell& of) { return std::pair(of.rank, of.steps.first); });
+// Shows `settle` each two spells of one rank that overlap, and drops those that it gives no time.
+void settle_overlaps(std::vector<Spell>& spells, const auto& settle) {
   for (auto a = spells.begin(); a != spells.end(); ++a) {
     for (auto b = a + 1; b != spells.end() && b->rank == a->rank && b->steps.overlaps(a->steps);
          ++b) {
-      const bool joint =
-          a->elsewhere_ns + b->elsewhere_ns > 0 && (a->steps == b->steps || a->has_ratio_like(*b));
-      if (a->ns > 0 && b->ns > 0 && (a->column == b->column || joint))
-        (worth_of(*b) > worth_of(*a) ? a : b)->ns = 0;
+      if (a->ns > 0 && b->ns > 0) settle(*a, *b);
     }
   }
   std::erase_if(spells, [](const Spell& of) { return of.ns == 0; });
+}
+
+void keep_better(Spell& a, Spell& b) { (worth_of(b) > worth_of(a) ? a : b).ns = 0; }
+
+std::vector<Spell> without_repeats(std::vector<Spell> spells) {
+  std::ranges::stable_sort(spells, {},
+                           [](const Spell& of) { return std::pair(of.rank, of.steps.first); });
+  settle_overlaps(spells, [](Spell& a, Spell& b) {
+    if (a.column != b.column) return;
+    a.stored = b.stored = a.stored || b.stored;
+    keep_better(a, b);
+  });
+  // A part of a lag that stands out alone keeps its name, and the lag gives up that much.
+  settle_overlaps(spells, [](Spell& a, Spell& b) {
+    Spell& lag = a.elsewhere_ns > 0 ? a : b;
+    const Spell& part = a.elsewhere_ns > 0 ? b : a;
+    if (lag.elsewhere_ns == 0) return;
+    if (part.elsewhere_ns == 0 && part.stored && lag.stored) {
+      if (part.steps == lag.steps) lag.elsewhere_ns -= std::min(lag.elsewhere_ns, part.excess_ns());
+    } else if (a.steps == b.steps || a.has_ratio_like(b)) {
+      keep_better(a, b);
+    }
+  });
   return spells;
 }
 

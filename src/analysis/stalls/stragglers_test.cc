@@ -55,6 +55,25 @@ MATCHER_P2(Is, steps, ranks, "") {
 
 auto is(StepRange steps, RankRange ranks) { return Is(steps, ranks); }
 
+TEST(Stragglers, PartsOfALagThatStandOutAloneKeepTheirNamesAndCountOnce) {
+  Grid grid = Model{.ranks = 256, .steps = 64, .regrid_every = 64, .noise = 0.2}.grid();
+  for (size_t region = 1; region < Model::kWork; ++region)
+    slow_down(grid, {0, 64}, {0, 256}, {region, 1}, 13e6 / Model::kRegionNs[region]);
+  slow_down(grid, {30, 1}, {77, 1}, {1, 2}, 8);
+  slow_down(grid, {30, 1}, {77, 1}, {3, 3}, 2.1);
+  std::set<uint32_t> named;
+  double excess_ns = 0;
+  for (const Episode& episode : episodes_of(grid)) {
+    if (episode.rank != 77 || episode.steps.first != 30) continue;
+    named.insert(episode.column);
+    excess_ns += episode.excess_ns();
+  }
+  EXPECT_THAT(named, ::testing::IsSupersetOf({1U, 2U}));
+  double true_ns = -5 * 13e6;
+  for (size_t region = 1; region <= 5; ++region) true_ns += grid.line(30, region)[77];
+  EXPECT_NEAR(excess_ns / true_ns, 1, 0.2);
+}
+
 TEST(Stragglers, MergeStepsAcrossBlocksAndRanksOfAHost) {
   Grid grid = kCalm.grid();
   slow_down(grid, {62, 4}, {32, 8}, {1, 1}, 3);
