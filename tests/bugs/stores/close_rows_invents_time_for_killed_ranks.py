@@ -11,20 +11,8 @@ import signal
 import subprocess
 import time
 
-from lib_operator import (
-    CONTROL,
-    PROGRAM,
-    SetUpFailed,
-    descendants,
-    fill_disk,
-    kill_descendants,
-    main,
-    roles,
-    wait_until,
-    words_of,
-)
-
-CONTAINER = ["unshare", *([] if os.geteuid() == 0 else ["--map-current-user"]), "--pid", "--fork", "--mount-proc"]
+from lib_operator import (CONTAINER, CONTROL, PROGRAM, SetUpFailed, descendants, fill_disk, kill_descendants, main,
+                          roles, wait_until, words_of)
 
 
 def case(laggard):
@@ -33,30 +21,9 @@ def case(laggard):
     program = laggard.build_program(
         source=PROGRAM.replace("if (step == hold) {", "if (step == hold) { laggard_begin(work);")
     )
-    os.mkdir("a")
     began = time.monotonic()
-    laggard.start(
-        "run",
-        "--no-mpi",
-        "--block-steps",
-        16,
-        "--run",
-        "tide",
-        "--work-dir",
-        "WORK",
-        "--out",
-        "tide.lag",
-        "--",
-        *([] if CONTROL else CONTAINER),
-        program,
-        4,
-        500,
-        300,
-        5,
-        cwd="a",
-        log="a/run.txt",
-        env={**os.environ, "LAGGARD_WINDOWS": "clock", "TMPDIR": os.path.abspath("a")},
-    )
+    flags = ["--run", "tide", "--work-dir", "WORK", "--out", "tide.lag"]
+    laggard.start_job("a", flags, [*([] if CONTROL else CONTAINER), program, 4, 500, 300, 5], "clock", block_steps=16)
     source = ("--cluster", "a/WORK/cluster.json")
     wait_until(lambda: os.path.exists(source[1]) and laggard.saved_steps(*source), 30, "saved ticks")
     for pid in roles("store"):

@@ -6,24 +6,16 @@ Trigger: documented steps. The stores are backed up during a job, go down before
 all three"). Then the user runs the command that `run` printed. With CONTROL=1 the backups are the latest.
 """
 import shlex
-import shutil
 
 from lib_operator import CONTROL, Stores, main, wait_until
 
 
 def case(laggard):
     stores, program = Stores(laggard), laggard.build_program()
-    job = laggard.start_job(
-        "a", ["--cluster", stores.file, "--run", "tide", "--out", "tide.lag"], [program, 4, 700, 640, 5]
-    )
-
-    def saved():
-        return laggard.saved_steps("tide", "--cluster", stores.file)
-
-    wait_until(saved, 30, "saved steps")
-    for index in range(3):
-        shutil.copytree(stores.folder(index), f"backup{index}")
-    wait_until(lambda: len(saved()) >= 632, 30, "more saved steps")
+    job = stores.start_job([program, 4, 700, 640, 5])
+    wait_until(stores.saved, 30, "saved steps")
+    stores.back_up(0, 1, 2)
+    wait_until(lambda: stores.saved() >= 632, 30, "more saved steps")
     stores.stop()
     open("a/go", "w").close()
     job.wait(80)

@@ -12,24 +12,7 @@ from lib_operator import CONTROL, Stores, kill_descendants, main, wait_until
 
 def case(laggard):
     stores = Stores(laggard)
-    laggard.start(
-        "simulate",
-        "--ranks",
-        16,
-        "--block-steps",
-        8,
-        "--steps",
-        100000,
-        "--steps-per-second",
-        40,
-        "--run",
-        "tide",
-        "--cluster",
-        stores.file,
-        "--work-dir",
-        "work",
-        log="job.txt",
-    )
+    stores.play(40, "--work-dir", "work")
 
     def saved():
         return laggard.saved_steps("tide", "--cluster", stores.file)

@@ -10,48 +10,19 @@ import glob
 import os
 import subprocess
 
-from lib_operator import CONTROL, SetUpFailed, fill_disk, main, roles, wait_until
+from lib_operator import ANOTHER_USER, CONTROL, fill_disk, main, roles, share_temporary_folder, wait_until
 
 
 def case(laggard):
-    if os.geteuid() != 0:
-        raise SetUpFailed("needs root, to act as a second user id")
-    program = laggard.build_program()
-    os.chmod(".", 0o755)
-    os.mkdir("tmp")
-    os.chmod("tmp", 0o1777)
-    job = laggard.start(
-        "run",
-        "--no-mpi",
-        "--block-steps",
-        8,
-        "--run",
-        "tide",
-        "--work-dir",
-        "WORK",
-        "--out",
-        "tide.lag",
-        "--",
-        program,
-        4,
-        100,
-        64,
-        5,
-        log="run.txt",
-        env={**os.environ, "TMPDIR": os.path.abspath("tmp"), "LAGGARD_WINDOWS": "steps"},
-    )
+    program, variables = laggard.build_program(), share_temporary_folder()
+    flags = "--no-mpi", "--block-steps", 8, "--run", "tide", "--work-dir", "WORK", "--out", "tide.lag"
+    job = laggard.start("run", *flags, "--", program, 4, 100, 64, 5, log="run.txt",
+                        env={**variables, "LAGGARD_WINDOWS": "steps"})
     source = ("--cluster", "WORK/cluster.json")
     wait_until(lambda: os.path.exists(source[1]) and len(laggard.saved_steps(*source)) >= 56, 30, "saved steps")
     identity = os.path.basename(open("rings").read().strip())
     if not CONTROL:
-        subprocess.run(
-            ["mkdir", "-p", f"{identity}/tide.{identity}.rows/other"],
-            cwd="tmp",
-            check=True,
-            user=65534,
-            group=65534,
-            extra_groups=[],
-        )
+        subprocess.run(["mkdir", "-p", f"{identity}/tide.{identity}.rows/other"], cwd="tmp", check=True, **ANOTHER_USER)
     for pid in roles("store"):
         fill_disk(pid)
     open("go", "w").close()

@@ -15,37 +15,16 @@ from lib_operator import CONTROL, Laggard, Stores, main, roles, wait_until, word
 def case(laggard):
     old = Laggard(os.environ["LAGGARD_1_0"])
     stores = Stores(Laggard(os.environ["LAGGARD_1_1"]) if CONTROL else laggard)
-    old.start(
-        "simulate",
-        "--ranks",
-        16,
-        "--block-steps",
-        8,
-        "--steps",
-        100000,
-        "--steps-per-second",
-        20,
-        "--run",
-        "tide",
-        "--cluster",
-        stores.file,
-        "--work-dir",
-        "work",
-        log="job.txt",
-    )
-
-    def saved():
-        return len(laggard.saved_steps("tide", "--cluster", stores.file))
-
-    wait_until(saved, 20, "saved steps")
+    stores.play(20, "--work-dir", "work", laggard=old)
+    wait_until(stores.saved, 20, "saved steps")
     root = str(json.loads(old("status", "--cluster", "work/cluster.json", "--json", must=True).stdout)["root"])
     time.sleep(2)
     for pid in roles("aggregator"):
         if words_of(pid)[words_of(pid).index("--index") + 1] == root:
             os.kill(pid, signal.SIGSTOP)
     time.sleep(0.5)
-    before = saved()
-    resumed = wait_until(lambda: saved() > before, 15)
+    before = stores.saved()
+    resumed = wait_until(lambda: stores.saved() > before, 15)
     return bool(resumed), f"expected saving to resume within 15 s; it {'did' if resumed else 'did not'}"
 
 

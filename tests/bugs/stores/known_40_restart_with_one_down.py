@@ -10,34 +10,15 @@ from lib_operator import CONTROL, Stores, main, wait_until
 
 def case(laggard):
     stores = Stores(laggard)
-    laggard.start(
-        "simulate",
-        "--ranks",
-        16,
-        "--block-steps",
-        8,
-        "--steps",
-        100000,
-        "--steps-per-second",
-        20,
-        "--run",
-        "tide",
-        "--cluster",
-        stores.file,
-        log="job.txt",
-    )
-
-    def saved():
-        return len(laggard.saved_steps("tide", "--cluster", stores.file))
-
-    wait_until(saved, 20, "saved steps")
+    stores.play(20)
+    wait_until(stores.saved, 20, "saved steps")
     stores.stop(0)
-    before = saved()
+    before = stores.saved()
     if not CONTROL:
         stores.stop(1)
         stores.start(1)
     time.sleep(10)
-    after = saved()
+    after = stores.saved()
     return after > before + 40, f"expected saving to go on from {before} steps; {after} can be read"
 
 

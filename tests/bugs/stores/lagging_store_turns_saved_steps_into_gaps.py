@@ -12,9 +12,7 @@ from lib_operator import CONTROL, Stores, fill_disk, main, wait_until
 
 def case(laggard):
     stores, program = Stores(laggard), laggard.build_program()
-    job = laggard.start_job(
-        "a", ["--cluster", stores.file, "--run", "tide", "--out", "tide.lag"], [program, 4, 700, 640, 5]
-    )
+    job = stores.start_job([program, 4, 700, 640, 5])
 
     def saved():
         return laggard.saved_steps("tide", "--cluster", stores.file)

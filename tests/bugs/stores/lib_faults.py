@@ -1,8 +1,13 @@
 """Faulty disks and links for the operator's cases."""
 
+import contextlib
 import glob
+import json
 import os
+import socket
 import subprocess
+import threading
+import time
 
 from lib_case import SetUpFailed
 
@@ -89,3 +94,37 @@ def spoil_sector(file, offset, reads_as_zeros):
 
 def has_bad_sectors():
     return bool(glob.glob("bad.*"))
+
+
+def thin_link_to(address, answers_per_second, questions_per_second=1e12, chunk=2048):
+    """Returns the address of a proxy on loopback that passes bytes on at those rates."""
+    listener = socket.create_server(("127.0.0.1", 0))
+
+    def pump(source, sink, rate):
+        with contextlib.suppress(OSError):
+            while data := source.recv(chunk):
+                sink.sendall(data)
+                time.sleep(len(data) / rate)
+        with contextlib.suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)
+
+    def serve():
+        while True:
+            near, far = listener.accept()[0], socket.socket()
+            if far.connect_ex(("127.0.0.1", int(address.split(":")[1]))):
+                near.close()
+                continue
+            for ends in ((near, far, questions_per_second), (far, near, answers_per_second)):
+                ends[1].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                threading.Thread(target=pump, args=ends, daemon=True).start()
+
+    threading.Thread(target=serve, daemon=True).start()
+    return "%s:%d" % listener.getsockname()
+
+
+def write_view(stores, *first_stores):
+    """A cluster file with other addresses for those."""
+    cluster = {"secret_file": stores.file + ".secret", "stores": [*first_stores, *stores.addresses[len(first_stores):]]}
+    with open("view.json", "w") as file:
+        json.dump(cluster, file)
+    return os.path.abspath("view.json")

@@ -4,41 +4,18 @@
 Trigger: rank 0 stops ending steps, so the run turns to the clock. Store 2's disk is full from before that, which
 costs nothing. Near the job's end stores 0 and 1 go down. With CONTROL=1 store 2 keeps up.
 """
-import os
 
 from lib_operator import CONTROL, UNEVEN_PROGRAM, SetUpFailed, Stores, fill_disk, main, wait_until
 
 
 def case(laggard):
     stores, program = Stores(laggard), laggard.build_program(source=UNEVEN_PROGRAM)
-    os.mkdir("a")
-    job = laggard.start(
-        "run",
-        "--no-mpi",
-        "--block-steps",
-        16,
-        "--cluster",
-        stores.file,
-        "--run",
-        "tide",
-        "--out",
-        "tide.lag",
-        "--",
-        program,
-        400,
-        log="a/run.txt",
-        cwd="a",
-        env={**os.environ, "TMPDIR": os.path.abspath("a")},
-    )
-
-    def saved_seconds():
-        return sum(window["wall_ns"] for window in laggard.windows("tide", "--cluster", stores.file) or []) / 1e9
-
-    wait_until(saved_seconds, 30, "saved steps")
+    job = stores.start_job([program, 400], windows=None, block_steps=16)
+    wait_until(stores.saved_seconds, 30, "saved steps")
     if not CONTROL:
         fill_disk(stores.processes[2].pid)
-    wait_until(lambda: saved_seconds() > 13 and (not CONTROL or stores.level()), 40, "saved ticks")
-    seen = saved_seconds()
+    wait_until(lambda: stores.saved_seconds() > 13 and (not CONTROL or stores.level()), 40, "saved ticks")
+    seen = stores.saved_seconds()
     stores.stop(0, 1)
     open("a/go", "w").close()
     job.wait(80)

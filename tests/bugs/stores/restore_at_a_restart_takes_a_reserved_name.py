@@ -10,7 +10,7 @@ reservation, and store 0 must not give up the one copy.
 import os
 import shutil
 
-from lib_operator import CONTROL, Stores, main, wait_until
+from lib_operator import Stores, main, remove_run_that_a_backup_has, wait_until
 
 
 def restart(stores, folders):
@@ -22,17 +22,9 @@ def restart(stores, folders):
 
 def case(laggard):
     stores, program = Stores(laggard), laggard.build_program()
-    stores.record("tide", 80, "old.lag")
-    wait_until(stores.level, 20, "three copies")
-    stores.stop()
-    shutil.copytree(stores.folder(0), "backup")
-    for folder in [*map(stores.folder, range(3)), *["backup"] * CONTROL]:
-        for suffix in ("log", "state"):
-            os.remove(f"{folder}/runs/tide.{suffix}")
-    stores.start_all()
-
+    remove_run_that_a_backup_has(stores)
     script = f"touch preparing; until [ -e prepared ]; do sleep 0.1; done; {program} 4 200 -1 5"
-    job = laggard.start_job("a", ["--cluster", stores.file, "--run", "tide", "--out", "tide.lag"], ["sh", "-c", script])
+    job = stores.start_job(["sh", "-c", script])
     wait_until(lambda: os.path.exists("a/preparing"), 20, "the job's script")
     restart(stores, ["backup", None, None])
     for index in (1, 2):

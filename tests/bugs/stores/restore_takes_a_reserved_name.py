@@ -6,9 +6,8 @@ still preparing, store 0 is started on its backup. (For `tide.launch2` that time
 CONTROL=1 the backup is made after the removal.
 """
 import os
-import shutil
 
-from lib_operator import CONTROL, PROGRAM, Stores, main, wait_until
+from lib_operator import PROGRAM, Stores, main, remove_run_that_a_backup_has, wait_until
 
 STEPS = 12000
 # The usual program, with 40 regions and steps of 1 ms.
@@ -23,30 +22,9 @@ SOURCE = PROGRAM.replace("      usleep(10000);\n      laggard_add", "      uslee
 def case(laggard):
     stores = Stores(laggard)
     program = laggard.build_program(source=SOURCE)
-    stores.record("tide", 80, "old.lag")
-    wait_until(stores.level, 20, "three copies")
-    stores.stop()
-    shutil.copytree(stores.folder(0), "backup")
-    for folder in [*map(stores.folder, range(3)), *["backup"] * CONTROL]:
-        for suffix in ("log", "state"):
-            os.remove(f"{folder}/runs/tide.{suffix}")
-    stores.start_all()
-
+    remove_run_that_a_backup_has(stores)
     script = f"touch preparing; until [ -e prepared ]; do sleep 0.1; done; {program} 4 {STEPS} -1 5"
-    flags = ["--cluster", stores.file, "--run", "tide", "--out", "tide.lag"]
-    os.mkdir("a")
-    job = laggard.start(
-        "run",
-        "--no-mpi",
-        *flags,
-        "--",
-        "sh",
-        "-c",
-        script,
-        log="a/run.txt",
-        cwd="a",
-        env={**os.environ, "LAGGARD_WINDOWS": "steps", "TMPDIR": os.path.abspath("a")},
-    )
+    job = stores.start_job(["sh", "-c", script], block_steps=None)
     wait_until(lambda: os.path.exists("a/preparing"), 20, "the job's script")
     stores.stop(0)
     stores.start(0, data="backup")

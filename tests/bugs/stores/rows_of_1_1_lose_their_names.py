@@ -4,20 +4,9 @@
 Trigger: a job of 1.1 is killed after keeping its rows, the site upgrades, and the printed command is run. With
 CONTROL=1, release 1.1 runs the command.
 """
-import glob
 import os
 
-from lib_operator import (
-    CONTROL,
-    Laggard,
-    fill_disk,
-    kill_descendants,
-    main,
-    roles,
-    shares_of_work,
-    start_mpi_job,
-    wait_until,
-)
+from lib_operator import CONTROL, Laggard, fill_disk, kill_with_rows_kept, main, roles, shares_of_work, start_mpi_job
 
 
 def case(laggard):
@@ -26,11 +15,8 @@ def case(laggard):
     for pid in roles("store"):
         fill_disk(pid)
     saved = len(old.saved_steps("--cluster", "a/WORK/cluster.json"))
-    open("a/go", "w").close()
-    rows = os.path.dirname(wait_until(lambda: glob.glob("a/*.rows/*"), 50, "kept rows")[0])
-    kill_descendants()
-    data = [word for index in range(3) for word in ("--data", f"a/WORK/store{index}")]
-    done = (old if CONTROL else laggard)("close", "tide", *data, "--rows", rows, "--out", "out.lag")
+    kept = kill_with_rows_kept()
+    done = (old if CONTROL else laggard)("close", "tide", *kept, "--out", "out.lag")
     print(done.stdout, done.stderr, laggard("report", "out.lag").stdout[:900])
     if done.returncode or done.stderr.strip():
         return True, "expected the names, a refusal or a warning; it refused or warned"

@@ -4,20 +4,9 @@
 Trigger: a job of 1908e41 (LAGGARD_1_2) keeps its rows, and they are closed after the upgrade. With CONTROL=1 the
 release that kept them closes them.
 """
-import glob
 import os
 
-from lib_operator import (
-    CONTROL,
-    Laggard,
-    fill_disk,
-    kill_descendants,
-    main,
-    roles,
-    shares_of_work,
-    start_mpi_job,
-    wait_until,
-)
+from lib_operator import CONTROL, Laggard, fill_disk, kill_with_rows_kept, main, roles, shares_of_work, start_mpi_job
 
 
 def case(laggard):
@@ -25,11 +14,8 @@ def case(laggard):
     start_mpi_job(old, 128)
     for pid in roles("store"):
         fill_disk(pid)
-    open("a/go", "w").close()
-    rows = os.path.dirname(wait_until(lambda: glob.glob("a/*.rows/*"), 50, "kept rows")[0])
-    kill_descendants()
-    folders = [word for index in range(3) for word in ("--data", f"a/WORK/store{index}")]
-    (old if CONTROL else laggard)("close", "tide", *folders, "--rows", rows, "--out", "tide.lag", must=True)
+    kept = kill_with_rows_kept()
+    (old if CONTROL else laggard)("close", "tide", *kept, "--out", "tide.lag", must=True)
     last = max(laggard.saved_steps("tide.lag"))
     shares = shares_of_work(laggard, "tide.lag", f"{last - 150}-{last - 10}", 0)
     asleep = sum(share for region, share in shares.items() if "await_disk" in region)

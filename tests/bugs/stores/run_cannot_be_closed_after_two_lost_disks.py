@@ -6,21 +6,12 @@ empty folders, and store 2's disk is freed. With CONTROL=1 store 2 is restarted 
 """
 import time
 
-from lib_operator import CONTROL, Stores, descendants, fill_disk, kill_descendants, main, wait_until
+from lib_operator import CONTROL, Stores, fill_disk, kill_job_that_store_2_missed, main, wait_until
 
 
 def case(laggard):
-    stores, program = Stores(laggard), laggard.build_program()
-    before = descendants()
-    laggard.start_job("a", ["--cluster", stores.file, "--run", "tide"], [program, 4, 100000, -1, 5])
-
-    def saved():
-        return len(laggard.saved_steps("tide", "--cluster", stores.file))
-
-    early = wait_until(saved, 30, "saved steps")
-    fill_disk(stores.processes[2].pid)
-    wait_until(lambda: saved() > early + 400, 30, "more saved steps")
-    kill_descendants(spare=before)
+    stores = Stores(laggard)
+    kill_job_that_store_2_missed(stores, lambda: fill_disk(stores.processes[2].pid))
     stores.stop(0, 1)
     fill_disk(stores.processes[2].pid, False)
     if CONTROL:

@@ -9,45 +9,23 @@ apply. All of this lies in the script's own folder. Needs root. CONTROL=1 makes 
 import os
 import subprocess
 
-from lib_operator import CONTROL, SetUpFailed, main, wait_until
-
-OTHER = {"user": 65534, "group": 65534, "extra_groups": []}
+from lib_operator import ANOTHER_USER, CONTROL, main, share_temporary_folder, wait_until
 
 
 def case(laggard):
-    if os.geteuid() != 0:
-        raise SetUpFailed("needs root, to act as a second user id")
-    program = laggard.build_program()
-    os.chmod(".", 0o755)
-    os.mkdir("tmp")
-    os.chmod("tmp", 0o1777)
+    program, variables = laggard.build_program(), share_temporary_folder()
     os.makedirs("results/last_year", 0o700)
     os.chmod("results", 0o700)
     for name in ("results/thesis.tex", "results/last_year/tide.lag"):
         open(name, "w").write("precious")
-    job = laggard.start(
-        "run",
-        "--no-mpi",
-        "--run",
-        "tide",
-        "--out",
-        "tide.lag",
-        "--",
-        program,
-        2,
-        20,
-        10,
-        5,
-        log="run.txt",
-        env={**os.environ, "TMPDIR": os.path.abspath("tmp")},
-    )
+    flags = "--no-mpi", "--run", "tide", "--out", "tide.lag"
+    job = laggard.start("run", *flags, "--", program, 2, 20, 10, 5, log="run.txt", env=variables)
     wait_until(lambda: os.path.exists("held"), 20, "the job")
     identity = os.path.basename(open("rings").read().strip())
-    subprocess.run(["mkdir", identity], cwd="tmp", check=True, **OTHER)
+    subprocess.run(["mkdir", identity], cwd="tmp", check=True, **ANOTHER_USER)
     if not CONTROL:
-        subprocess.run(
-            ["ln", "-s", os.path.abspath("results"), f"{identity}/tide.{identity}.rows"], cwd="tmp", check=True, **OTHER
-        )
+        link = f"{identity}/tide.{identity}.rows"
+        subprocess.run(["ln", "-s", os.path.abspath("results"), link], cwd="tmp", check=True, **ANOTHER_USER)
     open("go", "w").close()
     job.wait(70)
     print(open("run.txt").read())

@@ -25,8 +25,7 @@ def case(laggard):
     for index in range(3):
         stores.start(index, env=disk)
     wait_until(stores.level, 20, "three serving stores")
-    played = "--ranks", 16, "--block-steps", 8, "--steps", 100000, "--steps-per-second", 40
-    laggard.start("simulate", *played, "--run", "tide", "--cluster", stores.file, log="job.txt")
+    stores.play(40)
     seen = wait_until(lambda: laggard.saved_steps("tide", "--cluster", stores.file), 20, "saved steps")
     kill_descendants(spare=[process.pid for process in stores.processes.values()])
     if not CONTROL:

@@ -15,24 +15,7 @@ from lib_operator import CONTROL, Stores, descendants, main, note_rings, wait_un
 
 def case(laggard):
     stores = Stores(laggard)
-    job = laggard.start(
-        "simulate",
-        "--ranks",
-        16,
-        "--block-steps",
-        8,
-        "--steps",
-        100000,
-        "--steps-per-second",
-        20,
-        "--run",
-        "tide",
-        "--cluster",
-        stores.file,
-        "--work-dir",
-        "work",
-        log="job.txt",
-    )
+    job = stores.play(20, "--work-dir", "work")
     wait_until(lambda: len(laggard.saved_steps("tide", "--cluster", stores.file)) > 16, 20, "saved steps")
     note_rings()
     for pid in [job.pid] + descendants(job.pid):

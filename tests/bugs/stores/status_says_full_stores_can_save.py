@@ -11,24 +11,7 @@ from lib_operator import CONTROL, SetUpFailed, Stores, fill_disk, main, wait_unt
 
 def case(laggard):
     stores = Stores(laggard)
-    laggard.start(
-        "simulate",
-        "--ranks",
-        16,
-        "--block-steps",
-        8,
-        "--steps",
-        100000,
-        "--steps-per-second",
-        20,
-        "--run",
-        "tide",
-        "--cluster",
-        stores.file,
-        "--work-dir",
-        "work",
-        log="job.txt",
-    )
+    stores.play(20, "--work-dir", "work")
 
     def records():
         return stores.listing("run").get("tide", {}).get("records", 0)

@@ -4,7 +4,6 @@
 Trigger: a job array or a daily job has left NAME, NAME.2, ... NAME.1000. Here those are copies of one run's files.
 With CONTROL=1 the job has another name.
 """
-import shutil
 import time
 
 from lib_operator import CONTROL, Stores, main, wait_until
@@ -15,10 +14,7 @@ def case(laggard):
     stores.record("tide", 8, "first.lag")
     wait_until(stores.level, 20, "three copies")
     stores.stop()
-    for runs in (f"{stores.folder(index)}/runs" for index in range(3)):
-        for number in range(2, 1001):
-            for suffix in ("log", "state"):
-                shutil.copy(f"{runs}/tide.{suffix}", f"{runs}/tide.{number}.{suffix}")
+    stores.multiply("tide", [f"tide.{number}" for number in range(2, 1001)])
     stores.start_all()
     began = time.time()
     done = laggard(
