@@ -10,6 +10,6 @@ kept.
 
 **Fix** The agent and the supervisor look for a container's process under its number on the host, and watch that. Rings
 that are read from kept rows count as ended, wherever they ran. A process that the tracer cannot see at all, as from a
-container of its own, is still taken for alive until the job ends.
+container of its own, is [known by a lock](unseen_ranks_outlive_their_kill.md).
 
 **Test** `tests/bugs/stores/close_rows_invents_time_for_killed_ranks.py`, and `src/launch/ring_copy_test.cc`.

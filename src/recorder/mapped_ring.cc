@@ -8,12 +8,14 @@
 #include <algorithm>
 #include <cstring>
 #include <fstream>
+#include <functional>
 #include <optional>
 #include <utility>
 
 #include "model/error.h"
 #include "recorder/library/clock.h"
 #include "recorder/library/descriptor.h"
+#include "recorder/library/ring_lock.h"
 #include "recorder/piece_reader.h"
 #include "recorder/process_handles.h"
 #include "recorder/process_numbers.h"
@@ -45,11 +47,13 @@ class UnreadableRing final : public Ring {
 class KernelProbe final : public ProcessProbe {
  public:
   // The process's monotonic clock is `ahead_ns` ahead of ours.
-  KernelProbe(const ProcessId& process, int64_t ahead_ns, std::shared_ptr<ProcessHandles> handles)
+  KernelProbe(const ProcessId& process, int64_t ahead_ns, std::shared_ptr<ProcessHandles> handles,
+              std::function<bool()> has_left_its_ring)
       : process_(process),
+        has_left_its_ring_(std::move(has_left_its_ring)),
         handles_(std::move(handles)),
         ahead_ns_(ahead_ns),
-        is_visible_(process.pid_namespace == this_process().pid_namespace) {}
+        is_visible_(process.pid > 0 && process.pid_namespace == this_process().pid_namespace) {}
 
   int64_t now_ns() override { return clock_ns(CLOCK_MONOTONIC) + ahead_ns_; }
 
@@ -60,7 +64,7 @@ class KernelProbe final : public ProcessProbe {
     if (alive_ns_ == 0 && is_visible_) place_ = handles_->add(process_.pid);
     // At first /proc must say that the number is still this process's.
     if (alive_ns_ == 0 || !place_) {
-      ended_ = laggard::has_ended(process_);
+      ended_ = is_visible_ ? laggard::has_ended(process_) : has_left_its_ring_();
       if (!ended_) alive_ns_ = now;
     } else if (const auto ns = handles_->alive_ns(*place_, now - ahead_ns_)) {
       alive_ns_ = std::max(alive_ns_, *ns + ahead_ns_);
@@ -80,6 +84,7 @@ class KernelProbe final : public ProcessProbe {
 
  private:
   ProcessId process_;
+  std::function<bool()> has_left_its_ring_;
   std::shared_ptr<ProcessHandles> handles_;
   std::optional<size_t> place_;  // Among them.
   int64_t ahead_ns_;
@@ -158,12 +163,23 @@ std::unique_ptr<Ring> map_ring(const std::filesystem::path& folder, const IndexE
   std::shared_ptr<RingHeader> ring(static_cast<RingHeader*>(memory),
                                    [bytes](RingHeader* mapped) { munmap(mapped, bytes); });
   const auto [pid_namespace, start_ticks, pid] = shape.process;
-  std::shared_ptr<ProcessProbe>& probe = probes.by_process[{pid_namespace, start_ticks, pid}];
+  const RingState* const state =
+      shape.magic == kRingMagic ? part_of<RingState>(ring.get(), sizeof(RingHeader)) : nullptr;
+  // A lock speaks for its own ring alone.
+  std::shared_ptr<ProcessProbe> own;
+  std::shared_ptr<ProcessProbe>& probe =
+      state && !state->is_handle ? own : probes.by_process[{pid_namespace, start_ticks, pid}];
   if (!probes.handles) probes.handles = std::make_shared<ProcessHandles>();
   if (!probe) {
+    std::function<bool()> has_left = [] { return false; };
+    if (&probe == &own) {
+      has_left = [ring, state, path] {
+        return state->is_locked && lock_of_ring(AT_FDCWD, path.c_str()) == RingLock::kFree;
+      };
+    }
     const ProcessId process = as_seen_here(shape.process, has_our_clock(ring.get(), shape));
-    probe =
-        std::make_shared<KernelProbe>(process, clock_ahead_ns(ring.get(), shape), probes.handles);
+    probe = std::make_shared<KernelProbe>(process, clock_ahead_ns(ring.get(), shape),
+                                          probes.handles, std::move(has_left));
   }
   return read_ring(std::move(ring), shape, probe);
 }

@@ -166,7 +166,8 @@ struct RingState {  // NOLINT(clang-analyzer-optin.performance.Padding): by who 
   // Set once, but `windows` may turn from kAuto to kClock.
   Windows windows;
   uint8_t is_handle;
-  uint32_t step_bytes;  // The part of the ring that pieces cut by the clock leave alone.
+  std::atomic<uint8_t> is_locked;  // Since release 1.3. See ring_lock.h.
+  uint32_t step_bytes;             // The part of the ring that pieces cut by the clock leave alone.
   uint32_t first_step_seconds;
   uint64_t clock_identity;
   char executable[kNameBytes];

@@ -15,6 +15,7 @@
 #include "laggard/laggard.h"
 #include "recorder/library/c_library.h"
 #include "recorder/library/descriptor.h"
+#include "recorder/library/ring_lock.h"
 
 // NOLINTNEXTLINE(readability-identifier-naming): null in a program without MPI.
 extern "C" [[gnu::weak, gnu::visibility("default")]] int PMPI_Initialized(int* has_started);
@@ -208,6 +209,17 @@ void warn_if_supervisor_is_gone(const char* folder_path) {
              stderr);
 }
 
+int create_ring(const Descriptor& folder, const char* name, const Options& options,
+                Recorder** recorder) {
+  const Descriptor file(openat(folder.get(), name, kFileFlags | O_EXCL, S_IRUSR | S_IWUSR));
+  if (!file.is_open()) return errno == EEXIST ? LAGGARD_TAKEN : LAGGARD_SYSTEM;
+  if (!options.is_handle) lock_ring(file);
+  if (options.launch[0] != '\0') leave_signs(folder, options);
+  const int result = fill(folder, file, options, recorder);
+  if (result != LAGGARD_OK) unlinkat(folder.get(), name, 0);
+  return result;
+}
+
 int create_in(const char* folder_path, const Options& options, Recorder** recorder) {
   const Descriptor folder(open_folder(folder_path));
   if (!folder.is_open()) return LAGGARD_SYSTEM;
@@ -220,11 +232,12 @@ int create_in(const char* folder_path, const Options& options, Recorder** record
   }
 
   const auto name = ring_file_name(options.rank);
-  const Descriptor file(openat(folder.get(), name.data(), kFileFlags | O_EXCL, S_IRUSR | S_IWUSR));
-  if (!file.is_open()) return errno == EEXIST ? LAGGARD_TAKEN : LAGGARD_SYSTEM;
-  if (tells_launches_apart) leave_signs(folder, options);
-  const int result = fill(folder, file, options, recorder);
-  if (result != LAGGARD_OK) unlinkat(folder.get(), name.data(), 0);
+  const int result = create_ring(folder, name.data(), options, recorder);
+  // On some file systems the lock has gone with the descriptor.
+  if (result == LAGGARD_OK && !options.is_handle) {
+    part_of<RingState>((*recorder)->ring(), sizeof(RingHeader))->is_locked =
+        lock_of_ring(folder.get(), name.data()) == RingLock::kHeld;
+  }
   return result;
 }
 
