@@ -10,7 +10,7 @@ stores.
 job's own deadline, and rings that were nearly full, could do the same.
 
 **Fix.** With every rank's rows the root is not told to end, and has no deadline. It ends by itself once all are
-saved. If nothing moves for 25 s the attempt fails, and the rows stay. Full rings are a reason to give rows up only
+saved. If nothing moves for 25 s the trace is marked, and the rows stay. Full rings are a reason to give rows up only
 while some process still runs. With some ranks' rows absent the root must be told, and any `missing` gap then marks
 the trace as not whole.
 

@@ -58,7 +58,9 @@ int complete(const Flags& flags) {
   }
   const launch::Completed completed = launch::complete_run(completion);
   const std::string run = printable(flags.run), ranks = count_text(completed.rings, "rank");
-  if (completed.on_stores == OnStores::kEnded) {
+  if (completed.is_stuck) {
+    warn("saving the kept rows came to a halt; they may be damaged, or this host too busy");
+  } else if (completed.on_stores == OnStores::kEnded) {
     fmt::print("Run {} is closed, with the kept rows of {}.\n", run, ranks);
   } else if (completed.on_stores == OnStores::kHadEnded) {
     fmt::print("Run {} had already ended, and takes no more rows.\n", run);
@@ -70,7 +72,7 @@ int complete(const Flags& flags) {
   }
   if (!flags.out.empty()) fmt::print("Wrote {}.\n", printable(launch::describe_trace(flags.out)));
   for (const std::string& doubt : launch::doubts_about(completed.end)) warn(doubt);
-  return 0;
+  return completed.is_stuck ? 1 : 0;
 }
 
 int close(const Flags& given) {

@@ -21,6 +21,8 @@ using OnStores = Completed::OnStores;
 
 // Longer than the root waits for the rows of a host that is gone.
 constexpr std::chrono::seconds kPatience(25);
+// One host does the work of all here, and saves nothing until it has read every ring.
+constexpr std::chrono::milliseconds kPatienceForEachRank(5);
 
 std::vector<fs::path> those_present(std::vector<fs::path> folders) {
   std::erase_if(folders, [](const fs::path& folder) {
@@ -132,10 +134,11 @@ class Completer {
     RecordingOptions options = this->options();
     options.cluster.emplace(*job_.cluster).aggregators.clear();
     Recording recording(options, Upkeep::kInBatchJob);
-    save_rows(recording);
+    if (!save_rows(recording)) throw Error("they did not take the kept rows");
   }
 
-  void save_rows(Recording& recording) const {
+  // Returns whether the run has ended with them.
+  bool save_rows(Recording& recording) const {
     // Agents free the rows that are saved, so they get copies.
     const auto copy_of = [&](size_t host) {
       return recording.folder().path / "rows" / std::to_string(host);
@@ -146,6 +149,7 @@ class Completer {
     Arguments settings = rows_.settings;
     std::erase_if(settings, [](const std::string& flag) { return flag.starts_with("--deadline"); });
     const auto go_on = rows_.are_of_all_ranks() ? tree::NextMove::kGoOn : tree::NextMove::kEndRun;
+    const auto patience = kPatience + rows_.rings * kPatienceForEachRank;
     recording.start_here(aggregators_for(Tiling{rows_.ranks + 1}.tiles()), settings);
     for (size_t host = 0; host < rows_.hosts.size(); ++host)
       recording.start_agent(rows_.hosts[host].filename(), copy_of(host));
@@ -153,12 +157,12 @@ class Completer {
     const auto decide = [&](const tree::RunProgress& progress) {
       stall.note(progress);
       recording.roles().tend();
-      const bool is_stuck = recording.roles().failing() || stall.stalled_for() >= kPatience;
+      const bool is_stuck = recording.roles().failing() || stall.stalled_for() >= patience;
       return is_stuck ? tree::NextMove::kLeave : go_on;
     };
-    if (!wait_for_end(recording.cluster(), decide, [] { return true; }))
-      throw Error("they did not take the kept rows");
+    const bool has_ended = wait_for_end(recording.cluster(), decide, [] { return true; });
     recording.roles().kill_all();
+    return has_ended;
   }
 
   void write_file() {
@@ -181,7 +185,7 @@ class Completer {
     if (marker.has_end()) {
       result_.on_stores = OnStores::kHadEnded;
     } else {
-      save_rows(recording);
+      result_.is_stuck = !save_rows(recording);
       folders.push_back(recording.folder().store_folder(2));
     }
     store::Remains whole(those_present(folders), store::InUse::kRead);

@@ -35,8 +35,9 @@ struct Completed {
     kClosed,    // By `close`, so only a file can have them.
   };
 
-  size_t rings = 0;  // So many ranks had rows.
-  format::End end;   // The trace's, which says what it may lack.
+  size_t rings = 0;       // So many ranks had rows.
+  bool is_stuck = false;  // The trace has only some of those, or none.
+  format::End end;        // The trace's, which says what it may lack.
   OnStores on_stores = OnStores::kEnded;
   std::string hindrance;  // Why the run is open.
 };

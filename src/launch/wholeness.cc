@@ -7,8 +7,9 @@ namespace laggard::launch {
 namespace {
 
 constexpr const char* kLacksRows =
-    "the trace lacks its last steps, because some hosts' rows have not come. They keep them on "
-    "disk when they can";
+    "the trace lacks its last steps, because some hosts' rows have not come or could not be read. "
+    "They "
+    "keep them on disk when they can";
 
 }  // namespace
 
@@ -46,8 +47,9 @@ void Marker::mark(format::Manifest& manifest) {
 void Marker::mark_end(format::Manifest& manifest) const {
   format::End& end = *manifest.mutable_end();
   end.set_may_lack_windows(may_lack_windows_);
-  end.set_may_lack_rows((end.how() != format::End::FINISHED || gave_up_rows_) &&
-                        !rows_.are_of_all_ranks());
+  const bool is_cut_short = end.how() != format::End::FINISHED || gave_up_rows_;
+  end.set_may_lack_rows(end.how() == format::End::CLOSED ||
+                        (is_cut_short && !rows_.are_of_all_ranks()));
   const auto fits = [&] {
     return manifest.ledger().bytes_before() + sizeof(format::RecordHeader) +
                manifest.ByteSizeLong() <=
@@ -74,7 +76,8 @@ void require_whole(const query::Trace& trace, const std::string& identity) {
   if (!trace.ended()) throw Error("the trace was copied without its end");
   std::vector<std::string> doubts = doubts_about(*trace.end());
   // No root has seen such a run out, so there are rows somewhere.
-  if (trace.end()->how() == format::End::CLOSED) doubts.emplace_back(kLacksRows);
+  if (trace.end()->how() == format::End::CLOSED && !trace.end()->may_lack_rows())
+    doubts.emplace_back(kLacksRows);
   if (!doubts.empty()) throw Error("{}", fmt::join(doubts, "; also, "));
 }
 
