@@ -27,7 +27,9 @@ void LostDisks::on_gossip(const Gossip& gossip, bool has_less_than_before) {
   const uint32_t sender = gossip.index();
   if (is_first_word(gossip)) {
     peers_[sender].heard = incarnation_of(gossip);
-    if (gossip.restored() || (gossip.blank() && !roster_.blank()) || has_less_than_before)
+    // A backup may remember runs that have been removed since.
+    if (gossip.restored() || (gossip.blank() && !roster_.blank()) ||
+        (has_less_than_before && !was_restored_))
       lost_[sender] = incarnation_of(gossip);
   }
   for (const uint64_t incarnation : gossip.lost_disks()) {

@@ -23,7 +23,7 @@ std::pair<uint64_t, uint64_t> progress(const RunState& state) {
 // A copy that has more than the other had at a fork, and has not heard of that.
 bool is_past_fork(const RunState& copy, const RunState& other) {
   return other.has_forked_after() && !copy.has_forked_after() &&
-         copy.committed().records() > other.forked_after();
+         copy.committed().records() > other.forked_after() && copy.committed() != other.committed();
 }
 
 bool covers(const RunState& ours, const RunState& theirs) {
