@@ -156,6 +156,16 @@ void CallTimer::finish(const paths::Registers& caller) {
   file_.ran_until_ns = clock_ns(CLOCK_THREAD_CPUTIME_ID);
 }
 
+bool CallTimer::leave_work_to_program(const paths::Registers& caller) {
+  end_spin();
+  if (is_in_call_) return false;
+  loop_.end();
+  end_stretch(caller, 0);
+  times_work_ = false;
+  laggard_leave_outside();
+  return true;
+}
+
 bool CallTimer::is_timed_in(int innermost, int64_t now) {
   within_ = static_cast<int16_t>(std::max<int>(innermost, kNoRegion));
   if (within_ == kNoRegion ? times_work_ : laggard_region_kind(within_) != LAGGARD_WAIT)

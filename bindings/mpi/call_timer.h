@@ -33,6 +33,8 @@ class CallTimer {
   // Both book the work since the last call, which ends here.
   void before_step(const paths::Registers& caller);
   void finish(const paths::Registers& caller);
+  // From now on it is as if it had never been told to time work. False amid a call.
+  bool leave_work_to_program(const paths::Registers& caller);
 
  private:
   void start_spin();
@@ -57,7 +59,7 @@ class CallTimer {
 
   Spin spin_;
   paths::PathFile& file_;
-  const bool times_work_;
+  bool times_work_;
   const int64_t logged_visit_ticks_;
   const TickRate rate_;
   const int64_t queued_before_ns_;

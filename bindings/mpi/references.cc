@@ -13,6 +13,7 @@
 #include "c_library_calls.h"
 #include "choice.h"
 #include "next_symbol.h"
+#include "session.h"
 
 // Before glibc 2.34, only a program that loads objects has them.
 #pragma weak dlsym
@@ -163,6 +164,7 @@ void mend_new_objects() {
   for_each_object([&](const LoadedObject& object) {
     if (is_first || is_new(object)) mend(object);
     if (begins_watching || is_new(object)) watch_c_library(object);
+    if (!is_first && is_new(object)) on_late_object(object);
   });
   errno = programs_errno;
 }

@@ -37,12 +37,18 @@ LAGGARD_NEXT_SYMBOL(initialized, "PMPI_Initialized");
 LAGGARD_NEXT_SYMBOL(comm_rank, "PMPI_Comm_rank");
 LAGGARD_NEXT_SYMBOL(comm_size, "PMPI_Comm_size");
 LAGGARD_NEXT_SYMBOL(fortran_comm_size, "pmpi_comm_size_");
+LAGGARD_NEXT_SYMBOL(create_key, "PMPI_Comm_create_keyval");
+LAGGARD_NEXT_SYMBOL(free_key, "PMPI_Comm_free_keyval");
+LAGGARD_NEXT_SYMBOL(set_attribute, "PMPI_Comm_set_attr");
 
 constinit OwnPathFile own_file;
 constinit std::atomic<bool> started = false;
 constinit std::atomic<bool> is_launched = false;
 constinit std::atomic<int> open_sessions = 0;
 constinit bool owns_recorder = false;
+constinit bool yields_recorder = false;  // It took the program for one without Laggard calls.
+constinit bool has_last_callback = false;
+constinit const paths::Registers* finalizes_from = nullptr;  // While callbacks are timed.
 constinit bool pcontrol_ends_steps = false;
 constinit bool pcontrol_switches = true;
 constinit std::atomic<bool> is_switched_off = false;
@@ -59,18 +65,42 @@ const char* variable(const char* name, const char* otherwise) {
 }
 
 constexpr Word kMpichWorld = 0x44000000;  // Also Cray's, Intel's and MVAPICH's.
+constexpr Word kStandardWorld = 0x101;
 
 // MPI_COMM_WORLD in the three families of binary interfaces, or zero in any other.
 Word world() {
   if (const auto abi_version =
           reinterpret_cast<int (*)(int*, int*)>(find_symbol("PMPI_Abi_get_version"))) {
-    constexpr Word kStandardWorld = 0x101;
     int major = -1;
     int minor = -1;
     if (abi_version(&major, &minor) == 0 && major >= 1) return kStandardWorld;
   }
   if (void* open_mpi = find_symbol("ompi_mpi_comm_world")) return reinterpret_cast<Word>(open_mpi);
   return find_symbol("MPIR_Dup_fn") != nullptr ? kMpichWorld : 0;
+}
+
+Word self_beside(Word world) {
+  const bool is_number = world == kMpichWorld || world == kStandardWorld;
+  return is_number ? world + 1 : reinterpret_cast<Word>(find_symbol("ompi_mpi_comm_self"));
+}
+
+// MPI_Finalize first deletes the attributes of MPI_COMM_SELF, the latest first, and libraries do
+// their last work there. Ours is the earliest. Another tool's report, which would come before, is
+// left out.
+bool finish_in_last_callback(Word self) {
+  if (self == 0 || !create_key.is_found() || !set_attribute.is_found() || !free_key.is_found() ||
+      find_next_symbol("MPI_Finalize") != find_next_symbol("PMPI_Finalize")) {
+    return false;
+  }
+  const auto on_copy =
+      +[](Word, int, void*, void*, void*, int* is_copied) { return *is_copied = 0; };
+  const auto on_delete = +[](Word, int, void*, void*) {
+    if (finalizes_from != nullptr) finish(*finalizes_from);
+    return 0;
+  };
+  int key = 0;
+  return create_key(on_copy, on_delete, &key, nullptr) == 0 &&
+         set_attribute(self, key, nullptr) == 0 && free_key(&key) == 0;
 }
 
 // False if the user named something else.
@@ -193,7 +223,30 @@ void start(Model model) {
   const bool is_guest = unasked && ((links_recorder && !links_this_library) ||
                                     (laggard_rank() >= 0 && !has_kokkos_tool()));
   owns_recorder = !is_guest && start_recorder(model, unasked);
+  yields_recorder = owns_recorder && unasked && !links_this_library;
   if (is_guest || owns_recorder) start_timing(folder != nullptr ? folder : "");
+  if (timer != nullptr && model == Model::kWorld)
+    has_last_callback = finish_in_last_callback(self_beside(world()));
+}
+
+// As it would have been, had the module come before MPI's start.
+void on_late_object(const LoadedObject& object) {
+  if (timer == nullptr || !owns_recorder || is_kokkos_tool(object) ||
+      !object.needs("liblaggard.so"))
+    return;
+  if (ends_own_steps()) laggard_expect_steps();
+  bool sets_up = false;
+  object.for_each_reference([&](const char* name, uintptr_t /*place*/, bool /*asks*/) {
+    sets_up |= std::string_view(name).starts_with("laggard_init");
+  });
+  if (sets_up && yields_recorder && timer->leave_work_to_program({CALLER_WORDS()}))
+    owns_recorder = pcontrol_ends_steps = false;
+}
+
+bool put_off_finish(const paths::Registers& caller) {
+  if (timer == nullptr || !has_last_callback || open_sessions > 0) return false;
+  if (finalizes_from == nullptr) finalizes_from = &caller;  // Fortran's call comes before C's.
+  return true;
 }
 
 void finish(const paths::Registers& caller) {

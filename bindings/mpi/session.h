@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "call_timer.h"
+#include "loaded_object.h"
 
 namespace laggard::mpi {
 
@@ -29,6 +30,11 @@ extern constinit uint8_t step_call;
 void prepare_start();
 void start(Model model);
 void finish(const paths::Registers& caller);
+// Before finish(): whether that will be called from within the call, once the program's callbacks
+// there have run. Their own calls count meanwhile.
+bool put_off_finish(const paths::Registers& caller);
+// For each that dlopen brings.
+void on_late_object(const LoadedObject& object);
 // After MPI_Session_finalize.
 void end_session();
 

@@ -158,6 +158,11 @@ int as_start(Model model, const Registers& caller, Forward forward) {
 template <typename Forward>
 int as_finish(const Registers& caller, Forward forward) {
   if (is_nested(caller.sp)) return forward();
+  if (put_off_finish(caller)) {
+    const int result = forward();
+    finish(caller);  // In case a callback has failed.
+    return result;
+  }
   finish(caller);
   return as_outermost(forward);
 }

@@ -60,6 +60,9 @@ LAGGARD_API int laggard_counts_cycles(void);
  * the run soon turns to the clock. */
 LAGGARD_API void laggard_expect_no_steps(void);
 
+/* After set-up: takes that back. */
+LAGGARD_API void laggard_expect_steps(void);
+
 /* Before set-up: the process has started MPI, so all others of its launch are alive. */
 LAGGARD_API void laggard_join_world(void);
 

@@ -54,7 +54,6 @@ class ProcessRing final : public Ring {
     if (state_->windows == Windows::kSteps) return;
     windows_ = state_->windows == Windows::kClock ? Windows::kClock : Windows::kAuto;
     step_bytes_ = std::min(state_->step_bytes, shape.ring_bytes);
-    first_step_seconds_ = state_->first_step_seconds;
     if (const int64_t base_ns = state_->base_ns;
         state_->base_checksum == checksum_of_base(base_ns)) {
       base_ns_ = base_ns;
@@ -306,7 +305,7 @@ class ProcessRing final : public Ring {
         pieces_.open_steps() > (process_state_ == ProcessState::kRunning ? 1 : 0);
     Pace pace{
         .windows = has_clock() && state_->windows == Windows::kClock ? Windows::kClock : windows_,
-        .first_step_patience_ns = first_step_seconds_ * int64_t{1'000'000'000},
+        .first_step_patience_ns = state_->first_step_seconds * int64_t{1'000'000'000},
         .has_waits = names_.has_waits(),
         .entered = names_.entered(),
         .opened_ns = start.opened_ns + base_ns,
@@ -346,7 +345,6 @@ class ProcessRing final : public Ring {
 
   Windows windows_ = Windows::kSteps;
   uint32_t step_bytes_;
-  uint32_t first_step_seconds_ = 0;
   int64_t pid_ = 0;
   ProcessState process_state_ = ProcessState::kRunning;
   int64_t alive_ns_ = 0;  // On the process's monotonic clock.

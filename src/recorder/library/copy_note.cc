@@ -6,15 +6,16 @@
 #include "recorder/library/life_cycle.h"
 
 // Every call of the process's own recorder.
-#define LAGGARD_CALLS(CALL)                                                                      \
-  CALL(init)                                                                                     \
-  CALL(init_with)                                                                                \
-  CALL(set) CALL(rank) CALL(size) CALL(region) CALL(begin) CALL(end) CALL(begin_lasting)         \
-      CALL(outside) CALL(add) CALL(label) CALL(step) CALL(step_within) CALL(finish) CALL(now)    \
-          CALL(switch) CALL(leave_outside) CALL(enter) CALL(leave) CALL(hold) CALL(before_steps) \
-              CALL(counts_cycles) CALL(expect_no_steps) CALL(join_world) CALL(launched_size)     \
-                  CALL(turn_to_clock) CALL(region_kind) CALL(make_room) CALL(try_region)         \
-                      CALL(lend) CALL(open_piece)
+#define LAGGARD_CALLS(CALL)                                                                  \
+  CALL(init)                                                                                 \
+  CALL(init_with)                                                                            \
+  CALL(set)                                                                                  \
+  CALL(rank) CALL(size) CALL(region) CALL(begin) CALL(end) CALL(begin_lasting) CALL(outside) \
+      CALL(add) CALL(label) CALL(step) CALL(step_within) CALL(finish) CALL(now) CALL(switch) \
+          CALL(leave_outside) CALL(enter) CALL(leave) CALL(hold) CALL(before_steps)          \
+              CALL(counts_cycles) CALL(expect_no_steps) CALL(expect_steps) CALL(join_world)  \
+                  CALL(launched_size) CALL(turn_to_clock) CALL(region_kind) CALL(make_room)  \
+                      CALL(try_region) CALL(lend) CALL(open_piece)
 
 extern "C" [[gnu::visibility("hidden"), gnu::used]] void* laggard_find_call(const char* wanted) {
   if (laggard::is_in_plug_in()) return nullptr;

@@ -182,6 +182,12 @@ bool avoids_cycle_counter() {
   return options.avoids_cycle_counter;
 }
 
+uint32_t first_step_seconds() {
+  Options options;
+  read_settings(options);
+  return options.first_step_seconds;
+}
+
 int complete_options(const laggard_options& given, Options& options) {
   options.folder = given.folder != nullptr ? given.folder : variable("LAGGARD_RINGS");
   if (options.folder == nullptr) return LAGGARD_OFF;

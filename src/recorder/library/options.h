@@ -53,5 +53,6 @@ int choose_setting(const char* name, const char* value);
 int complete_options(const laggard_options& given, Options& options);
 // By laggard_set and the environment, as they are now.
 bool avoids_cycle_counter();
+uint32_t first_step_seconds();
 
 }  // namespace laggard

@@ -299,6 +299,15 @@ void laggard_expect_no_steps(void) {
   laggard::tools_word.expects_no_steps = true;
 }
 
+void laggard_expect_steps(void) {
+  using namespace laggard;
+  Recorder* const recording = own_recorder();
+  if (recording == nullptr) return;
+  const ChangeLock lock;
+  part_of<RingState>(recording->ring(), sizeof(RingHeader))->first_step_seconds =
+      first_step_seconds();
+}
+
 void laggard_join_world(void) {
   const laggard::ChangeLock lock;
   laggard::tools_word.is_in_world = true;
