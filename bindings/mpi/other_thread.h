@@ -23,7 +23,7 @@ class OtherThread {
     if (!is_waiting_) return;
     const int64_t now = file.ticks();
     loop_.end_call(polled_in_vain, now);
-    end_waiting(file, now);
+    end_waiting(file, now, /*is_answered=*/!polled_in_vain);
   }
 
   bool begin_nap(const OwnPathFile& file, paths::Nap nap, uint64_t pc) {
@@ -39,7 +39,7 @@ class OtherThread {
   void end_nap(const OwnPathFile& file, bool has_slept) {
     const int64_t now = file.ticks();
     const bool was_waiting = loop_.end_nap(has_slept, now);
-    end_waiting(file, now);
+    end_waiting(file, now, /*is_answered=*/false);
     // The stopwatch cannot give the nap back, so it must not count again.
     if (!was_waiting && has_counted_nap_) loop_.forget_naps(now);
   }
@@ -57,16 +57,16 @@ class OtherThread {
   void begin_waiting(const OwnPathFile& file, int64_t ticks, int64_t now) {
     if (std::exchange(is_waiting_, true)) return;
     file.contents().other_threads.begin(ticks);
-    mark(file, now);
+    mark(file, now, /*is_answered=*/false);
   }
-  void end_waiting(const OwnPathFile& file, int64_t ticks) {
+  void end_waiting(const OwnPathFile& file, int64_t ticks, bool is_answered) {
     if (!std::exchange(is_waiting_, false)) return;
     file.contents().other_threads.end(ticks);
-    mark(file, ticks);
+    mark(file, ticks, is_answered);
   }
 
   // A recording thread that has regions of its own may never make a call, and so have no meter.
-  void mark(const OwnPathFile& file, int64_t now) {
+  void mark(const OwnPathFile& file, int64_t now, bool is_answered) {
     const auto* const piece = static_cast<const volatile OpenPiece*>(laggard_open_piece());
     const uint16_t region = piece != nullptr
                                 ? piece->stack[piece->depth % std::size(piece->stack)].region
@@ -75,9 +75,12 @@ class OtherThread {
     if (!has_signpost_)
       has_signpost_ = contents.meters_used > 0 || file.try_region(paths::kSignpost, true) >= 0;
     const int64_t slot = now >> paths::Mark::kSlotBits;
-    contents.marks[slot % paths::Mark::kSlots].store(
-        paths::Mark::of(slot, contents.other_threads.ticks_at(paths::Mark::end_of(slot)), region),
-        std::memory_order_relaxed);
+    std::atomic<paths::Mark>& place = contents.marks[slot % paths::Mark::kSlots];
+    const paths::Mark old = place.load(std::memory_order_relaxed);
+    is_answered |= old.is_of(slot) && old.has_answer;
+    place.store(paths::Mark::of(slot, contents.other_threads.ticks_at(paths::Mark::end_of(slot)),
+                                region, is_answered),
+                std::memory_order_relaxed);
   }
 
   paths::PollingLoop loop_;

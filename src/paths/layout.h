@@ -168,12 +168,13 @@ struct Mark {
   static constexpr int64_t kSlots = 4096;
 
   uint64_t ticks : 36;
-  uint64_t region : 11;  // The recording thread's innermost at that change.
-  uint64_t lap : 17;
+  uint64_t region : 11;     // The recording thread's innermost at that change.
+  uint64_t has_answer : 1;  // In that slot, a call ended that was no poll in vain.
+  uint64_t lap : 16;
 
   static int64_t end_of(int64_t slot) { return (slot + 1) << kSlotBits; }
-  static Mark of(int64_t slot, uint64_t ticks, uint16_t region) {
-    return {ticks, region, static_cast<uint64_t>(slot / kSlots + 1)};
+  static Mark of(int64_t slot, uint64_t ticks, uint16_t region, bool has_answer = false) {
+    return {ticks, region, has_answer ? 1U : 0U, static_cast<uint64_t>(slot / kSlots + 1)};
   }
   bool is_of(int64_t slot) const { return lap == of(slot, 0, 0).lap; }
   int64_t ticks_since(uint64_t earlier) const {

@@ -4,6 +4,7 @@
 #include <cstdio>
 #include <filesystem>
 #include <fstream>
+#include <sstream>
 #include <string>
 
 namespace laggard::paths {
@@ -12,10 +13,11 @@ inline std::filesystem::path with_suffix(std::filesystem::path path, const char*
   return path += suffix;
 }
 
-// Empty if there is none.
+// Empty if there is none, or it cannot be read.
 inline std::string read_note(const std::filesystem::path& path) {
-  std::ifstream file(path);
-  return {std::istreambuf_iterator<char>(file), {}};
+  std::ostringstream bytes;
+  bytes << std::ifstream(path).rdbuf();
+  return std::move(bytes).str();
 }
 
 // Replaces it whole, or else leaves it as it was.

@@ -82,6 +82,16 @@ void spread_wait(double waited_ns, size_t first, size_t last, std::vector<Slot>&
   for (size_t slot = last; slot-- > 0 && waited_ns >= 1;) fill(slots[slot], waited_ns);
 }
 
+// A loop of naps is one sleep.
+void forget_unanswered(bool may_be_answered, std::vector<Slot>& slots) {
+  for (size_t number = slots.size(); number-- > 0;) {
+    Slot& slot = slots[number];
+    may_be_answered |= slot.has_answer;
+    if (!may_be_answered) slot.others_waited_ns = 0;
+    if (!slot.has_answer && 2 * slot.least_awake_ns > slot.ns) may_be_answered = false;
+  }
+}
+
 void extend_regions(std::vector<Slot>& slots) {
   std::optional<uint16_t> region;
   for (size_t number = slots.size(); number-- > 0;) {

@@ -18,6 +18,7 @@ class OtherThreads {
     double least_asleep_ns = 0;  // The recording thread's, like the next two.
     double least_awake_ns = 0;
     std::optional<uint16_t> region{};  // Of the ring, if one was seen open then.
+    bool has_answer = false;           // Another thread's wait came to its end.
   };
   // The time between two readings.
   struct Interval {
@@ -51,6 +52,11 @@ class OtherThreads {
 // Of changes in slot 0 nothing is known.
 void spread_wait(double waited_ns, size_t first, size_t last,
                  std::vector<OtherThreads::Slot>& slots);
+
+// A sleep is for another thread's wait only if it lasts until that is answered. Otherwise a thread
+// that only keeps MPI moving would turn all input and output into waiting. `may_be_answered` is of
+// the sleep that goes on.
+void forget_unanswered(bool may_be_answered, std::vector<OtherThreads::Slot>& slots);
 
 // A sleeping thread stays in its region, so that of a slot holds back to where the sleep began.
 void extend_regions(std::vector<OtherThreads::Slot>& slots);

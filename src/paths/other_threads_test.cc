@@ -79,6 +79,16 @@ TEST(OtherThreads, AWaitFillsTheSlotsThatItLastedThrough) {
   EXPECT_THAT(waited, testing::ElementsAre(0, 0, 30, 100, 100, 40, 0));
 }
 
+TEST(OtherThreads, OnlyASleepThatLastsUntilAnAnswerIsForTheOtherThread) {
+  const Slot asleep{9, 9, 9, 0};
+  const Slot awake{9, 9, 0, 9};
+  std::vector<Slot> slots{asleep, awake, asleep, {9, 9, 4, 5, {}, true}, awake, asleep};
+  forget_unanswered(/*may_be_answered=*/false, slots);
+  EXPECT_EQ(slots[0].others_waited_ns, 0);
+  EXPECT_EQ(slots[2].others_waited_ns, 9);
+  EXPECT_EQ(slots[5].others_waited_ns, 0);
+}
+
 TEST(OtherThreads, ARegionHoldsBackToTheStartOfTheSleep) {
   std::vector<Slot> slots{{9, 9, 9, 0}, {9, 9, 4, 5}, {9, 9, 9, 0}, {9, 9, 8, 1, 7}};
   extend_regions(slots);

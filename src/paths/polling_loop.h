@@ -59,6 +59,10 @@ class PollingLoop {
       // Programs also put syncs around their work. Only one that is repeated is a poll.
       const bool has_sync = call.kind == CallKind::kSync || kind_ == CallKind::kSync;
       if (has_sync && call.caller.pc != pc_) napped_ = 0;
+      // A sleep that work follows is a nap only where it comes round after round.
+      const uint64_t nap_before =
+          std::exchange(last_rounds_nap_, napped_ > 0 || has_napped_ ? nap_pc_ : 0);
+      if (now - napped_until_ > longest_delay() && nap_before != nap_pc_) napped_ = 0;
       if (napped_ > 0) known_nap_ = latest_nap_;
       idle = idle_part_of(gap, now);
       follows_at_once_ = idle > 0 || has_napped_;
@@ -116,6 +120,7 @@ class PollingLoop {
   // and as soon after the poll, is waiting from its start. Then this returns what begin_call would.
   std::optional<int64_t> begin_nap(Nap nap, uint64_t pc, int64_t now) {
     nap_began_at_ = now;
+    nap_pc_ = pc;
     const int64_t delay = now - changed_at_;
     is_in_known_nap_ = nap != Nap::kTimedWait && pc == known_nap_.pc && !has_napped_ &&
                        napped_ == 0 && delay <= 2 * known_nap_.delay + longest_delay();
@@ -155,6 +160,7 @@ class PollingLoop {
     is_in_vain_ = follows_at_once_ = false;
     kind_ = CallKind::kOther;
     known_nap_ = {};
+    last_rounds_nap_ = 0;
     is_in_known_nap_ = false;
     nap_began_at_ = spun_in_polls_ = spun_in_gaps_ = 0;
   }
@@ -215,6 +221,8 @@ class PollingLoop {
   uint64_t open_subject_ = 0;  // Of the last poll that found nothing.
   PastNap known_nap_;          // This loop has made it between two polls.
   PastNap latest_nap_;
+  uint64_t nap_pc_ = 0;  // The latest one's, of any kind.
+  uint64_t last_rounds_nap_ = 0;
   bool is_in_known_nap_ = false;
   int64_t nap_began_at_ = 0;
   bool has_napped_ = false;  // Since the last call, in a nap that is known.

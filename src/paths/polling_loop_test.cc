@@ -91,10 +91,12 @@ TEST_F(PollingLoopTest, ASleepFromALoopsPlaceIsWorkUnlessItIsLikeItsNaps) {
 
 TEST_F(PollingLoopTest, WorkAfterANapStaysAfterIt) {
   poll();
-  nap(kMs);
-  now_ += 7 * kMs;
-  poll();
-  EXPECT_EQ(idle_ns_, kMs);
+  for (const int64_t idle_ns : {int64_t{0}, kMs}) {  // Once, it is no nap.
+    nap(kMs);
+    now_ += 7 * kMs;
+    poll();
+    EXPECT_EQ(idle_ns_, idle_ns);
+  }
   EXPECT_EQ(loop_.worked_after_idle(), 7 * kMs);
 }
 

@@ -1,6 +1,7 @@
 #include "paths/thread_watch.h"
 
 #include <fmt/format.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <cmath>
@@ -16,6 +17,7 @@ namespace {
 constexpr double kLeastWaitNs = 1e6;
 // The process goes on writing over the oldest marks while they are read.
 constexpr int64_t kSafeSlots = Mark::kSlots * 7 / 8;
+constexpr int64_t kLongestNapNs = 20'000'000;
 constexpr size_t kMostPeekedAt = 8;
 
 // See proc_pid_stat(5). The state follows the name, which may hold anything.
@@ -48,6 +50,7 @@ void ThreadWatch::look_at_others(int open_region) {
   if (ticks > 0 && !switches_ && thread_ != 0)
     switches_ = Sampler::open(thread_, Sampler::Role::kSwitches, -1, nullptr);
   if (switches_ && *switches_ != nullptr) read_switches();
+  if (others_wait()) forget_unanswered(may_sleep_for_a_thread(), slots_);
   extend_regions(slots_);
 }
 
@@ -59,6 +62,7 @@ void ThreadWatch::read_marks(int64_t from_ticks, uint64_t from_reading, int64_t 
       std::clamp(from_ticks >> Mark::kSlotBits, std::max<int64_t>(last - kSafeSlots, 0), last);
   slots_end_ns_ = log_.now_ns() + std::llround(ns_of(Mark::end_of(last) - looked_ticks_));
   slots_.assign(last - first + 2, {ns_of(Mark::end_of(0))});
+  slots_[0].has_answer = true;  // For all that is known.
   slots_[0].ns = ns_of(std::max<int64_t>(Mark::end_of(first - 1) - from_ticks, 0));
 
   // From the end, since the marks hold only the low bits.
@@ -68,6 +72,7 @@ void ThreadWatch::read_marks(int64_t from_ticks, uint64_t from_reading, int64_t 
     const Mark mark = file_.marks[slot % Mark::kSlots];
     if (!mark.is_of(slot)) continue;
     slots_[slot - first + 1].region = mark.region;
+    slots_[slot - first + 1].has_answer = mark.has_answer;
     if (slot < last) ticks_left.emplace_back(slot - first + 1, -mark.ticks_since(reading));
   }
   ticks_left.emplace_back(slots_.size() - 1, 0);
@@ -95,6 +100,8 @@ void ThreadWatch::read_pool() {
         member.has_called ? std::nullopt : ThreadTimesFile(task->path()).read();
     if (!times) continue;
     const int64_t awake_ns = times->running_ns + times->runnable_ns;
+    // MPI's own threads may have queued for long while the process started.
+    if (member.awake_ns == 0) member.awake_ns = times->runnable_ns;
     const auto ns = static_cast<double>(awake_ns - std::exchange(member.awake_ns, awake_ns));
     if (ns < kLeastWaitNs) continue;
     pool_ns_ += ns;
@@ -102,9 +109,18 @@ void ThreadWatch::read_pool() {
   }
 }
 
+// Threads wait for each other in a futex, or in naps. See proc_pid_syscall(5), which needs access
+// to the process.
+bool ThreadWatch::may_sleep_for_a_thread() const {
+  if (log_.now_ns() - switched_ns_ < kLongestNapNs) return true;
+  const std::string call = read_note(folder_ / "syscall");
+  return call.empty() || call.starts_with(fmt::format("{} ", SYS_futex));
+}
+
 void ThreadWatch::read_switches() {
   using State = Sampler::State;
   Sampler::News news = (*switches_)->take({}, {});
+  if (!news.switches.empty()) switched_ns_ = news.switches.back().at_ns;
   if (news.lost_since_ns && !news.switches.empty()) news.switches.back().to = State::kUnknown;
   news.switches.push_back(
       {slots_end_ns_, (news.switches.empty() ? last_switch_ : news.switches.back()).to});

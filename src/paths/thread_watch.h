@@ -42,6 +42,7 @@ class ThreadWatch {
   void read_marks(int64_t from_ticks, uint64_t from_reading, int64_t waited_ticks);
   void read_switches();
   void read_pool();
+  bool may_sleep_for_a_thread() const;
 
   const PathFile& file_;
   const VisitLog& log_;
@@ -72,6 +73,7 @@ class ThreadWatch {
   // It begins when others first wait, if the kernel allows it.
   std::optional<std::unique_ptr<Sampler>> switches_;
   Sampler::Switch last_switch_{0, Sampler::State::kUnknown};
+  int64_t switched_ns_ = 0;
   // As of the last reading of the counts.
   ThreadTimes counts_;
   int64_t counted_ns_ = file_.opened_ns;

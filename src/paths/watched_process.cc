@@ -313,11 +313,12 @@ SharedSplit WatchedProcess::name_spell(const Spell& spell, const Use* use, Doubt
   return split;
 }
 
-// The time of usual visits is counted look by look.
+// The samples of usual visits are counted look by look. But their rows go by the spell's last
+// split.
 void WatchedProcess::count_error(const Spell& spell, Uncertainty& uncertainty) {
-  if (spell.is_one_visit)
-    uncertainty.add(spell.span.meter, *spell.split, spell.ns, spell.evidence.expected,
-                    spell.unexplained, names_);
+  uncertainty.add(spell.span.meter, *spell.split, spell.ns,
+                  spell.is_one_visit ? spell.evidence.expected : INFINITY, spell.unexplained,
+                  names_);
 }
 
 void WatchedProcess::state_errors() {
