@@ -10,4 +10,6 @@
 like that of all hosts, and a run whose last hosts never return needs `laggard close`. A new root cannot date earlier endings,
 and still ends such a run at the deadline. An agent whose ranks outlive their run now says so.
 
-**Test** `core/outage_beside_finished_ranks_ends_the_run`; `BlockClockTest.EndsWithoutASilentHostOnlyIfOthersHaveEndedSince`.
+At first each new plan dated the earlier endings anew (`cut_host_with_an_aggregator_ends_the_run`).
+
+**Test** That script; `core/outage_beside_finished_ranks_ends_the_run`; `BlockClockTest.EndsWithoutASilentHostOnlyIfOthersHaveEndedSince`.

@@ -9,8 +9,8 @@ with no gap.
 to the older clock for drift.
 
 **Fix** Only the root that writes the header starts the run's clock. A later one keeps the beat with a clock that lies 21 years
-back, of which no ring is told, until it hears the true one. It starts anew after 30 s, or when the run is told to end. That
-delay comes only if every role and ring that knew the clock is gone. If they are merely all out of reach for those 30 s, the
+back, of which no ring is told, until it hears the true one. It starts anew after 15 s, or when the run is told to end. That
+delay comes only if every role and ring that knew the clock is gone. If they are merely all out of reach for those 15 s, the
 shift remains.
 
 Keeping the clock against the calendar was rejected: a new root whose calendar is ahead would then put a hole into every ring.

@@ -13,4 +13,6 @@ to any candidate while it misses ranks, and waits 8 s before it saves a run's fi
 since an operator may move aggregators. If the first job has no aggregator for those 8 s and has saved nothing, the second still
 takes its place.
 
-**Test** `core/second_jobs_aggregator_takes_the_run`, also with `EARLY=1`.
+At first a header without a digest, as `run` and earlier releases write, made nobody a guest. A second test showed that.
+
+**Test** `core/second_jobs_aggregator_takes_the_run`, also with `EARLY=1`; `stores/hand_started_aggregator_takes_a_jobs_run`.

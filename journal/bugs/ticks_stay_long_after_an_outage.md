@@ -7,8 +7,11 @@
 **Cause** The run takes the highest level of all rings. An idle rank's open piece kept its level, and so did the last word of an
 agent that had gone.
 
-**Fix** A piece needs no level once its last call is in a saved tick. A leaf forgets the pace of a silent agent whose ranks are
+**Fix** A piece needs only the level of its age once its last call is in a saved tick. A leaf forgets the pace of a silent agent whose ranks are
 all ended and settled.
 
-**Test** `core/ticks_stay_long_after_an_outage`, also with `DRAIN=1`;
+At first it asked for no level at all. Ticks then shortened in each long region, and the short blocks for that spent a small budget
+(`long_regions_hurry_every_block`).
+
+**Test** That script; `core/ticks_stay_long_after_an_outage`, also with `DRAIN=1`;
 `TickTest.AnIdleProcessNeedsLongTicksOnlyUntilItsLastCallIsSaved`.

@@ -93,6 +93,12 @@ void Agent::on_tick() {
     found_at_ = io_.now();
     newcomers_.push_back({std::move(ring)});
   }
+  // Kept rows have only their ended rings' word, but a host that is sure gets the first turn.
+  if (!plan_.clock().is_started(io_.now()) && io_.now() - found_at_ >= kSuspicion) {
+    for (const auto& [tile, stream] : streams_) {
+      for (const Source& source : stream.sources) hear_clock_of(source, /*if_ended=*/true);
+    }
+  }
   adopt_rings();
   // The tree may be slow to form, and the scheduler's counts do not say when a loss was.
   for (Source& source : newcomers_) source.watch.look(source.ring->status(), true, io_.now());
@@ -158,13 +164,16 @@ bool Agent::has_running_ranks() const {
   });
 }
 
+void Agent::hear_clock_of(const Source& source, bool if_ended) {
+  const RingStatus status = source.ring->status();
+  if (status.run_clock_ns && (if_ended || status.state == ProcessState::kRunning))
+    plan_.clock().hear(*status.run_clock_ns - kShortestTickNs, io_.now());
+}
+
 void Agent::adopt_rings() {
   if (!plan_.has_tree() || !plan_.clock().is_known()) return;
   // If every role has restarted, only the rings still know the run's clock: to within a tick.
-  for (const Source& source : newcomers_) {
-    if (const auto ns = source.ring->status().run_clock_ns)
-      plan_.clock().hear(*ns - kShortestTickNs, io_.now());
-  }
+  for (const Source& source : newcomers_) hear_clock_of(source, /*if_ended=*/false);
   for (Source& source : std::exchange(newcomers_, {})) {
     Ring* ring = source.ring.get();
     if (!plan_.clock().is_started(io_.now()) && ring->status().awaits_run_clock) {

@@ -74,6 +74,7 @@ class Agent : public net::Node {
   };
 
   bool has_running_ranks() const;
+  void hear_clock_of(const Source& source, bool if_ended);
   void adopt_rings();
   void make_acquaintances();
   void open_spare_links();

@@ -88,9 +88,7 @@ class ProcessRing final : public Ring {
     if (has_clock()) status.pace = pace();
     if (has_clock() && pieces_.finished() && !schedule_.by_clock()) status.tail = tail();
     status.awaits_run_clock = has_clock() && !base_ns_;
-    if (base_ns_ && process_state_ == ProcessState::kRunning) {
-      status.run_clock_ns = process_->now_ns() + pieces_.start().drift_ns + *base_ns_;
-    }
+    if (base_ns_) status.run_clock_ns = process_->now_ns() + pieces_.start().drift_ns + *base_ns_;
     return status;
   }
 
@@ -195,12 +193,13 @@ class ProcessRing final : public Ring {
            ns > pieces_.last_call_ns() + kRetryNs;
   }
 
-  bool doubles_ticks() const {
+  // What the open piece's level would be if the ring had had room.
+  uint32_t roomy_level() const {
     const PieceStart& start = pieces_.start();
-    return start.tick_level >
-           std::max(roomy_tick_level(start.ns - start.opened_ns, state_->asked_level),
-                    small_ring_level(shape_.ring_bytes - step_bytes_,
-                                     piece_bytes(names_.regions(), false)));
+    return std::min(start.tick_level,
+                    std::max(roomy_tick_level(start.ns - start.opened_ns, state_->asked_level),
+                             small_ring_level(shape_.ring_bytes - step_bytes_,
+                                              piece_bytes(names_.regions(), false))));
   }
 
   // Steps that were given up before the process got to them may yet be wanted as ticks. So one with
@@ -325,13 +324,15 @@ class ProcessRing final : public Ring {
       const uint64_t head = state_->level_heads[level].load(std::memory_order_relaxed);
       if (head > first && head - first <= shape_.ring_bytes) pace.tick_level = level;
     }
-    if (!pieces_.finished() && first != UINT64_MAX)
-      pace.tick_level = std::max(pace.tick_level, start.tick_level);
-    const bool may_grow = !pieces_.finished() && pieces_.known_ns() == start.ns;
-    pace.latest_tick_level = may_grow ? start.tick_level : 0;
+    if (!pieces_.finished()) {
+      const bool may_grow = pieces_.known_ns() == start.ns;
+      pace.latest_tick_level = may_grow ? start.tick_level : roomy_level();
+      pace.tick_level =
+          std::max(pace.tick_level, first == UINT64_MAX ? roomy_level() : start.tick_level);
+    }
     const size_t room =
         usable_tick_bytes(shape_.ring_bytes - step_bytes_, piece_bytes(names_.regions(), true));
-    pace.is_crowded = pieces_.used_bytes() >= room / 2 && doubles_ticks();
+    pace.is_crowded = pieces_.used_bytes() >= room / 2 && start.tick_level > roomy_level();
     return pace;
   }
 

@@ -65,7 +65,8 @@ struct RingStatus {
   int32_t open_region = -1;  // The innermost, as a place in `regions`.
   int64_t open_for_ns = 0;   // Since the last call, up to now or to when it was last seen alive.
   Pace pace{};
-  // What the run's clock must be showing, if an earlier agent has told the ring.
+  // What the run's clock must be showing, if an earlier agent has told the ring. Once the process
+  // has ended, that may rest on the calendar.
   std::optional<int64_t> run_clock_ns{};
   // It has finished, and after the last step that it marked came time that ticks would hold. That
   // may be in a last row, or in none.

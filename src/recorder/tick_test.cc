@@ -323,6 +323,16 @@ TEST_F(TickTest, AnIdleProcessNeedsLongTicksOnlyUntilItsLastCallIsSaved) {
   EXPECT_LT(ring->status().pace.tick_level, 10);
 }
 
+TEST_F(TickTest, ALongRegionAsksForNoShorterTicksThanItsProcessHas) {
+  const auto ring = ring_cut_by(ticks(3));
+  spend(0, 20'000);
+  recorder_->begin(1, /*lasting=*/false);
+  now_ns += 4000 * kMs;
+  ring->release(ring->status().steps);
+  EXPECT_EQ(ring->status().pace.latest_tick_level, 3);
+  EXPECT_EQ(ring->status().pace.tick_level, 3);
+}
+
 TEST_F(TickTest, APieceThatGrowsForLackOfRoomIsNotReadAsEnded) {
   make_ring(256);
   for (int turn = 0; turn < 2; ++turn) spend(0, 3 * kHourMs);

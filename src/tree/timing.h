@@ -66,8 +66,9 @@ inline constexpr net::Time kOpening = kReconnection - kSuspicion;
 inline net::Time opening_after_move(uint32_t ranks) {
   return std::clamp<net::Time>(resending_time(ranks), 1s, kOpening);
 }
-// A root that does not know the run's clock waits so long for a host that does.
-inline constexpr net::Time kClockPatience = 30s;
+// A root that does not know the run's clock waits so long for a host that does. Whoever completes a
+// trace from kept rows waits longer.
+inline constexpr net::Time kClockPatience = 15s;
 // How long a suspected aggregator goes without nodes.
 inline constexpr net::Time kExclusion = 30s;
 

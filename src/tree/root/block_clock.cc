@@ -47,7 +47,9 @@ void BlockClock::observe(const wire::Progress& progress, net::Time now) {
     }
   }
   if (progress.active() > 0 || !progress.some_ended()) active_at_ = now;
-  if (progress.running() < progress_.running()) rank_ended_at_ = now;
+  // A new plan counts all ranks as running until it hears of them.
+  if (progress.running() < fewest_running_) rank_ended_at_ = now;
+  fewest_running_ = std::min(fewest_running_, progress.running());
   if (progress.silent() == 0) heard_all_at_ = now;
   progress_ = progress;
   progress_.set_recorded(recorded);

@@ -123,6 +123,7 @@ class BlockClock {
   net::Time longest_stall_{};   // That has ended.
   net::Time heard_holders_at_;  // When no silent rank last held the next step up.
   net::Time active_at_;         // When a running rank was last in touch, or none had ended.
+  uint32_t fewest_running_ = UINT32_MAX;
   net::Time rank_ended_at_{};
   net::Time heard_all_at_{};
   std::deque<Sighting> sightings_;

@@ -52,6 +52,7 @@ TEST_F(BlockClockTest, EndsWithoutASilentHostOnlyIfOthersHaveEndedSince) {
   clock_.observe(with_ended(4, 0), 1s);
   clock_.observe(with_ended(2, 0), 2s);
   clock_.observe(with_ended(2, 0), 20s);
+  clock_.observe(no_progress({0, 4}), 21s);
   clock_.observe(with_ended(2, 2), 21s);
   EXPECT_FALSE(clock_.run_is_over(10h));
   clock_.observe(with_ended(2, 0), 30s);

@@ -456,8 +456,7 @@ void Root::discount_pause(net::Time pause) {
 }
 
 bool Root::is_guest() const {
-  return header_ && header_->aggregators() != 0 && aggregators_digest_ != 0 &&
-         header_->aggregators() != aggregators_digest_ &&
+  return header_ && aggregators_digest_ != 0 && header_->aggregators() != aggregators_digest_ &&
          (misses_ranks() || !ledger_.placement_saved());
 }
 
