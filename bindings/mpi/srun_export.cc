@@ -25,37 +25,66 @@ const char* only_our_preloads() {
   return are_ours ? preloads : nullptr;
 }
 
-// The option's list, if this word has it.
-const char* exports_in(const char* word, const char* word_before) {
+// The option's list, if this word has it and it holds ALL.
+const char* exports_in(char** word) {
   constexpr std::string_view kOption = "--export=";
-  if (std::string_view(word).starts_with(kOption)) return word + kOption.size();
-  return std::strcmp(word_before, "--export") == 0 ? word : nullptr;
+  const char* list = std::strcmp(word[-1], "--export") == 0 ? *word : "";
+  if (std::string_view(*word).starts_with(kOption)) list = *word + kOption.size();
+  const bool has_all = strcasecmp(list, "ALL") == 0 || strncasecmp(list, "ALL,", 4) == 0 ||
+                       strcasestr(list, ",ALL") != nullptr;
+  return has_all ? list : nullptr;
+}
+
+// Where the value that it assigns begins, or null.
+const char* preloads_in(const char* list) {
+  constexpr char kAssignment[] = "LD_PRELOAD=";
+  const char* const place = list != nullptr ? std::strstr(list, kAssignment) : nullptr;
+  const bool is_entry = place != nullptr && (place == list || place[-1] == ',');
+  return is_entry ? place + std::strlen(kAssignment) : nullptr;
+}
+
+// `text` with our libraries before `value`, which lies in it, or else with an entry for them.
+char* with_ours(const char* text, const char* value, const char* ours) {
+  const size_t bytes = std::strlen(text) + std::strlen(ours) + sizeof ",LD_PRELOAD=";
+  auto* const changed = static_cast<char*>(map_unnamed(bytes));
+  if (changed == nullptr || (value != nullptr && std::string_view(value).starts_with(ours)))
+    return const_cast<char*>(text);
+  if (value == nullptr) {
+    std::snprintf(changed, bytes, "%s,LD_PRELOAD=%s", text, ours);
+  } else {
+    std::snprintf(changed, bytes, "%.*s%s:%s", static_cast<int>(value - text), text, ours, value);
+  }
+  return changed;
+}
+
+// For a heterogeneous step's first component, if it has no option. Others take the one before's.
+void preload_by_default(const char* ours) {
+  const auto extend = [&](const char* name, const char* list) {
+    if (list != nullptr) setenv(name, with_ours(list, preloads_in(list), ours), 1);
+  };
+  const char* const jobs = std::getenv("SLURM_EXPORT_ENV");
+  extend("SLURM_EXPORT_ENV", jobs != nullptr ? jobs : "ALL");
+  extend("SRUN_EXPORT_ENV", std::getenv("SRUN_EXPORT_ENV"));
 }
 
 // Only glibc gives a constructor the program's arguments.
 [[gnu::constructor]] void move_preloads_into_option(int count, char** words) {
   if (!has_glibc() || std::strcmp(program_invocation_short_name, "srun") != 0) return;
   const char* const ours = only_our_preloads();
-  if (ours == nullptr) return;
-  constexpr char kAssignment[] = "LD_PRELOAD=";
-  bool has_moved = false;
+  bool assigns = false;
+  bool has_components = false;
   for (int i = 1; i < count; ++i) {
-    const char* const exports = exports_in(words[i], words[i - 1]);
-    if (exports == nullptr ||
-        (strncasecmp(exports, "ALL,", 4) != 0 && strcasestr(exports, ",ALL") == nullptr))
-      continue;
-    const char* value = std::strstr(exports, kAssignment);
-    if (value == nullptr || (value != exports && value[-1] != ',')) continue;
-    value += std::strlen(kAssignment);
-    const size_t bytes = std::strlen(words[i]) + std::strlen(ours) + 2;
-    auto* const word = static_cast<char*>(map_unnamed(bytes));
-    if (word == nullptr) continue;
-    std::snprintf(word, bytes, "%.*s%s:%s", static_cast<int>(value - words[i]), words[i], ours,
-                  value);
-    if (!std::string_view(value).starts_with(ours)) words[i] = word;
-    has_moved = true;
+    assigns |= preloads_in(exports_in(words + i)) != nullptr;
+    has_components |= std::strcmp(words[i], ":") == 0;
   }
-  if (has_moved) unsetenv("LD_PRELOAD");
+  if (ours == nullptr || !assigns) return;
+  for (int i = 1; i < count; ++i) {
+    const char* const list = exports_in(words + i);
+    if (preloads_in(list) != nullptr || (list != nullptr && has_components))
+      words[i] = with_ours(words[i], preloads_in(list), ours);
+  }
+  if (has_components) preload_by_default(ours);
+  unsetenv("LD_PRELOAD");
 }
 
 }  // namespace

@@ -7,6 +7,6 @@ program could have started.
 
 **Cause** `sbatch` passes the traced script's environment on.
 
-**Fix** `run` first drops what an earlier one has added.
+**Fix** `run` adds nothing that is there already.
 
 **Test** `chained_jobs_grow_their_variables.py`, which failed before.

@@ -8,7 +8,6 @@
 that](users_preload_is_dropped.md) only for an `srun` that was the command itself.
 
 **Fix** The preloaded library is loaded into srun too. There it moves our libraries from the variable into the option. A
-stand-in for `srun` on the `PATH` was rejected, since scripts also call it by its full path. In a script's heterogeneous
-step, a component with an `--export` that does not assign `LD_PRELOAD` is then not preloaded.
+stand-in for `srun` on the `PATH` was rejected, since scripts also call it by its full path.
 
 **Test** `scripts_srun_drops_users_preload.py`, which failed before.

@@ -53,10 +53,10 @@ bool can_preload() {
 }
 
 // A traced job may submit the next, and each would add to that list until no program could start.
-void drop_inherited(const char* name, const std::string& ours) {
-  const std::string list = launch::variable(name);
-  if (list == ours) unsetenv(name);
-  if (list.starts_with(ours + ':')) setenv(name, list.substr(ours.size() + 1).c_str(), 1);
+std::string beginning_with(const std::string& ours, const char* list_name) {
+  const std::string list = launch::variable(list_name);
+  if (list == ours || list.starts_with(ours + ':')) return list;
+  return list.empty() ? ours : ours + ':' + list;
 }
 
 // As in `-genv NAME VALUE`.
@@ -69,9 +69,7 @@ bool is_value_for_hydra(const launch::Arguments& command, size_t word) {
 void preload(launch::Arguments& command, launch::Variables& variables) {
   // Without ours it would get the recorder that the program was linked with, which may be too old.
   const std::string ours = own_library(kMpiLibrary) + ':' + own_library(kRecorderLibrary);
-  drop_inherited("LD_PRELOAD", ours);
-  const std::string others = launch::variable("LD_PRELOAD");
-  variables["LD_PRELOAD"] = others.empty() ? ours : ours + ':' + others;
+  variables["LD_PRELOAD"] = beginning_with(ours, "LD_PRELOAD");
   for (size_t i = 1; i < command.size(); ++i) {
     command[i] = launch::also_preloading(command[i], ours);
     if (is_value_for_hydra(command, i) && command[i - 1] == "LD_PRELOAD")
@@ -116,9 +114,7 @@ launch::Variables variables_for(const Flags& flags, launch::Arguments& command) 
     preload(command, variables);
     variables["LAGGARD_MPI"] = asked_for_mpi ? "on" : "auto";
     // The address sanitizer otherwise refuses to run after any preloaded library.
-    const std::string ours = "verify_asan_link_order=0";
-    drop_inherited("ASAN_OPTIONS", ours);
-    variables["ASAN_OPTIONS"] = ours + ':' + launch::variable("ASAN_OPTIONS");
+    variables["ASAN_OPTIONS"] = beginning_with("verify_asan_link_order=0", "ASAN_OPTIONS");
   }
   if (flags.kokkos) add_kokkos_tool(command, variables);
   if (!flags.mpi_step.empty()) variables["LAGGARD_MPI_STEP"] = flags.mpi_step;

@@ -25,12 +25,14 @@ struct Dialect {
   Arguments once_a_host;
 };
 
-// Two launchers' daemons cannot both have such a port, so ours takes any.
-constexpr std::array kStaticPorts = {"oob_tcp_static_ipv4_ports", "oob_tcp_static_ipv6_ports"};
+// Two launchers cannot share a static port, nor a range, of which mpirun takes all. So ours takes
+// any.
+constexpr std::array kPortSettings = {"oob_tcp_static_ipv4_ports", "oob_tcp_static_ipv6_ports",
+                                      "oob_tcp_dynamic_ipv4_ports", "oob_tcp_dynamic_ipv6_ports"};
 
 Dialect open_mpi(const Arguments& recovery) {
   Arguments once_a_host = join({"--map-by", "ppr:1:node", "--bind-to", "none"}, recovery);
-  for (const char* setting : kStaticPorts)
+  for (const char* setting : kPortSettings)
     once_a_host = join(once_a_host, {"--mca", setting, "-1"});
   return {.syntax = open_mpi_syntax(),
           .naming_hosts = {"H", "default-hostfile", "host", "hostfile", "machinefile"},
@@ -161,7 +163,7 @@ Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_na
       job_names_hosts || !listed.empty() ||
       std::ranges::any_of(environment(), is_setting_for_hosts, &Variables::value_type::first);
   for (const LauncherOption& option : options) {
-    if (std::ranges::count(kStaticPorts, option.value) > 0 || names_rank_file(option)) continue;
+    if (std::ranges::count(kPortSettings, option.value) > 0 || names_rank_file(option)) continue;
     if ((names_hosts(option) && listed.empty()) || option.is_one_of(dialect.reaching_hosts))
       words = join(words, option.words);
     has_hosts |= names_hosts(option) || is_setting_for_hosts(option.value);

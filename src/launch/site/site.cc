@@ -97,8 +97,8 @@ uint32_t launched_count() {
 std::string own_preloads(const Variables& variables) {
   const auto all = variables.find("LD_PRELOAD");
   if (all == variables.end()) return {};
-  const std::string users = variable("LD_PRELOAD");
-  return all->second.substr(0, all->second.size() - (users.empty() ? 0 : users.size() + 1));
+  // The MPI library and the recorder.
+  return all->second.substr(0, all->second.find(':', all->second.find(':') + 1));
 }
 
 std::string also_preloading(const std::string& word, const std::string& libraries) {
