@@ -49,6 +49,25 @@ uint64_t reserved_bytes(const Ledger& ledger) {
   return kReservedBytes + list.ByteSizeLong();
 }
 
+Ledger ledger_at_the_end(const Ledger& ledger) {
+  Ledger last;
+  last.set_next_step(ledger.next_step());
+  last.set_bytes_before(ledger.bytes_before());
+  last.set_placement_saved(ledger.placement_saved());
+  last.set_start_unix_ms(ledger.start_unix_ms());
+  last.set_launch(ledger.launch());
+  last.set_saved_through(ledger.saved_through());
+  last.set_elapsed_us(ledger.elapsed_us());
+  return last;
+}
+
+Ledger ledger_when_spent(const Ledger& ledger) {
+  Ledger spent = ledger_at_the_end(ledger);
+  spent.set_cut(ledger.cut());
+  *spent.mutable_departed() = ledger.departed();
+  return spent;
+}
+
 BlockRoom room_for(const Header& header, const Ledger& ledger, bool is_last_block) {
   const uint64_t paced = paced_bytes(header, ledger);
   const uint64_t taken = ledger.bytes_before() + reserved_bytes(ledger);

@@ -13,6 +13,10 @@ inline constexpr uint64_t kReservedBytes = 256;
 // The same, with the list of departed ranks that the first of those two records repeats.
 uint64_t reserved_bytes(const Ledger& ledger);
 
+// The ledgers of those two records, with no more than that has room for.
+Ledger ledger_when_spent(const Ledger& ledger);
+Ledger ledger_at_the_end(const Ledger& ledger);
+
 inline int64_t elapsed_ms(const Ledger& ledger) {
   return static_cast<int64_t>(ledger.elapsed_us() / 1000);
 }

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "format/record.h"
+
 namespace laggard::format {
 namespace {
 
@@ -53,6 +55,30 @@ TEST(Budget, NoBlockReachesIntoTheReserve) {
   const BlockRoom room = room_for(header, ledger, true);
   EXPECT_EQ(room.paced_bytes, 10);
   EXPECT_EQ(room.last_resort_bytes, 10);
+}
+
+TEST(Budget, TheReserveHoldsTheLastTwoRecordsOfAVeryLongRunInTicks) {
+  Ledger ledger;
+  ledger.set_next_step(200'000'000);
+  ledger.set_saved_through(200'000'000);
+  ledger.set_program_steps(200'000'000);
+  ledger.set_bytes_before(uint64_t{1} << 40);
+  ledger.set_placement_saved(true);
+  ledger.set_start_unix_ms(1'800'000'000'000);
+  ledger.set_launch(1);
+  ledger.set_profiles(1);
+  ledger.set_elapsed_us(uint64_t{1} << 46);
+  ledger.set_tracer_us(uint64_t{1} << 40);
+  ledger.set_noise_scale(1);
+  ledger.set_cut(std::string(43, 'x'));
+  ledger.add_departed()->set_launch(1);
+  Manifest spent, end;
+  *spent.mutable_ledger() = ledger_when_spent(ledger);
+  spent.mutable_exhausted();
+  *end.mutable_ledger() = ledger_at_the_end(ledger);
+  end.mutable_end()->set_how(End::CLOSED);
+  EXPECT_LE(2 * sizeof(RecordHeader) + spent.ByteSizeLong() + end.ByteSizeLong(),
+            reserved_bytes(ledger));
 }
 
 TEST(Budget, ABlockBorrowsFromLaterOnlyToAvoidAGap) {

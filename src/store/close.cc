@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "format/budget.h"
 #include "format/new_file.h"
 #include "model/error.h"
 #include "store/client.h"
@@ -27,7 +28,8 @@ Closed describe(const format::RecordHead& last, const std::string& run) {
 
 format::Manifest end_after(const format::RecordHead& last, const std::string& run) {
   format::Manifest end;
-  format::Ledger& ledger = *end.mutable_ledger() = manifest_of(last, run).ledger();
+  format::Ledger& ledger = *end.mutable_ledger() =
+      format::ledger_at_the_end(manifest_of(last, run).ledger());
   ledger.set_bytes_before(ledger.bytes_before() + last.header.record_bytes());
   end.mutable_end()->set_how(format::End::CLOSED);
   return end;

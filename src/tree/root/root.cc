@@ -339,8 +339,7 @@ void Root::append_exhausted() {
   spdlog::warn("the budget is spent: every step from {} on is a gap", ledger_.next_step());
   format::Manifest manifest = manifest_at(ledger_.next_step());
   manifest.mutable_exhausted();
-  shorten_for_the_end(*manifest.mutable_ledger());
-  *manifest.mutable_ledger()->mutable_departed() = ledger_.departed();
+  *manifest.mutable_ledger() = format::ledger_when_spent(manifest.ledger());
   append(manifest);
 }
 
@@ -371,7 +370,7 @@ void Root::append_header() {
 void Root::append_end() {
   const wire::Progress& progress = clock_.progress();
   format::Manifest manifest = manifest_at(std::max(ledger_.next_step(), progress.recorded()));
-  shorten_for_the_end(*manifest.mutable_ledger());
+  *manifest.mutable_ledger() = format::ledger_at_the_end(manifest.ledger());
   const bool finished = progress.running() == 0 && !progress.died();
   manifest.mutable_end()->set_how(finished ? format::End::FINISHED : format::End::INTERRUPTED);
   format::copy_header_if_due(*header_, manifest);
