@@ -47,6 +47,7 @@ CallTimer::CallTimer(const OwnPathFile& file, bool times_work)
       file_(file.contents()),
       times_work_(times_work),
       logged_visit_ticks_(file.rate().to_ticks(paths::kShortestLoggedVisitNs)),
+      clock_(file.clock()),
       rate_(file.rate()),
       queued_before_ns_(queued_ns()),
       loop_(file.rate()),
@@ -145,7 +146,7 @@ void CallTimer::before_step(const paths::Registers& caller) {
 
 void CallTimer::finish(const paths::Registers& caller) {
   // An exit handler may call MPI_Finalize after the recorder's. Then the stretch never ends.
-  if (laggard_now().ticks == 0) return;
+  if (times_work_ && laggard_now().ticks == 0) return;
   end_spin();
   const int64_t began_at = changed_at_;
   if (end_stretch(caller, 0)) {
@@ -153,6 +154,7 @@ void CallTimer::finish(const paths::Registers& caller) {
         kShortestLastStepNs + std::min(queued_ns() - queued_before_ns_, kLongestQueueNs);
     if (rate_.to_ns(changed_at_ - began_at) >= least_ns) open_work(changed_at_);
   }
+  file_.now.since_ticks.store(clock_.ticks(), kRelaxed);
   file_.ran_until_ns = clock_ns(CLOCK_THREAD_CPUTIME_ID);
 }
 

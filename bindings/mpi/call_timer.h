@@ -61,6 +61,7 @@ class CallTimer {
   paths::PathFile& file_;
   bool times_work_;
   const int64_t logged_visit_ticks_;
+  const Clock& clock_;
   const TickRate rate_;
   const int64_t queued_before_ns_;
 

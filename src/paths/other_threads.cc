@@ -92,6 +92,22 @@ void forget_unanswered(bool may_be_answered, std::vector<Slot>& slots) {
   }
 }
 
+std::optional<bool> wakes_at_answers(const std::vector<Slot>& slots) {
+  constexpr size_t kSlotsToWake = 8;  // It may have to queue for a core.
+  int at_once = 0;
+  int later = 0;
+  size_t answered = 0;
+  for (size_t number = 1; number < slots.size(); ++number) {
+    const auto is_awake = [&](size_t of) { return 2 * slots[of].least_awake_ns > slots[of].ns; };
+    if (slots[number].has_answer) answered = number;
+    if (!is_awake(number)) continue;
+    if (answered > 0 && !is_awake(number - 1))
+      ++(number - answered <= kSlotsToWake ? at_once : later);
+    answered = 0;
+  }
+  return at_once + later > 0 ? std::optional(at_once > later) : std::nullopt;
+}
+
 void extend_regions(std::vector<Slot>& slots) {
   std::optional<uint16_t> region;
   for (size_t number = slots.size(); number-- > 0;) {

@@ -58,6 +58,10 @@ void spread_wait(double waited_ns, size_t first, size_t last,
 // the sleep that goes on.
 void forget_unanswered(bool may_be_answered, std::vector<OtherThreads::Slot>& slots);
 
+// Whether the sleeps that held an answer mostly ended with it, so that they were for no pool of
+// threads. Empty if none has ended.
+std::optional<bool> wakes_at_answers(const std::vector<OtherThreads::Slot>& slots);
+
 // A sleeping thread stays in its region, so that of a slot holds back to where the sleep began.
 void extend_regions(std::vector<OtherThreads::Slot>& slots);
 

@@ -89,6 +89,16 @@ TEST(OtherThreads, OnlyASleepThatLastsUntilAnAnswerIsForTheOtherThread) {
   EXPECT_EQ(slots[5].others_waited_ns, 0);
 }
 
+TEST(OtherThreads, ASleepThatEndsWithAnAnswerWasForIt) {
+  for (const bool at_once : {true, false}) {
+    std::vector<Slot> slots(30, {9, 9, 9, 0});
+    slots[at_once ? 28 : 5].has_answer = true;
+    EXPECT_EQ(wakes_at_answers(slots), std::nullopt);
+    slots.back() = {9, 9, 0, 9};
+    EXPECT_EQ(wakes_at_answers(slots), at_once);
+  }
+}
+
 TEST(OtherThreads, ARegionHoldsBackToTheStartOfTheSleep) {
   std::vector<Slot> slots{{9, 9, 9, 0}, {9, 9, 4, 5}, {9, 9, 9, 0}, {9, 9, 8, 1, 7}};
   extend_regions(slots);

@@ -49,7 +49,8 @@ class PollingLoop {
     return is_in_vain_ && call.caller.pc == pc_ && call.caller.sp == sp_;
   }
 
-  // Returns how much of the time since the last call or nap was waiting. That is one span.
+  // Returns how much of the time since the last call or nap was waiting. That is one span, into
+  // which several naps are joined.
   int64_t begin_call(const Call& call, int64_t now) {
     const int64_t gap = now - std::exchange(changed_at_, now);
     int64_t idle = 0;
@@ -124,7 +125,6 @@ class PollingLoop {
     const int64_t delay = now - changed_at_;
     is_in_known_nap_ = nap != Nap::kTimedWait && pc == known_nap_.pc && !has_napped_ &&
                        napped_ == 0 && delay <= 2 * known_nap_.delay + longest_delay();
-    if (napped_ > 0 && now - napped_until_ > longest_delay()) napped_ = 0;  // Work came between.
     if (napped_ == 0) latest_nap_ = {nap == Nap::kTimedWait ? 0 : pc, delay};
     if (!is_in_known_nap_) return {};
     worked_after_idle_ = 0;
@@ -135,7 +135,7 @@ class PollingLoop {
   bool end_nap(bool has_slept, int64_t now) {
     const int64_t began_at = std::exchange(nap_began_at_, 0);
     if (began_at == 0) return false;
-    latest_nap_.ticks = now - began_at;
+    if (napped_ == 0) latest_nap_.ticks = now - began_at;
     if (std::exchange(is_in_known_nap_, false)) {
       has_napped_ = latest_nap_.ticks <= kLongestOfNaps * known_nap_.ticks + longest_delay();
       changed_at_ = has_napped_ ? now : began_at;

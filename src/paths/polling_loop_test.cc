@@ -100,6 +100,16 @@ TEST_F(PollingLoopTest, WorkAfterANapStaysAfterIt) {
   EXPECT_EQ(loop_.worked_after_idle(), 7 * kMs);
 }
 
+TEST_F(PollingLoopTest, BothNapsOfARoundAreWaiting) {
+  poll();
+  for (int round = 0; round < 5; ++round, poll()) {
+    nap(20 * kMs);
+    now_ += kMs;
+    nap(kMs, /*pc=*/8);
+  }
+  EXPECT_EQ(idle_ns_, 5 * 21 * kMs);
+}
+
 TEST_F(PollingLoopTest, ALoopGoesOnUntilItsOpenRequestIsDone) {
   const auto test = [&](uint64_t request, bool in_vain) {
     idle_ns_ += loop_.begin_call({0, CallKind::kPoll, {1, 0, 0}, request}, now_ += 10);

@@ -47,11 +47,20 @@ void ThreadWatch::look_at_others(int open_region) {
     read_marks(from_ticks, from_reading, ticks);
     if (!slots_.back().region && open_region >= 0) slots_.back().region = open_region;
   }
+  const bool had_switches = switches_.has_value();
   if (ticks > 0 && !switches_ && thread_ != 0)
     switches_ = Sampler::open(thread_, Sampler::Role::kSwitches, -1, nullptr);
   if (switches_ && *switches_ != nullptr) read_switches();
   if (others_wait()) forget_unanswered(may_sleep_for_a_thread(), slots_);
   extend_regions(slots_);
+
+  // Idle workers may spin, so a pool counts only if the thread does not show what it sleeps for.
+  if (const std::optional<bool> wakes = wakes_at_answers(slots_)) wakes_at_answers_ = wakes;
+  const bool has_answers = std::ranges::count(slots_, true, &OtherThreads::Slot::has_answer) > 1;
+  if (wakes_at_answers_.value_or(has_answers && !had_switches)) {
+    pool_ns_ = 0;
+    busy_members_.clear();
+  }
 }
 
 // What came before the oldest mark lies in the first slot, which is otherwise empty.

@@ -61,6 +61,7 @@ class ThreadWatch {
   std::map<std::filesystem::path, Member> members_;
   std::vector<std::filesystem::path> busy_members_;  // Since the look before, like the next.
   double pool_ns_ = 0;
+  std::optional<bool> wakes_at_answers_;
 
   uint64_t others_reading_ = 0;
   int64_t looked_ticks_ =

@@ -13,14 +13,16 @@ build(
 #include <semaphore.h>
 static sem_t asked, answered;
 static int alone;
+static double in_call;
+static void call(void) { const double began = now(); MPI_Barrier(MPI_COMM_WORLD); in_call = now() - began; }
 static void* communicate(void* unused) {
-  for (int call = 0; call < 200; ++call) { sem_wait(&asked); MPI_Barrier(MPI_COMM_WORLD); sem_post(&answered); }
+  for (int half = 0; half < 200; ++half) { sem_wait(&asked); call(); sem_post(&answered); }
   return 0;
 }
 static double meet(int region) {
   const double began = now();
   laggard_begin(region);
-  if (alone) MPI_Barrier(MPI_COMM_WORLD); else sem_post(&asked), sem_wait(&answered);
+  if (alone) call(); else sem_post(&asked), sem_wait(&answered);
   laggard_end(region);
   return now() - began;
 }
@@ -33,7 +35,8 @@ int main(int c, char** v) {
   if (!alone) pthread_create(&thread, 0, communicate, 0);
   for (int half = 0; half < 200; ++half) {
     worked -= now(); laggard_begin(solve); burn(rank ? 0.04 : 0.01); laggard_end(solve); worked += now();
-    waited += meet(half % 2 ? laggard_region("rest", LAGGARD_WAIT) : laggard_region("exchange", LAGGARD_WORK));
+    if (half % 2) waited += meet(laggard_region("rest", LAGGARD_WAIT));
+    else meet(laggard_region("exchange", LAGGARD_WORK)), waited += in_call;
     if (half % 2) laggard_step();
   }
   if (rank == 0) printf("= waited %f\n= worked %f\n", waited, worked);
