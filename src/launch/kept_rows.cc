@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <chrono>
 #include <fstream>
 #include <functional>
 #include <set>
@@ -15,6 +16,7 @@
 #include "model/error.h"
 #include "net/cluster.h"
 #include "recorder/library/layout.h"
+#include "recorder/ring.h"
 
 namespace laggard::launch {
 namespace {
@@ -106,6 +108,57 @@ std::vector<IndexEntry> rings_in(const fs::path& host) {
   return rings;
 }
 
+std::chrono::nanoseconds opening_of(const fs::path& host, const IndexEntry& ring) {
+  RingShape shape{};
+  std::ifstream(host / ring_file_name(ring.rank).data(), std::ios::binary)
+      .read(reinterpret_cast<char*>(&shape), sizeof shape);
+  return std::chrono::nanoseconds(shape.opened_unix_ns);
+}
+
+// The folders that the job's hosts have made beside `rows`, for launches that they never heard of.
+std::vector<fs::path> stray_rows_beside(const fs::path& rows, const wire::Launch& launch) {
+  const std::string start = launch.identity().substr(0, launch.identity().find('-')) + '-';
+  const std::string end =
+      fmt::format(".{}.rows", fs::path(launch.spare_folder()).filename().string());
+  std::vector<fs::path> folders;
+  for (const fs::path& path : fs::directory_iterator(rows.parent_path())) {
+    const std::string name = path.filename();
+    if (path != rows && name.starts_with(start) && name.ends_with(end) &&
+        is_own_folder(path, launch))
+      folders.push_back(path);
+  }
+  return folders;
+}
+
+// None, unless they have the launch's name and size, began with it, and are just the ranks that it
+// lacks.
+std::vector<fs::path> hosts_that_complete(const std::vector<fs::path>& own,
+                                          const std::vector<fs::path>& strays) {
+  constexpr std::chrono::seconds kBeginTogether(10);
+  const std::vector<IndexEntry> firsts =
+      own.empty() ? std::vector<IndexEntry>() : rings_in(own.front());
+  if (firsts.empty()) return {};
+  const std::chrono::nanoseconds began = opening_of(own.front(), firsts.front());
+  std::multiset<uint32_t> ranks;
+  for (const fs::path& host : own) {
+    for (const IndexEntry& ring : rings_in(host)) ranks.insert(ring.rank);
+  }
+  std::vector<fs::path> hosts;
+  for (const fs::path& host : strays) {
+    const std::vector<IndexEntry> rings = rings_in(host);
+    if (rings.empty() || rings.front().ranks != firsts.front().ranks ||
+        launch_name(host) != launch_name(own.front()) ||
+        abs(opening_of(host, rings.front()) - began) > kBeginTogether) {
+      continue;
+    }
+    hosts.push_back(host);
+    for (const IndexEntry& ring : rings) ranks.insert(ring.rank);
+  }
+  const bool is_whole =
+      ranks.size() == firsts.front().ranks && std::ranges::adjacent_find(ranks) == ranks.end();
+  return is_whole ? hosts : std::vector<fs::path>();
+}
+
 }  // namespace
 
 std::vector<fs::path> rows_folders_of(const wire::Launch& launch) {
@@ -138,6 +191,22 @@ std::string keep_rows_on_disk(const wire::Launch& launch, const std::string& hos
     make_spare_folder(launch);
     keep_in(folders.back(), launch, host, rings);
     return fmt::format("the last rows are in {}: {}", folders.back().string(), error.what());
+  }
+}
+
+void adopt_stray_rows(const wire::Launch& launch) {
+  const fs::path rows = rows_folders_of(launch).front();
+  if (!is_own_folder(rows, launch)) return;
+  try {
+    for (const fs::path& host : hosts_that_complete(hosts_in(own_rows_folders_of(launch)),
+                                                    hosts_in(stray_rows_beside(rows, launch)))) {
+      net::replace_file(host / kIdentityName, launch.identity());
+      format::File(host / kIdentityName, O_RDONLY).sync();
+      fs::rename(host, rows / host.filename());
+      rmdir(host.parent_path().c_str());  // Only once it is empty.
+    }
+  } catch (const std::exception&) {  // Another writer may have been quicker.
+    return;
   }
 }
 

@@ -23,6 +23,9 @@ std::filesystem::path make_spare_folder(const wire::Launch& launch);
 // Returns why the rows are in the spare folder, or nothing if they are beside the trace.
 std::string keep_rows_on_disk(const wire::Launch& launch, const std::string& host,
                               const std::filesystem::path& rings);
+// A host that was cut off before it heard of the launch keeps its rows under another name. This
+// puts them with the others, if they can be no other launch's. Does not throw.
+void adopt_stray_rows(const wire::Launch& launch);
 // Those of all hosts if `host` is empty. Does not throw.
 void discard_kept_rows(const wire::Launch& launch, const std::string& host);
 

@@ -100,6 +100,7 @@ class TraceWriter {
       } catch (const Error&) {  // Folders may have it, or one store.
       }
     }
+    adopt_stray_rows(launch_);
     const bool had_stores = !cluster_.stores.empty();  // A launch that was rescued had none.
     completed_ = complete_run({.rows = own_rows_folders_of(launch_),
                                .run = launch_.run(),
