@@ -26,10 +26,61 @@ def test_the_reports_exact_figures_are_true(seed):
     assert [false for false in marks.false if false[0] in exact] == [] and marks.true > 0
 
 
+# For each way in which a statement can be false: a seed, and the oracle's rule that shows it.
+MENDED = {
+    "uneven parts that run in turn": (9100640, "saving: Slow or overloaded host"),
+    "uneven parts that run in turn, in ticks": (7300795, "saving: Lasting differences"),
+    "hundreds of ranks in turn, in ticks": (9200227, "saving: Standstill"),
+    "a quick set-up": (7300448, "saving: Slowdown"),
+    "a long set-up": (9200542, "saving: fixed weights"),
+    "stalls on load that moves": (7300618, "saving: Moving load"),
+    "the edge of a fixed load": (7300174, "load moves"),
+    "a slow transfer that shows": (7300892, "cost of imbalance"),
+    "a slow transfer in windows": (9200585, "cost of imbalance"),
+    "a slowdown with causes on top": (9200696, "saving: Slowdown"),
+    "a phase with even work": (9200726, "saving: fixed weights"),
+    "a rhythm cut by the budget": (9200235, "saving: Overloaded"),
+    "teams without a clock": (9200539, "wall time"),
+    "the longest rank without a clock": (9200614, "wall time"),
+    "what loose ranks cannot save": (9200510, "unsavable"),
+    "a spot in ticks": (9200439, "saving: weights on a spot"),
+    "rebalancing in ticks": (9200657, "saving: rebalancing"),
+    "barriers in widened windows": (7300033, "barriers denied"),
+}
+OPEN = {
+    "delays inside a wait, in ticks": (9200682, "saving: Uneven steps"),
+    "a slow transfer that does not show": (9200785, "saving: Overloaded"),
+    "a wait that only passes a delay on": (9200717, "saving: Stalls"),
+    "barriers beside delays inside a wait": (9100611, "barriers denied"),
+    "the wall time without a clock": (9200357, "wall time"),
+    "a set beneath stalls in widened windows": (9200343, "saving: Overloaded"),
+    "rebalancing in widened windows": (9200304, "saving: rebalancing"),
+    "weights in ticks": (9200208, "saving: fixed weights"),
+    "weights where a phase is not seen": (9200577, "saving: fixed weights"),
+    "rebalancing of load that comes and goes": (9200314, "saving: rebalancing"),
+    "the cost of a rebalance": (9200640, "cost of a rebalance"),
+    "sets that share ranks": (9200611, "saving: Overloaded"),
+    "dealing out among teams": (9200579, "saving: dealt out"),
+    "ranks that end apart, in ticks": (9200093, "saving: Overloaded"),
+    "ranks that end apart, with a clock": (9200498, "saving: Untimed work"),
+    "the steps of a wave": (9200052, "when"),
+    "a period": (9200829, "period"),
+    "the size of stalls in ticks": (9200339, "size of stalls"),
+    "a last step that lasts": (9200848, "no pattern"),
+    "weights that save a little": (9200987, "weights save nothing"),
+}
+
+
+def false_kinds(seed):
+    return [kind for kind, _ in score.mark(seed, LAGGARD, WRITER, commands=["report"]).false]
+
+
+@pytest.mark.parametrize("seed, kind", MENDED.values(), ids=MENDED)
+def test_what_was_once_false_is_true(seed, kind):
+    assert kind not in false_kinds(seed)
+
+
 @pytest.mark.xfail(reason="journal/bugs/estimates_that_miss.md")
-@pytest.mark.parametrize("seed, kind", [
-    (7300892, "cost of imbalance"), (7300327, "saving: Overloaded"), (7300618, "saving: Moving load"),
-    (7300448, "saving: Slowdown"), (7300307, "unsavable"), (7300307, "wall time"), (7300174, "load moves"),
-    (7300033, "barriers denied")])
+@pytest.mark.parametrize("seed, kind", OPEN.values(), ids=OPEN)
 def test_the_reports_estimates_hold_in_hard_programs(seed, kind):
-    assert [false for false in score.mark(seed, LAGGARD, WRITER, commands=["report"]).false if false[0] == kind] == []
+    assert kind not in false_kinds(seed)

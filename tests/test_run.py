@@ -335,6 +335,23 @@ def test_a_plain_command_needs_no_flag_and_ends_with_the_answer(laggard, tmp_pat
     assert not list(tmp_path.glob("*.work-*"))
 
 
+@unsanitized
+def test_a_crash_of_the_report_costs_neither_the_trace_nor_the_status(laggard, tmp_path):
+    crash = """
+        #include <stdio.h>
+        #include <string.h>
+        int fputs(const char* text, FILE* file) {
+          if (strstr(text, "Load balance")) *(volatile int*)0 = 0;
+          return fwrite(text, 1, strlen(text), file);
+        }"""
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", tmp_path / "crash.so", "-xc", "-"], input=crash, text=True,
+                   check=True)
+    said = laggard("run", "--out", "t.lag", "--", "sh", "-c", steppers(laggard, 9, 0) + "; exit 7", status=7,
+                   env=os.environ | {"LD_PRELOAD": str(tmp_path / "crash.so")}).stderr
+    assert said.count("the trace is not affected") == 1 and "wrote t.lag: 3 ranks" in said.splitlines()[-1]
+    require_steps(laggard, "t.lag", RANKS, 9)
+
+
 def test_two_jobs_with_one_out_each_get_their_own_trace(laggard, tmp_path, wait_until):
     scripts = [f"touch ready{steps}; cat; {steppers(laggard, steps, 0)}" for steps in (5, 9)]
     jobs = [laggard.start("run", "--out", "t.lag", "--", "sh", "-c", script, stdin=subprocess.PIPE)

@@ -1,23 +1,48 @@
-# About one drawn program in twenty gets a false statement, mostly a saving that is off by over twofold
+# Some drawn programs get a false statement, mostly a saving that is off by over twofold
 
 **Found by** The oracle, `bench/oracle/score.py`.
 
-**How it showed** In 1,000 runs from seed 7,300,001, 45 had a false statement in release 1.2 and 41 have now, with new rules for the
-all-clears. 87.0% of 1,793 savings were close, and 86.5% of 1,836 are: losses that got no finding now get one, and those are harder to
-price. Of 1,000 fresh runs from seed 9,100,001, 54 had one and 56 have, and the close savings went from 87.8% to 87.2%. Of 12 runs with
-`--long`, one has.
+**How it showed** Release 1.2 says something false in 45 to 54 runs of 1,000.
 
-**Cause** The runs were sorted by cause. About a quarter have a slow transfer on a few ranks, whose values are those of a transfer that all
-have, or in ticks those of light ranks. About a fifth are in ticks. Most others have causes that share ranks or steps, so that the split of
-their saving is a guess. Without a clock, the wall time of loosely coupled ranks comes from decoded sums, and is 2 to 3% off in 4 runs of
-1,000.
+**Cause** The false runs of 4,000 were sorted by what the program did, how it was traced and what the replay had made of it. No one cause has
+more than a sixth of them.
 
-**Still open** Three things were tried and kept, and together they mend only a few runs. The longest rank's unexplained time now widens the
-ranges of loose programs. Stalls on no particular ranks get the range between their two readings. What is left beside those, or beside a
-slowdown, gets a range too. Pricing [the whole field](swinging_load_underpriced.md) mended one run and spoilt another, in which stalls lie
-on the moving load. A listed stall must now keep half of its excess at the error bounds, but 2 of the fresh runs still list one that rose by
-less than is told. Nothing was tried for savings in ticks, for those that depend on the budget, for weights on a small spot, or for healthy
-runs that are blamed (4 of 134 under one measured noise, as before). The programs of the blind trials are lost, so those were not scored
-again.
+**Fix** These were mistakes, and are mended. No rule of the oracle was changed.
 
-**Test** `test_the_reports_estimates_hold_in_hard_programs` in `tests/test_oracle.py`, which is expected to fail.
+| What was wrong | Now |
+|---|---|
+| Output in turn was an overload if the ranks' parts were uneven, and a standstill if hundreds took turns in ticks | It is turns, also in the account of ticks |
+| A quick set-up was no part of its own, so the main loop was a slowdown | Its share of the steps counts too |
+| A long set-up got the advice on weights | The part with the most steps gets it |
+| Evening out and weights also moved the time of slow waits | They move only work |
+| Stalls in every step were priced with the load beneath them | A rank that stands alone in time and among its neighbours has a stall |
+| A stall in all regions had its whole size told of one | That region's own is told |
+| A slowdown was priced on values from which dropped causes had been taken | It is scaled anew |
+| A phase with even work was not seen, so weights promised too much | A wait of its own shows it |
+| Widened windows hid stalls and noise, and cut one rhythm into two findings | Waiting that the replay lacks goes to them, and the two are joined |
+| The flickering edge of a fixed load was a path | A third of the ranks must be others |
+| In ticks, a region of a long step was a regrid, and a spell that the peers made up at once was an overload | Neither is a finding |
+| Without a clock, the wall time had the bias of decoding, and teams that end apart seemed to lack waits | The exact mean corrects it, and a team that waits shows that none is missing |
+
+Where the trace cannot decide, less is said. One rank's slow transfer can lie beneath the others' imbalance, so unexplained waiting now lowers a
+range's least end towards that rank's work and shortest wait. In ticks, rebalancing and the rest get "at most" without load that moves or with much idling, and
+a spot gets "less". What changes within a few steps is told only where single steps show it.
+
+On the 2,000 runs from seeds 7,300,001 and 9,100,001, by which these were found, 94 false runs became 43.
+
+**Still open** A transfer that is slow on a few ranks, and wholly hidden by heavier ones, leaves the very values of a run without it. The other
+kinds that remain are `OPEN` in the test, with a seed each. The largest is delays inside a wait in ticks, which put ranks out of step just as uneven work does.
+
+| Tried | Result |
+|---|---|
+| In ticks, whether a rank's leads add up over longer spans | True and false cases overlap throughout, since noise adds up too |
+| In ticks, a bound on the cost from the squares of each rank's total | One run of 177 was mended, and three lost a close figure |
+| All unexplained waiting in widened windows as hidden imbalance | Seventeen more false runs of 2,000, from delays inside waits |
+| Doubt that grows as earlier findings leave less waiting | The close savings fell by two points |
+| The slow transfer's floor at full strength in every saving | They fell by over one point. It is twofold unless a tenth of the run is unexplained |
+
+Savings still depend on the budget, since widened windows hide what comes and goes. Weights for a small spot get two figures, since no trace shows where load
+lies inside a rank. The programs of the blind trials are lost.
+
+**Test** `test_what_was_once_false_is_true` in `tests/test_oracle.py`, whose every case fails without the fixes, and
+`test_the_reports_estimates_hold_in_hard_programs`, which is expected to fail.

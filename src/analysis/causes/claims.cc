@@ -110,7 +110,7 @@ Readings read_all(const Replay& replay, const Finding& finding, Readings reading
   const auto usual_ns =
       mapped(usual, [&](size_t of) { return mean_ns(of) / unit_of(series, series.moments[of]); });
   const auto steps = mapped(usual, [&](size_t of) { return series.moments[of].steps.count; });
-  const bool is_widened = series.moments.size() < series.saved_steps && !usual.empty();
+  const bool is_widened = series.is_unlisted() && !usual.empty();
   const double peers_ns = is_widened ? dot(usual_ns, steps) / sum(steps) : median(usual_ns);
   for (Reading& of : readings)
     std::tie(of.ns, of.peers_ns) =

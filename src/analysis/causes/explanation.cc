@@ -92,8 +92,8 @@ Explanation explain(const query::Trace& trace, const Series& series, Sample& sam
       {series.steps, series.wall_ns, largest_column(trace, series, false)},
       take_account(trace, series, flattened(mapped(groups, &Peers::ranks)).size())};
   // Hundreds of ranks that take turns each do next to nothing in a tick.
-  const bool one_works_at_a_time = std::abs(series.work.mean_ns * sample.ranks() -
-                                            series.recorded_ns) < kLargeLoss * series.recorded_ns;
+  const bool one_works_at_a_time = 2 * series.work.mean_ns * sample.ranks() > series.recorded_ns &&
+                                   series.work.balance() < kNearlyAlways;
   if (stands_still(series.work, series.recorded_ns, series.in_ticks()) &&
       series.steps.count < trace.steps() && !one_works_at_a_time) {
     found.findings = {standstill(trace, series)};

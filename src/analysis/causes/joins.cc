@@ -38,7 +38,7 @@ bool flanks(const Finding& side, const Finding& middle) {
 
 // Whether a smaller term is part of the same cause: what one shape left of the same ranks, or other
 // ranks or regions in the very same stall.
-bool are_one(const Cause& first, const Cause& second, bool ticks) {
+bool are_one(const Cause& first, const Cause& second, const Series& series) {
   const Finding& a = first.finding;
   const Finding& b = second.finding;
   if (b.kind != Kind::kOverloaded && b.kind != Kind::kSlowGroup) return false;
@@ -57,7 +57,7 @@ bool are_one(const Cause& first, const Cause& second, bool ticks) {
       a.shape == b.shape && during)
     return true;
   // A tick shows one region of a long step, so there a cause is found once in each.
-  if (ticks && during && within) return true;
+  if (series.in_ticks() && during && within) return true;
   // No two causes keep the very same times. If those are all, they must be alike in all else too.
   if (during && is_during(first, second) && a.shape == b.shape && a.period == b.period) {
     const double apart = std::abs(std::log2(a.excess_ns / b.excess_ns));
@@ -69,6 +69,8 @@ bool are_one(const Cause& first, const Cause& second, bool ticks) {
       return true;
   }
   if (!have_same_ranks(a, b) || (a.column != b.column && a.column && b.column)) return false;
+  // Windows of many widths cut one rhythm into a part that lasts and a part that comes and goes.
+  if (series.is_unlisted() && a.steps.overlaps(b.steps)) return true;
   if (a.period * b.period > 0)
     return std::max(a.period, b.period) % std::min(a.period, b.period) == 0;
   // Work at even intervals, or one stall, has a reason of its own.
@@ -146,8 +148,8 @@ void join_scraps(Cause& field, std::vector<Cause>& causes) {
 void join_causes(const Series& series, std::vector<Cause>& causes) {
   for (size_t second = 0; second < causes.size();) {
     const auto end = causes.begin() + second;
-    const auto first = std::find_if(
-        causes.begin(), end, [&](const Cause& of) { return are_one(of, *end, series.in_ticks()); });
+    const auto first = std::find_if(causes.begin(), end,
+                                    [&](const Cause& of) { return are_one(of, *end, series); });
     if (first == end) {
       ++second;
       continue;

@@ -143,7 +143,7 @@ void add_hidden(const Replay& replay, std::span<const Cause> causes, std::span<S
   const auto is_of_set = [&](size_t i) { return causes[i].finding.claim.has_value(); };
   if (!std::ranges::all_of(stalls, is_of_set)) std::erase_if(stalls, is_of_set);
   const double stalls_ns = sum_of(stalls, [&](size_t i) { return savings[i].ns; });
-  const double noise_ns = replay.is_unlisted() ? left.ns : 0;
+  const double noise_ns = replay.series.is_unlisted() ? left.ns : 0;
   const double hidden_ns = replay.unplayed_ns();
   if (hidden_ns > kMostHidden * (stalls_ns + noise_ns)) {
     for (const size_t i : stalls) savings[i].most_ns += savings[i].ns;
@@ -244,7 +244,7 @@ Leftover price(Replay& replay, std::vector<Cause>& causes) {
     // Load that moves takes some of the noise with it, and noise that cannot be seen hides a set.
     const bool is_in_noise =
         finding.ranks.empty() ? is_of_load(finding) && left.ns > kYardstickQuantile * savings[i].ns
-                              : replay.is_unlisted() && left.ns > 2 * savings[i].ns;
+                              : replay.series.is_unlisted() && left.ns > 2 * savings[i].ns;
     const bool is_rough =
         is_in_noise ||
         (replay.is_summed() &&

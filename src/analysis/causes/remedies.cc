@@ -153,7 +153,9 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
   }
   // A real partitioner changes the patches, and so how soon the load leaves them.
   const double ns = remedies.advice.value().saved_ns;
-  const bool doubted = any([&](const Finding& of) { return may_be_rhythm(replay, of); });
+  // In ticks, any rhythm of the program's own seems to gain from it.
+  const bool doubted = (replay.series.in_ticks() && !moves && !rebalances) ||
+                       any([&](const Finding& of) { return may_be_rhythm(replay, of); });
   remedies.advised = {ns, doubted ? 0 : ns * 3 / 5, std::clamp(replay.waited_ns(), ns, ns * 7 / 6)};
   return remedies;
 }

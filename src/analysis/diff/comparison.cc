@@ -53,12 +53,16 @@ double standard_error(const std::vector<double>& a_ns, const std::vector<double>
          sum(a_ns);
 }
 
-// What chance can have added to the difference of the totals by rare long steps, as a share of A's.
-// No median sees them. They are chance only as far as both runs have them, and in different steps,
-// and they excuse no more than their own sums differ by.
-double noise_of_spikes(const std::array<RunProfile, 2>& runs, bool by_wall_clock) {
+// Of rare long steps, which no median sees, as shares of A's total.
+struct Spikes {
+  double standard_error = 0;
+  double change = 0;  // By how much their sums differ.
+};
+
+// They are chance only as far as both runs have them, and in different steps.
+Spikes spikes_of(const std::array<RunProfile, 2>& runs, bool by_wall_clock) {
   const auto& [a, b] = runs;
-  if (!a.counts_steps || !b.counts_steps) return 0;
+  if (!a.counts_steps || !b.counts_steps) return {};
   std::array<std::vector<double>, 2> spikes;
   double total_ns = 1;
   for (size_t side = 0; side < runs.size(); ++side) {
@@ -85,9 +89,8 @@ double noise_of_spikes(const std::array<RunProfile, 2>& runs, bool by_wall_clock
         squares[side] += std::pow(spikes[side][i] - theirs_ns, 2);
     }
   }
-  return std::min(kStandardErrors * std::sqrt(2 * std::ranges::min(squares)),
-                  std::abs(sum(spikes[1]) - sum(spikes[0]))) /
-         total_ns;
+  return {std::sqrt(2 * std::ranges::min(squares)) / total_ns,
+          std::abs(sum(spikes[1]) - sum(spikes[0])) / total_ns};
 }
 
 // The share by which two such runs may differ by chance. Single steps count where a few long ones
@@ -103,8 +106,13 @@ double noise_share(const std::array<RunProfile, 2>& runs, bool by_wall_clock) {
     error = std::max(error, standard_error(times(a), times(b)));
   }
   const double least = by_wall_clock ? kLeastWallChange : kLeastChange;
-  return std::min(std::max(kStandardErrors * error, least) + noise_of_spikes(runs, by_wall_clock),
-                  kSureChange);
+  const auto allowance = [&](double of) {
+    return std::clamp(kStandardErrors * of, least, kSureChange);
+  };
+  // Spikes excuse no change in the other steps.
+  const Spikes spikes = spikes_of(runs, by_wall_clock);
+  return std::min(allowance(std::hypot(error, spikes.standard_error)),
+                  allowance(error) + spikes.change);
 }
 
 // The one measure of a run without clock or waits that is the same at every width of window.

@@ -124,6 +124,35 @@ TEST(Diff, TellsNoiseFromASmallChangeDespiteAWarmUp) {
   }
 }
 
+TEST(Diff, LongStepsAreNotAddedToTheLeastAllowance) {
+  const auto run = [](int64_t wall_ns, size_t long_step, int64_t extra_ns) {
+    std::vector walls_ns(kCalm.steps, wall_ns);
+    walls_ns[long_step] += extra_ns;
+    return query::TraceBuilder({.ranks = 32})
+        .add_steps(Model::regions(), kCalm.grid(), {.wall_ns = walls_ns})
+        .end()
+        .open();
+  };
+  // Three standard errors are 1.3% of the run, and the change is 2.4%.
+  const Comparison longer =
+      compare(run(1'000'000'000, 40, 500'000'000), run(1'015'000'000, 90, 2'000'000'000));
+  EXPECT_NEAR(longer.total.noise_ns / longer.total.ns[0], 0.02, 1e-9);
+  EXPECT_EQ(longer.verdict(), "slower");
+}
+
+TEST(Diff, AChangeWithinTheErrorOfTheSamplesIsMarked) {
+  std::vector<Region> regions = Model::regions();
+  regions[1].sampling_error_ns = regions[2].sampling_error_ns = 500'000'000;
+  Grid after = kCalm.grid();
+  slow_down(after, {0, 160}, {0, 32}, {1, 1}, 1.05);
+  slow_down(after, {0, 160}, {0, 32}, {2, 2}, 2);
+  const Comparison changed = compare(trace_of(kCalm.grid(), {}, format::End::FINISHED, regions),
+                                     trace_of(after, {}, format::End::FINISHED, regions));
+  for (const RegionChange& change : changed.regions)
+    EXPECT_EQ(change.doubtful, change.region.name == "work1") << change.region.name;
+  EXPECT_THAT(to_terminal(to_document(changed, 20), nullptr), HasSubstr("?: It may be"));
+}
+
 TEST(Diff, TheWallClockCountsTimeThatNoRegionRecorded) {
   const auto run = [](int64_t wall_ns) {
     return query::TraceBuilder({.ranks = 32})

@@ -195,9 +195,11 @@ std::vector<std::string> notes(const Report& report) {
       text += fmt::format(" Communication itself took {} to {}.", percent_text(least_ns / wall_ns),
                           percent_text(account.communication_ns / wall_ns));
   }
-  // Short waits are lost in the error of decoding, and do not show whom they were for.
+  // Short waits are lost in the error of decoding, and do not show whom they were for. Nor do the
+  // sums of many steps.
   const auto longest = std::ranges::max_element(report.parts, {}, &Part::wall_ns);
-  if (longest != report.parts.end() && longest->horizon_steps > 1 + kLargeLoss &&
+  if (longest != report.parts.end() && !report.series.is_unlisted() &&
+      longest->horizon_steps > 1 + kLargeLoss &&
       2 * (wall_ns - account.work_ns) > kLargeLoss * wall_ns)
     found.emplace_back(
         "Processes do not all wait for each other in every step, so their delays overlap.");

@@ -273,7 +273,7 @@ struct Writer {
       return by_clock ? percent_text(std::min(ns / claim.step_ns, 1.0)) : duration_text(ns);
     };
     const bool drift = finding.shape == Shape::kDrift;
-    const bool is_widened = report.series.moments.size() < report.series.saved_steps;
+    const bool is_widened = report.series.is_unlisted();
     return fmt::format("all processes {}{} {}: {}{} on average{}, against {} {}.",
                        !drift           ? "took longer"
                        : finding.steady ? "got steadily slower"

@@ -53,14 +53,29 @@ void note_groups(const Sample& sample, const std::vector<Peers>& groups, Report&
   }
 }
 
+// Whether a rank with less work waits for all that the busiest has more. Then no wait is missing,
+// and other ranks just ended earlier.
+bool has_team(const query::Trace& trace, const Sample& sample) {
+  const std::vector<uint32_t> ranks = all_but({}, sample.ranks());
+  const std::vector<double> work = sample.over_run(work_columns(trace), ranks);
+  const std::vector<double> waits =
+      sample.over_run(trace.columns_of_kind(RegionKind::kWait), ranks);
+  const size_t busiest = std::ranges::max_element(work) - work.begin();
+  return std::ranges::any_of(ranks, [&](uint32_t rank) {
+    return work[rank] < kNearlyWhole * work[busiest] &&
+           work[rank] + waits[rank] > (1 - kLeastSaving) * (work[busiest] + waits[busiest]);
+  });
+}
+
 // Without a clock, a run lasts as long as its longest rank. Decoding errs either way, so that seems
 // a little longer than it is, and the more so the fewer windows there are.
-void measure_longest_rank(const Sample& sample, Series& series) {
+void measure_longest_rank(const query::Trace& trace, const Sample& sample, Series& series) {
   if (series.source == WallSource::kClock || !sample.whole()) return;
   const std::vector<uint32_t> ranks = all_but({}, sample.ranks());
   const auto columns = query::parallel_map(sample.columns(), [&](size_t of) {
     return sample.over_run({&of, 1}, ranks);
   });
+  if (series.source == WallSource::kSupposed && has_team(trace, sample)) series.trust_waits();
   const auto ratios = mapped(ranks, [&](uint32_t rank) {
     return sum(mapped(columns, [&](auto& of) { return of[rank]; })) / series.wall_ns;
   });
@@ -172,7 +187,7 @@ Report::Report(const query::Trace& trace, const query::Selection& selection, con
   Sample sample(trace, series, effort);
   if (group) narrow_to(trace, *group, sample, series);
   if (series.wall_ns == 0) series = by_sums(std::move(series));
-  if (series.work.max_ns > 0) measure_longest_rank(sample, series);
+  if (series.work.max_ns > 0) measure_longest_rank(trace, sample, series);
   // Explaining leaves workers idle now and then, so the tables are made beside it.
   std::future<void> tables = std::async(std::launch::async, [&] {
     if (!searches_values) stragglers = search.finish();

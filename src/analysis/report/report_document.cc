@@ -85,7 +85,7 @@ Section rest(const Report& report) {
   std::vector<std::string> sentences;
   if (report.findings.empty() && report.rank_count > 1) {
     sentences.emplace_back(does_any_stand_out(report) ? "No cause is large or clear enough to name."
-                           : report.series.moments.size() < report.series.saved_steps
+                           : report.series.is_unlisted()
                                ? "No process or host stands out over whole windows."
                                : "No process or host stands out.");
   }
@@ -177,15 +177,14 @@ Section timeline(const Report& report) {
   if (!spikes.empty())
     section.lines.back() +=
         fmt::format(" That leaves out {} with far more.", count_text(count_of(spikes), "step"));
-  if (report.series.moments.size() < report.series.saved_steps)
-    section.lines.back() += " Those figures are of whole windows.";
+  if (report.series.is_unlisted()) section.lines.back() += " Those figures are of whole windows.";
   return section;
 }
 
 Section culprits(const Report& report, size_t rows) {
   const query::Hosts& hosts = report.trace.hosts();
   Section section = {
-      report.series.moments.size() < report.series.saved_steps
+      report.series.is_unlisted()
           ? "Who was the slowest (estimates: a widened window's slowest counts for all its steps)"
           : "Who was the slowest",
       {},
@@ -257,7 +256,7 @@ Section coverage(const Report& report) {
   if (section.lines.empty()) section.lines.emplace_back("Every step, at full detail.");
   if (std::string ticks = ticks_text(report); !ticks.empty())
     section.lines.push_back(std::move(ticks));
-  if (series.moments.size() < series.saved_steps)
+  if (series.is_unlisted())
     section.lines.emplace_back(
         "Where steps lost their lists, the true imbalance is at least what is shown.");
   if (trace.steps() == 1 && trace.ended() && trace.end()->how() == format::End::FINISHED &&

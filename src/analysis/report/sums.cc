@@ -76,7 +76,7 @@ ImbalanceCost imbalance_cost(const Report& report) {
   const Series& series = report.series;
   const double notable_ns = kLeastSaving * series.wall_ns;
   const bool is_range =
-      series.moments.size() < series.saved_steps || account.harmless_ns > notable_ns ||
+      series.is_unlisted() || account.harmless_ns > notable_ns ||
       (series.saved_steps > 0 && series.in_ticks() && account.doubtful_ns > notable_ns);
   if (is_range) {
     const double least_ns = account.imbalance_ns - account.harmless_ns;

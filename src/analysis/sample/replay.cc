@@ -127,7 +127,7 @@ void Replay::calibrate() {
 // Some unexplained waiting may be the tip of one rank's slow transfer, which the others' imbalance
 // mostly hides. No fix of the work then takes the run below that rank's work and shortest wait.
 void Replay::find_floor() {
-  if (series.in_ticks() || is_unlisted() || unplayed_ns_ < kLeastSaving * series.recorded_ns)
+  if (series.in_ticks() || series.is_unlisted() || unplayed_ns_ < kLeastSaving * series.recorded_ns)
     return;
   const std::vector<uint32_t> ranks = ranks_of(groups);
   auto waits = mapped(thinned<uint32_t>(all_planes(), 2 * kFewPlanes),

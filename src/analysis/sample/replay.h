@@ -135,8 +135,6 @@ class Replay {
   Saving rough(const Saving& saving, bool is_plain = true) const;
   // Whether widened windows show single steps only roughly.
   bool is_summed() const { return is_summed_; }
-  // Whether some do not show them at all.
-  bool is_unlisted() const { return series.moments.size() < series.saved_steps; }
   // By the mean rank, which is the most that dealing work out can save.
   double waited_ns() const { return waited_ns_; }
   // The waiting that neither the replay nor a steady transfer explains.

@@ -124,6 +124,14 @@ void Series::add_up() {
   }
 }
 
+void Series::trust_waits() {
+  source = WallSource::kSums;
+  for (size_t i = 0; i < moments.size(); ++i)
+    moments[i].recorded_ns =
+        sum_of(indexes(regions.size()), [&](size_t column) { return load_of(i, column).mean_ns; });
+  add_up();
+}
+
 Series Series::slice(Range<size_t> part) const {
   LAGGARD_CHECK(part.count > 0 && part.end() <= moments.size());
   const uint64_t first = moments[part.first].steps.first;

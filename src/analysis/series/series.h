@@ -73,9 +73,13 @@ struct Series {
   // The first that ends after `step`, or their number.
   size_t moment_from(uint64_t step) const;
   double step_ns() const { return recorded_ns / saved_steps; }
+  // Whether some steps are known only together.
+  bool is_unlisted() const { return moments.size() < saved_steps; }
   bool in_ticks() const { return moments.back().by_clock; }
   // The moments, but not their regions.
   void add_up();
+  // Takes the time from the recorded sums after all, where waits had seemed to be missing.
+  void trust_waits();
   // Some of its moments as a run of their own. The regions' sums are then rough.
   Series slice(Range<size_t> part) const;
 };
