@@ -24,9 +24,9 @@ def named(regions):
 
 told = named(lines(must("report", "t.lag", "--json"))[0]["regions"])
 short = {name for name, of in told.items() if of["mean_ns"] < 0.999 * ns[:, :, int(name[1:])].mean(1).sum()}
-marked = {name for name, of in told.items() if of["in_part"]}
+marked = {name for name, of in told.items() if of.get("in_part")}
 doubted = {name for name, of in named(lines(must("diff", "t.lag", "t.lag", "--json"))[0]["regions"]).items()
-           if of["doubtful"]}
+           if of.get("doubtful")}
 in_words = must("report", "t.lag", "--top", "300").stdout.count("(in part)")
 verdict(bool(short) != CONTROL and short <= marked == doubted and in_words == len(marked) < len(told) / 2,
         f"marks on the {len(short)} regions that lack time, and on few others",
