@@ -20,9 +20,11 @@ namespace laggard {
 // How the summary and the tiles of new blocks are coded. Version 1 is that of format 1.
 inline constexpr uint32_t kCodecVersion = 2;
 
-// Past kMaxRegions, the smallest regions of each kind are summed under these names.
 // The source of a region whose name several functions share.
 inline constexpr std::string_view kSeveralSources = "several functions";
+// Between the names of a function and its caller.
+inline constexpr char kInCaller[] = " in ";
+// Past kMaxRegions, the smallest regions of each kind are summed under these names.
 inline constexpr std::string_view kOtherWork = "other work";
 inline constexpr std::string_view kOtherWaits = "other waits";
 
@@ -40,10 +42,13 @@ enum class Nature : uint8_t {
                   // process.
   kUnsampledKernel,   // Its functions' time in the kernel, where samples were refused.
   kUnsampledThreads,  // The work of threads that ended before they could be sampled.
+  // These go from agents to the root, and are never stored. See tree/census/callers.h.
+  kOfCaller,        // "f in g": the part of f that g called.
+  kOfWantedCaller,  // The same, where some process spends much in f under each of several callers.
 };
 // One that this release does not know is plain.
 inline Nature nature_numbered(uint32_t number) {
-  return number <= static_cast<uint32_t>(Nature::kUnsampledThreads) ? static_cast<Nature>(number)
+  return number <= static_cast<uint32_t>(Nature::kOfWantedCaller) ? static_cast<Nature>(number)
                                                                     : Nature::kPlain;
 }
 
@@ -60,6 +65,11 @@ struct Region {
   // be off, over any steps so far: three standard errors, and what no sample explained.
   int64_t sampling_error_ns = 0;
 
+  bool is_of_caller() const { return nature >= Nature::kOfCaller; }
+  // The name of the function that it is a caller's part of, or else its own.
+  std::string_view whole() const {
+    return std::string_view(name).substr(0, is_of_caller() ? name.find(kInCaller) : name.npos);
+  }
   bool is_sampled() const { return sampling_error_ns != 0; }
   // It is stored in milliseconds.
   uint32_t sampling_error_ms() const { return (sampling_error_ns + 999'999) / 1'000'000; }

@@ -173,7 +173,7 @@ Name CallPaths::name_of_frame(const Stack& stack, size_t frame) {
   if (const size_t caller = best_named(stack, frame + 1);
       caller < stack.size() &&
       (is_mathematics || (!function.has_symbol() && stack[caller].function->has_symbol()))) {
-    name.region.name += " in " + stack[caller].function->name;
+    name.region.name += kInCaller + stack[caller].function->name;
   }
   return name;
 }
@@ -234,8 +234,11 @@ void CallPaths::learn(Code::Known& known, const Stack& stack, Name* python) {
   Name* parent = caller < stack.size() ? names_.intern(name_of_frame(stack, caller)) : nullptr;
   // Where Python's frames were read too late, they are taken to be as before.
   if (code_.has_seen_python) parent = python != nullptr ? python : whole->made_by;
-  if (parent == nullptr || !has_no_caller_in_name || !function.has_symbol()) return;
-  known.sighted.name = names_.intern({.region = {function.name + " in " + parent->region.name},
+  if (parent == nullptr || !has_no_caller_in_name || !function.has_symbol() ||
+      function.name.size() + sizeof kInCaller > kMaxRegionNameBytes ||
+      function.name.find(kInCaller) != std::string::npos)
+    return;
+  known.sighted.name = names_.intern({.region = {function.name + kInCaller + parent->region.name},
                                       .made_by = parent,
                                       .whole = whole});
 }

@@ -37,7 +37,10 @@ Name* Names::intern(Name name) {
   name.region.name.resize(std::min<size_t>(name.region.name.size(), kMaxRegionNameBytes));
   const std::pair key(name.region.name, name.region.kind);
   Name& known = names_.try_emplace(key, name).first->second;
-  if (known.whole == nullptr) known.whole = name.whole;
+  if (name.whole != nullptr) {
+    known.whole = name.whole;
+    if (known.made_by == nullptr) known.made_by = name.made_by;
+  }
   if (name.seen_ns > known.seen_ns) {
     known.callers = std::move(name.callers);
     known.seen_ns = name.seen_ns;
@@ -112,10 +115,17 @@ const Name* Names::enclosing_region(const Name& name) const {
 }
 
 void Names::offer(Name& name, double share) {
-  const size_t excess = std::max(admitted_.size(), kPlentyOfRegions) - kPlentyOfRegions;
-  if (share >= kSmallestShare * std::exp2(static_cast<double>(excess) / kRegionsPerDoubling)) {
+  const size_t rivals = name.whole != nullptr ? parts_ : region_count();
+  const size_t excess = std::max(rivals, kPlentyOfRegions) - kPlentyOfRegions;
+  if (share >= kSmallestShare * std::exp2(static_cast<double>(excess) / kRegionsPerDoubling) &&
+      (name.whole == nullptr || name.whole->number))
     admit(name);
-  }
+}
+
+void Names::want(Name& part) {
+  if (!part.number) return;
+  if (part.region.is_of_caller()) mark(part, Nature::kOfWantedCaller);
+  if (part.made_by != nullptr) admit(*part.made_by);
 }
 
 void Names::admit(Name& name) {
@@ -123,7 +133,12 @@ void Names::admit(Name& name) {
   name.number = admitted_.size();
   admitted_.push_back(&name);
   may_have_changed_ = true;
-  if (name.made_by != nullptr) admit(*name.made_by);
+  if (name.whole != nullptr) {
+    name.region.nature = std::max(name.region.nature, Nature::kOfCaller);
+    ++parts_;
+  } else if (name.made_by != nullptr) {
+    admit(*name.made_by);
+  }
 }
 
 void Names::inherit(const std::vector<Region>& regions) {
@@ -133,6 +148,9 @@ void Names::inherit(const std::vector<Region>& regions) {
     name.earlier_error_ns = static_cast<double>(region.sampling_error_ns);
     name.number = admitted_.size();
     admitted_.push_back(&name);
+    if (!region.is_of_caller()) continue;
+    name.whole = intern({{std::string(region.whole())}});
+    ++parts_;
   }
   for (Name* name : admitted_) {
     const std::string parent = std::exchange(name->region.parent, {});

@@ -26,7 +26,7 @@ struct Name {
   // Its parent otherwise, such as the function that made a wait. That is a region whenever this is,
   // even if no sample falls in it, so the tree does not depend on luck.
   Name* made_by = nullptr;
-  // For "f in g", which is a region only if f has another large caller: f.
+  // For "f in g": f. The root decides whether it stays a region apart from that.
   Name* whole = nullptr;
   std::unordered_map<std::string, int> samples_of_line{};
   std::map<Definition, int> samples_of_definition{};
@@ -56,6 +56,8 @@ class Names {
   // Makes a region of a name that has taken `share` of a process's time, if that is enough. It
   // takes more as the regions run out, so there is always room for a large one.
   void offer(Name& name, double share);
+  // Asks the root to keep a caller's part apart, if it is a region here.
+  void want(Name& part);
   uint32_t id_of(Name& name);
   Name& with_id(uint32_t id) { return *by_id_[id]; }
 
@@ -64,7 +66,8 @@ class Names {
   void inherit(const std::vector<Region>& regions);
   // Throws std::out_of_range if there is none.
   Name& region_numbered(size_t number) { return *admitted_.at(number); }
-  size_t region_count() const { return admitted_.size(); }
+  // Without the callers' parts.
+  size_t region_count() const { return admitted_.size() - parts_; }
   const SharedList& regions() const { return regions_; }
 
   // Gives `naming` the regions, and says which of them takes each name's time: its own, a caller's,
@@ -85,6 +88,7 @@ class Names {
   bool may_have_changed_ = true;
   bool errors_have_grown_ = false;
   std::vector<Name*> admitted_;
+  size_t parts_ = 0;
 };
 
 }  // namespace laggard::paths

@@ -49,6 +49,26 @@ TEST(Names, AWaitLiesInTheFunctionThatMadeItThoughThatWasNeverSampled) {
                                  {"check", RegionKind::kWork, "step"}}));
 }
 
+TEST(Names, ACallersPartIsSentApartAndItsCallerOnlyOnceItIsWanted) {
+  Names names;
+  Name* kernel = names.intern({{"kernel"}});
+  Name* part =
+      names.intern({.region = {"kernel in ice"}, .made_by = names.intern({{"ice"}}), .whole = kernel});
+  for (Name* name : {kernel, part}) names.offer(*name, 1);
+  Region sent{.name = "kernel in ice", .nature = Nature::kOfCaller};
+  EXPECT_EQ(*described(names).regions, (std::vector<Region>{{"kernel"}, sent}));
+  EXPECT_EQ(names.region_count(), 1);
+
+  names.want(*part);
+  sent = {.name = sent.name, .parent = "ice", .nature = Nature::kOfWantedCaller};
+  const SharedList regions = described(names).regions;
+  EXPECT_EQ(*regions, (std::vector<Region>{{"kernel"}, sent, {"ice"}}));
+  Names next;
+  next.inherit(*regions);
+  EXPECT_EQ(*described(next).regions, *regions);
+  EXPECT_EQ(next.region_count(), 2);
+}
+
 TEST(Names, SeveralFunctionsOfOneNameHaveNoLine) {
   const auto source_beside = [](const Definition& other, int samples) {
     Names names;

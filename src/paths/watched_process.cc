@@ -45,8 +45,10 @@ constexpr int64_t kShortestRunNs = 10'000'000'000;
 constexpr size_t kFewMeters = 16;
 // So has one with regions of its own, while the host has made fewer regions than this.
 constexpr size_t kFewRegions = 32;
-// A function is divided among its callers if two have this share of the process's time in it.
+// A function should be divided among its callers if two have this share of the process's time in it.
 constexpr double kLargeCallerShare = 0.04;
+// The share may be that of a spell, from so much time on, since the root divides no part late.
+constexpr double kLargeCallerNs = 0.5e9;
 
 const Region* own_region(const Purpose& purpose, const std::vector<Region>& own_regions) {
   const auto number = static_cast<size_t>(purpose.within);
@@ -307,8 +309,9 @@ SharedSplit WatchedProcess::name_spell(const Spell& spell, const Use* use, Doubt
   const auto lasted_ns =
       static_cast<double>(end_ns - std::max(spell.span.begin_ns, file_->opened_ns) + 1);
   for (const auto& [id, part] : *split) {
-    if (part * spell.ns >= kBurstNs)
-      names_.offer(*whole_of(&names_.with_id(id)), std::min(1.0, part * spell.ns / lasted_ns));
+    if (part * spell.ns < kBurstNs) continue;
+    for (Name* name : {whole_of(&names_.with_id(id)), &names_.with_id(id)})
+      names_.offer(*name, std::min(1.0, part * spell.ns / lasted_ns));
   }
   return split;
 }
@@ -411,8 +414,10 @@ void WatchedProcess::offer_names() {
   const auto age_ns = static_cast<double>(looked_ns_ - file_->opened_ns);
   const double run_ns = std::max<double>(age_ns, ended_ ? 1 : kShortestRunNs);
   ByName shares;
+  ByName large_in_spell;
   for (size_t meter = 0; meter < named_.size(); ++meter) {
     const Use& use = profile_.uses()[meter];
+    const auto spell_ns = static_cast<double>(looked_ns_ - use.present.span.begin_ns);
     const double share =
         std::max(use.ns / run_ns,
                  use.is_call() && use.recent_ns >= kBurstNs ? use.recent_ns / period_ns_ : 0);
@@ -420,6 +425,8 @@ void WatchedProcess::offer_names() {
       Name& name = names_.with_id(id);
       shares[&name] += part * share;
       if (name.whole != nullptr) shares[name.whole] += part * share;
+      if (part * use.present.ns >= std::max(kLargeCallerNs, kLargeCallerShare * spell_ns))
+        ++large_in_spell[&name];
     }
     // The function of a stretch counts all the time in it, however little is its own.
     if (use.purpose.activity == Activity::kWork && use.purpose.after != kNoSite &&
@@ -433,11 +440,13 @@ void WatchedProcess::offer_names() {
                            (named_.size() <= kFewMeters ||
                             (!name->region.parent.empty() && names_.region_count() < kFewRegions));
     if (name->whole == nullptr) names_.offer(*name, is_wanted ? 1 : std::min(share, 1.0));
-    const bool is_large = share * run_ns >= kLargeCallerShare * age_ns;
+    const bool is_large = share * run_ns >= kLargeCallerShare * age_ns || large_in_spell.contains(name);
     if (name->whole != nullptr && is_large && !is_too_early) ++large_callers[name->whole];
   }
   for (const auto& [name, share] : shares) {
-    if (large_callers[name->whole] > 1) names_.offer(*name, share);
+    if (name->whole == nullptr) continue;
+    names_.offer(*name, share);
+    if (large_callers[name->whole] > 1) names_.want(*name);
   }
 }
 

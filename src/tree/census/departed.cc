@@ -158,6 +158,7 @@ void shorten_for_the_end(format::Ledger& ledger) {
   ledger.clear_departed();
   ledger.clear_first_opened_ms();
   ledger.clear_last_opened_ms();
+  ledger.clear_parts();
 }
 
 bool fits(const format::Departed& departed, const Tiling& tiling) try {

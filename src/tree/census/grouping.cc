@@ -46,14 +46,21 @@ void add_times(Cohort& cohort, Times times) {
   }
 }
 
-// Empty if the rank did no work.
+// Empty if the rank did no work. A function counts as one, whoever called it.
 std::string_view main_region_of(const RegionTable* table, const RankTotals& totals) {
   std::string_view name;
   double most_ns = 0;
+  std::map<std::string_view, double> of_callers_ns;
   for (size_t place = 0; place < totals.size(); ++place) {
-    if ((*table)[place].kind != RegionKind::kWork || totals[place] <= most_ns) continue;
-    name = (*table)[place].name;
-    most_ns = totals[place];
+    if ((*table)[place].is_of_caller()) of_callers_ns[(*table)[place].whole()] += totals[place];
+  }
+  for (size_t place = 0; place < totals.size(); ++place) {
+    const Region& region = (*table)[place];
+    const auto parts = of_callers_ns.find(region.name);
+    const double ns = totals[place] + (parts != of_callers_ns.end() ? parts->second : 0);
+    if (region.kind != RegionKind::kWork || region.is_of_caller() || ns <= most_ns) continue;
+    name = region.name;
+    most_ns = ns;
   }
   return name;
 }
@@ -284,7 +291,7 @@ void list_cohorts(const TileView& tile, std::span<const RankTotals> totals,
     Times times;
     for (const auto& [table, sums] : members.totals) {
       for (size_t place = 0; place < sums.size(); ++place) {
-        if (sums[place] > 0) times[format::checksum((*table)[place].name)] += sums[place];
+        if (sums[place] > 0) times[format::checksum((*table)[place].whole())] += sums[place];
       }
     }
     add_times(cohort, std::move(times));

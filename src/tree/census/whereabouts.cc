@@ -54,7 +54,7 @@ void locate(const HeardProcess& process, Whereabouts& place) {
   static const Region kNone;
   const bool is_inside = !finished && process.table && process.open_region < process.table->size();
   const Region& open = is_inside ? (*process.table)[process.open_region] : kNone;
-  place.region = open.name;
+  place.region = open.whole();
   place.wait = open.kind == RegionKind::kWait;
   const State living = process.stopped ? State::kStopped : State::kRunning;
   place.state = finished                            ? State::kFinished

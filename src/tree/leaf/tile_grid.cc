@@ -42,6 +42,7 @@ void TileGrid::map_regions(const SharedRegions& regions) {
   for (size_t place = 0; const Region& region : regions) named.emplace(region.name, place++);
   const auto region_of = [&](const Region& own) {
     auto found = named.find(own.name);
+    if (found == named.end()) found = named.find(own.whole());
     if (found == named.end()) {
       found = named.find(own.kind == RegionKind::kWait ? kOtherWaits : kOtherWork);
     }

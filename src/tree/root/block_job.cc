@@ -9,6 +9,7 @@
 #include "format/record.h"
 #include "model/error.h"
 #include "summary/summary.h"
+#include "tree/census/callers.h"
 #include "tree/census/departed.h"
 #include "tree/fitting/noise.h"
 #include "tree/root/block_manifest.h"
@@ -126,6 +127,7 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
     note_departed(header_, census_, ledger, order_.departed_lack_agent);
   if (saved_runs == 0) return take_only_gaps();
   if (saved_runs > kBlockSteps) return start_shorter(kBlockSteps);
+  choose_callers(census_, ledger);
   if (is_wide() && may_pass_widest_value(census_)) return start_shorter(order_.steps.count / 2);
   // Every saved window comes from the very processes that the first one came from.
   if (ledger.placement_saved() && launch != ledger.launch()) return Failure{};
