@@ -49,7 +49,7 @@ enum class Nature : uint8_t {
 // One that this release does not know is plain.
 inline Nature nature_numbered(uint32_t number) {
   return number <= static_cast<uint32_t>(Nature::kOfWantedCaller) ? static_cast<Nature>(number)
-                                                                    : Nature::kPlain;
+                                                                  : Nature::kPlain;
 }
 
 struct Region {

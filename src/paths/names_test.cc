@@ -52,8 +52,8 @@ TEST(Names, AWaitLiesInTheFunctionThatMadeItThoughThatWasNeverSampled) {
 TEST(Names, ACallersPartIsSentApartAndItsCallerOnlyOnceItIsWanted) {
   Names names;
   Name* kernel = names.intern({{"kernel"}});
-  Name* part =
-      names.intern({.region = {"kernel in ice"}, .made_by = names.intern({{"ice"}}), .whole = kernel});
+  Name* part = names.intern(
+      {.region = {"kernel in ice"}, .made_by = names.intern({{"ice"}}), .whole = kernel});
   for (Name* name : {kernel, part}) names.offer(*name, 1);
   Region sent{.name = "kernel in ice", .nature = Nature::kOfCaller};
   EXPECT_EQ(*described(names).regions, (std::vector<Region>{{"kernel"}, sent}));

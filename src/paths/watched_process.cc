@@ -45,7 +45,8 @@ constexpr int64_t kShortestRunNs = 10'000'000'000;
 constexpr size_t kFewMeters = 16;
 // So has one with regions of its own, while the host has made fewer regions than this.
 constexpr size_t kFewRegions = 32;
-// A function should be divided among its callers if two have this share of the process's time in it.
+// A function should be divided among its callers if two have this share of the process's time in
+// it.
 constexpr double kLargeCallerShare = 0.04;
 // The share may be that of a spell, from so much time on, since the root divides no part late.
 constexpr double kLargeCallerNs = 0.5e9;
@@ -440,7 +441,8 @@ void WatchedProcess::offer_names() {
                            (named_.size() <= kFewMeters ||
                             (!name->region.parent.empty() && names_.region_count() < kFewRegions));
     if (name->whole == nullptr) names_.offer(*name, is_wanted ? 1 : std::min(share, 1.0));
-    const bool is_large = share * run_ns >= kLargeCallerShare * age_ns || large_in_spell.contains(name);
+    const bool is_large =
+        share * run_ns >= kLargeCallerShare * age_ns || large_in_spell.contains(name);
     if (name->whole != nullptr && is_large && !is_too_early) ++large_callers[name->whole];
   }
   for (const auto& [name, share] : shares) {
