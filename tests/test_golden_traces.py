@@ -36,3 +36,12 @@ def digests_of(laggard, trace):
 def test_a_golden_trace_reads_as_it_always_has(laggard, name):
     laggard("verify", GOLDEN / name, "--decode")
     assert digests_of(laggard, GOLDEN / name) == DIGESTS[name]
+
+
+@pytest.mark.parametrize("name", ["ticks-2.lag", "ticks-3.lag"])
+def test_an_earlier_releases_sampled_times_are_not_called_exact(laggard, name):
+    lists = [line for line in laggard.json("slowest", GOLDEN / name) if line["sum_ns"] > 0]
+    assert all(line.get("error_ns") for line in lists if line["region"] == "PairLJCut::compute")
+    assert not any(line.get("error_ns") for line in lists if line["region"].startswith("MPI_"))
+    assert laggard.json("info", GOLDEN / name)[0]["unstated_sampling_errors"]
+    assert "estimates from samples" in " ".join(laggard("report", GOLDEN / name).stdout.split())

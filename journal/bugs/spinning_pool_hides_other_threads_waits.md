@@ -4,9 +4,10 @@
 
 **How it showed** 4.0 s of waiting were 0.3 to 0.9 s, and the light rank was blamed.
 
-**Cause** Any thread that was awake counted as a pool at work.
+**Cause** Any thread that was awake counted as a pool at work, and so did MPICH's own progress thread.
 
 **Fix** A main thread that mostly wakes as soon as another's call is answered has slept for that call, whatever the pool does. One
 that never wakes, as when a thread runs the whole model, is still judged by the pool.
 
-**Test** `tests/bugs/clients/spinning_pool_hides_other_threads_waits.py` and `OtherThreads.ASleepThatEndsWithAnAnswerWasForIt`.
+**Test** `tests/bugs/clients/spinning_pool_hides_other_threads_waits.py`, `mpis_own_thread_hides_other_threads_waits.py`
+beside it, and `OtherThreads.ASleepThatEndsWithAnAnswerWasForIt`.

@@ -78,8 +78,11 @@ std::string region_text(const query::Trace& trace, size_t column) {
   std::string text = printable(region.name);
   if (trace.parent_of(column)) text += fmt::format("  (inside {})", printable(region.parent));
   if (!region.source.empty()) text += fmt::format("  ({})", printable(region.source));
-  if (region.is_sampled())
+  if (region.sampling_error_ns == query::kUnstatedErrorNs) {
+    text += "  (sampled, with no known error)";
+  } else if (region.is_sampled()) {
     text += fmt::format("  (sampled, ±{} a rank)", duration_text(region.sampling_error_ns));
+  }
   if (region.kind_disputed) {
     text += fmt::format("  (some ranks marked it as {})",
                         region.kind == RegionKind::kWork ? "a wait" : "work");

@@ -22,7 +22,8 @@ Json describe_regions(const Trace& trace) {
     if (trace.parent_of(column)) facts["parent"] = valid_utf8(region.parent);
     if (!region.source.empty()) facts["source"] = valid_utf8(region.source);
     if (trace.may_have_folded(column, {0, trace.steps()})) facts["partly_folded"] = true;
-    if (region.is_sampled()) facts["sampling_error_ns"] = region.sampling_error_ns;
+    if (region.is_sampled() && region.sampling_error_ns != kUnstatedErrorNs)
+      facts["sampling_error_ns"] = region.sampling_error_ns;
     if (region.kind_disputed) facts["kind_disputed"] = true;
     regions.push_back(std::move(facts));
   }
@@ -146,6 +147,7 @@ Json describe_trace(const Trace& trace) {
       {"ranks", trace.ranks()},
       {"hosts", trace.hosts().names.size()},
       {"regions", describe_regions(trace)},
+      {"unstated_sampling_errors", trace.has_unstated_errors()},
       {"groups", describe_groups(trace)},
       {"steps", trace.steps()},
       {"elapsed_ns", timed ? Json(trace.elapsed_ns()) : Json()},

@@ -180,8 +180,9 @@ void Trace::take_block(const format::RecordHead& head, const format::Manifest& r
   auto block = std::make_shared<Block>();
   std::string table = table_of(manifest);
   const Block* alike = !blocks_.empty() && table == last_table_ ? blocks_.back().get() : nullptr;
-  block->shape = format::shape_of(header_, manifest, next_step,
-                                  alike ? alike->shape.regions : format::read_regions(manifest));
+  block->shape = format::shape_of(
+      header_, manifest, next_step,
+      alike ? alike->shape.regions : with_earlier_samples_marked(format::read_regions(manifest)));
   const std::vector<StepRange>& saved = block->shape.windows;
   require(!saved.empty() || head.header.body_bytes == 0, head);
   if (!saved.empty()) {
@@ -281,8 +282,10 @@ std::vector<uint32_t> Trace::add_columns(const SharedRegions& regions) {
     if (column == regions_.size()) regions_.push_back(region);
     if (!region.source.empty()) regions_[column].source = region.source;
     regions_[column].nature = std::max(regions_[column].nature, region.nature);
-    regions_[column].sampling_error_ns =
-        std::max(regions_[column].sampling_error_ns, region.sampling_error_ns);
+    int64_t& error_ns = regions_[column].sampling_error_ns;
+    error_ns = error_ns == kUnstatedErrorNs && region.is_sampled()
+                   ? region.sampling_error_ns
+                   : std::max(error_ns, region.sampling_error_ns);
     if (region.kind_disputed) {
       regions_[column].kind = region.kind;
       regions_[column].kind_disputed = true;

@@ -17,6 +17,7 @@
 #include "format/trace.pb.h"
 #include "model/block_shape.h"
 #include "model/process_facts.h"
+#include "query/earlier_samples.h"
 #include "query/gap.h"
 #include "query/processes.h"
 
@@ -137,6 +138,9 @@ class Trace {
   std::optional<size_t> column_of(std::string_view name) const;
   // Whether a block with some of these steps may have summed that column with others.
   bool may_have_folded(size_t column, StepRange steps) const;
+  bool has_unstated_errors() const {
+    return std::ranges::count(regions(), kUnstatedErrorNs, &Region::sampling_error_ns) > 0;
+  }
   bool has_sampled_regions() const { return std::ranges::any_of(regions(), &Region::is_sampled); }
   const Hosts& hosts() const { return processes_.hosts(); }
   // The column of that region's parent. Following parents always ends.

@@ -13,8 +13,13 @@ void note_missing_names(const Report& report, std::vector<std::string>& notes) {
     if (region != among.end()) notes.push_back(fmt::format(text, printable(region->name)));
   };
   const std::span<const Region> regions = report.trace.regions();
-  if (const auto least_sure = std::ranges::max_element(regions, {}, &Region::sampling_error_ns);
-      report.trace.has_sampled_regions()) {
+  if (report.trace.has_unstated_errors()) {
+    notes.emplace_back(
+        "The times of functions are estimates from samples. The release that wrote this trace did "
+        "not say how far they may be off.");
+  } else if (const auto least_sure =
+                 std::ranges::max_element(regions, {}, &Region::sampling_error_ns);
+             report.trace.has_sampled_regions()) {
     notes.push_back(fmt::format(
         "The times of functions are estimates from samples. A rank's total may be off by up to {}, "
         "as in {}; `laggard info` has the figure for each.",

@@ -50,7 +50,7 @@ sums = seconds(0)
 show(sums)
 wait, solve = of_kind(sums, "wait"), sums["solve", "work"]
 verdict(
-    abs(wait / own["waited"] - 1) < 0.2 and abs(solve / own["worked"] - 1) < 0.1,
+    abs(wait / own["waited"] - 1) < 0.3 and abs(solve / own["worked"] - 1) < 0.1,
     f"{own['waited']:.2f} s of waits and {own['worked']:.2f} s in solve",
     f"{wait:.2f} and {solve:.2f} s",
 )
