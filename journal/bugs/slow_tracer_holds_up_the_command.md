@@ -13,8 +13,7 @@ job `run` still waits for the checks by which it would refuse, but not for the r
 before the thread that prepares, so it inherits nothing from that.
 
 Not waiting at all was rejected: a job with a mistyped path would then fill every host's shared memory with rings that
-nobody reads. That now happens only if the tracer fails after more than 1 s. If `run` is killed before a late tracer is
-ready, there is no trace.
+nobody reads. That now happens only if the tracer fails after more than 1 s.
 
 The launcher's own programs now get 30 s to answer, not 5 s. Without their answer, ranks on other hosts go unheard, or
 Open MPI refuses our options.

@@ -1,5 +1,7 @@
 #include "launch/application.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <csignal>
 #include <functional>
@@ -43,6 +45,27 @@ bool is_written(const wire::Launch& launch) {
          store::is_trace_of(launch.out(), launch.run(), launch.identity());
 }
 
+// Until there is a coordinator and its standby, this child does all anew if `laggard run` is
+// killed.
+void prepare_in_place_of(pid_t parent, const std::function<TracerOptions()>& wishes,
+                         Launcher launcher, const Arguments& command, const fs::path& rings,
+                         const JobSoFar& job) {
+  CoordinatorChild::outlive(parent);
+  if (job.application_has_ended()) return;
+  const auto with_any_folder = [wishes] {
+    TracerOptions options = wishes();
+    options.recording.work_folder_is_a_wish = true;
+    return options;
+  };
+  Preparation preparation(with_any_folder, launcher, command, rings);
+  while (!preparation.is_over_within(kSlowPreparation)) {
+    if (job.application_has_ended()) return;
+  }
+  const ReadyTracer ready = preparation.take();
+  CoordinatorChild::keep_in_parents_place(
+      std::bind_front(coordinate, ready.options, ready.prepared), job);
+}
+
 class Application {
  public:
   explicit Application(const ApplicationOptions& options) : signals_(options.witness_program) {
@@ -52,11 +75,10 @@ class Application {
     } catch (const std::exception& error) {
       if (!in_batch_job()) throw;
       say("{}; running without a trace", error.what());
-      preparation_.reset();
+      end_preparation();
       command = options.command;
       process_.emplace(Process::start_application(command, {}));
     }
-    identity_ = child_process(process_->id());
     signals_.attach(*process_, command);
     if (ready_) start_coordinator();
   }
@@ -103,8 +125,14 @@ class Application {
       launcher = launcher_of(command);
       pass_to_ranks(launcher, command, variables, launchers_file_.emplace().path_for_others());
     });
-    // It is made before the thread, so that it inherits none of that one's descriptors or locks.
+    // These are made before the thread, so that they inherit none of that one's descriptors or
+    // locks.
     HeldApplication held(command, variables);
+    identity_ = child_process(held.id());
+    standby_.emplace(Process::fork_detached(
+        std::bind_front(prepare_in_place_of, getpid(), options.tracer, launcher, instrumented,
+                        rings, JobSoFar{.application = identity_}),
+        -1, notes_file_->path()));
     preparation_.emplace(options.tracer, launcher, instrumented, rings);
     bool is_over = false;
     with_usual_signals([&] {
@@ -118,7 +146,12 @@ class Application {
 
   void take_preparation() {
     ready_.emplace(preparation_->take());
+    end_preparation();
+  }
+
+  void end_preparation() {
     preparation_.reset();
+    standby_.reset();
   }
 
   void tend_preparation(std::chrono::nanoseconds patience) {
@@ -126,7 +159,7 @@ class Application {
     try {
       take_preparation();
     } catch (const std::exception& error) {
-      preparation_.reset();
+      end_preparation();
       return say("{}; running without a trace", error.what());
     }
     start_coordinator();
@@ -192,7 +225,8 @@ class Application {
   std::optional<MemoryFile> notes_file_;
   std::optional<LaunchNotes> notes_;
   std::optional<MemoryFile> launchers_file_;
-  std::optional<Preparation> preparation_;  // While it goes on.
+  std::optional<Preparation> preparation_;  // While it goes on, like the next.
+  std::optional<Process> standby_;
   std::optional<ReadyTracer> ready_;
   std::optional<Process> process_;
   ProcessId identity_;  // That one's.

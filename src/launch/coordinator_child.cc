@@ -102,20 +102,26 @@ void CoordinatorChild::plan_restart() {
 void CoordinatorChild::keep_standby() {
   if (standby_ && !standby_->poll()) return;
   try {
-    standby_.emplace(
-        Process::fork_detached([this, parent = getpid()] { stand_by(parent); }, -1, notes_));
+    const auto stand_by = [this, parent = getpid()] {
+      outlive(parent);
+      keep_in_parents_place(coordinate_, job_);
+    };
+    standby_.emplace(Process::fork_detached(stand_by, -1, notes_));
   } catch (const Error&) {  // The host is out of processes, perhaps only for now.
     standby_.reset();
   }
 }
 
-// Its own coordinator waits for as long as the present one lives.
-void CoordinatorChild::stand_by(pid_t parent) const {
+void CoordinatorChild::outlive(pid_t parent) {
   wait_for_death_of_parent(parent);
   std::this_thread::sleep_for(kStandbyWaits);
-  CoordinatorChild child(coordinate_, job_, kNotesOfChild);
+}
+
+// Its own coordinator waits for as long as the present one lives.
+void CoordinatorChild::keep_in_parents_place(const Coordinate& coordinate, const JobSoFar& job) {
+  CoordinatorChild child(coordinate, job, kNotesOfChild);
   while (!child.done() && !child.is_lost()) {
-    if (job_.application_has_ended()) child.note_application_end();
+    if (job.application_has_ended()) child.note_application_end();
     child.listen(time_to_beat(kHostBeat));
   }
 }

@@ -24,6 +24,11 @@ class CoordinatorChild {
   // The coordinator goes on if it has not finished.
   ~CoordinatorChild();
 
+  // For a child of `laggard run` whose standard output is the file of notes. The first returns once
+  // that process has been dead for a moment, and the second once the job is over.
+  static void outlive(pid_t parent);
+  static void keep_in_parents_place(const Coordinate& coordinate, const JobSoFar& job);
+
   // Passes on its next messages. Any of `others` that can be read cuts the wait short.
   void listen(std::optional<std::chrono::nanoseconds> patience, std::vector<int> others = {});
   void terminate();
@@ -39,7 +44,6 @@ class CoordinatorChild {
   void start();
   void plan_restart();
   void keep_standby();
-  void stand_by(pid_t parent) const;
 
   const Coordinate coordinate_;
   JobSoFar job_;

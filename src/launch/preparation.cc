@@ -38,7 +38,8 @@ void choose_out(RecordingOptions& recording) {
 
 Prepared prepare_recording(RecordingOptions& recording, const std::function<void()>& on_checked) {
   // A job that is requeued or restarted from a checkpoint runs the same command again.
-  recording.out_is_a_wish = recording.work_folder_is_a_wish = in_batch_job();
+  recording.out_is_a_wish = in_batch_job();
+  recording.work_folder_is_a_wish |= in_batch_job();
   if (const fs::path free = first_free(recording.out); in_batch_job() && free != recording.out) {
     say("{} exists; using {} instead", recording.out.string(), free.string());
     recording.out = free;
@@ -47,6 +48,7 @@ Prepared prepare_recording(RecordingOptions& recording, const std::function<void
   if (!recording.owns_stores() && recording.owns_aggregators()) {
     folder = make_work_folder(recording);
     on_checked();
+    recording.out_is_a_wish = true;  // The command may have started, and then nothing is refused.
   }
   claim_run(recording, /*must_record=*/true);
   choose_out(recording);

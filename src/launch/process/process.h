@@ -76,6 +76,7 @@ class Process {
 class HeldApplication {
  public:
   HeldApplication(const Arguments& command, const Variables& variables);
+  pid_t id() const { return process_->id(); }
   Process release();
 
  private:
