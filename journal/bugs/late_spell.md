@@ -8,4 +8,4 @@
 
 **Fix** Other ranks in another region are always another cause.
 
-**Test** `Answers.TwoSpellsAtOneTimeStayApart`.
+**Test** `Answers.TwoSpellsAtOneTimeStayApart`, which fails without the fix.

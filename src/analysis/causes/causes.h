@@ -103,7 +103,9 @@ struct Habit {
   bool lasts = false;  // Those that are heavy in the first half are so in the second too.
   bool moves = false;  // No one rank is nearly as far ahead as the slowest of each step are.
 };
-Habit habit_of(const Replay& replay, const Peers& peers, Where where);
+// In some planes, or by default in all.
+Habit habit_of(const Replay& replay, const Peers& peers, Where where,
+               std::span<const uint32_t> planes = {});
 
 // A region with the work inside it, or all work.
 std::vector<size_t> columns_in(const query::Trace& trace, Where where);

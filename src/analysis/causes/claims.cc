@@ -287,6 +287,16 @@ void check_regions(const Replay& replay, const Readings& planes, Cause& cause) {
     finding.top_column.reset();
 }
 
+// Whether some of the ranks have next to none of the excess in these planes.
+bool has_late_ranks(const Replay& replay, const Claim& claim, std::span<const Reading> readings) {
+  const Readings some = thinned(readings, kFewestPlanes);
+  const auto is_late = [&](uint32_t rank) {
+    return excess_of(read(replay, {claim.column, {rank}, thinned<uint32_t>(claim.peers, kFewRanks)},
+                          some)) < 2 * kLargeLoss * excess_of(some);
+  };
+  return std::ranges::any_of(thinned<uint32_t>(claim.ranks, kFewestPlanes), is_late);
+}
+
 // A cause is dated from where it is well under way. This counts the steps before that in which
 // it already stood clear of the earlier ones, if it climbed through them.
 uint64_t climbing_steps(const Replay& replay, const Claim& claim, uint32_t first, Shape shape) {
@@ -299,20 +309,17 @@ uint64_t climbing_steps(const Replay& replay, const Claim& claim, uint32_t first
       (all_along ? 0 : quantile(excess, shape == Shape::kDrift ? kYardstickQuantile : 0.5)) +
       std::max(kLeastSaving / 2 * claim.excess_ns(), 2 * jitter(excess));
   while (!excess.empty() && excess.back() > least_ns) excess.pop_back();
-  return climbs(std::span(before).subspan(excess.size()))
+  const auto climb = std::span(before).subspan(excess.size());
+  // The drift of some of the ranks is another cause.
+  return climbs(climb) && (shape == Shape::kDrift || !has_late_ranks(replay, claim, climb))
              ? replay.steps()[first] - replay.steps()[excess.size()]
              : 0;
 }
 
 bool is_staggered(const Replay& replay, const Claim& claim, std::span<const Reading> readings) {
   const Readings early = thinned(readings.first(readings.size() / 4), kFewestPlanes);
-  const auto is_late = [&](uint32_t rank) {
-    return excess_of(read(replay, {claim.column, {rank}, thinned<uint32_t>(claim.peers, kFewRanks)},
-                          early)) < 2 * kLargeLoss * excess_of(early);
-  };
   return excess_of(early) > kLargeLoss * mean_of(early, &Reading::peers_ns) &&
-         !replay.is_summed() &&
-         std::ranges::any_of(thinned<uint32_t>(claim.ranks, kFewestPlanes), is_late);
+         !replay.is_summed() && has_late_ranks(replay, claim, early);
 }
 
 // The search saw values from which other causes had been taken. Those of a step that was set aside

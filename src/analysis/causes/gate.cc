@@ -13,7 +13,7 @@ namespace {
 bool has_its_habit(const Replay& replay, Cause& cause) {
   Finding& finding = cause.finding;
   if (finding.kind == Kind::kLastingDifferences)
-    return habit_of(replay, *cause.peers, finding.column).lasts;
+    return habit_of(replay, *cause.peers, finding.column, cause.removals[0].planes).lasts;
   if (finding.kind != Kind::kFront && finding.kind != Kind::kMovingLoad) return true;
   finding.beneath = !habit_of(replay, *cause.peers, finding.column).moves;
   return finding.path_moves() &&
@@ -42,14 +42,17 @@ bool is_scrap(const Replay& replay, const Cause& cause, double most_ns) {
 
 }  // namespace
 
-Habit habit_of(const Replay& replay, const Peers& peers, Where where) {
+Habit habit_of(const Replay& replay, const Peers& peers, Where where,
+               std::span<const uint32_t> planes) {
+  if (planes.empty() && replay.planes() > 0)
+    return habit_of(replay, peers, where, replay.all_planes());
   const std::vector<size_t> columns =
       where ? columns_in(replay.trace, where) : replay.phases.pace_columns();
   std::array<double, 2> leads_ns{};
   auto halves = query::parallel_map(2, [&](size_t half) {
     std::vector<float> sums(peers.ranks.size());
-    for (size_t plane = half * replay.planes() / 2; plane < (half + 1) * replay.planes() / 2;
-         ++plane) {
+    const size_t middle = planes.size() / 2;
+    for (const size_t plane : half == 0 ? planes.first(middle) : planes.subspan(middle)) {
       const auto line = where ? replay.sample.totals(plane, columns, peers.ranks)
                               : replay.read(plane, where, peers.ranks);
       std::ranges::transform(sums, line, sums.begin(), std::plus{});

@@ -40,6 +40,32 @@ Cause lasting_differences(const Replay& replay) {
   return cause;
 }
 
+// Ranks that differ by degrees for a spell only, as they do until a first rebalance.
+std::optional<Cause> spell_of_differences(const Replay& replay, const Peers& peers) {
+  const std::vector<double> uneven_ns = replay.by_plane([&](size_t plane) {
+    const std::vector<float> totals = replay.read(plane, std::nullopt, peers.ranks);
+    return largest(totals) - mean(totals);
+  });
+  const double usual_ns = median(uneven_ns);
+  const auto evidence = [&](double ns) { return ns > 3 * usual_ns ? 1.0 : -1.0; };
+  const std::vector<uint32_t> planes = best_range(mapped(uneven_ns, evidence)).members;
+  if (replay.series.in_ticks() || planes.size() < kFewestPlanes) return std::nullopt;
+  const Habit habit = habit_of(replay, peers, std::nullopt, planes);
+  if (!habit.lasts || habit.moves) return std::nullopt;
+  Cause cause =
+      new_cause(replay, {Kind::kLastingDifferences}, &peers, {}, When{Shape::kSpell, planes});
+  std::vector<double> excess_ns(peers.ranks.size());
+  for (const size_t plane : planes) {
+    const std::vector<float> totals = replay.read(plane, std::nullopt, peers.ranks);
+    const double mean_ns = mean(totals);
+    for (size_t i = 0; i < totals.size(); ++i) excess_ns[i] += totals[i] - mean_ns;
+    cause.finding.lost_ns += replay.weights()[plane] * (uneven_ns[plane] - usual_ns);
+  }
+  cause.finding.ranks =
+      mapped(ranks_over(excess_ns, 0.5), [&](size_t i) { return peers.ranks[i]; });
+  return cause;
+}
+
 // Where the `rest` differ by degrees, a set that lasts is only their top if it is still among the
 // heaviest, or if others come close to its lower ranks. Such a one is put back.
 bool put_back_if_grade(Replay& replay, const Cause& rest, const Cause& set) {
@@ -106,6 +132,10 @@ void add_remainder(Replay& replay, std::vector<Cause>& causes) {
       });
     });
     if (!lasting.finding.ranks.empty()) causes.push_back(std::move(lasting));
+  } else if (std::optional<Cause> spell = spell_of_differences(replay, *peers);
+             spell && spell->finding.lost_ns >= least_ns) {
+    left_ns -= spell->finding.lost_ns;
+    causes.push_back(std::move(*spell));
   }
   if (left_ns < large_ns) return;
   const bool is_noise = std::ranges::count(causes, Kind::kStalls, &Cause::kind) == 0 &&

@@ -42,6 +42,26 @@ TEST(Answers, AnOceanWithLandIsNamedAndPricedAtItsImbalance) {
   EXPECT_NEAR(answer.finding().lost_ns / answer.report.account.imbalance_ns, 0.92, 0.08);
 }
 
+TEST(Answers, ABadFirstPartitionIsNamedAndDated) {
+  const auto load = [](size_t step, uint32_t of) {
+    return step < 100 ? 55 + 90 * draw(of, 0) : 100;
+  };
+  const Answer answer(Program(128, 600).add({"solve"}, load).barrier().trace());
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kLastingDifferences)) << answer.page();
+  EXPECT_EQ(answer.finding().steps, (StepRange{0, 100}));
+  EXPECT_NEAR(answer.finding().lost_ns, 100 * 44e6, 100 * 6e6);
+}
+
+TEST(Answers, TheDriftOfOneRankDoesNotDateTheOverloadOfTwo) {
+  const auto load = [](size_t step, uint32_t of) {
+    return 60 + (step >= 100 && (of == 5 || of == 9) ? 30 : 0) + (of == 5 ? 0.1 * step : 0);
+  };
+  const Answer answer(
+      Program(32, 600).add({"solve"}, load).add({"mix"}, all(40)).barrier().trace());
+  EXPECT_THAT(answer.kinds(), Contains(Kind::kOverloaded));
+  EXPECT_THAT(flowing(answer), Not(HasSubstr("began to grow")));
+}
+
 TEST(Answers, TwoSpellsAtOneTimeStayApart) {
   const auto late = [](size_t step) { return step >= 450 && step < 700; };
   const Program program =
