@@ -6,7 +6,7 @@
 
 **Cause** An empty assignment was filled only for `srun` and Open MPI's list.
 
-**Fix** Any word that is just that gets our libraries, also in Open MPI's files of programs and of settings. `--no-mpi`
+**Fix** Such a word after any option, or after `env`, gets our libraries, also in Open MPI's files of programs and of settings. `--no-mpi`
 is the way to preload nothing.
 
 **Test** `empty_preload_in_x_gets_no_trace.py`, which failed before.

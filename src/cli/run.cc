@@ -71,7 +71,9 @@ void preload(launch::Arguments& command, launch::Variables& variables) {
   const std::string ours = own_library(kMpiLibrary) + ':' + own_library(kRecorderLibrary);
   variables["LD_PRELOAD"] = beginning_with(ours, "LD_PRELOAD");
   for (size_t i = 1; i < command.size(); ++i) {
-    command[i] = launch::also_preloading(command[i], ours);
+    // An empty assignment counts only after an option or `env`, and may be any argument elsewhere.
+    if (command[i] != "LD_PRELOAD=" || command[i - 1].starts_with('-') || command[i - 1] == "env")
+      command[i] = launch::also_preloading(command[i], ours);
     if (is_value_for_hydra(command, i) && command[i - 1] == "LD_PRELOAD")
       command[i].insert(0, ours + ':');
   }

@@ -5,22 +5,53 @@
 #include "laggard/tool.h"
 #include "recorder/library/life_cycle.h"
 
-// Every call of the process's own recorder.
-#define LAGGARD_CALLS(CALL)                                                                  \
-  CALL(init)                                                                                 \
-  CALL(init_with)                                                                            \
-  CALL(set)                                                                                  \
-  CALL(rank) CALL(size) CALL(region) CALL(begin) CALL(end) CALL(begin_lasting) CALL(outside) \
-      CALL(add) CALL(label) CALL(step) CALL(step_within) CALL(finish) CALL(now) CALL(switch) \
-          CALL(leave_outside) CALL(enter) CALL(leave) CALL(hold) CALL(before_steps)          \
-              CALL(counts_cycles) CALL(expect_no_steps) CALL(expect_steps) CALL(join_world)  \
-                  CALL(launched_size) CALL(turn_to_clock) CALL(region_kind) CALL(make_room)  \
-                      CALL(try_region) CALL(lend) CALL(open_piece)
+#define CALL(name) \
+  Call { "laggard_" #name, reinterpret_cast<void*>(&laggard_##name) }
 
 extern "C" [[gnu::visibility("hidden"), gnu::used]] void* laggard_find_call(const char* wanted) {
-  if (laggard::is_in_plug_in()) return nullptr;
-#define LAGGARD_OFFER(name) \
-  if (std::strcmp(wanted, "laggard_" #name) == 0) return reinterpret_cast<void*>(&laggard_##name);
-  LAGGARD_CALLS(LAGGARD_OFFER)
+  struct Call {
+    const char* name;
+    void* address;
+  };
+  // Every call of the process's own recorder.
+  const Call calls[] = {
+    CALL(init),
+    CALL(init_with),
+    CALL(set),
+    CALL(rank),
+    CALL(size),
+    CALL(region),
+    CALL(begin),
+    CALL(end),
+    CALL(begin_lasting),
+    CALL(outside),
+    CALL(add),
+    CALL(label),
+    CALL(step),
+    CALL(step_within),
+    CALL(finish),
+    CALL(now),
+    CALL(switch),
+    CALL(leave_outside),
+    CALL(enter),
+    CALL(leave),
+    CALL(hold),
+    CALL(before_steps),
+    CALL(counts_cycles),
+    CALL(expect_no_steps),
+    CALL(expect_steps),
+    CALL(join_world),
+    CALL(launched_size),
+    CALL(turn_to_clock),
+    CALL(region_kind),
+    CALL(make_room),
+    CALL(try_region),
+    CALL(lend),
+    CALL(open_piece)
+  };
+  for (const Call& call : calls) {
+    if (std::strcmp(wanted, call.name) == 0)
+      return laggard::is_in_plug_in() ? nullptr : call.address;
+  }
   return nullptr;
 }
