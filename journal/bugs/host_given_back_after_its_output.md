@@ -11,4 +11,8 @@ an agent that had gone.
 not. The run returns to steps if the others go on with them. A rank that is ahead by marked steps causes no change, since ticks
 would hide who is slow; its rows stay in its leaf.
 
-**Test** `core/host_given_back_after_its_output`.
+That change first dropped the rows that another stopped agent had left in a leaf (`second_host_given_back_drops_the_firsts_rows`), and a
+later one dropped its own (`host_given_back_in_anothers_outage`). A stopping agent now says where its ended ranks' rows end. Ticks keep their
+length until those are saved, and a tail causes no change before.
+
+**Test** Those two scripts; `ScheduleChooserTest.DropsNoRowsThatAStoppedAgentHasLeftInALeaf`; `core/host_given_back_after_its_output`.

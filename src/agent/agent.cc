@@ -396,6 +396,11 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
         schedule_ != Schedule{})
       forget_count(pace);
     pace.set_takes_tail_away(takes_tail_away(status));
+    const bool fits = !schedule_.by_clock() || status.pace.tick_level <= schedule_.tick_level;
+    if (stop_deadline_ && status.state != ProcessState::kRunning && fits) {
+      pace.set_leaving_rows_end(schedule_.by_clock() ? status.steps
+                                                     : schedule_.steps_at({status.pace.steps, 0}));
+    }
     join_pace(*rows.mutable_pace(), pace);
 
     wire::Rows::Batch& batch = *rows.add_batches();
@@ -425,6 +430,8 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
     }
     batch.set_table(rows.tables_size() - 1);
   }
+  // It is still there for the ticks that it asks for.
+  if (rows.pace().takes_tail_away()) rows.mutable_pace()->clear_leaving_rows_end();
   stream.told_pressed = is_pressed(rows.pace(), schedule_);
   const auto read = [&](uint32_t batch, StepRange steps, std::string& into) {
     stream.sources[(batch + kRingsAhead) % statuses.size()].ring->expect_read(steps.count);

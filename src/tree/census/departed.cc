@@ -153,14 +153,6 @@ uint64_t count_departed(const format::Ledger& ledger) {
   return count;
 }
 
-void shorten_for_the_end(format::Ledger& ledger) {
-  ledger.clear_coarsest_bytes();
-  ledger.clear_departed();
-  ledger.clear_first_opened_ms();
-  ledger.clear_last_opened_ms();
-  ledger.clear_parts();
-}
-
 bool fits(const format::Departed& departed, const Tiling& tiling) try {
   for (const format::Departure& some : departed.ranks())
     format::from_runs(some.ranks(), tiling.ranks);

@@ -26,8 +26,6 @@ std::optional<wire::Opening> opening_of(const format::Ledger& ledger);
 void note_departed(const format::Header& header, const wire::Census& census, format::Ledger& ledger,
                    bool at_any_cost = false);
 uint64_t count_departed(const format::Ledger& ledger);
-// For the last records of a trace, whose room is reserved.
-void shorten_for_the_end(format::Ledger& ledger);
 
 bool fits(const format::Departed& departed, const Tiling& tiling);
 

@@ -46,6 +46,8 @@ class BlockClock {
   void note_ledger(const format::Ledger& ledger, bool is_in_debt);
   // For a new root: the schedule that the last saved record was cut by.
   void resume() { schedule_ = saved_schedule_; }
+  // For a new root too: all but so many ranks had ended while the others still saved steps.
+  void resume_running(uint32_t ranks) { fewest_running_ = ranks; }
   // If the record that had it is lost.
   void resume_with(const Schedule& schedule) { schedule_ = schedule; }
   // Only between blocks. After a change of schedule, all progress is forgotten.
@@ -124,7 +126,7 @@ class BlockClock {
   net::Time heard_holders_at_;  // When no silent rank last held the next step up.
   net::Time active_at_;         // When a running rank was last in touch, or none had ended.
   uint32_t fewest_running_ = UINT32_MAX;
-  net::Time rank_ended_at_{};
+  net::Time rank_ended_at_ = net::kAtOnce;
   net::Time heard_all_at_{};
   std::deque<Sighting> sightings_;
   std::optional<Sighting> paced_from_;  // About when the last block closed.

@@ -55,6 +55,11 @@ Root::Root(net::Io& io, Outbox& outbox, store::Proposer& log, FailureTimeout& ti
   }
   read_log();
   clock_.resume();
+  if (header_ && ledger_.saved_through() == ledger_.next_step()) {
+    format::Ledger earlier = ledger_;
+    for (format::Departed& tile : *earlier.mutable_departed()) tile.clear_just_finished();
+    clock_.resume_running(header_->ranks() - count_departed(earlier));
+  }
   if (log_has_lost_steps()) clock_.resume_with(schedule_of(known.wire().schedule()));
   *plan_.mutable_schedule() = to_wire(clock_.schedule());
   update_owners(false);

@@ -148,8 +148,10 @@ ScheduleChooser::Advice ScheduleChooser::advise_on_steps(const Schedule& schedul
   const uint64_t settled_steps = schedule.mark_of(at.settled).own_steps;
   const uint64_t unsettled = pace.most().steps() - std::min(pace.most().steps(), settled_steps);
   bool wait = false;
-  if ((pace.takes_tail_away() && !at.run_is_over) || steps_stay_too_fast(at) ||
-      one_has_ended_apart(at, unsettled, wait) || steps_have_parted(at, unsettled, wait))
+  const bool saves_tail =
+      pace.takes_tail_away() && !at.run_is_over && pace.leaving_rows_end() <= at.settled;
+  if (saves_tail || steps_stay_too_fast(at) || one_has_ended_apart(at, unsettled, wait) ||
+      steps_have_parted(at, unsettled, wait))
     return turn_to_clock(schedule, at);
   if (!steps_have_ceased(at)) return {{}, wait ? at.settled : UINT64_MAX};
   // The steps that all have marked stay steps.
@@ -239,6 +241,8 @@ bool ScheduleChooser::steps_have_ceased(const Situation& at) {
 ScheduleChooser::Advice ScheduleChooser::advise_on_clock(const Schedule& schedule,
                                                          const Situation& at) {
   const wire::Pace& pace = at.progress.pace();
+  if (pace.leaving_rows_end() > at.settled && !at.run_is_over)
+    return {{}, pace.leaving_rows_end(), true};
   const uint32_t least = least_level(schedule, at);
   const uint32_t level = std::max(pace.tick_level(), least);
   const bool all_heard = at.progress.silent() == 0;

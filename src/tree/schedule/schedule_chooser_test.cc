@@ -110,6 +110,20 @@ TEST_F(ScheduleChooserTest, TicksThatTheBudgetLengthenedShortenOnceRecordersCutT
   EXPECT_EQ(advise(ticks).change.value().tick_level, 4);
 }
 
+TEST_F(ScheduleChooserTest, DropsNoRowsThatAStoppedAgentHasLeftInALeaf) {
+  pace_.set_takes_tail_away(true);
+  pace_.set_leaving_rows_end(70);
+  EXPECT_FALSE(advise().change);
+  pace_.set_leaving_rows_end(60);
+  const Schedule ticks = advise().change.value();
+  pace_.set_leaving_rows_end(70);
+  pace_.set_tick_level(3);
+  EXPECT_FALSE(advise(ticks).change);
+  EXPECT_EQ(advise(ticks).save_below, 70);
+  at_.settled = 70;
+  EXPECT_TRUE(advise(ticks).change);
+}
+
 TEST_F(ScheduleChooserTest, CrowdedRingsHaveTheirTicksSavedAtOnce) {
   pace_.set_wants_clock(true);
   pace_.set_busy(true);
