@@ -99,6 +99,11 @@ void take_turns(Replay& replay, std::vector<Cause>& causes, Account& account) {
     // Pricing adds what the replay shows of it.
     causes.back().finding.lost_ns = all_ns - longest_ns - (before_ns - replay.play_ns());
     if (series.in_ticks()) book_turns(all_ns - own_ns, account);
+    // That waiting is explained now, and is no slowdown besides.
+    for (const size_t plane : planes) {
+      const Load load = replay.load(plane, column);
+      replay.take_unpaced(plane, std::max(load.mean_ns * ranks - load.max_ns, 0.0));
+    }
   }
 }
 

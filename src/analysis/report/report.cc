@@ -109,9 +109,10 @@ Series by_sums(Series series) {
 
 void add_part(Explanation found, Report& report) {
   if (report.clock_share < 1) scale_to_clock(report.clock_share, found);
-  // A partitioner serves the main loop, even if the set-up takes longer.
+  // A partitioner serves the main loop. A set-up may have more time or more steps, but seldom both.
+  const auto size = [](const Part& of) { return of.wall_ns * static_cast<double>(of.steps.count); };
   if (std::ranges::all_of(report.parts,
-                          [&](const Part& of) { return of.steps.count < found.part.steps.count; }))
+                          [&](const Part& of) { return size(of) < size(found.part); }))
     report.remedies = found.remedies;
   report.parts.push_back(found.part);
   report.account += found.account;

@@ -134,8 +134,11 @@ void Replay::find_floor() {
                       [&](size_t plane) { return sample.totals(plane, phases.slack, ranks); });
   const std::vector<float> shortest = medians_across(waits, kRestQuantile / 2);
   std::vector<double> ns = sample.over_run(phases.pace_columns(), ranks);
+  const double heaviest_ns = std::ranges::max(ns);
   for (size_t i = 0; i < ns.size(); ++i) ns[i] += shortest[i] * counted_steps();
-  floor_ns_ = std::min(std::ranges::max(ns), even_ns(weights_) + kMostBeneath * unplayed_ns_);
+  // Waiting for a rank that always has more work is no transfer.
+  floor_ns_ =
+      even_ns(weights_) + std::min(std::ranges::max(ns) - heaviest_ns, kMostBeneath * unplayed_ns_);
 }
 
 double Replay::play_ns(const Change& change) const {
