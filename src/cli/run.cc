@@ -54,7 +54,7 @@ bool can_preload() {
 
 // A traced job may submit the next, and each would add to that list until no program could start.
 std::string beginning_with(const std::string& ours, const char* list_name) {
-  const std::string list = launch::variable(list_name);
+  std::string list = launch::variable(list_name);
   if (list == ours || list.starts_with(ours + ':')) return list;
   return list.empty() ? ours : ours + ':' + list;
 }
