@@ -217,6 +217,8 @@ void CallPaths::learn(Code::Known& known, const Stack& stack, Name* python) {
       stack, [](const Frame& frame) { return frame.function->kind != FunctionKind::kRuntime; });
   known.sighted.waits_for_threads =
       innermost != stack.end() && innermost->function->kind == FunctionKind::kThreads;
+  known.sighted.is_in_mpi = std::ranges::any_of(std::span(stack).first(known.frame),
+                                                &Function::is_wrapper, &Frame::function);
   known.sighted.name = python;
   if (known.frame == stack.size()) return;
 
@@ -265,7 +267,7 @@ Sighted CallPaths::name_of_sample(const Snapshot& snapshot, Name* python) {
       const Region region{.name = inlined.name, .source = inlined.source};
       Name name{region, whole_of(sighted.name)->callers, known.samples * kSampleNs};
       name.callers.insert(name.callers.begin(), frame.function->name);
-      sighted = {names_.intern(std::move(name))};
+      sighted.name = names_.intern(std::move(name));
       own = &inlined;
     }
   }

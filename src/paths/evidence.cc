@@ -142,6 +142,19 @@ bool Evidence::has_run_unseen() const {
          kAlike * expected + kChanceErrors * std::sqrt(expected + 1);
 }
 
+bool Evidence::has_other_team_than(const Evidence& team) const {
+  const double samples = sum_of(beside);
+  if (samples < kFewestSamples) return false;
+  const ByName theirs = normalised(team.beside);
+  ByName differences = normalised(beside);
+  add_to(differences, theirs, -1);
+  return std::ranges::any_of(differences, [&](const auto& of) {
+    const double share = value_of(theirs, of.first);
+    return std::abs(of.second) * samples >
+           std::max(kFewestSamples, kChanceErrors * std::sqrt(samples * share * (1 - share)));
+  });
+}
+
 void Evidence::add(const Evidence& other, double weight) {
   add_to(running, other.running, weight);
   add_to(beside, other.beside, weight);

@@ -39,6 +39,8 @@ struct Evidence {       // NOLINT(bugprone-exception-escape): moving a flat_map 
   double visit_ns() const { return expected / visits; }
   // Whether far more samples are lacking than sleep or chance explains.
   bool has_run_unseen() const;
+  // Whether its other threads surely divide their time in another way than those of `team`.
+  bool has_other_team_than(const Evidence& team) const;
   void add(const Evidence& other, double weight = 1);
   void scale(double weight);
   // Forgets half in each half-life.

@@ -50,7 +50,7 @@ constexpr double kGraveDoubt = 0.1;
 // If one of them sleeps, the agent looks where. Mostly it then has that one's core.
 constexpr int64_t kPeekNs = 23'000'000;
 // A process that blocks just once gives no samples, and may be back before the next look.
-constexpr int64_t kGlanceNs = 250'000'000;
+constexpr int64_t kRarePeekNs = 250'000'000;
 
 // The next agent lacks the samples of a third of the run, or of this long.
 constexpr int64_t kLongestSavingNs = 60'000'000'000;
@@ -108,6 +108,10 @@ class Watches {
     for (WatchedProcess& process : processes_) {
       if (process.needs_peeks_at_threads()) process.peek_at_threads();
       is_due |= process.needs_peeks_at_threads();
+      if (process.collector().has_passing_threads()) {
+        process.collector().glance();
+        is_due = true;
+      }
       if (process.sleeps() && std::ranges::count(close_, &process) > 0) {
         process.collector().peek();
         is_due = true;
@@ -116,7 +120,9 @@ class Watches {
         is_due |= process.collector().peek();
       }
     }
-    return is_due ? kPeekNs : kGlanceNs;
+    // Even ones would keep step with some programs.
+    peek_spread_ = std::fmod(peek_spread_ + std::numbers::phi, 1);
+    return is_due ? std::llround((0.5 + peek_spread_) * kPeekNs) : kRarePeekNs;
   }
   bool need_peeks() const {
     return std::ranges::any_of(processes_, [](const WatchedProcess& process) {
@@ -171,6 +177,7 @@ class Watches {
   std::list<WatchedProcess> processes_;
   std::vector<WatchedProcess*> close_;
   double close_ns_ = 0;  // A sum that fades.
+  double peek_spread_ = 0;
   const int64_t started_ns_ = now_ns();
   int64_t chosen_ns_ = started_ns_;
   int64_t save_at_ns_ = 0;

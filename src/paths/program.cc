@@ -39,25 +39,6 @@ constexpr int kStackRegister = 31;
 constexpr int kFrameRegister = 29;
 #endif
 
-constexpr std::string_view kRuntimeLibraries[] = {
-    kKernelsCode, "ld-",        "libc.so",     "libc-",       "libc++",      "libfabric",
-    "libffi",     "libgcc_s",   "libgfortran", "libifcore",   "libimf",      "libintlc",
-    "libirc",     "liblaggard", "libm.so",     "libm-",       "libmpi.",     "libmpi_",
-    "libmpich",   "libmpifort", "libmvec",     "libopen-pal", "libopen-rte", "libpmi",
-    "libpthread", "libstdc++",  "libsvml",     "libucp",      "libucs",      "libuct",
-    "libevent",   "mca_"};
-// Python's own modules, and its way to MPI.
-constexpr std::string_view kRuntimeFolders[] = {"/lib-dynload/", "/mpi4py/"};
-constexpr std::string_view kThreadLibraries[] = {"libgomp", "libiomp", "libnvomp", "libomp"};
-constexpr std::string_view kInterpreters[] = {"libpython", "python"};
-
-constexpr std::string_view kMathematicalLibraries[] = {
-    "libarmpl",     "libblas",   "libblis", "libessl", "libfftw",     "libflame",
-    "libflexiblas", "liblapack", "libmkl",  "libnvpl", "libopenblas", "libsci_"};
-
-constexpr std::string_view kSystemHeaders[] = {"/usr/include/", "/include/c++/", "/lib/gcc/",
-                                               "/lib/clang/", "/sysroot/"};
-
 // Debug information comes from this machine alone: a server could keep the agent waiting.
 constexpr Dwfl_Callbacks kLocalFiles{.find_elf = nullptr,
                                      .find_debuginfo = dwfl_build_id_find_debuginfo,
@@ -65,20 +46,6 @@ constexpr Dwfl_Callbacks kLocalFiles{.find_elf = nullptr,
                                      .debuginfo_path = nullptr};
 
 std::string base_name(std::string_view path) { return std::filesystem::path(path).filename(); }
-
-bool lies_in(std::string_view path, std::span<const std::string_view> folders) {
-  return std::ranges::any_of(folders, [&](auto folder) { return path.find(folder) != path.npos; });
-}
-
-FunctionKind kind_of(std::string_view path) {
-  const auto is_among = [file = base_name(path)](std::span<const std::string_view> libraries) {
-    return std::ranges::any_of(libraries, [&](auto library) { return file.starts_with(library); });
-  };
-  if (is_among(kRuntimeLibraries) || lies_in(path, kRuntimeFolders)) return FunctionKind::kRuntime;
-  if (is_among(kThreadLibraries)) return FunctionKind::kThreads;
-  if (is_among(kInterpreters)) return FunctionKind::kInterpreter;
-  return is_among(kMathematicalLibraries) ? FunctionKind::kMathematics : FunctionKind::kProgram;
-}
 
 // Where its build id lies in the Dwfl, and the bytes of that.
 std::pair<uint64_t, std::span<const uint8_t>> build_id_of(Dwfl_Module* module) {
@@ -385,6 +352,7 @@ const Function& Program::function_at(const MemoryMap& map, uint64_t address) {
   if (mapping == nullptr || mapping->file.empty()) return unknown;
   const std::string file = base_name(mapping->file);
   Function function{.name = file, .file = module, .kind = kind_of(mapping->file)};
+  function.is_wrapper = is_file_of_wrappers(mapping->file);
   if (module == nullptr) {
     function.nature = Nature::kUnreadFile;
     return unread_files_.try_emplace(mapping->file, function).first->second;
@@ -456,7 +424,7 @@ const std::string& Program::source_of(uint64_t location) {
   int line = 0;
   const char* file =
       dwfl_lineinfo(dwfl_getsrc(dwfl_, location), nullptr, &line, nullptr, nullptr, nullptr);
-  const auto is_foreign = [&] { return file != nullptr && lies_in(file, kSystemHeaders); };
+  const auto is_foreign = [&] { return file != nullptr && is_system_header(file); };
   std::vector<Dwarf_Die> calls;
   if (is_foreign()) calls = inlined_calls(dwfl_, location);
   for (; is_foreign() && !calls.empty(); calls.pop_back()) file = calling_file(calls.back(), line);

@@ -13,20 +13,13 @@
 #include <vector>
 
 #include "model/block_shape.h"
+#include "paths/file_kind.h"
 #include "paths/sampler.h"
 
 struct Dwfl;
 struct Dwfl_Module;
 
 namespace laggard::paths {
-
-enum class FunctionKind : uint8_t {
-  kProgram,
-  kRuntime,      // The C library and the like. Its time counts for its caller.
-  kThreads,      // The same, but a thread that is in it waits for others: OpenMP's library.
-  kInterpreter,  // Python's. Its time counts for the Python function that it runs.
-  kMathematics,  // BLAS and the like. Its time counts for the routine that the program called.
-};
 
 struct Function {
   std::string name;  // Without a symbol, its file and offset: "libm.so.6+0x1f40".
@@ -35,7 +28,8 @@ struct Function {
   const void* file = nullptr;
   Nature nature = Nature::kPlain;  // Or why it has no symbol.
   FunctionKind kind = FunctionKind::kProgram;
-  bool is_part = false;  // Of the function that has its name.
+  bool is_part = false;     // Of the function that has its name.
+  bool is_wrapper = false;  // Part of our MPI library.
 
   bool has_symbol() const { return nature == Nature::kPlain; }
   bool has_own_time() const {

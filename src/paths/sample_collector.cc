@@ -12,6 +12,7 @@
 #include <numbers>
 #include <utility>
 
+#include "paths/thread_state.h"
 #include "recorder/process_numbers.h"
 
 namespace laggard::paths {
@@ -23,7 +24,17 @@ constexpr int64_t kFreshSampleNs = 5'000'000;
 constexpr int64_t kWorkingPeriods = 30;
 constexpr int64_t kShortestWorkingNs = 10'000'000'000;
 constexpr double kWidestSkew = 0.2;
-constexpr double kMissesKept = 0.8;  // From look to look.
+// So much of the count of threads that have passed is kept from look to look, and it takes so much.
+constexpr double kPassesKept = 0.8;
+constexpr double kLeastPasses = 0.5;
+// While threads pass, one gets its own sampler only when it has lasted this long.
+constexpr int64_t kLastingNs = 2'000'000'000;
+// A single sample costs the agent several times what others do. So a few threads stand for all.
+constexpr size_t kMostGlimpsed = 4;
+// A thread that is still ending when the next begins must not make the team look larger.
+constexpr double kWeightOfGlimpse = 1.0 / 32;
+// A glance stands for the time since the one before, but for no more than this beyond a period.
+constexpr int64_t kLatestGlanceNs = 100'000'000;
 
 }  // namespace
 
@@ -39,23 +50,95 @@ void SampleCollector::start() {
   list_threads();
 }
 
-void SampleCollector::list_threads() {
-  const std::filesystem::path tasks = fmt::format("/proc/{}/task", paths_.map().pid());
+std::filesystem::path SampleCollector::task_of(int thread) const {
+  return fmt::format("/proc/{}/task/{}", paths_.map().pid(), thread);
+}
+
+std::vector<int> SampleCollector::threads_without_sampler() const {
+  std::vector<int> threads;
   std::error_code gone;
-  std::erase_if(threads_, [&](const Thread& thread) {
-    return thread.id != thread_ && !exists(tasks / std::to_string(thread.id), gone);
-  });
-  for (std::filesystem::directory_iterator task(tasks, gone), end; task != end;
-       task.increment(gone)) {
+  for (std::filesystem::directory_iterator task(task_of(thread_).parent_path(), gone), end;
+       task != end; task.increment(gone)) {
     const int thread = std::stoi(task->path().filename());
-    if (std::ranges::find(threads_, thread, &Thread::id) != threads_.end()) continue;
-    auto sampler =
-        Sampler::open(thread, python_ ? Sampler::Role::kInterpretersWorker : Sampler::Role::kWorker,
-                      epoll_, this);
-    if (sampler == nullptr) continue;
-    sampler->set_period(period_ns());
-    threads_.push_back({thread, std::move(sampler), python_ ? own_number_of(task->path()) : 0});
+    if (std::ranges::count(threads_, thread, &Thread::id) == 0) threads.push_back(thread);
   }
+  return threads;
+}
+
+std::optional<SampleCollector::Thread> SampleCollector::open_worker(int thread, bool is_single) {
+  const int own_number = python_ ? own_number_of(task_of(thread)) : 0;
+  auto sampler =
+      Sampler::open(thread, python_ ? Sampler::Role::kInterpretersWorker : Sampler::Role::kWorker,
+                    epoll_, this, is_single);
+  if (sampler == nullptr) return {};
+  return Thread{thread, std::move(sampler), own_number};
+}
+
+void SampleCollector::list_threads() {
+  std::error_code gone;
+  passed_threads_ += static_cast<double>(std::erase_if(threads_, [&](const Thread& thread) {
+    return thread.id != thread_ && !exists(task_of(thread.id), gone);
+  }));
+  std::map<int, int64_t> earlier = std::exchange(newcomers_, {});
+  for (const int id : threads_without_sampler()) {
+    const int64_t listed_ns = earlier.emplace(id, log_.now_ns()).first->second;
+    if (has_passing_threads() && log_.now_ns() - listed_ns < kLastingNs) {
+      newcomers_[id] = listed_ns;
+    } else if (std::optional<Thread> thread = open_worker(id, /*is_single=*/false)) {
+      thread->sampler->set_period(period_ns());
+      threads_.push_back(*std::move(thread));
+    }
+  }
+}
+
+bool SampleCollector::has_passing_threads() const {
+  return passed_threads_ > kLeastPasses && !threads_.empty();
+}
+
+bool SampleCollector::misses_threads() const {
+  return passed_threads_ > 1 && glimpsed_ns_ < log_.now_ns() - kShortestWorkingNs &&
+         log_.now_ns() - passing_since_ns_ > kLastingNs;
+}
+
+// A thread that queues for a core is where it will be when it gets one.
+void SampleCollector::glance() {
+  const int64_t now_ns = clock_ns(CLOCK_MONOTONIC);
+  if (now_ns - glanced_ns_ < period_ns()) return;
+  const double due = samples_due(
+      std::max(std::exchange(glanced_ns_, now_ns), now_ns - period_ns() - kLatestGlanceNs), now_ns);
+  log_.refresh();
+  take_glimpses();
+  if (log_.purpose().activity == Activity::kCall) return;
+
+  const std::vector<int> passing = threads_without_sampler();
+  const size_t chosen = std::min(passing.size(), kMostGlimpsed);
+  for (size_t turn = 0; turn < chosen; ++turn) {
+    const int id = passing[next_glimpsed_++ % passing.size()];
+    if (state_of(task_of(id)) != 'R') continue;
+    const double weight = due * static_cast<double>(passing.size()) / static_cast<double>(chosen);
+    if (const auto open = std::ranges::find(glimpses_, id, &Thread::id); open != glimpses_.end()) {
+      open->weight += weight;
+    } else if (std::optional<Thread> thread = open_worker(id, /*is_single=*/true)) {
+      thread->weight = weight;
+      glimpses_.push_back(*std::move(thread));
+    }
+    passing_team_ = std::lerp(passing_team_, static_cast<double>(passing.size()), kWeightOfGlimpse);
+  }
+}
+
+void SampleCollector::take_glimpses() {
+  std::erase_if(glimpses_, [&](Thread& thread) {
+    std::error_code gone;
+    bool is_over = !exists(task_of(thread.id), gone) || !has_passing_threads();
+    thread.sampler->take(
+        [&](int64_t at_ns, const Snapshot& snapshot) {
+          on_sample(thread, at_ns, snapshot);
+          is_over = true;
+        },
+        {});
+    glimpsed_ns_ = std::max(glimpsed_ns_, thread.worked_ns);
+    return is_over;
+  });
 }
 
 void SampleCollector::set_period(int64_t period_ns) {
@@ -84,7 +167,9 @@ double SampleCollector::samples_due(int64_t begin_ns, int64_t end_ns) const {
 }
 
 void SampleCollector::rest_idle_threads() {
-  missed_threads_ *= kMissesKept;
+  passed_threads_ *= kPassesKept;
+  if (!has_passing_threads()) passing_since_ns_ = log_.now_ns();
+  if (!newcomers_.empty() && !threads_.empty()) list_threads();
   for (const Thread& thread : threads_) {
     if (thread.id != thread_) thread.sampler->rest_unless_working(log_.now_ns());
   }
@@ -103,13 +188,16 @@ void SampleCollector::take() {
     if (news.lost_since_ns && thread.id == thread_)
       periods_ns_.insert({{*news.lost_since_ns, 0}, {log_.now_ns(), period_ns()}});
   }
+  take_glimpses();
+  std::error_code gone;
+  for (const int id : begun) passed_threads_ += exists(task_of(id), gone) ? 0 : 1;
   if (threads_changed) list_threads();
-  for (const int id : begun)
-    missed_threads_ += std::ranges::count(threads_, id, &Thread::id) == 0 ? 1 : 0;
   const int64_t since_ns =
       log_.now_ns() - std::max(kWorkingPeriods * period_ns(), kShortestWorkingNs);
   working_threads_ = 1;
   for (const Thread& thread : threads_) working_threads_ += thread.worked_ns > since_ns ? 1 : 0;
+  if (glimpsed_ns_ > since_ns)
+    working_threads_ = std::max(working_threads_, 1 + static_cast<int>(std::lround(passing_team_)));
   for (Sample& sample : samples_) {
     if (sample.meter) continue;
     if (const std::optional<Span> visit = log_.visit_at(sample.at_ns)) {
@@ -138,9 +226,10 @@ void SampleCollector::on_sample(Thread& thread, int64_t at_ns, const Snapshot& s
       paths_.name_of_sample(snapshot, is_fresh ? python_function(thread.own_number) : nullptr);
   Sample sample{at_ns, &Evidence::running, sighted.name};
   if (!is_main) {
+    if (sighted.is_in_mpi) return;
     if (sighted.name != nullptr || sighted.waits_for_threads) thread.worked_ns = at_ns;
     if (sighted.name == nullptr || sighted.waits_for_threads) return;
-    sample = {at_ns, &Evidence::beside, whole_of(sighted.name)};
+    sample = {at_ns, &Evidence::beside, whole_of(sighted.name), thread.weight};
   } else if (sighted.waits_for_threads && sighted.name != nullptr) {
     sample.name = names_.part_of(*whole_of(sighted.name), Nature::kIdleThreads);
   }
@@ -154,9 +243,7 @@ bool SampleCollector::peek() {
   if (is_memory_refused_ || threads_.empty() ||
       file_.now.purpose.load().activity != Activity::kWork)
     return false;
-  const Descriptor file(
-      open(fmt::format("/proc/{}/task/{}/syscall", paths_.map().pid(), thread_).c_str(),
-           O_RDONLY | O_CLOEXEC));
+  const Descriptor file(open((task_of(thread_) / "syscall").c_str(), O_RDONLY | O_CLOEXEC));
   const auto read_state = [&] {
     std::string text(256, '\0');
     text.resize(std::max<ssize_t>(pread(file.get(), text.data(), text.size(), 0), 0));
@@ -193,7 +280,7 @@ void SampleCollector::move_samples(const Span& span, bool is_repeated, Evidence&
     const bool is_in_meter = sample.meter ? log_.leader_of(*sample.meter) == span.meter
                                           : span.begin_ns >= log_.present().begin_ns;
     if (!is_in_meter || sample.at_ns < span.begin_ns || sample.at_ns > span.end_ns) return false;
-    ++(evidence.*sample.kind)[sample.name];
+    (evidence.*sample.kind)[sample.name] += sample.weight;
     if (sample.kind == &Evidence::running && is_repeated) phases.push_back(sample.phase);
     return true;
   });

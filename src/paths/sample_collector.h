@@ -27,6 +27,10 @@ class SampleCollector {
   // Finds out where the main thread sleeps, if it does so now and outside MPI, and says whether it
   // does.
   bool peek();
+  // A thread's own sampler comes too late if the thread lasts for less than a look. So while
+  // threads come and go, this takes single samples of those that run. Call it often then.
+  void glance();
+  bool has_passing_threads() const;
 
   // Adds the samples in those visits of a meter that lie within the span, and forgets them.
   // If a visit `is_repeated` and they have kept step with it, all of `evidence` counts for less.
@@ -40,8 +44,8 @@ class SampleCollector {
   bool is_refused() const { return is_refused_; }
   bool is_memory_refused() const { return is_memory_refused_; }
   bool omits_kernel() const { return !threads_.empty() && threads_[0].sampler->omits_kernel(); }
-  // Whether several threads have lately begun and ended between two looks.
-  bool misses_threads() const { return missed_threads_ > 1; }
+  // Whether several threads have lately come and gone, and no glance has caught one.
+  bool misses_threads() const;
   bool runs_python() const { return python_ != nullptr; }
 
  private:
@@ -50,18 +54,24 @@ class SampleCollector {
     std::unique_ptr<Sampler> sampler;
     int own_number;
     int64_t worked_ns = INT64_MIN;
+    double weight = 1;  // For how many samples each of its own stands.
   };
   struct Sample {
     int64_t at_ns;
     ByName Evidence::*kind;
     Name* name;
+    double weight = 1;
     std::optional<uint16_t> meter{};  // None while its visit lasts.
     double phase = 0;                 // How far into that it came.
   };
 
   void on_sample(Thread& thread, int64_t at_ns, const Snapshot& snapshot);
   void start();
+  std::filesystem::path task_of(int thread) const;
+  std::vector<int> threads_without_sampler() const;
+  std::optional<Thread> open_worker(int thread, bool is_single);
   void list_threads();
+  void take_glimpses();
   Name* python_function(int thread);
 
   const PathFile& file_;
@@ -73,7 +83,14 @@ class SampleCollector {
 
   std::vector<Thread> threads_;  // The main one first.
   int working_threads_ = 1;
-  double missed_threads_ = 0;  // A sum that fades.
+  double passed_threads_ = 0;  // A sum that fades.
+  int64_t passing_since_ns_ = 0;
+  std::map<int, int64_t> newcomers_;  // Threads that may yet pass, and when they were first listed.
+  std::vector<Thread> glimpses_;      // Those whose single sample has not been taken.
+  int64_t glanced_ns_ = 0;
+  size_t next_glimpsed_ = 0;
+  int64_t glimpsed_ns_ = INT64_MIN;  // When one last showed work.
+  double passing_team_ = 1;          // How many there are while one runs: a mean that fades.
   std::unique_ptr<python::Interpreter> python_;
   std::optional<bool> started_with_python_;
   bool is_refused_ = false;

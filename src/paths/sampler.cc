@@ -30,6 +30,8 @@ constexpr size_t kStacksToWake = 27;
 // A thread is idle if it has not run for the second of these after the first.
 constexpr int64_t kPatienceNs = 1'000'000'000;
 constexpr int64_t kLeastWorkNs = 5'000'000;
+// Long enough for a thread to get out of the scheduler.
+constexpr int64_t kSinglePeriodNs = 50'000;
 constexpr size_t kWordBytes = sizeof(uint64_t);
 
 // The words of a sample's record. The stack is followed by the number of its bytes that are valid.
@@ -61,7 +63,8 @@ struct ForkRecord {
 
 }  // namespace
 
-std::unique_ptr<Sampler> Sampler::open(int thread, Role role, int epoll, void* key) {
+std::unique_ptr<Sampler> Sampler::open(int thread, Role role, int epoll, void* key,
+                                       bool is_single) {
   static const unsigned most_workers = kWorkersOfCore * sysconf(_SC_NPROCESSORS_ONLN);
   const bool is_worker = role == Role::kWorker || role == Role::kInterpretersWorker;
   if (is_worker && workers_sampled >= most_workers) return nullptr;
@@ -83,6 +86,11 @@ std::unique_ptr<Sampler> Sampler::open(int thread, Role role, int epoll, void* k
     settings.mmap = settings.mmap2 = settings.task = 0;
     settings.context_switch = settings.sample_id_all = 1;
   }
+  if (is_single) {
+    settings.sample_period = kSinglePeriodNs;
+    settings.disabled = 1;
+    settings.mmap = settings.mmap2 = settings.task = 0;
+  }
   const auto try_open = [&] {
     return static_cast<int>(
         syscall(SYS_perf_event_open, &settings, thread, -1, -1, PERF_FLAG_FD_CLOEXEC));
@@ -92,17 +100,20 @@ std::unique_ptr<Sampler> Sampler::open(int thread, Role role, int epoll, void* k
   settings.exclude_kernel = descriptor < 0 ? 1 : 0;
   if (descriptor < 0) descriptor = try_open();
 
-  auto sampler = std::make_unique<Sampler>(descriptor, settings.sample_stack_user);
+  auto sampler = std::make_unique<Sampler>(
+      descriptor, settings.sample_stack_user,
+      is_single ? getpagesize() : kStacksInBuffer * settings.sample_stack_user);
   sampler->omits_kernel_ = settings.exclude_kernel;
   epoll_event wish{EPOLLIN | EPOLLET, {.ptr = key}};
   const bool works =
       sampler->buffer_ != MAP_FAILED && can_keep_open(sampler->event_) &&
-      (role == Role::kSwitches || epoll_ctl(epoll, EPOLL_CTL_ADD, descriptor, &wish) == 0);
+      (role == Role::kSwitches || epoll_ctl(epoll, EPOLL_CTL_ADD, descriptor, &wish) == 0) &&
+      (!is_single || ioctl(descriptor, PERF_EVENT_IOC_REFRESH, 1) == 0);
   return works ? std::move(sampler) : nullptr;
 }
 
-Sampler::Sampler(int descriptor, uint32_t stack_bytes)
-    : event_(descriptor), stack_bytes_(stack_bytes) {
+Sampler::Sampler(int descriptor, uint32_t stack_bytes, size_t buffer_bytes)
+    : event_(descriptor), stack_bytes_(stack_bytes), buffer_bytes_(buffer_bytes) {
   map_buffer();
   workers_sampled += stack_bytes_ == kWorkerStackBytes ? 1 : 0;
 }
@@ -113,12 +124,12 @@ Sampler::~Sampler() {
 }
 
 void Sampler::map_buffer() {
-  buffer_ = mmap(nullptr, getpagesize() + kStacksInBuffer * stack_bytes_, PROT_READ | PROT_WRITE,
-                 MAP_SHARED, event_.get(), 0);
+  buffer_ = mmap(nullptr, getpagesize() + buffer_bytes_, PROT_READ | PROT_WRITE, MAP_SHARED,
+                 event_.get(), 0);
 }
 
 void Sampler::unmap_buffer() {
-  if (buffer_ != MAP_FAILED) munmap(buffer_, getpagesize() + kStacksInBuffer * stack_bytes_);
+  if (buffer_ != MAP_FAILED) munmap(buffer_, getpagesize() + buffer_bytes_);
   buffer_ = MAP_FAILED;
 }
 

@@ -45,8 +45,10 @@ class Sampler {
   };
 
   // Null where the kernel refuses it. `epoll` wakes with `key` when there are samples to take.
-  static std::unique_ptr<Sampler> open(int thread, Role role, int epoll, void* key);
-  Sampler(int descriptor, uint32_t stack_bytes);
+  // With `is_single` it takes one sample, as soon as the thread runs.
+  static std::unique_ptr<Sampler> open(int thread, Role role, int epoll, void* key,
+                                       bool is_single = false);
+  Sampler(int descriptor, uint32_t stack_bytes, size_t buffer_bytes);
   ~Sampler();
 
   bool omits_kernel() const { return omits_kernel_; }
@@ -65,6 +67,7 @@ class Sampler {
 
   Descriptor event_;
   const uint32_t stack_bytes_;
+  const size_t buffer_bytes_;
   void* buffer_ = nullptr;
   int64_t opened_ns_ = 0;
   bool has_worked_ = false;

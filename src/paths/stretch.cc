@@ -186,6 +186,11 @@ Profile Stretch::estimate(const Evidence& past, const Spell& spell, Names& names
     doubt = {std::max(inherited, verdict.doubt.unnamed), verdict.doubt.error};
     profile = changed(profile, seen, verdict.changes);
   }
+  // A main thread that only waits looks the same whatever its threads do.
+  if (!spell.is_one_visit && pools.contains(0) && team == &pools.at(0) &&
+      past.has_other_team_than(*team))
+    team = &past;
+  if (spell.evidence.has_other_team_than(*team)) team = &spell.evidence;
   if (team->threads > 1) count_idle_threads(profile.shares, *team, names);
   // Others' sleep is not this one's, which the scheduler has counted.
   const auto is_off = [](const Name* part) {

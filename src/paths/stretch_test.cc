@@ -238,6 +238,26 @@ TEST(Evidence, SamplesThatKeepStepWithTheVisitsAreWorthLittle) {
   EXPECT_EQ(worth_of_phases(in_step, /*share_asleep=*/0.8), 1);
 }
 
+TEST(Stretch, ARankWhoseMainThreadOnlyWaitsKeepsItsOwnThreadsFunctions) {
+  Names names;
+  Name* advect = names.intern({{"advect"}});
+  Name* ice = names.intern({{"ice"}});
+  Name* waiting = names.part_of(*names.intern({{"solve"}}), Nature::kIdleThreads);
+  const auto spell_of = [&](const ByName& beside) {
+    Spell spell{.ns = 1e9, .visits = 50};
+    spell.evidence = {.expected = 100, .asleep = 100, .visits = 5e-6, .paced = 5e-6, .threads = 2};
+    spell.evidence.beside = beside;
+    spell.evidence.blocked = all_in(waiting, 40);
+    return spell;
+  };
+  Stretch stretch;
+  std::vector spells{spell_of(all_in(advect, 100)), spell_of(all_in(ice, 100))};
+  for (Spell& spell : spells) stretch.add(spell, spell.evidence, 1, 0);
+  stretch.renew(0);
+  EXPECT_NEAR(stretch.estimate({}, spells[0], names).shares[advect], 1, 0.01);
+  EXPECT_NEAR(stretch.estimate({}, spells[1], names).shares[ice], 1, 0.01);
+}
+
 TEST(Evidence, IdleThreadsAreCountedInTheFunctionThatIsUneven) {
   Names names;
   Name* momentum = names.intern({{"momentum"}});

@@ -8,7 +8,7 @@
 #include <numeric>
 #include <utility>
 
-#include "paths/note.h"
+#include "paths/thread_state.h"
 #include "recorder/process_numbers.h"
 
 namespace laggard::paths {
@@ -19,13 +19,6 @@ constexpr double kLeastWaitNs = 1e6;
 constexpr int64_t kSafeSlots = Mark::kSlots * 7 / 8;
 constexpr int64_t kLongestNapNs = 20'000'000;
 constexpr size_t kMostPeekedAt = 8;
-
-// See proc_pid_stat(5). The state follows the name, which may hold anything.
-char state_of(const std::filesystem::path& task) {
-  const std::string stat = read_note(task / "stat");
-  const size_t state = stat.rfind(')') + 2;
-  return state < stat.size() ? stat[state] : '\0';
-}
 
 }  // namespace
 

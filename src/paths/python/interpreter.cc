@@ -21,7 +21,9 @@ bool is_generated(std::string_view path) {
 bool is_programs_own(std::string_view path, std::string_view name) {
   const auto has = [&](const char* part) { return path.find(part) != std::string_view::npos; };
   const bool is_installed = has("-packages/") || has("/lib/python3") || has("/lib64/python3");
-  return !is_installed && (name == "<module>" || !name.ends_with('>'));
+  // What starts an installed program is a script of a few lines, such as bin/model.
+  const bool is_starter = has("bin/") && !path.ends_with(".py");
+  return !is_installed && (name == "<module>" ? !is_starter : !name.ends_with('>'));
 }
 
 }  // namespace
