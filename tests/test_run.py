@@ -178,8 +178,6 @@ def test_the_trace_goes_on_when_the_command_is_killed(laggard, tmp_path, wait_un
         os.kill(rank, signal.SIGKILL)
     wait_until((tmp_path / "t.lag").exists)
     require_steps(laggard, "t.lag", RANKS, done + 50)
-    for host in hosts * with_coordinator:  # Or it would wait half an hour for another launch.
-        os.kill(host, signal.SIGTERM)
     wait_until(lambda: not rings.exists() and not any(map(words_of, hosts)))
 
 
@@ -505,8 +503,6 @@ def test_a_later_launch_is_traced_when_every_process_of_the_command_is_killed(la
     wait_until(lambda: (tmp_path / "t.launch2.lag").exists() and not list(tmp_path.glob("*.rows")))
     assert len(laggard.json("windows", "t.launch2.lag")) == 9
     require_steps(laggard, "t.launch2.lag", RANKS, 9)
-    for host in hosts:  # Or it would wait half an hour for another launch.
-        os.kill(host, signal.SIGTERM)
     wait_until(lambda: not any(map(words_of, hosts)))
 
 

@@ -11,4 +11,7 @@ for a launch that it saw there.
 earlier one runs. A job whose launcher leaves out `run`'s host has no process left there, and no other host can listen
 at the address that all dial.
 
+The new coordinator also ends the job, so its hosts no longer wait for half an hour. Two tests had sent them away, and
+now require that they leave by themselves.
+
 **Test** `later_launch_elsewhere_after_run_has_died.py`, which failed before.

@@ -98,7 +98,8 @@ void HostNode::on_tick() {
 void HostNode::rescue_orphans(const std::vector<wire::RingSet>& rings) {
   has_orphans_ = false;
   const auto is_finished = [](const auto& entry) { return entry.second.finished(); };
-  wants_coordinator_ = may_be_needed() && !over_ && io_.now() - welcomed_at_ >= kMissed &&
+  wants_coordinator_ = may_be_needed() && !over_ && !launcher_stopped_at_ &&
+                       io_.now() - welcomed_at_ >= kMissed &&
                        std::ranges::all_of(supervisors_, is_finished);
   uint32_t number = supervisors_.empty() ? 0 : supervisors_.rbegin()->first;
   for (uint32_t index = 0; index < rings.size() && !first_.run().empty(); ++index) {
