@@ -28,7 +28,9 @@ Where the trace cannot decide, less is said. One rank's slow transfer can lie be
 range's least end towards that rank's work and shortest wait. In ticks, rebalancing and the rest get "at most" without load that moves or with much idling, and
 a spot gets "less". What changes within a few steps is told only where single steps show it.
 
-On the 2,000 runs from seeds 7,300,001 and 9,100,001, by which these were found, 94 false runs became 43.
+On the 2,000 runs from seeds 7,300,001 and 9,100,001, by which these were found, 94 false runs became about 43. The gain is smaller on runs that nobody had seen: from seed
+9,300,001 it is 40 against 30, with 85.6% and 86.3% of the savings close. Without measured noise, from seed 9,200,001, 52 became 40, and then about 34 by fixes that those runs
+led to. `causes_bench` names and prices as many causes as before, under all five noises. Each kind is rare, so each fix mends few runs.
 
 **Still open** A transfer that is slow on a few ranks, and wholly hidden by heavier ones, leaves the very values of a run without it. The other
 kinds that remain are `OPEN` in the test, with a seed each. The largest is delays inside a wait in ticks, which put ranks out of step just as uneven work does.
