@@ -12,6 +12,9 @@ the other parts to their function. The ledger keeps each decision, and how much 
 the part's error, and from 2 s on the part stays where it is. So the late caller gives `kernel in ice`, and `kernel` goes on as it was. Groups and
 whereabouts go by the function.
 
+An independent test of this fix found two faults in it. What was left in `kernel` kept the small error of the whole function, and now also has that
+of its parts. And a first caller whose part stayed in `kernel` became a region with nothing in it, which it now does only while its part is under 2 s.
+
 | Rejected | Why |
 |---|---|
 | Never dividing | It loses the caller that is to blame |
@@ -23,4 +26,5 @@ A row from an agent has up to twice as many regions of work, and the leaf packs 
 A caller that creeps up to 4% after it has taken 2 s stays in its function.
 
 **Test** `tests/bugs/launcher/hosts_name_one_function_differently.py` and `tests/bugs/clients/late_second_caller_halves_the_first.py`, which both failed
-before, and `Callers.*` for the root's rule.
+before, and `Callers.*` for the root's rule. The two faults are `rest_of_a_divided_function_understates_error.py` and `first_caller_holds_no_time.py`
+in `tests/bugs/clients`.

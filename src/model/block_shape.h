@@ -24,6 +24,9 @@ inline constexpr uint32_t kCodecVersion = 2;
 inline constexpr std::string_view kSeveralSources = "several functions";
 // Between the names of a function and its caller.
 inline constexpr char kInCaller[] = " in ";
+// A caller's part stays in its function for good once this much of it has been saved there. Less
+// counts in its error.
+inline constexpr uint32_t kMostJoinedMs = 2000;
 // Past kMaxRegions, the smallest regions of each kind are summed under these names.
 inline constexpr std::string_view kOtherWork = "other work";
 inline constexpr std::string_view kOtherWaits = "other waits";

@@ -111,7 +111,8 @@ const Name* Names::enclosing_region(const Name& name) const {
     if (found != names_.end() && found->second.number && &found->second != &name)
       return &found->second;
   }
-  return name.made_by != nullptr && name.made_by->number ? name.made_by : nullptr;
+  if (name.made_by == nullptr || name.made_by->number) return name.made_by;
+  return name.region.nature == Nature::kOfWantedCaller ? enclosing_region(*name.made_by) : nullptr;
 }
 
 void Names::offer(Name& name, double share) {
@@ -122,10 +123,11 @@ void Names::offer(Name& name, double share) {
     admit(name);
 }
 
-void Names::want(Name& part) {
+// The caller of a part that may have to stay in its function would be a region with nothing in it.
+void Names::want(Name& part, double ns) {
   if (!part.number) return;
   if (part.region.is_of_caller()) mark(part, Nature::kOfWantedCaller);
-  if (part.made_by != nullptr) admit(*part.made_by);
+  if (part.made_by != nullptr && ns < kMostJoinedMs * 1e6) admit(*part.made_by);
 }
 
 void Names::admit(Name& name) {

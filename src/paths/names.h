@@ -56,8 +56,8 @@ class Names {
   // Makes a region of a name that has taken `share` of a process's time, if that is enough. It
   // takes more as the regions run out, so there is always room for a large one.
   void offer(Name& name, double share);
-  // Asks the root to keep a caller's part apart, if it is a region here.
-  void want(Name& part);
+  // Asks the root to keep a caller's part apart, if it is a region here. It has taken `ns` so far.
+  void want(Name& part, double ns);
   uint32_t id_of(Name& name);
   Name& with_id(uint32_t id) { return *by_id_[id]; }
 

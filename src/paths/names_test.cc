@@ -59,7 +59,9 @@ TEST(Names, ACallersPartIsSentApartAndItsCallerOnlyOnceItIsWanted) {
   EXPECT_EQ(*described(names).regions, (std::vector<Region>{{"kernel"}, sent}));
   EXPECT_EQ(names.region_count(), 1);
 
-  names.want(*part);
+  names.want(*part, 3e9);
+  EXPECT_EQ(names.region_count(), 1);
+  names.want(*part, 1e9);
   sent = {.name = sent.name, .parent = "ice", .nature = Nature::kOfWantedCaller};
   const SharedList regions = described(names).regions;
   EXPECT_EQ(*regions, (std::vector<Region>{{"kernel"}, sent, {"ice"}}));

@@ -448,7 +448,7 @@ void WatchedProcess::offer_names() {
   for (const auto& [name, share] : shares) {
     if (name->whole == nullptr) continue;
     names_.offer(*name, share);
-    if (large_callers[name->whole] > 1) names_.want(*name);
+    if (large_callers[name->whole] > 1) names_.want(*name, share * run_ns);
   }
 }
 

@@ -11,9 +11,6 @@
 namespace laggard::tree {
 namespace {
 
-// A part stays in its function for good once this much of it has been saved there. Less counts in
-// its error.
-constexpr uint32_t kMostJoinedMs = 2000;
 // Later parts stay in their functions.
 constexpr int kMostParts = kMaxRegions;
 
@@ -46,20 +43,37 @@ bool settle(wire::Census::Region& listed, format::Ledger& ledger) {
   return true;
 }
 
+// Sums over the parts of one function.
+struct Parts {
+  double joined_ns = 0;
+  uint32_t joined_error_ms = 0;
+  uint32_t apart_error_ms = 0;
+};
+
 }  // namespace
 
 void choose_callers(wire::Census& census, format::Ledger& ledger) {
-  std::map<std::string, double> joined_ns;
+  std::map<std::string, Parts> parts_of;
   for (wire::Census::Region& listed : std::exchange(*census.mutable_regions(), {})) {
-    const Region region = format::from_message(listed.region());
-    if (region.is_of_caller() && !settle(listed, ledger)) {
-      joined_ns[std::string(region.whole())] += listed.most_ns();
-    } else {
-      *census.add_regions() = std::move(listed);
+    if (const Region region = format::from_message(listed.region()); region.is_of_caller()) {
+      Parts& parts = parts_of[std::string(region.whole())];
+      if (!settle(listed, ledger)) {
+        parts.joined_ns += listed.most_ns();
+        parts.joined_error_ms += region.sampling_error_ms();
+        continue;
+      }
+      parts.apart_error_ms += region.sampling_error_ms();
     }
+    *census.add_regions() = std::move(listed);
   }
-  for (wire::Census::Region& listed : *census.mutable_regions())
-    listed.set_most_ns(listed.most_ns() + joined_ns[listed.region().name()]);
+  for (wire::Census::Region& listed : *census.mutable_regions()) {
+    const Parts& parts = parts_of[listed.region().name()];
+    listed.set_most_ns(listed.most_ns() + parts.joined_ns);
+    // What is left of a function is its joined parts, and also its whole less the others.
+    listed.mutable_region()->set_sampling_error_ms(
+        listed.region().sampling_error_ms() +
+        std::min(parts.joined_error_ms, parts.apart_error_ms));
+  }
 }
 
 }  // namespace laggard::tree
