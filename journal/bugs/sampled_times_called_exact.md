@@ -13,7 +13,7 @@ that a figure was sampled.
 stories that are left give it, and the rest stays with the function around it while the rank is sampled closely. The test allows
 for the samples that a rank shares with the pool. Only an excess under 2% of a visit or 60 ms in all, or one that the rank's other
 stretches share, is still spread without samples. A unit test asked that a burst with no samples be spread; it now asks that the
-burst change no function.
+burst change no function. The first test is back, unchanged but that the burst slows the rank's other stretches too, as noise does.
 
 Each sampled region carries its error in the trace, which every reader adds to its own. It is stated with a fifth to spare, so
 that the table of regions changes a few times for each doubling of the run.

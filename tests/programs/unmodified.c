@@ -2,10 +2,12 @@
  * one. They compute for a set time on the processor, so that a busy machine takes no samples away.
  */
 #include <dlfcn.h>
+#include <glob.h>
 #include <mpi.h>
 #include <pthread.h>
 #include <semaphore.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <time.h>
 #include <unistd.h>
@@ -114,7 +116,15 @@ static APART void checkpoint(void) {
 /* Both call MPI from one instruction, at one depth of the stack. */
 static APART void ocean(void) { sum_up(), usleep(1000 * my_ms()), sum_up(), sink = 1; }
 static APART void land(void) { sum_up(), usleep(1000 * kShortMs), sum_up(), sink = 2; }
+/* Only the agent can tell them apart, so this waits for the note of its first look. */
 static APART void two_paths(void) {
+  char pattern[4096];
+  snprintf(pattern, sizeof pattern, "%s/paths-*.history", getenv("LAGGARD_RINGS"));
+  glob_t notes;
+  for (int found, tries = 0; tries < 3000 && glob(pattern, 0, NULL, &notes) != 0; ++tries) {
+    MPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);
+    usleep(10000);
+  }
   for (int round = 0; round < kRounds; ++round) ocean(), land();
 }
 
