@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "paths/layout.h"
 
 namespace laggard::paths {
@@ -74,8 +76,8 @@ TEST(OtherThreads, AWaitFillsTheSlotsThatItLastedThrough) {
   std::vector<Slot> slots(7, {100});
   spread_wait(30, 1, 2, slots);
   spread_wait(240, 3, 5, slots);
-  std::vector<double> waited;
-  for (const Slot& slot : slots) waited.push_back(slot.others_waited_ns);
+  std::vector<double> waited(slots.size());
+  std::ranges::transform(slots, waited.begin(), &Slot::others_waited_ns);
   EXPECT_THAT(waited, testing::ElementsAre(0, 0, 30, 100, 100, 40, 0));
 }
 

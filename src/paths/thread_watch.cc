@@ -136,10 +136,13 @@ void ThreadWatch::read_switches() {
   for (const Sampler::Switch& next : news.switches) {
     const auto [since_ns, state] = std::exchange(last_switch_, next);
     const double end = state == State::kUnknown ? 0 : place_of(next.at_ns);
-    for (double from = place_of(since_ns); from < end; from = std::floor(from + 1)) {
-      OtherThreads::Slot& slot = slots_[static_cast<size_t>(from)];
+    const double begin = place_of(since_ns);
+    for (auto number = static_cast<size_t>(begin);
+         begin < end && number < static_cast<size_t>(std::ceil(end)); ++number) {
+      OtherThreads::Slot& slot = slots_[number];
+      const auto edge = static_cast<double>(number);
       (state == State::kAsleep ? slot.least_asleep_ns : slot.least_awake_ns) +=
-          (std::min(end, std::floor(from + 1)) - from) * slot_ns;
+          (std::min(end, edge + 1) - std::max(begin, edge)) * slot_ns;
     }
   }
   last_switch_.at_ns = log_.now_ns();
