@@ -3,21 +3,36 @@
 **Found by** `bench/books/audit.py`, which writes MPI programs of two ranks that mix computing, blocking, calls, polls with and
 without naps, threads, steps and own regions, and times them with their own stopwatches.
 
-**How it showed** Of 100 fresh programs (`--seed 1001 --runs 100`), under both MPIs in turn, 87 were right. The machine's load was
-near 90, so the ranks often lost their cores.
+**How it showed** Each row is 100 programs, under both MPIs in turn, on a machine of 32 cores. A finding is wrong if it names a
+function in which its ranks were not slower over the run.
 
-| Fault | Programs | Of those, with MPI on another thread |
-|---|---|---|
-| Work and waiting are over 2% off | 3 | 3 |
-| A function is outside its stated error | 3 | 1 |
-| A finding names a function in which its ranks were not slower | 7 | 1 |
+| Code | `--seed` | Load | Right | Work and waiting over 2% off | A function outside its error | A wrong finding |
+|---|---|---|---|---|---|---|
+| Before the fixes below | 1001 | 90 | 87 | 3 | 3 | 7 |
+| The same | 1001 | Light at first | 93 | 2 | 2 | 3 |
+| With the first three | 2001 | Up to 115 | 93 | 3 | 3 | 1 |
+| With all five | 3001 | Over 100 when last read | 94 | 3 | 3 | 0 |
 
-**Cause** The first is the overlap of [another thread's wait](stall_beside_a_communication_thread_is_a_wait.md) with the main
-one's sleep, which looks can only estimate. Two of the second had functions that sleep on a shared core, [which was mended
-afterwards](shared_core_inflates_sleep_past_stated_error.md). For the third, the cause is not established. Most had functions that
-block, whose places come from few looks, and the report does not hold a finding against a region's stated error.
+**Cause** Five causes were mended.
 
-**Still open** That error is for a rank's whole run, and is mostly wider than a true finding about part of it, so it cannot serve
-as the test. An error for each span would. The 100 were not run again after the last fixes.
+An excess that the agent had spread over a stretch was blamed on its largest function. A finding now names a sampled function only
+if its excess passes the stated error, scaled by the root of its share of the run, or is twice all that differs in the other
+functions. Otherwise it names the function around it.
 
-**Test** `bench/books/audit.py build/laggard --seed 1001 --runs 100`. It depends on timing, so CI does not run it.
+Sleep is divided among its places by peeks, but was trusted as if it had the far more numerous samples.
+
+Unexplained time counted only in the errors of names that the stretch had by then.
+
+Nor did it count for a spell whose last split differed from those at the looks.
+
+A function that blocks once between two polls was [taken for a nap](work_after_a_nap_vanishes.md).
+
+**Still open** All three programs of the last row whose waiting was off start a thread for each collective. On shared cores that
+thread takes milliseconds to start and to be joined, which their books count as waiting and which lies in no MPI call. In two of
+the other three, a short sleep on a shared core went to the function after it, far past the stated error. We suspect that the
+scheduler counted it as queueing, and did not establish that. The last was 0.03 s past its limit. No run of this code was on a
+quiet machine.
+
+**Test** `bench/books/audit.py build/laggard --seed 3001 --runs 100`, which depends on timing, so CI does not run it.
+`Claims.ASampledFunctionIsNamedOnlyBeyondItsError` and `UncertaintyTest.TimeThatWasUnexplainedCountsForNamesThatComeLater` test
+two of the causes.
