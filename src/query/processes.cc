@@ -43,14 +43,23 @@ void Processes::take(const format::Manifest& manifest, double saved_ns) {
   if (saved_ns > 0) take_groups(manifest, saved_ns);
   if (manifest.has_block() && block.first_step() > next_step_) recall_departures(manifest);
   next_step_ = manifest.ledger().next_step();
-  for (const format::Departure& departure : block.departures()) {
-    departures_.push_back(format::from_message(departure, ranks_));
-  }
+  for (const format::Departure& departure : block.departures())
+    add_departure(format::from_message(departure, ranks_));
   if (manifest.has_block()) at_last_block_ = read_whereabouts(block.whereabouts(), ranks_);
   if (!manifest.has_end()) return;
   const bool closed_later = manifest.end().how() == format::End::CLOSED;
   whereabouts_ =
       closed_later ? at_last_block_ : read_whereabouts(manifest.end().whereabouts(), ranks_);
+}
+
+// A rank leaves once. A root lists it again if its ledger had no room for it the first time.
+void Processes::add_departure(Departure departure) {
+  has_left_.resize(ranks_);
+  std::vector<uint32_t> ranks = rank_list(departure.ranks);
+  std::erase_if(ranks, [&](uint32_t rank) { return has_left_[rank]; });
+  for (const uint32_t rank : ranks) has_left_[rank] = true;
+  departure.ranks = ranges_of(ranks);
+  if (!ranks.empty()) departures_.push_back(std::move(departure));
 }
 
 // The blocks before this one are lost. Its ledger has all who have left, in them or elsewhere.
@@ -76,8 +85,7 @@ void Processes::recall_departures(const format::Manifest& manifest) {
     std::ranges::sort(ranks);
     ranks.erase(std::unique(ranks.begin(), ranks.end()), ranks.end());
     if (ranks.empty()) continue;
-    departures_.push_back(
-        {ranges_of(ranks), block.first_step(), died, block.first_step() - next_step_});
+    add_departure({ranges_of(ranks), block.first_step(), died, block.first_step() - next_step_});
   }
 }
 

@@ -46,6 +46,7 @@ class Processes {
     double held_ns = 0;
   };
 
+  void add_departure(Departure departure);
   void recall_departures(const format::Manifest& manifest);
   void take_groups(const format::Manifest& manifest, double saved_ns);
 
@@ -57,6 +58,7 @@ class Processes {
   uint32_t groups_digest_ = 0;
   uint64_t next_step_ = 0;
   std::vector<Departure> departures_;
+  std::vector<bool> has_left_;  // By rank, once any has.
   std::vector<StepRange> forgotten_;
   std::vector<Whereabouts> at_last_block_;
   std::vector<Whereabouts> whereabouts_;
