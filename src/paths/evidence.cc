@@ -303,6 +303,12 @@ Profile changed(const Profile& usual, const Profile& seen, const ByName& changes
     add_to(profile.shares, variances, left / (sum_of(variances) + of_rest));
   } else if (left > 0 && !changes.empty()) {
     profile.shares[nullptr] += left;
+  } else if (!changes.empty()) {
+    // Functions that have surely grown take the place of many that are too small to be missed.
+    double rest = 0;
+    for (const auto& [name, share] : profile.shares) rest += changes.contains(name) ? 0 : share;
+    for (auto& [name, share] : profile.shares)
+      share *= changes.contains(name) ? 1 : rest > -left ? 1 + left / rest : 0;
   }
   for (auto& [name, share] : profile.shares) share = std::max(share, 0.0);
   profile.shares = normalised(std::move(profile.shares));

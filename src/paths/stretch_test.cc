@@ -258,6 +258,18 @@ TEST(Stretch, ARankWhoseMainThreadOnlyWaitsKeepsItsOwnThreadsFunctions) {
   EXPECT_NEAR(stretch.estimate({}, spells[1], names).shares[ice], 1, 0.01);
 }
 
+TEST(Evidence, ANewFunctionTakesThePlaceOfManySmallOnes) {
+  Names names;
+  Evidence earlier{.expected = 3000, .visits = 3e-5, .paced = 3e-5};
+  for (int phase = 0; phase < 100; ++phase)
+    earlier.running[names.intern({{std::to_string(phase)}})] = 30;
+  Name* latest = names.intern({{"latest"}});
+  const Profile usual = Profile::of(earlier);
+  const Profile seen =
+      Profile::of({.expected = 30, .visits = 3e-7, .paced = 3e-7, .running = all_in(latest, 30)});
+  EXPECT_NEAR(changed(usual, seen, judge(usual, seen, 1e9).changes).shares[latest], 1, 0.01);
+}
+
 TEST(Evidence, IdleThreadsAreCountedInTheFunctionThatIsUneven) {
   Names names;
   Name* momentum = names.intern({{"momentum"}});
