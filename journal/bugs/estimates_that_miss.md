@@ -13,7 +13,7 @@ more than a sixth of them.
 |---|---|
 | Output in turn was an overload if the ranks' parts were uneven, and a standstill if hundreds took turns in ticks | It is turns, also in the account of ticks |
 | A quick set-up was no part of its own, so the main loop was a slowdown | Its share of the steps counts too |
-| A long set-up got the advice on weights | The part that is largest in steps and time together gets it |
+| A long set-up got the advice on weights | The part that is largest in steps and imbalance together gets it |
 | Evening out and weights also moved the time of slow waits | They move only work |
 | Stalls in every step were priced with the load beneath them | A rank that stands alone in time and among its neighbours has a stall |
 | A stall in all regions had its whole size told of one | That region's own is told |

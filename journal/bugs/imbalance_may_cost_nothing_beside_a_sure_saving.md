@@ -6,6 +6,6 @@
 
 **Cause** A light rank's shortest wait was taken for a slow transfer that it might have, though it waits for the heavy rank.
 
-**Fix** Only what passes the heaviest rank's work counts.
+**Fix** Only what passes the heaviest rank's work counts. In ticks, where much idling lowered the range too, it keeps what the busiest rank has more in all.
 
-**Test** `tests/bugs/answers/imbalance_may_cost_nothing_beside_a_sure_saving.py`, which fails without the fix.
+**Test** `tests/bugs/answers/imbalance_may_cost_nothing_beside_a_sure_saving.py` and `views/ticks_imbalance_may_cost_nothing.py`, which fail without the fix.

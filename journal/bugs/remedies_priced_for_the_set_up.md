@@ -6,6 +6,6 @@
 
 **Cause** To keep a long set-up from getting the remedies, they had gone to the part with the most steps.
 
-**Fix** They go to the part whose steps times its length is largest.
+**Fix** They go to the part whose steps times its imbalance is largest. Its length in place of that still lost the advice behind a long, balanced spin-up.
 
-**Test** `tests/bugs/answers/remedies_priced_for_the_set_up.py`, which fails without the fix.
+**Test** `tests/bugs/answers/remedies_priced_for_the_set_up.py` and `remedies_priced_for_a_long_spin_up.py`, which fail without the fix.

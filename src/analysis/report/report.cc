@@ -109,11 +109,12 @@ Series by_sums(Series series) {
 
 void add_part(Explanation found, Report& report) {
   if (report.clock_share < 1) scale_to_clock(report.clock_share, found);
-  // A partitioner serves the main loop. A set-up may have more time or more steps, but seldom both.
-  const auto size = [](const Part& of) { return of.wall_ns * static_cast<double>(of.steps.count); };
-  if (std::ranges::all_of(report.parts,
-                          [&](const Part& of) { return size(of) < size(found.part); }))
-    report.remedies = found.remedies;
+  // A partitioner serves the main loop. A set-up may have more imbalance or more steps, but seldom
+  // both.
+  const auto size = [](const std::optional<Remedies>& of) {
+    return of ? of->uneven_ns * static_cast<double>(of->steps.count) : -1;
+  };
+  if (size(found.remedies) > size(report.remedies)) report.remedies = found.remedies;
   report.parts.push_back(found.part);
   report.account += found.account;
   report.leftover += found.leftover;

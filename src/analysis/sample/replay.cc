@@ -174,7 +174,9 @@ Saving Replay::saving_of_all() const {
       saving(before, {even, before[1] - std::min(before[0] - even, kRoughly * (before[1] - even))});
   // Where nobody works for much of the time, delays inside the waits may be all that puts the ranks
   // out of step.
-  if (series.in_ticks() && unplayed_ns_ > kYardstickQuantile * waited_ns_) all.least_ns = 0;
+  // What some rank has more in all is no matter of that.
+  if (series.in_ticks() && unplayed_ns_ > kYardstickQuantile * waited_ns_)
+    all.least_ns = std::clamp(play_ns(0, weights_) - even_ns(weights_), 0.0, all.least_ns);
   return all;
 }
 
