@@ -143,7 +143,7 @@ def test_single_steps_follow_their_sums_inside_widened_windows(laggard):
     assert np.std(np.load(laggard.folder / "steps.npy") / values) < 0.05
 
 
-@pytest.mark.parametrize("budget, step_lists", [("20kB", True), ("7222", False)])
+@pytest.mark.parametrize("budget, step_lists", [("20kB", True), ("6500", False)])
 def test_a_step_in_which_some_ranks_write_reads_as_such_in_a_wide_window(laggard, budget, step_lists):
     random = np.random.default_rng(6)
     values = np.zeros((64, 1200, 2), np.int64)

@@ -28,6 +28,7 @@ def test_the_reports_exact_figures_are_true(seed):
 
 # For each way in which a statement can be false: a seed, and the oracle's rule that shows it.
 MENDED = {
+    "a saving beyond what can be saved": (7300307, "unsavable"),
     "uneven parts that run in turn": (9100640, "saving: Slow or overloaded host"),
     "uneven parts that run in turn, in ticks": (7300795, "saving: Lasting differences"),
     "hundreds of ranks in turn, in ticks": (9200227, "saving: Standstill"),
@@ -48,6 +49,8 @@ MENDED = {
     "barriers in widened windows": (7300033, "barriers denied"),
 }
 OPEN = {
+    "an overload's saving": (7300327, "saving: Overloaded"),
+    "another wall time without a clock": (7300307, "wall time"),
     "delays inside a wait, in ticks": (9200682, "saving: Uneven steps"),
     "a slow transfer that does not show": (9200785, "saving: Overloaded"),
     "a wait that only passes a delay on": (9200717, "saving: Stalls"),

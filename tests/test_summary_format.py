@@ -109,7 +109,7 @@ def test_the_page_decodes_step_shifts(laggard, tmp_path):
     values = random.normal(1e8, 4e6, (64, 640, 2)).astype(np.int64)
     values[:, :, 1] = np.repeat(random.integers(2, size=(64, 20)), 32, axis=1) * 50_000_000
     np.save(tmp_path / "in.npy", values)
-    laggard("replay", "in.npy", "--budget", "10kB", "--out", "t.lag")
+    laggard("replay", "in.npy", "--budget", "9kB", "--out", "t.lag")
     windows = [(window["first_step"], window["steps"]) for window in laggard.json("windows", "t.lag")]
 
     def read(page):

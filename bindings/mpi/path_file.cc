@@ -80,7 +80,7 @@ bool OwnPathFile::create(const char* folder) {
 
 int OwnPathFile::try_region(uint32_t meter, bool is_wait) const {
   char name[paths::kPathFileNameBytes + sizeof "?255"] = {paths::kMeterMark};
-  std::to_chars(std::copy_n(name_, paths::kPathFileNameBytes, name + 1), std::end(name), meter);
+  std::to_chars(std::copy_n(name_, paths::kPathFileNameBytes, name + 1), name + sizeof name, meter);
   return laggard_try_region(name, is_wait ? LAGGARD_WAIT : LAGGARD_WORK);
 }
 

@@ -75,7 +75,10 @@ BlockRoom room_for(const Header& header, const Ledger& ledger, bool is_last_bloc
   room.cap_bytes = left_of(header.budget_bytes(), taken);
   // The last block and the record that ends the run lie within the plan's share too.
   const auto planned = static_cast<uint64_t>(kPlannedShare * header.budget_bytes());
-  const uint64_t for_last = is_last_block ? 0 : std::max(kSmallBlockBytes, ledger.coarsest_bytes());
+  // A block that is the whole plan is the last, though its ranks may not have finished yet.
+  const bool is_whole_plan = paced == planned && ledger.next_step() <= kBlockSteps;
+  const uint64_t for_last =
+      is_last_block || is_whole_plan ? 0 : std::max(kSmallBlockBytes, ledger.coarsest_bytes());
   const uint64_t spare =
       left_of(paced <= planned ? planned : header.budget_bytes(), taken + for_last);
   room.paced_bytes = std::min(spare, left_of(paced, ledger.bytes_before()));

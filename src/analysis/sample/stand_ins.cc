@@ -15,22 +15,24 @@ namespace {
 constexpr double kEqualLoad = 1.05;
 // Of a finished rank's equals, this share may have fallen idle later without it.
 constexpr double kIdleShare = 0.1;
-// A model that takes this many times its usual share is in a stall of its own.
+// A model that takes this many times the median is in a stall of its own.
 constexpr double kStalled = 1.5;
 
-// One group's finished ranks. Each follows those that had its load before and the least load since,
-// or else the group's median. That alone would change a rank's load at its finish, wherever most
-// have another.
+// One group's finished ranks. Each follows the group's median, or else those that had its load
+// before and the least load since, if that is lower. The median alone would make a light rank heavy
+// at its finish, wherever most are.
 class StandIns {
  public:
   StandIns(const Peers& peers, std::span<const size_t> ends, std::vector<size_t> work,
            const Sample& sample)
       : peers_(peers), ends_(ends), work_(std::move(work)) {
-    const std::vector<size_t> own_ends = mapped(peers.ranks, [&](uint32_t of) { return ends[of]; });
-    const auto [first_end, last_end] = std::ranges::minmax(own_ends);
-    if (first_end == 0 || first_end == last_end) return;
+    std::vector<size_t> own_ends = mapped(peers.ranks, [&](uint32_t of) { return ends[of]; });
+    const size_t first_end = std::ranges::min(own_ends);
+    std::erase(own_ends, first_end);
+    if (first_end == 0 || own_ends.empty()) return;
+    const size_t last_end = models_end_ = quantile(std::move(own_ends), 0.5);
     const std::vector<uint32_t> lasting = thinned<uint32_t>(
-        filtered(peers.ranks, [&](uint32_t of) { return ends[of] == last_end; }), kFewRanks);
+        filtered(peers.ranks, [&](uint32_t of) { return ends[of] >= last_end; }), kFewRanks);
     const std::vector<uint32_t> gone =
         filtered(peers.ranks, [&](uint32_t of) { return ends[of] < last_end; });
     const std::vector<float> before = sample.totals(0, work_, lasting, first_end);
@@ -45,10 +47,7 @@ class StandIns {
       });
       const float least_ns =
           quantile(mapped(equals, [&](size_t of) { return since[of]; }), kIdleShare);
-      kind.over_median = least_ns / (median(since) + 1);
-      // It must not take part in a load that came to its equals after its finish.
-      if (kind.over_median > kEqualLoad * std::max(own_before[i] / (median(before) + 1), 1.0))
-        continue;
+      if (kEqualLoad * least_ns >= median(since)) continue;
       for (const size_t of : equals) {
         if (since[of] >= least_ns && since[of] <= kEqualLoad * least_ns)
           kind.models.push_back(lasting[of]);
@@ -78,23 +77,22 @@ class StandIns {
         row_of(thinned<uint32_t>(running, kFewRanks), [](const auto& ns) { return median(ns); });
     give(usual, peers_.ranks);
     for (const auto& [load, kind] : kinds_) {
-      if (kind.models.empty()) continue;
+      if (kind.models.empty() || plane >= models_end_) continue;
       const std::vector<float> row = row_of(kind.models, [](const auto& ns) { return mean(ns); });
-      if (work_in(row) < kStalled * std::max(kind.over_median, 1.0) * work_in(usual))
-        give(row, kind.ranks);
+      if (work_in(row) < kStalled * work_in(usual)) give(row, kind.ranks);
     }
   }
 
  private:
   struct Kind {
     std::vector<uint32_t> ranks;
-    std::vector<uint32_t> models;  // They run to the group's end.
-    double over_median = 1;        // Their load since.
+    std::vector<uint32_t> models;
   };
 
   const Peers& peers_;
   std::span<const size_t> ends_;  // For each rank, the first plane that it does not fill.
   std::vector<size_t> work_;
+  size_t models_end_ = 0;          // All models run until this plane.
   std::map<int64_t, Kind> kinds_;  // By their load before any finished.
 };
 

@@ -38,8 +38,10 @@ bool is_only_life(const query::Trace& trace, const Spell& spell) {
   if (end == trace.steps()) return false;
   if (spell.steps.first >= end) return true;
   if (spell.steps.first == 0) return !is_start_up(spell.steps, end);
+  // Decoded values fall in the window that the rank fills only in part.
+  const StepRange last = spell.exact ? StepRange{end - 1, 1} : trace.whole_windows({end - 1, 1});
   return spell.steps.count > kBriefSteps &&
-         spell.steps.end() >= trace.whole_windows({end - 1, 1}).first;
+         spell.steps.end() + (last.count > 1 ? 1 : 0) > last.first;
 }
 
 // Of two accounts of one event, the one with more excess is better, unless it takes many more steps

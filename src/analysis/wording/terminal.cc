@@ -71,7 +71,7 @@ std::string bars_text(const Timeline& timeline) {
   for (const Load& bar : bars) top = std::max(top, bar.over_mean());
   std::string line;
   for (const Load& bar : bars)
-    line += bar.max_ns > 0 ? kHeights[std::lround(bar.over_mean() / top * 7)] : " ";
+    line += bar.max_ns > 0 ? kHeights[std::lround(std::max(bar.over_mean(), 0.0) / top * 7)] : " ";
   const std::string start = fmt::format("  {} ", timeline.ends[0]);
   line = fmt::format("{}{} {}  (█ {})\n", start, line, timeline.ends[1], percent_text(top));
   if (gaps.find('x') == std::string::npos) return line;

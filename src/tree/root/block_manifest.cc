@@ -65,8 +65,7 @@ int64_t latest_end_ns(const wire::Census& census, const wire::Census::Step& step
 // Empty if they must stay as they are, since a new root may not know those of ranks that have
 // ended.
 std::optional<format::Profiles> groups_for(const wire::Census& census, uint32_t ranks,
-                                           const format::Ledger& ledger,
-                                           std::string_view last_profiles) {
+                                           format::Ledger& ledger, std::string_view last_profiles) {
   if (!ledger.placement_saved() || !census.some_gone()) return choose_groups(census, ranks);
   format::Profiles before;
   if (ledger.profiles() == 0 || last_profiles.empty()) {
@@ -77,7 +76,10 @@ std::optional<format::Profiles> groups_for(const wire::Census& census, uint32_t 
     before = format::decompress_profiles(last_profiles, ranks);
   }
   if (digest_of(before) != ledger.profiles()) return std::nullopt;
-  return revise_groups(census, ranks, before);
+  // Groups that were known at the first finish stay. A passing change would lose that rank's.
+  const auto is_first = [&](const auto& of) { return of.group() == before.profiles(0).group(); };
+  if (std::ranges::all_of(before.profiles(), is_first)) ledger.set_one_group_at_a_finish(true);
+  return ledger.one_group_at_a_finish() ? revise_groups(census, ranks, before) : before;
 }
 
 }  // namespace

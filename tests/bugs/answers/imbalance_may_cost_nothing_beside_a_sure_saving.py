@@ -1,3 +1,4 @@
+#!/usr/bin/python3
 """The headline says that the imbalance may have cost 0 ns, above a finding that saves at least 12% by mending it.
 
 Trigger: rank 5 is 60% heavier in one region, and the barrier's transfer takes 0 to 30 ms, alike for all ranks.

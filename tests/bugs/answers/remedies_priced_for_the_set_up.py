@@ -1,3 +1,4 @@
+#!/usr/bin/python3
 """After a set-up of many quick steps, the report loses its advice to rebalance, which would save a third of the
 run.
 

@@ -1,3 +1,4 @@
+#!/usr/bin/python3
 """When a few ranks write one after another, the same time is in two findings: "Taking turns" and "Slowdown".
 
 Trigger: every tenth step, ranks 0, 16, 32 and 48 write for 100 ms each in turn, while all others wait. That is 16 s

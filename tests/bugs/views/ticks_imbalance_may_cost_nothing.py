@@ -1,3 +1,4 @@
+#!/usr/bin/python3
 """In ticks, the headline says that the imbalance may have cost 0 ns, above a finding that saves at least 20%.
 
 Trigger: rank 4 of 12 is twice as heavy in one region, and each barrier takes a steady 15 ms more.
