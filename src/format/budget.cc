@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "model/limits.h"
+
 namespace laggard::format {
 namespace {
 
