@@ -5,26 +5,33 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 ## Still open
 
-- [estimates_that_miss](estimates_that_miss.md): About one drawn program in twenty gets a false statement, mostly a saving that is off by over twofold.
-- [five_seconds_on_slow_or_starved_hosts](five_seconds_on_slow_or_starved_hosts.md): Saving can take over 5 s to resume where links open slowly or cores are starved.
+- [analysis_crash_ends_its_host](analysis_crash_ends_its_host.md): A crash of the analysis would end the viewer, or the Python program that asked for it.
+- [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
+- [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
+- [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.
 - [host_outlives_its_stores](host_outlives_its_stores.md): A `laggard host` was once found alive 40 minutes after its stores had gone.
-- [kill_in_an_outage_loses_a_long_tick](kill_in_an_outage_loses_a_long_tick.md): A kill during an outage can lose far more than 2.6 s.
 - [known_02_two_disks_lost](known_02_two_disks_lost.md): Saved windows vanish when a second disk is lost before the first has recovered.
 - [known_10_two_launches_mix](known_10_two_launches_mix.md): Two nameless launches that each lack a rank are mixed in one trace.
-- [known_37_old_job_cannot_fail_over](known_37_old_job_cannot_fail_over.md): A job of release 1.0 cannot replace a silent root on today's stores.
+- [known_22_short_stops_lose_their_name](known_22_short_stops_lose_their_name.md): A short stop of a rank is a stall with no reason.
 - [known_38_cut_ring_kills_program](known_38_cut_ring_kills_program.md): Cutting a ring's file short kills the program with SIGBUS.
 - [known_40_restart_with_one_down](known_40_restart_with_one_down.md): With one store down, restarting another stops saving.
 - [known_44_cold_calls_over_10_us](known_44_cold_calls_over_10_us.md): Recording calls take over 10 µs once the program's work has emptied the caches.
 - [known_47_polling_loses_over_1_percent](known_47_polling_loses_over_1_percent.md): A program that polls between tiny pieces of work loses far more than 1%.
 - [known_51_steps_lose_their_bound](known_51_steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
+- [known_55_paths_merge_before_the_first_look](known_55_paths_merge_before_the_first_look.md): Until the agent's first look, paths with one instruction and depth are one.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
-- [long_regions_burn_budget](long_regions_burn_budget.md): In ticks, regions of over 6 s spent a tight budget early.
+- [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
 - [losing_a_tenth_of_10000_hosts](losing_a_tenth_of_10000_hosts.md): Losing a tenth of 10,000 hosts does not finish in the simulation.
 - [lost_core_in_a_slow_spin_is_work](lost_core_in_a_slow_spin_is_work.md): A spin that was mostly between its polls had much of a lost core booked as work.
+- [output_beside_a_communication_thread_loses_its_name](output_beside_a_communication_thread_loses_its_name.md): Output beside a communication thread loses time to the function that waits for that thread.
+- [own_sanitizer_defaults_abort_program](own_sanitizer_defaults_abort_program.md): A sanitized program with its own default options aborts if its script replaces `ASAN_OPTIONS`.
+- [own_stores_share_one_disk](own_stores_share_one_disk.md): A job's own stores and its trace file are only as safe as one file system.
 - [programs_with_their_own_books](programs_with_their_own_books.md): Some seeded programs' traces still differ from their own books.
 - [rows_of_1_2_give_sleep_to_all_ranks](rows_of_1_2_give_sleep_to_all_ranks.md): Rows that release 1.2 kept gave every rank one rank's sleep.
-- [stall_beside_a_communication_thread_is_a_wait](stall_beside_a_communication_thread_is_a_wait.md): Beside a communication thread, one rank's stall is saved mostly as a wait.
-- [two_disks_restored_from_backups_unmarked](two_disks_restored_from_backups_unmarked.md): Two lost disks that are restored from backups take saved windows with them, unmarked.
+- [script_cannot_signal_its_own_group](script_cannot_signal_its_own_group.md): Under `run`, a script's `kill -- -$$` finds no group.
+- [second_hang_waits_in_a_tight_budget](second_hang_waits_in_a_tight_budget.md): In a tight budget, a hang can be saved later than after 6 s.
+- [stopped_inside_an_add](stopped_inside_an_add.md): A stop of over 3 s inside `laggard_add` makes a gap of one tick.
+- [unmodified_lammps_loses_over_1_percent](unmodified_lammps_loses_over_1_percent.md): An unmodified LAMMPS loses about 2%.
 
 ## Saved data: stores, `close` and salvage
 
@@ -39,22 +46,30 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [close_run_flag_ignored_with_data](close_run_flag_ignored_with_data.md): `close --run NAME --data` ignored the name.
 - [close_trusts_a_retired_folder](close_trusts_a_retired_folder.md): `close --data` counted a replaced store's old folder as a witness.
 - [closed_job_goes_on_untraced_in_silence](closed_job_goes_on_untraced_in_silence.md): A suspended job that was closed lost its later steps in silence.
+- [damaged_ring_header_drops_all_kept_rows](damaged_ring_header_drops_all_kept_rows.md): One bad bit in a kept ring's header dropped all kept rows in silence.
+- [file_from_rows_alone](file_from_rows_alone.md): A file from kept rows alone had the wrong date, and said too much about its first gap.
+- [foreign_folder_among_a_jobs_own](foreign_folder_among_a_jobs_own.md): One foreign folder among a job's own kept it from writing any trace.
 - [foreign_spare_folder_stops_salvage](foreign_spare_folder_stops_salvage.md): Another user's folder was taken for kept rows.
 - [full_stores_leave_no_trace_file](full_stores_leave_no_trace_file.md): Full long-lived stores left a job without its file.
 - [gossip_starves_recovery_on_thin_links](gossip_starves_recovery_on_thin_links.md): Gossip about thousands of runs kept a store from recovering over thin links.
 - [known_07_late_rows](known_07_late_rows.md): Rows that came after a run's end on long-lived stores were lost.
 - [known_32_end_seen_then_not](known_32_end_seen_then_not.md): One reader saw a run's end, and the next did not.
+- [known_37_old_job_cannot_fail_over](known_37_old_job_cannot_fail_over.md): A job of release 1.0 could not replace a silent root on later stores.
 - [lagging_store_turns_saved_steps_into_gaps](lagging_store_turns_saved_steps_into_gaps.md): With two long-lived stores out, `run` copied the third however far behind it was.
 - [live_backup_commits_a_lost_vote](live_backup_commits_a_lost_vote.md): A folder copied during a change of root committed a vote that was never chosen.
 - [long_run_unreadable_on_slow_file_system](long_run_unreadable_on_slow_file_system.md): A long run could not be read from stores on a slow file system.
+- [lost_disk_returns_after_the_close](lost_disk_returns_after_the_close.md): A lost disk that came back after its run had gone on made the run unreadable.
 - [moved_stores_leave_no_trace_file](moved_stores_leave_no_trace_file.md): A job whose three stores had all moved got no file.
 - [old_folder_brings_back_removed_run](old_folder_brings_back_removed_run.md): A restored folder wrecked a newer run that had a removed run's name.
 - [one_stale_folder_passes_for_the_whole](one_stale_folder_passes_for_the_whole.md): Without a shared disk, `run` took one stale folder for the whole run.
+- [one_store_and_two_in_the_manual](one_store_and_two_in_the_manual.md): The manual contradicted itself on what one store can do, and what its loss costs.
 - [out_of_reach_ticks_blame_the_rings](out_of_reach_ticks_blame_the_rings.md): Ticks that only unreachable stores had were cut out, or blamed on the rings.
 - [reader_stays_with_the_slow_store](reader_stays_with_the_slow_store.md): A reader stayed with the one slow store.
+- [restore_at_a_restart_takes_a_reserved_name](restore_at_a_restart_takes_a_reserved_name.md): At a restart of all three stores, a backup brought a removed run back under a reserved name.
 - [restore_takes_a_reserved_name](restore_takes_a_reserved_name.md): A restored folder took the name that a live job had reserved.
 - [restored_copy_stops_live_stores](restored_copy_stops_live_stores.md): A trial restore at other addresses made the live stores exit.
 - [run_cannot_be_closed_after_two_lost_disks](run_cannot_be_closed_after_two_lost_disks.md): After two lost disks a run could not be closed, or its loss was not marked.
+- [run_deletes_rows_that_it_did_not_save](run_deletes_rows_that_it_did_not_save.md): Kept rows became a gap if the agent that read them was held up, and were then deleted.
 - [run_empties_folder_behind_a_link](run_empties_folder_behind_a_link.md): `run` emptied a folder behind another user's link.
 - [secret_change_after_replacements](secret_change_after_replacements.md): Changing the secret after two replacements left all stores recovering.
 - [sigterm_in_an_outage_deletes_whole_steps](sigterm_in_an_outage_deletes_whole_steps.md): SIGTERM during a host's outage deleted its whole steps.
@@ -65,14 +80,23 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [status_says_full_stores_can_save](status_says_full_stores_can_save.md): `status` said that full stores can save.
 - [third_replacement_never_joins](third_replacement_never_joins.md): With the first cluster file, the third store's replacement never joined.
 - [time_limit_with_stores_out_leaves_no_trace](time_limit_with_stores_out_leaves_no_trace.md): At a time limit with the stores silent, the trace came after SIGKILL.
+- [two_disks_restored_from_backups_unmarked](two_disks_restored_from_backups_unmarked.md): Two lost disks that are restored from backups took saved windows with them, unmarked.
+- [two_disks_restored_under_a_live_job](two_disks_restored_under_a_live_job.md): A job never saved again once two stores were restored under it.
+- [two_old_folders_close_in_silence](two_old_folders_close_in_silence.md): `close` on two backups did not say that the run may have gone on.
+- [unreadable_state_keeps_store_down](unreadable_state_keeps_store_down.md): A store never started if neither slot of one state file could be read.
+- [unseen_ranks_outlive_their_kill](unseen_ranks_outlive_their_kill.md): Killed ranks that the tracer could not see went on getting ticks.
 - [unused_names_fill_the_stores](unused_names_fill_the_stores.md): Jobs that recorded nothing used up the stores' 10,000 runs.
 
 ## The tree: agents, aggregators and the network
 
+- [added_time_over_39_hours_is_ring_full](added_time_over_39_hours_is_ring_full.md): An added time that took a step past 39 hours was accepted, and the gap blamed a full ring.
+- [bad_first_partition_unnamed](bad_first_partition_unnamed.md): Ranks that differed by degrees until a first rebalance got no finding.
 - [broken_link_never_reported](broken_link_never_reported.md): With two aggregators, a broken link from an agent was never reported.
+- [budgets_ticks_never_shorten](budgets_ticks_never_shorten.md): Ticks that the budget had lengthened stayed long.
 - [climb_dated_late](climb_dated_late.md): A climb from the first step on was dated from its middle.
-- [crash_in_container_invents_time](crash_in_container_invents_time.md): A crash of ranks in a container stretches the run.
 - [deaf_root_keeps_the_lease](deaf_root_keeps_the_lease.md): A root that reached only the stores held the run for good.
+- [death_burns_budget](death_burns_budget.md): After a rank's death, records of gaps spent a small budget.
+- [diff_from_a_time_on_flips_verdict](diff_from_a_time_on_flips_verdict.md): Over budget, `diff --steps 7s-` calls a faster run slower.
 - [drained_host_is_waited_for](drained_host_is_waited_for.md): A drained host was waited for again, if no further step came soon.
 - [drained_host_was_ahead](drained_host_was_ahead.md): The last steps of a drained host that was ahead waited in its leaf.
 - [early_finish_turns_to_clock](early_finish_turns_to_clock.md): A rank that finished early after one long step turned the run to the clock.
@@ -80,20 +104,46 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [expected_steps_starves_ticks](expected_steps_starves_ticks.md): A true --expected-steps starved a run in ticks.
 - [final_output_stretches_the_run](final_output_stretches_the_run.md): Steps that lay beside a finished rank's were added to the run's length.
 - [finish_before_a_change_is_unlisted](finish_before_a_change_is_unlisted.md): A rank that finished just before a change of schedule was never listed as finished.
+- [finish_in_the_first_gap_is_unlisted](finish_in_the_first_gap_is_unlisted.md): Ranks that finished in a gap at the run's start were never listed as finished.
+- [finished_after_its_last_save](finished_after_its_last_save.md): Some finished ranks were still waited for after a failover.
+- [finished_rank_changes_group](finished_rank_changes_group.md): A finished rank moves to another component after a common phase.
+- [finished_rank_stretches_the_first_tick](finished_rank_stretches_the_first_tick.md): A rank that finished with the last common step made the first tick too long.
+- [finished_ranks_are_listed_twice](finished_ranks_are_listed_twice.md): In a small budget, finished ranks were listed twice, and readers subtracted them twice.
 - [finished_ranks_forgotten](finished_ranks_forgotten.md): Finished ranks were waited for again after a failover.
+- [five_seconds_on_slow_or_starved_hosts](five_seconds_on_slow_or_starved_hosts.md): Saving took over 5 s to resume where links open slowly or cores are starved.
+- [flood_of_stalls_takes_the_room_of_lone_ones](flood_of_stalls_takes_the_room_of_lone_ones.md): In a run of several tiles, stalls that recur took the room that is kept for lone ones.
 - [flush_mark_keeps_the_clock](flush_mark_keeps_the_clock.md): A flush that was asked for in steps was chased in ticks.
+- [full_tick_room_loses_time_unmarked](full_tick_room_loses_time_unmarked.md): With the smallest rings, part of a tick's time was missing, with no gap.
 - [gap_records_burn_budget](gap_records_burn_budget.md): An outage past the deadline wrote a record each second.
 - [hang_unsaved_in_tight_budget](hang_unsaved_in_tight_budget.md): A hang was never saved where the budget asks for wide blocks.
+- [hanging_file_holds_up_the_job](hanging_file_holds_up_the_job.md): A file or name server that did not answer kept a batch job from starting.
+- [host_given_back_after_its_output](host_given_back_after_its_output.md): Giving back a host that had finished its output lost the rest of the run.
+- [host_given_back_in_a_tight_budget](host_given_back_in_a_tight_budget.md): With small rings and a tight budget, giving back a host stops all saving.
+- [kill_in_an_outage_loses_a_long_tick](kill_in_an_outage_loses_a_long_tick.md): A kill during an outage lost far more than 2.6 s.
 - [killed_stranger_ends_run](killed_stranger_ends_run.md): A second job under a live run's name could end the run, or keep it from ending.
 - [known_04_killed_run_loses_its_last_ticks](known_04_killed_run_loses_its_last_ticks.md): A run in ticks that was killed while it hung lost its last second or two.
+- [known_33_lost_hosts_ranks_are_left_out](known_33_lost_hosts_ranks_are_left_out.md): A killed job's last list leaves out a lost host's ranks without a word.
 - [known_3_lost_host_in_a_rest](known_3_lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
 - [known_48_deaf_root_in_a_rest](known_48_deaf_root_in_a_rest.md): Saving paused for over 5 s when the root's host went deaf in a rest.
 - [known_50_failure_during_a_hang](known_50_failure_during_a_hang.md): A failure during a hang put off saving the steps before it.
+- [lag_hides_its_parts](lag_hides_its_parts.md): A region that tripled was not named, if other regions of that rank rose with it.
 - [last_block_counted_twice](last_block_counted_twice.md): The last block of steps was saved again as empty ticks.
+- [last_open_region_lost_in_ticks](last_open_region_lost_in_ticks.md): A rank that stayed in an open region after its last step was saved as zero in ticks.
+- [library_named_like_the_systems_has_no_functions](library_named_like_the_systems_has_no_functions.md): A library whose name begins like one of the system's has no functions.
+- [live_viewer_keeps_figures_of_old_groups](live_viewer_keeps_figures_of_old_groups.md): A live viewer keeps the figures of groups that have changed.
+- [lone_rank_without_steps](lone_rank_without_steps.md): With one rank of three recording and no steps, `run` took 29 s and said that rows were to come.
+- [long_regions_burn_budget](long_regions_burn_budget.md): In ticks, regions of over 6 s spent a tight budget early.
 - [long_steps_burn_budget](long_steps_burn_budget.md): Steps of over 6 s spent a tight budget on blocks of one step.
 - [many_hosts](many_hosts.md): The check of 1,000 machines had not passed.
+- [new_region_of_the_same_length_makes_a_gap](new_region_of_the_same_length_makes_a_gap.md): A region that was first named in mid-run could make sound steps a gap.
 - [one_long_step_halves_rings](one_long_step_halves_rings.md): One long value halved the rings for good.
+- [one_ranks_drift_dates_an_overload](one_ranks_drift_dates_an_overload.md): An overload of two ranks "began to grow" long before it began.
+- [only_block_keeps_room_for_another](only_block_keeps_room_for_another.md): A run's only block keeps room for a last one.
+- [outage_beside_finished_ranks_ends_the_run](outage_beside_finished_ranks_ends_the_run.md): An outage past the deadline ended a live run, if other ranks had finished long before.
+- [planted_stalls_spared_crowds](planted_stalls_spared_crowds.md): The benchmark of stalls planted on fewer ranks than the manual covers.
+- [restarted_clock_shifts_ticks](restarted_clock_shifts_ticks.md): A host that first met a restarted root had its time saved too early.
 - [second_deaf_root_is_late](second_deaf_root_is_late.md): A deaf root that ended its rest by itself still held up saving for 6 s.
+- [second_jobs_aggregator_takes_the_run](second_jobs_aggregator_takes_the_run.md): A second job under a live run's name took the run at its next change of root.
 - [second_sigterm_saves_nothing](second_sigterm_saves_nothing.md): A second SIGTERM with a lower mark saved nothing.
 - [short_memory_makes_uncodable_gaps](short_memory_makes_uncodable_gaps.md): An aggregator that was short of memory made sound steps gaps.
 - [sigterm_burns_budget](sigterm_burns_budget.md): One SIGTERM spent the budget on tiny blocks.
@@ -103,6 +153,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [slow_root_link_saves_nothing](slow_root_link_saves_nothing.md): A root on a link of 20 Mbit/s never saved a large block.
 - [slow_save_at_the_end_drops_steps](slow_save_at_the_end_drops_steps.md): A stall of the stores at a job's end made a final gap.
 - [slow_uplink_moves_tiles_to_and_fro](slow_uplink_moves_tiles_to_and_fro.md): A slow link from an agent was taken for a broken one.
+- [spent_budget_in_ticks_passes_the_cap](spent_budget_in_ticks_passes_the_cap.md): A run in ticks whose budget was spent could pass it by some bytes.
 - [status_after_a_failover_in_a_rest](status_after_a_failover_in_a_rest.md): After a failover in a rest, status called healthy ranks silent.
 - [steps_only_rank_saved_as_zero](steps_only_rank_saved_as_zero.md): A late rank without ticks was saved as zero.
 - [steps_stay_ticks_after_a_quick_component](steps_stay_ticks_after_a_quick_component.md): Steps did not return after a component with more steps had finished.
@@ -110,19 +161,24 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [thin_link_loses_every_term](thin_link_loses_every_term.md): On a link of 2 Mbit/s no root lasted until a block was saved.
 - [throughout_with_holes](throughout_with_holes.md): A rank that was slow in three steps of four was slow "throughout".
 - [ticks_run_away_after_an_outage](ticks_run_away_after_an_outage.md): Ticks doubled without end, and nothing was saved.
+- [ticks_stay_long_after_an_outage](ticks_stay_long_after_an_outage.md): After an outage, ticks stayed long if a rank idled or a finished host was given back.
 - [ticks_zero_after_gap](ticks_zero_after_gap.md): After a gap, working ranks were saved as zero.
 - [times_of_steps_in_gaps](times_of_steps_in_gaps.md): The report read the time of a step that lies in a gap.
+- [two_short_outages_pass_the_deadline](two_short_outages_pass_the_deadline.md): Outages that the rings outlasted were given up at the deadline.
+- [unconfirmed_replacement_blocks_another](unconfirmed_replacement_blocks_another.md): A store's replacement that could never start kept a lost store from being replaced.
 - [woken_agent_spoils_rings](woken_agent_spoils_rings.md): An agent that woke beside its successor spoiled the rings.
 
 ## The job: `run`, and the libraries' start and end
 
 - [app_file_gets_no_trace](app_file_gets_no_trace.md): Open MPI's `--app` got no trace.
 - [array_with_one_work_dir_runs_untraced](array_with_one_work_dir_runs_untraced.md): Jobs of an array with one `--work-dir` ran without a trace.
+- [chained_jobs_grow_their_variables](chained_jobs_grow_their_variables.md): Jobs that submit each other made `LD_PRELOAD` grow.
 - [ctrl_c_does_not_leave_loop_with_timeout](ctrl_c_does_not_leave_loop_with_timeout.md): Ctrl-C did not end a loop over `laggard run -- timeout ...`.
 - [ctrl_c_does_nothing_with_timeout](ctrl_c_does_nothing_with_timeout.md): At a terminal, `laggard run -- timeout 1h PROGRAM` ignored Ctrl-C.
 - [dlsym_for_a_newer_call_ends_program](dlsym_for_a_newer_call_ends_program.md): `dlsym` found wrappers of calls that the program's MPI lacks, or of no MPI at all.
-- [each_launch_leaks_shared_memory](each_launch_leaks_shared_memory.md): Each launch could leave 1.4 MB a rank in shared memory until the job's end.
+- [earlier_recorders_are_traced](earlier_recorders_are_traced.md): The manual disagreed on earlier recorders, and on regions past the limit.
 - [empty_preload_in_export_gets_no_trace](empty_preload_in_export_gets_no_trace.md): `srun --export=ALL,LD_PRELOAD=` got no trace.
+- [empty_preload_in_x_gets_no_trace](empty_preload_in_x_gets_no_trace.md): `-x LD_PRELOAD=` and `-genv LD_PRELOAD=` got no trace.
 - [empty_work_dir_is_passed_over](empty_work_dir_is_passed_over.md): In a batch job an empty `--work-dir` was passed over.
 - [env_list_in_a_file_stops_the_program](env_list_in_a_file_stops_the_program.md): Open MPI refused to start the program if `mca_base_env_list` was set in a file.
 - [exit_0_in_signal_handler_makes_gap](exit_0_in_signal_handler_makes_gap.md): `exit(0)` in a signal handler now and then made a gap that blamed a stray write.
@@ -131,70 +187,101 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [failing_supervisor_deletes_live_rings](failing_supervisor_deletes_live_rings.md): A supervisor that met a passing error deleted the rings of running ranks.
 - [first_step_setting_overridden](first_step_setting_overridden.md): The MPI library turned a program's first steps into ticks.
 - [forked_child_hangs_without_tracer](forked_child_hangs_without_tracer.md): Without a tracer, a forked child could hang in `laggard_region`.
-- [hanging_file_holds_up_the_job](hanging_file_holds_up_the_job.md): A file or name server that did not answer kept a batch job from starting.
+- [genv_with_equals_gets_no_trace](genv_with_equals_gets_no_trace.md): `mpiexec -genv NAME=VALUE -hosts ...` got no trace.
+- [group_kill_misses_own_group](group_kill_misses_own_group.md): SIGKILL and SIGSTOP for the job's group missed a command that had taken its own.
+- [host_cut_off_before_its_launch_loses_all](host_cut_off_before_its_launch_loses_all.md): A host that was cut off just before its rank started cost the launch all its steps.
 - [host_file_for_each_program_gets_no_trace](host_file_for_each_program_gets_no_trace.md): A coupled job with a host file for each program got no trace.
 - [host_launcher_splits_paths](host_launcher_splits_paths.md): With a host launcher like ssh, a folder with a space in its name got no trace.
+- [host_takes_another_users_ring_folder](host_takes_another_users_ring_folder.md): `laggard host` took a ring folder that another user had made.
+- [hosts_name_one_function_differently](hosts_name_one_function_differently.md): A function is divided among its callers on one host and not on another, or only from some time on.
 - [ignored_stop_hangs_run_later](ignored_stop_hangs_run_later.md): `run` could stay stopped after its command had gone on.
 - [jobs_that_end_together_lose_their_traces](jobs_that_end_together_lose_their_traces.md): Jobs that ended together in one folder lost their traces to the temporary folder.
+- [kept_rows_wait_for_a_clock](kept_rows_wait_for_a_clock.md): Kept rows could not be saved if one host's agent had never heard from the tree.
 - [known_05_nameless_launches_get_no_trace](known_05_nameless_launches_get_no_trace.md): Two nameless launches of one size that overlapped got no trace.
 - [known_06_later_launch_after_run_has_died](known_06_later_launch_after_run_has_died.md): After all three `laggard run` processes had died, a later launch was traced only as far as its rings held.
 - [known_08_sweep_takes_a_live_folder](known_08_sweep_takes_a_live_folder.md): After a jump of the calendar, another run swept a live job's rings.
 - [known_09_hosts_of_one_name](known_09_hosts_of_one_name.md): Two hosts of one name counted as one.
-- [kokkos_before_mpi_gives_empty_trace](kokkos_before_mpi_gives_empty_trace.md): With `--kokkos`, starting Kokkos before MPI lost steps, waits and work.
-- [lazy_deepbind_module_is_untimed](lazy_deepbind_module_is_untimed.md): A module that was loaded lazily with `RTLD_DEEPBIND` was not timed.
+- [known_30_old_recorder_follows_the_calendar](known_30_old_recorder_follows_the_calendar.md): With the static recorder of 1.1, a jump of the calendar stretched the run.
+- [kokkos_tool_in_an_option_drops_ours](kokkos_tool_in_an_option_drops_ours.md): A Kokkos tool in a launcher's option took the place of ours.
+- [kokkos_turns_own_steps_into_ticks](kokkos_turns_own_steps_into_ticks.md): With `--kokkos`, a program's own steps became ticks if its set-up took over 3 s.
+- [large_stack_limit_stops_the_command](large_stack_limit_stops_the_command.md): Where no thread could start, `run` refused to start the command.
+- [late_module_loses_steps_and_doubles_time](late_module_loses_steps_and_doubles_time.md): A module with Laggard calls that was loaded after `MPI_Init` lost its steps, and its added times counted twice.
+- [later_launch_elsewhere_after_run_has_died](later_launch_elsewhere_after_run_has_died.md): After `run`'s processes had died, a later launch on other hosts was traced only as far as its rings held.
 - [long_script_runs_out_of_descriptors](long_script_runs_out_of_descriptors.md): Each launch cost the supervisor 11 descriptors for good.
 - [mpi_finalize_ends_a_live_session](mpi_finalize_ends_a_live_session.md): `MPI_Finalize` ended the trace while an MPI session went on.
-- [mpi_started_on_a_passing_thread_ends_trace](mpi_started_on_a_passing_thread_ends_trace.md): The trace ended in silence with the thread that had started MPI.
+- [nameless_launches_on_hosts_get_no_trace](nameless_launches_on_hosts_get_no_trace.md): Nameless launches that overlapped on several hosts got no trace, though their commands differed.
 - [no_trace_at_time_limit_with_cgroups](no_trace_at_time_limit_with_cgroups.md): Where Slurm tracks processes by cgroup, a program that outlived SIGTERM left no trace.
+- [one_pcontrol_turns_own_steps_into_ticks](one_pcontrol_turns_own_steps_into_ticks.md): One `MPI_Pcontrol(1)` turned a program's last steps into ticks.
 - [other_signals_kill_the_job](other_signals_kill_the_job.md): A warning signal other than six known ones killed `run`, and the job with it.
+- [out_taken_before_a_late_tracer](out_taken_before_a_late_tracer.md): If `--out` appeared while the tracer was late, there was no trace.
 - [outer_timeout_never_reaches_own_group](outer_timeout_never_reaches_own_group.md): Under `timeout`, `run` swallowed the signal if its command had taken its own group.
 - [own_asan_options_abort_program](own_asan_options_abort_program.md): A sanitized program aborted under `run` if its script set `ASAN_OPTIONS`.
 - [own_group_gets_job_signal_twice](own_group_gets_job_signal_twice.md): A command with a group of its own got a signal to every process twice.
+- [port_range_gets_no_trace](port_range_gets_no_trace.md): With a range of ports for Open MPI's daemons, a job on several hosts got no trace.
 - [preload_for_one_program_unloads_the_other](preload_for_one_program_unloads_the_other.md): A tool that was preloaded into one program of `srun A : B` left the other untraced.
 - [programs_app_argument_is_replaced](programs_app_argument_is_replaced.md): A program's own `--app FILE` was replaced after an mpirun switch that `run` does not know.
 - [quoted_none_cuts_export_list](quoted_none_cuts_export_list.md): A quoted value with `none` in it cut `srun --export` short.
-- [reachable_static_recorder_is_refused](reachable_static_recorder_is_refused.md): `--mpi` refused a static recorder whose calls it could reach.
+- [rank_file_gets_no_trace](rank_file_gets_no_trace.md): Open MPI's rank file got no trace.
 - [refused_init_ends_recording](refused_init_ends_recording.md): A `laggard_init` that was refused turned the recorder off for good.
-- [regions_after_mpi_finalize_vanish](regions_after_mpi_finalize_vanish.md): Kokkos regions after `MPI_Finalize` were missing, with no gap.
 - [relative_hosts_get_no_trace](relative_hosts_get_no_trace.md): Hosts that were chosen by position, as in `-H +n0`, got no trace.
-- [reloaded_fortran_plugin_crashes](reloaded_fortran_plugin_crashes.md): A program that loaded a Fortran plug-in again crashed under `run`.
 - [role_hangs_between_fork_and_exec](role_hangs_between_fork_and_exec.md): Under the address sanitizer, a role can hang before it starts.
+- [run_killed_before_a_late_tracer](run_killed_before_a_late_tracer.md): If `run` was killed while the tracer was late, there was no trace.
+- [scripts_coupled_srun_loses_a_program](scripts_coupled_srun_loses_a_program.md): If a script's `srun A : B` preloaded a tool into B alone, A was not traced.
 - [scripts_own_kill_0_ends_tracing](scripts_own_kill_0_ends_tracing.md): A script's own `kill 0` ended the tracing of later launches.
+- [scripts_srun_drops_users_preload](scripts_srun_drops_users_preload.md): A script's `srun --export=ALL,LD_PRELOAD=LIB` lost LIB.
 - [sent_sigint_lets_script_go_on](sent_sigint_lets_script_go_on.md): SIGINT that a program sent to a script's group did not end the script.
 - [serial_tool_takes_trace](serial_tool_takes_trace.md): A serial tool in the job's script took the trace file.
 - [signal_by_mpirun_words_is_swallowed](signal_by_mpirun_words_is_swallowed.md): `pkill -f 'mpirun -np 2'` did not reach Open MPI's mpirun.
 - [signal_by_pidof_is_swallowed](signal_by_pidof_is_swallowed.md): A signal to the processes of Laggard's executable never reached the command.
 - [signal_to_the_group_arrives_twice](signal_to_the_group_arrives_twice.md): A signal to the process group reached the command twice.
-- [static_recorder_in_library_takes_failure_for_finish](static_recorder_in_library_takes_failure_for_finish.md): `exit(1)` counted as a finish if a library's constructor had started the static recorder.
+- [slow_squeue_misses_the_time_limit](slow_squeue_misses_the_time_limit.md): If `squeue` was slow, a job that trapped SIGTERM left no trace at its end.
+- [slow_tracer_holds_up_the_command](slow_tracer_holds_up_the_command.md): The command waited up to 10 s for a slow tracer, and a batch job then lost its trace.
+- [srun_switches_are_misread](srun_switches_are_misread.md): After an unknown switch of `srun`, the program's own `--export` was rewritten.
+- [static_ports_stop_the_program](static_ports_stop_the_program.md): With Open MPI's static ports, the tracer's `mpirun` took them from the user's.
+- [static_recorder_gets_no_waits](static_recorder_gets_no_waits.md): With the static recorder, the MPI and Kokkos libraries recorded nothing.
 - [static_recorder_splits_a_launch](static_recorder_splits_a_launch.md): With the static recorder, `--mpi` or `--kokkos` recorded each process twice.
-- [sum_steps_starves_expected_steps](sum_steps_starves_expected_steps.md): With `--sum-steps`, a true `--expected-steps` left most of the budget unspent.
+- [subshells_kill_0_ends_tracing](subshells_kill_0_ends_tracing.md): A subshell's `kill 0` ended the tracing of later launches.
 - [taken_names_delay_the_command](taken_names_delay_the_command.md): Each earlier job of the same name held the command back by 14 ms.
 - [task_farm_loses_its_last_launches](task_farm_loses_its_last_launches.md): Launches that had no roles 42 s after their script's end were given up and deleted.
-- [tool_on_one_rank_takes_its_place](tool_on_one_rank_takes_its_place.md): A tool that rank 0's wrapper ran first was saved as rank 0 of the model.
+- [unloaded_plug_in_counts_as_a_death](unloaded_plug_in_counts_as_a_death.md): A process that unloaded its static recorder, and exited with 0, was saved as dead.
 - [unloaded_static_recorder_crashes_exit](unloaded_static_recorder_crashes_exit.md): A plug-in with the static recorder crashed the program once it was unloaded.
 - [unreadable_cluster_file_stops_the_job](unreadable_cluster_file_stops_the_job.md): In a batch job, a cluster file that could not be read kept the program from running.
 - [unsynced_identity_spoils_kept_rows](unsynced_identity_spoils_kept_rows.md): A power cut could empty the identity of kept rows, and `close` then refused them all.
+- [untraced_job_loses_its_asan_option](untraced_job_loses_its_asan_option.md): A batch job that ran untraced lost its own `verify_asan_link_order=0`.
 - [unused_second_mpi_kills_program](unused_second_mpi_kills_program.md): A Python program died under `run` if one of its modules was linked with another MPI.
 - [users_preload_is_dropped](users_preload_is_dropped.md): `srun --export=ALL,LD_PRELOAD=LIB` ran the ranks without the library.
+- [work_in_finalize_callbacks_is_dropped](work_in_finalize_callbacks_is_dropped.md): Work in `MPI_Finalize`'s callbacks was missing, with no gap.
 
 ## Booking: the recorder, the MPI library and naming
 
 - [agent_keeps_soft_file_limit](agent_keeps_soft_file_limit.md): With the usual limit of open files, an agent stopped sampling some of 128 ranks.
+- [arrays_on_the_stack_blame_wrong_function](arrays_on_the_stack_blame_wrong_function.md): With MPI calls at many depths of the stack, all ranks got the host's mix of functions.
 - [cancelled_progress_thread_hides_io](cancelled_progress_thread_hides_io.md): After a progress thread was cancelled in its nap, all blocking was `MPI on other threads`.
+- [console_script_takes_all_time](console_script_takes_all_time.md): An installed Python program has all its time in the script that starts it.
+- [crash_in_container_invents_time](crash_in_container_invents_time.md): A crash of ranks in a container stretches the run.
+- [each_launch_leaks_shared_memory](each_launch_leaks_shared_memory.md): Each launch could leave 1.4 MB a rank in shared memory until the job's end.
 - [earlier_mpi_librarys_naps_become_work](earlier_mpi_librarys_naps_become_work.md): Naps between polls became work, if release 1.2's MPI library had recorded them.
+- [earlier_samples_called_exact](earlier_samples_called_exact.md): Readers called the sampled times in traces of releases 1.1 and 1.2 exact.
 - [early_region_number_given_twice](early_region_number_given_twice.md): A region that was named before set-up lost its number to a later one.
 - [finished_request_turns_naps_into_work](finished_request_turns_naps_into_work.md): A loop of tests and naps was work, if the last request that it tested had completed.
+- [first_of_two_naps_is_work](first_of_two_naps_is_work.md): If a polling loop napped twice in a round, the first nap was work.
 - [fortran_names_do_not_compile](fortran_names_do_not_compile.md): Fortran that follows the manual does not compile.
 - [function_vanishes_after_setup](function_vanishes_after_setup.md): A function vanished from one rank when its peer slowed down.
+- [handles_get_false_savings](handles_get_false_savings.md): Rows that were handed in faster than their times got savings of 0 ns, or of 2,432%.
 - [idle_threads_of_other_jobs_take_names](idle_threads_of_other_jobs_take_names.md): Idle threads of a user's other jobs took the locked memory for samples.
+- [kernel_time_loses_its_name_in_silence](kernel_time_loses_its_name_in_silence.md): For an ordinary user, time in the kernel lost its name, and nothing said why.
 - [known_25_clock_setting_loses_names](known_25_clock_setting_loses_names.md): After laggard_set("clock", "monotonic"), samples were not placed.
 - [known_26_longjmp_turns_waits_into_work](known_26_longjmp_turns_waits_into_work.md): After a longjmp out of an MPI call, deeper calls went untimed.
+- [kokkos_before_mpi_gives_empty_trace](kokkos_before_mpi_gives_empty_trace.md): With `--kokkos`, starting Kokkos before MPI lost steps, waits and work.
 - [largest_wait_is_other_waits](largest_wait_is_other_waits.md): Beside 40 own regions, a wait that grew late got no name.
+- [last_stretch_before_exit_gets_wrong_function](last_stretch_before_exit_gets_wrong_function.md): If an exit handler called MPI_Finalize, the end of the last function got another's name.
 - [late_mpi_resets_function_pointers](late_mpi_resets_function_pointers.md): Loading MPI reset a variable of the program.
+- [lazy_deepbind_module_is_untimed](lazy_deepbind_module_is_untimed.md): A module that was loaded lazily with `RTLD_DEEPBIND` was not timed.
 - [long_function_partly_booked_to_main](long_function_partly_booked_to_main.md): Whole seconds of a long function were booked to main.
 - [long_poll_booked_as_work](long_poll_booked_as_work.md): Time inside MPI_Test was booked as the program's work.
 - [lost_core_between_polls_is_wait](lost_core_between_polls_is_wait.md): A rank that shared its core was shown as waiting, if it tested several requests as it computed.
 - [missed_ends_swallow_later_regions](missed_ends_swallow_later_regions.md): After 63 missed ends, later regions' time went to the wrong one.
+- [mpi_started_on_a_passing_thread_ends_trace](mpi_started_on_a_passing_thread_ends_trace.md): The trace ended in silence with the thread that had started MPI.
 - [mpi_step_in_omp_single_loses_steps](mpi_step_in_omp_single_loses_steps.md): With the step's collective in `omp single`, ranks ended different steps.
 - [name_refuses_program_with_a_space](name_refuses_program_with_a_space.md): `name` refused a program with a space in its name.
 - [nonblocking_output_is_a_wait](nonblocking_output_is_a_wait.md): Independent output was booked as waiting if it was nonblocking.
@@ -202,19 +289,39 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [openmp_barrier_between_polls_is_mpi_wait](openmp_barrier_between_polls_is_mpi_wait.md): OpenMP loops between polls were booked as waiting in MPI_Test.
 - [other_threads_waits_are_a_coin_toss](other_threads_waits_are_a_coin_toss.md): `MPI on other threads` took whole seconds or nothing.
 - [outside_region_lost_with_mpi_library](outside_region_lost_with_mpi_library.md): laggard_outside held only until the first MPI call.
+- [overloads_blame_the_wrong_line](overloads_blame_the_wrong_line.md): A finding cites the line of a balanced function of the same name.
+- [own_regions_hide_other_threads_waits](own_regions_hide_other_threads_waits.md): With regions of its own, a program's sleep for another thread's MPI call was work.
+- [past_functions_go_on_getting_time](past_functions_go_on_getting_time.md): Late in a run of many phases, functions go on getting time after their last call.
 - [pcontrol_doubles_kokkos_steps](pcontrol_doubles_kokkos_steps.md): MPI_Pcontrol ended steps although LAGGARD_KOKKOS_STEP named them.
 - [pcontrol_off_on_in_a_thread_ends_steps](pcontrol_off_on_in_a_thread_ends_steps.md): Switching profiling off and on in a helper thread lost the program's steps.
 - [polled_work_is_wait_after_agent_restart](polled_work_is_wait_after_agent_restart.md): Computing between polls was saved as waiting, for as long as the agent was away.
 - [polling_regions_become_other_work](polling_regions_become_other_work.md): Time in a program's own regions was saved as `other work`, if they polled.
+- [progress_thread_hides_own_regions_stall](progress_thread_hides_own_regions_stall.md): Beside a progress thread, a stall in the program's own input region was an MPI wait.
+- [progress_thread_turns_a_pools_work_into_waits](progress_thread_turns_a_pools_work_into_waits.md): Beside a progress thread, a thread pool's work was saved as waiting.
+- [python_threads_are_called_sleep](python_threads_are_called_sleep.md): Python functions on a pool's thread were saved as the main thread's sleep.
+- [reachable_static_recorder_is_refused](reachable_static_recorder_is_refused.md): `--mpi` refused a static recorder whose calls it could reach.
+- [regions_after_mpi_finalize_vanish](regions_after_mpi_finalize_vanish.md): Kokkos regions after `MPI_Finalize` were missing, with no gap.
+- [reloaded_fortran_plugin_crashes](reloaded_fortran_plugin_crashes.md): A program that loaded a Fortran plug-in again crashed under `run`.
 - [rows_of_1_1_lose_their_names](rows_of_1_1_lose_their_names.md): Rows that release 1.1 kept lost all their names.
 - [salvage_blames_the_wrong_function](salvage_blames_the_wrong_function.md): Rows that were completed from kept rows had the wrong functions.
 - [sampled_times_called_exact](sampled_times_called_exact.md): The report blamed the wrong function, and sampled times were called exact.
 - [shared_core_inflates_sleep_past_stated_error](shared_core_inflates_sleep_past_stated_error.md): On a shared core, a function that sleeps got far more than its time and stated error.
+- [short_lived_threads_are_called_sleep](short_lived_threads_are_called_sleep.md): Work on threads that each step starts is saved as the main thread's sleep.
 - [short_own_regions_between_polls_vanish](short_own_regions_between_polls_vanish.md): An own region of under a microsecond between polls lost its time.
 - [skip_shifts_summed_steps](skip_shifts_summed_steps.md): With summed steps, a skipped step shifts that rank's later rows.
+- [sleep_after_polling_loop_is_wait](sleep_after_polling_loop_is_wait.md): A sleep after a loop of polls and naps was saved as waiting.
 - [sleep_elsewhere_turns_work_into_waits](sleep_elsewhere_turns_work_into_waits.md): Computing between polls was booked as waiting, if the rank blocked anywhere else.
 - [spin_through_a_region_is_work](spin_through_a_region_is_work.md): A loop that waits on MPI_Test was booked as work, if the function that polls had a region.
+- [spinning_pool_hides_other_threads_waits](spinning_pool_hides_other_threads_waits.md): Beside OpenMP workers that spin when idle, the wait for a communication thread was work.
+- [stall_beside_a_communication_thread_is_a_wait](stall_beside_a_communication_thread_is_a_wait.md): Beside a communication thread, one rank's stall was saved mostly as a wait.
+- [static_recorder_in_library_takes_failure_for_finish](static_recorder_in_library_takes_failure_for_finish.md): `exit(1)` counted as a finish if a library's constructor had started the static recorder.
+- [submodule_procedures_share_one_name](submodule_procedures_share_one_name.md): All procedures of a Fortran submodule are one region.
+- [sum_steps_starves_expected_steps](sum_steps_starves_expected_steps.md): With `--sum-steps`, a true `--expected-steps` left most of the budget unspent.
 - [timed_wait_between_polls_is_work](timed_wait_between_polls_is_work.md): A loop that napped in a timed wait was booked as work.
+- [tool_on_one_rank_takes_its_place](tool_on_one_rank_takes_its_place.md): A tool that rank 0's wrapper ran first was saved as rank 0 of the model.
+- [valgrind_fails_under_run](valgrind_fails_under_run.md): A program that is clean under valgrind fails under `run`.
+- [waiting_threads_function_gets_the_work](waiting_threads_function_gets_the_work.md): The main thread's output is saved under the function of a thread that only waits in MPI.
+- [work_after_a_nap_vanishes](work_after_a_nap_vanishes.md): Computing between a nap and the next poll vanished from its function or region.
 - [work_after_a_polling_loop_is_wait](work_after_a_polling_loop_is_wait.md): Computing after a loop of polls and naps was booked as waiting, if a step ended first.
 - [work_after_last_step_is_dropped](work_after_last_step_is_dropped.md): Work between the last step and MPI_Finalize was missing from the trace.
 - [work_before_step_end_gets_wrong_function](work_before_step_end_gets_wrong_function.md): A function that ran at the end of some steps vanished, and another got its time.
@@ -226,17 +333,29 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [change_invented_by_budget](change_invented_by_budget.md): A run that never changes "got worse", because the budget narrowed its windows.
 - [change_judged_by_one_window_width](change_judged_by_one_window_width.md): Over budget, a plain spell was told as "It got better", or missed.
 - [change_told_backwards](change_told_backwards.md): "It got better" was said of the step at which it got worse.
+- [commented_out_region_is_counted](commented_out_region_is_counted.md): A region whose rows are all commented out is counted in silence.
 - [day_and_night_priced_at_nothing](day_and_night_priced_at_nothing.md): Of two sets that are heavy in turn, fixing one saved next to nothing.
+- [diff_averages_a_first_gap](diff_averages_a_first_gap.md): `diff` prices a first gap at the average, though the clock knows its length.
 - [diff_by_time_is_always_same](diff_by_time_is_always_same.md): `diff` gave verdicts on totals that were only the length of what was read.
 - [diff_checkpoints_hide_slowdown](diff_checkpoints_hide_slowdown.md): `diff` missed a slowdown of 15% beside checkpoints that go by the clock.
 - [diff_drops_recorded_waits](diff_drops_recorded_waits.md): `diff` called a run faster that took half as long again.
 - [diff_ignores_stalls_in_noise](diff_ignores_stalls_in_noise.md): `diff` called equal runs different if steps stall at random.
 - [diff_mixes_two_measures](diff_mixes_two_measures.md): `diff` called the very same work 58% faster.
+- [diff_of_a_group_times_the_other](diff_of_a_group_times_the_other.md): `diff --group` times steps that only another group ran.
 - [diff_open_range_flips_verdict](diff_open_range_flips_verdict.md): Over budget, `diff --steps 100-` called a faster run slower.
+- [diff_without_a_clock_counts_finished_ranks](diff_without_a_clock_counts_finished_ranks.md): Without a clock, ranks that finish early make a run look faster.
 - [drift_blamed_twice](drift_blamed_twice.md): Drifting ranks were named again as "the heaviest of the rest".
+- [early_finisher_freezes_groups](early_finisher_freezes_groups.md): One rank's finish freezes the groups, and stops their copies.
+- [early_finisher_is_the_worst_straggler](early_finisher_is_the_worst_straggler.md): A rank that finishes early is listed as the worst straggler.
+- [export_of_many_regions_does_not_replay](export_of_many_regions_does_not_replay.md): The CSV export of a trace with over 256 regions does not replay.
+- [exported_csv_with_na_replays_as_zeros](exported_csv_with_na_replays_as_zeros.md): An export whose empty cells became NA replays as all zeros.
 - [false_all_clear_on_stalls](false_all_clear_on_stalls.md): Where the budget ended the search for stalls, `stragglers` and the viewer said that there were none.
 - [finished_group_has_a_slowdown](finished_group_has_a_slowdown.md): `report --group` called the life of a group that ends early a slowdown.
 - [finished_group_makes_the_other_slow](finished_group_makes_the_other_slow.md): After one group had finished, the other was a "slow group".
+- [finished_group_stands_still](finished_group_stands_still.md): A report on steps after a group's end invents a standstill.
+- [finished_ranks_are_called_overloaded](finished_ranks_are_called_overloaded.md): Ranks that have finished are called overloaded, or end another's overload.
+- [finished_ranks_blamed_after_their_end](finished_ranks_blamed_after_their_end.md): Finished ranks are blamed for another rank's later slowness.
+- [folded_regions_unmarked_in_answers](folded_regions_unmarked_in_answers.md): `report` and `diff` gave part of a folded region's time as all of it.
 - [free_running_slow_rank_unseen](free_running_slow_rank_unseen.md): A slow rank that ran on after the others had finished got "Load balance is 1.00".
 - [gap_makes_at_least_false](gap_makes_at_least_false.md): A gap turned a typical stall into a false "at least".
 - [group_denies_barrier](group_denies_barrier.md): `report --group` denied a barrier that all ranks meet in.
@@ -244,9 +363,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [group_takes_all_cost](group_takes_all_cost.md): Savings of 288 s and 136 s stood beside an imbalance of 327 s.
 - [growing_group_figure_of_its_end](growing_group_figure_of_its_end.md): A group that slows steadily was given the figure of its end for the whole span.
 - [halves_that_swap_have_no_pattern](halves_that_swap_have_no_pattern.md): Two halves that are heavy in turn lost 30% of the run to "no pattern".
-- [handles_get_false_savings](handles_get_false_savings.md): Rows that were handed in faster than their times got savings of 0 ns, or of 2,432%.
 - [identical_ranks_blamed](identical_ranks_blamed.md): Sixteen ranks with identical times had ten "overloaded" ones.
 - [idle_rank_counted_twice](idle_rank_counted_twice.md): With an idle rank, the same waiting was both a finding and "a further" loss.
+- [imbalance_may_cost_nothing_beside_a_sure_saving](imbalance_may_cost_nothing_beside_a_sure_saving.md): The imbalance might have cost nothing, above a finding that surely saved 12%.
 - [joint_lag_vanishes_from_its_regions](joint_lag_vanishes_from_its_regions.md): `stragglers --regions` misses a stall that is part of a lag in several regions.
 - [known16_lasting_differences_at_scale](known16_lasting_differences_at_scale.md): At 32,768 ranks, lasting differences of 6% were "no pattern".
 - [known17_saving_passes_cost](known17_saving_passes_cost.md): Dealing work out was said to save more than the imbalance cost.
@@ -256,8 +375,10 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [late_spell](late_spell.md): Two causes at one time were joined into one false claim.
 - [long_run_blames_wrong_rank](long_run_blames_wrong_rank.md): In a long run of few ranks, one rank got the stalls of all the others.
 - [long_run_dilutes_output_step](long_run_dilutes_output_step.md): In a long run, rank 0's output step was told as several steps of a fraction of its length.
+- [lost_block_misdates_a_finish](lost_block_misdates_a_finish.md): A finish in a damaged block is dated at the block's end.
 - [output_in_three_regions_called_stragglers](output_in_three_regions_called_stragglers.md): Regular output that runs through three regions fills the list of stragglers.
 - [region_table_wrong_after_a_group_ends](region_table_wrong_after_a_group_ends.md): After a group had finished, the table of regions gave no imbalance to one that lost 15 s.
+- [remedies_priced_for_the_set_up](remedies_priced_for_the_set_up.md): A set-up of many quick steps took the advice to rebalance away.
 - [report_crashes_on_empty_steps](report_crashes_on_empty_steps.md): `report` died of SIGSEGV if half of the steps recorded no time.
 - [report_crashes_on_two_components](report_crashes_on_two_components.md): `report` died of SIGSEGV on some runs whose halves have regions of their own.
 - [report_samples_miss_who_is_slow](report_samples_miss_who_is_slow.md): At 32,768 ranks the report misstated who was slow, and for how long.
@@ -265,6 +386,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [slow_checkpoint_hidden_as_periodic](slow_checkpoint_hidden_as_periodic.md): A stall of 3 s was left out as output, because it hit an output step.
 - [slowdown_of_all_that_were_quicker](slowdown_of_all_that_were_quicker.md): "All processes took longer" was said of steps in which a quarter were quicker.
 - [staggered_ends_priced_at_half](staggered_ends_priced_at_half.md): Ranks that finish at different times were priced at half.
+- [stall_before_a_finish_unlisted](stall_before_a_finish_unlisted.md): A stall that falls back just before its rank finishes is not listed.
 - [stall_from_step_0_unlisted](stall_from_step_0_unlisted.md): A stall in the first 20 steps was not listed.
 - [stall_in_short_step_missed](stall_in_short_step_missed.md): A threefold stall was not listed if the steps around it were longer for every rank.
 - [stall_with_gap_missed](stall_with_gap_missed.md): A long stall vanished from `stragglers` if one step inside it was a gap.
@@ -273,10 +395,12 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [stride_hides_ranks](stride_hides_ranks.md): Ranks 0, 8, 16 and 24-31 were worded "one rank in 8".
 - [swinging_load_underpriced](swinging_load_underpriced.md): A load that moves quickly was priced at a quarter of its cost.
 - [three_random_stalls_make_a_period](three_random_stalls_make_a_period.md): Three random stalls at even distances became periodic work.
+- [turns_of_a_few_writers_counted_twice](turns_of_a_few_writers_counted_twice.md): Output in turn was also a slowdown in the barrier.
 - [untimed_invented](untimed_invented.md): At the fifth rung, the report invented time outside any region.
 - [untimed_work_called_turns](untimed_work_called_turns.md): Waiting for a rank that is slow outside any region was called "waiting as they take turns".
 - [untimed_work_in_turn_priced_at_half](untimed_work_in_turn_priced_at_half.md): Untimed work on different ranks at different times was priced at half.
 - [who_was_slowest_over_budget](who_was_slowest_over_budget.md): Over budget, "Who was the slowest" gave one rank all the steps of a window, unmarked.
+- [wide_window_counts_finished_ranks](wide_window_counts_finished_ranks.md): Ranks that finish inside a window without lists invent imbalance.
 
 ## Readers: values in and out, Python and the viewer
 

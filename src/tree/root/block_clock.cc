@@ -248,8 +248,10 @@ std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
   BlockOrder order{{settled_, end - settled_}, end > whole_end, is_last};
   const bool takes_all = cannot_wait || (!is_due && hung_through_ > settled_);
   const bool has_more = !is_last && end >= least_end && (!takes_all || end < whole_end);
-  order.can_widen = has_more && (order.steps.count < most_steps ||
-                                 (schedule_.by_clock() && schedule_.tick_level + 1 < kTickLevels));
+  // The schedule stays while a stopping agent's rows are unsaved.
+  const bool ticks_can_grow = schedule_.by_clock() && schedule_.tick_level + 1 < kTickLevels &&
+                              progress_.pace().leaving_rows_end() <= settled_;
+  order.can_widen = has_more && (order.steps.count < most_steps || ticks_can_grow);
   order.can_wait = !is_due && !is_last && !cannot_wait;
   if (!schedule_.is_own(settled_)) order.tick_us = tick_ns_at(schedule_.tick_level) / 1000;
   order.cut = cut_for_ledger();
