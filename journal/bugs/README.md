@@ -52,6 +52,8 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [foreign_spare_folder_stops_salvage](foreign_spare_folder_stops_salvage.md): Another user's folder was taken for kept rows.
 - [full_stores_leave_no_trace_file](full_stores_leave_no_trace_file.md): Full long-lived stores left a job without its file.
 - [gossip_starves_recovery_on_thin_links](gossip_starves_recovery_on_thin_links.md): Gossip about thousands of runs kept a store from recovering over thin links.
+- [half_copied_rows_end_the_run](half_copied_rows_end_the_run.md): Rows that were still being copied ended the run on the stores for good.
+- [interrupted_close_leaves_its_copies](interrupted_close_leaves_its_copies.md): An interrupted `close` left its copies beside the trace.
 - [known_07_late_rows](known_07_late_rows.md): Rows that came after a run's end on long-lived stores were lost.
 - [known_32_end_seen_then_not](known_32_end_seen_then_not.md): One reader saw a run's end, and the next did not.
 - [known_37_old_job_cannot_fail_over](known_37_old_job_cannot_fail_over.md): A job of release 1.0 could not replace a silent root on later stores.

@@ -10,8 +10,11 @@ nothing of what looked like another launch, and ended the run because it had bee
 
 **Fix.** The root [is no longer told to](run_deletes_rows_that_it_did_not_save.md). That first left no file at all.
 Now an attempt that comes to a halt writes what it has, marks the trace with `may_lack_rows`, warns and exits with 1,
-and nothing is deleted. The rows are not forced in, since nothing says which ring is wrong. The 25 s of patience grow
+and nothing is deleted. The 25 s of patience grow
 by 5 ms a rank, because one host then does the work of all.
 
-**Test.** `tests/bugs/stores/damaged_ring_header_drops_all_kept_rows.py`. Its check is stricter than as found: it
-wants the saved steps and the mark too.
+That still lost every kept step, as did a bad bit in most other fields of a header or in the index. To force the rows in would be a guess, since nothing
+says which ring is wrong. So a host now keeps a second, checksummed copy of its index and of each ring's header and regions, in the file `heads`, and
+`close` reads the rings through that. It costs one more file for each host. Rows that release 1.2 kept have no such copy, and get the mark.
+
+**Test.** `tests/bugs/stores/damaged_ring_header_drops_all_kept_rows.py`. Before the second copy, 13 of its 17 kinds of damage lost steps.

@@ -84,6 +84,7 @@ int close(const Flags& given) {
   if (sources == 2 || (sources == 0 && flags.rows.empty())) {
     throw Error("give either --cluster for live stores, or --data for the folders that they left");
   }
+  format::NewFile::remove_drafts_on_signal();
   if (!flags.rows.empty()) return complete(flags);
   const store::Closed closed = flags.folders.empty()
                                    ? close_on_stores(flags)

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <array>
-#include <csignal>
 #include <cstring>
 
 #include "cli/command.h"
@@ -52,21 +51,6 @@ void write(const Flags& flags, const query::Trace& trace, const query::Selection
   if (format == "weights")
     return output(fmt::format("{}\n", fmt::join(weights_of(trace, selection), "\n")));
   query::export_perfetto(trace, selection, output);
-}
-
-// A draft may hold many gigabytes, so it must not outlive a Ctrl-C.
-void remove_on_signal(const std::string& path) {
-  static std::string draft;
-  draft = path;
-  const auto remove_and_die = [](int signal) {
-    unlink(draft.c_str());
-    std::signal(signal, SIG_DFL);
-    std::raise(signal);
-  };
-  for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGXFSZ}) {
-    // Under nohup, a hang-up stays ignored.
-    if (std::signal(signal, remove_and_die) == SIG_IGN) std::signal(signal, SIG_IGN);
-  }
 }
 
 void tell_what_was_written(const Flags& flags, const query::Trace& trace,
@@ -125,8 +109,8 @@ int run(const Flags& flags) {
     write(flags, trace, selection, write_stdout);
     return 0;
   }
+  format::NewFile::remove_drafts_on_signal();
   format::NewFile file(flags.out);
-  remove_on_signal(file.draft_path());
   if (format == "npy") {
     query::export_npy_file(trace, selection, file);
   } else {

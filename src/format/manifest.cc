@@ -19,6 +19,15 @@ constexpr int kZstdLevel = 9;
 constexpr uint64_t kMostBytesPerRank = 1000;
 constexpr uint64_t kMostBytesPerRegion = 1000;
 
+// Whether runs of `counts` ranks, each with one of `places` in a list, make up the whole run.
+bool covers_ranks(const Numbers& places, const Numbers& counts, uint32_t listed, uint32_t ranks) {
+  return places.size() == counts.size() &&
+         std::ranges::all_of(places, [&](uint32_t place) { return place < listed; }) &&
+         std::accumulate(counts.begin(), counts.end(), uint64_t{0}) == ranks;
+}
+
+}  // namespace
+
 std::string compress(const google::protobuf::MessageLite& message) {
   const std::string plain = message.SerializeAsString();
   std::string packed(ZSTD_compressBound(plain.size()), '\0');
@@ -35,15 +44,6 @@ bool decompress(std::string_view bytes, uint64_t most_bytes,
   return ZSTD_decompress(plain.data(), size, bytes.data(), bytes.size()) == size &&
          message.ParseFromString(plain);
 }
-
-// Whether runs of `counts` ranks, each with one of `places` in a list, make up the whole run.
-bool covers_ranks(const Numbers& places, const Numbers& counts, uint32_t listed, uint32_t ranks) {
-  return places.size() == counts.size() &&
-         std::ranges::all_of(places, [&](uint32_t place) { return place < listed; }) &&
-         std::accumulate(counts.begin(), counts.end(), uint64_t{0}) == ranks;
-}
-
-}  // namespace
 
 Tiling tiling_of(const Header& header) {
   return {header.ranks(), header.tile_ranks(), header.fan_in()};

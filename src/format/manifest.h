@@ -10,6 +10,11 @@
 
 namespace laggard::format {
 
+std::string compress(const google::protobuf::MessageLite& message);
+// Returns false unless those are the bytes of such a message, of at most `most_bytes`.
+bool decompress(std::string_view bytes, uint64_t most_bytes,
+                google::protobuf::MessageLite& message);
+
 Tiling tiling_of(const Header& header);
 
 Region to_message(const laggard::Region& region);

@@ -4,6 +4,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <array>
+#include <climits>
+#include <csignal>
 #include <cstdio>
 #include <cstring>
 #include <utility>
@@ -12,6 +15,9 @@
 
 namespace laggard::format {
 namespace {
+
+bool removes_drafts = false;
+std::array<char, PATH_MAX> latest_draft;
 
 [[noreturn]] void fail(const std::filesystem::path& path, int error) {
   const std::string name = printable(path.string());
@@ -44,6 +50,20 @@ NewFile::NewFile(std::filesystem::path path)
   const int descriptor = mkostemp(draft_path_.data(), O_CLOEXEC);
   if (descriptor < 0) fail(path_, errno);
   draft_.emplace(descriptor, path_);
+  if (removes_drafts) std::snprintf(latest_draft.data(), PATH_MAX, "%s", draft_path_.c_str());
+}
+
+void NewFile::remove_drafts_on_signal() {
+  removes_drafts = true;
+  const auto remove_and_die = [](int signal) {
+    unlink(latest_draft.data());
+    std::signal(signal, SIG_DFL);
+    std::raise(signal);
+  };
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGXFSZ}) {
+    // Under nohup, a hang-up stays ignored.
+    if (std::signal(signal, remove_and_die) == SIG_IGN) std::signal(signal, SIG_IGN);
+  }
 }
 
 NewFile::~NewFile() {

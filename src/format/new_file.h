@@ -26,6 +26,9 @@ class NewFile {
 
   // Throws if such a file could not be made now, and leaves nothing behind.
   static void check(const std::filesystem::path& path) { const NewFile trial(path); }
+  // A draft may hold many gigabytes, so it must not outlive a Ctrl-C. For a program that makes one
+  // file at a time, and has no other use for the signals that end it.
+  static void remove_drafts_on_signal();
 
   void append(std::string_view bytes);
   void write_at(uint64_t offset, std::string_view bytes) const { draft_->write(offset, bytes); }

@@ -4,6 +4,7 @@
 #include "format/new_file.h"
 #include "launch/ending.h"
 #include "launch/kept_rows.h"
+#include "launch/process/sweeper.h"
 #include "launch/protocol/layout.h"
 #include "launch/recording.h"
 #include "launch/wholeness.h"
@@ -110,7 +111,7 @@ class Completer {
     if (!remains_->is_vouched_for()) return "two of them do not answer, or lost their disks";
     if (rings_know_more(rows_, last_on_stores())) return "they no longer hold all that they saved";
     if (!rows_.are_of_all_ranks() && (rows_.rings > 0 || job_.makes_do))
-      return "the rows of some ranks have not come, and an end there is final";
+      return "the rows of some ranks have not come or cannot be read, and an end there is final";
     const auto look = job_.makes_do ? store::Look::kQuick : store::Look::kThorough;
     return store::check_health(*job_.cluster, look).can_save() ? "" : "two of them cannot write";
   }
@@ -130,10 +131,11 @@ class Completer {
     return options;
   }
 
-  void save_rows_on_stores() const {
+  void save_rows_on_stores() {
     RecordingOptions options = this->options();
     options.cluster.emplace(*job_.cluster).aggregators.clear();
     Recording recording(options, Upkeep::kInBatchJob);
+    sweeper_.emplace(recording.folder().path);
     if (!save_rows(recording)) throw Error("they did not take the kept rows");
   }
 
@@ -148,7 +150,7 @@ class Completer {
     // A root that has a deadline, or is told to end, gives up on rows that are only slow to come.
     Arguments settings = rows_.settings;
     std::erase_if(settings, [](const std::string& flag) { return flag.starts_with("--deadline"); });
-    const auto go_on = rows_.are_of_all_ranks() ? tree::NextMove::kGoOn : tree::NextMove::kEndRun;
+    const auto go_on = rows_.have_every_ring() ? tree::NextMove::kGoOn : tree::NextMove::kEndRun;
     const auto patience = kPatience + rows_.rings * kPatienceForEachRank;
     recording.start_here(aggregators_for(Tiling{rows_.ranks + 1}.tiles()), settings);
     for (size_t host = 0; host < rows_.hosts.size(); ++host)
@@ -176,6 +178,7 @@ class Completer {
   // The run goes on in a copy, on stores of its own.
   void write_file_with_rows() {
     Recording recording(options(), Upkeep::kInBatchJob);
+    sweeper_.emplace(recording.folder().path);
     const std::vector<fs::path> copies = {recording.folder().store_folder(0),
                                           recording.folder().store_folder(1)};
     Marker marker(rows_);
@@ -202,6 +205,7 @@ class Completer {
   std::optional<store::Remains> remains_;
   std::string silence_;  // Why the live stores told nothing.
   Completed result_;
+  std::optional<Sweeper> sweeper_;  // The working folder holds only copies, but gigabytes of them.
 };
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include <fstream>
 #include <functional>
 #include <set>
+#include <sstream>
 #include <utility>
 
 #include "format/file.h"
@@ -99,8 +100,14 @@ std::string read_identity(const fs::path& host) {
 
 // An agent finds only those that the index lists.
 std::vector<IndexEntry> rings_in(const fs::path& host) {
+  std::ifstream file(host / kIndexName, std::ios::binary);
+  if (!file) return {};
+  std::ostringstream whole;
+  whole << file.rdbuf();
+  std::string bytes = whole.str();
+  RingHeads(host).mend(kIndexName, bytes);
   std::vector<IndexEntry> rings;
-  std::ifstream index(host / kIndexName, std::ios::binary);
+  std::istringstream index(bytes);
   for (IndexEntry entry{}; index.read(reinterpret_cast<char*>(&entry), sizeof entry);) {
     std::error_code discarded;
     if (fs::exists(host / ring_file_name(entry.rank).data(), discarded)) rings.push_back(entry);
@@ -240,12 +247,20 @@ KeptRows::KeptRows(const std::vector<fs::path>& rows) {
     } else if (!found.empty() && found != identity) {
       throw Error("{} and {} hold the rows of different runs", identified.string(), host.string());
     }
-    for (const IndexEntry& ring : rings_in(host)) {
-      seen.insert(ring.rank);
+    const std::vector<IndexEntry> entries = rings_in(host);
+    for (const IndexEntry& ring : entries) seen.insert(ring.rank);
+    if (std::exchange(rings, seen.size()) == seen.size()) continue;
+    hosts.push_back(host);
+    const RingHeads heads(host);
+    for (const IndexEntry& ring : entries) {
+      const std::optional<Released> freed = released_from(host, ring, heads);
+      if (!freed) {
+        ++damaged_rings;
+        continue;
+      }
       ranks = std::max(ranks, ring.ranks);
-      released.add(released_from(host / ring_file_name(ring.rank).data()));
+      released.add(*freed);
     }
-    if (std::exchange(rings, seen.size()) < seen.size()) hosts.push_back(host);
   }
 }
 

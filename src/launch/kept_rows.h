@@ -37,13 +37,15 @@ struct KeptRows {
   // Throws Error if they are of different runs.
   explicit KeptRows(const std::vector<std::filesystem::path>& rows);
 
-  bool are_of_all_ranks() const { return rings > 0 && rings >= ranks; }
+  bool have_every_ring() const { return rings > 0 && rings >= ranks; }
+  bool are_of_all_ranks() const { return have_every_ring() && damaged_rings == 0; }
 
   std::vector<std::filesystem::path> hosts;
-  std::string identity;  // The run's. Release 1.0 wrote none.
-  Arguments settings;    // The aggregators' flags.
-  uint32_t ranks = 0;    // Of the launch.
-  size_t rings = 0;      // How many of those have rows here.
+  std::string identity;      // The run's. Release 1.0 wrote none.
+  Arguments settings;        // The aggregators' flags.
+  uint32_t ranks = 0;        // Of the launch.
+  size_t rings = 0;          // How many of those have rows here.
+  size_t damaged_rings = 0;  // Among those. One that is cut short may be still on its way.
   Released released;
 };
 

@@ -6,20 +6,26 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstring>
+#include <functional>
 
 #include "format/file.h"
 #include "paths/layout.h"
 #include "recorder/library/descriptor.h"
 #include "recorder/library/layout.h"
+#include "recorder/mapped_ring.h"
 #include "recorder/piece_reader.h"
 #include "recorder/process_numbers.h"
+#include "store/disk.h"
 
 namespace laggard::launch {
 namespace {
 
 namespace fs = std::filesystem;
+using store::Keeping;
 
 constexpr size_t kPageBytes = 4096;
+constexpr char kZeros[kPageBytes] = {};
+constexpr std::string_view kHole(kZeros, kPageBytes);
 // A process that is running may publish so much between the reading of its header and of its state.
 constexpr uint64_t kPastHeadBytes = 16 << 10;
 
@@ -40,8 +46,11 @@ void erase_saved_pieces(std::string& ring) {
       tail > head || head - tail >= shape.ring_bytes) {
     return;
   }
-  for (uint64_t kept = head - tail + kPastHeadBytes; kept < shape.ring_bytes; ++kept) {
-    ring[shape.pieces_offset + (tail + kept) % shape.ring_bytes] = '\0';
+  for (uint64_t kept = head - tail + kPastHeadBytes; kept < shape.ring_bytes;) {
+    const uint64_t place = (tail + kept) % shape.ring_bytes;
+    const uint64_t bytes = shape.ring_bytes - std::max(place, kept);
+    std::memset(&ring[shape.pieces_offset + place], 0, bytes);
+    kept += bytes;
   }
 }
 
@@ -55,14 +64,14 @@ void erase_stacks(std::string& file) {
               sizeof PathFile::stacks_copied);
 }
 
-void write_with_holes(const fs::path& path, std::string_view bytes) {
+void write_with_holes(const fs::path& path, std::string_view bytes, Keeping keeping) {
   format::File file(path, O_WRONLY | O_CREAT | O_EXCL);
   file.truncate(bytes.size());
   for (size_t offset = 0; offset < bytes.size(); offset += kPageBytes) {
     const std::string_view page = bytes.substr(offset, kPageBytes);
-    if (page.find_first_not_of('\0') != std::string_view::npos) file.write(offset, page);
+    if (!kHole.starts_with(page)) file.write(offset, page);
   }
-  file.sync();
+  if (keeping == Keeping::kLasting) file.sync();
   file.close();
 }
 
@@ -81,29 +90,41 @@ void end_process(std::string& file, const fs::path& name) {
   }
 }
 
-void copy_files(const fs::path& from, const fs::path& to, bool as_ended) {
+void copy_files(const fs::path& from, const fs::path& to, Keeping keeping,
+                const std::function<void(const std::string& name, std::string& bytes)>& amend) {
   fs::create_directories(to);
   for (const fs::directory_entry& entry : fs::directory_iterator(from)) {
-    const fs::path copy = to / entry.path().filename();
+    const fs::path name = entry.path().filename();
     if (entry.is_symlink()) {
-      fs::copy_symlink(entry, copy);
-    } else if (entry.is_regular_file()) {
+      fs::copy_symlink(entry, to / name);
+    } else if (entry.is_regular_file() && name != RingHeads::kFileName) {
       const format::File file(entry, O_RDONLY);
       std::string bytes = file.read(0, file.size());
-      erase_saved_pieces(bytes);
       erase_stacks(bytes);
-      if (as_ended) end_process(bytes, copy);
-      write_with_holes(copy, bytes);
+      amend(name, bytes);
+      write_with_holes(to / name, bytes, keeping);
     }
   }
 }
 
 }  // namespace
 
-void copy_ring_folder(const fs::path& from, const fs::path& to) { copy_files(from, to, false); }
+void copy_ring_folder(const fs::path& from, const fs::path& to) {
+  RingHeads heads;
+  copy_files(from, to, Keeping::kLasting, [&](const std::string& name, std::string& bytes) {
+    erase_saved_pieces(bytes);
+    heads.add(name, bytes);
+  });
+  write_with_holes(to / RingHeads::kFileName, heads.file_bytes(), Keeping::kLasting);
+}
 
 void copy_ring_folder_as_ended(const fs::path& from, const fs::path& to) {
-  copy_files(from, to, true);
+  const RingHeads heads(from);
+  copy_files(from, to, Keeping::kScratch, [&](const std::string& name, std::string& bytes) {
+    heads.mend(name, bytes);
+    erase_saved_pieces(bytes);
+    end_process(bytes, name);
+  });
 }
 
 void Released::add(const Released& other) {
@@ -119,21 +140,26 @@ bool Released::passes(const Schedule& schedule, uint64_t step) const {
 }
 
 // The mapping is private, so the file may be read-only.
-Released released_from(const fs::path& path) {
+std::optional<Released> released_from(const fs::path& folder, const IndexEntry& entry,
+                                      const RingHeads& heads) {
+  const std::string name = ring_file_name(entry.rank).data();
+  const fs::path path = folder / name;
   const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   const size_t bytes = fs::file_size(path);
-  if (bytes < sizeof(RingHeader) + sizeof(RingState)) return {};
+  if (bytes < sizeof(RingHeader)) return std::nullopt;
   void* const memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE, file.get(), 0);
   if (memory == MAP_FAILED) format::fail_to("read", path);
   const std::shared_ptr<RingHeader> ring(static_cast<RingHeader*>(memory),
                                          [bytes](RingHeader* mapped) { munmap(mapped, bytes); });
-  Released released{.anything = ring->released > 0 || ring->tail > 0, .steps = ring->released};
+  std::string head;
+  heads.mend(name, head);
+  head.copy(static_cast<char*>(memory), bytes);
   const RingShape shape = ring->shape;
+  if (check_shape(shape, entry, bytes) == Lack::kDamaged) return std::nullopt;
+  Released released{.anything = ring->released > 0 || ring->tail > 0, .steps = ring->released};
+  if (shape.magic != kRingMagic) return released;
   const RingState& state = *part_of<RingState>(ring.get(), sizeof(RingHeader));
-  const bool is_sound = shape.magic == kRingMagic && shape.max_regions <= kMaxProcessRegions &&
-                        shape.pieces_offset >= RingOffsets(shape.max_regions).recorder &&
-                        shape.ring_bytes > 0 && ring_file_bytes(shape) == bytes;
-  if (!is_sound || state.windows == Windows::kSteps || ring->tail == 0) return released;
+  if (state.windows == Windows::kSteps || ring->tail == 0) return released;
   // Ticks free the pieces of steps that were never counted.
   PieceReader pieces(ring.get(), shape);
   pieces.refresh();

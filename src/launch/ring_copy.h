@@ -3,18 +3,21 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 
+#include "launch/ring_heads.h"
 #include "model/schedule.h"
+#include "recorder/library/layout.h"
 
 namespace laggard::launch {
 
 // Copies a ring folder, with holes in the place of the rows that are already saved, and of all that
 // was copied from a program's stack. The processes may still be recording. Only its files, since
-// the folders in it are those of other launches. They are synced.
+// the folders in it are those of other launches. It adds their RingHeads, and syncs all.
 void copy_ring_folder(const std::filesystem::path& from, const std::filesystem::path& to);
 
-// The same for an agent on this host to read. No process writes to a copy, so each ring's is one
-// that has ended, wherever and in whichever namespace it ran.
+// Copies such a copy, mended, for an agent on this host to read. No process writes to a copy, so
+// each ring's is one that has ended, wherever and in whichever namespace it ran.
 void copy_ring_folder_as_ended(const std::filesystem::path& from, const std::filesystem::path& to);
 
 // What rings' agents have freed, which only the stores can have.
@@ -27,6 +30,8 @@ struct Released {
   uint64_t steps = 0;  // Of the program's own, whole or in part.
   int64_t ns = 0;      // On the run's clock.
 };
-Released released_from(const std::filesystem::path& ring);
+// Empty if that ring of a copy is cut short, or damaged beyond what `heads` can mend.
+std::optional<Released> released_from(const std::filesystem::path& folder, const IndexEntry& entry,
+                                      const RingHeads& heads);
 
 }  // namespace laggard::launch

@@ -119,6 +119,8 @@ int64_t clock_ahead_ns(RingHeader* ring, const RingShape& shape) {
   return clock_ns(CLOCK_REALTIME) - clock_ns(CLOCK_MONOTONIC) - pieces.unix_ahead_ns();
 }
 
+}  // namespace
+
 Lack check_shape(const RingShape& shape, const IndexEntry& entry, size_t file_bytes) {
   constexpr uint64_t kAllButTheVersion = UINT64_MAX >> 8;
   const bool is_version_1 = shape.magic == kVersion1Magic;
@@ -137,8 +139,6 @@ Lack check_shape(const RingShape& shape, const IndexEntry& entry, size_t file_by
                         ring_file_bytes(shape) - saving == file_bytes;
   return is_sound ? Lack::kNone : Lack::kDamaged;
 }
-
-}  // namespace
 
 std::unique_ptr<Ring> map_ring(const std::filesystem::path& folder, const IndexEntry& entry,
                                ProcessProbes& probes) {

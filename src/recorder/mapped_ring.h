@@ -18,6 +18,9 @@ struct ProcessProbes {
   std::shared_ptr<ProcessHandles> handles;
 };
 
+// Why a file of that shape and size cannot be read as the entry's ring, if so.
+Lack check_shape(const RingShape& shape, const IndexEntry& entry, size_t file_bytes);
+
 // A file that is missing, has lost its shape or is of an unknown version gives an unreadable ring.
 // Throws Error when the fault is this process's own, such as having too many mappings.
 std::unique_ptr<Ring> map_ring(const std::filesystem::path& folder, const IndexEntry& entry,
