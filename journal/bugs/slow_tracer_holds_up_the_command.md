@@ -15,7 +15,6 @@ before the thread that prepares, so it inherits nothing from that.
 Not waiting at all was rejected: a job with a mistyped path would then fill every host's shared memory with rings that
 nobody reads. That now happens only if the tracer fails after more than 1 s.
 
-The launcher's own programs now get 30 s to answer, not 5 s. Without their answer, ranks on other hosts go unheard, or
-Open MPI refuses our options.
+The launcher's own programs then got 30 s to answer, which [held the command up too](hung_launcher_holds_up_the_command.md).
 
 **Test** `slow_tracer_holds_up_the_command.py`, which showed 4.1 s and 10.1 s before.

@@ -233,6 +233,11 @@ std::filesystem::path find_program(const std::string& name) {
   return {};
 }
 
+bool is_program(const std::filesystem::path& path) {
+  std::error_code none;
+  return std::filesystem::is_regular_file(path, none) && access(path.c_str(), X_OK) == 0;
+}
+
 std::string variable(const char* name) {
   const char* const value = std::getenv(name);
   return value != nullptr ? value : "";

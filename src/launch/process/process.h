@@ -98,6 +98,7 @@ void wait_for_death_of_parent(pid_t parent);
 
 // The file that a shell would run for `name`, without links. Empty if there is none.
 std::filesystem::path find_program(const std::string& name);
+bool is_program(const std::filesystem::path& path);
 
 // Empty if it is not set.
 std::string variable(const char* name);

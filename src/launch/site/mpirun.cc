@@ -1,5 +1,6 @@
 #include "launch/site/mpirun.h"
 
+#include <elf.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -8,10 +9,13 @@
 #include <cstdlib>
 #include <fstream>
 #include <set>
+#include <sstream>
 
+#include "launch/process/console.h"
 #include "launch/process/question.h"
 #include "launch/site/launcher_options.h"
 #include "launch/site/open_mpi.h"
+#include "model/text.h"
 
 namespace laggard::launch {
 namespace {
@@ -123,10 +127,31 @@ Arguments hosts_of_hydras_programs(const std::vector<LauncherOption>& options) {
   return several ? Arguments(hosts.begin(), hosts.end()) : Arguments();
 }
 
+// The command's own start reads that file too. Open MPI must be certain, as another launcher would
+// refuse its options.
+Launcher kind_of_file(const std::filesystem::path& path) {
+  std::ostringstream file;
+  file << std::ifstream(path).rdbuf();
+  const std::string_view bytes = file.view();
+  if (bytes.starts_with(ELFMAG) && boost::contains(bytes, "libopen-pal.so"))
+    return Launcher::kOpenMpi;
+  if (boost::contains(bytes, "HYDRA") || boost::contains(bytes, "mpiexec.hydra"))
+    return Launcher::kHydra;
+  return boost::contains(bytes, "PALS_") ? Launcher::kPals : Launcher::kUnsupported;
+}
+
 }  // namespace
 
-Launcher kind_of_mpirun(const std::string& program) {
-  const std::string version = output_of({program, "--version"}, kLauncherLoads);
+Launcher kind_of_mpirun(const std::string& program, std::chrono::seconds patience) {
+  const std::string version = output_of({program, "--version"}, patience);
+  if (const auto path = find_program(program); version.empty() && is_program(path)) {
+    const Launcher kind = kind_of_file(path);
+    if (kind == Launcher::kUnsupported) {
+      say("`{} --version` gave no answer within {} s, so it is taken for an unknown launcher",
+          printable(program), patience.count());
+    }
+    return kind;
+  }
   const auto mentions = [&](const char* text) { return boost::contains(version, text); };
   if (mentions("Open MPI") || mentions("OpenRTE")) return Launcher::kOpenMpi;
   if (mentions("HYDRA") || mentions("Intel")) return Launcher::kHydra;

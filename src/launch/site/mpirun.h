@@ -7,8 +7,8 @@
 
 namespace laggard::launch {
 
-// kUnsupported if it is none that Laggard knows.
-Launcher kind_of_mpirun(const std::string& program);
+// kUnsupported if it is none that Laggard knows. One that does not answer is known by its file.
+Launcher kind_of_mpirun(const std::string& program, std::chrono::seconds patience);
 
 // The launcher of `command` once more, with its options for choosing and reaching hosts, and one
 // process on each. Empty if neither it, nor its variables, nor the job name any hosts. Open MPI

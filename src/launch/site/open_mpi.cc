@@ -1,21 +1,23 @@
 #include "launch/site/open_mpi.h"
 
 #include <fmt/ranges.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <boost/range/adaptor/map.hpp>
 #include <fstream>
 #include <iterator>
 #include <map>
+#include <optional>
 #include <regex>
 #include <set>
 #include <sstream>
 
+#include "launch/process/console.h"
 #include "launch/process/question.h"
 #include "launch/site/site.h"
 #include "model/error.h"
 #include "model/sequences.h"
+#include "model/text.h"
 
 namespace laggard::launch {
 namespace {
@@ -23,6 +25,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kList = "mca_base_env_list";
+// The command waits for that.
+constexpr std::chrono::seconds kSettingsAreTold(1);
 
 // The words of each line of a host file or an application file that has any.
 std::vector<Arguments> lines_of(const std::string& path) {
@@ -44,12 +48,10 @@ std::vector<LauncherOption>::const_iterator application_in(
     const std::vector<LauncherOption>& options) {
   const auto application = std::ranges::find(options, "app", &LauncherOption::name);
   const auto starts_program = [](const LauncherOption& option) {
-    std::error_code none;
     return option.is_one_of({"c", "n", "np"}) ||
            (!option.is_one_of(
                 {"H", "host", "hostfile", "default-hostfile", "machinefile", "launch-agent"}) &&
-            !option.value.empty() && fs::is_regular_file(find_program(option.value), none) &&
-            access(find_program(option.value).c_str(), X_OK) == 0);
+            !option.value.empty() && is_program(find_program(option.value)));
   };
   return std::any_of(options.begin(), application, starts_program) ? options.end() : application;
 }
@@ -61,23 +63,81 @@ struct PassedOn {
   std::string tuned = {};  // By -x in a file of settings, with semicolons between them.
 };
 
-// The settings may be in a file of the site's, the user's or the command's, so Open MPI is asked.
-PassedOn ask_open_mpi(const std::string& mpirun, const std::vector<LauncherOption>& options) {
-  // It takes a quarter of a second to load its components, and these settings are not theirs.
-  Arguments question = {"env", "OMPI_MCA_mca_base_component_disable_dlopen=1"};
+// Those of the command, as the variables that would do the same.
+Variables settings_in(const std::vector<LauncherOption>& options) {
+  Variables settings;
   for (const LauncherOption& option : options) {
     if (option.is_one_of({"gmca", "mca"}) && option.words.size() == 3) {
-      question.push_back(fmt::format("OMPI_MCA_{}={}", option.value, option.words.back()));
+      settings["OMPI_MCA_" + option.value] = option.words.back();
     } else if (option.is_one_of({"am", "tune"})) {
-      question.push_back(fmt::format("OMPI_MCA_mca_base_{}_file_prefix={}",
-                                     option.name == "am" ? "param" : "envar", option.value));
+      settings[fmt::format("OMPI_MCA_mca_base_{}_file_prefix",
+                           option.name == "am" ? "param" : "envar")] = option.value;
     }
   }
+  return settings;
+}
+
+// The user's, those that settings name, and the site's wherever Open MPI or a distribution puts
+// them.
+std::vector<fs::path> files_of_settings(const std::vector<fs::path>& programs,
+                                        const Variables& settings) {
+  std::vector<fs::path> files = {variable("HOME") + "/.openmpi/mca-params.conf"};
+  std::vector<fs::path> folders = {variable("OPAL_SYSCONFDIR"), variable("OPAL_PREFIX") + "/etc",
+                                   "/etc/openmpi", "/etc/openmpi-x86_64", "/etc/openmpi-aarch64"};
+  for (const fs::path& program : programs)
+    folders.push_back(program.parent_path().parent_path() / "etc");
+  static const std::regex names_files(R"(OMPI_MCA_mca_\w*_file(s|_prefix)?)");
+  for (const auto& [name, value] : settings) {
+    if (!std::regex_match(name, names_files)) continue;
+    for (const char separator : {',', ':'}) {
+      for (const std::string& file : split_at(value, separator)) files.emplace_back(file);
+    }
+  }
+  for (const fs::path& folder : folders) {
+    files.insert(files.end(),
+                 {folder / "openmpi-mca-params.conf", folder / "openmpi-mca-params-override.conf"});
+  }
+  return files;
+}
+
+// Without Open MPI's word, they are known only if no file has a say in them.
+std::optional<PassedOn> passed_on_by_settings(const std::vector<fs::path>& programs,
+                                              Variables settings, const Variables& ours) {
+  settings.merge(environment());
+  const auto has_a_say = [&](const std::string& word) {
+    return word.find(kList) != std::string::npos ||
+           (word.find('=') != std::string::npos && ours.contains(word.substr(0, word.find('='))));
+  };
+  for (const fs::path& file : files_of_settings(programs, settings)) {
+    for (const Arguments& words : lines_of(file)) {
+      if (std::ranges::none_of(words, has_a_say)) continue;
+      say("ompi_info gave no answer within {} s, and {} may clash with our options; the command "
+          "runs as it was given, so ranks on other hosts may go unheard",
+          kSettingsAreTold.count(), printable(file.string()));
+      return std::nullopt;
+    }
+  }
+  settings.emplace("OMPI_MCA_mca_base_env_list_delimiter", ";");
+  return PassedOn{settings["OMPI_MCA_mca_base_env_list"],
+                  settings["OMPI_MCA_mca_base_env_list_delimiter"]};
+}
+
+// The settings may be in a file of the site's, the user's or the command's, so Open MPI is asked.
+std::optional<PassedOn> ask_open_mpi(const std::string& mpirun,
+                                     const std::vector<LauncherOption>& options,
+                                     const Variables& ours) {
+  const Variables settings = settings_in(options);
+  // It takes a quarter of a second to load its components, and these settings are not theirs.
+  Arguments question = {"env", "OMPI_MCA_mca_base_component_disable_dlopen=1"};
+  for (const auto& [name, value] : settings) question.push_back(fmt::format("{}={}", name, value));
   const fs::path beside = find_program(mpirun).replace_filename("ompi_info");
-  question = join(question, {find_program(beside).empty() ? "ompi_info" : beside.string(),
-                             "--parsable", "--internal", "--level", "9", "--param", "mca", "base"});
+  const fs::path info = find_program(beside).empty() ? "ompi_info" : beside;
+  question =
+      join(question, {info, "--parsable", "--internal", "--level", "9", "--param", "mca", "base"});
+  std::istringstream answer(output_of(question, kSettingsAreTold));
+  if (answer.view().empty())
+    return passed_on_by_settings({beside, find_program(info)}, settings, ours);
   PassedOn passed = {variable("OMPI_MCA_mca_base_env_list")};
-  std::istringstream answer(output_of(question, kLauncherLoads));
   // It quotes a value that has a colon.
   static const std::regex form(R"re(.*:mca_base_env_list(\w*):value:(?:"(.*:.*)"|(.+)))re");
   const std::map<std::string, std::string*> places = {
@@ -196,7 +256,9 @@ Arguments hosts_of_rank_file(const std::vector<LauncherOption>& options) {
 // Open MPI passes on what -x or its list names, and refuses a command that uses both.
 void pass_through_open_mpi(Arguments& command, Variables& variables, const fs::path& file) {
   const std::vector<LauncherOption> options = launcher_options(command, open_mpi_syntax());
-  const PassedOn passed = ask_open_mpi(command.front(), options);
+  const std::optional<PassedOn> told = ask_open_mpi(command.front(), options, variables);
+  if (!told) return;
+  const PassedOn& passed = *told;
   const std::string preloads = own_preloads(variables);
   // Ours come first, since the last mention of a variable counts.
   const std::string ours = fmt::format(

@@ -22,6 +22,9 @@ constexpr std::array kCountVariables = {"LAGGARD_HOST_COUNT", "OMPI_COMM_WORLD_S
 constexpr std::array kOtherJobVariables = {"PBS_NODEFILE", "LSB_MCPU_HOSTS", "PE_HOSTFILE"};
 constexpr std::array kUnsupportedLaunchers = {"aprun", "ibrun", "jsrun", "lrun", "poe", "prun"};
 
+// So long an mpirun may take to say what it is, if the command waits for that, and if not.
+constexpr std::chrono::seconds kLauncherAnswers(2), kLauncherLoads(30);
+
 // In a script of `flux batch` or `flux alloc`, and not in a task of `flux run`.
 bool in_flux_instance() { return is_set("FLUX_URI") && !is_set("FLUX_JOB_ID"); }
 
@@ -42,7 +45,7 @@ Arguments flux_exec() {
 // Open MPI's would not pass our variables on.
 Arguments scripts_mpiexec() {
   const Arguments mpiexec = {"mpiexec"};
-  const Launcher kind = kind_of_mpirun(mpiexec.front());
+  const Launcher kind = kind_of_mpirun(mpiexec.front(), kLauncherLoads);
   const bool passes_variables = kind == Launcher::kHydra || kind == Launcher::kPals;
   return passes_variables ? second_mpirun(kind, mpiexec, true) : Arguments();
 }
@@ -60,7 +63,7 @@ Launcher launcher_of(const Arguments& command) {
   if (name == "prterun") return Launcher::kPrte;
   if (name.starts_with("mpirun") || name.starts_with("mpiexec") || name == "orterun" ||
       name == "oshrun") {
-    return kind_of_mpirun(command.front());
+    return kind_of_mpirun(command.front(), kLauncherAnswers);
   }
   return std::ranges::count(kUnsupportedLaunchers, name) > 0 ? Launcher::kUnsupported
                                                              : Launcher::kOther;

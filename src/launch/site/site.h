@@ -22,10 +22,6 @@ enum class Launcher {
   kUnsupported,
 };
 
-// So long a launcher may take to say what it is. Its first start can be slow on a shared disk, and
-// the command's own is then that much quicker.
-inline constexpr std::chrono::seconds kLauncherLoads(30);
-
 bool in_slurm_job();
 // Of Slurm, flux, PBS, LSF or Grid Engine.
 bool in_batch_job();
