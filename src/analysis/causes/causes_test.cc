@@ -48,6 +48,19 @@ TEST(Causes, TheSecondIsPricedWithTheFirstFixed) {
   EXPECT_NEAR(answer.saved_ms_a_step(1), 31, 2);
 }
 
+TEST(Causes, OneOfTwoRanksIsSlowInItsOwnRegionAlone) {
+  for (const double slow_ms : {20, 40, 80}) {
+    const Answer answer(Program(2)
+                            .add({"solve"}, some({1, 1}, slow_ms, 10))
+                            .add({"pack"}, all(11))
+                            .barrier()
+                            .trace());
+    ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kOverloaded)) << slow_ms;
+    EXPECT_EQ(to_json(answer.report)["findings"][0]["region"], "solve") << slow_ms;
+    EXPECT_THAT(answer.text(), Not(HasSubstr("pack"))) << slow_ms;
+  }
+}
+
 TEST(Causes, HostsThatAreUnknownAreNotBlamed) {
   const Program program = Program(64).add({"solve"}, some({16, 8}, 140, 100)).barrier();
   const Answer answer(program.trace(program.builder({.has_clock = false, .has_hosts = false})));

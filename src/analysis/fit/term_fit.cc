@@ -89,7 +89,8 @@ std::optional<Term> TermFit::complete(FirstGuess found) const {
   Term term = {residual_.where, std::move(found.who), std::move(found.course)};
   const When& when = term.course.when;
   term.cost = term.who.cost + term.course.cost;
-  locate(team, residual_.model, noise_, term);
+  // Among a few ranks, the term itself would pass for their noise.
+  locate(team, residual_.model, residual_.noise(Outliers::kIgnored, term.who, term.course), term);
   term.course.when.level = term.rise(team, term.where);
   if (term.course.when.level <= 0) return std::nullopt;
   term.sure = term.is_sure_at(found.significance.value_or(0));
