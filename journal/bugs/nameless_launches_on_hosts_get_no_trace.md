@@ -6,8 +6,8 @@
 
 **Cause** [Parents](known_05_nameless_launches_get_no_trace.md) tell launches apart only on one host.
 
-**Fix** Processes without a launch name also leave a digest of their arguments and working folder. Two whole launches
-are apart if each has one digest, and those differ.
+**Fix** Processes without a launch name also leave a digest of their arguments, working folder and
+`MASTER_PORT`. Two whole launches are apart if each has one digest, and those differ.
 
 With the same command too, no fix is possible. A rank that comes late to one and a rank that comes early to the other
 then look just like ranks in order. So they are still refused, as are launches whose ranks reach some host in the

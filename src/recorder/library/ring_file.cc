@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <cstdlib>
 #include <cstring>
 
 #include "laggard/laggard.h"
@@ -102,11 +103,13 @@ bool is_in_world() {
   return has_started != 0 || tools_word.is_in_world;
 }
 
-// Of its arguments and its working folder.
+// Of its arguments, its working folder, and the port at which PyTorch's ranks meet.
 uint32_t digest_of_command() {
   char text[PATH_MAX];
   uint32_t digest =
       getcwd(text, sizeof text) != nullptr ? checksum_of(text, std::strlen(text), 0) : 0;
+  if (const char* port = std::getenv("MASTER_PORT"))
+    digest = checksum_of(port, std::strlen(port), digest);
   const Descriptor arguments(open("/proc/self/cmdline", O_RDONLY | O_CLOEXEC));
   for (ssize_t bytes = 0; (bytes = read(arguments.get(), text, sizeof text)) > 0;)
     digest = checksum_of(text, bytes, digest);
