@@ -196,6 +196,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [host_launcher_splits_paths](host_launcher_splits_paths.md): With a host launcher like ssh, a folder with a space in its name got no trace.
 - [host_takes_another_users_ring_folder](host_takes_another_users_ring_folder.md): `laggard host` took a ring folder that another user had made.
 - [hosts_name_one_function_differently](hosts_name_one_function_differently.md): A function is divided among its callers on one host and not on another, or only from some time on.
+- [hung_launcher_holds_up_the_command](hung_launcher_holds_up_the_command.md): A hung `mpirun --version` or `ompi_info` held the command back for 30 s each.
 - [ignored_stop_hangs_run_later](ignored_stop_hangs_run_later.md): `run` could stay stopped after its command had gone on.
 - [jobs_that_end_together_lose_their_traces](jobs_that_end_together_lose_their_traces.md): Jobs that ended together in one folder lost their traces to the temporary folder.
 - [kept_rows_wait_for_a_clock](kept_rows_wait_for_a_clock.md): Kept rows could not be saved if one host's agent had never heard from the tree.
@@ -378,6 +379,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [long_run_blames_wrong_rank](long_run_blames_wrong_rank.md): In a long run of few ranks, one rank got the stalls of all the others.
 - [long_run_dilutes_output_step](long_run_dilutes_output_step.md): In a long run, rank 0's output step was told as several steps of a fraction of its length.
 - [lost_block_misdates_a_finish](lost_block_misdates_a_finish.md): A finish in a damaged block is dated at the block's end.
+- [one_of_two_ranks_is_slow_in_the_wrong_region](one_of_two_ranks_is_slow_in_the_wrong_region.md): Of two ranks, the slow one was blamed in the wrong region, or not at all.
 - [output_in_three_regions_called_stragglers](output_in_three_regions_called_stragglers.md): Regular output that runs through three regions fills the list of stragglers.
 - [region_table_wrong_after_a_group_ends](region_table_wrong_after_a_group_ends.md): After a group had finished, the table of regions gave no imbalance to one that lost 15 s.
 - [remedies_priced_for_the_set_up](remedies_priced_for_the_set_up.md): A set-up of many quick steps took the advice to rebalance away.
@@ -411,6 +413,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [damaged_first_block_loses_all_hosts](damaged_first_block_loses_all_hosts.md): One flipped bit in the first block takes the hosts from the whole trace.
 - [each_step_export_fills_tmpdir](each_step_export_fills_tmpdir.md): `export --each-step` keeps a whole wide block in the temporary folder.
 - [each_step_ignores_stored_stalls](each_step_ignores_stored_stalls.md): `--each-step` does not give stored stalls exactly.
+- [empty_placement_spoils_later_blocks](empty_placement_spoils_later_blocks.md): Damage to the first two blocks made the whole trace unreadable.
 - [exported_csv_forgets_finished_ranks](exported_csv_forgets_finished_ranks.md): An exported run replays with an overload that it never had.
 - [folded_region_reads_as_exact_zero](folded_region_reads_as_exact_zero.md): A region that a block folded reads as an exact zero.
 - [follower_gives_up](follower_gives_up.md): `--follow` exits if it starts during an outage, or with a time still to come.

@@ -21,4 +21,4 @@ Two more leads of that test were mended by reading. A later copy of the placemen
 name, and a request to flush no longer shrinks while a moved leaf gets its rows again.
 
 **Test** The four scripts, which fail before the fix; `BlockJob.SavesALateFinishInARecordWithoutStepsAndListsItOnce`,
-`BlockClockTest.AFlushOutlastsALeafThatMoves`.
+`BlockClockTest.AFlushOutlastsALeafThatMoves`, `BlockJob.CopiesThePlacementOnlyWhenItKnowsEveryHost`.

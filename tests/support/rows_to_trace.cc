@@ -82,6 +82,7 @@ tree::TileView RowsToTrace::view(RankRange ranks, StepRange steps) const {
     const FakeProcess& fake = processes[rank];
     tree::wire::Rows::Batch& batch = *rows.add_batches();
     batch.set_rank(rank);
+    batch.set_host(fake.host);
     batch.set_recorded(fake.finishes_after.value_or(steps.end()));
     if (fake.finishes_after) batch.set_state(tree::wire::Rows::FINISHED);
     batch.set_table(rows.tables_size());

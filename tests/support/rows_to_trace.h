@@ -24,6 +24,7 @@ struct FakeProcess {
   int64_t clock_error_ns = 0;  // Of its host's calendar.
   uint64_t paused_step = 0;    // It is longer by `pause_ns`.
   int64_t pause_ns = 0;
+  std::string host{};
 };
 
 // Tiles have four ranks.

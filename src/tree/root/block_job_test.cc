@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "format/manifest.h"
 #include "query/block_reader.h"
 #include "support/rows_to_trace.h"
 
@@ -103,6 +104,27 @@ TEST(BlockJob, SavesALateFinishInARecordWithoutStepsAndListsItOnce) {
   run.add_block(8);
   EXPECT_EQ(run.open().windows().size(), 16);
   EXPECT_THAT(run.open().departures(), ElementsAre(Departure{{{5, 1}}, 8, false}));
+}
+
+TEST(BlockJob, CopiesThePlacementOnlyWhenItKnowsEveryHost) {
+  auto ranks = ranks_of(6, steady({{{"a"}, 20}}));
+  for (FakeProcess& rank : ranks) rank.host = "n0";
+  RowsToTrace run(ranks);
+  const auto hosts_of_next_block = [&] {
+    const std::string packed =
+        std::get<BlockJob::Record>(run.add_block(8)).manifest.block().placement();
+    if (packed.empty()) return std::vector<std::string>();
+    const format::Placement placement = format::decompress_placement(packed, 6);
+    return std::vector(placement.names().begin(), placement.names().end());
+  };
+  run.processes[5].host = "n1";
+  EXPECT_THAT(hosts_of_next_block(), ElementsAre("n0", "n1"));
+  run.processes[5].host = "";  // As for a fresh leaf, if that rank's agent has gone.
+  EXPECT_THAT(hosts_of_next_block(), ElementsAre());
+  run.processes[5].host = "n1";
+  EXPECT_THAT(hosts_of_next_block(), ElementsAre("n0", "n1"));
+  run.add_block(8);  // It has a copy of the header.
+  EXPECT_THAT(hosts_of_next_block(), ElementsAre());
 }
 
 TEST(BlockJob, MostRanksDecideARegionsKindAndTheDisputeIsKept) {

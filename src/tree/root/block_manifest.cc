@@ -153,7 +153,7 @@ void describe_processes(const format::Header& header, const wire::Census& census
   // A new leaf does not know the hosts of departed ranks whose agent has gone.
   const auto& hosts = census.placement().names();
   const bool is_partial = ledger.placement_saved() && std::ranges::count(hosts, "") > 0;
-  if (census.has_placement() && !header.no_hosts() && !is_partial) {
+  if (!hosts.empty() && !header.no_hosts() && !is_partial) {
     std::string packed = format::compress_placement(census.placement());
     if (!ledger.placement_saved() || affords(packed)) {
       block.set_placement(std::move(packed));
