@@ -6,6 +6,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 ## Still open
 
 - [analysis_crash_ends_its_host](analysis_crash_ends_its_host.md): A crash of the analysis would end the viewer, or the Python program that asked for it.
+- [deaths_apart_lose_a_long_tick](deaths_apart_lose_a_long_tick.md): Ranks that are killed seconds apart lose a tick that an outage has lengthened.
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
 - [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.
@@ -101,6 +102,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [diff_from_a_time_on_flips_verdict](diff_from_a_time_on_flips_verdict.md): Over budget, `diff --steps 7s-` calls a faster run slower.
 - [drained_host_is_waited_for](drained_host_is_waited_for.md): A drained host was waited for again, if no further step came soon.
 - [drained_host_was_ahead](drained_host_was_ahead.md): The last steps of a drained host that was ahead waited in its leaf.
+- [drained_hosts_leaf_is_lost](drained_hosts_leaf_is_lost.md): If a drained host's last rows were lost with their leaf, so were all later steps.
 - [early_finish_turns_to_clock](early_finish_turns_to_clock.md): A rank that finished early after one long step turned the run to the clock.
 - [encoder_that_never_ends](encoder_that_never_ends.md): An encoder that never ended, or was killed for its memory, stopped saving again and again.
 - [expected_steps_starves_ticks](expected_steps_starves_ticks.md): A true --expected-steps starved a run in ticks.
@@ -121,6 +123,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [hanging_file_holds_up_the_job](hanging_file_holds_up_the_job.md): A file or name server that did not answer kept a batch job from starting.
 - [host_given_back_after_its_output](host_given_back_after_its_output.md): Giving back a host that had finished its output lost the rest of the run.
 - [host_given_back_in_a_tight_budget](host_given_back_in_a_tight_budget.md): With small rings and a tight budget, giving back a host stops all saving.
+- [idle_block_crashes_the_root](idle_block_crashes_the_root.md): Over budget, a block in which no rank was in any region killed every root.
 - [kill_in_an_outage_loses_a_long_tick](kill_in_an_outage_loses_a_long_tick.md): A kill during an outage lost far more than 2.6 s.
 - [killed_stranger_ends_run](killed_stranger_ends_run.md): A second job under a live run's name could end the run, or keep it from ending.
 - [known_04_killed_run_loses_its_last_ticks](known_04_killed_run_loses_its_last_ticks.md): A run in ticks that was killed while it hung lost its last second or two.
@@ -138,6 +141,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [long_steps_burn_budget](long_steps_burn_budget.md): Steps of over 6 s spent a tight budget on blocks of one step.
 - [many_hosts](many_hosts.md): The check of 1,000 machines had not passed.
 - [new_region_of_the_same_length_makes_a_gap](new_region_of_the_same_length_makes_a_gap.md): A region that was first named in mid-run could make sound steps a gap.
+- [one_death_leaves_part_of_a_long_tick](one_death_leaves_part_of_a_long_tick.md): A killed rank's part of a long tick was saved beside the others' whole ones.
 - [one_long_step_halves_rings](one_long_step_halves_rings.md): One long value halved the rings for good.
 - [one_ranks_drift_dates_an_overload](one_ranks_drift_dates_an_overload.md): An overload of two ranks "began to grow" long before it began.
 - [only_block_keeps_room_for_another](only_block_keeps_room_for_another.md): A run's only block keeps room for a last one.

@@ -7,6 +7,8 @@
 **Cause** A list of departed ranks that had been too long for the ledger later fitted, as its ranges merged. The root took those
 ranks for unlisted.
 
-**Fix** Readers take a rank's first departure only. The root still writes the second, so release 1.2 reads such a trace wrongly.
+**Fix** Readers take a rank's first departure only. The ledger counts the listed ranks that it has no room for, so the root lists none again
+when they fit. Only if another rank has meanwhile ended within a gap can it not tell them apart, and release 1.2 reads that trace wrongly.
 
-**Test** `core/finished_ranks_are_listed_twice`.
+**Test** `core/finished_ranks_are_listed_twice`; `BlockJob.ListsNoRankAgainWhenTheLedgerHasRoomForItAtLast`. Every seed of the simulation
+requires that no rank is listed twice.

@@ -7,9 +7,7 @@
 **Cause** An outage lengthens ticks so that the rings last, and a killed rank's tick in progress had no row.
 
 **Fix** A dead rank's open piece is closed at its last call or the last look at it. If that is over 1.28 s into a tick, it has a
-row there, as a rank that finishes has. Where other ranks outlive it, that one window has it with less time than they have;
-their pieces cannot be cut at its death. The simulation's check that all ranks end a tick together allows just that, and
-requires that no later window is saved.
+row there, as a rank that finishes has. At first that was saved [even if others outlived it](one_death_leaves_part_of_a_long_tick.md).
 
 **Test** `core/kill_in_an_outage_loses_a_long_tick`, which fails before the fix;
 `TickTest.ADeathKeepsALongTickInProgressEvenUnseenAndInsideACall`.

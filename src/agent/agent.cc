@@ -47,6 +47,14 @@ void squeeze(wire::Rows& rows) {
   rows.set_squeezed(true);
 }
 
+wire::Rows::Ending to_wire(const ProcessEnd& ending) {
+  wire::Rows::Ending message;
+  message.set_own_steps(ending.own_steps);
+  if (ending.ns) message.set_ns(*ending.ns);
+  message.set_is_exact(ending.is_exact);
+  return message;
+}
+
 }  // namespace
 
 Agent::Agent(net::Io& io, net::Cluster cluster, std::string host,
@@ -412,6 +420,7 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
     batch.set_recorded(status.steps);
     batch.set_state(static_cast<wire::Rows::State>(status.state));
     batch.set_has_tail(status.tail == RingStatus::Tail::kAfterRows);
+    if (status.ending) *batch.mutable_ending() = to_wire(*status.ending);
     batch.set_dropped_until(status.dropped_until);
     batch.set_unreadable(static_cast<uint32_t>(status.unreadable));
     source.watch.describe(status, plan_.released(), stream.in_step, in_full, now, batch);

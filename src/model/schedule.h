@@ -76,6 +76,17 @@ struct Schedule {
            static_cast<uint64_t>((mark.ns - first_end.ns) / tick_ns_at(tick_level));
   }
 
+  // How many steps have a row of a process that ended at `last`. One without a clock has no row
+  // for the span in which it did, unless all its steps were settled before.
+  uint64_t steps_of_ended(Mark last, bool has_clock, bool keeps_last_span) const {
+    const bool ended_before = last.own_steps < begin.own_steps || (has_clock && last.ns < begin.ns);
+    if (ended_before) return first_step - (first_step > 0 ? 1 : 0);
+    const uint64_t steps = steps_at(last);
+    const bool ends_within =
+        keeps_last_span && !is_own(steps) && (has_clock || last.own_steps > begin.own_steps);
+    return steps + (ends_within ? 1 : 0);
+  }
+
   bool operator==(const Schedule&) const = default;
 };
 

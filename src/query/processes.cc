@@ -52,7 +52,7 @@ void Processes::take(const format::Manifest& manifest, double saved_ns) {
       closed_later ? at_last_block_ : read_whereabouts(manifest.end().whereabouts(), ranks_);
 }
 
-// A rank leaves once. A root lists it again if its ledger had no room for it the first time.
+// A rank leaves once. A root that cannot tell which ranks blocks have listed may list it again.
 void Processes::add_departure(Departure departure) {
   has_left_.resize(ranks_);
   std::vector<uint32_t> ranks = rank_list(departure.ranks);

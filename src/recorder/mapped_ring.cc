@@ -70,8 +70,9 @@ class KernelProbe final : public ProcessProbe {
       alive_ns_ = std::max(alive_ns_, *ns + ahead_ns_);
     } else {
       ended_ = true;
-      if (const int64_t last_ns = handles_->last_moment_ns(*place_); last_ns != 0)
-        alive_ns_ = std::max(alive_ns_, last_ns + ahead_ns_);
+      const int64_t last_ns = handles_->last_moment_ns(*place_);
+      has_timed_ = last_ns != 0;
+      if (has_timed_) alive_ns_ = std::max(alive_ns_, last_ns + ahead_ns_);
     }
     return ended_;
   }
@@ -80,6 +81,7 @@ class KernelProbe final : public ProcessProbe {
   void time_its_end() override {
     if (place_ && !std::exchange(is_timed_, true)) handles_->time_end(*place_);
   }
+  bool has_timed_its_end() override { return has_timed_; }
   int64_t pid() override { return is_visible_ ? process_.pid : 0; }
 
  private:
@@ -92,6 +94,7 @@ class KernelProbe final : public ProcessProbe {
   int64_t alive_ns_ = 0;
   bool ended_ = false;
   bool is_timed_ = false;
+  bool has_timed_ = false;
 };
 
 // See time_namespaces(7). `process` is a name in /proc.

@@ -87,6 +87,7 @@ class ProcessRing final : public Ring {
     if (state_ != nullptr && !hands_in && !pieces_.finished()) locate(status);
     if (has_clock()) status.pace = pace();
     if (has_clock() && pieces_.finished() && !schedule_.by_clock()) status.tail = tail();
+    if (process_state_ != ProcessState::kRunning) status.ending = ending();
     status.awaits_run_clock = has_clock() && !base_ns_;
     if (base_ns_) status.run_clock_ns = process_->now_ns() + pieces_.start().drift_ns + *base_ns_;
     return status;
@@ -176,7 +177,8 @@ class ProcessRing final : public Ring {
     free_settled_pieces();
     if (!has_clock()) return;
     keep(state_->alive_ns, alive_ns_);
-    const int64_t until_ns = alive_ns_ + pieces_.start().drift_ns - kCallMarginNs;
+    const int64_t until_ns =
+        alive_ns_ + pieces_.start().drift_ns - (process_->has_timed_its_end() ? 0 : kCallMarginNs);
     if (schedule_.by_clock() && !pieces_.finished() &&
         (process_state_ == ProcessState::kDied || next_call_publishes(until_ns)))
       pieces_.close_open_piece(until_ns);
@@ -215,17 +217,18 @@ class ProcessRing final : public Ring {
   }
 
   uint64_t steps() const {
-    const Mark known{pieces_.steps(), pieces_.known_ns() + base_ns_.value_or(0)};
-    const uint64_t steps = schedule_.steps_at(known);
-    if (process_state_ == ProcessState::kRunning) return steps;
-    const bool ended_before = known.own_steps < schedule_.begin.own_steps ||
-                              (has_clock() && known.ns < schedule_.begin.ns);
-    if (ended_before) return schedule_.first_step - (schedule_.first_step > 0 ? 1 : 0);
-    // The rest of the span in which a process finished is zero.
-    // A ring without a clock has no row for it, unless all its steps were settled before.
-    const bool ends_within = pieces_.finished() && !schedule_.is_own(steps) &&
-                             (has_clock() || known.own_steps > schedule_.begin.own_steps);
-    return steps + (ends_within || died_late_in_tick(steps, known.ns) ? 1 : 0);
+    if (process_state_ == ProcessState::kRunning) return schedule_.steps_at(known());
+    return schedule_.steps_of_ended(known(), has_clock(),
+                                    pieces_.finished() || died_late_in_tick(known()));
+  }
+
+  // How far its pieces reach, on the run's clock.
+  Mark known() const { return {pieces_.steps(), pieces_.known_ns() + base_ns_.value_or(0)}; }
+
+  ProcessEnd ending() const {
+    return {.own_steps = known().own_steps,
+            .ns = has_clock() ? std::optional(known().ns) : std::nullopt,
+            .is_exact = pieces_.finished() || process_->has_timed_its_end()};
   }
 
   RingStatus::Tail tail() {
@@ -237,13 +240,15 @@ class ProcessRing final : public Ring {
     return *tail_ns_ >= kLeastTailNs ? kAfterRows : kNone;
   }
 
-  // A tick that is cut short by a death is a gap, unless that would lose more than a usual one.
-  bool died_late_in_tick(uint64_t step, int64_t died_ns) const {
+  // A tick that is cut short by a death has no row, unless that would lose more than a usual one.
+  // The root then decides whether it is whole.
+  bool died_late_in_tick(Mark death) const {
     if (!schedule_.by_clock() || !has_clock()) return false;
+    const uint64_t step = schedule_.steps_at(death);
     const int64_t begin_ns =
         std::max(schedule_.mark_of(step + 1).ns - tick_ns_at(schedule_.tick_level),
                  schedule_.mark_of(step).ns);
-    return died_ns - begin_ns > tick_ns_at(kUsualTickLevel);
+    return death.ns - begin_ns > tick_ns_at(kUsualTickLevel);
   }
 
   // The inverse of laggard_ring_bytes. One wide row in the ring makes it count all as wide.

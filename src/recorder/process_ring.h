@@ -21,6 +21,8 @@ class ProcessProbe {
   virtual int64_t alive_ns() = 0;
   // Its ticks may rest on when it dies, so that is worth knowing better than by asking.
   virtual void time_its_end() {}
+  // Whether that was done, so that alive_ns() is the moment of its end.
+  virtual bool has_timed_its_end() { return false; }
   // Zero if the process cannot be seen from here.
   virtual int64_t pid() = 0;
 };

@@ -43,6 +43,13 @@ struct Pace {
   uint32_t latest_tick_level = 0;  // Of the one in progress.
 };
 
+// Where a process ended. That holds under any schedule.
+struct ProcessEnd {
+  uint64_t own_steps = 0;
+  std::optional<int64_t> ns{};  // On the run's clock, if it has that.
+  bool is_exact = true;         // Or else that is only the last sign of its life.
+};
+
 struct RingStatus {
   uint32_t rank = 0;
   uint32_t ranks = 0;
@@ -72,6 +79,7 @@ struct RingStatus {
   // may be in a last row, or in none.
   enum class Tail : uint8_t { kNone, kInLastRow, kAfterRows } tail = Tail::kNone;
   bool awaits_run_clock = false;  // The first follow() will fix where its time lies on that clock.
+  std::optional<ProcessEnd> ending{};
 };
 
 class Ring {

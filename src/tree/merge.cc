@@ -92,6 +92,7 @@ void merge_progress(wire::Progress& into, const wire::Progress& higher) {
   add_silent(into, higher.silent(), higher.silent_from());
   into.set_some_nameless(into.some_nameless() || higher.some_nameless());
   into.set_departed(into.departed() + higher.departed());
+  into.set_leaving(into.leaving() + higher.leaving());
   into.set_departed_lack_agent(into.departed_lack_agent() || higher.departed_lack_agent());
   into.set_active(into.active() + higher.active());
   into.set_some_ended(into.some_ended() || higher.some_ended());

@@ -77,9 +77,17 @@ void OwnedNodes::on_heartbeat(uint64_t serial) {
   }
 }
 
-void OwnedNodes::take_departed(const format::Departed& departed) {
-  const auto found = nodes_.find({0, departed.tile()});
-  if (found != nodes_.end() && fits(departed, tiling_)) found->second.tile->take_departed(departed);
+void OwnedNodes::take_departed(const wire::Heartbeat& heartbeat) {
+  const auto tile_for = [this](const auto& listed) {
+    const auto found = nodes_.find({0, listed.tile()});
+    return found != nodes_.end() && fits(listed, tiling_) ? &*found->second.tile : nullptr;
+  };
+  for (const format::Departed& some : heartbeat.departed()) {
+    if (TileBuffer* tile = tile_for(some)) tile->take_departed(some);
+  }
+  for (const format::Leaving& some : heartbeat.leaving()) {
+    if (TileBuffer* tile = tile_for(some)) tile->take_leaving(some);
+  }
 }
 
 net::Time OwnedNodes::awake_after(net::Time time) const {

@@ -27,6 +27,9 @@ foreach(part RANGE 0 3)
   add_test(NAME simulation.rough_from_seed_${first}
            COMMAND simulation --rough --seed ${first} --count ${seeds_per_test})
 endforeach()
+add_test(NAME simulation.no_deadline COMMAND simulation --no-deadline --count ${seeds_per_test})
+add_test(NAME simulation.rough_no_deadline
+         COMMAND simulation --rough --no-deadline --count ${seeds_per_test})
 # Each found a fault that fewer than one seed in 10,000 finds.
 foreach(seed 51316 3001836 3014792 78000449 700079599 700084320 700094897 910046128)
   add_test(NAME simulation.seed_${seed} COMMAND simulation --seed ${seed})

@@ -36,13 +36,16 @@ class Application::MemoryRing : public Ring {
 
   RingStatus status() override {
     const Scenario& scenario = application_.scenario_;
+    std::optional<ProcessEnd> ending;
+    if (process_.state != ProcessState::kRunning) ending = {.own_steps = process_.steps.size()};
     return {.rank = rank_,
             .ranks = scenario.ranks,
             .state = process_.state,
             .steps = process_.steps.size(),
             .capacity_rows = scenario.ring_rows,
             .patient = scenario.patient,
-            .regions = process_.table};
+            .regions = process_.table,
+            .ending = ending};
   }
 
   void follow(const Schedule& /*schedule*/, int64_t /*run_clock_ns*/) override {}

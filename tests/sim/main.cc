@@ -19,12 +19,24 @@ constexpr uint64_t kSeedsPerJob = 4;
 // And one in so many has real recorders and clock windows.
 constexpr uint64_t kSeedsPerTimed = 8;
 
-int run_seed(uint64_t seed, bool verbose, bool rough, Outcome& outcome) {
+struct Choices {
+  bool verbose = false;
+  bool rough = false;
+  bool no_deadline = false;
+};
+
+Outcome simulate_as(uint64_t seed, Choices chosen) {
+  const auto [verbose, rough, no_deadline] = chosen;
+  const Deadline deadline = no_deadline ? Deadline::kNone : Deadline::kSet;
+  if (rough) return simulate_timed(seed, verbose, true, deadline);
+  if (seed % kSeedsPerJob == 0 && !no_deadline) return simulate_job(seed, verbose);
+  if (seed % kSeedsPerTimed == 1) return simulate_timed(seed, verbose, false, deadline);
+  return simulate(seed, verbose, {}, deadline);
+}
+
+int run_seed(uint64_t seed, Choices chosen, Outcome& outcome) {
   try {
-    outcome = rough                        ? simulate_timed(seed, verbose, true)
-              : seed % kSeedsPerJob == 0   ? simulate_job(seed, verbose)
-              : seed % kSeedsPerTimed == 1 ? simulate_timed(seed, verbose)
-                                           : simulate(seed, verbose);
+    outcome = simulate_as(seed, chosen);
     return 0;
   } catch (const std::exception& error) {
     fmt::print(stderr, "seed {}: {}\n", seed, error.what());
@@ -53,7 +65,7 @@ void summarise(std::span<const Outcome> outcomes, uint64_t failures) {
   if (failures > 0) fmt::print("Replay one with: simulation --seed N --verbose\n");
 }
 
-int run_seeds(uint64_t first, uint64_t count, uint64_t jobs, bool verbose, bool rough) {
+int run_seeds(uint64_t first, uint64_t count, uint64_t jobs, Choices chosen) {
   void* shared = mmap(nullptr, count * sizeof(Outcome), PROT_READ | PROT_WRITE,
                       MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (shared == MAP_FAILED) throw std::bad_alloc();
@@ -64,7 +76,7 @@ int run_seeds(uint64_t first, uint64_t count, uint64_t jobs, bool verbose, bool 
     if (running.size() < jobs && started < count && failures < kMostFailures) {
       const pid_t child = fork();
       if (child < 0) throw std::runtime_error("cannot fork");
-      if (child == 0) return run_seed(first + started, verbose, rough, outcomes[started]);
+      if (child == 0) return run_seed(first + started, chosen, outcomes[started]);
       running[child] = first + started++;
       continue;
     }
@@ -85,14 +97,15 @@ int run_seeds(uint64_t first, uint64_t count, uint64_t jobs, bool verbose, bool 
 int main(int argc, char** argv) try {
   CLI::App app("Runs Laggard's stores, aggregators and agents through simulated faults.");
   uint64_t seed = 0, count = 1, jobs = 1;
-  bool verbose = false, rough = false;
+  laggard::sim::Choices chosen;
   app.add_option("--seed", seed, "The first seed");
   app.add_option("--count", count, "How many seeds")->check(CLI::Range(1, 100'000'000));
   app.add_option("--jobs", jobs, "How many at once")->check(CLI::Range(1, 1024));
-  app.add_flag("--verbose", verbose, "Log every fault, and what the nodes log");
-  app.add_flag("--rough", rough, "Only runs that change between steps and ticks, with gaps");
+  app.add_flag("--verbose", chosen.verbose, "Log every fault, and what the nodes log");
+  app.add_flag("--rough", chosen.rough, "Only runs that change between steps and ticks, with gaps");
+  app.add_flag("--no-deadline", chosen.no_deadline, "Silent hosts are waited for while rings last");
   CLI11_PARSE(app, argc, argv);
-  return laggard::sim::run_seeds(seed, count, jobs, verbose, rough);
+  return laggard::sim::run_seeds(seed, count, jobs, chosen);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "simulation: %s\n", error.what());
   return 1;

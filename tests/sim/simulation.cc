@@ -76,10 +76,13 @@ void await_three_copies(Deployment& deployment) {
 
 }  // namespace
 
-Outcome simulate(uint64_t seed, bool verbose, const Sabotage& sabotage) {
+Outcome simulate(uint64_t seed, bool verbose, const Sabotage& sabotage, Deadline deadline) {
   spdlog::set_level(verbose ? spdlog::level::debug : spdlog::level::off);
   World world(seed, verbose);
-  const Scenario scenario = Scenario::draw(world.random);
+  Scenario scenario = Scenario::draw(world.random);
+  while (deadline == Deadline::kNone && scenario.kind != Scenario::Kind::kTight)
+    scenario = Scenario::draw(world.random);
+  scenario.settings.waits_while_rings_last = deadline == Deadline::kNone;
   world.label_log("scenario");
   spdlog::info(scenario.describe());
   Deployment deployment(world, scenario);

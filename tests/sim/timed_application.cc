@@ -33,15 +33,23 @@ class TimedApplication::Probe : public ProcessProbe {
   int64_t now_ns() override { return application_.host_ns(process_.host); }
   bool has_ended(int64_t /*within_ns*/) override {
     if (process_.state == ProcessState::kRunning) alive_ns_ = now_ns();
+    has_timed_ = is_timed_ && process_.state != ProcessState::kRunning;
+    if (has_timed_) alive_ns_ = process_.end_ns;
     return process_.state != ProcessState::kRunning;
   }
   int64_t alive_ns() override { return alive_ns_; }
+  void time_its_end() override {
+    is_timed_ |= application_.ends_can_be_timed && process_.state == ProcessState::kRunning;
+  }
+  bool has_timed_its_end() override { return has_timed_; }
   int64_t pid() override { return 0; }
 
  private:
   const TimedApplication& application_;
   const TimedProcess& process_;
   int64_t alive_ns_ = 0;
+  bool is_timed_ = false;
+  bool has_timed_ = false;
 };
 
 class TimedApplication::Finder : public RingFinder {

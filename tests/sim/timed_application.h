@@ -61,6 +61,9 @@ class TimedApplication {
   // The world's time at that reading of a host's clock.
   Time time_at(uint32_t host, int64_t ns) const;
 
+  // Or else an agent knows only when it last looked at a process that has died.
+  bool ends_can_be_timed = false;
+
  private:
   struct Phase {
     Pace pace;

@@ -58,8 +58,7 @@ class TimedCheck {
       : trace_(format::open_memory_log(std::make_shared<std::string>(bytes))),
         application_(application),
         processes_(application.processes()),
-        calm_(calm),
-        is_cut_short_(processes_.size()) {
+        calm_(calm) {
     for (const TimedProcess& process : processes_) reached_ns_.push_back(process.calls[0].ns);
   }
 
@@ -220,19 +219,12 @@ class TimedCheck {
           std::reduce(values[rank].begin(), values[rank].end());
       require(to_ns <= process.end_ns && values[rank] == truth_between(process, from_ns, to_ns),
               "step {} is no part of the life of rank {}", step, rank);
-      require(!is_cut_short_[rank], "step {} is saved after a death", step);
       if (to_ns == process.end_ns) continue;
       require(by_clock || (own_step < process.step_ends_ns.size() &&
                            to_ns == process.step_ends_ns[own_step]),
               "step {} is not the step {} of rank {}", step, own_step, rank);
       // The step that leads back from the clock ends with a step, not with a tick.
       if (to_ns == from_ns || std::ranges::binary_search(process.step_ends_ns, to_ns)) continue;
-      // A long tick is kept up to a dead rank's last sign of life, and must then be the last.
-      is_cut_short_[rank] = calm_.network && process.state == ProcessState::kDied &&
-                            reader.block().tick_ns > tick_ns_at(kUsualTickLevel) &&
-                            Time(process.end_ns - to_ns) <= tree::kBeat + kTicksAgreeWithin &&
-                            to_ns - from_ns < reader.block().tick_ns - kTicksAgreeWithin / 1ns;
-      if (is_cut_short_[rank]) continue;
       earliest = std::min(earliest, application_.time_at(process.host, to_ns));
       latest = std::max(latest, application_.time_at(process.host, to_ns));
     }
@@ -244,7 +236,6 @@ class TimedCheck {
   const TimedApplication& application_;
   const std::deque<TimedProcess>& processes_;
   const Calm calm_;
-  std::vector<bool> is_cut_short_;
   std::vector<int64_t> reached_ns_;
   std::optional<Stretch> stretch_;
   Time longest_tick_{};
@@ -287,20 +278,21 @@ void roughen(World& world) {
 
 }  // namespace
 
-Outcome simulate_timed(uint64_t seed, bool verbose, bool rough) {
+Outcome simulate_timed(uint64_t seed, bool verbose, bool rough, Deadline deadline) {
   spdlog::set_level(verbose ? spdlog::level::debug : spdlog::level::off);
   World world(seed, verbose);
   Scenario scenario = draw_timed(world.random);
   if (rough) {
     scenario.step_time = world.random.pick<Time>({20ms, 20ms, 200ms});
     scenario.settings.deadline_seconds = world.random.pick({5, 900, 900});
-    scenario.settings.waits_while_rings_last = false;
+    scenario.settings.waits_while_rings_last = deadline == Deadline::kNone;
     scenario.settings.most_ranks_on_each_beat = world.random.pick({0, 1024});
     scenario.settings.block_steps = kBlockSteps;
     scenario.storm += 15s;
   }
   TimedApplication application(world, scenario);
   if (rough) application.roughen();
+  application.ends_can_be_timed = deadline == Deadline::kNone;
   world.label_log("scenario");
   spdlog::info("{} ranks on {} hosts, faults for {} ms: {}", scenario.ranks, scenario.hosts,
                scenario.storm / 1ms, application.describe());
@@ -339,6 +331,7 @@ Outcome simulate_timed(uint64_t seed, bool verbose, bool rough) {
       .network = has_one_fault && !rough,
       .rows = !rough,
       .run_clock = most_ahead < least_ahead + kTimesAgreeWithin / 2};
+  check_departures(deployment.run_history.log());
   Outcome outcome;
   outcome.counts = TimedCheck(deployment.run_history.log(), application, calm).run();
   outcome.digest = world.digest();

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include "format/file_log.h"
+#include "format/process_facts.h"
 #include "query/block_reader.h"
 #include "query/step_shares.h"
 #include "sim/violation.h"
@@ -131,8 +133,11 @@ class TraceCheck {
     require(gap.cause == Cause::MISSING, "step {} is a gap for a false reason: {}", step,
             gap.reason());
     const bool rings_filled = application_.deepest_backlog() > scenario_.ring_rows * 3 / 4;
-    const bool overdue = first_ended + std::chrono::seconds(scenario_.settings.deadline_seconds) <
-                         healed_at_ + kRecoveryTime;
+    const bool has_deadline =
+        !scenario_.settings.waits_while_rings_last || scenario_.patient || may_be_cut_short();
+    const bool overdue =
+        has_deadline && first_ended + std::chrono::seconds(scenario_.settings.deadline_seconds) <
+                            healed_at_ + kRecoveryTime;
     require(never_recorded || (rings_filled && !scenario_.patient) || overdue,
             "step {} was given up although its rows could have waited", step);
   }
@@ -253,10 +258,25 @@ class TraceCheck {
 
 }  // namespace
 
+void check_departures(const std::string& bytes) {
+  std::set<uint32_t> listed;
+  for (const auto& head : format::open_memory_log(std::make_shared<std::string>(bytes))->heads(0)) {
+    format::Manifest manifest;
+    require(manifest.ParseFromString(head.manifest), "a manifest cannot be read");
+    for (const format::Departure& some : manifest.block().departures()) {
+      for (const RankRange range : format::from_runs(some.ranks(), kMaxRanks)) {
+        for (uint32_t rank = range.first; rank < range.end(); ++rank)
+          require(listed.insert(rank).second, "rank {} leaves again at step {}", rank, some.step());
+      }
+    }
+  }
+}
+
 TraceCounts check_trace(const std::string& bytes, const Scenario& scenario,
                         const Application& application, Time healed_at) {
   require(bytes.size() <= scenario.settings.budget_bytes, "the trace has {} bytes, over its budget",
           bytes.size());
+  check_departures(bytes);
   return TraceCheck(bytes, scenario, application, healed_at).run();
 }
 

@@ -17,6 +17,9 @@ struct TraceCounts {
   uint64_t changes_of_kind = 0;
 };
 
+// No two blocks list the same rank as leaving. Readers before release 1.3 would count it twice.
+void check_departures(const std::string& bytes);
+
 // Faults ended at `healed_at`. Throws Violation if a promise is broken.
 TraceCounts check_trace(const std::string& bytes, const Scenario& scenario,
                         const Application& application, Time healed_at);

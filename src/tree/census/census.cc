@@ -15,6 +15,11 @@
 namespace laggard::tree {
 namespace {
 
+// Rows that each hold all of a life make a job's last tick, if those lives ended together.
+constexpr int64_t kJobEndsWithinNs = tick_ns_at(kUsualTickLevel);
+// One that reaches only to a last sign of life must end with all others, as in any tick.
+constexpr int64_t kTickEndsWithinNs = 2 * kShortestTickNs;
+
 // Notes why a step lacks a row. A row that is lost for good outweighs one that may yet come.
 void add_lack(wire::Census::Step& step, format::Gap::Cause cause) {
   if (cause == format::Gap::UNKNOWN) return;
@@ -27,10 +32,19 @@ void add_length(wire::Census::Step& step, int64_t wall_ns) {
   step.set_longest_ns(std::max(step.longest_ns(), wall_ns));
 }
 
+void add_cut(wire::Census::Step& step, int64_t whole_until_ns) {
+  if (!step.has_whole_until_ns() || whole_until_ns < step.whole_until_ns())
+    step.set_whole_until_ns(whole_until_ns);
+}
+
 void join_step(wire::Census::Step& into, const wire::Census::Step& higher) {
   add_lack(into, higher.lack());
   into.set_is_awaited(into.is_awaited() || higher.is_awaited());
   add_ranks(*into.mutable_lacking(), higher.lacking());
+  if (higher.has_whole_until_ns()) {
+    add_cut(into, higher.whole_until_ns());
+    add_ranks(*into.mutable_cut_short(), higher.cut_short());
+  }
   if (!into.has_label() && higher.has_label()) into.set_label(higher.label());
   into.set_end_unix_ns(std::max(into.end_unix_ns(), higher.end_unix_ns()));
   into.set_since_open_ns(std::max(into.since_open_ns(), higher.since_open_ns()));
@@ -137,6 +151,20 @@ void list_departures(const TileView& tile, wire::Census& census) {
   }
 }
 
+void list_ends(const TileView& tile, wire::Census& census) {
+  for (uint32_t rank = tile.ranks.first; const HeardProcess& process : tile.processes) {
+    const RankRange own{rank++, 1};
+    if (process.state == wire::Rows::RUNNING) census.set_last_end_ns(INT64_MAX);
+    if (!process.ending) continue;
+    const int64_t end_ns = std::min(process.ending->ns(), INT64_MAX - kJobEndsWithinNs);
+    census.set_last_end_ns(std::max(census.last_end_ns(), end_ns));
+    if (!process.is_cut_short || !tile.steps.contains(process.recorded - 1)) continue;
+    wire::Census::Step& step = *census.mutable_steps(process.recorded - 1 - tile.steps.first);
+    add_cut(step, end_ns + (process.ending->is_exact() ? kJobEndsWithinNs : kTickEndsWithinNs));
+    add_ranks(*step.mutable_cut_short(), own);
+  }
+}
+
 // The hosts of ranks, in rank order.
 struct HostList {
   void add(const std::string& name, uint32_t ranks) {
@@ -167,6 +195,7 @@ wire::Census take_census(const wire::Task& task, const TileView& tile) {
                task.block().tick_us() != 0 ? count.last_labels() : std::span<const int64_t>(),
                census);
   list_departures(tile, census);
+  list_ends(tile, census);
   describe_launch(task, tile, census);
   if (task.block().tick_us() != 0) census.set_most_marked_steps(count.highest_label());
   list_interference(tile, task.block().tick_us() != 0, census);
@@ -196,6 +225,7 @@ wire::Census join_censuses(const wire::Task& task, std::span<const wire::Result>
     for (const format::Departure& some : part.departures()) add_departure(joined, some);
     join_launch(joined, part);
     joined.set_most_marked_steps(std::max(joined.most_marked_steps(), part.most_marked_steps()));
+    joined.set_last_end_ns(std::max(joined.last_end_ns(), part.last_end_ns()));
     if (part.some_gone()) joined.set_some_gone(true);
     const format::Placement& more = part.placement();
     for (int i = 0; i < more.hosts_size(); ++i) {
@@ -205,6 +235,16 @@ wire::Census join_censuses(const wire::Task& task, std::span<const wire::Result>
     }
   }
   return joined;
+}
+
+void drop_partial_ticks(wire::Census& census) {
+  for (wire::Census::Step& step : *census.mutable_steps()) {
+    const bool is_partial =
+        step.has_whole_until_ns() && step.whole_until_ns() < census.last_end_ns();
+    if (!is_partial || step.lack() != format::Gap::UNKNOWN) continue;
+    step.set_lack(format::Gap::PROCESS_DIED);
+    *step.mutable_lacking() = step.cut_short();
+  }
 }
 
 }  // namespace laggard::tree

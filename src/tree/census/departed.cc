@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
+#include <utility>
 
 #include "format/manifest.h"
 #include "format/process_facts.h"
@@ -22,14 +24,98 @@ void add_opening(wire::Census& census, int64_t first_ns, int64_t last_ns) {
   census.set_first_opened_ns(is_first ? first_ns : std::min(census.first_opened_ns(), first_ns));
 }
 
-uint64_t count_of(const format::Departed& departed) {
+uint64_t count_of(const format::RankRuns& runs) {
   uint64_t count = 0;
-  const auto add = [&](const format::RankRuns& runs) {
-    for (int i = 1; i < runs.size(); i += 2) count += runs[i];
-  };
-  for (const format::Departure& some : departed.ranks()) add(some.ranks());
-  add(departed.just_finished());
+  for (int i = 1; i < runs.size(); i += 2) count += runs[i];
   return count;
+}
+
+uint64_t count_of(const google::protobuf::RepeatedPtrField<format::Departure>& departures) {
+  uint64_t count = 0;
+  for (const format::Departure& some : departures) count += count_of(some.ranks());
+  return count;
+}
+
+uint64_t count_of(const format::Departed& departed) {
+  return count_of(departed.ranks()) + count_of(departed.just_finished());
+}
+
+bool fits(const format::RankRuns& runs, const Tiling& tiling) try {
+  format::from_runs(runs, tiling.ranks);
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
+class RankSet {
+ public:
+  explicit RankSet(uint32_t ranks) : has_(ranks) {}
+
+  void add(const format::RankRuns& runs) {
+    for (const RankRange range : format::from_runs(runs, has_.size()))
+      std::fill_n(has_.begin() + range.first, range.count, true);
+  }
+
+  // Those of `runs` that it lacks.
+  format::RankRuns others(const format::RankRuns& runs) const {
+    std::vector<RankRange> ranks;
+    for (const RankRange range : format::from_runs(runs, has_.size())) {
+      for (uint32_t rank = range.first; rank < range.end(); ++rank) {
+        if (!has_[rank]) ranks.push_back({rank, 1});
+      }
+    }
+    return format::to_runs(merged(std::move(ranks)));
+  }
+
+ private:
+  std::vector<bool> has_;
+};
+
+// By host, since a leaf hears of all of a host's ranks or of none.
+void describe_leaving(uint32_t index, const TileView& tile, wire::Census& census) {
+  std::map<std::string_view, std::vector<uint32_t>> places;
+  for (uint32_t place = 0; const HeardProcess& process : tile.processes) {
+    if (process.is_leaving_at(tile.steps.end()) && !process.departed_launch)
+      places[*process.host].push_back(place);
+    ++place;
+  }
+  for (const auto& [host, own_places] : places) {
+    format::Leaving& leaving = *census.add_leaving();
+    leaving.set_tile(index);
+    std::vector<RankRange> ranks;
+    bool all_have_clocks = true;
+    for (const uint32_t place : own_places) {
+      const HeardProcess& process = tile.processes[place];
+      const wire::Rows::Ending& ending = process.ending.value();
+      ranks.push_back({tile.ranks.first + place, 1});
+      leaving.set_launch(leaving.launch() + process.share_of_launch());
+      leaving.set_own_steps(std::max(leaving.own_steps(), ending.own_steps()));
+      leaving.set_ns(std::max(leaving.ns(), ending.ns()));
+      leaving.set_has_tail(leaving.has_tail() || process.has_tail);
+      all_have_clocks &= ending.has_ns();
+    }
+    if (!all_have_clocks) leaving.clear_ns();
+    *leaving.mutable_ranks() = format::to_runs(merged(std::move(ranks)));
+  }
+}
+
+// No rank may be in two lists, since each has its part of the digest.
+void note_leaving(const format::Header& header, const wire::Census& census, format::Ledger& ledger,
+                  bool lack_agent) {
+  if (ledger.leaving().empty() && !lack_agent) return;
+  RankSet listed(header.ranks());
+  for (const format::Departed& tile : ledger.departed()) {
+    for (const format::Departure& some : tile.ranks()) listed.add(some.ranks());
+    listed.add(tile.just_finished());
+  }
+  const auto earlier = std::exchange(*ledger.mutable_leaving(), {});
+  const auto add = [&](const format::Leaving& some) {
+    if (count_of(listed.others(some.ranks())) < count_of(some.ranks())) return;
+    listed.add(some.ranks());
+    *ledger.add_leaving() = some;
+  };
+  std::ranges::for_each(census.leaving(), add);
+  std::ranges::for_each(earlier, add);
 }
 
 int64_t ns_of(const format::Ledger& ledger, int64_t ms) {
@@ -59,13 +145,14 @@ void describe_launch(const wire::Task& task, const TileView& tile, wire::Census&
       *departed.add_ranks() = format::to_message(Departure{merged(ranks), 0, died});
   }
   *departed.mutable_just_finished() = format::to_runs(merged(std::move(just_finished)));
-  if (count_of(departed) == 0) return;
   departed.set_tile(format::tiling_of(task.header()).tile_of(tile.ranks.first));
-  *census.add_departed() = std::move(departed);
+  describe_leaving(departed.tile(), tile, census);
+  if (count_of(departed) > 0) *census.add_departed() = std::move(departed);
 }
 
 void join_launch(wire::Census& into, const wire::Census& higher) {
   into.mutable_departed()->MergeFrom(higher.departed());
+  into.mutable_leaving()->MergeFrom(higher.leaving());
   if (higher.has_first_opened_ns())
     add_opening(into, higher.first_opened_ns(), higher.last_opened_ns());
 }
@@ -86,32 +173,40 @@ void add_earlier_departures(const format::Header& header, const format::Ledger& 
                             uint64_t step, wire::Census& census) {
   const bool is_of_earlier_release = ledger.placement_saved() && !ledger.has_last_opened_ms();
   if (is_of_earlier_release || census.departed().empty()) return;
-  std::vector<bool> is_listed(header.ranks());
-  const auto ranks_of = [&](const format::Departure& some) {
-    return format::from_runs(some.ranks(), header.ranks());
+  RankSet listed(header.ranks());
+  for (const format::Departed& tile : ledger.departed()) {
+    for (const format::Departure& some : tile.ranks()) listed.add(some.ranks());
+  }
+  const auto list = [&](format::Departure some) {
+    *some.mutable_ranks() = listed.others(some.ranks());
+    listed.add(some.ranks());
+    if (!some.ranks().empty()) add_departure(census, some);
   };
-  const auto note = [&](const format::Departure& some) {
-    for (const RankRange range : ranks_of(some))
-      std::fill_n(is_listed.begin() + range.first, range.count, true);
-  };
-  std::ranges::for_each(census.departures(), note);
-  for (const format::Departed& tile : ledger.departed()) std::ranges::for_each(tile.ranks(), note);
+  for (const format::Departure& some : std::exchange(*census.mutable_departures(), {})) list(some);
 
   format::Ledger next = ledger;  // Any that it has no room for would be listed again and again.
   note_departed(header, census, next);
+  std::vector<format::Departure> earlier;
+  uint64_t unknown = 0;
   for (const format::Departed& tile : next.departed()) {
     for (const format::Departure& some : tile.ranks()) {
       if (some.died() && !ledger.placement_saved()) continue;  // No ledger has noted those listed.
-      std::vector<RankRange> ranks;
-      for (const RankRange range : ranks_of(some)) {
-        for (uint32_t rank = range.first; rank < range.end(); ++rank) {
-          if (!is_listed[rank]) ranks.push_back({rank, 1});
-        }
-      }
-      if (!ranks.empty())
-        add_departure(census, format::to_message(Departure{merged(ranks), step, some.died()}));
+      earlier.emplace_back(some).set_step(step);
+      unknown += count_of(listed.others(some.ranks()));
     }
   }
+  if (unknown > ledger.listed_only()) std::ranges::for_each(earlier, list);
+}
+
+void count_listed(const format::Ledger& before, format::Manifest& manifest) {
+  const auto in_ledger = [](const format::Ledger& ledger) {
+    uint64_t count = 0;
+    for (const format::Departed& tile : ledger.departed()) count += count_of(tile.ranks());
+    return count;
+  };
+  const uint64_t all =
+      in_ledger(before) + before.listed_only() + count_of(manifest.block().departures());
+  manifest.mutable_ledger()->set_listed_only(all - std::min(all, in_ledger(manifest.ledger())));
 }
 
 void note_opening(const wire::Census& census, format::Ledger& ledger) {
@@ -145,6 +240,7 @@ void note_departed(const format::Header& header, const wire::Census& census, for
   for (const format::Departed& some : all) bytes += some.ByteSizeLong();
   if (at_any_cost || bytes <= kBytesOfAnyList + header.budget_bytes() / kBudgetsPerList)
     *ledger.mutable_departed() = std::move(all);
+  note_leaving(header, census, ledger, at_any_cost);
 }
 
 uint64_t count_departed(const format::Ledger& ledger) {
@@ -153,13 +249,19 @@ uint64_t count_departed(const format::Ledger& ledger) {
   return count;
 }
 
-bool fits(const format::Departed& departed, const Tiling& tiling) try {
-  for (const format::Departure& some : departed.ranks())
-    format::from_runs(some.ranks(), tiling.ranks);
-  format::from_runs(departed.just_finished(), tiling.ranks);
-  return true;
-} catch (const Error&) {
-  return false;
+uint64_t count_ended(const format::Ledger& ledger) {
+  uint64_t count = count_departed(ledger);
+  for (const format::Leaving& some : ledger.leaving()) count += count_of(some.ranks());
+  return count;
+}
+
+bool fits(const format::Departed& departed, const Tiling& tiling) {
+  const auto is_sound = [&](const format::Departure& some) { return fits(some.ranks(), tiling); };
+  return std::ranges::all_of(departed.ranks(), is_sound) && fits(departed.just_finished(), tiling);
+}
+
+bool fits(const format::Leaving& leaving, const Tiling& tiling) {
+  return fits(leaving.ranks(), tiling);
 }
 
 }  // namespace laggard::tree

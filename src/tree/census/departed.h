@@ -15,6 +15,8 @@ void add_departure(wire::Census& census, const format::Departure& more);
 // before it: at the very end of the last block, or within a gap.
 void add_earlier_departures(const format::Header& header, const format::Ledger& ledger,
                             uint64_t step, wire::Census& census);
+// Notes how many ranks blocks have listed, but the ledger has had no room for.
+void count_listed(const format::Ledger& before, format::Manifest& manifest);
 
 // For a block that saves steps, once the ledger has the run's start.
 void note_opening(const wire::Census& census, format::Ledger& ledger);
@@ -22,11 +24,14 @@ void note_opening(const wire::Census& census, format::Ledger& ledger);
 std::optional<wire::Opening> opening_of(const format::Ledger& ledger);
 
 // Needs a ledger that knows its launch. Unless `at_any_cost`, a list that is long for the budget
-// stays as it was.
+// stays as it was, and so does an empty one of ranks that are leaving.
 void note_departed(const format::Header& header, const wire::Census& census, format::Ledger& ledger,
                    bool at_any_cost = false);
 uint64_t count_departed(const format::Ledger& ledger);
+// With those that are leaving.
+uint64_t count_ended(const format::Ledger& ledger);
 
 bool fits(const format::Departed& departed, const Tiling& tiling);
+bool fits(const format::Leaving& leaving, const Tiling& tiling);
 
 }  // namespace laggard::tree

@@ -120,7 +120,8 @@ class LadderBuilder {
                      kQuietRegionBytes * block_.shape.tiling.tiles());
   }
   double bytes_at(const Notches& notches, bool only_work = false) const {
-    double bytes = 0;
+    // A block in which no rank entered any region is as cheap as one with a quiet one.
+    double bytes = regions_ == 0 ? scale_ * kQuietRegionBytes * block_.shape.tiling.tiles() : 0;
     for (size_t region = 0; region < regions_; ++region)
       bytes += only_work && !is_work(region) ? 0 : bytes_at(region, notches[region]);
     return bytes;
@@ -153,6 +154,7 @@ class LadderBuilder {
     Rung rung = widths == single_ ? Rung{} : kept;
     if (widths != single_) rung.widths = widths;
     for (const size_t notch : notches) rung.region_ppm.push_back(notches_[notch]);
+    if (notches.empty()) rung.region_ppm = {notches_[0]};
     rung.other_bytes = block_.manifest_bytes;
     const double step_bytes = bytes_at(notches) / steps_;
     for (const uint32_t width : widths) {

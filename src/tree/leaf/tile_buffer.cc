@@ -128,6 +128,10 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
       process->recorded = std::min(batch.recorded(), kNever - 1);
       process->state = batch.state();
       process->has_tail = batch.has_tail();
+      if (batch.has_ending()) process->ending = batch.ending();
+      process->is_cut_short = batch.state() == wire::Rows::DIED && batch.ending().has_ns() &&
+                              schedule_.by_clock() &&
+                              batch.recorded() > schedule_.steps_at({0, batch.ending().ns()});
       process->unreadable = static_cast<Lack>(batch.unreadable());
     }
     if (batch.state() != process->state) continue;
@@ -165,7 +169,8 @@ HeardProcess* TileBuffer::claim(const wire::Rows::Batch& batch,
   HeardProcess& process = processes_[place];
   if (process.host && process.opened_unix_ns == batch.opened_unix_ns()) return &process;
   const auto own_host = batch.host().empty() ? host : host_called(batch.host());
-  if (process.departed_launch) {
+  // Of one that is leaving, the ledger knows less than its agent does.
+  if (process.departed_launch && !process.owes_rows()) {
     if (!process.host) process.host = own_host;
     return &process;
   }
@@ -259,6 +264,27 @@ void TileBuffer::take_departed(const format::Departed& departed) {
   take(departed.just_finished(), wire::Rows::FINISHED);
 }
 
+void TileBuffer::take_leaving(const format::Leaving& leaving) {
+  if (schedule_.by_clock() && !leaving.has_ns()) return;
+  std::vector<HeardProcess*> listed;
+  for (const RankRange range : format::from_runs(leaving.ranks(), kMaxRanks)) {
+    const RankRange here = range.within(ranks_);
+    for (uint32_t rank = here.first; rank < here.end(); ++rank) {
+      HeardProcess& process = processes_[rank - ranks_.first];
+      if (process.host || process.departed_launch) return;
+      listed.push_back(&process);
+    }
+  }
+  const uint64_t recorded = schedule_.steps_of_ended({leaving.own_steps(), leaving.ns()},
+                                                     leaving.has_ns(), /*keeps_last_span=*/true);
+  for (uint64_t launch = leaving.launch(); HeardProcess * process : listed) {
+    process->departed_launch = std::exchange(launch, 0);
+    process->state = wire::Rows::FINISHED;
+    process->recorded = std::min(recorded, kNever - 1);
+    process->has_tail = leaving.has_tail() && !schedule_.by_clock();
+  }
+}
+
 wire::Progress TileBuffer::progress(net::Time now) const {
   wire::Progress progress;
   progress.set_complete(kNever);
@@ -273,10 +299,12 @@ wire::Progress TileBuffer::progress(net::Time now) const {
     if (process.unreadable != Lack::kNone) progress.set_some_nameless(true);
     if (process.state == wire::Rows::DIED) progress.set_died(true);
     if (in_touch && !runs) progress.set_some_ended(true);
-    if (process.has_departed_by(released_)) {
-      progress.set_departed(progress.departed() + 1);
-      if (!in_touch || process.agent_leaves) progress.set_departed_lack_agent(true);
-    }
+    const bool has_departed = process.has_departed_by(released_),
+               is_leaving = process.is_leaving_at(released_);
+    progress.set_departed(progress.departed() + has_departed);
+    progress.set_leaving(progress.leaving() + is_leaving);
+    if ((has_departed || is_leaving) && (!in_touch || process.agent_leaves))
+      progress.set_departed_lack_agent(true);
     if (process.owes_rows()) add_holding(progress, process.next_step, own);
     if (process.dropped_until > released_) add_dropping(progress, process.dropped_until, own);
   }

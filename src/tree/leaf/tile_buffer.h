@@ -29,6 +29,8 @@ struct HeardProcess {
   bool stopped = false;
   bool agent_leaves = false;
   bool has_tail = false;
+  std::optional<wire::Rows::Ending> ending;
+  bool is_cut_short = false;  // Its last row is of a tick in which it died.
   uint32_t open_region = UINT32_MAX;
   uint64_t open_for_ms = 0;
   uint32_t table_digest = 0;  // As it was last sent.
@@ -36,7 +38,8 @@ struct HeardProcess {
   std::shared_ptr<const std::string> host;  // Null until it has been heard of.
   int64_t opened_unix_ns = 0;               // Zero if its ring cannot be read.
   uint32_t ring_rows = 0;                   // Of the smallest ring on its host, as last heard.
-  // If the ledger says that it has departed. One such rank stands for all those of its tile.
+  // If the ledger says that it has departed, or is leaving. One such rank stands for all those that
+  // are listed with it.
   std::optional<uint64_t> departed_launch;
   net::Time heard_at{};
   std::shared_ptr<const wire::Observation> observation;  // With all unsettled intervals.
@@ -54,6 +57,10 @@ struct HeardProcess {
   bool has_departed_by(uint64_t step) const {
     return state != wire::Rows::RUNNING && unreadable == Lack::kNone &&
            recorded + (state == wire::Rows::DIED || has_tail ? 1 : 0) <= step;
+  }
+  // Whether it has finished, but its rows may reach past `step`.
+  bool is_leaving_at(uint64_t step) const {
+    return state == wire::Rows::FINISHED && (ending || departed_launch) && !has_departed_by(step);
   }
   // Why it has no row for `step`. UNKNOWN if it had finished, so that its values are zero.
   format::Gap::Cause why_no_row(uint64_t step) const;
@@ -98,6 +105,8 @@ class TileBuffer {
   void admit_only(const wire::Opening& opening) { opening_ = opening; }
   // These ranks' rows are all settled, so their agents may never speak again.
   void take_departed(const format::Departed& departed);
+  // Unless their agent is heard, these ranks owe rows only up to their end.
+  void take_leaving(const format::Leaving& leaving);
 
   wire::Progress progress(net::Time now) const;
   RankRange ranks() const { return ranks_; }

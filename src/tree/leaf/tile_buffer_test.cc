@@ -52,6 +52,8 @@ class TileBufferTest : public testing::Test {
     batch.set_steps(offer.steps.count);
     batch.set_recorded(offer.steps.end());
     batch.set_state(offer.state);
+    if (offer.state != wire::Rows::RUNNING)
+      batch.mutable_ending()->set_own_steps(offer.steps.end());
     pack_rows(read, rows);
     wire::Credit credit;
     tile_.take(rows, {}, credit);
@@ -240,6 +242,30 @@ TEST_F(TileBufferTest, TheBlockWithARanksLastStepAlreadySaysThatItHasFinished) {
   tile_.take_departed(ledger.departed(0));
   EXPECT_EQ(tile_.processes()[0].state, wire::Rows::FINISHED);
   EXPECT_EQ(tile_.processes()[1].state, wire::Rows::RUNNING);
+}
+
+TEST_F(TileBufferTest, ANewLeafWaitsForALeavingRankOnlyUpToItsEndAndStillTakesItsRows) {
+  const Offer ahead = {.rank = 0,
+                       .steps = {0, 2},
+                       .rows = {{0, {1, 1}}, {1, {1, 1}}},
+                       .state = wire::Rows::FINISHED};
+  offer(ahead);
+  format::Header header;
+  header.set_ranks(2);
+  format::Ledger ledger;
+  note_departed(header, census(0), ledger, /*at_any_cost=*/true);
+  ASSERT_EQ(ledger.leaving_size(), 1);
+  const uint64_t launch = launch_of(tile_.processes());
+
+  tile_ = {{0, 2}, Plan(1)};
+  tile_.take_leaving(ledger.leaving(0));
+  EXPECT_EQ(launch_of(tile_.processes()), launch);
+  EXPECT_EQ(tile_.processes()[0].why_no_row(1), Gap::MISSING);
+  EXPECT_EQ(tile_.processes()[0].why_no_row(2), Gap::UNKNOWN);
+  EXPECT_EQ(offer(ahead), 2);
+  tile_.take_leaving(ledger.leaving(0));
+  EXPECT_EQ(launch_of(tile_.processes()), launch);
+  EXPECT_FALSE(tile_.processes()[0].owes_rows());
 }
 
 }  // namespace

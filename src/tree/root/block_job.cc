@@ -10,6 +10,7 @@
 #include "model/error.h"
 #include "summary/summary.h"
 #include "tree/census/callers.h"
+#include "tree/census/census.h"
 #include "tree/census/departed.h"
 #include "tree/fitting/noise.h"
 #include "tree/root/block_manifest.h"
@@ -118,6 +119,7 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
   if (!order_.give_up_on_late_rows && std::ranges::any_of(census.steps(), is_late))
     return Failure{};
   census_ = std::move(census);
+  drop_partial_ticks(census_);
   add_earlier_departures(header_, ledger_before_, order_.steps.first, census_);
   format::Block& block = *manifest_.mutable_block();
   format::Ledger& ledger = *manifest_.mutable_ledger();
@@ -125,6 +127,7 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
   const size_t saved_runs = note_gaps(Gap::UNKNOWN);
   if (!order_.is_last && (saved_runs > 0 || ledger.placement_saved()))
     note_departed(header_, census_, ledger, order_.departed_lack_agent);
+  if (saved_runs > 0 || ledger.placement_saved()) count_listed(ledger_before_, manifest_);
   if (saved_runs == 0) return take_only_gaps();
   if (saved_runs > kBlockSteps) return start_shorter(kBlockSteps);
   choose_callers(census_, ledger);
@@ -163,7 +166,7 @@ BlockJob::Next BlockJob::take_only_gaps() {
   const format::Ledger& ledger = manifest_.ledger();
   Record record{.manifest = manifest_, .body = {}, .trials = order_.trials};
   if (order_.steps.count == 0)
-    return count_departed(ledger) > count_departed(ledger_before_) ? Next(record) : Failure{};
+    return count_ended(ledger) > count_ended(ledger_before_) ? Next(record) : Failure{};
   if (census_.steps().rbegin()->lack() != Gap::PROCESS_DIED) return record;
   const uint64_t room = format::room_for(header_, ledger, order_.is_last).paced_bytes;
   if (record.bytes() > room && can_widen()) return too_narrow();
@@ -335,8 +338,10 @@ BlockJob::Next BlockJob::give_up() {
   start_manifest();
   count_program_steps();
   note_gaps(Gap::BUDGET);
-  if (ledger_before_.placement_saved())
+  if (ledger_before_.placement_saved()) {
     note_departed(header_, census_, *manifest_.mutable_ledger(), order_.departed_lack_agent);
+    count_listed(ledger_before_, manifest_);
+  }
   manifest_.mutable_block()->set_full_detail_bytes(fit_ ? fit_->full_detail_bytes()
                                                         : first_miss_.value_or(RecordSize{}).bytes);
   return Record{manifest_, {}, std::max<uint64_t>(order_.steps.count, kBlockSteps)};

@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <cmath>
+
 #include "format/manifest.h"
+#include "format/process_facts.h"
 #include "query/block_reader.h"
 #include "support/rows_to_trace.h"
 
@@ -125,6 +128,39 @@ TEST(BlockJob, CopiesThePlacementOnlyWhenItKnowsEveryHost) {
   EXPECT_THAT(hosts_of_next_block(), ElementsAre("n0", "n1"));
   run.add_block(8);  // It has a copy of the header.
   EXPECT_THAT(hosts_of_next_block(), ElementsAre());
+}
+
+TEST(BlockJob, ListsNoRankAgainWhenTheLedgerHasRoomForItAtLast) {
+  RowsToTrace run(ranks_of(64, steady({{{"a"}, 20}})), 20'000);
+  int listed = 0;
+  const auto add_block = [&](BlockOrder order) {
+    const auto record = std::get<BlockJob::Record>(run.add_block(8, order));
+    for (const format::Departure& some : record.manifest.block().departures())
+      listed += count_of(format::from_runs(some.ranks(), 64));
+    return record.manifest.ledger().departed_size();
+  };
+  // In each tile, the list of one rank in two is longer than that of all four.
+  for (int rank = 0; rank < 12; rank += 2) run.processes[rank].finishes_after = 4;
+  run.processes[12].finishes_after = 4;
+  ASSERT_EQ(add_block({}), 0);
+  for (int rank = 1; rank < 12; rank += 2) run.processes[rank].finishes_after = 12;
+  ASSERT_EQ(add_block({}), 4);
+  EXPECT_EQ(listed, 13);
+}
+
+TEST(BlockJob, FitsABlockWithoutRegionsIntoAnyBudget) {
+  auto ranks = ranks_of(8, steady({{{"a"}, 20}, {{"b"}, 20}}));
+  for (int64_t rank = 0; rank < 8; ++rank)
+    ranks[rank].ns = [rank](uint64_t step, size_t) { return (step * 31 + rank * 17) % 23 * kMs; };
+  for (uint64_t budget = 1500; budget < 20'000; budget += budget / 8) {
+    RowsToTrace run(ranks, budget, 192);
+    run.add_block(64);
+    run.processes = ranks_of(8, steady({}));
+    const auto record = std::get<BlockJob::Record>(run.add_block(64));
+    EXPECT_TRUE(std::isfinite(record.manifest.ledger().noise_scale()));
+    EXPECT_TRUE(record.manifest.block().gaps().empty());
+    EXPECT_EQ(query::read_summary(run.open(), 1).windows.regions(), 0);
+  }
 }
 
 TEST(BlockJob, MostRanksDecideARegionsKindAndTheDisputeIsKept) {

@@ -38,7 +38,7 @@ class Root : public std::enable_shared_from_this<Root> {
   const wire::Plan& plan() const { return plan_; }
   // Then leaves may need to be told which ranks have departed.
   bool misses_ranks() const { return clock_.progress().silent() > 0; }
-  const auto& departed() const { return ledger_.departed(); }
+  const format::Ledger& ledger() const { return ledger_; }
 
   // Whether no other run's clock can exist, or one that may is no longer worth waiting for.
   bool may_start_clock() const;
