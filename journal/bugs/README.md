@@ -153,6 +153,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [second_sigterm_saves_nothing](second_sigterm_saves_nothing.md): A second SIGTERM with a lower mark saved nothing.
 - [short_memory_makes_uncodable_gaps](short_memory_makes_uncodable_gaps.md): An aggregator that was short of memory made sound steps gaps.
 - [sigterm_burns_budget](sigterm_burns_budget.md): One SIGTERM spent the budget on tiny blocks.
+- [sigterm_in_a_rest_saves_old_steps](sigterm_in_a_rest_saves_old_steps.md): SIGTERM to an aggregator in a rest left up to 10 s of whole steps unsaved.
 - [slow_disk_no_root](slow_disk_no_root.md): Candidates for root outbid each other for ever.
 - [slow_name_blocks_all_links](slow_name_blocks_all_links.md): One slow name kept a process from all named hosts.
 - [slow_rank_given_up](slow_rank_given_up.md): A slow process was given up because another host was away.

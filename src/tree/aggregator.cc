@@ -126,17 +126,17 @@ void Aggregator::notice_pause() {
 void Aggregator::on_stop_request() {
   notice_pause();
   stopping_ = true;
-  rouse();
   flush_again_at_ = io_.now() + kBeat + kLate;  // For the rows that agents are holding.
   ask_to_flush();
   if (!leave_at_) leave_at_ = io_.now() + kStopPatience;
-  reply_to_root();
   settle();
 }
 
 void Aggregator::ask_to_flush() {
+  rouse();
   flush_through_ = std::max(flush_through_, nodes_.recorded_steps());
   flush_asked_ns_ = plan_.clock().ns_at(io_.now());
+  reply_to_root();
 }
 
 bool Aggregator::done() const {

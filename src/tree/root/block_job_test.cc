@@ -133,8 +133,8 @@ TEST(BlockJob, CopiesThePlacementOnlyWhenItKnowsEveryHost) {
 TEST(BlockJob, ListsNoRankAgainWhenTheLedgerHasRoomForItAtLast) {
   RowsToTrace run(ranks_of(64, steady({{{"a"}, 20}})), 20'000);
   int listed = 0;
-  const auto add_block = [&](BlockOrder order) {
-    const auto record = std::get<BlockJob::Record>(run.add_block(8, order));
+  const auto add_block = [&] {
+    const auto record = std::get<BlockJob::Record>(run.add_block(8));
     for (const format::Departure& some : record.manifest.block().departures())
       listed += count_of(format::from_runs(some.ranks(), 64));
     return record.manifest.ledger().departed_size();
@@ -142,9 +142,9 @@ TEST(BlockJob, ListsNoRankAgainWhenTheLedgerHasRoomForItAtLast) {
   // In each tile, the list of one rank in two is longer than that of all four.
   for (int rank = 0; rank < 12; rank += 2) run.processes[rank].finishes_after = 4;
   run.processes[12].finishes_after = 4;
-  ASSERT_EQ(add_block({}), 0);
+  ASSERT_EQ(add_block(), 0);
   for (int rank = 1; rank < 12; rank += 2) run.processes[rank].finishes_after = 12;
-  ASSERT_EQ(add_block({}), 4);
+  ASSERT_EQ(add_block(), 4);
   EXPECT_EQ(listed, 13);
 }
 

@@ -26,7 +26,7 @@ def test(lab):
     lab.await_end()
     worked = [[line["of"].get(rank, 0) / 1e9 for rank in range(RANKS)] for line in lab.exact("work")]
     gaps, widest = lab.gaps(), max(max(tick) - min(tick) for tick in worked)
-    is_marked = [(gap["reason"], gap["missing_ranks"]) for gap in gaps] == [("process_died", [{"first": 1, "count": 1}])]
+    is_marked = [(g["reason"], g["missing_ranks"]) for g in gaps] == [("process_died", [{"first": 1, "count": 1}])]
     return (
         widest < 1 and (not gaps if CONTROL else is_marked),
         f"expected whole ticks, and then a gap; got ranks {widest:.1f} s apart in one tick, and {gap_text(gaps)}",
