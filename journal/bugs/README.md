@@ -40,6 +40,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [bad_sector_in_log_blames_sound_records](bad_sector_in_log_blames_sound_records.md): One unreadable sector of a log was told as 198 repaired records.
 - [bad_sector_keeps_cluster_down](bad_sector_keeps_cluster_down.md): One unreadable sector of a state file kept all stores down.
 - [close_at_the_jobs_out_passes_for_its_trace](close_at_the_jobs_out_passes_for_its_trace.md): A file that `close` wrote at a job's `--out` passed for its trace.
+- [close_on_full_stores_blames_a_live_root](close_on_full_stores_blames_a_live_root.md): On full stores, `close` said that a killed run was still being recorded.
 - [close_rows_drops_saved_windows](close_rows_drops_saved_windows.md): `close --rows` turned saved windows into a gap, without a word.
 - [close_rows_gives_another_jobs_trace](close_rows_gives_another_jobs_trace.md): `close --rows` wrote another job's trace.
 - [close_rows_in_ticks_trusts_old_backups](close_rows_in_ticks_trusts_old_backups.md): `close --rows` trusted old backups, in ticks or once they were restored.
@@ -60,10 +61,12 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [known_37_old_job_cannot_fail_over](known_37_old_job_cannot_fail_over.md): A job of release 1.0 could not replace a silent root on later stores.
 - [lagging_store_turns_saved_steps_into_gaps](lagging_store_turns_saved_steps_into_gaps.md): With two long-lived stores out, `run` copied the third however far behind it was.
 - [live_backup_commits_a_lost_vote](live_backup_commits_a_lost_vote.md): A folder copied during a change of root committed a vote that was never chosen.
+- [live_backup_drops_its_last_saved_block](live_backup_drops_its_last_saved_block.md): A backup of running stores lost a block that was saved before it began.
 - [long_run_unreadable_on_slow_file_system](long_run_unreadable_on_slow_file_system.md): A long run could not be read from stores on a slow file system.
 - [lost_disk_returns_after_the_close](lost_disk_returns_after_the_close.md): A lost disk that came back after its run had gone on made the run unreadable.
 - [moved_stores_leave_no_trace_file](moved_stores_leave_no_trace_file.md): A job whose three stores had all moved got no file.
 - [old_folder_brings_back_removed_run](old_folder_brings_back_removed_run.md): A restored folder wrecked a newer run that had a removed run's name.
+- [one_bad_bit_in_the_last_folder_gives_no_trace](one_bad_bit_in_the_last_folder_gives_no_trace.md): One damaged record in the only folder gave no trace at all.
 - [one_stale_folder_passes_for_the_whole](one_stale_folder_passes_for_the_whole.md): Without a shared disk, `run` took one stale folder for the whole run.
 - [one_store_and_two_in_the_manual](one_store_and_two_in_the_manual.md): The manual contradicted itself on what one store can do, and what its loss costs.
 - [out_of_reach_ticks_blame_the_rings](out_of_reach_ticks_blame_the_rings.md): Ticks that only unreachable stores had were cut out, or blamed on the rings.

@@ -72,7 +72,8 @@ int complete(const Flags& flags) {
   }
   if (!flags.out.empty()) fmt::print("Wrote {}.\n", printable(launch::describe_trace(flags.out)));
   for (const std::string& doubt : launch::doubts_about(completed.end)) warn(doubt);
-  return completed.is_stuck ? 1 : 0;
+  if (!completed.damage.empty()) warn(completed.damage);
+  return completed.is_stuck || !completed.damage.empty() ? 1 : 0;
 }
 
 int close(const Flags& given) {
@@ -103,7 +104,9 @@ int close(const Flags& given) {
     fmt::print(
         "These folders are copies, so it lacks any steps that were saved after they were made.\n");
   }
-  return 0;
+  if (closed.damage.empty()) return 0;
+  warn(closed.damage);
+  return 1;
 }
 
 void define(CLI::App& app, Flags& flags) {

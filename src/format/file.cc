@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <system_error>
 #include <utility>
@@ -27,6 +28,20 @@ void fail_to(std::string_view action, const std::filesystem::path& path) {
                                        std::generic_category().message(cause));
   if (cause == ENOSPC || cause == EDQUOT || cause == EIO) throw DiskFault("{}", text);
   throw Error("{}", text);
+}
+
+std::string read_around_faults(const std::function<std::string(uint64_t, uint64_t)>& read,
+                               const std::function<uint64_t()>& size, uint64_t offset,
+                               uint64_t bytes) try {
+  return read(offset, bytes);
+} catch (const DiskFault&) {
+  constexpr uint64_t kSectorBytes = 512;
+  const uint64_t end = std::clamp(size(), offset, offset + bytes);
+  const uint64_t first_sector = offset / kSectorBytes, last_sector = (end - 1) / kSectorBytes;
+  if (end == offset || first_sector == last_sector) return std::string(end - offset, '\0');
+  const uint64_t middle = (first_sector + last_sector + 1) / 2 * kSectorBytes;
+  return read_around_faults(read, size, offset, middle - offset) +
+         read_around_faults(read, size, middle, end - middle);
 }
 
 File::File(std::filesystem::path path, int flags) : path_(std::move(path)) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -21,6 +22,11 @@ struct DiskFault : Error {
 
 // Throws an Error, or a DiskFault, for the present `errno`.
 [[noreturn]] void fail_to(std::string_view action, const std::filesystem::path& path);
+
+// A sector that the disk cannot read comes as zeros, and so fails its checksum like other damage.
+std::string read_around_faults(const std::function<std::string(uint64_t, uint64_t)>& read,
+                               const std::function<uint64_t()>& size, uint64_t offset,
+                               uint64_t bytes);
 
 class File {
  public:

@@ -19,24 +19,11 @@ constexpr size_t kSearchBytes = size_t{1} << 20;
 // A file without an intact header in so many bytes is taken for something other than a trace.
 constexpr uint64_t kMostBytesBeforeAHeader = uint64_t{256} << 20;
 constexpr size_t kMostFlaws = 1000;
-constexpr uint64_t kSectorBytes = 512;
 
 struct Bytes {
   std::function<uint64_t()> size;
   std::function<std::string(uint64_t offset, uint64_t bytes)> read;  // Shorter only at the end.
 };
-
-// A sector that the disk cannot read comes as zeros, and so fails its checksum like other damage.
-std::string read_around_faults(const File& file, uint64_t offset, uint64_t bytes) try {
-  return file.read(offset, bytes);
-} catch (const DiskFault&) {
-  const uint64_t end = std::clamp(file.size(), offset, offset + bytes);
-  const uint64_t first_sector = offset / kSectorBytes, last_sector = (end - 1) / kSectorBytes;
-  if (end == offset || first_sector == last_sector) return std::string(end - offset, '\0');
-  const uint64_t middle = (first_sector + last_sector + 1) / 2 * kSectorBytes;
-  return read_around_faults(file, offset, middle - offset) +
-         read_around_faults(file, middle, end - middle);
-}
 
 class FileLog final : public LogSource {
  public:
@@ -190,7 +177,8 @@ std::unique_ptr<LogSource> open_file_log(const std::filesystem::path& path) {
   // Without O_NONBLOCK, opening a pipe would hang before it could be refused.
   const auto file = std::make_shared<File>(path, O_RDONLY | O_NONBLOCK);
   const auto read = [file](uint64_t offset, uint64_t bytes) {
-    return read_around_faults(*file, offset, bytes);
+    const auto plainly = std::bind_front(&File::read, file.get());
+    return read_around_faults(plainly, std::bind_front(&File::size, file.get()), offset, bytes);
   };
   const Bytes bytes = {std::bind_front(&File::size, file), read};
   try {

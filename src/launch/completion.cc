@@ -50,6 +50,7 @@ class Completer {
     if (job_.cluster_lasts && end_on_stores()) return result_;
     if (!job_.out.empty()) {
       write_file();
+      result_.damage = remains_->damage();
     } else if (result_.on_stores != OnStores::kHadEnded) {
       throw Error("the stores cannot take the last rows of run {}, because {}", job_.run,
                   result_.hindrance);

@@ -220,7 +220,8 @@ void Recording::save(bool ended) {
     if (fs::exists(folder_.store_folder(index))) folders.push_back(folder_.store_folder(index));
   }
   if (folders.empty()) throw Error("no store has started");
-  store::close_from_folders(folders, cluster_.run, options_.out);
+  const store::Closed closed = store::close_from_folders(folders, cluster_.run, options_.out);
+  if (!closed.damage.empty()) throw Error("{}", closed.damage);
 }
 
 std::string Recording::keep_for_recovery() {

@@ -238,8 +238,10 @@ TEST_F(Stores, CloseWorksFromFoldersAndWarnsOfOneAlone) {
   stop_all();
   flip(1, 1500);
 
-  EXPECT_THAT([&] { close_from_folders({stores_.data(1)}, "", out); },
-              ThrowsMessage<Error>(HasSubstr("record 1 of run tide is damaged")));
+  EXPECT_THAT(close_from_folders({stores_.data(1)}, "", out).damage,
+              HasSubstr("record 1 of run tide is damaged"));
+  EXPECT_TRUE(contents(out).starts_with(contents(log_of(1))));
+  fs::remove(out);
   EXPECT_FALSE(close_from_folders({stores_.data(0), stores_.data(1)}, "", out).may_lack_windows);
   EXPECT_EQ(end_of(contents(out)).ledger().next_step(), 384U);
   fs::remove(out);

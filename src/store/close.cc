@@ -22,8 +22,12 @@ constexpr int kMostRounds = 20;
 
 Closed describe(const format::RecordHead& last, const std::string& run) {
   const format::Manifest manifest = manifest_of(last, run);
-  return {run, manifest.ledger().next_step(), last.header.last != 0,
-          manifest.end().may_lack_windows()};
+  Closed closed;
+  closed.run = run;
+  closed.steps = manifest.ledger().next_step();
+  closed.had_ended = last.header.last != 0;
+  closed.may_lack_windows = manifest.end().may_lack_windows();
+  return closed;
 }
 
 format::Manifest end_after(const format::RecordHead& last, const std::string& run) {
@@ -62,7 +66,10 @@ Closed close_run(const net::Cluster& cluster, const std::string& run) {
   };
   if (!wait_for(leads)) {
     session.find_saved();
-    if (!session.reader().led()) throw Error("cannot close run {}: two stores must take it", run);
+    // While the stores cannot write, the lease may be this proposer's own.
+    if (!session.reader().led() || !check_health(cluster, Look::kThorough).can_save())
+      throw Error(
+          "cannot close run {}: two stores must take it; `laggard runs` says what they lack", run);
     throw Error("run {} is still being recorded; stop its aggregators first", run);
   }
   const format::RecordHead last = proposer.last_saved().value();
@@ -99,12 +106,13 @@ void copy_to_new_stores(Remains& remains, const std::vector<fs::path>& copies,
                       remains.run());
   }
   RunState state;
-  remains.read([&](std::string_view record, const auto& head, const format::Manifest& manifest) {
-    if (manifest.end().how() == format::End::CLOSED) return;
-    note(manifest);
+  remains.read([&](const Remains::Record& record) {
+    if (record.manifest.end().how() == format::End::CLOSED) return;
+    note(record.manifest);
     const uint64_t offset = state.committed().bytes();
-    *state.mutable_committed() = mark_after(state.committed(), head.header);
-    for (RunFiles& log : logs) log.save(state, offset, record);
+    *state.mutable_committed() = record.after;
+    const std::string bytes = std::string(record.damage_before).append(record.bytes);
+    for (RunFiles& log : logs) log.save(state, offset, bytes);
   });
 }
 
@@ -118,7 +126,13 @@ Closed write_trace_file(Remains& remains, const fs::path& out,
     file.append(record);
     last = {format::read_header(record).value(), std::move(manifest)};
   };
-  remains.read([&](std::string_view record, const auto& head, format::Manifest& manifest) {
+  remains.read([&](Remains::Record& taken) {
+    auto& [damage, record, head, manifest, mark] = taken;
+    if (!damage.empty()) {  // It stays as it is, and readers take what they can from it.
+      file.append(damage);
+      last.emplace().header.index = head.header.index - 1;
+      last->header.self = head.header.previous;
+    }
     const std::string before = manifest.SerializeAsString();
     if (amend) amend(manifest);
     std::string after = manifest.SerializeAsString();
@@ -129,6 +143,7 @@ Closed write_trace_file(Remains& remains, const fs::path& out,
     file.append(record);
     last = head;
   });
+  if (!last && !remains.damage().empty()) throw Error("{}", remains.damage());
   if (!last) throw Error("nothing that was saved of run {} can be read", remains.run());
   const bool had_ended = last->header.last != 0;
   if (!had_ended) {
@@ -141,6 +156,7 @@ Closed write_trace_file(Remains& remains, const fs::path& out,
   Closed closed = describe(*last, remains.run());
   closed.had_ended = had_ended;
   closed.is_from_copies = remains.has_copies();
+  closed.damage = remains.damage();
   return closed;
 }
 

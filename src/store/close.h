@@ -21,6 +21,7 @@ struct Closed {
   bool had_ended = false;
   bool may_lack_windows = false;
   bool is_from_copies = false;  // Of folders, which the stores may have gone on with.
+  std::string damage;           // See Remains::damage(). The file has what is left.
 };
 
 // Ends `run` after its last saved window, unless it has ended. Refuses while it has a live root,

@@ -124,24 +124,35 @@ std::string Remains::look_on_stores(const net::Cluster& cluster) {
   }
 }
 
-void Remains::read(const TakeRecord& take) {
-  Mark from;
+void Remains::read(const std::function<void(Record&)>& take) {
+  Mark taken, from;
+  std::string damage;  // Between the two.
   while (from.records() < furthest_.records()) {
     const std::string records = next_records(from);
-    for (std::string_view rest = records; !rest.empty();) {
+    for (std::string_view rest = records; !rest.empty(); damage.clear()) {
       std::string_view bytes = rest;
       const format::RecordHead head = take_head(bytes).value();
-      format::Manifest manifest = manifest_of(head, run_);
-      take(rest.substr(0, head.header.record_bytes()), head, manifest);
+      taken = from = mark_after(from, head.header);
+      Record record{damage, rest.substr(0, head.header.record_bytes()), head,
+                    manifest_of(head, run_), taken};
+      take(record);
       rest.remove_prefix(head.header.record_bytes());
+    }
+    if (!records.empty()) continue;
+    if (const auto found = shortest_damage_after(taken, from)) {
+      damage += found->bytes;
+      from = found->after;
+    } else {
+      from = furthest_ = taken;
+      has_two_witnesses_ = false;
     }
   }
   if (from != furthest_)
     throw Error("these folders hold different runs that are both named {}", run_);
 }
 
-// Records after `from` out of the first copy that has any intact. `from` moves past them.
-std::string Remains::next_records(Mark& from) {
+// Records after `from` out of the first copy that has any intact.
+std::string Remains::next_records(const Mark& from) {
   std::string failure, records;
   bool is_in_folders = false;
   for (const auto& [files, committed] : copies_) {
@@ -149,30 +160,39 @@ std::string Remains::next_records(Mark& from) {
     is_in_folders = true;
     try {
       records = files.read_records(from.bytes(), committed.bytes(), kCopyBytes);
-      const Mark to = extend(from, records);
-      records.resize(to.bytes() - std::exchange(from, to).bytes());
+      records.resize(extend(from, records).bytes() - from.bytes());
       if (!records.empty()) return records;
     } catch (const Error& error) {
       failure = fmt::format(" ({})", error.what());
     }
   }
-  if (on_stores_.records() <= from.records()) {
-    throw Error("record {} of run {} is damaged in every folder given{}; add another of its stores",
-                from.records(), run_, failure);
-  }
-  const auto take = [&](std::string_view bytes, const Mark& after) {
-    records = bytes;
-    from = after;
-  };
+  const auto take = [&](std::string_view bytes, const Mark&) { records = bytes; };
   try {
-    session_->read(from.records(),
-                   [&](LogReader& reader) { reader.read_records(from, on_stores_, take); });
-  } catch (const Error&) {
-    if (is_in_folders) throw;
-    furthest_ = from;
-    has_two_witnesses_ = false;
+    if (on_stores_.records() > from.records()) {
+      session_->read(from.records(),
+                     [&](LogReader& reader) { reader.read_records(from, on_stores_, take); });
+    }
+  } catch (const Error& error) {
+    failure = fmt::format(" ({})", error.what());
+  }
+  if (records.empty() && is_in_folders && damage_.empty()) {
+    damage_ = fmt::format(
+        "record {} of run {} is damaged in every folder given{}; add another of its stores",
+        from.records(), run_, failure);
   }
   return records;
+}
+
+std::optional<RunFiles::Damage> Remains::shortest_damage_after(const Mark& taken,
+                                                               const Mark& from) const {
+  std::optional<RunFiles::Damage> shortest;
+  for (const auto& [files, committed] : copies_) {
+    if (!files.ends_at(taken)) continue;  // It has forked, and the two must not be spliced.
+    auto found = files.damage_after(from, committed);
+    if (found && (!shortest || found->bytes.size() < shortest->bytes.size()))
+      shortest = std::move(found);
+  }
+  return shortest;
 }
 
 std::string identity_on_stores(Session& session, const std::string& run) {

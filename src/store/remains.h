@@ -34,11 +34,18 @@ class Remains {
   // After that. Returns why nothing can be had from those stores, if so.
   std::string look_on_stores(const net::Cluster& cluster);
 
-  using TakeRecord =
-      std::function<void(std::string_view, const format::RecordHead&, format::Manifest&)>;
-  // Passes on the records in order. If live stores fail meanwhile, it ends early, and is no longer
-  // vouched for.
-  void read(const TakeRecord& take);
+  struct Record {
+    std::string_view damage_before;  // Records of which no copy is sound, as they lie in one.
+    std::string_view bytes;
+    format::RecordHead head;
+    format::Manifest manifest;
+    Mark after;
+  };
+  // Passes on the sound records in order. If live stores fail meanwhile, or the last records are
+  // damaged in every copy, it ends early, and is no longer vouched for.
+  void read(const std::function<void(Record&)>& take);
+  // After that: which record was the first without a sound copy, in words. Empty if none was.
+  const std::string& damage() const { return damage_; }
 
   const std::string& run() const { return run_; }
   const Mark& furthest() const { return furthest_; }
@@ -57,7 +64,8 @@ class Remains {
 
   void keep_to_one_cluster();
   bool is_wanted(const std::string& identity);
-  std::string next_records(Mark& from);
+  std::string next_records(const Mark& from);
+  std::optional<RunFiles::Damage> shortest_damage_after(const Mark& taken, const Mark& from) const;
 
   std::vector<std::unique_ptr<Disk>> disks_;
   size_t copied_folders_ = 0;
@@ -67,6 +75,7 @@ class Remains {
   std::unique_ptr<Session> session_;  // If live stores hold some of it.
   Mark on_stores_;
   Mark furthest_;
+  std::string damage_;
   bool has_two_witnesses_ = false;
   bool lost_disks_ = false;
   bool met_namesake_ = false;

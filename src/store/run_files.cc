@@ -69,13 +69,20 @@ LoadedRun RunFiles::load(Unreadable unreadable) {
   RunState& state = run.state;
   const bool has_state = state_.load(state, unreadable);
   const uint64_t log_bytes = disk_.size(log_);
+  written_bytes_ = log_bytes;
+  const bool knows_rewrites = state.has_written_once_from();
+  written_once_from_ = knows_rewrites ? state.written_once_from() : log_bytes;
+  state.clear_written_once_from();
   Mark& committed = *state.mutable_committed();
   const bool fits = has_state && log_bytes >= committed.bytes();
   if (!fits || !ends_at(committed)) {
     const Salvage found = salvage(log_bytes);
     // Damage is the scrubber's to mend, but not sound records that the mark is not of.
     if (!fits || found.intact.bytes() > committed.bytes() - committed.last_bytes()) {
-      committed = found.final;
+      // A log that was copied before its state. A lost vote would have been written over since.
+      const bool is_early = !fits && knows_rewrites && found.final.bytes() >= written_once_from_ &&
+                            found.intact.origin() == committed.origin();
+      committed = is_early ? found.intact : found.final;
       state.clear_vote();
       run.salvaged = has_state || log_bytes > 0;
     }
@@ -148,6 +155,8 @@ void RunFiles::sync() {
 
 void RunFiles::save(const RunState& state, uint64_t offset, std::string_view records) {
   if (!records.empty()) {
+    if (offset < written_bytes_) written_once_from_ = std::max(written_once_from_, written_bytes_);
+    written_bytes_ = std::max(written_bytes_, offset + records.size());
     disk_.write(log_, offset, records);
     // A longer record that lost its vote may lie beyond the end.
     if (state.committed().ended() || state.vote().mark().ended()) {
@@ -156,7 +165,9 @@ void RunFiles::save(const RunState& state, uint64_t offset, std::string_view rec
     disk_.sync(log_);
     if (offset == 0) disk_.sync(kRunsFolder);
   }
-  state_.save(state);
+  RunState on_disk = state;
+  on_disk.set_written_once_from(written_once_from_);
+  state_.save(on_disk);
 }
 
 // A read may fail once and work again, and writing over a good record could tear it.
@@ -222,6 +233,33 @@ std::string RunFiles::read_up_to_fault(uint64_t offset, uint64_t end) const {
     if (records.empty()) throw;
   }
   return records;
+}
+
+std::optional<RunFiles::Damage> RunFiles::damage_after(const Mark& from, const Mark& end) const {
+  constexpr uint64_t kSearchBytes = uint64_t{1} << 20;
+  const auto read = [this](uint64_t offset, uint64_t bytes) {
+    return disk_.read(log_, offset, bytes);
+  };
+  std::string bytes;
+  for (size_t at = 0; from.bytes() + at < end.bytes(); ++at) {
+    if (const uint64_t offset = from.bytes() + bytes.size();
+        bytes.size() < at + sizeof(format::RecordHeader)) {
+      if (offset >= end.bytes()) break;
+      const uint64_t wanted = std::min(kSearchBytes, end.bytes() - offset);
+      bytes += format::read_around_faults(
+          read, [&] { return end.bytes(); }, offset, wanted);
+      bytes.resize(offset - from.bytes() + wanted);
+    }
+    const auto header = header_in(std::string_view(bytes).substr(at));
+    if (!header || header->index <= from.records()) continue;
+    bytes.resize(at);
+    Mark after = from;
+    after.set_records(header->index);
+    after.set_bytes(from.bytes() + at);
+    after.set_chain(header->previous);
+    return Damage{std::move(bytes), after};
+  }
+  return std::nullopt;
 }
 
 std::string RunFiles::read_heads(uint64_t offset, uint64_t end, uint64_t most_bytes) const {

@@ -40,6 +40,15 @@ class RunFiles {
   Data read(const Read& read, uint64_t most_bytes) const;
   // The whole records that start in [offset, end), unchecked: about `most_bytes`, and at least one.
   std::string read_records(uint64_t offset, uint64_t end, uint64_t most_bytes) const;
+  // Whether the record that ends at `mark` is that one, as far as can be read.
+  bool ends_at(const Mark& mark) const;
+  struct Damage {
+    std::string bytes;
+    Mark after;  // Only what follows() needs.
+  };
+  // What lies between `from` and the next sound header of a later record, if one comes before
+  // `end`.
+  std::optional<Damage> damage_after(const Mark& from, const Mark& end) const;
   std::optional<format::RecordHeader> header_at(uint64_t offset) const;
   // The run's, unless the first record cannot tell.
   std::optional<std::string> identity() const;
@@ -53,7 +62,6 @@ class RunFiles {
     Mark final;  // The last intact record may be a vote.
   };
 
-  bool ends_at(const Mark& mark) const;
   std::optional<format::RecordHeader> header_if_readable(uint64_t offset) const;
   bool holds(uint64_t offset, std::string_view record) const;
   Salvage salvage(uint64_t log_bytes) const;
@@ -64,6 +72,8 @@ class RunFiles {
   Disk& disk_;
   std::string log_;
   SlotFile state_;
+  uint64_t written_bytes_ = 0;  // The log has never been longer.
+  uint64_t written_once_from_ = 0;
 };
 
 }  // namespace laggard::store
