@@ -268,6 +268,8 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [agent_keeps_soft_file_limit](agent_keeps_soft_file_limit.md): With the usual limit of open files, an agent stopped sampling some of 128 ranks.
 - [arrays_on_the_stack_blame_wrong_function](arrays_on_the_stack_blame_wrong_function.md): With MPI calls at many depths of the stack, all ranks got the host's mix of functions.
 - [cancelled_progress_thread_hides_io](cancelled_progress_thread_hides_io.md): After a progress thread was cancelled in its nap, all blocking was `MPI on other threads`.
+- [clang_openmp_loops_share_one_name](clang_openmp_loops_share_one_name.md): Built with clang, all OpenMP loops of a program were one region.
+- [clang_programs_get_no_lines](clang_programs_get_no_lines.md): Programs that clang built had no source lines, and no inlined functions.
 - [console_script_takes_all_time](console_script_takes_all_time.md): An installed Python program has all its time in the script that starts it.
 - [crash_in_container_invents_time](crash_in_container_invents_time.md): A crash of ranks in a container stretches the run.
 - [each_launch_leaks_shared_memory](each_launch_leaks_shared_memory.md): Each launch could leave 1.4 MB a rank in shared memory until the job's end.

@@ -51,6 +51,10 @@ bool is_part_of_function(std::string_view symbol) {
   return symbol.starts_with("_ZZ") || without_ending(symbol).size() < symbol.size();
 }
 
+bool is_nameless(std::string_view symbol) { return symbol.starts_with(".omp"); }
+
+bool is_outlined(std::string_view symbol) { return symbol.find(".omp") != symbol.npos; }
+
 std::string function_name(std::string_view symbol) {
   // gfortran's, as in "__ocean_MOD_step" or, in a submodule, "__ocean.impl_MOD_step".
   constexpr std::string_view kModuleMark = "_MOD_";

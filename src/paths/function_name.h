@@ -13,4 +13,9 @@ std::string function_name(std::string_view symbol);
 // Whether it is a lambda, a parallel region or a copy, which begins at a line of its own.
 bool is_part_of_function(std::string_view symbol);
 
+// Whether clang has made it of an OpenMP directive, and whether it then does not say where that is,
+// as ".omp_outlined..3" does not.
+bool is_outlined(std::string_view symbol);
+bool is_nameless(std::string_view symbol);
+
 }  // namespace laggard::paths

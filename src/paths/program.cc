@@ -14,6 +14,7 @@
 #include <utility>
 
 #include "model/error.h"
+#include "paths/debug_info.h"
 #include "paths/function_name.h"
 
 namespace laggard::paths {
@@ -63,32 +64,8 @@ std::string build_text(Dwfl_Module* module) {
                                   fmt::join(id.first(std::min(id.size(), kBytesShown)), ""));
 }
 
-// The inlined calls that hold a location, outermost first.
-std::vector<Dwarf_Die> inlined_calls(Dwfl* dwfl, uint64_t location) {
-  std::vector<Dwarf_Die> calls;
-  Dwarf_Addr bias = 0;
-  Dwarf_Die* unit = dwfl_addrdie(dwfl, location, &bias);
-  Dwarf_Die scope;
-  for (int end = unit == nullptr ? 1 : dwarf_child(unit, &scope); end == 0;) {
-    const bool holds_it = dwarf_haspc(&scope, location - bias) == 1;
-    if (holds_it && dwarf_tag(&scope) == DW_TAG_inlined_subroutine) calls.push_back(scope);
-    end = holds_it ? dwarf_child(&scope, &scope) : dwarf_siblingof(&scope, &scope);
-  }
-  return calls;
-}
-
-// Null if the debug information does not say.
-const char* calling_file(Dwarf_Die& call, int& line) {
-  Dwarf_Attribute attribute;
-  Dwarf_Word file = 0;
-  Dwarf_Word number = 0;
-  Dwarf_Die unit;
-  Dwarf_Files* files = nullptr;
-  dwarf_formudata(dwarf_attr(&call, DW_AT_call_file, &attribute), &file);
-  dwarf_formudata(dwarf_attr(&call, DW_AT_call_line, &attribute), &number);
-  dwarf_getsrcfiles(dwarf_diecu(&call, &unit, nullptr, nullptr), &files, nullptr);
-  line = static_cast<int>(number);
-  return dwarf_filesrc(files, file, nullptr, nullptr);
+std::string text_of(const DebugInfo::Line& line) {
+  return line.file.empty() ? "" : fmt::format("{}:{}", base_name(line.file), line.number);
 }
 
 std::vector<GElf_Phdr> segments_of(Elf* elf, uint32_t type) {
@@ -191,7 +168,7 @@ struct Program::Unwinding {
   Path path{};
 };
 
-Program::Program() : dwfl_(dwfl_begin(&kLocalFiles)), unwinding_(std::make_unique<Unwinding>()) {
+Program::Program() : dwfl_(dwfl_begin(&kLocalFiles)), debug_info_(std::make_unique<DebugInfo>(dwfl_)), unwinding_(std::make_unique<Unwinding>()) {
   if (dwfl_ == nullptr) throw Error("cannot start elfutils: {}", dwfl_errmsg(-1));
 }
 
@@ -340,6 +317,16 @@ uint64_t Program::address_of(const MemoryMap& map, std::string_view symbol) {
   return 0;
 }
 
+// Without its origin, only its place tells one outlined function from the next.
+std::string Program::name_of(Dwfl_Module* module, const Symbol& symbol) {
+  if (!is_nameless(symbol.name)) return function_name(symbol.name);
+  if (const auto origin = debug_info_->origin_of_outlined(symbol.start))
+    return function_name(origin->symbol);
+  Dwarf_Addr bias = 0;
+  dwfl_module_getelf(module, &bias);
+  return fmt::format("{}.{:#x}", function_name(symbol.name), symbol.start - bias);
+}
+
 const Function& Program::function_at(const MemoryMap& map, uint64_t address) {
   static const Function unknown{.name = "unknown code", .kind = FunctionKind::kRuntime};
   const uint64_t location = locate(map, address);
@@ -365,7 +352,7 @@ const Function& Program::function_at(const MemoryMap& map, uint64_t address) {
   uint64_t start = 0;
   uint64_t end = 0;
   if (symbol != nullptr) {
-    function.name = function_name(symbol->name);
+    function.name = name_of(module, *symbol);
     function.is_part = is_part_of_function(symbol->name);
     // Another tool's wrappers may stand between the program and ours.
     if (function.name == "_start" || function.name.starts_with("MPI_"))
@@ -398,18 +385,13 @@ const Function& Program::inlined_at(const MemoryMap& map, uint64_t address) {
   const auto [entry, is_new] = inlined_.try_emplace(location, function_at(map, address));
   Function& function = entry->second;
   if (!is_new) return function;
-  std::vector<Dwarf_Die> calls = inlined_calls(dwfl_, location);
-  if (calls.empty()) return function;
-
-  Dwarf_Die* call = calls.data();
-  Dwarf_Attribute attribute;
-  const char* name = dwarf_formstring(dwarf_attr_integrate(call, DW_AT_linkage_name, &attribute));
-  if (name == nullptr) name = dwarf_diename(call);
-  const char* file = dwarf_decl_file(call);
-  if (int line = 0; name != nullptr && file != nullptr && dwarf_decl_line(call, &line) == 0 &&
-                    function.source.starts_with(base_name(file) + ":")) {
-    function.name = function_name(name);
-    function.source = fmt::format("{}:{}", base_name(file), line);
+  for (const auto& [inlined, call] : debug_info_->inlined_calls(location)) {
+    if (is_outlined(inlined.symbol)) continue;
+    if (!inlined.symbol.empty() && function.source.starts_with(base_name(inlined.line.file) + ":")) {
+      function.name = function_name(inlined.symbol);
+      function.source = text_of(inlined.line);
+    }
+    break;
   }
   return function;
 }
@@ -421,14 +403,11 @@ const std::string& Program::source_at(const MemoryMap& map, uint64_t address) {
 const std::string& Program::source_of(uint64_t location) {
   const auto [entry, is_new] = sources_.try_emplace(location);
   if (!is_new) return entry->second;
-  int line = 0;
-  const char* file =
-      dwfl_lineinfo(dwfl_getsrc(dwfl_, location), nullptr, &line, nullptr, nullptr, nullptr);
-  const auto is_foreign = [&] { return file != nullptr && is_system_header(file); };
-  std::vector<Dwarf_Die> calls;
-  if (is_foreign()) calls = inlined_calls(dwfl_, location);
-  for (; is_foreign() && !calls.empty(); calls.pop_back()) file = calling_file(calls.back(), line);
-  if (file != nullptr && !is_foreign()) entry->second = fmt::format("{}:{}", base_name(file), line);
+  DebugInfo::Line line = debug_info_->line_at(location);
+  std::vector<DebugInfo::InlinedCall> calls;
+  if (is_system_header(line.file)) calls = debug_info_->inlined_calls(location);
+  for (; is_system_header(line.file) && !calls.empty(); calls.pop_back()) line = calls.back().call;
+  if (!is_system_header(line.file)) entry->second = text_of(line);
   return entry->second;
 }
 

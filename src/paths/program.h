@@ -21,6 +21,8 @@ struct Dwfl_Module;
 
 namespace laggard::paths {
 
+class DebugInfo;
+
 struct Function {
   std::string name;  // Without a symbol, its file and offset: "libm.so.6+0x1f40".
   // Where it begins, as in "solver.c:120". Without a symbol, its file's build id. It may be empty.
@@ -89,9 +91,11 @@ class Program {
   // Null if that is no ELF file.
   Dwfl_Module* add_module(const std::string& name, const Descriptor& file);
   const std::vector<Symbol>& symbols_of(Dwfl_Module* module);
+  std::string name_of(Dwfl_Module* module, const Symbol& symbol);
   const std::string& source_of(uint64_t location);
 
   Dwfl* dwfl_;
+  std::unique_ptr<DebugInfo> debug_info_;
   std::unique_ptr<Unwinding> unwinding_;
   std::map<std::pair<std::string, uint64_t>, Dwfl_Module*> modules_;  // By name and inode.
   std::map<std::string, Function> unread_files_;
