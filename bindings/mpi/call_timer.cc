@@ -49,11 +49,11 @@ CallTimer::CallTimer(const OwnPathFile& file, bool times_work)
       logged_visit_ticks_(file.rate().to_ticks(paths::kShortestLoggedVisitNs)),
       clock_(file.clock()),
       rate_(file.rate()),
-      queued_before_ns_(queued_ns()),
       loop_(file.rate()),
       sites_(file_, stack_),
       meters_(file, kMostMeters) {
   std::ranges::fill(meter_after_, kNoMeter);
+  file_.queued_before_ns = queued_ns();
   if (times_work_) open_work(laggard_now().ticks);
 }
 
@@ -149,11 +149,12 @@ void CallTimer::finish(const paths::Registers& caller) {
   if (times_work_ && laggard_now().ticks == 0) return;
   end_spin();
   const int64_t began_at = changed_at_;
-  if (end_stretch(caller, 0)) {
-    const int64_t least_ns =
-        kShortestLastStepNs + std::min(queued_ns() - queued_before_ns_, kLongestQueueNs);
-    if (rate_.to_ns(changed_at_ - began_at) >= least_ns) open_work(changed_at_);
-  }
+  const bool has_worked = end_stretch(caller, 0);
+  file_.queued_until_ns = queued_ns();
+  const int64_t least_ns =
+      kShortestLastStepNs +
+      std::min(file_.queued_until_ns - file_.queued_before_ns, kLongestQueueNs);
+  if (has_worked && rate_.to_ns(changed_at_ - began_at) >= least_ns) open_work(changed_at_);
   file_.now.since_ticks.store(clock_.ticks(), kRelaxed);
   file_.ran_until_ns = clock_ns(CLOCK_THREAD_CPUTIME_ID);
 }

@@ -63,7 +63,6 @@ class CallTimer {
   const int64_t logged_visit_ticks_;
   const Clock& clock_;
   const TickRate rate_;
-  const int64_t queued_before_ns_;
 
   int64_t changed_at_ = 0;
   int past_region_ = -1;  // Gets the time up to the next change.

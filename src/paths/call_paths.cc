@@ -217,6 +217,8 @@ void CallPaths::learn(Code::Known& known, const Stack& stack, Name* python) {
       stack, [](const Frame& frame) { return frame.function->kind != FunctionKind::kRuntime; });
   known.sighted.waits_for_threads =
       innermost != stack.end() && innermost->function->kind == FunctionKind::kThreads;
+  known.sighted.is_in_openmp = std::ranges::any_of(
+      stack, [](const Frame& frame) { return frame.function->kind == FunctionKind::kThreads; });
   known.sighted.is_in_mpi = std::ranges::any_of(std::span(stack).first(known.frame),
                                                 &Function::is_wrapper, &Frame::function);
   known.sighted.name = python;

@@ -16,6 +16,7 @@ struct Sighted {
   // "f in g" if the caller is known. Null if the stack holds only run-time libraries.
   Name* name = nullptr;
   bool waits_for_threads = false;
+  bool is_in_openmp = false;
   bool is_in_mpi = false;  // In a call that is timed as a wait.
 };
 

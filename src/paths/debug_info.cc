@@ -49,7 +49,8 @@ void DebugInfo::add(Dwarf_Die& entry, Dwarf_Addr bias, Extents& extents) {
   Dwarf_Addr start = 0;
   Dwarf_Addr end = 0;
   for (ptrdiff_t next = 0; (next = dwarf_ranges(&entry, next, &base, &start, &end)) > 0;) {
-    if (start > 0 && start < end) extents.try_emplace(end + bias, Extent{start + bias, entry, bias});
+    if (start > 0 && start < end)
+      extents.try_emplace(end + bias, Extent{start + bias, entry, bias});
   }
 }
 

@@ -142,6 +142,10 @@ bool Evidence::has_run_unseen() const {
          kAlike * expected + kChanceErrors * std::sqrt(expected + 1);
 }
 
+double Evidence::lacking_of_behind() const {
+  return behind > 0 ? std::clamp(1 + (expected - sum_of(running)) / behind, 0.0, 1.0) : 0;
+}
+
 bool Evidence::has_other_team_than(const Evidence& team) const {
   const double samples = sum_of(beside);
   if (samples < kFewestSamples) return false;
@@ -160,8 +164,9 @@ void Evidence::add(const Evidence& other, double weight) {
   add_to(beside, other.beside, weight);
   add_to(blocked, other.blocked, weight);
   threads = std::max(threads, other.threads);
-  for (const auto sum : {&Evidence::expected, &Evidence::asleep, &Evidence::visits,
-                         &Evidence::paced, &Evidence::pooled, &Evidence::certain})
+  for (const auto sum :
+       {&Evidence::expected, &Evidence::asleep, &Evidence::visits, &Evidence::paced,
+        &Evidence::pooled, &Evidence::certain, &Evidence::behind})
     this->*sum += weight * other.*sum;
 }
 

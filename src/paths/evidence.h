@@ -31,14 +31,19 @@ struct Evidence {       // NOLINT(bugprone-exception-escape): moving a flat_map 
   double threads = 1;
   // How many of `expected` were sure to come, since their visits lasted for whole periods.
   double certain = 0;
+  // So many more are left out of all this, since it was waiting for another thread's MPI call.
+  double behind = 0;
   int64_t faded_ns = 0;
   ByName running{};  // The main thread's, while it had a processor.
   ByName beside{};   // Those of the process's other working threads.
   ByName blocked{};  // Where the main thread was found asleep. Only their proportions count.
 
   double visit_ns() const { return expected / visits; }
+  double behind_ns() const { return behind > 0 ? behind / visits : 0; }  // For each visit.
   // Whether far more samples are lacking than sleep or chance explains.
   bool has_run_unseen() const;
+  // The share of `behind` for which samples are indeed lacking.
+  double lacking_of_behind() const;
   // Whether its other threads surely divide their time in another way than those of `team`.
   bool has_other_team_than(const Evidence& team) const;
   void add(const Evidence& other, double weight = 1);

@@ -8,28 +8,23 @@ namespace {
 
 // The scheduler's counts lag by a tick.
 constexpr double kTickNs = 4e6;
-constexpr double kLeastUnqueued = 0.1;
 
 }  // namespace
 
 void Idleness::note(const Reading& reading) {
-  // A process starts where its launcher ran, and may queue there until it is first read.
-  const bool is_first = !last_;
   const Reading last = std::exchange(last_, reading).value_or(Reading{});
   const double wall_ns = reading.now_ns - last.now_ns;
   const double running_ns = reading.scheduler.running_ns - last.scheduler.running_ns;
   const double runnable_ns = reading.scheduler.runnable_ns - last.scheduler.runnable_ns;
   const double asleep_ns = wall_ns - running_ns - runnable_ns;
   asleep_ns_ = std::max(asleep_ns - kTickNs, 0.0);
-  if (is_first) {
-    unqueued_ = std::max(kLeastUnqueued, 1 - runnable_ns / wall_ns);
-    return;
-  }
   queued_ns_ = runnable_ns;
   const double in_calls_ns = reading.in_calls_ns - last.in_calls_ns;
   const double slept =
       std::clamp((asleep_ns - in_calls_ns) / std::max(wall_ns - in_calls_ns, 1.0), 0.0, 1.0);
   if (running_ns > 0) unqueued_ = slept + (1 - slept) * running_ns / (running_ns + runnable_ns);
 }
+
+void Idleness::note_behind(double ns) { asleep_ns_ = std::max(asleep_ns_ - ns, 0.0); }
 
 }  // namespace laggard::paths

@@ -18,6 +18,8 @@ class Idleness {
   };
 
   void note(const Reading& reading);
+  // So much of that sleep was waiting for another thread's MPI call, and is no longer counted.
+  void note_behind(double ns);
   bool is_known() const { return last_.has_value(); }
 
   // Of the latest time outside calls, the share for which it did not queue for a core.

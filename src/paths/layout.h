@@ -215,6 +215,9 @@ struct PathFile {  // NOLINT(clang-analyzer-optin.performance.Padding): by who w
   std::atomic<Mark> marks[Mark::kSlots];  // The other threads write these.
   Visit visits[kVisits];
   StackCopy stacks[kStackCopies];
+  // The thread's time in the queue for a core, as of `ran_before_ns` and `ran_until_ns`.
+  int64_t queued_before_ns;
+  int64_t queued_until_ns;
 };
 
 }  // namespace laggard::paths

@@ -29,6 +29,9 @@ constexpr int64_t kLongestBeatNs = 3'000'000'000;
 // It is far from simple ratios with round times, so as not to keep step with the program.
 constexpr int64_t kPeriodNs = 9'566'371;
 constexpr unsigned kFewestThreads = 4;
+// Threads that take turns on a core count as one. A new period loses the time towards the next
+// sample, so their number may be underrated by this factor.
+constexpr double kMostCrowdingError = 3;
 // Where there are many, each one's own samples say little. So theirs get up to four times rarer
 // once the host's pool has filled.
 constexpr int64_t kFillingNs = 5'000'000'000;
@@ -106,6 +109,7 @@ class Watches {
     bool is_due = false;
     size_t unusual = 0;
     for (WatchedProcess& process : processes_) {
+      if (process.tell_paths_apart()) new_path_ns_ = now_ns();
       if (process.needs_peeks_at_threads()) process.peek_at_threads();
       is_due |= process.needs_peeks_at_threads();
       if (process.collector().has_passing_threads()) {
@@ -122,7 +126,9 @@ class Watches {
     }
     // Even ones would keep step with some programs.
     peek_spread_ = std::fmod(peek_spread_ + std::numbers::phi, 1);
-    return is_due ? std::llround((0.5 + peek_spread_) * kPeekNs) : kRarePeekNs;
+    if (is_due) return std::llround((0.5 + peek_spread_) * kPeekNs);
+    // Of several paths that are taken for one, the next shows only when the last is known.
+    return std::clamp(now_ns() - new_path_ns_, kPeekNs, kRarePeekNs);
   }
   bool need_peeks() const {
     return std::ranges::any_of(processes_, [](const WatchedProcess& process) {
@@ -137,12 +143,17 @@ class Watches {
                 passed_ns * static_cast<double>(close_.size());
     const double least_doubt = kLeastDoubt * std::exp2(close_ns_ / kCloseNsPerDoubling);
     unsigned threads = 0;
+    double unqueued = 0;
     const std::vector<WatchedProcess*> were_close = std::exchange(close_, {});
     for (WatchedProcess& process : processes_) {
       threads += process.collector().working_threads() +
                  (process.collector().runs_python() ? kPythonWeight - 1 : 0);
+      unqueued += process.share_unqueued();
       close_.push_back(&process);
     }
+    const double crowding = static_cast<double>(processes_.size()) / std::max(unqueued, 1.0);
+    while (crowding > kMostCrowdingError * crowding_) crowding_ *= 2;
+    while (crowding < crowding_ && crowding_ > 1) crowding_ /= 2;
     std::ranges::stable_sort(close_, std::greater(), &WatchedProcess::doubt);
     size_t count = 0;
     while (count < std::min(close_.size(), kMostClose) &&
@@ -153,7 +164,8 @@ class Watches {
     const auto fillings = static_cast<size_t>(1 + (now_ns() - started_ns_) / kFillingNs);
     const size_t thinning =
         std::min({fillings, 1 + processes_.size() / kFewProcesses, kMostThinning});
-    host_.thin_period_ns = kPeriodNs * std::bit_ceil(std::max(threads, kFewestThreads)) *
+    host_.thin_period_ns = kPeriodNs *
+                           std::bit_ceil(std::max(threads / crowding_, kFewestThreads)) *
                            std::bit_floor<unsigned>(thinning);
     // With one period, many processes in step would all be sampled in the same function.
     const double stride = processes_.size() > kFewProcesses ? std::numbers::phi : 0;
@@ -177,9 +189,11 @@ class Watches {
   std::list<WatchedProcess> processes_;
   std::vector<WatchedProcess*> close_;
   double close_ns_ = 0;  // A sum that fades.
+  unsigned crowding_ = 1;
   double peek_spread_ = 0;
   const int64_t started_ns_ = now_ns();
   int64_t chosen_ns_ = started_ns_;
+  int64_t new_path_ns_ = 0;
   int64_t save_at_ns_ = 0;
 };
 

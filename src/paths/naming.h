@@ -29,11 +29,17 @@ inline Region other_region(RegionKind kind) {
   return {std::string(kind == RegionKind::kWork ? kOtherWork : kOtherWaits), kind};
 }
 
+inline constexpr char kOnOtherThreads[] = "MPI on other threads";
+inline bool is_behind(const Region& region) {
+  return region.kind == RegionKind::kWait && region.name == kOnOtherThreads;
+}
+
 struct Share {
   uint32_t name;  // See Naming::region_of_name.
   float part;
 };
-// The parts add up to 1, and the largest comes first.
+// The parts add up to 1, and the largest comes first. But kOnOtherThreads comes last and never
+// alone. Each row has that time measured, so its part only says whose time it tends to be.
 using Split = std::vector<Share>;
 using SharedSplit = std::shared_ptr<const Split>;
 

@@ -168,7 +168,10 @@ struct Program::Unwinding {
   Path path{};
 };
 
-Program::Program() : dwfl_(dwfl_begin(&kLocalFiles)), debug_info_(std::make_unique<DebugInfo>(dwfl_)), unwinding_(std::make_unique<Unwinding>()) {
+Program::Program()
+    : dwfl_(dwfl_begin(&kLocalFiles)),
+      debug_info_(std::make_unique<DebugInfo>(dwfl_)),
+      unwinding_(std::make_unique<Unwinding>()) {
   if (dwfl_ == nullptr) throw Error("cannot start elfutils: {}", dwfl_errmsg(-1));
 }
 
@@ -387,7 +390,8 @@ const Function& Program::inlined_at(const MemoryMap& map, uint64_t address) {
   if (!is_new) return function;
   for (const auto& [inlined, call] : debug_info_->inlined_calls(location)) {
     if (is_outlined(inlined.symbol)) continue;
-    if (!inlined.symbol.empty() && function.source.starts_with(base_name(inlined.line.file) + ":")) {
+    if (!inlined.symbol.empty() &&
+        function.source.starts_with(base_name(inlined.line.file) + ":")) {
       function.name = function_name(inlined.symbol);
       function.source = text_of(inlined.line);
     }

@@ -194,17 +194,56 @@ void SampleCollector::take() {
   if (threads_changed) list_threads();
   const int64_t since_ns =
       log_.now_ns() - std::max(kWorkingPeriods * period_ns(), kShortestWorkingNs);
-  working_threads_ = 1;
-  for (const Thread& thread : threads_) working_threads_ += thread.worked_ns > since_ns ? 1 : 0;
-  if (glimpsed_ns_ > since_ns)
-    working_threads_ = std::max(working_threads_, 1 + static_cast<int>(std::lround(passing_team_)));
-  for (Sample& sample : samples_) {
-    if (sample.meter) continue;
-    if (const std::optional<Span> visit = log_.visit_at(sample.at_ns)) {
-      sample.meter = visit->meter;
-      sample.phase = static_cast<double>(sample.at_ns - visit->begin_ns) / (visit->ns() + 1);
-    }
+  working_threads_ = team_ = 1;
+  for (const Thread& thread : threads_) {
+    working_threads_ += thread.worked_ns > since_ns ? 1 : 0;
+    team_ += thread.worked_ns > since_ns && thread.is_partner ? 1 : 0;
   }
+  if (team_ == 1) team_ = working_threads_;
+  if (glimpsed_ns_ > since_ns) {
+    for (int* threads : {&working_threads_, &team_})
+      *threads = std::max(*threads, 1 + static_cast<int>(std::lround(passing_team_)));
+  }
+  for (Sample& sample : samples_) place(sample);
+  for (Sample& wait : behind_) place(wait);
+}
+
+void SampleCollector::place(Sample& sample) const {
+  if (sample.meter) return;
+  if (const std::optional<Span> visit = log_.visit_at(sample.at_ns)) {
+    sample.meter = visit->meter;
+    sample.phase = static_cast<double>(sample.at_ns - visit->begin_ns) / (visit->ns() + 1);
+  }
+}
+
+bool SampleCollector::lies_in(const Span& span, const Sample& sample) const {
+  const bool is_in_meter = sample.meter ? log_.leader_of(*sample.meter) == span.meter
+                                        : span.begin_ns >= log_.present().begin_ns;
+  return is_in_meter && sample.at_ns >= span.begin_ns && sample.at_ns <= span.end_ns;
+}
+
+void SampleCollector::note_behind(const ThreadWatch::Behind& behind) {
+  for (Sample& peek : samples_) {
+    if (!std::exchange(peek.another_waited, false) || peek.at_ns < behind.begin_ns) continue;
+    const size_t slot = behind.slot_at(peek.at_ns);
+    peek.weight *= std::max(1 - behind.ns[slot] / (behind.slots[slot].others_waited_ns + 1), 0.0);
+  }
+  for (size_t slot = 0; slot < behind.ns.size(); ++slot) {
+    if (behind.ns[slot] < 1) continue;
+    const int64_t middle_ns = behind.end_of(slot) - std::llround(behind.slots[slot].ns / 2);
+    place(behind_.emplace_back(
+        Sample{std::min(middle_ns, log_.now_ns()), nullptr, nullptr, behind.ns[slot]}));
+  }
+}
+
+double SampleCollector::take_behind_ns(const Span& span) {
+  double ns = 0;
+  std::erase_if(behind_, [&](const Sample& wait) {
+    if (!lies_in(span, wait)) return false;
+    ns += wait.weight;
+    return true;
+  });
+  return ns;
 }
 
 Name* SampleCollector::python_function(int thread) {
@@ -225,8 +264,10 @@ void SampleCollector::on_sample(Thread& thread, int64_t at_ns, const Snapshot& s
   const Sighted sighted =
       paths_.name_of_sample(snapshot, is_fresh ? python_function(thread.own_number) : nullptr);
   Sample sample{at_ns, &Evidence::running, sighted.name};
+  if (is_main && sighted.name != nullptr) mains_functions_.insert(whole_of(sighted.name));
   if (!is_main) {
     if (sighted.is_in_mpi) return;
+    thread.is_partner |= sighted.is_in_openmp || mains_functions_.contains(whole_of(sighted.name));
     if (sighted.name != nullptr || sighted.waits_for_threads) thread.worked_ns = at_ns;
     if (sighted.name == nullptr || sighted.waits_for_threads) return;
     sample = {at_ns, &Evidence::beside, whole_of(sighted.name), thread.weight};
@@ -259,6 +300,7 @@ bool SampleCollector::peek() {
     return false;
 
   const int64_t at_ns = clock_ns(CLOCK_MONOTONIC);
+  const bool another_waits = file_.other_threads.is_running();
   std::array<uint64_t, kStackCopyBytes / sizeof(uint64_t)> stack;
   const size_t bytes = paths_.map().copy_memory(registers.sp, stack.data(), sizeof stack);
   Name* python = python_function(file_.thread);
@@ -269,29 +311,31 @@ bool SampleCollector::peek() {
       sighted.waits_for_threads || (std::atoi(state.c_str()) == SYS_futex && working_threads() > 1);
   const Nature nature = waits_for_threads ? Nature::kIdleThreads : Nature::kOffProcessor;
   Name* name = sighted.name != nullptr ? names_.part_of(*whole_of(sighted.name), nature) : nullptr;
-  samples_.push_back({at_ns, &Evidence::blocked, name});
+  samples_.push_back(
+      {.at_ns = at_ns, .kind = &Evidence::blocked, .name = name, .another_waited = another_waits});
   return true;
 }
 
 void SampleCollector::move_samples(const Span& span, bool is_repeated, Evidence& evidence) {
-  evidence.threads = working_threads_;
+  evidence.threads = team_;
   std::vector<double> phases;
   std::erase_if(samples_, [&](const Sample& sample) {
-    const bool is_in_meter = sample.meter ? log_.leader_of(*sample.meter) == span.meter
-                                          : span.begin_ns >= log_.present().begin_ns;
-    if (!is_in_meter || sample.at_ns < span.begin_ns || sample.at_ns > span.end_ns) return false;
+    if (!lies_in(span, sample)) return false;
     (evidence.*sample.kind)[sample.name] += sample.weight;
     if (sample.kind == &Evidence::running && is_repeated) phases.push_back(sample.phase);
     return true;
   });
-  const double worth = worth_of_phases(std::move(phases), evidence.asleep / evidence.expected);
+  const double worth =
+      worth_of_phases(std::move(phases),
+                      (evidence.asleep + evidence.behind) / (evidence.expected + evidence.behind));
   if (worth == 1) return;
   evidence.scale(worth);
   skew_ = std::fmod(skew_ + std::numbers::phi, 1);
 }
 
 void SampleCollector::forget_before(int64_t at_ns) {
-  std::erase_if(samples_, [&](const Sample& sample) { return sample.at_ns < at_ns; });
+  for (std::vector<Sample>* kept : {&samples_, &behind_})
+    std::erase_if(*kept, [&](const Sample& sample) { return sample.at_ns < at_ns; });
   periods_ns_.erase(periods_ns_.begin(), std::prev(periods_ns_.upper_bound(at_ns)));
 }
 

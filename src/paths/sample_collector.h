@@ -5,6 +5,7 @@
 #include "paths/call_paths.h"
 #include "paths/evidence.h"
 #include "paths/python/interpreter.h"
+#include "paths/thread_watch.h"
 #include "paths/visit_log.h"
 
 namespace laggard::paths {
@@ -32,6 +33,10 @@ class SampleCollector {
   void glance();
   bool has_passing_threads() const;
 
+  // That time is measured, so it is kept like samples, and in place of those that fell in it.
+  void note_behind(const ThreadWatch::Behind& behind);
+  // How much of it lies in those visits of a meter that lie within the span. Forgets that.
+  double take_behind_ns(const Span& span);
   // Adds the samples in those visits of a meter that lie within the span, and forgets them.
   // If a visit `is_repeated` and they have kept step with it, all of `evidence` counts for less.
   void move_samples(const Span& span, bool is_repeated, Evidence& evidence);
@@ -55,6 +60,8 @@ class SampleCollector {
     int own_number;
     int64_t worked_ns = INT64_MIN;
     double weight = 1;  // For how many samples each of its own stands.
+    // It is OpenMP's, or runs what the main thread runs. Where one is, the others are no team.
+    bool is_partner = false;
   };
   struct Sample {
     int64_t at_ns;
@@ -63,9 +70,12 @@ class SampleCollector {
     double weight = 1;
     std::optional<uint16_t> meter{};  // None while its visit lasts.
     double phase = 0;                 // How far into that it came.
+    bool another_waited = false;      // Of a peek: whether another thread was in MPI.
   };
 
   void on_sample(Thread& thread, int64_t at_ns, const Snapshot& snapshot);
+  void place(Sample& sample) const;
+  bool lies_in(const Span& span, const Sample& sample) const;
   void start();
   std::filesystem::path task_of(int thread) const;
   std::vector<int> threads_without_sampler() const;
@@ -83,6 +93,8 @@ class SampleCollector {
 
   std::vector<Thread> threads_;  // The main one first.
   int working_threads_ = 1;
+  int team_ = 1;  // Those of them that share the main thread's work.
+  std::unordered_set<const Name*> mains_functions_;
   double passed_threads_ = 0;  // A sum that fades.
   int64_t passing_since_ns_ = 0;
   std::map<int, int64_t> newcomers_;  // Threads that may yet pass, and when they were first listed.
@@ -99,6 +111,7 @@ class SampleCollector {
   std::map<int64_t, int64_t> periods_ns_{{0, 0}};
   double skew_ = 0.5;  // Moves the period off one that has kept step.
   std::vector<Sample> samples_;
+  std::vector<Sample> behind_;  // Their weights are nanoseconds.
 };
 
 }  // namespace laggard::paths

@@ -60,6 +60,10 @@ Name* loaded(const Json& entry, Names& names) {
 
 }  // namespace
 
+double Spell::share_behind() const {
+  return std::min(evidence.behind_ns() * (is_one_visit ? 1 : visits) / (ns + 1), 1 - kLeastWork);
+}
+
 double Spell::excess_ns(double more_ns, double more_visits) const {
   return visits > 0 ? more_ns - more_visits * ns / visits : more_ns;
 }
@@ -203,7 +207,8 @@ Profile Stretch::estimate(const Evidence& past, const Spell& spell, Names& names
   }
   // The shares are of the time without a queue for a core. That came as it ran, or else as it woke.
   const double visits = spell.is_one_visit ? 1 : spell.visits;
-  const double unqueued = spell.evidence.visit_ns() * visits / spell.ns;
+  const double unqueued =
+      spell.evidence.visit_ns() * visits / (spell.ns * (1 - spell.share_behind()));
   if (const double asleep = profile.share_asleep();
       unqueued < 1 - kAlike && asleep > 0 && asleep < 1) {
     for (auto& [part, share] : profile.shares)

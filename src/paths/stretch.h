@@ -15,6 +15,9 @@ namespace laggard::paths {
 
 inline constexpr int64_t kHalfLifeNs = 120'000'000'000;
 
+// Even a visit that does nothing but wait for another thread keeps this share as its work.
+inline constexpr double kLeastWork = 0.001;
+
 struct Stretch;
 
 // One process's time in a stretch, in which visits are about equally long. A visit that takes far
@@ -31,6 +34,8 @@ struct Spell {  // NOLINT(bugprone-exception-escape): moving a flat_map cannot t
   SharedSplit split{};  // As it was last named, like the next.
   double unexplained = 0;
 
+  // The share of `ns` that was waiting for another thread's MPI call.
+  double share_behind() const;
   // How much longer than this spell's such visits took. All of it, if this has had none.
   double excess_ns(double more_ns, double more_visits) const;
   // Whether that is `least_ns` or more either way, and makes them unlike this spell's.

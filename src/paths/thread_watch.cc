@@ -22,6 +22,16 @@ constexpr size_t kMostPeekedAt = 8;
 
 }  // namespace
 
+int64_t ThreadWatch::Behind::end_of(size_t slot) const {
+  return end_ns - std::llround(static_cast<double>(slots.size() - 1 - slot) * slots.back().ns);
+}
+
+size_t ThreadWatch::Behind::slot_at(int64_t at_ns) const {
+  const auto last = static_cast<double>(slots.size() - 1);
+  const double back = std::floor(static_cast<double>(end_ns - at_ns) / slots.back().ns);
+  return static_cast<size_t>(last - std::clamp(back, 0.0, last));
+}
+
 ThreadWatch::ThreadWatch(const PathFile& file, const VisitLog& log, int pid, int thread)
     : file_(file),
       log_(log),
@@ -153,11 +163,12 @@ std::optional<ThreadWatch::Behind> ThreadWatch::read_counts(double ended_calls_n
   std::optional<ThreadTimes> counts = times_.read();
   int64_t until_ns = log_.now_ns();
   if (const int64_t ran_ns = file_.ran_until_ns; ran_ns != 0) {
-    counts = {ran_ns, counts.value_or(counts_).runnable_ns};
+    counts = {ran_ns, file_.queued_until_ns};
     until_ns = log_.present().begin_ns;
   }
   if (!counts || until_ns <= counted_ns_) return {};
   counts->running_ns -= file_.ran_before_ns;
+  counts->runnable_ns -= file_.queued_before_ns;
   const double in_calls_ns =
       ended_calls_ns + (log_.purpose().activity == Activity::kCall ? log_.present().ns() : 0);
   idleness_.note({static_cast<double>(until_ns - file_.opened_ns), *counts, in_calls_ns});
@@ -170,7 +181,9 @@ std::optional<ThreadWatch::Behind> ThreadWatch::read_counts(double ended_calls_n
   std::vector<double> ns = other_threads_.behind_ns(
       {wall_ns, wall_ns - (in_calls_ns - std::exchange(in_calls_ns_, in_calls_ns)),
        wall_ns - awake_ns, slots_, pool_ns_});
-  if (std::accumulate(ns.begin(), ns.end(), 0.0) < kLeastWaitNs) return {};
+  const double behind_ns = std::accumulate(ns.begin(), ns.end(), 0.0);
+  if (behind_ns < kLeastWaitNs) return {};
+  idleness_.note_behind(behind_ns);
   const double slotted_ns = slots_.back().ns * static_cast<double>(slots_.size() - 1);
   return Behind{slots_end_ns_ - std::llround(slotted_ns + slots_[0].ns), slots_end_ns_,
                 other_threads_.open_ns(), slots_, std::move(ns)};

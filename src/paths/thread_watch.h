@@ -22,6 +22,9 @@ class ThreadWatch {
     // The first slot reaches from the beginning to the others, which are equally long.
     std::vector<OtherThreads::Slot> slots;
     std::vector<double> ns;
+
+    int64_t end_of(size_t slot) const;
+    size_t slot_at(int64_t at_ns) const;
   };
 
   // The last two are the agent's numbers for the process and the thread.

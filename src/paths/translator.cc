@@ -11,6 +11,8 @@
 namespace laggard::paths {
 namespace {
 
+constexpr double kMostBehind = 0.9999;  // Of a split, whatever a note says.
+
 // Of a spell of kBehind, in that time.
 double waited_ns(const Naming::Earlier& spell, int64_t begin_ns, int64_t end_ns) {
   // Both count back from its end.
@@ -99,14 +101,27 @@ std::vector<RegionCalls> Translator::calls() const {
 }
 
 // The largest share takes what rounding leaves.
-void Translator::share_out(int64_t ns, const Split& split, std::span<int64_t> named) const {
+void Translator::share_out(int64_t ns, const Split& split, Values& named) const {
+  std::span shares(split);
+  double behind = 0;
+  if (shares.size() > 1 && is_behind(regions_[place_of(shares.back().name)])) {
+    behind = std::min<double>(shares.back().part, kMostBehind);
+    shares = shares.first(shares.size() - 1);
+    named.likely_behind_ns.resize(named.ns.size());
+  }
+  const auto add = [&](const Share& share, int64_t part_ns) {
+    named.ns[place_of(share.name)] += part_ns;
+    if (behind > 0)
+      named.likely_behind_ns[place_of(share.name)] += behind * static_cast<double>(part_ns);
+  };
   int64_t left_ns = ns;
-  for (const Share& share : std::span(split).subspan(1)) {
-    const auto part_ns = static_cast<int64_t>(static_cast<double>(ns) * share.part);
-    named[place_of(share.name)] += part_ns;
+  for (const Share& share : shares.subspan(1)) {
+    const int64_t part_ns = std::min(
+        static_cast<int64_t>(static_cast<double>(ns) * share.part / (1 - behind)), left_ns);
+    add(share, part_ns);
     left_ns -= part_ns;
   }
-  named[place_of(split.front().name)] += left_ns;
+  add(shares.front(), left_ns);
 }
 
 // Until a visit has ended, the ring has it in some meter of work. It is far longer than most.
@@ -122,36 +137,29 @@ size_t Translator::ring_region_of(uint16_t meter, std::span<const int64_t> ns) c
   return longest;
 }
 
-// It is taken from the time off the processor as far as that goes.
-void Translator::take_wait_from_work(uint32_t name, double wait_ns,
-                                     std::span<int64_t> named) const {
-  const auto sum_if = [&](auto is_source) {
-    double ns = 0;
-    for (size_t place = 0; place < named.size(); ++place)
-      ns += is_source(regions_[place]) ? static_cast<double>(named[place]) : 0;
-    return ns;
-  };
-  using Choice = bool (*)(const Region&);
-  const Choice is_work = [](const Region& region) { return region.kind == RegionKind::kWork; };
-  const Choice is_idle = [](const Region& region) {
-    return region.nature == Nature::kOffProcessor || region.nature == Nature::kIdleThreads;
-  };
-  double left_ns = wait_ns;
-  for (const Choice is_source : {is_idle, is_work}) {
-    const double share = std::clamp(left_ns / (sum_if(is_source) + 1), 0.0, 1.0);
-    for (size_t place = 0; place < named.size(); ++place) {
-      if (!is_source(regions_[place])) continue;
-      const auto taken_ns = static_cast<int64_t>(share * static_cast<double>(named[place]));
-      named[place] -= taken_ns;
-      named[place_of(name)] += taken_ns;
-      left_ns -= static_cast<double>(taken_ns);
+// It is taken from the stretches that tend to have it, as far as that goes.
+void Translator::take_wait_from_work(uint32_t name, double wait_ns, Values& named) const {
+  const auto take_by = [&](std::span<const double> weights) {
+    const double scale = wait_ns / (std::accumulate(weights.begin(), weights.end(), 0.0) + 1);
+    for (size_t place = 0; place < weights.size(); ++place) {
+      const auto taken_ns = static_cast<int64_t>(
+          std::min(scale * weights[place], static_cast<double>(named.ns[place])));
+      named.ns[place] -= taken_ns;
+      named.ns[place_of(name)] += taken_ns;
+      wait_ns -= static_cast<double>(taken_ns);
     }
-  }
+  };
+  take_by(named.likely_behind_ns);
+  std::vector<double> work_ns(named.ns.size());
+  for (size_t place = 0; place < work_ns.size(); ++place)
+    work_ns[place] =
+        regions_[place].kind == RegionKind::kWork ? static_cast<double>(named.ns[place]) : 0;
+  take_by(work_ns);
 }
 
 // `named` has the meters' time, and `ns` still that of the program's own regions.
 void Translator::take_waits(std::span<const Naming::Earlier> later, int64_t begin_ns,
-                            int64_t end_ns, std::span<int64_t> ns, std::span<int64_t> named) const {
+                            int64_t end_ns, std::span<int64_t> ns, Values& named) const {
   for (const Naming::Earlier& spell : later) {
     if (spell.kind != Naming::Earlier::Kind::kBehind || spell.begin_ns >= end_ns) continue;
     const double wait_ns = waited_ns(spell, begin_ns, end_ns);
@@ -160,12 +168,12 @@ void Translator::take_waits(std::span<const Naming::Earlier> later, int64_t begi
     if (spell.meter >= ns.size()) continue;
     const int64_t taken_ns = std::min(static_cast<int64_t>(wait_ns), ns[spell.meter]);
     ns[spell.meter] -= taken_ns;
-    named[place_of(name)] += taken_ns;
+    named.ns[place_of(name)] += taken_ns;
   }
 }
 
 void Translator::translate_values(std::span<int64_t> ns, int64_t begin_ns, int64_t end_ns,
-                                  std::span<int64_t> named) const {
+                                  Values& named) const {
   using Kind = Naming::Earlier::Kind;
   const auto& all = *naming_->earlier;
   const std::span later(std::ranges::upper_bound(all, begin_ns, {}, &Naming::Earlier::end_ns),
@@ -201,20 +209,20 @@ void Translator::translate_values(std::span<int64_t> ns, int64_t begin_ns, int64
     if (const Split* split = split_of(region)) {
       share_out(ns[region], *split, named);
     } else {
-      named[ring_regions_[region].unnamed_place] += ns[region];
+      named.ns[ring_regions_[region].unnamed_place] += ns[region];
     }
     ns[region] = 0;
   }
   take_waits(later, begin_ns, end_ns, ns, named);
   for (size_t region = 0; region < ns.size(); ++region) {
-    if (ns[region] != 0) named[ring_regions_[region].unnamed_place] += ns[region];
+    if (ns[region] != 0) named.ns[ring_regions_[region].unnamed_place] += ns[region];
   }
 }
 
 int64_t Translator::translate(std::string_view rows, int64_t unix_ahead_ns,
                               std::string& translated) const {
   std::vector<int64_t> ns;
-  std::vector<int64_t> named;
+  Values named;
   int64_t end_ns = 0;
   for (RowHeader row{}; !rows.empty();) {
     std::memcpy(&row, rows.data(), sizeof row);
@@ -227,18 +235,19 @@ int64_t Translator::translate(std::string_view rows, int64_t unix_ahead_ns,
         std::memcpy(&ns[i], values + i * row.value_bytes, row.value_bytes);
         ns[i] &= kMaxStepNs;
       }
-      named.assign(regions_.size(), 0);
+      named.ns.assign(regions_.size(), 0);
+      named.likely_behind_ns.clear();
       end_ns = row.end_unix_ns - unix_ahead_ns;
       translate_values(ns, end_ns - row.wall_ns, end_ns, named);
-      row.regions = static_cast<uint16_t>(named.size());
+      row.regions = static_cast<uint16_t>(named.ns.size());
       row.value_bytes =
-          std::ranges::any_of(named, [](int64_t value) { return value > UINT32_MAX; }) ? 8 : 4;
+          std::ranges::any_of(named.ns, [](int64_t value) { return value > UINT32_MAX; }) ? 8 : 4;
     }
     const size_t start = translated.size();
     translated.resize(start + row.row_bytes());
     std::memcpy(&translated[start], &row, sizeof row);
     for (size_t i = 0; i < row.regions && row.value_bytes != 0; ++i) {
-      std::memcpy(&translated[start + sizeof row + i * row.value_bytes], &named[i],
+      std::memcpy(&translated[start + sizeof row + i * row.value_bytes], &named.ns[i],
                   row.value_bytes);
     }
   }

@@ -48,18 +48,24 @@ class Translator {
     bool is_meter_of_work = false;
   };
 
+  // A row's time by its places.
+  struct Values {
+    std::vector<int64_t> ns;
+    std::vector<double> likely_behind_ns;  // Empty unless a split has had kOnOtherThreads.
+  };
+
   uint16_t place(const Region& region);
   uint16_t place_of(uint32_t name) const { return named_places_[(*naming_->region_of_name)[name]]; }
   // Null if it is no meter, or has no name yet.
   const Split* split_of(size_t ring_region) const;
-  void share_out(int64_t ns, const Split& split, std::span<int64_t> named) const;
+  void share_out(int64_t ns, const Split& split, Values& named) const;
   // Past the end of `ns` if it has none.
   size_t ring_region_of(uint16_t meter, std::span<const int64_t> ns) const;
-  void take_wait_from_work(uint32_t name, double wait_ns, std::span<int64_t> named) const;
+  void take_wait_from_work(uint32_t name, double wait_ns, Values& named) const;
   void take_waits(std::span<const Naming::Earlier> later, int64_t begin_ns, int64_t end_ns,
-                  std::span<int64_t> ns, std::span<int64_t> named) const;
+                  std::span<int64_t> ns, Values& named) const;
   void translate_values(std::span<int64_t> ns, int64_t begin_ns, int64_t end_ns,
-                        std::span<int64_t> named) const;
+                        Values& named) const;
 
   std::vector<Region> regions_;
   std::map<std::pair<std::string, RegionKind>, uint16_t> places_;

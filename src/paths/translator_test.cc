@@ -105,19 +105,27 @@ TEST(Translator, AVisitThatGoesOnIsFoundInWhicheverMeterHoldsIt) {
   EXPECT_THAT(translated(translator, {5, 30, 65}, 1080), ElementsAre(5, 30, 65));
 }
 
-TEST(Translator, WaitingBehindOtherThreadsComesOutOfSleepFirst) {
-  Naming naming = naming_of(
-      {{"solve"}, {.name = "off", .nature = Nature::kOffProcessor}, {"wait", RegionKind::kWait}},
-      {{{0, 0.75}, {1, 0.25}}});
+TEST(Translator, WaitingBehindOtherThreadsComesOutOfTheStretchThatHasIt) {
+  Naming naming = naming_of({{"solve"},
+                             {.name = "output", .nature = Nature::kOffProcessor},
+                             {kOnOtherThreads, RegionKind::kWait},
+                             {"elsewhere"}},
+                            {{{0, 0.375}, {1, 0.125}, {2, 0.5}}, {{3, 1}}});
   naming.earlier = std::make_shared<std::vector<Naming::Earlier>>(
       1, Naming::Earlier{kAllMeters, 0, 1'000'000, Naming::Earlier::Kind::kBehind,
                          std::make_shared<Split>(1, Share{2, 0.5})});
   Translator translator({});
-  learn(translator, {meter(0)}, naming);
-  const std::vector<int64_t> ns = translated(translator, {100'000}, 500'000);
-  EXPECT_NEAR(ns[0], 50'000, 5);
-  EXPECT_NEAR(ns[1], 0, 5);
-  EXPECT_EQ(ns[0] + ns[1] + ns[2], 100'000);
+  learn(translator, {meter(0), meter(1)}, naming);
+  const auto near = [](int64_t ns) {
+    return testing::AllOf(testing::Ge(ns - 5), testing::Le(ns + 5));
+  };
+  const std::vector<int64_t> ns = translated(translator, {90'000, 10'000}, 500'000);
+  EXPECT_THAT(ns, ElementsAre(near(30'000), near(10'000), near(50'000), near(10'000)));
+  EXPECT_EQ(std::accumulate(ns.begin(), ns.end(), int64_t{0}), 100'000);
+  EXPECT_THAT(translated(translator, {20'000, 80'000}, 500'000),
+              ElementsAre(0, 0, near(50'000), near(50'000)));
+  EXPECT_THAT(translated(translator, {80'000, 20'000}, 2'000'000),
+              ElementsAre(60'000, 20'000, 0, 20'000));
 }
 
 TEST(Translator, AnotherThreadsWaitGoesToTheRowsAndTheRegionThatHadIt) {

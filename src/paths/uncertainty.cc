@@ -24,6 +24,7 @@ void Uncertainty::add(uint16_t meter, const Split& split, double ns, double samp
   ByName parts;
   for (const auto& [id, part] : split) {
     Name& name = names.with_id(id);
+    if (is_behind(name.region)) continue;
     parts[&name] += part;
     if (name.whole != nullptr) parts[name.whole] += part;
   }

@@ -57,8 +57,6 @@ const Region* own_region(const Purpose& purpose, const std::vector<Region>& own_
                                                                           : nullptr;
 }
 
-constexpr char kOnOtherThreads[] = "MPI on other threads";
-
 Region wait_in(const std::string& call, const Region* own) {
   return own != nullptr ? Region{call + " in " + own->name, RegionKind::kWait, own->name}
                         : Region{call, RegionKind::kWait};
@@ -107,6 +105,7 @@ void WatchedProcess::look() {
   has_more_stacks_ = file_->stacks_copied - file_->stacks_unwound >= kStackCopies / 2;
   // Stacks that were copied before a library was replaced need the map as it was.
   const bool is_replaced = paths_.has_replaced_code();
+  has_new_paths |= std::exchange(has_new_paths_, false);
   has_new_paths |= paths_.unwind_new_sites();
   collector_.take();
   collector_.rest_idle_threads();
@@ -134,6 +133,14 @@ void WatchedProcess::look() {
   profile_.credit_samples(
       static_cast<double>(collector_.period_ns()) / static_cast<double>(host_.thin_period_ns),
       stretch_of(open, 0));
+}
+
+// Code that has been replaced must be noted first, which takes a look.
+bool WatchedProcess::tell_paths_apart() {
+  const uint32_t copied = file_->stacks_copied;
+  if (std::exchange(stacks_seen_, copied) == copied) return false;
+  if (!paths_.has_replaced_code()) has_new_paths_ |= paths_.unwind_new_sites();
+  return true;
 }
 
 // Making a name takes far longer than finding it, so one process does that for all.
@@ -194,6 +201,7 @@ void WatchedProcess::note_idleness() {
 
 // As with a call, the wait lies under the program's own region, unless that is a wait itself.
 void WatchedProcess::note_wait_behind(const ThreadWatch::Behind& behind) {
+  collector_.note_behind(behind);
   std::map<const Region*, std::vector<uint8_t>> parts_in;
   for (size_t slot = 0; slot < behind.slots.size(); ++slot) {
     const std::optional<uint16_t> region = behind.slots[slot].region;
@@ -263,11 +271,14 @@ SharedSplit WatchedProcess::split_of(ByName shares, Name& outer) {
     if (collector_.is_memory_refused()) names_.mark(outer, Nature::kUnreadMemory);
   }
   Split split;
+  std::optional<Share> behind;
   for (const auto& [name, part] : shares) {
-    if (name != nullptr && part > 0)
-      split.push_back({names_.id_of(*name), static_cast<float>(part)});
+    if (name == nullptr || !(part > 0)) continue;
+    const Share share{names_.id_of(*name), static_cast<float>(part)};
+    is_behind(name->region) ? void(behind = share) : split.push_back(share);
   }
   std::ranges::sort(split, std::greater(), &Share::part);
+  if (behind) split.push_back(*behind);
   return std::make_shared<Split>(std::move(split));
 }
 
@@ -305,6 +316,13 @@ SharedSplit WatchedProcess::name_spell(const Spell& spell, const Use* use, Doubt
     profile.shares[name_of(poll, 0)] += napped;
   }
   doubt.unexplained += profile.shares[nullptr];
+  if (const double behind = spell.share_behind(); behind > 0) {
+    for (double* share : {&doubt.unnamed, &doubt.error, &doubt.unexplained}) *share *= 1 - behind;
+    // Visits that are shorter than a slot get some of their neighbours' waiting.
+    const double likely = behind * spell.evidence.lacking_of_behind();
+    for (auto& [name, share] : profile.shares) share *= 1 - likely;
+    profile.shares[names_.intern({wait_in(kOnOtherThreads, nullptr)})] = likely;
+  }
   SharedSplit split = split_of(std::move(profile.shares), *stretch.outer);
   const int64_t end_ns = use != nullptr && &spell == &use->present ? looked_ns_ : spell.span.end_ns;
   const auto lasted_ns =
@@ -321,8 +339,8 @@ SharedSplit WatchedProcess::name_spell(const Spell& spell, const Use* use, Doubt
 // split.
 void WatchedProcess::count_error(const Spell& spell, Uncertainty& uncertainty) {
   uncertainty.add(spell.span.meter, *spell.split, spell.ns,
-                  spell.is_one_visit ? spell.evidence.expected : INFINITY, spell.unexplained,
-                  names_);
+                  spell.is_one_visit ? spell.evidence.expected + spell.evidence.behind : INFINITY,
+                  spell.unexplained, names_);
 }
 
 void WatchedProcess::state_errors() {
@@ -488,7 +506,9 @@ void WatchedProcess::name_meters() {
     const double share =
         can_be_sampled && use.purpose.activity == Activity::kWork ? use.recent_ns / period_ns_ : 0;
     doubt_ += named.doubt.unnamed * share;
-    error = std::max(error, std::max(named.doubt.error, use.stretch->usual.doubt.error) * share);
+    error = std::max(error, std::max(named.doubt.error,
+                                     use.stretch->usual.doubt.error * (1 - spell.share_behind())) *
+                                share);
   }
   doubt_ = std::max(doubt_, error);
   name_earlier();

@@ -36,6 +36,10 @@ class WatchedProcess {
   // The share of its time that its own samples would help to name.
   double doubt() const { return doubt_; }
   bool sleeps() const;
+  double share_unqueued() const { return threads_.idleness().share_unqueued(); }
+  // The process takes new paths with one instruction and depth for one, until this or a look.
+  // Returns whether it has shown any since the last call.
+  bool tell_paths_apart();
   // Whether the agent samples its work, or would if the kernel let it.
   bool is_sampled() const { return own_regions_->empty(); }
   bool is_in_unusual_visit();
@@ -90,8 +94,10 @@ class WatchedProcess {
   bool ended_ = false;
   bool all_are_due_ = false;
   bool has_more_stacks_ = false;
+  bool has_new_paths_ = false;  // Since the look before.
   bool has_news_ = false;
   bool has_new_history_ = true;
+  uint32_t stacks_seen_ = 0;
   int64_t looked_ns_;
   double period_ns_ = 0;  // Since the look before, like the next.
   double samples_a_ns_ = 0;

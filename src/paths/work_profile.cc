@@ -92,9 +92,11 @@ bool WorkProfile::goes_on_in(const Span& visit) const {
 void WorkProfile::take_as_usual(const Span& visit) {
   Evidence& early = uses_[visit.meter].early;
   for (; !unsettled_.empty() && unsettled_.back().span.meter == kUnknownMeter;
-       unsettled_.pop_back())
+       unsettled_.pop_back()) {
     early.add(unsettled_.back().evidence);
-  early.expected = early.certain = early.visits = early.paced = 0;
+    uses_[visit.meter].early_behind_ns += unsettled_.back().share_behind() * unsettled_.back().ns;
+  }
+  early.expected = early.behind = early.certain = early.visits = early.paced = 0;
   last_goes_on_ = false;
 }
 
@@ -111,20 +113,25 @@ double WorkProfile::uncounted_sleep_ns(uint16_t meter, double ns, double visits,
 }
 
 // Visits that took longer while the process queued for a core were the ones that queued.
-Evidence WorkProfile::gather(const Span& span, double ns, double visits, const Stretch& stretch) {
+Evidence WorkProfile::gather(const Span& span, double ns, double visits, const Stretch& stretch,
+                             double behind_ns) {
+  behind_ns = std::min(behind_ns + collector_.take_behind_ns(span), (1 - kLeastWork) * ns);
   const int64_t logged_ns =
       std::clamp(log_.whole_since_ns(next_visit_), span.begin_ns, span.end_ns);
   const double rate =
       std::max(collector_.samples_due(logged_ns, span.end_ns) / (span.ns() + 1), kLeastRate);
   const double usual_ns = visits * stretch.usual.visit_ns;
-  const double excess_ns = usual_ns > 0 ? std::min(ns - usual_ns, idleness_.queued_ns()) : 0;
+  const double excess_ns =
+      usual_ns > 0 ? std::min(ns - behind_ns - usual_ns, idleness_.queued_ns()) : 0;
   const double asleep_ns = idleness_.is_known()
                                ? idleness_.asleep_ns() + slept_before_ns_
                                : uncounted_sleep_ns(span.meter, ns, visits, stretch.usual);
-  Evidence evidence{.expected = rate * std::min(ns * idleness_.share_unqueued(), ns - excess_ns),
+  const double unqueued_ns = std::min(ns * idleness_.share_unqueued(), ns - excess_ns);
+  Evidence evidence{.expected = rate * std::max(unqueued_ns - behind_ns, kLeastWork * unqueued_ns),
                     .asleep = rate * (asleep_ns),
                     .visits = rate * visits,
-                    .paced = rate * visits};
+                    .paced = rate * visits,
+                    .behind = rate * behind_ns};
   evidence.certain = std::max(evidence.expected - visits, 0.0);
   collector_.move_samples(
       span, /*is_repeated=*/visits > 1 && evidence.expected < kSamplesOfEvenVisit * visits,
@@ -153,9 +160,11 @@ void WorkProfile::add_long_visit(Span visit, Stretch& stretch, bool goes_on) {
   part.span.end_ns = visit.end_ns;
   part.ns = part.span.ns();
   const double unqueued_ns = joins ? part.evidence.visit_ns() : 0;
+  const double behind_ns = (joins ? part.evidence.behind_ns() : 0) + more.behind_ns();
   part.evidence.add(more);
   part.evidence.paced = part.evidence.visits =
       part.evidence.expected / (unqueued_ns + more.visit_ns() + 1);
+  part.evidence.behind = behind_ns * part.evidence.visits;
   if (part.is_unfinished) part.stretch->add(part, more, 1, log_.now_ns());
   last_goes_on_ = goes_on;
   if (goes_on) return;
@@ -204,7 +213,8 @@ void WorkProfile::credit_usual_visits(uint16_t meter, std::span<const Span> logg
   spell.span.meter = meter;
   const auto credit = [&](int64_t begin_ns, int64_t end_ns, double ns, double visits) {
     if (ns <= 0 || visits <= 0) return;
-    Evidence more = gather({meter, begin_ns, end_ns}, ns, visits, *use.stretch);
+    Evidence more = gather({meter, begin_ns, end_ns}, ns, visits, *use.stretch,
+                           std::exchange(use.early_behind_ns, 0));
     more.add(std::exchange(use.early, {}));
     more.paced *= pace_of(use);
     if (spell.is_other_work(more)) begin_spell(use, begin_ns);

@@ -26,6 +26,7 @@ class WorkProfile {
     Spell present{};
     Spell past{};
     Evidence early{};  // The samples of a usual visit that were taken while it went on.
+    double early_behind_ns = 0;
 
     bool is_call() const { return purpose.activity == Activity::kCall; }
   };
@@ -62,7 +63,8 @@ class WorkProfile {
   void take_as_usual(const Span& visit);
   double pace_of(const Use& use) const;
   double uncounted_sleep_ns(uint16_t meter, double ns, double visits, const Profile& usual) const;
-  Evidence gather(const Span& span, double ns, double visits, const Stretch& stretch);
+  Evidence gather(const Span& span, double ns, double visits, const Stretch& stretch,
+                  double behind_ns = 0);
   void add_long_visit(Span visit, Stretch& stretch, bool goes_on);
   void begin_spell(Use& use, int64_t at_ns);
   void credit_usual_visits(uint16_t meter, std::span<const Span> logged);

@@ -50,9 +50,12 @@ static APART void two_functions(void) {
 /* Only after the first samples have all been taken does the smaller function grow. */
 static APART void sea_ice(double ms) { compute(ms); }
 static APART void late_change(void) {
+  double seconds = 0;
   for (int round = 0; round < 8 * kRounds; ++round) {
-    advect(), sea_ice(rank == 1 && round >= 6 * kRounds ? kLongMs : 2), sum_up();
+    seconds -= MPI_Wtime(), advect(), seconds += MPI_Wtime();
+    sea_ice(rank == 1 && round >= 6 * kRounds ? kLongMs : 2), sum_up();
   }
+  printf("%d %f\n", rank, seconds);
 }
 
 static APART void read_forcing(void) { usleep(1000 * my_ms()), sink = 4; }

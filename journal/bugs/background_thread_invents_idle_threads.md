@@ -1,0 +1,13 @@
+# A background thread made a third of an even OpenMP loop idle
+
+**Found by** an independent test of the MPI library.
+
+**How it showed** 3.4 of 10 s were `advect (idle threads)`, and the report advised dealing the work out evenly.
+
+**Cause** Every thread that had worked in the last ten seconds counted in the team that shares each function.
+
+**Fix** The team is the threads that were seen under OpenMP's library, or in a function that the main thread runs too. Only if
+there is none, as when the main thread just hands work out, do all count. A background thread beside such a pool therefore still
+counts.
+
+**Test** `tests/bugs/clients/background_thread_invents_idle_threads.py`.

@@ -1,0 +1,30 @@
+#!/usr/bin/python3
+"""One background thread makes a third of a perfectly even OpenMP loop `advect (idle threads)`, with a false finding.
+
+Trigger: plain use: each rank has two OpenMP threads with equal work, and a thread that writes output for 5 ms in
+every 100, which nobody waits for. That thread is counted as one of the loop's team. CONTROL=1 does not start it.
+"""
+from lib_clients import CONTROL, build, mpirun, run, seconds, show, verdict
+
+build(
+    r"""
+#include <mpi.h>
+__attribute__((noipa)) void advect(void) {
+#pragma omp parallel num_threads(2)
+  burn(0.05);
+}
+__attribute__((noipa)) void compress(void) { burn(0.005); }
+void* writer(void* unused) { for (;;) { compress(); usleep(95000); } }
+int main(int c, char** v) {
+  int level; pthread_t thread;
+  MPI_Init_thread(&c, &v, MPI_THREAD_FUNNELED, &level);
+  if (atoi(v[1])) pthread_create(&thread, 0, writer, 0);
+  for (int step = 0; step < 200; ++step) { advect(); MPI_Barrier(MPI_COMM_WORLD); }
+  MPI_Finalize();
+}""",
+    "-fopenmp",
+)
+print(run([*mpirun(2), "./app", str(int(not CONTROL))]).stderr)
+show(seconds(0))
+idle = max(seconds(rank)["advect (idle threads)", "work"] for rank in (0, 1))
+verdict(idle < 1.2, "next to none of 10 s in advect (idle threads)", f"{idle:.1f} s")
