@@ -7,7 +7,8 @@ and the tracer's processes run in few moments of it. So the cost is the sum of t
   beside    The progress that is missing around the moments at which any thread of the tracer ran, against the pace
             of the times nearby. That has all they cause, in the kernel and the caches too.
   samples   The timer interrupts beyond those of an untraced run, as if every rank waited for each.
-  wrappers  The ranks' share of time in Laggard's libraries, in a shorter run under `perf record`.
+  wrappers  The ranks' share of time in Laggard's libraries during the steps of a shorter run under `perf record`.
+            Their time there before and after the steps comes once in a run, and is given apart.
 
 `control` is the first part for an untraced run, at a traced one's moments. It should be near zero. `processor` is the
 time of all the tracer's threads, which the first part would be if every rank waited for all of it.
@@ -29,6 +30,8 @@ from paired import Array, check_traced, interval, under_tracer
 
 INPUT = Path(__file__).with_name("liquid.lammps")
 PERF_RECORD = ["perf", "record", "-qNB", "-o", "perf.data", "-e"]
+SAMPLES_A_SECOND = 499
+RANKS = len(os.sched_getaffinity(0))
 REBUILD_STEPS = 20
 MARGINS_MS = (12, 36)  # A delay shows in the step under way, and takes eight steps to reach rank 0 from the furthest.
 NEARBY_MS = 300
@@ -58,13 +61,12 @@ def timer_interrupts() -> int:
 
 
 def run_lammps(before: list[Any], steps: int) -> Run:
-    ranks = len(os.sched_getaffinity(0))
     Path("in.liquid").write_text(INPUT.read_text().split("\nrun")[0] + f"""
 fix ends all print 1 "$(cpu:%.6f)" file ends screen no
 run {steps}
 """)
     command = [*before, "mpirun.openmpi", "--allow-run-as-root", "--use-hwthread-cpus", "--bind-to", "hwthread", "-n",
-               ranks, "lmp", "-in", "in.liquid", "-log", "none", "-var", "ranks", ranks]
+               RANKS, "lmp", "-in", "in.liquid", "-log", "none", "-var", "ranks", RANKS]
     with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
         (start, first), (end, last) = [(time.monotonic(), timer_interrupts()) for line in process.stdout or []
                                        if re.match(rb"\s*Step|Loop time", line)]
@@ -102,6 +104,15 @@ def missing_percent(run: Run, slices: Array) -> float:
     return float(100 * ((nearby - pace) * (1 - is_quiet)).sum() / pace.sum())
 
 
+def time_in_libraries(tracer: list[str]) -> tuple[float, float]:
+    """The percentage during the steps, and a rank's milliseconds outside them."""
+    run = run_lammps([*PERF_RECORD, "cpu-clock", "-F", SAMPLES_A_SECOND, "-k", "realtime", "--", *tracer], 3000)
+    samples = [line for line in perf_script("-F", "comm,time,ip,dso") if line.split()[0] == "lmp"]
+    in_steps = np.array([run.ends[0] <= float(line.split()[1].rstrip(":")) <= run.ends[-1] for line in samples])
+    is_ours = np.array(["liblaggard" in line for line in samples])
+    return 100 * is_ours[in_steps].mean(), 1e3 * is_ours[~in_steps].sum() / SAMPLES_A_SECOND / RANKS
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--build", type=Path, default=Path("build"))
@@ -112,9 +123,7 @@ def main() -> None:
     watch = [*PERF_RECORD, "dummy", "--switch-events", "-k", "realtime", "--"]
     with tempfile.TemporaryDirectory() as scratch:
         os.chdir(scratch)
-        run_lammps([*PERF_RECORD, "cpu-clock", "-F", 499, "--", *under_tracer(laggard, trace)], 3000)
-        files = [line for line in perf_script("-F", "comm,ip,dso") if line.split()[0] == "lmp"]
-        wrappers = 100 * sum("liblaggard" in line for line in files) / len(files)
+        wrappers, once_ms = time_in_libraries(under_tracer(laggard, trace))
         plain = run_lammps(watch, options.steps)
         totals = []
         for _ in range(options.rounds):
@@ -127,7 +136,7 @@ def main() -> None:
             print(f"{run.seconds:.1f} s: beside {beside:+.2f}%, samples {samples:+.2f}%, wrappers {wrappers:+.2f}%;"
                   f" control {missing_percent(plain, slices):+.2f}%,"
                   f" processor {np.diff(slices).sum() / run.seconds / 10:.2f}%", flush=True)
-    print(f"untraced {plain.seconds:.1f} s; slowdown {interval(np.array(totals), '%')}")
+    print(f"untraced {plain.seconds:.1f} s; slowdown {interval(np.array(totals), '%')}, and {once_ms:.0f} ms once")
 
 
 if __name__ == "__main__":

@@ -29,7 +29,7 @@ bool is_of_another_mpi(const LoadedObject& object) {
          std::any_of(mpis + 1, mpis + mpi_count, leads_to);
 }
 
-void* first_definition(const char* name, bool is_searching) {
+void* first_definition(SymbolName name, bool is_searching) {
   void* address = nullptr;
   for_each_object([&](const LoadedObject& object) {
     void* found = is_searching && address == nullptr ? object.definition(name) : nullptr;

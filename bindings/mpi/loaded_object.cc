@@ -18,15 +18,13 @@ struct GnuHashHeader {
   uint32_t filter_shift;
 };
 
-uint32_t gnu_hash_of(const char* name) {
-  uint32_t hash = 5381;
-  for (; *name != '\0'; ++name) hash = hash * 33 + static_cast<uint8_t>(*name);
-  return hash;
-}
-
 uintptr_t page_of(uintptr_t byte) { return byte / getpagesize() * getpagesize(); }
 
 }  // namespace
+
+SymbolName::SymbolName(const char* text) : text(text) {
+  for (; *text != '\0'; ++text) gnu_hash = gnu_hash * 33 + static_cast<uint8_t>(*text);
+}
 
 ElfW(Xword) LoadedObject::entry(ElfW(Sxword) tag) const {
   const auto found = std::ranges::find(entries_, tag, &ElfW(Dyn)::d_tag);
@@ -35,9 +33,13 @@ ElfW(Xword) LoadedObject::entry(ElfW(Sxword) tag) const {
 
 // Not every loader relocates every entry.
 template <typename Entry>
-const Entry* LoadedObject::table(ElfW(Sxword) tag) const {
-  const uintptr_t value = entry(tag);
+const Entry* LoadedObject::table_at(uintptr_t value) const {
   return pointer_at<const Entry>(value != 0 && value < base_ ? base_ + value : value);
+}
+
+template <typename Entry>
+const Entry* LoadedObject::table(ElfW(Sxword) tag) const {
+  return table_at<Entry>(entry(tag));
 }
 
 LoadedObject::LoadedObject(const dl_phdr_info& info, size_t number)
@@ -48,12 +50,14 @@ LoadedObject::LoadedObject(const dl_phdr_info& info, size_t number)
   for (const ElfW(Phdr) & segment : segments_) {
     if (segment.p_type != PT_DYNAMIC) continue;
     const auto* first = pointer_at<const ElfW(Dyn)>(base_ + segment.p_vaddr);
-    entries_ = {first,
-                std::ranges::find(first, std::unreachable_sentinel, DT_NULL, &ElfW(Dyn)::d_tag)};
+    const ElfW(Dyn)* next = first;
+    for (; next->d_tag != DT_NULL; ++next) {
+      if (next->d_tag == DT_STRTAB) names_ = table_at<char>(next->d_un.d_val);
+      if (next->d_tag == DT_SYMTAB) symbols_ = table_at<ElfW(Sym)>(next->d_un.d_val);
+      if (next->d_tag == DT_GNU_HASH) gnu_hash_ = table_at<uint32_t>(next->d_un.d_val);
+    }
+    entries_ = {first, next};
   }
-  names_ = table<char>(DT_STRTAB);
-  symbols_ = table<ElfW(Sym)>(DT_SYMTAB);
-  gnu_hash_ = table<uint32_t>(DT_GNU_HASH);
 }
 
 // Those that name no symbol come first, and are most.
@@ -89,9 +93,7 @@ bool LoadedObject::holds(uintptr_t address) const {
   });
 }
 
-bool LoadedObject::is_this_library() const {
-  return holds(reinterpret_cast<uintptr_t>(&gnu_hash_of));
-}
+bool LoadedObject::is_this_library() const { return holds(reinterpret_cast<uintptr_t>(&page_of)); }
 
 bool LoadedObject::needs(const char* library) const {
   return std::ranges::any_of(entries_, [&](const ElfW(Dyn) & entry) {
@@ -134,7 +136,7 @@ bool LoadedObject::exports(uint32_t symbol, const char* name) const {
   return versions == nullptr || (versions[symbol] & kHidden) == 0;
 }
 
-void* LoadedObject::definition(const char* name) const {
+void* LoadedObject::definition(SymbolName name) const {
   const ElfW(Sym)* symbol = exported(name);
   if (symbol == nullptr) return nullptr;
   const uintptr_t address = base_ + symbol->st_value;
@@ -142,11 +144,11 @@ void* LoadedObject::definition(const char* name) const {
   return is_chosen_late ? pointer_at<void*(uint64_t)>(address)(0) : pointer_at<void>(address);
 }
 
-const ElfW(Sym) * LoadedObject::exported(const char* name) const {
+const ElfW(Sym) * LoadedObject::exported(SymbolName name) const {
   if (gnu_hash_ == nullptr) {
     const auto* old_hash = table<uint32_t>(DT_HASH);  // Its second word counts the symbols.
     for (uint32_t symbol = 0; old_hash != nullptr && symbol < old_hash[1]; ++symbol) {
-      if (exports(symbol, name)) return &symbols_[symbol];
+      if (exports(symbol, name.text)) return &symbols_[symbol];
     }
     return nullptr;
   }
@@ -154,10 +156,10 @@ const ElfW(Sym) * LoadedObject::exported(const char* name) const {
   const auto* filter = reinterpret_cast<const ElfW(Addr)*>(&header + 1);
   const auto* buckets = reinterpret_cast<const uint32_t*>(filter + header.filter_words);
   const uint32_t* hashes = buckets + header.buckets;
-  for (uint32_t symbol = buckets[gnu_hash_of(name) % header.buckets]; symbol != 0; ++symbol) {
-    if (exports(symbol, name)) return &symbols_[symbol];
-    const bool ends_bucket = (hashes[symbol - header.first_symbol] & 1) != 0;
-    if (ends_bucket) break;
+  for (uint32_t symbol = buckets[name.gnu_hash % header.buckets]; symbol != 0; ++symbol) {
+    const uint32_t hash = hashes[symbol - header.first_symbol];  // Its last bit ends the bucket.
+    if ((hash | 1) == (name.gnu_hash | 1) && exports(symbol, name.text)) return &symbols_[symbol];
+    if ((hash & 1) != 0) break;
   }
   return nullptr;
 }

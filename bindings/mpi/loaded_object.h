@@ -13,6 +13,13 @@
 
 namespace laggard::mpi {
 
+// A program has hundreds of objects, and each is asked for each of MPI's names.
+struct SymbolName {
+  SymbolName(const char* text);  // NOLINT(google-explicit-constructor)
+  const char* text;
+  uint32_t gnu_hash = 5381;
+};
+
 class LoadedObject {
  public:
   // `number` counts from the program, in the order of loading.
@@ -29,7 +36,7 @@ class LoadedObject {
   // What follows these bytes in its notes, or null.
   const char* after_note(std::string_view bytes) const;
   // The function or variable that it exports under this name, or null.
-  void* definition(const char* name) const;
+  void* definition(SymbolName name) const;
 
   // Whether it has one of MPI_Init's names.
   bool can_start_mpi() const;
@@ -86,10 +93,12 @@ class LoadedObject {
   ElfW(Xword) entry(ElfW(Sxword) tag) const;
   template <typename Entry>
   const Entry* table(ElfW(Sxword) tag) const;
+  template <typename Entry>
+  const Entry* table_at(uintptr_t value) const;
   std::span<const ElfW(Rela)> relocations(bool of_calls) const;
   bool has_version(uint32_t symbol) const;
   bool exports(uint32_t symbol, const char* name) const;
-  const ElfW(Sym) * exported(const char* name) const;
+  const ElfW(Sym) * exported(SymbolName name) const;
   bool protect_symbols(bool is_protected) const;
 
   static inline size_t first_late_ = SIZE_MAX;
@@ -99,9 +108,9 @@ class LoadedObject {
   uintptr_t base_;
   std::span<const ElfW(Phdr)> segments_;
   std::span<const ElfW(Dyn)> entries_;
-  const char* names_;
-  const ElfW(Sym) * symbols_;
-  const uint32_t* gnu_hash_;
+  const char* names_ = nullptr;
+  const ElfW(Sym) * symbols_ = nullptr;
+  const uint32_t* gnu_hash_ = nullptr;
 };
 
 // Calls `visit` for each in the order of loading, which is also the order of searching.
