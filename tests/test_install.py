@@ -53,7 +53,7 @@ def test_debian_package_with_cmake(tmp_path):
     call("cmake", "--build", examples)
     for program in "minimal", "minimal_cpp", "minimal_fortran":
         check_example(prefix, examples / program)
-    script = "import laggard; print(laggard.__file__, laggard.open('examples/minimal.lag').ranks)"
+    script = "import laggard; print(laggard.__file__, laggard.open('examples/minimal.lag').report()['ranks'])"
     said = call("/usr/bin/python3", "-c", script, cwd=tmp_path, PYTHONPATH=f"{prefix}/lib/python3/dist-packages").stdout
     assert said.startswith(str(prefix)) and said.endswith(" 3\n")
 

@@ -3,9 +3,14 @@ set(package ${PROJECT_BINARY_DIR}/python/laggard)
 set(LAGGARD_PYTHON_DIR lib/python3/dist-packages CACHE STRING "Where to install the Python package")
 
 add_library(laggard_python MODULE reader.cc)
-target_link_libraries(laggard_python PRIVATE laggard_analysis laggard_store)
+target_link_libraries(laggard_python PRIVATE laggard_query laggard_store)
 target_link_options(laggard_python PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/reader.map)
 set_target_properties(laggard_python PROPERTIES OUTPUT_NAME reader LIBRARY_OUTPUT_DIRECTORY ${package})
+
+add_executable(laggard_analyst analyst.cc)
+target_link_libraries(laggard_analyst PRIVATE laggard_analysis)
+set_target_properties(laggard_analyst PROPERTIES OUTPUT_NAME laggard-analyst RUNTIME_OUTPUT_DIRECTORY ${package})
+add_dependencies(laggard_python laggard_analyst)
 
 file(GLOB sources CONFIGURE_DEPENDS laggard/*.py laggard/py.typed)
 foreach(source ${sources})
@@ -13,5 +18,5 @@ foreach(source ${sources})
   configure_file(${source} ${package}/${name} COPYONLY)
 endforeach()
 
-install(TARGETS laggard_python LIBRARY DESTINATION ${LAGGARD_PYTHON_DIR}/laggard)
+install(TARGETS laggard_python laggard_analyst DESTINATION ${LAGGARD_PYTHON_DIR}/laggard)
 install(FILES ${sources} DESTINATION ${LAGGARD_PYTHON_DIR}/laggard)

@@ -6,14 +6,15 @@
 #include <limits>
 #include <map>
 
-#include "analysis/report/report.h"
 #include "model/error.h"
 #include "model/text.h"
+#include "query/analyst.h"
 #include "query/describe.h"
 #include "query/lists.h"
 #include "query/parallel.h"
 #include "query/rank_sums.h"
 #include "query/values.h"
+#include "records.h"
 #include "store/client.h"
 
 namespace laggard::query {
@@ -109,11 +110,6 @@ Selection selection_of(const Trace& trace, const Given& given) {
           .columns = {given.columns, given.columns + given.column_count},
           .group = given.group < 0 ? std::nullopt : std::optional<size_t>(given.group),
           .grid = *given.grid == 0 ? RankGrid{} : RankGrid::parse(given.grid, trace.ranks())};
-}
-
-template <typename Record>
-void append(std::string& records, const Record& record) {
-  records.append(reinterpret_cast<const char*>(&record), sizeof record);
 }
 
 int16_t column_number(std::optional<size_t> column) {
@@ -261,39 +257,6 @@ std::string tallies(const Trace& trace, const Selection& selection) {
   });
 }
 
-std::string stragglers(const Trace& trace, const Selection& selection) {
-  const analysis::Stragglers found = analysis::find_stragglers(trace, selection);
-  // A list with a silent hole in it would pass for a clean bill of health.
-  if (!found.unreadable.empty()) throw Error("{}", found.unreadable[0].complaint);
-  std::vector<std::string> limits = describe_limits(found);
-  if (!found.periodic.empty()) limits.push_back(describe_periodic(found));
-  const std::string json = nlohmann::json(limits).dump();
-  // The limits' length, those, and one record for each rank of each episode. JSON would take three
-  // times as long.
-  std::string records;
-  append(records, uint64_t{json.size()});
-  records += json;
-  for (int64_t number = 0; const analysis::Episode& of : found.episodes) {
-    const StepTime& time = trace.time_of(of.steps.first);
-    const Range<int64_t> steps = {static_cast<int64_t>(of.steps.first),
-                                  static_cast<int64_t>(of.steps.count)};
-    for (const uint32_t rank : of.ranks) {
-      append(records, std::array<int64_t, 14>{number, rank, steps.first, steps.count, of.column,
-                                              of.excess_ns(), of.rank, of.ns, of.usual_ns,
-                                              of.elsewhere_ns, of.all_ranks_excess_ns, time.label,
-                                              time.end_unix_ms, of.exact});
-    }
-    ++number;
-  }
-  return records;
-}
-
-std::string report(const Trace& trace, const Selection& selection) {
-  const analysis::Report report(trace, selection);
-  if (!report.series.unreadable.empty()) throw Error("{}", report.series.unreadable[0].complaint);
-  return to_json(report).dump();
-}
-
 std::string info(const Trace& trace, const Selection&) { return describe_trace(trace).dump(); }
 
 std::string hosts(const Trace& trace, const Selection&) {
@@ -339,9 +302,7 @@ Question question_called(std::string_view name) {
       {"blocks", blocks},
       {"interference", interference},
       {"window_count", window_count},
-      {"report", report},
       // These answer with arrays of records.
-      {"stragglers", stragglers},
       {"windows", windows},
       {"means", means},
       {"entries", entries<ListKind::kRegions>},
@@ -394,6 +355,15 @@ const Answer* laggard_reader_select(const Trace* trace, const char* steps, const
 const Answer* laggard_reader_ask(const Trace* trace, const char* question, const Given* given) {
   return answer([&] {
     return question_called(question)(*trace, given ? selection_of(*trace, *given) : Selection{});
+  });
+}
+
+// The same for the questions in analyst.cc, which is built as `program`.
+const Answer* laggard_reader_analyse(const Trace* trace, const char* program, const char* question,
+                                     const Given* given) {
+  return answer([&] {
+    const Subject subject = {*trace, selection_of(*trace, *given)};
+    return ask_analyst(program, {program}, question, {&subject, 1});
   });
 }
 

@@ -16,7 +16,8 @@ class BuildReader(build_ext):
         build, jobs = Path(self.build_temp), str(len(os.sched_getaffinity(0)))
         subprocess.run(["cmake", "-S", str(ROOT), "-B", str(build), "-DLAGGARD_TESTS=OFF"], check=True)
         subprocess.run(["cmake", "--build", str(build), "--target", "laggard_python", "-j", jobs], check=True)
-        shutil.copy(build / "python/laggard/libreader.so", Path(self.build_lib) / "laggard")
+        for name in ("libreader.so", "laggard-analyst"):
+            shutil.copy(build / "python/laggard" / name, Path(self.build_lib) / "laggard")
 
 
 setup(ext_modules=[Extension("laggard.libreader", sources=[])], cmdclass={"build_ext": BuildReader})

@@ -345,6 +345,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 ## The answer: `report`, `stragglers` and `diff`
 
+- [analysis_crash_ends_its_host](analysis_crash_ends_its_host.md): A crash of the analysis ended the viewer, or the Python program that asked for it.
 - [async_checkpoint](async_checkpoint.md): An uneven checkpoint that cost 5.3% had "no pattern".
 - [break_even_counts_gap](break_even_counts_gap.md): A gap lowered what one rebalance may cost.
 - [change_invented_by_budget](change_invented_by_budget.md): A run that never changes "got worse", because the budget narrowed its windows.

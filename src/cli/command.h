@@ -10,7 +10,7 @@
 namespace laggard::cli {
 
 // The sections of `laggard --help`, in order.
-enum class Topic { kRecord, kRead, kOperate };
+enum class Topic { kRecord, kRead, kOperate, kUnlisted };
 
 // Does the command's work after parsing, and returns the exit status. It may throw Error.
 using Action = std::function<int()>;

@@ -63,7 +63,7 @@ int run(int argc, char** argv) {
       "  laggard report trace.lag\n"
       "  laggard COMMAND --help");
 
-  constexpr std::array kTopicTitles = {"Record a trace", "Read a trace", "Operate a cluster"};
+  constexpr std::array kTopicTitles = {"Record a trace", "Read a trace", "Operate a cluster", ""};
   std::ranges::sort(Command::all(), {}, [](const Command* command) {
     return std::tuple(command->topic, std::string_view(command->name));
   });

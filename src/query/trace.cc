@@ -105,8 +105,11 @@ Trace Trace::open_file(const std::filesystem::path& path) {
 
 bool Trace::refresh() {
   if (ended()) return false;
-  const std::vector<format::RecordHead> heads = source_->heads(next_record_);
-  for (const format::RecordHead& head : heads) take(head);
+  std::vector<format::RecordHead> heads = source_->heads(next_record_);
+  for (format::RecordHead& head : heads) {
+    take(head);
+    heads_.push_back(std::make_shared<const format::RecordHead>(std::move(head)));
+  }
   return !heads.empty();
 }
 

@@ -194,6 +194,8 @@ class Trace {
   Range<size_t> blocks(StepRange steps) const;
 
   const std::shared_ptr<format::LogSource>& source() const { return source_; }
+  // Of all the records that it has taken in.
+  const std::vector<std::shared_ptr<const format::RecordHead>>& heads() const { return heads_; }
 
  private:
   void take(const format::RecordHead& head);
@@ -206,6 +208,7 @@ class Trace {
   std::vector<uint32_t> add_columns(const SharedRegions& regions);
 
   std::shared_ptr<format::LogSource> source_;
+  std::vector<std::shared_ptr<const format::RecordHead>> heads_;
   uint64_t next_record_ = 0;
   format::Header header_;
   uint32_t format_version_ = 0;

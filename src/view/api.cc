@@ -4,9 +4,9 @@
 
 #include <utility>
 
-#include "analysis/report/report.h"
 #include "model/sequences.h"
 #include "model/text.h"
+#include "view/analyses.h"
 #include "view/details.h"
 #include "view/page.h"
 #include "view/replies.h"
@@ -179,7 +179,7 @@ void Api::warm_up_report() try {
 std::shared_ptr<const json> Api::report(const query::Trace& trace, Scope scope) {
   return report_.get({trace.steps(), trace.ended(), scope}, [&] {
     const std::shared_ptr<void> shrunk = library_.shrink();
-    json report(to_json(analysis::Report(trace, selection_of(trace, scope))));
+    json report = analyse("report", {{trace, selection_of(trace, scope)}});
     findings_.insert({trace.steps(), scope}, Findings(report));
     return report;
   });
@@ -188,7 +188,7 @@ std::shared_ptr<const json> Api::report(const query::Trace& trace, Scope scope) 
 std::shared_ptr<const json> Api::episodes(const query::Trace& trace, Scope scope) {
   return episodes_.get({trace.steps(), trace.ended(), scope}, [&] {
     const std::shared_ptr<void> shrunk = library_.shrink();
-    return describe_episodes(trace, selection_of(trace, scope));
+    return analyse("episodes", {{trace, selection_of(trace, scope)}});
   });
 }
 

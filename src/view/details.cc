@@ -7,7 +7,6 @@
 #include <string>
 #include <vector>
 
-#include "analysis/stalls/stragglers.h"
 #include "model/error.h"
 #include "model/sequences.h"
 #include "model/text.h"
@@ -19,7 +18,6 @@ namespace {
 
 using nlohmann::json;
 
-constexpr size_t kListedEpisodes = 50;
 constexpr size_t kListedWhereabouts = 5;
 // A process holds the run up if it stays in one region for this long, and for this many steps.
 constexpr int64_t kLongStayMs = 5000;
@@ -211,24 +209,6 @@ json describe_hosts(const query::Trace& trace) {
     ++counts.back();
   }
   return {{"names", mapped(trace.hosts().names, valid_utf8)}, {"hosts", hosts}, {"counts", counts}};
-}
-
-json describe_episodes(const query::Trace& trace, const query::Selection& selection) {
-  const analysis::Stragglers found = analysis::find_stragglers(trace, selection);
-  json episodes = json::array();
-  for (const analysis::Episode& episode : found.episodes) {
-    if (episodes.size() == kListedEpisodes) break;
-    episodes.push_back({{"first_step", episode.steps.first},
-                        {"steps", episode.steps.count},
-                        {"rank", episode.rank},
-                        {"other_ranks", episode.ranks.size() - 1},
-                        {"region", episode.column},
-                        {"excess_ns", episode.excess_ns()},
-                        {"ns", episode.ns},
-                        {"usual_ns", episode.usual_ns},
-                        {"exact", episode.exact}});
-  }
-  return {{"episodes", std::move(episodes)}, {"limits", analysis::describe_limits(found)}};
 }
 
 json describe_step(const query::Trace& trace, uint64_t step, Series series, Scope scope) {

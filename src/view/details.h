@@ -19,8 +19,6 @@ nlohmann::json describe_run(const RunState& state, std::string_view name);
 nlohmann::json describe_hosts(const query::Trace& trace);
 // The longest few hundred, in order of step.
 nlohmann::json describe_gaps(const query::Trace& trace);
-// The worst few dozen of the whole run, as `laggard stragglers` ranks them.
-nlohmann::json describe_episodes(const query::Trace& trace, const query::Selection& selection);
 // Its ten slowest, or those of its window if it has no list of its own; or its gap.
 nlohmann::json describe_step(const query::Trace& trace, uint64_t step, Series series, Scope scope);
 // The first saved step that had not ended by then, or else the last. Some step must be saved.

@@ -1,13 +1,11 @@
-// The last result of a slow piece of work, which is done again only when its inputs change. It
-// gives way to pictures for the workers. Callable from several threads at once; they take turns.
+// The last result of a slow piece of work, which is done again only when its inputs change.
+// Callable from several threads at once; they take turns.
 #pragma once
 
 #include <malloc.h>
 
 #include <memory>
 #include <mutex>
-
-#include "query/parallel.h"
 
 namespace laggard::view {
 
@@ -22,7 +20,7 @@ class Memo {
     const std::scoped_lock lock(mutex_);
     if (!value_ || inputs != inputs_) {
       const std::scoped_lock turn(slow_work_mutex);
-      query::in_background([&] { value_ = std::make_shared<const Value>(make()); });
+      value_ = std::make_shared<const Value>(make());
       inputs_ = inputs;
       malloc_trim(0);  // The work took far more memory than its result, and the server lives on.
     }

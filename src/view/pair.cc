@@ -2,10 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "analysis/diff/comparison.h"
-#include "model/sequences.h"
-#include "model/text.h"
-#include "query/describe.h"
+#include "view/analyses.h"
 #include "view/page.h"
 #include "view/replies.h"
 
@@ -24,22 +21,9 @@ Response Pair::diff() {
   const std::shared_ptr<const RunState> a = before_.state();
   const std::shared_ptr<const RunState> b = after_.state();
   return *diff_.get({a->trace.steps(), b->trace.steps()}, [&] {
-    const analysis::Comparison comparison(
-        {a->trace, query::Selection::all(a->trace), before_.name()},
-        {b->trace, query::Selection::all(b->trace), after_.name()});
-    nlohmann::json regions = nlohmann::json::array();
-    for (const analysis::RegionChange& change : comparison.regions) {
-      regions.push_back({{"name", valid_utf8(change.region.name)},
-                         {"kind", query::kind_name(change.region.kind)},
-                         {"total_ns", change.total_ns},
-                         {"doubtful", change.doubtful},
-                         {"includes", mapped(change.included, valid_utf8)}});
-    }
-    return json_reply({{"verdict", comparison.verdict()},
-                       {"text", describe_verdict(comparison)},
-                       {"total_ns", comparison.total.ns},
-                       {"same_steps", comparison.step.has_value()},
-                       {"regions", std::move(regions)}});
+    return json_reply(
+        analyse("diff", {{a->trace, query::Selection::all(a->trace), before_.name()},
+                         {b->trace, query::Selection::all(b->trace), after_.name()}}));
   });
 }
 

@@ -93,7 +93,7 @@ def test_programs_build_against_the_tarball_with_this_machines_compilers(prefix,
 
 
 def test_the_tarballs_python_package_works_beside_older_libraries(prefix):
-    script = f"import pandas, ssl, laggard; print(laggard.open({str(GOLDEN / 'small.lag')!r}).ranks)"
+    script = f"import pandas, ssl, laggard; print(laggard.open({str(GOLDEN / 'small.lag')!r}).report()['ranks'])"
     assert call("/usr/bin/python3", "-c", script, PYTHONPATH=f"{prefix}/lib/python3/dist-packages").stdout == "70\n"
 
 

@@ -33,6 +33,7 @@ WINDOW = np.dtype(
 )
 
 _library = ctypes.CDLL(str(Path(__file__).with_name("libreader.so")))
+_ANALYST = bytes(Path(__file__).absolute().with_name("laggard-analyst"))
 
 
 class Error(Exception):
@@ -114,6 +115,9 @@ class Snapshot:
 
     def ask(self, question: str, selection: Selection | None) -> Any:
         return _call("ask", self._handle, question.encode(), selection and ctypes.byref(selection))
+
+    def analyse(self, question: str, selection: Selection) -> Any:
+        return _call("analyse", self._handle, _ANALYST, question.encode(), ctypes.byref(selection))
 
     def json(self, question: str, selection: Selection | None = None) -> Any:
         return json.loads(self.ask(question, selection).raw)

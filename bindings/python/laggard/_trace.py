@@ -254,7 +254,7 @@ class Trace:
         from . import _frames
 
         snapshot = self._snapshot
-        answer = snapshot.ask("stragglers", _select(snapshot, steps, ranks, regions, group))
+        answer = snapshot.analyse("stragglers", _select(snapshot, steps, ranks, regions, group))
         start = 8 + int(np.frombuffer(answer, np.uint64, 1)[0])
         for limit in json.loads(answer[8:start]):
             warnings.warn(f"laggard stragglers: {limit}", stacklevel=2)
@@ -273,4 +273,4 @@ class Trace:
     ) -> dict[str, Any]:
         """What `laggard report --json` prints."""
         snapshot = self._snapshot
-        return dict(snapshot.json("report", _select(snapshot, steps, ranks, regions, group)))
+        return dict(json.loads(snapshot.analyse("report", _select(snapshot, steps, ranks, regions, group)).raw))
