@@ -9,6 +9,7 @@
 #include <map>
 #include <random>
 #include <regex>
+#include <set>
 
 #include "analysis/diff/comparison.h"
 #include "analysis/report/report.h"
@@ -79,6 +80,17 @@ void expect_sums(const Json& report) {
   EXPECT_LE(remedies["saved_ns"], remedies["cost_ns"].is_null() ? cost_ns : wall_ns + slack_ns);
 }
 
+// Whether no rank of the selected group ran in any of the selected steps.
+bool had_all_left(const query::Trace& trace, const query::Selection& selection) {
+  std::set<uint32_t> running;
+  for (const uint32_t rank : query::rank_list(selection.peers(trace))) running.insert(rank);
+  for (const Departure& departure : trace.departures()) {
+    if (departure.step > selection.steps.first) continue;
+    for (const uint32_t rank : query::rank_list(departure.ranks)) running.erase(rank);
+  }
+  return selection.group && running.empty();
+}
+
 void check(uint64_t seed) {
   const query::Trace trace = testing::odd_trace(seed);
   std::mt19937_64 random(seed);
@@ -89,6 +101,11 @@ void check(uint64_t seed) {
   }
   if (random() % 2 == 0 && trace.groups().size() > 1) text.group = "1";
   const query::Selection selection = query::select(trace, text);
+  if (had_all_left(trace, selection)) {
+    EXPECT_THAT([&] { Report(trace, selection).gap_steps(); },
+                ::testing::ThrowsMessage<Error>(::testing::HasSubstr("had ended before step")));
+    return;
+  }
   // With no effort, a few steps stand for the others.
   const Report report(trace, selection, random() % 4 == 0 ? Effort{0, 0} : Effort{});
   const Document document = to_document(report, "t", 3);
@@ -129,6 +146,10 @@ TEST_P(OddTraces, AreAnsweredWithFiguresThatAddUp) {
 
 TEST(OddTrace, ThoseThatOnceFailedAreAnsweredToo) {
   for (const uint64_t seed : {865, 4642, 6849, 8475, 12712}) check(seed);
+}
+
+TEST(OddTrace, StepsAfterTheEndOfAGroupAreRefused) {
+  for (const uint64_t seed : {5267, 10487, 12098, 15716, 16298, 16500, 19036}) check(seed);
 }
 
 INSTANTIATE_TEST_SUITE_P(Shards, OddTraces, ::testing::Range(uint64_t{0}, kShards));

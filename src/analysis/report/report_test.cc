@@ -161,6 +161,16 @@ TEST(Report, ShortensLongNamesInTablesBetweenCharacters) {
   EXPECT_THAT(text, HasSubstr("é…é"));
 }
 
+// In a window in which ranks finish, the mean of those that run can pass the longest sum.
+TEST(Report, DrawsTheLowestBarWhereTheMeanPassesTheSlowest) {
+  const auto bar = [](uint64_t step, Load work) {
+    return Bar{{step, 1}, step / 2.0, (step + 1) / 2.0, 1, 1, work, 0, {}};
+  };
+  const Timeline timeline = {{0, 2}, {bar(0, {1, 1000}), bar(1, {11, 10})}, {"0", "1"}};
+  EXPECT_THAT(to_terminal(Document{"t", {{.title = "", .timeline = true}}}, &timeline),
+              HasSubstr(" 0 ▁█ 1 "));
+}
+
 TEST(Report, SeesADrift) {
   Grid grid = kCalm.grid();
   for (size_t step = 0; step < 160; ++step)
