@@ -128,7 +128,8 @@ def test_a_forked_child_can_read(package, samples):
 def test_stragglers_and_the_report_match_the_command_line(package, laggard):
     laggard("simulate", "--pattern", "straggler", "--ranks", 50, "--steps", 130, "--out", "t.lag")
     trace = package.open(laggard.folder / "t.lag")
-    assert trace.stragglers().to_dict("records") == laggard.json("stragglers", "t.lag")
+    absent = {"period": 0, "ongoing": False, "may_be_tracer": False}
+    assert trace.stragglers().to_dict("records") == [absent | line for line in laggard.json("stragglers", "t.lag")]
     assert 110 in trace.stragglers(slice(100, None))["first_step"].tolist()
     assert trace.report() == laggard.json("report", "t.lag")[0]
 

@@ -26,10 +26,11 @@ std::string stragglers(const Trace& trace, const Selection& selection) {
     const Range<int64_t> steps = {static_cast<int64_t>(of.steps.first),
                                   static_cast<int64_t>(of.steps.count)};
     for (const uint32_t rank : of.ranks) {
-      append(records, std::array<int64_t, 14>{number, rank, steps.first, steps.count, of.column,
-                                              of.excess_ns(), of.rank, of.ns, of.usual_ns,
-                                              of.elsewhere_ns, of.all_ranks_excess_ns, time.label,
-                                              time.end_unix_ms, of.exact});
+      append(records, std::array<int64_t, 17>{
+                          number, rank, steps.first, steps.count, of.column, of.excess_ns(),
+                          of.rank, of.ns, of.usual_ns, of.elsewhere_ns, of.all_ranks_excess_ns,
+                          time.label, time.end_unix_ms, static_cast<int64_t>(of.period), of.exact,
+                          is_ongoing(trace, of), may_be_tracer(trace, of)});
     }
     ++number;
   }

@@ -424,6 +424,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 ## Readers: values in and out, Python and the viewer
 
 - [commented_csv_row_is_data](commented_csv_row_is_data.md): A CSV row that is commented out is counted as data.
+- [damage_forgets_scattered_finished_ranks](damage_forgets_scattered_finished_ranks.md): Damage made scattered ranks that had finished look idle, and nothing said so.
 - [damaged_block_forgets_finished_ranks](damaged_block_forgets_finished_ranks.md): One flipped bit makes `report` wrong about all later, sound blocks.
 - [damaged_first_block_loses_all_hosts](damaged_first_block_loses_all_hosts.md): One flipped bit in the first block takes the hosts from the whole trace.
 - [each_step_export_fills_tmpdir](each_step_export_fills_tmpdir.md): `export --each-step` keeps a whole wide block in the temporary folder.
@@ -446,12 +447,14 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [path_crosses_the_wrap](path_crosses_the_wrap.md): The page joins a front's path across its wrap.
 - [planned_end_passes_90_percent](planned_end_passes_90_percent.md): A run of the planned length takes more than 90% of its budget.
 - [python_refresh_goes_back_in_threads](python_refresh_goes_back_in_threads.md): With threads, Python's `refresh()` can go back to fewer steps.
+- [python_stragglers_exact_is_a_number](python_stragglers_exact_is_a_number.md): Python's `stragglers()` had numbers under `exact`, and lacked three columns.
 - [python_stragglers_hides_its_limits](python_stragglers_hides_its_limits.md): Python's `stragglers()` does not say that its list is incomplete.
 - [python_summary_counts_finished_ranks](python_summary_counts_finished_ranks.md): Readers count finished ranks as running ones with no time.
 - [python_text_keys_raise_the_wrong_error](python_text_keys_raise_the_wrong_error.md): Python raises `laggard.Error` for an absent step or rank that is given as text.
 - [python_windows_lack_columns](python_windows_lack_columns.md): Python's `windows()` lacks `step_error` and `region_errors`.
 - [quote_in_csv_comment_swallows_rows](quote_in_csv_comment_swallows_rows.md): A quoted word in a CSV comment swallows the rows after it.
 - [ranks_from_1_get_wrong_hosts](ranks_from_1_get_wrong_hosts.md): `--host-file` misplaces ranks that count from 1.
+- [replayed_own_regions_are_called_sampled](replayed_own_regions_are_called_sampled.md): A replayed export was taken for the samples of an earlier release.
 - [report_gives_up_after_16_damaged_blocks](report_gives_up_after_16_damaged_blocks.md): Flaws in 1% of a long trace make `report` answer nothing.
 - [slowest_order_sampled](slowest_order_sampled.md): "Slowest ranks first" can put the slowest rank last.
 - [timedelta_arrays_refused](timedelta_arrays_refused.md): Arrays of `timedelta64` in any unit but nanoseconds are refused.

@@ -62,11 +62,12 @@ void Processes::add_departure(Departure departure) {
   if (!ranks.empty()) departures_.push_back(std::move(departure));
 }
 
-// The blocks before this one are lost. Its ledger has all who have left, in them or elsewhere.
+// The blocks before this one are lost. Its ledger may have all who have left, in them or elsewhere.
 void Processes::recall_departures(const format::Manifest& manifest) {
   const format::Block& block = manifest.block();
   // Ledgers before release 1.3 have neither.
-  if (!manifest.ledger().has_last_opened_ms() && manifest.ledger().departed().empty())
+  if ((!manifest.ledger().has_last_opened_ms() && manifest.ledger().departed().empty()) ||
+      manifest.ledger().listed_only() != 0)
     forgotten_.push_back({next_step_, block.first_step() - next_step_});
   std::vector<bool> known(ranks_);
   const auto note = [&](const Departure& departure) {

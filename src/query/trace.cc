@@ -183,9 +183,10 @@ void Trace::take_block(const format::RecordHead& head, const format::Manifest& r
   auto block = std::make_shared<Block>();
   std::string table = table_of(manifest);
   const Block* alike = !blocks_.empty() && table == last_table_ ? blocks_.back().get() : nullptr;
-  block->shape = format::shape_of(
-      header_, manifest, next_step,
-      alike ? alike->shape.regions : with_earlier_samples_marked(format::read_regions(manifest)));
+  SharedRegions regions = alike ? alike->shape.regions : format::read_regions(manifest);
+  // Values that were measured elsewhere are no release's samples, whatever their regions' names.
+  if (!alike && has_clock()) regions = with_earlier_samples_marked(std::move(regions));
+  block->shape = format::shape_of(header_, manifest, next_step, std::move(regions));
   const std::vector<StepRange>& saved = block->shape.windows;
   require(!saved.empty() || head.header.body_bytes == 0, head);
   if (!saved.empty()) {

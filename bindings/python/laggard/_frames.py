@@ -8,7 +8,7 @@ import numpy as np
 import pandas as pd
 from numpy.typing import NDArray
 
-from ._reader import EPISODE_FIGURES
+from ._reader import EPISODE_FIGURES, EPISODE_MARKS
 
 
 def _where(records: NDArray[Any], regions: list[str] | None) -> dict[str, Any]:
@@ -78,7 +78,8 @@ def stragglers(records: NDArray[Any], regions: list[str], hosts: list[str]) -> p
         "host": np.array(hosts, dtype=object)[episodes["worst_rank"]],
     }
     figures = {name: episodes[name] for name in EPISODE_FIGURES}
-    return pd.DataFrame(_where(episodes, regions) | who | figures, copy=False)
+    marks = {name: episodes[name] != 0 for name in EPISODE_MARKS}
+    return pd.DataFrame(_where(episodes, regions) | who | figures | marks, copy=False)
 
 
 def slowest(entries: NDArray[Any], regions: list[str] | None) -> pd.DataFrame:

@@ -15,8 +15,11 @@ ENTRY = np.dtype(
     {"names": ["first_step", "ns", "steps", "rank", "column", "place"], "formats": "i8 i8 i4 i4 i2 i2".split()},
     align=True,
 )
-EPISODE_FIGURES = "excess_ns worst_rank ns usual_ns elsewhere_ns all_ranks_excess_ns label end_unix_ms exact".split()
-STRAGGLER = np.dtype([(name, "i8") for name in ["episode", "rank", "first_step", "steps", "column", *EPISODE_FIGURES]])
+EPISODE_FIGURES = "excess_ns worst_rank ns usual_ns elsewhere_ns all_ranks_excess_ns label end_unix_ms period".split()
+EPISODE_MARKS = ["exact", "ongoing", "may_be_tracer"]
+STRAGGLER = np.dtype(
+    [(name, "i8") for name in ["episode", "rank", "first_step", "steps", "column", *EPISODE_FIGURES, *EPISODE_MARKS]]
+)
 TALLY = np.dtype(
     {
         "names": ["first_step", "steps", "sum_ns", "mean_ns", "max_ns", "slowest_rank", "column"],

@@ -85,6 +85,11 @@ inline Stragglers find_stragglers(const query::Trace& trace, const query::Select
   return StragglerSearch(trace, selection, most_values, Leads::kFollowed).finish();
 }
 
+// Whether the trace ends before the episode does, so that it may be a lasting change.
+bool is_ongoing(const query::Trace& trace, const Episode& episode);
+// Whether the tracer kept some core for as long at about that time.
+bool may_be_tracer(const query::Trace& trace, const Episode& episode);
+
 // At most `most` rows, and one for each periodic series.
 Table episode_table(const query::Trace& trace, std::span<const Episode> episodes, size_t most,
                     const query::RankGrid& grid = {});

@@ -9,18 +9,17 @@
 #include "query/describe.h"
 
 namespace laggard::analysis {
-namespace {
 
-// Whether the trace ends before the episode does, so that it may be a lasting change.
 bool is_ongoing(const query::Trace& trace, const Episode& episode) {
   return episode.steps.end() == trace.block(trace.block_count() - 1).steps().end();
 }
 
-// Whether the tracer kept some core for as long at about that time.
 bool may_be_tracer(const query::Trace& trace, const Episode& episode) {
   return trace.has_clock() &&
          episode.excess_ns() <= trace.block(trace.blocks(episode.steps).first).tracer_burst_ns;
 }
+
+namespace {
 
 std::string hosts_text(const query::Hosts& hosts, const Episode& episode) {
   std::set<uint32_t> places;
