@@ -5,7 +5,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 ## Still open
 
-- [analysis_crash_ends_its_host](analysis_crash_ends_its_host.md): A crash of the analysis would end the viewer, or the Python program that asked for it.
 - [deaths_apart_lose_a_long_tick](deaths_apart_lose_a_long_tick.md): Ranks that are killed seconds apart lose a tick that an outage has lengthened.
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
@@ -430,6 +429,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [each_step_export_fills_tmpdir](each_step_export_fills_tmpdir.md): `export --each-step` keeps a whole wide block in the temporary folder.
 - [each_step_ignores_stored_stalls](each_step_ignores_stored_stalls.md): `--each-step` does not give stored stalls exactly.
 - [empty_placement_spoils_later_blocks](empty_placement_spoils_later_blocks.md): Damage to the first two blocks made the whole trace unreadable.
+- [export_writes_into_another_users_pipe](export_writes_into_another_users_pipe.md): `export` wrote into another user's pipe.
 - [exported_csv_forgets_finished_ranks](exported_csv_forgets_finished_ranks.md): An exported run replays with an overload that it never had.
 - [folded_region_reads_as_exact_zero](folded_region_reads_as_exact_zero.md): A region that a block folded reads as an exact zero.
 - [follower_gives_up](follower_gives_up.md): `--follow` exits if it starts during an outage, or with a time still to come.
@@ -446,6 +446,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [pair_region_number](pair_region_number.md): `#region=1` is refused on the page for two traces.
 - [path_crosses_the_wrap](path_crosses_the_wrap.md): The page joins a front's path across its wrap.
 - [planned_end_passes_90_percent](planned_end_passes_90_percent.md): A run of the planned length takes more than 90% of its budget.
+- [python_pool_hangs_on_a_run_on_stores](python_pool_hangs_on_a_run_on_stores.md): Forked Python workers hung on a run on stores.
 - [python_refresh_goes_back_in_threads](python_refresh_goes_back_in_threads.md): With threads, Python's `refresh()` can go back to fewer steps.
 - [python_stragglers_exact_is_a_number](python_stragglers_exact_is_a_number.md): Python's `stragglers()` had numbers under `exact`, and lacked three columns.
 - [python_stragglers_hides_its_limits](python_stragglers_hides_its_limits.md): Python's `stragglers()` does not say that its list is incomplete.

@@ -6,7 +6,7 @@
 
 **Cause** A list that is long for the budget is left out of the ledger. Readers took the ledger's list for whole.
 
-**Fix** The ledger marks that, and readers then say with the damage that ranks which finished in the lost steps are unknown and would look idle. The ranks themselves stay unknown:
+**Fix** The ledger counts the ranks that it lacks, and readers then say with the damage that ranks which finished in the lost steps are unknown and would look idle. The ranks themselves stay unknown:
 every record repeats the list, so a long one would take the budget from the values.
 
 **Test** `tests/bugs/values/damage_forgets_scattered_finished_ranks.py`, which fails without the fix.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -84,9 +85,13 @@ void tell_what_was_written(const Flags& flags, const query::Trace& trace,
 }
 
 // Makes a pipe or a device such as /dev/null the standard output. Writing there replaces nothing.
+// Another user's pipe is just a name that is taken.
 bool goes_to_stdout(const std::filesystem::path& out) {
   if (out == "-" || out == "/dev/stdout") return true;
-  if (!std::filesystem::is_fifo(out) && !std::filesystem::is_character_file(out)) return false;
+  struct stat found {};
+  if (stat(out.c_str(), &found) != 0 || !(S_ISFIFO(found.st_mode) || S_ISCHR(found.st_mode)) ||
+      (found.st_uid != geteuid() && found.st_uid != 0 && S_ISFIFO(found.st_mode)))
+    return false;
   if (std::freopen(out.c_str(), "w", stdout) == nullptr) {
     throw Error("cannot write {}: {}", printable(out.string()), std::strerror(errno));
   }

@@ -1,6 +1,9 @@
 #include "store/client.h"
 
+#include <unistd.h>
+
 #include <mutex>
+#include <tuple>
 #include <utility>
 
 #include "format/file.h"
@@ -22,6 +25,8 @@ class LiveLog : public format::LogSource {
         directory_(cluster.stores) {
     require_run_name(run_);
   }
+
+  ~LiveLog() override { leave_parents_sessions(); }
 
   std::vector<format::RecordHead> heads(uint64_t first) override {
     std::unique_ptr<Session> session = borrow();
@@ -64,6 +69,7 @@ class LiveLog : public format::LogSource {
   // Each thread reads through a session of its own. One that has thrown is not given back.
   std::unique_ptr<Session> borrow() {
     const std::lock_guard lock(mutex_);
+    leave_parents_sessions();
     if (idle_.empty()) {
       if (std::exchange(has_read_, true)) follow_cluster_file();
       idle_.push_back(std::make_unique<Session>(options_, directory_, run_));
@@ -72,6 +78,13 @@ class LiveLog : public format::LogSource {
     std::unique_ptr<Session> session = std::move(idle_.back());
     idle_.pop_back();
     return session;
+  }
+
+  // A forked child shares their sockets with its parent, so it may not even close them down.
+  void leave_parents_sessions() {
+    if (const pid_t own = getpid(); std::exchange(process_, own) == own) return;
+    for (std::unique_ptr<Session>& session : idle_) std::ignore = session.release();
+    idle_.clear();
   }
 
   // All three stores may have been replaced since this reader last heard from one.
@@ -126,6 +139,7 @@ class LiveLog : public format::LogSource {
   Directory directory_;
   uint32_t good_store_ = 0;  // So that each new session need not wait for a dead one.
   std::vector<std::unique_ptr<Session>> idle_;
+  pid_t process_ = getpid();  // Whose sessions those are.
   std::vector<Place> places_;
 };
 
