@@ -1,6 +1,7 @@
 #include "paths/history.h"
 
 #include <algorithm>
+#include <cstring>
 #include <nlohmann/json.hpp>
 
 #include "paths/note.h"
@@ -21,17 +22,18 @@ void insert(Earlier earlier, std::vector<Earlier>& all) {
   all.insert(place, std::move(earlier));
 }
 
-Json saved(const Split& split, const Naming& naming) {
-  Json shares = Json::array();
-  for (const auto& [name, part] : split) shares.push_back({(*naming.region_of_name)[name], part});
-  return shares;
+// Shares as they lie in memory, with regions for names. A note has hundreds, at every look.
+Json saved(Split split, const Naming& naming) {
+  for (Share& share : split) share.name = (*naming.region_of_name)[share.name];
+  const auto* bytes = reinterpret_cast<const uint8_t*>(split.data());
+  return Json::binary({bytes, bytes + split.size() * sizeof(Share)});
 }
 
 SharedSplit loaded(const Json& shares, Names& names) {
-  Split split;
-  for (const Json& share : shares)
-    split.push_back({names.id_of(names.region_numbered(share.at(0))), share.at(1)});
+  Split split(shares.get_binary().size() / sizeof(Share));
   if (split.empty()) throw std::out_of_range("an empty split");
+  std::memcpy(split.data(), shares.get_binary().data(), split.size() * sizeof(Share));
+  for (Share& share : split) share.name = names.id_of(names.region_numbered(share.name));
   return std::make_shared<Split>(std::move(split));
 }
 
