@@ -72,6 +72,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [restore_at_a_restart_takes_a_reserved_name](restore_at_a_restart_takes_a_reserved_name.md): At a restart of all three stores, a backup brought a removed run back under a reserved name.
 - [restore_takes_a_reserved_name](restore_takes_a_reserved_name.md): A restored folder took the name that a live job had reserved.
 - [restored_copy_stops_live_stores](restored_copy_stops_live_stores.md): A trial restore at other addresses made the live stores exit.
+- [rows_left_in_shared_memory_cannot_be_closed](rows_left_in_shared_memory_cannot_be_closed.md): With the trace's disk full, the last rows were deleted or of no use.
 - [run_cannot_be_closed_after_two_lost_disks](run_cannot_be_closed_after_two_lost_disks.md): After two lost disks a run could not be closed, or its loss was not marked.
 - [run_deletes_rows_that_it_did_not_save](run_deletes_rows_that_it_did_not_save.md): Kept rows became a gap if the agent that read them was held up, and were then deleted.
 - [run_empties_folder_behind_a_link](run_empties_folder_behind_a_link.md): `run` emptied a folder behind another user's link.

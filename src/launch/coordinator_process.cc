@@ -11,6 +11,7 @@
 #include "format/file.h"
 #include "launch/end_watch.h"
 #include "launch/host/host_platform.h"
+#include "launch/kept_rows.h"
 #include "launch/launch_notes.h"
 #include "launch/process/console.h"
 #include "launch/process/signals.h"
@@ -42,9 +43,7 @@ wire::Job note_job(const TracerOptions& options, const Prepared& prepared,
   if (!recording.out.empty()) first.set_out(fs::absolute(recording.out));
   first.set_folder(prepared.folder.path);
   first.set_secret_file(prepared.cluster.secret_file);
-  std::error_code none;
-  first.set_spare_folder(fs::absolute(fs::temp_directory_path(none), none) /
-                         options.host.rings.filename());
+  first.set_spare_folder(spare_folder_for(options.host.rings));
   first.set_temporary_folder(recording.work_folder.empty());
   tree::RunSettings settings = recording.settings;
   // Asking may be slow, so it waits until the application has started.

@@ -14,6 +14,7 @@
 #include <utility>
 
 #include "format/file.h"
+#include "launch/host/ring_folder.h"
 #include "model/error.h"
 #include "net/cluster.h"
 #include "recorder/library/layout.h"
@@ -26,6 +27,9 @@ namespace fs = std::filesystem;
 
 constexpr const char* kSettingsName = "settings";  // The aggregators' flags, one a line.
 constexpr const char* kIdentityName = "identity";  // The run's. Release 1.0 wrote none.
+
+// Its identity, which is the name of its ring folders.
+std::string job_of(const wire::Launch& launch) { return fs::path(launch.spare_folder()).stem(); }
 
 bool is_folder_of(const fs::path& path, uid_t owner) {
   struct stat status = {};
@@ -126,7 +130,7 @@ std::chrono::nanoseconds opening_of(const fs::path& host, const IndexEntry& ring
 std::vector<fs::path> stray_rows_beside(const fs::path& rows, const wire::Launch& launch) {
   const std::string start = launch.identity().substr(0, launch.identity().find('-')) + '-';
   const std::string end =
-      fmt::format(".{}.rows", fs::path(launch.spare_folder()).filename().string());
+      fmt::format(".{}.rows", job_of(launch));
   std::vector<fs::path> folders;
   for (const fs::path& path : fs::directory_iterator(rows.parent_path())) {
     const std::string name = path.filename();
@@ -171,16 +175,29 @@ std::vector<fs::path> hosts_that_complete(const std::vector<fs::path>& own,
 std::vector<fs::path> rows_folders_of(const wire::Launch& launch) {
   const fs::path beside =
       launch.out().empty() ? fs::path(launch.folder()) : fs::path(launch.out()).parent_path();
-  const fs::path spare = launch.spare_folder();  // Its name is the job's identity.
-  const std::string name = fmt::format("{}.{}.rows", launch.run(), spare.filename().string());
-  return {beside / name, spare / name};
+  const std::string name = fmt::format("{}.{}.rows", launch.run(), job_of(launch));
+  return {beside / name, fs::path(launch.spare_folder()) / name};
+}
+
+fs::path rows_in_memory(const wire::Launch& launch) {
+  return kSharedMemory / fs::path(job_of(launch)) / rows_folders_of(launch).front().filename();
 }
 
 std::vector<fs::path> own_rows_folders_of(const wire::Launch& launch) {
   std::vector<fs::path> folders = rows_folders_of(launch);
   if (!is_own_folder(launch.spare_folder(), launch)) folders.pop_back();
+  if (const fs::path last = rows_in_memory(launch); is_own_folder(last.parent_path(), launch))
+    folders.push_back(last);
   std::erase_if(folders, [&](const fs::path& rows) { return !is_own_folder(rows, launch); });
   return folders;
+}
+
+fs::path spare_folder_for(const fs::path& rings) {
+  std::error_code none;
+  fs::path spare = fs::absolute(fs::temp_directory_path(none), none) / rings.filename();
+  // A ring folder goes with its job.
+  if (fs::equivalent(spare.parent_path(), rings.parent_path(), none)) spare += ".spare";
+  return spare;
 }
 
 fs::path make_spare_folder(const wire::Launch& launch) {
@@ -188,17 +205,28 @@ fs::path make_spare_folder(const wire::Launch& launch) {
   return launch.spare_folder();
 }
 
-std::string keep_rows_on_disk(const wire::Launch& launch, const std::string& host,
-                              const fs::path& rings) {
+Detour keep_rows_on_disk(const wire::Launch& launch, const std::string& host,
+                         const fs::path& rings) {
   const std::vector<fs::path> folders = rows_folders_of(launch);
+  std::string failure;
   try {
     keep_in(folders.front(), launch, host, rings);
     return {};
   } catch (const std::exception& error) {
+    failure = error.what();
+  }
+  const fs::path memory = rows_in_memory(launch);
+  try {
     make_spare_folder(launch);
     keep_in(folders.back(), launch, host, rings);
-    return fmt::format("the last rows are in {}: {}", folders.back().string(), error.what());
+    std::error_code none;
+    if (!fs::equivalent(folders.back(), memory, none))
+      return {fmt::format("the last rows are in {}: {}", folders.back().string(), failure)};
+  } catch (const std::exception&) {
+    keep_in(memory, launch, host, rings);
   }
+  return {fmt::format("the last rows stay in {}, for an hour at least: {}", memory.string(), failure),
+          /*is_in_memory=*/true};
 }
 
 void adopt_stray_rows(const wire::Launch& launch) {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <utility>
 
+#include "format/file.h"
 #include "launch/completion.h"
 #include "launch/free_name.h"
 #include "launch/kept_rows.h"
@@ -17,6 +18,8 @@ namespace laggard::launch {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr const char* kIsTemporary = "; it is among the temporary files instead, which may not last";
 
 std::vector<fs::path> store_folders_of(const wire::Launch& launch) {
   const WorkFolder folder{launch.folder()};
@@ -66,13 +69,39 @@ class TraceWriter {
       const std::string failure = fmt::format("could not write the trace: {}", error.what());
       if (launch_.out().empty()) throw;
       if (launch_.lasting_stores() && launch_.assignment().ended()) throw Error("{}", failure);
-      try {
-        const fs::path name = fs::path(launch_.out()).filename();
-        outcome.set_trace(write_unless_written(make_spare_folder(launch_) / name));
-      } catch (const std::exception&) {
-        throw Error("{}", failure);
+      std::string problem = failure;
+      if (write_in_spare_folder(outcome)) {
+        problem += kIsTemporary;
+      } else if (!own_rows_folders_of(launch_).empty()) {  // Their copies take the most room.
+        takes_rows_ = false;
+        problem = fmt::format("could not save the kept rows: {}", error.what());
+        if (!try_to_write(outcome, [&] { return fs::path(launch_.out()); }))
+          problem = write_in_spare_folder(outcome) ? failure + kIsTemporary : failure;
       }
-      throw Error("{}; it is among the temporary files instead, which may not last", failure);
+      throw Error("{}{}", problem, outcome.trace().empty() ? "" : flaws_of(outcome.trace()));
+    }
+  }
+
+  bool write_in_spare_folder(wire::Outcome& outcome) {
+    return try_to_write(
+        outcome, [&] { return make_spare_folder(launch_) / fs::path(launch_.out()).filename(); });
+  }
+
+  bool try_to_write(wire::Outcome& outcome, const std::function<fs::path()>& place) {
+    try {
+      outcome.set_trace(write_unless_written(place()));
+      return true;
+    } catch (const std::exception&) {
+      return false;
+    }
+  }
+
+  std::string flaws_of(const fs::path& file) const {
+    try {
+      check(file);
+      return {};
+    } catch (const Error& error) {
+      return fmt::format("; also, {}", error.what());
     }
   }
 
@@ -102,7 +131,7 @@ class TraceWriter {
     }
     adopt_stray_rows(launch_);
     const bool had_stores = !cluster_.stores.empty();  // A launch that was rescued had none.
-    completed_ = complete_run({.rows = own_rows_folders_of(launch_),
+    completed_ = complete_run({.rows = takes_rows_ ? own_rows_folders_of(launch_) : std::vector<fs::path>(),
                                .run = launch_.run(),
                                .identity = launch_.identity(),
                                .folders = store_folders_of(launch_),
@@ -164,6 +193,7 @@ class TraceWriter {
   const wire::Launch& launch_;
   net::Cluster cluster_;
   Completed completed_;
+  bool takes_rows_ = true;
 };
 
 }  // namespace
@@ -178,7 +208,9 @@ std::string how_to_complete(const wire::Launch& launch, const fs::path& out) {
     close = join(close, {"--cluster", WorkFolder{launch.folder()}.cluster_file()});
   }
   for (const fs::path& folder : store_folders_of(launch)) close = join(close, {"--data", folder});
-  for (const fs::path& rows : rows_folders_of(launch)) close = join(close, {"--rows", rows});
+  std::vector<fs::path> rows = rows_folders_of(launch);
+  if (format::has_appeared(rows_in_memory(launch))) rows.push_back(rows_in_memory(launch));
+  for (const fs::path& folder : rows) close = join(close, {"--rows", folder});
   if (!launch.assignment().abandoned() || launch.assignment().ended())
     close.emplace_back("--if-any");
   if (!out.empty()) close = join(close, {"--out", out});

@@ -235,7 +235,7 @@ void HostPlatform::in_background(std::function<void()> work,
 void HostPlatform::keep_rows(const wire::Launch& launch, uint32_t ring_set,
                              std::function<void()> done) {
   const fs::path folder = ring_sets_.at(ring_set).folder;
-  const auto detour = std::make_shared<std::string>();
+  const auto detour = std::make_shared<Detour>();
   in_background(
       [=, host = host_, first = rings_->path()] {
         gather_path_files(first, folder);
@@ -243,7 +243,8 @@ void HostPlatform::keep_rows(const wire::Launch& launch, uint32_t ring_set,
       },
       [=, this, done = std::move(done)](const std::string& failure) {
         ring_sets_.at(ring_set).has_kept_rows = true;
-        if (!detour->empty()) complain(*detour);
+        if (!detour->text.empty()) complain(detour->text);
+        if (detour->is_in_memory) rings_->leave_behind();
         if (!failure.empty()) {
           rings_->leave_behind();
           complain(fmt::format("the last rows stay in {}: {}", folder.string(), failure));
@@ -268,7 +269,7 @@ void HostPlatform::rescue(const wire::Launch& launch, uint32_t ring_set,
   keep_rows(launch, ring_set, [=, this, ranks = ring_sets_.at(ring_set).seen.ranks()] {
     in_background(
         [=, secret = secret_.path()] {
-          const bool is_whole = count_kept_rings(rows_folders_of(launch)) >= ranks;
+          const bool is_whole = count_kept_rings(own_rows_folders_of(launch)) >= ranks;
           launch::say("a launch came after the coordinator's end. {}",
                       is_whole ? write_trace_of(launch, secret).problem()
                                : how_to_complete(launch, launch.out()));
