@@ -37,6 +37,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [all_stores_out_leaves_no_trace_file](all_stores_out_leaves_no_trace_file.md): With all long-lived stores out of reach, a job got no file.
 - [bad_sector_in_log_blames_sound_records](bad_sector_in_log_blames_sound_records.md): One unreadable sector of a log was told as 198 repaired records.
 - [bad_sector_keeps_cluster_down](bad_sector_keeps_cluster_down.md): One unreadable sector of a state file kept all stores down.
+- [bad_sectors_in_state_and_log_keep_store_down](bad_sectors_in_state_and_log_keep_store_down.md): Bad sectors in both files of one run kept a store down for good.
 - [close_at_the_jobs_out_passes_for_its_trace](close_at_the_jobs_out_passes_for_its_trace.md): A file that `close` wrote at a job's `--out` passed for its trace.
 - [close_on_full_stores_blames_a_live_root](close_on_full_stores_blames_a_live_root.md): On full stores, `close` said that a killed run was still being recorded.
 - [close_rows_drops_saved_windows](close_rows_drops_saved_windows.md): `close --rows` turned saved windows into a gap, without a word.
@@ -67,6 +68,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [one_bad_bit_in_the_last_folder_gives_no_trace](one_bad_bit_in_the_last_folder_gives_no_trace.md): One damaged record in the only folder gave no trace at all.
 - [one_stale_folder_passes_for_the_whole](one_stale_folder_passes_for_the_whole.md): Without a shared disk, `run` took one stale folder for the whole run.
 - [one_store_and_two_in_the_manual](one_store_and_two_in_the_manual.md): The manual contradicted itself on what one store can do, and what its loss costs.
+- [one_uncopyable_record_keeps_stores_recovering](one_uncopyable_record_keeps_stores_recovering.md): One record without a sound copy made `status` say that nothing could be saved.
 - [out_of_reach_ticks_blame_the_rings](out_of_reach_ticks_blame_the_rings.md): Ticks that only unreachable stores had were cut out, or blamed on the rings.
 - [reader_stays_with_the_slow_store](reader_stays_with_the_slow_store.md): A reader stayed with the one slow store.
 - [restore_at_a_restart_takes_a_reserved_name](restore_at_a_restart_takes_a_reserved_name.md): At a restart of all three stores, a backup brought a removed run back under a reserved name.
@@ -83,6 +85,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [slow_store_delays_the_command](slow_store_delays_the_command.md): One store behind a thin link held a job's command back.
 - [status_calls_a_stopped_job_recording](status_calls_a_stopped_job_recording.md): The first `status` after a root went silent said that it was recording.
 - [status_says_full_stores_can_save](status_says_full_stores_can_save.md): `status` said that full stores can save.
+- [status_says_hanging_disks_can_save](status_says_hanging_disks_can_save.md): `status` and `runs` showed no problem while two stores' disks hung.
 - [third_replacement_never_joins](third_replacement_never_joins.md): With the first cluster file, the third store's replacement never joined.
 - [time_limit_with_stores_out_leaves_no_trace](time_limit_with_stores_out_leaves_no_trace.md): At a time limit with the stores silent, the trace came after SIGKILL.
 - [two_disks_restored_from_backups_unmarked](two_disks_restored_from_backups_unmarked.md): Two lost disks that are restored from backups took saved windows with them, unmarked.

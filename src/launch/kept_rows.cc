@@ -129,8 +129,7 @@ std::chrono::nanoseconds opening_of(const fs::path& host, const IndexEntry& ring
 // The folders that the job's hosts have made beside `rows`, for launches that they never heard of.
 std::vector<fs::path> stray_rows_beside(const fs::path& rows, const wire::Launch& launch) {
   const std::string start = launch.identity().substr(0, launch.identity().find('-')) + '-';
-  const std::string end =
-      fmt::format(".{}.rows", job_of(launch));
+  const std::string end = fmt::format(".{}.rows", job_of(launch));
   std::vector<fs::path> folders;
   for (const fs::path& path : fs::directory_iterator(rows.parent_path())) {
     const std::string name = path.filename();
@@ -225,8 +224,9 @@ Detour keep_rows_on_disk(const wire::Launch& launch, const std::string& host,
   } catch (const std::exception&) {
     keep_in(memory, launch, host, rings);
   }
-  return {fmt::format("the last rows stay in {}, for an hour at least: {}", memory.string(), failure),
-          /*is_in_memory=*/true};
+  return {
+      fmt::format("the last rows stay in {}, for an hour at least: {}", memory.string(), failure),
+      /*is_in_memory=*/true};
 }
 
 void adopt_stray_rows(const wire::Launch& launch) {

@@ -24,7 +24,7 @@ std::filesystem::path spare_folder_for(const std::filesystem::path& rings);
 std::filesystem::path make_spare_folder(const wire::Launch& launch);
 
 struct Detour {
-  std::string text;  // Where the rows are and why, unless they are beside the trace.
+  std::string text;           // Where the rows are and why, unless they are beside the trace.
   bool is_in_memory = false;  // No disk had room, so the ring folder must stay.
 };
 Detour keep_rows_on_disk(const wire::Launch& launch, const std::string& host,

@@ -19,7 +19,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kIsTemporary = "; it is among the temporary files instead, which may not last";
+constexpr const char* kIsTemporary =
+    "; it is among the temporary files instead, which may not last";
 
 std::vector<fs::path> store_folders_of(const wire::Launch& launch) {
   const WorkFolder folder{launch.folder()};
@@ -131,14 +132,15 @@ class TraceWriter {
     }
     adopt_stray_rows(launch_);
     const bool had_stores = !cluster_.stores.empty();  // A launch that was rescued had none.
-    completed_ = complete_run({.rows = takes_rows_ ? own_rows_folders_of(launch_) : std::vector<fs::path>(),
-                               .run = launch_.run(),
-                               .identity = launch_.identity(),
-                               .folders = store_folders_of(launch_),
-                               .cluster = had_stores ? std::optional(cluster_) : std::nullopt,
-                               .cluster_lasts = had_stores && launch_.lasting_stores(),
-                               .out = out,
-                               .makes_do = true});
+    completed_ =
+        complete_run({.rows = takes_rows_ ? own_rows_folders_of(launch_) : std::vector<fs::path>(),
+                      .run = launch_.run(),
+                      .identity = launch_.identity(),
+                      .folders = store_folders_of(launch_),
+                      .cluster = had_stores ? std::optional(cluster_) : std::nullopt,
+                      .cluster_lasts = had_stores && launch_.lasting_stores(),
+                      .out = out,
+                      .makes_do = true});
   }
 
   // What was written is read back.

@@ -41,10 +41,12 @@ struct StoreHealth {
   State state = State::kUnreachable;
   std::string problem;  // Why it is not serving, or what is wrong with its disk. Often empty.
   bool cannot_write = false;
-  uint64_t bytes = 0;             // Of all runs.
-  uint64_t records_behind = 0;    // Saved records that it has yet to copy.
-  uint64_t damaged_records = 0;   // Found damaged and not yet repaired.
-  uint64_t repaired_records = 0;  // Since it started.
+  bool is_held_up = false;         // Its disk hangs, or is very slow.
+  bool serves_other_runs = false;  // It is recovering only those that no peer can give it.
+  uint64_t bytes = 0;              // Of all runs.
+  uint64_t records_behind = 0;     // Saved records that it has yet to copy.
+  uint64_t damaged_records = 0;    // Found damaged and not yet repaired.
+  uint64_t repaired_records = 0;   // Since it started.
 
   const char* state_name() const {
     if (state == State::kUnreachable) return "unreachable";
@@ -69,7 +71,8 @@ struct Health {
   // One without records if they do not know it.
   RunListing run(const std::string& name) const;
   bool can_read() const;  // Two stores are serving,
-  bool can_save() const;  // and their disks take writes.
+  bool can_save() const;  // and their disks take writes,
+  bool may_save() const;  // or have yet to say that they do not.
 };
 
 // A quick look waits up to a second for each store. A thorough one also waits for answers that are

@@ -25,7 +25,10 @@ void Context::read(std::function<void()> work, std::function<void(bool)> done) {
 }
 
 void Context::write(std::function<void()> work, std::function<void(bool)> done) {
+  if (writes_++ == 0) wrote_at_ = io.now();
   offload(std::move(work), [this, done = std::move(done)](const std::string& failure) {
+    --writes_;
+    wrote_at_ = io.now();
     if (!failure.empty()) {
       if (disk_problem().empty()) spdlog::error("store {}: {}; retrying", options.index, failure);
       write_failure_ = failure;

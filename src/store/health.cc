@@ -90,6 +90,8 @@ uint64_t tally(const Report& report, StoreHealth& health, std::map<std::string, 
   health.state = report.serving() ? StoreHealth::State::kServing : StoreHealth::State::kRecovering;
   health.problem = printable(report.problem());
   health.cannot_write = report.cannot_write();
+  health.is_held_up = report.is_held_up();
+  health.serves_other_runs = report.serves_other_runs();
   health.damaged_records = report.damaged_records();
   health.repaired_records = report.repaired_records();
   uint64_t records = 0;
@@ -113,6 +115,11 @@ uint64_t tally(const Report& report, StoreHealth& health, std::map<std::string, 
   return records;
 }
 
+bool may_write(const StoreHealth& health) {
+  return (health.state == StoreHealth::State::kServing || health.serves_other_runs) &&
+         !health.cannot_write;
+}
+
 }  // namespace
 
 RunListing Health::run(const std::string& name) const {
@@ -126,9 +133,11 @@ bool Health::can_read() const {
 
 bool Health::can_save() const {
   return std::ranges::count_if(stores, [](const StoreHealth& health) {
-           return health.state == StoreHealth::State::kServing && !health.cannot_write;
+           return may_write(health) && !health.is_held_up;
          }) >= 2;
 }
+
+bool Health::may_save() const { return std::ranges::count_if(stores, may_write) >= 2; }
 
 Health check_health(const net::Cluster& cluster, Look look) {
   net::EventLoop loop(client_options(cluster));

@@ -270,6 +270,8 @@ void Replica::start_copy() {
   copy_after_ = context_.io.now() + kCopyRetry;
   fetcher_.keep_to(chosen_);
   const Mark& from = state_.committed();
+  finds_no_copy_ = std::exchange(asked_after_, from.records()) == from.records() &&
+                   fetcher_.result() != Fetcher::Result::kAccepted;
   if (chosen_.records() > from.records()) {
     Read read = read_request(run_, Read::RECORDS, from.bytes(), chosen_.bytes());
     *read.mutable_chosen() = chosen_;

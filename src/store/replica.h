@@ -67,6 +67,8 @@ class Replica {
   uint64_t loaded_identity() const { return had_records_ ? identity_ : 0; }
   void rewrite_state() { rewrite_ = true; }
   void describe(Status& status) const;
+  // Its last attempt to copy what it lacks came to nothing.
+  bool finds_no_copy() const { return finds_no_copy_ && is_behind(); }
   bool writing() const { return writing_; }
   bool led() const { return !leader_.empty() && context_.io.now() < led_until_; }
   bool doubted() const { return led() && led_until_ != net::kNoDeadline; }
@@ -110,6 +112,8 @@ class Replica {
   bool writing_ = false;
   net::Time write_after_{};
   net::Time copy_after_{};
+  std::optional<uint64_t> asked_after_;  // So many records, when it last began to copy.
+  bool finds_no_copy_ = false;
 
   uint64_t promise_ = 0;
   Mark chosen_;

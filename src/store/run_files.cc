@@ -76,7 +76,7 @@ LoadedRun RunFiles::load(Unreadable unreadable) {
   Mark& committed = *state.mutable_committed();
   const bool fits = has_state && log_bytes >= committed.bytes();
   if (!fits || !ends_at(committed)) {
-    const Salvage found = salvage(log_bytes);
+    const Salvage found = salvage(log_bytes, unreadable);
     // Damage is the scrubber's to mend, but not sound records that the mark is not of.
     if (!fits || found.intact.bytes() > committed.bytes() - committed.last_bytes()) {
       // A log that was copied before its state. A lost vote would have been written over since.
@@ -93,7 +93,7 @@ LoadedRun RunFiles::load(Unreadable unreadable) {
   }
   const Mark& voted = state.vote().mark();
   if (state.has_vote() && voted.bytes() <= log_bytes && voted.last_bytes() <= kMaxRecordBytes) {
-    run.vote_record = disk_.read(log_, committed.bytes(), voted.last_bytes());
+    run.vote_record = read_to_load(committed.bytes(), voted.last_bytes(), unreadable);
   }
   const Mark with_vote = extend(committed, run.vote_record);
   if (with_vote != voted) {
@@ -124,16 +124,27 @@ std::optional<format::RecordHeader> RunFiles::header_if_readable(uint64_t offset
   }
 }
 
+// Bytes that are given up count as damaged ones.
+std::string RunFiles::read_to_load(uint64_t offset, uint64_t bytes, Unreadable unreadable) const {
+  try {
+    return disk_.read(log_, offset, bytes);
+  } catch (const format::DiskFault&) {
+    if (unreadable == Unreadable::kThrows) throw;
+    return {};
+  }
+}
+
 // A store begins to write a record only once it knows the one before to be final.
-RunFiles::Salvage RunFiles::salvage(uint64_t log_bytes) const {
+RunFiles::Salvage RunFiles::salvage(uint64_t log_bytes, Unreadable unreadable) const {
   Salvage found;
   if (log_bytes > 0) evict(0, log_bytes);
   while (found.intact.bytes() < log_bytes) {
-    const auto header = header_at(found.intact.bytes());
+    const auto header =
+        header_in(read_to_load(found.intact.bytes(), sizeof(format::RecordHeader), unreadable));
     if (!header || !follows(found.intact, *header)) break;
     found.final = found.intact;
     found.intact =
-        extend(found.final, disk_.read(log_, found.final.bytes(), header->record_bytes()));
+        extend(found.final, read_to_load(found.final.bytes(), header->record_bytes(), unreadable));
     if (found.intact == found.final) break;
   }
   return found;

@@ -64,7 +64,8 @@ class RunFiles {
 
   std::optional<format::RecordHeader> header_if_readable(uint64_t offset) const;
   bool holds(uint64_t offset, std::string_view record) const;
-  Salvage salvage(uint64_t log_bytes) const;
+  std::string read_to_load(uint64_t offset, uint64_t bytes, Unreadable unreadable) const;
+  Salvage salvage(uint64_t log_bytes, Unreadable unreadable) const;
   uint64_t span_of_records(uint64_t offset, uint64_t end, uint64_t most_bytes) const;
   std::string read_up_to_fault(uint64_t offset, uint64_t end) const;
   std::string read_heads(uint64_t offset, uint64_t end, uint64_t most_bytes) const;

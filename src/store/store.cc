@@ -11,6 +11,7 @@ namespace {
 constexpr net::Time kWatchTime = std::chrono::seconds(1);
 // Followers and watchers ask less often.
 constexpr net::Time kImpatience = std::chrono::milliseconds(200);
+constexpr net::Time kHeldUp = std::chrono::seconds(10);
 constexpr size_t kMostWatches = 4096;
 constexpr size_t kMostQueuedReads = 1024;
 constexpr uint32_t kMostRunningReads = 4;
@@ -368,6 +369,11 @@ void Store::on_report_request(const net::Address& from) {
   report.set_serving(serving());
   report.set_problem(std::string(context_.disk_problem()));
   report.set_cannot_write(!report.problem().empty());
+  report.set_is_held_up(context_.held_up_for() >= kHeldUp);
+  if (report.problem().empty() && report.is_held_up()) {
+    report.set_problem(fmt::format("{}its disk, which has finished no write for {} s", kAwaitsPeers,
+                                   context_.held_up_for() / std::chrono::seconds(1)));
+  }
   if (report.problem().empty() && !membership_.awaited().empty()) {
     report.set_problem(kAwaitsPeers + membership_.awaited());
   }
@@ -375,6 +381,16 @@ void Store::on_report_request(const net::Address& from) {
     if (!report.problem().empty() || !replica.is_disputed()) continue;
     report.set_problem(fmt::format(
         "a peer has another run called {}; if that lasts, move the older one's files away", run));
+  }
+  report.set_serves_other_runs(membership_.joined() && !membership_.filling());
+  for (const auto& [run, replica] : replicas_) {
+    if (replica.recovered()) continue;
+    if (!replica.finds_no_copy()) {
+      report.set_serves_other_runs(false);
+    } else if (report.problem().empty()) {
+      report.set_problem(fmt::format("{}a sound copy of record {} of run {}", kAwaitsPeers,
+                                     replica.state().committed().records(), run));
+    }
   }
   if (report.problem().empty()) report.set_problem(what_is_lost());
   if (report.problem().empty()) report.set_problem(why_it_takes_no_more());
