@@ -10,6 +10,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
 - [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.
 - [host_outlives_its_stores](host_outlives_its_stores.md): A `laggard host` was once found alive 40 minutes after its stores had gone.
+- [hung_file_holds_up_the_command](hung_file_holds_up_the_command.md): Outside a batch job, the command waits for as long as a file of the tracer's hangs.
 - [known_02_two_disks_lost](known_02_two_disks_lost.md): Saved windows vanish when a second disk is lost before the first has recovered.
 - [known_10_two_launches_mix](known_10_two_launches_mix.md): Two nameless launches that each lack a rank are mixed in one trace.
 - [known_22_short_stops_lose_their_name](known_22_short_stops_lose_their_name.md): A short stop of a rank is a stall with no reason.
@@ -19,6 +20,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [known_47_polling_loses_over_1_percent](known_47_polling_loses_over_1_percent.md): A program that polls between tiny pieces of work loses far more than 1%.
 - [known_51_steps_lose_their_bound](known_51_steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
 - [known_55_paths_merge_before_the_first_look](known_55_paths_merge_before_the_first_look.md): Until the agent's first look, paths with one instruction and depth are one.
+- [later_launch_without_runs_host](later_launch_without_runs_host.md): If all `run` processes die and their host is not the job's, later launches are traced only as far as their rings hold.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
 - [losing_a_tenth_of_10000_hosts](losing_a_tenth_of_10000_hosts.md): Losing a tenth of 10,000 hosts does not finish in the simulation.
@@ -27,8 +29,10 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [own_stores_share_one_disk](own_stores_share_one_disk.md): A job's own stores and its trace file are only as safe as one file system.
 - [programs_with_their_own_books](programs_with_their_own_books.md): Some seeded programs' traces still differ from their own books.
 - [rows_of_1_2_give_sleep_to_all_ranks](rows_of_1_2_give_sleep_to_all_ranks.md): Rows that release 1.2 kept gave every rank one rank's sleep.
+- [same_nameless_launches_on_hosts_are_refused](same_nameless_launches_on_hosts_are_refused.md): Two nameless launches of one command that overlap on several hosts are refused.
 - [script_cannot_signal_its_own_group](script_cannot_signal_its_own_group.md): Under `run`, a script's `kill -- -$$` finds no group.
 - [second_hang_waits_in_a_tight_budget](second_hang_waits_in_a_tight_budget.md): In a tight budget, a hang can be saved later than after 6 s.
+- [signal_for_run_alone_is_late_or_lost](signal_for_run_alone_is_late_or_lost.md): A signal for `run` alone comes 0.1 s late, and SIGKILL or SIGSTOP not at all.
 - [stopped_inside_an_add](stopped_inside_an_add.md): A stop of over 3 s inside `laggard_add` makes a gap of one tick.
 - [unmodified_lammps_loses_over_1_percent](unmodified_lammps_loses_over_1_percent.md): An unmodified LAMMPS loses about 2%.
 

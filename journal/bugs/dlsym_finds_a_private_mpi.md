@@ -7,7 +7,7 @@
 **Cause** [The wrappers are shown](dlsym_for_a_newer_call_ends_program.md) once an MPI is loaded.
 
 **Still open** Our last word in a `dlopen` is before the constructors, and the loader makes a library global only after
-them. Hiding the wrappers of every late MPI would leave calls untimed that a program looks up in a global one, and so
-save its waits as work.
+them. Hiding the wrappers of every late MPI [was tried](../../experiments/launches-and-signals). The script passed, but a program
+that loads MPI globally and looks its calls up lost its whole trace.
 
 **Test** `dlsym_finds_a_private_mpi.py`, which is expected to fail.

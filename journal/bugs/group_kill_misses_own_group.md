@@ -12,9 +12,8 @@ for `run` alone must spare the command.
 stopped, or is killed along with `run`, the guard does the same to the command's group. That costs two sleeping
 processes, only for such commands.
 
-Three differences cannot be mended while `run` outlives its command to finish the trace, because a signal does not say
-whom else it was sent to. SIGKILL and SIGSTOP for `run` alone reach nobody else. Any other for `run` alone comes 0.1 s
-late, the time in which a batch system that signals processes one by one is taken to reach the witness. And if `run`
+A signal does not say whom else it was sent to. So one [for `run` alone](signal_for_run_alone_is_late_or_lost.md) still
+differs. And if `run`
 does not lead its group, a command that has left gets the group's signals too, since GNU timeout's for its child and for
 its group arrive as one.
 

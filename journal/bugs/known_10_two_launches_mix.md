@@ -12,4 +12,8 @@ parent, program, arguments and variables. Any rule that parts these two ranks ta
 tell [whole launches](known_05_nameless_launches_get_no_trace.md) apart, but the ranks of one may have a parent each, as
 under ssh. `LAGGARD_LAUNCH_NAME` supplies what is missing.
 
+Only the time between the starts is left, and [that was tried](../../experiments/launches-and-signals): a rank that comes
+over 0.25 s after the others opens a new launch. The script passed, and four ranks of one launch that a shell started
+0.3 s apart got no trace.
+
 **Test** `known_10_two_launches_mix.py`, which is expected to fail.

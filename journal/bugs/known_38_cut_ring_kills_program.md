@@ -14,8 +14,10 @@ container, had all 100 steps in gaps, where now it has none. And segments stayed
 sites do between jobs: 1.4 MB a rank until the host restarts, and after 4,096 no program on it gets another. Those are
 commoner than a cut ring, so it was not kept.
 
-By fcntl(2), only a memfd can be sealed against shrinking. That has no name and dies with its last descriptor, so a rank
-that is killed before its agent is up, or while that restarts, would lose all its unsaved steps. A handler for SIGBUS
+By fcntl(2), only a memfd can be sealed against shrinking. [That was tried too](../../experiments/launches-and-signals), with
+a link to its descriptor in the folder. The cut did no harm, and all 300 steps were saved. But a memfd dies with its last
+descriptor, so a rank that ends before its agent is up, or while that restarts, loses all its unsaved steps. A plain
+program of five steps got a trace with none. A handler for SIGBUS
 would take a signal from the program. Checking the size first is a system call in each recording call, and still a race.
 Taking away the right to write stops neither root nor the owner's `chmod`.
 

@@ -8,8 +8,7 @@
 for a launch that it saw there.
 
 **Fix** It also does once all launches that it knows are finished. So a launch on other hosts still waits while an
-earlier one runs. A job whose launcher leaves out `run`'s host has no process left there, and no other host can listen
-at the address that all dial.
+earlier one runs. A job whose launcher [leaves out `run`'s host](later_launch_without_runs_host.md) has no process left there.
 
 The new coordinator also ends the job, so its hosts no longer wait for half an hour. Two tests had sent them away, and
 now require that they leave by themselves.

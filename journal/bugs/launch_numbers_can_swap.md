@@ -11,5 +11,8 @@ a message's delay, or the first one's host is silent for 1.5 s. Both traces are 
 second, the later launch would have to wait for a host that may be dead, while its rings fill. A number is part of the
 names of its run and folders, which live readers use, so it cannot be given later.
 
+Waiting for every host [was tried](../../experiments/launches-and-signals). The script passed, but with one rankless host
+cut off, a launch that now gets all its 1,500 steps got no roles, and had no trace when `run` returned.
+
 **Test** `launch_numbers_can_swap.py` pauses a host, and is expected to fail. `NumbersLaunchesAsTheyBegan` requires the
 order outside those cases.

@@ -9,8 +9,7 @@
 **Fix** Processes without a launch name also leave a digest of their arguments, working folder and
 `MASTER_PORT`. Two whole launches are apart if each has one digest, and those differ.
 
-With the same command too, no fix is possible. A rank that comes late to one and a rank that comes early to the other
-then look just like ranks in order. So they are still refused, as are launches whose ranks reach some host in the
-opposite order.
+Those with [one digest](same_nameless_launches_on_hosts_are_refused.md) are still refused, as are launches whose ranks
+reach some host in the opposite order.
 
 **Test** `nameless_launches_on_hosts_get_no_trace.py`, which failed before.

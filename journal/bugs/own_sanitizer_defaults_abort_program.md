@@ -7,7 +7,12 @@
 **Cause** That check has two switches, the variable and `__asan_default_options`. [We set
 both](own_asan_options_abort_program.md), and here the user replaces both.
 
-**Still open** The check runs before any constructor of ours. It would pass a library whose path holds `libasan.so`, but
-other tools also look for that name. Add `verify_asan_link_order=0` to either, or give `--no-mpi`.
+**Still open** The check runs before any constructor of ours. Add `verify_asan_link_order=0` to either, or give `--no-mpi`.
+
+| Tried | Result |
+|---|---|
+| Preloading by a link whose path holds `libasan.so` | The program starts. But scripts look for that name in `LD_PRELOAD` to learn whether the sanitizer is loaded, and every traced one would be misled |
+| An indirect function, whose resolver runs before the check and could turn it off | A library with one keeps every program of musl from starting: `unsupported relocation type 37` |
+| Looking for another hook, with `LD_DEBUG=bindings` | Before the check the sanitizer calls only `__lsan_default_options`, which cannot set this flag and may be the program's too, and `dl_iterate_phdr`, which every exception passes through |
 
 **Test** `own_sanitizer_defaults_abort_program.py`, which is expected to fail.
