@@ -6,15 +6,13 @@
 
 **Cause** `run` must know the launcher and Open MPI's list of variables before it adds options, and only asked.
 
-**Fix** It waits 2 s for the version and 1 s for the settings, and then reads files that the command's own start reads
-too. The launcher is known by its file. Open MPI gets our options if none of its usual files of settings has the list or
-assigns a variable of ours. Otherwise the command gets no options, and `run` says why.
+**Fix** After 1 s without an answer it reads files that the command's own start reads too. Open MPI's and MPICH's
+launchers are known by their files. Open MPI gets our options if its installation's files of settings are found, and
+neither they nor the user's pass variables on. Failing that, a command without other hosts starts without options, since
+its ranks inherit the variables. One with other hosts [still waits](hung_wrapper_for_other_hosts.md).
 
-A shorter wait alone was rejected: a cold shared disk would then cost the trace of every other host, or make Open MPI
-refuse `-x`. Taking the list from those files was rejected too, since which of them count is compiled into Open MPI.
+Taking the list from those files was rejected, since that would repeat Open MPI's parser and its order of files.
 
-**Cost** Where ssh starts the other hosts, their ranks now go unheard in two cases that a longer wait had traced: a
-wrapper that takes over 2 s and names neither Hydra nor PALS, and an `ompi_info` that takes over 1 s beside a list in a
-file. If that file is in none of the usual places, Open MPI refuses the command, as it did without any `ompi_info`.
+**Cost** On one host, a slow wrapper's `-genvnone`, or an `LD_PRELOAD` that a slow Open MPI's files assign, now costs the trace.
 
 **Test** `hung_launcher_holds_up_the_command.py`, which failed before.

@@ -161,7 +161,8 @@ int perform(const Flags& flags) {
   return launch::run_application({.command = words_after_dashes(flags.command->results().front()),
                                   .instrument = std::bind_front(variables_for, flags),
                                   .tracer = std::bind_front(tracer_for, flags),
-                                  .witness_program = own_file("laggard/signal-witness")});
+                                  .witness_program = own_file("laggard/signal-witness"),
+                                  .has_host_launcher = !flags.host_launcher.empty()});
 }
 
 void define(CLI::App& app, Flags& flags) {

@@ -122,8 +122,9 @@ class Application {
     const Arguments instrumented = command;
     Launcher launcher{};
     with_usual_signals([&] {
-      launcher = launcher_of(command);
-      pass_to_ranks(launcher, command, variables, launchers_file_.emplace().path_for_others());
+      launcher = launcher_of(command, options.has_host_launcher);
+      pass_to_ranks(launcher, command, variables, launchers_file_.emplace().path_for_others(),
+                    options.has_host_launcher);
     });
     // These are made before the thread, so that they inherit none of that one's descriptors or
     // locks.

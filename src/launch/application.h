@@ -17,6 +17,7 @@ struct ApplicationOptions {
   // On another thread. What the user has not given of `host` and its launcher is chosen later.
   std::function<TracerOptions()> tracer;
   std::filesystem::path witness_program;
+  bool has_host_launcher = false;
 };
 
 // Returns the exit status of the command, as a shell would. Throws Error before starting it if the

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
+#include <optional>
 #include <string>
 
 #include "launch/process/memory_file.h"
@@ -13,6 +15,8 @@ class Question {
  public:
   // It is killed after `patience`. Throws Error if it cannot be started.
   Question(const Arguments& command, std::chrono::seconds patience);
+  // Kills all that it has started, unless it is over.
+  ~Question();
 
   bool is_over() { return process_.poll().has_value(); }
   // Waits for it. Empty if it fails.
@@ -26,5 +30,9 @@ class Question {
 // The answer, or nothing if it cannot be started.
 std::string output_of(const Arguments& command,
                       std::chrono::seconds patience = std::chrono::seconds(5));
+// The same, but none at all if it is not over in `first` and `can_do_without` then says so.
+std::optional<std::string> output_if_needed(const Arguments& command, std::chrono::seconds first,
+                                            std::chrono::seconds patience,
+                                            const std::function<bool()>& can_do_without);
 
 }  // namespace laggard::launch

@@ -11,11 +11,9 @@
 #include <set>
 #include <sstream>
 
-#include "launch/process/console.h"
 #include "launch/process/question.h"
 #include "launch/site/launcher_options.h"
 #include "launch/site/open_mpi.h"
-#include "model/text.h"
 
 namespace laggard::launch {
 namespace {
@@ -127,32 +125,29 @@ Arguments hosts_of_hydras_programs(const std::vector<LauncherOption>& options) {
   return several ? Arguments(hosts.begin(), hosts.end()) : Arguments();
 }
 
-// The command's own start reads that file too. Open MPI must be certain, as another launcher would
-// refuse its options.
+// The command's own start reads that file too. A script may start any launcher that it names.
 Launcher kind_of_file(const std::filesystem::path& path) {
   std::ostringstream file;
   file << std::ifstream(path).rdbuf();
   const std::string_view bytes = file.view();
-  if (bytes.starts_with(ELFMAG) && boost::contains(bytes, "libopen-pal.so"))
-    return Launcher::kOpenMpi;
-  if (boost::contains(bytes, "HYDRA") || boost::contains(bytes, "mpiexec.hydra"))
-    return Launcher::kHydra;
-  return boost::contains(bytes, "PALS_") ? Launcher::kPals : Launcher::kUnsupported;
+  const auto has = [&](const char* text) { return bytes.find(text) != std::string_view::npos; };
+  if (!bytes.starts_with(ELFMAG)) return Launcher::kUnsupported;
+  if (has("libopen-pal.so") || has("PRTE_MCA_schizo_proxy")) return Launcher::kOpenMpi;
+  return has("HYDRA") ? Launcher::kHydra : Launcher::kUnsupported;
 }
 
 }  // namespace
 
-Launcher kind_of_mpirun(const std::string& program, std::chrono::seconds patience) {
-  const std::string version = output_of({program, "--version"}, patience);
-  if (const auto path = find_program(program); version.empty() && is_program(path)) {
-    const Launcher kind = kind_of_file(path);
-    if (kind == Launcher::kUnsupported) {
-      say("`{} --version` gave no answer within {} s, so it is taken for an unknown launcher",
-          printable(program), patience.count());
-    }
-    return kind;
-  }
-  const auto mentions = [&](const char* text) { return boost::contains(version, text); };
+Launcher kind_of_mpirun(const Arguments& command, bool has_hosts) {
+  Launcher by_file = Launcher::kUnsupported;
+  const auto can_do_without = [&] {
+    by_file = kind_of_file(find_program(command.front()));
+    return by_file != Launcher::kUnsupported || !(has_hosts || may_use_other_hosts(command));
+  };
+  const std::optional<std::string> version = output_if_needed(
+      {command.front(), "--version"}, kLauncherAnswers, kLauncherLoads, can_do_without);
+  if (!version) return by_file == Launcher::kUnsupported ? Launcher::kOther : by_file;
+  const auto mentions = [&](const char* text) { return boost::contains(*version, text); };
   if (mentions("Open MPI") || mentions("OpenRTE")) return Launcher::kOpenMpi;
   if (mentions("HYDRA") || mentions("Intel")) return Launcher::kHydra;
   return mentions("mpiexec version ") ? Launcher::kPals : Launcher::kUnsupported;
@@ -197,7 +192,7 @@ Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_na
 }
 
 void pass_through_mpirun(Launcher launcher, Arguments& command, Variables& variables,
-                         const std::filesystem::path& file) {
+                         const std::filesystem::path& file, bool has_hosts) {
   const std::vector<LauncherOption> options =
       launcher_options(command, dialect_of(launcher).syntax);
   if (launcher == Launcher::kPals || launcher == Launcher::kPrte) {
@@ -206,7 +201,7 @@ void pass_through_mpirun(Launcher launcher, Arguments& command, Variables& varia
     if (ranks > 0) variables.emplace("LAGGARD_RANKS", std::to_string(ranks));
   }
   if (launcher == Launcher::kOpenMpi || launcher == Launcher::kPrte) {
-    return pass_through_open_mpi(command, variables, file);
+    return pass_through_open_mpi(command, variables, file, has_hosts);
   }
   // The others pass on everything, unless they are told not to.
   const auto restricts = [](const LauncherOption& option) {

@@ -7,8 +7,9 @@
 
 namespace laggard::launch {
 
-// kUnsupported if it is none that Laggard knows. One that does not answer is known by its file.
-Launcher kind_of_mpirun(const std::string& program, std::chrono::seconds patience);
+// kUnsupported if it is none that Laggard knows. One that is slow to say is known by its file, or
+// else is kOther if it has no other hosts.
+Launcher kind_of_mpirun(const Arguments& command, bool has_hosts);
 
 // The launcher of `command` once more, with its options for choosing and reaching hosts, and one
 // process on each. Empty if neither it, nor its variables, nor the job name any hosts. Open MPI
@@ -17,6 +18,6 @@ Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_na
                         const Arguments& some = {});
 
 void pass_through_mpirun(Launcher launcher, Arguments& command, Variables& variables,
-                         const std::filesystem::path& file);
+                         const std::filesystem::path& file, bool has_hosts);
 
 }  // namespace laggard::launch

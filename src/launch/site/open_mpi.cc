@@ -12,12 +12,10 @@
 #include <set>
 #include <sstream>
 
-#include "launch/process/console.h"
 #include "launch/process/question.h"
 #include "launch/site/site.h"
 #include "model/error.h"
 #include "model/sequences.h"
-#include "model/text.h"
 
 namespace laggard::launch {
 namespace {
@@ -25,8 +23,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kList = "mca_base_env_list";
-// The command waits for that.
-constexpr std::chrono::seconds kSettingsAreTold(1);
 
 // The words of each line of a host file or an application file that has any.
 std::vector<Arguments> lines_of(const std::string& path) {
@@ -77,45 +73,37 @@ Variables settings_in(const std::vector<LauncherOption>& options) {
   return settings;
 }
 
-// The user's, those that settings name, and the site's wherever Open MPI or a distribution puts
-// them.
-std::vector<fs::path> files_of_settings(const std::vector<fs::path>& programs,
-                                        const Variables& settings) {
-  std::vector<fs::path> files = {variable("HOME") + "/.openmpi/mca-params.conf"};
-  std::vector<fs::path> folders = {variable("OPAL_SYSCONFDIR"), variable("OPAL_PREFIX") + "/etc",
-                                   "/etc/openmpi", "/etc/openmpi-x86_64", "/etc/openmpi-aarch64"};
-  for (const fs::path& program : programs)
-    folders.push_back(program.parent_path().parent_path() / "etc");
-  static const std::regex names_files(R"(OMPI_MCA_mca_\w*_file(s|_prefix)?)");
-  for (const auto& [name, value] : settings) {
-    if (!std::regex_match(name, names_files)) continue;
-    for (const char separator : {',', ':'}) {
-      for (const std::string& file : split_at(value, separator)) files.emplace_back(file);
-    }
-  }
-  for (const fs::path& folder : folders) {
-    files.insert(files.end(),
-                 {folder / "openmpi-mca-params.conf", folder / "openmpi-mca-params-override.conf"});
-  }
-  return files;
+// Where an installation keeps the site's settings. Empty if that is none of the usual places.
+fs::path folder_of_settings(const fs::path& program) {
+  const fs::path prefix = is_set("OPAL_PREFIX") ? fs::path(variable("OPAL_PREFIX"))
+                                                : program.parent_path().parent_path();
+  std::vector<fs::path> folders = {prefix / "etc"};
+  if (prefix == "/usr") folders.emplace_back("/etc/openmpi");
+  if (is_set("OPAL_SYSCONFDIR")) folders = {variable("OPAL_SYSCONFDIR")};
+  const auto found = std::ranges::find_if(folders, [](const fs::path& folder) {
+    std::error_code none;
+    return fs::exists(folder / "openmpi-mca-params.conf", none);
+  });
+  return found != folders.end() ? *found : fs::path();
 }
 
-// Without Open MPI's word, they are known only if no file has a say in them.
-std::optional<PassedOn> passed_on_by_settings(const std::vector<fs::path>& programs,
-                                              Variables settings, const Variables& ours) {
+// Without Open MPI's word they are known only if no file has a say in them.
+std::optional<PassedOn> passed_on_by_settings(const fs::path& folder, Variables settings) {
   settings.merge(environment());
-  const auto has_a_say = [&](const std::string& word) {
-    return word.find(kList) != std::string::npos ||
-           (word.find('=') != std::string::npos && ours.contains(word.substr(0, word.find('='))));
+  static const std::regex names_files(R"(OMPI_MCA_mca_\w*(_files?|_file_prefix))");
+  const auto adds_files = [](const auto& setting) {
+    return std::regex_match(setting.first, names_files);
   };
-  for (const fs::path& file : files_of_settings(programs, settings)) {
-    for (const Arguments& words : lines_of(file)) {
-      if (std::ranges::none_of(words, has_a_say)) continue;
-      say("ompi_info gave no answer within {} s, and {} may clash with our options; the command "
-          "runs as it was given, so ranks on other hosts may go unheard",
-          kSettingsAreTold.count(), printable(file.string()));
-      return std::nullopt;
-    }
+  const auto sets_list = [](const fs::path& file) {
+    return std::ranges::any_of(flattened(lines_of(file)), [](const std::string& word) {
+      return word.find(kList) != std::string::npos || word == "-x" || word == "--x";
+    });
+  };
+  if (folder.empty() || std::ranges::any_of(settings, adds_files) ||
+      sets_list(folder / "openmpi-mca-params.conf") ||
+      sets_list(folder / "openmpi-mca-params-override.conf") ||
+      sets_list(variable("HOME") + "/.openmpi/mca-params.conf")) {
+    return std::nullopt;
   }
   settings.emplace("OMPI_MCA_mca_base_env_list_delimiter", ";");
   return PassedOn{settings["OMPI_MCA_mca_base_env_list"],
@@ -123,20 +111,26 @@ std::optional<PassedOn> passed_on_by_settings(const std::vector<fs::path>& progr
 }
 
 // The settings may be in a file of the site's, the user's or the command's, so Open MPI is asked.
-std::optional<PassedOn> ask_open_mpi(const std::string& mpirun,
-                                     const std::vector<LauncherOption>& options,
-                                     const Variables& ours) {
+// Empty if they stay unknown, since ranks on this host need nothing passed on.
+std::optional<PassedOn> ask_open_mpi(const Arguments& command,
+                                     const std::vector<LauncherOption>& options, bool has_hosts) {
   const Variables settings = settings_in(options);
   // It takes a quarter of a second to load its components, and these settings are not theirs.
   Arguments question = {"env", "OMPI_MCA_mca_base_component_disable_dlopen=1"};
   for (const auto& [name, value] : settings) question.push_back(fmt::format("{}={}", name, value));
-  const fs::path beside = find_program(mpirun).replace_filename("ompi_info");
+  const fs::path beside = find_program(command.front()).replace_filename("ompi_info");
   const fs::path info = find_program(beside).empty() ? "ompi_info" : beside;
   question =
       join(question, {info, "--parsable", "--internal", "--level", "9", "--param", "mca", "base"});
-  std::istringstream answer(output_of(question, kSettingsAreTold));
-  if (answer.view().empty())
-    return passed_on_by_settings({beside, find_program(info)}, settings, ours);
+  std::optional<PassedOn> known;
+  const auto can_do_without = [&] {
+    known = passed_on_by_settings(folder_of_settings(find_program(info)), settings);
+    return known || !(has_hosts || may_use_other_hosts(command));
+  };
+  const std::optional<std::string> output =
+      output_if_needed(question, kLauncherAnswers, kLauncherLoads, can_do_without);
+  if (!output) return known;
+  std::istringstream answer(*output);
   PassedOn passed = {variable("OMPI_MCA_mca_base_env_list")};
   // It quotes a value that has a colon.
   static const std::regex form(R"re(.*:mca_base_env_list(\w*):value:(?:"(.*:.*)"|(.+)))re");
@@ -254,9 +248,10 @@ Arguments hosts_of_rank_file(const std::vector<LauncherOption>& options) {
 }
 
 // Open MPI passes on what -x or its list names, and refuses a command that uses both.
-void pass_through_open_mpi(Arguments& command, Variables& variables, const fs::path& file) {
+void pass_through_open_mpi(Arguments& command, Variables& variables, const fs::path& file,
+                           bool has_hosts) {
   const std::vector<LauncherOption> options = launcher_options(command, open_mpi_syntax());
-  const std::optional<PassedOn> told = ask_open_mpi(command.front(), options, variables);
+  const std::optional<PassedOn> told = ask_open_mpi(command, options, has_hosts);
   if (!told) return;
   const PassedOn& passed = *told;
   const std::string preloads = own_preloads(variables);

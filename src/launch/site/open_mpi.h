@@ -25,6 +25,6 @@ Arguments hosts_of_rank_file(const std::vector<LauncherOption>& options);
 
 // It may leave a changed copy of the command's application file in `folder`.
 void pass_through_open_mpi(Arguments& command, Variables& variables,
-                           const std::filesystem::path& file);
+                           const std::filesystem::path& file, bool has_hosts);
 
 }  // namespace laggard::launch

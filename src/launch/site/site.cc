@@ -22,9 +22,6 @@ constexpr std::array kCountVariables = {"LAGGARD_HOST_COUNT", "OMPI_COMM_WORLD_S
 constexpr std::array kOtherJobVariables = {"PBS_NODEFILE", "LSB_MCPU_HOSTS", "PE_HOSTFILE"};
 constexpr std::array kUnsupportedLaunchers = {"aprun", "ibrun", "jsrun", "lrun", "poe", "prun"};
 
-// So long an mpirun may take to say what it is, if the command waits for that, and if not.
-constexpr std::chrono::seconds kLauncherAnswers(2), kLauncherLoads(30);
-
 // In a script of `flux batch` or `flux alloc`, and not in a task of `flux run`.
 bool in_flux_instance() { return is_set("FLUX_URI") && !is_set("FLUX_JOB_ID"); }
 
@@ -45,7 +42,7 @@ Arguments flux_exec() {
 // Open MPI's would not pass our variables on.
 Arguments scripts_mpiexec() {
   const Arguments mpiexec = {"mpiexec"};
-  const Launcher kind = kind_of_mpirun(mpiexec.front(), kLauncherLoads);
+  const Launcher kind = kind_of_mpirun(mpiexec, /*has_hosts=*/true);
   const bool passes_variables = kind == Launcher::kHydra || kind == Launcher::kPals;
   return passes_variables ? second_mpirun(kind, mpiexec, true) : Arguments();
 }
@@ -56,14 +53,19 @@ bool in_slurm_job() { return is_set("SLURM_JOB_ID"); }
 
 bool in_batch_job() { return in_slurm_job() || in_flux_instance() || in_other_job(); }
 
-Launcher launcher_of(const Arguments& command) {
+bool may_use_other_hosts(const Arguments& command) {
+  return in_batch_job() || !second_mpirun(Launcher::kOpenMpi, command, false).empty() ||
+         !second_mpirun(Launcher::kHydra, command, false).empty();
+}
+
+Launcher launcher_of(const Arguments& command, bool has_hosts) {
   const std::string name = std::filesystem::path(command.front()).filename();
   if (name == "srun") return Launcher::kSrun;
   if (name == "flux") return Launcher::kFlux;
   if (name == "prterun") return Launcher::kPrte;
   if (name.starts_with("mpirun") || name.starts_with("mpiexec") || name == "orterun" ||
       name == "oshrun") {
-    return kind_of_mpirun(command.front(), kLauncherAnswers);
+    return kind_of_mpirun(command, has_hosts);
   }
   return std::ranges::count(kUnsupportedLaunchers, name) > 0 ? Launcher::kUnsupported
                                                              : Launcher::kOther;
@@ -110,9 +112,9 @@ std::string also_preloading(const std::string& word, const std::string& librarie
 }
 
 void pass_to_ranks(Launcher launcher, Arguments& command, Variables& variables,
-                   const std::filesystem::path& file) {
+                   const std::filesystem::path& file, bool has_hosts) {
   if (is_mpirun(launcher)) {
-    pass_through_mpirun(launcher, command, variables, file);
+    pass_through_mpirun(launcher, command, variables, file, has_hosts);
   } else if (in_slurm_job()) {
     pass_through_srun(launcher == Launcher::kSrun, command, variables);
   }

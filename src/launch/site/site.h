@@ -22,12 +22,20 @@ enum class Launcher {
   kUnsupported,
 };
 
+// After the first of these, a launcher's own programs are waited for only if other hosts' trace
+// depends on their answer. Their first start can be slow on a shared disk.
+inline constexpr std::chrono::seconds kLauncherAnswers(1), kLauncherLoads(30);
+
 bool in_slurm_job();
 // Of Slurm, flux, PBS, LSF or Grid Engine.
 bool in_batch_job();
 
-// Asks an mpirun for its version, because several kinds go by the same names.
-Launcher launcher_of(const Arguments& command);
+// Whether the job, or an mpirun's options or variables, name hosts.
+bool may_use_other_hosts(const Arguments& command);
+
+// Asks an mpirun for its version, because several kinds go by the same names. The user `has_hosts`
+// if they have given a command that reaches some.
+Launcher launcher_of(const Arguments& command, bool has_hosts);
 
 // The words that start what follows them once on each host of the job. Empty if the job has no
 // other host than this one, or none that can be reached, which it says. Throws Error if the command
@@ -52,7 +60,7 @@ std::string also_preloading(const std::string& word, const std::string& librarie
 // Changes either so that `variables` reach the ranks on other hosts. It may write to `file`, which
 // the launcher must then be able to read.
 void pass_to_ranks(Launcher launcher, Arguments& command, Variables& variables,
-                   const std::filesystem::path& file);
+                   const std::filesystem::path& file, bool has_hosts = false);
 
 // What to do about ranks that no agent hears, depending on whether agents were started on other
 // hosts.

@@ -2,8 +2,8 @@
 """A hung `mpirun --version` or `ompi_info` holds the command back for 30 s.
 
 Trigger: a site's wrapper hangs when it is asked for its version, or the ompi_info beside mpirun does. The command
-must start all the same, and keep the variables that a file lists. It is traced on other hosts too, wherever that takes
-no guess. CONTROL=1 lets them answer.
+must start all the same, and keep the variables that a file lists. One that is only slow must still get the trace of
+other hosts. CONTROL=1 lets nothing hang.
 """
 import os
 import time
@@ -21,22 +21,24 @@ def script(path, text):
 
 
 def scenario(site):
-    for folder, launcher in ("wrapped", "mpirun.openmpi"), ("hydra", "mpiexec.hydra"):
-        script(f"{folder}/mpirun", f'case $1 in --version) {HANG};; esac; exec /usr/bin/{launcher} "$@"')
+    script("hung/mpirun", f'case $1 in --version) {HANG};; esac; exec mpirun.openmpi "$@"')
+    script("slow/mpirun", 'case $1 in --version) sleep 2;; esac; exec mpirun.openmpi "$@"')
     script("bin/ompi_info", f'{HANG}\nexec /usr/bin/ompi_info "$@"')
-    site.must("cp /usr/bin/mpirun.openmpi bin/mpirun; mkdir -p home/.openmpi")
+    script("slow/ompi_info", 'sleep 2; exec /usr/bin/ompi_info "$@"')
+    site.must("cp /usr/bin/mpirun.openmpi bin/mpirun; cp -rL /etc/openmpi etc; mkdir -p home/.openmpi")
     Path("home/.openmpi/mca-params.conf").write_text("mca_base_env_list = STEPS=7\n")
     Path("tuned").write_text("-mca mca_base_env_list STEPS=7\n")
-    commands = ["STEPS=7 $RUN wrapped/mpirun --oversubscribe", "STEPS=7 $RUN hydra/mpirun -hosts n0,n1",
-                "$RUN bin/mpirun -H n0,n1 -x STEPS=7", "OMPI_MCA_mca_base_env_list=STEPS=7 $RUN bin/mpirun -H n0,n1",
-                "HOME=$PWD/home $RUN bin/mpirun --oversubscribe", "$RUN bin/mpirun --oversubscribe --tune tuned"]
+    commands = ["STEPS=7 $RUN hung/mpirun --oversubscribe", "$RUN bin/mpirun -H n0,n1 -x STEPS=7",
+                "OMPI_MCA_mca_base_env_list=STEPS=7 $RUN bin/mpirun -H n0,n1",
+                "HOME=$PWD/home $RUN bin/mpirun --oversubscribe", "$RUN bin/mpirun --oversubscribe --tune tuned",
+                "HOME=$PWD/home $RUN slow/mpirun -H n0,n1"]
     for number, command in enumerate(commands):
         began = time.monotonic()
         run = site.start(command.replace("$RUN", f"$L run --out {number}.lag --")
                          + f" -n 2 sh -c 'touch {number}.began; ./stepper $STEPS 10'")
-        until(lambda: Path(f"{number}.began").exists() or run.poll() is not None, 8)
+        until(lambda: Path(f"{number}.began").exists() or run.poll() is not None, 20)
         delay = time.monotonic() - began
-        came = (run.wait(60), site.saved(f"{number}.lag")) if delay < 8 else "no start in 8 s"
+        came = (run.wait(60), site.saved(f"{number}.lag")) if delay < 20 else "no start in 20 s"
         if came != (0, 7):
             print(Path("said").read_text())
             return False, f"expected `{command}` at once, with status 0 and 7 steps; came {came}"
