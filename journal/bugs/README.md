@@ -240,6 +240,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [programs_app_argument_is_replaced](programs_app_argument_is_replaced.md): A program's own `--app FILE` was replaced after an mpirun switch that `run` does not know.
 - [quoted_none_cuts_export_list](quoted_none_cuts_export_list.md): A quoted value with `none` in it cut `srun --export` short.
 - [rank_file_gets_no_trace](rank_file_gets_no_trace.md): Open MPI's rank file got no trace.
+- [rank_file_in_a_setting_gets_no_trace](rank_file_in_a_setting_gets_no_trace.md): Open MPI got no trace if a variable named its rank file.
 - [refused_init_ends_recording](refused_init_ends_recording.md): A `laggard_init` that was refused turned the recorder off for good.
 - [relative_hosts_get_no_trace](relative_hosts_get_no_trace.md): Hosts that were chosen by position, as in `-H +n0`, got no trace.
 - [role_hangs_between_fork_and_exec](role_hangs_between_fork_and_exec.md): Under the address sanitizer, a role can hang before it starts.

@@ -81,6 +81,17 @@ bool is_setting_for_hosts(const std::string& name) {
          name.ends_with("HYDRA_HOST_FILE");
 }
 
+// The words before an mpirun that is to place its processes itself.
+Arguments without_placement() {
+  constexpr std::string_view kPrefix = "OMPI_MCA_";
+  Arguments words;
+  for (const auto& [name, value] : environment()) {
+    if (name.starts_with(kPrefix) && places_ranks(name.substr(kPrefix.size())))
+      words = join(words, {"-u", name});
+  }
+  return words.empty() ? words : join({"env"}, words);
+}
+
 // Those that a command names in a list or a file, or else those of the variables that PALS reads.
 std::set<std::string> hosts_of_pals(const std::vector<LauncherOption>& options) {
   std::set<std::string> hosts;
@@ -167,7 +178,7 @@ Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_na
                              fmt::format("{}", fmt::join(hosts, ","))};
     return join(join(start, dialect.once_a_host), with_host_count(hosts.size()));
   }
-  Arguments words = {command.front()};
+  Arguments words = join(is_open_mpi ? without_placement() : Arguments(), {command.front()});
   Arguments listed = !is_open_mpi   ? hosts_of_hydras_programs(options)
                      : some.empty() ? hosts_of_several_programs(options)
                                     : some;
@@ -183,7 +194,9 @@ Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_na
       job_names_hosts || !listed.empty() ||
       std::ranges::any_of(environment(), is_setting_for_hosts, &Variables::value_type::first);
   for (const LauncherOption& option : options) {
-    if (std::ranges::count(kPortSettings, option.value) > 0 || names_rank_file(option)) continue;
+    if (option.is_one_of({"gmca", "mca", "prtemca"}) &&
+        (std::ranges::count(kPortSettings, option.value) > 0 || places_ranks(option.value)))
+      continue;
     if ((names_hosts(option) && listed.empty()) || option.is_one_of(dialect.reaching_hosts))
       words = join(words, option.words);
     has_hosts |= names_hosts(option) || is_setting_for_hosts(option.value);

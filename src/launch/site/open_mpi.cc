@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/range/adaptor/map.hpp>
 #include <fstream>
 #include <iterator>
@@ -23,6 +24,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kList = "mca_base_env_list";
+constexpr std::array kRankFileSettings = {"orte_rankfile", "rmaps_rank_file_path"};
 
 // The words of each line of a host file or an application file that has any.
 std::vector<Arguments> lines_of(const std::string& path) {
@@ -228,19 +230,27 @@ Arguments hosts_of_several_programs(const std::vector<LauncherOption>& options) 
   return {hosts.begin(), hosts.end()};
 }
 
-bool names_rank_file(const LauncherOption& option) {
-  return option.is_one_of({"rankfile", "rf"}) ||
-         (option.is_one_of({"gmca", "mca"}) && option.value == "rmaps_rank_file_path");
+bool places_ranks(const std::string& setting) {
+  static const std::regex names(
+      "rmaps|rmaps_(base|ppr)_pattern|rmaps_base_by(core|node|slot)|"
+      "hwloc_base_(bind_to_core|bind_to_socket|cpu_list|cpu_set|slot_list)");
+  return std::ranges::count(kRankFileSettings, setting) > 0 || std::regex_match(setting, names);
 }
 
 // Its lines are like `rank 0=HOST slot=1`.
 Arguments hosts_of_rank_file(const std::vector<LauncherOption>& options) {
-  const auto option = std::ranges::find_if(options, names_rank_file);
-  if (option == options.end()) return {};
+  Variables settings = settings_in(options);
+  settings.merge(environment());
+  std::string path;
+  for (const std::string name : kRankFileSettings) {
+    if (settings.contains("OMPI_MCA_" + name)) path = settings["OMPI_MCA_" + name];
+  }
+  for (const LauncherOption& option : options) {
+    if (option.is_one_of({"rankfile", "rf"})) path = option.value;
+  }
   static const std::regex form(R"(rank ?\d+ ?= ?([^\s+]\S*).*)");
   std::set<std::string> hosts;
-  for (const Arguments& words :
-       lines_of(option->words.size() > 1 ? option->words.back() : option->value)) {
+  for (const Arguments& words : lines_of(path)) {
     const std::string line = fmt::format("{}", fmt::join(words, " "));
     if (std::smatch parts; std::regex_match(line, parts, form)) hosts.insert(parts[1]);
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
 #include <vector>
 
 #include "launch/process/process.h"
@@ -19,7 +20,8 @@ std::vector<LauncherOption> open_mpi_options(const Arguments& command);
 // have only one such file. Empty for any other command.
 Arguments hosts_of_several_programs(const std::vector<LauncherOption>& options);
 
-bool names_rank_file(const LauncherOption& option);
+// Whether that setting places or binds ranks in a way that Open MPI refuses beside --map-by.
+bool places_ranks(const std::string& setting);
 // Empty without one, or if it only counts among other hosts.
 Arguments hosts_of_rank_file(const std::vector<LauncherOption>& options);
 

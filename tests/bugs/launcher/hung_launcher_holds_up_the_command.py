@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A hung `mpirun --version` or `ompi_info` holds the command back for 30 s.
 
-Trigger: a site's wrapper hangs when it is asked for its version, or the ompi_info beside mpirun does. The command
+Trigger: mpirun or a site's wrapper hangs when it is asked for its version, or the ompi_info beside it does. The command
 must start all the same, and keep the variables that a file lists. One that is only slow must still get the trace of
 other hosts. CONTROL=1 lets nothing hang.
 """
@@ -28,7 +28,15 @@ def scenario(site):
     site.must("cp /usr/bin/mpirun.openmpi bin/mpirun; cp -rL /etc/openmpi etc; mkdir -p home/.openmpi")
     Path("home/.openmpi/mca-params.conf").write_text("mca_base_env_list = STEPS=7\n")
     Path("tuned").write_text("-mca mca_base_env_list STEPS=7\n")
-    commands = ["STEPS=7 $RUN hung/mpirun --oversubscribe", "$RUN bin/mpirun -H n0,n1 -x STEPS=7",
+    Path("hang.c").write_text("""#include <string.h>
+        #include <unistd.h>
+        __attribute__((constructor)) static void hang(int count, char** words) {
+          if (count == 2 && !strcmp(words[1], "--version")) sleep(SECONDS);
+        }""")
+    site.must(f"cc -shared -fPIC -DSECONDS={0 if CONTROL else 1000} hang.c -o hang.so")
+    commands = ["LD_PRELOAD=$PWD/hang.so $RUN mpirun.openmpi -H n0,n1 -x STEPS=7",
+                "LD_PRELOAD=$PWD/hang.so STEPS=7 $RUN mpirun.mpich -hosts n0,n1",
+                "STEPS=7 $RUN hung/mpirun --oversubscribe", "$RUN bin/mpirun -H n0,n1 -x STEPS=7",
                 "OMPI_MCA_mca_base_env_list=STEPS=7 $RUN bin/mpirun -H n0,n1",
                 "HOME=$PWD/home $RUN bin/mpirun --oversubscribe", "$RUN bin/mpirun --oversubscribe --tune tuned",
                 "HOME=$PWD/home $RUN slow/mpirun -H n0,n1"]
