@@ -75,6 +75,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [one_store_and_two_in_the_manual](one_store_and_two_in_the_manual.md): The manual contradicted itself on what one store can do, and what its loss costs.
 - [one_uncopyable_record_keeps_stores_recovering](one_uncopyable_record_keeps_stores_recovering.md): One record without a sound copy made `status` say that nothing could be saved.
 - [out_of_reach_ticks_blame_the_rings](out_of_reach_ticks_blame_the_rings.md): Ticks that only unreachable stores had were cut out, or blamed on the rings.
+- [partial_copy_beside_whole_rows_makes_a_gap](partial_copy_beside_whole_rows_makes_a_gap.md): A partial copy of a host's rows spoilt the whole one beside it.
 - [reader_stays_with_the_slow_store](reader_stays_with_the_slow_store.md): A reader stayed with the one slow store.
 - [restore_at_a_restart_takes_a_reserved_name](restore_at_a_restart_takes_a_reserved_name.md): At a restart of all three stores, a backup brought a removed run back under a reserved name.
 - [restore_takes_a_reserved_name](restore_takes_a_reserved_name.md): A restored folder took the name that a live job had reserved.

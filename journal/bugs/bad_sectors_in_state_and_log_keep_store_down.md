@@ -8,4 +8,4 @@
 
 **Fix.** They are given up at the same moment, and count as damaged bytes. The peers supply the rest.
 
-**Test.** `tests/bugs/stores/bad_sectors_in_state_and_log_keep_store_down.py`.
+**Test.** `tests/bugs/stores/bad_sectors_in_state_and_log_keep_store_down.py` and `bad_sector_in_a_vote_keeps_stores_down.py`.

@@ -52,7 +52,7 @@ int complete(const Flags& flags) {
   } else if (flags.out.empty()) {
     throw Error("give --out, the trace file to write");
   }
-  if (launch::count_kept_rings(flags.rows) == 0 && !flags.if_any) {
+  if (!flags.if_any && launch::KeptRows(flags.rows).rings == 0) {
     throw Error("no rows are kept in {}; add --if-any for a trace of only what the stores hold",
                 printable(flags.rows.front().string()));
   }

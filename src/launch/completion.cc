@@ -39,7 +39,7 @@ class Completer {
         rows_(completion.rows),
         identity_(completion.identity.empty() ? rows_.identity : completion.identity) {
     if (!rows_.identity.empty() && rows_.identity != identity_)
-      throw Error("the rows in {} are those of another run", rows_.hosts.front().string());
+      throw Error("the rows in {} are those of another run", job_.rows.front().string());
     result_.rings = rows_.rings;
   }
 
@@ -147,15 +147,15 @@ class Completer {
       return recording.folder().path / "rows" / std::to_string(host);
     };
     for (size_t host = 0; host < rows_.hosts.size(); ++host)
-      copy_ring_folder_as_ended(rows_.hosts[host], copy_of(host));
+      copy_ring_folder_as_ended(rows_.hosts[host].folder, rows_.hosts[host].rings, copy_of(host));
     // A root that has a deadline, or is told to end, gives up on rows that are only slow to come.
     Arguments settings = rows_.settings;
     std::erase_if(settings, [](const std::string& flag) { return flag.starts_with("--deadline"); });
-    const auto go_on = rows_.have_every_ring() ? tree::NextMove::kGoOn : tree::NextMove::kEndRun;
+    const auto go_on = rows_.are_of_all_ranks() ? tree::NextMove::kGoOn : tree::NextMove::kEndRun;
     const auto patience = kPatience + rows_.rings * kPatienceForEachRank;
     recording.start_here(aggregators_for(Tiling{rows_.ranks + 1}.tiles()), settings);
     for (size_t host = 0; host < rows_.hosts.size(); ++host)
-      recording.start_agent(rows_.hosts[host].filename(), copy_of(host));
+      recording.start_agent(rows_.hosts[host].folder.filename(), copy_of(host));
     StallClock stall;
     const auto decide = [&](const tree::RunProgress& progress) {
       stall.note(progress);

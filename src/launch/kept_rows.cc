@@ -254,42 +254,38 @@ void discard_kept_rows(const wire::Launch& launch, const std::string& host) {
   rmdir(launch.spare_folder().c_str());
 }
 
-// A rank counts once, though its rows may be given twice.
-size_t count_kept_rings(const std::vector<fs::path>& rows) {
-  std::set<uint32_t> seen;
-  for (const fs::path& host : hosts_in(rows)) {
-    for (const IndexEntry& ring : rings_in(host)) seen.insert(ring.rank);
-  }
-  return seen.size();
-}
-
 // Earlier releases did not sync the identity and the settings, so some hosts' may be empty.
 KeptRows::KeptRows(const std::vector<fs::path>& rows) {
-  std::set<uint32_t> seen;
   fs::path identified;
-  for (const fs::path& host : hosts_in(rows)) {
-    if (settings.empty()) settings = read_settings(host);
-    if (const std::string found = read_identity(host); identity.empty()) {
+  for (const fs::path& folder : hosts_in(rows)) {
+    if (const std::string found = read_identity(folder); identity.empty()) {
       identity = found;
-      identified = host;
+      identified = folder;
     } else if (!found.empty() && found != identity) {
-      throw Error("{} and {} hold the rows of different runs", identified.string(), host.string());
+      throw Error("{} and {} hold the rows of different runs", identified.string(),
+                  folder.string());
     }
-    const std::vector<IndexEntry> entries = rings_in(host);
-    for (const IndexEntry& ring : entries) seen.insert(ring.rank);
-    if (std::exchange(rings, seen.size()) == seen.size()) continue;
-    hosts.push_back(host);
-    const RingHeads heads(host);
-    for (const IndexEntry& ring : entries) {
-      const std::optional<Released> freed = released_from(host, ring, heads);
-      if (!freed) {
-        ++damaged_rings;
-        continue;
-      }
+    Host& host = hosts.emplace_back(Host{folder, {}});
+    const RingHeads heads(folder);
+    for (const IndexEntry& ring : rings_in(folder)) {
+      const std::optional<Released> freed = released_from(folder, ring, heads);
+      if (!freed) continue;
+      host.rings.push_back(ring);
       ranks = std::max(ranks, ring.ranks);
       released.add(*freed);
     }
   }
+  // A copy that lacks some rings may lack the files that name their code, too.
+  std::ranges::stable_sort(hosts, std::greater(),
+                           [](const Host& host) { return host.rings.size(); });
+  std::set<uint32_t> seen;
+  for (Host& host : hosts) {
+    std::erase_if(host.rings,
+                  [&](const IndexEntry& ring) { return !seen.insert(ring.rank).second; });
+    if (settings.empty() && !host.rings.empty()) settings = read_settings(host.folder);
+  }
+  std::erase_if(hosts, [](const Host& host) { return host.rings.empty(); });
+  rings = seen.size();
 }
 
 }  // namespace laggard::launch

@@ -35,23 +35,24 @@ void adopt_stray_rows(const wire::Launch& launch);
 // Those of all hosts if `host` is empty. Does not throw.
 void discard_kept_rows(const wire::Launch& launch, const std::string& host);
 
-// How many ranks have rows in those folders.
-size_t count_kept_rings(const std::vector<std::filesystem::path>& rows);
-
-// What those folders hold. Any of them may be absent.
+// What those folders hold. Any of them may be absent. A ring that is cut short or damaged counts as
+// absent, since a sound copy may yet come.
 struct KeptRows {
+  struct Host {
+    std::filesystem::path folder;
+    std::vector<IndexEntry> rings;  // A rank is in only one list, though it may be given twice.
+  };
+
   // Throws Error if they are of different runs.
   explicit KeptRows(const std::vector<std::filesystem::path>& rows);
 
-  bool have_every_ring() const { return rings > 0 && rings >= ranks; }
-  bool are_of_all_ranks() const { return have_every_ring() && damaged_rings == 0; }
+  bool are_of_all_ranks() const { return rings > 0 && rings >= ranks; }
 
-  std::vector<std::filesystem::path> hosts;
-  std::string identity;      // The run's. Release 1.0 wrote none.
-  Arguments settings;        // The aggregators' flags.
-  uint32_t ranks = 0;        // Of the launch.
-  size_t rings = 0;          // How many of those have rows here.
-  size_t damaged_rings = 0;  // Among those. One that is cut short may be still on its way.
+  std::vector<Host> hosts;
+  std::string identity;  // The run's. Release 1.0 wrote none.
+  Arguments settings;    // The aggregators' flags.
+  uint32_t ranks = 0;    // Of the launch.
+  size_t rings = 0;      // How many of those have rows here.
   Released released;
 };
 

@@ -118,10 +118,13 @@ void copy_ring_folder(const fs::path& from, const fs::path& to) {
   write_with_holes(to / RingHeads::kFileName, heads.file_bytes(), Keeping::kLasting);
 }
 
-void copy_ring_folder_as_ended(const fs::path& from, const fs::path& to) {
+void copy_ring_folder_as_ended(const fs::path& from, std::span<const IndexEntry> rings,
+                               const fs::path& to) {
   const RingHeads heads(from);
   copy_files(from, to, Keeping::kScratch, [&](const std::string& name, std::string& bytes) {
     heads.mend(name, bytes);
+    if (name == kIndexName)
+      bytes.assign(reinterpret_cast<const char*>(rings.data()), rings.size_bytes());
     erase_saved_pieces(bytes);
     end_process(bytes, name);
   });

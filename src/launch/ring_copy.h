@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <span>
 
 #include "launch/ring_heads.h"
 #include "model/schedule.h"
@@ -16,9 +17,11 @@ namespace laggard::launch {
 // the folders in it are those of other launches. It adds their RingHeads, and syncs all.
 void copy_ring_folder(const std::filesystem::path& from, const std::filesystem::path& to);
 
-// Copies such a copy, mended, for an agent on this host to read. No process writes to a copy, so
-// each ring's is one that has ended, wherever and in whichever namespace it ran.
-void copy_ring_folder_as_ended(const std::filesystem::path& from, const std::filesystem::path& to);
+// Copies such a copy, mended, for an agent on this host to read just `rings` from. No process
+// writes to a copy, so each ring's is one that has ended, wherever and in whichever namespace it
+// ran.
+void copy_ring_folder_as_ended(const std::filesystem::path& from, std::span<const IndexEntry> rings,
+                               const std::filesystem::path& to);
 
 // What rings' agents have freed, which only the stores can have.
 struct Released {

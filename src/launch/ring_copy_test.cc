@@ -63,7 +63,7 @@ TEST(RingCopy, IsOfAnEndedProcessWhereverThatRan) {
     return watch_ring_folder(folder)->find_new().at(0)->status().state;
   };
 
-  copy_ring_folder_as_ended(rings, copy);
+  copy_ring_folder_as_ended(rings, std::array{IndexEntry{0, 1}}, copy);
   EXPECT_EQ(state_in(rings), ProcessState::kRunning);
   EXPECT_EQ(state_in(copy), ProcessState::kDied);
   laggard_recorder_close(recorder);

@@ -2,7 +2,7 @@
 """A store never starts if bad sectors lie in both files of one ended run, and `close` then refuses sound folders too.
 
 Promises: an unreadable state file is recovered from the peers after 5 s, and an unreadable record is read elsewhere
-    and repaired (S9, docs/stores.md). Since a starting store needs both peers, no other can restart meanwhile.
+    and repaired. Since a starting store needs both peers, no other can restart meanwhile.
 Trigger: the first 8 KiB of the run's state file and of its log, which lie side by side, cannot be read. With
     CONTROL=1 only the state file is hit.
 """

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """After a restore, one bad bit in one ended run keeps two stores `recovering` for good, and `status` is then false.
 
-Promises: `status` exits 1 if the run cannot save, and `runs` below two serving stores (O7). Here jobs do save.
+Promises: `status` exits 1 if the run cannot save, and `runs` below two serving stores. Here jobs do save.
 Trigger: all three are restored, as documented, from backups of two stores. The later backup alone has the run `mid`,
     with one flipped bit. With CONTROL=1 none is flipped.
 """

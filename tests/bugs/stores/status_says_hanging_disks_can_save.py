@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """While two stores' disks hang, nothing is saved, but `status` and `runs` show no problem and exit 0.
 
-Promises: `status` exits 1 if two stores cannot write (O7), and a failing disk shows in `runs` (S8).
+Promises: `status` exits 1 if two stores cannot write, and a failing disk shows in `runs`.
 Trigger: fdatasync does not return on two stores, as on a hard NFS mount whose server is gone. With CONTROL=1 it
     fails with EIO instead.
 """
