@@ -11,6 +11,9 @@ It did not cover the 1% and the 10 µs, power cuts, salvage, MPI or the report.
 It saw [one breach](bugs/kill_in_an_outage_loses_a_long_tick.md). In an earlier trial, records of a dead rank's gaps once used up a budget of 30 kB,
 so that the rest of that gap gave `budget` as its cause.
 
+A second check, at 727d4d8, had 138 runs, 1,111 faults and 1.9 million values, with the same limits. No saved window was lost and no value was wrong.
+In budgets of 6 to 7 kB, two runs ended in a marked gap and two passed the 90%.
+
 ## Changed tests
 
 No limit or seed in `tests/faults`, `tests/sim` or `tests/model` was loosened.
