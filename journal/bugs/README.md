@@ -405,6 +405,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [long_run_dilutes_output_step](long_run_dilutes_output_step.md): In a long run, rank 0's output step was told as several steps of a fraction of its length.
 - [lost_block_misdates_a_finish](lost_block_misdates_a_finish.md): A finish in a damaged block is dated at the block's end.
 - [one_of_two_ranks_is_slow_in_the_wrong_region](one_of_two_ranks_is_slow_in_the_wrong_region.md): Of two ranks, the slow one was blamed in the wrong region, or not at all.
+- [outage_is_told_as_damage](outage_is_told_as_damage.md): Stores that fell silent during an analysis were told as damage.
 - [output_in_three_regions_called_stragglers](output_in_three_regions_called_stragglers.md): Regular output that runs through three regions fills the list of stragglers.
 - [region_table_wrong_after_a_group_ends](region_table_wrong_after_a_group_ends.md): After a group had finished, the table of regions gave no imbalance to one that lost 15 s.
 - [remedies_priced_for_the_set_up](remedies_priced_for_the_set_up.md): A set-up of many quick steps took the advice to rebalance away.
@@ -453,6 +454,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [joined_csv_with_commented_headers](joined_csv_with_commented_headers.md): Joined CSV files with commented headers are all read by the first.
 - [known_28_csv_milliseconds](known_28_csv_milliseconds.md): Whole milliseconds without a unit are read as nanoseconds.
 - [known_52_straggler_erased](known_52_straggler_erased.md): A process that lags threefold for 200 ms is erased.
+- [order_made_before_its_steps_is_kept](order_made_before_its_steps_is_kept.md): The live viewer kept an order by slowness that it made before its steps were saved.
 - [pair_drops_doubts](pair_drops_doubts.md): The page for two traces drops the doubts of `diff`.
 - [pair_region_number](pair_region_number.md): `#region=1` is refused on the page for two traces.
 - [path_crosses_the_wrap](path_crosses_the_wrap.md): The page joins a front's path across its wrap.

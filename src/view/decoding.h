@@ -33,6 +33,9 @@ double quick_cost();
 size_t prepare_some(Range<size_t> blocks, size_t ready, const std::function<double(size_t)>& cost,
                     const std::function<void(size_t)>& prepare);
 
-using query::Attempts;
+// A view shows what is at hand, also while the stores are away.
+struct Attempts : query::Attempts {
+  Attempts() { notes_outages = true; }
+};
 
 }  // namespace laggard::view

@@ -21,7 +21,7 @@ Ordering sorted_by(const query::Trace& trace, Key key) {
 
 // Each rank's time. Whole nanoseconds, so that the order of adding cannot change the result.
 std::vector<int64_t> sum_ranks(const query::Trace& trace, Library& library, Series series,
-                               StepRange steps) {
+                               StepRange steps, Attempts& attempts) {
   const Tiling tiling = trace.tiling();
   const Range<size_t> blocks = trace.blocks(steps);
   std::vector<int64_t> sums(tiling.ranks);
@@ -29,7 +29,6 @@ std::vector<int64_t> sum_ranks(const query::Trace& trace, Library& library, Seri
   const auto tiles = mapped(indexes(tiling.tiles()), [&](uint32_t tile) {
     return tiling.ranks_of({0, tile});
   });
-  Attempts attempts;  // The picture names what cannot be read.
   std::mutex mutex;
   query::parallel_for(blocks.count, [&](size_t i) {
     const size_t block = blocks.first + i;
@@ -77,10 +76,14 @@ std::shared_ptr<const Ordering> Orderings::find(const query::Trace& trace, Order
     }));
   }
   const std::scoped_lock lock(making_);
+  steps = steps.within({0, trace.steps()});
   const std::tuple key(series, steps.first, steps.count);
   if (auto found = by_slowness_.find(key)) return found;
-  const std::vector<int64_t> sums = sum_ranks(trace, library_, series, steps);
-  return by_slowness_.insert(key, sorted_by(trace, [&](uint32_t rank) { return -sums[rank]; }));
+  Attempts attempts;  // The picture names what cannot be read.
+  const std::vector<int64_t> sums = sum_ranks(trace, library_, series, steps, attempts);
+  Ordering ordering = sorted_by(trace, [&](uint32_t rank) { return -sums[rank]; });
+  if (attempts.met_outage) return std::make_shared<Ordering>(std::move(ordering));
+  return by_slowness_.insert(key, std::move(ordering));
 }
 
 }  // namespace laggard::view

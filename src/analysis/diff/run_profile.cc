@@ -43,6 +43,8 @@ Piece read_piece(const query::Trace& trace, size_t index, StepRange selected,
     piece.rows.push_back(row);
   }
   return piece;
+} catch (const format::Unanswered&) {
+  throw;
 } catch (const Error& error) {
   return {{}, {}, error.what()};
 }

@@ -80,9 +80,13 @@ def viewer(*traces):
             process.send_signal(signal.SIGINT)
 
 
-def get(url):
+def get_bytes(url):
     with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=60) as reply:
-        return json.load(reply)
+        return reply.read()
+
+
+def get(url):
+    return json.loads(get_bytes(url))
 
 
 @contextmanager
