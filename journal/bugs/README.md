@@ -455,6 +455,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [known_28_csv_milliseconds](known_28_csv_milliseconds.md): Whole milliseconds without a unit are read as nanoseconds.
 - [known_52_straggler_erased](known_52_straggler_erased.md): A process that lags threefold for 200 ms is erased.
 - [order_made_before_its_steps_is_kept](order_made_before_its_steps_is_kept.md): The live viewer kept an order by slowness that it made before its steps were saved.
+- [page_hides_imbalance_after_a_group_ends](page_hides_imbalance_after_a_group_ends.md): After a group had finished, the viewer gave no imbalance to a region that lost 15 s.
 - [pair_drops_doubts](pair_drops_doubts.md): The page for two traces drops the doubts of `diff`.
 - [pair_region_number](pair_region_number.md): `#region=1` is refused on the page for two traces.
 - [path_crosses_the_wrap](path_crosses_the_wrap.md): The page joins a front's path across its wrap.

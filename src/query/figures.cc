@@ -100,6 +100,11 @@ Summary summarize_group(const Trace& trace, const BlockReader& reader, const Sel
 
 }  // namespace
 
+double mean_among(const Trace& trace, const std::vector<RankRange>& ranks, StepRange steps,
+                  double sum_ns) {
+  return sum_ns / std::max(trace.mean_running_among(ranks, steps), 1.0);
+}
+
 double ranks_in_mean(const Trace& trace, StepRange steps, std::optional<size_t> group,
                      const Tallies& tallies, size_t plane) {
   double ranks = trace.mean_running(steps, group);

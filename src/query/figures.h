@@ -13,6 +13,10 @@ namespace laggard::query {
 // Then no tile need be decoded, and a group's figures are exact too.
 inline bool lists_hold_every_rank(const Trace& trace) { return trace.ranks() <= kSlowest; }
 
+// The mean of a sum that only `ranks` have a part in, over those that ran in its average step.
+double mean_among(const Trace& trace, const std::vector<RankRange>& ranks, StepRange steps,
+                  double sum_ns);
+
 // What turns the sums of one plane of tallies, which covers `steps`, into means: the ranks that ran
 // in its average step. Where ranks left after doing most of the work, it is as many more as keep
 // each mean within its maximum.

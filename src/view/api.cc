@@ -117,7 +117,7 @@ std::string describe_peers(const query::Trace& trace, const Who& who) {
 
 }  // namespace
 
-Api::Findings::Findings(const json& report) {
+Api::Findings::Findings(const json& report) : workers(report) {
   for (const json& finding : report.at("findings")) {
     ranks.push_back(query::ranges_of(finding.at("ranks").get<std::vector<uint32_t>>()));
     ranges += ranks.back().size();
@@ -192,6 +192,15 @@ std::shared_ptr<const json> Api::episodes(const query::Trace& trace, Scope scope
   });
 }
 
+std::shared_ptr<const Api::Findings> Api::findings(const query::Trace& trace,
+                                                   const Request& request) {
+  const Scope scope = scope_of(request, trace);
+  const uint64_t of_steps =
+      request.has("report_steps") ? request.number("report_steps", 0, kMostStep) : trace.steps();
+  if (auto found = findings_.find({of_steps, scope})) return found;
+  return std::make_shared<Findings>(*report(trace, scope));
+}
+
 Ordering Api::ordering(const query::Trace& trace, const Request& request) {
   const Order order =
       static_cast<Order>(request.choice("order", {"rank", "host", "group", "slowness"}));
@@ -228,8 +237,11 @@ Response Api::timeline(const query::Trace& trace, const Request& request) {
       in_stages(request, trace, across.steps(), [&](size_t ready) {
         return library_.prepare_sketches(trace, across.steps(), series, scope, ready);
       });
-  return not_yet ? *not_yet
-                 : timeline_reply(make_timeline(trace, library_, series, across, scope), series);
+  if (not_yet) return *not_yet;
+  const auto found = !scope && request.has("report_steps") ? findings(trace, request) : nullptr;
+  return timeline_reply(
+      make_timeline(trace, library_, series, across, scope, found ? &found->workers : nullptr),
+      series);
 }
 
 Response Api::picture(const query::Trace& trace, const Request& request) {
@@ -257,11 +269,7 @@ Response Api::profile(const query::Trace& trace, const Request& request) {
                               : request.range("steps", query::kEveryStep);
   const auto chosen = [&] {
     if (!request.has("finding")) return selected_in(request, trace);
-    const Scope scope = scope_of(request, trace);
-    const uint64_t of_steps =
-        request.has("report_steps") ? request.number("report_steps", 0, kMostStep) : trace.steps();
-    std::shared_ptr<const Findings> found = findings_.find({of_steps, scope});
-    if (!found) found = std::make_shared<Findings>(*report(trace, scope));
+    const std::shared_ptr<const Findings> found = findings(trace, request);
     return found_in(found->ranks[index_of(request, "finding", found->ranks.size())], trace);
   };
   const Who who = chosen();

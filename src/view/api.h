@@ -17,6 +17,7 @@
 #include "view/profile.h"
 #include "view/room.h"
 #include "view/watch.h"
+#include "view/workers.h"
 
 namespace laggard::view {
 
@@ -39,17 +40,20 @@ class Api {
  private:
   // Kept until the run grows or ends, or another scope is asked for.
   using Analysis = Memo<std::tuple<uint64_t, bool, Scope>, nlohmann::json>;
-  // The ranks of each finding in a report. A page may still show an earlier one of a live run.
+  // The ranks of each finding and region in a report. A page may still show an earlier one of a
+  // live run.
   struct Findings {
     std::vector<std::vector<RankRange>> ranks;
     size_t ranges = 0;
+    Workers workers;
 
     explicit Findings(const nlohmann::json& report);
-    size_t bytes() const { return ranges * sizeof(RankRange); }
+    size_t bytes() const { return ranges * sizeof(RankRange) + workers.bytes(); }
   };
 
   std::shared_ptr<const nlohmann::json> report(const query::Trace& trace, Scope scope);
   std::shared_ptr<const nlohmann::json> episodes(const query::Trace& trace, Scope scope);
+  std::shared_ptr<const Findings> findings(const query::Trace& trace, const Request& request);
   Ordering ordering(const query::Trace& trace, const Request& request);
   LaneBins lane_bins(const query::Trace& trace, const Request& request);
   Response timeline(const query::Trace& trace, const Request& request);

@@ -51,16 +51,24 @@ Response json_reply(const json& value) {
 
 Response timeline_reply(const BinnedTimeline& timeline, Series series) {
   const analysis::Load& own = timeline.totals[series ? 1 + *series : 0];
-  return json_reply({{"columns", mapped(timeline.bins, to_json)},
-                     {"first_step", timeline.steps.first},
-                     {"steps", timeline.steps.count},
-                     {"saved_steps", timeline.saved_steps},
-                     {"imbalance_ns", mapped(timeline.totals, &analysis::Load::imbalance_ns)},
-                     {"mean_ns", mapped(timeline.totals, &analysis::Load::mean_ns)},
-                     {"exact", timeline.exact},
-                     {"decoded", timeline.decoded},
-                     {"load_balance", own.max_ns > 0 ? own.balance() : 0},
-                     {"problem", valid_utf8(timeline.problem)}});
+  const auto among_workers = [&](size_t column) -> json {
+    const auto [ranks, mean_ns] = timeline.among_workers[column];
+    if (ranks == 0) return nullptr;
+    return {{"ranks", ranks},
+            {"imbalance_ns", std::max(0.0, timeline.totals[1 + column].max_ns - mean_ns)}};
+  };
+  return json_reply(
+      {{"columns", mapped(timeline.bins, to_json)},
+       {"among_workers", mapped(indexes(timeline.among_workers.size()), among_workers)},
+       {"first_step", timeline.steps.first},
+       {"steps", timeline.steps.count},
+       {"saved_steps", timeline.saved_steps},
+       {"imbalance_ns", mapped(timeline.totals, &analysis::Load::imbalance_ns)},
+       {"mean_ns", mapped(timeline.totals, &analysis::Load::mean_ns)},
+       {"exact", timeline.exact},
+       {"decoded", timeline.decoded},
+       {"load_balance", own.max_ns > 0 ? own.balance() : 0},
+       {"problem", valid_utf8(timeline.problem)}});
 }
 
 Response picture_reply(const Picture& picture) {

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <tuple>
 
+#include "model/sequences.h"
 #include "query/describe.h"
 
 namespace laggard::view {
@@ -89,16 +90,43 @@ void add_totals(const Totals& totals, std::span<const Listing> listings, BinnedT
     timeline.totals[i] += totals[i];
 }
 
+// Each region's mean over its workers, in some of a block's listings, whose `totals` are known.
+std::vector<double> means_among(const query::Trace& trace, const Workers& workers, size_t block,
+                                const Listings& finest, Range<size_t> shown, const Totals& totals) {
+  std::vector<double> means_ns(trace.regions().size());
+  const auto add = [&](StepRange steps, const Totals& of) {
+    const double running = trace.mean_running(steps);
+    for (size_t column = 0; column < std::min(means_ns.size(), of.size() - 1); ++column) {
+      if (const std::vector<RankRange>* ranks = workers.in(trace, column))
+        means_ns[column] +=
+            query::mean_among(trace, *ranks, steps, running * of[1 + column].mean_ns);
+    }
+  };
+  const StepRange steps = trace.block(block).steps();
+  if (trace.running_ranks(steps.first) == trace.running_ranks(steps.end() - 1)) {
+    add(steps, totals);
+    return means_ns;
+  }
+  const query::Figures figures(trace, block, kAllRanks);
+  for (size_t place = shown.first; place < shown.end(); ++place)
+    add(finest.all()[place].steps, sum_totals(trace, figures, kAllRanks, finest, {place, 1}));
+  return means_ns;
+}
+
 }  // namespace
 
 BinnedTimeline make_timeline(const query::Trace& trace, Library& library, Series series,
-                             const StepBins& across, Scope scope) {
+                             const StepBins& across, Scope scope, const Workers* workers) {
   BinnedTimeline timeline;
   timeline.decoded = !is_exact(trace, scope) || is_sampled(trace, series) ||
                      (series && trace.may_have_folded(*series, across.steps()));
   timeline.bins.resize(across.count());
   timeline.steps = across.steps().within({0, trace.steps()});
   timeline.totals.resize(trace.regions().size() + 1);
+  timeline.among_workers = mapped(indexes(trace.regions().size()), [&](size_t column) {
+    const std::vector<RankRange>* ranks = workers ? workers->in(trace, column) : nullptr;
+    return BinnedTimeline::Among{ranks ? count_of(*ranks) : 0};
+  });
   std::mutex mutex;
   const auto add = [&](size_t block, const Sketch& sketch) {
     const Listings& finest = sketch.finest();
@@ -108,6 +136,9 @@ BinnedTimeline make_timeline(const query::Trace& trace, Library& library, Series
         shown.count == finest.all().size()
             ? sketch.totals
             : sum_totals(trace, query::Figures(trace, block, scope), scope, finest, shown);
+    const std::vector<double> means_ns =
+        workers ? means_among(trace, *workers, block, finest, shown, totals)
+                : std::vector<double>();
     across.split(trace.block(block).steps(), [&](size_t bin, StepRange steps) {
       const TimelineBin part = part_of(trace, trace.block(block), sketch, steps);
       const std::scoped_lock lock(mutex);
@@ -115,6 +146,8 @@ BinnedTimeline make_timeline(const query::Trace& trace, Library& library, Series
     });
     const std::scoped_lock lock(mutex);
     add_totals(totals, finest.all().subspan(shown.first, shown.count), timeline);
+    for (size_t column = 0; column < means_ns.size(); ++column)
+      timeline.among_workers[column].mean_ns += means_ns[column];
   };
   Attempts attempts;
   library.for_each_sketch(

@@ -9,6 +9,7 @@
 
 #include "view/bins.h"
 #include "view/library.h"
+#include "view/workers.h"
 
 namespace laggard::view {
 
@@ -46,9 +47,16 @@ struct BinnedTimeline {
   bool exact = true;     // Else steps lack lists, and imbalance is a lower bound.
   bool decoded = false;  // The figures are from decoded values, and so only within their bounds.
   std::string problem;   // Why some steps cannot be read.
+  // By column, for regions in which only some groups work. Else there are no ranks.
+  struct Among {
+    uint32_t ranks = 0;
+    double mean_ns = 0;
+  };
+  std::vector<Among> among_workers;
 };
 
 BinnedTimeline make_timeline(const query::Trace& trace, Library& library, Series series,
-                             const StepBins& across, Scope scope = kAllRanks);
+                             const StepBins& across, Scope scope = kAllRanks,
+                             const Workers* workers = nullptr);
 
 }  // namespace laggard::view

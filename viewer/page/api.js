@@ -22,7 +22,7 @@
  *            wait_ns: number, length_ns: number, longest_ns: number}} TimelineColumn
  * @typedef {Steps & {columns: TimelineColumn[], saved_steps: number, imbalance_ns: number[],
  *            mean_ns: number[], load_balance: number, exact: boolean, decoded: boolean,
- *            problem: string}} Timeline
+ *            among_workers: ({ranks: number, imbalance_ns: number} | null)[], problem: string}} Timeline
  * @typedef {{step: number, rank: number, region: number, ns: number, usual_ns: number,
  *            steps?: number, exact?: boolean}} Stall
  * @typedef {{columns: number, source: string, next: string, undecoded: number,
@@ -43,8 +43,7 @@
  * @typedef {Steps & {weights_ns: number, intervals: {steps: number, saved_ns: number}[],
  *            interval_steps: ?number, text: string}} Remedies
  * @typedef {Steps & {saved_steps: number, wall_ns: number, headline: string, account: Part[], findings: Finding[],
- *            remedies: ?Remedies, regions: {name: string, working_ranks: number}[],
- *            notes: string[]}} Report
+ *            remedies: ?Remedies, notes: string[]}} Report
  * @typedef {{name: string, kind: string, total_ns: number[], doubtful: boolean,
  *            includes: string[]}} RegionChange
  * @typedef {{verdict: string, text: string, total_ns: number[], same_steps: boolean,

@@ -15,7 +15,7 @@ import { centredOn, clip, confine, holds, membersOf, spanOf } from "./span.js";
 /** @import {View} from "./link.js" */
 /** @import {Picture, PictureQuery} from "./picture.js" */
 /** @import {Span} from "./span.js" */
-/** @typedef {Feed<Columns & {region?: ?number, group?: ?number}, Timeline>} TimelineFeed */
+/** @typedef {Feed<Columns & {region?: ?number, group?: ?number, report_steps?: ?number}, Timeline>} TimelineFeed */
 /** Picks the lanes to show, once it is known where the ranks lie. @typedef {(lanes: Lanes) => ?Span} Aim */
 
 const POLL_MS = 2000;

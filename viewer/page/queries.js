@@ -39,7 +39,10 @@ export function loadCharts(model, { width, height }, pictured = true) {
   const placed = [run.hosts, run.groups];
   feeds.lanes.want(lanes, {}, placed);
   model.takeAim();
-  feeds.totalWork.want({ group }, across, run.regions.length);
+  // Only the report knows which groups work in a region.
+  const coupled = group === null && run.groups.length > 1;
+  const report_steps = coupled ? (feeds.report.value?.steps ?? null) : null;
+  feeds.totalWork.want({ group }, { ...across, report_steps }, run.regions.length);
   feeds.region.want(region === null ? null : { region, group }, across);
   // A group's means are worked out for the timeline, in stages that can be abandoned.
   const lacksMeans = group !== null && show === "over-mean" && model.timeline.stale;

@@ -7,34 +7,31 @@ import { entry, fill, heading, note } from "./lists.js";
 
 const MOST_DEPTH = 8; // Deeper regions are indented no further.
 
-/** How many ranks a region's mean is over. Like the report's table, it leaves out groups with no work there.
- * @param {Model} model @param {?number} region */
-function workersIn({ feeds, run, view }, region) {
-  if (view.group !== null || run.groups.length === 1 || region === null) return run.ranks;
-  const listed = feeds.report.value?.regions.find(({ name }) => name === run.regions[region].name);
-  return listed?.working_ranks || run.ranks;
+/** The totals of the steps in view, if there are any. @param {Model} model */
+function totalsOf({ feeds }) {
+  const { value, progress } = feeds.totalWork;
+  return value?.saved_steps && progress === null ? value : null;
 }
 
 /** What the list says of a region: imbalance time for work, and the mean time for a wait.
+ * Like the report's table, it leaves out groups with no work there.
  * @param {Model} model @param {?number} region */
-function figureOf(model, region, workers = workersIn(model, region)) {
-  const { feeds, run } = model;
-  const timeline = feeds.totalWork.value;
-  if (!timeline?.saved_steps || feeds.totalWork.progress !== null) return NaN;
-  const [mean_ns = 0, imbalance_ns = 0] = [timeline.mean_ns, timeline.imbalance_ns].map(
-    (all) => all[(region ?? -1) + 1],
-  );
-  if (region !== null && run.regions[region].kind === "wait") return mean_ns;
-  return Math.max(0, imbalance_ns - mean_ns * (run.ranks / workers - 1));
+function figureOf(model, region) {
+  const totals = totalsOf(model);
+  if (!totals) return NaN;
+  if (region === null) return totals.imbalance_ns[0];
+  if (model.run.regions[region].kind === "wait") return totals.mean_ns[region + 1] ?? 0;
+  return totals.among_workers[region]?.imbalance_ns ?? totals.imbalance_ns[region + 1] ?? 0;
 }
 
 /** The groups that are left out may have a little work, so only the figure of all ranks is exact.
  * @param {Model} model @param {?number} region */
 function amongWhom(model, region) {
-  const [workers, all] = [workersIn(model, region), model.run.ranks];
-  const ns = figureOf(model, region, all);
-  if (workers === all || Number.isNaN(ns)) return "";
-  return `among its ${counted(workers, "rank")}; ${duration(ns)} among all`;
+  const totals = totalsOf(model);
+  const workers = totals?.among_workers[region ?? -1];
+  if (!workers || region === null) return "";
+  const among_all = duration(totals.imbalance_ns[region + 1]);
+  return `among its ${counted(workers.ranks, "rank")}; ${among_all} among all`;
 }
 
 /**

@@ -8,6 +8,7 @@
 #include "analysis/patterns/statistics.h"
 #include "analysis/report/sums.h"
 #include "analysis/series/parts.h"
+#include "query/figures.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {
@@ -25,8 +26,7 @@ double share_among(const Report& report, size_t column, const std::vector<RankRa
     const Moment& moment = series.moments[i];
     const double ns = series.load_of(i, column).mean_ns;
     all_ns += ns;
-    own_ns += ns * moment.running_ranks /
-              std::max(report.trace.mean_running_among(working, moment.steps), 1.0);
+    own_ns += query::mean_among(report.trace, working, moment.steps, ns * moment.running_ranks);
   }
   return all_ns > 0 ? own_ns / all_ns : 1;
 }
@@ -44,8 +44,10 @@ void note_groups(const Sample& sample, const std::vector<Peers>& groups, Report&
     const auto means_ns = mapped(groups, [&](const Peers& of) {
       return mean(sample.over_run({&column, 1}, of.few));
     });
-    const std::vector<uint32_t> working = ranks_of(
-        mapped(ranks_over(means_ns, kLeastShareOfRegion), [&](size_t i) { return groups[i]; }));
+    std::vector<size_t>& places = report.working_groups[column];
+    append(places, ranks_over(means_ns, kLeastShareOfRegion));
+    const std::vector<uint32_t> working =
+        ranks_of(mapped(places, [&](size_t i) { return groups[i]; }));
     report.working_ranks[column] = working.size();
     Load& load = report.loads[column];
     load.mean_ns = std::min(load.mean_ns * share_among(report, column, query::ranges_of(working)),
@@ -149,6 +151,7 @@ void explain_run(const Series& series, Sample& sample, Report& report) {
   report.decoded_moments = sample.planes();
   report.loads = series.regions;
   report.working_ranks.assign(series.regions.size(), report.rank_count);
+  report.working_groups.resize(series.regions.size());
   if (series.work.max_ns == 0) {
     report.account = take_account(trace, report.series, report.rank_count);
     return;

@@ -56,6 +56,8 @@ struct Report {
   std::vector<Load> loads;            // By column, among the groups that work there.
   std::vector<size_t> working_ranks;  // By column: how many those groups have.
   std::vector<size_t> columns;        // The work regions that ran, the costliest first.
+  // By column: those groups' places in `groups`.
+  std::vector<std::vector<size_t>> working_groups;
   Timeline timeline;
   std::optional<Change> change;
   std::vector<Culprit> ranks;

@@ -175,6 +175,7 @@ void add_tables(const Report& report, Json& json) {
   json["regions"] = array_of(columns, [&](size_t column) {
     return with_load({{"name", region_name(trace, column)},
                       {"working_ranks", report.working_ranks[column]},
+                      {"working_groups", report.working_groups[column]},
                       {"sampling_error_ns", trace.regions()[column].sampling_error_ns},
                       {"in_part", trace.may_have_folded(column, report.series.steps)}},
                      report.series.regions[column]);
