@@ -44,10 +44,14 @@ constexpr bool takes_requests(CallNumber number) {
   return (number >= kWaitall && number <= kWaitsome) || (number >= kTestall && number <= kTestsome);
 }
 
-constexpr Word subject_of(CallNumber number, const Arguments& arguments) {
-  return takes_one_request(number) ? arguments.first
-         : takes_requests(number)  ? arguments.second
-                                   : 0;
+// Call this before MPI, which may clear a handle. Its low 32 bits tell it from others.
+[[gnu::always_inline]] inline Word subject_of(CallNumber number, const Arguments& arguments) {
+  const auto [language, first, second] = arguments;
+  if (number == kRequest_get_status && language == Language::kC) return static_cast<uint32_t>(first);
+  if (number == kTest || number == kRequest_get_status)
+    return first != 0 ? *pointer_at<const uint32_t>(first) : 0;
+  const bool asks_about_several = number >= kRequest_get_status_all && number <= kRequest_get_status_some;
+  return takes_requests(number) || asks_about_several ? second : 0;
 }
 
 Requests requests_of(CallNumber number, const Arguments& arguments) {

@@ -287,6 +287,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [earlier_mpi_librarys_naps_become_work](earlier_mpi_librarys_naps_become_work.md): Naps between polls became work, if release 1.2's MPI library had recorded them.
 - [earlier_samples_called_exact](earlier_samples_called_exact.md): Readers called the sampled times in traces of releases 1.1 and 1.2 exact.
 - [early_region_number_given_twice](early_region_number_given_twice.md): A region that was named before set-up lost its number to a later one.
+- [finished_request_in_a_copy_turns_naps_into_work](finished_request_in_a_copy_turns_naps_into_work.md): A loop of polls and naps was work again, if its requests were copied or its polls lay apart.
 - [finished_request_turns_naps_into_work](finished_request_turns_naps_into_work.md): A loop of tests and naps was work, if the last request that it tested had completed.
 - [first_of_two_naps_is_work](first_of_two_naps_is_work.md): If a polling loop napped twice in a round, the first nap was work.
 - [fortran_names_do_not_compile](fortran_names_do_not_compile.md): Fortran that follows the manual does not compile.

@@ -19,7 +19,7 @@ struct Call {
   uint8_t number;  // Its place in kCallNames.
   CallKind kind;
   Registers caller;
-  uint64_t subject = 0;  // Where the requests lie that it asks about, if any.
+  uint64_t subject = 0;  // The request that a poll asks about, or where several lie.
 
   bool is_poll() const { return kind == CallKind::kPoll || kind == CallKind::kSync; }
 };
@@ -54,7 +54,7 @@ class PollingLoop {
   int64_t begin_call(const Call& call, int64_t now) {
     const int64_t gap = now - std::exchange(changed_at_, now);
     int64_t idle = 0;
-    follows_at_once_ = false;
+    follows_soon_ = false;
     worked_after_idle_ = 0;
     if (is_in_vain_ && call.is_poll()) {
       // Programs also put syncs around their work. Only one that is repeated is a poll.
@@ -66,7 +66,7 @@ class PollingLoop {
       if (now - napped_until_ > longest_delay() && nap_before != nap_pc_) napped_ = 0;
       if (napped_ > 0) known_nap_ = latest_nap_;
       idle = idle_part_of(gap, now);
-      follows_at_once_ = idle > 0 || has_napped_;
+      follows_soon_ = idle > 0 || has_napped_ || gap <= longest_delay();
     } else {
       // With one-sided calls, a program polls another's memory.
       if (call.kind == CallKind::kOneSided && kind_ == call.kind && gap <= spin_gap_) idle = gap;
@@ -87,7 +87,7 @@ class PollingLoop {
   void end_call(bool polled_in_vain, int64_t now) {
     const int64_t ticks = now - std::exchange(changed_at_, now);
     // A loop over several requests goes on while one is open, whatever it finds of the others.
-    is_in_vain_ = polled_in_vain || (follows_at_once_ && subject_ != open_subject_);
+    is_in_vain_ = polled_in_vain || (follows_soon_ && subject_ != open_subject_);
     if (!polled_in_vain) return;
     open_subject_ = subject_;
     if (ticks < kPauseGaps * spin_gap_) {
@@ -157,7 +157,7 @@ class PollingLoop {
   int64_t longest_idle_gap() const { return is_in_vain_ ? spin_gap_ : 0; }
 
   void end() {
-    is_in_vain_ = follows_at_once_ = false;
+    is_in_vain_ = follows_soon_ = false;
     kind_ = CallKind::kOther;
     known_nap_ = {};
     last_rounds_nap_ = 0;
@@ -215,7 +215,7 @@ class PollingLoop {
   uint64_t sp_ = 0;
   uint64_t subject_ = 0;
   CallKind kind_ = CallKind::kOther;
-  bool follows_at_once_ = false;  // It is a poll, and came at once or after a nap.
+  bool follows_soon_ = false;  // It is a poll, and came soon or after a nap.
   bool is_in_vain_ = false;
 
   uint64_t open_subject_ = 0;  // Of the last poll that found nothing.
