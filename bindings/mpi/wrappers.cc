@@ -39,24 +39,33 @@ struct Arguments {
   }
 };
 
-constexpr bool takes_one_request(CallNumber number) { return number == kWait || number == kTest; }
+constexpr bool takes_one_request(CallNumber number) {
+  return number == kWait || number == kTest || number == kRequest_get_status;
+}
 constexpr bool takes_requests(CallNumber number) {
-  return (number >= kWaitall && number <= kWaitsome) || (number >= kTestall && number <= kTestsome);
+  return (number >= kWaitall && number <= kWaitsome) ||
+         (number >= kTestall && number <= kTestsome) ||
+         (number >= kRequest_get_status_all && number <= kRequest_get_status_some);
+}
+
+// Where the handle of such a call's one request lies.
+[[gnu::always_inline]] inline Word place_of_request(CallNumber number, const Arguments& arguments) {
+  const bool is_by_value = number == kRequest_get_status && arguments.language == Language::kC;
+  return is_by_value ? reinterpret_cast<Word>(&arguments.first) : arguments.first;
 }
 
 // Call this before MPI, which may clear a handle. Its low 32 bits tell it from others.
 [[gnu::always_inline]] inline Word subject_of(CallNumber number, const Arguments& arguments) {
-  const auto [language, first, second] = arguments;
-  if (number == kRequest_get_status && language == Language::kC) return static_cast<uint32_t>(first);
-  if (number == kTest || number == kRequest_get_status)
-    return first != 0 ? *pointer_at<const uint32_t>(first) : 0;
-  const bool asks_about_several = number >= kRequest_get_status_all && number <= kRequest_get_status_some;
-  return takes_requests(number) || asks_about_several ? second : 0;
+  if (!takes_one_request(number)) return takes_requests(number) ? arguments.second : 0;
+  uint32_t handle = 0;
+  if (const Word place = place_of_request(number, arguments))
+    __builtin_memcpy(&handle, pointer_at<const char>(place), sizeof handle);
+  return handle;
 }
 
 Requests requests_of(CallNumber number, const Arguments& arguments) {
   const auto [language, first, second] = arguments;
-  if (takes_one_request(number)) return {first, first != 0 ? 1 : 0};
+  if (takes_one_request(number)) return {place_of_request(number, arguments), first != 0 ? 1 : 0};
   const int bytes = language == Language::kC ? request_bytes : static_cast<int>(sizeof(int));
   const int count =
       language == Language::kC ? static_cast<int>(first) : *pointer_at<const int>(first);

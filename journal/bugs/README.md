@@ -343,6 +343,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [spinning_pool_hides_other_threads_waits](spinning_pool_hides_other_threads_waits.md): Beside OpenMP workers that spin when idle, the wait for a communication thread was work.
 - [stall_beside_a_communication_thread_is_a_wait](stall_beside_a_communication_thread_is_a_wait.md): Beside a communication thread, one rank's stall was saved mostly as a wait.
 - [static_recorder_in_library_takes_failure_for_finish](static_recorder_in_library_takes_failure_for_finish.md): `exit(1)` counted as a finish if a library's constructor had started the static recorder.
+- [status_of_nonblocking_output_is_a_wait](status_of_nonblocking_output_is_a_wait.md): Independent output was waiting if `MPI_Request_get_status` polled it.
 - [submodule_procedures_share_one_name](submodule_procedures_share_one_name.md): All procedures of a Fortran submodule are one region.
 - [sum_steps_starves_expected_steps](sum_steps_starves_expected_steps.md): With `--sum-steps`, a true `--expected-steps` left most of the budget unspent.
 - [timed_wait_between_polls_is_work](timed_wait_between_polls_is_work.md): A loop that napped in a timed wait was booked as work.
