@@ -349,6 +349,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [timed_wait_between_polls_is_work](timed_wait_between_polls_is_work.md): A loop that napped in a timed wait was booked as work.
 - [tool_on_one_rank_takes_its_place](tool_on_one_rank_takes_its_place.md): A tool that rank 0's wrapper ran first was saved as rank 0 of the model.
 - [valgrind_fails_under_run](valgrind_fails_under_run.md): A program that is clean under valgrind fails under `run`.
+- [wait_in_omp_single_is_work](wait_in_omp_single_is_work.md): Waiting in MPI inside `omp single` was work, if another thread took it.
 - [waiting_threads_function_gets_the_work](waiting_threads_function_gets_the_work.md): The main thread's output is saved under the function of a thread that only waits in MPI.
 - [work_after_a_nap_vanishes](work_after_a_nap_vanishes.md): Computing between a nap and the next poll vanished from its function or region.
 - [work_after_a_polling_loop_is_wait](work_after_a_polling_loop_is_wait.md): Computing after a loop of polls and naps was booked as waiting, if a step ended first.

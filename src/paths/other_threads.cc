@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 
 namespace laggard::paths {
 namespace {
@@ -9,6 +10,10 @@ namespace {
 constexpr double kRecentNs = 3e9;
 // An overlap that is known to within this share of the time needs no more.
 constexpr double kCloseEnough = 0.02;
+// It takes so many samples, and that share of them, to show a spin.
+constexpr double kFewestIdleSamples = 3;
+constexpr double kLeastIdleShare = 0.75;
+constexpr double kSamplesKept = 30;
 
 using Slot = OtherThreads::Slot;
 
@@ -61,6 +66,29 @@ std::vector<double> OtherThreads::behind_ns(const Interval& interval) {
 void OtherThreads::note_peek(bool none_worked) {
   ++peeks_;
   peeks_asleep_ += none_worked ? 1 : 0;
+}
+
+// A sample lies in a wait with the chance of its slot's share of waiting, and counts for that.
+void OtherThreads::note_sample(const Slot& slot, bool was_idle) {
+  const double share = slot.others_waited_ns / (slot.ns + 1);
+  const double kept = 1 - share / kSamplesKept;
+  idle_samples_ = kept * idle_samples_ + (was_idle ? share : 0);
+  idle_samples_due_ = kept * idle_samples_due_ + share * share;
+}
+
+bool OtherThreads::spins() const {
+  return idle_samples_ >= std::max(kFewestIdleSamples, kLeastIdleShare * idle_samples_due_);
+}
+
+double OtherThreads::take_spin_for_sleep(std::vector<Slot>& slots) const {
+  double spun_ns = 0;
+  for (Slot& slot : std::span(slots).first(spins() ? slots.size() : 0)) {
+    const double ns = std::clamp(slot.others_waited_ns - slot.least_asleep_ns, 0.0, std::max(slot.least_awake_ns, 0.0));
+    slot.least_awake_ns -= ns;
+    slot.least_asleep_ns += ns;
+    spun_ns += ns;
+  }
+  return spun_ns;
 }
 
 void spread_wait(double waited_ns, size_t first, size_t last, std::vector<Slot>& slots) {

@@ -39,12 +39,21 @@ class OtherThreads {
   // At a moment when another thread waited.
   void note_peek(bool none_worked);
 
+  // Of the recording thread, which was or was not waiting for its team.
+  void note_sample(const Slot& slot, bool was_idle);
+  // Whether it spins in OpenMP's library while another waits. That is then as good as sleep.
+  bool spins() const;
+  // Makes it so, and returns how long it was.
+  double take_spin_for_sleep(std::vector<Slot>& slots) const;
+
  private:
   double open_ns_ = 0;
   bool needs_peeks_ = false;
   // Sums that fade.
   double peeks_ = 0;
   double peeks_asleep_ = 0;
+  double idle_samples_ = 0;
+  double idle_samples_due_ = 0;  // If it always spun then.
 };
 
 // The stopwatch ran for `waited_ns` from slot `first` to `last`, and changed only in that last one.

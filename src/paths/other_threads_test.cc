@@ -108,5 +108,20 @@ TEST(OtherThreads, ARegionHoldsBackToTheStartOfTheSleep) {
   EXPECT_EQ(slots[1].region, 7);
 }
 
+TEST(OtherThreads, OnlyASpinForTheTeamIsAsGoodAsSleep) {
+  const OtherThreads::Slot waited{.ns = 2e6, .others_waited_ns = 1e6, .least_awake_ns = 2e6};
+  // Half of the slot is waiting, so a thread that spins through that is idle in every other sample.
+  for (const int idle_in : {2, 5}) {
+    OtherThreads threads;
+    for (int sample = 1; sample <= 100; ++sample) {
+      threads.note_sample(waited, sample % idle_in == 0);
+      threads.note_sample({.ns = 2e6}, /*was_idle=*/true);
+    }
+    std::vector slots{waited};
+    EXPECT_EQ(threads.take_spin_for_sleep(slots), idle_in == 2 ? 1e6 : 0);
+    EXPECT_EQ(slots[0].least_asleep_ns, idle_in == 2 ? 1e6 : 0);
+  }
+}
+
 }  // namespace
 }  // namespace laggard::paths

@@ -264,6 +264,7 @@ void SampleCollector::on_sample(Thread& thread, int64_t at_ns, const Snapshot& s
   const Sighted sighted =
       paths_.name_of_sample(snapshot, is_fresh ? python_function(thread.own_number) : nullptr);
   Sample sample{at_ns, &Evidence::running, sighted.name};
+  if (is_main && file_.callers_seen > 0) sightings_.push_back({at_ns, sighted.waits_for_threads});
   if (is_main && sighted.name != nullptr) mains_functions_.insert(whole_of(sighted.name));
   if (!is_main) {
     if (sighted.is_in_mpi) return;
@@ -273,6 +274,7 @@ void SampleCollector::on_sample(Thread& thread, int64_t at_ns, const Snapshot& s
     sample = {at_ns, &Evidence::beside, whole_of(sighted.name), thread.weight};
   } else if (sighted.waits_for_threads && sighted.name != nullptr) {
     sample.name = names_.part_of(*whole_of(sighted.name), Nature::kIdleThreads);
+    sample.another_waited = true;
   }
   // Python's part in a late sample is unknown, so it counts as one that never came.
   if (sample.name != nullptr || is_fresh || !paths_.has_seen_python()) samples_.push_back(sample);

@@ -33,6 +33,8 @@ class SampleCollector {
   void glance();
   bool has_passing_threads() const;
 
+  // The main thread's samples since the last call, if another has called MPI.
+  std::vector<ThreadWatch::Sighting> take_sightings() { return std::exchange(sightings_, {}); }
   // That time is measured, so it is kept like samples, and in place of those that fell in it.
   void note_behind(const ThreadWatch::Behind& behind);
   // How much of it lies in those visits of a meter that lie within the span. Forgets that.
@@ -70,7 +72,7 @@ class SampleCollector {
     double weight = 1;
     std::optional<uint16_t> meter{};  // None while its visit lasts.
     double phase = 0;                 // How far into that it came.
-    bool another_waited = false;      // Of a peek: whether another thread was in MPI.
+    bool another_waited = false;      // It was idle, and another may have been in MPI.
   };
 
   void on_sample(Thread& thread, int64_t at_ns, const Snapshot& snapshot);
@@ -111,6 +113,7 @@ class SampleCollector {
   std::map<int64_t, int64_t> periods_ns_{{0, 0}};
   double skew_ = 0.5;  // Moves the period off one that has kept step.
   std::vector<Sample> samples_;
+  std::vector<ThreadWatch::Sighting> sightings_;
   std::vector<Sample> behind_;  // Their weights are nanoseconds.
 };
 

@@ -20,6 +20,13 @@ constexpr int64_t kSafeSlots = Mark::kSlots * 7 / 8;
 constexpr int64_t kLongestNapNs = 20'000'000;
 constexpr size_t kMostPeekedAt = 8;
 
+// That which lies so long before their end.
+size_t slot_before(int64_t ns, const std::vector<OtherThreads::Slot>& slots) {
+  const auto last = static_cast<double>(slots.size() - 1);
+  const double back = std::floor(static_cast<double>(ns) / slots.back().ns);
+  return static_cast<size_t>(last - std::clamp(back, 0.0, last));
+}
+
 }  // namespace
 
 int64_t ThreadWatch::Behind::end_of(size_t slot) const {
@@ -27,9 +34,7 @@ int64_t ThreadWatch::Behind::end_of(size_t slot) const {
 }
 
 size_t ThreadWatch::Behind::slot_at(int64_t at_ns) const {
-  const auto last = static_cast<double>(slots.size() - 1);
-  const double back = std::floor(static_cast<double>(end_ns - at_ns) / slots.back().ns);
-  return static_cast<size_t>(last - std::clamp(back, 0.0, last));
+  return slot_before(end_ns - at_ns, slots);
 }
 
 ThreadWatch::ThreadWatch(const PathFile& file, const VisitLog& log, int pid, int thread)
@@ -38,7 +43,7 @@ ThreadWatch::ThreadWatch(const PathFile& file, const VisitLog& log, int pid, int
       thread_(thread),
       folder_(fmt::format("/proc/{}/task/{}", pid, thread)) {}
 
-void ThreadWatch::look_at_others(int open_region) {
+void ThreadWatch::look_at_others(int open_region, std::span<const Sighting> sightings) {
   const int64_t from_ticks = std::exchange(looked_ticks_, log_.now_ticks());
   const uint64_t from_reading = SharedStopwatch::ticks_of(others_reading_);
   const int64_t ticks = file_.other_threads.ticks_since(others_reading_, looked_ticks_);
@@ -54,6 +59,9 @@ void ThreadWatch::look_at_others(int open_region) {
   if (ticks > 0 && !switches_ && thread_ != 0)
     switches_ = Sampler::open(thread_, Sampler::Role::kSwitches, -1, nullptr);
   if (switches_ && *switches_ != nullptr) read_switches();
+  for (const auto& [at_ns, is_idle] : sightings.first(others_wait() ? sightings.size() : 0))
+    other_threads_.note_sample(slots_[slot_before(slots_end_ns_ - at_ns, slots_)], is_idle);
+  spun_ns_ = other_threads_.take_spin_for_sleep(slots_);
   if (others_wait()) forget_unanswered(may_sleep_for_a_thread(), slots_);
   extend_regions(slots_);
 
@@ -124,7 +132,7 @@ void ThreadWatch::read_pool() {
 // Threads wait for each other in a futex, or in naps. See proc_pid_syscall(5), which needs access
 // to the process.
 bool ThreadWatch::may_sleep_for_a_thread() const {
-  if (log_.now_ns() - switched_ns_ < kLongestNapNs) return true;
+  if (log_.now_ns() - switched_ns_ < kLongestNapNs || other_threads_.spins()) return true;
   const std::string call = read_note(folder_ / "syscall");
   return call.empty() || call.starts_with(fmt::format("{} ", SYS_futex));
 }
@@ -180,10 +188,10 @@ std::optional<ThreadWatch::Behind> ThreadWatch::read_counts(double ended_calls_n
                                             counts->runnable_ns - before.runnable_ns);
   std::vector<double> ns = other_threads_.behind_ns(
       {wall_ns, wall_ns - (in_calls_ns - std::exchange(in_calls_ns_, in_calls_ns)),
-       wall_ns - awake_ns, slots_, pool_ns_});
+       wall_ns - awake_ns + spun_ns_, slots_, pool_ns_});
   const double behind_ns = std::accumulate(ns.begin(), ns.end(), 0.0);
   if (behind_ns < kLeastWaitNs) return {};
-  idleness_.note_behind(behind_ns);
+  idleness_.note_behind(std::max(behind_ns - spun_ns_, 0.0));
   const double slotted_ns = slots_.back().ns * static_cast<double>(slots_.size() - 1);
   return Behind{slots_end_ns_ - std::llround(slotted_ns + slots_[0].ns), slots_end_ns_,
                 other_threads_.open_ns(), slots_, std::move(ns)};
@@ -194,7 +202,7 @@ void ThreadWatch::peek() {
   const bool is_in_call = file_.now.purpose.load().activity == Activity::kCall;
   const char state = state_of(folder_);
   const bool none_works =
-      !is_in_call && (state == 'S' || state == 'D') &&
+      !is_in_call && (state == 'S' || state == 'D' || other_threads_.spins()) &&
       std::ranges::none_of(busy_members_, [](const auto& task) { return state_of(task) == 'R'; });
   if (state != 0 && file_.other_threads.is_running()) other_threads_.note_peek(none_works);
 }

@@ -27,12 +27,18 @@ class ThreadWatch {
     size_t slot_at(int64_t at_ns) const;
   };
 
+  // A sample of the thread.
+  struct Sighting {
+    int64_t at_ns;
+    bool waits_for_threads;
+  };
+
   // The last two are the agent's numbers for the process and the thread.
   ThreadWatch(const PathFile& file, const VisitLog& log, int pid, int thread);
 
   // Call this at each look, and then the next if they wait, or the counts are wanted.
   // `ended_calls_ns` is the thread's total in calls that have ended.
-  void look_at_others(int open_region);
+  void look_at_others(int open_region, std::span<const Sighting> sightings);
   std::optional<Behind> read_counts(double ended_calls_ns);
 
   const Idleness& idleness() const { return idleness_; }
@@ -74,6 +80,7 @@ class ThreadWatch {
   std::vector<OtherThreads::Slot> slots_;
   int64_t slots_end_ns_ = 0;
   double others_waited_ns_ = 0;
+  double spun_ns_ = 0;
   // It begins when others first wait, if the kernel allows it.
   std::optional<std::unique_ptr<Sampler>> switches_;
   Sampler::Switch last_switch_{0, Sampler::State::kUnknown};

@@ -121,7 +121,7 @@ void WatchedProcess::look() {
   if (has_new_paths || is_reviewed || named_.size() != profile_.uses().size()) find_stretches();
   const bool is_calm = profile_.read_meters(std::max(kLeastChange * period_ns_, kSmallestChangeNs));
 
-  threads_.look_at_others(open_region);
+  threads_.look_at_others(open_region, collector_.take_sightings());
   // Reading the scheduler's counts would be half of a look.
   if (!is_calm || is_reviewed || doubt_ >= kLeastDoubt || others_wait() ||
       threads_.idleness().asleep_ns() + threads_.idleness().queued_ns() > kSmallestChangeNs)
