@@ -83,7 +83,8 @@ bool OtherThreads::spins() const {
 double OtherThreads::take_spin_for_sleep(std::vector<Slot>& slots) const {
   double spun_ns = 0;
   for (Slot& slot : std::span(slots).first(spins() ? slots.size() : 0)) {
-    const double ns = std::clamp(slot.others_waited_ns - slot.least_asleep_ns, 0.0, std::max(slot.least_awake_ns, 0.0));
+    const double ns = std::clamp(slot.others_waited_ns - slot.least_asleep_ns, 0.0,
+                                 std::max(slot.least_awake_ns, 0.0));
     slot.least_awake_ns -= ns;
     slot.least_asleep_ns += ns;
     spun_ns += ns;
