@@ -254,3 +254,25 @@ def test_close_says_when_its_folders_are_copies(stores, laggard):
     copied = laggard("close", "open", "--data", "copy0", "--data", "copy1", "--out", "copied.lag")
     assert "are copies" in copied.stdout and "are copies" not in own.stdout
     assert not own.stderr and not copied.stderr
+
+
+def test_a_simulation_gets_its_file_after_all_three_stores_have_moved(stores, laggard, wait_until):
+    job = laggard.start("simulate", "--ranks", 8, "--block-steps", 8, "--steps", 100000, "--steps-per-second", 20,
+                        "--run", "tide", "--cluster", "cluster.json", "--out", "tide.lag")
+
+    def await_saves():
+        before = stores.listing("run").get("tide", {}).get("records", 0)
+        wait_until(lambda: stores.listing("run").get("tide", {}).get("records", 0) > before + 2)
+
+    for index in range(3):
+        await_saves()
+        old, stores.addresses[index] = stores.processes[index], stores.free_address()
+        stores.start(index, "--replace-at", stores.addresses[index], data=f"spare{index}")
+        laggard.finish(old, status=1)
+        stores.file.write_text(json.dumps({**json.loads(stores.file.read_text()), "stores": stores.addresses}))
+        stores.await_three_copies()
+    await_saves()
+    job.terminate()
+    assert "wrote tide.lag" in laggard.finish(job, status=128 + signal.SIGTERM).stderr
+    stores("close", "tide", "--out", "again.lag")
+    assert (laggard.folder / "tide.lag").read_bytes() == (laggard.folder / "again.lag").read_bytes()

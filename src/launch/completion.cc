@@ -159,7 +159,7 @@ class Completer {
     StallClock stall;
     const auto decide = [&](const tree::RunProgress& progress) {
       stall.note(progress);
-      recording.roles().tend();
+      recording.tend();
       const bool is_stuck = recording.roles().failing() || stall.stalled_for() >= patience;
       return is_stuck ? tree::NextMove::kLeave : go_on;
     };

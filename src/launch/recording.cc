@@ -10,6 +10,7 @@
 #include <regex>
 #include <set>
 #include <thread>
+#include <utility>
 
 #include "format/new_file.h"
 #include "launch/ending.h"
@@ -202,6 +203,14 @@ void Recording::start_agent(const std::string& host, const fs::path& rings, cons
   Role agent = folder_.agent(join(cluster_flags(), flags), host, rings);
   agent.priority = priority;
   roles_.start(std::move(agent));
+}
+
+void Recording::tend() {
+  roles_.tend();
+  if (options_.owns_stores()) return;
+  if (!moves_) moves_.emplace(cluster_);
+  const std::vector<net::Address> stores = moves_->look();
+  if (std::exchange(cluster_.stores, stores) != stores) folder_.write_cluster_file(cluster_);
 }
 
 void Recording::save(bool ended) {

@@ -12,6 +12,7 @@
 #include "launch/process/roles.h"
 #include "launch/work_folder.h"
 #include "net/cluster.h"
+#include "store/move_watch.h"
 
 namespace laggard::launch {
 
@@ -71,6 +72,8 @@ class Recording {
   void start_agent(const std::string& host, const std::filesystem::path& rings,
                    const Arguments& flags = {}, Priority priority = Priority::kUsual);
   Roles& roles() { return roles_; }
+  // Restarts roles, and follows someone else's stores as they are replaced. Call it often.
+  void tend();
 
   // Stops the roles, closes the run unless it has `ended`, and writes the trace.
   void save(bool ended);
@@ -85,6 +88,7 @@ class Recording {
   net::Cluster cluster_;
   bool worth_keeping_ = false;
   std::vector<ReservedPort> ports_;
+  std::optional<store::MoveWatch> moves_;
   Roles roles_;
 };
 

@@ -37,6 +37,7 @@ class Directory {
     return std::ranges::equal(members, members_, is_same);
   }
   const net::Address& address(uint32_t index) const;
+  std::vector<net::Address> addresses() const { return {address(0), address(1), address(2)}; }
   std::optional<uint32_t> store_at(const net::Address& address) const;
   const std::vector<net::Address>& configured() const { return configured_; }
 

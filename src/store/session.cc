@@ -21,10 +21,7 @@ bool Session::wait(net::Time timeout) {
 
 // As the next root would. Stores whose root lives turn it down.
 void Session::settle_last_vote() {
-  std::vector<net::Address> stores;
-  for (uint32_t store = 0; store < kStores; ++store)
-    stores.push_back(reader_.directory().address(store));
-  Proposer proposer(loop_, stores, run_);
+  Proposer proposer(loop_, reader_.directory().addresses(), run_);
   proposer.campaign();
   loop_.run_until(
       proposer, [&] { return proposer.role() == Proposer::Role::kLeading; }, 2 * kLease);

@@ -207,7 +207,7 @@ class Simulation {
 
   // Returns whether there is any point in waiting longer.
   bool tend() {
-    if (recording_) recording_->roles().tend();
+    if (recording_) recording_->tend();
     for (const int number : signals_.take()) {
       // A signal that is sent to the whole group and then passed on as well arrives twice.
       if (status_ != 0 && stall_.stalled_for() > 500ms) return false;
