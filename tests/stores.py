@@ -55,8 +55,8 @@ class Stores:
     def log(self, index, run):
         return self.laggard.folder / f"store{index}" / "runs" / f"{run}.log"
 
-    def start_endless_run(self, run):
+    def start_endless_run(self, run, *flags):
         job = self.laggard.start("simulate", *SHAPE, "--steps", 100000, "--steps-per-second", 20, "--run", run,
-                                 "--cluster", "cluster.json", "--work-dir", "work")
+                                 "--cluster", "cluster.json", "--work-dir", "work", *flags)
         self.wait_until(lambda: self.listing("run").get(run, {}).get("records", 0) > 2)
         return job

@@ -3,6 +3,7 @@
 import json
 import os
 import resource
+import shlex
 import shutil
 import signal
 import subprocess
@@ -276,3 +277,19 @@ def test_a_simulation_gets_its_file_after_all_three_stores_have_moved(stores, la
     assert "wrote tide.lag" in laggard.finish(job, status=128 + signal.SIGTERM).stderr
     stores("close", "tide", "--out", "again.lag")
     assert (laggard.folder / "tide.lag").read_bytes() == (laggard.folder / "again.lag").read_bytes()
+
+
+def test_a_simulation_that_is_stopped_on_full_stores_gets_its_saved_windows(stores, laggard, wait_until):
+    job = stores.start_endless_run("tide", "--out", "tide.lag")
+    seen = laggard.json("windows", "tide", "--cluster", "cluster.json")
+    for store in stores.processes.values():
+        resource.prlimit(store.pid, resource.RLIMIT_FSIZE, (1, resource.RLIM_INFINITY))
+    job.terminate()
+    said = laggard.finish(job, status=1).stderr
+    assert laggard.json("windows", "tide.lag")[:len(seen)] == seen
+
+    for store in stores.processes.values():
+        resource.prlimit(store.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+    wait_until(lambda: not any(store["problem"] for store in stores.listing("store").values()))
+    laggard(*shlex.split(said.splitlines()[-1])[1:])
+    assert laggard.json("windows", "tide.2.lag")[:len(seen)] == seen

@@ -243,7 +243,7 @@ std::string Recording::keep_for_recovery() {
   } else {
     close = join(close, {"--cluster", folder_.cluster_file(), cluster_.run});
   }
-  close = join(close, {"--out", options_.out.empty() ? "run.lag" : options_.out});
+  close = join(close, {"--out", first_free(options_.out.empty() ? "run.lag" : options_.out)});
   return fmt::format("The logs are in {}. To get what was saved, run:\n  {}",
                      folder_.logs().string(), shell_line(close));
 }

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "laggard/laggard.h"
+#include "launch/completion.h"
 #include "launch/ending.h"
 #include "launch/host/ring_folder.h"
 #include "launch/playback/early_check.h"
@@ -14,6 +15,7 @@
 #include "launch/process/console.h"
 #include "launch/process/signals.h"
 #include "launch/protocol/layout.h"
+#include "launch/wholeness.h"
 #include "model/error.h"
 #include "simulate/hosts.h"
 #include "store/client.h"
@@ -264,12 +266,31 @@ class Simulation {
     try {
       recording_->save(ended);
     } catch (const std::exception& error) {
-      throw Error("could not write the trace: {}\n{}", error.what(),
+      const bool has_file = write_what_can_be_read();
+      throw Error("could not {} the trace: {}\n{}", has_file ? "complete" : "write", error.what(),
                   recording_->keep_for_recovery());
     }
     const RecordingOptions& options = options_.recording;
     if (!options.out.empty()) say("wrote {}", describe_trace(options.out));
     if (!options.owns_stores()) say("the stores hold it as the run {}", recording_->cluster().run);
+  }
+
+  // Long-lived stores that take no end may still serve the windows before it.
+  bool write_what_can_be_read() const {
+    const RecordingOptions& options = options_.recording;
+    if (options.owns_stores() || options.out.empty()) return false;
+    Completion completion;
+    completion.cluster = recording_->cluster();
+    completion.run = completion.cluster->run;
+    completion.identity = completion.cluster->run_identity;
+    completion.out = options.out;
+    try {
+      for (const std::string& doubt : doubts_about(complete_run(completion).end)) say_line(doubt);
+    } catch (const Error&) {
+      return false;
+    }
+    say("wrote {}", describe_trace(options.out));
+    return true;
   }
 
   // Agents exit once the whole run has ended, and until then they may have to send rows again.
