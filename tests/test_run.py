@@ -339,7 +339,7 @@ def test_a_crash_of_the_report_costs_neither_the_trace_nor_the_status(laggard, t
         #include <stdio.h>
         #include <string.h>
         int fputs(const char* text, FILE* file) {
-          if (strstr(text, "Load balance")) *(volatile int*)0 = 0;
+          if (strstr(text, "The run took")) *(volatile int*)0 = 0;
           return fwrite(text, 1, strlen(text), file);
         }"""
     subprocess.run(["cc", "-shared", "-fPIC", "-o", tmp_path / "crash.so", "-xc", "-"], input=crash, text=True,
