@@ -228,6 +228,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [large_stack_limit_stops_the_command](large_stack_limit_stops_the_command.md): Where no thread could start, `run` refused to start the command.
 - [late_module_loses_steps_and_doubles_time](late_module_loses_steps_and_doubles_time.md): A module with Laggard calls that was loaded after `MPI_Init` lost its steps, and its added times counted twice.
 - [later_launch_elsewhere_after_run_has_died](later_launch_elsewhere_after_run_has_died.md): After `run`'s processes had died, a later launch on other hosts was traced only as far as its rings held.
+- [launches_of_one_name_mix](launches_of_one_name_mix.md): Two launches that began together under one name were mixed.
 - [long_script_runs_out_of_descriptors](long_script_runs_out_of_descriptors.md): Each launch cost the supervisor 11 descriptors for good.
 - [mpi_finalize_ends_a_live_session](mpi_finalize_ends_a_live_session.md): `MPI_Finalize` ended the trace while an MPI session went on.
 - [nameless_launches_on_hosts_get_no_trace](nameless_launches_on_hosts_get_no_trace.md): Nameless launches that overlapped on several hosts got no trace, though their commands differed.

@@ -158,6 +158,7 @@ std::vector<fs::path> hosts_that_complete(const std::vector<fs::path>& own,
     const std::vector<IndexEntry> rings = rings_in(host);
     if (rings.empty() || rings.front().ranks != firsts.front().ranks ||
         launch_name(host) != launch_name(own.front()) ||
+        launch_port(host) != launch_port(own.front()) ||
         abs(opening_of(host, rings.front()) - began) > kBeginTogether) {
       continue;
     }

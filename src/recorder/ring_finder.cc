@@ -51,6 +51,12 @@ class IndexFollower final : public RingFinder {
   std::vector<std::unique_ptr<Ring>> found_;  // Kept for the next call if mapping a ring throws.
 };
 
+std::string launch_text(const std::filesystem::path& folder) {
+  std::error_code none_yet;
+  const std::string text = std::filesystem::read_symlink(folder / kLaunchName, none_yet);
+  return text.starts_with(kClosedPrefix) ? text.substr(sizeof kClosedPrefix - 1) : text;
+}
+
 }  // namespace
 
 std::unique_ptr<RingFinder> watch_ring_folder(const std::filesystem::path& folder) {
@@ -62,16 +68,20 @@ std::filesystem::path launch_folder(const std::filesystem::path& first, uint32_t
 }
 
 std::string launch_name(const std::filesystem::path& folder) {
-  std::error_code none_yet;
-  const std::string text = std::filesystem::read_symlink(folder / kLaunchName, none_yet);
+  const std::string text = launch_text(folder);
   return text.substr(text.find('-') + 1);
+}
+
+uint32_t launch_port(const std::filesystem::path& folder) {
+  uint32_t port = 0;
+  return std::sscanf(launch_text(folder).c_str(), "%*u:%u", &port) == 1 ? port : 0;
 }
 
 // No recorder's own text begins like this one.
 void close_launch_folder(const std::filesystem::path& folder) {
   const std::filesystem::path link = folder / "closed";
   std::filesystem::remove(link);
-  std::filesystem::create_symlink("closed-" + launch_name(folder), link);
+  std::filesystem::create_symlink(kClosedPrefix + launch_text(folder), link);
   std::filesystem::rename(link, folder / kLaunchName);
 }
 

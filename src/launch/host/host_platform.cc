@@ -160,16 +160,21 @@ std::vector<wire::RingSet> HostPlatform::look_at_rings() {
   return mapped(ring_sets_, &RingSet::seen);
 }
 
-void HostPlatform::add_ring(RingSet& set, std::unique_ptr<Ring> ring) const {
+void HostPlatform::add_ring(RingSet& set, std::unique_ptr<Ring> ring) {
   const RingStatus status = ring->status();
   const net::Time opened_at = loop_.now() - net::Time(status.age_ns);
   wire::RingSet& seen = set.seen;
   seen.set_grew_ns(opened_at.count());
   if (seen.rings() == 0) {
     seen.set_name(launch_name(set.folder));
+    seen.set_port(launch_port(set.folder));
     seen.set_began_ns(seen.grew_ns());
   }
+  const bool had_twins = seen.has_twins();
   read_signs(set.folder, seen);
+  if (seen.has_twins() && !had_twins) {  // An earlier folder has got that sign too.
+    for (RingSet& other : ring_sets_) read_signs(other.folder, other.seen);
+  }
   seen.set_ranks(status.ranks);
   seen.set_rings(seen.rings() + 1);
   set.running.push_back({std::move(ring), opened_at});

@@ -80,7 +80,7 @@ class HostPlatform final : public Platform, private net::Node {
   void on_tick() override;
   net::Time idle_until() const override;
 
-  void add_ring(RingSet& set, std::unique_ptr<Ring> ring) const;
+  void add_ring(RingSet& set, std::unique_ptr<Ring> ring);
   Role role_for(const wire::Launch& launch, const Duty& duty);
   // `done` gets what `work` threw, or nothing.
   void in_background(std::function<void()> work, std::function<void(const std::string&)> done);

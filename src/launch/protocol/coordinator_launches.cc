@@ -2,12 +2,20 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "launch/protocol/coordinator.h"
 #include "model/limits.h"
 
 namespace laggard::launch {
+namespace {
+
+// Only launches of one kind can take each other's processes.
+using Kind = std::tuple<std::string, uint32_t, uint32_t>;
+Kind kind_of(const wire::RingSet& set) { return {set.name(), set.port(), set.ranks()}; }
+
+}  // namespace
 
 void Coordinator::count_rings(const std::string& name, uint32_t index) {
   const Host& host = hosts_.at(name);
@@ -16,6 +24,7 @@ void Coordinator::count_rings(const std::string& name, uint32_t index) {
   wire::LaunchNote::Member& member = launch.members[name];
   member.set_host(name);
   member.set_ring_set(index);
+  if (host.hello.ring_sets(index).has_twins()) launch.set.set_has_twins(true);
   if (rings <= member.rings()) return;
   if (host.hello.ring_sets(index).is_of_world()) launch.set.set_is_of_world(true);
   launch.set.set_rings(launch.set.rings() + rings - member.rings());
@@ -72,8 +81,8 @@ uint32_t Coordinator::owner_for(const Stray& stray) {
   const wire::RingSet& set = hosts_.at(stray.host).hello.ring_sets(stray.index);
   for (uint32_t index = 0; index < launches_.size(); ++index) {
     const Launch& launch = launches_[index];
-    if (launch.set.name() != set.name() || launch.set.ranks() != set.ranks() ||
-        launch.set.rings() >= set.ranks() || launch.members.contains(stray.host)) {
+    if (kind_of(launch.set) != kind_of(set) || launch.set.rings() >= set.ranks() ||
+        launch.members.contains(stray.host)) {
       continue;
     }
     // All of an MPI's processes are alive when one begins, so those were a wrapper's tools.
@@ -116,8 +125,8 @@ Coordinator::Span Coordinator::span_of(const Launch& launch) const {
   return span;
 }
 
-// For two nameless launches whose starts overlap. Each must have a command of its own, or a single
-// parent. If that is one and the same, they are what it started in two bursts, well apart.
+// For two launches of one kind whose starts overlap. Each must have a command of its own, or a
+// single parent. If that is one and the same, they are what it started in two bursts, well apart.
 Coordinator::Verdict Coordinator::judge(const Launch& first, const Launch& second) const {
   constexpr int kBurstsApart = 4;
   const Span one = span_of(first), other = span_of(second);
@@ -149,15 +158,15 @@ bool Coordinator::find_mixed_launches() {
   };
   const net::Time leeway = hosts_.size() > 1 ? kClocksAgree : net::Time::zero();
   bool is_sure = true;
-  // Of each name and size, the launches whose starts are not over, and when they will be.
-  std::map<std::pair<std::string, uint32_t>, std::map<uint32_t, net::Time>> starting;
+  // Of each kind, the launches whose starts are not over, and when they will be.
+  std::map<Kind, std::map<uint32_t, net::Time>> starting;
   for (uint32_t number = 1; number <= launches_.size(); ++number) {
     const wire::RingSet& set = launches_[number - 1].set;
     if (set.rings() > set.ranks()) doubt(number);
-    if (is_named(set) || set.ranks() == 1) continue;
+    if ((is_named(set) && !set.has_twins()) || set.ranks() == 1) continue;
     const Span span = span_of(launches_[number - 1]);
     if (span.began_at == net::Time::max()) continue;
-    std::map<uint32_t, net::Time>& others = starting[{set.name(), set.ranks()}];
+    std::map<uint32_t, net::Time>& others = starting[kind_of(set)];
     std::erase_if(others,
                   [&](const auto& other) { return span.began_at + leeway >= other.second; });
     for (const auto& [earlier, until] : others) {

@@ -115,7 +115,8 @@ void HostNode::rescue_orphans(const std::vector<wire::RingSet>& rings) {
     const bool name_is_its_own =
         !set.name().empty() && std::ranges::count(rings, set.name(), &wire::RingSet::name) == 1;
     const uint64_t digest =
-        format::checksum(name_is_its_own ? set.name() : fmt::format("{} {}", self_.host, index));
+        format::checksum(name_is_its_own ? fmt::format("{} {}", set.name(), set.port())
+                                         : fmt::format("{} {}", self_.host, index));
     wire::Launch launch = later_launch(first_, number);
     launch.set_identity(fmt::format("{}-{:x}", first_.identity(), digest));
     launch.set_run(launch.identity());

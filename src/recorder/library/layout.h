@@ -28,12 +28,16 @@ namespace laggard {
 inline constexpr uint64_t kRingMagic = 0x32474e495247414c;  // "LAGRING2"
 inline constexpr uint64_t kMaxRingBytes = uint64_t{1} << 30;
 inline constexpr char kIndexName[] = "index";
-// A symbolic link whose text, "RANKS-NAME", tells the folder's launch from others of the same job.
+// A symbolic link whose text, "RANKS-NAME" or "RANKS:PORT-NAME", tells the folder's launch from
+// others of the same job. Its ranks meet at that port.
 inline constexpr char kLaunchName[] = "launch";
+// Before that text once the launch has all its rings.
+inline constexpr char kClosedPrefix[] = "closed:";
 // Further links. One is there if a process of the folder had started MPI before it began to record.
 inline constexpr char kWorldName[] = "world";
-// If the launch has no name, one has the number of its first process's parent, and the other is
-// there if some process has another.
+// One is there if a process has run beside another that has its rank, in a launch of the same name.
+inline constexpr char kTwinsName[] = "twins";
+// One has the number of the first process's parent, and the other is there if some has another.
 inline constexpr char kParentName[] = "parent";
 inline constexpr char kOtherParentsName[] = "other-parents";
 // Likewise for a digest of their commands.

@@ -93,13 +93,17 @@ bool read_settings(Options& options) {
   return true;
 }
 
-bool read_rank_and_size(int32_t& rank, int32_t& size) {
+const Launcher* find_launcher() {
   for (const Launcher& launcher : kLaunchers) {
-    if (std::ranges::count(std::array{launcher.rank, launcher.size, launcher.sign}, nullptr,
-                           variable) > 0)
-      continue;
-    return parse(variable(launcher.rank), rank) && parse(variable(launcher.size), size);
+    if (variable(launcher.rank) && variable(launcher.size) && variable(launcher.sign))
+      return &launcher;
   }
+  return nullptr;
+}
+
+bool read_rank_and_size(int32_t& rank, int32_t& size) {
+  if (const Launcher* launcher = find_launcher())
+    return parse(variable(launcher->rank), rank) && parse(variable(launcher->size), size);
   // With a rank but no size, each would take itself for the only process. Open MPI gives rank 0
   // to a process that really is.
   for (const char* name : {"PALS_RANKID", "PMIX_RANK"}) {
@@ -117,19 +121,31 @@ int hydra_launch() {
   return has_socket ? hydra_control_port(socket) : 0;
 }
 
+// All ranks that PyTorch's variables number meet at one port. Zero for others, such as the tasks of
+// an srun, which may form several groups.
+uint16_t meeting_port() {
+  const Launcher* const launcher = find_launcher();
+  const char* const text = variable("MASTER_PORT");
+  uint16_t port = 0;
+  return launcher && std::strcmp(launcher->rank, "RANK") == 0 && text && parse(text, port) ? port
+                                                                                           : 0;
+}
+
 void name_launch(Options& options) {
-  const int start = std::snprintf(options.launch, sizeof options.launch, "%d-", options.size);
+  // Several launches may join in one run, if the program numbers their ranks itself. Then the
+  // launcher's size is not the run's, and what it says of the launch means nothing.
+  const bool is_one_launch = launched_size() == options.size;
+  const int meeting = is_one_launch && !variable("LAGGARD_LAUNCH_NAME") ? meeting_port() : 0;
+  const int start =
+      meeting != 0
+          ? std::snprintf(options.launch, sizeof options.launch, "%d:%d-", options.size, meeting)
+          : std::snprintf(options.launch, sizeof options.launch, "%d-", options.size);
   char* const name = options.launch + start;
   const size_t room = sizeof options.launch - start;
   const auto take = [&](const char* key) {
     return variable(key) != nullptr && std::snprintf(name, room, "%s=%s", key, variable(key)) > 0;
   };
-  if (take("LAGGARD_LAUNCH_NAME")) return;
-  // Several launches may join in one run, if the program numbers their ranks itself. Then the
-  // launcher's size is not the run's, and its name for the launch says nothing.
-  int32_t rank = 0;
-  int32_t size = 0;
-  if (!read_rank_and_size(rank, size) || size != options.size) return;
+  if (take("LAGGARD_LAUNCH_NAME") || !is_one_launch) return;
   if (const char* id = variable("TORCHELASTIC_RUN_ID");
       id != nullptr && std::strcmp(id, "none") != 0) {
     const char* restarts = variable("TORCHELASTIC_RESTART_COUNT");

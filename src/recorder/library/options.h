@@ -33,6 +33,7 @@ struct Options {
   char group[RingState::kNameBytes] = {};
   char executable[RingState::kNameBytes] = {};
   char launch[320] = {};  // Empty unless each launch is to have a folder of its own.
+  bool has_twin = false;  // See kTwinsName.
 };
 
 // False, with `place` unchanged, if the name is too long.

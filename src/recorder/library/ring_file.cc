@@ -119,7 +119,7 @@ uint32_t digest_of_command() {
 // By these the coordinator tells launches apart. The first process adopts anyone's orphans.
 void leave_signs(const Descriptor& folder, const Options& options) {
   if (is_in_world()) agree_on(folder, kWorldName, "yes");
-  if (!has_no_name(options)) return;
+  if (options.has_twin) agree_on(folder, kTwinsName, "yes");
   char parent[16];
   std::snprintf(parent, sizeof parent, "%d", getppid());
   if (getppid() <= 1 || agree_on(folder, kParentName, parent) != LAGGARD_OK)
@@ -130,19 +130,24 @@ void leave_signs(const Descriptor& folder, const Options& options) {
     agree_on(folder, kOtherCommandsName, "yes");
 }
 
+// Empty if there is no such ring, or it has been freed.
+std::optional<ProcessId> process_of(const Descriptor& folder, uint32_t rank) {
+  const Descriptor ring(openat(folder.get(), ring_file_name(rank).data(), O_RDONLY | O_CLOEXEC));
+  RingShape shape{};
+  if (read(ring.get(), &shape, sizeof shape) != sizeof shape) return std::nullopt;
+  return shape.process;
+}
+
 // Whether it has processes, which have all ended, and began at least so long before this one.
 bool all_have_ended(const Descriptor& folder, int64_t ticks_before) {
   const Descriptor index(openat(folder.get(), kIndexName, O_RDONLY | O_CLOEXEC));
   bool has_rings = false;
   for (IndexEntry entry{}; read(index.get(), &entry, sizeof entry) == sizeof entry;) {
-    const Descriptor ring(
-        openat(folder.get(), ring_file_name(entry.rank).data(), O_RDONLY | O_CLOEXEC));
-    RingShape shape{};
     has_rings = true;
-    if (read(ring.get(), &shape, sizeof shape) != sizeof shape) continue;  // It has been freed.
-    if (static_cast<int64_t>(host().process.start_ticks - shape.process.start_ticks) <
-            ticks_before ||
-        !has_ended(shape.process)) {
+    const std::optional<ProcessId> process = process_of(folder, entry.rank);
+    if (!process) continue;
+    if (static_cast<int64_t>(host().process.start_ticks - process->start_ticks) < ticks_before ||
+        !has_ended(*process)) {
       return false;
     }
   }
@@ -157,6 +162,37 @@ bool launch_is_over(const Descriptor& folder, const Options& options) {
   return (has_no_name(options) && all_have_ended(folder, sysconf(_SC_CLK_TCK))) ||
          (is_in_world() && readlinkat(folder.get(), kWorldName, &text, 1) < 0 &&
           all_have_ended(folder, INT64_MIN));
+}
+
+bool is_self_or_ancestor(const ProcessId& process) {
+  std::optional<ProcStat> stat = read_proc_stat(getpid());
+  while (stat && stat->pid != process.pid) stat = read_proc_stat(stat->parent);
+  return stat.has_value();
+}
+
+bool holds_twin(const Descriptor& folder, const Options& options) {
+  char text[sizeof options.launch + sizeof kClosedPrefix] = {};
+  if (readlinkat(folder.get(), kLaunchName, text, sizeof text - 1) < 0) return false;
+  const bool is_closed = std::string_view(text).starts_with(kClosedPrefix);
+  if (std::strcmp(text + (is_closed ? sizeof kClosedPrefix - 1 : 0), options.launch) != 0)
+    return false;
+  const std::optional<ProcessId> process = process_of(folder, options.rank);
+  const auto ring = ring_file_name(options.rank);
+  // It may be making its ring at this moment.
+  if (!process) return !is_closed && faccessat(folder.get(), ring.data(), F_OK, 0) == 0;
+  if (process->pid_namespace != host().process.pid_namespace)
+    return lock_of_ring(folder.get(), ring.data()) == RingLock::kHeld;
+  return !has_ended(*process) && !is_self_or_ancestor(*process);
+}
+
+// Under one name, the order of a rank's processes tells which launch each is of, unless they run
+// side by side.
+void look_for_twin(const char* folder_path, Options& options) {
+  if (has_no_name(options) || options.size == 1) return;
+  const Descriptor folder(open_folder(folder_path));
+  if (!holds_twin(folder, options)) return;
+  options.has_twin = true;
+  agree_on(folder, kTwinsName, "yes");
 }
 
 // Half of what is free is for all the ranks that the host may have.
@@ -264,8 +300,10 @@ int open_recorder(const laggard_options& given, bool is_handle, uint32_t tools_r
 
   int result = create_in(options.folder, options, recorder);
   const uint32_t launches = options.launch[0] != '\0' ? kMaxLaunches : 1;
+  char path[PATH_MAX];
+  std::snprintf(path, sizeof path, "%s", options.folder);
   for (uint32_t launch = 2; result == LAGGARD_TAKEN && launch <= launches; ++launch) {
-    char path[PATH_MAX];
+    look_for_twin(path, options);
     std::snprintf(path, sizeof path, "%s/%u", options.folder, launch);
     result = create_in(path, options, recorder);
   }
