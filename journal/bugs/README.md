@@ -283,13 +283,16 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [cancelled_progress_thread_hides_io](cancelled_progress_thread_hides_io.md): After a progress thread was cancelled in its nap, all blocking was `MPI on other threads`.
 - [clang_openmp_loops_share_one_name](clang_openmp_loops_share_one_name.md): Built with clang, all OpenMP loops of a program were one region.
 - [clang_programs_get_no_lines](clang_programs_get_no_lines.md): Programs that clang built had no source lines, and no inlined functions.
+- [computing_beside_a_communication_thread_loses_its_name](computing_beside_a_communication_thread_loses_its_name.md): Beside a communication thread, computing was saved as sleep.
 - [console_script_takes_all_time](console_script_takes_all_time.md): An installed Python program has all its time in the script that starts it.
 - [crash_in_container_invents_time](crash_in_container_invents_time.md): A crash of ranks in a container stretches the run.
 - [crowded_ranks_get_no_samples](crowded_ranks_get_no_samples.md): Where many ranks took turns on few cores, hardly a sample was taken.
+- [driver_script_takes_all_time](driver_script_takes_all_time.md): An installed Python program had all its time in the user's driver script.
 - [each_launch_leaks_shared_memory](each_launch_leaks_shared_memory.md): Each launch could leave 1.4 MB a rank in shared memory until the job's end.
 - [earlier_mpi_librarys_naps_become_work](earlier_mpi_librarys_naps_become_work.md): Naps between polls became work, if release 1.2's MPI library had recorded them.
 - [earlier_samples_called_exact](earlier_samples_called_exact.md): Readers called the sampled times in traces of releases 1.1 and 1.2 exact.
 - [early_region_number_given_twice](early_region_number_given_twice.md): A region that was named before set-up lost its number to a later one.
+- [even_pool_is_called_uneven](even_pool_is_called_uneven.md): A pool whose threads had equal tasks was told to deal its work out evenly.
 - [finished_request_in_a_copy_turns_naps_into_work](finished_request_in_a_copy_turns_naps_into_work.md): A loop of polls and naps was work again, if its requests were copied or its polls lay apart.
 - [finished_request_turns_naps_into_work](finished_request_turns_naps_into_work.md): A loop of tests and naps was work, if the last request that it tested had completed.
 - [first_of_two_naps_is_work](first_of_two_naps_is_work.md): If a polling loop napped twice in a round, the first nap was work.
@@ -336,6 +339,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [rows_of_1_1_lose_their_names](rows_of_1_1_lose_their_names.md): Rows that release 1.1 kept lost all their names.
 - [salvage_blames_the_wrong_function](salvage_blames_the_wrong_function.md): Rows that were completed from kept rows had the wrong functions.
 - [sampled_times_called_exact](sampled_times_called_exact.md): The report blamed the wrong function, and sampled times were called exact.
+- [sampling_error_passes_the_run](sampling_error_passes_the_run.md): A sampling error was longer than the run.
 - [shared_core_inflates_sleep_past_stated_error](shared_core_inflates_sleep_past_stated_error.md): On a shared core, a function that sleeps got far more than its time and stated error.
 - [short_lived_threads_are_called_sleep](short_lived_threads_are_called_sleep.md): Work on threads that each step starts is saved as the main thread's sleep.
 - [short_own_regions_between_polls_vanish](short_own_regions_between_polls_vanish.md): An own region of under a microsecond between polls lost its time.

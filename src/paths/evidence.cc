@@ -166,7 +166,7 @@ void Evidence::add(const Evidence& other, double weight) {
   threads = std::max(threads, other.threads);
   for (const auto sum :
        {&Evidence::expected, &Evidence::asleep, &Evidence::visits, &Evidence::paced,
-        &Evidence::pooled, &Evidence::certain, &Evidence::behind})
+        &Evidence::pooled, &Evidence::certain, &Evidence::behind, &Evidence::held})
     this->*sum += weight * other.*sum;
 }
 
@@ -325,6 +325,11 @@ Profile changed(const Profile& usual, const Profile& seen, const ByName& changes
 void count_idle_threads(ByName& shares, const Evidence& team, Names& names) {
   const double others = team.threads - 1;
   const double samples = team.expected;
+  if (const double beside = sum_of(team.beside); 2 * team.held > std::max(beside, kFewestSamples)) {
+    const ByName waits = of_nature(shares, {Nature::kIdleThreads});
+    add_to(shares, waits, -1);
+    return add_to(shares, team.beside, sum_of(waits) / beside);
+  }
   ByName own;
   for (const auto& [name, share] : shares) own[whole_of(name)] += share * samples;
   ByName lags;

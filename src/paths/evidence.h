@@ -33,6 +33,8 @@ struct Evidence {       // NOLINT(bugprone-exception-escape): moving a flat_map 
   double certain = 0;
   // So many more are left out of all this, since it was waiting for another thread's MPI call.
   double behind = 0;
+  // So many of `beside` came while the rest of the team could not have run, had it had work.
+  double held = 0;
   int64_t faded_ns = 0;
   ByName running{};  // The main thread's, while it had a processor.
   ByName beside{};   // Those of the process's other working threads.
@@ -97,7 +99,8 @@ bool may_hold(const ByName& changes, const Profile& usual, const Profile& seen);
 // `usual`, with those changes and the length of `seen`.
 Profile changed(const Profile& usual, const Profile& seen, const ByName& changes);
 
-// Turns the main thread's shares into those of all threads, by the samples of such visits.
+// Turns the main thread's shares into those of all threads, by the samples of such visits. A team
+// that was mostly held up has no idle part.
 void count_idle_threads(ByName& shares, const Evidence& team, Names& names);
 
 }  // namespace laggard::paths

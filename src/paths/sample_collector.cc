@@ -175,6 +175,10 @@ void SampleCollector::rest_idle_threads() {
   }
 }
 
+bool SampleCollector::has_lately_worked(int64_t worked_ns) const {
+  return worked_ns > log_.now_ns() - std::max(kWorkingPeriods * period_ns(), kShortestWorkingNs);
+}
+
 void SampleCollector::take() {
   log_.refresh();
   bool threads_changed = false;
@@ -192,15 +196,13 @@ void SampleCollector::take() {
   std::error_code gone;
   for (const int id : begun) passed_threads_ += exists(task_of(id), gone) ? 0 : 1;
   if (threads_changed) list_threads();
-  const int64_t since_ns =
-      log_.now_ns() - std::max(kWorkingPeriods * period_ns(), kShortestWorkingNs);
   working_threads_ = team_ = 1;
   for (const Thread& thread : threads_) {
-    working_threads_ += thread.worked_ns > since_ns ? 1 : 0;
-    team_ += thread.worked_ns > since_ns && thread.is_partner ? 1 : 0;
+    working_threads_ += has_lately_worked(thread.worked_ns) ? 1 : 0;
+    team_ += has_lately_worked(thread.worked_ns) && thread.is_partner ? 1 : 0;
   }
   if (team_ == 1) team_ = working_threads_;
-  if (glimpsed_ns_ > since_ns) {
+  if (has_lately_worked(glimpsed_ns_)) {
     for (int* threads : {&working_threads_, &team_})
       *threads = std::max(*threads, 1 + static_cast<int>(std::lround(passing_team_)));
   }
@@ -261,8 +263,8 @@ void SampleCollector::on_sample(Thread& thread, int64_t at_ns, const Snapshot& s
 
   const bool is_main = thread.id == thread_;
   const bool is_fresh = is_present && log_.now_ns() - at_ns < kFreshSampleNs;
-  const Sighted sighted =
-      paths_.name_of_sample(snapshot, is_fresh ? python_function(thread.own_number) : nullptr);
+  Name* const python = is_fresh ? python_function(thread.own_number) : nullptr;
+  const Sighted sighted = paths_.name_of_sample(snapshot, python);
   Sample sample{at_ns, &Evidence::running, sighted.name};
   if (is_main && file_.callers_seen > 0) sightings_.push_back({at_ns, sighted.waits_for_threads});
   if (is_main && sighted.name != nullptr) mains_functions_.insert(whole_of(sighted.name));
@@ -272,12 +274,27 @@ void SampleCollector::on_sample(Thread& thread, int64_t at_ns, const Snapshot& s
     if (sighted.name != nullptr || sighted.waits_for_threads) thread.worked_ns = at_ns;
     if (sighted.name == nullptr || sighted.waits_for_threads) return;
     sample = {at_ns, &Evidence::beside, whole_of(sighted.name), thread.weight};
+    const bool holds_lock = sighted.name == python && python_->has_global_lock();
+    // A main thread that is one of the team queues like the rest, which its samples allow for.
+    sample.is_held = holds_lock || (!sighted.is_in_openmp && team_watch_.is_blocked()) ||
+                     (!thread.is_partner && team_watch_.is_crowded());
   } else if (sighted.waits_for_threads && sighted.name != nullptr) {
     sample.name = names_.part_of(*whole_of(sighted.name), Nature::kIdleThreads);
     sample.another_waited = true;
   }
   // Python's part in a late sample is unknown, so it counts as one that never came.
   if (sample.name != nullptr || is_fresh || !paths_.has_seen_python()) samples_.push_back(sample);
+}
+
+bool SampleCollector::peek_at_team() {
+  std::vector<std::filesystem::path> tasks;
+  for (const Thread& thread : threads_) {
+    if (has_lately_worked(thread.worked_ns)) tasks.push_back(task_of(thread.id));
+  }
+  if (has_passing_threads()) {
+    for (const int id : threads_without_sampler()) tasks.push_back(task_of(id));
+  }
+  return team_watch_.peek(tasks);
 }
 
 // See proc_pid_syscall(5). The kernel's own samples of a thread that goes to sleep need a
@@ -310,7 +327,8 @@ bool SampleCollector::peek() {
   const Sighted sighted =
       paths_.name_of_sample({registers, std::span(stack).first(bytes / sizeof(uint64_t))}, python);
   const bool waits_for_threads =
-      sighted.waits_for_threads || (std::atoi(state.c_str()) == SYS_futex && working_threads() > 1);
+      sighted.waits_for_threads ||
+      (std::atoi(state.c_str()) == SYS_futex && working_threads() > 1 && peek_at_team());
   const Nature nature = waits_for_threads ? Nature::kIdleThreads : Nature::kOffProcessor;
   Name* name = sighted.name != nullptr ? names_.part_of(*whole_of(sighted.name), nature) : nullptr;
   samples_.push_back(
@@ -324,6 +342,7 @@ void SampleCollector::move_samples(const Span& span, bool is_repeated, Evidence&
   std::erase_if(samples_, [&](const Sample& sample) {
     if (!lies_in(span, sample)) return false;
     (evidence.*sample.kind)[sample.name] += sample.weight;
+    if (sample.is_held) evidence.held += sample.weight;
     if (sample.kind == &Evidence::running && is_repeated) phases.push_back(sample.phase);
     return true;
   });

@@ -5,6 +5,7 @@
 #include "paths/call_paths.h"
 #include "paths/evidence.h"
 #include "paths/python/interpreter.h"
+#include "paths/team_watch.h"
 #include "paths/thread_watch.h"
 #include "paths/visit_log.h"
 
@@ -73,6 +74,7 @@ class SampleCollector {
     std::optional<uint16_t> meter{};  // None while its visit lasts.
     double phase = 0;                 // How far into that it came.
     bool another_waited = false;      // It was idle, and another may have been in MPI.
+    bool is_held = false;             // See Evidence::held.
   };
 
   void on_sample(Thread& thread, int64_t at_ns, const Snapshot& snapshot);
@@ -84,6 +86,9 @@ class SampleCollector {
   std::optional<Thread> open_worker(int thread, bool is_single);
   void list_threads();
   void take_glimpses();
+  bool has_lately_worked(int64_t worked_ns) const;
+  // The main thread sleeps in a futex. Returns whether that is for threads that work.
+  bool peek_at_team();
   Name* python_function(int thread);
 
   const PathFile& file_;
@@ -96,6 +101,7 @@ class SampleCollector {
   std::vector<Thread> threads_;  // The main one first.
   int working_threads_ = 1;
   int team_ = 1;  // Those of them that share the main thread's work.
+  TeamWatch team_watch_;
   std::unordered_set<const Name*> mains_functions_;
   double passed_threads_ = 0;  // A sum that fades.
   int64_t passing_since_ns_ = 0;

@@ -270,6 +270,19 @@ TEST(Evidence, ANewFunctionTakesThePlaceOfManySmallOnes) {
   EXPECT_NEAR(changed(usual, seen, judge(usual, seen, 1e9).changes).shares[latest], 1, 0.01);
 }
 
+TEST(Evidence, ATeamThatIsHeldUpIsNotIdle) {
+  Names names;
+  Name* task = names.intern({{"task"}});
+  Name* waiting = names.part_of(*names.intern({{"main"}}), Nature::kIdleThreads);
+  for (const double held : {10, 90}) {
+    ByName shares = all_in(waiting);
+    count_idle_threads(
+        shares, {.expected = 100, .threads = 5, .held = held, .beside = all_in(task, 100)}, names);
+    EXPECT_NEAR(shares[task], held > 50 ? 1 : 0.25, 0.01);
+    EXPECT_NEAR(shares[waiting], 0, 0.01);
+  }
+}
+
 TEST(Evidence, IdleThreadsAreCountedInTheFunctionThatIsUneven) {
   Names names;
   Name* momentum = names.intern({{"momentum"}});

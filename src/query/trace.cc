@@ -219,6 +219,7 @@ void Trace::take_block(const format::RecordHead& head, const format::Manifest& r
   add_gap(manifest.first_step(), damaged_gap());
   Window window{.steps = {}, .gap = nullptr, .block = static_cast<uint32_t>(blocks_.size())};
   if (!saved.empty()) blocks_.push_back(block);
+  if (!saved.empty()) bound_errors(*block);
   const auto save_until = [&](uint64_t end) {
     for (; window.plane < saved.size() && saved[window.plane].first < end; ++window.plane) {
       window.steps = saved[window.plane];
@@ -258,6 +259,15 @@ void Trace::take_calls(const format::Block& manifest, Block& block) {
     const uint64_t before = std::exchange(so_far, std::max(so_far, manifest.fewest_calls(i)));
     const uint64_t shortest_ns = std::min<uint64_t>(manifest.shortest_call_ns(i), kMaxStepNs);
     block.calls.push_back({after_gap ? 0 : so_far - before, static_cast<int64_t>(shortest_ns)});
+  }
+}
+
+// They are stored with room to grow, and add up over agents. But none can pass the run.
+void Trace::bound_errors(const Block& latest) {
+  for (size_t place = 0; elapsed_ns() > 0 && place < latest.columns.size(); ++place) {
+    int64_t& error_ns = regions_[latest.columns[place]].sampling_error_ns;
+    error_ns = std::max(error_ns, latest.shape.regions[place].sampling_error_ns);
+    if (error_ns != kUnstatedErrorNs) error_ns = std::min(error_ns, elapsed_ns());
   }
 }
 

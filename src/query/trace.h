@@ -204,6 +204,7 @@ class Trace {
   std::vector<StepTime> read_times(const format::Manifest& manifest, const BlockShape& shape) const;
   void take_calls(const format::Block& manifest, Block& block);
   std::optional<Range<int64_t>> span_of(uint64_t step) const;
+  void bound_errors(const Block& latest);
   void add_gap(uint64_t end_step, Gap gap);
   std::vector<uint32_t> add_columns(const SharedRegions& regions);
 

@@ -42,6 +42,19 @@ TEST(Trace, WindowsAndGapsCoverEveryStepOnce) {
   EXPECT_EQ(trace.state(), "finished");
 }
 
+TEST(Trace, NoSamplingErrorPassesTheRun) {
+  std::vector<Region> regions = work_regions({"a", "b"});
+  regions[0].sampling_error_ns = 4'500'000'000;
+  regions[1].sampling_error_ns = 1'000'000;
+  TraceBuilder builder({.ranks = 2});
+  builder.add_steps(regions, uneven_grid(1, 2, 2), {.wall_ns = {1'770'000'000}});
+  const Trace trace = builder.open();
+  EXPECT_EQ(trace.regions()[0].sampling_error_ns, trace.elapsed_ns());
+  EXPECT_EQ(trace.regions()[1].sampling_error_ns, 1'000'000);
+  builder.add_steps(regions, uneven_grid(1, 2, 2), {.wall_ns = {5'000'000'000}});
+  EXPECT_EQ(builder.open().regions()[0].sampling_error_ns, 4'500'000'000);
+}
+
 TEST(Trace, AdjacentGapsMergeOnlyWithOneCause) {
   TraceBuilder builder({.ranks = 50});
   builder.add_gap(2, format::Gap::MISSING, {10, 5}).add_gap(3, format::Gap::MISSING, {4, 6});

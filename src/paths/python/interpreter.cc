@@ -1,7 +1,12 @@
 #include "paths/python/interpreter.h"
 
+#include <fmt/format.h>
+
 #include <boost/locale/encoding_utf.hpp>
+#include <cctype>
 #include <cstring>
+
+#include "paths/note.h"
 
 namespace laggard::paths::python {
 namespace {
@@ -12,6 +17,7 @@ constexpr int kMostThreads = 1000;
 constexpr size_t kMostCodes = 20'000;
 constexpr uint64_t kLongestText = 4096;
 constexpr uint64_t kLongestLineTable = 1 << 20;
+constexpr uint64_t kLongestSource = 1 << 20;
 
 // By a package, or by Python itself as a mark between its frames.
 bool is_generated(std::string_view path) {
@@ -24,6 +30,27 @@ bool is_programs_own(std::string_view path, std::string_view name) {
   // What starts an installed program is a script of a few lines, such as bin/model.
   const bool is_starter = has("bin/") && !path.ends_with(".py");
   return !is_installed && (name == "<module>" ? !is_starter : !name.ends_with('>'));
+}
+
+std::string package_of(std::string_view path) {
+  constexpr std::string_view kFolder = "-packages/";
+  const size_t folder = path.rfind(kFolder);
+  if (folder == path.npos) return {};
+  path.remove_prefix(folder + kFolder.size());
+  return std::string(path.substr(0, path.find('/')));
+}
+
+// As in "mpi4py" or "MPI.COMM_WORLD", but not in "compile".
+bool mentions_mpi(std::string_view text) {
+  const auto is_letter = [&](size_t at) {
+    return at < text.size() && std::isalpha(static_cast<unsigned char>(text[at])) != 0;
+  };
+  for (const std::string_view word : {"mpi", "MPI"}) {
+    for (size_t at = text.find(word); at != text.npos; at = text.find(word, at + 1)) {
+      if (!is_letter(at - 1) && !is_letter(at + word.size())) return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -123,29 +150,59 @@ const Interpreter::Code* Interpreter::code_at(uint64_t address) {
     code = {.identity = identity,
             .frame = {name == "<module>" ? file : name, file, first_line},
             .is_own = is_programs_own(path, name),
+            .may_be_driver = name == "<module>" || name == "main",
+            .path = path,
+            .package = name.ends_with('>') && name != "<module>" ? "" : package_of(path),
             .line_table = bytes_at(object.get(kLineTable))};
   }
   return &code;
 }
 
+bool Interpreter::uses_mpi(const Code& code) {
+  if (code.package.empty() || code.package == "mpi4py") return false;
+  const auto [known, is_new] = uses_mpi_.try_emplace(code.path);
+  if (is_new) {
+    const std::string path = fmt::format("/proc/{}/{}/{}", map_.pid(),
+                                         code.path.starts_with('/') ? "root" : "cwd", code.path);
+    std::error_code irregular;  // Then it has the largest size.
+    known->second = std::filesystem::file_size(path, irregular) < kLongestSource &&
+                    mentions_mpi(read_note(path));
+  }
+  return known->second;
+}
+
 std::optional<Frame> Interpreter::own_frame(int thread) {
   if (codes_.size() > kMostCodes) codes_.clear();
-  std::optional<Frame> found;
+  if (uses_mpi_.size() > kMostCodes) uses_mpi_.clear();
+  std::vector<std::pair<const Code*, int64_t>> stack;  // With each one's offset, up to an own one.
   uint64_t next = innermost_frame(thread);
   for (int count = 0; next != 0 && count < kMostFrames; ++count) {
     const Copy frame(*this, next);
     next = frame.get(kCaller);
     const uint64_t address = frame.get(kCode) & ~uint64_t{3};  // The low bits are a tag.
     const Code* code = code_at(address);
-    if (code == nullptr || (found && !code->is_own)) continue;
+    if (code == nullptr) continue;
     const auto offset =
         layout_.minor >= 11
             ? static_cast<int64_t>(frame.get(kInstruction) - address - layout_[kInstructions])
             : int64_t{frame.get<int32_t>(kInstruction)} * (layout_.minor == 10 ? 2 : 1);
-    found = code->frame;
-    found->line = found->first_line + line_of(layout_.minor, code->line_table, offset);
+    stack.emplace_back(code, offset);
     if (code->is_own) break;
   }
+  if (stack.empty()) return {};
+
+  const Code& outermost = *stack.back().first;
+  auto chosen = outermost.is_own ? stack.end() - 1 : stack.begin();
+  if (!outermost.is_own || outermost.may_be_driver) {
+    const auto program = std::find_if(stack.rbegin(), stack.rend(),
+                                      [&](const auto& of) { return uses_mpi(*of.first); });
+    if (program != stack.rend()) {
+      chosen = std::ranges::find(stack, program->first->package,
+                                 [](const auto& of) { return of.first->package; });
+    }
+  }
+  Frame found = chosen->first->frame;
+  found.line = found.first_line + line_of(layout_.minor, chosen->first->line_table, chosen->second);
   return found;
 }
 

@@ -21,14 +21,20 @@ class Interpreter {
   static std::unique_ptr<Interpreter> find(const MemoryMap& map, Program& program);
 
   // The thread's innermost frame of the program's own, or else its innermost. Installed packages,
-  // lambdas and comprehensions are not its own. Before Python 3.11 only the main thread is found.
+  // lambdas and comprehensions are not its own, but a package that uses MPI is if a script's top
+  // level or `main` has called it. Before Python 3.11 only the main thread is found.
   std::optional<Frame> own_frame(int thread);
+  // Whether only one thread at a time can run Python's code.
+  bool has_global_lock() const { return !layout_.is_free_threaded; }
 
  private:
   struct Code {
     std::array<uint64_t, 3> identity{};  // Another's code may come to lie at the same address.
     Frame frame;
     bool is_own = false;
+    bool may_be_driver = false;
+    std::string path;
+    std::string package;  // Empty unless it is a function of an installed one.
     std::string line_table;
   };
 
@@ -41,6 +47,7 @@ class Interpreter {
   uint64_t word_at(uint64_t address) const;
   uint64_t innermost_frame(int thread) const;
   const Code* code_at(uint64_t address);
+  bool uses_mpi(const Code& code);
   std::string text_at(uint64_t address) const;
   std::string bytes_at(uint64_t address) const;
 
@@ -49,6 +56,7 @@ class Interpreter {
   const uint64_t runtime_;
   const uint64_t code_type_;
   std::unordered_map<uint64_t, Code> codes_;
+  std::unordered_map<std::string, bool> uses_mpi_;  // By file.
 };
 
 }  // namespace laggard::paths::python
