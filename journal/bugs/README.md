@@ -147,6 +147,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [lag_hides_its_parts](lag_hides_its_parts.md): A region that tripled was not named, if other regions of that rank rose with it.
 - [last_block_counted_twice](last_block_counted_twice.md): The last block of steps was saved again as empty ticks.
 - [last_open_region_lost_in_ticks](last_open_region_lost_in_ticks.md): A rank that stayed in an open region after its last step was saved as zero in ticks.
+- [late_slow_rank_shortens_the_run](late_slow_rank_shortens_the_run.md): A run was saved too short if its slowest rank began late.
 - [library_named_like_the_systems_has_no_functions](library_named_like_the_systems_has_no_functions.md): A library whose name begins like one of the system's has no functions.
 - [live_viewer_keeps_figures_of_old_groups](live_viewer_keeps_figures_of_old_groups.md): A live viewer keeps the figures of groups that have changed.
 - [lone_rank_without_steps](lone_rank_without_steps.md): With one rank of three recording and no steps, `run` took 29 s and said that rows were to come.
@@ -159,6 +160,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [one_ranks_drift_dates_an_overload](one_ranks_drift_dates_an_overload.md): An overload of two ranks "began to grow" long before it began.
 - [only_block_keeps_room_for_another](only_block_keeps_room_for_another.md): A run's only block keeps room for a last one.
 - [outage_beside_finished_ranks_ends_the_run](outage_beside_finished_ranks_ends_the_run.md): An outage past the deadline ended a live run, if other ranks had finished long before.
+- [paused_agent_gets_a_stale_clock](paused_agent_gets_a_stale_clock.md): An agent that was paused across the launch saved its ranks' time too early.
 - [planted_stalls_spared_crowds](planted_stalls_spared_crowds.md): The benchmark of stalls planted on fewer ranks than the manual covers.
 - [restarted_clock_shifts_ticks](restarted_clock_shifts_ticks.md): A host that first met a restarted root had its time saved too early.
 - [second_deaf_root_is_late](second_deaf_root_is_late.md): A deaf root that ended its rest by itself still held up saving for 6 s.

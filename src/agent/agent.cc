@@ -83,8 +83,15 @@ void Agent::on_message(const net::Address& from, net::Service service, std::stri
     hello_pause_ = kHeartbeat;  // That aggregator will pass on any new plan by itself.
     for (auto& [tile, stream] : streams_) ++stream.hellos_answered;
   }
+  const bool doubted = doubts_clock();
   plan_.clock().hear(message->run_clock_ns(), io_.now());
   follow_plan(plan_.learn(message->plan()));
+  if (message->has_hello_sent_ns()) time_round_trip(net::Time(message->hello_sent_ns()));
+  if (!doubted && doubts_clock()) {
+    hello_pause_ = kFirstHelloPause;
+    hello_sent_at_ = io_.now() - hello_pause_;
+    look_for_plan();
+  }
   if (message->has_credit()) take_credit(message->credit());
 }
 
@@ -178,13 +185,28 @@ void Agent::hear_clock_of(const Source& source, bool if_ended) {
     plan_.clock().hear(*status.run_clock_ns - kShortestTickNs, io_.now());
 }
 
+bool Agent::doubts_clock() const {
+  return !has_fresh_clock_ && !newcomers_.empty() && plan_.clock().is_started(io_.now());
+}
+
+void Agent::time_round_trip(net::Time sent_at) {
+  if (has_fresh_clock_) return;
+  if (io_.now() - sent_at <= longest_round_trip_) {
+    has_fresh_clock_ = true;
+    on_tick();
+  } else if (sent_at >= round_trip_missed_at_) {
+    round_trip_missed_at_ = io_.now();
+    longest_round_trip_ *= 2;
+  }
+}
+
 void Agent::adopt_rings() {
   if (!plan_.has_tree() || !plan_.clock().is_known()) return;
   // If every role has restarted, only the rings still know the run's clock: to within a tick.
   for (const Source& source : newcomers_) hear_clock_of(source, /*if_ended=*/false);
   for (Source& source : std::exchange(newcomers_, {})) {
     Ring* ring = source.ring.get();
-    if (!plan_.clock().is_started(io_.now()) && ring->status().awaits_run_clock) {
+    if (!has_fresh_clock_ && ring->status().awaits_run_clock) {
       newcomers_.push_back(std::move(source));
       continue;
     }
@@ -417,6 +439,8 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
       batch.set_host(other->second);
     }
     batch.set_opened_unix_ns(status.opened_unix_ns);
+    if (in_full && status.pace.windows != Windows::kSteps)
+      batch.set_opened_ns(status.pace.opened_ns);
     batch.set_recorded(status.steps);
     batch.set_state(static_cast<wire::Rows::State>(status.state));
     batch.set_has_tail(status.tail == RingStatus::Tail::kAfterRows);
@@ -489,7 +513,9 @@ void Agent::look_for_plan() {
   wire::Hello& hello = *message.mutable_hello();
   // A leaf that fails with the block's rows in hand leaves no message unanswered.
   const net::Time unsaved_for = now - block_sent_at_.value_or(now);
-  bool lost = streams_.empty() || (unsaved_for >= kSavePatience && unsaved_for < kSuspicion);
+  if (doubts_clock()) hello.set_sent_ns(now.count());
+  bool lost = streams_.empty() || doubts_clock() ||
+              (unsaved_for >= kSavePatience && unsaved_for < kSuspicion);
   for (auto& [tile, stream] : streams_) {
     const bool is_overdue = now - stream.waiting_since.value_or(now) >= kLeafPatience;
     lost |= stream.needs_plan || is_overdue;

@@ -75,6 +75,8 @@ class Agent : public net::Node {
 
   bool has_running_ranks() const;
   void hear_clock_of(const Source& source, bool if_ended);
+  bool doubts_clock() const;
+  void time_round_trip(net::Time sent_at);
   void adopt_rings();
   void make_acquaintances();
   void open_spare_links();
@@ -109,6 +111,12 @@ class Agent : public net::Node {
   net::Time found_at_{};  // When the latest ring was.
   std::optional<net::Time> spare_links_due_at_;
   uint64_t last_serial_;
+
+  // A ring is told only once where its time lies, and a reading may have waited in a socket. So
+  // that takes one whose round trip was this short, which doubles with each that was not.
+  net::Time longest_round_trip_ = kClocksAgree;
+  net::Time round_trip_missed_at_ = net::Time::min();
+  bool has_fresh_clock_ = false;
 
   uint32_t first_contact_;
   uint32_t hellos_ = 0;

@@ -203,7 +203,9 @@ void Aggregator::take_hello(const net::Address& from, const wire::Hello& hello) 
     ranks_heard_ = hello.ranks();
     reply_to_root();
   }
-  to_peer(from, {});
+  wire::Message answer;
+  if (hello.has_sent_ns()) answer.set_hello_sent_ns(hello.sent_ns());
+  to_peer(from, std::move(answer));
 }
 
 void Aggregator::take_heartbeat(const wire::Message& message) {

@@ -30,6 +30,9 @@ inline constexpr net::Time kLongBeat = 8 * kBeat;
 // From the end of a rest until the root knows who has not spoken: a heartbeat's time for the
 // agents, and another for the next wave.
 inline constexpr net::Time kWaking = 2 * kHeartbeat + 100ms;
+// Hosts' readings of the run's clock differ by no more than this, and so do the ends of their
+// ticks.
+inline constexpr net::Time kClocksAgree = 20ms;
 inline constexpr net::Time kRowsArrive = 30ms;
 inline constexpr net::Time kTaskRetry = 1s;
 inline constexpr net::Time kBlockRetry = 250ms;

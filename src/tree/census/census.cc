@@ -18,7 +18,7 @@ namespace {
 // Rows that each hold all of a life make a job's last tick, if those lives ended together.
 constexpr int64_t kJobEndsWithinNs = tick_ns_at(kUsualTickLevel);
 // One that reaches only to a last sign of life must end with all others, as in any tick.
-constexpr int64_t kTickEndsWithinNs = 2 * kShortestTickNs;
+constexpr int64_t kTickEndsWithinNs = kClocksAgree.count();
 
 // Notes why a step lacks a row. A row that is lost for good outweighs one that may yet come.
 void add_lack(wire::Census::Step& step, format::Gap::Cause cause) {
@@ -37,6 +37,10 @@ void add_cut(wire::Census::Step& step, int64_t whole_until_ns) {
     step.set_whole_until_ns(whole_until_ns);
 }
 
+void add_start(wire::Census& census, int64_t ns) {
+  if (!census.has_first_start_ns() || ns < census.first_start_ns()) census.set_first_start_ns(ns);
+}
+
 void join_step(wire::Census::Step& into, const wire::Census::Step& higher) {
   add_lack(into, higher.lack());
   into.set_is_awaited(into.is_awaited() || higher.is_awaited());
@@ -47,6 +51,7 @@ void join_step(wire::Census::Step& into, const wire::Census::Step& higher) {
   }
   if (!into.has_label() && higher.has_label()) into.set_label(higher.label());
   into.set_end_unix_ns(std::max(into.end_unix_ns(), higher.end_unix_ns()));
+  into.set_end_ns(std::max(into.end_ns(), higher.end_ns()));
   into.set_since_open_ns(std::max(into.since_open_ns(), higher.since_open_ns()));
   into.set_unbalanced_calls(into.unbalanced_calls() + higher.unbalanced_calls());
   add_length(into, higher.shortest_ns());
@@ -110,7 +115,11 @@ class RowCount {
       ++place;
     }
     for (uint32_t place = first; const int64_t end_ns : read(run, Field::kEndUnixNs)) {
-      const auto since_ns = static_cast<uint64_t>(end_ns) - tile_.processes[place++].opened_unix_ns;
+      const HeardProcess& process = tile_.processes[place++];
+      const auto since_ns = static_cast<uint64_t>(end_ns) - process.opened_unix_ns;
+      if (process.opened_ns)
+        step.set_end_ns(
+            std::max(step.end_ns(), static_cast<int64_t>(since_ns + *process.opened_ns)));
       step.set_end_unix_ns(std::max(step.end_unix_ns(), end_ns));
       step.set_since_open_ns(std::max(step.since_open_ns(), static_cast<int64_t>(since_ns)));
     }
@@ -151,9 +160,10 @@ void list_departures(const TileView& tile, wire::Census& census) {
   }
 }
 
-void list_ends(const TileView& tile, wire::Census& census) {
+void list_lives(const TileView& tile, wire::Census& census) {
   for (uint32_t rank = tile.ranks.first; const HeardProcess& process : tile.processes) {
     const RankRange own{rank++, 1};
+    if (process.opened_ns) add_start(census, *process.opened_ns);
     if (process.state == wire::Rows::RUNNING) census.set_last_end_ns(INT64_MAX);
     if (!process.ending) continue;
     const int64_t end_ns = std::min(process.ending->ns(), INT64_MAX - kJobEndsWithinNs);
@@ -195,7 +205,7 @@ wire::Census take_census(const wire::Task& task, const TileView& tile) {
                task.block().tick_us() != 0 ? count.last_labels() : std::span<const int64_t>(),
                census);
   list_departures(tile, census);
-  list_ends(tile, census);
+  list_lives(tile, census);
   describe_launch(task, tile, census);
   if (task.block().tick_us() != 0) census.set_most_marked_steps(count.highest_label());
   list_interference(tile, task.block().tick_us() != 0, census);
@@ -226,6 +236,7 @@ wire::Census join_censuses(const wire::Task& task, std::span<const wire::Result>
     join_launch(joined, part);
     joined.set_most_marked_steps(std::max(joined.most_marked_steps(), part.most_marked_steps()));
     joined.set_last_end_ns(std::max(joined.last_end_ns(), part.last_end_ns()));
+    if (part.has_first_start_ns()) add_start(joined, part.first_start_ns());
     if (part.some_gone()) joined.set_some_gone(true);
     const format::Placement& more = part.placement();
     for (int i = 0; i < more.hosts_size(); ++i) {

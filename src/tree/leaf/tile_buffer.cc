@@ -117,6 +117,7 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
     }
     process->heard_at = now;
     process->agent_leaves = rows.flush_asked_ns() != 0;
+    if (batch.has_opened_ns()) process->opened_ns = batch.opened_ns();
     process->ring_rows = rows.ring_rows();
     may_drop_ |= rows.may_drop();
     flush_through_ = std::max(flush_through_, rows.flush_through());

@@ -37,6 +37,7 @@ struct HeardProcess {
   std::shared_ptr<const RegionTable> table;
   std::shared_ptr<const std::string> host;  // Null until it has been heard of.
   int64_t opened_unix_ns = 0;               // Zero if its ring cannot be read.
+  std::optional<int64_t> opened_ns;         // On the run's clock.
   uint32_t ring_rows = 0;                   // Of the smallest ring on its host, as last heard.
   // If the ledger says that it has departed, or is leaving. One such rank stands for all those that
   // are listed with it.

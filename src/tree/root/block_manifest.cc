@@ -8,6 +8,7 @@
 #include "tree/census/grouping.h"
 #include "tree/census/region_census.h"
 #include "tree/merge.h"
+#include "tree/timing.h"
 
 namespace laggard::tree {
 namespace {
@@ -41,11 +42,10 @@ uint32_t digest_of(format::Profiles profiles) {
 // rank measured, and no more than the longest, whatever happens to a host's calendar. So it is with
 // the first tick too, which begins earlier for the ranks that were ahead. But once the slowest has
 // finished, the others' steps may lie beside its last, and then end by `latest_end_ns`.
-int64_t measured_length_ns(const wire::Census::Step& step, int64_t begin_ns, int64_t tick_ns,
-                           int64_t latest_end_ns) {
+int64_t measured_length_ns(const wire::Census::Step& step, int64_t begin_ns, int64_t end_ns,
+                           int64_t tick_ns, int64_t latest_end_ns) {
   const int64_t longest_ns = std::clamp<int64_t>(step.longest_ns(), 0, kMaxStepNs);
   if (longest_ns == tick_ns) return longest_ns;  // A process's last tick is cut short.
-  const int64_t end_ns = std::clamp<int64_t>(step.since_open_ns(), 0, kLongestNs);
   const int64_t least_ns =
       std::min(step.shortest_ns(), std::max(latest_end_ns - begin_ns, kShortestStepNs));
   return std::clamp(end_ns - begin_ns, std::clamp<int64_t>(least_ns, 0, longest_ns), longest_ns);
@@ -60,6 +60,15 @@ int64_t latest_end_ns(const wire::Census& census, const wire::Census::Step& step
       std::min(census.first_opened_ns(), opening ? opening->first_ns() : INT64_MAX);
   const auto since_ns = static_cast<int64_t>(static_cast<uint64_t>(step.end_unix_ns()) - first_ns);
   return std::clamp<int64_t>(since_ns, 0, kLongestNs);
+}
+
+// The run's age at the step's end is no less than any rank's. That of one that began late is made
+// up to what the run's clock and the calendars both say.
+int64_t age_at(const wire::Census& census, const wire::Census::Step& step, int64_t latest_end_ns) {
+  const int64_t own_ns = std::clamp<int64_t>(step.since_open_ns(), 0, kLongestNs);
+  if (census.first_start_ns() <= 0 || step.end_ns() <= census.first_start_ns()) return own_ns;
+  const int64_t by_clock_ns = step.end_ns() - census.first_start_ns() - kClocksAgree.count();
+  return std::max(own_ns, std::min(by_clock_ns, latest_end_ns));
 }
 
 // Empty if they must stay as they are, since a new root may not know those of ranks that have
@@ -174,15 +183,16 @@ std::vector<format::StepTime> time_steps(const wire::Census& census, const forma
     const wire::Census::Step& found = census.steps(i);
     if (found.lack() != Gap::UNKNOWN) continue;
     const uint64_t step = block.first_step() + i, skipped = step - ledger.saved_through();
-    const int64_t measured_ns = measured_length_ns(
-        found, elapsed_ns, tick_ns,
-        census.some_gone() || tick_ns != 0 ? latest_end_ns(census, found, ledger) : kLongestNs);
+    const int64_t latest_ns = latest_end_ns(census, found, ledger);
+    const int64_t age_ns = age_at(census, found, latest_ns);
+    const int64_t measured_ns =
+        measured_length_ns(found, elapsed_ns, age_ns, tick_ns,
+                           census.some_gone() || tick_ns != 0 ? latest_ns : kLongestNs);
     const bool adds_up = measured_ns > 0 && skipped == 0;
     if (ledger.start_unix_ms() == 0) {
-      const int64_t since_start_ns = adds_up ? measured_ns : found.since_open_ns();
+      const int64_t since_start_ns = adds_up ? measured_ns : age_ns;
       ledger.set_start_unix_ms((found.end_unix_ns() - since_start_ns) / 1'000'000);
     }
-    const int64_t age_ns = std::clamp<int64_t>(found.since_open_ns(), 0, kLongestNs);
     const int64_t passed_ns = adds_up ? measured_ns : std::max(age_ns - elapsed_ns, measured_ns);
     elapsed_ns = std::min(elapsed_ns + passed_ns, kLongestNs);
     const auto shared_ns = static_cast<int64_t>(passed_ns / (skipped + 1));
