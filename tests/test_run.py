@@ -524,6 +524,28 @@ def test_a_host_starts_a_coordinator_for_a_launch_that_outlasts_the_command(lagg
     require_steps(laggard, "t.launch2.lag", RANKS, steps_done(tmp_path, RANKS))
 
 
+def test_a_host_starts_a_coordinator_though_the_first_never_answered_it(laggard, tmp_path, wait_until):
+    (tmp_path / "hosts").write_text('touch launched; until [ -e go ]; do sleep 0.1; done; exec "$@"')
+    process = laggard.start("run", "--out", "t.lag", "--host-launcher", "env LAGGARD_HOST_COUNT=1 sh hosts", "--",
+                            "sh", "-c", steppers(laggard, 10**6, 20))
+    try:
+        wait_until((tmp_path / "launched").exists)
+        victims = [process.pid, *wait_until(lambda: len(found := roles_of(process.pid, "run")) == 2 and found)]
+        for victim in victims:
+            os.kill(victim, signal.SIGSTOP)
+        (tmp_path / "go").touch()
+        hosts = wait_until(lambda: host_processes(process.pid))
+        words = words_of(hosts[0])
+        wait_until(Path(words[words.index("--rings") + 1], "supervisor").exists)
+        for victim in victims:
+            os.kill(victim, signal.SIGKILL)
+        wait_until(lambda: steps_done(tmp_path, RANKS) > 5 and live_windows(laggard))
+    finally:
+        os.killpg(process.pid, signal.SIGKILL)
+    wait_until(lambda: not any(map(words_of, hosts)))
+    require_steps(laggard, "t.lag", RANKS, steps_done(tmp_path, RANKS))
+
+
 def test_a_launch_that_comes_when_the_whole_tracer_has_gone_says_so(laggard, tmp_path, wait_until):
     script = (f"({steppers(laggard, 5, 0)}) 2>first; until [ -e go ]; do sleep 0.1; done; "
               f"({steppers(laggard, 9, 0)}) 2>second; echo $LAGGARD_RINGS >rings; mv rings done")

@@ -199,6 +199,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [ctrl_c_does_nothing_with_timeout](ctrl_c_does_nothing_with_timeout.md): At a terminal, `laggard run -- timeout 1h PROGRAM` ignored Ctrl-C.
 - [dlsym_for_a_newer_call_ends_program](dlsym_for_a_newer_call_ends_program.md): `dlsym` found wrappers of calls that the program's MPI lacks, or of no MPI at all.
 - [earlier_recorders_are_traced](earlier_recorders_are_traced.md): The manual disagreed on earlier recorders, and on regions past the limit.
+- [early_death_of_run_strands_its_host](early_death_of_run_strands_its_host.md): If all `run` processes died just as tracing began, the host stayed for 30 minutes.
 - [empty_preload_in_export_gets_no_trace](empty_preload_in_export_gets_no_trace.md): `srun --export=ALL,LD_PRELOAD=` got no trace.
 - [empty_preload_in_x_gets_no_trace](empty_preload_in_x_gets_no_trace.md): `-x LD_PRELOAD=` and `-genv LD_PRELOAD=` got no trace.
 - [empty_work_dir_is_passed_over](empty_work_dir_is_passed_over.md): In a batch job an empty `--work-dir` was passed over.

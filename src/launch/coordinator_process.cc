@@ -70,6 +70,11 @@ wire::Job note_job(const TracerOptions& options, const Prepared& prepared,
   return job;
 }
 
+Arguments own_host_command(HostOptions options) {
+  options.coordinators_process = getpid();
+  return host_command(options);
+}
+
 class CoordinatorProcess {
  public:
   CoordinatorProcess(const TracerOptions& options, const Prepared& prepared, const JobSoFar& job,
@@ -85,7 +90,7 @@ class CoordinatorProcess {
               return hosts.empty() || !options.launcher_for ? options.host_launcher
                                                             : options.launcher_for(hosts);
             },
-            host_command(options.host), launcher_log_),
+            own_host_command(options.host), launcher_log_),
         coordinator_(
             loop_, platform_,
             coordinator_options(note_job(options, prepared, job.application, notes), notes)) {

@@ -13,7 +13,9 @@
 namespace laggard::launch {
 
 CoordinatorReviver::CoordinatorReviver(HostOptions options, std::filesystem::path log)
-    : options_(std::move(options)), log_(std::move(log)) {}
+    : options_(std::move(options)), log_(std::move(log)) {
+  tend(options_.coordinators_process, /*is_wanted=*/false);
+}
 
 std::filesystem::path CoordinatorReviver::notes_path() const {
   return fmt::format("/proc/self/fd/{}", notes_->get());

@@ -14,6 +14,7 @@ namespace laggard::launch {
 
 class CoordinatorReviver {
  public:
+  // It takes hold of the notes at once, since they go with the last process that has them.
   // Successors write to `log`.
   CoordinatorReviver(HostOptions options, std::filesystem::path log);
 

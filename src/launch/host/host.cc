@@ -66,11 +66,11 @@ constexpr int kLauncherStops = SIGQUIT;
                                          : "the tracer could not start at first: " + last_failure);
   const auto log = platform.writer().log_for(options.logs / fmt::format("host-{}.log", name));
   dup2(open(log.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC), STDERR_FILENO);
+  CoordinatorReviver reviver(options, log);
   HostNode node(loop, platform,
                 {name, loop.listening_address(), options.coordinator, rings.machine()},
                 launched_count(), memory);
 
-  CoordinatorReviver reviver(options, log);
   std::optional<Process> new_guard;
   prctl(PR_SET_PDEATHSIG, SIGCHLD);  // The guard's end then wakes it like a child's.
   const auto chores = [&] {
@@ -107,6 +107,8 @@ std::vector<std::string> host_command(const HostOptions& options) {
                        "--secret-file", without_quotes(options.secret_file),
                        "--rings",       options.rings,
                        "--logs",        without_quotes(options.logs)};
+  if (options.coordinators_process != 0)
+    command = join(command, {"--join-process", std::to_string(options.coordinators_process)});
   if (!options.interface.empty()) command = join(command, {"--interface", options.interface});
   return options.ports.empty() ? command : join(command, {"--ports", options.ports});
 }

@@ -3,6 +3,7 @@
 // a session of its own, so that a launcher that gives up does not take it along. Main thread only.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -13,6 +14,7 @@ namespace laggard::launch {
 
 struct HostOptions {
   net::Address coordinator;
+  int64_t coordinators_process = 0;  // Of the one that launched this host, on whichever host it is.
   std::filesystem::path secret_file;
   std::filesystem::path rings;
   std::filesystem::path logs;
