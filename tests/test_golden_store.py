@@ -68,6 +68,17 @@ def test_kept_rows_complete_their_run(laggard, kept_rows):
         [5_000_000 + 1000 * rank + step for rank in (3, 2, 1, 0)] for step in range(100)]
 
 
+def test_an_earlier_trace_of_the_run_at_out_stays_and_does_not_stop_the_command(laggard, kept_rows):
+    """The tracer may go on in the background, and write one after `run` has printed that command."""
+    laggard(*kept_rows)
+    earlier = (laggard.folder / "t.lag").read_bytes()
+    assert "Wrote t.2.lag" in laggard(*kept_rows, "--data", "store0", "--data", "store1").stdout
+    assert saved_steps(laggard, "t.2.lag") == list(range(100))
+    assert (laggard.folder / "t.lag").read_bytes() == earlier
+    (laggard.folder / "t.lag").write_text("another file")
+    assert "exists already" in laggard(*kept_rows, status=1).stderr
+
+
 def test_kept_rows_tell_which_of_two_clusters_folders_are_meant(laggard, kept_rows):
     foreign = Path(__file__).with_name("golden") / "store-v3"
     assert not laggard(*kept_rows, "--data", foreign, "--data", "store0", "--data", "store1").stderr

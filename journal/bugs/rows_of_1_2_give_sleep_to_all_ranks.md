@@ -7,12 +7,10 @@
 **Cause** Those rows have no history, so they go by the host's pooled samples. With no count of a rank's sleep, that fix had
 stopped limiting it at all.
 
-**Fix** Without that count, a rank has slept at most for what its visits took beyond the usual time awake, and not at all
-if that is within the samples' error.
+**Fix** Without that count, a rank has slept at most for what its visits took beyond the usual time awake, and its shortest visit
+must leave room for that. This was not enough on a busy host, where rank 0 still got 15 to 23%: if every visit queues for a core, nothing in
+such rows tells that from sleep. So time beyond the usual time awake now stays with the enclosing function, like all time that nobody watched.
 
-**Test** `tests/bugs/stores/rows_of_1_2_give_sleep_to_all_ranks.py`.
+The price is that in those last rows, a rank that did sleep has its sleep there too, and not under the function that slept.
 
-**Still open** After that fix the script failed once on a machine with three times more work than cores: 23% of rank 0's work went to the
-other rank's sleep. Visits that queue for a core are longer too, and such rows have no count that tells this from sleep. A queue spares
-some visits, so a rank's shortest visit must now leave room for the sleep. Four runs at a load over 50 then gave 0 to 3%. A single long
-visit still cannot be told from one that slept, so the script stays on the open list.
+**Test** `tests/bugs/stores/rows_of_1_2_give_sleep_to_all_ranks.py`, and `rows_of_1_2_give_sleep_to_queued_ranks.py` for the busy host.

@@ -4,6 +4,7 @@
 #include "cli/command.h"
 #include "format/new_file.h"
 #include "launch/completion.h"
+#include "launch/free_name.h"
 #include "launch/kept_rows.h"
 #include "launch/recording.h"
 #include "launch/wholeness.h"
@@ -52,9 +53,15 @@ int complete(const Flags& flags) {
   } else if (flags.out.empty()) {
     throw Error("give --out, the trace file to write");
   }
-  if (!flags.if_any && launch::KeptRows(flags.rows).rings == 0) {
+  const launch::KeptRows rows(flags.rows);
+  if (!flags.if_any && rows.rings == 0) {
     throw Error("no rows are kept in {}; add --if-any for a trace of only what the stores hold",
                 printable(flags.rows.front().string()));
+  }
+  // The job's tracer may have written it since `run` printed this command, and with fewer rows.
+  if (!flags.out.empty() && store::is_trace_of(flags.out, flags.run, rows.identity)) {
+    completion.out = launch::first_free(flags.out);
+    fmt::print("{} is an earlier trace of this run, and stays.\n", printable(flags.out.string()));
   }
   const launch::Completed completed = launch::complete_run(completion);
   const std::string run = printable(flags.run), ranks = count_text(completed.rings, "rank");
@@ -70,7 +77,7 @@ int complete(const Flags& flags) {
              ? "the stores lack those, because the run was closed there without them"
              : "the run stays open on the stores, without those rows: " + completed.hindrance);
   }
-  if (!flags.out.empty()) fmt::print("Wrote {}.\n", printable(launch::describe_trace(flags.out)));
+  if (!flags.out.empty()) fmt::print("Wrote {}.\n", printable(launch::describe_trace(completion.out)));
   for (const std::string& doubt : launch::doubts_about(completed.end)) warn(doubt);
   if (!completed.damage.empty()) warn(completed.damage);
   return completed.is_stuck || !completed.damage.empty() ? 1 : 0;

@@ -76,6 +76,16 @@ std::shared_ptr<PathFile> map_file(const fs::path& path) {
   return mapped;
 }
 
+// That is the time off the processor, and what no function has.
+void give_unseen_time(ByName& shares, Name* taker) {
+  double unseen = 0;
+  for (auto& [name, share] : shares) {
+    if (name == nullptr || name->region.nature == Nature::kOffProcessor)
+      unseen += std::exchange(share, 0);
+  }
+  shares[taker] += unseen;
+}
+
 }  // namespace
 
 WatchedProcess::WatchedProcess(std::shared_ptr<Exchange> exchange, Host& host)
@@ -308,13 +318,11 @@ SharedSplit WatchedProcess::name_spell(const Spell& spell, const Use* use, Doubt
        spell.evidence.asleep > kAlike * spell.evidence.expected)) {
     Purpose poll = use->purpose;
     poll.activity = Activity::kCall;
-    double napped = 0;
-    for (auto& [name, share] : profile.shares) {
-      if (name == nullptr || name->region.nature == Nature::kOffProcessor)
-        napped += std::exchange(share, 0);
-    }
-    profile.shares[name_of(poll, 0)] += napped;
+    give_unseen_time(profile.shares, name_of(poll, 0));
   }
+  // With no count and no sight of its own, what passes for sleep may have been a queue for a core.
+  if (!threads_.idleness().is_known() && spell.evidence.blocked.empty())
+    give_unseen_time(profile.shares, nullptr);
   doubt.unexplained += profile.shares[nullptr];
   if (const double behind = spell.share_behind(); behind > 0) {
     for (double* share : {&doubt.unnamed, &doubt.error, &doubt.unexplained}) *share *= 1 - behind;
