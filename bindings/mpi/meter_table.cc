@@ -52,7 +52,19 @@ bool MeterTable::earns_meter(Bid& bid, int64_t ticks, int64_t now) const {
   const auto epoch = static_cast<uint32_t>(now >> epoch_shift_);
   bid.ticks = (bid.epoch == epoch ? bid.ticks : 0) + ticks;
   bid.epoch = epoch;
-  return bid.ticks >= price_ticks_ && used_ + std::size(shared_meters_) < most_meters_;
+  return bid.ticks >= price_ticks_;
+}
+
+// Samples name the work in a shared meter, but nothing would name a call there.
+int16_t MeterTable::award(paths::Purpose purpose) {
+  const uint32_t reserved = most_meters_ - std::size(shared_meters_);
+  if (used_ < reserved) return add_meter(purpose);
+  if (purpose.activity != paths::Activity::kCall) return kNoMeter;
+  purpose.after = paths::kNoSite;
+  for (uint32_t meter = reserved; meter < used_; ++meter) {
+    if (file_.meters[meter].purpose == purpose) return static_cast<int16_t>(meter);
+  }
+  return used_ + std::size(shared_meters_) < paths::kSignpost ? add_meter(purpose) : kNoMeter;
 }
 
 int16_t MeterTable::add_meter(paths::Purpose purpose) {
@@ -66,7 +78,8 @@ int16_t MeterTable::add_meter(paths::Purpose purpose) {
   file_.meters_used.store(++used_, std::memory_order_release);
 
   if (meter >= most_meters_ / kFreeShare) {
-    price_ticks_ = first_price_ticks_ << (kPriceDoublings * meter / most_meters_);
+    price_ticks_ = first_price_ticks_
+                   << (kPriceDoublings * std::min(meter, most_meters_ - 1) / most_meters_);
   }
   return static_cast<int16_t>(meter);
 }

@@ -1,6 +1,7 @@
 // Decides which purposes get a meter of their own. A program has thousands, and a ring has room
 // for 256. Meters go to those that take the most time, not to those that come first: each one
-// given raises the price of the next. The recording thread only.
+// given raises the price of the next. When they run out, some are left for calls without their
+// sites. The recording thread only.
 #pragma once
 
 #include <algorithm>
@@ -40,7 +41,7 @@ class MeterTable {
   // Both count time that ended `now`, and return the meter that it belongs in.
   int16_t add_time(Bid& bid, int64_t ticks, int64_t now) {
     if (bid.meter == kNoMeter && earns_meter(bid, ticks, now)) [[unlikely]] {
-      bid.meter = add_meter(bid.purpose);
+      bid.meter = award(bid.purpose);
     }
     const int16_t number = meter_for(bid);
     if (number == kNoMeter) return number;
@@ -83,6 +84,7 @@ class MeterTable {
 
   Bid& search(paths::Purpose purpose);
   bool earns_meter(Bid& bid, int64_t ticks, int64_t now) const;
+  int16_t award(paths::Purpose purpose);
   int16_t add_meter(paths::Purpose purpose);
 
   paths::PathFile& file_;

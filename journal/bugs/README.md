@@ -291,6 +291,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [console_script_takes_all_time](console_script_takes_all_time.md): An installed Python program has all its time in the script that starts it.
 - [crash_in_container_invents_time](crash_in_container_invents_time.md): A crash of ranks in a container stretches the run.
 - [crowded_ranks_get_no_samples](crowded_ranks_get_no_samples.md): Where many ranks took turns on few cores, hardly a sample was taken.
+- [cxx_templates_are_named_after_return_types](cxx_templates_are_named_after_return_types.md): C++ templates were named after their return types.
 - [driver_script_takes_all_time](driver_script_takes_all_time.md): An installed Python program had all its time in the user's driver script.
 - [each_launch_leaks_shared_memory](each_launch_leaks_shared_memory.md): Each launch could leave 1.4 MB a rank in shared memory until the job's end.
 - [earlier_mpi_librarys_naps_become_work](earlier_mpi_librarys_naps_become_work.md): Naps between polls became work, if release 1.2's MPI library had recorded them.
@@ -303,6 +304,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [fortran_names_do_not_compile](fortran_names_do_not_compile.md): Fortran that follows the manual does not compile.
 - [function_vanishes_after_setup](function_vanishes_after_setup.md): A function vanished from one rank when its peer slowed down.
 - [handles_get_false_savings](handles_get_false_savings.md): Rows that were handed in faster than their times got savings of 0 ns, or of 2,432%.
+- [hung_rank_is_placed_in_the_wrong_function](hung_rank_is_placed_in_the_wrong_function.md): A hung rank was said to be in the function that is usually largest.
 - [idle_threads_of_other_jobs_take_names](idle_threads_of_other_jobs_take_names.md): Idle threads of a user's other jobs took the locked memory for samples.
 - [kernel_time_loses_its_name_in_silence](kernel_time_loses_its_name_in_silence.md): For an ordinary user, time in the kernel lost its name, and nothing said why.
 - [known_25_clock_setting_loses_names](known_25_clock_setting_loses_names.md): After laggard_set("clock", "monotonic"), samples were not placed.
@@ -313,6 +315,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [last_stretch_before_exit_gets_wrong_function](last_stretch_before_exit_gets_wrong_function.md): If an exit handler called MPI_Finalize, the end of the last function got another's name.
 - [late_mpi_resets_function_pointers](late_mpi_resets_function_pointers.md): Loading MPI reset a variable of the program.
 - [late_paths_merge_for_a_beat](late_paths_merge_for_a_beat.md): Paths with one instruction and depth were told apart at one a second.
+- [late_wait_of_a_large_program_has_no_name](late_wait_of_a_large_program_has_no_name.md): After a set-up with 240 large stretches, the largest wait had no name.
 - [lazy_deepbind_module_is_untimed](lazy_deepbind_module_is_untimed.md): A module that was loaded lazily with `RTLD_DEEPBIND` was not timed.
 - [long_function_partly_booked_to_main](long_function_partly_booked_to_main.md): Whole seconds of a long function were booked to main.
 - [long_poll_booked_as_work](long_poll_booked_as_work.md): Time inside MPI_Test was booked as the program's work.
@@ -361,6 +364,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [tool_on_one_rank_takes_its_place](tool_on_one_rank_takes_its_place.md): A tool that rank 0's wrapper ran first was saved as rank 0 of the model.
 - [valgrind_fails_under_run](valgrind_fails_under_run.md): A program that is clean under valgrind fails under `run`.
 - [wait_in_omp_single_is_work](wait_in_omp_single_is_work.md): Waiting in MPI inside `omp single` was work, if another thread took it.
+- [wait_named_like_its_function_is_work](wait_named_like_its_function_is_work.md): An own wait with its function's name was saved as work.
 - [waiting_threads_function_gets_the_work](waiting_threads_function_gets_the_work.md): The main thread's output is saved under the function of a thread that only waits in MPI.
 - [work_after_a_nap_vanishes](work_after_a_nap_vanishes.md): Computing between a nap and the next poll vanished from its function or region.
 - [work_after_a_polling_loop_is_wait](work_after_a_polling_loop_is_wait.md): Computing after a loop of polls and naps was booked as waiting, if a step ended first.

@@ -2,28 +2,62 @@
 
 #include <algorithm>
 #include <boost/core/demangle.hpp>
+#include <cctype>
 #include <vector>
 
 namespace laggard::paths {
 namespace {
 
-// The parts between "::", up to the argument list, without what is in brackets or a return type.
+constexpr std::string_view kOperator = "operator";
+constexpr std::string_view kSignsWithAngles[] = {"<=>", "<<", ">>", "->", "<", ">", ""};
+
+// A symbol that ends with its name is that of a variable. So the shortest start that can be read
+// lacks the types of the arguments and the result, which may hold any expression.
+std::string demangled_name(std::string symbol) {
+  while (symbol.starts_with("_ZZ")) symbol.erase(2, 1);  // Its function's name comes first.
+  const bool is_nested = symbol.starts_with("_ZN");
+  for (size_t last = 2; last < symbol.size(); ++last) {
+    if (is_nested && symbol[last] != 'E') continue;
+    const boost::core::scoped_demangled_name name(symbol.substr(0, last + 1).c_str());
+    if (name.get() == nullptr) continue;
+    std::string_view text = name.get();
+    for (const std::string_view qualifier : {" &&", " &", " restrict", " volatile", " const"})
+      text.remove_suffix(text.ends_with(qualifier) ? qualifier.size() : 0);
+    return std::string(text);
+  }
+  return {};
+}
+
+bool starts_with_operator(std::string_view text) {
+  const auto is_in_word = [](unsigned char letter) {
+    return std::isalnum(letter) || letter == '_';
+  };
+  return text.starts_with(kOperator) && text.size() > kOperator.size() &&
+         !is_in_word(text[kOperator.size()]);
+}
+
+// The parts between "::", without what is in brackets, or words such as "thunk to" before them.
 std::vector<std::string> scopes_of(std::string_view text) {
   constexpr std::string_view kAnonymous = "(anonymous namespace)::";
-  constexpr std::string_view kOperator = "operator";
   std::vector<std::string> scopes(1);
-  int depth = 0;
+  std::string open;  // The brackets that have not been closed.
   for (size_t i = 0; i < text.size(); ++i) {
     const std::string_view rest = text.substr(i);
     if (rest.starts_with(kAnonymous)) {
       i += kAnonymous.size() - 1;
-    } else if (rest[0] == '<' || rest[0] == '[' || (rest[0] == '(' && depth > 0)) {
-      ++depth;
-    } else if (depth > 0) {
-      depth -= rest[0] == '>' || rest[0] == ']' || rest[0] == ')';
+    } else if (!open.empty() && starts_with_operator(rest)) {
+      const std::string_view sign = rest.substr(kOperator.size());
+      const auto is_there = [&](std::string_view known) { return sign.starts_with(known); };
+      i += kOperator.size() - 1 + std::ranges::find_if(kSignsWithAngles, is_there)->size();
+    } else if (rest[0] == '[' || (rest[0] == '(' && !open.empty())) {
+      open += rest[0] == '[' ? ']' : ')';
+    } else if (rest[0] == '<' && (open.empty() || (open.back() == '>' && text[i - 1] != ')'))) {
+      open += '>';
+    } else if (!open.empty()) {
+      if (rest[0] == open.back()) open.pop_back();
     } else if (rest[0] == '(') {
       break;
-    } else if (scopes.back().empty() && rest.starts_with(kOperator)) {
+    } else if (scopes.back().empty() && starts_with_operator(rest)) {
       const std::string_view name = rest.substr(0, rest.find('(', kOperator.size() + 1));
       const size_t shortest = name.find_first_not_of('<', kOperator.size());
       scopes.back() = name.substr(0, std::min(name.find('<', shortest), name.find(" <")));
@@ -65,7 +99,7 @@ std::string function_name(std::string_view symbol) {
   }
   std::string plain(without_ending(symbol));
   if (!plain.starts_with("_Z")) return plain;
-  const std::vector<std::string> scopes = scopes_of(boost::core::demangle(plain.c_str()));
+  const std::vector<std::string> scopes = scopes_of(demangled_name(plain));
   if (scopes.back().empty()) return plain;
   return scopes.size() == 1 ? scopes.back() : scopes.end()[-2] + "::" + scopes.back();
 }

@@ -136,15 +136,17 @@ class NamedRing final : public Ring {
     exchange.released_ns = named.released_ns;
     exchange.open_region = status.open_region;
     const size_t sent = named.translator.regions().size();
-    bool has_changed =
-        exchange.naming && named.translator.learn(std::exchange(exchange.naming, {}));
+    std::optional<std::vector<Region>> ring_regions;
     if (status.regions != named.packed_ring_regions) {
       named.packed_ring_regions = status.regions;
-      const std::vector<Region> ring_regions = unpack_regions(status.regions);
-      exchange.own_regions = without_names_of_meters(ring_regions);
-      named.translator.learn(ring_regions);
-      has_changed = true;
+      ring_regions = unpack_regions(status.regions);
+      exchange.own_regions = without_names_of_meters(*ring_regions);
+      named.translator.reserve(*exchange.own_regions);
     }
+    const bool has_changed =
+        (exchange.naming && named.translator.learn(std::exchange(exchange.naming, {}))) ||
+        ring_regions;
+    if (ring_regions) named.translator.learn(*ring_regions);
     lock.unlock();
 
     if (has_changed) named.sent_regions = pack_regions(named.translator.regions());

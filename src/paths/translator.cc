@@ -12,6 +12,8 @@ namespace laggard::paths {
 namespace {
 
 constexpr double kMostBehind = 0.9999;  // Of a split, whatever a note says.
+constexpr double kNearlyAll = 0.8;
+constexpr std::string_view kFunctionMark = " (function)";
 
 // Of a spell of kBehind, in that time.
 double waited_ns(const Naming::Earlier& spell, int64_t begin_ns, int64_t end_ns) {
@@ -62,6 +64,37 @@ const Split* Translator::split_of(size_t ring_region) const {
   return meter < naming_->meters.size() ? naming_->meters[meter].split.get() : nullptr;
 }
 
+std::string Translator::apart(std::string_view name, RegionKind kind) const {
+  const auto own = own_kinds_.find(name);
+  if (own == own_kinds_.end() || own->second == kind) return std::string(name);
+  return std::string(name.substr(0, kMaxRegionNameBytes - kFunctionMark.size())) += kFunctionMark;
+}
+
+void Translator::place_named() {
+  named_places_.clear();
+  for (Region region : *naming_->regions) {
+    region.name.replace(0, region.whole().size(), apart(region.whole(), region.kind));
+    region.name.resize(std::min<size_t>(region.name.size(), kMaxRegionNameBytes));
+    region.parent = apart(region.parent, RegionKind::kWork);
+    named_places_.push_back(place(region));
+  }
+}
+
+// A function that has been sent under such a name stays in the list. It is marked as sampled, so
+// that it does not outvote the program.
+void Translator::reserve(std::span<const Region> own_regions) {
+  const size_t known = own_kinds_.size();
+  for (const Region& own : own_regions) {
+    if (own.name.empty()) continue;
+    own_kinds_.emplace(own.name, own.kind);
+    const auto sent = places_.find({own.name, RegionKind::kWork});
+    if (own.kind == RegionKind::kWait && sent != places_.end() &&
+        !regions_[sent->second].is_sampled())
+      regions_[sent->second].sampling_error_ns = Region::error_of_ms(1);
+  }
+  if (has_naming() && own_kinds_.size() > known) place_named();
+}
+
 void Translator::learn(std::span<const Region> ring_regions) {
   ring_regions_.clear();
   for (const Region& region : ring_regions) {
@@ -76,15 +109,43 @@ void Translator::learn(std::span<const Region> ring_regions) {
 
 bool Translator::learn(const std::shared_ptr<const Naming>& naming) {
   if (std::exchange(naming_, naming)->regions == naming->regions) return false;
-  named_places_.clear();
-  for (const Region& region : *naming->regions) named_places_.push_back(place(region));
+  place_named();
   return true;
 }
 
-// A call that is made for the first time has no meter of its own yet.
+uint16_t Translator::place_around(const Split& split) const {
+  if (split.front().part >= kNearlyAll) return place_of(split.front().name);
+  std::map<uint16_t, double> held;
+  double left = 1;
+  for (const auto& [name, part] : split) left -= is_behind(regions_[place_of(name)]) ? part : 0;
+  std::vector<uint16_t> around_largest;
+  for (const Share& share : split) {
+    uint16_t place = place_of(share.name);
+    for (size_t depth = 0; depth < kMaxFrames; ++depth) {
+      held[place] += share.part;
+      if (&share == split.data()) around_largest.push_back(place);
+      const auto parent = places_.find({regions_[place].parent, RegionKind::kWork});
+      if (parent == places_.end()) break;
+      place = parent->second;
+    }
+  }
+  const auto sure = std::ranges::find_if(
+      around_largest, [&](uint16_t place) { return held[place] >= kNearlyAll * left; });
+  if (sure != around_largest.end()) return *sure;
+  const auto rest = places_.find({std::string(kOtherWork), RegionKind::kWork});
+  return rest != places_.end() ? rest->second : around_largest.back();
+}
+
+// A call that is made for the first time has no meter of its own yet. Work has its meter only when
+// it ends, so a visit that goes on for long is named by its own latest samples.
 uint16_t Translator::open_region(uint32_t ring_region) const {
   uint16_t region = ring_regions_.at(ring_region).unnamed_place;
-  if (const Split* split = split_of(ring_region)) region = place_of(split->front().name);
+  const Split* split = split_of(ring_region);
+  for (const Naming::Earlier& part : *naming_->earlier) {
+    if (part.meter == kUnknownMeter && ring_regions_[ring_region].is_meter_of_work)
+      split = part.split.get();
+  }
+  if (split != nullptr) region = place_around(*split);
   const std::optional<uint32_t> call = naming_->stuck_in;
   return call && regions_[region].name == kOtherWaits ? place_of(*call) : region;
 }

@@ -23,6 +23,9 @@ class Translator {
   // `regions` are those that have been sent for this ring so far. They keep their places.
   explicit Translator(std::vector<Region> regions);
 
+  // The program's own regions keep their names and kinds. A function of another kind gets another
+  // name. Call this before the next two.
+  void reserve(std::span<const Region> own_regions);
   // Call these after each change. Meters that `naming` does not know count as other work or other
   // waits. The second says whether regions() may have changed.
   void learn(std::span<const Region> ring_regions);
@@ -32,7 +35,7 @@ class Translator {
 
   // Only ever grows.
   const std::vector<Region>& regions() const { return regions_; }
-  // The region that takes most of one of the ring's, which is open.
+  // Where the process is, if that region of its ring is open.
   uint16_t open_region(uint32_t ring_region) const;
   // For each region, since the start.
   std::vector<RegionCalls> calls() const;
@@ -55,6 +58,10 @@ class Translator {
   };
 
   uint16_t place(const Region& region);
+  std::string apart(std::string_view name, RegionKind kind) const;
+  void place_named();
+  // The innermost region that holds nearly all of it.
+  uint16_t place_around(const Split& split) const;
   uint16_t place_of(uint32_t name) const { return named_places_[(*naming_->region_of_name)[name]]; }
   // Null if it is no meter, or has no name yet.
   const Split* split_of(size_t ring_region) const;
@@ -69,6 +76,7 @@ class Translator {
 
   std::vector<Region> regions_;
   std::map<std::pair<std::string, RegionKind>, uint16_t> places_;
+  std::map<std::string, RegionKind, std::less<>> own_kinds_;
   std::vector<uint16_t> named_places_;
   std::vector<RingRegion> ring_regions_;
   std::shared_ptr<const Naming> naming_ = std::make_shared<Naming>();

@@ -69,6 +69,46 @@ TEST(Translator, SplitsAndMergesMetersWithoutLosingANanosecond) {
   EXPECT_EQ(translator.open_region(0), 1);
 }
 
+TEST(Translator, WorkIsPlacedWhereItSurelyIsOrWhereALongVisitWasSeen) {
+  Translator translator({});
+  Naming naming =
+      naming_of({{"step"}, {.name = "advect", .parent = "step"}, {.name = "ice", .parent = "step"}},
+                {{{1, 0.6}, {2, 0.4}}, {{1, 0.95}, {2, 0.05}}});
+  learn(translator, {meter(0), meter(1)}, naming);
+  EXPECT_EQ(translator.open_region(0), 0);
+  EXPECT_EQ(translator.open_region(1), 1);
+  naming.earlier = std::make_shared<std::vector<Naming::Earlier>>(
+      1, Naming::Earlier{kUnknownMeter, 0, 9, Naming::Earlier::Kind::kVisit,
+                         std::make_shared<Split>(1, Share{2, 1})});
+  learn(translator, {meter(0), meter(1)}, naming);
+  EXPECT_EQ(translator.open_region(1), 2);
+}
+
+TEST(Translator, AFunctionGivesWayToAWaitOfItsName) {
+  const Region wait{"halo", RegionKind::kWait};
+  const Naming naming = naming_of({{"halo"},
+                                   {"MPI_Isend in halo", RegionKind::kWait, "halo"},
+                                   {.name = "halo in main", .nature = Nature::kOfCaller}},
+                                  {{{0, 1}}});
+  for (const bool comes_late : {false, true}) {
+    Translator translator({});
+    if (comes_late) learn(translator, {meter(0)}, naming);
+    translator.reserve({&wait, 1});
+    learn(translator, {meter(0), wait}, naming);
+    const std::vector<int64_t> values = translated(translator, {7, 100});
+    std::map<std::string, int64_t> work;
+    for (size_t place = 0; place < values.size(); ++place) {
+      const Region& region = translator.regions()[place];
+      if (region.kind == RegionKind::kWork) work[region.name] = values[place];
+      EXPECT_NE(region.parent, "halo");
+      EXPECT_EQ(region.is_sampled(), region.name == "halo" && region != wait);
+    }
+    EXPECT_EQ(work.at("halo (function)"), 7);
+    EXPECT_TRUE(work.contains("halo (function) in main"));
+    EXPECT_EQ(work.contains("halo"), comes_late);
+  }
+}
+
 TEST(Translator, UnnamedMetersKeepTheirKind) {
   Translator translator({});
   learn(translator, {meter(0), meter(1, RegionKind::kWait), meter(2)}, {});

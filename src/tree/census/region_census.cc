@@ -78,7 +78,10 @@ void add_rank(wire::Census::Region& region, double ns, const wire::Observation& 
 
 Region settle_kind(const wire::Census::Region& listed) {
   Region region = format::from_message(listed.region());
-  region.kind = listed.wait_ranks() > listed.work_ranks() ? RegionKind::kWait : RegionKind::kWork;
+  // A wait that the program has marked wins a tie with a sampled function of that name.
+  const bool wins_tie = region.is_sampled() && listed.wait_ranks() > 0;
+  region.kind = listed.wait_ranks() + (wins_tie ? 1 : 0) > listed.work_ranks() ? RegionKind::kWait
+                                                                               : RegionKind::kWork;
   region.kind_disputed = listed.wait_ranks() > 0 && listed.work_ranks() > 0;
   return region;
 }
