@@ -79,6 +79,16 @@ def test_an_earlier_trace_of_the_run_at_out_stays_and_does_not_stop_the_command(
     assert "exists already" in laggard(*kept_rows, status=1).stderr
 
 
+def test_names_that_cannot_be_checked_are_told_of_unless_another_copy_is_given(laggard, kept_rows):
+    (laggard.folder / "rows" / "n0" / "paths-regions").touch()
+    shutil.copytree(laggard.folder / "rows", laggard.folder / "again")
+    (laggard.folder / "rows" / "n0" / "heads").write_text("cut")
+    sources = (*kept_rows, "--data", "store0", "--data", "store1")
+    assert "cannot be checked" in laggard(*sources, status=1).stderr
+    assert saved_steps(laggard, "t.lag") == list(range(100))
+    assert not laggard(*sources, "--rows", "again").stderr
+
+
 def test_kept_rows_tell_which_of_two_clusters_folders_are_meant(laggard, kept_rows):
     foreign = Path(__file__).with_name("golden") / "store-v3"
     assert not laggard(*kept_rows, "--data", foreign, "--data", "store0", "--data", "store1").stderr

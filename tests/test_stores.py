@@ -7,6 +7,7 @@ import shlex
 import shutil
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -255,6 +256,22 @@ def test_close_says_when_its_folders_are_copies(stores, laggard):
     copied = laggard("close", "open", "--data", "copy0", "--data", "copy1", "--out", "copied.lag")
     assert "are copies" in copied.stdout and "are copies" not in own.stdout
     assert not own.stderr and not copied.stderr
+
+
+@pytest.mark.parametrize("folder", ["store", "backup"])
+def test_backups_without_their_rosters_mark_open_runs(stores, laggard, folder):
+    """The stores' own folders lose theirs too, for a new secret, and lack nothing."""
+    os.killpg(stores.start_endless_run("open").pid, signal.SIGKILL)
+    stores.await_three_copies()
+    for index in range(3):
+        stores.kill(index)
+    time.sleep(0.05)  # Files' times move in ticks.
+    for index in range(3):
+        shutil.copytree(laggard.folder / f"store{index}", laggard.folder / f"backup{index}")
+        (laggard.folder / f"{folder}{index}" / "roster").unlink()
+        stores.start(index, data=f"{folder}{index}")
+    stores.await_three_copies()
+    assert ("may be missing" in stores("close", "open").stderr) == (folder == "backup")
 
 
 def test_a_simulation_gets_its_file_after_all_three_stores_have_moved(stores, laggard, wait_until):

@@ -77,7 +77,8 @@ int complete(const Flags& flags) {
              ? "the stores lack those, because the run was closed there without them"
              : "the run stays open on the stores, without those rows: " + completed.hindrance);
   }
-  if (!flags.out.empty()) fmt::print("Wrote {}.\n", printable(launch::describe_trace(completion.out)));
+  if (!flags.out.empty())
+    fmt::print("Wrote {}.\n", printable(launch::describe_trace(completion.out)));
   for (const std::string& doubt : launch::doubts_about(completed.end)) warn(doubt);
   if (!completed.damage.empty()) warn(completed.damage);
   return completed.is_stuck || !completed.damage.empty() ? 1 : 0;

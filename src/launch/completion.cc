@@ -50,7 +50,7 @@ class Completer {
     if (job_.cluster_lasts && end_on_stores()) return result_;
     if (!job_.out.empty()) {
       write_file();
-      result_.damage = remains_->damage();
+      result_.damage = remains_->damage().empty() ? rows_.doubt_about_names() : remains_->damage();
     } else if (result_.on_stores != OnStores::kHadEnded) {
       throw Error("the stores cannot take the last rows of run {}, because {}", job_.run,
                   result_.hindrance);
@@ -113,6 +113,7 @@ class Completer {
     if (rings_know_more(rows_, last_on_stores())) return "they no longer hold all that they saved";
     if (!rows_.are_of_all_ranks() && (rows_.rings > 0 || job_.makes_do))
       return "the rows of some ranks have not come or cannot be read, and an end there is final";
+    if (std::string doubt = rows_.doubt_about_names(); !doubt.empty()) return doubt;
     const auto look = job_.makes_do ? store::Look::kQuick : store::Look::kThorough;
     return store::check_health(*job_.cluster, look).can_save() ? "" : "two of them cannot write";
   }

@@ -40,7 +40,7 @@ struct Completed {
   format::End end;        // The trace's, which says what it may lack.
   OnStores on_stores = OnStores::kEnded;
   std::string hindrance;  // Why the run is open.
-  std::string damage;     // Which saved record no folder has a sound copy of, if any.
+  std::string damage;     // Which saved record or kept file has no sound copy, if any.
 };
 
 // Saves the rows and writes the trace. It changes neither `rows` nor `folders`, so it can be done

@@ -17,6 +17,7 @@
 #include "launch/host/ring_folder.h"
 #include "model/error.h"
 #include "net/cluster.h"
+#include "paths/layout.h"
 #include "recorder/library/layout.h"
 #include "recorder/ring.h"
 
@@ -103,13 +104,13 @@ std::string read_identity(const fs::path& host) {
 }
 
 // An agent finds only those that the index lists.
-std::vector<IndexEntry> rings_in(const fs::path& host) {
+std::vector<IndexEntry> rings_in(const fs::path& host, const RingHeads& heads) {
   std::ifstream file(host / kIndexName, std::ios::binary);
   if (!file) return {};
   std::ostringstream whole;
   whole << file.rdbuf();
   std::string bytes = whole.str();
-  RingHeads(host).mend(kIndexName, bytes);
+  heads.mend(kIndexName, bytes);
   std::vector<IndexEntry> rings;
   std::istringstream index(bytes);
   for (IndexEntry entry{}; index.read(reinterpret_cast<char*>(&entry), sizeof entry);) {
@@ -117,6 +118,14 @@ std::vector<IndexEntry> rings_in(const fs::path& host) {
     if (fs::exists(host / ring_file_name(entry.rank).data(), discarded)) rings.push_back(entry);
   }
   return rings;
+}
+
+std::vector<IndexEntry> rings_in(const fs::path& host) { return rings_in(host, RingHeads(host)); }
+
+bool has_path_files(const fs::path& host) {
+  return std::ranges::any_of(fs::directory_iterator(host), [](const fs::directory_entry& entry) {
+    return paths::is_of_paths(entry.path().filename().string());
+  });
 }
 
 std::chrono::nanoseconds opening_of(const fs::path& host, const IndexEntry& ring) {
@@ -268,7 +277,8 @@ KeptRows::KeptRows(const std::vector<fs::path>& rows) {
     }
     Host& host = hosts.emplace_back(Host{folder, {}});
     const RingHeads heads(folder);
-    for (const IndexEntry& ring : rings_in(folder)) {
+    host.has_unchecked_names = heads.is_damaged() && has_path_files(folder);
+    for (const IndexEntry& ring : rings_in(folder, heads)) {
       const std::optional<Released> freed = released_from(folder, ring, heads);
       if (!freed) continue;
       host.rings.push_back(ring);
@@ -277,8 +287,9 @@ KeptRows::KeptRows(const std::vector<fs::path>& rows) {
     }
   }
   // A copy that lacks some rings may lack the files that name their code, too.
-  std::ranges::stable_sort(hosts, std::greater(),
-                           [](const Host& host) { return host.rings.size(); });
+  std::ranges::stable_sort(hosts, std::greater(), [](const Host& host) {
+    return std::pair(!host.has_unchecked_names, host.rings.size());
+  });
   std::set<uint32_t> seen;
   for (Host& host : hosts) {
     std::erase_if(host.rings,
@@ -287,6 +298,15 @@ KeptRows::KeptRows(const std::vector<fs::path>& rows) {
   }
   std::erase_if(hosts, [](const Host& host) { return host.rings.empty(); });
   rings = seen.size();
+}
+
+std::string KeptRows::doubt_about_names() const {
+  const auto host = std::ranges::find_if(hosts, &Host::has_unchecked_names);
+  if (host == hosts.end()) return {};
+  return fmt::format(
+      "{} is damaged, so the files beside it cannot be checked, and may give time to the wrong "
+      "functions; copy that folder again, or remove that file to take them as they are",
+      (host->folder / RingHeads::kFileName).string());
 }
 
 }  // namespace laggard::launch

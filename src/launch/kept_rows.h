@@ -41,12 +41,15 @@ struct KeptRows {
   struct Host {
     std::filesystem::path folder;
     std::vector<IndexEntry> rings;  // A rank is in only one list, though it may be given twice.
+    bool has_unchecked_names = false;
   };
 
   // Throws Error if they are of different runs.
   explicit KeptRows(const std::vector<std::filesystem::path>& rows);
 
   bool are_of_all_ranks() const { return rings > 0 && rings >= ranks; }
+  // Why the files that name some rank's code cannot be trusted. Empty if they can.
+  std::string doubt_about_names() const;
 
   std::vector<Host> hosts;
   std::string identity;  // The run's. Release 1.0 wrote none.

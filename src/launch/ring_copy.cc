@@ -6,10 +6,11 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstring>
-#include <functional>
+#include <set>
 
 #include "format/file.h"
 #include "paths/layout.h"
+#include "paths/note.h"
 #include "recorder/library/descriptor.h"
 #include "recorder/library/layout.h"
 #include "recorder/mapped_ring.h"
@@ -90,44 +91,60 @@ void end_process(std::string& file, const fs::path& name) {
   }
 }
 
-void copy_files(const fs::path& from, const fs::path& to, Keeping keeping,
-                const std::function<void(const std::string& name, std::string& bytes)>& amend) {
+// Makes the folder `to` with the links in `from`, and returns the names of the files there. An
+// agent's draft of a note may be gone at any moment.
+std::set<std::string> begin_copy(const fs::path& from, const fs::path& to) {
   fs::create_directories(to);
+  std::set<std::string> files;
   for (const fs::directory_entry& entry : fs::directory_iterator(from)) {
     const fs::path name = entry.path().filename();
+    if (name == RingHeads::kFileName || name.extension() == paths::kDraftSuffix) continue;
     if (entry.is_symlink()) {
       fs::copy_symlink(entry, to / name);
-    } else if (entry.is_regular_file() && name != RingHeads::kFileName) {
-      const format::File file(entry, O_RDONLY);
-      std::string bytes = file.read(0, file.size());
-      erase_stacks(bytes);
-      amend(name, bytes);
-      write_with_holes(to / name, bytes, keeping);
+    } else if (entry.is_regular_file()) {
+      files.insert(name);
     }
   }
+  return files;
+}
+
+std::string contents_of(const fs::path& path) {
+  const format::File file(path, O_RDONLY);
+  std::string bytes = file.read(0, file.size());
+  erase_stacks(bytes);
+  return bytes;
 }
 
 }  // namespace
 
 void copy_ring_folder(const fs::path& from, const fs::path& to) {
   RingHeads heads;
-  copy_files(from, to, Keeping::kLasting, [&](const std::string& name, std::string& bytes) {
+  for (const std::string& name : begin_copy(from, to)) {
+    std::string bytes = contents_of(from / name);
     erase_saved_pieces(bytes);
     heads.add(name, bytes);
-  });
+    write_with_holes(to / name, bytes, Keeping::kLasting);
+  }
   write_with_holes(to / RingHeads::kFileName, heads.file_bytes(), Keeping::kLasting);
 }
 
 void copy_ring_folder_as_ended(const fs::path& from, std::span<const IndexEntry> rings,
                                const fs::path& to) {
   const RingHeads heads(from);
-  copy_files(from, to, Keeping::kScratch, [&](const std::string& name, std::string& bytes) {
+  const auto write = [&](const std::string& name, std::string bytes) {
     heads.mend(name, bytes);
     if (name == kIndexName)
       bytes.assign(reinterpret_cast<const char*>(rings.data()), rings.size_bytes());
     erase_saved_pieces(bytes);
     end_process(bytes, name);
-  });
+    write_with_holes(to / name, bytes, Keeping::kScratch);
+  };
+  std::set<std::string> others = begin_copy(from, to);
+  for (const std::string& name : heads.whole_files()) {
+    others.erase(name);
+    write(name, {});
+  }
+  for (const std::string& name : others) write(name, contents_of(from / name));
 }
 
 void Released::add(const Released& other) {

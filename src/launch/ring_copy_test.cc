@@ -9,6 +9,7 @@
 
 #include "laggard/laggard.h"
 #include "paths/layout.h"
+#include "paths/note.h"
 #include "recorder/ring.h"
 
 namespace laggard::launch {
@@ -89,6 +90,27 @@ TEST(RingCopy, HoldsNothingOfAProgramsStack) {
   EXPECT_EQ(bytes.size(), sizeof *file);
   EXPECT_NE(bytes.find("a caller"), std::string::npos);
   EXPECT_EQ(bytes.find("password"), std::string::npos);
+  fs::remove_all(top);
+}
+
+TEST(RingCopy, MendsTheFilesThatNameAProgramsCode) {
+  std::string top = testing::TempDir() + "ring-copy-XXXXXX";
+  ASSERT_NE(mkdtemp(top.data()), nullptr);
+  const fs::path rings = fs::path(top) / "rings", kept = fs::path(top) / "kept";
+  const std::array names = {"paths-cut", "paths-changed", "paths-gone"};
+  fs::create_directory(rings);
+  for (const char* name : names) std::ofstream(rings / name) << name;
+  copy_ring_folder(rings, kept);
+  fs::resize_file(kept / "paths-cut", 3);
+  std::ofstream(kept / "paths-changed") << "something else, and longer";
+  fs::remove(kept / "paths-gone");
+
+  copy_ring_folder_as_ended(kept, {}, fs::path(top) / "copy");
+  for (const char* name : names) EXPECT_EQ(paths::read_note(fs::path(top) / "copy" / name), name);
+  EXPECT_FALSE(RingHeads(kept).is_damaged());
+  fs::resize_file(kept / RingHeads::kFileName, 20);
+  EXPECT_TRUE(RingHeads(kept).is_damaged());
+  EXPECT_FALSE(RingHeads(rings).is_damaged());
   fs::remove_all(top);
 }
 

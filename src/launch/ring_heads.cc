@@ -9,6 +9,7 @@
 #include "format/file.h"
 #include "format/manifest.h"
 #include "format/record.h"
+#include "paths/layout.h"
 #include "recorder/library/layout.h"
 
 namespace laggard::launch {
@@ -22,7 +23,7 @@ std::string checksum_before(std::string_view bytes) {
 }
 
 std::string_view head_of(const std::string& name, std::string_view bytes) {
-  if (name == kIndexName) return bytes;
+  if (name == kIndexName || paths::is_of_paths(name)) return bytes;
   if (bytes.size() < sizeof(RingHeader)) return {};
   RingShape shape{};
   uint32_t table_bytes = 0;
@@ -40,11 +41,12 @@ RingHeads::RingHeads(const std::filesystem::path& folder) {
     const format::File file(folder / kFileName, O_RDONLY);
     bytes = file.read(0, file.size());
   } catch (const Error&) {
+    is_damaged_ = format::has_appeared(folder / kFileName);
     return;
   }
   const std::string message = bytes.substr(std::min(kChecksumBytes, bytes.size()));
-  if (!bytes.starts_with(checksum_before(message)) || !heads_.ParseFromString(message))
-    heads_.Clear();
+  is_damaged_ = !bytes.starts_with(checksum_before(message)) || !heads_.ParseFromString(message);
+  if (is_damaged_) heads_.Clear();
 }
 
 void RingHeads::add(const std::string& name, std::string_view bytes) {
@@ -56,6 +58,14 @@ void RingHeads::add(const std::string& name, std::string_view bytes) {
 std::string RingHeads::file_bytes() const {
   const std::string message = heads_.SerializeAsString();
   return checksum_before(message) + message;
+}
+
+std::vector<std::string> RingHeads::whole_files() const {
+  std::vector<std::string> names;
+  for (const auto& [name, head] : heads_.of_file()) {
+    if (paths::is_of_paths(name) && name.find('/') == std::string::npos) names.push_back(name);
+  }
+  return names;
 }
 
 void RingHeads::mend(const std::string& name, std::string& bytes) const {

@@ -10,6 +10,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <string_view>
 #include <utility>
 
 #include "model/limits.h"
@@ -31,6 +32,9 @@ inline constexpr uint32_t kPathFileNameBytes = sizeof kPathFileTemplate - 1;
 inline constexpr char kMapsSuffix[] = ".maps";
 inline constexpr char kHistorySuffix[] = ".history";
 inline constexpr char kRegionsSuffix[] = ".regions";
+
+// A path file, or a note of the process's or of an agent's.
+inline bool is_of_paths(std::string_view file_name) { return file_name.starts_with("paths-"); }
 
 inline constexpr const char* kCallNames[] = {
 #define COLLECTIVE(Name, ...) "MPI_" #Name,

@@ -9,6 +9,8 @@
 
 namespace laggard::paths {
 
+inline constexpr char kDraftSuffix[] = ".new";
+
 inline std::filesystem::path with_suffix(std::filesystem::path path, const char* suffix) {
   return path += suffix;
 }
@@ -22,7 +24,7 @@ inline std::string read_note(const std::filesystem::path& path) {
 
 // Replaces it whole, or else leaves it as it was.
 inline void write_note(const std::filesystem::path& path, const std::string& bytes) {
-  const std::filesystem::path draft = with_suffix(path, ".new");
+  const std::filesystem::path draft = with_suffix(path, kDraftSuffix);
   if (std::ofstream(draft) << bytes << std::flush) std::rename(draft.c_str(), path.c_str());
 }
 

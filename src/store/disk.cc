@@ -18,6 +18,22 @@ namespace {
 namespace fs = std::filesystem;
 using format::File;
 
+struct Times {
+  uint64_t born;  // Zero if that is not known.
+  uint64_t written;
+};
+
+Times times_of(const fs::path& path) {
+  struct statx status = {};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME | STATX_MTIME, &status) != 0)
+    format::fail_to("read", path);
+  const auto ns_of = [](const statx_timestamp& time) {
+    return time.tv_sec * uint64_t{1'000'000'000} + time.tv_nsec;
+  };
+  return {(status.stx_mask & STATX_BTIME) != 0 ? ns_of(status.stx_btime) : 0,
+          ns_of(status.stx_mtime)};
+}
+
 // Files are opened for each call, so descriptors do not grow with the number of runs.
 class Folder : public Disk {
  public:
@@ -53,12 +69,11 @@ class Folder : public Disk {
     File(root_ / path, O_RDONLY).evict(offset, bytes);
   }
 
-  uint64_t birth() override {
-    struct statx status = {};
-    if (statx(AT_FDCWD, (root_ / kRunsFolder).c_str(), 0, STATX_BTIME, &status) != 0)
-      format::fail_to("read", root_ / kRunsFolder);
-    if ((status.stx_mask & STATX_BTIME) == 0) return 0;
-    return status.stx_btime.tv_sec * uint64_t{1'000'000'000} + status.stx_btime.tv_nsec;
+  uint64_t birth() override { return times_of(root_ / kRunsFolder).born; }
+
+  bool predates_its_birth(const std::string& path) override {
+    const Times times = times_of(root_ / path);
+    return times.written < times.born;
   }
 
   void write(const std::string& path, uint64_t offset, std::string_view bytes) override {

@@ -24,6 +24,8 @@ class Disk {
   virtual void evict(const std::string& path, uint64_t offset, uint64_t bytes) = 0;
   // When the folder was made, in nanoseconds, which no copy of it keeps. Zero if that is not known.
   virtual uint64_t birth() { return 0; }
+  // Whether the file was last written before it was made, as is a copy that keeps times.
+  virtual bool predates_its_birth(const std::string&) { return false; }
 
   // Creates the file if it is missing.
   virtual void write(const std::string& path, uint64_t offset, std::string_view bytes) = 0;

@@ -44,8 +44,15 @@ std::optional<Roster> read_roster(Disk& disk) {
   return load(file, Unreadable::kIsLost);
 }
 
-bool is_copy(const Roster& roster, uint64_t birth) {
-  return birth != 0 && roster.born() != 0 && roster.born() != birth;
+bool is_copy(Disk& disk, const Roster& roster) {
+  if (roster.born() != 0) return disk.birth() != 0 && roster.born() != disk.birth();
+  // Releases before 1.3 noted no birth, but each start wrote the roster.
+  if (const std::string path = roster_file(disk).path(); disk.size(path) > 0)
+    return disk.predates_its_birth(path);
+  const std::vector<std::string> files = disk.list(kRunsFolder);
+  return !files.empty() && std::ranges::all_of(files, [&](const std::string& file) {
+    return disk.predates_its_birth(fmt::format("{}/{}", kRunsFolder, file));
+  });
 }
 
 Membership::Membership(Context& context, std::function<void(Gossip&)> add_runs,
@@ -57,7 +64,6 @@ Membership::Membership(Context& context, std::function<void(Gossip&)> add_runs,
       on_joined_(std::move(on_joined)),
       file_(roster_file(context.disk)) {
   const bool had_roster = context_.disk.size(file_.path()) > 0;
-  const uint64_t birth = context_.disk.birth();
   if (const std::optional<Roster> roster = load(file_, context_.options.unreadable_state)) {
     if (roster->cluster() != 0 && roster->cluster() != context_.options.cluster) {
       throw Error(
@@ -70,7 +76,6 @@ Membership::Membership(Context& context, std::function<void(Gossip&)> add_runs,
     context_.disk.sync(file_.path());
     context_.disk.sync(".");
     synced_ = *roster;
-    if (is_copy(*roster, birth)) synced_.set_restored(true);
     // A folder at a new address may be a copy, which must leave the stores of its roster alone.
     const Member& last = synced_.members(self_);
     const bool has_moved = !last.address().empty() && last.address() != own_address() &&
@@ -81,7 +86,8 @@ Membership::Membership(Context& context, std::function<void(Gossip&)> add_runs,
   while (synced_.members_size() < int{kStores}) synced_.add_members();
   synced_.set_index(self_);
   synced_.set_cluster(context_.options.cluster);
-  synced_.set_born(birth);
+  if (is_copy(context_.disk, synced_)) synced_.set_restored(true);
+  synced_.set_born(context_.disk.birth());
   const bool has_runs = !list_runs(context_.disk).empty();
   if (!had_roster && !has_runs) synced_.set_blank(true);
   replacing_ = context_.options.replace && synced_.replaced_at() != own_address();

@@ -18,8 +18,8 @@ namespace laggard::store {
 
 // Empty if no store has used the folder, or the file is lost.
 std::optional<Roster> read_roster(Disk& disk);
-// Whether a folder of this birth is not the one in which the roster was written.
-bool is_copy(const Roster& roster, uint64_t birth);
+// Whether the folder is not the one that its store last wrote to. Its roster may be empty.
+bool is_copy(Disk& disk, const Roster& roster);
 
 class Membership {
  public:

@@ -43,7 +43,7 @@ format::Manifest manifest_of(const format::RecordHead& head, const std::string& 
 Remains::Remains(const std::vector<std::filesystem::path>& folders, InUse in_use) {
   for (const std::filesystem::path& folder : folders) {
     disks_.push_back(open_data_folder_to_read(folder, in_use));
-    copied_folders_ += is_copy(roster_of(*disks_.back()), disks_.back()->birth());
+    copied_folders_ += is_copy(*disks_.back(), roster_of(*disks_.back()));
   }
 }
 
@@ -187,6 +187,7 @@ std::optional<RunFiles::Damage> Remains::shortest_damage_after(const Mark& taken
                                                                const Mark& from) const {
   std::optional<RunFiles::Damage> shortest;
   for (const auto& [files, committed] : copies_) {
+    if (committed.records() <= from.records()) continue;
     if (!files.ends_at(taken)) continue;  // It has forked, and the two must not be spliced.
     auto found = files.damage_after(from, committed);
     if (found && (!shortest || found->bytes.size() < shortest->bytes.size()))

@@ -28,9 +28,7 @@ std::vector<fs::path> files_in(const fs::path& folder) {
 bool is_ring(const fs::path& file) { return file.extension() == ".ring"; }
 
 // Or a note on one, whose name begins with that file's.
-bool is_of_path_file(const fs::path& file) {
-  return file.filename().string().starts_with("paths-");
-}
+bool is_of_path_file(const fs::path& file) { return paths::is_of_paths(file.filename().string()); }
 
 auto process_at(const fs::path& file, size_t offset) {
   ProcessId process;
