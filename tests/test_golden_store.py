@@ -81,7 +81,7 @@ def test_an_earlier_trace_of_the_run_at_out_stays_and_does_not_stop_the_command(
 
 def test_names_that_cannot_be_checked_are_told_of_unless_another_copy_is_given(laggard, kept_rows):
     (laggard.folder / "rows" / "n0" / "paths-regions").touch()
-    shutil.copytree(laggard.folder / "rows", laggard.folder / "again")
+    shutil.copytree(laggard.folder / "rows", laggard.folder / "again", symlinks=True)
     (laggard.folder / "rows" / "n0" / "heads").write_text("cut")
     sources = (*kept_rows, "--data", "store0", "--data", "store1")
     assert "cannot be checked" in laggard(*sources, status=1).stderr
