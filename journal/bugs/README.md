@@ -199,6 +199,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [app_file_gets_no_trace](app_file_gets_no_trace.md): Open MPI's `--app` got no trace.
 - [array_with_one_work_dir_runs_untraced](array_with_one_work_dir_runs_untraced.md): Jobs of an array with one `--work-dir` ran without a trace.
 - [chained_jobs_grow_their_variables](chained_jobs_grow_their_variables.md): Jobs that submit each other made `LD_PRELOAD` grow.
+- [command_that_tidies_up_loses_its_trace](command_that_tidies_up_loses_its_trace.md): A command that emptied the folder of `--out` lost its trace.
 - [ctrl_c_does_not_leave_loop_with_timeout](ctrl_c_does_not_leave_loop_with_timeout.md): Ctrl-C did not end a loop over `laggard run -- timeout ...`.
 - [ctrl_c_does_nothing_with_timeout](ctrl_c_does_nothing_with_timeout.md): At a terminal, `laggard run -- timeout 1h PROGRAM` ignored Ctrl-C.
 - [dlsym_for_a_newer_call_ends_program](dlsym_for_a_newer_call_ends_program.md): `dlsym` found wrappers of calls that the program's MPI lacks, or of no MPI at all.
@@ -215,6 +216,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [first_step_setting_overridden](first_step_setting_overridden.md): The MPI library turned a program's first steps into ticks.
 - [forked_child_hangs_without_tracer](forked_child_hangs_without_tracer.md): Without a tracer, a forked child could hang in `laggard_region`.
 - [genv_with_equals_gets_no_trace](genv_with_equals_gets_no_trace.md): `mpiexec -genv NAME=VALUE -hosts ...` got no trace.
+- [given_work_dir_is_open_to_others](given_work_dir_is_open_to_others.md): Others could read the logs in a `--work-dir` that the user had made.
 - [group_kill_misses_own_group](group_kill_misses_own_group.md): SIGKILL and SIGSTOP for the job's group missed a command that had taken its own.
 - [host_cut_off_before_its_launch_loses_all](host_cut_off_before_its_launch_loses_all.md): A host that was cut off just before its rank started cost the launch all its steps.
 - [host_file_for_each_program_gets_no_trace](host_file_for_each_program_gets_no_trace.md): A coupled job with a host file for each program got no trace.
@@ -254,6 +256,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [rank_file_in_a_setting_gets_no_trace](rank_file_in_a_setting_gets_no_trace.md): Open MPI got no trace if a variable named its rank file.
 - [refused_init_ends_recording](refused_init_ends_recording.md): A `laggard_init` that was refused turned the recorder off for good.
 - [relative_hosts_get_no_trace](relative_hosts_get_no_trace.md): Hosts that were chosen by position, as in `-H +n0`, got no trace.
+- [replaced_program_stops_saving](replaced_program_stops_saving.md): A rebuild or an upgrade under a running job stopped its saving.
 - [role_hangs_between_fork_and_exec](role_hangs_between_fork_and_exec.md): Under the address sanitizer, a role can hang before it starts.
 - [run_killed_before_a_late_tracer](run_killed_before_a_late_tracer.md): If `run` was killed while the tracer was late, there was no trace.
 - [scripts_coupled_srun_loses_a_program](scripts_coupled_srun_loses_a_program.md): If a script's `srun A : B` preloaded a tool into B alone, A was not traced.

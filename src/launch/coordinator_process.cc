@@ -40,7 +40,7 @@ wire::Job note_job(const TracerOptions& options, const Prepared& prepared,
   wire::Launch first;
   first.set_run(prepared.cluster.run);
   first.set_identity(prepared.cluster.run_identity);
-  if (!recording.out.empty()) first.set_out(fs::absolute(recording.out));
+  first.set_out(prepared.out);
   first.set_folder(prepared.folder.path);
   first.set_secret_file(prepared.cluster.secret_file);
   first.set_spare_folder(spare_folder_for(options.host.rings));
@@ -80,10 +80,10 @@ class CoordinatorProcess {
   CoordinatorProcess(const TracerOptions& options, const Prepared& prepared, const JobSoFar& job,
                      LaunchNotes& notes)
       : options_(options),
+        prepared_(prepared),
         folder_(prepared.folder),
-        secret_(net::read_secret_file(prepared.cluster.secret_file)),
-        loop_(HostPlatform::loop_options(secret_, options.host.coordinator)),
-        platform_(loop_, "", secret_, nullptr, {}),
+        loop_(HostPlatform::loop_options(prepared.secret, options.host.coordinator)),
+        platform_(loop_, "", prepared.secret, nullptr, {}),
         launcher_log_(platform_.writer().log_for(folder_.logs() / "hosts.log")),
         launchers_(
             [&options](const Arguments& hosts) {
@@ -110,6 +110,7 @@ class CoordinatorProcess {
         ended_at = loop_.now();
       }
       launchers_.tend(coordinator_.missed_hosts(), loop_.now());
+      keep_secret_for_hosts();
       is_hopeless = is_hopeless || !hosts_may_come();
     };
     const auto is_over = [&] { return coordinator_.over() || is_hopeless; };
@@ -139,6 +140,17 @@ class CoordinatorProcess {
   }
 
  private:
+  // Only while some may want it, lest it get in the way of a command that is removing the folder.
+  void keep_secret_for_hosts() {
+    const bool is_wanted =
+        !coordinator_.hosts_have_joined() || !coordinator_.missed_hosts().empty();
+    if (!is_wanted || loop_.now() < next_look_at_secret_) return;
+    next_look_at_secret_ = net::kNoDeadline;
+    net::offload_fallible(
+        loop_, [this] { restore_secret(prepared_); },
+        [this](const std::string&) { next_look_at_secret_ = loop_.now() + kProbe; });
+  }
+
   // The job may end as soon as `run` returns, and the hosts' memory goes with it.
   void wait_for_rows(net::Time deadline) {
     const auto all_are_kept = [&] { return coordinator_.hosts_with_unsaved_rows().empty(); };
@@ -209,7 +221,7 @@ class CoordinatorProcess {
   // As the user named it, if it is where they asked.
   fs::path shown(const fs::path& trace) const {
     const fs::path& out = options_.recording.out;
-    const bool is_beside = fs::absolute(out).parent_path() == trace.parent_path();
+    const bool is_beside = prepared_.out.parent_path() == trace.parent_path();
     return is_beside ? out.parent_path() / trace.filename() : trace;
   }
 
@@ -276,9 +288,9 @@ class CoordinatorProcess {
   }
 
   const TracerOptions& options_;
+  const Prepared& prepared_;
   const WorkFolder folder_;
   SignalCatcher signals_;
-  const std::string secret_;
   net::EventLoop loop_;
   HostPlatform platform_;
   const fs::path launcher_log_;
@@ -286,6 +298,7 @@ class CoordinatorProcess {
   Coordinator coordinator_;
   EndWatch end_watch_;
   const net::Time started_at_ = loop_.now();
+  net::Time next_look_at_secret_ = started_at_ + kProbe;
   bool told_of_delay_ = false;
 };
 

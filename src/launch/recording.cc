@@ -63,6 +63,18 @@ store::Reservation reserve_name(net::Cluster& cluster, bool may_rename) {
   }
 }
 
+// The command may remove the current folder, so the path must not lead through it to its parents.
+fs::path from_the_root(const fs::path& path) {
+  if (path.is_absolute()) return path;
+  fs::path whole = fs::current_path();
+  auto part = path.begin();
+  for (; part != path.end() && (*part == ".." || *part == "."); ++part) {
+    if (*part == "..") whole = whole.parent_path();
+  }
+  for (; part != path.end(); ++part) whole /= *part;
+  return whole;
+}
+
 // Refuses a bad path now rather than after the run.
 void check_out(const RecordingOptions& options) {
   if (options.out.empty()) return;
@@ -88,7 +100,7 @@ bool claim_folder(const fs::path& path) {
 WorkFolder make_folder(const RecordingOptions& options) {
   if (options.work_folder.empty()) {
     std::string path =
-        fs::absolute(options.out.empty() ? "laggard" : options.out).string() + ".work-XXXXXX";
+        from_the_root(options.out.empty() ? "laggard" : options.out).string() + ".work-XXXXXX";
     if (mkdtemp(path.data()) != nullptr && claim_folder(path)) return {path};
     throw Error("cannot make the working folder {}: {}", path, std::strerror(errno));
   }
@@ -99,7 +111,7 @@ WorkFolder make_folder(const RecordingOptions& options) {
   });
   if (taken != options.work_folder)
     say("{} exists; using {} instead", options.work_folder.string(), taken.string());
-  return {fs::absolute(taken)};
+  return {from_the_root(taken)};
 }
 
 }  // namespace
@@ -148,13 +160,23 @@ Prepared prepare_run(const RecordingOptions& options, const WorkFolder& folder) 
   net::Cluster cluster = options.cluster.value_or(net::Cluster{});
   cluster.run = options.run;
   cluster.run_identity = options.run_identity;
-  if (options.cluster) cluster.secret_file = fs::absolute(cluster.secret_file);
+  if (options.cluster) cluster.secret_file = from_the_root(cluster.secret_file);
+  const fs::path out = options.out.empty() ? fs::path() : from_the_root(options.out);
   if (options.owns_stores()) {
     cluster.secret_file = folder.path / "secret";
-    cluster.trace_file = fs::absolute(options.out);
+    cluster.trace_file = out;
     net::create_secret_file(cluster.secret_file);
   }
-  return {folder, cluster};
+  return {folder, cluster, out, net::read_secret_file(cluster.secret_file)};
+}
+
+void restore_secret(const Prepared& prepared) {
+  const fs::path& path = prepared.cluster.secret_file;
+  if (path.parent_path() != prepared.folder.path || fs::exists(path)) return;
+  mkdir(prepared.folder.path.c_str(), S_IRWXU);  // The folder around it is the user's to make.
+  format::NewFile file(path);
+  file.append(prepared.secret + '\n');
+  file.finish();
 }
 
 std::string describe_trace(const fs::path& path) {

@@ -40,6 +40,9 @@ struct RecordingOptions {
 struct Prepared {
   WorkFolder folder;
   net::Cluster cluster;  // Without the addresses of the roles that have yet to start.
+  // These hold whatever the command does to the folders.
+  std::filesystem::path out;
+  std::string secret;
 };
 
 // Gives a new run its identity, and a name that no other has on its stores. One that `must_record`
@@ -52,6 +55,8 @@ void claim_run(RecordingOptions& options, bool must_record);
 WorkFolder make_work_folder(const RecordingOptions& options);
 // Makes the secret in that folder, if the stores are the run's own. Throws Error likewise.
 Prepared prepare_run(const RecordingOptions& options, const WorkFolder& folder);
+// Puts the run's own secret back, if a command has cleaned its folder. Throws on failure.
+void restore_secret(const Prepared& prepared);
 
 // One line on what a trace file holds.
 std::string describe_trace(const std::filesystem::path& path);

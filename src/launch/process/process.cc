@@ -7,12 +7,15 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
+#include <climits>
 #include <csignal>
 #include <cstring>
 #include <fstream>
@@ -31,6 +34,15 @@ constexpr int kCannotExecute = 126;
 constexpr int kNotFound = 127;
 
 constexpr const char* kNowhere = "/dev/null";
+constexpr const char* kOwnFile = "/proc/self/exe";
+constexpr std::string_view kDeleted = " (deleted)";  // After that link's text.
+
+// A rebuild or an upgrade may replace it while a job runs, whose roles must all be of one release.
+bool was_own_file(std::string_view program) {
+  char text[PATH_MAX];
+  const std::string_view own(text, std::max<ssize_t>(readlink(kOwnFile, text, sizeof text), 0));
+  return own.starts_with(program) && own.substr(program.size()) == kDeleted;
+}
 
 pid_t fork_as_is() {
   const pid_t id = fork();
@@ -101,7 +113,7 @@ void execute(const std::string& program, const Arguments& words) {
   auto** const texts = static_cast<char**>(alloca((words.size() + 1) * sizeof(char*)));
   for (size_t i = 0; i < words.size(); ++i) texts[i] = const_cast<char*>(words[i].c_str());
   texts[words.size()] = nullptr;
-  execvp(program.c_str(), texts);
+  execvp(was_own_file(program) ? kOwnFile : program.c_str(), texts);
   const int cause = errno;
   say("cannot run {}: {}", in_quotes(program), std::strerror(cause));
   _exit(cause == ENOENT ? kNotFound : kCannotExecute);
@@ -130,6 +142,7 @@ Process Process::fork_detached(const std::function<void()>& work, int messages,
                                const std::filesystem::path& output) {
   if (const pid_t id = fork_or_throw(); id != 0) return Process(id);
   setsid();
+  umask(S_IRWXG | S_IRWXO);  // Others may be able to enter a working folder that the user has made.
   redirect(kNowhere, open_log(output.c_str()), messages >= 0 ? messages : open_log(kNowhere));
   perform(work);
 }
@@ -253,7 +266,11 @@ Variables environment() {
 }
 
 const std::filesystem::path& this_program() {
-  static const std::filesystem::path path = std::filesystem::read_symlink("/proc/self/exe");
+  static const std::filesystem::path path = [] {
+    std::string text = std::filesystem::read_symlink(kOwnFile);
+    if (text.ends_with(kDeleted)) text.resize(text.size() - kDeleted.size());
+    return text;
+  }();
   return path;
 }
 

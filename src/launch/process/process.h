@@ -38,7 +38,8 @@ class Process {
   static Process start_detached(const Arguments& command, const std::filesystem::path& input,
                                 const std::filesystem::path& log);
   // Likewise, but it has none of this process's descriptors, and writes its messages to `messages`,
-  // or to nowhere if that is negative. Its standard output is added to `output`.
+  // or to nowhere if that is negative. Its standard output is added to `output`. Only its user can
+  // read what it makes.
   static Process fork_detached(const std::function<void()>& work, int messages = -1,
                                const std::filesystem::path& output = "/dev/null");
   // A helper that stays in this process's group, and keeps its mask of signals. Of its descriptors

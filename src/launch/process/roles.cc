@@ -54,12 +54,11 @@ void Roles::launch(Member& member) {
   try {
     member.process.emplace(Process::fork_helper(play, role.priority));
   } catch (const Error& error) {  // The host is out of processes or memory, perhaps only for now.
-    note_death(member, {.code = 1});
-    if (!member.failure.empty()) member.failure = error.what();
+    note_death(member, {.code = 1}, error.what());
   }
 }
 
-void Roles::note_death(Member& member, Ending ending) {
+void Roles::note_death(Member& member, Ending ending, const std::string& hindrance) {
   member.process.reset();
   if (ending.clean() && upkeep_ != Upkeep::kAlways) return;
   const Clock::time_point now = Clock::now();
@@ -72,10 +71,11 @@ void Roles::note_death(Member& member, Ending ending) {
   member.restart_at = now + kFirstBackoff * (1U << std::min(member.quick_deaths, kMaxDoublings));
   if (member.quick_deaths <= 1) {
     member.failure.clear();
-    say("{} {}; restarting it", member.role.name, ending.description());
+    hindrance.empty() ? say("{} {}; restarting it", member.role.name, ending.description())
+                      : say("{} {}; trying again", member.role.name, hindrance);
   } else if (member.quick_deaths == kQuickDeathsWhenFailing) {
-    member.failure =
-        fmt::format("{} keeps failing: {}", member.role.name, complaint_in(member.role.log));
+    member.failure = fmt::format("{} keeps failing: {}", member.role.name,
+                                 hindrance.empty() ? complaint_in(member.role.log) : hindrance);
     say_line(member.failure);
   }
 }

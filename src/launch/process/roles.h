@@ -65,7 +65,8 @@ class Roles {
   };
 
   void launch(Member& member);
-  void note_death(Member& member, Ending ending);
+  // `hindrance` is why it could not even be started.
+  void note_death(Member& member, Ending ending, const std::string& hindrance = {});
 
   Upkeep upkeep_;
   std::list<Member> members_;

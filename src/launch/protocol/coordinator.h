@@ -59,6 +59,7 @@ class Coordinator final : public net::Node {
   // There will be no further launch, and each has its outcome. The hosts leave when they hear it.
   bool over() const { return over_; }
   size_t host_count() const { return hosts_.size(); }
+  bool hosts_have_joined() const;  // Or the rest are no longer waited for.
   bool has_rings() const { return !launches_.empty() || !strays().empty(); }
   // Those that are out of touch, and whose rings may hold the only copy of some rows.
   std::vector<std::string> missed_hosts() const;
@@ -124,7 +125,6 @@ class Coordinator final : public net::Node {
   net::Time silence_of(const std::string& name) const;
   bool has_unsaved_rows(const std::string& name) const;
   void tend(uint32_t number);
-  bool hosts_have_joined() const;
   bool all_rings_are_known(bool even_of_silent_hosts) const;
   bool is_traceable(uint32_t number) const;
   void assign_those_due();
