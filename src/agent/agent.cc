@@ -417,7 +417,8 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
                           std::min(status.steps, status.ready_steps) == sight.ready + 1;
     source.told_steps = is_early ? sight.ready : status.steps;
     source.told_state = status.state;
-    rows.set_ring_rows(smaller_ring(rows.ring_rows(), status.capacity_rows));
+    if (status.state == ProcessState::kRunning || sight.ring_rows == kNever)
+      rows.set_ring_rows(smaller_ring(rows.ring_rows(), status.capacity_rows));
     if (!status.patient) rows.set_may_drop(true);
     wire::Pace pace = pace_of(status);
     if (status.state == ProcessState::kRunning)

@@ -99,6 +99,7 @@ void merge_progress(wire::Progress& into, const wire::Progress& higher) {
   into.set_launch(into.launch() + higher.launch());
   into.set_died(into.died() || higher.died());
   into.set_ring_rows(smaller_ring(into.ring_rows(), higher.ring_rows()));
+  into.set_ended_ring_rows(smaller_ring(into.ended_ring_rows(), higher.ended_ring_rows()));
   into.set_may_drop(into.may_drop() || higher.may_drop());
   into.set_flush_through(std::max(into.flush_through(), higher.flush_through()));
   into.set_flush_asked_ns(std::max(into.flush_asked_ns(), higher.flush_asked_ns()));

@@ -296,7 +296,9 @@ wire::Progress TileBuffer::progress(net::Time now) const {
     progress.set_running(progress.running() + runs);
     progress.set_active(progress.active() + (runs && in_touch));
     add_silent(progress, process.owes_rows() && !in_touch, process.next_step);
-    progress.set_ring_rows(smaller_ring(progress.ring_rows(), process.ring_rows));
+    runs
+        ? progress.set_ring_rows(smaller_ring(progress.ring_rows(), process.ring_rows))
+        : progress.set_ended_ring_rows(smaller_ring(progress.ended_ring_rows(), process.ring_rows));
     if (process.unreadable != Lack::kNone) progress.set_some_nameless(true);
     if (process.state == wire::Rows::DIED) progress.set_died(true);
     if (in_touch && !runs) progress.set_some_ended(true);

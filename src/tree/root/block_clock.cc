@@ -53,6 +53,8 @@ void BlockClock::observe(const wire::Progress& progress, net::Time now) {
   if (progress.silent() == 0) heard_all_at_ = now;
   progress_ = progress;
   progress_.set_recorded(recorded);
+  // The last blocks may be as wide as earlier ones.
+  if (progress.ring_rows() == 0) progress_.set_ring_rows(progress.ended_ring_rows());
   if (progress.recorded() > recorded) progress_.set_died(true);  // So it ends as interrupted.
   ask_to_flush(progress.flush_through(), progress.flush_asked_ns(), now);
   // The mark is the fastest rank's. To chase it would make a block of each step of the slowest.
