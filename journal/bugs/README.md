@@ -113,6 +113,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [bad_first_partition_unnamed](bad_first_partition_unnamed.md): Ranks that differed by degrees until a first rebalance got no finding.
 - [broken_link_never_reported](broken_link_never_reported.md): With two aggregators, a broken link from an agent was never reported.
 - [budgets_ticks_never_shorten](budgets_ticks_never_shorten.md): Ticks that the budget had lengthened stayed long.
+- [change_to_ticks_drops_a_drained_hosts_steps](change_to_ticks_drops_a_drained_hosts_steps.md): Giving back a host that had finished one step ahead lost the rest of the run.
 - [climb_dated_late](climb_dated_late.md): A climb from the first step on was dated from its middle.
 - [deaf_root_keeps_the_lease](deaf_root_keeps_the_lease.md): A root that reached only the stores held the run for good.
 - [death_burns_budget](death_burns_budget.md): After a rank's death, records of gaps spent a small budget.
@@ -125,6 +126,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [expected_steps_starves_ticks](expected_steps_starves_ticks.md): A true --expected-steps starved a run in ticks.
 - [final_output_stretches_the_run](final_output_stretches_the_run.md): Steps that lay beside a finished rank's were added to the run's length.
 - [finish_before_a_change_is_unlisted](finish_before_a_change_is_unlisted.md): A rank that finished just before a change of schedule was never listed as finished.
+- [finish_in_a_gap_is_unlisted_in_a_small_budget](finish_in_a_gap_is_unlisted_in_a_small_budget.md): In a small budget, ranks that finished in a gap were never listed.
 - [finish_in_the_first_gap_is_unlisted](finish_in_the_first_gap_is_unlisted.md): Ranks that finished in a gap at the run's start were never listed as finished.
 - [finished_after_its_last_save](finished_after_its_last_save.md): Some finished ranks were still waited for after a failover.
 - [finished_rank_changes_group](finished_rank_changes_group.md): A finished rank moves to another component after a common phase.
@@ -180,6 +182,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [slow_root_link_saves_nothing](slow_root_link_saves_nothing.md): A root on a link of 20 Mbit/s never saved a large block.
 - [slow_save_at_the_end_drops_steps](slow_save_at_the_end_drops_steps.md): A stall of the stores at a job's end made a final gap.
 - [slow_uplink_moves_tiles_to_and_fro](slow_uplink_moves_tiles_to_and_fro.md): A slow link from an agent was taken for a broken one.
+- [spare_host_given_back_before_the_first_block](spare_host_given_back_before_the_first_block.md): Ranks that ended before any step was saved were waited for again.
 - [spent_budget_in_ticks_passes_the_cap](spent_budget_in_ticks_passes_the_cap.md): A run in ticks whose budget was spent could pass it by some bytes.
 - [status_after_a_failover_in_a_rest](status_after_a_failover_in_a_rest.md): After a failover in a rest, status called healthy ranks silent.
 - [steps_only_rank_saved_as_zero](steps_only_rank_saved_as_zero.md): A late rank without ticks was saved as zero.

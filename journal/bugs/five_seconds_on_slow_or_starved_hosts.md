@@ -23,3 +23,4 @@ last.
 **Test** `Failover.HoldsUpNoBlockForFiveSecondsThoughNewLinksTakeTenToOpen`, which fails without those links;
 `BlockClock.JoinsShortBlocksOnceItIsTenSecondsBehind`. `Failover.MovesFewNodesThoughANewRootsLinksTakeTenSecondsToOpen` has
 links that close when idle, and now allows 30 s and six plans in place of 56 s and eight.
+`Failover.IsExpectedToHoldUpABlockForLongerIfSeveralFailOverSuchLinks` shows what is left.

@@ -9,4 +9,5 @@
 **Still open** Not attempted. It lies beyond the 1,000 machines that are promised, and needs assignments that travel as
 differences.
 
-**Test** `simulation_test --gtest_also_run_disabled_tests --gtest_filter='*ManyHosts*'`.
+**Test** `ManyHostsMoves.AreExpectedToCostEachHostMoreInALargerJob` shows the cause in a second. The whole case is
+`simulation_test --gtest_also_run_disabled_tests --gtest_filter='*ManyHosts*'`.

@@ -13,4 +13,7 @@ block was saved after 4.3 s. With the root, its successor and a store paused it 
 went to moving tiles over links that had yet to open. Release 1.2 took 31 and 30 s, but also ended without a gap, so this is not
 the failure itself. That has only been shown on real machines, and they were not run again.
 
+With [links opened ahead](five_seconds_on_slow_or_starved_hosts.md), on twelve cores of a machine with a load of 34 to 75, there was again no gap and
+no wrong value. Saving resumed 8.4 s after the kills, and 1.7 s after the pauses.
+
 **Test** `many_hosts`, which takes 265 s and is not part of `make faults`.

@@ -466,6 +466,8 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
   }
   // It is still there for the ticks that it asks for.
   if (rows.pace().takes_tail_away()) rows.mutable_pace()->clear_leaving_rows_end();
+  rows.mutable_pace()->set_cannot_resend(stop_deadline_ && *stop_deadline_ - now < kTimeToResend &&
+                                         rows.pace().leaving_rows_end() > plan_.released());
   stream.told_pressed = is_pressed(rows.pace(), schedule_);
   const auto read = [&](uint32_t batch, StepRange steps, std::string& into) {
     stream.sources[(batch + kRingsAhead) % statuses.size()].ring->expect_read(steps.count);

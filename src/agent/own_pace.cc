@@ -41,6 +41,10 @@ wire::Pace pace_of(const RingStatus& status) {
   pace.set_long_tail(own.ticks_since_step >= kBusyTicks &&
                      since_step >= std::max(kLeastTail, kLongestStepsInATail * longest_step));
   if (pace.long_tail()) pace.set_steps_before_tail(own.steps);
+  const bool makes_calls = 2 * net::Time(own.known_ns - own.last_call_ns) < since_step;
+  pace.set_off_steps(
+      runs && since_step >= kPatienceWithTail &&
+      (own.steps == 0 || (makes_calls && since_step >= kLongestStepsInATail * longest_step)));
   // One that died may have hung first, and then its steps ended when it did.
   if (status.state != ProcessState::kDied || own.steps == 0 || pace.long_tail()) {
     fewest.set_at_ns(own.known_ns);

@@ -92,5 +92,7 @@ inline constexpr net::Time kTimeToNoticeDeath = 2s;
 inline constexpr net::Time kLinger = 3s;
 // A stopping agent then asks for ticks, if its ranks' last time is in no step that the others end.
 inline constexpr net::Time kPatienceWithTail = 2s;
+// With less time left than this, it may be gone before a change to ticks has had its rows.
+inline constexpr net::Time kTimeToResend = 3s;
 
 }  // namespace laggard::tree

@@ -1,4 +1,5 @@
 // When the tree must not fail over, and what it may cost when it does.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
@@ -305,6 +306,19 @@ TEST(Failover, HoldsUpNoBlockForFiveSecondsThoughNewLinksTakeTenToOpen) {
     run.deployment.aggregators[(run.plan.wire().root() + victim) % 126]->pause(1h);
     EXPECT_TRUE(run.world.run_until(133s, [&] { return run.plan.released() >= 128; })) << victim;
   }
+}
+
+// A known issue: see journal/bugs/five_seconds_on_slow_or_starved_hosts.md.
+TEST(Failover, IsExpectedToHoldUpABlockForLongerIfSeveralFailOverSuchLinks) {
+  Watched run(0, resting(many_tiles(125, 0)));
+  run.world.weather = {.slowest_opening = 10s, .ways_stay_open = true};
+  run.world.run_until(127s);
+  ASSERT_EQ(run.plan.released(), 64);
+  for (const uint32_t victim : {0, 1, 2, 3})
+    run.deployment.aggregators[(run.plan.wire().root() + victim) % 126]->pause(1h);
+  const auto is_saved = [&] { return run.plan.released() >= 128; };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run.world.run_until(133s, is_saved)), "133s");
+  EXPECT_TRUE(run.world.run_until(200s, is_saved));
 }
 
 TEST(Failover, HoldsUpABlockOfALargeRunForLessThanThreeSeconds) {

@@ -1,5 +1,6 @@
 // A job of many hosts, whose only ranks are at the bottom of the supervisors' tree. No supervisor
 // may hear more than in a small job, and the tree must outlast the loss of its hosts.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
@@ -68,6 +69,30 @@ TEST_P(ManyHosts, NoneHearsFromAllAndAnyMayBeLost) {
     return std::ranges::all_of(
         job.hosts, [](const JobHost& host) { return host.destroyed || host.has_left(); });
   }));
+}
+
+// A known issue: see journal/bugs/losing_a_tenth_of_10000_hosts.md.
+TEST(ManyHostsMoves, AreExpectedToCostEachHostMoreInALargerJob) {
+  spdlog::set_level(spdlog::level::off);
+  const auto largest_message = [](uint32_t hosts) {
+    World world(hosts, false);
+    const Scenario scenario = scenario_for(hosts);
+    Job job(world, scenario, hosts - scenario.hosts);
+    world.run_until(15s);
+    size_t bytes = 0;
+    world.on_delivery = [&](const Delivery& delivery) {
+      const auto message = launch::open_message(delivery.service, *delivery.message);
+      if (message && message->has_report()) bytes = std::max(bytes, delivery.message->size());
+    };
+    for (JobHost& host : job.hosts) {
+      if (job.first_assignment->stores(0).host() == host.name) host.destroy();
+    }
+    EXPECT_TRUE(world.run_until(15s + kTimeToRepair,
+                                [&] { return world.now() % 5s == 0s && job.is_repaired(); }));
+    return bytes;
+  };
+  const size_t small = largest_message(100), large = largest_message(400);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(large, small * 3 / 2), "large");
 }
 
 INSTANTIATE_TEST_SUITE_P(Job, ManyHosts, testing::Values(100, 300));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <tuple>
 #include <utility>
 
 #include "format/manifest.h"
@@ -40,6 +41,13 @@ uint64_t count_of(const format::Departed& departed) {
   return count_of(departed.ranks()) + count_of(departed.just_finished());
 }
 
+// Without those that have only just finished.
+uint64_t count_gone(const format::Ledger& ledger) {
+  uint64_t count = 0;
+  for (const format::Departed& tile : ledger.departed()) count += count_of(tile.ranks());
+  return count;
+}
+
 bool fits(const format::RankRuns& runs, const Tiling& tiling) try {
   format::from_runs(runs, tiling.ranks);
   return true;
@@ -72,50 +80,36 @@ class RankSet {
 };
 
 // By host, since a leaf hears of all of a host's ranks or of none.
-void describe_leaving(uint32_t index, const TileView& tile, wire::Census& census) {
-  std::map<std::string_view, std::vector<uint32_t>> places;
-  for (uint32_t place = 0; const HeardProcess& process : tile.processes) {
-    if (process.is_leaving_at(tile.steps.end()) && !process.departed_launch)
-      places[*process.host].push_back(place);
-    ++place;
+void describe_leaving(uint32_t index, const TileView& tile, bool with_settled,
+                      wire::Census& census) {
+  std::map<std::tuple<std::string_view, bool, bool>, std::vector<RankRange>> alike;
+  for (uint32_t rank = tile.ranks.first; const HeardProcess& process : tile.processes) {
+    const RankRange own{rank++, 1};
+    const bool is_settled = process.has_departed_by(tile.steps.end());
+    if (process.ending && !process.departed_launch && (with_settled || !is_settled))
+      alike[{*process.host, process.state == wire::Rows::DIED, is_settled}].push_back(own);
   }
-  for (const auto& [host, own_places] : places) {
+  for (const auto& [traits, ranks] : alike) {
+    const auto [host, died, is_settled] = traits;
     format::Leaving& leaving = *census.add_leaving();
     leaving.set_tile(index);
-    std::vector<RankRange> ranks;
+    *leaving.mutable_ranks() = format::to_runs(merged(ranks));
+    leaving.set_host(std::string(host));
+    leaving.set_died(died);
+    leaving.set_is_settled(is_settled);
     bool all_have_clocks = true;
-    for (const uint32_t place : own_places) {
-      const HeardProcess& process = tile.processes[place];
+    for (const RankRange own : ranks) {
+      const HeardProcess& process = tile.processes[own.first - tile.ranks.first];
       const wire::Rows::Ending& ending = process.ending.value();
-      ranks.push_back({tile.ranks.first + place, 1});
       leaving.set_launch(leaving.launch() + process.share_of_launch());
+      if (is_settled) continue;
       leaving.set_own_steps(std::max(leaving.own_steps(), ending.own_steps()));
       leaving.set_ns(std::max(leaving.ns(), ending.ns()));
       leaving.set_has_tail(leaving.has_tail() || process.has_tail);
       all_have_clocks &= ending.has_ns();
     }
     if (!all_have_clocks) leaving.clear_ns();
-    *leaving.mutable_ranks() = format::to_runs(merged(std::move(ranks)));
   }
-}
-
-// No rank may be in two lists, since each has its part of the digest.
-void note_leaving(const format::Header& header, const wire::Census& census, format::Ledger& ledger,
-                  bool lack_agent) {
-  if (ledger.leaving().empty() && !lack_agent) return;
-  RankSet listed(header.ranks());
-  for (const format::Departed& tile : ledger.departed()) {
-    for (const format::Departure& some : tile.ranks()) listed.add(some.ranks());
-    listed.add(tile.just_finished());
-  }
-  const auto earlier = std::exchange(*ledger.mutable_leaving(), {});
-  const auto add = [&](const format::Leaving& some) {
-    if (count_of(listed.others(some.ranks())) < count_of(some.ranks())) return;
-    listed.add(some.ranks());
-    *ledger.add_leaving() = some;
-  };
-  std::ranges::for_each(census.leaving(), add);
-  std::ranges::for_each(earlier, add);
 }
 
 int64_t ns_of(const format::Ledger& ledger, int64_t ms) {
@@ -146,7 +140,7 @@ void describe_launch(const wire::Task& task, const TileView& tile, wire::Census&
   }
   *departed.mutable_just_finished() = format::to_runs(merged(std::move(just_finished)));
   departed.set_tile(format::tiling_of(task.header()).tile_of(tile.ranks.first));
-  describe_leaving(departed.tile(), tile, census);
+  describe_leaving(departed.tile(), tile, task.census().with_placement(), census);
   if (count_of(departed) > 0) *census.add_departed() = std::move(departed);
 }
 
@@ -169,10 +163,11 @@ void add_departure(wire::Census& census, const format::Departure& more) {
   std::ranges::sort(listed, {}, when);
 }
 
-void add_earlier_departures(const format::Header& header, const format::Ledger& ledger,
-                            uint64_t step, wire::Census& census) {
+uint64_t add_earlier_departures(const format::Header& header, const format::Ledger& ledger,
+                                uint64_t step, wire::Census& census) {
   const bool is_of_earlier_release = ledger.placement_saved() && !ledger.has_last_opened_ms();
-  if (is_of_earlier_release || census.departed().empty()) return;
+  if (is_of_earlier_release || census.departed().empty())
+    return count_gone(ledger) + ledger.listed_only();
   RankSet listed(header.ranks());
   for (const format::Departed& tile : ledger.departed()) {
     for (const format::Departure& some : tile.ranks()) listed.add(some.ranks());
@@ -184,8 +179,9 @@ void add_earlier_departures(const format::Header& header, const format::Ledger& 
   };
   for (const format::Departure& some : std::exchange(*census.mutable_departures(), {})) list(some);
 
-  format::Ledger next = ledger;  // Any that it has no room for would be listed again and again.
-  note_departed(header, census, next);
+  const uint64_t known = count_gone(ledger) + count_of(census.departures());
+  format::Ledger next = ledger;
+  note_departed(header, census, next, /*at_any_cost=*/true);
   std::vector<format::Departure> earlier;
   uint64_t unknown = 0;
   for (const format::Departed& tile : next.departed()) {
@@ -196,17 +192,11 @@ void add_earlier_departures(const format::Header& header, const format::Ledger& 
     }
   }
   if (unknown > ledger.listed_only()) std::ranges::for_each(earlier, list);
+  return known + std::max<uint64_t>(unknown, ledger.listed_only());
 }
 
-void count_listed(const format::Ledger& before, format::Manifest& manifest) {
-  const auto in_ledger = [](const format::Ledger& ledger) {
-    uint64_t count = 0;
-    for (const format::Departed& tile : ledger.departed()) count += count_of(tile.ranks());
-    return count;
-  };
-  const uint64_t all =
-      in_ledger(before) + before.listed_only() + count_of(manifest.block().departures());
-  manifest.mutable_ledger()->set_listed_only(all - std::min(all, in_ledger(manifest.ledger())));
+void note_listed(uint64_t listed, format::Ledger& ledger) {
+  ledger.set_listed_only(listed - std::min(listed, count_gone(ledger)));
 }
 
 void note_opening(const wire::Census& census, format::Ledger& ledger) {
@@ -241,6 +231,25 @@ void note_departed(const format::Header& header, const wire::Census& census, for
   if (at_any_cost || bytes <= kBytesOfAnyList + header.budget_bytes() / kBudgetsPerList)
     *ledger.mutable_departed() = std::move(all);
   note_leaving(header, census, ledger, at_any_cost);
+}
+
+// No rank may be in two lists, since each has its part of the digest.
+void note_leaving(const format::Header& header, const wire::Census& census, format::Ledger& ledger,
+                  bool lack_agent) {
+  if (ledger.leaving().empty() && !lack_agent) return;
+  RankSet listed(header.ranks());
+  for (const format::Departed& tile : ledger.departed()) {
+    for (const format::Departure& some : tile.ranks()) listed.add(some.ranks());
+    listed.add(tile.just_finished());
+  }
+  const auto earlier = std::exchange(*ledger.mutable_leaving(), {});
+  const auto add = [&](const format::Leaving& some) {
+    if (count_of(listed.others(some.ranks())) < count_of(some.ranks())) return;
+    listed.add(some.ranks());
+    *ledger.add_leaving() = some;
+  };
+  std::ranges::for_each(census.leaving(), add);
+  std::ranges::for_each(earlier, add);
 }
 
 uint64_t count_departed(const format::Ledger& ledger) {

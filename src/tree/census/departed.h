@@ -12,11 +12,12 @@ void join_launch(wire::Census& into, const wire::Census& higher);
 
 void add_departure(wire::Census& census, const format::Departure& more);
 // Lists those ranks as gone from `step` on that the ledger has yet to hear of, and that ended
-// before it: at the very end of the last block, or within a gap.
-void add_earlier_departures(const format::Header& header, const format::Ledger& ledger,
-                            uint64_t step, wire::Census& census);
-// Notes how many ranks blocks have listed, but the ledger has had no room for.
-void count_listed(const format::Ledger& before, format::Manifest& manifest);
+// before it: at the very end of the last block, or within a gap. Returns how many are then listed
+// in all.
+uint64_t add_earlier_departures(const format::Header& header, const format::Ledger& ledger,
+                                uint64_t step, wire::Census& census);
+// Notes how many of those the ledger has no room for, so that they are not listed again.
+void note_listed(uint64_t listed, format::Ledger& ledger);
 
 // For a block that saves steps, once the ledger has the run's start.
 void note_opening(const wire::Census& census, format::Ledger& ledger);
@@ -27,6 +28,9 @@ std::optional<wire::Opening> opening_of(const format::Ledger& ledger);
 // stays as it was, and so does an empty one of ranks that are leaving.
 void note_departed(const format::Header& header, const wire::Census& census, format::Ledger& ledger,
                    bool at_any_cost = false);
+// Its part that needs no launch, since a leaf drops that word for any ring that it hears.
+void note_leaving(const format::Header& header, const wire::Census& census, format::Ledger& ledger,
+                  bool lack_agent);
 uint64_t count_departed(const format::Ledger& ledger);
 // With those that are leaving.
 uint64_t count_ended(const format::Ledger& ledger);

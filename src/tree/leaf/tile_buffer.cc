@@ -168,10 +168,13 @@ HeardProcess* TileBuffer::claim(const wire::Rows::Batch& batch,
   if (!ranks_.contains(batch.rank()) || is_stranger(batch.opened_unix_ns())) return nullptr;
   const uint32_t place = batch.rank() - ranks_.first;
   HeardProcess& process = processes_[place];
+  if (process.is_recalled) {
+    process = {};
+    process.next_step = released_;
+  }
   if (process.host && process.opened_unix_ns == batch.opened_unix_ns()) return &process;
   const auto own_host = batch.host().empty() ? host : host_called(batch.host());
-  // Of one that is leaving, the ledger knows less than its agent does.
-  if (process.departed_launch && !process.owes_rows()) {
+  if (process.departed_launch) {
     if (!process.host) process.host = own_host;
     return &process;
   }
@@ -256,7 +259,7 @@ void TileBuffer::take_departed(const format::Departed& departed) {
           process.recorded = 0;
         process.state = state;
         process.unreadable = Lack::kNone;
-        process.has_tail = false;
+        process.has_tail = process.is_recalled = false;
       }
     }
   };
@@ -266,7 +269,7 @@ void TileBuffer::take_departed(const format::Departed& departed) {
 }
 
 void TileBuffer::take_leaving(const format::Leaving& leaving) {
-  if (schedule_.by_clock() && !leaving.has_ns()) return;
+  if (schedule_.by_clock() && !leaving.has_ns() && !leaving.is_settled()) return;
   std::vector<HeardProcess*> listed;
   for (const RankRange range : format::from_runs(leaving.ranks(), kMaxRanks)) {
     const RankRange here = range.within(ranks_);
@@ -276,11 +279,16 @@ void TileBuffer::take_leaving(const format::Leaving& leaving) {
       listed.push_back(&process);
     }
   }
-  const uint64_t recorded = schedule_.steps_of_ended({leaving.own_steps(), leaving.ns()},
-                                                     leaving.has_ns(), /*keeps_last_span=*/true);
+  const uint64_t recorded = leaving.is_settled()
+                                ? 0
+                                : schedule_.steps_of_ended({leaving.own_steps(), leaving.ns()},
+                                                           leaving.has_ns(), !leaving.died());
+  const auto host = host_called(leaving.host());
   for (uint64_t launch = leaving.launch(); HeardProcess * process : listed) {
     process->departed_launch = std::exchange(launch, 0);
-    process->state = wire::Rows::FINISHED;
+    process->is_recalled = true;
+    process->host = host;
+    process->state = leaving.died() ? wire::Rows::DIED : wire::Rows::FINISHED;
     process->recorded = std::min(recorded, kNever - 1);
     process->has_tail = leaving.has_tail() && !schedule_.by_clock();
   }

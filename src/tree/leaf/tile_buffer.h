@@ -42,6 +42,7 @@ struct HeardProcess {
   // If the ledger says that it has departed, or is leaving. One such rank stands for all those that
   // are listed with it.
   std::optional<uint64_t> departed_launch;
+  bool is_recalled = false;  // As leaving. Its agent would know better.
   net::Time heard_at{};
   std::shared_ptr<const wire::Observation> observation;  // With all unsettled intervals.
   Lack unreadable = Lack::kNone;
@@ -51,7 +52,9 @@ struct HeardProcess {
     return observation ? *observation : wire::Observation::default_instance();
   }
   uint64_t share_of_launch() const { return departed_launch.value_or(opened_unix_ns); }
-  bool is_in_touch(net::Time now) const { return host && now - heard_at <= kSilence; }
+  bool is_in_touch(net::Time now) const {
+    return host && !is_recalled && now - heard_at <= kSilence;
+  }
   bool owes_rows() const { return state == wire::Rows::RUNNING || next_step < recorded; }
   // Whether nothing more can come of it from `step` on. One that died or has a tail may still have
   // ticks.
@@ -59,9 +62,9 @@ struct HeardProcess {
     return state != wire::Rows::RUNNING && unreadable == Lack::kNone &&
            recorded + (state == wire::Rows::DIED || has_tail ? 1 : 0) <= step;
   }
-  // Whether it has finished, but its rows may reach past `step`.
+  // Whether it has ended, but its rows may reach past `step`.
   bool is_leaving_at(uint64_t step) const {
-    return state == wire::Rows::FINISHED && (ending || departed_launch) && !has_departed_by(step);
+    return (ending || is_recalled) && !has_departed_by(step);
   }
   // Why it has no row for `step`. UNKNOWN if it had finished, so that its values are zero.
   format::Gap::Cause why_no_row(uint64_t step) const;

@@ -120,14 +120,12 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
     return Failure{};
   census_ = std::move(census);
   drop_partial_ticks(census_);
-  add_earlier_departures(header_, ledger_before_, order_.steps.first, census_);
+  listed_ = add_earlier_departures(header_, ledger_before_, order_.steps.first, census_);
   format::Block& block = *manifest_.mutable_block();
   format::Ledger& ledger = *manifest_.mutable_ledger();
   count_program_steps();
   const size_t saved_runs = note_gaps(Gap::UNKNOWN);
-  if (!order_.is_last && (saved_runs > 0 || ledger.placement_saved()))
-    note_departed(header_, census_, ledger, order_.departed_lack_agent);
-  if (saved_runs > 0 || ledger.placement_saved()) count_listed(ledger_before_, manifest_);
+  note_ended(saved_runs > 0);
   if (saved_runs == 0) return take_only_gaps();
   if (saved_runs > kBlockSteps) return start_shorter(kBlockSteps);
   choose_callers(census_, ledger);
@@ -159,6 +157,15 @@ size_t BlockJob::note_gaps(Gap::Cause cause_of_whole_steps) {
     if (some.died()) *block.add_departures() = some;
   }
   return 0;
+}
+
+void BlockJob::note_ended(bool saves_steps) {
+  format::Ledger& ledger = *manifest_.mutable_ledger();
+  const bool knows_launch = saves_steps || ledger_before_.placement_saved();
+  if (!order_.is_last)
+    (knows_launch ? note_departed : note_leaving)(header_, census_, ledger,
+                                                  order_.departed_lack_agent);
+  if (knows_launch) note_listed(listed_, ledger);
 }
 
 // After a death all steps are gaps. Their records keep to the pace, since none is urgent.
@@ -338,10 +345,7 @@ BlockJob::Next BlockJob::give_up() {
   start_manifest();
   count_program_steps();
   note_gaps(Gap::BUDGET);
-  if (ledger_before_.placement_saved()) {
-    note_departed(header_, census_, *manifest_.mutable_ledger(), order_.departed_lack_agent);
-    count_listed(ledger_before_, manifest_);
-  }
+  note_ended(/*saves_steps=*/false);
   manifest_.mutable_block()->set_full_detail_bytes(fit_ ? fit_->full_detail_bytes()
                                                         : first_miss_.value_or(RecordSize{}).bytes);
   return Record{manifest_, {}, std::max<uint64_t>(order_.steps.count, kBlockSteps)};

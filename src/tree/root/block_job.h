@@ -66,6 +66,7 @@ class BlockJob {
 
  private:
   Next take_census(wire::Census census, uint64_t launch);
+  void note_ended(bool saves_steps);
   Next take_only_gaps();
   Next take_summary(Summary summary);
   Next take_noise(const wire::Noise& noise);
@@ -95,6 +96,7 @@ class BlockJob {
   BlockOrder order_;
 
   wire::Census census_;
+  uint64_t listed_ = 0;  // The ranks whose departure this block or an earlier one lists.
   format::Manifest manifest_;
   std::vector<format::StepTime> times_;
   format::BlockRoom room_;

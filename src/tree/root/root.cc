@@ -239,7 +239,7 @@ bool Root::owes_departures() const {
   const wire::Progress& progress = clock_.progress();
   return progress.departed_lack_agent() &&
          progress.departed() + progress.leaving() > count_ended(ledger_) && !exhausted_ &&
-         ledger_.placement_saved() && clock_.cut_for_ledger() == ledger_.cut();
+         clock_.cut_for_ledger() == ledger_.cut();
 }
 
 // A block that cannot be coded is tried again a step at a time, and a step that cannot be is a gap.

@@ -68,6 +68,8 @@ void join_pace(wire::Pace& into, const wire::Pace& other) {
   into.set_wants_clock(into.wants_clock() || other.wants_clock());
   into.set_too_fast(into.too_fast() || other.too_fast());
   into.set_takes_tail_away(into.takes_tail_away() || other.takes_tail_away());
+  into.set_off_steps(into.off_steps() || other.off_steps());
+  into.set_cannot_resend(into.cannot_resend() || other.cannot_resend());
   into.set_leaving_rows_end(std::max(into.leaving_rows_end(), other.leaving_rows_end()));
   into.set_crowded(into.crowded() || other.crowded());
   into.set_latest_tick_level(std::max(into.latest_tick_level(), other.latest_tick_level()));

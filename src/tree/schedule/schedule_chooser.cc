@@ -153,7 +153,12 @@ ScheduleChooser::Advice ScheduleChooser::advise_on_steps(const Schedule& schedul
   if (saves_tail || steps_stay_too_fast(at) || one_has_ended_apart(at, unsettled, wait) ||
       steps_have_parted(at, unsettled, wait))
     return turn_to_clock(schedule, at);
-  if (!steps_have_ceased(at)) return {{}, wait ? at.settled : UINT64_MAX};
+  // Ticks that came later would find that agent gone.
+  const bool saves_lead =
+      pace.off_steps() && !pace.cannot_resend() && !at.run_is_over &&
+      pace.leaving_rows_end() >
+          std::max(at.settled, schedule.steps_at({pace.fewest_running().steps(), 0}));
+  if (!steps_have_ceased(at) && !saves_lead) return {{}, wait ? at.settled : UINT64_MAX};
   // The steps that all have marked stay steps.
   const Count& fewest = pace.has_fewest_running() ? pace.fewest_running() : pace.most();
   const uint64_t marked = schedule.steps_at(

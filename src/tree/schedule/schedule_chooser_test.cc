@@ -124,6 +124,18 @@ TEST_F(ScheduleChooserTest, DropsNoRowsThatAStoppedAgentHasLeftInALeaf) {
   EXPECT_TRUE(advise(ticks).change);
 }
 
+TEST_F(ScheduleChooserTest, TicksSaveALeavingHostsLeadOnlyIfOthersEndNoStepsAndItCanResend) {
+  pace_.mutable_most()->set_steps(at_.settled + 1);
+  pace_.mutable_fewest_running()->set_steps(at_.settled);
+  pace_.set_leaving_rows_end(at_.settled + 1);
+  EXPECT_FALSE(advise().change);
+  pace_.set_off_steps(true);
+  pace_.set_cannot_resend(true);
+  EXPECT_FALSE(advise().change);
+  pace_.set_cannot_resend(false);
+  EXPECT_TRUE(advise().change);
+}
+
 TEST_F(ScheduleChooserTest, CrowdedRingsHaveTheirTicksSavedAtOnce) {
   pace_.set_wants_clock(true);
   pace_.set_busy(true);
