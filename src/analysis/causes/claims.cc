@@ -73,13 +73,19 @@ Readings read(const Replay& replay, const Claim& claim, std::span<const size_t> 
               Readings readings) {
   for_each_plane(readings.size(), [&](size_t i) {
     Reading& of = readings[i];
-    of.ns = mean(replay.sample.totals(of.plane, columns, claim.ranks));
-    of.peers_ns = mean(replay.sample.totals(of.plane, columns, claim.peers));
+    // What stands in for finished ranks is no evidence, while there is any other.
+    const auto witnesses = [&](const std::vector<uint32_t>& ranks) {
+      auto running = replay.ends.running(replay.moment(of.plane).steps.first, ranks);
+      return running.empty() ? ranks : running;
+    };
+    const std::vector<uint32_t> peers = witnesses(claim.peers);
+    of.ns = mean(replay.sample.totals(of.plane, columns, witnesses(claim.ranks)));
+    of.peers_ns = mean(replay.sample.totals(of.plane, columns, peers));
     if (replay.blurred_reach() > 0 || (columns.size() > 1 && claim.column)) return;
     // Decoding may miss a small region's level, but its longest time and its mean are exact. The
     // peers have at least what is left if all others took the longest.
     const Load exact = replay.load(of.plane, columns.size() == 1 ? columns[0] : Where());
-    const double others = replay.moment(of.plane).running_ranks / (claim.peers.size() + 0.0) - 1;
+    const double others = replay.moment(of.plane).running_ranks / (peers.size() + 0.0) - 1;
     of.ns = std::min(of.ns, exact.max_ns);
     if (!claim.peers.empty() && others > 0)
       of.peers_ns = std::max(of.peers_ns, exact.mean_ns - others * exact.imbalance_ns());
@@ -204,6 +210,22 @@ Kind kind_of_set(const Replay& replay, const Finding& finding, const Readings& p
                  is_slower_in_all(replay, *finding.claim, thinned<Reading>(planes, kFewPlanes))
              ? Kind::kSlowHost
              : Kind::kOverloaded;
+}
+
+// A finding names no rank that had finished before it, and ends with the last of its ranks or of
+// their peers. Fails if that leaves nothing.
+bool keep_to_running_ranks(const Replay& replay, Cause& cause) {
+  Finding& finding = cause.finding;
+  finding.ranks = replay.ends.running(finding.steps.first, finding.ranks);
+  const uint64_t end = std::min(replay.ends.last(finding.ranks),
+                                replay.ends.last(others_than(*cause.peers, finding.ranks)));
+  if (end <= finding.steps.first) return false;
+  if (end >= finding.steps.end()) return true;
+  const uint64_t steps = end - finding.steps.first;
+  finding.touched_steps = (finding.touched_steps * steps + finding.steps.count - 1) / finding.steps.count;
+  finding.steps.count = steps;
+  if (finding.shape == Shape::kAlways) finding.shape = Shape::kSpell;
+  return true;
 }
 
 // Who is compared with whom.
@@ -464,6 +486,7 @@ bool keep_heavy_ranks(const Replay& replay, Cause& cause) {
 bool measure_claim(const Replay& replay, const std::vector<bool>& named, Cause& cause) {
   Finding& finding = cause.finding;
   const Kind kind = finding.kind;
+  if (kind == Kind::kOverloaded && !keep_to_running_ranks(replay, cause)) return false;
   Readings readings = planes_of(replay, cause);
   std::optional<Claim> claim;
   if (kind == Kind::kOverloaded || kind == Kind::kSlowGroup || kind == Kind::kLastingDifferences ||

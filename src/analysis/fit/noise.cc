@@ -1,8 +1,10 @@
 #include "analysis/fit/noise.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
+#include <utility>
 
 #include "analysis/patterns/statistics.h"
 
@@ -29,11 +31,16 @@ struct Wavelet {
   double norm() const { return std::sqrt(1.0 * (middle - first) * (end - middle) / (end - first)); }
 };
 
+// A change just where a series is first split shows in one wavelet alone, like slow noise. So it is
+// judged twice: split after a half, and after a third.
+constexpr std::array<size_t, 2> kFirstSplits = {2, 3};
+
 // Calls `visit` with each wavelet and how much of it the series holds. Returns the series' sum.
 template <typename Visit>
-double transform(std::span<const double> series, size_t first, size_t end, const Visit& visit) {
+double transform(std::span<const double> series, size_t first, size_t end, const Visit& visit,
+                 size_t parts = 2) {
   if (end - first == 1) return series[first];
-  const Wavelet wavelet = {first, (first + end) / 2, end};
+  const Wavelet wavelet = {first, first + std::max<size_t>((end - first) / parts, 1), end};
   const double before = transform(series, first, wavelet.middle, visit);
   const double after = transform(series, wavelet.middle, end, visit);
   visit(wavelet,
@@ -68,9 +75,9 @@ Noise Noise::at_least(double least) const {
 
 double Noise::misfit(std::span<const double> series) const {
   double sum = 0;
-  transform(series, 0, series.size(),
-            [&](const Wavelet& of, double held) { sum += surprise(held / scales[of.scale()]); });
-  return sum;
+  const auto add = [&](const Wavelet& of, double held) { sum += surprise(held / scales[of.scale()]); };
+  for (const size_t parts : kFirstSplits) transform(series, 0, series.size(), add, parts);
+  return sum / kFirstSplits.size();
 }
 
 Contrast Noise::contrast(std::span<const double> heights) const {
@@ -80,7 +87,7 @@ Contrast Noise::contrast(std::span<const double> heights) const {
   double all = 0;
   double squares = 0;
   const double least = std::ranges::max(scales) / kMostTrust;
-  transform(heights, 0, heights.size(), [&](const Wavelet& of, double held) {
+  const auto add = [&](const Wavelet& of, double held) {
     const double weight = held / std::pow(std::max(scales[of.scale()], least), 2);
     const double before = -weight * of.norm() / (of.middle - of.first);
     const double after = weight * of.norm() / (of.end - of.middle);
@@ -89,11 +96,16 @@ Contrast Noise::contrast(std::span<const double> heights) const {
     changes[of.end] -= after;
     all += weight * held;
     squares += std::pow(weight * scales[of.scale()], 2);
-  });
+  };
+  double errors = 0;  // They add up at worst.
+  for (const size_t parts : kFirstSplits) {
+    transform(heights, 0, heights.size(), add, parts);
+    errors += std::sqrt(std::exchange(squares, 0));
+  }
   changes.pop_back();
   std::partial_sum(changes.begin(), changes.end(), changes.begin());
   for (double& weight : changes) weight /= all;
-  return {changes, std::sqrt(squares) / all};
+  return {changes, errors / all};
 }
 
 Noise white_noise(size_t steps, double deviation) {

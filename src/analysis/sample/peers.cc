@@ -4,6 +4,7 @@
 
 #include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
+#include "analysis/sample/ends.h"
 
 namespace laggard::analysis {
 namespace {
@@ -130,12 +131,8 @@ std::vector<Peers> find_peers(const query::Trace& trace, const Series& series, c
       append(all, split_by_regions(trace, habits, trace.groups()[group]));
   }
   std::vector<Peers> running = all;
-  for (const Departure& departure : trace.departures()) {
-    if (departure.step > series.steps.first) break;
-    const query::Selection gone = {.ranks = departure.ranks, .columns = {}};
-    for (Peers& peers : running)
-      std::erase_if(peers.ranks, [&](uint32_t rank) { return gone.has_rank(rank); });
-  }
+  const Ends ends(trace);
+  for (Peers& peers : running) peers.ranks = ends.running(series.steps.first, peers.ranks);
   std::erase_if(running, [](const Peers& peers) { return peers.ranks.empty(); });
   if (!running.empty()) all = std::move(running);
   for (Peers& peers : all) peers.few = thinned<uint32_t>(peers.ranks, kFewRanks);

@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "analysis/sample/ends.h"
 #include "analysis/causes/finding.h"
 #include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
@@ -75,6 +76,7 @@ class Replay {
   const Sample& sample;
   const std::vector<Peers>& groups;
   const Phases& phases;
+  const Ends ends{trace};
 
   size_t planes() const { return sample.planes(); }
   size_t rank_count() const {

@@ -5,27 +5,16 @@ Trigger: 16 equal ranks; some finish after step 99, and rank 0 runs one step mor
 steps 200-299. With 4 finished, the report says "ranks 0, 12-15 took 50% longer"; with 8, it has no such finding.
 CONTROL=1 has rank 0 end with the rest.
 """
-import os
-
 import numpy as np
 
-from lib_answers import CONTROL, FOLDER, even_work, laggard, report, verdict, with_barrier
+from lib_answers import CONTROL, even_work, report, trace_with_ends, verdict
 
 
 def blamed(finished):
     work = even_work(np.random.default_rng(3), 400, 16, [10, 5])
     work[200:300, 0, 0] *= 1.5
     ends = [400] + [400 if CONTROL else 399] * (15 - finished) + [100] * finished
-    for rank, end in enumerate(ends):
-        work[end:, rank] = 0
-    path = os.path.join(FOLDER, f"t{finished}")
-    with open(path + ".csv", "w") as out:
-        print("first_step,steps,rank,region,kind,ns,finished", file=out)
-        for (step, rank, region), ms in np.ndenumerate(with_barrier(work)):
-            rest = "0,1" if step >= ends[rank] else f"{int(ms * 1e6)},"
-            print(f"{step},1,{rank},r{region},{'wait' if region == 2 else 'work'},{rest}", file=out)
-    laggard("replay", path + ".csv", "--out", path + ".lag")
-    return [of["ranks"] for of in report(path + ".lag")["findings"] if of["kind"] == "overloaded"]
+    return [of["ranks"] for of in report(trace_with_ends(work, ends))["findings"] if of["kind"] == "overloaded"]
 
 
 came = [blamed(4), blamed(8)]
