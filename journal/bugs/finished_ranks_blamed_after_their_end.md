@@ -9,6 +9,6 @@ ranks that ended last, here one, and they copied its rises.
 
 **Fix.** The models are among the half that lasts longest, and are followed only if they are lighter than the median.
 A heavy rank therefore turns ordinary at its finish again, which in 2 of 300 drawn runs with 15% of noise gave a
-second, invented overload.
+[second, invented overload](heavy_ranks_finish_invents_an_overload.md).
 
 **Test.** `tests/bugs/answers/finished_ranks_blamed_after_their_end.py`, which fails without the fix.

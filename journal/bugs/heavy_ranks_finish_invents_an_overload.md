@@ -7,6 +7,6 @@
 **Cause.** A finished rank's stand-in takes the median, so a heavy one seems to fall at its finish. The search can tell that as a rise of all others, and the claim was then measured on the stand-ins.
 
 **Fix.** A claim is measured on ranks that ran. An overload names no rank that had finished before it, and ends with the last of its ranks or of their peers. Keeping the stand-ins heavy was not tried: that is what once made them copy others' rises.
-Of 500 fresh drawn runs one still names light ranks: eight ranks, of which five were heavy and two of those finished in the first seventh.
+Of 500 fresh drawn runs, one then still named light ranks, for [another reason](finish_leaves_half_heavy.md).
 
 **Test.** `tests/bugs/answers/heavy_ranks_finish_invents_an_overload.py`, which fails without the fix.

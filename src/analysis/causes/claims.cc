@@ -222,10 +222,33 @@ bool keep_to_running_ranks(const Replay& replay, Cause& cause) {
   if (end <= finding.steps.first) return false;
   if (end >= finding.steps.end()) return true;
   const uint64_t steps = end - finding.steps.first;
-  finding.touched_steps = (finding.touched_steps * steps + finding.steps.count - 1) / finding.steps.count;
+  finding.touched_steps =
+      (finding.touched_steps * steps + finding.steps.count - 1) / finding.steps.count;
   finding.steps.count = steps;
   if (finding.shape == Shape::kAlways) finding.shape = Shape::kSpell;
   return true;
+}
+
+// The search prefers ranks that form a pattern, and can so take in one that is no slower at all.
+// Many peers may be slow for reasons of their own, so the yardstick is a quick one.
+void drop_ordinary_ranks(const Replay& replay, const Readings& planes, Cause& cause) {
+  Finding& finding = cause.finding;
+  if (finding.ranks.size() > kFewestPlanes) return;
+  const auto peers = thinned<uint32_t>(others_than(*cause.peers, finding.ranks), kFewRanks);
+  const std::vector<size_t> columns = columns_in(replay.trace, finding.column);
+  Readings few = thinned<Reading>(planes, 4 * kFewPlanes);
+  for (Reading& of : few)
+    of.peers_ns = quantile(replay.sample.totals(of.plane, columns, peers), kYardstickQuantile);
+  const auto excess_ns = [&](uint32_t rank) {
+    Readings own = filtered(few, [&](const Reading& of) {
+      return replay.moment(of.plane).steps.first < replay.ends.last({&rank, 1});
+    });
+    for (Reading& of : own) of.ns = replay.sample.totals(of.plane, columns, {&rank, 1})[0];
+    return excess_of(own);
+  };
+  const double least_ns = kLargeLoss * median(mapped(finding.ranks, excess_ns));
+  if (least_ns > 0)
+    std::erase_if(finding.ranks, [&](uint32_t rank) { return excess_ns(rank) < least_ns; });
 }
 
 // Who is compared with whom.
@@ -488,6 +511,7 @@ bool measure_claim(const Replay& replay, const std::vector<bool>& named, Cause& 
   const Kind kind = finding.kind;
   if (kind == Kind::kOverloaded && !keep_to_running_ranks(replay, cause)) return false;
   Readings readings = planes_of(replay, cause);
+  if (kind == Kind::kOverloaded) drop_ordinary_ranks(replay, readings, cause);
   std::optional<Claim> claim;
   if (kind == Kind::kOverloaded || kind == Kind::kSlowGroup || kind == Kind::kLastingDifferences ||
       kind == Kind::kSlowdown) {

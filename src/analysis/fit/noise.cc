@@ -75,7 +75,9 @@ Noise Noise::at_least(double least) const {
 
 double Noise::misfit(std::span<const double> series) const {
   double sum = 0;
-  const auto add = [&](const Wavelet& of, double held) { sum += surprise(held / scales[of.scale()]); };
+  const auto add = [&](const Wavelet& of, double held) {
+    sum += surprise(held / scales[of.scale()]);
+  };
   for (const size_t parts : kFirstSplits) transform(series, 0, series.size(), add, parts);
   return sum / kFirstSplits.size();
 }

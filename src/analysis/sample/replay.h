@@ -9,11 +9,11 @@
 #include <span>
 #include <vector>
 
-#include "analysis/sample/ends.h"
 #include "analysis/causes/finding.h"
 #include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
 #include "analysis/sample/coupling.h"
+#include "analysis/sample/ends.h"
 
 namespace laggard::analysis {
 
