@@ -128,6 +128,18 @@ TEST(Answers, ARankThatRunsOnAloneIsTheFinding) {
   EXPECT_NEAR(answer.report.account.work_ns, 4300 * kMs, 20 * kMs);
 }
 
+TEST(Answers, RanksThatFinishJustWhereAPartBeginsAreIdleInIt) {
+  const auto solve = [](size_t tick, uint32_t) { return tick < 32 ? 100 : 0; };
+  const auto output = [](size_t tick, uint32_t rank) { return tick >= 32 && rank == 0 ? 100 : 0; };
+  const Program program = Program(4, 64).add({"solve"}, solve).add({"output"}, output);
+  const Answer answer(
+      program.trace(program.builder({}).depart({{{1, 3}}, 32}), {.tick_ns = 100'000'000}));
+  ASSERT_EQ(answer.report.parts.size(), 2);
+  EXPECT_NEAR(answer.report.account.finished_ns, 2400 * kMs, kMs);
+  EXPECT_NEAR(answer.report.account.work_ns, 4000 * kMs, 20 * kMs);
+  EXPECT_NEAR(answer.finding().shared_ns.value(), 2400 * kMs, 100 * kMs) << answer.page();
+}
+
 TEST(Answers, ARankThatIsSlowOutsideAnyRegionIsNamed) {
   // Rank 3 takes 60 ms for what is not timed, and the others 30 ms.
   Grid grid(kSteps, 2, {0, 8});

@@ -167,7 +167,13 @@ void explain_run(const Series& series, Sample& sample, Report& report) {
     for (const Range<size_t> moments : parts) {
       const Series own = series.slice(moments);
       Sample values(sample, series, moments);
-      add_part(explain(trace, own, values, find_peers(trace, own, values, report.group)), report);
+      const std::vector<Peers> running = find_peers(trace, own, values, report.group);
+      Explanation found = explain(trace, own, values, running);
+      // The account is of the run's ranks, also of those that had finished before this part.
+      const double share = std::min(1.0 * ranks_of(running).size() / ranks_of(groups).size(), 1.0);
+      found.account *= share;
+      found.account.finished_ns += (1 - share) * own.wall_ns;
+      add_part(std::move(found), report);
     }
   }
   if (running_on) add_running_on(*running_on, report);
