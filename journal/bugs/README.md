@@ -452,6 +452,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [stall_from_step_0_unlisted](stall_from_step_0_unlisted.md): A stall in the first 20 steps was not listed.
 - [stall_in_short_step_missed](stall_in_short_step_missed.md): A threefold stall was not listed if the steps around it were longer for every rank.
 - [stall_with_gap_missed](stall_with_gap_missed.md): A long stall vanished from `stragglers` if one step inside it was a gap.
+- [stalls_of_one_rank_blamed_on_all](stalls_of_one_rank_blamed_on_all.md): In ticks, one rank's stalls among neighbours were nobody's, or everybody's.
 - [stop_counted_twice](stop_counted_twice.md): One stop gave two findings, which saved more than the run took.
 - [stop_in_wait_mispriced](stop_in_wait_mispriced.md): A stop at the end of a wait was priced at its length over the number of ranks.
 - [stride_hides_ranks](stride_hides_ranks.md): Ranks 0, 8, 16 and 24-31 were worded "one rank in 8".

@@ -30,7 +30,7 @@ bool is_scrap(const Replay& replay, const Cause& cause, double most_ns) {
   if (finding.touched_steps <= blocks.count &&
       is_the_tracers(replay.trace.block(blocks.first), finding.excess_ns) && finding.excess_ns > 0)
     return true;
-  const bool is_wave = finding.kind == Kind::kStalls && !finding.claim && !replay.has_barriers();
+  const bool is_wave = finding.kind == Kind::kStalls && finding.ranks.empty();
   if (ticks && (is_wave || finding.kind >= Kind::kLingering)) return finding.lost_ns < most_ns;
   if (finding.lost_ns >= kLargeLoss * replay.series.wall_ns) return false;
   if (replay.trace.has_clock() && finding.shape != Shape::kAlways &&

@@ -134,6 +134,12 @@ std::optional<Cause> take_stalls_of(Replay& replay, const Peers& peers) {
   name_region(replay.trace, cause.by_column(replay.sample.columns()), finding);
   finding.excess_ns = typical_in(finding.column);
   finding.ranks = usual_ranks(replay, cause);
+  // Any ranks seem to keep a rhythm if all stalls are in a few steps at such distances, or if ticks
+  // show one rank's delay as it passes from each to the next.
+  if (finding.ranks.empty() && when.period == 0 &&
+      (replay.series.in_ticks() ||
+       kNearlyAlways * planes.size() * finding.period < finding.steps.count))
+    finding.period = 0;
   return cause;
 }
 

@@ -52,6 +52,27 @@ void add_to(std::span<float> line, const Removal& removal, size_t place, size_t 
   });
 }
 
+// Whether one rank works through the whole run, and has more work than the rest. That sets the
+// pace, and the others' full ticks only show where its delays have got to. Barriers between the
+// ticks would keep those full, and so let no fix of that rank save anything.
+bool is_paced_by_totals(const Replay& replay) {
+  if (!replay.series.in_ticks() || !replay.sample.whole() || replay.groups.size() > 1) return false;
+  const std::vector<uint32_t>& ranks = replay.groups[0].ranks;
+  const std::vector<double> totals = replay.sample.over_run(replay.phases.pace_columns(), ranks);
+  const double mean_ns = mean(totals);
+  const double most_ns = std::ranges::max(totals);
+  if (most_ns <= (1 - kLeastSaving) * replay.series.wall_ns ||
+      most_ns - mean_ns <= kLeastExcess * replay.series.wall_ns)
+    return false;
+  const auto level = [&](size_t, size_t, std::span<float> ns) {
+    for (size_t i = 0; i < ranks.size(); ++i)
+      ns[ranks[i]] *= static_cast<float>(mean_ns / (totals[i] + 1));
+  };
+  const double saved_ns =
+      replay.play_ns(1, replay.weights()) - replay.play_ns(1, replay.weights(), level);
+  return 2 * saved_ns < most_ns - mean_ns;
+}
+
 }  // namespace
 
 Replay::Replay(const query::Trace& trace, const Series& series, Sample& sample,
@@ -100,9 +121,11 @@ void Replay::calibrate() {
     meetings += std::ranges::any_of(indexes(phase_count()), meet) ? 1 : pull_;
   }
   horizon_ = planes() / std::max(meetings, 1.0);
+  const bool by_totals = is_paced_by_totals(*this);
+  if (by_totals) pull_ = 0;
   const double played_ns = play_ns();
   // Ticks of ranks that finish apart hold more work than the mean rank had time for.
-  const bool apart = played_ns > (1 + kLeastExcess) * series.recorded_ns;
+  const bool apart = !by_totals && played_ns > (1 + kLeastExcess) * series.recorded_ns;
   looser_pull_ = series.in_ticks() ? (apart ? 0 : kLoosePull) : has_barriers() ? 1 : pull_ / 2;
   // Ranks that end a part of the run early do their waiting in the next.
   waited_ns_ = std::max(series.wall_ns, pull_ == 0 ? played_ns : 0);
