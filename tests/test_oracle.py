@@ -47,6 +47,10 @@ MENDED = {
     "a spot in ticks": (9200439, "saving: weights on a spot"),
     "rebalancing in ticks": (9200657, "saving: rebalancing"),
     "barriers in widened windows": (7300033, "barriers denied"),
+    "barriers beside delays inside a wait": (9100611, "barriers denied"),
+    "sets that share ranks": (9200611, "saving: Overloaded"),
+    "the size of stalls in ticks": (9200339, "size of stalls"),
+    "ranks that run ahead of the clock": (9400240, "saving: Untimed work"),
 }
 OPEN = {
     "an overload's saving": (7300327, "saving: Overloaded"),
@@ -54,7 +58,6 @@ OPEN = {
     "delays inside a wait, in ticks": (9200682, "saving: Uneven steps"),
     "a slow transfer that does not show": (9200785, "saving: Overloaded"),
     "a wait that only passes a delay on": (9200717, "saving: Stalls"),
-    "barriers beside delays inside a wait": (9100611, "barriers denied"),
     "the wall time without a clock": (9200357, "wall time"),
     "a set beneath stalls in widened windows": (9200343, "saving: Overloaded"),
     "rebalancing in widened windows": (9200304, "saving: rebalancing"),
@@ -62,13 +65,11 @@ OPEN = {
     "weights where a phase is not seen": (9200577, "saving: fixed weights"),
     "rebalancing of load that comes and goes": (9200314, "saving: rebalancing"),
     "the cost of a rebalance": (9200640, "cost of a rebalance"),
-    "sets that share ranks": (9200611, "saving: Overloaded"),
     "dealing out among teams": (9200579, "saving: dealt out"),
     "ranks that end apart, in ticks": (9200093, "saving: Overloaded"),
     "ranks that end apart, with a clock": (9200498, "saving: Untimed work"),
     "the steps of a wave": (9200052, "when"),
     "a period": (9200829, "period"),
-    "the size of stalls in ticks": (9200339, "size of stalls"),
     "a last step that lasts": (9200848, "no pattern"),
     "weights that save a little": (9200987, "weights save nothing"),
 }

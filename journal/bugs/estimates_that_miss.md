@@ -23,6 +23,9 @@ more than a sixth of them.
 | The flickering edge of a fixed load was a path | A third of the ranks must be others |
 | In ticks, a region of a long step was a regrid, and a spell that the peers made up at once was an overload | Neither is a finding |
 | Without a clock, the wall time had the bias of decoding, and teams that end apart seemed to lack waits | The exact mean corrects it, and a team that waits shows that none is missing |
+| Ranks that had run ahead seemed to do untimed work, or to share a long step | A rank that makes up more than a step rules out the first, and the least wait bounds the second |
+| Weights were promised what runs in turn, and "next to nothing" in ticks | Turns are left out, and ticks get no such sentence |
+| A region that runs now and then seemed to change from step to step | It is dealt out by its last run |
 
 Where the trace cannot decide, less is said. One rank's slow transfer can lie beneath the others' imbalance, so unexplained waiting now lowers a
 range's least end towards that rank's work and shortest wait. In ticks, rebalancing and the rest get "at most" without load that moves or with much idling, and

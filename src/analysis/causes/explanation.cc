@@ -62,7 +62,11 @@ void find_causes(Replay& replay, Explanation& found) {
   add_remainder(replay, causes);
   for (const Cause& cause : causes) replay.put_back(cause);
   confirm(replay, causes);
+  // No weights shorten what runs in turn.
+  const auto turns = filtered(causes, [](const Cause& of) { return of.kind() == Kind::kTurns; });
+  for (const Cause& cause : turns) replay.take_again(cause);
   found.remedies = price_remedies(replay, regrids, causes);
+  for (const Cause& cause : turns) replay.put_back(cause);
   const Account& account = found.account;
   const double waited_ns = found.hiding_columns.empty()
                                ? std::min(account.imbalance_ns + account.turns_ns,

@@ -20,6 +20,27 @@ std::vector<uint32_t> finished_by(const query::Trace& trace, uint64_t step,
   return finished;
 }
 
+// Whether some rank makes up more than a step on the clock. It had run ahead then, so the time that
+// ranks seem to lack is no untimed work.
+bool run_ahead(const Replay& replay, std::span<const uint32_t> ranks) {
+  if (!replay.sample.whole()) return false;
+  const std::vector<size_t> columns = mapped(indexes(replay.sample.columns()), std::identity());
+  std::vector<double> made_up_ns(ranks.size());
+  double most_ns = 0;
+  double longest_ns = 0;
+  for (size_t plane = 0; plane < replay.planes(); ++plane) {
+    const Moment& moment = replay.moment(plane);
+    const std::vector<float> sums = replay.sample.totals(plane, columns, ranks);
+    for (size_t i = 0; i < ranks.size(); ++i) {
+      const double over_ns = sums[i] * replay.weights()[plane] - (1 + kLargeLoss) * moment.wall_ns;
+      made_up_ns[i] = std::max(made_up_ns[i] + over_ns, 0.0);
+      most_ns = std::max(most_ns, made_up_ns[i]);
+    }
+    longest_ns = std::max(longest_ns, moment.wall_ns);
+  }
+  return most_ns > longest_ns;
+}
+
 }  // namespace
 
 std::optional<Finding> find_untimed_work(const Replay& replay, Account& account) {
@@ -54,7 +75,8 @@ std::optional<Finding> find_untimed_work(const Replay& replay, Account& account)
   const double waited_ns =
       std::min(share * std::clamp(steps_lead_ns, lead_ns, lead_ns * slow.size()) - own_ns,
                replay.unplayed_ns());
-  if (waited_ns < std::max(kLeastExcess * series.wall_ns, kBorneOut * others_share * lead_ns))
+  if (waited_ns < std::max(kLeastExcess * series.wall_ns, kBorneOut * others_share * lead_ns) ||
+      run_ahead(replay, ranks))
     return std::nullopt;
 
   const double booked_ns = std::min(waited_ns, account.communication_ns);

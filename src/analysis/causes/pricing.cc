@@ -21,12 +21,30 @@ constexpr double kStallsHideMore = 3;
 
 bool is_of_load(const Finding& finding) { return finding.kind >= Kind::kGrowsToRegrid; }
 
-// Each of the sharers takes on as much more, and no more can be saved than they waited. Where work
-// varies at random, the slowest takes `over_mean` times as long for its part.
-double shared_ns(const Replay& replay, const Cause& cause, double saved_ns, double over_mean = 1) {
-  const double ns =
-      saved_ns - over_mean * sum(cause.by_rank(replay.sample.ranks())) / cause.sharers;
-  return std::clamp(ns, 0.0, replay.waited_ns());
+// What it costs that each of the sharers takes on as much more. One group among several may have
+// time to spare for that.
+double sharing_ns(const Replay& replay, const Cause& cause, bool taken) {
+  if (cause.sharers >= replay.rank_count())
+    return sum(cause.by_rank(replay.sample.ranks())) / cause.sharers;
+  const Replay::Change own = replay.shifted(cause, 1);
+  const auto with_share = [&](float share) {
+    return replay.play_ns([&](size_t plane, size_t phase, std::span<float> ns) {
+      std::vector<float> extra(ns.size());
+      own(plane, phase, extra);
+      const auto each_ns = share * static_cast<float>(sum(extra) / cause.sharers);
+      for (const uint32_t rank : cause.peers->ranks)
+        ns[rank] += each_ns - (taken ? 0 : extra[rank]);
+    });
+  };
+  return with_share(1) - with_share(0);
+}
+
+// No more can be saved than they waited. Where work varies at random, the slowest takes `over_mean`
+// times as long for its part.
+double shared_ns(const Replay& replay, const Cause& cause, bool taken, double saved_ns,
+                 double over_mean = 1) {
+  return std::clamp(saved_ns - over_mean * sharing_ns(replay, cause, taken), 0.0,
+                    replay.waited_ns());
 }
 
 // What each would save by itself. They are all in the replay, or all taken away, and are left so.
@@ -47,7 +65,7 @@ std::vector<double> net_savings_ns(const Replay& replay, std::span<const Cause> 
                                ? replay.play_ns(1, weights, change) - replay.play_ns(1, weights)
                                : replay.play_ns(change) - loose_ns;
     const double ns = std::max(sign * more_ns, 0.0) + cause.unplayed_ns;
-    return cause.must_be_shared ? shared_ns(replay, cause, ns) : ns;
+    return cause.must_be_shared ? shared_ns(replay, cause, taken, ns) : ns;
   });
 }
 
@@ -134,7 +152,8 @@ Saving take_best(Replay& replay, std::span<Cause> causes) {
 }
 
 // Widened windows hide part of the stalls and the noise, but not the waiting for them. Far more
-// waiting than they show is for something else, such as a delay inside a wait.
+// waiting than they show may be for something else, such as a delay inside a wait, so it only
+// raises the range's top. They do not show how far a stall spreads among neighbours either.
 void add_hidden(const Replay& replay, std::span<const Cause> causes, std::span<Saving> savings,
                 Saving& left) {
   auto stalls =
@@ -146,7 +165,9 @@ void add_hidden(const Replay& replay, std::span<const Cause> causes, std::span<S
   const double noise_ns = replay.series.is_unlisted() ? left.ns : 0;
   const double hidden_ns = replay.unplayed_ns();
   if (hidden_ns > kMostHidden * (stalls_ns + noise_ns)) {
-    for (const size_t i : stalls) savings[i].most_ns += savings[i].ns;
+    const double times = replay.has_barriers() ? 1 : std::max(hidden_ns / (stalls_ns + 1), 1.0);
+    for (const size_t i : stalls) savings[i].most_ns += times * savings[i].ns;
+    if (stalls.empty() && noise_ns > 0) left.most_ns += hidden_ns;
     return;
   }
   const auto add = [&](double weight_ns, Saving& to) {
@@ -260,7 +281,7 @@ Leftover price(Replay& replay, std::vector<Cause>& causes) {
     if (finding.shared_ns)
       finding.shared_ns = cause.must_be_shared
                               ? finding.lost_ns
-                              : shared_ns(replay, cause, finding.lost_ns, over_mean);
+                              : shared_ns(replay, cause, true, finding.lost_ns, over_mean);
   }
   // Causes that were dropped may have left a large loss behind.
   if (rest.empty() && left.ns >= kLargeLoss * replay.series.recorded_ns &&

@@ -1,6 +1,8 @@
 #include "analysis/causes/remedies.h"
 
+#include <map>
 #include <set>
+#include <utility>
 
 #include "analysis/causes/band.h"
 #include "analysis/causes/causes.h"
@@ -16,6 +18,39 @@ namespace {
 constexpr double kGoodEnough = 0.95;
 // An interval is extrapolated to so many times the program's own.
 constexpr uint64_t kFurthest = 4;
+
+// What dealing the work out by the weights of each plane's source saves, where `uneven_ns` is all.
+double saving_ns(const Replay& replay, std::span<const size_t> sources,
+                 std::span<const double> weights, double uneven_ns, Weights kind) {
+  const double before_ns = replay.play_ns(replay.pull(), weights);
+  const double after_ns =
+      replay.play_ns(replay.pull(), weights,
+                     replay.of_work([&](size_t plane, size_t phase, std::span<float> sums) {
+                       std::vector<float> load(sums.size());
+                       for (size_t other = 0; other < replay.phase_count(); ++other) {
+                         if (other == phase || kind == Weights::kOneForEachRank)
+                           std::ranges::transform(load, replay.work_of(sources[plane], other),
+                                                  load.begin(), std::plus{});
+                       }
+                       deal(replay, load, sums, sums);
+                     }));
+  const double seen_ns = before_ns - replay.even_ns(weights);
+  return seen_ns > 0 ? std::min((before_ns - after_ns) / seen_ns, 1.0) * uneven_ns : 0;
+}
+
+// Deals each plane out by the last one in which the same regions ran. Some run only now and then.
+double quickest_saving_ns(const Replay& replay, double uneven_ns) {
+  std::vector<size_t> sources(replay.planes());
+  std::vector<double> weights(replay.planes());
+  std::map<std::vector<size_t>, size_t> last;
+  for (size_t plane = 0; plane < replay.planes(); ++plane) {
+    const auto ran = [&](size_t column) { return replay.load(plane, column).max_ns > 0; };
+    const auto [found, is_first] = last.emplace(filtered(replay.phases.pace_columns(), ran), plane);
+    sources[plane] = std::exchange(found->second, plane);
+    weights[plane] = is_first ? 0 : replay.weights()[plane];
+  }
+  return saving_ns(replay, sources, weights, uneven_ns, Weights::kOneForEachPhase);
+}
 
 // Deals the work out anew every `steps`, as the load then lies. The second plane of each interval
 // gives the weights, since the first may hold a regrid. Its own come from the first, so that no
@@ -34,20 +69,7 @@ double saving_ns(const Replay& replay, uint64_t first_step, uint64_t steps, doub
       weights[plane] = end - first > 1 ? replay.weights()[plane] : 0;
     }
   }
-  const double before_ns = replay.play_ns(replay.pull(), weights);
-  const double after_ns =
-      replay.play_ns(replay.pull(), weights,
-                     replay.of_work([&](size_t plane, size_t phase, std::span<float> sums) {
-                       std::vector<float> load(sums.size());
-                       for (size_t other = 0; other < replay.phase_count(); ++other) {
-                         if (other == phase || kind == Weights::kOneForEachRank)
-                           std::ranges::transform(load, replay.work_of(sources[plane], other),
-                                                  load.begin(), std::plus{});
-                       }
-                       deal(replay, load, sums, sums);
-                     }));
-  const double seen_ns = before_ns - replay.even_ns(weights);
-  return seen_ns > 0 ? std::min((before_ns - after_ns) / seen_ns, 1.0) * uneven_ns : 0;
+  return saving_ns(replay, sources, weights, uneven_ns, kind);
 }
 
 // 5, 10, 20, 50 and so on, or such multiples of the regrids' period.
@@ -129,7 +151,8 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
       std::max({remedies.weights.ns, rebalances ? 0 : most_ns,
                 regrids.growth_ns * (regrids.period - 1.0) / 2 * replay.series.saved_steps});
   savable_ns = std::max({savable_ns, levels.saving(Weights::kOneForEachPhase).ns,
-                         saving_ns(replay, 0, 2, remedies.uneven_ns, Weights::kOneForEachPhase)});
+                         saving_ns(replay, 0, 2, remedies.uneven_ns, Weights::kOneForEachPhase),
+                         quickest_saving_ns(replay, remedies.uneven_ns)});
   remedies.unsavable_ns =
       std::max(std::min({all.least_ns, remedies.uneven_ns, replay.play_ns() - replay.floor_ns()}) -
                    std::max(savable_ns, weights.most_ns),

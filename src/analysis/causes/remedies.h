@@ -25,8 +25,8 @@ struct Remedies {
   Regrids rebalances = {};               // The program's own, if it has any.
 };
 
-// The causes must have been put back. Unless one shows that load moves, what changes may be noise,
-// and rebalancing is advised only if it saves much, and most of that.
+// The causes must have been put back, but for turns. Unless one shows that load moves, what changes
+// may be noise, and rebalancing is advised only if it saves much, and most of that.
 Remedies price_remedies(const Replay& replay, const Regrids& regrids,
                         std::span<const Cause> causes);
 

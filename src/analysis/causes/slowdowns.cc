@@ -152,7 +152,10 @@ void take_long_steps(Replay& replay, std::vector<Cause>& causes) {
       };
       std::optional<Cause> cause = slowdown(replay, {Shape::kSpell, {plane}}, in_waits, common);
       if (!cause || std::ranges::any_of(causes, touches)) continue;
-      cause->finding.lost_ns = step_ns(replay, plane) - cause->finding.work_ns;
+      // Where only some ranks wait for long, they had run ahead.
+      double& lost_ns = cause->finding.lost_ns;
+      lost_ns = std::min(step_ns(replay, plane) - cause->finding.work_ns,
+                         in_waits ? lost_ns / kBorneOut : INFINITY);
       replay.set_aside(plane, usual[usual.size() / 2]);
       causes.push_back(std::move(*cause));
     }

@@ -199,7 +199,7 @@ std::vector<std::string> notes(const Report& report) {
   // sums of many steps.
   const auto longest = std::ranges::max_element(report.parts, {}, &Part::wall_ns);
   if (longest != report.parts.end() && !report.series.is_unlisted() &&
-      longest->horizon_steps > 1 + kLargeLoss &&
+      longest->horizon_steps > 1 + kNearlyAlways &&
       2 * (wall_ns - account.work_ns) > kLargeLoss * wall_ns)
     found.emplace_back(
         "Processes do not all wait for each other in every step, so their delays overlap.");

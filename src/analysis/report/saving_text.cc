@@ -1,5 +1,6 @@
 // What fixes and remedies would save, in words.
 #include <fmt/format.h>
+#include <boost/algorithm/string/trim.hpp>
 
 #include <algorithm>
 
@@ -69,6 +70,8 @@ std::string remedies_text(const Report& report) {
     text += fmt::format(", or {} if the load is too concentrated to split",
                         report.series.in_ticks() ? "less" : weights_text(*of.spot));
   text += ".";
+  // Ticks do not show whether ranks with more work in all are waited for at once, or only later.
+  if (report.series.in_ticks() && text.ends_with("nothing.")) text.clear();
   const Regrids& own = of.rebalances;
   if (own.period != 0) {
     text += fmt::format(" The load is rebalanced every {}{}.", every(own.period),
@@ -91,7 +94,7 @@ std::string remedies_text(const Report& report) {
         " About {} changes within a few steps, and only a balancer that knows each step's work in "
         "advance could save it.",
         share_text(report, of.unsavable_ns));
-  return text;
+  return boost::trim_left_copy(text);
 }
 
 }  // namespace laggard::analysis

@@ -13,6 +13,8 @@ namespace {
 constexpr double kClearlyLess = 0.92;
 // Decoding alone leaves this share of a step.
 constexpr double kLeastMisfit = 0.012;
+// It also makes couplings that are equally true differ by this share of that.
+constexpr double kChanceMisfit = 0.4;
 // Each candidate is tried on so many of the first values.
 constexpr size_t kTriedValues = 2'000'000;
 
@@ -110,14 +112,23 @@ struct Order {
   std::vector<std::vector<size_t>> waits = {{}};
 };
 
-// The one that fits best beside barriers, with its misfit. Each round gives a third of them three
-// times as many planes.
-std::pair<double, Partners> best_of(std::vector<Partners> all, const Sample& sample,
-                                    const Order& order, size_t planes) {
+bool fits_clearly_better(double misfit_ns, double other_ns, double floor_ns) {
+  return misfit_ns <= std::min(kClearlyLess * other_ns, other_ns - kChanceMisfit * floor_ns);
+}
+
+std::vector<Partners> with(std::vector<Partners> kept, const Partners& more) {
+  kept.insert(kept.end() - 1, more);
+  return kept;
+}
+
+// The one that fits best beside those that are `kept`, with its misfit. Each round gives a third of
+// them three times as many planes.
+std::pair<double, Partners> best_of(std::vector<Partners> all, const std::vector<Partners>& kept,
+                                    const Sample& sample, const Order& order, size_t planes) {
   for (size_t tried = std::max(3 * planes / all.size(), kFewestPlanes);; tried *= 3) {
     auto fits = query::parallel_map(all.size(), [&](size_t i) {
-      return std::pair(
-          order.follow(sample, std::min(tried, planes), {{true}, all[i], {}}).misfit_ns, i);
+      return std::pair(order.follow(sample, std::min(tried, planes), with(kept, all[i])).misfit_ns,
+                       i);
     });
     std::ranges::sort(fits);
     if (tried >= planes) return {fits[0].first, all[fits[0].second]};
@@ -130,16 +141,19 @@ Coupling search(const Sample& sample, const std::vector<Peers>& groups, const Or
                 size_t planes, double floor_ns) {
   Coupling best = order.follow(sample, planes, Coupling().partners);
   if (best.misfit_ns < floor_ns) return best;
-  std::array kinds = {best_of(all_teams(groups, sample.ranks()), sample, order, planes),
-                      best_of(all_grids(sample.ranks()), sample, order, planes)};
-  if (kinds[1].first < kinds[0].first) std::swap(kinds[0], kinds[1]);
-  for (const auto& [misfit, partners] : kinds) {
-    std::vector<Partners> kept = best.partners;
-    kept.insert(kept.end() - 1, partners);
-    Coupling tried = order.follow(sample, planes, std::move(kept));
-    if (tried.misfit_ns > kClearlyLess * best.misfit_ns) break;
-    best = std::move(tried);
-  }
+  const std::array kinds = {all_teams(groups, sample.ranks()), all_grids(sample.ranks())};
+  const auto best_of_kind = [&](size_t kind) {
+    return best_of(kinds.at(kind), best.partners, sample, order, planes);
+  };
+  const auto keep = [&](const std::pair<double, Partners>& found) {
+    if (!fits_clearly_better(found.first, best.misfit_ns, floor_ns)) return false;
+    best = order.follow(sample, planes, with(best.partners, found.second));
+    return true;
+  };
+  const std::array alone = {best_of_kind(0), best_of_kind(1)};
+  const size_t first = alone[1].first < alone[0].first ? 1 : 0;
+  // The best of the other kind by itself may only have stood in for this one.
+  if (keep(alone.at(first)) && best.misfit_ns > floor_ns) keep(best_of_kind(1 - first));
   return best;
 }
 
@@ -195,14 +209,21 @@ Coupling fit_coupling(const Series& series, const Sample& sample, const std::vec
   barriers.waits.assign(phases.columns.size(), {});
   barriers.waits.back() = phases.slack;
   const double barriers_ns = barriers.follow(sample, planes, {{true}, {true}}).misfit_ns;
+  // Ranks may also meet only now and then, and wait for nobody in the steps between.
+  const auto nobody = static_cast<uint8_t>(best.partners.size() - 1);
+  const bool skips = std::ranges::any_of(indexes(planes), [&](size_t plane) {
+    const auto own = std::span(best.waits).subspan(plane * order.work.size(), order.work.size());
+    return std::ranges::count(own, nobody) == std::ssize(own);
+  });
+  const bool is_loose =
+      fits_clearly_better(best.misfit_ns, barriers_ns, floor_ns) && (best.is_loose() || skips);
   // Even work shows no barrier, but one is there if it has a wait of its own.
   const bool fits = best.misfit_ns < floor_ns && !order.waits.back().empty();
-  if (best.is_loose() ? kClearlyLess * barriers_ns < best.misfit_ns
-                      : (!fits && barriers_ns < kClearlyLess * best.misfit_ns) ||
-                            order.work.size() <= phases.columns.size())
+  if (!is_loose && (best.is_loose() || (!fits && barriers_ns < kClearlyLess * best.misfit_ns) ||
+                    order.work.size() <= phases.columns.size()))
     return {.misfit_ns = scale * barriers_ns};
   phases.columns = order.work;
-  if (!best.is_loose()) return {.misfit_ns = scale * best.misfit_ns};
+  if (!is_loose) return {.misfit_ns = scale * best.misfit_ns};
   return order.follow(sample, sample.planes(), best.partners);
 }
 
