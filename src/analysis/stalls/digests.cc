@@ -23,7 +23,7 @@ void Digests::add(size_t index, const Summary& summary) {
   digest.columns.resize(trace_.regions().size());
   if (block.cut() == query::Cut::kClock) {
     const std::lock_guard lock(holdups_mutex_);
-    return holdups_.add(block, block.shape.widened() ? summary.steps : summary.windows);
+    return holdups_.add(trace_, block, block.shape.widened() ? summary.steps : summary.windows);
   }
   digest.overfull = summary.stalls_dropped;
   for (const Stall& of : summary.stalls) {

@@ -19,15 +19,16 @@ constexpr size_t kHabitTimes = 3;
 constexpr uint64_t kHabitTicks = 32;
 
 // The ranks of one list that were busy. A full list is a chance few of many, and counts as none.
+// Nor are they few if they are all that still run.
 struct Busy {
   Busy(const Tally& tally, int64_t whole_ns, uint32_t ranks)
       : others_ns(static_cast<int64_t>(tally.sum_ns)) {
     const auto end =
         std::ranges::find_if(tally.slowest(), [&](RankValue of) { return of.ns < whole_ns; });
-    few = end != tally.slowest().end();
+    few = end != tally.slowest().end() && end - tally.slowest().begin() < ranks;
     if (few) entries = {tally.slowest().begin(), end};
     for (const RankValue& entry : entries) others_ns -= entry.ns;
-    usual_ns = others_ns / (ranks - std::ssize(entries));
+    usual_ns = others_ns / std::max(ranks - std::ssize(entries), 1L);
   }
 
   bool has(uint32_t rank) const { return std::ranges::count(entries, rank, &RankValue::rank) > 0; }
@@ -56,11 +57,12 @@ uint64_t habit_of(std::span<const Spell> holds, const Spell& hold) {
 
 }  // namespace
 
-void Holdups::add(const query::Block& block, const Tallies& tallies) {
+void Holdups::add(const query::Trace& trace, const query::Block& block, const Tallies& tallies) {
   const int64_t whole_ns = static_cast<int64_t>(block.tick_ns) - kLeastWaitNs;
   for (size_t plane = 0; plane < tallies.planes(); ++plane) {
     const StepRange tick = {block.times[plane].step, 1};
-    const Busy in_all(tallies.total_work(plane), whole_ns, block.shape.tiling.ranks);
+    const uint32_t running = trace.running_ranks(tick.first);
+    const Busy in_all(tallies.total_work(plane), whole_ns, running);
     double waits_ns = 0;
     std::map<uint32_t, Spell> spells;
     for (size_t region = 0; region < tallies.regions(); ++region) {
@@ -69,7 +71,7 @@ void Holdups::add(const query::Block& block, const Tallies& tallies) {
         waits_ns += static_cast<double>(tally.sum_ns);
         continue;
       }
-      const Busy here(tally, whole_ns, block.shape.tiling.ranks);
+      const Busy here(tally, whole_ns, running);
       RegionTime& time = regions_[block.columns[region]];
       time.all_ns += static_cast<double>(tally.sum_ns);
       time.busy_ns += static_cast<double>(tally.sum_ns - (here.few ? here.others_ns : 0));

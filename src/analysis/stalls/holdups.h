@@ -15,7 +15,7 @@ namespace laggard::analysis {
 class Holdups {
  public:
   // In any order. The clock must have cut the block, and `tallies` have a plane for each tick.
-  void add(const query::Block& block, const Tallies& tallies);
+  void add(const query::Trace& trace, const query::Block& block, const Tallies& tallies);
   std::vector<Spell> find(uint32_t ranks);
 
  private:

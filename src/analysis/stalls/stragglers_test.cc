@@ -433,6 +433,23 @@ TEST(Stragglers, InTicksAStallIsFoundThoughMostRanksGoOn) {
   EXPECT_EQ(found[0].excess_ns(), 210'000'000);
 }
 
+TEST(Stragglers, InTicksAFinishMakesNoStallOfTheRest) {
+  Grid grid(300, 7, {0, 3});
+  for (size_t tick = 0; tick < 299; ++tick) {
+    for (uint32_t rank = tick < 190 ? 0 : 1; rank < 3; ++rank) {
+      grid.line(tick, 1)[rank] = 80'000'000;
+      grid.line(tick, 2)[rank] = 20'000'000;
+    }
+  }
+  fill(grid, {299, 1}, {1, 2}, 50);
+  const query::Trace trace = query::TraceBuilder({.ranks = 3})
+                                 .depart({{{0, 1}}, 190})
+                                 .add_steps(Model::regions(), grid, {.tick_ns = 100'000'000})
+                                 .end()
+                                 .open();
+  EXPECT_THAT(find_stragglers(trace, query::Selection::all(trace)).episodes, IsEmpty());
+}
+
 TEST(Stragglers, InTicksStartingUpAndCatchingUpAreNone) {
   Grid grid(300, 7, {0, 64});
   fill(grid, {0, 300}, {0, 64}, 60);
