@@ -391,6 +391,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [change_judged_by_one_window_width](change_judged_by_one_window_width.md): Over budget, a plain spell was told as "It got better", or missed.
 - [change_told_backwards](change_told_backwards.md): "It got better" was said of the step at which it got worse.
 - [commented_out_region_is_counted](commented_out_region_is_counted.md): A region whose rows are all commented out is counted in silence.
+- [coupled_regions_balance](coupled_regions_balance.md): In a coupled run, `diff` and the report's JSON compared a region's ranks with those that never enter it.
 - [day_and_night_priced_at_nothing](day_and_night_priced_at_nothing.md): Of two sets that are heavy in turn, fixing one saved next to nothing.
 - [diff_averages_a_first_gap](diff_averages_a_first_gap.md): `diff` prices a first gap at the average, though the clock knows its length.
 - [diff_by_time_is_always_same](diff_by_time_is_always_same.md): `diff` gave verdicts on totals that were only the length of what was read.

@@ -174,8 +174,11 @@ std::vector<RegionChange> match_regions(const std::array<RunProfile, 2>& runs) {
       auto found = named(regions, region.name);
       if (found == regions.end()) found = regions.insert(found, {region});
       found->total_ns[side] = runs[side].with_gaps(load.mean_ns);
-      found->step_loads[side] = {load.among_running.max_ns / steps,
-                                 load.among_running.mean_ns / steps};
+      const auto a_step = [&](const Load& of) {
+        return Load{of.max_ns / steps, of.mean_ns / steps};
+      };
+      found->step_loads[side] = a_step(load.among_running);
+      found->workers_loads[side] = a_step(load.among_workers);
     }
   }
   return regions;
@@ -205,6 +208,7 @@ void fold_lone_regions(std::vector<RegionChange>& regions, const query::Trace& a
       whole.total_ns[side] += part.total_ns[side];
       whole.step_loads[side] = whole.step_loads[side].value_or(Load{}) +=
           part.step_loads[side].value_or(Load{});
+      whole.workers_loads[side] += part.workers_loads[side];
       whole.included.push_back(part.region.name);
     }
     if (std::abs(whole.change_ns()) >= std::abs(named(regions, name)->change_ns())) continue;

@@ -30,6 +30,7 @@ struct RegionChange {
   std::array<double, 2> total_ns = {};
   // In an average saved step. Empty for a run that has no such region.
   std::array<std::optional<Load>, 2> step_loads = {};
+  std::array<Load, 2> workers_loads = {};  // The same, among the groups that work there.
   // The regions inside it that only one run names, and that are counted with it.
   std::vector<std::string> included{};
   bool doubtful = false;  // Much of its change may be time that the other run calls otherwise.

@@ -101,9 +101,11 @@ Section region_section(const Comparison& comparison, size_t rows) {
                   : change.doubtful     ? "?"
                                         : change_text(change.total_ns));
     doubts |= change.doubtful;
-    for (const std::optional<Load>& load : change.step_loads) {
-      const bool shown = load && change.region.kind == RegionKind::kWork && inside.empty();
-      if (balances) row.push_back(shown ? fmt::format("{:.2f}", load->balance()) : "");
+    for (size_t side = 0; side < 2; ++side) {
+      const bool shown =
+          change.step_loads[side] && change.region.kind == RegionKind::kWork && inside.empty();
+      if (balances)
+        row.push_back(shown ? fmt::format("{:.2f}", change.workers_loads[side].balance()) : "");
     }
     section.table.rows.push_back(std::move(row));
   }
@@ -161,8 +163,9 @@ Json region_json(const RegionChange& change) {
   for (const std::string& name : change.included) json["includes"].push_back(valid_utf8(name));
   for (size_t side = 0; side < 2; ++side) {
     const std::optional<Load>& load = change.step_loads[side];
-    json[kSides[side]] = load ? load_json(*load) : Json();
-    if (load) json[kSides[side]]["total_ns"] = change.total_ns[side];
+    json[kSides[side]] = load ? load_json(change.workers_loads[side]) : Json();
+    if (load)
+      json[kSides[side]].update({{"mean_ns", load->mean_ns}, {"total_ns", change.total_ns[side]}});
   }
   return json;
 }

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "analysis/sample/workers.h"
 #include "model/error.h"
 #include "model/text.h"
 #include "query/figures.h"
@@ -47,6 +48,20 @@ Piece read_piece(const query::Trace& trace, size_t index, StepRange selected,
   throw;
 } catch (const Error& error) {
   return {{}, {}, error.what()};
+}
+
+// Only decoded values show which groups work where.
+void leave_out_other_groups(const query::Trace& trace, StepRange steps,
+                            std::span<const Unreadable> unreadable,
+                            std::span<RunProfile::Sums> by_column) {
+  Series series = read_series(
+      trace, steps, [](size_t, const Summary&) {}, unreadable);
+  const Sample sample(trace, series, {});
+  if (sample.planes() == 0) return;
+  const std::vector<Peers> groups = find_peers(trace, series, sample, std::nullopt);
+  for (const size_t column : work_columns(trace))
+    by_column[column].among_workers =
+        workers_in(trace, series, sample, groups, column).narrowed(by_column[column].among_running);
 }
 
 }  // namespace
@@ -114,6 +129,8 @@ RunProfile::RunProfile(const query::Trace& trace, const query::Selection& select
     gaps.push_back(std::move(folding));
   for (const size_t column : trace.columns_of_kind(RegionKind::kWait))
     has_waits |= by_column[column].among_running.max_ns > 0;
+  if (!only && trace.groups().size() > 1)
+    leave_out_other_groups(trace, selected, unreadable, by_column);
   for (const size_t column : selection.columns) {
     if (by_column[column].among_running.max_ns > 0)
       regions.emplace_back(trace.regions()[column], by_column[column]);

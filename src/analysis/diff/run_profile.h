@@ -19,10 +19,12 @@ struct RunProfile {
   struct Sums {
     double mean_ns = 0;
     Load among_running = {};
+    Load among_workers = among_running;  // Without the groups that have no work in a region.
 
     Sums& operator+=(const Sums& other) {
       mean_ns += other.mean_ns;
       among_running += other.among_running;
+      among_workers += other.among_workers;
       return *this;
     }
   };

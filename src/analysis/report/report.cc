@@ -7,8 +7,8 @@
 #include "analysis/fit/noise.h"
 #include "analysis/patterns/statistics.h"
 #include "analysis/report/sums.h"
+#include "analysis/sample/workers.h"
 #include "analysis/series/parts.h"
-#include "query/figures.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {
@@ -17,21 +17,6 @@ namespace {
 // Reading a region's list takes as long as searching so many values for stalls.
 constexpr double kValuesLikeList = 100;
 
-// A region's mean over those of the `working` ranks that still ran, as a multiple of that over all.
-double share_among(const Report& report, size_t column, const std::vector<RankRange>& working) {
-  const Series& series = report.series;
-  double all_ns = 0;
-  double own_ns = 0;
-  for (size_t i = 0; i < series.moments.size(); ++i) {
-    const Moment& moment = series.moments[i];
-    const double ns = series.load_of(i, column).mean_ns;
-    all_ns += ns;
-    own_ns += query::mean_among(report.trace, working, moment.steps, ns * moment.running_ranks);
-  }
-  return all_ns > 0 ? own_ns / all_ns : 1;
-}
-
-// Groups that have no work in a region are left out of its mean.
 void note_groups(const Sample& sample, const std::vector<Peers>& groups, Report& report) {
   for (const Peers& peers : groups) {
     Load& work = report.groups.emplace_back(GroupLoad{peers.name, peers.ranks, {}}).work;
@@ -41,17 +26,10 @@ void note_groups(const Sample& sample, const std::vector<Peers>& groups, Report&
     }
   }
   for (size_t column = 0; column < sample.columns(); ++column) {
-    const auto means_ns = mapped(groups, [&](const Peers& of) {
-      return mean(sample.over_run({&column, 1}, of.few));
-    });
-    std::vector<size_t>& places = report.working_groups[column];
-    append(places, ranks_over(means_ns, kLeastShareOfRegion));
-    const std::vector<uint32_t> working =
-        ranks_of(mapped(places, [&](size_t i) { return groups[i]; }));
-    report.working_ranks[column] = working.size();
-    Load& load = report.loads[column];
-    load.mean_ns = std::min(load.mean_ns * share_among(report, column, query::ranges_of(working)),
-                            load.max_ns);
+    Workers own = workers_in(report.trace, report.series, sample, groups, column);
+    report.working_groups[column] = std::move(own.groups);
+    report.working_ranks[column] = own.ranks;
+    report.loads[column] = own.narrowed(report.loads[column]);
   }
 }
 

@@ -169,16 +169,15 @@ void add_answer(const Report& report, Json& json) {
 
 void add_tables(const Report& report, Json& json) {
   const query::Trace& trace = report.trace;
-  std::vector<size_t> columns = report.columns;
-  std::ranges::stable_sort(columns, std::greater{},
-                           [&](size_t of) { return report.series.regions[of].imbalance_ns(); });
-  json["regions"] = array_of(columns, [&](size_t column) {
-    return with_load({{"name", region_name(trace, column)},
-                      {"working_ranks", report.working_ranks[column]},
-                      {"working_groups", report.working_groups[column]},
-                      {"sampling_error_ns", trace.regions()[column].sampling_error_ns},
-                      {"in_part", trace.may_have_folded(column, report.series.steps)}},
-                     report.series.regions[column]);
+  json["regions"] = array_of(report.columns, [&](size_t column) {
+    Json region = with_load({{"name", region_name(trace, column)},
+                             {"working_ranks", report.working_ranks[column]},
+                             {"working_groups", report.working_groups[column]},
+                             {"sampling_error_ns", trace.regions()[column].sampling_error_ns},
+                             {"in_part", trace.may_have_folded(column, report.series.steps)}},
+                            report.loads[column]);
+    region["mean_ns"] = std::round(report.series.regions[column].mean_ns);
+    return region;
   });
   json["tree"] = array_of(region_tree(trace, report.series), [&](const Branch& of) {
     return Json{{"name", region_name(trace, of.column)},

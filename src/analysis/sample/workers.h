@@ -1,0 +1,25 @@
+// Which groups work in a region. The others are left out of its balance. Callable from any thread.
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "analysis/sample/peers.h"
+
+namespace laggard::analysis {
+
+struct Workers {
+  std::vector<size_t> groups = {};  // Places in those that were given.
+  size_t ranks = 0;
+  // The region's mean over those that still ran, as a multiple of that over all.
+  double over_all = 1;
+
+  Load narrowed(const Load& of_all) const {
+    return {of_all.max_ns, std::min(of_all.mean_ns * over_all, of_all.max_ns)};
+  }
+};
+
+Workers workers_in(const query::Trace& trace, const Series& series, const Sample& sample,
+                   const std::vector<Peers>& groups, size_t column);
+
+}  // namespace laggard::analysis
