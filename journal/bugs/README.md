@@ -447,6 +447,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [report_crashes_on_two_components](report_crashes_on_two_components.md): `report` died of SIGSEGV on some runs whose halves have regions of their own.
 - [report_samples_miss_who_is_slow](report_samples_miss_who_is_slow.md): At 32,768 ranks the report misstated who was slow, and for how long.
 - [saving_over_the_run](saving_over_the_run.md): Where the recorded times exceed the clock's, the report saved several times the run.
+- [second_phase_in_ticks_saves_nothing](second_phase_in_ticks_saves_nothing.md): In ticks, a rank that cost a fifth of the run would save at most 1%.
 - [slow_checkpoint_hidden_as_periodic](slow_checkpoint_hidden_as_periodic.md): A stall of 3 s was left out as output, because it hit an output step.
 - [slow_group_met_seldom_is_mispriced](slow_group_met_seldom_is_mispriced.md): A slow group that the others meet only now and then, or its heavy ranks, were priced wrongly.
 - [slowdown_of_all_that_were_quicker](slowdown_of_all_that_were_quicker.md): "All processes took longer" was said of steps in which a quarter were quicker.

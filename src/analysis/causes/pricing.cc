@@ -148,7 +148,12 @@ Saving take_best(Replay& replay, std::span<Cause> causes) {
   if (finding.kind == Kind::kTurns || finding.kind == Kind::kSlowdown) return {ns};
   if (finding.kind == Kind::kStalls && replay.is_summed()) return {ns};  // See add_hidden().
   const Saving played = replay.saving(before, replay.play());
-  return {ns, std::max(ns + played.least_ns - played.ns, 0.0), ns + played.most_ns - played.ns};
+  const Saving saving = {ns, std::max(ns + played.least_ns - played.ns, 0.0),
+                         ns + played.most_ns - played.ns};
+  // Ticks need not show that ranks meet between two causes. Then neither hides the other, and the
+  // waiting for that is what the replay lacks.
+  if (!replay.series.in_ticks() || !finding.masked) return saving;
+  return saving.holding({std::min(finding.lost_ns, ns + replay.unplayed_ns())});
 }
 
 // Widened windows hide part of the stalls and the noise, but not the waiting for them. Far more
