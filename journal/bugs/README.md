@@ -441,6 +441,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [one_of_two_ranks_is_slow_in_the_wrong_region](one_of_two_ranks_is_slow_in_the_wrong_region.md): Of two ranks, the slow one was blamed in the wrong region, or not at all.
 - [outage_is_told_as_damage](outage_is_told_as_damage.md): Stores that fell silent during an analysis were told as damage.
 - [output_in_three_regions_called_stragglers](output_in_three_regions_called_stragglers.md): Regular output that runs through three regions fills the list of stragglers.
+- [pipeline_in_ticks_is_slow_communication](pipeline_in_ticks_is_slow_communication.md): In ticks, a sweep from rank to rank was slow communication, or no finding.
 - [region_table_wrong_after_a_group_ends](region_table_wrong_after_a_group_ends.md): After a group had finished, the table of regions gave no imbalance to one that lost 15 s.
 - [remedies_priced_for_the_set_up](remedies_priced_for_the_set_up.md): A set-up of many quick steps took the advice to rebalance away.
 - [report_crashes_on_empty_steps](report_crashes_on_empty_steps.md): `report` died of SIGSEGV if half of the steps recorded no time.
@@ -451,6 +452,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [slow_checkpoint_hidden_as_periodic](slow_checkpoint_hidden_as_periodic.md): A stall of 3 s was left out as output, because it hit an output step.
 - [slow_group_met_seldom_is_mispriced](slow_group_met_seldom_is_mispriced.md): A slow group that the others meet only now and then, or its heavy ranks, were priced wrongly.
 - [slowdown_of_all_that_were_quicker](slowdown_of_all_that_were_quicker.md): "All processes took longer" was said of steps in which a quarter were quicker.
+- [small_pipeline_gets_an_all_clear](small_pipeline_gets_an_all_clear.md): A sweep over fewer than eight ranks got no finding.
 - [staggered_ends_priced_at_half](staggered_ends_priced_at_half.md): Ranks that finish at different times were priced at half.
 - [stall_before_a_finish_unlisted](stall_before_a_finish_unlisted.md): A stall that falls back just before its rank finishes is not listed.
 - [stall_from_step_0_unlisted](stall_from_step_0_unlisted.md): A stall in the first 20 steps was not listed.

@@ -27,36 +27,47 @@ double span_ns(const Series& series, std::span<const double> paced_ns, size_t co
     walls_ns[own_ns > 0] += series.moments[i].recorded_ns;
     others_ns[own_ns > 0] += paced_ns[i] - own_ns;
   }
-  return walls_ns[1] - others_ns[1] * (others_ns[0] > 0 ? walls_ns[0] / others_ns[0] : 1);
+  // The odd tick without it is only a part of a step.
+  const bool has_usual =
+      others_ns[0] > 0 && (!series.in_ticks() || walls_ns[0] > kLargeLoss * walls_ns[1]);
+  return walls_ns[1] - others_ns[1] * (has_usual ? walls_ns[0] / others_ns[0] : 1);
 }
 
 // Waiting in every step could be for anything, unless it rises and falls with the region's time, a
 // wait grows from rank to rank, or the steps hold nothing else.
 bool is_waited_for(const Replay& replay, size_t column) {
   const Series& series = replay.series;
-  const std::vector<uint32_t> ranks = all_but({}, replay.sample.ranks());
+  const bool are_few = replay.sample.ranks() < 2 * kMostCauses;
   const auto is_a_queue = [&](size_t wait) {
-    return std::abs(correlation(ranks, replay.sample.totals(0, {&wait, 1}, ranks, kFewPlanes))) >
-           1 - kLeastSaving;
+    const double ns = growth_by_rank_ns(replay.sample, wait);
+    // Among few ranks any wait may grow, but hardly by just what each takes in the region.
+    return are_few ? std::abs(ns / series.regions[column].mean_ns - 1) < kLargeLoss : ns > 0;
   };
+  if (std::ranges::any_of(replay.phases.slack, is_a_queue)) return true;
+  if (are_few) return false;
   const auto own = mapped(indexes(series.moments.size()),
                           [&](size_t i) { return series.load_of(i, column).mean_ns; });
   const auto waits =
       mapped(series.moments, [](const Moment& of) { return of.recorded_ns - of.work.max_ns; });
   return sum(own) >= kNearlyWhole * series.work.mean_ns ||
-         std::ranges::any_of(replay.phases.slack, is_a_queue) ||
          (!series.in_ticks() && !replay.is_summed() && correlation(own, waits) > 0.5);
 }
 
-// Each rank's part in the region's first run, or nothing unless all wait for those of the others. A
-// run is a step or some ticks in a row, and the last wait may end in the next.
+// Each rank's part in the region's first step, or nothing unless all wait for those of the others.
+// Ticks cut the region's runs anywhere, so all of them count. The last wait may end in the next.
 std::vector<float> parts_in(const Replay& replay, size_t column, std::span<const uint32_t> planes) {
-  size_t count = 1;
-  while (replay.series.in_ticks() && count < planes.size() && planes[count] == planes[0] + count)
-    ++count;
+  if (!replay.series.in_ticks()) planes = planes.first(1);
   const std::vector<uint32_t> ranks = all_but({}, replay.sample.ranks());
-  const auto own = replay.sample.totals(planes[0], {&column, 1}, ranks, count);
-  const auto waits = replay.sample.totals(planes[0], replay.phases.slack, ranks, count + 1);
+  std::vector<float> own(ranks.size());
+  std::vector<float> waits(ranks.size());
+  const auto add = [](std::vector<float>& sums, std::span<const float> more) {
+    std::ranges::transform(sums, more, sums.begin(), std::plus{});
+  };
+  for (size_t i = 0; i < planes.size(); ++i) {
+    const bool ends = i + 1 == planes.size() || planes[i + 1] > planes[i] + 1;
+    add(own, replay.sample.line(planes[i], column));
+    add(waits, replay.sample.totals(planes[i], replay.phases.slack, ranks, ends ? 2 : 1));
+  }
   return 2 * std::ranges::min(waits) > sum(own) - largest(own) ? own : std::vector<float>();
 }
 
@@ -79,8 +90,7 @@ void take_turns(Replay& replay, std::vector<Cause>& causes, Account& account) {
     const double misfit_ns = std::abs(span_ns(series, paced_ns, column) - all_ns);
     if (ranks == 1 || planes.empty() || all_ns < kLeastExcess * series.recorded_ns ||
         misfit_ns > kLargeLoss * (all_ns - own_ns) ||
-        (4 * planes.size() > 3 * replay.planes() &&
-         (ranks < 2 * kMostCauses || !is_waited_for(replay, column))))
+        (4 * planes.size() > 3 * replay.planes() && !is_waited_for(replay, column)))
       continue;
     const std::vector<float> parts = parts_in(replay, column, planes);
     if (sum(parts) == 0) continue;

@@ -140,6 +140,25 @@ TEST(Answers, RanksThatFinishJustWhereAPartBeginsAreIdleInIt) {
   EXPECT_NEAR(answer.finding().shared_ns.value(), 2400 * kMs, 100 * kMs) << answer.page();
 }
 
+Program sweep(uint32_t ranks, double each_ms) {
+  return Program(ranks, 150).add({"advect"}, all(20)).in_turn({"sweep"}, all(each_ms)).barrier();
+}
+
+TEST(Answers, ASweepIsTurnsWhereverTheTicksCutIt) {
+  for (const double tick_ms : {20, 23, 26, 40, 50, 80, 110}) {
+    const Answer answer(sweep(16, 6.25).trace_in_ticks(tick_ms));
+    EXPECT_THAT(answer.kinds(), ElementsAre(Kind::kTurns)) << tick_ms << answer.page();
+  }
+}
+
+TEST(Answers, ASweepOfFewRanksIsTurns) {
+  for (const uint32_t ranks : {2, 3, 4, 7}) {
+    const Answer answer(sweep(ranks, 25).trace());
+    ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kTurns)) << answer.page();
+    EXPECT_NEAR(answer.saved_ms_a_step(), 25 * (ranks - 1), 2.5 * ranks);
+  }
+}
+
 TEST(Answers, ARankThatIsSlowOutsideAnyRegionIsNamed) {
   // Rank 3 takes 60 ms for what is not timed, and the others 30 ms.
   Grid grid(kSteps, 2, {0, 8});

@@ -118,6 +118,14 @@ double least_slack_ns(const Sample& sample, size_t plane, const std::vector<Peer
   }));
 }
 
+double growth_by_rank_ns(const Sample& sample, size_t wait) {
+  const std::vector<uint32_t> ranks = all_but({}, sample.ranks());
+  const std::vector<double> ns = sample.over_run({&wait, 1}, ranks);
+  return ranks.size() > 1 && std::abs(correlation(ranks, ns)) > 1 - kLeastSaving
+             ? std::abs(ns.back() - ns.front()) / (ranks.size() - 1)
+             : 0;
+}
+
 void split_phases(const Series& series, const Sample& sample, Phases& phases) {
   const std::vector<size_t> columns = phases.columns[0];
   if (columns.size() < 2 || phases.slack.empty()) return;

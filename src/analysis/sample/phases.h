@@ -33,4 +33,8 @@ void split_phases(const Series& series, const Sample& sample, Phases& phases);
 double least_slack_ns(const Sample& sample, size_t plane, const std::vector<Peers>& groups,
                       const Phases& phases);
 
+// By how much a wait's total grows, or falls, from each rank to the next, as it does in a queue.
+// Zero unless it does so evenly.
+double growth_by_rank_ns(const Sample& sample, size_t wait);
+
 }  // namespace laggard::analysis

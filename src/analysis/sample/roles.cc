@@ -51,6 +51,8 @@ struct Judge {
   // A few ranks wait far longer than the rest, though they come no earlier, and no rank's time in
   // another region is long enough to account for it. And the rest wait as much for them elsewhere.
   bool sets_pace(size_t wait) const {
+    // Ticks cut a queue so that only a few of its ranks seem to wait.
+    if (series.in_ticks() && growth_by_rank_ns(sample, wait) > 0) return false;
     const double ns = over_run(wait, [&](size_t plane, std::span<const float> totals) {
       const std::span<const float> line = sample.line(plane, wait);
       const Lie own = lie_of(line);
