@@ -9,6 +9,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
 - [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.
+- [groups_stay_after_a_finish](groups_stay_after_a_finish.md): Groups that form after a rank has finished are not stored, if the run had several by then.
 - [host_outlives_its_stores](host_outlives_its_stores.md): A `laggard host` was once found alive 40 minutes after its stores had gone.
 - [hung_file_holds_up_the_command](hung_file_holds_up_the_command.md): Outside a batch job, the command waits for as long as a file of the tracer's hangs.
 - [hung_wrapper_for_other_hosts](hung_wrapper_for_other_hosts.md): A wrapper that hangs on `--version` holds back a command with other hosts for 30 s.
