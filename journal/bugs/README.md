@@ -465,6 +465,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [stride_hides_ranks](stride_hides_ranks.md): Ranks 0, 8, 16 and 24-31 were worded "one rank in 8".
 - [swinging_load_underpriced](swinging_load_underpriced.md): A load that moves quickly was priced at a quarter of its cost.
 - [three_random_stalls_make_a_period](three_random_stalls_make_a_period.md): Three random stalls at even distances became periodic work.
+- [throughout_with_holes_in_ticks](throughout_with_holes_in_ticks.md): In ticks, a rank that was slow half of the time was slow "throughout".
 - [turns_of_a_few_writers_counted_twice](turns_of_a_few_writers_counted_twice.md): Output in turn was also a slowdown in the barrier.
 - [untimed_invented](untimed_invented.md): At the fifth rung, the report invented time outside any region.
 - [untimed_work_called_turns](untimed_work_called_turns.md): Waiting for a rank that is slow outside any region was called "waiting as they take turns".

@@ -8,6 +8,7 @@
 #include "analysis/fit/noise.h"
 #include "analysis/patterns/statistics.h"
 #include "analysis/patterns/structure.h"
+#include "analysis/sample/ticks.h"
 
 namespace laggard::analysis {
 namespace {
@@ -135,7 +136,16 @@ std::vector<double> excess_by_quarter(std::span<const Reading> readings) {
 
 // Whether the ranks are no slower at all in a good part of the steps in which their region ran,
 // beyond what noise does.
-bool has_holes(const Readings& readings) {
+bool has_holes(const Replay& replay, const Claim& claim, const Readings& readings) {
+  // A tick may lie anywhere in a step, and averaging ticks fills the holes.
+  if (replay.series.in_ticks()) {
+    const double wall_ns = mean_of(readings, [&](const Reading& of) {
+      return replay.moment(of.plane).wall_ns / replay.moment(of.plane).steps.count;
+    });
+    const double others = 1 - 1.0 * claim.ranks.size() / replay.rank_count();
+    const double lead = kBorneOut * others * excess_of(readings) / wall_ns;
+    return share_of_lulls(replay.trace, replay.series, claim.column, lead) > 1 - kNearlyWhole;
+  }
   const Readings ran =
       filtered(readings, [](const Reading& of) { return of.ns + of.peers_ns > 0; });
   const double excess_ns = excess_of(ran);
@@ -448,8 +458,7 @@ bool compare(const Replay& replay, Claim claim, Readings readings, Finding& find
   finding.steady = finding.shape == Shape::kDrift ? climbs(readings)
                                                   : std::ranges::min(excess_by_quarter(readings)) >=
                                                         kBorneOut * excess_of(readings);
-  finding.has_holes =
-      finding.shape == Shape::kAlways && !replay.series.in_ticks() && has_holes(readings);
+  finding.has_holes = finding.shape == Shape::kAlways && has_holes(replay, claim, readings);
   if (finding.shape == Shape::kDrift) {
     // One that has stopped climbing by the middle was only a set-up.
     const std::vector<double> quarters = excess_by_quarter(readings);

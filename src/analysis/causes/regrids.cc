@@ -6,6 +6,7 @@
 #include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
 #include "analysis/sample/sample.h"
+#include "analysis/sample/ticks.h"
 
 namespace laggard::analysis {
 namespace {
@@ -49,12 +50,8 @@ uint64_t period_of(const query::Trace& trace, const Series& series,
   for (size_t i = 1; i < moments.size(); ++i) distances.push_back(moments[i] - moments[i - 1]);
   const double period = 1.0 * series.moments.size() / (moments.size() + 1);
   if (2 * median(distances) < period || 2 * spread(distances) > median(distances)) return 0;
-  const query::Block& block = trace.block(series.moments[moments[0]].block);
-  uint64_t waits = series.in_ticks() ? 0 : UINT64_MAX;
-  for (size_t region = 0; region < block.calls.size(); ++region)
-    waits = std::max(waits, is_wait(trace, block.columns[region]) ? block.calls[region].fewest : 0);
-  if (waits == 0) waits = block.steps().count / 2;  // They were not counted.
-  return median(distances) * waits < kFewestPlanes / 2.0 * block.steps().count
+  return series.in_ticks() && median(distances) * waits_a_tick(trace, series.moments[moments[0]]) <
+                                  kFewestPlanes / 2.0
              ? 0
              : std::llround(middle(distances));
 }

@@ -159,6 +159,17 @@ TEST(Answers, ASweepOfFewRanksIsTurns) {
   }
 }
 
+TEST(Answers, InTicksARankThatIsSlowInSpellsIsNotSoThroughout) {
+  const auto text = [](size_t spell) {
+    const auto load = [=](size_t step, uint32_t of) {
+      return of == 2 && step / spell % 2 == 0 ? 90 : 60;
+    };
+    return Answer(Program(16, 300).add({"advect"}, load).barrier().trace_in_ticks(80)).text();
+  };
+  EXPECT_THAT(text(30), Not(HasSubstr("throughout")));
+  EXPECT_THAT(text(300), HasSubstr("throughout"));
+}
+
 TEST(Answers, ARankThatIsSlowOutsideAnyRegionIsNamed) {
   // Rank 3 takes 60 ms for what is not timed, and the others 30 ms.
   Grid grid(kSteps, 2, {0, 8});

@@ -1,7 +1,9 @@
 #include "analysis/sample/ticks.h"
 
+#include "analysis/causes/finding.h"
 #include "analysis/patterns/statistics.h"
 #include "analysis/sample/sample.h"
+#include "analysis/series/parts.h"
 
 namespace laggard::analysis {
 namespace {
@@ -10,6 +12,10 @@ namespace {
 constexpr double kSteady = 0.05;
 // Fewer spans than this would not show when anything happened.
 constexpr size_t kMostReach = 32;
+// In a tick, where they were not counted.
+constexpr double kSupposedWaits = 0.5;
+// A stretch with fewer waits may be a part of one step.
+constexpr double kWaitsInLull = 4;
 
 }  // namespace
 
@@ -32,6 +38,34 @@ size_t reach_of_steps(const Series& series, std::span<const double> weights) {
     if (quantile(changes, 0.75) < kSteady * mean(busy)) break;
   }
   return reach;
+}
+
+double waits_a_tick(const query::Trace& trace, const Moment& moment) {
+  const query::Block& block = trace.block(moment.block);
+  uint64_t waits = 0;
+  for (size_t region = 0; region < block.calls.size(); ++region)
+    waits = std::max(waits, is_wait(trace, block.columns[region]) ? block.calls[region].fewest : 0);
+  return waits == 0 ? kSupposedWaits : 1.0 * waits / block.steps().count;
+}
+
+double share_of_lulls(const query::Trace& trace, const Series& series, std::optional<size_t> column,
+                      double lead) {
+  double lulls_ns = 0;
+  double wall_ns = 0;
+  double waits = 0;
+  double uneven_ns = 0;
+  for (size_t i = 0; i < series.moments.size(); ++i) {
+    const Moment& moment = series.moments[i];
+    if (!moment.by_clock || stands_still(moment.work, moment.recorded_ns, true)) continue;
+    wall_ns += moment.wall_ns;
+    waits += waits_a_tick(trace, moment) * moment.steps.count;
+    uneven_ns += series.load_of(i, column).imbalance_ns();
+    const bool is_calm = uneven_ns < lead * wall_ns;
+    const bool is_long = wall_ns >= kLeastSpellNs && waits >= kWaitsInLull;
+    if (is_calm && is_long) lulls_ns += wall_ns;
+    if (!is_calm || is_long) wall_ns = waits = uneven_ns = 0;
+  }
+  return lulls_ns / series.wall_ns;
 }
 
 }  // namespace laggard::analysis

@@ -12,4 +12,12 @@ namespace laggard::analysis {
 // if the clock cut nothing, or its ticks are long enough. Moments without a weight are left out.
 size_t reach_of_steps(const Series& series, std::span<const double> weights);
 
+// How often all ranks entered their commonest wait, in the moment's block.
+double waits_a_tick(const query::Trace& trace, const Moment& moment);
+
+// The share of the run in stretches of ticks, too long to be part of a step, in which ranks
+// worked, but none was over the mean there by `lead` of the time. Averaging does not change it.
+double share_of_lulls(const query::Trace& trace, const Series& series, std::optional<size_t> column,
+                      double lead);
+
 }  // namespace laggard::analysis
