@@ -501,6 +501,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [pair_region_number](pair_region_number.md): `#region=1` is refused on the page for two traces.
 - [path_crosses_the_wrap](path_crosses_the_wrap.md): The page joins a front's path across its wrap.
 - [planned_end_passes_90_percent](planned_end_passes_90_percent.md): A run of the planned length takes more than 90% of its budget.
+- [python_chdir_turns_to_other_stores](python_chdir_turns_to_other_stores.md): After `os.chdir`, Python looked for an open run on another cluster's stores.
 - [python_pool_hangs_on_a_run_on_stores](python_pool_hangs_on_a_run_on_stores.md): Forked Python workers hung on a run on stores.
 - [python_refresh_goes_back_in_threads](python_refresh_goes_back_in_threads.md): With threads, Python's `refresh()` can go back to fewer steps.
 - [python_stragglers_exact_is_a_number](python_stragglers_exact_is_a_number.md): Python's `stragglers()` had numbers under `exact`, and lacked three columns.
@@ -512,6 +513,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [ranks_from_1_get_wrong_hosts](ranks_from_1_get_wrong_hosts.md): `--host-file` misplaces ranks that count from 1.
 - [replayed_own_regions_are_called_sampled](replayed_own_regions_are_called_sampled.md): A replayed export was taken for the samples of an earlier release.
 - [report_gives_up_after_16_damaged_blocks](report_gives_up_after_16_damaged_blocks.md): Flaws in 1% of a long trace make `report` answer nothing.
+- [rows_above_the_csv_header_are_dropped](rows_above_the_csv_header_are_dropped.md): Rows above a CSV file's header were dropped in silence.
 - [slowest_order_sampled](slowest_order_sampled.md): "Slowest ranks first" can put the slowest rank last.
 - [timedelta_arrays_refused](timedelta_arrays_refused.md): Arrays of `timedelta64` in any unit but nanoseconds are refused.
 - [unreadable_sector_loses_whole_trace](unreadable_sector_loses_whole_trace.md): One unreadable sector makes readers refuse a whole trace.

@@ -48,6 +48,7 @@ class Reading {
           [&](const CsvRow& row) {
             line_ = row.line;
             if (line_ % kLinesBetweenReleases == 0) options.release_pages();
+            if (row.line < header.line) check_title(row.cells);
             if (row.line > header.line) take(row.cells);
             return true;
           },
@@ -93,6 +94,21 @@ class Reading {
 
   std::string name_of(std::string_view text) const {
     return header_.exported() ? bytes_of_csv_text(text) : std::string(text);
+  }
+
+  // Sorting a file moves its header down. But a table of settings may stand above it too.
+  void check_title(Cells cells) const {
+    const auto is_number = [&](Role role) {
+      return parse_csv_number(cell(cells, role), '.') || parse_csv_number(cell(cells, role), ',');
+    };
+    const bool has_value = is_number(kRank) && is_number(kTime) && !cell(cells, kRegion).empty();
+    if (cells[0].starts_with('#') || !is_number(kStep)) return;
+    if (has_value || (header_.exported() && !cell(cells, header_.gap).empty())) {
+      fail(
+          "this row reads as data, but stands above the header on line {}; move the header to the "
+          "top, or delete the row",
+          header_.line);
+    }
   }
 
   // A row that starts with a spreadsheet's "#DIV/0!" is not one.

@@ -43,13 +43,14 @@ Cluster read_cluster_file(const fs::path& path) {
   if (!file) throw Error("cannot read {}: {}", path.string(), std::strerror(errno));
   try {
     const auto json = nlohmann::json::parse(file);
-    return {.secret_file = path.parent_path() / json.at("secret_file").get<std::string>(),
+    const fs::path place = fs::absolute(path);  // The process may move before it reads them again.
+    return {.secret_file = place.parent_path() / json.at("secret_file").get<std::string>(),
             .stores = json.at("stores").get<std::vector<Address>>(),
             .aggregators = json.value("aggregators", std::vector<Address>{}),
             .run = json.value("run", ""),
             .run_identity = json.value("run_identity", ""),
             .trace_file = json.value("trace_file", ""),
-            .file = path};
+            .file = place};
   } catch (const nlohmann::json::exception& error) {
     throw Error("{} is not a cluster file: {}", path.string(), error.what());
   }
