@@ -6,6 +6,7 @@
 #include <limits>
 #include <map>
 
+#include "forks.h"
 #include "model/error.h"
 #include "model/text.h"
 #include "query/analyst.h"
@@ -84,6 +85,7 @@ struct TallyRecord {
 // No exception may reach Python.
 template <typename Ask>
 const Answer* answer(Ask ask) {
+  const std::shared_lock no_forks = hold_off_forks();
   auto answer = std::make_unique<Answer>();
   try {
     answer->storage = ask();

@@ -502,6 +502,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [path_crosses_the_wrap](path_crosses_the_wrap.md): The page joins a front's path across its wrap.
 - [planned_end_passes_90_percent](planned_end_passes_90_percent.md): A run of the planned length takes more than 90% of its budget.
 - [python_chdir_turns_to_other_stores](python_chdir_turns_to_other_stores.md): After `os.chdir`, Python looked for an open run on another cluster's stores.
+- [python_child_hangs_after_a_call](python_child_hangs_after_a_call.md): A forked Python worker could hang in its first call on a trace file.
 - [python_pool_hangs_on_a_run_on_stores](python_pool_hangs_on_a_run_on_stores.md): Forked Python workers hung on a run on stores.
 - [python_refresh_goes_back_in_threads](python_refresh_goes_back_in_threads.md): With threads, Python's `refresh()` can go back to fewer steps.
 - [python_stragglers_exact_is_a_number](python_stragglers_exact_is_a_number.md): Python's `stragglers()` had numbers under `exact`, and lacked three columns.

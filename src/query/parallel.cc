@@ -5,6 +5,7 @@
 #include <oneapi/tbb/parallel_pipeline.h>
 #include <oneapi/tbb/task_arena.h>
 
+#include <atomic>
 #include <memory>
 #include <utility>
 
@@ -14,6 +15,14 @@ namespace {
 constexpr size_t kMostWorkers = 12;
 
 thread_local bool is_in_arena = false;
+std::atomic<bool> has_started_workers = false;
+std::atomic<bool> has_lost_workers = false;
+
+// Says whether they can be used, and notes that they are.
+bool engage_workers() {
+  has_started_workers = true;
+  return !has_lost_workers;
+}
 
 // The same function, which marks a thread while it works in an arena, so that the loops which it
 // starts stay there.
@@ -42,17 +51,25 @@ size_t worker_count() {
   return count;
 }
 
+void forgo_inherited_workers() { has_lost_workers = has_started_workers.load(); }
+
 void parallel_for(size_t count, const std::function<void(size_t)>& task) {
+  if (!engage_workers()) {
+    for (size_t index = 0; index < count; ++index) task(index);
+    return;
+  }
   run_on_workers(
       [&] { tbb::parallel_for(size_t{0}, count, marked(task), tbb::simple_partitioner()); });
 }
 
 void in_background(const std::function<void()>& work) {
+  if (!engage_workers()) return work();
   static tbb::task_arena arena(static_cast<int>(worker_count()), 1, tbb::task_arena::priority::low);
   arena.execute(marked(work));
 }
 
 void on_all_cores(size_t most_workers, const std::function<void()>& work) {
+  if (!engage_workers()) return work();
   tbb::task_arena arena(
       static_cast<int>(std::clamp<size_t>(most_workers, 1, tbb::info::default_concurrency())));
   arena.execute(marked(work));
@@ -60,6 +77,12 @@ void on_all_cores(size_t most_workers, const std::function<void()>& work) {
 
 void parallel_pipeline(size_t count, size_t in_flight, const std::function<void(size_t)>& start,
                        const std::function<void(size_t)>& finish) {
+  if (!engage_workers()) {
+    return parallel_for(count, [&](size_t index) {
+      start(index);
+      finish(index);
+    });
+  }
   size_t next = 0;
   const auto issue = [&](tbb::flow_control& flow) {
     if (next == count) flow.stop();

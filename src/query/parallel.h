@@ -14,6 +14,10 @@ namespace laggard::query {
 // The cores of the affinity mask, up to a limit: each worker keeps over 10 MB for decoding.
 size_t worker_count();
 
+// For a forked child. If its parent had started workers, their locks may be held for ever, so its
+// loops then run on the calling thread.
+void forgo_inherited_workers();
+
 // Calls `task` once for each index below `count`, in any order.
 void parallel_for(size_t count, const std::function<void(size_t)>& task);
 
