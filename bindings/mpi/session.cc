@@ -165,6 +165,20 @@ void end_step() {
   laggard_step_within();
 }
 
+void close_books(const paths::Registers& caller) {
+  laggard_before_finish(nullptr);
+  timer->finish(caller);
+  // A single mark only turned profiling on.
+  if (marks == 1 && pcontrol_switches && !ends_own_steps()) laggard_turn_to_clock();
+  if (has_lost_a_step) laggard_turn_to_clock();
+}
+
+// The program finishes, or exits, before MPI_Finalize. A signal's handler may do so amid a call.
+void before_finish() {
+  if (timer != nullptr && owns_recorder && outermost.frame == nullptr && !is_in_spin())
+    close_books({CALLER_WORDS()});
+}
+
 void stop_timing() {
   timer = nullptr;
   path_file = nullptr;
@@ -184,6 +198,7 @@ void start_timing(const char* folder) {
   all_ranks = laggard_size();
   path_file = &own_file;
   laggard_before_steps(before_step);
+  laggard_before_finish(before_finish);
   in_forked_children(stop_timing);
 }
 
@@ -251,10 +266,7 @@ bool put_off_finish(const paths::Registers& caller) {
 
 void finish(const paths::Registers& caller) {
   if (timer == nullptr || open_sessions > 0) return;  // Then the process's exit finishes.
-  timer->finish(caller);
-  // A single mark only turned profiling on.
-  if (marks == 1 && pcontrol_switches && !ends_own_steps()) laggard_turn_to_clock();
-  if (has_lost_a_step) laggard_turn_to_clock();
+  close_books(caller);
   // Regions may yet follow, and then the process's exit finishes.
   if (owns_recorder)
     has_kokkos_tool() || ends_own_steps() ? laggard_leave_outside() : laggard_finish();

@@ -225,10 +225,12 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [group_kill_misses_own_group](group_kill_misses_own_group.md): SIGKILL and SIGSTOP for the job's group missed a command that had taken its own.
 - [host_cut_off_before_its_launch_loses_all](host_cut_off_before_its_launch_loses_all.md): A host that was cut off just before its rank started cost the launch all its steps.
 - [host_file_for_each_program_gets_no_trace](host_file_for_each_program_gets_no_trace.md): A coupled job with a host file for each program got no trace.
+- [host_file_in_a_pipe_gets_no_trace](host_file_in_a_pipe_gets_no_trace.md): A host file in a pipe gave no trace.
 - [host_launcher_splits_paths](host_launcher_splits_paths.md): With a host launcher like ssh, a folder with a space in its name got no trace.
 - [host_takes_another_users_ring_folder](host_takes_another_users_ring_folder.md): `laggard host` took a ring folder that another user had made.
 - [hosts_name_one_function_differently](hosts_name_one_function_differently.md): A function is divided among its callers on one host and not on another, or only from some time on.
 - [hung_launcher_holds_up_the_command](hung_launcher_holds_up_the_command.md): A hung `mpirun --version` or `ompi_info` held the command back for 30 s each.
+- [hydras_variables_get_no_trace](hydras_variables_get_no_trace.md): Two of MPICH's variables left a job without a trace.
 - [ignored_stop_hangs_run_later](ignored_stop_hangs_run_later.md): `run` could stay stopped after its command had gone on.
 - [jobs_that_end_together_lose_their_traces](jobs_that_end_together_lose_their_traces.md): Jobs that ended together in one folder lost their traces to the temporary folder.
 - [kept_rows_wait_for_a_clock](kept_rows_wait_for_a_clock.md): Kept rows could not be saved if one host's agent had never heard from the tree.
@@ -269,6 +271,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [scripts_srun_drops_users_preload](scripts_srun_drops_users_preload.md): A script's `srun --export=ALL,LD_PRELOAD=LIB` lost LIB.
 - [sent_sigint_lets_script_go_on](sent_sigint_lets_script_go_on.md): SIGINT that a program sent to a script's group did not end the script.
 - [serial_tool_takes_trace](serial_tool_takes_trace.md): A serial tool in the job's script took the trace file.
+- [settings_in_a_tune_file_get_no_trace](settings_in_a_tune_file_get_no_trace.md): Settings in Open MPI's `--tune` file did not reach the tracer's mpirun.
 - [signal_by_mpirun_words_is_swallowed](signal_by_mpirun_words_is_swallowed.md): `pkill -f 'mpirun -np 2'` did not reach Open MPI's mpirun.
 - [signal_by_pidof_is_swallowed](signal_by_pidof_is_swallowed.md): A signal to the processes of Laggard's executable never reached the command.
 - [signal_to_the_group_arrives_twice](signal_to_the_group_arrives_twice.md): A signal to the process group reached the command twice.
@@ -288,6 +291,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [untraced_job_loses_its_asan_option](untraced_job_loses_its_asan_option.md): A batch job that ran untraced lost its own `verify_asan_link_order=0`.
 - [unused_second_mpi_kills_program](unused_second_mpi_kills_program.md): A Python program died under `run` if one of its modules was linked with another MPI.
 - [users_preload_is_dropped](users_preload_is_dropped.md): `srun --export=ALL,LD_PRELOAD=LIB` ran the ranks without the library.
+- [work_before_laggard_finish_is_dropped](work_before_laggard_finish_is_dropped.md): Work after the last step was missing if `laggard_finish` came before `MPI_Finalize`.
 - [work_in_finalize_callbacks_is_dropped](work_in_finalize_callbacks_is_dropped.md): Work in `MPI_Finalize`'s callbacks was missing, with no gap.
 
 ## Booking: the recorder, the MPI library and naming

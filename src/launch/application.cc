@@ -16,6 +16,7 @@
 #include "launch/process/memory_file.h"
 #include "launch/process/signal_relay.h"
 #include "launch/protocol/timing.h"
+#include "launch/site/mpirun.h"
 #include "store/client.h"
 
 namespace laggard::launch {
@@ -69,14 +70,13 @@ void prepare_in_place_of(pid_t parent, const std::function<TracerOptions()>& wis
 class Application {
  public:
   explicit Application(const ApplicationOptions& options) : signals_(options.witness_program) {
-    Arguments command;
+    Arguments command = options.command;
     try {
-      command = start_traced(options);
+      command = start_traced(options, command);
     } catch (const std::exception& error) {
       if (!in_batch_job()) throw;
       say("{}; running without a trace", error.what());
       end_preparation();
-      command = options.command;
       process_.emplace(Process::start_application(command, {}));
     }
     signals_.attach(*process_, command);
@@ -111,18 +111,22 @@ class Application {
  private:
   // Returns the command as it was started. Until then a signal ends this process, as it would a
   // command that has only just started.
-  Arguments start_traced(const ApplicationOptions& options) {
+  // `untraced` stays fit to run if this throws.
+  Arguments start_traced(const ApplicationOptions& options, Arguments& untraced) {
     notes_.emplace(notes_file_.emplace().path());
     const fs::path rings = RingFolder::fresh_path();
-    Arguments command = options.command;
+    Launcher launcher{};
+    with_usual_signals([&] {
+      launcher = launcher_of(untraced, options.has_host_launcher);
+      if (!options.has_host_launcher) copy_piped_hosts(launcher, untraced, host_files_);
+    });
+    Arguments command = untraced;
     Variables variables = options.instrument(command);
     variables["LAGGARD_RINGS"] = rings;
     variables["LAGGARD_LAUNCHES"] = std::string("1");
     add_users_settings(variables);
     const Arguments instrumented = command;
-    Launcher launcher{};
     with_usual_signals([&] {
-      launcher = launcher_of(command, options.has_host_launcher);
       pass_to_ranks(launcher, command, variables, launchers_file_.emplace().path_for_others(),
                     options.has_host_launcher);
     });
@@ -226,6 +230,7 @@ class Application {
   std::optional<MemoryFile> notes_file_;
   std::optional<LaunchNotes> notes_;
   std::optional<MemoryFile> launchers_file_;
+  std::list<MemoryFile> host_files_;
   std::optional<Preparation> preparation_;  // While it goes on, like the next.
   std::optional<Process> standby_;
   std::optional<ReadyTracer> ready_;

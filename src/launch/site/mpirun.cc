@@ -8,6 +8,7 @@
 #include <boost/algorithm/string.hpp>
 #include <cstdlib>
 #include <fstream>
+#include <regex>
 #include <set>
 #include <sstream>
 
@@ -81,15 +82,31 @@ bool is_setting_for_hosts(const std::string& name) {
          name.ends_with("HYDRA_HOST_FILE");
 }
 
-// The words before an mpirun that is to place its processes itself.
-Arguments without_placement() {
-  constexpr std::string_view kPrefix = "OMPI_MCA_";
+// A range of one port has no room for a second mpiexec, which could even take it from the first.
+bool is_only_port(const std::string& name, const std::string& value) {
+  static const std::regex one_port(R"((\d{1,5}):\1)");
+  return (name.ends_with("_PORT_RANGE") || name.ends_with("_PORTRANGE")) &&
+         std::regex_match(value, one_port);
+}
+
+// For `env` before a launcher that is to place its processes itself. It gets what else the user's
+// files of settings say, which variables override.
+Arguments changes_to_variables(bool is_open_mpi, const std::vector<LauncherOption>& options) {
+  const std::string prefix = "OMPI_MCA_";
   Arguments words;
   for (const auto& [name, value] : environment()) {
-    if (name.starts_with(kPrefix) && places_ranks(name.substr(kPrefix.size())))
+    if (is_open_mpi ? name.starts_with(prefix) && places_ranks(name.substr(prefix.size()))
+                    : is_only_port(name, value))
       words = join(words, {"-u", name});
   }
-  return words.empty() ? words : join({"env"}, words);
+  for (const LauncherOption& option : options) {
+    if (!is_open_mpi || !option.is_one_of({"am", "tune"})) continue;
+    for (const auto& [name, value] : settings_in_files(option).value_or(Variables())) {
+      if (!places_ranks(name) && !is_set((prefix + name).c_str()))
+        words.push_back(fmt::format("{}{}={}", prefix, name, value));
+    }
+  }
+  return words;
 }
 
 // Those that a command names in a list or a file, or else those of the variables that PALS reads.
@@ -178,7 +195,8 @@ Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_na
                              fmt::format("{}", fmt::join(hosts, ","))};
     return join(join(start, dialect.once_a_host), with_host_count(hosts.size()));
   }
-  Arguments words = join(is_open_mpi ? without_placement() : Arguments(), {command.front()});
+  const Arguments changes = changes_to_variables(is_open_mpi, options);
+  Arguments words = join(changes.empty() ? changes : join({"env"}, changes), {command.front()});
   Arguments listed = !is_open_mpi   ? hosts_of_hydras_programs(options)
                      : some.empty() ? hosts_of_several_programs(options)
                                     : some;
@@ -193,7 +211,12 @@ Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_na
   bool has_hosts =
       job_names_hosts || !listed.empty() ||
       std::ranges::any_of(environment(), is_setting_for_hosts, &Variables::value_type::first);
+  for (const std::string& change : changes)
+    has_hosts |= is_setting_for_hosts(change.substr(0, change.find('=')));
   for (const LauncherOption& option : options) {
+    // Open MPI looks for such a file in folders of its own.
+    if (is_open_mpi && option.is_one_of({"am", "tune"}) && !settings_in_files(option))
+      words = join(words, option.words);
     if (option.is_one_of({"gmca", "mca", "prtemca"}) &&
         (std::ranges::count(kPortSettings, option.value) > 0 || places_ranks(option.value)))
       continue;
@@ -202,6 +225,29 @@ Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_na
     has_hosts |= names_hosts(option) || is_setting_for_hosts(option.value);
   }
   return has_hosts ? join(words, dialect.once_a_host) : Arguments();
+}
+
+// Open MPI takes no such file.
+void copy_piped_hosts(Launcher launcher, Arguments& command, std::list<MemoryFile>& copies) {
+  if (launcher != Launcher::kHydra && launcher != Launcher::kPals) return;
+  for (const LauncherOption& option : launcher_options(command, dialect_of(launcher).syntax)) {
+    const std::string& path = option.value;
+    if (!option.is_one_of({"f", "hostfile", "machine", "machinefile"})) continue;
+    std::error_code shown_by_the_launcher;
+    const bool is_for_one = path == "/dev/stdin" || path.starts_with("/dev/fd/") ||
+                            path.starts_with("/proc/self/fd/") ||
+                            std::filesystem::is_fifo(path, shown_by_the_launcher);
+    if (!is_for_one) continue;
+    // It is made first, since the pipe can be read only once.
+    MemoryFile& copy = copies.emplace_back();
+    const std::filesystem::path name = copy.path_for_others();
+    const std::ifstream file(path);
+    if (!file) continue;
+    std::ostringstream hosts;
+    hosts << file.rdbuf();
+    copy.write(0, hosts.view());
+    option.set_value(command, name);
+  }
 }
 
 void pass_through_mpirun(Launcher launcher, Arguments& command, Variables& variables,
@@ -220,7 +266,8 @@ void pass_through_mpirun(Launcher launcher, Arguments& command, Variables& varia
   const auto restricts = [](const LauncherOption& option) {
     return option.is_one_of({"envlist", "envnone", "genvlist", "genvnone"});
   };
-  if (std::ranges::none_of(options, restricts)) return;
+  const bool is_bare = launcher == Launcher::kHydra && variable("HYDRA_ENV") == "none";
+  if (!is_bare && std::ranges::none_of(options, restricts)) return;
   for (const auto& [name, value] : variables) {
     const Arguments words = launcher == Launcher::kHydra
                                 ? Arguments{"-genv", name, value}

@@ -1,8 +1,10 @@
 // The parts of site.h for the launchers that are called mpirun or mpiexec. Main thread only.
 #pragma once
 
+#include <list>
 #include <string>
 
+#include "launch/process/memory_file.h"
 #include "launch/site/site.h"
 
 namespace laggard::launch {
@@ -16,6 +18,9 @@ Launcher kind_of_mpirun(const Arguments& command, bool has_hosts);
 // goes only to `some`, if any are given.
 Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_names_hosts,
                         const Arguments& some = {});
+
+// Two launchers must read the host file. If that is a pipe or a descriptor, `command` gets a copy.
+void copy_piped_hosts(Launcher launcher, Arguments& command, std::list<MemoryFile>& copies);
 
 void pass_through_mpirun(Launcher launcher, Arguments& command, Variables& variables,
                          const std::filesystem::path& file, bool has_hosts);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <boost/range/adaptor/map.hpp>
+#include <climits>
 #include <fstream>
 #include <iterator>
 #include <map>
@@ -230,6 +231,29 @@ Arguments hosts_of_several_programs(const std::vector<LauncherOption>& options) 
   return {hosts.begin(), hosts.end()};
 }
 
+// Lines are like `NAME = VALUE`, or hold options like `--mca NAME VALUE`.
+std::optional<Variables> settings_in_files(const LauncherOption& option) {
+  static const std::regex assignment(R"(\s*(\w+)\s*=\s*(.*\S)\s*)");
+  static const std::regex flag(R"re(--?mca\s+(\w+)\s+(?:"([^"]*)"|'([^']*)'|(\S+)))re");
+  Variables settings;
+  for (const std::string& path : split_at(option.value, ',')) {
+    if (std::error_code absent; !fs::is_regular_file(path, absent)) {
+      if (path.starts_with('/')) continue;  // A pipe is the launcher's.
+      return std::nullopt;
+    }
+    Variables own;
+    std::ifstream file(path);
+    for (std::string line; std::getline(file, line);) {
+      line = line.substr(0, std::min<size_t>(line.find('#'), PATH_MAX));
+      if (std::smatch parts; std::regex_match(line, parts, assignment)) own[parts[1]] = parts[2];
+      for (std::sregex_iterator found(line.begin(), line.end(), flag), end; found != end; ++found)
+        own[found->str(1)] = found->str(2) + found->str(3) + found->str(4);
+    }
+    settings.merge(own);  // The first file counts.
+  }
+  return settings;
+}
+
 bool places_ranks(const std::string& setting) {
   static const std::regex names(
       "rmaps|rmaps_(base|ppr)_pattern|rmaps_base_by(core|node|slot)|"
@@ -241,6 +265,11 @@ bool places_ranks(const std::string& setting) {
 Arguments hosts_of_rank_file(const std::vector<LauncherOption>& options) {
   Variables settings = settings_in(options);
   settings.merge(environment());
+  for (const LauncherOption& option : options) {
+    if (!option.is_one_of({"am", "tune"})) continue;
+    for (const auto& [name, value] : settings_in_files(option).value_or(Variables()))
+      settings.emplace("OMPI_MCA_" + name, value);
+  }
   std::string path;
   for (const std::string name : kRankFileSettings) {
     if (settings.contains("OMPI_MCA_" + name)) path = settings["OMPI_MCA_" + name];

@@ -29,4 +29,7 @@ Arguments hosts_of_rank_file(const std::vector<LauncherOption>& options);
 void pass_through_open_mpi(Arguments& command, Variables& variables,
                            const std::filesystem::path& file, bool has_hosts);
 
+// Those of --tune or --am, by their names. Null if Open MPI must search for a file.
+std::optional<Variables> settings_in_files(const LauncherOption& option);
+
 }  // namespace laggard::launch

@@ -37,6 +37,7 @@ extern "C" [[gnu::visibility("hidden"), gnu::used]] void* laggard_find_call(cons
     CALL(leave),
     CALL(hold),
     CALL(before_steps),
+    CALL(before_finish),
     CALL(counts_cycles),
     CALL(expect_no_steps),
     CALL(expect_steps),

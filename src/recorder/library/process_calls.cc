@@ -47,7 +47,9 @@ std::atomic<OpenPiece*> open_piece = nullptr;
 uint32_t room_for_tool = 0;
 uint32_t most_regions = kMaxRegions;  // As many as the program may name, and the tool's so far.
 
-void (*before_step)() = nullptr;  // The tool's, for the recording thread.
+// The tool's, for the recording thread.
+void (*before_step)() = nullptr;
+void (*before_finish)() = nullptr;
 
 enum class Stage : uint8_t { kBefore, kRecording, kOver };
 std::atomic<Stage> stage = Stage::kBefore;
@@ -97,6 +99,7 @@ void leave_to_exit() {
 
 // On any thread. The ring stays mapped, because others may be looking up names in it.
 void finish() {
+  if (own_recorder() != nullptr && before_finish != nullptr) before_finish();
   std::atomic<Recorder*>* const threads = recording_threads.exchange(nullptr);
   if (threads == nullptr) return;
   Recorder* const recorder = threads->exchange(nullptr);
@@ -285,6 +288,8 @@ void laggard_lend(laggard_loan* loan) {
 void* laggard_open_piece(void) { return laggard::open_piece; }
 
 void laggard_before_steps(void (*hook)(void)) { laggard::before_step = hook; }
+
+void laggard_before_finish(void (*hook)(void)) { laggard::before_finish = hook; }
 
 int laggard_counts_cycles(void) {
   using namespace laggard;
