@@ -61,6 +61,7 @@ class Agent : public net::Node {
     bool in_step = false;  // The leaf has answered the last message, so rows are worth sending.
     bool leaf_has_answered = false;
     bool needs_plan = false;  // The leaf has died, or lost the root.
+    bool takes_all = false;   // As in the leaf's last credit.
     bool told_pressed = false;
     bool resends = false;  // The tile has moved, and the next block waits for its rows.
     // By this leaf or an earlier one.
@@ -91,6 +92,7 @@ class Agent : public net::Node {
                          const Sight& sight) const;
   bool takes_tail_away(const RingStatus& status) const;
   uint64_t credit_end(const Stream& stream) const;
+  uint64_t credit_end(const Stream& stream, const Source& source) const;
   uint64_t steps_to_send(const Stream& stream, const Source& source,
                          const RingStatus& status) const;
   void take_credit(const wire::Credit& credit);

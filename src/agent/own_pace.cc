@@ -10,11 +10,29 @@ namespace {
 
 // A process that has made calls in so many ticks is at work, not stuck in one long region.
 constexpr uint64_t kBusyTicks = 32;
+// With calls in fewer, but in so many, it is at work in long regions.
+constexpr uint64_t kSlowTicks = 4;
 // A stretch without a step is no step if it is this many times the longest so far,
 constexpr int64_t kLongestStepsInATail = 10;
 // and at least this long. While the process goes on, the next step may still come.
 constexpr net::Time kLeastTail = 5s;
 constexpr net::Time kPatienceWithNextStep = 120s;
+
+void describe_tail(const RingStatus& status, wire::Pace& pace) {
+  const Pace& own = status.pace;
+  const net::Time least = std::max(kLeastTail, kLongestStepsInATail * net::Time(own.longest_step_ns));
+  const net::Time since_step(own.known_ns - own.last_step_end_ns);
+  const net::Time with_calls(own.last_call_ns - own.last_step_end_ns);
+  const bool died = status.state == ProcessState::kDied;
+  // A finish makes a last step of it.
+  const bool is_slow = status.state != ProcessState::kFinished && with_calls >= least &&
+                       (died || own.ticks_since_step >= kSlowTicks);
+  const bool hangs = since_step - with_calls >= std::max(kHang, with_calls);
+  pace.set_long_tail((own.ticks_since_step >= kBusyTicks && since_step >= least) ||
+                     (is_slow && (died || hangs || since_step >= kPatienceWithNextStep)));
+  pace.set_slow_tail(is_slow && !pace.long_tail());
+  if (pace.long_tail() || pace.slow_tail()) pace.set_steps_before_tail(own.steps);
+}
 
 }  // namespace
 
@@ -38,9 +56,8 @@ wire::Pace pace_of(const RingStatus& status) {
 
   const net::Time since_step(own.known_ns - own.last_step_end_ns);
   const net::Time longest_step(own.longest_step_ns);
-  pace.set_long_tail(own.ticks_since_step >= kBusyTicks &&
-                     since_step >= std::max(kLeastTail, kLongestStepsInATail * longest_step));
-  if (pace.long_tail()) pace.set_steps_before_tail(own.steps);
+  describe_tail(status, pace);
+  if (runs) fewest.set_longest_step_ns(std::max(longest_step, since_step).count());
   const bool makes_calls = 2 * net::Time(own.known_ns - own.last_call_ns) < since_step;
   pace.set_off_steps(
       runs && since_step >= kPatienceWithTail &&
@@ -73,6 +90,7 @@ void forget_count(wire::Pace& pace) {
   if (pace.has_most()) pace.mutable_most()->set_steps(0);
   pace.clear_fewest_ended();
   pace.clear_long_tail();
+  pace.clear_slow_tail();
 }
 
 }  // namespace laggard::tree

@@ -19,14 +19,20 @@ struct Rank {
   uint64_t entered = 0b1;
   bool calls_in_tail = true;
   ProcessState end = ProcessState::kFinished;
+  net::Time between_calls{};  // In its tail, if they are not all the time.
+  net::Time stall{};          // So much longer is one step.
 };
+
+constexpr int kStalledStep = 30;
 
 constexpr net::Time kNoStep = 1000h;
 constexpr int64_t kOpenedNs = tick_ns_at(kTickLevels - 1);
 
 RingStatus status_at(const Rank& rank, net::Time now) {
-  const uint64_t steps = std::min<uint64_t>(now / rank.step, rank.steps);
-  const int64_t step_end_ns = kOpenedNs + static_cast<int64_t>(steps) * rank.step.count();
+  const net::Time stalled = std::clamp<net::Time>(now - kStalledStep * rank.step, 0s, rank.stall);
+  const uint64_t steps = std::min<uint64_t>((now - stalled) / rank.step, rank.steps);
+  const int64_t stall_ns = steps > kStalledStep ? rank.stall.count() : 0;
+  const int64_t step_end_ns = kOpenedNs + static_cast<int64_t>(steps) * rank.step.count() + stall_ns;
   const int64_t end_ns = steps == rank.steps ? step_end_ns + rank.tail.count() : INT64_MAX;
   const int64_t known_ns = std::min(end_ns, kOpenedNs + now.count());
   RingStatus status;
@@ -44,10 +50,15 @@ RingStatus status_at(const Rank& rank, net::Time now) {
       .known_ns = known_ns,
       .steps = steps,
       .usual_step_ns = steps > 1 ? rank.step.count() : 0,
-      .longest_step_ns = steps > 1 ? rank.step.count() : 0,
+      .longest_step_ns = steps > 1 ? rank.step.count() + stall_ns : 0,
       .ticks_since_step = !rank.calls_in_tail
                               ? 0
                               : static_cast<uint64_t>((known_ns - step_end_ns) / kShortestTickNs)};
+  if (rank.between_calls > 0s || (stalled > 0s && stall_ns == 0)) {
+    const int64_t calls = stalled > 0s ? 0 : (known_ns - step_end_ns) / rank.between_calls.count();
+    status.pace.ticks_since_step = calls;
+    status.pace.last_call_ns = step_end_ns + calls * rank.between_calls.count();
+  }
   return status;
 }
 
@@ -124,6 +135,23 @@ TEST(ScheduleChooserTest, KilledRanksAreJudgedAsRunningOnesAre) {
   };
   EXPECT_FALSE(turns_to_clock({killed(20ms, false), killed(40ms, false)}, 1min));
   EXPECT_TRUE(turns_to_clock({killed(20ms, true), killed(40ms, true)}, 1min));
+}
+
+TEST(ScheduleChooserTest, OneStallIsNoOtherComponentButHidesNone) {
+  for (const net::Time stall : {3s, 8s, 100s}) {
+    EXPECT_FALSE(turns_to_clock({{100ms}, {.step = 100ms, .stall = stall}}, 20min));
+    EXPECT_LE(turns_to_clock({{100ms}, {.step = 200ms, .stall = stall}}, 1h).value_or(kNoStep),
+              stall + 20s);
+  }
+}
+
+TEST(ScheduleChooserTest, SlowCallsAfterTheLastStepBecomeTicksOnceNoStepIsToBeExpected) {
+  Rank rank{.step = 125ms, .steps = 64, .tail = 40s, .between_calls = 7s};
+  EXPECT_FALSE(turns_to_clock({rank}, 1min));
+  rank.end = ProcessState::kDied;
+  EXPECT_EQ(turns_to_clock({rank}, 1min), 48s);
+  rank.tail = 1h;
+  EXPECT_LE(turns_to_clock({rank}, 1h).value_or(kNoStep), 130s);
 }
 
 TEST(ScheduleChooserTest, StepsThatDifferALittleTurnToTheClockInTheEnd) {

@@ -15,6 +15,8 @@ namespace {
 
 // Without a root, a leaf reports no more often than this.
 constexpr net::Time kWaveTime = kHeartbeat / 2;
+// For the rows of hosts that are given back while they are far ahead, in all tiles together.
+constexpr size_t kBytesPastCredit = size_t{128} << 20;
 
 }  // namespace
 
@@ -111,7 +113,7 @@ wire::Credit OwnedNodes::take_rows(wire::Rows rows) {
       std::ranges::any_of(rows.batches(),
                           [](const auto& batch) { return batch.state() != wire::Rows::RUNNING; });
   const bool presses = !owned.reported.is_pressed && is_pressed(rows.pace(), plan_.schedule());
-  owned.tile->take(std::move(rows), io_.now(), credit);
+  owned.tile->take(std::move(rows), io_.now(), credit, kBytesPastCredit / nodes_.size());
   // Finding the milestone means looking at every rank of the tile.
   const auto is_in_later_block = [&](uint64_t step) {
     return plan_.block_start(step) > owned.reported.complete;

@@ -19,6 +19,7 @@ namespace {
 constexpr size_t kMaxHostNameBytes = 255;
 // Far more than the steps that are usually unsettled at a leaf.
 constexpr int kMostIntervals = 512;
+constexpr size_t kBytesOfAnEntry = 80;  // In a map, with its node.
 
 std::shared_ptr<const std::string> host_called(const std::string& name) {
   return std::make_shared<const std::string>(name, 0, kMaxHostNameBytes);
@@ -97,7 +98,7 @@ TileBuffer::TileBuffer(RankRange ranks, const Plan& plan)
   if (plan.wire().has_opening()) admit_only(plan.wire().opening());
 }
 
-void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
+void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit, size_t spare_bytes) {
   if (schedule_of(rows.schedule()) != schedule_) return;
   const auto host = host_called(rows.host());
   std::vector<std::shared_ptr<const RegionTable>> tables;
@@ -141,7 +142,11 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
     process->open_for_ms = batch.open_for_ms();
     if (batch.has_observation()) observe(*process, batch.observation(), released_);
   }
-  take_rows(rows, senders);
+  const auto takes_all = [&, leaves = rows.flush_asked_ns() != 0] {
+    return leaves && bytes_past_credit() < spare_bytes;
+  };
+  take_rows(rows, senders, takes_all());
+  credit.set_takes_all(takes_all());
   for (const HeardProcess* process : senders)
     credit.add_next_steps(process ? process->next_step : kNever);
   if (credit.next_steps().empty() || credit.next_steps(0) == kNever) return;
@@ -188,6 +193,7 @@ HeardProcess* TileBuffer::claim(const wire::Rows::Batch& batch,
   if (process.host && age(process.opened_unix_ns) < age(batch.opened_unix_ns())) return nullptr;
   if (process.host) {
     for (uint64_t step = 0; step < credit_steps_; ++step) slots_[slot_of(step) + place] = {};
+    std::erase_if(past_credit_, [place](const auto& entry) { return entry.first.second == place; });
   }
   process = {};
   process.next_step = released_;
@@ -196,7 +202,7 @@ HeardProcess* TileBuffer::claim(const wire::Rows::Batch& batch,
   return &process;
 }
 
-void TileBuffer::take_rows(wire::Rows& rows, std::span<HeardProcess* const> senders) {
+void TileBuffer::take_rows(wire::Rows& rows, std::span<HeardProcess* const> senders, bool takes_all) {
   if (rows.squeezed()) rows.set_slabs(unsqueeze_slabs(rows.slabs()));
   Parcel parcel{std::make_shared<const std::string>(std::move(*rows.mutable_slabs()))};
   RowOrder order(rows);
@@ -206,15 +212,16 @@ void TileBuffer::take_rows(wire::Rows& rows, std::span<HeardProcess* const> send
     for (uint32_t row = 0, end = slab->rows(); row < end; ++row) {
       const std::optional<RowOrder::Place> place = order.next();
       HeardProcess* const process = place ? senders[place->batch] : nullptr;
-      if (!process || place->step != process->next_step || place->step >= released_ + credit_steps_)
-        continue;
+      if (!process || place->step != process->next_step) continue;
+      const bool has_ended = process->state != wire::Rows::RUNNING;
+      if (place->step >= released_ + credit_steps_ && !(takes_all && has_ended)) continue;
       ++process->next_step;
       // The ledger may have spoken for it, and the block must not depend on whether this came.
       if (process->departed_launch && place->step >= process->recorded) continue;
       const auto lack = static_cast<Lack>(lacks[row]);
       if (lack == Lack::kNone && process->table &&
           static_cast<uint64_t>(regions.at(row)) <= process->table->size()) {
-        slots_[slot_of(place->step) + (process - processes_.data())] = {*slab, row};
+        put(place->step, process - processes_.data(), {*slab, row});
         parcel.end_step = std::max(parcel.end_step, process->next_step);
       } else if (lack != Lack::kDropped) {
         process->lacks[place->step] = lack == Lack::kNone ? Lack::kDamaged : lack;
@@ -222,6 +229,19 @@ void TileBuffer::take_rows(wire::Rows& rows, std::span<HeardProcess* const> send
     }
   }
   if (parcel.end_step != 0) parcels_.push_back(std::move(parcel));
+}
+
+void TileBuffer::put(uint64_t step, uint32_t place, Slot slot) {
+  (step < released_ + credit_steps_ ? slots_[slot_of(step) + place] : past_credit_[{step, place}]) =
+      slot;
+}
+
+size_t TileBuffer::bytes_past_credit() const {
+  size_t bytes = past_credit_.size() * kBytesOfAnEntry;
+  for (const Parcel& parcel : parcels_) {
+    if (parcel.end_step > released_ + credit_steps_) bytes += parcel.data->size();
+  }
+  return bytes;
 }
 
 // Processes mostly have the same table, and sharing it lets a leaf treat their rows alike.
@@ -240,6 +260,10 @@ void TileBuffer::release(uint64_t step) {
     std::fill_n(&slots_[slot_of(old)], ranks_.count, Slot{});
   }
   released_ = step;
+  while (!past_credit_.empty() && past_credit_.begin()->first.first < step + credit_steps_) {
+    const auto entry = past_credit_.extract(past_credit_.begin());
+    if (entry.key().first >= step) put(entry.key().first, entry.key().second, entry.mapped());
+  }
   for (HeardProcess& process : processes_) {
     process.next_step = std::max(process.next_step, step);
     process.lacks.erase(process.lacks.begin(), process.lacks.lower_bound(step));

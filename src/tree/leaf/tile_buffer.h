@@ -102,8 +102,9 @@ class TileBuffer {
     return schedule_ == plan.schedule() && credit_steps_ == plan.credit_steps();
   }
 
-  // Keeps the rows that are next for their ranks, and says what each rank should send now.
-  void take(wire::Rows rows, net::Time now, wire::Credit& credit);
+  // Keeps the rows that are next for their ranks, and says what each rank should send now. A
+  // stopping agent cannot wait for more credit, so `spare_bytes` are for its ended processes.
+  void take(wire::Rows rows, net::Time now, wire::Credit& credit, size_t spare_bytes = 0);
   void release(uint64_t step);
   // From now on, rings that were opened at other times have no rank here.
   void admit_only(const wire::Opening& opening) { opening_ = opening; }
@@ -141,7 +142,9 @@ class TileBuffer {
                       const std::shared_ptr<const std::string>& host);
   bool is_stranger(int64_t opened_unix_ns) const;
   // `senders` has each batch's process, or null.
-  void take_rows(wire::Rows& rows, std::span<HeardProcess* const> senders);
+  void take_rows(wire::Rows& rows, std::span<HeardProcess* const> senders, bool takes_all);
+  void put(uint64_t step, uint32_t place, Slot slot);
+  size_t bytes_past_credit() const;
   std::shared_ptr<const RegionTable> table_for(const std::string& bytes);
   size_t slot_of(uint64_t step) const { return step % credit_steps_ * ranks_.count; }
 
@@ -151,6 +154,7 @@ class TileBuffer {
   uint64_t released_;
   std::vector<HeardProcess> processes_;
   std::vector<Slot> slots_;
+  std::map<std::pair<uint64_t, uint32_t>, Slot> past_credit_;  // By step and place.
   std::deque<Parcel> parcels_;
   std::map<std::string, std::shared_ptr<const RegionTable>> tables_;
   std::map<uint32_t, AgentNews> agents_;  // By each one's first rank here.

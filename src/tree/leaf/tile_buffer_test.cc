@@ -26,6 +26,7 @@ struct Offer {
   wire::Rows::State state = wire::Rows::RUNNING;
   int64_t opened_unix_ns = 100;
   uint32_t ring_rows = 0;
+  size_t spare_bytes = 0;  // Unless it is zero, the agent is stopping.
 };
 
 class TileBufferTest : public testing::Test {
@@ -55,8 +56,9 @@ class TileBufferTest : public testing::Test {
     if (offer.state != wire::Rows::RUNNING)
       batch.mutable_ending()->set_own_steps(offer.steps.end());
     pack_rows(read, rows);
+    rows.set_flush_asked_ns(offer.spare_bytes > 0 ? 1 : 0);
     wire::Credit credit;
-    tile_.take(rows, {}, credit);
+    tile_.take(rows, {}, credit, offer.spare_bytes);
     return credit.next_steps(0);
   }
 
@@ -86,6 +88,22 @@ class TileBufferTest : public testing::Test {
 
   TileBuffer tile_{{0, 2}, Plan(1)};
 };
+
+TEST_F(TileBufferTest, TakesAStoppingAgentsEndedRanksPastTheCreditWhileItHasRoom) {
+  Offer all{.steps = {0, 300}, .rows = {}, .spare_bytes = 1000};
+  for (uint64_t step = 0; step < 300; ++step) all.rows[step] = {step, 1};
+  EXPECT_EQ(offer(all), 128);
+  all.state = wire::Rows::FINISHED;
+  EXPECT_EQ(offer(all), 300);
+  all.rank = 1;
+  EXPECT_EQ(offer(all), 128);
+  tile_.release(250);
+  const TileView view = tile_.view({250, 50}).value();
+  for (uint64_t step = 250; step < 300; ++step) {
+    const RowRun& run = view.runs_of(step).front();
+    EXPECT_EQ(run.values(0).at(run.first_row), step);
+  }
+}
 
 TEST_F(TileBufferTest, ForgetsWhatAnAgentSaidBeforeItFoundItsFirstRank) {
   const auto say = [&](std::initializer_list<uint32_t> ranks, int64_t ns) {

@@ -61,8 +61,8 @@ void join_pace(wire::Pace& into, const wire::Pace& other) {
     into.set_last_step_end_ns(other.last_step_end_ns());
   }
 
-  if (other.long_tail() &&
-      (!into.long_tail() || other.steps_before_tail() < into.steps_before_tail())) {
+  if (has_tail(other) &&
+      (!has_tail(into) || other.steps_before_tail() < into.steps_before_tail())) {
     into.set_steps_before_tail(other.steps_before_tail());
   }
   into.set_wants_clock(into.wants_clock() || other.wants_clock());
@@ -77,6 +77,7 @@ void join_pace(wire::Pace& into, const wire::Pace& other) {
   into.set_has_regions(into.has_regions() || other.has_regions());
   into.set_busy(into.busy() || other.busy());
   into.set_long_tail(into.long_tail() || other.long_tail());
+  into.set_slow_tail(into.slow_tail() || other.slow_tail());
   into.set_stepless(into.stepless() || other.stepless());
   into.set_tick_level(std::max(into.tick_level(), other.tick_level()));
   into.set_unreleased_ns(std::max(into.unreleased_ns(), other.unreleased_ns()));

@@ -16,5 +16,6 @@ inline bool is_pressed(const wire::Pace& pace, const Schedule& schedule) {
 }
 
 void join_pace(wire::Pace& into, const wire::Pace& other);
+inline bool has_tail(const wire::Pace& pace) { return pace.long_tail() || pace.slow_tail(); }
 
 }  // namespace laggard::tree

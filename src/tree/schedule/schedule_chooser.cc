@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "model/limits.h"
+#include "tree/schedule/pace.h"
 #include "tree/timing.h"
 
 namespace laggard::tree {
@@ -76,6 +77,14 @@ bool has_left_steps(const wire::Pace& pace, const Count& fewest) {
   return fewest.steps() == 0 || pace.long_tail();
 }
 
+// Whether an unusually long step may have cost it half of those steps.
+bool one_step_explains(uint64_t lost_steps, const Count& most, const Count& fewest) {
+  const auto longest_ns = static_cast<double>(fewest.longest_step_ns());
+  return fewest.usual_step_ns() > 0 &&
+         2 * longest_ns > 3 * static_cast<double>(fewest.usual_step_ns()) &&
+         2 * longest_ns >= static_cast<double>(lost_steps) * static_cast<double>(most.usual_step_ns());
+}
+
 // Saving cannot wait for so long that the rings fill.
 bool is_watching(net::Time since, const ScheduleChooser::Situation& at, uint64_t unsettled) {
   return at.now - since < kWatchLead && unsettled <= at.progress.ring_rows() / 2;
@@ -108,6 +117,8 @@ ScheduleChooser::Advice ScheduleChooser::advise(const Schedule& schedule, const 
     rate_since_.reset();
     common_since_.reset();
     apart_since_ = ended_apart_since_ = stepless_since_ = std::nullopt;
+    look_ = Look::kFirst;
+    quickest_step_ = net::Time::max();
     hurries_ = 0;
   }
   return advice;
@@ -162,7 +173,7 @@ ScheduleChooser::Advice ScheduleChooser::advise_on_steps(const Schedule& schedul
   // The steps that all have marked stay steps.
   const Count& fewest = pace.has_fewest_running() ? pace.fewest_running() : pace.most();
   const uint64_t marked = schedule.steps_at(
-      {std::min(fewest.steps(), pace.long_tail() ? pace.steps_before_tail() : UINT64_MAX), 0});
+      {std::min(fewest.steps(), has_tail(pace) ? pace.steps_before_tail() : UINT64_MAX), 0});
   return marked > at.settled ? Advice{{}, marked, true, true} : turn_to_clock(schedule, at);
 }
 
@@ -181,8 +192,13 @@ bool ScheduleChooser::one_has_ended_apart(const Situation& at, uint64_t unsettle
   // One that was killed might have gone on to the same count.
   const bool count_tells =
       !fewest.died() || are_coupled(pace, fewest) || has_left_steps(pace, fewest);
-  // One long step makes the usual one long for a while, so the leader's later steps are measured.
+  // One long step makes the usual one long for a while, so the leader's earlier and later steps
+  // count too.
   Count most = pace.most();
+  if (most.usual_step_ns() > 0) {
+    quickest_step_ = std::min(quickest_step_, net::Time(most.usual_step_ns()));
+    most.set_usual_step_ns(quickest_step_.count());
+  }
   if (after_end_ && after_end_->fewest != fewest.steps()) after_end_.reset();
   if (!after_end_ && pace.has_fewest_ended()) after_end_ = {at.now, most, fewest.steps()};
   if (after_end_ && most.steps() > after_end_->most.steps()) {
@@ -209,7 +225,12 @@ bool ScheduleChooser::steps_have_parted(const Situation& at, uint64_t unsettled,
   if (at.run_is_over) return runs_apart && has_left_steps(pace, fewest);
   if (!runs_apart) {
     apart_since_.reset();
+    look_ = Look::kFirst;
     return false;
+  }
+  if (look_ == Look::kAwaitsStep && fewest.steps() > apart_sample_.fewest) {
+    look_ = Look::kSecond;
+    apart_since_.reset();
   }
   if (!apart_since_ || at.now - apart_sample_.at > kLeadMemory) {
     apart_sample_ = {at.now, most, fewest.steps()};
@@ -228,9 +249,16 @@ bool ScheduleChooser::steps_have_parted(const Situation& at, uint64_t unsettled,
   const bool is_far = lead >= kBlockSteps && net::Time(most.usual_step_ns()) >= kFarLead / lead;
   const bool lead_grows = gained >= followed + kLeastLead &&
                           (is_far || (gained - followed) * kStepsForEachOfLead >= gained);
+  if (!lead_grows && !is_far && followed >= kLeastLead * kStepsForEachOfLead) look_ = Look::kFirst;
+  if (!lead_grows || has_left_steps(pace, fewest)) return lead_grows;
   // One that stands still after some steps is slow in one of them, which is what steps are for.
-  return lead_grows &&
-         (has_left_steps(pace, fewest) || (followed > 0 && are_coupled(pace, fewest)));
+  if (followed == 0 || !are_coupled(pace, fewest)) return false;
+  if (look_ == Look::kSecond || !one_step_explains(gained - followed, most, fewest)) return true;
+  look_ = Look::kAwaitsStep;
+  apart_since_ = at.now;
+  apart_sample_ = {at.now, most, fewest.steps()};
+  wait = true;
+  return false;
 }
 
 bool ScheduleChooser::steps_have_ceased(const Situation& at) {
@@ -238,7 +266,7 @@ bool ScheduleChooser::steps_have_ceased(const Situation& at) {
   if (!pace.stepless()) stepless_since_.reset();
   if (pace.stepless() && !stepless_since_) stepless_since_ = at.now;
   if (!pace.has_regions()) return false;
-  if (at.run_is_over) return pace.most().steps() == 0 || pace.long_tail();
+  if (at.run_is_over) return pace.most().steps() == 0 || has_tail(pace);
   return (pace.long_tail() && !pace.busy()) ||
          (stepless_since_ && (pace.crowded() || at.now - *stepless_since_ >= kWatchStepless));
 }
@@ -253,7 +281,7 @@ ScheduleChooser::Advice ScheduleChooser::advise_on_clock(const Schedule& schedul
   const bool all_heard = at.progress.silent() == 0;
   const bool is_worth_asking = least > schedule.least_tick_level && (all_heard || !at.run_is_over);
   if (pace.tick_level() > schedule.tick_level || is_worth_asking) {
-    if (!all_heard && !at.gives_up_on_rows) return {{}, at.settled};
+    if (!all_heard && !at.gives_up_on_rows && !pace.takes_tail_away()) return {{}, at.settled};
     return {clock_from(schedule, at, std::max(level, schedule.tick_level))};
   }
   if (!all_heard || at.run_is_over) return {};

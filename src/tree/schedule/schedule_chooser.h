@@ -48,6 +48,9 @@ class ScheduleChooser {
     uint64_t fewest = 0;
   };
 
+  // A lead that one long step may have made must go on growing once that step has ended.
+  enum class Look { kFirst, kAwaitsStep, kSecond };
+
   Advice advise_on_steps(const Schedule& schedule, const Situation& at);
   Advice turn_to_clock(const Schedule& schedule, const Situation& at);
   static Advice insist_on_steps(const Schedule& schedule, const Situation& at);
@@ -68,6 +71,8 @@ class ScheduleChooser {
   std::optional<Sample> rate_since_;
   std::optional<net::Time> apart_since_;
   Sample apart_sample_;
+  Look look_ = Look::kFirst;
+  net::Time quickest_step_ = net::Time::max();  // Of the leader's usual ones.
   std::optional<net::Time> ended_apart_since_;
   std::optional<Sample>
       after_end_;  // The leader's first count since the one with the fewest ended.

@@ -136,6 +136,16 @@ TEST_F(ScheduleChooserTest, TicksSaveALeavingHostsLeadOnlyIfOthersEndNoStepsAndI
   EXPECT_TRUE(advise().change);
 }
 
+TEST_F(ScheduleChooserTest, LongerTicksWaitForASilentHostUnlessAStoppingOneNeedsThem) {
+  pace_.set_wants_clock(true);
+  const Schedule ticks = advise().change.value();
+  pace_.set_tick_level(3);
+  progress_.set_silent(1);
+  EXPECT_FALSE(advise(ticks).change);
+  pace_.set_takes_tail_away(true);
+  EXPECT_TRUE(advise(ticks).change);
+}
+
 TEST_F(ScheduleChooserTest, CrowdedRingsHaveTheirTicksSavedAtOnce) {
   pace_.set_wants_clock(true);
   pace_.set_busy(true);
