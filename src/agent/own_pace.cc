@@ -20,7 +20,8 @@ constexpr net::Time kPatienceWithNextStep = 120s;
 
 void describe_tail(const RingStatus& status, wire::Pace& pace) {
   const Pace& own = status.pace;
-  const net::Time least = std::max(kLeastTail, kLongestStepsInATail * net::Time(own.longest_step_ns));
+  const net::Time least =
+      std::max(kLeastTail, kLongestStepsInATail * net::Time(own.longest_step_ns));
   const net::Time since_step(own.known_ns - own.last_step_end_ns);
   const net::Time with_calls(own.last_call_ns - own.last_step_end_ns);
   const bool died = status.state == ProcessState::kDied;

@@ -32,7 +32,8 @@ RingStatus status_at(const Rank& rank, net::Time now) {
   const net::Time stalled = std::clamp<net::Time>(now - kStalledStep * rank.step, 0s, rank.stall);
   const uint64_t steps = std::min<uint64_t>((now - stalled) / rank.step, rank.steps);
   const int64_t stall_ns = steps > kStalledStep ? rank.stall.count() : 0;
-  const int64_t step_end_ns = kOpenedNs + static_cast<int64_t>(steps) * rank.step.count() + stall_ns;
+  const int64_t step_end_ns =
+      kOpenedNs + static_cast<int64_t>(steps) * rank.step.count() + stall_ns;
   const int64_t end_ns = steps == rank.steps ? step_end_ns + rank.tail.count() : INT64_MAX;
   const int64_t known_ns = std::min(end_ns, kOpenedNs + now.count());
   RingStatus status;

@@ -251,7 +251,8 @@ class ProcessRing final : public Ring {
     return death.ns - begin_ns > tick_ns_at(kUsualTickLevel);
   }
 
-  // The inverse of laggard_ring_bytes. One wide row in the ring makes it count all as wide.
+  // The inverse of laggard_ring_bytes. With wide rows in the ring, it goes by the mean of those
+  // there.
   uint32_t capacity_rows() const {
     const auto regions = static_cast<uint32_t>(names_.regions());
     const size_t saving = state_ == nullptr ? sizeof(PieceHeader) - kVersion1HeaderBytes : 0;
@@ -259,7 +260,11 @@ class ProcessRing final : public Ring {
     // Ticks get longer once they have filled half of their room.
     const size_t room = schedule_.by_clock() ? (shape_.ring_bytes - step_bytes_) / 2 : step_bytes_;
     const size_t last_row = std::min(room, piece_bytes(regions, true) - saving);
-    return (room - last_row) / (piece_bytes(regions, wide) - saving) + 1;
+    const uint64_t held = pieces_.steps() - std::min(pieces_.steps(), mark_of(released_).own_steps);
+    const size_t row_bytes = std::clamp<size_t>(pieces_.used_bytes() / std::max<uint64_t>(held, 1),
+                                                piece_bytes(regions, false) - saving,
+                                                piece_bytes(regions, wide) - saving);
+    return (room - last_row) / row_bytes + 1;
   }
 
   // A ring with a clock merges steps instead, and one that is not overrun need not be searched.

@@ -202,7 +202,8 @@ HeardProcess* TileBuffer::claim(const wire::Rows::Batch& batch,
   return &process;
 }
 
-void TileBuffer::take_rows(wire::Rows& rows, std::span<HeardProcess* const> senders, bool takes_all) {
+void TileBuffer::take_rows(wire::Rows& rows, std::span<HeardProcess* const> senders,
+                           bool takes_all) {
   if (rows.squeezed()) rows.set_slabs(unsqueeze_slabs(rows.slabs()));
   Parcel parcel{std::make_shared<const std::string>(std::move(*rows.mutable_slabs()))};
   RowOrder order(rows);

@@ -46,6 +46,8 @@ void BlockClock::observe(const wire::Progress& progress, net::Time now) {
       sightings_.push_back({recorded, now});
     }
   }
+  if (progress.active() > 0 && progress_.active() == 0 && progress_.silent() > 0)
+    returned_at_ = now;
   if (progress.active() > 0 || !progress.some_ended()) active_at_ = now;
   // A new plan counts all ranks as running until it hears of them.
   if (progress.running() < fewest_running_) rank_ended_at_ = now;
@@ -277,10 +279,10 @@ uint64_t BlockClock::overdue_end(net::Time now) const {
 
   uint64_t end = past_deadline_end(now);
   // Other rings are about to overflow. Giving up an eighth of them at a time keeps records few.
-  // Ticks only get longer.
+  // Ticks only get longer. After an outage of all hosts, the others are just behind the first.
   const uint64_t ring = progress_.ring_rows();
   if (progress_.may_drop() && progress_.active() > 0 && !schedule_.by_clock() &&
-      progress_.recorded() > settled_ + ring - ring / 8) {
+      returned_at_ <= now - kStall && progress_.recorded() > settled_ + ring - ring / 8) {
     end = std::max(end, progress_.recorded() - (ring - ring / 4));
   }
   return end;

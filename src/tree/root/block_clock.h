@@ -121,10 +121,11 @@ class BlockClock {
   uint64_t most_complete_ = 0;
   net::Time moved_at_;  // When rows last came, or could not.
   net::Time restarted_at_ = net::kAtOnce;
-  net::Time stepped_at_;        // When the last whole step ended.
-  net::Time longest_stall_{};   // That has ended.
-  net::Time heard_holders_at_;  // When no silent rank last held the next step up.
-  net::Time active_at_;         // When a running rank was last in touch, or none had ended.
+  net::Time returned_at_ = net::kAtOnce;  // A running rank, when none had been in touch.
+  net::Time stepped_at_;                  // When the last whole step ended.
+  net::Time longest_stall_{};             // That has ended.
+  net::Time heard_holders_at_;            // When no silent rank last held the next step up.
+  net::Time active_at_;  // When a running rank was last in touch, or none had ended.
   uint32_t fewest_running_ = UINT32_MAX;
   net::Time rank_ended_at_ = net::kAtOnce;
   net::Time heard_all_at_{};

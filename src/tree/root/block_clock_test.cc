@@ -34,6 +34,14 @@ TEST(BlockClock, WithoutADeadlineWaitsForASilentHostWhileTheRingsLast) {
   EXPECT_TRUE(clock.due_block(2h).value().give_up_on_late_rows);
 }
 
+TEST(BlockClock, GivesAllHostsTimeToReturnOnceTheFirstHas) {
+  BlockClock clock(RunSettings{}, 0s);
+  clock.observe(running(0, 2, 4), 1s);
+  clock.observe(running(0, 900, 3), 1h);
+  EXPECT_FALSE(clock.due_block(1h + 9s));
+  EXPECT_TRUE(clock.due_block(1h + 10s).value().give_up_on_late_rows);
+}
+
 TEST(BlockClock, JoinsShortBlocksOnceItIsTenSecondsBehind) {
   BlockClock clock(RunSettings{.block_steps = 3}, 0s);
   clock.observe(running(100, 200), 1s);

@@ -82,7 +82,8 @@ bool one_step_explains(uint64_t lost_steps, const Count& most, const Count& fewe
   const auto longest_ns = static_cast<double>(fewest.longest_step_ns());
   return fewest.usual_step_ns() > 0 &&
          2 * longest_ns > 3 * static_cast<double>(fewest.usual_step_ns()) &&
-         2 * longest_ns >= static_cast<double>(lost_steps) * static_cast<double>(most.usual_step_ns());
+         2 * longest_ns >=
+             static_cast<double>(lost_steps) * static_cast<double>(most.usual_step_ns());
 }
 
 // Saving cannot wait for so long that the rings fill.

@@ -1,0 +1,11 @@
+# An outage of all hosts that the rings outlasted made a gap as it healed
+
+**Found by** an independent test of the core.
+
+**How it showed** Rings were nine tenths full, and 50 of their 290 steps became a `missing` gap.
+
+**Cause** The 10 s that rows get to move had passed while nobody could be heard. So the first host's word that its rings were nearly full gave up the others.
+
+**Fix** That rule waits 10 s from when a first running rank is heard again. If the others stay away, that host's rings may overflow meanwhile.
+
+**Test** `core/common_outage_within_the_rings_makes_a_gap`, which mostly fails before the fix; `BlockClock.GivesAllHostsTimeToReturnOnceTheFirstHas`.
