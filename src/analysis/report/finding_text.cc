@@ -74,8 +74,7 @@ struct Writer {
     const std::string span = span_text(trace, steps);
     if (finding.shape == Shape::kPeriodic && finding.steps_a_period() > 1)
       return fmt::format("for {} in every {} from {}",
-                         length_text(trace, steps.first, finding.steps_a_period()), period(),
-                         first);
+                         length_text(trace, steps, finding.steps_a_period()), period(), first);
     if (finding.shape == Shape::kPeriodic) return fmt::format("every {} from {}", period(), first);
     if (const auto& claim = finding.claim;
         finding.shape == Shape::kScattered && claim && !by_clock && !finding.at_least &&
@@ -221,7 +220,7 @@ struct Writer {
                        placed ? " (" + printable(region.source) + ")" : "");
   }
 
-  std::string period() const { return length_text(trace, finding.steps.end() - 1, finding.period); }
+  std::string period() const { return length_text(trace, finding.steps, finding.period); }
 
   // Every figure here is the claim's.
   std::string took(std::string others = "the others") const {
@@ -329,10 +328,19 @@ std::string span_text(const query::Trace& trace, StepRange steps) {
   return is_tick(trace, steps.first) ? times : fmt::format("{} ({})", steps_text(steps), times);
 }
 
-std::string length_text(const query::Trace& trace, uint64_t step, double steps) {
-  return is_tick(trace, step)
-             ? duration_text(steps * trace.time_of(saved_step(trace, step, true)).wall_ns)
-             : count_text(std::llround(steps), "step");
+std::string length_text(const query::Trace& trace, StepRange during, double steps) {
+  // Ticks grow in the course of a run, and its end cuts the last one short.
+  double ticks = 0;
+  double ns = 0;
+  const Range<size_t> blocks = trace.blocks(during);
+  for (const size_t index : indexes(blocks.first, blocks.end())) {
+    const query::Block& block = trace.block(index);
+    if (block.cut() != query::Cut::kClock) continue;
+    const auto count = static_cast<double>(block.steps().within(during).count);
+    ticks += count;
+    ns += count * block.tick_ns;
+  }
+  return ticks > 0 ? duration_text(steps * ns / ticks) : count_text(std::llround(steps), "step");
 }
 
 FindingText describe(const Report& report, const Finding& finding) {

@@ -56,9 +56,7 @@ std::string remedies_text(const Report& report) {
       (!report.remedies->advice && std::ranges::none_of(report.findings, is_of_load)))
     return "";
   const Remedies& of = *report.remedies;
-  const auto every = [&](double steps) {
-    return length_text(report.trace, of.steps.end() - 1, steps);
-  };
+  const auto every = [&](double steps) { return length_text(report.trace, of.steps, steps); };
   const double least_ns = kLeastSaving * report.series.wall_ns;
   const auto weights_text = [&](const Saving& saving) {
     const bool is_slight = saving.most_ns < kLeastExcess * report.series.wall_ns;

@@ -50,8 +50,8 @@ void note_missing_names(const Report& report, std::vector<std::string>& notes);
 
 // "step 7", "steps 7-26 (0:07.000 to 0:27.000)", or for ticks of the clock their times alone.
 std::string span_text(const query::Trace& trace, StepRange steps);
-// "12 steps", or the time that so many ticks take around a step.
-std::string length_text(const query::Trace& trace, uint64_t step, double steps);
+// "12 steps", or the time that so many ticks take on average `during` those.
+std::string length_text(const query::Trace& trace, StepRange during, double steps);
 // The first few.
 std::string names_text(const query::Trace& trace, std::span<const size_t> columns);
 // Empty for none.
