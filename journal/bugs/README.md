@@ -430,6 +430,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [folded_regions_unmarked_in_answers](folded_regions_unmarked_in_answers.md): `report` and `diff` gave part of a folded region's time as all of it.
 - [free_running_slow_rank_unseen](free_running_slow_rank_unseen.md): A slow rank that ran on after the others had finished got "Load balance is 1.00".
 - [gap_makes_at_least_false](gap_makes_at_least_false.md): A gap turned a typical stall into a false "at least".
+- [gpu_times_shrink_the_saving](gpu_times_shrink_the_saving.md): With a GPU's times added, a fix that saves a third of the run would save at most a fifth.
 - [group_denies_barrier](group_denies_barrier.md): `report --group` denied a barrier that all ranks meet in.
 - [group_report_counts_finished_ranks](group_report_counts_finished_ranks.md): `report --group` and `diff` counted finished ranks as zero.
 - [group_takes_all_cost](group_takes_all_cost.md): Savings of 288 s and 136 s stood beside an imbalance of 327 s.

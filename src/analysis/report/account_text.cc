@@ -179,6 +179,11 @@ std::vector<std::string> notes(const Report& report) {
     found.push_back(fmt::format("Before the end, {}. The rest are compared among themselves.",
                                 fmt::join(departures, "; ")));
 
+  if (!report.doubled_waits.empty())
+    found.push_back(fmt::format(
+        "The regions hold more time than passed on the clock, by about that in {}. It is taken for "
+        "work that was added as well, and counts once.",
+        names_text(trace, report.doubled_waits)));
   if (report.clock_share < 1)
     found.push_back(fmt::format(
         "The regions hold {} times as much time as passed on the clock, so the shares above and "

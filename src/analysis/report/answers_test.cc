@@ -245,6 +245,25 @@ TEST(Answers, RegionsThatOverlapAreScaledToTheClock) {
   EXPECT_THAT(notes(answer.report), Contains(HasSubstr("scaled down")));
 }
 
+TEST(Answers, AWaitForWorkThatIsAddedTooCountsOnce) {
+  Grid grid(kSteps, 3, {0, 8});
+  for (size_t step = 0; step < kSteps; ++step) {
+    for (uint32_t rank = 0; rank < 8; ++rank) {
+      grid.line(step, 0)[rank] = grid.line(step, 1)[rank] = (rank == 3 ? 60 : 40) * kMs;
+      grid.line(step, 2)[rank] = (rank == 3 ? 1 : 21) * kMs;
+    }
+  }
+  const Answer answer(
+      query::TraceBuilder({.ranks = 8})
+          .add_steps({{"kernel"}, {"sync", RegionKind::kWait}, {"barrier", RegionKind::kWait}},
+                     grid, {.wall_ns = std::vector<int64_t>(kSteps, 61 * kMs)})
+          .end()
+          .open());
+  EXPECT_NEAR(answer.saved_ms_a_step(), 20, 1) << answer.page();
+  EXPECT_NEAR(answer.report.account.communication_ns, kSteps * kMs, kSteps * 0.2 * kMs);
+  EXPECT_THAT(notes(answer.report), ElementsAre(HasSubstr("that in sync")));
+}
+
 TEST(Answers, AClimbIsDatedFromWhereItBegins) {
   const auto solve = [](size_t step, uint32_t rank) {
     return 100 + (rank == 5 ? 2.0 * std::min<size_t>(step, 40) : 0);

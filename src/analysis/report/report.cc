@@ -7,6 +7,7 @@
 #include "analysis/fit/noise.h"
 #include "analysis/patterns/statistics.h"
 #include "analysis/report/sums.h"
+#include "analysis/sample/overlap.h"
 #include "analysis/sample/workers.h"
 #include "analysis/series/parts.h"
 #include "query/parallel.h"
@@ -185,7 +186,11 @@ Report::Report(const query::Trace& trace, const query::Selection& selection, con
     ranks = find_culprits(trace, series, Unit::kRank);
     hosts = find_culprits(trace, series, Unit::kHost);
   });
-  if (sum_of(series.regions, &Load::mean_ns) > (1 + kLargeLoss) * series.wall_ns) {
+  const bool overlaps = sum_of(series.regions, &Load::mean_ns) > (1 + kLargeLoss) * series.wall_ns;
+  if (overlaps) doubled_waits = waits_beside_work(trace, series, sample);
+  if (!doubled_waits.empty()) {
+    explain_run(without_waits(series, doubled_waits, sample), sample, *this);
+  } else if (overlaps) {
     const Series recorded = by_sums(series);
     clock_share = series.wall_ns / recorded.wall_ns;
     explain_run(recorded, sample, *this);

@@ -43,6 +43,7 @@ struct Report {
   Series series;
   size_t decoded_moments = 0;
   double clock_share = 1;  // Of the recorded time, where regions overlap and so hold more.
+  std::vector<size_t> doubled_waits;  // Or else the waits whose time is in work regions too.
 
   // These are of all parts together, but for the remedies, which are those of the longest.
   std::vector<Part> parts;
