@@ -51,6 +51,9 @@ bool are_one(const Cause& first, const Cause& second, const Series& series) {
   // Other ranks in another region are another cause, even at the very same time.
   if (a.column != b.column && a.column && b.column && !within && !have_same_ranks(a, b))
     return false;
+  // Ticks cut one rank's like delays into long ones and short ones.
+  if (first.plain && a.shape == Shape::kScattered && b.shape == Shape::kScattered)
+    return a.ranks == b.ranks && a.column == b.column;
   if (first.plain) return during && (a.ranks == b.ranks || a.steps == b.steps);
   // Dealing work out evenly mends every lasting difference at once.
   if ((first.must_be_shared || second.must_be_shared) && a.column == b.column &&

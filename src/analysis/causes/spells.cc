@@ -12,21 +12,46 @@ namespace {
 // Such a spell has so many times what the peers take there, and what its rank takes at other times.
 constexpr double kPlainly = 2.5;
 
+// A spell, and the rank's others that are about as high. They are one cause, as checkpoints are.
+std::vector<uint32_t> with_its_like(const std::vector<uint32_t>& spell, std::span<const double> own,
+                                    std::span<const float> evidence) {
+  const double level_ns = median(pick(own, spell));
+  std::vector<uint32_t> planes = spell;
+  std::vector<uint32_t> run;
+  for (uint32_t plane = 0; plane <= own.size(); ++plane) {
+    if (plane < own.size() && evidence[plane] > 0 && !std::ranges::binary_search(spell, plane)) {
+      run.push_back(plane);
+      continue;
+    }
+    if (run.size() > kStallSteps && std::abs(std::log2(median(pick(own, run)) / level_ns)) < 1)
+      append(planes, run);
+    run.clear();
+  }
+  std::ranges::sort(planes);
+  return 2 * planes.size() > own.size() ? spell : planes;
+}
+
 // Takes a rank's time in these planes away, if it stands out plainly.
 void take_spell(Replay& replay, const Peers& peers, size_t column, uint32_t rank,
-                const std::vector<uint32_t>& planes, std::vector<Cause>& causes) {
+                const std::vector<uint32_t>& spell, std::span<float> evidence,
+                std::vector<Cause>& causes) {
   const auto own = replay.by_plane([&](size_t of) { return replay.sample.line(of, column)[rank]; });
   const std::vector<uint32_t> others = others_than(peers, {&rank, 1});
   const auto theirs =
       replay.by_plane([&](size_t of) { return largest(replay.read(of, column, others)); });
   const double usual_ns =
-      std::max(mean(pick(theirs, planes)), median(pick(own, all_but(planes, own.size()))));
-  const std::vector<double> then = pick(own, planes);
-  if (median(then) < kPlainly * usual_ns || sum(then) < kLeastSpellNs) return;
+      std::max(mean(pick(theirs, spell)), median(pick(own, all_but(spell, own.size()))));
+  if (median(pick(own, spell)) < kPlainly * usual_ns || sum(pick(own, spell)) < kLeastSpellNs)
+    return;
 
+  const std::vector<uint32_t> planes =
+      replay.series.in_ticks() ? with_its_like(spell, own, evidence) : spell;
+  for (const size_t plane : planes) evidence[plane] = -1;
+  const std::vector<double> then = pick(own, planes);
   Cause cause =
       new_cause(replay, {.ranks = {rank}, .column = column, .excess_ns = mean(then) - usual_ns},
-                &peers, {{rank}, {}, {column}}, When{Shape::kSpell, planes});
+                &peers, {{rank}, {}, {column}},
+                planes == spell ? When{Shape::kSpell, planes} : replay.pattern_of(planes));
   cause.plain = true;
   cause.finding.work_ns = replay.series.work.mean_ns / replay.series.saved_steps;
   cause.excess_ns = cause.finding.excess_ns * cause.finding.touched_steps;
@@ -54,7 +79,7 @@ void take_spells(Replay& replay, const Peers& peers, size_t column, std::vector<
     const auto own = std::ranges::max_element(evidence, {}, in_favour);
     const auto planes = best_range(std::vector<double>(own->begin(), own->end())).members;
     if (planes.size() <= 2 * kStallSteps || 2 * planes.size() > replay.planes()) return;
-    take_spell(replay, peers, column, peers.ranks[own - evidence.begin()], planes, causes);
+    take_spell(replay, peers, column, peers.ranks[own - evidence.begin()], planes, *own, causes);
     for (const size_t plane : planes) (*own)[plane] = -1;
   }
 }

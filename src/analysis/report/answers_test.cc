@@ -170,6 +170,17 @@ TEST(Answers, InTicksARankThatIsSlowInSpellsIsNotSoThroughout) {
   EXPECT_THAT(text(300), HasSubstr("throughout"));
 }
 
+TEST(Answers, InTicksCheckpointsAreOneFinding) {
+  const auto output = [](size_t step, uint32_t of) { return step % 10 == 9 && of == 0 ? 1300 : 0; };
+  const Answer answer(Program(16, 100)
+                          .add({"advect"}, all(400))
+                          .add({"output"}, output)
+                          .barrier()
+                          .trace_in_ticks(80));
+  ASSERT_EQ(answer.kinds().size(), 1) << answer.page();
+  EXPECT_NEAR(answer.finding().lost_ns, 13e9, 1.5e9);
+}
+
 TEST(Answers, ARankThatIsSlowOutsideAnyRegionIsNamed) {
   // Rank 3 takes 60 ms for what is not timed, and the others 30 ms.
   Grid grid(kSteps, 2, {0, 8});
