@@ -450,6 +450,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [late_spell](late_spell.md): Two causes at one time were joined into one false claim.
 - [long_run_blames_wrong_rank](long_run_blames_wrong_rank.md): In a long run of few ranks, one rank got the stalls of all the others.
 - [long_run_dilutes_output_step](long_run_dilutes_output_step.md): In a long run, rank 0's output step was told as several steps of a fraction of its length.
+- [long_stalls_in_ticks_name_no_rank](long_stalls_in_ticks_name_no_rank.md): In ticks, two long stalls of one rank were uneven steps of all.
 - [lost_block_misdates_a_finish](lost_block_misdates_a_finish.md): A finish in a damaged block is dated at the block's end.
 - [one_of_two_ranks_is_slow_in_the_wrong_region](one_of_two_ranks_is_slow_in_the_wrong_region.md): Of two ranks, the slow one was blamed in the wrong region, or not at all.
 - [outage_is_told_as_damage](outage_is_told_as_damage.md): Stores that fell silent during an analysis were told as damage.

@@ -86,6 +86,12 @@ std::vector<uint32_t> usual_ranks(const Replay& replay, const Cause& cause) {
   return ranks;
 }
 
+// Whether most of its planes lie in stretches that are too long to be found again as stalls.
+bool has_long_spells(const Cause& cause) {
+  const std::vector<RankRange> stretches = query::ranges_of(cause.removals[0].planes);
+  return typical(mapped(stretches, [](RankRange of) { return 1.0 * of.count; })) > 2 * kStallSteps;
+}
+
 std::optional<Cause> take_stalls_of(Replay& replay, const Peers& peers) {
   const Band band(replay, peers, std::nullopt);
   if (band.planes().size() <= 2 * kStallSteps) return std::nullopt;
@@ -151,7 +157,7 @@ void take_stalls(Replay& replay, std::vector<Cause>& causes) {
     // Sets that stall as others do are merely those whose turn came more often.
     const auto is_brief = [&](const Cause& of) {
       return of.peers == &peers && of.finding.kind == Kind::kOverloaded &&
-             (of.finding.shape == Shape::kScattered ||
+             ((of.finding.shape == Shape::kScattered && !has_long_spells(of)) ||
               (of.finding.touched_steps <= kStallSteps && of.finding.ranks.size() == 1));
     };
     std::vector<Finding> brief = mapped(filtered(causes, is_brief), &Cause::finding);
