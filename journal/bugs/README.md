@@ -412,6 +412,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [diff_ignores_stalls_in_noise](diff_ignores_stalls_in_noise.md): `diff` called equal runs different if steps stall at random.
 - [diff_mixes_two_measures](diff_mixes_two_measures.md): `diff` called the very same work 58% faster.
 - [diff_of_a_group_times_the_other](diff_of_a_group_times_the_other.md): `diff --group` times steps that only another group ran.
+- [diff_of_overlapping_regions](diff_of_overlapping_regions.md): `diff` gave regions' differences of several times the total's, without a word.
 - [diff_open_range_flips_verdict](diff_open_range_flips_verdict.md): Over budget, `diff --steps 100-` called a faster run slower.
 - [diff_without_a_clock_counts_finished_ranks](diff_without_a_clock_counts_finished_ranks.md): Without a clock, ranks that finish early make a run look faster.
 - [drift_blamed_twice](drift_blamed_twice.md): Drifting ranks were named again as "the heaviest of the rest".

@@ -179,6 +179,19 @@ TEST(Diff, SaysWhenCoresWereTakenAway) {
       HasSubstr("off its core for 10.0 s against 1.00 ms"));
 }
 
+TEST(Diff, SaysWhenRegionsHoldMoreThanTheClock) {
+  const auto text = [](int64_t wall_ns) {
+    const query::Trace run = query::TraceBuilder({.ranks = 32})
+                                 .add_steps(Model::regions(), kCalm.grid(),
+                                            {.wall_ns = std::vector(kCalm.steps, wall_ns)})
+                                 .end()
+                                 .open();
+    return to_terminal(to_document(compare(run, run), 20), nullptr);
+  };
+  EXPECT_THAT(text(50'000'000), HasSubstr("regions overlap"));
+  EXPECT_THAT(text(1'000'000'000), ::testing::Not(HasSubstr("regions overlap")));
+}
+
 TEST(Diff, DelaysThatOverlapDoNotRaiseTheTime) {
   // In each step another rank works for 100 ms and the others for 20.
   const auto run = [](int64_t step_ms, bool has_clock) {

@@ -16,6 +16,8 @@ using Pair = std::array<double, 2>;
 // Time off the core is mentioned from this share of the change. It costs more than its mean, since
 // the others wait for each process that loses its core.
 constexpr double kTellingOffCoreShare = 0.1;
+// Regions overlap if they hold this share more than the total.
+constexpr double kTellingOverlap = 0.1;
 
 std::string change_text(Pair of) {
   if (of[0] <= 0) return of[1] > 0 ? "new" : "";
@@ -128,6 +130,8 @@ Section notes_section(const Comparison& comparison) {
     for (const std::string& gap : run.gaps) note(gap);
     if (run.gap_steps > 0) note("Its regions' totals count each step in a gap as an average one.");
     if (run.decoded) note("A group's figures are estimates, from decoded values.");
+    if (-comparison.outside.ns[side] > kTellingOverlap * comparison.total.ns[side])
+      note("Its regions overlap, so they and their differences come to more than the total.");
   }
   notes.lines.push_back(
       fmt::format("The total is {}. A difference of up to {} counts as noise; repeat a run to see "
