@@ -51,6 +51,10 @@ MENDED = {
     "sets that share ranks": (9200611, "saving: Overloaded"),
     "the size of stalls in ticks": (9200339, "size of stalls"),
     "ranks that run ahead of the clock": (9400240, "saving: Untimed work"),
+    "weights that move even work to another phase": (9400685, "saving: fixed weights"),
+    "transfers that slow down unevenly": (9400125, "saving: Slowdown"),
+    "the noise on load that climbs and falls": (9400777, "saving: Grows and falls back"),
+    "what lasts in one region of widened windows": (9400427, "no pattern"),
 }
 OPEN = {
     "an overload's saving": (7300327, "saving: Overloaded"),

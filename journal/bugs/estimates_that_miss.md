@@ -26,6 +26,10 @@ more than a sixth of them.
 | Ranks that had run ahead seemed to do untimed work, or to share a long step | A rank that makes up more than a step rules out the first, and the least wait bounds the second |
 | Weights were promised what runs in turn, and "next to nothing" in ticks | Turns are left out, and ticks get no such sentence |
 | A region that runs now and then seemed to change from step to step | It is dealt out by its last run |
+| In ticks and widened windows, weights moved even work to ranks that are then waited for in another phase | If waits between the regions would take half of the gain, the range allows for it |
+| A slowdown in a wait was priced at what all ranks had alike | Its range reaches all that the work does not explain |
+| Load that climbs and falls was priced with its noise, as one figure | Its calmest steps bound the noise, and much of it makes a range |
+| What lasted in single regions of widened windows had "no pattern" | Each region is tested too |
 
 Where the trace cannot decide, less is said. One rank's slow transfer can lie beneath the others' imbalance, so unexplained waiting now lowers a
 range's least end towards that rank's work and shortest wait. In ticks, rebalancing and the rest get "at most" without load that moves or with much idling, and

@@ -30,6 +30,20 @@ double periodic_ns(const Replay& replay) {
   return rise_ns * sum_of(when->members, [&](size_t i) { return series.moments[i].steps.count; });
 }
 
+// Differences that last in one region may cancel in the total, and windows do not show the waits
+// between the regions.
+double lasting_in_regions_ns(const Replay& replay) {
+  return sum_of(replay.phases.pace_columns(), [&](size_t column) {
+    if (replay.series.regions[column].imbalance_ns() < kLeastSaving * replay.series.recorded_ns)
+      return 0.0;
+    return std::ranges::max(mapped(replay.groups, [&](const Peers& peers) {
+      if (peers.ranks.size() == 1 || !habit_of(replay, peers, column).lasts) return 0.0;
+      const std::vector<double> ns = replay.sample.over_run({&column, 1}, peers.ranks);
+      return std::ranges::max(ns) - mean(ns);
+    }));
+  });
+}
+
 }  // namespace
 
 Leftover& Leftover::operator+=(const Leftover& other) {
@@ -58,6 +72,8 @@ Leftover examine_leftover(const Replay& replay) {
   };
   if (any_group([&](const Peers& of) { return habit_of(replay, of, std::nullopt).lasts; }))
     found.lasting_ns = if_much(Levels(replay).saving(Weights::kOneForEachPhase).ns);
+  if (found.lasting_ns == 0 && replay.is_summed())
+    found.lasting_ns = if_much(lasting_in_regions_ns(replay));
   found.periodic_ns = if_much(periodic_ns(replay));
   // Among few ranks, what lasts seems to linger too.
   if (2 * found.lasting_ns < found.ns &&

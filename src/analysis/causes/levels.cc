@@ -1,6 +1,7 @@
 #include "analysis/causes/levels.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "analysis/patterns/statistics.h"
 
@@ -61,6 +62,33 @@ Saving Levels::saving(Weights kind, bool stays_whole) const {
          stays_whole ? usual[phase] : ns, ns);
   };
   return replay_.saving(replay_.play(), replay_.play(replay_.of_work(deal_out)));
+}
+
+double share_left_by_phases(const Replay& replay) {
+  const std::vector<uint32_t> ranks = all_but({}, replay.sample.ranks());
+  const auto totals = [&](std::span<const size_t> columns) {
+    const std::vector<double> ns = replay.sample.over_run(columns, ranks);
+    return std::vector<float>(ns.begin(), ns.end());
+  };
+  const auto is_work = [&](size_t of) {
+    return !is_wait(replay.trace, of) && replay.phases.phase_of(of) < replay.phase_count();
+  };
+  const std::vector<float> weights = totals(filtered(replay.phases.pace_columns(), is_work));
+  const auto saved_ns = [&](std::span<const size_t> columns) {
+    const std::vector<float> before = totals(filtered(columns, is_work));
+    std::vector<float> after = before;
+    deal(replay, weights, before, after);
+    return 1.0 * largest(before) - largest(after);
+  };
+  double apart_ns = 0;
+  std::vector<size_t> phase;
+  for (const size_t column : indexes(replay.sample.columns())) {
+    phase.push_back(column);
+    if (!is_work(column) && replay.series.regions[column].max_ns > 0)
+      apart_ns += saved_ns(std::exchange(phase, {}));
+  }
+  apart_ns += saved_ns(phase);
+  return std::clamp(apart_ns / std::max(sum_of(replay.phases.columns, saved_ns), 1.0), 0.0, 1.0);
 }
 
 std::vector<double> Levels::excess_ns() const {

@@ -14,6 +14,10 @@ namespace laggard::analysis {
 void deal(const Replay& replay, std::span<const float> weights, std::span<const float> movable_ns,
           std::span<float> ns);
 
+// Ranks that are light in one phase get more of the even work of another, where they are then
+// waited for. This is how much of the saving of weights is left if each wait ends a phase.
+double share_left_by_phases(const Replay& replay);
+
 // Most partitioners take one weight for each rank. Some balance each phase by itself.
 enum class Weights : bool { kOneForEachRank, kOneForEachPhase };
 

@@ -145,7 +145,8 @@ Saving take_best(Replay& replay, std::span<Cause> causes) {
   const Replay::Times before = replay.play();
   replay.take_again(causes[0], kSums);
   // What all ranks lose does not depend on who waits for whom.
-  if (finding.kind == Kind::kTurns || finding.kind == Kind::kSlowdown) return {ns};
+  if (finding.kind == Kind::kTurns || finding.kind == Kind::kSlowdown)
+    return {ns, ns, ns + finding.more_ns};
   if (finding.kind == Kind::kStalls && replay.is_summed()) return {ns};  // See add_hidden().
   const Saving played = replay.saving(before, replay.play());
   const Saving saving = {ns, std::max(ns + played.least_ns - played.ns, 0.0),
@@ -183,6 +184,12 @@ void add_hidden(const Replay& replay, std::span<const Cause> causes, std::span<S
   if (noise_ns >= kLargeLoss * replay.series.recorded_ns) add(noise_ns, left);
   // What seems to be left may be no more than the stalls' thin ends.
   if (stalls_ns > 2 * noise_ns && noise_ns > 0) left.least_ns = 0;
+}
+
+// Load that climbs and falls is evened out with its noise. Its calmest steps bound that.
+double uneven_at_rest_ns(const Replay& replay, const Finding& finding) {
+  const auto uneven_ns = [&](size_t of) { return replay.load(of, finding.column).imbalance_ns(); };
+  return quantile(replay.by_plane(uneven_ns), kRestQuantile) * replay.counted_steps();
 }
 
 // The words give all of a shared rank to one set, and name only some of the ranks whose work must
@@ -268,9 +275,12 @@ Leftover price(Replay& replay, std::vector<Cause>& causes) {
     Cause& cause = causes[i];
     Finding& finding = cause.finding;
     // Load that moves takes some of the noise with it, and noise that cannot be seen hides a set.
+    const double noise_ns =
+        finding.kind == Kind::kGrowsToRegrid ? uneven_at_rest_ns(replay, finding) : 0;
     const bool is_in_noise =
-        finding.ranks.empty() ? is_of_load(finding) && left.ns > kYardstickQuantile * savings[i].ns
-                              : replay.series.is_unlisted() && left.ns > 2 * savings[i].ns;
+        finding.ranks.empty()
+            ? is_of_load(finding) && left.ns + noise_ns > kYardstickQuantile * savings[i].ns
+            : replay.series.is_unlisted() && left.ns > 2 * savings[i].ns;
     const bool is_rough =
         is_in_noise ||
         (replay.is_summed() &&

@@ -128,6 +128,11 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
   const Saving weights = levels.saving(Weights::kOneForEachRank);
   remedies.weights =
       replay.rough(weights, !stalls && !replay.is_summed()).at_most(replay.waited_ns());
+  // Only single steps show every phase.
+  if (replay.series.in_ticks() || replay.is_summed()) {
+    const double share = share_left_by_phases(replay);
+    if (2 * share < 1) remedies.weights = remedies.weights.holding({share * weights.ns});
+  }
   // A fall that costs nothing, or that leaves the same ranks heavy, is the load's own.
   const bool rebalances =
       regrids.growth_ns > 0 &&

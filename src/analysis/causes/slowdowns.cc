@@ -98,6 +98,20 @@ std::optional<Cause> slowdown(const Replay& replay, const When& when, bool in_wa
   return cause;
 }
 
+// Its saving is what all waited alike. If some transfers slowed more, all that the work does not
+// explain of those steps may go with it.
+void allow_for_uneven_waits(const Replay& replay, const When& when, Finding& finding) {
+  const std::vector<double> unpaced = replay.by_plane([&](size_t plane) {
+    return replay.unpaced_ns(plane) / unit_of(replay.series, replay.moment(plane));
+  });
+  const double usual_ns = median(pick(unpaced, usual_planes(replay, when.shape, when.members)));
+  const double ns = sum_of(when.members, [&](size_t plane) {
+    return replay.weights()[plane] * (unpaced[plane] - usual_ns) *
+           unit_of(replay.series, replay.moment(plane));
+  });
+  finding.more_ns = std::max(ns - finding.lost_ns, 0.0);
+}
+
 // Spells or a drift, apart from the planes in which ranks could not run and those of known ones.
 std::optional<When> slow_time(const Replay& replay, std::vector<double> common,
                               std::span<const Cause> known) {
@@ -179,6 +193,7 @@ void take_slowdowns(Replay& replay, bool recurring, std::vector<Cause>& causes) 
       std::optional<Cause> cause =
           when && when->level >= least ? slowdown(replay, *when, in_waits, common) : std::nullopt;
       if (cause && !in_waits) scale_down(replay, *cause);
+      if (cause && in_waits) allow_for_uneven_waits(replay, *when, cause->finding);
       if (cause) causes.push_back(std::move(*cause));
       if (!cause || when->shape != Shape::kSpell || causes.size() > 3 * kMostCauses) break;
       least = std::max(least, kNearlyAlways * when->level);
