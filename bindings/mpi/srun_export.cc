@@ -1,15 +1,18 @@
-// With `--export=ALL,LD_PRELOAD=TOOL`, srun's own environment overrides the option. Under `laggard
-// run` that has our libraries, so the ranks would lose TOOL. `run` cannot see an srun that a script
-// calls, but this library is loaded into it, and moves them from the variable into the option.
+// `laggard run` cannot see an srun that a script calls, but this library is loaded into it, and
+// mends its --export. Without ALL, the ranks would lack our variables. With ALL, srun's environment
+// overrides the option, so they would lose what that preloads.
 #include <strings.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <cctype>
 #include <cerrno>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
 #include <string_view>
 
+#include "launch/site/srun_switches.h"
 #include "path_file.h"
 #include "recorder/library/c_library.h"
 
@@ -67,9 +70,7 @@ void preload_by_default(const char* ours) {
   extend("SRUN_EXPORT_ENV", std::getenv("SRUN_EXPORT_ENV"));
 }
 
-// Only glibc gives a constructor the program's arguments.
-[[gnu::constructor]] void move_preloads_into_option(int count, char** words) {
-  if (!has_glibc() || std::strcmp(program_invocation_short_name, "srun") != 0) return;
+void move_preloads_into_option(int count, char** words) {
   const char* const ours = only_our_preloads();
   bool assigns = false;
   bool has_components = false;
@@ -85,6 +86,117 @@ void preload_by_default(const char* ours) {
   }
   if (has_components) preload_by_default(ours);
   unsetenv("LD_PRELOAD");
+}
+
+// It takes the first entry off `list`. Quotes may hold commas.
+std::string_view next_entry(std::string_view& list) {
+  size_t end = 0;
+  for (char quote = 0; end < list.size() && (quote != 0 || list[end] != ','); ++end) {
+    if (list[end] == quote) {
+      quote = 0;
+    } else if (quote == 0 && (list[end] == '"' || list[end] == '\'')) {
+      quote = list[end];
+    }
+  }
+  const std::string_view entry(list.data(), end);
+  list.remove_prefix(std::min(end + 1, list.size()));
+  return entry;
+}
+
+// The MPI library and the recorder, which `run` has put first.
+std::string_view our_preloads() {
+  constexpr std::string_view kLast = "/liblaggard.so.1";
+  const char* const all = std::getenv("LD_PRELOAD");
+  const char* const last = all != nullptr ? std::strstr(all, kLast.data()) : nullptr;
+  return last != nullptr ? std::string_view(all, last + kLast.size()) : std::string_view();
+}
+
+bool is_ours(std::string_view variable) {
+  return variable.starts_with("LAGGARD_") || variable.starts_with("ASAN_OPTIONS=") ||
+         (variable.starts_with("KOKKOS_") && variable.ends_with("/liblaggard_kokkos.so"));
+}
+
+// `word`, in which `list` begins, with our variables in front of the list's. srun reads no further
+// than NONE.
+char* also_exporting(char* word, const char* list) {
+  constexpr std::string_view kPreload = "LD_PRELOAD=";
+  const std::string_view ours = our_preloads();
+  size_t bytes = std::strlen(word) + kPreload.size() + ours.size() + sizeof ",:";
+  for (char** entry = environ; *entry != nullptr; ++entry) bytes += std::strlen(*entry);
+  auto* const changed = ours.empty() ? nullptr : static_cast<char*>(map_unnamed(bytes));
+  if (changed == nullptr) return word;
+  char* end = changed;
+  const auto add = [&](auto... parts) {
+    ((end = std::ranges::copy(std::string_view(parts), end).out), ...);
+  };
+  add(std::string_view(word, list));
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    if (is_ours(*entry)) add(std::string_view(*entry, std::strcspn(*entry, "=")), ",");
+  }
+  std::string_view users;
+  for (std::string_view rest = list; !rest.empty();) {
+    const std::string_view entry = next_entry(rest);
+    const auto is = [&](std::string_view key) {
+      return entry.size() == key.size() && strncasecmp(entry.data(), key.data(), key.size()) == 0;
+    };
+    if (is("ALL") || entry == "LAGGARD_RINGS") return word;
+    if (is("NONE") || is("NIL")) break;
+    if (entry.starts_with(kPreload)) {
+      users = entry;
+      users.remove_prefix(kPreload.size());
+    } else if (entry == "LD_PRELOAD") {
+      users = std::string_view(ours.data(), std::strlen(ours.data()));  // The whole variable.
+    } else {
+      add(entry, ",");
+    }
+  }
+  add(kPreload, users.starts_with(ours) ? "" : ours,
+      users.empty() || users.starts_with(ours) ? "" : ":", users);
+  return changed;
+}
+
+bool is_switch(std::string_view name) {
+  for (const char* space = launch::kSrunSwitches; space != nullptr;
+       space = std::strchr(space + 1, ' ')) {
+    if (name == std::string_view(space + 1, std::strcspn(space + 1, " "))) return true;
+  }
+  return false;
+}
+
+bool takes_next_word(std::string_view option) {
+  if (option.starts_with("--"))
+    return option.find('=') == option.npos && !is_switch({option.data() + 2, option.size() - 2});
+  option.remove_prefix(1);
+  while (option.size() > 1 && std::isalpha(static_cast<unsigned char>(option[1])) != 0 &&
+         is_switch({option.data(), 1}))
+    option.remove_prefix(1);
+  return option.size() == 1 && !is_switch(option);
+}
+
+// The program may have an --export of its own.
+void export_our_variables(int count, char** words) {
+  constexpr std::string_view kJoined = "--export=";
+  bool is_programs = false;
+  for (int i = 1; i < count; ++i) {
+    const std::string_view word = words[i];
+    is_programs = word != ":" && (is_programs || !word.starts_with('-') || word == "--");
+    if (is_programs || word == ":") continue;
+    if (word.starts_with(kJoined)) words[i] = also_exporting(words[i], words[i] + kJoined.size());
+    if (i + 1 == count || words[i + 1][0] == '-' || !takes_next_word(word)) continue;
+    ++i;
+    if (word == "--export") words[i] = also_exporting(words[i], words[i]);
+  }
+  for (const char* name : {"SLURM_EXPORT_ENV", "SRUN_EXPORT_ENV"}) {
+    char* const list = std::getenv(name);
+    if (list != nullptr && *list != '\0') setenv(name, also_exporting(list, list), 1);
+  }
+}
+
+// Only glibc gives a constructor the program's arguments.
+[[gnu::constructor]] void mend_exports(int count, char** words) {
+  if (!has_glibc() || std::strcmp(program_invocation_short_name, "srun") != 0) return;
+  if (std::getenv("LAGGARD_LAUNCHES") != nullptr) export_our_variables(count, words);
+  move_preloads_into_option(count, words);
 }
 
 }  // namespace

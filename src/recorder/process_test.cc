@@ -194,7 +194,7 @@ TEST_F(ApplicationTest, SettingsComeByNameAndOnlyTheGroupMayComeLate) {
   const auto ring = only_ring();
   EXPECT_EQ(ring->status().steps, 2);
   EXPECT_EQ(ring->status().group, "ocean");
-  EXPECT_EQ(ring->status().executable, "recorder_test");
+  EXPECT_THAT(std::string(ring->status().executable), testing::EndsWith("/recorder_test"));
 }
 
 TEST_F(ApplicationTest, FastStepsThatHaveRoomAreNeverTakenForMergedOnes) {

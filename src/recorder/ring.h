@@ -66,8 +66,8 @@ struct RingStatus {
   uint64_t dropped_until = 0;  // If not zero, all rows from released() up to here were dropped.
   uint64_t ready_steps = UINT64_MAX;  // Rows from here on will soon have better names.
   Lack unreadable = Lack::kNone;      // If the whole ring is, which also counts as having died.
-  int64_t pid = 0;  // Zero for a handle, or if the number would mean another here.
-  std::string_view executable{};
+  int64_t pid = 0;                // Zero for a handle, or if the number would mean another here.
+  std::string_view executable{};  // Its name, after a digest of its file and a slash.
   std::string_view group{};
   int32_t open_region = -1;  // The innermost, as a place in `regions`.
   int64_t open_for_ns = 0;   // Since the last call, up to now or to when it was last seen alive.

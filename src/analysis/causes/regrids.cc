@@ -16,6 +16,14 @@ constexpr double kGrows = 0.5;
 // A regrid brings this many times the usual number of new ranks into the ten slowest.
 constexpr double kNewcomers = 1.5;
 
+// Ticks lengthen as a run goes on, which must not pass for growth. Each counts as a usual one.
+std::vector<double> imbalances_ns(const Series& series) {
+  const double tick_ns = median(mapped(series.moments, &Moment::wall_ns));
+  return mapped(series.moments, [&](const Moment& of) {
+    return of.work.imbalance_ns() * (of.by_clock && of.wall_ns > 0 ? tick_ns / of.wall_ns : 1);
+  });
+}
+
 // The places at which the imbalance halves, and stays down.
 std::vector<uint32_t> find_falls(const Series& series) {
   const auto ns = mapped(series.moments, [](const Moment& of) { return of.work.imbalance_ns(); });
@@ -74,25 +82,30 @@ bool is_regridding(const Series& series, const Regrids& regrids, size_t moment) 
                         : std::ranges::binary_search(regrids.moments, moment);
 }
 
-// Zero unless it climbs all the way, in the earlier half of a period as in the later.
+// Zero unless it climbs all the way, in the earlier half of a period as in the later, and in other
+// periods than the worst.
 double growth_ns(const Series& series, const Regrids& regrids) {
+  const std::vector<double> imbalances = imbalances_ns(series);
+  const auto start_of = [&](size_t i) { return i - regrids.age_of(i); };
+  std::vector<double> by_period(imbalances.size());
+  for (size_t i = 0; i < imbalances.size(); ++i) by_period[start_of(i)] += imbalances[i];
+  const size_t worst = std::ranges::max_element(by_period) - by_period.begin();
   // The slope of the imbalance between two ages, how well it fits, and the loss that it makes.
-  const auto fit = [&](size_t from, size_t to) {
+  const auto fit = [&](size_t from, size_t to, bool with_worst = true) {
     const auto found = filtered(indexes(series.moments.size()), [&](size_t i) {
       return !is_regridding(series, regrids, i) && regrids.age_of(i) >= from &&
-             regrids.age_of(i) <= to;
+             regrids.age_of(i) <= to && (with_worst || start_of(i) != worst);
     });
     const auto ages = mapped(found, [&](size_t i) { return 1.0 * regrids.age_of(i); });
-    const auto losses =
-        mapped(found, [&](size_t i) { return series.moments[i].work.imbalance_ns(); });
+    const auto losses = mapped(found, [&](size_t i) { return imbalances[i]; });
     const double slope = covariation(ages, losses) / std::max(covariation(ages, ages), kGrows);
     return std::array{slope, correlation(ages, losses), slope * sum(ages)};
   };
   const size_t half = (regrids.period + 1) / 2;
   const auto [slope, likeness, loss_ns] = fit(0, 2 * regrids.period);
-  const bool grows =
-      likeness > kGrows && loss_ns > kLeastSaving * series.recorded_ns &&
-      std::min(fit(0, half)[0], fit(half, 2 * regrids.period)[0]) > kGrows * kGrows * slope;
+  const bool grows = likeness > kGrows && loss_ns > kLeastSaving * series.recorded_ns &&
+                     std::min({fit(0, half)[0], fit(half, 2 * regrids.period)[0],
+                               fit(0, 2 * regrids.period, false)[0]}) > kGrows * kGrows * slope;
   return grows ? slope : 0;
 }
 

@@ -11,6 +11,7 @@
 #include "launch/process/question.h"
 #include "launch/site/launcher_options.h"
 #include "launch/site/site.h"
+#include "launch/site/srun_switches.h"
 #include "model/error.h"
 
 namespace laggard::launch {
@@ -49,16 +50,9 @@ Arguments one_task_a_node(const std::string& count_variable) {
 }
 
 OptionSyntax srun_syntax() {
-  return {
-      .switches = split_at("E H I K O Q V X Z h k l s u v bcast compress contiguous disable-status "
-                           "exact exclusive help hold immediate kill-on-bad-exit label multi-prog "
-                           "nice no-allocate no-kill overcommit overlap oversubscribe preserve-env "
-                           "propagate pty quiet quit-on-interrupt reboot resv-ports send-libs "
-                           "spread-job test-only unbuffered usage use-min-nodes verbose version "
-                           "whole x11",
-                           ' '),
-      .with_two_values = {},
-      .joins_short_values = true};
+  return {.switches = split_at(kSrunSwitches + 1, ' '),
+          .with_two_values = {},
+          .joins_short_values = true};
 }
 
 // Of a value of --export. srun reads no further than NONE, in any case of letters.

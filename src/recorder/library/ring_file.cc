@@ -32,12 +32,26 @@ struct Host {
   ProcessId process;
   ClockSource clock = ClockSource::kMonotonic;
   uint64_t clock_identity = 0;
+  uint32_t program = 0;
 };
+
+// Of the start of the program's file, with its sizes and its build's identity, so copies have the
+// same. Zero for one of the system's, such as Python, of which hosts may have different builds.
+uint32_t digest_of_program() {
+  constexpr const char* kOwnFile = "/proc/self/exe";
+  char text[4096] = {};
+  if (readlink(kOwnFile, text, sizeof text - 1) < 0 || std::string_view(text).starts_with("/usr/"))
+    return 0;
+  const Descriptor file(open(kOwnFile, O_RDONLY | O_CLOEXEC));
+  const ssize_t bytes = read(file.get(), text, sizeof text);
+  return bytes > 0 ? checksum_of(text, bytes, 0) : 0;
+}
 
 const Host& host() {
   static thread_local Host known;
   if (const pid_t pid = getpid(); known.pid != pid) {
-    known = {pid, this_process(), host_clock_source(), monotonic_clock_identity()};
+    known = {pid, this_process(), host_clock_source(), monotonic_clock_identity(),
+             digest_of_program()};
   }
   return known;
 }
@@ -292,9 +306,8 @@ int open_recorder(const laggard_options& given, bool is_handle, uint32_t tools_r
   options.early_name_bytes = early_name_bytes;
   // The processes that one program plays have no time of their own.
   if (is_handle) options.windows = Windows::kSteps;
-  copy_name(std::string_view(program_invocation_short_name,
-                             strnlen(program_invocation_short_name, RingState::kNameBytes - 1)),
-            options.executable);
+  std::snprintf(options.executable, sizeof options.executable, "%08x/%s", host().program,
+                program_invocation_short_name);
   static pthread_once_t once = PTHREAD_ONCE_INIT;
   pthread_once(&once, [] { Recorder::prepare_process(host().clock); });
 
