@@ -55,6 +55,10 @@ MENDED = {
     "transfers that slow down unevenly": (9400125, "saving: Slowdown"),
     "the noise on load that climbs and falls": (9400777, "saving: Grows and falls back"),
     "what lasts in one region of widened windows": (9400427, "no pattern"),
+    "the imbalance of parts that run in turn": (9401210, "cost of imbalance"),
+    "weights for a set-up": (9400023, "saving: fixed weights"),
+    "dealing out among teams that end apart": (9400849, "saving: dealt out"),
+    "dealing out among teams": (9200579, "saving: dealt out"),
 }
 OPEN = {
     "an overload's saving": (7300327, "saving: Overloaded"),
@@ -69,7 +73,6 @@ OPEN = {
     "weights where a phase is not seen": (9200577, "saving: fixed weights"),
     "rebalancing of load that comes and goes": (9200314, "saving: rebalancing"),
     "the cost of a rebalance": (9200640, "cost of a rebalance"),
-    "dealing out among teams": (9200579, "saving: dealt out"),
     "ranks that end apart, in ticks": (9200093, "saving: Overloaded"),
     "ranks that end apart, with a clock": (9200498, "saving: Untimed work"),
     "the steps of a wave": (9200052, "when"),

@@ -30,6 +30,8 @@ more than a sixth of them.
 | A slowdown in a wait was priced at what all ranks had alike | Its range reaches all that the work does not explain |
 | Load that climbs and falls was priced with its noise, as one figure | Its calmest steps bound the noise, and much of it makes a range |
 | What lasted in single regions of widened windows had "no pattern" | Each region is tested too |
+| In steps, uneven parts that run in turn counted as imbalance | They are turns |
+| A set-up got the advice on weights where the main loop was even | A part gets none if another has twice its steps and more time |
 
 Where the trace cannot decide, less is said. One rank's slow transfer can lie beneath the others' imbalance, so unexplained waiting now lowers a
 range's least end towards that rank's work and shortest wait. In ticks, rebalancing and the rest get "at most" without load that moves or with much idling, and

@@ -45,8 +45,9 @@ class Program {
   }
 
   // Each rank waits for those that are its partners in that step.
-  Program& wait_for(const std::function<bool(size_t step, uint32_t rank, uint32_t other)>& is_one) {
-    return then({"exchange", RegionKind::kWait}, [=](size_t step, Clocks& clocks, std::mt19937&) {
+  Program& wait_for(const std::function<bool(size_t step, uint32_t rank, uint32_t other)>& is_one,
+                    const std::string& name = "exchange") {
+    return then({name, RegionKind::kWait}, [=](size_t step, Clocks& clocks, std::mt19937&) {
       const Clocks ready = clocks;
       for (uint32_t rank = 0; rank < ready.size(); ++rank) {
         for (uint32_t other = 0; other < ready.size(); ++other)

@@ -123,6 +123,13 @@ Account take_account(const Replay& replay) {
                                 account.doubtful_ns);
   account.communication_ns -= account.turns_ns;
   account.doubtful_ns -= account.turns_ns;
+  // Teams that never wait for the slowest are done earlier, and the clock goes on without them.
+  if (replay.pull() == 0 && !replay.series.in_ticks()) {
+    const double ahead_ns = std::clamp(beyond_ns - account.turns_ns - account.communication_ns, 0.0,
+                                       account.untimed_ns);
+    account.untimed_ns -= ahead_ns;
+    account.finished_ns += ahead_ns;
+  }
   const double hiding_ns = sum_of(replay.phases.slack, [&](size_t of) {
     return is_wait(replay.trace, of) ? 0 : replay.series.regions[of].mean_ns;
   });

@@ -108,7 +108,9 @@ void take_turns(Replay& replay, std::vector<Cause>& causes, Account& account) {
                                      replay.groups.data(), {}, when));
     // Pricing adds what the replay shows of it.
     causes.back().finding.lost_ns = all_ns - longest_ns - (before_ns - replay.play_ns());
-    if (series.in_ticks()) book_turns(all_ns - own_ns, account);
+    // Evening out what runs in turn saves nothing.
+    book_turns(series.in_ticks() ? all_ns - own_ns : series.regions[column].imbalance_ns(),
+               account);
     // That waiting is explained now, and is no slowdown besides.
     for (const size_t plane : planes) {
       const Load load = replay.load(plane, column);

@@ -181,6 +181,19 @@ TEST(Answers, InTicksCheckpointsAreOneFinding) {
   EXPECT_NEAR(answer.finding().lost_ns, 13e9, 1.5e9);
 }
 
+TEST(Answers, ATeamThatIsDoneEarlierIsNotOutsideAnyRegion) {
+  const auto same_team = [](size_t, uint32_t a, uint32_t b) { return a / 4 == b / 4; };
+  const Program program = Program(8)
+                              .add({"advect"}, some({0, 1}, 100, 20))
+                              .wait_for(same_team)
+                              .add({"mix"}, some({1, 1}, 100, 20))
+                              .wait_for(same_team, "gather");
+  const Answer answer(program.trace(program.builder({})));
+  EXPECT_NEAR(answer.report.account.finished_ns, kSteps * 80 * kMs, kSteps * 4 * kMs)
+      << answer.page();
+  EXPECT_LT(answer.report.account.untimed_ns, kSteps * 4 * kMs);
+}
+
 TEST(Answers, ARankThatIsSlowOutsideAnyRegionIsNamed) {
   // Rank 3 takes 60 ms for what is not timed, and the others 30 ms.
   Grid grid(kSteps, 2, {0, 8});

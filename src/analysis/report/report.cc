@@ -155,6 +155,14 @@ void explain_run(const Series& series, Sample& sample, Report& report) {
       add_part(std::move(found), report);
     }
   }
+  // The advice is for the main loop, and no part is that if another is longer in every way.
+  const auto own = std::ranges::find_if(report.parts, [&](const Part& of) {
+    return report.remedies && of.steps == report.remedies->steps;
+  });
+  if (own != report.parts.end() && std::ranges::any_of(report.parts, [&](const Part& of) {
+        return of.steps.count > 2 * own->steps.count && of.wall_ns > own->wall_ns;
+      }))
+    report.remedies.reset();
   if (running_on) add_running_on(*running_on, report);
   settle_sums(report);
 }
