@@ -70,6 +70,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [live_backup_drops_its_last_saved_block](live_backup_drops_its_last_saved_block.md): A backup of running stores lost a block that was saved before it began.
 - [long_run_unreadable_on_slow_file_system](long_run_unreadable_on_slow_file_system.md): A long run could not be read from stores on a slow file system.
 - [lost_disk_returns_after_the_close](lost_disk_returns_after_the_close.md): A lost disk that came back after its run had gone on made the run unreadable.
+- [lost_disk_returns_to_a_run_begun_anew](lost_disk_returns_to_a_run_begun_anew.md): A lost disk that came back made a run unreadable, if the third store had never heard of it.
 - [moved_stores_leave_no_trace_file](moved_stores_leave_no_trace_file.md): A job whose three stores had all moved got no file.
 - [old_folder_brings_back_removed_run](old_folder_brings_back_removed_run.md): A restored folder wrecked a newer run that had a removed run's name.
 - [one_bad_bit_in_the_last_folder_gives_no_trace](one_bad_bit_in_the_last_folder_gives_no_trace.md): One damaged record in the only folder gave no trace at all.

@@ -40,6 +40,7 @@ Root::Root(net::Io& io, Outbox& outbox, store::Proposer& log, FailureTimeout& ti
       aggregators_digest_(identity_.empty() ? digest_of(cluster.aggregators) : 0),
       settings_(settings),
       known_(known),
+      found_a_tree_(known.has_tree()),
       announced_at_(io.now()),
       clock_due_at_(io.now() + kClockPatience),
       guest_waits_until_(io.now() + kReconnection),
@@ -359,6 +360,7 @@ void Root::append_header() {
   header.set_run(run_);
   header.set_identity(identity_.empty() ? fmt::format("{:x}", log_.epoch()) : identity_);
   header.set_aggregators(aggregators_digest_);
+  if (found_a_tree_ || log_has_lost_steps()) header.set_begun_anew_in(log_.epoch());
   header.set_ranks(ranks_heard_);
   const Tiling tiling = settings_.tiling(ranks_heard_, liveness_.aggregators());
   header.set_tile_ranks(tiling.tile_ranks);

@@ -87,6 +87,7 @@ class Root : public std::enable_shared_from_this<Root> {
   const uint32_t aggregators_digest_;  // Zero if the identity tells jobs apart.
   const RunSettings settings_;
   const Plan& known_;
+  const bool found_a_tree_;  // Then an earlier root has saved a header.
   wire::Plan plan_;
   net::Time announced_at_;
   net::Time clock_due_at_;
