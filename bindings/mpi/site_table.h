@@ -15,9 +15,18 @@ class SiteTable {
   // coroutine's stack are told apart only by their instruction, and their site's `sp` is zero.
   uint16_t find(const paths::Registers& caller, uint16_t previous);
 
-  // One site for all paths that end in the same instruction.
+  // One site for all paths that end in the same instruction, unless the agent names them apart.
   uint16_t first_alike(uint16_t site) const {
-    return site == paths::kNoSite ? site : links_[site].first_alike;
+    if (site == paths::kNoSite) return site;
+    const paths::Site& known = file_.sites[site];
+    const uint64_t count = known.return_addresses.load(std::memory_order_acquire);
+    if (const uint64_t end = known.first_return_address + count;
+        count > 0 && end < paths::kMaxReturnAddresses) {
+      const paths::ReturnAddress next = file_.return_addresses[end];
+      if (next.pc == paths::kSharesMeter && next.words_above_sp < used_) [[unlikely]]
+        return next.words_above_sp;
+    }
+    return links_[site].first_alike;
   }
 
   // Hands the agent a copy of the stack, if it has none for this site and there is room. Half of

@@ -341,6 +341,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [late_paths_merge_for_a_beat](late_paths_merge_for_a_beat.md): Paths with one instruction and depth were told apart at one a second.
 - [late_wait_of_a_large_program_has_no_name](late_wait_of_a_large_program_has_no_name.md): After a set-up with 240 large stretches, the largest wait had no name.
 - [lazy_deepbind_module_is_untimed](lazy_deepbind_module_is_untimed.md): A module that was loaded lazily with `RTLD_DEEPBIND` was not timed.
+- [linked_profiler_moves_waits_to_another_caller](linked_profiler_moves_waits_to_another_caller.md): Behind a linked profiler, all waits of one call went to one caller.
 - [long_function_partly_booked_to_main](long_function_partly_booked_to_main.md): Whole seconds of a long function were booked to main.
 - [long_poll_booked_as_work](long_poll_booked_as_work.md): Time inside MPI_Test was booked as the program's work.
 - [lost_core_between_polls_is_wait](lost_core_between_polls_is_wait.md): A rank that shared its core was shown as waiting, if it tested several requests as it computed.

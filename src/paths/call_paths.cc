@@ -65,9 +65,12 @@ bool CallPaths::unwind_new_sites() {
 
     Site& site = file_.sites[number];
     const uint32_t first = file_.return_addresses_used;
-    if (site.return_addresses == 0 && first + callers.size() <= kMaxReturnAddresses) {
-      std::ranges::copy(callers, &file_.return_addresses[first]);
-      file_.return_addresses_used = first + callers.size();
+    if (site.return_addresses == 0 && first + callers.size() < kMaxReturnAddresses) {
+      ReturnAddress* end = std::ranges::copy(callers, &file_.return_addresses[first]).out;
+      if (const CallKey key = key_of_call(stack_from(site.pc - 1, site.sp, callers));
+          key.second != key.first)
+        *end++ = {kSharesMeter, first_sites_.emplace(key, number).first->second};
+      file_.return_addresses_used = end - file_.return_addresses;
       site.first_return_address = first;
       site.return_addresses.store(callers.size(), std::memory_order_release);
       stacks_.erase(number);
@@ -177,6 +180,14 @@ Name CallPaths::name_of_frame(const Stack& stack, size_t frame) {
   }
   return name;
 }
+
+CallPaths::CallKey CallPaths::key_of_call(const Stack& stack) {
+  if (stack.empty()) return {};
+  const size_t frame = best_named(stack, 0);
+  return {stack[0].address, stack[frame < stack.size() ? frame : 0].address};
+}
+
+CallPaths::CallKey CallPaths::key_of_call(uint16_t site) { return key_of_call(stack_of(site)); }
 
 Name CallPaths::name_of_call(const std::string& call, uint16_t site, double seen_ns) {
   const Stack& stack = stack_of(site);

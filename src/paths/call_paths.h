@@ -53,6 +53,9 @@ class CallPaths {
 
   // "MPI_Wait in exchange", after the function that made the call.
   Name name_of_call(const std::string& call, uint16_t site, double seen_ns);
+  // The site's instruction, and that of the function which its call is named after.
+  using CallKey = std::pair<uint64_t, uint64_t>;
+  CallKey key_of_call(uint16_t site);
   // The innermost function that ran from one site to the other. The same work may end in different
   // calls on different ranks, but it lies in the same function.
   // With `may_leave`, a function that surely held all of it.
@@ -74,6 +77,7 @@ class CallPaths {
 
   static size_t innermost_shared(const Stack& stack, const Stack& other);
   static size_t best_named(const Stack& stack, size_t first);
+  static CallKey key_of_call(const Stack& stack);
   static Name name_of_frame(const Stack& stack, size_t frame);
 
   void know_code_at(uint64_t address);
@@ -91,6 +95,7 @@ class CallPaths {
   Names& names_;
   std::unordered_map<uint16_t, Stack> stacks_;
   std::unordered_map<uint16_t, size_t> keys_;
+  std::map<CallKey, uint16_t> first_sites_;
 };
 
 }  // namespace laggard::paths

@@ -68,6 +68,11 @@ struct ReturnAddress {
   uint64_t words_above_sp : 16;
 };
 
+// Calls from one instruction share a meter. But that may lie in a profiler, or in a helper with no
+// symbol, so that the call is named after a caller. Then the site's return addresses are followed
+// by an entry with this for its `pc`, which holds the site whose meter it shares.
+inline constexpr uint64_t kSharesMeter = 1;
+
 struct Site {
   uint64_t pc;  // Where the MPI call returns to.
   uint64_t sp;

@@ -173,10 +173,12 @@ void WatchedProcess::find_stretches() {
   std::vector<Use>& uses = profile_.uses();
   named_.resize(uses.size());
   naming_.meters.resize(uses.size());
-  // A call's meter is for all paths to one instruction. The work that leads there shows the main
+  // A call's meter is for all paths that give it one name. The work that leads there shows the main
   // one.
-  boost::container::flat_map<uint64_t, std::pair<double, uint16_t>> main_paths;
-  const auto main_path = [&](uint16_t site) -> auto& { return main_paths[file_->sites[site].pc]; };
+  boost::container::flat_map<CallPaths::CallKey, std::pair<double, uint16_t>> main_paths;
+  const auto main_path = [&](uint16_t site) -> auto& {
+    return main_paths[paths_.key_of_call(site)];
+  };
   for (const Use& work : uses) {
     if (const uint16_t site = work.purpose.after; !work.is_call() && site < kMaxSites)
       main_path(site) = std::max(main_path(site), {work.read_ns, site});

@@ -1,0 +1,13 @@
+# Behind a linked profiler, all waits of one call went to one caller
+
+**Found by** an independent test of the MPI library.
+
+**How it showed** 1.6 s of waiting in `halo` were `MPI_Barrier in dot`. A stripped library's helper that calls MPI for two public functions did the same.
+
+**Cause** Calls from one instruction shared a meter. But where that instruction's function is passed over, its paths have different names.
+
+**Fix** When the agent unwinds such a path, it tells the process whose meter to share, in an entry after the path's return addresses that earlier
+libraries never read. Waits before that look still go to the instruction's first path. A call reads that one more word, beside those that it
+has just compared.
+
+**Test** `tests/bugs/clients/linked_profiler_moves_waits_to_another_caller.py`, which failed before.
