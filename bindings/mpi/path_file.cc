@@ -24,25 +24,40 @@ constexpr size_t kBytes = sizeof(paths::PathFile);
 
 // The rings come first: path files leave them at least half of the file system.
 bool has_room(const char* folder) {
-  mkdir(folder, S_IRWXU);
   struct statvfs room {};
-  rlimit limit{};  // Passing it would raise SIGXFSZ.
-  return getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur >= kBytes &&
-         statvfs(folder, &room) == 0 &&
+  return statvfs(folder, &room) == 0 &&
          (room.f_bavail >= room.f_blocks / 2 || room.f_bavail * room.f_frsize >= 1024 * kBytes);
 }
 
-// Completes the name. Takes the memory now, or a full tmpfs would show as SIGBUS later.
-void* map_new_file(char* path) {
+// Takes the memory now, or a full tmpfs would show as SIGBUS later.
+void* map_whole(int file) {
+  if (posix_fallocate(file, 0, kBytes) != 0) return nullptr;
+  void* memory = mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, file, 0);
+  return memory == MAP_FAILED ? nullptr : memory;
+}
+
+void* map_elsewhere(int stand_in) {
+  const auto file = static_cast<int>(syscall(SYS_memfd_create, "paths", MFD_CLOEXEC));
+  const paths::PathFilePlace place{paths::kPathFileMagic, this_process(), file};
+  const bool is_noted = file >= 0 && ftruncate(stand_in, 0) == 0 &&
+                        write(stand_in, &place, sizeof place) == sizeof place;
+  void* memory = is_noted ? map_whole(file) : nullptr;
+  if (memory == nullptr && file >= 0) close(file);
+  return memory;
+}
+
+// Completes the name.
+void* map_new_file(const char* folder, char* path) {
+  rlimit limit{};  // Passing it would raise SIGXFSZ.
+  if (*folder == '\0' || getrlimit(RLIMIT_FSIZE, &limit) != 0 || limit.rlim_cur < kBytes)
+    return nullptr;
+  mkdir(folder, S_IRWXU);
   const Descriptor file(mkostemp(path, O_CLOEXEC));
   if (!file.is_open()) return nullptr;
-  if (posix_fallocate(file.get(), 0, kBytes) != 0) {
-    unlink(path);
-    return nullptr;
-  }
-  void* memory =
-      mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, file.get(), 0);
-  return memory == MAP_FAILED ? nullptr : memory;
+  void* memory = has_room(folder) ? map_whole(file.get()) : nullptr;
+  if (memory == nullptr) memory = map_elsewhere(file.get());
+  if (memory == nullptr) unlink(path);
+  return memory;
 }
 
 }  // namespace
@@ -58,7 +73,7 @@ bool OwnPathFile::create(const char* folder) {
       laggard_counts_cycles() != 0 ? ClockSource::kCycleCounter : ClockSource::kMonotonic;
   const Clock& clock = clock_.emplace(source);
   std::snprintf(path_, sizeof path_, "%s/%s", folder, paths::kPathFileTemplate);
-  void* memory = has_room(folder) ? map_new_file(path_) : nullptr;
+  void* memory = map_new_file(folder, path_);
   // Without the file nothing gets a name, but work is still told from waiting.
   is_shared_ = memory != nullptr;
   if (!is_shared_) memory = map_unnamed(kBytes);

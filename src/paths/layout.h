@@ -36,6 +36,14 @@ inline constexpr char kRegionsSuffix[] = ".regions";
 // A path file, or a note of the process's or of an agent's.
 inline bool is_of_paths(std::string_view file_name) { return file_name.starts_with("paths-"); }
 
+// Stands in the path file's place where there is no room for it. The process then holds one that
+// has no name open.
+struct PathFilePlace {
+  uint64_t magic;  // These two lie as in a PathFile.
+  ProcessId process;
+  int64_t descriptor;
+};
+
 inline constexpr const char* kCallNames[] = {
 #define COLLECTIVE(Name, ...) "MPI_" #Name,
 #define POLL(Name, ...) "MPI_" #Name,

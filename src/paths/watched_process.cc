@@ -62,9 +62,23 @@ Region wait_in(const std::string& call, const Region* own) {
                         : Region{call, RegionKind::kWait};
 }
 
+int open_path_file(const fs::path& path) {
+  std::error_code absent;
+  PathFilePlace place{};
+  if (fs::file_size(path, absent) != sizeof place)
+    return open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW);
+  std::ifstream(path).read(reinterpret_cast<char*>(&place), sizeof place);
+  const fs::path held = fmt::format("/proc/{}/fd/{}", number_here(place.process, place.process.pid),
+                                    place.descriptor);
+  // The program may have closed it, and given its number to a file of its own.
+  return fs::read_symlink(held, absent).native().starts_with("/memfd:paths")
+             ? open(held.c_str(), O_RDWR | O_CLOEXEC)
+             : -1;
+}
+
 std::shared_ptr<PathFile> map_file(const fs::path& path) {
   if (std::shared_ptr<PathFile> old = read_path_file_of_1_1(path)) return old;
-  const Descriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
+  const Descriptor file(open_path_file(path));
   void* memory =
       lseek(file.get(), 0, SEEK_END) == sizeof(PathFile)
           ? mmap(nullptr, sizeof(PathFile), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0)
