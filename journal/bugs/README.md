@@ -9,6 +9,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
 - [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.
+- [finish_in_a_gap_lists_others_again](finish_in_a_gap_lists_others_again.md): In a small budget, a rank that ends unheard has earlier ones listed again.
 - [groups_stay_after_a_finish](groups_stay_after_a_finish.md): Groups that form after a rank has finished are not stored, if the run had several by then.
 - [host_outlives_its_stores](host_outlives_its_stores.md): A `laggard host` was once found alive 40 minutes after its stores had gone.
 - [hung_file_holds_up_the_command](hung_file_holds_up_the_command.md): Outside a batch job, the command waits for as long as a file of the tracer's hangs.
@@ -30,6 +31,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [own_sanitizer_defaults_abort_program](own_sanitizer_defaults_abort_program.md): A sanitized program with its own default options aborts if its script replaces `ASAN_OPTIONS`.
 - [own_stores_share_one_disk](own_stores_share_one_disk.md): A job's own stores and its trace file are only as safe as one file system.
 - [programs_with_their_own_books](programs_with_their_own_books.md): Some seeded programs' traces still differ from their own books.
+- [run_stays_open_after_its_last_hosts](run_stays_open_after_its_last_hosts.md): A run that was started by hand stays open once its last hosts are lost.
 - [same_nameless_launches_on_hosts_are_refused](same_nameless_launches_on_hosts_are_refused.md): Two nameless launches of one command that overlap on several hosts are refused.
 - [script_cannot_signal_its_own_group](script_cannot_signal_its_own_group.md): Under `run`, a script's `kill -- -$$` finds no group.
 - [second_hang_waits_in_a_tight_budget](second_hang_waits_in_a_tight_budget.md): In a tight budget, a hang can be saved later than after 6 s.
@@ -161,6 +163,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [last_open_region_lost_in_ticks](last_open_region_lost_in_ticks.md): A rank that stayed in an open region after its last step was saved as zero in ticks.
 - [late_slow_rank_shortens_the_run](late_slow_rank_shortens_the_run.md): A run was saved too short if its slowest rank began late.
 - [library_named_like_the_systems_has_no_functions](library_named_like_the_systems_has_no_functions.md): A library whose name begins like one of the system's has no functions.
+- [link_that_drops_large_packets](link_that_drops_large_packets.md): A link that dropped only large packets once held up saving for 48 s.
 - [live_viewer_keeps_figures_of_old_groups](live_viewer_keeps_figures_of_old_groups.md): A live viewer keeps the figures of groups that have changed.
 - [lone_rank_without_steps](lone_rank_without_steps.md): With one rank of three recording and no steps, `run` took 29 s and said that rows were to come.
 - [long_regions_burn_budget](long_regions_burn_budget.md): In ticks, regions of over 6 s spent a tight budget early.
@@ -204,6 +207,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [times_of_steps_in_gaps](times_of_steps_in_gaps.md): The report read the time of a step that lies in a gap.
 - [two_short_outages_pass_the_deadline](two_short_outages_pass_the_deadline.md): Outages that the rings outlasted were given up at the deadline.
 - [unconfirmed_replacement_blocks_another](unconfirmed_replacement_blocks_another.md): A store's replacement that could never start kept a lost store from being replaced.
+- [unsaved_change_to_ticks_frees_steps](unsaved_change_to_ticks_frees_steps.md): A change to ticks that was never saved cost steps, as a false `ring_full` gap.
 - [woken_agent_spoils_rings](woken_agent_spoils_rings.md): An agent that woke beside its successor spoiled the rings.
 
 ## The job: `run`, and the libraries' start and end

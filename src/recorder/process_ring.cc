@@ -94,6 +94,9 @@ class ProcessRing final : public Ring {
   }
 
   void follow(const Schedule& schedule, int64_t run_clock_ns) override {
+    if (!schedule_.by_clock() && schedule.by_clock() && schedule.begin.ns != 0 &&
+        schedule.first_step == released_)
+      may_return_to_ = released_;
     schedule_ = schedule;
     if (!has_clock()) return;
     const int64_t offset_ns = run_clock_ns - process_->now_ns();
@@ -211,6 +214,7 @@ class ProcessRing final : public Ring {
     const bool is_behind = has_clock() && pieces_.steps() < mark.own_steps;
     keep(ring_->released, is_behind ? pieces_.steps() : mark.own_steps);
     pieces_.free_up_to(pieces_.tail());
+    if (schedule_.by_clock() && may_return_to_ == released_) return;
     if (!owes_room_ || (is_behind && pieces_.used_bytes() < step_bytes_ / 4)) return;
     cutter_.release(mark);
     owes_room_ = is_behind;
@@ -366,6 +370,8 @@ class ProcessRing final : public Ring {
   int64_t drift_ns_ = 0;
   std::optional<int64_t> tail_ns_;
   uint64_t released_ = 0;
+  // Ticks after a gap pass over some steps, which a new root wants until one of them is saved.
+  std::optional<uint64_t> may_return_to_;
   bool owes_room_ = false;  // Pieces before that may not all be freed.
 };
 

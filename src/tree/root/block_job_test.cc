@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <cmath>
 
@@ -146,6 +147,20 @@ TEST(BlockJob, ListsNoRankAgainWhenTheLedgerHasRoomForItAtLast) {
   for (int rank = 1; rank < 12; rank += 2) run.processes[rank].finishes_after = 12;
   ASSERT_EQ(add_block(), 4);
   EXPECT_EQ(listed, 13);
+}
+
+// A known issue: see journal/bugs/finish_in_a_gap_lists_others_again.md.
+TEST(BlockJob, IsExpectedToListRanksAgainIfTheLedgerLacksThemAndAnotherEndedUnheard) {
+  RowsToTrace run(ranks_of(64, steady({{{"a"}, 20}})), 20'000);
+  for (int rank = 0; rank <= 12; rank += 2) run.processes[rank].finishes_after = 4;
+  run.add_block(8);
+  run.processes[63].finishes_after = 6;
+  const auto record = std::get<BlockJob::Record>(run.add_block(8));
+  const auto listed = count_of(format::from_runs(record.manifest.block().departures(0).ranks(), 64));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed, 1), "listed");
+  const query::Trace trace = run.open();
+  ASSERT_EQ(trace.departures().size(), 2);
+  EXPECT_EQ(trace.departures().back(), (Departure{{{63, 1}}, 8, false}));
 }
 
 TEST(BlockJob, FitsABlockWithoutRegionsIntoAnyBudget) {
