@@ -140,6 +140,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [finished_ranks_are_listed_twice](finished_ranks_are_listed_twice.md): In a small budget, finished ranks were listed twice, and readers subtracted them twice.
 - [finished_ranks_forgotten](finished_ranks_forgotten.md): Finished ranks were waited for again after a failover.
 - [finished_ranks_ring_limits_the_others](finished_ranks_ring_limits_the_others.md): A finished rank's small ring made a short outage a gap.
+- [first_tick_after_a_gap_is_partial](first_tick_after_a_gap_is_partial.md): The first long tick after a gap lacked seconds of a rank's time, unmarked.
 - [five_seconds_on_slow_or_starved_hosts](five_seconds_on_slow_or_starved_hosts.md): Saving took over 5 s to resume where links open slowly or cores are starved.
 - [flood_of_stalls_takes_the_room_of_lone_ones](flood_of_stalls_takes_the_room_of_lone_ones.md): In a run of several tiles, stalls that recur took the room that is kept for lone ones.
 - [flush_mark_keeps_the_clock](flush_mark_keeps_the_clock.md): A flush that was asked for in steps was chased in ticks.

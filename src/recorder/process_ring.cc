@@ -94,8 +94,8 @@ class ProcessRing final : public Ring {
   }
 
   void follow(const Schedule& schedule, int64_t run_clock_ns) override {
-    if (!schedule_.by_clock() && schedule.by_clock() && schedule.begin.ns != 0 &&
-        schedule.first_step == released_)
+    if (schedule.by_clock() && schedule.first_step == released_ &&
+        schedule.begin.ns > schedule_.mark_of(released_).ns)
       may_return_to_ = released_;
     schedule_ = schedule;
     if (!has_clock()) return;
@@ -370,7 +370,7 @@ class ProcessRing final : public Ring {
   int64_t drift_ns_ = 0;
   std::optional<int64_t> tail_ns_;
   uint64_t released_ = 0;
-  // Ticks after a gap pass over some steps, which a new root wants until one of them is saved.
+  // Ticks after a gap pass over some time, which a new root wants until one of them is saved.
   std::optional<uint64_t> may_return_to_;
   bool owes_room_ = false;  // Pieces before that may not all be freed.
 };

@@ -156,7 +156,8 @@ TEST(BlockJob, IsExpectedToListRanksAgainIfTheLedgerLacksThemAndAnotherEndedUnhe
   run.add_block(8);
   run.processes[63].finishes_after = 6;
   const auto record = std::get<BlockJob::Record>(run.add_block(8));
-  const auto listed = count_of(format::from_runs(record.manifest.block().departures(0).ranks(), 64));
+  const auto listed =
+      count_of(format::from_runs(record.manifest.block().departures(0).ranks(), 64));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed, 1), "listed");
   const query::Trace trace = run.open();
   ASSERT_EQ(trace.departures().size(), 2);

@@ -393,6 +393,9 @@ Schedule ScheduleChooser::clock_from(const Schedule& schedule, const Situation& 
       !have_all_reached(clock.begin.own_steps, at.progress)) {
     clock.begin = {saved.own_steps, tick_end(std::max(settled_ns, saved.ns), clock.tick_level)};
   }
+  // A piece that reached over the gap's end would take its part of the first tick with it.
+  if (clock.begin.ns != 0 && at.saved_through < at.settled)
+    clock.begin.ns = tick_end(clock.begin.ns - 1, clock.tick_level);
   const int64_t from_ns = clock.begin.ns != 0 ? clock.begin.ns : settled_ns;
   clock.first_end = {clock.begin.own_steps, tick_end(from_ns, clock.tick_level)};
   return clock;

@@ -61,6 +61,16 @@ TEST_F(ScheduleChooserTest, TicksAfterAGapBeginByTimeIfARankHasNotReachedItsEnd)
   EXPECT_EQ(advise().change.value().begin, (Mark{5, (kStart + 12010ms) / 1ns}));
 }
 
+TEST_F(ScheduleChooserTest, LongerTicksAfterAGapBeginWhereEveryPieceDoes) {
+  pace_.set_wants_clock(true);
+  const Schedule ticks = advise().change.value();
+  pace_.set_tick_level(7);
+  at_.saved_through = at_.settled = 70;
+  EXPECT_EQ(advise(ticks).change.value().begin.ns, (kStart + 12100ms) / 1ns);
+  at_.saved_through = 65;
+  EXPECT_EQ(advise(ticks).change.value().begin.ns, (kStart + 12800ms) / 1ns);
+}
+
 TEST_F(ScheduleChooserTest, ARankThatKeepsItsStepsTakesTheRunBackFromTheClock) {
   pace_.set_too_fast(true);
   const Schedule ticks = advise().change.value();
