@@ -59,6 +59,8 @@ MENDED = {
     "weights for a set-up": (9400023, "saving: fixed weights"),
     "dealing out among teams that end apart": (9400849, "saving: dealt out"),
     "dealing out among teams": (9200579, "saving: dealt out"),
+    "a region that runs every third step, in widened windows": (9500070, "stall: no rise"),
+    "the same in the writer's list": (9400348, "stall: no rise"),
 }
 OPEN = {
     "an overload's saving": (7300327, "saving: Overloaded"),
@@ -79,19 +81,33 @@ OPEN = {
     "a period": (9200829, "period"),
     "a last step that lasts": (9200848, "no pattern"),
     "weights that save a little": (9200987, "weights save nothing"),
+    "the cost of imbalance above a hidden transfer": (9500586, "cost of imbalance"),
+    "a slow transfer in the next wait": (9400527, "saving: Slow communication"),
+    "stalls that widened windows hide": (9400773, "saving: Stalls"),
+    "the rest beside stalls in most steps": (9400854, "saving: Uneven steps"),
+    "moving load in ticks": (9500697, "saving: Moving load"),
+    "a drift beneath other findings": (9500440, "saving: Drift"),
+    "a slowdown that is another's stalls": (9500993, "saving: Slowdown"),
+    "the peers of parts in turn": (9500838, "the others' time"),
+    "a drift in a wait": (9500453, "throughout"),
+    "a late start that is none": (9401106, "began later"),
+    "a better interval in widened windows": (9500147, "no other interval"),
+    "a rhythm that ends, in widened windows": (9500330, "stall: does not fall back"),
+    "load that passes, in widened windows": (9500487, "stall: load that moves"),
 }
 
 
-def false_kinds(seed):
-    return [kind for kind, _ in score.mark(seed, LAGGARD, WRITER, commands=["report"]).false]
+def is_false(seed, kind):
+    command = "stragglers" if kind.startswith("stall:") else "report"
+    return kind in dict(score.mark(seed, LAGGARD, WRITER, commands=[command]).false)
 
 
 @pytest.mark.parametrize("seed, kind", MENDED.values(), ids=MENDED)
 def test_what_was_once_false_is_true(seed, kind):
-    assert kind not in false_kinds(seed)
+    assert not is_false(seed, kind)
 
 
 @pytest.mark.xfail(reason="journal/bugs/estimates_that_miss.md")
 @pytest.mark.parametrize("seed, kind", OPEN.values(), ids=OPEN)
 def test_the_reports_estimates_hold_in_hard_programs(seed, kind):
-    assert kind not in false_kinds(seed)
+    assert not is_false(seed, kind)

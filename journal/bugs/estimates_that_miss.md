@@ -51,9 +51,13 @@ kinds that remain are `OPEN` in the test, with a seed each. The largest is delay
 | All unexplained waiting in widened windows as hidden imbalance | Seventeen more false runs of 2,000, from delays inside waits |
 | Doubt that grows as earlier findings leave less waiting | The close savings fell by two points |
 | The slow transfer's floor at full strength in every saving | They fell by over one point. It is twofold unless a tenth of the run is unexplained |
+| "At most" for all uneven steps in ticks | Not built: 7 such figures of 2,500 runs are false, and 87 close ones would go |
+| Only a part of the decoded sums' bias in the wall time without a clock, or the longest few neighbours together | Two or more of 864 runs are still over 2% off, where three were |
+| All waiting that widened windows hide as the top of the stalls' range, also under barriers | No run was mended |
 
 Savings still depend on the budget, since widened windows hide what comes and goes. Weights for a small spot get two figures, since no trace shows where load
-lies inside a rank. The programs of the blind trials are lost.
+lies inside a rank. The programs of the blind trials are lost, and five were rebuilt in `tests/test_hard_answers.py`. That also has tests, expected to fail, of the
+budget, of the spot, and of noise that lingers.
 
 **Test** `test_what_was_once_false_is_true` in `tests/test_oracle.py`, whose every case fails without the fixes, and
 `test_the_reports_estimates_hold_in_hard_programs`, which is expected to fail.

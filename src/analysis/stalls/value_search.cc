@@ -25,11 +25,21 @@ constexpr double kMostErrorShare = 0.2;
 // So many ranks tell how long a step was for all.
 constexpr size_t kRanksOfCommon = 16;
 
+// What the ranks outside a plane's list took together. It is exact.
+double rest_ns(const Plane& plane, size_t column) {
+  const Tally& tally = plane.tally(column);
+  return static_cast<double>(tally.sum_ns) - sum_of(tally.slowest(), &RankValue::ns);
+}
+
 // One group's levels in one chapter.
 class GroupSearch {
  public:
   GroupSearch(std::span<const Plane> planes, const DecodedLevels& levels, StepRange steps)
-      : planes_(planes), levels_(levels), steps_(steps), swells_(levels.columns.size()) {
+      : planes_(planes),
+        levels_(levels),
+        steps_(steps),
+        swells_(levels.columns.size()),
+        pauses_(levels.columns.size()) {
     for (uint64_t stretch = 0, length = 0; const Plane& plane : planes) {
       stretches_.push_back(stretch);
       if ((length += plane.steps.count) >= kBriefSteps) ++stretch, length = 0;
@@ -112,7 +122,7 @@ class GroupSearch {
   // But it knows no moving load, no groups, and in format 1 no unequal steps. There the values
   // decide if they can.
   bool stands(Spell& spell) {
-    if (plane_of(spell.steps.end() - 1) == planes_.size()) return false;
+    if (plane_of(spell.steps.end() - 1) == planes_.size() || ran_more_often(spell)) return false;
     const BlockShape& shape = planes_[plane_of(spell.steps.first)].reader->block().shape;
     Spell decoded = spell;
     decoded.exact = false;
@@ -131,6 +141,7 @@ class GroupSearch {
   // usual time to what its rank took on the slower side of it. Gaps may have cut it out of a
   // `whole`.
   bool is_stall(Spell& spell, StepRange whole) {
+    if (ran_more_often(spell)) return false;
     const size_t first = plane_of(spell.steps.first);
     const auto planes = planes_.subspan(first, plane_of(spell.steps.end() - 1) + 1 - first);
     const auto steps = static_cast<double>(spell.steps.count);
@@ -155,6 +166,37 @@ class GroupSearch {
            2 * (error_ns + side_error_ns) <= spell.ns - spell.usual_ns &&
            (spell.steps.count <= kLongestStallSteps || planes.size() <= kBriefSteps) &&
            (brief || spell.per_step(spell.ns - spell.usual_ns) >= kLikeness * swell_ns);
+  }
+
+  // Whether a region has begun anew more than once, after planes in which no rank ran it.
+  bool pauses(size_t column) {
+    const auto runs = [&](size_t plane) { return planes_[plane].tally(column).sum_ns > 0; };
+    const auto begins = [&](size_t plane) { return runs(plane) && !runs(plane - 1); };
+    if (!pauses_[column])
+      pauses_[column] = std::ranges::count_if(indexes(1, planes_.size()), begins) > 1;
+    return pauses_[column].value_or(false);
+  }
+
+  // A region that runs every few steps falls more often into one widened window than into the
+  // next. Then the other ranks rise by as much, if its rank's values beside it are at their bound.
+  bool ran_more_often(const Spell& spell) {
+    if (!pauses(spell.column)) return false;
+    const size_t first = plane_of(spell.steps.first);
+    const size_t last = plane_of(spell.steps.end() - 1);
+    std::vector<size_t> near = planes_beside(spell.column, first, -1);
+    append(near, planes_beside(spell.column, last, 1));
+    const auto steps = [&](size_t plane) { return 1.0 * planes_[plane].steps.count; };
+    if (steps(first) == 1 && sum_of(near, steps) == static_cast<double>(near.size())) return false;
+    const auto rest = [&](size_t plane) { return rest_ns(planes_[plane], spell.column); };
+    const size_t place =
+        std::ranges::lower_bound(levels_.ranks, spell.rank) - levels_.ranks.begin();
+    const double own_ns = sum_of(near, [&](size_t of) {
+      return (levels_.ns(spell.column, of, place) +
+              planes_[of].error_ns(spell.column, spell.rank)) *
+             steps(of);
+    });
+    return spell.ns * sum_of(near, rest) <
+           kLeastRise * own_ns * sum_of(indexes(first, last + 1), rest);
   }
 
   // What the middle rank took in a step of a plane.
@@ -213,6 +255,7 @@ class GroupSearch {
   StepRange steps_;
   std::vector<size_t> stretches_;  // For each plane. Each is as short as kBriefSteps allow.
   std::vector<std::vector<double>> swells_;  // By column. Each is worked out when first needed.
+  std::vector<std::optional<bool>> pauses_;  // Likewise.
 };
 
 // Ranks are compared across as many tiles as fit, taken from all over the run so that a stall on
