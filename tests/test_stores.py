@@ -274,6 +274,21 @@ def test_backups_without_their_rosters_mark_open_runs(stores, laggard, folder):
     assert ("may be missing" in stores("close", "open").stderr) == (folder == "backup")
 
 
+def test_a_backup_that_is_written_over_its_folder_marks_open_runs(stores, laggard):
+    """No file is born by that."""
+    os.killpg(stores.start_endless_run("open").pid, signal.SIGKILL)
+    stores.await_three_copies()
+    for index in range(3):
+        stores.kill(index)
+    time.sleep(1.1)
+    for index in range(3):
+        for source, target in ((f"store{index}", f"backup{index}"), (f"backup{index}/.", f"store{index}")):
+            subprocess.run(["cp", "-a", source, target], cwd=laggard.folder, check=True)
+        stores.start(index)
+    stores.await_three_copies()
+    assert "may be missing" in stores("close", "open").stderr
+
+
 def test_a_simulation_gets_its_file_after_all_three_stores_have_moved(stores, laggard, wait_until):
     job = laggard.start("simulate", "--ranks", 8, "--block-steps", 8, "--steps", 100000, "--steps-per-second", 20,
                         "--run", "tide", "--cluster", "cluster.json", "--out", "tide.lag")

@@ -42,6 +42,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 ## Saved data: stores, `close` and salvage
 
 - [all_stores_out_leaves_no_trace_file](all_stores_out_leaves_no_trace_file.md): With all long-lived stores out of reach, a job got no file.
+- [backups_copied_back_in_place_are_unmarked](backups_copied_back_in_place_are_unmarked.md): Backups that were copied back into the stores' own folders were restored without a mark.
 - [bad_sector_in_log_blames_sound_records](bad_sector_in_log_blames_sound_records.md): One unreadable sector of a log was told as 198 repaired records.
 - [bad_sector_keeps_cluster_down](bad_sector_keeps_cluster_down.md): One unreadable sector of a state file kept all stores down.
 - [bad_sectors_in_state_and_log_keep_store_down](bad_sectors_in_state_and_log_keep_store_down.md): Bad sectors in both files of one run kept a store down for good.

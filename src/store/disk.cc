@@ -18,22 +18,6 @@ namespace {
 namespace fs = std::filesystem;
 using format::File;
 
-struct Times {
-  uint64_t born;  // Zero if that is not known.
-  uint64_t written;
-};
-
-Times times_of(const fs::path& path) {
-  struct statx status = {};
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME | STATX_MTIME, &status) != 0)
-    format::fail_to("read", path);
-  const auto ns_of = [](const statx_timestamp& time) {
-    return time.tv_sec * uint64_t{1'000'000'000} + time.tv_nsec;
-  };
-  return {(status.stx_mask & STATX_BTIME) != 0 ? ns_of(status.stx_btime) : 0,
-          ns_of(status.stx_mtime)};
-}
-
 // Files are opened for each call, so descriptors do not grow with the number of runs.
 class Folder : public Disk {
  public:
@@ -69,11 +53,17 @@ class Folder : public Disk {
     File(root_ / path, O_RDONLY).evict(offset, bytes);
   }
 
-  uint64_t birth() override { return times_of(root_ / kRunsFolder).born; }
-
-  bool predates_its_birth(const std::string& path) override {
-    const Times times = times_of(root_ / path);
-    return times.written < times.born;
+  FileTimes times(const std::string& path) override {
+    constexpr unsigned kWanted = STATX_BTIME | STATX_MTIME | STATX_CTIME;
+    struct statx status = {};
+    if (statx(AT_FDCWD, (root_ / path).c_str(), 0, kWanted, &status) != 0)
+      format::fail_to("read", root_ / path);
+    const auto ns_of = [&](unsigned field, const statx_timestamp& time) {
+      return (status.stx_mask & field) == 0 ? 0
+                                            : time.tv_sec * uint64_t{1'000'000'000} + time.tv_nsec;
+    };
+    return {ns_of(STATX_BTIME, status.stx_btime), ns_of(STATX_MTIME, status.stx_mtime),
+            ns_of(STATX_CTIME, status.stx_ctime)};
   }
 
   void write(const std::string& path, uint64_t offset, std::string_view bytes) override {

@@ -11,6 +11,13 @@
 
 namespace laggard::store {
 
+// In nanoseconds, and zero if not known. A copy can keep only `written`.
+struct FileTimes {
+  uint64_t born = 0;
+  uint64_t written = 0;
+  uint64_t changed = 0;  // By a write or in any other way.
+};
+
 class Disk {
  public:
   virtual ~Disk() = default;
@@ -22,10 +29,7 @@ class Disk {
   virtual std::string read(const std::string& path, uint64_t offset, uint64_t bytes) = 0;
   // Makes the next read of these bytes come from the device, not from the system's cache.
   virtual void evict(const std::string& path, uint64_t offset, uint64_t bytes) = 0;
-  // When the folder was made, in nanoseconds, which no copy of it keeps. Zero if that is not known.
-  virtual uint64_t birth() { return 0; }
-  // Whether the file was last written before it was made, as is a copy that keeps times.
-  virtual bool predates_its_birth(const std::string&) { return false; }
+  virtual FileTimes times(const std::string&) { return {}; }
 
   // Creates the file if it is missing.
   virtual void write(const std::string& path, uint64_t offset, std::string_view bytes) = 0;

@@ -24,6 +24,9 @@ constexpr net::Time kLongestSilence = std::chrono::minutes(1);
 constexpr size_t kSmallGossipBytes = 4096;
 constexpr net::Time kSlowestByte = std::chrono::microseconds(20);
 
+// How closely any file system stamps one write as a write and as a change.
+constexpr uint64_t kTimesAgreeNs = 1'000'000'000;
+
 constexpr const char* kAlsoEmpty =
     ", which is a replacement too; if both old stores' folders are lost, give up what only they "
     "held with --replace-together";
@@ -44,15 +47,22 @@ std::optional<Roster> read_roster(Disk& disk) {
   return load(file, Unreadable::kIsLost);
 }
 
+// The birth of `runs` shows a new folder, and only since release 1.3. The files' times also show a
+// backup that was put back in place.
 bool is_copy(Disk& disk, const Roster& roster) {
-  if (roster.born() != 0) return disk.birth() != 0 && roster.born() != disk.birth();
-  // Releases before 1.3 noted no birth, but each start wrote the roster.
+  const uint64_t birth = disk.times(kRunsFolder).born;
+  if (birth != 0 && roster.born() != 0 && roster.born() != birth) return true;
+  FileTimes latest;
   if (const std::string path = roster_file(disk).path(); disk.size(path) > 0)
-    return disk.predates_its_birth(path);
-  const std::vector<std::string> files = disk.list(kRunsFolder);
-  return !files.empty() && std::ranges::all_of(files, [&](const std::string& file) {
-    return disk.predates_its_birth(fmt::format("{}/{}", kRunsFolder, file));
-  });
+    latest = disk.times(path);
+  if (latest.born > latest.written) return true;  // Each start writes it.
+  for (const std::string& file : disk.list(kRunsFolder)) {
+    if (!file.ends_with(".state")) continue;
+    const FileTimes times = disk.times(fmt::format("{}/{}", kRunsFolder, file));
+    latest = {std::max(latest.born, times.born), std::max(latest.written, times.written),
+              std::max(latest.changed, times.changed)};
+  }
+  return latest.born > latest.written || latest.changed > latest.written + kTimesAgreeNs;
 }
 
 Membership::Membership(Context& context, std::function<void(Gossip&)> add_runs,
@@ -87,7 +97,7 @@ Membership::Membership(Context& context, std::function<void(Gossip&)> add_runs,
   synced_.set_index(self_);
   synced_.set_cluster(context_.options.cluster);
   if (is_copy(context_.disk, synced_)) synced_.set_restored(true);
-  synced_.set_born(context_.disk.birth());
+  synced_.set_born(context_.disk.times(kRunsFolder).born);
   const bool has_runs = !list_runs(context_.disk).empty();
   if (!had_roster && !has_runs) synced_.set_blank(true);
   replacing_ = context_.options.replace && synced_.replaced_at() != own_address();
