@@ -28,6 +28,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
 - [losing_a_tenth_of_10000_hosts](losing_a_tenth_of_10000_hosts.md): Losing a tenth of 10,000 hosts does not finish in the simulation.
 - [lost_core_in_a_slow_spin_is_work](lost_core_in_a_slow_spin_is_work.md): A spin that was mostly between its polls had much of a lost core booked as work.
+- [own_lost_core_hides_a_spell](own_lost_core_hides_a_spell.md): A rank's spell of overload is missed if it loses its core at about that time.
 - [own_sanitizer_defaults_abort_program](own_sanitizer_defaults_abort_program.md): A sanitized program with its own default options aborts if its script replaces `ASAN_OPTIONS`.
 - [own_stores_share_one_disk](own_stores_share_one_disk.md): A job's own stores and its trace file are only as safe as one file system.
 - [programs_with_their_own_books](programs_with_their_own_books.md): Some seeded programs' traces still differ from their own books.
@@ -37,6 +38,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [second_hang_waits_in_a_tight_budget](second_hang_waits_in_a_tight_budget.md): In a tight budget, a hang can be saved later than after 6 s.
 - [signal_for_run_alone_is_late_or_lost](signal_for_run_alone_is_late_or_lost.md): A signal for `run` alone comes 0.1 s late, and SIGKILL or SIGSTOP not at all.
 - [stopped_inside_an_add](stopped_inside_an_add.md): A stop of over 3 s inside `laggard_add` makes a gap of one tick.
+- [tracer_uses_up_the_process_limit](tracer_uses_up_the_process_limit.md): The tracer's processes count towards the user's `ulimit -u`.
 - [unmodified_lammps_loses_over_1_percent](unmodified_lammps_loses_over_1_percent.md): An unmodified LAMMPS loses about 2%.
 
 ## Saved data: stores, `close` and salvage
@@ -466,6 +468,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [long_run_dilutes_output_step](long_run_dilutes_output_step.md): In a long run, rank 0's output step was told as several steps of a fraction of its length.
 - [long_stalls_in_ticks_name_no_rank](long_stalls_in_ticks_name_no_rank.md): In ticks, two long stalls of one rank were uneven steps of all.
 - [lost_block_misdates_a_finish](lost_block_misdates_a_finish.md): A finish in a damaged block is dated at the block's end.
+- [lost_cores_hide_a_spell](lost_cores_hide_a_spell.md): On a busy host, a rank's spell of fourfold work got no finding.
 - [one_of_two_ranks_is_slow_in_the_wrong_region](one_of_two_ranks_is_slow_in_the_wrong_region.md): Of two ranks, the slow one was blamed in the wrong region, or not at all.
 - [outage_is_told_as_damage](outage_is_told_as_damage.md): Stores that fell silent during an analysis were told as damage.
 - [output_in_three_regions_called_stragglers](output_in_three_regions_called_stragglers.md): Regular output that runs through three regions fills the list of stragglers.

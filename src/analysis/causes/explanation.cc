@@ -38,7 +38,13 @@ void find_causes(Replay& replay, Explanation& found) {
       causes.empty() ? find_untimed_work(replay, found.account) : std::nullopt;
   take_turns(replay, causes, found.account);
   take_long_steps(replay, causes);
-  const Regrids regrids = find_regrids(replay.trace, series);
+  Regrids regrids = find_regrids(replay.trace, series);
+  // Cores that come and go make the imbalance climb and fall too.
+  const auto is_much_interference = [&](const Cause& of) {
+    return of.finding.is_interference() &&
+           of.finding.excess_ns * of.finding.touched_steps > kLargeLoss * series.wall_ns;
+  };
+  if (!regrids.column && std::ranges::any_of(causes, is_much_interference)) regrids = {};
   take_idle_threads(replay, causes);
   std::vector<Cause> fields = take_fields(replay, regrids, false);
   const size_t reach = replay.sample.whole() ? reach_of_steps(series, replay.weights()) : 0;

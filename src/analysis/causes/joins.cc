@@ -46,7 +46,10 @@ bool are_one(const Cause& first, const Cause& second, const Series& series) {
   const bool within = std::ranges::includes(a.ranks, b.ranks);
   // A rank that has lost its core may well be overloaded too. Only a small rest is the same cause.
   if (a.is_interference())
-    return during && within && 2 * second.excess_ns < a.excess_ns * a.touched_steps;
+    return during && within &&
+           2 * second.excess_ns <
+               a.excess_ns *
+                   (second.plain ? std::min(a.touched_steps, b.touched_steps) : a.touched_steps);
   if (first.peers != second.peers || a.kind != b.kind) return false;
   // Other ranks in another region are another cause, even at the very same time.
   if (a.column != b.column && a.column && b.column && !within && !have_same_ranks(a, b))

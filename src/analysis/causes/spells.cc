@@ -31,6 +31,22 @@ std::vector<uint32_t> with_its_like(const std::vector<uint32_t>& spell, std::spa
   return 2 * planes.size() > own.size() ? spell : planes;
 }
 
+// A tick has room for only so much, so a slow rank takes a little more of it, and its peers far
+// less. This is the share of their usual steps that they then get done. If the rank takes no more,
+// they are held up by something else.
+double pace_in(const Replay& replay, const std::vector<uint32_t>& spell,
+               std::span<const double> own, std::span<const double> theirs) {
+  if (!replay.series.in_ticks()) return 1;
+  const auto growth = [&](std::span<const double> ns) {
+    const auto shares = replay.by_plane([&](size_t of) {
+      return ns[of] * replay.moment(of).steps.count / std::max(replay.moment(of).wall_ns, 1.0);
+    });
+    const double usual = median(pick(shares, all_but(spell, shares.size())));
+    return usual > 0 ? median(pick(shares, spell)) / usual : 1;
+  };
+  return growth(own) > 1 + 2 * kLargeLoss ? std::min(growth(theirs), 1.0) : 1;
+}
+
 // Takes a rank's time in these planes away, if it stands out plainly.
 void take_spell(Replay& replay, const Peers& peers, size_t column, uint32_t rank,
                 const std::vector<uint32_t>& spell, std::span<float> evidence,
@@ -40,7 +56,8 @@ void take_spell(Replay& replay, const Peers& peers, size_t column, uint32_t rank
   const auto theirs =
       replay.by_plane([&](size_t of) { return largest(replay.read(of, column, others)); });
   const double usual_ns =
-      std::max(mean(pick(theirs, spell)), median(pick(own, all_but(spell, own.size()))));
+      std::max(mean(pick(theirs, spell)),
+               median(pick(own, all_but(spell, own.size()))) * pace_in(replay, spell, own, theirs));
   if (median(pick(own, spell)) < kPlainly * usual_ns || sum(pick(own, spell)) < kLeastSpellNs)
     return;
 
@@ -67,8 +84,11 @@ void take_spells(Replay& replay, const Peers& peers, size_t column, std::vector<
   std::vector evidence(peers.ranks.size(), std::vector<float>(replay.planes(), -1));
   for (const size_t plane : replay.planes_with(column)) {
     const Moment& moment = replay.moment(plane);
-    const double least_ns = kLargeLoss / 2 * std::max(moment.wall_ns, 1.0) / moment.steps.count;
     const double usual_ns = replay.yardstick_ns(plane, column, peers);
+    // Lesser leads beside a spell, as from a lost core, would draw it out until it is not plain.
+    const double least_ns =
+        std::max(kLargeLoss / 2 * std::max(moment.wall_ns, 1.0) / moment.steps.count,
+                 replay.series.in_ticks() ? (kPlainly - 1) / 2 * usual_ns : 0);
     for (size_t i = 0; const float ns : replay.read(plane, column, peers.ranks))
       evidence[i++][plane] = std::clamp((ns - usual_ns) / least_ns - 1, -1.0, kPlainly);
   }

@@ -1,0 +1,13 @@
+# The tracer's processes count towards the user's `ulimit -u`
+
+**Found by** A trial of limits from 3 to 48, as an ordinary user.
+
+**How it showed** A script that needed 15 of its 20 processes could not fork. Under a limit of 12 or less, a small one ran,
+but its rows could only be kept.
+
+**Cause** The kernel counts all of a user's processes and threads together, and a run on one host has about 15.
+
+**Still open** Any tracer takes at least one, and nothing tells how many the command will want. Raising the command's soft limit was
+not tried: it would change what the program sees, and cannot pass the hard one.
+
+**Test** `tracer_uses_up_the_process_limit.py`, which is expected to fail.
