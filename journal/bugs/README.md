@@ -316,6 +316,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [agent_keeps_soft_file_limit](agent_keeps_soft_file_limit.md): With the usual limit of open files, an agent stopped sampling some of 128 ranks.
 - [arrays_on_the_stack_blame_wrong_function](arrays_on_the_stack_blame_wrong_function.md): With MPI calls at many depths of the stack, all ranks got the host's mix of functions.
 - [background_thread_invents_idle_threads](background_thread_invents_idle_threads.md): A background thread made a third of an even OpenMP loop idle.
+- [blocked_rank_is_placed_in_main](blocked_rank_is_placed_in_main.md): A rank that blocked after queueing had part of its sleep in other functions, and "died in main".
 - [cancelled_progress_thread_hides_io](cancelled_progress_thread_hides_io.md): After a progress thread was cancelled in its nap, all blocking was `MPI on other threads`.
 - [clang_openmp_loops_share_one_name](clang_openmp_loops_share_one_name.md): Built with clang, all OpenMP loops of a program were one region.
 - [clang_programs_get_no_lines](clang_programs_get_no_lines.md): Programs that clang built had no source lines, and no inlined functions.
@@ -396,6 +397,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [sum_steps_starves_expected_steps](sum_steps_starves_expected_steps.md): With `--sum-steps`, a true `--expected-steps` left most of the budget unspent.
 - [timed_wait_between_polls_is_work](timed_wait_between_polls_is_work.md): A loop that napped in a timed wait was booked as work.
 - [tool_on_one_rank_takes_its_place](tool_on_one_rank_takes_its_place.md): A tool that rank 0's wrapper ran first was saved as rank 0 of the model.
+- [uneven_pool_with_timed_waits_looks_even](uneven_pool_with_timed_waits_looks_even.md): An uneven pool whose workers wait with a time limit looked even.
 - [valgrind_fails_under_run](valgrind_fails_under_run.md): A program that is clean under valgrind fails under `run`.
 - [wait_in_omp_single_is_work](wait_in_omp_single_is_work.md): Waiting in MPI inside `omp single` was work, if another thread took it.
 - [wait_named_like_its_function_is_work](wait_named_like_its_function_is_work.md): An own wait with its function's name was saved as work.

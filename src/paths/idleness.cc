@@ -23,6 +23,7 @@ void Idleness::note(const Reading& reading) {
   const double slept =
       std::clamp((asleep_ns - in_calls_ns) / std::max(wall_ns - in_calls_ns, 1.0), 0.0, 1.0);
   if (running_ns > 0) unqueued_ = slept + (1 - slept) * running_ns / (running_ns + runnable_ns);
+  if (running_ns == 0 && runnable_ns == 0) unqueued_ = 1;
 }
 
 void Idleness::note_behind(double ns) { asleep_ns_ = std::max(asleep_ns_ - ns, 0.0); }

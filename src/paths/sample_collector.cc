@@ -294,7 +294,8 @@ bool SampleCollector::peek_at_team() {
   if (has_passing_threads()) {
     for (const int id : threads_without_sampler()) tasks.push_back(task_of(id));
   }
-  return team_watch_.peek(tasks);
+  return team_watch_.peek(tasks,
+                          python_ ? python_->around_lock() : std::pair<uint64_t, uint64_t>());
 }
 
 // See proc_pid_syscall(5). The kernel's own samples of a thread that goes to sleep need a
@@ -317,6 +318,7 @@ bool SampleCollector::peek() {
   if (ending == state.npos ||
       std::sscanf(&state[ending], "%" SCNx64 " %" SCNx64, &registers.sp, &registers.pc) != 2)
     return false;
+  if (registers.sp == 0) return false;  // It is dying, or dead.
 
   const int64_t at_ns = clock_ns(CLOCK_MONOTONIC);
   const bool another_waits = file_.other_threads.is_running();

@@ -19,26 +19,27 @@ constexpr double kMostQueueing = 0.25;
 
 enum class State : uint8_t { kGone, kRunning, kIdle, kBlocked };
 
-// A thread waits for work in a futex, with no limit of time. Python's lock sets one. See
-// proc_pid_syscall(5).
-State state_in(const std::string& call) {
+// A thread waits for work in a futex. See proc_pid_syscall(5).
+State state_in(const std::string& call, std::pair<uint64_t, uint64_t> lock) {
   if (call.empty()) return State::kGone;
   if (call.starts_with("running")) return State::kRunning;
   int number = 0;
-  uint64_t limit = 0;
-  std::sscanf(call.c_str(), "%d %*s %*s %*s %" SCNx64, &number, &limit);
-  return number == SYS_futex && limit == 0 ? State::kIdle : State::kBlocked;
+  uint64_t address = 0;
+  std::sscanf(call.c_str(), "%d %" SCNx64, &number, &address);
+  const bool is_lock = address >= lock.first && address < lock.second;
+  return number == SYS_futex && !is_lock ? State::kIdle : State::kBlocked;
 }
 
 }  // namespace
 
-bool TeamWatch::peek(std::span<const std::filesystem::path> tasks) {
+bool TeamWatch::peek(std::span<const std::filesystem::path> tasks,
+                     std::pair<uint64_t, uint64_t> lock) {
   if (times_.size() > kMostRemembered) times_.clear();
   for (double* sum : {&idle_, &blocked_, &running_ns_, &queued_ns_}) *sum *= kKept;
   std::map<State, int> seen;
   for (size_t turn = 0; turn < std::min(tasks.size(), kMostPeekedAt); ++turn) {
     const std::filesystem::path& task = tasks[next_++ % tasks.size()];
-    ++seen[state_in(read_note(task / "syscall"))];
+    ++seen[state_in(read_note(task / "syscall"), lock)];
     if (const std::optional<ThreadTimes> times = ThreadTimesFile(task).read()) {
       const ThreadTimes before = std::exchange(times_[task], *times);
       running_ns_ += static_cast<double>(times->running_ns - before.running_ns);

@@ -12,8 +12,9 @@ namespace laggard::paths {
 
 class TeamWatch {
  public:
-  // Takes their folders in /proc. False if none of them runs, and some are blocked.
-  bool peek(std::span<const std::filesystem::path> tasks);
+  // Takes their folders in /proc, and the addresses among which Python's lock lies, if there is
+  // one. False if none of them runs, and some are blocked.
+  bool peek(std::span<const std::filesystem::path> tasks, std::pair<uint64_t, uint64_t> lock);
 
   // Whether more were lately blocked than idle.
   bool is_blocked() const { return blocked_ > idle_; }

@@ -40,14 +40,16 @@ std::string package_of(std::string_view path) {
   return std::string(path.substr(0, path.find('/')));
 }
 
-// As in "mpi4py" or "MPI.COMM_WORLD", but not in "compile".
+// As in "mpi4py" or "MPI.COMM_WORLD", but not in "compile" or a comment.
 bool mentions_mpi(std::string_view text) {
   const auto is_letter = [&](size_t at) {
     return at < text.size() && std::isalpha(static_cast<unsigned char>(text[at])) != 0;
   };
   for (const std::string_view word : {"mpi", "MPI"}) {
     for (size_t at = text.find(word); at != text.npos; at = text.find(word, at + 1)) {
-      if (!is_letter(at - 1) && !is_letter(at + word.size())) return true;
+      const size_t mark = text.find_last_of("#\n", at);
+      const bool is_in_comment = mark != text.npos && text[mark] == '#';
+      if (!is_letter(at - 1) && !is_letter(at + word.size()) && !is_in_comment) return true;
     }
   }
   return false;

@@ -26,6 +26,8 @@ class Interpreter {
   std::optional<Frame> own_frame(int thread);
   // Whether only one thread at a time can run Python's code.
   bool has_global_lock() const { return !layout_.is_free_threaded; }
+  // That lock lies between these, in the start of the run-time's static state.
+  std::pair<uint64_t, uint64_t> around_lock() const { return {runtime_, runtime_ + (256 << 10)}; }
 
  private:
   struct Code {

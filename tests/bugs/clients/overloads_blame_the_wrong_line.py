@@ -6,9 +6,10 @@ is "rank 1 took 34% longer in advance (ocean.cc:2)", where no rank is slower. No
 merged.
 CONTROL=1 gives the second function another name.
 """
+import json
 import re
 
-from lib_clients import CONTROL, build, give_up, mpirun, run, tool, verdict
+from lib_clients import CONTROL, LAGGARD, build, call, mpirun, run, tool, verdict
 
 build(
     r"""
@@ -38,6 +39,8 @@ int main() {
 said = run([*mpirun(2), "./app"]).stderr
 print(said)
 finding = re.search(r"- Overloaded: rank 1 (.*?) Fixing", " ".join(said.split()))
-if not finding:
-    give_up("no finding on rank 1")
-verdict("ocean.cc" not in finding[1], "the line in ice.cc, or none", finding[1])
+# A finding takes its line from its region. Where others take the cores, the report may name only that.
+regions = json.loads(call([LAGGARD, "info", "t.lag", "--json"]).stdout)["regions"]
+[source] = [of.get("source", "") for of in regions if of["name"] == ("freeze" if CONTROL else "advance")]
+told = f"{source}; {finding[1] if finding else 'no finding'}"
+verdict("ocean.cc" not in told, "the line in ice.cc, or none", told)
