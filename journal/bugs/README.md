@@ -17,6 +17,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [known_02_two_disks_lost](known_02_two_disks_lost.md): Saved windows vanish when a second disk is lost before the first has recovered.
 - [known_10_two_launches_mix](known_10_two_launches_mix.md): Two nameless launches that each lack a rank are mixed in one trace.
 - [known_22_short_stops_lose_their_name](known_22_short_stops_lose_their_name.md): A short stop of a rank is a stall with no reason.
+- [known_27_slowed_function_gets_less](known_27_slowed_function_gets_less.md): A small function that grows for some seconds can get well under its added time.
 - [known_38_cut_ring_kills_program](known_38_cut_ring_kills_program.md): Cutting a ring's file short kills the program with SIGBUS.
 - [known_40_restart_with_one_down](known_40_restart_with_one_down.md): With one store down, restarting another stops saving.
 - [known_44_cold_calls_over_10_us](known_44_cold_calls_over_10_us.md): Recording calls take over 10 µs once the program's work has emptied the caches.
@@ -36,6 +37,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [same_nameless_launches_on_hosts_are_refused](same_nameless_launches_on_hosts_are_refused.md): Two nameless launches of one command that overlap on several hosts are refused.
 - [script_cannot_signal_its_own_group](script_cannot_signal_its_own_group.md): Under `run`, a script's `kill -- -$$` finds no group.
 - [second_hang_waits_in_a_tight_budget](second_hang_waits_in_a_tight_budget.md): In a tight budget, a hang can be saved later than after 6 s.
+- [short_tail_is_dropped](short_tail_is_dropped.md): A short piece of work between the last step and `MPI_Finalize` is in no step.
 - [signal_for_run_alone_is_late_or_lost](signal_for_run_alone_is_late_or_lost.md): A signal for `run` alone comes 0.1 s late, and SIGKILL or SIGSTOP not at all.
 - [stopped_inside_an_add](stopped_inside_an_add.md): A stop of over 3 s inside `laggard_add` makes a gap of one tick.
 - [tracer_uses_up_the_process_limit](tracer_uses_up_the_process_limit.md): The tracer's processes count towards the user's `ulimit -u`.
@@ -340,6 +342,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [hung_rank_is_placed_in_the_wrong_function](hung_rank_is_placed_in_the_wrong_function.md): A hung rank was said to be in the function that is usually largest.
 - [idle_threads_of_other_jobs_take_names](idle_threads_of_other_jobs_take_names.md): Idle threads of a user's other jobs took the locked memory for samples.
 - [kernel_time_loses_its_name_in_silence](kernel_time_loses_its_name_in_silence.md): For an ordinary user, time in the kernel lost its name, and nothing said why.
+- [known_23_lost_core_mispriced](known_23_lost_core_mispriced.md): A lost core was priced too low, and stops were dated too early. It no longer shows.
 - [known_25_clock_setting_loses_names](known_25_clock_setting_loses_names.md): After laggard_set("clock", "monotonic"), samples were not placed.
 - [known_26_longjmp_turns_waits_into_work](known_26_longjmp_turns_waits_into_work.md): After a longjmp out of an MPI call, deeper calls went untimed.
 - [kokkos_before_mpi_gives_empty_trace](kokkos_before_mpi_gives_empty_trace.md): With `--kokkos`, starting Kokkos before MPI lost steps, waits and work.

@@ -9,6 +9,7 @@ themselves are exact.
 than that.
 
 **Still open** The scheduler counts a stop as sleep, and only a parent or a tracer is told of it. Looking more often is what the
-rests saved for the 1%. No change was tried.
+rests saved for the 1%. We also looked for a mark that outlasts the stop, in a process's `stat`, `status`, `sched` and `schedstat` before and after one.
+Only its count of switches and its times had changed, as after any sleep.
 
 **Test** `tests/bugs/clients/known_22_short_stops_lose_their_name.py`, which is expected to fail.
