@@ -14,9 +14,8 @@ constexpr uint64_t kBusyTicks = 32;
 constexpr uint64_t kSlowTicks = 4;
 // A stretch without a step is no step if it is this many times the longest so far,
 constexpr int64_t kLongestStepsInATail = 10;
-// and at least this long. While the process goes on, the next step may still come.
+// and at least this long.
 constexpr net::Time kLeastTail = 5s;
-constexpr net::Time kPatienceWithNextStep = 120s;
 
 void describe_tail(const RingStatus& status, wire::Pace& pace) {
   const Pace& own = status.pace;
@@ -30,7 +29,7 @@ void describe_tail(const RingStatus& status, wire::Pace& pace) {
                        (died || own.ticks_since_step >= kSlowTicks);
   const bool hangs = since_step - with_calls >= std::max(kHang, with_calls);
   pace.set_long_tail((own.ticks_since_step >= kBusyTicks && since_step >= least) ||
-                     (is_slow && (died || hangs || since_step >= kPatienceWithNextStep)));
+                     (is_slow && (died || hangs)));
   pace.set_slow_tail(is_slow && !pace.long_tail());
   if (pace.long_tail() || pace.slow_tail()) pace.set_steps_before_tail(own.steps);
 }

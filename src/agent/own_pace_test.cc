@@ -155,6 +155,18 @@ TEST(ScheduleChooserTest, SlowCallsAfterTheLastStepBecomeTicksOnceNoStepIsToBeEx
   EXPECT_LE(turns_to_clock({rank}, 1h).value_or(kNoStep), 130s);
 }
 
+TEST(ScheduleChooserTest, TheRestOfAStepThatWasSuspendedIsNoTail) {
+  ScheduleChooser chooser;
+  RingStatus status = status_at({10s}, 100s);
+  status.pace.ticks_since_step = 8;
+  for (net::Time now = 1h; now < 1h + 10s; now += kHeartbeat) {
+    status.pace.known_ns = status.pace.last_call_ns = kOpenedNs + now.count();
+    wire::Progress progress;
+    *progress.mutable_pace() = pace_of(status);
+    EXPECT_FALSE(chooser.advise({}, {.progress = progress, .settled = 10, .now = now}).change);
+  }
+}
+
 TEST(ScheduleChooserTest, StepsThatDifferALittleTurnToTheClockInTheEnd) {
   EXPECT_TRUE(turns_to_clock({{900ms}, {1000ms}}, 10min));
   EXPECT_TRUE(turns_to_clock({{990ms}, {1000ms}}, 3h));

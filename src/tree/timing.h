@@ -77,6 +77,8 @@ inline constexpr net::Time kExclusion = 30s;
 
 // Nothing has moved for so long that the application may hang, so what is whole is saved.
 inline constexpr net::Time kHang = 6s;
+// While a process goes on making calls, its next step may still come for so long.
+inline constexpr net::Time kPatienceWithNextStep = 120s;
 // A rank counts as silent.
 inline constexpr net::Time kSilence = 3500ms;
 // Rows are not given up until nothing has moved for this long, which outlasts a failover, a

@@ -117,7 +117,7 @@ ScheduleChooser::Advice ScheduleChooser::advise(const Schedule& schedule, const 
     after_end_.reset();
     rate_since_.reset();
     common_since_.reset();
-    apart_since_ = ended_apart_since_ = stepless_since_ = std::nullopt;
+    apart_since_ = ended_apart_since_ = stepless_since_ = slow_tail_since_ = std::nullopt;
     look_ = Look::kFirst;
     quickest_step_ = net::Time::max();
     hurries_ = 0;
@@ -266,8 +266,14 @@ bool ScheduleChooser::steps_have_ceased(const Situation& at) {
   const wire::Pace& pace = at.progress.pace();
   if (!pace.stepless()) stepless_since_.reset();
   if (pace.stepless() && !stepless_since_) stepless_since_ = at.now;
+  if (!pace.slow_tail()) slow_tail_since_.reset();
+  if (pace.slow_tail() && !slow_tail_since_) slow_tail_since_ = at.now;
   if (!pace.has_regions()) return false;
   if (at.run_is_over) return pace.most().steps() == 0 || has_tail(pace);
+  // A step that was suspended looks like a slow tail, but only for the rest of it.
+  if (slow_tail_since_ && at.now - *slow_tail_since_ >= kPatienceWithNextStep / 2 &&
+      net::Time(pace.fewest_running().at_ns() - pace.last_step_end_ns()) >= kPatienceWithNextStep)
+    return true;
   return (pace.long_tail() && !pace.busy()) ||
          (stepless_since_ && (pace.crowded() || at.now - *stepless_since_ >= kWatchStepless));
 }

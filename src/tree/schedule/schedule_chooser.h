@@ -77,6 +77,7 @@ class ScheduleChooser {
   std::optional<Sample>
       after_end_;  // The leader's first count since the one with the fewest ended.
   std::optional<net::Time> stepless_since_;
+  std::optional<net::Time> slow_tail_since_;
   std::optional<Sample> common_since_;
   std::optional<net::Time> quiet_since_;  // No process has made a call.
   net::Time longest_quiet_{};             // That has ended.
