@@ -220,6 +220,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 - [app_file_gets_no_trace](app_file_gets_no_trace.md): Open MPI's `--app` got no trace.
 - [array_with_one_work_dir_runs_untraced](array_with_one_work_dir_runs_untraced.md): Jobs of an array with one `--work-dir` ran without a trace.
+- [background_helper_costs_the_trace](background_helper_costs_the_trace.md): A program lost its trace if its ranks started helpers that record.
 - [chained_jobs_grow_their_variables](chained_jobs_grow_their_variables.md): Jobs that submit each other made `LD_PRELOAD` grow.
 - [command_that_tidies_up_loses_its_trace](command_that_tidies_up_loses_its_trace.md): A command that emptied the folder of `--out` lost its trace.
 - [ctrl_c_does_not_leave_loop_with_timeout](ctrl_c_does_not_leave_loop_with_timeout.md): Ctrl-C did not end a loop over `laggard run -- timeout ...`.

@@ -129,11 +129,20 @@ Coordinator::Span Coordinator::span_of(const Launch& launch) const {
 // single parent. If that is one and the same, they are what it started in two bursts, well apart.
 Coordinator::Verdict Coordinator::judge(const Launch& first, const Launch& second) const {
   constexpr int kBurstsApart = 4;
+  constexpr net::Time kHelperFollows = 500ms;
   const Span one = span_of(first), other = span_of(second);
   const std::string ones = one.command.value_or(""), others = other.command.value_or("");
   const auto is_whole = [](const Launch& launch) {
     return launch.set.rings() == launch.set.ranks();
   };
+  // A name counts unless there is reason to doubt it, since a rank may start a helper that records.
+  // Either of the first two shows that all of one program's processes are together.
+  if (is_named(first.set)) {
+    if (first.set.is_of_world() != second.set.is_of_world() || (!ones.empty() && ones != others) ||
+        other.began_at - one.grew_at >= kHelperFollows) {
+      return Verdict::kApart;
+    }
+  }
   // One that is not whole may yet take in a process with another command.
   if (!ones.empty() && !others.empty() && ones != others) {
     if (is_whole(first) && is_whole(second)) return Verdict::kApart;
