@@ -20,6 +20,7 @@ from concurrent.futures import ProcessPoolExecutor
 from lib_operator import (
     CONTROL,
     Laggard,
+    SetUpFailed,
     Stores,
     descendants,
     fill_disk,
@@ -200,6 +201,9 @@ def play_in_folder(cell):
         if wrong:
             print(name, wrong, open("a/run.txt").read(), sep="\n", flush=True)
         return wrong and name
+    except SetUpFailed as failure:
+        said = "".join(open(path).read() for path in glob.glob("a/run.txt"))
+        raise SetUpFailed(f"{name}: {failure}; `run` said {said!r}") from None
     finally:
         kill_descendants()
         os.chdir("..")
