@@ -9,4 +9,6 @@
 **Fix** One that begins with the run needs only those after it, if they are four times as many. Without that limit, a load that falls in
 mid-run was a stall.
 
-**Test** `tests/bugs/answers/stall_from_step_0_unlisted.py`.
+**Still open** One that takes over a fifth of the run from its first step on looks like such a load, and is not listed.
+
+**Test** `tests/bugs/answers/stall_from_step_0_unlisted.py`, and one in `tests/test_hard_answers.py` that is expected to fail.
