@@ -389,6 +389,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [short_lived_threads_are_called_sleep](short_lived_threads_are_called_sleep.md): Work on threads that each step starts is saved as the main thread's sleep.
 - [short_own_regions_between_polls_vanish](short_own_regions_between_polls_vanish.md): An own region of under a microsecond between polls lost its time.
 - [short_shared_memory_invents_a_group](short_shared_memory_invents_a_group.md): With little shared memory, the last ranks had no names and became a group.
+- [short_shared_memory_loses_names_in_silence](short_shared_memory_loses_names_in_silence.md): Nothing said that a rank without its path file had no names.
 - [skip_shifts_summed_steps](skip_shifts_summed_steps.md): With summed steps, a skipped step shifts that rank's later rows.
 - [sleep_after_polling_loop_is_wait](sleep_after_polling_loop_is_wait.md): A sleep after a loop of polls and naps was saved as waiting.
 - [sleep_elsewhere_turns_work_into_waits](sleep_elsewhere_turns_work_into_waits.md): Computing between polls was booked as waiting, if the rank blocked anywhere else.

@@ -74,7 +74,7 @@ class Watches {
     host_.names.inherit(unpack_regions(read_note(regions_note_)));
   }
 
-  // A process that cannot be watched goes without names.
+  // A process that cannot be watched goes without names, and its work is marked for that.
   void add(const std::shared_ptr<Exchange>& exchange) {
     try {
       processes_.emplace_back(exchange, host_).sample_every(host_.thin_period_ns);
@@ -82,6 +82,9 @@ class Watches {
       spdlog::warn("cannot name the code of a process: {}", error.what());
       const std::lock_guard lock(exchange->mutex);
       exchange->good_through_ns = INT64_MAX;
+      const Region all{.name = std::string(kOtherWork), .nature = Nature::kUnreadFile};
+      exchange->naming =
+          std::make_shared<Naming>(Naming{std::make_shared<std::vector<Region>>(1, all)});
     }
   }
 

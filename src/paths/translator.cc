@@ -102,8 +102,12 @@ void Translator::learn(std::span<const Region> ring_regions) {
     RingRegion& known = ring_regions_.emplace_back();
     if (name) known.meter = name->meter;
     known.is_meter_of_work = name && region.kind == RegionKind::kWork;
-    if (known.meter != kSignpost && split_of(ring_regions_.size() - 1) == nullptr)
-      known.unnamed_place = place(name ? other_region(region.kind) : region);
+    if (known.meter == kSignpost || split_of(ring_regions_.size() - 1) != nullptr) continue;
+    // What the naming has said of the rest stays.
+    const auto rest = places_.find({other_region(region.kind).name, region.kind});
+    known.unnamed_place = !name                   ? place(region)
+                          : rest != places_.end() ? rest->second
+                                                  : place(other_region(region.kind));
   }
 }
 

@@ -43,7 +43,14 @@ void note_missing_names(const Report& report, std::vector<std::string>& notes) {
       "Threads ended before they could be sampled, so their functions have no names. Their time is "
       "that for which the main thread slept, in {} and its like. Threads that last for seconds are "
       "named.");
-  note(regions, Nature::kUnreadFile,
+  std::vector<Region> rest;
+  std::vector<Region> named;
+  for (const Region& region : regions) (region.name == kOtherWork ? rest : named).push_back(region);
+  note(rest, Nature::kUnreadFile,
+       "Some ranks' calls and functions have no names, and are in {} and other waits, because "
+       "their call paths could not be kept. Those take 1.4 MB for each rank, in the first half of "
+       "/dev/shm.");
+  note(named, Nature::kUnreadFile,
        "The functions of {} have no names, because that file could not be read or was no longer "
        "the one that ran. Keep it readable and in place while the program runs.");
   // Most programs use some stripped library, so that is said only of one that is blamed.
