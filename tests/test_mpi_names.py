@@ -46,8 +46,10 @@ def parents(trace):
 
 
 def check_rank_1_is_slow(trace):
-    """It has six times the work."""
+    """It has six times the work, without the time for which the program saw others take its cores."""
     work = trace.work_ns()
+    for note in trace.path.parent.glob("lost_ms*"):
+        work[int(note.name[-1])] -= float(note.read_text()) * 1e6
     assert work[1] > 2 * work[0]
 
 

@@ -18,17 +18,22 @@ enum { kRounds = 30, kShortMs = 10, kLongMs = 60 };
 
 static int rank;
 static volatile double sink;
+static _Thread_local double lost_ms; /* Without a core, while it computed. */
 
-static inline __attribute__((always_inline)) double processor_ms(void) {
+static inline __attribute__((always_inline)) double ms_of(clockid_t clock) {
   struct timespec now;
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
+  clock_gettime(clock, &now);
   return now.tv_sec * 1e3 + now.tv_nsec * 1e-6;
 }
 
 static inline __attribute__((always_inline)) void compute(double ms) {
-  for (const double end = processor_ms() + ms; processor_ms() < end;) {
+  const double began = ms_of(CLOCK_MONOTONIC), ran = ms_of(CLOCK_THREAD_CPUTIME_ID);
+  double since = 0;
+  while (since < ms) {
     for (int i = 0; i < 50000; ++i) sink += i;
+    since = ms_of(CLOCK_THREAD_CPUTIME_ID) - ran;
   }
+  lost_ms += ms_of(CLOCK_MONOTONIC) - began - since;
 }
 
 static double my_ms(void) { return rank == 1 ? kLongMs : kShortMs; }
@@ -65,7 +70,8 @@ static APART void blocked(void) {
 
 static APART void read_clock(void) {
   struct timespec now;
-  for (const double end = processor_ms() + my_ms(); processor_ms() < end;) {
+  for (const double end = ms_of(CLOCK_THREAD_CPUTIME_ID) + my_ms();
+       ms_of(CLOCK_THREAD_CPUTIME_ID) < end;) {
     for (int i = 0; i < 10000; ++i) clock_gettime(CLOCK_MONOTONIC, &now);
   }
 }
@@ -84,7 +90,8 @@ static APART void plug_ins(void) {
   for (int second = 0; second < 2; ++second) {
     void* library = dlopen(second ? "./second.so" : "./first.so", RTLD_NOW);
     void (*kernel)(void) = *(void (**)(void))dlsym(library, "entry");
-    for (const double end = processor_ms() + 2000; processor_ms() < end; MPI_Barrier(MPI_COMM_SELF))
+    for (const double end = ms_of(CLOCK_THREAD_CPUTIME_ID) + 2000;
+         ms_of(CLOCK_THREAD_CPUTIME_ID) < end; MPI_Barrier(MPI_COMM_SELF))
       kernel();
     dlclose(library);
   }
@@ -249,5 +256,10 @@ int main(int argc, char** argv) {
 #if MPI_VERSION >= 4
   RUN_IF_NAMED(large_counts);
 #endif
-  return MPI_Finalize();
+  const int status = MPI_Finalize();
+  char name[32];
+  snprintf(name, sizeof name, "lost_ms%d", rank);
+  FILE* note = fopen(name, "w");
+  if (note != NULL) fprintf(note, "%f", lost_ms), fclose(note);
+  return status;
 }
