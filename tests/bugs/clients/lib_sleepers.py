@@ -10,7 +10,7 @@ PROGRAM = r"""
 #include <semaphore.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
-struct { pthread_barrier_t all; sem_t mail[RANKS + 1]; }* shared;
+struct { pthread_barrier_t all; sem_t mail[2 * RANKS + 1]; }* shared;
 #define IN(name, kind, code) { int id = laggard_region(name, kind); laggard_begin(id); code; laggard_end(id); }
 #define WORK(name, seconds) IN(name, LAGGARD_WORK, usleep((seconds) * (1 + 0.04 * drand48()) * 1e6))
 #define BARRIER IN("barrier", LAGGARD_WAIT, pthread_barrier_wait(&shared->all))
@@ -22,7 +22,7 @@ int main(void) {
   pthread_barrierattr_init(&how);
   pthread_barrierattr_setpshared(&how, PTHREAD_PROCESS_SHARED);
   pthread_barrier_init(&shared->all, &how, RANKS);
-  for (int i = 0; i <= RANKS; ++i) sem_init(shared->mail + i, 1, 0);
+  for (int i = 0; i <= 2 * RANKS; ++i) sem_init(shared->mail + i, 1, 0);
   int rank = 0;
   for (int i = 1; i < RANKS && rank == 0; ++i) if (fork() == 0) rank = i;
   srand48(rank + 1);

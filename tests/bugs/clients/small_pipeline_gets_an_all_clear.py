@@ -8,7 +8,7 @@ Cause: take_turns() skips a region that runs in every step if `ranks < 2 * kMost
 from lib_clients import CONTROL, verdict
 from lib_sleepers import findings, traces
 
-[out] = traces('WORK("advect", 0.02) if (rank > 0) RECEIVE WORK("sweep", 0.1 / RANKS) SEND(rank + 1) BARRIER',
-               ranks=8 if CONTROL else 4, steps=80, marks=True)
+[out] = traces('WORK("advect", 0.12) if (rank > 0) RECEIVE WORK("sweep", 0.6 / RANKS) SEND(rank + 1) BARRIER',
+               ranks=8 if CONTROL else 4, steps=24, marks=True)
 named = [finding["region"] for finding in findings(out)]
 verdict("sweep" in named, "a finding in sweep", named)
