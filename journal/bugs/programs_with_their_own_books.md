@@ -33,6 +33,9 @@ the other three, a short sleep on a shared core went to the function after it, f
 scheduler counted it as queueing, and did not establish that. The last was 0.03 s past its limit. No run of this code was on a
 quiet machine.
 
+A [stale share of queueing](blocked_rank_is_placed_in_main.md) has been mended since, and may have been the cause of those sleeps. After that, 23 of 24
+programs were right (`--seed 4001 --longest 5`, at a load of about 15). In the other, waiting was 2.4% off.
+
 **Test** `bench/books/audit.py build/laggard --seed 3001 --runs 100`, which depends on timing, so CI does not run it.
 `Claims.ASampledFunctionIsNamedOnlyBeyondItsError` and `UncertaintyTest.TimeThatWasUnexplainedCountsForNamesThatComeLater` test
 two of the causes.
