@@ -42,7 +42,7 @@ On the 2,000 runs from seeds 7,300,001 and 9,100,001, by which these were found,
 led to. `causes_bench` names and prices as many causes as before, under all five noises. Each kind is rare, so each fix mends few runs.
 
 The table's last nine rows, with the fixes for ticks and teams, took 2,500 other runs from 78 false ones to 61, and the close savings from 87.6% to 88.2%. Those runs led to most
-of them. From seed 9,600,001, which did not, all three commands have 26 false runs of 1,000.
+of them. From seed 9,600,001, which did not, all three commands went from 28 false runs of 1,000 to 26, and the close savings from 88.2% to 89.2%.
 
 **Still open** A transfer that is slow on a few ranks, and wholly hidden by heavier ones, leaves the very values of a run without it. The other
 kinds that remain are `OPEN` in the test, with a seed each. The largest is delays inside a wait in ticks, which put ranks out of step just as uneven work does.
