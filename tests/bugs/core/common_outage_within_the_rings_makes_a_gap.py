@@ -3,27 +3,29 @@
 
 Promise: T3, "a failure shorter than the rings costs no data", and timing.h's kStall, which "outlasts ... everyone's
 reconnecting after an outage".
-Trigger: eight hosts are cut off together until their rings are nine tenths full, and come back within a second. No
-ring overflows, and no deadline is set. (If all heal at once, half of the runs show it.) CONTROL=1 heals when the rings
-are three quarters full.
+Trigger: eight hosts are cut off together until their rings are nine tenths full, and come back within a second. The
+program then slows down, so that the last tenth lasts for the 8 s that timing.h's kReconnection gives the links. No
+deadline is set. CONTROL=1 heals when the rings are half full.
 Cause: the 10 s without a move that overdue_end() asks for passed during the outage, when nobody could be heard. The
 first host that reconnects brings a high `recorded`, and the root at once gives up the rows of those that are a
-moment behind it. After an outage longer than the rings (HEAL=46), that takes most of the rows that the rings kept.
+moment behind it.
 """
-import os
 import time
 
-from lib_core import CONTROL, main
+from lib_core import CONTROL, SetUp, main, wait_for
 
 
 def test(lab):
     lab.cluster()
     hosts = [f"h{i}" for i in range(8)]
     lab.roles_for(*hosts)
-    lab.launch([(host, "s:100:480") for host in hosts], {"LAGGARD_RING_BYTES": "65536", "MORE_REGIONS": "37"})
-    lab.at(7.5)
+    phases = "s:50:330 s:800:12 s:50:30"  # Rings of 291 rows, so with 64 saved the 356th step is one too many.
+    lab.launch([(host, phases) for host in hosts], {"LAGGARD_RING_BYTES": "65536", "MORE_REGIONS": "37"})
+    if not wait_for(lab.settled, 15):
+        raise SetUp("the first block was not saved")
+    time.sleep(0.5)  # The rings hear of it.
     rules = [(lab.cut(host, None), lab.cut(None, host)) for host in hosts]
-    lab.at(28 if CONTROL else float(os.environ.get("HEAL", 33.2)))
+    lab.at(11 if CONTROL else 16.6)
     for pair in rules:
         lab.heal(*pair)
         time.sleep(0.12)

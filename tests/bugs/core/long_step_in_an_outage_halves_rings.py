@@ -8,7 +8,7 @@ Cause: while a ring holds one value over 4.29 s, ProcessRing::capacity_rows() co
 recorder writes the others narrow. In an outage that row stays, so overdue_end() takes the rings for seven eighths full
 at little over half of that.
 """
-from lib_core import CONTROL, main
+from lib_core import CONTROL, SetUp, main, wait_for
 
 
 def test(lab):
@@ -17,6 +17,8 @@ def test(lab):
     phases = f"s:100:80 l:{4000 if CONTROL else 5000}:1 s:100:230"
     settings = {"LAGGARD_WINDOWS": "steps", "LAGGARD_RING_BYTES": "65536", "MORE_REGIONS": "37"}
     lab.launch([("h0", phases), ("h1", phases)], settings)
+    if not wait_for(lab.settled, 15):
+        raise SetUp("the first block was not saved")
     lab.at(7.5)
     lab.kill("agent-h1")
     lab.at(31)
