@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstring>
+#include <functional>
 #include <set>
 
 #include "format/file.h"
@@ -91,19 +92,34 @@ void end_process(std::string& file, const fs::path& name) {
   }
 }
 
-// Makes the folder `to` with the links in `from`, and returns the names of the files there. An
-// agent's draft of a note may be gone at any moment.
+// In a folder that is in use, a name that was listed may be gone a moment later: the supervisor's
+// drafts, and the files that a later launch's agent fetches. Returns false then.
+bool read_unless_gone(const fs::path& path, const std::function<void()>& read) try {
+  read();
+  return true;
+} catch (const std::exception&) {
+  if (fs::exists(fs::symlink_status(path))) throw;
+  return false;
+}
+
+// Makes the folder `to` with the links in `from`, and returns the names of the files there.
 std::set<std::string> begin_copy(const fs::path& from, const fs::path& to) {
   fs::create_directories(to);
-  std::set<std::string> files;
+  std::set<std::string> links, files;
   for (const fs::directory_entry& entry : fs::directory_iterator(from)) {
     const fs::path name = entry.path().filename();
     if (name == RingHeads::kFileName || name.extension() == paths::kDraftSuffix) continue;
-    if (entry.is_symlink()) {
-      fs::copy_symlink(entry, to / name);
+    std::error_code gone;
+    if (entry.is_symlink(gone)) {
+      links.insert(name);
     } else if (entry.is_regular_file()) {
       files.insert(name);
     }
+  }
+  for (const std::string& name : links) {
+    fs::path text;
+    if (read_unless_gone(from / name, [&] { text = fs::read_symlink(from / name); }))
+      fs::create_symlink(text, to / name);
   }
   return files;
 }
@@ -120,7 +136,8 @@ std::string contents_of(const fs::path& path) {
 void copy_ring_folder(const fs::path& from, const fs::path& to) {
   RingHeads heads;
   for (const std::string& name : begin_copy(from, to)) {
-    std::string bytes = contents_of(from / name);
+    std::string bytes;
+    if (!read_unless_gone(from / name, [&] { bytes = contents_of(from / name); })) continue;
     erase_saved_pieces(bytes);
     heads.add(name, bytes);
     write_with_holes(to / name, bytes, Keeping::kLasting);

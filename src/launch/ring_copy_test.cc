@@ -6,10 +6,13 @@
 #include <cstdlib>
 #include <cstring>
 #include <fstream>
+#include <thread>
 
 #include "laggard/laggard.h"
+#include "net/cluster.h"
 #include "paths/layout.h"
 #include "paths/note.h"
+#include "recorder/library/ring_file.h"
 #include "recorder/ring.h"
 
 namespace laggard::launch {
@@ -48,6 +51,30 @@ TEST(RingCopy, HasEveryUnsavedRowAndLittleElse) {
   struct stat status = {};
   ASSERT_EQ(stat((copy / "0.ring").c_str(), &status), 0);
   EXPECT_LT(status.st_blocks * 512, status.st_size / 8);
+  fs::remove_all(top);
+}
+
+TEST(RingCopy, GoesPastFilesThatComeAndGo) {
+  std::string top = testing::TempDir() + "ring-copy-XXXXXX";
+  ASSERT_NE(mkdtemp(top.data()), nullptr);
+  const fs::path rings = fs::path(top) / "rings", copy = fs::path(top) / "copy";
+  fs::create_directory(rings);
+  std::ofstream(rings / "0.ring") << "rows";
+  {
+    const std::jthread supervisor([&](const std::stop_token& stop) {
+      for (int turn = 0; !stop.stop_requested(); ++turn) {
+        net::replace_file(rings / kSupervisorName, "its memory");
+        const fs::path link = rings / std::to_string(turn);
+        fs::create_symlink("its name", link);
+        fs::rename(link, rings / kLaunchName);
+      }
+    });
+    for (int copies = 0; copies < 50; ++copies) {
+      fs::remove_all(copy);
+      ASSERT_NO_THROW(copy_ring_folder(rings, copy));
+      ASSERT_EQ(paths::read_note(copy / "0.ring"), "rows");
+    }
+  }
   fs::remove_all(top);
 }
 
