@@ -24,6 +24,13 @@ def test_runs_are_listed_and_each_log_is_the_trace(stores):
     assert "ended" in stores("runs").stdout
 
 
+def test_a_listing_that_cannot_be_written_is_a_failure(stores):
+    stores.await_three_copies()
+    with open("/dev/full", "w") as full:
+        for command in ("runs", "status"):
+            assert "cannot write the output" in stores(command, "--json", stdout=full, status=1).stderr
+
+
 def test_a_paused_store_is_not_needed_and_catches_up(stores):
     stores.await_three_copies()
     stores.processes[0].send_signal(signal.SIGSTOP)

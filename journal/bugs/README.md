@@ -70,10 +70,12 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [gossip_starves_recovery_on_thin_links](gossip_starves_recovery_on_thin_links.md): Gossip about thousands of runs kept a store from recovering over thin links.
 - [half_copied_rows_end_the_run](half_copied_rows_end_the_run.md): Rows that were still being copied ended the run on the stores for good.
 - [interrupted_close_leaves_its_copies](interrupted_close_leaves_its_copies.md): An interrupted `close` left its copies beside the trace.
+- [keeping_rows_trips_over_a_draft](keeping_rows_trips_over_a_draft.md): A host's rows missed the shared disk if a file vanished during their copy.
 - [known_07_late_rows](known_07_late_rows.md): Rows that came after a run's end on long-lived stores were lost.
 - [known_32_end_seen_then_not](known_32_end_seen_then_not.md): One reader saw a run's end, and the next did not.
 - [known_37_old_job_cannot_fail_over](known_37_old_job_cannot_fail_over.md): A job of release 1.0 could not replace a silent root on later stores.
 - [lagging_store_turns_saved_steps_into_gaps](lagging_store_turns_saved_steps_into_gaps.md): With two long-lived stores out, `run` copied the third however far behind it was.
+- [listings_lose_their_output_in_silence](listings_lose_their_output_in_silence.md): `runs` and `status` exited with 0 when their output could not be written.
 - [live_backup_commits_a_lost_vote](live_backup_commits_a_lost_vote.md): A folder copied during a change of root committed a vote that was never chosen.
 - [live_backup_drops_its_last_saved_block](live_backup_drops_its_last_saved_block.md): A backup of running stores lost a block that was saved before it began.
 - [long_run_unreadable_on_slow_file_system](long_run_unreadable_on_slow_file_system.md): A long run could not be read from stores on a slow file system.

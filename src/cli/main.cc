@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "cli/command.h"
+#include "cli/output.h"
 #include "cli/trace_flags.h"
 #include "model/text.h"
 
@@ -87,6 +88,7 @@ int run(int argc, char** argv) {
   }
   if (chosen) {
     const int status = chosen();
+    flush_stdout();
     return status == 0 && TraceFlags::found_damage ? kFailure : status;
   }
   fmt::print(stderr, "{}", app.help());
