@@ -536,6 +536,8 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [joined_csv_with_commented_headers](joined_csv_with_commented_headers.md): Joined CSV files with commented headers are all read by the first.
 - [known_28_csv_milliseconds](known_28_csv_milliseconds.md): Whole milliseconds without a unit are read as nanoseconds.
 - [known_52_straggler_erased](known_52_straggler_erased.md): A process that lags threefold for 200 ms is erased.
+- [late_dispute_leaves_exact_totals_wrong](late_dispute_leaves_exact_totals_wrong.md): A region's kind that was settled late left earlier totals wrong, and exact.
+- [live_readers_lose_a_renamed_trace](live_readers_lose_a_renamed_trace.md): Live readers lost a run whose trace took a numbered name.
 - [order_made_before_its_steps_is_kept](order_made_before_its_steps_is_kept.md): The live viewer kept an order by slowness that it made before its steps were saved.
 - [page_hides_imbalance_after_a_group_ends](page_hides_imbalance_after_a_group_ends.md): After a group had finished, the viewer gave no imbalance to a region that lost 15 s.
 - [pair_drops_doubts](pair_drops_doubts.md): The page for two traces drops the doubts of `diff`.

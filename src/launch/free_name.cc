@@ -21,16 +21,6 @@ bool is_taken(const fs::path& path) {
 
 }  // namespace
 
-fs::path take_name(const fs::path& wanted, const PathTest& take) {
-  const fs::path name = wanted.has_filename() ? wanted : wanted.parent_path();
-  fs::path path = wanted;
-  for (uint64_t number = 2; !take(path); ++number) {
-    path = name.parent_path() /
-           fmt::format("{}.{}{}", name.stem().string(), number, name.extension().string());
-  }
-  return path;
-}
-
 fs::path first_free(const fs::path& wanted) { return take_name(wanted, std::not_fn(is_taken)); }
 
 fs::path private_name(const fs::path& wanted) {

@@ -1,16 +1,16 @@
 // Names that several jobs may want at once. The call that creates a file or a folder claims its
-// name, and whoever loses takes the next: T.lag, T.2.lag, T.3.lag and so on. Any thread.
+// name, and whoever loses takes the next of the numbered names. Any thread.
 #pragma once
 
 #include <filesystem>
 #include <functional>
 
+#include "format/numbered_names.h"
+
 namespace laggard::launch {
 
-using PathTest = std::function<bool(const std::filesystem::path&)>;
-
-// The first of those names for which `take` returns true.
-std::filesystem::path take_name(const std::filesystem::path& wanted, const PathTest& take);
+using format::PathTest;
+using format::take_name;
 
 // The first that nothing has at this moment. It is advice, and no claim.
 std::filesystem::path first_free(const std::filesystem::path& wanted);

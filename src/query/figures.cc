@@ -1,6 +1,7 @@
 #include "query/figures.h"
 
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <mutex>
 
@@ -62,7 +63,7 @@ Summary tally_tile(const Trace& trace, const BlockReader& reader, const Selectio
     const auto take = [&](size_t plane, size_t column, std::span<const int64_t> ns) {
       const size_t region = block.region_of(column).value_or(0);
       add_members(tallies->at(plane, region), plane, ns);
-      if (block.shape.regions[region].kind == RegionKind::kWork)
+      if (trace.regions()[column].kind == RegionKind::kWork)
         std::ranges::transform(work.line(plane, 0), ns, work.line(plane, 0).begin(), std::plus());
     };
     tallies == &part.steps ? decode_steps(reader, tile, whole, take)
@@ -71,6 +72,31 @@ Summary tally_tile(const Trace& trace, const BlockReader& reader, const Selectio
       add_members(tallies->total_work(plane), plane, work.line(plane, 0));
   }
   return part;
+}
+
+// The sums of total work are exact. Its lists are too if they hold every rank, and else they are
+// those of `decoded`.
+void settle_totals(const Trace& trace, const Block& block, const Summary& decoded, Summary& summary) {
+  for (Tallies Summary::*part : {&Summary::windows, &Summary::steps}) {
+    Tallies& tallies = summary.*part;
+    for (size_t plane = 0; plane < tallies.planes(); ++plane) {
+      Tally total = lists_hold_every_rank(trace) ? Tally() : (decoded.*part).total_work(plane);
+      total.sum_ns = 0;
+      std::array<int64_t, kSlowest> own_ns{};
+      for (size_t region = 0; region < tallies.regions(); ++region) {
+        if (trace.regions()[block.columns[region]].kind != RegionKind::kWork) continue;
+        total.sum_ns += tallies.at(plane, region).sum_ns;
+        for (const auto [rank, ns] : tallies.at(plane, region).slowest()) {
+          if (rank < kSlowest) own_ns[rank] += ns;
+        }
+      }
+      if (lists_hold_every_rank(trace)) {
+        for (const RankValue& entry : tallies.total_work(plane).slowest())
+          total.enlist({entry.rank, own_ns[entry.rank]});
+      }
+      tallies.total_work(plane) = total;
+    }
+  }
 }
 
 Summary summarize_group(const Trace& trace, const BlockReader& reader, const Selection& members) {
@@ -117,13 +143,24 @@ double ranks_in_mean(const Trace& trace, StepRange steps, std::optional<size_t> 
   return std::min(ranks, at_first);
 }
 
+Summary settled_summary(const Trace& trace, size_t block) {
+  return trace.has_outdated_totals(block) ? Figures(trace, block, {}).summary() : read_summary(trace, block);
+}
+
 Figures::Figures(const Trace& trace, size_t block, std::optional<size_t> group)
-    : trace_(trace), reader_(trace, block), ranks_(trace.ranks()) {
+    : trace_(trace), reader_(trace, block), ranks_(trace.ranks()),
+      decodes_totals_(trace.has_outdated_totals(block) && !lists_hold_every_rank(trace)) {
   Selection members{.ranks = {{0, trace.ranks()}}, .columns = {}};
   if (group) {
     members = {.ranks = trace.groups()[*group].ranks, .columns = {}};
     ranks_ = count_of(members.ranks);
-    of_group_ = summarize_group(trace, reader_, members);
+  }
+  const bool is_outdated = trace.has_outdated_totals(block);
+  if (group || is_outdated) worked_out_ = summarize_group(trace, reader_, members);
+  if (is_outdated) {
+    const Summary decoded = *worked_out_;
+    if (!group) worked_out_ = reader_.summary();
+    settle_totals(trace, reader_.block(), decoded, *worked_out_);
   }
   for (const RankRange ranks : members.ranks) {
     for (uint32_t rank = ranks.first; rank < ranks.end() && all_zero_.listed < kSlowest; ++rank) {

@@ -11,12 +11,13 @@ BlockLists::BlockLists(const Trace& trace, size_t block, const Selection& select
 void BlockLists::for_each(const Window& window, ListKind kind,
                           const std::function<void(const List&)>& visit) const {
   const Summary& summary = figures_.summary();
+  const bool is_decoded = group_ || (kind == ListKind::kTotalWork && figures_.decodes_totals());
   const auto visit_plane = [&](StepRange steps, const Tallies& tallies, size_t plane, bool finest) {
     const double running = ranks_in_mean(trace_, steps, group_, tallies, plane);
     const auto visit_list = [&](std::optional<size_t> column) {
       const bool folded = column && figures_.reader().block().may_have_folded(*column);
       const int64_t error_ns =
-          (group_ || folded ? figures_.tolerance_ns(window.plane, column) : 0) +
+          (is_decoded || folded ? figures_.tolerance_ns(window.plane, column) : 0) +
           (column ? figures_.reader().sampling_error_ns(window.plane, *column) : 0);
       visit({steps, column, figures_.tally(tallies, plane, column), running, folded, error_ns,
              finest});
@@ -24,7 +25,7 @@ void BlockLists::for_each(const Window& window, ListKind kind,
     if (kind == ListKind::kTotalWork) return visit_list(std::nullopt);
     std::ranges::for_each(selection_.columns, visit_list);
   };
-  const bool lists_steps = !group_ && window.steps.count > 1 && summary.steps.planes() > 0;
+  const bool lists_steps = !is_decoded && window.steps.count > 1 && summary.steps.planes() > 0;
   visit_plane(window.steps, summary.windows, window.plane, !lists_steps);
   const StepRange inside = lists_steps ? window.steps.within(selection_.steps) : StepRange{};
   for (uint64_t step = inside.first; step < inside.end(); ++step)

@@ -356,6 +356,14 @@ bool Trace::may_have_folded(size_t column, StepRange steps) const {
                              [&](const auto& block) { return block->may_have_folded(column); });
 }
 
+bool Trace::has_outdated_totals(size_t block) const {
+  const Block& of = *blocks_[block];
+  return std::ranges::any_of(indexes(of.columns.size()), [&](size_t region) {
+    const Region& settled = regions_[of.columns[region]];
+    return settled.kind_disputed && settled.kind != of.shape.regions[region].kind;
+  });
+}
+
 std::optional<size_t> Trace::parent_of(size_t column) const {
   const auto named_parent = [&](size_t child) {
     const std::string& name = regions_[child].parent;

@@ -138,6 +138,9 @@ class Trace {
   std::optional<size_t> column_of(std::string_view name) const;
   // Whether a block with some of these steps may have summed that column with others.
   bool may_have_folded(size_t column, StepRange steps) const;
+  // Whether a region's kind was settled otherwise after that block, whose stored total work is then
+  // of other regions than the trace's.
+  bool has_outdated_totals(size_t block) const;
   bool has_unstated_errors() const {
     return std::ranges::count(regions(), kUnstatedErrorNs, &Region::sampling_error_ns) > 0;
   }

@@ -9,6 +9,7 @@
 #include "format/file.h"
 #include "format/file_log.h"
 #include "format/new_file.h"
+#include "format/numbered_names.h"
 #include "format/trace.pb.h"
 #include "model/error.h"
 #include "store/session.h"
@@ -178,8 +179,15 @@ class LogThenFile : public format::LogSource {
 
   void look_for_file() {
     const std::lock_guard lock(mutex_);
-    if (file_ || !is_trace_of(cluster_.trace_file, run_, cluster_.run_identity)) return;
-    file_ = format::open_file_log(cluster_.trace_file);
+    if (file_) return;
+    // Another job may have taken its name meanwhile.
+    bool is_own = false;
+    const auto path = format::take_name(cluster_.trace_file, [&](const std::filesystem::path& of) {
+      is_own = is_trace_of(of, run_, cluster_.run_identity);
+      return is_own || !format::has_appeared(of);
+    });
+    if (!is_own) return;
+    file_ = format::open_file_log(path);
     file_->heads(0);
   }
 

@@ -155,7 +155,7 @@ json describe_saved(const query::Trace& trace, const query::Window& window, uint
           {"mean_ns", analysis::Load::of(tally, running).mean_ns},
           {"of_ranks", trace.running_ranks(steps.first, scope)},
           {"exact", is_exact(trace, scope) && !is_sampled(trace, series) &&
-                        !(series && reader.block().may_have_folded(*series))},
+                        !(series ? reader.block().may_have_folded(*series) : figures.decodes_totals())},
           {"ranks", mapped(tally.slowest(), &RankValue::rank)},
           {"ns", mapped(tally.slowest(), &RankValue::ns)}};
 }

@@ -107,11 +107,11 @@ Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope
   const Summary& summary = figures.summary();
   const std::vector<size_t> waits = trace.columns_of_kind(RegionKind::kWait);
   const std::vector<size_t> columns = columns_of(trace, series);
-  const bool folded = series && reader.block().may_have_folded(*series);
+  const bool inexact = series ? reader.block().may_have_folded(*series) : figures.decodes_totals();
   const bool sampled = is_sampled(trace, series);
   const auto list = [&](const Tallies& tallies, bool of_windows) {
     Listings listings(tallies.planes(), std::min(kSlowest, figures.ranks()),
-                      is_exact(trace, scope) && !folded && !sampled);
+                      is_exact(trace, scope) && !inexact && !sampled);
     for (size_t place = 0; place < tallies.planes(); ++place) {
       const Tally& tally = figures.tally(tallies, place, series);
       const StepRange steps = of_windows ? reader.block().shape.windows[place]
@@ -123,7 +123,7 @@ Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope
       }
       if (&tallies == &figures.finest() && listing.steps.count == 1 && !sampled) {
         // Nobody outside the trace's list can exceed its last entry, and ranks inside it are exact.
-        const int64_t most_ns = scope || folded ? INT64_MAX : tally.slowest().back().ns;
+        const int64_t most_ns = scope || inexact ? INT64_MAX : tally.slowest().back().ns;
         const std::optional<int64_t> ns = of_windows ? figures.tolerance_ns(place, series)
                                                      : step_tolerance_ns(reader, place, columns);
         if (ns) listing.error_ns = static_cast<float>(std::min(*ns, most_ns));

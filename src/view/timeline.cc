@@ -142,6 +142,7 @@ BinnedTimeline make_timeline(const query::Trace& trace, Library& library, Series
     across.split(trace.block(block).steps(), [&](size_t bin, StepRange steps) {
       const TimelineBin part = part_of(trace, trace.block(block), sketch, steps);
       const std::scoped_lock lock(mutex);
+      timeline.decoded |= trace.has_outdated_totals(block) && !query::lists_hold_every_rank(trace);
       if (part.saved_steps > 0) merge(timeline.bins[bin], part);
     });
     const std::scoped_lock lock(mutex);

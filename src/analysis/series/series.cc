@@ -160,7 +160,7 @@ Series read_series(const query::Trace& trace, StepRange steps,
     const StepRange own = trace.block(blocks.first + i).steps();
     if (std::ranges::count(left_out, own, &Unreadable::steps) > 0) return {};
     try {
-      const Summary summary = query::read_summary(trace, blocks.first + i);
+      const Summary summary = query::settled_summary(trace, blocks.first + i);
       visit(blocks.first + i, summary);
       return piece_of(trace, blocks.first + i, summary, series.steps);
     } catch (const format::Unanswered&) {

@@ -5,6 +5,7 @@
 
 #include "analysis/stalls/decoded_levels.h"
 #include "model/sequences.h"
+#include "query/figures.h"
 #include "query/block_reader.h"
 #include "query/parallel.h"
 #include "summary/excursions.h"
@@ -131,7 +132,7 @@ Stragglers StragglerSearch::finish() {
   query::parallel_for(blocks.count, [&](size_t i) {
     const size_t block = blocks.first + i;
     if (!digests_.has(block))
-      attempts.run([&] { add(block, query::read_summary(trace_, block)); }, block);
+      attempts.run([&] { add(block, query::settled_summary(trace_, block)); }, block);
   });
   const std::vector<Chapter> chapters = choose_chapters();
   const auto is_searched = [&](StepRange steps) {
