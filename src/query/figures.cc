@@ -76,7 +76,8 @@ Summary tally_tile(const Trace& trace, const BlockReader& reader, const Selectio
 
 // The sums of total work are exact. Its lists are too if they hold every rank, and else they are
 // those of `decoded`.
-void settle_totals(const Trace& trace, const Block& block, const Summary& decoded, Summary& summary) {
+void settle_totals(const Trace& trace, const Block& block, const Summary& decoded,
+                   Summary& summary) {
   for (Tallies Summary::*part : {&Summary::windows, &Summary::steps}) {
     Tallies& tallies = summary.*part;
     for (size_t plane = 0; plane < tallies.planes(); ++plane) {
@@ -144,11 +145,14 @@ double ranks_in_mean(const Trace& trace, StepRange steps, std::optional<size_t> 
 }
 
 Summary settled_summary(const Trace& trace, size_t block) {
-  return trace.has_outdated_totals(block) ? Figures(trace, block, {}).summary() : read_summary(trace, block);
+  return trace.has_outdated_totals(block) ? Figures(trace, block, {}).summary()
+                                          : read_summary(trace, block);
 }
 
 Figures::Figures(const Trace& trace, size_t block, std::optional<size_t> group)
-    : trace_(trace), reader_(trace, block), ranks_(trace.ranks()),
+    : trace_(trace),
+      reader_(trace, block),
+      ranks_(trace.ranks()),
       decodes_totals_(trace.has_outdated_totals(block) && !lists_hold_every_rank(trace)) {
   Selection members{.ranks = {{0, trace.ranks()}}, .columns = {}};
   if (group) {

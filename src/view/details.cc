@@ -145,19 +145,20 @@ json describe_saved(const query::Trace& trace, const query::Window& window, uint
   const Tally& tally = figures.tally(figures.finest(), plane, series);
   const double running = query::ranks_in_mean(trace, steps, scope, figures.finest(), plane);
   const query::StepTime& time = trace.time_of(steps.first);
-  return {{"state", "saved"},
-          {"first_step", steps.first},
-          {"steps", steps.count},
-          {"label", time.label},
-          {"end_unix_ms", trace.time_of(steps.end() - 1).end_unix_ms},
-          {"elapsed_ms", elapsed_ms(trace, time.begin_ns())},
-          {"clock", reader.block().cut() == query::Cut::kClock},
-          {"mean_ns", analysis::Load::of(tally, running).mean_ns},
-          {"of_ranks", trace.running_ranks(steps.first, scope)},
-          {"exact", is_exact(trace, scope) && !is_sampled(trace, series) &&
-                        !(series ? reader.block().may_have_folded(*series) : figures.decodes_totals())},
-          {"ranks", mapped(tally.slowest(), &RankValue::rank)},
-          {"ns", mapped(tally.slowest(), &RankValue::ns)}};
+  return {
+      {"state", "saved"},
+      {"first_step", steps.first},
+      {"steps", steps.count},
+      {"label", time.label},
+      {"end_unix_ms", trace.time_of(steps.end() - 1).end_unix_ms},
+      {"elapsed_ms", elapsed_ms(trace, time.begin_ns())},
+      {"clock", reader.block().cut() == query::Cut::kClock},
+      {"mean_ns", analysis::Load::of(tally, running).mean_ns},
+      {"of_ranks", trace.running_ranks(steps.first, scope)},
+      {"exact", is_exact(trace, scope) && !is_sampled(trace, series) &&
+                    !(series ? reader.block().may_have_folded(*series) : figures.decodes_totals())},
+      {"ranks", mapped(tally.slowest(), &RankValue::rank)},
+      {"ns", mapped(tally.slowest(), &RankValue::ns)}};
 }
 
 }  // namespace

@@ -49,12 +49,13 @@ class Library {
                    Series series, Depth depth);
 
  private:
-  // A block, a series and a scope, with the digest of the groups that the scope is one of, and whether
-  // a kind has been settled otherwise since the block.
+  // A block, a series and a scope, with the digest of the groups that the scope is one of, and
+  // whether a kind has been settled otherwise since the block.
   using SketchKey = std::tuple<size_t, Series, Scope, uint32_t, bool>;
 
   static SketchKey key_of(const query::Trace& trace, size_t block, Series series, Scope scope) {
-    return {block, series, scope, scope ? trace.groups_digest() : 0, trace.has_outdated_totals(block)};
+    return {block, series, scope, scope ? trace.groups_digest() : 0,
+            trace.has_outdated_totals(block)};
   }
   void set_limits(bool shrunk);
   std::shared_ptr<const Plane> find_plane(const query::Trace& trace, size_t block, RankRange span,

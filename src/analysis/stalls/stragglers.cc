@@ -5,8 +5,8 @@
 
 #include "analysis/stalls/decoded_levels.h"
 #include "model/sequences.h"
-#include "query/figures.h"
 #include "query/block_reader.h"
+#include "query/figures.h"
 #include "query/parallel.h"
 #include "summary/excursions.h"
 
