@@ -36,7 +36,8 @@ std::string KeptLog::read_body(uint64_t index, uint64_t offset, uint64_t bytes, 
     return copy_.read(kept->second, bytes);
   }
   lock.unlock();
-  if (stores_silent_) throw Error("the stores stopped answering before they were read");
+  if (stores_silent_)
+    throw format::Unanswered("the stores stopped answering before they were read");
   std::string part = stores_->read_body(index, offset, bytes, expected);
   lock.lock();
   try {
