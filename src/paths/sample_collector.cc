@@ -157,6 +157,7 @@ void SampleCollector::set_period(int64_t period_ns) {
 }
 
 double SampleCollector::samples_due(int64_t begin_ns, int64_t end_ns) const {
+  end_ns = std::max(std::min(end_ns, ended_ns_), begin_ns);
   double samples = 0;
   for (const auto& [since_ns, period_ns] : boost::adaptors::reverse(periods_ns_)) {
     const int64_t from_ns = std::clamp(since_ns, begin_ns, end_ns);
@@ -189,6 +190,7 @@ void SampleCollector::take() {
         [&](Mapping mapping) { paths_.note_mapping(std::move(mapping)); });
     threads_changed |= news.of_threads;
     begun.insert(begun.end(), news.begun_threads.begin(), news.begun_threads.end());
+    if (news.ended_ns && thread.id == thread_) ended_ns_ = *news.ended_ns;
     if (news.lost_since_ns && thread.id == thread_)
       periods_ns_.insert({{*news.lost_since_ns, 0}, {log_.now_ns(), period_ns()}});
   }

@@ -44,7 +44,7 @@ class SampleCollector {
   // If a visit `is_repeated` and they have kept step with it, all of `evidence` counts for less.
   void move_samples(const Span& span, bool is_repeated, Evidence& evidence);
   void forget_before(int64_t at_ns);
-  // The samples that a thread which ran through that time would have had.
+  // The samples that the main thread would have had, had it run for all of that time that it lived.
   double samples_due(int64_t begin_ns, int64_t end_ns) const;
 
   // Those that have lately worked, with the main one.
@@ -117,6 +117,7 @@ class SampleCollector {
   bool is_memory_refused_ = false;
   // From each of these times on, samples came after so much processor time. Zero if none came.
   std::map<int64_t, int64_t> periods_ns_{{0, 0}};
+  int64_t ended_ns_ = INT64_MAX;  // The main thread's end, which a look learns of only later.
   double skew_ = 0.5;  // Moves the period off one that has kept step.
   std::vector<Sample> samples_;
   std::vector<ThreadWatch::Sighting> sightings_;

@@ -56,9 +56,11 @@ struct MappingRecord {
   uint32_t protection, flags;  // The file's name follows.
 };
 
-struct ForkRecord {
+// Of a thread's beginning or end.
+struct TaskRecord {
   perf_event_header header;
-  uint32_t pid, parent, thread;
+  uint32_t pid, parent, thread, parent_thread;
+  int64_t at_ns;
 };
 
 }  // namespace
@@ -184,9 +186,11 @@ Sampler::News Sampler::take(const std::function<void(int64_t, const Snapshot&)>&
       news.switches.push_back(
           {static_cast<int64_t>(record[kTime]), sleeps ? State::kAsleep : State::kAwake});
     } else if (header.type == PERF_RECORD_FORK) {
-      const auto* begun = reinterpret_cast<const ForkRecord*>(record.data());
+      const auto* begun = reinterpret_cast<const TaskRecord*>(record.data());
       if (begun->pid == begun->parent)
         news.begun_threads.push_back(static_cast<int>(begun->thread));
+    } else if (header.type == PERF_RECORD_EXIT) {
+      news.ended_ns = reinterpret_cast<const TaskRecord*>(record.data())->at_ns;
     }
     news.of_threads |= header.type == PERF_RECORD_FORK || header.type == PERF_RECORD_EXIT;
     tail += header.size;

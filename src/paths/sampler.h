@@ -41,6 +41,7 @@ class Sampler {
     bool of_threads = false;  // One has begun or ended.
     std::vector<int> begun_threads{};
     std::optional<int64_t> lost_since_ns{};
+    std::optional<int64_t> ended_ns{};  // The thread itself has ended.
     std::vector<Switch> switches{};
   };
 

@@ -10,6 +10,7 @@ import time
 import os
 import subprocess
 
+from lib_case import until
 from lib_clients import CONTROL, LAGGARD, agents_below, build, give_up, mpirun, of_kind, seconds, show, verdict
 
 build(
@@ -32,7 +33,7 @@ job = subprocess.Popen(
 while not os.path.exists("begun") and job.poll() is None:
     time.sleep(0.05)
 time.sleep(1)
-agents = agents_below(job.pid)
+agents = until(lambda: agents_below(job.pid), 3)
 if not agents:
     job.wait()
     give_up("no agent")
