@@ -142,6 +142,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [finish_before_a_change_is_unlisted](finish_before_a_change_is_unlisted.md): A rank that finished just before a change of schedule was never listed as finished.
 - [finish_in_a_gap_is_unlisted_in_a_small_budget](finish_in_a_gap_is_unlisted_in_a_small_budget.md): In a small budget, ranks that finished in a gap were never listed.
 - [finish_in_the_first_gap_is_unlisted](finish_in_the_first_gap_is_unlisted.md): Ranks that finished in a gap at the run's start were never listed as finished.
+- [finish_told_late_ends_the_run](finish_told_late_ends_the_run.md): An outage past the deadline ended a live run, if an old finish was told late.
 - [finished_after_its_last_save](finished_after_its_last_save.md): Some finished ranks were still waited for after a failover.
 - [finished_rank_changes_group](finished_rank_changes_group.md): A finished rank moves to another component after a common phase.
 - [finished_rank_stretches_the_first_tick](finished_rank_stretches_the_first_tick.md): A rank that finished with the last common step made the first tick too long.
@@ -172,7 +173,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [last_open_region_lost_in_ticks](last_open_region_lost_in_ticks.md): A rank that stayed in an open region after its last step was saved as zero in ticks.
 - [late_slow_rank_shortens_the_run](late_slow_rank_shortens_the_run.md): A run was saved too short if its slowest rank began late.
 - [library_named_like_the_systems_has_no_functions](library_named_like_the_systems_has_no_functions.md): A library whose name begins like one of the system's has no functions.
-- [link_that_drops_large_packets](link_that_drops_large_packets.md): A link that dropped only large packets once held up saving for 48 s.
+- [link_that_drops_large_packets](link_that_drops_large_packets.md): A root whose host lost large packets kept the run, and saved nothing.
 - [live_viewer_keeps_figures_of_old_groups](live_viewer_keeps_figures_of_old_groups.md): A live viewer keeps the figures of groups that have changed.
 - [lone_rank_without_steps](lone_rank_without_steps.md): With one rank of three recording and no steps, `run` took 29 s and said that rows were to come.
 - [long_regions_burn_budget](long_regions_burn_budget.md): In ticks, regions of over 6 s spent a tight budget early.

@@ -55,6 +55,11 @@ wire::Rows::Ending to_wire(const ProcessEnd& ending) {
   return message;
 }
 
+std::optional<int64_t> finished_ns(const RingStatus& status) {
+  if (status.state != ProcessState::kFinished || !status.ending) return std::nullopt;
+  return status.ending->ns;
+}
+
 }  // namespace
 
 Agent::Agent(net::Io& io, net::Cluster cluster, std::string host,
@@ -426,8 +431,11 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
       rows.set_ring_rows(smaller_ring(rows.ring_rows(), status.capacity_rows));
     if (!status.patient) rows.set_may_drop(true);
     wire::Pace pace = pace_of(status);
-    if (status.state == ProcessState::kRunning)
+    if (status.state == ProcessState::kRunning) {
       pace.set_stepped_ns(plan_.clock().ns_at(source.watch.stepped_at()));
+    } else {
+      pace.set_ended_ns(finished_ns(status).value_or(rows.pace().sent_ns()));
+    }
     if (status.state != ProcessState::kRunning && status.steps < plan_.released() &&
         schedule_ != Schedule{})
       forget_count(pace);

@@ -85,6 +85,8 @@ void Aggregator::on_tick() {
     election_.lead(root_->is_isolated(), root_->hears_most(), plan_.ended(), now);
     if (root_->is_guest() && election_.give_way(now)) {
       spdlog::error("the run '{}' is another job's; each launch needs a new name", cluster_.run);
+    } else if (root_->is_fruitless() && election_.give_way(now)) {
+      spdlog::warn("no block gets through this root's tree, so another gets a turn");
     }
     follow_election();
   } else {

@@ -422,6 +422,29 @@ TEST(Failover, HoldsUpABlockNoLongerForTheRootsResting) {
   }
 }
 
+// As if its host lost large packets: a task jams its link, until that is opened anew.
+TEST(Failover, ReplacesARootThatCanNeitherHandOutItsWorkNorDoIt) {
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
+    Scenario scenario = many_tiles(4, 8);
+    scenario.aggregators = 4;
+    scenario.settings.fan_in = 2;
+    Watched run(seed, scenario);
+    run.world.run_until(20s);
+    const Machine* const root = run.deployment.root();
+    bool is_task = false;
+    run.world.on_send = [&](net::Service service, const std::string& bytes) {
+      const auto message = tree::open_message(service, bytes, run.deployment.cluster.run);
+      is_task = message && message->has_task();
+    };
+    run.world.is_severed = [&](const Machine& from, const Machine& to) {
+      if (&from == root && is_task) run.world.cut(from, to, 2s, /*holds=*/false);
+      return &to == root && from.address() == "agent3";
+    };
+    EXPECT_TRUE(run.world.run_until(32s + 1min, [&] { return run.plan.released() >= 32; }))
+        << "seed " << seed;
+  }
+}
+
 TEST(Failover, LeavesTheFirstCandidateItsHeadStart) {
   for (uint64_t seed = 0; seed < kSeeds; ++seed) {
     Watched run(seed, 2);

@@ -18,6 +18,12 @@ net::Time held_for(const wire::Pace& pace, net::Time beat) {
   return std::min(net::Time(pace.sent_ns() - pace.stepped_ns()), beat);
 }
 
+// How much longer than usual the latest ending took to be told, as after its agent's outage.
+net::Time lateness_of_ending(const wire::Pace& pace) {
+  if (!pace.has_ended_ns() || pace.ended_ns() <= 0 || pace.ended_ns() > pace.sent_ns()) return {};
+  return std::max(net::Time(pace.sent_ns() - pace.ended_ns()), kBeat) - kBeat;
+}
+
 }  // namespace
 
 void BlockClock::observe(const wire::Progress& progress, net::Time now) {
@@ -50,9 +56,10 @@ void BlockClock::observe(const wire::Progress& progress, net::Time now) {
     returned_at_ = now;
   if (progress.active() > 0 || !progress.some_ended()) active_at_ = now;
   // A new plan counts all ranks as running until it hears of them.
-  if (progress.running() < fewest_running_) rank_ended_at_ = now;
+  if (progress.running() < fewest_running_)
+    rank_ended_at_ = std::max(rank_ended_at_, now - lateness_of_ending(progress.pace()));
   fewest_running_ = std::min(fewest_running_, progress.running());
-  if (progress.silent() == 0) heard_all_at_ = now;
+  if (progress.active() > 0) heard_running_at_ = now;
   progress_ = progress;
   progress_.set_recorded(recorded);
   // The last blocks may be as wide as earlier ones.
@@ -307,9 +314,9 @@ uint64_t BlockClock::seen_before(net::Time now, uint64_t seconds) const {
 
 bool BlockClock::gave_up_on_last_rows(net::Time now) const {
   // All that can be heard have ended, and the rest are on hosts that were lost. Ranks that had
-  // ended well before that say nothing of the job's end.
+  // ended well before the last running one was heard say nothing of the job's end.
   const net::Time deadline = std::chrono::seconds(settings_.deadline_seconds);
-  const bool ended_since = rank_ended_at_ >= heard_all_at_ - kSilence - kBeat - kLate;
+  const bool ended_since = rank_ended_at_ >= heard_running_at_ - kSilence - kBeat - kLate;
   if (progress_.silent() > 0 && progress_.some_ended() && ended_since &&
       now - active_at_ >= deadline && now - moved_at_ >= kStall)
     return true;

@@ -128,7 +128,7 @@ class BlockClock {
   net::Time active_at_;  // When a running rank was last in touch, or none had ended.
   uint32_t fewest_running_ = UINT32_MAX;
   net::Time rank_ended_at_ = net::kAtOnce;
-  net::Time heard_all_at_{};
+  net::Time heard_running_at_{};
   std::deque<Sighting> sightings_;
   std::optional<Sighting> paced_from_;  // About when the last block closed.
   net::Time step_time_{};               // Zero until it has been measured.

@@ -68,6 +68,24 @@ TEST_F(BlockClockTest, EndsWithoutASilentHostOnlyIfOthersHaveEndedSince) {
   EXPECT_TRUE(clock_.run_is_over(930s));
 }
 
+TEST_F(BlockClockTest, TakesAnEndingThatIsToldLateForAsOldAsItIs) {
+  clock_.observe(running(20, 20), 1s);
+  clock_.observe(running(20, 200, 2), 20s);
+  wire::Progress progress = running(20, 200, 2);
+  progress.set_running(2);
+  progress.set_active(0);
+  progress.set_some_ended(true);
+  progress.mutable_pace()->set_sent_ns(net::Time(30s).count());
+  progress.mutable_pace()->set_ended_ns(net::Time(19s).count());
+  BlockClock just_before = clock_;
+  just_before.observe(progress, 30s);
+  EXPECT_TRUE(just_before.run_is_over(1h));
+
+  progress.mutable_pace()->set_ended_ns(net::Time(5s).count());
+  clock_.observe(progress, 30s);
+  EXPECT_FALSE(clock_.run_is_over(1h));
+}
+
 TEST_F(BlockClockTest, ASecondSilentHostDoesNotInheritTheFirstOnesTime) {
   clock_.observe(running(0, 500, 1), 1s);
   clock_.observe(running(64, 500, 1), 800s);

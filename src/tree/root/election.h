@@ -28,7 +28,7 @@ class Election {
   // While it is. `isolated` and `hears_most` are the root's own words.
   void won(net::Time now);
   void lead(bool isolated, bool hears_most, bool run_has_ended, net::Time now);
-  // For a root that is a guest in the run. Returns whether it has given way to another candidate.
+  // For a root that is a guest or fruitless. Returns whether it has given way to another candidate.
   bool give_way(net::Time now);
   void lost(net::Time now);
 

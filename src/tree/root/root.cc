@@ -17,6 +17,8 @@ namespace {
 
 // A task can fail once or twice by chance, as when an aggregator restarts in the middle of it.
 constexpr int kMostFailedTries = 3;
+// More than a few failures in a row undo.
+constexpr int kMostJobsUndone = 5;
 // A shorter gap goes through the tree block by block, which finds all the ranks that it lacks.
 constexpr uint64_t kLongGapSteps = uint64_t{16} * kBlockSteps;
 // With room for so many more like the last, ticks that the budget has lengthened are halved.
@@ -106,6 +108,7 @@ void Root::advance() {
   const bool just_settled = appending_ && !log_.appending();
   if (just_settled) {
     appending_ = false;
+    jobs_undone_ = 0;
     const uint64_t first = ledger_.next_step(), bytes = ledger_.bytes_before();
     times_.note("stores", io_.now());
     clock_.discount_block(times_.total(), io_.now());
@@ -207,6 +210,7 @@ void Root::announce_new_plan() {
   plan_.set_version(plan_.version() + 1);
   announced_at_ = io_.now();
   *plan_.mutable_rest() = known_.roused(io_.now()).rest();  // Even if its end was set for later.
+  if (job_) ++jobs_undone_;
   job_.reset();
   clock_.observe(no_progress({0, std::max(plan_.ranks(), 1U)}), io_.now());
   clock_.restart_patience(io_.now());
@@ -466,6 +470,8 @@ bool Root::is_guest() const {
   return header_ && aggregators_digest_ != 0 && header_->aggregators() != aggregators_digest_ &&
          (misses_ranks() || !ledger_.placement_saved());
 }
+
+bool Root::is_fruitless() const { return jobs_undone_ > kMostJobsUndone && !appending_; }
 
 bool Root::is_isolated() const {
   return !hears_most() && !liveness_.is_opening_links() && clock_.progress().silent() > 0;

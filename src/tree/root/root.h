@@ -54,6 +54,8 @@ class Root : public std::enable_shared_from_this<Root> {
   bool is_isolated() const;
   // Whether the run was begun by other aggregators, and may well be another job's of the same name.
   bool is_guest() const;
+  // Whether moves keep undoing its next block, as when only small packets leave its host.
+  bool is_fruitless() const;
   bool hears_most() const { return liveness_.hears_most(io_.now()); }
 
  private:
@@ -109,6 +111,7 @@ class Root : public std::enable_shared_from_this<Root> {
   std::string profiles_;  // Of the latest block with any that this root has seen.
   uint64_t last_task_ = 0;
   int failed_tries_ = 0;  // At coding the steps that come next.
+  int jobs_undone_ = 0;   // By moves, since the last record.
   uint64_t one_by_one_until_ = 0;
   struct Span {
     net::Time first, last;

@@ -1,0 +1,15 @@
+# An outage past the deadline ended a live run, if an old finish was told late
+
+**Found by** an independent test of the core.
+
+**How it showed** Ranks finished while their agent was away. It returned just as another host fell silent for longer than the deadline. The run
+was saved as interrupted, and 160 of its 260 steps were neither saved nor marked.
+
+**Cause** [An ending near another host's silence](outage_beside_finished_ranks_ends_the_run.md) passes for the job's end, and the root dated
+endings by when it heard of them.
+
+**Fix** Agents say when their ranks finished, and the root compares that with when it last heard a running rank. A death still counts from when it is told.
+
+If ranks really do end about when the last others fall silent, or later, the run still ends at the deadline, and says of which ranks nothing is known.
+
+**Test** `core/finish_told_late_ends_the_run`; `BlockClockTest.TakesAnEndingThatIsToldLateForAsOldAsItIs`.
