@@ -533,6 +533,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [follower_waits_after_the_end](follower_waits_after_the_end.md): `--follow` waits for 30 minutes if the run ends before `--steps`.
 - [goto_group_all](goto_group_all.md): Go-to offers "group all" on a run without groups.
 - [goto_range_in_words](goto_range_in_words.md): Go-to reads "steps 100 to 199" as step 100.
+- [group_that_finishes_in_a_wide_window](group_that_finishes_in_a_wide_window.md): A group that finishes inside a widened window is given more time than any of its ranks had.
 - [host_file_ignores_renumbered_ranks](host_file_ignores_renumbered_ranks.md): `--host-file` misplaces the ranks of a CSV file that lacks some.
 - [inclusive_time_goes_to_wrong_parent](inclusive_time_goes_to_wrong_parent.md): A region with two callers keeps the first as its parent.
 - [joined_csv_with_commented_headers](joined_csv_with_commented_headers.md): Joined CSV files with commented headers are all read by the first.

@@ -7,6 +7,6 @@
 **Cause.** Only the first pass of the report told an outage from damage. All other reads went through a helper that took any error for damage.
 
 **Fix.** That helper throws an outage on. The viewer's pictures still show what is at hand, since they are made anew, and an order made in an outage is not kept.
-While the viewer knows that a live run's stores are gone, its report still covers what it has kept, and names the rest.
+At first the viewer's report still covered what it had kept while it knew that the stores were gone, [which was wrong](viewer_keeps_an_outage_as_damage.md).
 
 **Test.** `Outage.*` in `src/analysis/report/outage_test.cc` lets each read in turn be the first to fail. All three fail without the fix.

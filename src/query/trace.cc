@@ -414,6 +414,8 @@ double Trace::mean_running(StepRange steps, std::optional<size_t> group) const {
 }
 
 double Trace::mean_running_among(const std::vector<RankRange>& ranks, StepRange steps) const {
+  if (const uint64_t end = end_of(ranks); end > steps.first && end < this->steps())
+    steps = steps.within({0, end});
   auto running = static_cast<double>(count_of(ranks));
   for (const Departure& left : departures()) {
     if (left.step >= steps.end()) break;

@@ -162,7 +162,7 @@ class Trace {
   uint32_t running_ranks(uint64_t step, std::optional<size_t> group = {}) const;
   // The same for any ranks, which may all have left.
   uint32_t running_among(const std::vector<RankRange>& ranks, uint64_t step) const;
-  // Each of the two in the average one of some steps.
+  // Each of the two in the average one of those of some steps in which any of them ran.
   double mean_running(StepRange steps, std::optional<size_t> group = {}) const;
   double mean_running_among(const std::vector<RankRange>& ranks, StepRange steps) const;
   // The step before which the last of these ranks left, or else steps().

@@ -22,11 +22,12 @@ struct Cast {
   query::Selection own;
   query::Selection peers;  // No ranks if they are all the others, whom the exact sums give.
   bool everyone = false;   // Then the exact sums say it all.
+  std::vector<RankRange> peer_ranks;
   std::vector<uint32_t> tiles;
 
-  Cast(const query::Trace& trace, const std::vector<RankRange>& ranks) {
+  Cast(const query::Trace& trace, const std::vector<RankRange>& ranks) : peer_ranks(peers_of(trace, ranks)) {
     own.ranks = ranks;
-    peers.ranks = peers_of(trace, ranks);
+    peers.ranks = peer_ranks;
     if (own.rank_count() + peers.rank_count() == trace.ranks()) peers.ranks.clear();
     everyone = own.rank_count() == trace.ranks();
     if (everyone) return;
@@ -52,12 +53,11 @@ double time_of(const query::Selection& who, RankRange ranks, std::span<const int
 Profile averaged(Profile sums, const query::Trace& trace, const Cast& cast, StepRange steps) {
   const double all = trace.mean_running(steps);
   const double own = trace.mean_running_among(cast.own.ranks, steps);
-  const double peers = trace.mean_running_among(cast.peers.ranks, steps);
+  const double peers = trace.mean_running_among(cast.peer_ranks, steps);
   for (RegionShare& share : sums.regions) {
-    share.peers_ns = cast.peers.ranks.empty()
-                         ? std::max(0.0, share.mean_ns - share.ns) / std::max(1.0, all - own)
-                         : share.peers_ns / std::max(1.0, peers);
-    if (cast.peers.ranks.empty() && all == own) share.peers_ns = 0;
+    if (cast.peers.ranks.empty())
+      share.peers_ns = peers > 0 ? std::max(0.0, share.mean_ns - share.ns) : 0;
+    share.peers_ns /= std::max(1.0, peers);
     share.ns /= std::max(1.0, own);
     share.error_ns /= std::max(1.0, own);
     share.mean_ns /= all;

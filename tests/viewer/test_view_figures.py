@@ -135,10 +135,12 @@ def test_the_chosen_finding_stays_itself_while_the_run_grows(laggard, page):
 def test_a_regions_imbalance_among_groups_is_the_reports(laggard, page, samples, coupled):
     trace = samples / "coupled.lag"
     printed = re.search(r"^ +sea_ice +([\d.]+ \w+)", laggard("report", trace, "--top", 9).stdout, re.M)[1]
-    [of_all] = [region for region in laggard.json("report", trace)[0]["regions"] if region["name"] == "sea_ice"]
+    [region] = [region for region in laggard.json("report", trace)[0]["regions"] if region["name"] == "sea_ice"]
     assert duration(page.open(coupled).text("#regions [data-key='4'] .value")) == pytest.approx(duration(printed))
     below = page.text("#regions [data-key='4'] .below")
-    assert "its 64 ranks" in below and duration(below) == pytest.approx(of_all["imbalance_ns"], rel=THREE_DIGITS)
+    assert duration(printed) == pytest.approx(region["imbalance_ns"], rel=THREE_DIGITS)
+    among_all = region["max_ns"] - region["mean_ns"]
+    assert "its 64 ranks" in below and duration(below) == pytest.approx(among_all, rel=THREE_DIGITS)
 
 
 def test_a_rank_that_was_stopped_has_one_account(laggard, page, samples):
