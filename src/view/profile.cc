@@ -25,7 +25,8 @@ struct Cast {
   std::vector<RankRange> peer_ranks;
   std::vector<uint32_t> tiles;
 
-  Cast(const query::Trace& trace, const std::vector<RankRange>& ranks) : peer_ranks(peers_of(trace, ranks)) {
+  Cast(const query::Trace& trace, const std::vector<RankRange>& ranks)
+      : peer_ranks(peers_of(trace, ranks)) {
     own.ranks = ranks;
     peers.ranks = peer_ranks;
     if (own.rank_count() + peers.rank_count() == trace.ranks()) peers.ranks.clear();
