@@ -109,6 +109,8 @@ static APART void uneven_threads(void) {
       if (thread == 1) sem_wait(&turn);
       sea_ice(thread == 1 ? kLongMs : kShortMs / 2.0);
       if (thread == 0) sem_post(&turn);
+      if (thread == 1 && round == 2 * kRounds - 1)
+        printf("%f\n", lost_ms / (2 * kRounds * kLongMs));
     }
     sum_up();
   }
