@@ -21,6 +21,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [known_38_cut_ring_kills_program](known_38_cut_ring_kills_program.md): Cutting a ring's file short kills the program with SIGBUS.
 - [known_40_restart_with_one_down](known_40_restart_with_one_down.md): With one store down, restarting another stops saving.
 - [known_44_cold_calls_over_10_us](known_44_cold_calls_over_10_us.md): Recording calls take over 10 µs once the program's work has emptied the caches.
+- [known_45_calls_sleep_while_pages_move](known_45_calls_sleep_while_pages_move.md): A recording call sleeps while the kernel moves the pages that it touches.
 - [known_47_polling_loses_over_1_percent](known_47_polling_loses_over_1_percent.md): A program that polls between tiny pieces of work loses far more than 1%.
 - [known_51_steps_lose_their_bound](known_51_steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
 - [known_55_paths_merge_before_the_first_look](known_55_paths_merge_before_the_first_look.md): Until the agent's first look, paths with one instruction and depth are one.

@@ -13,8 +13,4 @@ end now also ends a stretch, which adds to it: it took 6 to 10 µs before, under
 
 A later run, at a load of 130, gave 6.7 µs for `laggard_end`, 13.4 for `laggard_step`, 7.3 for a wrapper and 13.6 at a new site.
 
-Nor can a call be kept from [sleeping while the kernel compacts memory](../fault-check-of-run.md#the-sleeping-calls-explained). It runs on the
-program's own stack and code, whose pages move like the ring's, and only a setting of the whole machine exempts locked pages.
-
-**Test** `tests/bugs/clients/known_44_cold_calls_over_10_us.py`, which is expected to fail. The sleeps have no test, since compaction
-is ordered for a whole machine.
+**Test** `tests/bugs/clients/known_44_cold_calls_over_10_us.py`, which is expected to fail.

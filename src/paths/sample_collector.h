@@ -118,7 +118,7 @@ class SampleCollector {
   // From each of these times on, samples came after so much processor time. Zero if none came.
   std::map<int64_t, int64_t> periods_ns_{{0, 0}};
   int64_t ended_ns_ = INT64_MAX;  // The main thread's end, which a look learns of only later.
-  double skew_ = 0.5;  // Moves the period off one that has kept step.
+  double skew_ = 0.5;             // Moves the period off one that has kept step.
   std::vector<Sample> samples_;
   std::vector<ThreadWatch::Sighting> sightings_;
   std::vector<Sample> behind_;  // Their weights are nanoseconds.

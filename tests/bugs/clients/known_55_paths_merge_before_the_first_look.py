@@ -3,6 +3,7 @@
 
 Trigger: the tracer is paused while a short program runs, as on a starved host. CONTROL=1 does not pause it.
 """
+import contextlib
 import json
 import os
 import signal
@@ -30,22 +31,28 @@ int main(void) {
 )
 
 
-def tracers_below(pid):
-    children = [int(child) for task in Path(f"/proc/{pid}/task").iterdir()
-                for child in (task / "children").read_text().split()]
-    own = [pid] if os.path.realpath(f"/proc/{pid}/exe") == LAGGARD else []
-    return own + [found for child in children for found in tracers_below(child)]
+def pause_tracers_below(pid):
+    """Returns them. Threads and helpers may end meanwhile."""
+    paused = []
+    with contextlib.suppress(OSError):
+        if os.path.realpath(f"/proc/{pid}/exe") == LAGGARD:
+            os.kill(pid, signal.SIGSTOP)
+            paused.append(pid)
+        for task in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(OSError):
+                for child in (task / "children").read_text().split():
+                    paused += pause_tracers_below(int(child))
+    return paused
 
 
 with subprocess.Popen([LAGGARD, "run", "--out", "t.lag", "--", *mpirun(1), "./app"], stdin=subprocess.DEVNULL) as job:
     until(Path("ready").exists, 60)
-    paused = [] if CONTROL else tracers_below(job.pid)
-    for pid in paused:
-        os.kill(pid, signal.SIGSTOP)
+    paused = [] if CONTROL else pause_tracers_below(job.pid)
     Path("go").touch()
     until(Path("done").exists, 60)
     for pid in paused:
-        os.kill(pid, signal.SIGCONT)
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGCONT)
 if job.returncode or not os.path.exists("t.lag"):
     give_up("no trace")
 show(sums := seconds(0))
