@@ -108,6 +108,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [slow_disks_cannot_close](slow_disks_cannot_close.md): `close` gave up on sound stores with slow disks.
 - [slow_link_cannot_read](slow_link_cannot_read.md): Nothing large could be read over a slow link.
 - [slow_store_delays_the_command](slow_store_delays_the_command.md): One store behind a thin link held a job's command back.
+- [snapshot_at_the_jobs_out_hides_the_live_run](snapshot_at_the_jobs_out_hides_the_live_run.md): A backup's trace at a live job's `--out` hid the job from its readers.
 - [status_calls_a_stopped_job_recording](status_calls_a_stopped_job_recording.md): The first `status` after a root went silent said that it was recording.
 - [status_says_full_stores_can_save](status_says_full_stores_can_save.md): `status` said that full stores can save.
 - [status_says_hanging_disks_can_save](status_says_hanging_disks_can_save.md): `status` and `runs` showed no problem while two stores' disks hung.

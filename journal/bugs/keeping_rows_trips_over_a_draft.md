@@ -1,6 +1,6 @@
 # A host's rows missed the shared disk if a file vanished from its ring folder during the copy
 
-**Found by** the fault scenario `slurm_steps_completed_later`, once, on a busy machine.
+**Found by** the fault scenario `slurm_steps_completed_later` and by `test_a_late_host_has_its_rows_on_disk_before_a_batch_job_ends`, once each, on a busy machine.
 
 **How it showed** A host that came back from a pause put its rows in its own temporary folder. The printed `close --rows` could not see them
 there, and they would have gone with the job.

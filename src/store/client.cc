@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <mutex>
+#include <set>
 #include <tuple>
 #include <utility>
 
@@ -12,6 +13,7 @@
 #include "format/numbered_names.h"
 #include "format/trace.pb.h"
 #include "model/error.h"
+#include "store/remains.h"
 #include "store/session.h"
 
 namespace laggard::store {
@@ -59,6 +61,11 @@ class LiveLog : public format::LogSource {
     });
     give_back(std::move(session));
     return part;
+  }
+
+  uint64_t records_seen() {
+    const std::lock_guard lock(mutex_);
+    return places_.size();
   }
 
  private:
@@ -151,7 +158,7 @@ class LogThenFile : public format::LogSource {
       : live_(cluster, run), cluster_(cluster), run_(run) {}
 
   std::vector<format::RecordHead> heads(uint64_t first) override {
-    look_for_file();
+    look_for_file(/*stores_fail=*/false);
     return read([&](LogSource& log) { return log.heads(first); });
   }
 
@@ -166,7 +173,7 @@ class LogThenFile : public format::LogSource {
     try {
       if (!file()) return from(live_);
     } catch (const Error&) {
-      look_for_file();
+      look_for_file(/*stores_fail=*/true);
       if (!file()) throw;
     }
     return from(*file());
@@ -177,24 +184,31 @@ class LogThenFile : public format::LogSource {
     return file_.get();
   }
 
-  void look_for_file() {
+  // Another job may have taken the trace's name. A file that `close` has ended may come from a
+  // backup, so it must neither hide live stores nor take back what was read from them.
+  void look_for_file(bool stores_fail) {
     const std::lock_guard lock(mutex_);
     if (file_) return;
-    // Another job may have taken its name meanwhile.
-    bool is_own = false;
-    const auto path = format::take_name(cluster_.trace_file, [&](const std::filesystem::path& of) {
-      is_own = is_trace_of(of, run_, cluster_.run_identity);
-      return is_own || !format::has_appeared(of);
+    format::take_name(cluster_.trace_file, [&](const std::filesystem::path& path) {
+      if (!format::has_appeared(path)) return true;
+      const bool is_new = tried_.insert(path).second;
+      if (!(is_new || stores_fail) || !is_trace_of(path, run_, cluster_.run_identity)) return false;
+      std::unique_ptr<LogSource> log = format::open_file_log(path);
+      const format::RecordHead last = log->heads(0).back();
+      if (manifest_of(last, run_).end().how() == format::End::CLOSED &&
+          (!stores_fail || last.header.index < live_.records_seen())) {
+        return false;
+      }
+      file_ = std::move(log);
+      return true;
     });
-    if (!is_own) return;
-    file_ = format::open_file_log(path);
-    file_->heads(0);
   }
 
   LiveLog live_;
   const net::Cluster cluster_;
   const std::string run_;
   std::mutex mutex_;
+  std::set<std::filesystem::path> tried_;
   std::unique_ptr<LogSource> file_;
 };
 

@@ -16,7 +16,8 @@ namespace laggard::store {
 
 // The saved records of `run`. heads() refuses unless two stores answer, and never returns fewer
 // records than any reader was given before. A run that the stores do not know has none. It follows
-// a cluster file that is rewritten, and reads `cluster.trace_file` once that has appeared.
+// a cluster file that is rewritten, and reads the job's trace once that has appeared, at
+// `cluster.trace_file` or a numbered name after it.
 std::unique_ptr<format::LogSource> open_live_log(const net::Cluster& cluster,
                                                  const std::string& run);
 

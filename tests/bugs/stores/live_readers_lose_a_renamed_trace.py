@@ -4,8 +4,6 @@
 Promises: B8, no window appears and then vanishes; W4; `refresh()` takes in what has been saved since (docs/python.md).
 Trigger: another job writes trace.lag while this one runs, so this one's goes to trace.2.lag, as the manual says. With
     CONTROL=1 the other writes other.lag.
-Cause: LogThenFile (src/store/client.cc) turns from a job's own stores to its trace, but looks only at the name that the
-    job wished for at its start, and not at the numbered ones that write_under_free_name goes on to.
 """
 
 import glob
@@ -13,7 +11,6 @@ import json
 import os
 import subprocess
 import sys
-import time
 import urllib.request
 
 from lib_case import BUILD
@@ -34,8 +31,12 @@ def case(laggard):
     laggard("simulate", "--ranks", 4, "--steps", 4, "--out", "a/other.lag" if CONTROL else "a/trace.lag", must=True)
     open("a/go", "w").close()
     job.wait(60)
-    time.sleep(9)
-    run = json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url + "api/run"))
+
+    def shown():
+        return json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url + "api/run"))
+
+    wait_until(lambda: shown()["state"] == "finished", 30)
+    run = shown()
     try:
         trace.refresh()
         came = len(trace.values())
@@ -43,7 +44,7 @@ def case(laggard):
         came = error
     return (came, run["state"]) == (300, "finished"), (
         f"expected 300 steps and a finished run; Python gave: {came}; the viewer: {run['steps']} steps, "
-        f"{run['state']}, {run['advice']!r}")
+        f"{run['state']}, {run.get('advice')!r}")
 
 
 main(case)
