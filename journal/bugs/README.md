@@ -40,7 +40,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [second_hang_waits_in_a_tight_budget](second_hang_waits_in_a_tight_budget.md): In a tight budget, a hang can be saved later than after 6 s.
 - [short_tail_is_dropped](short_tail_is_dropped.md): A short piece of work between the last step and `MPI_Finalize` is in no step.
 - [signal_for_run_alone_is_late_or_lost](signal_for_run_alone_is_late_or_lost.md): A signal for `run` alone comes 0.1 s late, and SIGKILL or SIGSTOP not at all.
-- [stalls_of_one_rank_blamed_on_all](stalls_of_one_rank_blamed_on_all.md): In ticks, one rank's stalls among neighbours are often nobody's, or everybody's.
 - [stopped_inside_an_add](stopped_inside_an_add.md): A stop of over 3 s inside `laggard_add` makes a gap of one tick.
 - [tracer_uses_up_the_process_limit](tracer_uses_up_the_process_limit.md): The tracer's processes count towards the user's `ulimit -u`.
 - [unmodified_lammps_loses_over_1_percent](unmodified_lammps_loses_over_1_percent.md): An unmodified LAMMPS loses about 2%.
@@ -428,6 +427,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [change_invented_by_budget](change_invented_by_budget.md): A run that never changes "got worse", because the budget narrowed its windows.
 - [change_judged_by_one_window_width](change_judged_by_one_window_width.md): Over budget, a plain spell was told as "It got better", or missed.
 - [change_told_backwards](change_told_backwards.md): "It got better" was said of the step at which it got worse.
+- [checkpoints_in_ticks_are_told_as_growth](checkpoints_in_ticks_are_told_as_growth.md): In ticks, a regular checkpoint was imbalance that grows, or still several findings.
 - [checkpoints_in_ticks_fall_apart](checkpoints_in_ticks_fall_apart.md): In ticks, one rank's regular checkpoint was five or six findings.
 - [commented_out_region_is_counted](commented_out_region_is_counted.md): A region whose rows are all commented out is counted in silence.
 - [coupled_regions_balance](coupled_regions_balance.md): In a coupled run, `diff` and the report's JSON compared a region's ranks with those that never enter it.
@@ -505,6 +505,8 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [stall_from_step_0_unlisted](stall_from_step_0_unlisted.md): A stall in the first 20 steps was not listed.
 - [stall_in_short_step_missed](stall_in_short_step_missed.md): A threefold stall was not listed if the steps around it were longer for every rank.
 - [stall_with_gap_missed](stall_with_gap_missed.md): A long stall vanished from `stragglers` if one step inside it was a gap.
+- [stalls_of_a_busy_rank_are_not_plain](stalls_of_a_busy_rank_are_not_plain.md): In ticks, long stalls of a rank that hardly ever waits were uneven steps of all.
+- [stalls_of_one_rank_blamed_on_all](stalls_of_one_rank_blamed_on_all.md): In ticks, one rank's stalls among neighbours were often nobody's, or everybody's.
 - [stop_counted_twice](stop_counted_twice.md): One stop gave two findings, which saved more than the run took.
 - [stop_in_wait_mispriced](stop_in_wait_mispriced.md): A stop at the end of a wait was priced at its length over the number of ranks.
 - [stride_hides_ranks](stride_hides_ranks.md): Ranks 0, 8, 16 and 24-31 were worded "one rank in 8".

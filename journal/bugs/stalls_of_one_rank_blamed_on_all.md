@@ -1,15 +1,19 @@
-# In ticks, one rank's stalls among neighbours are often nobody's, or everybody's
+# In ticks, one rank's stalls among neighbours were often nobody's, or everybody's
 
 **Found by** An independent test of the clients.
 
-**How it showed** One rank of four lagged five times. The report named nothing, or "one process or another" with the advice to have all do it in the
-same step.
+**How it showed** One rank of four lagged five times. The report named nothing, or "one process or another", or that rank and the one opposite.
 
-**Cause** The delay reaches the ranks one step after another, and fills a tick of each. The replay puts a barrier after every tick, so those ticks
-stay full when the rank is fixed, and it seems to save nothing.
+**Cause** The delay reaches the ranks one step after another, and fills a tick of each. The replay put a barrier after every tick, so those ticks
+stayed full when the rank was fixed. The searches saw only the ticks in which it worked alone, and each such scrap was too short to tell.
 
-**Still open** If one rank works through 98% of the run and has the most work, and barriers would deny it half of that lead, the ranks are now played
-without them. Stalls on any ranks get no period in ticks, so that advice is gone. That names the rank in only some runs: four of eight on a busy
-machine, where it was none. The likely reason is that noise makes it wait for over 2%.
+**Fix** Only the source keeps its lead. If one rank has gained its lead in a few stretches, during which some peers work on while others wait, those
+stretches are one cause, and the ranks are played without barriers. Of 56 runs on a busy machine all name that rank alone, where 20 did.
 
-**Test** `tests/bugs/clients/stalls_of_one_rank_blamed_on_all.py`, which is expected to fail now and then.
+Allowing the rank more waiting before barriers are dropped made a saving false in the oracle. Leaving out each rank that gives its lead back named
+the right rank, but only in 42 runs, and priced it far too low in some.
+
+**Corners** Among 16 ranks on a busy machine, noise hides the stretches in two runs of three. The loss is then told as uneven steps, as it is where
+several ranks take turns to stall.
+
+**Test** `Answers.InTicksDelaysThatPassAmongNeighboursAreTheirSources`, and `tests/bugs/clients/stalls_of_one_rank_blamed_on_all.py`.

@@ -42,6 +42,10 @@ void take_slow_ranks(Replay& replay, std::vector<Cause>& causes);
 // Spells of one rank in a region where it and its peers otherwise take little.
 void take_plain_spells(Replay& replay, std::vector<Cause>& causes);
 
+// In ticks, the delays of one rank that pass from neighbour to neighbour. Returns whether there
+// were any, in which case the other ticks need no averaging.
+bool take_passed_delays(Replay& replay, std::vector<Cause>& causes);
+
 // Two groups that work one after another.
 bool find_turns_of_groups(const Replay& replay, std::vector<Cause>& causes);
 
@@ -52,7 +56,8 @@ void take_slow_group(Replay& replay, std::vector<Cause>& causes);
 void join_causes(const Series& series, std::vector<Cause>& causes);
 
 // Several wide sets that last in one region are the grades of one load, and several spells of
-// neighbouring ranks are load that spreads or moves.
+// neighbouring ranks are load that spreads or moves. Sets that lead while a delay passes are its
+// echoes.
 void put_back_slices(Replay& replay, std::vector<Cause>& causes);
 
 // Gives a field the causes that come and go in its region, and stand no higher. They are its

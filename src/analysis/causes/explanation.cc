@@ -47,7 +47,8 @@ void find_causes(Replay& replay, Explanation& found) {
   if (!regrids.column && std::ranges::any_of(causes, is_much_interference)) regrids = {};
   take_idle_threads(replay, causes);
   std::vector<Cause> fields = take_fields(replay, regrids, false);
-  const size_t reach = replay.sample.whole() ? reach_of_steps(series, replay.weights()) : 0;
+  const bool may_blur = !take_passed_delays(replay, causes) && replay.sample.whole();
+  const size_t reach = may_blur ? reach_of_steps(series, replay.weights()) : 0;
   if (reach > 0) replay.blur_ticks(reach);
   take_plain_spells(replay, causes);
   take_slow_ranks(replay, causes);

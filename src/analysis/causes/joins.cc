@@ -54,9 +54,15 @@ bool are_one(const Cause& first, const Cause& second, const Series& series) {
   // Other ranks in another region are another cause, even at the very same time.
   if (a.column != b.column && a.column && b.column && !within && !have_same_ranks(a, b))
     return false;
-  // Ticks cut one rank's like delays into long ones and short ones.
-  if (first.plain && a.shape == Shape::kScattered && b.shape == Shape::kScattered)
-    return a.ranks == b.ranks && a.column == b.column;
+  // Ticks cut one rank's like delays into long ones and short ones, and keep only some in a period.
+  const auto recurs = [](const Finding& of) {
+    return of.shape == Shape::kScattered || of.shape == Shape::kPeriodic;
+  };
+  const bool lasts_beneath =
+      b.shape == Shape::kDrift || (b.shape == Shape::kAlways && a.shape == Shape::kSpell);
+  if (series.in_ticks() && a.ranks == b.ranks && a.column == b.column &&
+      (first.plain ? !lasts_beneath : recurs(a) && recurs(b)))
+    return true;
   if (first.plain) return during && (a.ranks == b.ranks || a.steps == b.steps);
   // Dealing work out evenly mends every lasting difference at once.
   if ((first.must_be_shared || second.must_be_shared) && a.column == b.column &&
@@ -118,6 +124,11 @@ void join(Cause& first, Cause second) {
 }  // namespace
 
 void put_back_slices(Replay& replay, std::vector<Cause>& causes) {
+  for (const Cause& source : filtered(causes, [](const Cause& of) { return of.passes_on; })) {
+    put_back_if(replay, causes, [&](const Cause& of) {
+      return of.kind() == Kind::kOverloaded && !of.passes_on && is_during(of, source);
+    });
+  }
   const auto is_slice = [&](const Cause& cause, bool passes) {
     const Finding& of = cause.finding;
     if (of.kind != Kind::kOverloaded || of.period != 0 || cause.plain) return false;

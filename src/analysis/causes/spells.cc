@@ -5,6 +5,7 @@
 #include "analysis/causes/band.h"
 #include "analysis/causes/causes.h"
 #include "analysis/patterns/statistics.h"
+#include "analysis/sample/passed_delays.h"
 
 namespace laggard::analysis {
 namespace {
@@ -33,18 +34,22 @@ std::vector<uint32_t> with_its_like(const std::vector<uint32_t>& spell, std::spa
 
 // A tick has room for only so much, so a slow rank takes a little more of it, and its peers far
 // less. This is the share of their usual steps that they then get done. If the rank takes no more,
-// they are held up by something else.
+// though there is room, they are held up by something else.
 double pace_in(const Replay& replay, const std::vector<uint32_t>& spell,
                std::span<const double> own, std::span<const double> theirs) {
   if (!replay.series.in_ticks()) return 1;
-  const auto growth = [&](std::span<const double> ns) {
-    const auto shares = replay.by_plane([&](size_t of) {
+  const auto shares_of = [&](std::span<const double> ns) {
+    return replay.by_plane([&](size_t of) {
       return ns[of] * replay.moment(of).steps.count / std::max(replay.moment(of).wall_ns, 1.0);
     });
+  };
+  const auto growth = [&](std::span<const double> ns) {
+    const std::vector<double> shares = shares_of(ns);
     const double usual = median(pick(shares, all_but(spell, shares.size())));
     return usual > 0 ? median(pick(shares, spell)) / usual : 1;
   };
-  return growth(own) > 1 + 2 * kLargeLoss ? std::min(growth(theirs), 1.0) : 1;
+  const bool is_full = median(pick(shares_of(own), spell)) > kNearlyWhole;
+  return is_full || growth(own) > 1 + 2 * kLargeLoss ? std::min(growth(theirs), 1.0) : 1;
 }
 
 // Takes a rank's time in these planes away, if it stands out plainly.
@@ -105,6 +110,26 @@ void take_spells(Replay& replay, const Peers& peers, size_t column, std::vector<
 }
 
 }  // namespace
+
+bool take_passed_delays(Replay& replay, std::vector<Cause>& causes) {
+  const std::optional<PassedDelays> found = find_passed_delays(replay);
+  if (!found) return false;
+  Cause cause = new_cause(replay, {.ranks = {found->rank}}, replay.groups.data(), {{found->rank}},
+                          replay.pattern_of(found->planes));
+  std::vector<double> by_column(replay.sample.columns());
+  for (const size_t of : replay.phases.pace_columns()) by_column[of] = found->lead_in(replay, of);
+  name_region(replay.trace, by_column, cause.finding);
+  cause.plain = cause.passes_on = true;
+  cause.sharers = cause.peers->ranks.size();
+  cause.excess_ns = found->lead_ns;
+  cause.finding.excess_ns = found->lead_ns / cause.finding.touched_steps;
+  cause.finding.work_ns = replay.series.work.mean_ns / replay.series.saved_steps;
+  replay.take_away(cause.removals[0], [&](size_t plane, size_t column, std::span<float> values) {
+    values[0] = std::min<float>(values[0], mean(replay.read(plane, column, found->others)));
+  });
+  causes.push_back(std::move(cause));
+  return true;
+}
 
 void take_plain_spells(Replay& replay, std::vector<Cause>& causes) {
   const Series& series = replay.series;

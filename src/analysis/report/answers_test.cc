@@ -181,6 +181,18 @@ TEST(Answers, InTicksCheckpointsAreOneFinding) {
   EXPECT_NEAR(answer.finding().lost_ns, 13e9, 1.5e9);
 }
 
+TEST(Answers, InTicksDelaysThatPassAmongNeighboursAreTheirSources) {
+  const auto solve = [](size_t step, uint32_t of) {
+    return of == 2 && step % 20 == 10 + step / 20 ? 300 : 100;
+  };
+  for (const double tick_ms : {20, 40}) {
+    const Answer answer(Program(4, 100).add({"solve"}, solve).halo().trace_in_ticks(tick_ms));
+    ASSERT_EQ(answer.kinds().size(), 1) << answer.page();
+    EXPECT_THAT(answer.finding().ranks, ElementsAre(2));
+    EXPECT_NEAR(answer.finding().lost_ns, 1e9, 0.2e9) << answer.page();
+  }
+}
+
 TEST(Answers, ATeamThatIsDoneEarlierIsNotOutsideAnyRegion) {
   const auto same_team = [](size_t, uint32_t a, uint32_t b) { return a / 4 == b / 4; };
   const Program program = Program(8)

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "analysis/sample/passed_delays.h"
 #include "model/check.h"
 #include "query/parallel.h"
 
@@ -121,7 +122,7 @@ void Replay::calibrate() {
     meetings += std::ranges::any_of(indexes(phase_count()), meet) ? 1 : pull_;
   }
   horizon_ = planes() / std::max(meetings, 1.0);
-  const bool by_totals = is_paced_by_totals(*this);
+  const bool by_totals = is_paced_by_totals(*this) || find_passed_delays(*this);
   if (by_totals) pull_ = 0;
   const double played_ns = play_ns();
   // Ticks of ranks that finish apart hold more work than the mean rank had time for.

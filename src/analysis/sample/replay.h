@@ -50,6 +50,7 @@ struct Cause {
   double excess_ns = 0;          // Of one of its ranks, over the whole run.
   bool sure = true;              // Far beyond any noise.
   bool plain = false;            // So clear that it is told however little it cost.
+  bool passes_on = false;        // Its delays put the other ranks out of step.
   // Time that they lost inside a wait while all others waited too, and how much of it looked like
   // taking turns.
   double held_ns = 0;
