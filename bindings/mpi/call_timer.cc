@@ -66,6 +66,9 @@ CallTimer::CallTimer(const OwnPathFile& file, bool times_work)
   }
   if (is_in_call_) [[unlikely]]
     innermost = forget_call(now, innermost);
+  // Work beside the program's own regions is named by the first site, and they may hold all calls.
+  if (innermost >= 0 && times_work_ && sites_.is_empty()) [[unlikely]]
+    sites_.copy_stack(sites_.find(call.caller, kNoSite), call.caller, /*matters=*/true);
   const int16_t was_within = within_;
   if (!is_timed_in(innermost, now)) return;
   is_in_call_ = true;

@@ -15,6 +15,8 @@ class SiteTable {
   // coroutine's stack are told apart only by their instruction, and their site's `sp` is zero.
   uint16_t find(const paths::Registers& caller, uint16_t previous);
 
+  bool is_empty() const { return used_ == 0; }
+
   // One site for all paths that end in the same instruction, unless the agent names them apart.
   uint16_t first_alike(uint16_t site) const {
     if (site == paths::kNoSite) return site;

@@ -406,6 +406,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [status_of_nonblocking_output_is_a_wait](status_of_nonblocking_output_is_a_wait.md): Independent output was waiting if `MPI_Request_get_status` polled it.
 - [submodule_procedures_share_one_name](submodule_procedures_share_one_name.md): All procedures of a Fortran submodule are one region.
 - [sum_steps_starves_expected_steps](sum_steps_starves_expected_steps.md): With `--sum-steps`, a true `--expected-steps` left most of the budget unspent.
+- [time_outside_regions_is_other_work](time_outside_regions_is_other_work.md): With the MPI library linked, the time outside a program's regions was `other work`.
 - [timed_wait_between_polls_is_work](timed_wait_between_polls_is_work.md): A loop that napped in a timed wait was booked as work.
 - [tool_on_one_rank_takes_its_place](tool_on_one_rank_takes_its_place.md): A tool that rank 0's wrapper ran first was saved as rank 0 of the model.
 - [uneven_pool_with_timed_waits_looks_even](uneven_pool_with_timed_waits_looks_even.md): An uneven pool whose workers wait with a time limit looked even.

@@ -167,6 +167,12 @@ bool WatchedProcess::tell_paths_apart() {
   return true;
 }
 
+// A call in one of the program's own regions ends no stretch, so the work outside them stays in the
+// shared meter. No samples divide that, but the outermost function of any site holds all of it.
+bool WatchedProcess::is_around_own_regions(const Purpose& purpose) const {
+  return purpose == Purpose{} && !is_sampled() && file_->sites[0].return_addresses > 0;
+}
+
 // Making a name takes far longer than finding it, so one process does that for all.
 Stretch& WatchedProcess::stretch_of(Purpose purpose, double ns) {
   const Region* own = own_region(purpose, *own_regions_);
@@ -204,6 +210,7 @@ void WatchedProcess::find_stretches() {
     Use& use = uses[meter];
     Purpose purpose = use.purpose;
     double ns = use.read_ns;
+    if (is_around_own_regions(purpose)) purpose.before = purpose.after = 0;
     if (use.is_call() && purpose.after < kMaxSites && (ns = main_path(purpose.after).first) > 0)
       purpose.after = main_path(purpose.after).second;
     Stretch& stretch = stretch_of(purpose, ns);
@@ -475,6 +482,7 @@ void WatchedProcess::offer_names() {
     if (use.purpose.activity == Activity::kWork && use.purpose.after != kNoSite &&
         !collector_.runs_python())
       shares[use.stretch->name] += share;
+    if (is_around_own_regions(use.purpose)) shares[use.stretch->outer] = 1;
   }
   const bool is_too_early = doubt_ >= kLeastDoubt && 2 * age_ns < kSettlingNs && !ended_;
   ByName large_callers;

@@ -59,6 +59,7 @@ class WatchedProcess {
     Doubt doubt{};
   };
 
+  bool is_around_own_regions(const Purpose& purpose) const;
   Stretch& stretch_of(Purpose purpose, double ns);
   void find_stretches();
   bool others_wait() const { return threads_.others_wait(); }
