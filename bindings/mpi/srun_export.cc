@@ -28,11 +28,23 @@ const char* only_our_preloads() {
   return are_ours ? preloads : nullptr;
 }
 
-// The option's list, if this word has it and it holds ALL.
+// Of a word like --NAME or --NAME=VALUE. Empty for any other.
+std::string_view long_name(const char* word) {
+  if (std::strncmp(word, "--", 2) != 0) return {};
+  return launch::srun_option_in_full({word + 2, std::strcspn(word + 2, "=")});
+}
+
+// The list of --export, if this word has it, or else null.
+const char* list_in(char** word) {
+  const char* const sign = std::strchr(*word, '=');
+  if (long_name(*word) == "export") return sign != nullptr ? sign + 1 : nullptr;
+  return long_name(word[-1]) == "export" && std::strchr(word[-1], '=') == nullptr ? *word : nullptr;
+}
+
+// That list, if it holds ALL.
 const char* exports_in(char** word) {
-  constexpr std::string_view kOption = "--export=";
-  const char* list = std::strcmp(word[-1], "--export") == 0 ? *word : "";
-  if (std::string_view(*word).starts_with(kOption)) list = *word + kOption.size();
+  const char* const list = list_in(word);
+  if (list == nullptr) return nullptr;
   const bool has_all = strcasecmp(list, "ALL") == 0 || strncasecmp(list, "ALL,", 4) == 0 ||
                        strcasestr(list, ",ALL") != nullptr;
   return has_all ? list : nullptr;
@@ -117,7 +129,7 @@ bool is_ours(std::string_view variable) {
 }
 
 // `word`, in which `list` begins, with our variables in front of the list's. srun reads no further
-// than NONE.
+// than NONE, and an open quote takes in all that follows it.
 char* also_exporting(char* word, const char* list) {
   constexpr std::string_view kPreload = "LD_PRELOAD=";
   const std::string_view ours = our_preloads();
@@ -133,6 +145,7 @@ char* also_exporting(char* word, const char* list) {
   for (char** entry = environ; *entry != nullptr; ++entry) {
     if (is_ours(*entry)) add(std::string_view(*entry, std::strcspn(*entry, "=")), ",");
   }
+  char* const entries = end;
   std::string_view users;
   for (std::string_view rest = list; !rest.empty();) {
     const std::string_view entry = next_entry(rest);
@@ -147,11 +160,13 @@ char* also_exporting(char* word, const char* list) {
     } else if (entry == "LD_PRELOAD") {
       users = std::string_view(ours.data(), std::strlen(ours.data()));  // The whole variable.
     } else {
-      add(entry, ",");
+      add(",", entry);
     }
   }
+  char* const preloads = end;
   add(kPreload, users.starts_with(ours) ? "" : ours,
       users.empty() || users.starts_with(ours) ? "" : ":", users);
+  std::rotate(entries, preloads, end);
   return changed;
 }
 
@@ -163,9 +178,10 @@ bool is_switch(std::string_view name) {
   return false;
 }
 
-bool takes_next_word(std::string_view option) {
+bool takes_next_word(const char* word) {
+  std::string_view option = word;
   if (option.starts_with("--"))
-    return option.find('=') == option.npos && !is_switch({option.data() + 2, option.size() - 2});
+    return option.find('=') == option.npos && !is_switch(long_name(word));
   option.remove_prefix(1);
   while (option.size() > 1 && std::isalpha(static_cast<unsigned char>(option[1])) != 0 &&
          is_switch({option.data(), 1}))
@@ -175,16 +191,13 @@ bool takes_next_word(std::string_view option) {
 
 // The program may have an --export of its own.
 void export_our_variables(int count, char** words) {
-  constexpr std::string_view kJoined = "--export=";
   bool is_programs = false;
   for (int i = 1; i < count; ++i) {
     const std::string_view word = words[i];
     is_programs = word != ":" && (is_programs || !word.starts_with('-') || word == "--");
     if (is_programs || word == ":") continue;
-    if (word.starts_with(kJoined)) words[i] = also_exporting(words[i], words[i] + kJoined.size());
-    if (i + 1 == count || words[i + 1][0] == '-' || !takes_next_word(word)) continue;
-    ++i;
-    if (word == "--export") words[i] = also_exporting(words[i], words[i]);
+    if (i + 1 < count && words[i + 1][0] != '-' && takes_next_word(words[i])) ++i;
+    if (const char* list = list_in(words + i)) words[i] = also_exporting(words[i], list);
   }
   for (const char* name : {"SLURM_EXPORT_ENV", "SRUN_EXPORT_ENV"}) {
     char* const list = std::getenv(name);

@@ -230,6 +230,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [command_that_tidies_up_loses_its_trace](command_that_tidies_up_loses_its_trace.md): A command that emptied the folder of `--out` lost its trace.
 - [ctrl_c_does_not_leave_loop_with_timeout](ctrl_c_does_not_leave_loop_with_timeout.md): Ctrl-C did not end a loop over `laggard run -- timeout ...`.
 - [ctrl_c_does_nothing_with_timeout](ctrl_c_does_nothing_with_timeout.md): At a terminal, `laggard run -- timeout 1h PROGRAM` ignored Ctrl-C.
+- [dead_spare_host_costs_the_trace](dead_spare_host_costs_the_trace.md): Under `mpirun --novm`, a dead spare host cost the trace.
 - [dlsym_for_a_newer_call_ends_program](dlsym_for_a_newer_call_ends_program.md): `dlsym` found wrappers of calls that the program's MPI lacks, or of no MPI at all.
 - [earlier_recorders_are_traced](earlier_recorders_are_traced.md): The manual disagreed on earlier recorders, and on regions past the limit.
 - [early_death_of_run_strands_its_host](early_death_of_run_strands_its_host.md): If all `run` processes died just as tracing began, the host stayed for 30 minutes.
@@ -297,6 +298,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [sent_sigint_lets_script_go_on](sent_sigint_lets_script_go_on.md): SIGINT that a program sent to a script's group did not end the script.
 - [serial_tool_takes_trace](serial_tool_takes_trace.md): A serial tool in the job's script took the trace file.
 - [settings_in_a_tune_file_get_no_trace](settings_in_a_tune_file_get_no_trace.md): Settings in Open MPI's `--tune` file did not reach the tracer's mpirun.
+- [short_options_and_open_quotes_of_srun](short_options_and_open_quotes_of_srun.md): `srun --exp=A=1` got no trace, and an apostrophe in a script's `--export` spoiled its variable.
 - [signal_by_mpirun_words_is_swallowed](signal_by_mpirun_words_is_swallowed.md): `pkill -f 'mpirun -np 2'` did not reach Open MPI's mpirun.
 - [signal_by_pidof_is_swallowed](signal_by_pidof_is_swallowed.md): A signal to the processes of Laggard's executable never reached the command.
 - [signal_to_the_group_arrives_twice](signal_to_the_group_arrives_twice.md): A signal to the process group reached the command twice.

@@ -190,7 +190,11 @@ class CoordinatorProcess {
       return true;
     }
     const std::string log = (folder_.logs() / "hosts.log").string();
-    if (const auto& ending = launchers_.first_ending(); ending && !ending->clean()) {
+    const std::optional<Ending> ending = launchers_.first_ending();
+    const bool has_failed = ending && !ending->clean();
+    if ((has_failed || is_late) && !std::exchange(tried_parts_, true))
+      launchers_.add(options_.launchers_of_parts);
+    if (has_failed && launchers_.all_have_ended()) {
       say("tracing has stopped, because the agents' launcher {}: {}; see {}", ending->description(),
           complaint_in(launcher_log_), log);
       return false;
@@ -300,6 +304,7 @@ class CoordinatorProcess {
   const net::Time started_at_ = loop_.now();
   net::Time next_look_at_secret_ = started_at_ + kProbe;
   bool told_of_delay_ = false;
+  bool tried_parts_ = false;
 };
 
 }  // namespace

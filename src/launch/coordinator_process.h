@@ -19,6 +19,8 @@ struct TracerOptions {
   Arguments host_launcher;  // Starts what follows it once on each host. Empty for this host alone.
   // The same for at least the given hosts. If empty, `host_launcher` does that too.
   std::function<Arguments(const Arguments& hosts)> launcher_for;
+  // They take the place of a `host_launcher` that reaches no host.
+  std::vector<Arguments> launchers_of_parts;
   std::string advice_on_unheard_ranks;
 };
 

@@ -20,8 +20,10 @@ void choose_hosts(Launcher launcher, const Arguments& command, ReadyTracer& read
   TracerOptions& tracer = ready.options;
   if (tracer.host_launcher.empty()) {
     tracer.host_launcher = once_on_each_host(launcher, command);
-    if (!tracer.host_launcher.empty())
+    if (!tracer.host_launcher.empty()) {
       tracer.launcher_for = std::bind_front(once_on_each_host, launcher, command);
+      tracer.launchers_of_parts = once_on_parts_of_hosts(launcher, command);
+    }
   }
   const bool alone = tracer.host_launcher.empty();
   ready.port.emplace(alone ? kLoopback : listening_on(tracer.host.interface).ip_address,

@@ -44,6 +44,7 @@ std::vector<LauncherOption> launcher_options(const Arguments& command, const Opt
     const size_t name_end = syntax.joins_short_values && !is_long ? 1 : spelled.find('=');
     LauncherOption& option = options.emplace_back();
     option.name = spelled.substr(0, name_end);
+    if (syntax.in_full != nullptr) option.name = std::string(syntax.in_full(option.name));
     option.first_word = word - command.begin();
     option.program = std::count(command.begin(), word, ":");
 

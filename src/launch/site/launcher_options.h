@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "launch/process/shell_words.h"
@@ -13,8 +14,9 @@ namespace laggard::launch {
 // Names are without dashes. Any other option has one value.
 struct OptionSyntax {
   Arguments switches;
-  Arguments with_two_values;        // Or with one, as in NAME=VALUE.
-  bool joins_short_values = false;  // As in -N3.
+  Arguments with_two_values;                                     // Or with one, as in NAME=VALUE.
+  bool joins_short_values = false;                               // As in -N3.
+  std::string_view (*in_full)(std::string_view name) = nullptr;  // If names may be cut short.
 };
 
 struct LauncherOption {

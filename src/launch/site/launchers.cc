@@ -15,7 +15,7 @@ Launchers::Launchers(Launcher launcher, Arguments host_command, std::filesystem:
       first_(Process::start_detached(join(launcher_({}), command_), "/dev/null", log_)) {}
 
 void Launchers::tend(const Arguments& missed_hosts, net::Time now) {
-  std::erase_if(revivers_, [](Process& reviver) { return reviver.poll().has_value(); });
+  std::erase_if(later_, [](Process& launcher) { return launcher.poll().has_value(); });
   if (missed_hosts.empty()) {
     missed_since_.reset();
     patience_ = kRevive;
@@ -24,9 +24,16 @@ void Launchers::tend(const Arguments& missed_hosts, net::Time now) {
   if (!missed_since_) missed_since_ = now;
   if (now - *missed_since_ < patience_) return;
   patience_ *= 3;
+  start_later(join(join(launcher_(missed_hosts), command_), {"--revive"}));
+}
+
+void Launchers::add(const std::vector<Arguments>& launchers) {
+  for (const Arguments& launcher : launchers) start_later(join(launcher, command_));
+}
+
+void Launchers::start_later(const Arguments& command) {
   try {
-    revivers_.push_back(Process::start_detached(
-        join(join(launcher_(missed_hosts), command_), {"--revive"}), "/dev/null", log_));
+    later_.push_back(Process::start_detached(command, "/dev/null", log_));
   } catch (const Error& error) {
     say("{}", error.what());
   }
@@ -34,12 +41,12 @@ void Launchers::tend(const Arguments& missed_hosts, net::Time now) {
 
 bool Launchers::all_have_ended() {
   tend({}, {});
-  return first_.poll() && revivers_.empty();
+  return first_.poll() && later_.empty();
 }
 
 void Launchers::terminate() const {
   first_.signal(SIGTERM);
-  for (const Process& reviver : revivers_) reviver.signal(SIGTERM);
+  for (const Process& launcher : later_) launcher.signal(SIGTERM);
 }
 
 }  // namespace laggard::launch

@@ -22,16 +22,21 @@ class Launchers {
 
   // Call it on every tick.
   void tend(const Arguments& missed_hosts, net::Time now);
+  // Starts the host command once more, after each of `launchers`. On each host the first to come
+  // serves, and another only waits.
+  void add(const std::vector<Arguments>& launchers);
   const std::optional<Ending>& first_ending() { return first_.poll(); }
   bool all_have_ended();
   void terminate() const;
 
  private:
+  void start_later(const Arguments& command);
+
   const Launcher launcher_;
   const Arguments command_;
   const std::filesystem::path log_;
   Process first_;
-  std::list<Process> revivers_;
+  std::list<Process> later_;
   std::optional<net::Time> missed_since_;
   net::Time patience_ = kRevive;
 };

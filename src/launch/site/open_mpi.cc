@@ -181,8 +181,8 @@ void change_application_file(const LauncherOption& option, const Arguments& expo
 const OptionSyntax& open_mpi_syntax() {
   static const OptionSyntax syntax = {
       .switches = {"allow-run-as-root", "display-allocation", "display-map", "enable-recovery",
-                   "merge-stderr-to-stdout", "nolocal", "noprefix", "oversubscribe", "pernode", "q",
-                   "quiet", "report-bindings", "tag-output", "timestamp-output",
+                   "merge-stderr-to-stdout", "nolocal", "noprefix", "novm", "oversubscribe",
+                   "pernode", "q", "quiet", "report-bindings", "tag-output", "timestamp-output",
                    "use-hwthread-cpus", "v", "verbose"},
       .with_two_values = {"gmca", "gpmixmca", "mca", "pmixmca", "prtemca"}};
   return syntax;
@@ -208,27 +208,41 @@ std::vector<LauncherOption> open_mpi_options(const Arguments& command) {
   return options;
 }
 
-Arguments hosts_of_several_programs(const std::vector<LauncherOption>& options) {
+Arguments named_hosts(const std::vector<LauncherOption>& options) {
   std::map<size_t, Arguments> listed, in_files;  // By program. A list chooses among a file's.
-  size_t files = 0;
-  bool is_relative = false;  // As in +n0, which means nothing without its file.
   for (const LauncherOption& option : options) {
     if (option.is_one_of({"H", "host"})) {
-      is_relative |= option.value.find('+') != std::string::npos;
+      // As in +n0, which means nothing without its file.
+      if (option.value.find('+') != std::string::npos) return {};
       for (const std::string& host : split_at(option.value, ','))
         listed[option.program].push_back(host.substr(0, host.find(':')));
     } else if (option.is_one_of({"hostfile", "machinefile"})) {
-      ++files;
       for (const Arguments& words : lines_of(option.value)) {
         if (!words.front().starts_with('^')) in_files[option.program].push_back(words.front());
       }
     }
   }
   listed.merge(in_files);
-  if (is_relative || files == 0 || (files == 1 && listed.size() == 1)) return {};
-  std::set<std::string> hosts;
-  for (const auto& [program, names] : listed) hosts.insert(names.begin(), names.end());
-  return {hosts.begin(), hosts.end()};
+  std::set<std::string> seen;
+  Arguments hosts;
+  for (const auto& [program, names] : listed) {
+    for (const std::string& name : names) {
+      if (seen.insert(name).second) hosts.push_back(name);
+    }
+  }
+  return hosts;
+}
+
+Arguments hosts_of_several_programs(const std::vector<LauncherOption>& options) {
+  size_t files = 0;
+  std::set<size_t> programs;
+  for (const LauncherOption& option : options) {
+    const bool is_file = option.is_one_of({"hostfile", "machinefile"});
+    files += is_file ? 1 : 0;
+    if (is_file ? !lines_of(option.value).empty() : option.is_one_of({"H", "host"}))
+      programs.insert(option.program);
+  }
+  return files == 0 || (files == 1 && programs.size() == 1) ? Arguments() : named_hosts(options);
 }
 
 // Lines are like `NAME = VALUE`, or hold options like `--mca NAME VALUE`.

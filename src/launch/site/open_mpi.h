@@ -16,6 +16,9 @@ const OptionSyntax& open_mpi_syntax();
 // Those of the command, and of the programs in its application file.
 std::vector<LauncherOption> open_mpi_options(const Arguments& command);
 
+// Those of its lists and host files, each once, in their order. Empty if some are only counted.
+Arguments named_hosts(const std::vector<LauncherOption>& options);
+
 // All hosts of a command whose programs name their own, some in host files, since one program may
 // have only one such file. Empty for any other command.
 Arguments hosts_of_several_programs(const std::vector<LauncherOption>& options);

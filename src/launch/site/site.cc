@@ -9,6 +9,7 @@
 #include "launch/process/console.h"
 #include "launch/process/question.h"
 #include "launch/site/mpirun.h"
+#include "launch/site/open_mpi.h"
 #include "launch/site/slurm.h"
 #include "model/error.h"
 
@@ -92,6 +93,23 @@ Arguments once_on_each_host(Launcher launcher, const Arguments& command, const A
         advice_on_unheard_ranks(launcher, false));
   }
   return words;
+}
+
+std::vector<Arguments> once_on_parts_of_hosts(Launcher launcher, const Arguments& command) {
+  constexpr size_t kMostLaunchers = 32;
+  if (launcher != Launcher::kOpenMpi || in_slurm_job() || in_flux_instance()) return {};
+  const std::vector<LauncherOption> options = open_mpi_options(command);
+  if (std::ranges::count(options, "novm", &LauncherOption::name) == 0) return {};
+  const Arguments hosts = named_hosts(options);
+  const size_t each = (hosts.size() + kMostLaunchers - 1) / kMostLaunchers;
+  std::vector<Arguments> parts;
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    if (index % each == 0) parts.emplace_back();
+    parts.back().push_back(hosts[index]);
+  }
+  for (Arguments& part : parts)
+    part = join(once_on_each_host(launcher, command, part), with_host_count(hosts.size()));
+  return parts;
 }
 
 uint32_t launched_count() {

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "launch/process/process.h"
 
@@ -43,6 +44,10 @@ Launcher launcher_of(const Arguments& command, bool has_hosts);
 // MPI starts nothing if any host is dead.
 Arguments once_on_each_host(Launcher launcher, const Arguments& command,
                             const Arguments& some = {});
+
+// Under `mpirun --novm` the command runs though a spare host is dead, and those words then start
+// nothing. Each of these starts it on a few hosts. Empty for any other command.
+std::vector<Arguments> once_on_parts_of_hosts(Launcher launcher, const Arguments& command);
 
 // In a process that those words started, the number of such processes. Zero if unknown.
 uint32_t launched_count();

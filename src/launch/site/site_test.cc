@@ -33,6 +33,19 @@ TEST(Site, KeepsOnlyTheOptionsThatChooseAndReachHosts) {
       testing::StartsWith("mpiexec -hosts=a,b -iface ib0 -ppn 1"));
 }
 
+TEST(Site, DealsTheHostsOfAnMpirunThatStartsOnlyThoseItUsesToFewLaunchers) {
+  std::string hosts;
+  for (int host = 0; host < 100; ++host) hosts += fmt::format("n{} slots=2\n", host);
+  const MemoryFile file(hosts);
+  const std::string options = fmt::format("--hostfile {} ./app", file.path().string());
+  const auto parts = once_on_parts_of_hosts(Launcher::kOpenMpi, words("mpirun --novm " + options));
+  ASSERT_EQ(parts.size(), 25U);
+  EXPECT_THAT(shell_line(parts.back()),
+              testing::AllOf(testing::StartsWith("mpirun --host n96,n97,n98,n99 --map-by"),
+                             testing::EndsWith("env LAGGARD_HOST_COUNT=100")));
+  EXPECT_TRUE(once_on_parts_of_hosts(Launcher::kOpenMpi, words("mpirun " + options)).empty());
+}
+
 TEST(Site, ReadsALaunchersVersionHoweverLong) {
   EXPECT_EQ(output_of({"head", "-c", "100000", "/dev/zero"}).size(), 100'000U);
 }
@@ -84,6 +97,8 @@ TEST(Site, AddsToWhatSrunExportsAndLeavesTheProgramsOptionsAlone) {
   EXPECT_EQ(passed("srun --export=ALL,X=1 app"), "srun --export=ALL,X=1 app");
   EXPECT_EQ(passed("srun -n2 app --export=csv"), "srun -n2 app --export=csv");
   EXPECT_EQ(passed("srun --exact app --export=csv"), "srun --exact app --export=csv");
+  EXPECT_EQ(passed("srun --exp=X=1 app"), "srun --exp=A,B,X=1 app");
+  EXPECT_EQ(passed("srun --unbuf app --export=csv"), "srun --unbuf app --export=csv");
 }
 
 TEST(Site, LetsSrunsOptionAssignAVariableOfOurs) {

@@ -52,7 +52,8 @@ Arguments one_task_a_node(const std::string& count_variable) {
 OptionSyntax srun_syntax() {
   return {.switches = split_at(kSrunSwitches + 1, ' '),
           .with_two_values = {},
-          .joins_short_values = true};
+          .joins_short_values = true,
+          .in_full = srun_option_in_full};
 }
 
 // Of a value of --export. srun reads no further than NONE, in any case of letters.
