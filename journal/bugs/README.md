@@ -11,6 +11,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.
 - [finish_in_a_gap_lists_others_again](finish_in_a_gap_lists_others_again.md): In a small budget, a rank that ends unheard has earlier ones listed again.
 - [groups_stay_after_a_finish](groups_stay_after_a_finish.md): Groups that form after a rank has finished are not stored, if the run had several by then.
+- [helper_of_the_same_program_costs_the_trace](helper_of_the_same_program_costs_the_trace.md): Ranks that at once start their own program again in the background may get no trace.
 - [host_outlives_its_stores](host_outlives_its_stores.md): A `laggard host` was once found alive 40 minutes after its stores had gone.
 - [hung_file_holds_up_the_command](hung_file_holds_up_the_command.md): Outside a batch job, the command waits for as long as a file of the tracer's hangs.
 - [hung_wrapper_for_other_hosts](hung_wrapper_for_other_hosts.md): A wrapper that hangs on `--version` holds back a command with other hosts for 30 s.
@@ -234,6 +235,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [dlsym_for_a_newer_call_ends_program](dlsym_for_a_newer_call_ends_program.md): `dlsym` found wrappers of calls that the program's MPI lacks, or of no MPI at all.
 - [earlier_recorders_are_traced](earlier_recorders_are_traced.md): The manual disagreed on earlier recorders, and on regions past the limit.
 - [early_death_of_run_strands_its_host](early_death_of_run_strands_its_host.md): If all `run` processes died just as tracing began, the host stayed for 30 minutes.
+- [early_helper_costs_the_trace](early_helper_costs_the_trace.md): Ranks with arguments of their own got no trace if they at once started a helper that records.
 - [empty_preload_in_export_gets_no_trace](empty_preload_in_export_gets_no_trace.md): `srun --export=ALL,LD_PRELOAD=` got no trace.
 - [empty_preload_in_x_gets_no_trace](empty_preload_in_x_gets_no_trace.md): `-x LD_PRELOAD=` and `-genv LD_PRELOAD=` got no trace.
 - [empty_work_dir_is_passed_over](empty_work_dir_is_passed_over.md): In a batch job an empty `--work-dir` was passed over.

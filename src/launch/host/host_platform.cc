@@ -169,7 +169,9 @@ void HostPlatform::add_ring(RingSet& set, std::unique_ptr<Ring> ring) {
     seen.set_name(launch_name(set.folder));
     seen.set_port(launch_port(set.folder));
     seen.set_began_ns(seen.grew_ns());
+    seen.set_program(std::string(status.executable));
   }
+  if (seen.program() != status.executable) seen.clear_program();
   const bool had_twins = seen.has_twins();
   read_signs(set.folder, seen);
   if (seen.has_twins() && !had_twins) {  // An earlier folder has got that sign too.

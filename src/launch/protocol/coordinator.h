@@ -106,6 +106,7 @@ class Coordinator final : public net::Node {
     net::Time alive_at = net::Time::min();
     std::string parent;                  // With its host, if they all have the same.
     std::optional<std::string> command;  // Empty unless they all have the same.
+    std::optional<std::string> program;  // Likewise.
   };
 
   enum class Verdict { kApart, kMixed, kUnknown };

@@ -15,6 +15,10 @@ namespace {
 using Kind = std::tuple<std::string, uint32_t, uint32_t>;
 Kind kind_of(const wire::RingSet& set) { return {set.name(), set.port(), set.ranks()}; }
 
+void keep_if_shared(std::optional<std::string>& shared, const std::string& own) {
+  shared = shared.value_or(own) == own ? own : "";
+}
+
 }  // namespace
 
 void Coordinator::count_rings(const std::string& name, uint32_t index) {
@@ -117,7 +121,8 @@ Coordinator::Span Coordinator::span_of(const Launch& launch) const {
     const wire::RingSet& set = host.hello.ring_sets(member.ring_set());
     if (launch.members.size() == 1 && !set.parent().empty())
       span.parent = name + ' ' + set.parent();
-    span.command = span.command.value_or(set.command()) == set.command() ? set.command() : "";
+    keep_if_shared(span.command, set.command());
+    keep_if_shared(span.program, set.program());
     span.began_at = std::min(span.began_at, host.ours(set.began_ns()));
     span.grew_at = std::max(span.grew_at, host.ours(set.grew_ns()));
     span.alive_at = std::max(span.alive_at, host.ours(set.alive_ns()));
@@ -136,9 +141,11 @@ Coordinator::Verdict Coordinator::judge(const Launch& first, const Launch& secon
     return launch.set.rings() == launch.set.ranks();
   };
   // A name counts unless there is reason to doubt it, since a rank may start a helper that records.
-  // Either of the first two shows that all of one program's processes are together.
+  // Each of the first three shows that all of one program's processes are together.
   if (is_named(first.set)) {
+    const std::string program = one.program.value_or(""), helper = other.program.value_or("");
     if (first.set.is_of_world() != second.set.is_of_world() || (!ones.empty() && ones != others) ||
+        (!program.empty() && !helper.empty() && program != helper) ||
         other.began_at - one.grew_at >= kHelperFollows) {
       return Verdict::kApart;
     }

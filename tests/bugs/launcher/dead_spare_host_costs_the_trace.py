@@ -17,7 +17,8 @@ def scenario(site):
         Path(name).chmod(0o755)
         jobs[name] = site.start(f"mkdir /run/{name}; export TMPDIR=/run/{name} OMPI_MCA_plm_rsh_agent=$PWD/{name} "
                                 "OMPI_MCA_plm_rsh_no_tree_spawn=1; "
-                                f"$L run --out {name}.lag -- mpirun.openmpi --novm --hostfile nodes -n 2 ./stepper 20 10")
+                                f"$L run --out {name}.lag -- "
+                                "mpirun.openmpi --novm --hostfile nodes -n 2 ./stepper 20 10")
     statuses = [job.wait(100) for job in jobs.values()]
     print(Path("said").read_text())
     need(statuses == [0, 0], "the program did not run")
