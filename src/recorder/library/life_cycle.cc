@@ -20,6 +20,8 @@ namespace {
 
 void (*leave_recording)() = nullptr;
 void (*finish_recording)() = nullptr;
+bool (*recording_goes_on)() = nullptr;  // Null once the finish cannot wait.
+bool is_put_off = false;
 pid_t process = 0;
 pthread_key_t threads_end;
 bool has_key = false;
@@ -34,7 +36,15 @@ void call_alone(void (*function)()) {
 }
 
 void at_exit(int status, void* /*unused*/) {
-  if (status == 0) call_alone(finish_recording);
+  if (status != 0) return;
+  is_put_off = recording_goes_on != nullptr && recording_goes_on();
+  if (!is_put_off) call_alone(finish_recording);
+}
+
+// A handler that is added now runs after the destructors of all objects.
+[[gnu::destructor]] void finish_last() {
+  recording_goes_on = nullptr;
+  if (is_put_off && on_exit(at_exit, nullptr) != 0) at_exit(0, nullptr);
 }
 
 #ifdef LAGGARD_STATIC
@@ -96,7 +106,7 @@ bool is_in_plug_in() {
 #endif
 }
 
-void watch_ends(void (*leave)(), void (*finish)()) {
+void watch_ends(void (*leave)(), void (*finish)(), bool (*goes_on)()) {
   leave_recording = leave;
   finish_recording = finish;
   process = getpid();
@@ -106,6 +116,7 @@ void watch_ends(void (*leave)(), void (*finish)()) {
 #ifdef LAGGARD_STATIC
   if (is_in_plug_in()) return watch_exit_from_plug_in();
 #endif
+  recording_goes_on = goes_on;
   on_exit(at_exit, nullptr);
 }
 

@@ -8,7 +8,8 @@ bool is_in_plug_in();
 
 // Has `leave` called when the calling thread ends, and `finish` when any thread calls exit(0) or
 // this copy is unloaded. They are never called at once, nor after that. After any other status the
-// agent reports that the process died. Call this once.
-void watch_ends(void (*leave)(), void (*finish)());
+// agent reports that the process died. Call this once. If `goes_on` holds at the exit, `finish`
+// waits for the program's other handlers and destructors, unless this copy is in a plug-in.
+void watch_ends(void (*leave)(), void (*finish)(), bool (*goes_on)());
 
 }  // namespace laggard

@@ -97,9 +97,12 @@ void leave_to_exit() {
   if (left != nullptr) recording_threads = &left;
 }
 
+// MPI has yet to be finalized, as an older exit handler or a global's destructor may do.
+bool is_timed_by_tool() { return own_recorder() != nullptr && before_finish != nullptr; }
+
 // On any thread. The ring stays mapped, because others may be looking up names in it.
 void finish() {
-  if (own_recorder() != nullptr && before_finish != nullptr) before_finish();
+  if (is_timed_by_tool()) before_finish();
   std::atomic<Recorder*>* const threads = recording_threads.exchange(nullptr);
   if (threads == nullptr) return;
   Recorder* const recorder = threads->exchange(nullptr);
@@ -133,7 +136,7 @@ int start(const laggard_options& options) {
   threads_recorder = recorder;
   recording_threads = &threads_recorder;
   stage = Stage::kRecording;
-  watch_ends(leave_to_exit, finish);
+  watch_ends(leave_to_exit, finish, is_timed_by_tool);
   return LAGGARD_OK;
 }
 
