@@ -8,6 +8,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [deaths_apart_lose_a_long_tick](deaths_apart_lose_a_long_tick.md): Ranks that are killed seconds apart lose a tick that an outage has lengthened.
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
+- [drained_host_keeps_ticks_too_short](drained_host_keeps_ticks_too_short.md): In ticks, giving back a host during another's outage makes a gap.
 - [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.
 - [finish_in_a_gap_lists_others_again](finish_in_a_gap_lists_others_again.md): In a small budget, a rank that ends unheard has earlier ones listed again.
 - [groups_stay_after_a_finish](groups_stay_after_a_finish.md): Groups that form after a rank has finished are not stored, if the run had several by then.
@@ -26,6 +27,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [known_47_polling_loses_over_1_percent](known_47_polling_loses_over_1_percent.md): A program that polls between tiny pieces of work loses far more than 1%.
 - [known_51_steps_lose_their_bound](known_51_steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
 - [known_55_paths_merge_before_the_first_look](known_55_paths_merge_before_the_first_look.md): Until the agent's first look, paths with one instruction and depth are one.
+- [late_agent_shifts_long_ticks](late_agent_shifts_long_ticks.md): Ticks that a rank cut before its agent's first look are shifted by up to their length.
 - [later_launch_without_runs_host](later_launch_without_runs_host.md): If all `run` processes die and their host is not the job's, later launches are traced only as far as their rings hold.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
@@ -151,6 +153,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [finished_ranks_are_listed_twice](finished_ranks_are_listed_twice.md): In a small budget, finished ranks were listed twice, and readers subtracted them twice.
 - [finished_ranks_forgotten](finished_ranks_forgotten.md): Finished ranks were waited for again after a failover.
 - [finished_ranks_ring_limits_the_others](finished_ranks_ring_limits_the_others.md): A finished rank's small ring made a short outage a gap.
+- [finished_ranks_tail_turns_the_end_to_ticks](finished_ranks_tail_turns_the_end_to_ticks.md): A rank that finished early after its output turned the others' last steps into ticks.
 - [first_tick_after_a_gap_is_partial](first_tick_after_a_gap_is_partial.md): The first long tick after a gap lacked seconds of a rank's time, unmarked.
 - [five_seconds_on_slow_or_starved_hosts](five_seconds_on_slow_or_starved_hosts.md): Saving took over 5 s to resume where links open slowly or cores are starved.
 - [flood_of_stalls_takes_the_room_of_lone_ones](flood_of_stalls_takes_the_room_of_lone_ones.md): In a run of several tiles, stalls that recur took the room that is kept for lone ones.
@@ -173,6 +176,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [lag_hides_its_parts](lag_hides_its_parts.md): A region that tripled was not named, if other regions of that rank rose with it.
 - [last_block_counted_twice](last_block_counted_twice.md): The last block of steps was saved again as empty ticks.
 - [last_open_region_lost_in_ticks](last_open_region_lost_in_ticks.md): A rank that stayed in an open region after its last step was saved as zero in ticks.
+- [late_rank_still_shortens_the_run](late_rank_still_shortens_the_run.md): A run was still saved too short if one of two equal ranks began late.
 - [late_slow_rank_shortens_the_run](late_slow_rank_shortens_the_run.md): A run was saved too short if its slowest rank began late.
 - [library_named_like_the_systems_has_no_functions](library_named_like_the_systems_has_no_functions.md): A library whose name begins like one of the system's has no functions.
 - [link_that_drops_large_packets](link_that_drops_large_packets.md): A root whose host lost large packets kept the run, and saved nothing.
@@ -180,11 +184,13 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [lone_rank_without_steps](lone_rank_without_steps.md): With one rank of three recording and no steps, `run` took 29 s and said that rows were to come.
 - [long_regions_burn_budget](long_regions_burn_budget.md): In ticks, regions of over 6 s spent a tight budget early.
 - [long_step_in_an_outage_halves_rings](long_step_in_an_outage_halves_rings.md): One long value among the unsaved ones halved the rings in an outage.
+- [long_steps_begin_as_ticks](long_steps_begin_as_ticks.md): A long call late in a step turned the run to the clock.
 - [long_steps_burn_budget](long_steps_burn_budget.md): Steps of over 6 s spent a tight budget on blocks of one step.
 - [many_hosts](many_hosts.md): The check of 1,000 machines had not passed.
 - [new_region_of_the_same_length_makes_a_gap](new_region_of_the_same_length_makes_a_gap.md): A region that was first named in mid-run could make sound steps a gap.
 - [one_death_leaves_part_of_a_long_tick](one_death_leaves_part_of_a_long_tick.md): A killed rank's part of a long tick was saved beside the others' whole ones.
 - [one_long_step_halves_rings](one_long_step_halves_rings.md): One long value halved the rings for good.
+- [one_long_step_hides_the_tail](one_long_step_hides_the_tail.md): After one long step, a kill lost all the time after the last step.
 - [one_ranks_drift_dates_an_overload](one_ranks_drift_dates_an_overload.md): An overload of two ranks "began to grow" long before it began.
 - [one_slow_step_turns_to_clock](one_slow_step_turns_to_clock.md): One stall of a rank that nobody waited for turned the run to the clock.
 - [only_block_keeps_room_for_another](only_block_keeps_room_for_another.md): A run's only block keeps room for a last one.
@@ -192,6 +198,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [paused_agent_gets_a_stale_clock](paused_agent_gets_a_stale_clock.md): An agent that was paused across the launch saved its ranks' time too early.
 - [planted_stalls_spared_crowds](planted_stalls_spared_crowds.md): The benchmark of stalls planted on fewer ranks than the manual covers.
 - [restarted_clock_shifts_ticks](restarted_clock_shifts_ticks.md): A host that first met a restarted root had its time saved too early.
+- [returning_aggregator_drops_a_drained_hosts_rows](returning_aggregator_drops_a_drained_hosts_rows.md): An aggregator's return dropped the rows of a host that was given back.
 - [second_deaf_root_is_late](second_deaf_root_is_late.md): A deaf root that ended its rest by itself still held up saving for 6 s.
 - [second_jobs_aggregator_takes_the_run](second_jobs_aggregator_takes_the_run.md): A second job under a live run's name took the run at its next change of root.
 - [second_sigterm_saves_nothing](second_sigterm_saves_nothing.md): A second SIGTERM with a lower mark saved nothing.
@@ -220,6 +227,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [two_short_outages_pass_the_deadline](two_short_outages_pass_the_deadline.md): Outages that the rings outlasted were given up at the deadline.
 - [unconfirmed_replacement_blocks_another](unconfirmed_replacement_blocks_another.md): A store's replacement that could never start kept a lost store from being replaced.
 - [unsaved_change_to_ticks_frees_steps](unsaved_change_to_ticks_frees_steps.md): A change to ticks that was never saved cost steps, as a false `ring_full` gap.
+- [wider_blocks_drop_a_drained_hosts_rows](wider_blocks_drop_a_drained_hosts_rows.md): Wider blocks made a leaf drop the rows of a host that was given back.
 - [woken_agent_spoils_rings](woken_agent_spoils_rings.md): An agent that woke beside its successor spoiled the rings.
 
 ## The job: `run`, and the libraries' start and end
@@ -253,6 +261,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [host_file_for_each_program_gets_no_trace](host_file_for_each_program_gets_no_trace.md): A coupled job with a host file for each program got no trace.
 - [host_file_in_a_pipe_gets_no_trace](host_file_in_a_pipe_gets_no_trace.md): A host file in a pipe gave no trace.
 - [host_launcher_splits_paths](host_launcher_splits_paths.md): With a host launcher like ssh, a folder with a space in its name got no trace.
+- [host_outlives_its_stores](host_outlives_its_stores.md): A `laggard host` was once found alive 40 minutes after its stores had gone.
 - [host_takes_another_users_ring_folder](host_takes_another_users_ring_folder.md): `laggard host` took a ring folder that another user had made.
 - [hosts_name_one_function_differently](hosts_name_one_function_differently.md): A function is divided among its callers on one host and not on another, or only from some time on.
 - [hung_launcher_holds_up_the_command](hung_launcher_holds_up_the_command.md): A hung `mpirun --version` or `ompi_info` held the command back for 30 s each.

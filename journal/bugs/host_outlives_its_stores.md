@@ -9,6 +9,6 @@ stopped or cut off: all processes left within 51 s. If the three `run` processes
 one case that was followed to its end left after 30 minutes. That is their [wait for a later
 launch](known_06_later_launch_after_run_has_died.md), which may be what was seen. [One way into that wait](early_death_of_run_strands_its_host.md) has since been found and mended.
 
-**Still open** Nothing else was found to mend.
+**It did not repeat** beyond those 30 minutes, which the manual states. With the job's own stores, the hosts leave with the command even then.
 
 **Test** None that fails.

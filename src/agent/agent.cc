@@ -436,9 +436,10 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
     } else {
       pace.set_ended_ns(finished_ns(status).value_or(rows.pace().sent_ns()));
     }
-    if (status.state != ProcessState::kRunning && status.steps < plan_.released() &&
-        schedule_ != Schedule{})
-      forget_count(pace);
+    if (status.state != ProcessState::kRunning && status.steps < plan_.released()) {
+      forget_tail(pace);
+      if (schedule_ != Schedule{}) forget_count(pace);
+    }
     const bool leaves = stop_deadline_ && status.state != ProcessState::kRunning;
     const bool fits = !schedule_.by_clock() || status.pace.tick_level <= schedule_.tick_level;
     pace.set_takes_tail_away(takes_tail_away(status) || (leaves && !fits));

@@ -12,15 +12,28 @@ namespace {
 constexpr uint64_t kBusyTicks = 32;
 // With calls in fewer, but in so many, it is at work in long regions.
 constexpr uint64_t kSlowTicks = 4;
-// A stretch without a step is no step if it is this many times the longest so far,
-constexpr int64_t kLongestStepsInATail = 10;
+// A stretch without a step is no step if it is this many times as long as steps,
+constexpr int64_t kStepsInATail = 10;
 // and at least this long.
 constexpr net::Time kLeastTail = 5s;
 
+// The longest step may come again, but is no reason to wait for ever, or to drop a dead one's time.
+net::Time least_tail(const RingStatus& status) {
+  const Pace& own = status.pace;
+  const bool has_only_first = status.state == ProcessState::kRunning && own.steps == 1;
+  const net::Time longest(has_only_first ? own.last_step_end_ns - own.opened_ns
+                                         : own.longest_step_ns);
+  const net::Time patience =
+      status.state == ProcessState::kDied ? 0s : std::max(kPatienceWithNextStep, 2 * longest);
+  return std::max({kLeastTail, kStepsInATail * net::Time(own.usual_step_ns),
+                   std::min(kStepsInATail * longest, patience)});
+}
+
 void describe_tail(const RingStatus& status, wire::Pace& pace) {
   const Pace& own = status.pace;
-  const net::Time least =
-      std::max(kLeastTail, kLongestStepsInATail * net::Time(own.longest_step_ns));
+  const bool runs = status.state == ProcessState::kRunning;
+  if (runs && own.steps == 0) return;  // The first step has its own patience.
+  const net::Time least = least_tail(status);
   const net::Time since_step(own.known_ns - own.last_step_end_ns);
   const net::Time with_calls(own.last_call_ns - own.last_step_end_ns);
   const bool died = status.state == ProcessState::kDied;
@@ -28,8 +41,10 @@ void describe_tail(const RingStatus& status, wire::Pace& pace) {
   const bool is_slow = status.state != ProcessState::kFinished && with_calls >= least &&
                        (died || own.ticks_since_step >= kSlowTicks);
   const bool hangs = since_step - with_calls >= std::max(kHang, with_calls);
-  pace.set_long_tail((own.ticks_since_step >= kBusyTicks && since_step >= least) ||
-                     (is_slow && (died || hangs)));
+  // Calls that lasted no longer than a step's, and then a hang, are a stall in that step.
+  const bool is_busy = own.ticks_since_step >= kBusyTicks &&
+                       (!runs || with_calls >= 2 * net::Time(own.usual_step_ns));
+  pace.set_long_tail((is_busy && since_step >= least) || (is_slow && (died || hangs)));
   pace.set_slow_tail(is_slow && !pace.long_tail());
   if (pace.long_tail() || pace.slow_tail()) pace.set_steps_before_tail(own.steps);
 }
@@ -61,7 +76,7 @@ wire::Pace pace_of(const RingStatus& status) {
   const bool makes_calls = 2 * net::Time(own.known_ns - own.last_call_ns) < since_step;
   pace.set_off_steps(
       runs && since_step >= kPatienceWithTail &&
-      (own.steps == 0 || (makes_calls && since_step >= kLongestStepsInATail * longest_step)));
+      (own.steps == 0 || (makes_calls && since_step >= kStepsInATail * longest_step)));
   // One that died may have hung first, and then its steps ended when it did.
   if (status.state != ProcessState::kDied || own.steps == 0 || pace.long_tail()) {
     fewest.set_at_ns(own.known_ns);
@@ -89,6 +104,9 @@ wire::Pace pace_of(const RingStatus& status) {
 void forget_count(wire::Pace& pace) {
   if (pace.has_most()) pace.mutable_most()->set_steps(0);
   pace.clear_fewest_ended();
+}
+
+void forget_tail(wire::Pace& pace) {
   pace.clear_long_tail();
   pace.clear_slow_tail();
 }

@@ -155,6 +155,26 @@ TEST(ScheduleChooserTest, SlowCallsAfterTheLastStepBecomeTicksOnceNoStepIsToBeEx
   EXPECT_LE(turns_to_clock({rank}, 1h).value_or(kNoStep), 130s);
 }
 
+TEST(ScheduleChooserTest, OneLongStepHidesNoTailFromAKill) {
+  RingStatus status = status_at({.step = 100ms, .steps = 100, .tail = 30s}, 39s);
+  status.pace.longest_step_ns = 1h / 1ns;
+  EXPECT_FALSE(has_tail(pace_of(status)));
+  status.state = ProcessState::kDied;
+  EXPECT_TRUE(pace_of(status).long_tail());
+
+  status = status_at({.step = 100ms, .steps = 100, .tail = 1h}, 130s);
+  status.pace.longest_step_ns = 20s / 1ns;
+  EXPECT_TRUE(pace_of(status).stepless());
+}
+
+TEST(ScheduleChooserTest, ALongCallLateInAnyStepIsNoTail) {
+  for (const net::Time begin : {0s, 10s, 100s}) {
+    RingStatus status = status_at({10s}, begin + 2s);
+    status.pace.known_ns += (begin < 100s ? 7s : 200s) / 1ns;
+    EXPECT_FALSE(has_tail(pace_of(status))) << begin / 1s;
+  }
+}
+
 TEST(ScheduleChooserTest, TheRestOfAStepThatWasSuspendedIsNoTail) {
   ScheduleChooser chooser;
   RingStatus status = status_at({10s}, 100s);

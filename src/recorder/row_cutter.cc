@@ -12,6 +12,12 @@ bool lies_before(const PieceHeader& piece, Mark mark) {
   return piece.step < mark.own_steps || (piece.end_ns <= mark.ns && piece.begin_ns < mark.ns);
 }
 
+// One of twice the length would fill one tick twice and leave the next empty. That passes only
+// where it is within the 20 ms by which hosts' ticks may differ.
+bool is_too_long(int64_t busy_ns, int64_t tick_ns) {
+  return tick_ns <= 2 * kShortestTickNs ? busy_ns / 2 > tick_ns : busy_ns > tick_ns + tick_ns / 2;
+}
+
 void append_row(const RowHeader& row, const void* values, std::string& rows) {
   rows.append(reinterpret_cast<const char*>(&row), sizeof row);
   rows.append(static_cast<const char*>(values), row.row_bytes() - sizeof row);
@@ -190,7 +196,7 @@ void RowCutter::cut_span(uint64_t step, Mark begin, Mark end, int64_t tick_ns, s
     const int64_t still_from_ns = header.end_ns - header.still_ns;
     const bool busy_here = still_from_ns > begin.ns || header.begin_ns >= begin.ns;
     const bool reaches_over = header.begin_ns < begin.ns || still_from_ns > end.ns;
-    if (busy_here && reaches_over && (still_from_ns - header.begin_ns) / 2 > tick_ns) {
+    if (busy_here && reaches_over && is_too_long(still_from_ns - header.begin_ns, tick_ns)) {
       sum.lacks(Lack::kDropped);
     }
     sum.lacks(header.lack);

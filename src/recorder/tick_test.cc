@@ -134,6 +134,16 @@ TEST_F(TickTest, TicksLengthenSoThatHoursWithoutAnAgentLoseNothing) {
   EXPECT_THAT(total, Pair(5 * kTurns, 3 * kTurns));
 }
 
+TEST_F(TickTest, APieceOfTwoTicksIsNeitherOfThem) {
+  Schedule longer = ticks(4);
+  longer.least_tick_level = 4;
+  const auto ring = ring_cut_by(longer);
+  for (int turn = 0; turn < 2000; ++turn) spend(0, 1);
+  ring->follow(ticks(3), now_ns);
+  ASSERT_GE(ring->status().steps, 20);
+  EXPECT_THAT(read_rows(*ring, 4, 20), testing::IsEmpty());
+}
+
 TEST_F(TickTest, StrayBytesAmongThePiecesCostOnlyTheTicksThatTheyHit) {
   for (int turn = 0; turn < 20; ++turn) {
     spend(0, 7);

@@ -56,6 +56,7 @@ void OwnedNodes::reassign() {
       }
       if (level == 0 && same_tiles && old.contains(node) && old[node].tile->suits(plan_)) {
         owned.tile = std::move(old[node].tile);
+        owned.tile->set_credit(plan_.credit_steps());
         owned.answers = std::move(old[node].answers);
       } else if (level == 0) {
         owned.tile.emplace(tiling.ranks_of(node), plan_);

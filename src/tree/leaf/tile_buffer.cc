@@ -237,6 +237,20 @@ void TileBuffer::put(uint64_t step, uint32_t place, Slot slot) {
       slot;
 }
 
+void TileBuffer::set_credit(uint64_t steps) {
+  if (steps == credit_steps_) return;
+  const uint64_t old_steps = std::exchange(credit_steps_, steps);
+  const auto old_slots = std::exchange(slots_, std::vector<Slot>(steps * ranks_.count));
+  for (const auto& [where, slot] : std::exchange(past_credit_, {}))
+    put(where.first, where.second, slot);
+  for (uint64_t step = released_; step < released_ + old_steps; ++step) {
+    for (uint32_t place = 0; place < ranks_.count; ++place) {
+      if (const Slot& slot = old_slots[step % old_steps * ranks_.count + place]; slot.slab)
+        put(step, place, slot);
+    }
+  }
+}
+
 size_t TileBuffer::bytes_past_credit() const {
   size_t bytes = past_credit_.size() * kBytesOfAnEntry;
   for (const Parcel& parcel : parcels_) {

@@ -98,9 +98,9 @@ class TileBuffer {
   TileBuffer(RankRange ranks, const Plan& plan);
 
   // Whether its rows are of any use under `plan`.
-  bool suits(const Plan& plan) const {
-    return schedule_ == plan.schedule() && credit_steps_ == plan.credit_steps();
-  }
+  bool suits(const Plan& plan) const { return schedule_ == plan.schedule(); }
+  // Keeps all rows, since their agent may have gone.
+  void set_credit(uint64_t steps);
 
   // Keeps the rows that are next for their ranks, and says what each rank should send now. A
   // stopping agent cannot wait for more credit, so `spare_bytes` are for its ended processes.

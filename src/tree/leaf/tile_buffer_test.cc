@@ -105,6 +105,22 @@ TEST_F(TileBufferTest, TakesAStoppingAgentsEndedRanksPastTheCreditWhileItHasRoom
   }
 }
 
+TEST_F(TileBufferTest, KeepsItsRowsWhenTheCreditChanges) {
+  Offer all{.steps = {0, 600}, .rows = {}, .state = wire::Rows::FINISHED, .spare_bytes = 1000};
+  for (uint64_t step = 0; step < 600; ++step) all.rows[step] = {step, 1};
+  ASSERT_EQ(offer(all), 600);
+  uint64_t first = 0;
+  for (const uint64_t credit : {200, 512, 128, 256}) {
+    tile_.release(first += 70);
+    tile_.set_credit(credit);
+    const TileView view = tile_.view({first, credit / 2}).value();
+    for (uint64_t step = first; step < first + credit / 2; ++step) {
+      const RowRun& run = view.runs_of(step).front();
+      EXPECT_EQ(run.values(0).at(run.first_row), step);
+    }
+  }
+}
+
 TEST_F(TileBufferTest, ForgetsWhatAnAgentSaidBeforeItFoundItsFirstRank) {
   const auto say = [&](std::initializer_list<uint32_t> ranks, int64_t ns) {
     wire::Rows rows;

@@ -38,6 +38,9 @@ uint32_t digest_of(format::Profiles profiles) {
   return static_cast<uint32_t>(format::checksum(profiles.SerializeAsString())) | 1;
 }
 
+// Ranks that are launched together begin within so long.
+constexpr int64_t kLateStartNs = 1'000'000'000;
+
 // A step ends when its last rank ends it. That moves on by no less than the shortest length that a
 // rank measured, and no more than the longest, whatever happens to a host's calendar. So it is with
 // the first tick too, which begins earlier for the ranks that were ahead. But once the slowest has
@@ -185,9 +188,14 @@ std::vector<format::StepTime> time_steps(const wire::Census& census, const forma
     const uint64_t step = block.first_step() + i, skipped = step - ledger.saved_through();
     const int64_t latest_ns = latest_end_ns(census, found, ledger);
     const int64_t age_ns = age_at(census, found, latest_ns);
+    // No rank measures the wait for one that began late, which is part of the first step.
+    const bool began_late = step == 0 && tick_ns == 0 &&
+                            age_ns - kLateStartNs > std::max<int64_t>(found.since_open_ns(), 0);
     const int64_t measured_ns =
-        measured_length_ns(found, elapsed_ns, age_ns, tick_ns,
-                           census.some_gone() || tick_ns != 0 ? latest_ns : kLongestNs);
+        began_late
+            ? std::min(age_ns, kMaxStepNs)
+            : measured_length_ns(found, elapsed_ns, age_ns, tick_ns,
+                                 census.some_gone() || tick_ns != 0 ? latest_ns : kLongestNs);
     const bool adds_up = measured_ns > 0 && skipped == 0;
     if (ledger.start_unix_ms() == 0) {
       const int64_t since_start_ns = adds_up ? measured_ns : age_ns;

@@ -166,7 +166,11 @@ bool Root::is_calm() const {
 
 void Root::update_owners(bool just_settled) {
   liveness_.set_timeout(timeout_.at(io_.now()));
-  const bool good_moment = !job_ && (just_settled || clock_.has_time_for_moves(io_.now()));
+  // A leaf may have the only copy of the rows of a host that was given back.
+  const bool keeps_rows =
+      clock_.progress().leaving() > 0 && clock_.progress().departed_lack_agent();
+  const bool good_moment =
+      !job_ && !keeps_rows && (just_settled || clock_.has_time_for_moves(io_.now()));
   const Tiling tiling = header_ ? format::tiling_of(*header_) : Tiling{};
   liveness_.set_settling(resending_time(tiling.ranks));
   has_suspects_ = false;

@@ -1,0 +1,15 @@
+# In ticks, giving back a host during another's outage makes a gap
+
+**Found by** an independent test of the core.
+
+**How it showed** One agent was paused for 21 s, so that its rank's ticks doubled. Another host finished and was given back. 76 ticks became a
+`ring_full` gap. Where they had doubled only once, they were saved instead with twice their time and none, in turn.
+
+**Cause** The host that left had handed in short ticks, so the run keeps those until they are settled. The other's long pieces cannot be cut so finely.
+
+**Fix** A piece of two ticks now makes a gap too, as longer ones did, unless ticks are of 20 ms or less.
+
+**Still open** The gap. To lengthen the ticks would lose the rows of the host that left, and to share a piece out
+[saves times that never were](late_agent_shifts_long_ticks.md). Not tried: the leaf could add up those rows to longer ticks.
+
+**Test** `core/drained_host_keeps_ticks_too_short`, which is expected to fail; `TickTest.APieceOfTwoTicksIsNeitherOfThem`.
