@@ -9,6 +9,7 @@ was saved as interrupted, and 160 of its 260 steps were neither saved nor marked
 endings by when it heard of them.
 
 **Fix** Agents say when their ranks finished, and the root compares that with when it last heard a running rank. A death still counts from when it is told.
+The first plan also passed for an ending, which showed once in `core/cut_host_with_an_aggregator_ends_the_run` when the whole machine stalled at its start.
 
 If ranks really do end about when the last others fall silent, or later, the run still ends at the deadline, and says of which ranks nothing is known.
 

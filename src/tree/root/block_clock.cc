@@ -56,9 +56,10 @@ void BlockClock::observe(const wire::Progress& progress, net::Time now) {
     returned_at_ = now;
   if (progress.active() > 0 || !progress.some_ended()) active_at_ = now;
   // A new plan counts all ranks as running until it hears of them.
-  if (progress.running() < fewest_running_)
+  if (progress.some_ended() && progress.running() < fewest_running_) {
     rank_ended_at_ = std::max(rank_ended_at_, now - lateness_of_ending(progress.pace()));
-  fewest_running_ = std::min(fewest_running_, progress.running());
+    fewest_running_ = progress.running();
+  }
   if (progress.active() > 0) heard_running_at_ = now;
   progress_ = progress;
   progress_.set_recorded(recorded);

@@ -69,7 +69,8 @@ TEST_F(BlockClockTest, EndsWithoutASilentHostOnlyIfOthersHaveEndedSince) {
 }
 
 TEST_F(BlockClockTest, TakesAnEndingThatIsToldLateForAsOldAsItIs) {
-  clock_.observe(running(20, 20), 1s);
+  clock_.observe(no_progress({0, 1}), 19s);  // Neither of these plans is an ending.
+  clock_.observe(no_progress({0, 4}), 19s);
   clock_.observe(running(20, 200, 2), 20s);
   wire::Progress progress = running(20, 200, 2);
   progress.set_running(2);
