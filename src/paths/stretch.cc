@@ -43,6 +43,20 @@ bool may_be_like(const Profile& few, const Profile& many) {
   });
 }
 
+// The other shares take up the rest. Returns false, and changes nothing, unless there are both.
+bool shorten_sleep(Profile& profile, double factor) {
+  const auto is_off = [](const Name* part) {
+    return part != nullptr && part->region.nature == Nature::kOffProcessor;
+  };
+  const double asleep = profile.share_asleep();
+  double awake = 0;
+  for (const auto& [part, share] : profile.shares) awake += is_off(part) ? 0 : share;
+  if (!(asleep > 0 && asleep < 1 && awake > 0)) return false;
+  for (auto& [part, share] : profile.shares)
+    share = is_off(part) ? share * factor : share / awake * (1 - asleep * factor);
+  return true;
+}
+
 Json saved(const Name* name) {
   if (name == nullptr) return nullptr;
   const Region& region = name->region;
@@ -197,24 +211,14 @@ Profile Stretch::estimate(const Evidence& past, const Spell& spell, Names& names
   if (spell.evidence.has_other_team_than(*team)) team = &spell.evidence;
   if (team->threads > 1) count_idle_threads(profile.shares, *team, names);
   // Others' sleep is not this one's, which the scheduler has counted.
-  const auto is_off = [](const Name* part) {
-    return part != nullptr && part->region.nature == Nature::kOffProcessor;
-  };
-  const double off = profile.share_asleep();
-  if (const double most = spell.evidence.asleep / spell.evidence.expected; off > most && off < 1) {
-    for (auto& [part, share] : profile.shares)
-      share *= is_off(part) ? most / off : (1 - most) / (1 - off);
-  }
+  if (const double most = spell.evidence.asleep / spell.evidence.expected;
+      profile.share_asleep() > most)
+    shorten_sleep(profile, most / profile.share_asleep());
   // The shares are of the time without a queue for a core. That came as it ran, or else as it woke.
   const double visits = spell.is_one_visit ? 1 : spell.visits;
   const double unqueued =
       spell.evidence.visit_ns() * visits / (spell.ns * (1 - spell.share_behind()));
-  if (const double asleep = profile.share_asleep();
-      unqueued < 1 - kAlike && asleep > 0 && asleep < 1) {
-    for (auto& [part, share] : profile.shares)
-      share *= is_off(part) ? unqueued : (1 - asleep * unqueued) / (1 - asleep);
-    doubt.unexplained = 1 - unqueued;
-  }
+  if (unqueued < 1 - kAlike && shorten_sleep(profile, unqueued)) doubt.unexplained = 1 - unqueued;
   profile.doubt = doubt;
   return profile;
 }

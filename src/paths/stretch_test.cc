@@ -194,6 +194,22 @@ TEST_P(StretchTest, SleepKeepsItsPlaceWhenNoiseBeginsANewSpell) {
   EXPECT_NEAR(33 * estimate(2).shares[nap], 13, 3);
 }
 
+// Such shares may add up to a hair less than 1, with nothing else to take the rest.
+TEST_P(StretchTest, AProcessThatNeverSleptKeepsItsTimeWhereOthersOnlySlept) {
+  for (int peeks = 1; peeks < 50; ++peeks) {
+    Evidence pool{.expected = 20, .asleep = 20, .visits = 2e-6, .paced = 2e-6};
+    pool.blocked[names_.part_of(*dynamics_, Nature::kOffProcessor)] = peeks;
+    pool.blocked[names_.part_of(*mixing_, Nature::kOffProcessor)] = 3 + GetParam();
+    pool.blocked[names_.part_of(*ice_, Nature::kOffProcessor)] = 1;
+    stretch_.usual = Profile::alone(pool);
+    const Spell spell{
+        .ns = 1e7, .visits = 1, .evidence = {.expected = 0.01, .visits = 1e-9, .paced = 1e-9}};
+    double sum = 0;
+    for (const auto& [name, share] : stretch_.estimate({}, spell, names_).shares) sum += share;
+    EXPECT_NEAR(sum, 1, 1e-9) << peeks;
+  }
+}
+
 TEST_P(StretchTest, SamplesShowOtherWorkThatTakesEquallyLong) {
   run_evenly(60);
   Evidence evidence{.expected = 30, .visits = 30, .paced = 30};

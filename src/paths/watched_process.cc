@@ -312,6 +312,7 @@ SharedSplit WatchedProcess::split_of(ByName shares, Name& outer) {
   }
   std::ranges::sort(split, std::greater(), &Share::part);
   if (behind) split.push_back(*behind);
+  if (split.empty()) return split_of(all_in(nullptr), outer);  // The time must go somewhere.
   return std::make_shared<Split>(std::move(split));
 }
 

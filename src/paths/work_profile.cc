@@ -113,8 +113,9 @@ double WorkProfile::uncounted_sleep_ns(uint16_t meter, double ns, double visits,
 }
 
 // Visits that took longer while the process queued for a core were the ones that queued.
-Evidence WorkProfile::gather(const Span& span, double ns, double visits, const Stretch& stretch,
+Evidence WorkProfile::gather(Span span, double ns, double visits, const Stretch& stretch,
                              double behind_ns) {
+  span.end_ns = std::max(span.end_ns, span.begin_ns);  // They may be two readings of one moment.
   behind_ns = std::min(behind_ns + collector_.take_behind_ns(span), (1 - kLeastWork) * ns);
   const int64_t logged_ns =
       std::clamp(log_.whole_since_ns(next_visit_), span.begin_ns, span.end_ns);

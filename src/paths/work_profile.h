@@ -63,7 +63,7 @@ class WorkProfile {
   void take_as_usual(const Span& visit);
   double pace_of(const Use& use) const;
   double uncounted_sleep_ns(uint16_t meter, double ns, double visits, const Profile& usual) const;
-  Evidence gather(const Span& span, double ns, double visits, const Stretch& stretch,
+  Evidence gather(Span span, double ns, double visits, const Stretch& stretch,
                   double behind_ns = 0);
   void add_long_visit(Span visit, Stretch& stretch, bool goes_on);
   void begin_spell(Use& use, int64_t at_ns);

@@ -3,11 +3,12 @@
 the kernel.
 
 Trigger: roles started as in docs/cluster.md from a shell with `ulimit -Sn 1024` (the default of login shells and
-systemd; the hard limit is ample), and an unmodified MPI program with 128 ranks on the host. All ranks do the same
-work.
+systemd; the hard limit is ample), and an unmodified MPI program with 128 ranks on the host. They run until the agent
+samples them all. So many ranks on a few cores get too few samples to be sure of a name, so the samplers are counted.
 CONTROL=1: the agent's soft limit is its hard limit.
 """
 import csv
+import glob
 import io
 import os
 import resource
@@ -17,17 +18,17 @@ import lib_longrun as lib
 
 L = lib.laggard()
 RANKS = int(os.environ.get("RANKS", 128))
+MAIN_THREADS_BUFFER = 256 << 10  # Any other sampler has half of that at most.
 PROGRAM = r"""
 #include <mpi.h>
-volatile double sink;
-__attribute__((noinline)) void advect(long n) { double x = 1; while (n--) x = x * 1.0000001 + 1e-9; sink = x; }
-__attribute__((noinline)) void mix(long n) { double x = 2; while (n--) x = x * 1.0000002 + 1e-9; sink = x; }
+#include <unistd.h>
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
-  for (int step = 0; step < 20; ++step) {
-    advect(6000000);
-    mix(3000000);
-    MPI_Barrier(MPI_COMM_WORLD);
+  for (int go, all = 0, after = 0; after < 3; after += all) {
+    for (volatile int i = 0; i < 300000; ++i) continue;
+    usleep(100000);
+    go = !access("go", F_OK);
+    MPI_Allreduce(&go, &all, 1, MPI_INT, MPI_MIN, MPI_COMM_WORLD);
     MPI_Pcontrol(1);
   }
   return MPI_Finalize();
@@ -74,35 +75,34 @@ with lib.folder() as work, lib.Children() as children:
         "./app",
         log="job.log",
     )
-    most_samplers = 0
 
-    def job_is_over():
-        global most_samplers
-        links = lib.run("ls", "-l", f"/proc/{agent.pid}/fd").stdout
-        most_samplers = max(most_samplers, links.count("perf_event"))
-        return job.poll() is not None
+    def samplers():
+        spans = [line.split()[0].split("-") for line in open(f"/proc/{agent.pid}/maps") if "perf_event" in line]
+        return sum(int(end, 16) - int(start, 16) > MAIN_THREADS_BUFFER for start, end in spans)
 
-    if not lib.until(job_is_over, 150) or job.returncode != 0 or not lib.until(lambda: root.poll() is not None, 30):
-        lib.give_up("the job did not end: " + open("job.log").read()[-300:])
+    if not lib.until(lambda: len(glob.glob("/dev/shm/rings/*.ring")) == RANKS, 150):
+        lib.give_up("the job did not start: " + open("job.log").read()[-300:])
+    lib.until(lambda: samplers() >= RANKS, 30)
+    sampled = samplers()
+    open("go", "w").close()
+    if not lib.until(lambda: job.poll() is not None and root.poll() is not None, 150) or job.returncode != 0:
+        lib.give_up(f"the job did not end; its agent has the status {agent.poll()}: {open('job.log').read()[-300:]}")
     lib.must(L, "close", "job", "--cluster", "c.json", "--out", "job.lag")
     if os.environ.get("KEEP"):
         shutil.copy("job.lag", os.environ["KEEP"])
     named = {
         row["rank"]
         for row in csv.DictReader(io.StringIO(lib.must(L, "export", "job.lag")))
-        if row["region"].startswith("advect") and int(row["ns"] or 0) > 0
+        if row["region"].startswith("MPI_Allreduce in main") and int(row["ns"] or 0) > 0
     }
     found = lib.report("job.lag")
     for line in found["notes"] + [finding["text"] for finding in found["findings"]]:
         print(" ", line)
     refused = any("kernel refused" in note for note in found["notes"])
-    print(f"the agent held at most {most_samplers} samplers; groups: {[group['name'] for group in found['groups']]}")
-    if not named:
-        lib.give_up("no rank was sampled at all")
     lib.verdict(
-        len(named) < RANKS or refused,
+        sampled < RANKS or len(named) < RANKS or refused,
         (
-            f"expected time in advect for all {RANKS} ranks and no word of a refusal by the kernel; "
-            f"got it for {len(named)}, and the report {'blames' if refused else 'does not blame'} the kernel"
+            f"expected a sampler and named calls for all {RANKS} ranks, and no word of a refusal by the kernel; got "
+            f"{sampled} and {len(named)}, and the report {'blames' if refused else 'does not blame'} the kernel"
         ),
     )
