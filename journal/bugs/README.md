@@ -224,6 +224,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [ticks_stay_long_after_an_outage](ticks_stay_long_after_an_outage.md): After an outage, ticks stayed long if a rank idled or a finished host was given back.
 - [ticks_zero_after_gap](ticks_zero_after_gap.md): After a gap, working ranks were saved as zero.
 - [times_of_steps_in_gaps](times_of_steps_in_gaps.md): The report read the time of a step that lies in a gap.
+- [two_lost_disks_make_the_job_a_stranger](two_lost_disks_make_the_job_a_stranger.md): After two lost disks, a job with finished ranks never saved again.
 - [two_short_outages_pass_the_deadline](two_short_outages_pass_the_deadline.md): Outages that the rings outlasted were given up at the deadline.
 - [unconfirmed_replacement_blocks_another](unconfirmed_replacement_blocks_another.md): A store's replacement that could never start kept a lost store from being replaced.
 - [unsaved_change_to_ticks_frees_steps](unsaved_change_to_ticks_frees_steps.md): A change to ticks that was never saved cost steps, as a false `ring_full` gap.

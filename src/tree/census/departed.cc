@@ -37,10 +37,6 @@ uint64_t count_of(const google::protobuf::RepeatedPtrField<format::Departure>& d
   return count;
 }
 
-uint64_t count_of(const format::Departed& departed) {
-  return count_of(departed.ranks()) + count_of(departed.just_finished());
-}
-
 // Without those that have only just finished.
 uint64_t count_gone(const format::Ledger& ledger) {
   uint64_t count = 0;
@@ -250,6 +246,10 @@ void note_leaving(const format::Header& header, const wire::Census& census, form
   };
   std::ranges::for_each(census.leaving(), add);
   std::ranges::for_each(earlier, add);
+}
+
+uint64_t count_of(const format::Departed& departed) {
+  return count_of(departed.ranks()) + count_of(departed.just_finished());
 }
 
 uint64_t count_departed(const format::Ledger& ledger) {

@@ -32,6 +32,7 @@ void note_departed(const format::Header& header, const wire::Census& census, for
 void note_leaving(const format::Header& header, const wire::Census& census, format::Ledger& ledger,
                   bool lack_agent);
 uint64_t count_departed(const format::Ledger& ledger);
+uint64_t count_of(const format::Departed& departed);
 // With those that are leaving.
 uint64_t count_ended(const format::Ledger& ledger);
 

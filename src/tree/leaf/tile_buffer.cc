@@ -8,6 +8,7 @@
 
 #include "format/process_facts.h"
 #include "model/packed_regions.h"
+#include "tree/census/departed.h"
 #include "tree/merge.h"
 #include "tree/own_time.h"
 #include "tree/wire/row_packing.h"
@@ -287,6 +288,9 @@ void TileBuffer::release(uint64_t step) {
 }
 
 void TileBuffer::take_departed(const format::Departed& departed) {
+  // A log that has lost records lists fewer, and its digest lacks the others' shares.
+  if (count_of(departed) < most_departed_) return;
+  most_departed_ = count_of(departed);
   uint64_t launch = departed.launch();
   const auto take = [&](const format::RankRuns& runs, wire::Rows::State state) {
     for (const RankRange range : format::from_runs(runs, kMaxRanks)) {

@@ -159,6 +159,7 @@ class TileBuffer {
   std::map<std::string, std::shared_ptr<const RegionTable>> tables_;
   std::map<uint32_t, AgentNews> agents_;  // By each one's first rank here.
   std::optional<wire::Opening> opening_;
+  uint64_t most_departed_ = 0;  // That a ledger has listed.
   bool may_drop_ = false;
   uint64_t flush_through_ = 0;
   int64_t flush_asked_ns_ = 0;
