@@ -178,6 +178,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [last_open_region_lost_in_ticks](last_open_region_lost_in_ticks.md): A rank that stayed in an open region after its last step was saved as zero in ticks.
 - [late_rank_still_shortens_the_run](late_rank_still_shortens_the_run.md): A run was still saved too short if one of two equal ranks began late.
 - [late_slow_rank_shortens_the_run](late_slow_rank_shortens_the_run.md): A run was saved too short if its slowest rank began late.
+- [leaf_fails_during_a_save_makes_the_job_a_stranger](leaf_fails_during_a_save_makes_the_job_a_stranger.md): If a drained host's leaf died during a save, the job never saved again.
 - [library_named_like_the_systems_has_no_functions](library_named_like_the_systems_has_no_functions.md): A library whose name begins like one of the system's has no functions.
 - [link_that_drops_large_packets](link_that_drops_large_packets.md): A root whose host lost large packets kept the run, and saved nothing.
 - [live_viewer_keeps_figures_of_old_groups](live_viewer_keeps_figures_of_old_groups.md): A live viewer keeps the figures of groups that have changed.

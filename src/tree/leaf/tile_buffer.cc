@@ -162,6 +162,11 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit, size
   for (int i = 1; i < rows.batches_size(); ++i) agents_.erase(rows.batches(i).rank());
 }
 
+void TileBuffer::forget(HeardProcess& process) const {
+  process = {};
+  process.next_step = released_;
+}
+
 bool TileBuffer::is_stranger(int64_t opened_unix_ns) const {
   return opening_ && opened_unix_ns != 0 &&
          (opened_unix_ns < opening_->first_ns() || opened_unix_ns > opening_->last_ns());
@@ -174,10 +179,7 @@ HeardProcess* TileBuffer::claim(const wire::Rows::Batch& batch,
   if (!ranks_.contains(batch.rank()) || is_stranger(batch.opened_unix_ns())) return nullptr;
   const uint32_t place = batch.rank() - ranks_.first;
   HeardProcess& process = processes_[place];
-  if (process.is_recalled) {
-    process = {};
-    process.next_step = released_;
-  }
+  if (process.is_recalled) forget(process);
   if (process.host && process.opened_unix_ns == batch.opened_unix_ns()) return &process;
   const auto own_host = batch.host().empty() ? host : host_called(batch.host());
   if (process.departed_launch) {
@@ -196,8 +198,7 @@ HeardProcess* TileBuffer::claim(const wire::Rows::Batch& batch,
     for (uint64_t step = 0; step < credit_steps_; ++step) slots_[slot_of(step) + place] = {};
     std::erase_if(past_credit_, [place](const auto& entry) { return entry.first.second == place; });
   }
-  process = {};
-  process.next_step = released_;
+  forget(process);
   process.host = own_host;
   process.opened_unix_ns = batch.opened_unix_ns();
   return &process;
@@ -289,8 +290,14 @@ void TileBuffer::release(uint64_t step) {
 
 void TileBuffer::take_departed(const format::Departed& departed) {
   // A log that has lost records lists fewer, and its digest lacks the others' shares.
-  if (count_of(departed) < most_departed_) return;
-  most_departed_ = count_of(departed);
+  const uint64_t count = count_of(departed);
+  if (count < most_departed_) return;
+  // A longer one may split ranks that share a digest as leaving. Its ledger lists the rest anew.
+  if (std::exchange(most_departed_, count) < count) {
+    for (HeardProcess& process : processes_) {
+      if (process.is_recalled) forget(process);
+    }
+  }
   uint64_t launch = departed.launch();
   const auto take = [&](const format::RankRuns& runs, wire::Rows::State state) {
     for (const RankRange range : format::from_runs(runs, kMaxRanks)) {

@@ -140,6 +140,7 @@ class TileBuffer {
   // Null if the rank is not this tile's, or belongs to another ring.
   HeardProcess* claim(const wire::Rows::Batch& batch,
                       const std::shared_ptr<const std::string>& host);
+  void forget(HeardProcess& process) const;
   bool is_stranger(int64_t opened_unix_ns) const;
   // `senders` has each batch's process, or null.
   void take_rows(wire::Rows& rows, std::span<HeardProcess* const> senders, bool takes_all);

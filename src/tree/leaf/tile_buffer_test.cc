@@ -1,4 +1,5 @@
 #include "tree/leaf/tile_buffer.h"
+#include "format/process_facts.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -300,6 +301,23 @@ TEST_F(TileBufferTest, ANewLeafWaitsForALeavingRankOnlyUpToItsEndAndStillTakesIt
   tile_.take_leaving(ledger.leaving(0));
   EXPECT_EQ(launch_of(tile_.processes()), launch);
   EXPECT_FALSE(tile_.processes()[0].owes_rows());
+}
+
+TEST_F(TileBufferTest, KeepsTheDigestWhenALaterLedgerSplitsRanksThatWereLeavingTogether) {
+  const auto leaving = [](RankRange ranks, uint64_t launch) {
+    format::Leaving some;
+    *some.mutable_ranks() = format::to_runs(std::vector{ranks});
+    some.set_launch(launch);
+    some.set_own_steps(100);
+    return some;
+  };
+  tile_.take_leaving(leaving({0, 2}, 30));
+  format::Departed first;
+  *first.mutable_just_finished() = leaving({0, 1}, 10).ranks();
+  first.set_launch(10);
+  tile_.take_departed(first);
+  tile_.take_leaving(leaving({1, 1}, 20));
+  EXPECT_EQ(launch_of(tile_.processes()), 30);
 }
 
 }  // namespace
