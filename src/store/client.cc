@@ -33,7 +33,14 @@ class LiveLog : public format::LogSource {
 
   std::vector<format::RecordHead> heads(uint64_t first) override {
     std::unique_ptr<Session> session = borrow();
+    const Mark seen = known_mark(UINT64_MAX);
     const Mark saved = session->find_saved();
+    if (!leads_to(seen, saved)) {
+      throw Error(
+          "the stores no longer hold all that was read of run {}: it was removed, or they lost "
+          "their disks or were restored; open it anew for what they have",
+          run_);
+    }
     std::vector<format::RecordHead> heads;
     for (Mark from = known_mark(first); from.records() < saved.records();) {
       const auto take = [&](std::vector<format::RecordHead> more, const Mark& to) {

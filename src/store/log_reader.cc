@@ -10,11 +10,6 @@ constexpr net::Time kAskInterval = std::chrono::milliseconds(50);
 // client's patience.
 constexpr net::Time kPatienceForTwo = std::chrono::seconds(4);
 
-bool leads_to(const Mark& mark, const Mark& to) {
-  return !are_of_different_logs(mark, to) &&
-         (mark == to || (mark.records() < to.records() && mark.bytes() < to.bytes()));
-}
-
 }  // namespace
 
 LogReader::LogReader(net::Io& io, Directory directory, std::string run)

@@ -45,6 +45,11 @@ bool are_of_different_logs(const Mark& a, const Mark& b) {
   return a.origin() != 0 && b.origin() != 0 && a.origin() != b.origin();
 }
 
+bool leads_to(const Mark& mark, const Mark& to) {
+  return !are_of_different_logs(mark, to) &&
+         (mark == to || (mark.records() < to.records() && mark.bytes() < to.bytes()));
+}
+
 uint64_t identity_digest(std::string_view identity) {
   return identity.empty() ? 0 : format::checksum(identity);
 }

@@ -36,6 +36,8 @@ bool operator==(const Vote& a, const Vote& b);
 bool operator==(const RunState& a, const RunState& b);
 // Two logs can have one name if a run was removed, and an old folder still has it.
 bool are_of_different_logs(const Mark& a, const Mark& b);
+// Whether `to` can be that same log, or a later state of it.
+bool leads_to(const Mark& mark, const Mark& to);
 
 // Of a run's identity. Zero if that is empty.
 uint64_t identity_digest(std::string_view identity);

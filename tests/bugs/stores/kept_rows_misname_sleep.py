@@ -4,7 +4,17 @@ then says that the true cause ended at the first kept step, and that a new one b
 
 Trigger: WORK fills during the run, so the last steps go through RUN.JOB.rows. With CONTROL=1 it does not.
 """
-from lib_operator import CONTROL, SetUpFailed, fill_disk, main, roles, shares_of_work, start_mpi_job
+import csv
+
+from lib_operator import CONTROL, SetUpFailed, fill_disk, main, roles, start_mpi_job
+
+
+def ms_asleep(laggard, steps):
+    """Rank 1's, in a step. Unlike its share, that does not shrink if the rank has to queue for a core."""
+    done = laggard("export", "a/tide.lag", "--steps", steps, "--ranks", 1, "--each-step", must=True)
+    rows = list(csv.DictReader(done.stdout.splitlines()))
+    ns = sum(int(row["ns"] or 0) for row in rows if row["region"].startswith("await_disk"))
+    return ns / len({row["first_step"] for row in rows}) / 1e6
 
 
 def case(laggard):
@@ -15,11 +25,10 @@ def case(laggard):
     open("a/go", "w").close()
     job.wait(70)
     print(open("a/run.txt").read(), laggard("report", "a/tide.lag", "--steps", f"{saved + 64}-").stdout[:900])
-    early, late = (shares_of_work(laggard, "a/tide.lag", steps, 1) for steps in (f"64-{saved - 1}", f"{saved + 64}-"))
-    asleep = [sum(share for name, share in part.items() if name.startswith("await_disk")) for part in (early, late)]
-    if not late or asleep[0] < 0.4:
-        raise SetUpFailed(f"the program was not named: {early}")
-    return asleep[1] > asleep[0] / 2, f"expected rank 1's last steps to be like its earlier ones, {early}; came {late}"
+    early, late = (ms_asleep(laggard, steps) for steps in (f"64-{saved - 1}", f"{saved + 64}-"))
+    if early < 0.4 * 24:
+        raise SetUpFailed(f"the program was not named: await_disk has {early:.1f} of a step's 24 ms")
+    return late > early / 2, f"expected rank 1 to go on sleeping for {early:.1f} ms a step; came {late:.1f} ms"
 
 
 main(case)
