@@ -328,9 +328,13 @@ def test_a_new_supervisor_does_not_take_a_finished_launch_for_one_that_is_starti
 def test_a_plain_command_needs_no_flag_and_ends_with_the_answer(laggard, tmp_path):
     for name in ["trace.lag", "trace.2.lag"]:
         said = laggard("run", "--", "sh", "-c", steppers(laggard, 9, 0)).stderr
-        assert "rank 2" in said and said.splitlines()[-1].startswith(f"laggard: wrote {name}: 3 ranks")
+        assert "Load balance is 0.67" in " ".join(said.split())
+        assert said.splitlines()[-1].startswith(f"laggard: wrote {name}: 3 ranks")
         require_steps(laggard, name, RANKS, 9)
     assert not list(tmp_path.glob("*.work-*"))
+    # The ranks only claim their work, so the real clock may show that nobody has waited.
+    said = laggard("run", "--no-clock", "--", "sh", "-c", steppers(laggard, 9, 0)).stderr
+    assert "The heaviest, rank 2, took 100% longer" in " ".join(said.split())
 
 
 @unsanitized
