@@ -260,6 +260,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [genv_with_equals_gets_no_trace](genv_with_equals_gets_no_trace.md): `mpiexec -genv NAME=VALUE -hosts ...` got no trace.
 - [given_work_dir_is_open_to_others](given_work_dir_is_open_to_others.md): Others could read the logs in a `--work-dir` that the user had made.
 - [group_kill_misses_own_group](group_kill_misses_own_group.md): SIGKILL and SIGSTOP for the job's group missed a command that had taken its own.
+- [healed_host_ends_a_live_run](healed_host_ends_a_live_run.md): Without a coordinator, a host that had been cut off ended a live run.
 - [host_cut_off_before_its_launch_loses_all](host_cut_off_before_its_launch_loses_all.md): A host that was cut off just before its rank started cost the launch all its steps.
 - [host_file_for_each_program_gets_no_trace](host_file_for_each_program_gets_no_trace.md): A coupled job with a host file for each program got no trace.
 - [host_file_in_a_pipe_gets_no_trace](host_file_in_a_pipe_gets_no_trace.md): A host file in a pipe gave no trace.

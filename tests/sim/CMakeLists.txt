@@ -31,6 +31,6 @@ add_test(NAME simulation.no_deadline COMMAND simulation --no-deadline --count ${
 add_test(NAME simulation.rough_no_deadline
          COMMAND simulation --rough --no-deadline --count ${seeds_per_test})
 # Each found a fault that fewer than one seed in 10,000 finds.
-foreach(seed 51316 3001836 3014792 78000449 700079599 700084320 700094897 910046128)
+foreach(seed 51316 3001836 3014792 78000449 700079599 700084320 700094897 880011700 910046128)
   add_test(NAME simulation.seed_${seed} COMMAND simulation --seed ${seed})
 endforeach()

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "launch/protocol/supervisor.h"
+#include "tree/timing.h"
 
 namespace laggard::launch {
 
@@ -16,7 +17,12 @@ void Supervisor::notice_ending() {
     return announce([](wire::Assignment& news) { news.set_abandoned(true); });
   }
   const bool has_heard_all = now - watching_since_ >= in_touch_for(beat());
-  if (self_.coordinates() || !has_heard_all || !reports_.include_two_of(assignment())) return;
+  if (self_.coordinates() || !has_heard_all) return;
+  if (!reports_.include_two_of(assignment())) {
+    // After a cut, the hosts whose ranks still run may be the last to be heard again.
+    running_at_ = std::max(running_at_, now + tree::kReconnection - kEndsWithoutCoordinator);
+    return;
+  }
   const bool any_runs = reports_.any(wire::RUNNING);
   const bool all_ended = reports_.any(wire::ENDED) && !any_runs;
   if (!all_ended) running_at_ = now;
