@@ -37,6 +37,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [own_sanitizer_defaults_abort_program](own_sanitizer_defaults_abort_program.md): A sanitized program with its own default options aborts if its script replaces `ASAN_OPTIONS`.
 - [own_stores_share_one_disk](own_stores_share_one_disk.md): A job's own stores and its trace file are only as safe as one file system.
 - [programs_with_their_own_books](programs_with_their_own_books.md): Some seeded programs' traces still differ from their own books.
+- [quick_team_is_called_overloaded](quick_team_is_called_overloaded.md): In ticks, a team that never waits and finishes first is called overloaded.
 - [run_stays_open_after_its_last_hosts](run_stays_open_after_its_last_hosts.md): A run that was started by hand stays open once its last hosts are lost.
 - [same_nameless_launches_on_hosts_are_refused](same_nameless_launches_on_hosts_are_refused.md): Two nameless launches of one command that overlap on several hosts are refused.
 - [script_cannot_signal_its_own_group](script_cannot_signal_its_own_group.md): Under `run`, a script's `kill -- -$$` finds no group.
@@ -44,7 +45,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [short_tail_is_dropped](short_tail_is_dropped.md): A short piece of work between the last step and `MPI_Finalize` is in no step.
 - [signal_for_run_alone_is_late_or_lost](signal_for_run_alone_is_late_or_lost.md): A signal for `run` alone comes 0.1 s late, and SIGKILL or SIGSTOP not at all.
 - [stopped_inside_an_add](stopped_inside_an_add.md): A stop of over 3 s inside `laggard_add` makes a gap of one tick.
+- [throughout_with_short_holes_in_ticks](throughout_with_short_holes_in_ticks.md): In ticks, a rank is slow "throughout" despite lulls of under half a second.
 - [tracer_uses_up_the_process_limit](tracer_uses_up_the_process_limit.md): The tracer's processes count towards the user's `ulimit -u`.
+- [turns_with_no_queue_go_unnamed](turns_with_no_queue_go_unnamed.md): Turns in every step get no finding if no wait shows their queue.
 - [unmodified_lammps_loses_over_1_percent](unmodified_lammps_loses_over_1_percent.md): An unmodified LAMMPS loses about 2%.
 
 ## Saved data: stores, `close` and salvage
@@ -442,6 +445,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 - [analysis_crash_ends_its_host](analysis_crash_ends_its_host.md): A crash of the analysis ended the viewer, or the Python program that asked for it.
 - [async_checkpoint](async_checkpoint.md): An uneven checkpoint that cost 5.3% had "no pattern".
+- [barrier_is_taken_for_the_gpus_wait](barrier_is_taken_for_the_gpus_wait.md): With a GPU's times added, the barrier was left out instead of the GPU's wait.
 - [break_even_counts_gap](break_even_counts_gap.md): A gap lowered what one rebalance may cost.
 - [change_at_halfway_is_missed](change_at_halfway_is_missed.md): An overload that began exactly halfway was missed or misdated.
 - [change_invented_by_budget](change_invented_by_budget.md): A run that never changes "got worse", because the budget narrowed its windows.
@@ -457,6 +461,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [diff_checkpoints_hide_slowdown](diff_checkpoints_hide_slowdown.md): `diff` missed a slowdown of 15% beside checkpoints that go by the clock.
 - [diff_drops_recorded_waits](diff_drops_recorded_waits.md): `diff` called a run faster that took half as long again.
 - [diff_ignores_stalls_in_noise](diff_ignores_stalls_in_noise.md): `diff` called equal runs different if steps stall at random.
+- [diff_in_ticks_calls_15_percent_the_same](diff_in_ticks_calls_15_percent_the_same.md): In ticks, `diff` called a run that was 15% slower the same.
 - [diff_mixes_two_measures](diff_mixes_two_measures.md): `diff` called the very same work 58% faster.
 - [diff_of_a_group_times_the_other](diff_of_a_group_times_the_other.md): `diff --group` times steps that only another group ran.
 - [diff_of_overlapping_regions](diff_of_overlapping_regions.md): `diff` gave regions' differences of several times the total's, without a word.
@@ -470,6 +475,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [export_of_many_regions_does_not_replay](export_of_many_regions_does_not_replay.md): The CSV export of a trace with over 256 regions does not replay.
 - [exported_csv_with_na_replays_as_zeros](exported_csv_with_na_replays_as_zeros.md): An export whose empty cells became NA replays as all zeros.
 - [false_all_clear_on_stalls](false_all_clear_on_stalls.md): Where the budget ended the search for stalls, `stragglers` and the viewer said that there were none.
+- [few_ranks_at_a_lock_get_an_all_clear](few_ranks_at_a_lock_get_an_all_clear.md): Few ranks that write under a lock in every step got no finding.
 - [finish_leaves_half_heavy](finish_leaves_half_heavy.md): Light ranks were named in an overload because they completed a pattern.
 - [final_output_counts_as_work_of_all](final_output_counts_as_work_of_all.md): One rank's output after the others had finished was booked as the work of all.
 - [finish_makes_stalls_of_the_rest_in_ticks](finish_makes_stalls_of_the_rest_in_ticks.md): In ticks, steady ranks were listed as stalled once another had finished.
@@ -504,6 +510,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [lost_block_misdates_a_finish](lost_block_misdates_a_finish.md): A finish in a damaged block is dated at the block's end.
 - [lost_cores_hide_a_spell](lost_cores_hide_a_spell.md): On a busy host, a rank's spell of fourfold work got no finding.
 - [one_of_two_ranks_is_slow_in_the_wrong_region](one_of_two_ranks_is_slow_in_the_wrong_region.md): Of two ranks, the slow one was blamed in the wrong region, or not at all.
+- [one_stop_hides_untimed_work](one_stop_hides_untimed_work.md): Any stop or lost core hid untimed work.
 - [outage_is_told_as_damage](outage_is_told_as_damage.md): Stores that fell silent during an analysis were told as damage.
 - [output_in_three_regions_called_stragglers](output_in_three_regions_called_stragglers.md): Regular output that runs through three regions fills the list of stragglers.
 - [pipeline_in_ticks_is_slow_communication](pipeline_in_ticks_is_slow_communication.md): In ticks, a sweep from rank to rank was slow communication, or no finding.
@@ -516,25 +523,33 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [report_samples_miss_who_is_slow](report_samples_miss_who_is_slow.md): At 32,768 ranks the report misstated who was slow, and for how long.
 - [saving_over_the_run](saving_over_the_run.md): Where the recorded times exceed the clock's, the report saved several times the run.
 - [second_phase_in_ticks_saves_nothing](second_phase_in_ticks_saves_nothing.md): In ticks, a rank that cost a fifth of the run would save at most 1%.
+- [short_tick_inflates_an_averaged_share](short_tick_inflates_an_averaged_share.md): In averaged ticks, a share of the time could be far too high.
 - [slow_checkpoint_hidden_as_periodic](slow_checkpoint_hidden_as_periodic.md): A stall of 3 s was left out as output, because it hit an output step.
 - [slow_group_met_seldom_is_mispriced](slow_group_met_seldom_is_mispriced.md): A slow group that the others meet only now and then, or its heavy ranks, were priced wrongly.
+- [slow_link_among_three_is_turns](slow_link_among_three_is_turns.md): Among three ranks, one's slow messages were turns.
+- [slow_writer_vanishes_in_a_slowdown](slow_writer_vanishes_in_a_slowdown.md): A rank that was far slower in a checkpoint of all was in no finding.
 - [slowdown_of_all_that_were_quicker](slowdown_of_all_that_were_quicker.md): "All processes took longer" was said of steps in which a quarter were quicker.
 - [small_pipeline_gets_an_all_clear](small_pipeline_gets_an_all_clear.md): A sweep over fewer than eight ranks got no finding.
+- [small_shares_of_many_hide_a_regions_imbalance](small_shares_of_many_hide_a_regions_imbalance.md): Many ranks' small shares of a region hid the imbalance of the few that work there.
 - [staggered_ends_priced_at_half](staggered_ends_priced_at_half.md): Ranks that finish at different times were priced at half.
 - [stall_before_a_finish_unlisted](stall_before_a_finish_unlisted.md): A stall that falls back just before its rank finishes is not listed.
 - [stall_from_step_0_unlisted](stall_from_step_0_unlisted.md): A stall in the first 20 steps was not listed.
 - [stall_in_short_step_missed](stall_in_short_step_missed.md): A threefold stall was not listed if the steps around it were longer for every rank.
+- [stall_is_cut_where_ticks_double](stall_is_cut_where_ticks_double.md): A stall was listed as two where the ticks double.
 - [stall_with_gap_missed](stall_with_gap_missed.md): A long stall vanished from `stragglers` if one step inside it was a gap.
 - [stalls_of_a_busy_rank_are_not_plain](stalls_of_a_busy_rank_are_not_plain.md): In ticks, long stalls of a rank that hardly ever waits were uneven steps of all.
 - [stalls_of_one_rank_blamed_on_all](stalls_of_one_rank_blamed_on_all.md): In ticks, one rank's stalls among neighbours were often nobody's, or everybody's.
 - [stop_counted_twice](stop_counted_twice.md): One stop gave two findings, which saved more than the run took.
 - [stop_in_wait_mispriced](stop_in_wait_mispriced.md): A stop at the end of a wait was priced at its length over the number of ranks.
 - [stride_hides_ranks](stride_hides_ranks.md): Ranks 0, 8, 16 and 24-31 were worded "one rank in 8".
+- [suspension_is_taken_from_the_imbalance](suspension_is_taken_from_the_imbalance.md): A suspension of all ranks was taken out of the imbalance.
 - [swinging_load_underpriced](swinging_load_underpriced.md): A load that moves quickly was priced at a quarter of its cost.
 - [three_random_stalls_make_a_period](three_random_stalls_make_a_period.md): Three random stalls at even distances became periodic work.
 - [throughout_with_holes_in_ticks](throughout_with_holes_in_ticks.md): In ticks, a rank that was slow half of the time was slow "throughout".
 - [turns_of_a_few_writers_counted_twice](turns_of_a_few_writers_counted_twice.md): Output in turn was also a slowdown in the barrier.
 - [untimed_invented](untimed_invented.md): At the fifth rung, the report invented time outside any region.
+- [untimed_set_up_is_a_standstill](untimed_set_up_is_a_standstill.md): In ticks, one rank's untimed set-up was a standstill.
+- [untimed_work_among_many_is_turns](untimed_work_among_many_is_turns.md): Among many ranks, waiting for one rank's untimed work was called turns.
 - [untimed_work_called_turns](untimed_work_called_turns.md): Waiting for a rank that is slow outside any region was called "waiting as they take turns".
 - [untimed_work_in_turn_priced_at_half](untimed_work_in_turn_priced_at_half.md): Untimed work on different ranks at different times was priced at half.
 - [who_was_slowest_over_budget](who_was_slowest_over_budget.md): Over budget, "Who was the slowest" gave one rank all the steps of a window, unmarked.

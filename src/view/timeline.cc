@@ -99,6 +99,7 @@ std::vector<double> means_among(const query::Trace& trace, const Workers& worker
     for (size_t column = 0; column < std::min(means_ns.size(), of.size() - 1); ++column) {
       if (const std::vector<RankRange>* ranks = workers.in(trace, column))
         means_ns[column] +=
+            workers.share_in(trace, column) *
             query::mean_among(trace, *ranks, steps, running * of[1 + column].mean_ns);
     }
   };

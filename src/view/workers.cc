@@ -17,6 +17,7 @@ Workers::Workers(const nlohmann::json& report) {
     if (places.empty() || places.size() == groups.size()) continue;
     const auto [team, is_new] = team_of_groups.emplace(places, teams_.size());
     team_of_region_.emplace(region.at("name"), team->second);
+    share_of_region_.emplace(region.at("name"), region.at("working_share"));
     if (!is_new) continue;
     std::vector<RankRange>& ranks = teams_.emplace_back();
     for (const size_t place : places) {
@@ -30,6 +31,10 @@ Workers::Workers(const nlohmann::json& report) {
 const std::vector<RankRange>* Workers::in(const query::Trace& trace, size_t column) const {
   const auto found = team_of_region_.find(valid_utf8(trace.regions()[column].name));
   return found == team_of_region_.end() ? nullptr : &teams_[found->second];
+}
+
+double Workers::share_in(const query::Trace& trace, size_t column) const {
+  return share_of_region_.at(valid_utf8(trace.regions()[column].name));
 }
 
 size_t Workers::bytes() const {

@@ -16,7 +16,7 @@ constexpr std::array kFigures = {
 
 // By how much the rank that recorded least of a step was longer outside any region than the mean.
 double untimed_lead_ns(const Replay& replay, size_t plane) {
-  if (!has_untimed_code(replay.series)) return 0;
+  if (!replay.has_untimed_code()) return 0;
   const std::vector<size_t> columns = mapped(indexes(replay.sample.columns()), std::identity());
   const std::vector<float> sums =
       replay.sample.totals(plane, columns, flattened(mapped(replay.groups, &Peers::ranks)));
@@ -40,11 +40,6 @@ double least_transfer_ns(const query::Trace& trace, const Series& series) {
 }
 
 }  // namespace
-
-bool has_untimed_code(const Series& series) {
-  return series.source == WallSource::kClock && series.has_waits &&
-         series.wall_ns - series.recorded_ns > kLeastSaving * series.wall_ns;
-}
 
 // The waiting that the phases explain, or that neither a wait's quickest rank nor untimed code had.
 double least_turns_ns(const Replay& replay, size_t plane) {
@@ -145,17 +140,18 @@ void book_turns(double ns, Account& account) {
   account.harmless_ns = std::min(account.harmless_ns, account.imbalance_ns);
 }
 
-void book_held(const Cause& cause, Account& account) {
+void book_held(const Cause& cause, size_t ranks, Account& account) {
   const double turns_ns = std::min(cause.held_as_turns_ns, account.turns_ns);
   const double rest_ns = std::min(cause.held_ns - turns_ns, account.communication_ns);
   account.turns_ns -= turns_ns;
   account.communication_ns -= rest_ns;
   account.doubtful_ns = std::max(account.doubtful_ns - rest_ns, 0.0);
-  // A stop in a work region looks like that rank's work.
+  // A stop in a work region looks like that rank's work. It is no imbalance if all had it.
   const Finding& finding = cause.finding;
+  const double spared = (1.0 * ranks - finding.ranks.size()) / std::max(ranks - 1.0, 1.0);
   const double stopped_ns =
       finding.kind == Finding::Kind::kStopped
-          ? std::clamp(finding.excess_ns * finding.touched_steps - cause.held_ns, 0.0,
+          ? std::clamp(spared * (finding.excess_ns * finding.touched_steps - cause.held_ns), 0.0,
                        account.imbalance_ns)
           : 0;
   account.imbalance_ns -= stopped_ns;

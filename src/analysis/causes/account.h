@@ -37,13 +37,10 @@ Account take_account(const Replay& replay);
 // How much of one step's waiting counts as turns in that account.
 double least_turns_ns(const Replay& replay, size_t plane);
 
-// Whether the clock shows notably more time than the regions recorded.
-bool has_untimed_code(const Series& series);
-
 // Moves up to so much from the imbalance to the turns.
 void book_turns(double ns, Account& account);
 
 // Moves what all ranks waited for one that could not run to a part of its own.
-void book_held(const Cause& cause, Account& account);
+void book_held(const Cause& cause, size_t ranks, Account& account);
 
 }  // namespace laggard::analysis

@@ -437,6 +437,14 @@ bool is_borne_out(const Replay& replay, const Finding& finding, const Readings& 
           are_all_slower(replay, finding, readings));
 }
 
+// Ticks that were averaged may differ in length.
+double step_ns_behind(const Replay& replay, size_t plane, size_t reach) {
+  const auto near =
+      indexes(plane - std::min(plane, reach), std::min(plane + reach + 1, replay.planes()));
+  return mean(mapped(
+      near, [&](size_t of) { return replay.moment(of).wall_ns / replay.moment(of).steps.count; }));
+}
+
 // Fills in the claim. Fails if that does not show them slower.
 bool compare(const Replay& replay, Claim claim, Readings readings, Finding& finding) {
   if (finding.shape == Shape::kDrift && !claim.ranks.empty() && !climbs(readings)) {
@@ -471,7 +479,7 @@ bool compare(const Replay& replay, Claim claim, Readings readings, Finding& find
   finding.excess_ns = claim.excess_ns();
   claim.steps = steps_of(replay, claim, readings);
   claim.step_ns = mean_of(readings, [&](const Reading& of) {
-    return replay.moment(of.plane).wall_ns / replay.moment(of.plane).steps.count;
+    return step_ns_behind(replay, of.plane, claim.ranks.empty() ? 0 : replay.blurred_reach());
   });
   if (finding.kind == Kind::kOverloaded && !replay.series.in_ticks()) {
     const uint64_t steps = climbing_steps(replay, claim, first_plane, finding.shape);

@@ -29,13 +29,26 @@ Finding standstill(const query::Trace& trace, const Series& series) {
           .lost_ns = series.wall_ns};
 }
 
+// Ranks that could not run between two regions seem to do untimed work.
+bool may_explain(std::span<const Cause> interference, const Finding& untimed) {
+  const double lost_ns = sum_of(interference, [&](const Cause& cause) {
+    const Finding& of = cause.finding;
+    const bool hit =
+        std::ranges::any_of(untimed.ranks, [&](uint32_t rank) { return of.names(rank); });
+    return hit ? of.excess_ns * of.touched_steps : 0;
+  });
+  return lost_ns > kBorneOut * untimed.excess_ns * untimed.touched_steps;
+}
+
 void find_causes(Replay& replay, Explanation& found) {
   const Series& series = replay.series;
   std::vector<Cause> causes;
+  Account with_untimed = found.account;
+  std::optional<Finding> untimed = find_untimed_work(replay, with_untimed);
   take_interference(replay, causes);
-  for (const Cause& cause : causes) book_held(cause, found.account);
-  const std::optional<Finding> untimed =
-      causes.empty() ? find_untimed_work(replay, found.account) : std::nullopt;
+  if (untimed && may_explain(causes, *untimed)) untimed.reset();
+  if (untimed) found.account = with_untimed;
+  for (const Cause& cause : causes) book_held(cause, replay.rank_count(), found.account);
   take_turns(replay, causes, found.account);
   take_long_steps(replay, causes);
   Regrids regrids = find_regrids(replay.trace, series);
@@ -107,7 +120,8 @@ Explanation explain(const query::Trace& trace, const Series& series, Sample& sam
                                    series.work.balance() < kNearlyAlways;
   if (stands_still(series.work, series.recorded_ns, series.in_ticks()) &&
       series.steps.count < trace.steps() && !one_works_at_a_time) {
-    found.findings = {standstill(trace, series)};
+    found.findings = {find_untimed_pause(trace, series, sample, ranks_of(groups), found.account)
+                          .value_or(standstill(trace, series))};
     return found;
   }
   if (sample.planes() == 0 || series.work.max_ns == 0) return found;

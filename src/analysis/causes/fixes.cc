@@ -112,6 +112,10 @@ void take_as_told(Replay& replay, Cause& cause) {
   if (!of_all &&
       (!finding.claim || finding.kind == Kind::kSlowGroup || finding.kind == Kind::kSlowdown))
     return replay.take_again(cause);
+  // In a region that has hardly run otherwise, a stall would be its own low band.
+  if (of_all && finding.kind == Kind::kStalls && finding.column &&
+      replay.planes_with(finding.column).size() <= 2 * kStallSteps)
+    return replay.take_again(cause);
   std::set<uint32_t> planes;
   for (const Removal& removal : cause.removals)
     planes.insert(removal.planes.begin(), removal.planes.end());

@@ -41,11 +41,51 @@ bool run_ahead(const Replay& replay, std::span<const uint32_t> ranks) {
   return most_ns > longest_ns;
 }
 
+// These ranks were `lead_ns` longer outside any region, for which the mean rank waited.
+Finding book_untimed_work(const Series& series, std::vector<uint32_t> ranks, double lead_ns,
+                          double waited_ns, Account& account) {
+  const double booked_ns = std::min(waited_ns, account.communication_ns);
+  account.imbalance_ns += booked_ns;
+  account.communication_ns -= booked_ns;
+  account.doubtful_ns = std::max(account.doubtful_ns - booked_ns, 0.0);
+  account.unlisted_ns = std::min(account.unlisted_ns, account.communication_ns);
+  return {.kind = Kind::kUntimedWork,
+          .ranks = std::move(ranks),
+          .steps = series.steps,
+          .touched_steps = series.saved_steps,
+          .excess_ns = lead_ns / series.saved_steps,
+          .work_ns = series.work.mean_ns / series.saved_steps,
+          .shared_ns = waited_ns};
+}
+
 }  // namespace
+
+std::optional<Finding> find_untimed_pause(const query::Trace& trace, const Series& series,
+                                          const Sample& sample, std::span<const uint32_t> ranks,
+                                          Account& account) {
+  if (!series.in_ticks() || series.steps.end() >= trace.steps()) return std::nullopt;
+  const Range<size_t> blocks = trace.blocks(series.steps);
+  for (size_t block = blocks.first; block < blocks.end(); ++block) {
+    for (const Interference& of : trace.block(block).interference) {
+      if (of.stopped_ns > 0 && of.steps.overlaps(series.steps)) return std::nullopt;
+    }
+  }
+  const std::vector<double> waits_ns =
+      sample.over_run(trace.columns_of_kind(RegionKind::kWait), ranks);
+  const auto slow = filtered(all_but({}, ranks.size()),
+                             [&](size_t i) { return 2 * waits_ns[i] < series.wall_ns; });
+  const std::vector<uint32_t> others = all_but(slow, ranks.size());
+  if (slow.empty() || slow.size() > others.size()) return std::nullopt;
+  const double lead_ns = mean(pick(waits_ns, others)) - mean(pick(waits_ns, slow));
+  Finding finding = book_untimed_work(series, mapped(slow, [&](size_t i) { return ranks[i]; }),
+                                      lead_ns, lead_ns * others.size() / ranks.size(), account);
+  finding.set_saving({lead_ns});
+  return finding;
+}
 
 std::optional<Finding> find_untimed_work(const Replay& replay, Account& account) {
   const Series& series = replay.series;
-  if (!has_untimed_code(series)) return std::nullopt;
+  if (!replay.has_untimed_code()) return std::nullopt;
   const std::vector<uint32_t> ranks = ranks_of(replay.groups);
   const std::vector<double> waits_ns = replay.sample.over_run(replay.phases.slack, ranks);
   std::vector<double> untimed_ns = replay.sample.over_run(replay.phases.pace_columns(), ranks);
@@ -79,18 +119,8 @@ std::optional<Finding> find_untimed_work(const Replay& replay, Account& account)
       run_ahead(replay, ranks))
     return std::nullopt;
 
-  const double booked_ns = std::min(waited_ns, account.communication_ns);
-  account.imbalance_ns += booked_ns;
-  account.communication_ns -= booked_ns;
-  account.doubtful_ns = std::max(account.doubtful_ns - booked_ns, 0.0);
-  account.unlisted_ns = std::min(account.unlisted_ns, account.communication_ns);
-  Finding finding = {.kind = Kind::kUntimedWork,
-                     .ranks = mapped(slow, [&](size_t i) { return ranks[i]; }),
-                     .steps = series.steps,
-                     .touched_steps = series.saved_steps,
-                     .excess_ns = lead_ns / series.saved_steps,
-                     .work_ns = series.work.mean_ns / series.saved_steps,
-                     .shared_ns = waited_ns};
+  Finding finding = book_untimed_work(series, mapped(slow, [&](size_t i) { return ranks[i]; }),
+                                      lead_ns, waited_ns, account);
   // Uneven work in the regions may take its place.
   const double ns = waited_ns + own_ns;
   finding.set_saving({ns, std::max(ns - replay.uneven_ns(), ns / 2), ns});

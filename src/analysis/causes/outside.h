@@ -12,6 +12,11 @@ namespace laggard::analysis {
 // imbalance. Nothing may have been taken out of the replay.
 std::optional<Finding> find_untimed_work(const Replay& replay, Account& account);
 
+// The same in ticks in which no region works, if the run goes on afterwards.
+std::optional<Finding> find_untimed_pause(const query::Trace& trace, const Series& series,
+                                          const Sample& sample, std::span<const uint32_t> ranks,
+                                          Account& account);
+
 // Ranks that kept the run going after their peers had finished. The sample must still have the
 // finished ranks' own zeros.
 std::optional<Finding> find_running_on(const query::Trace& trace, const Series& series,

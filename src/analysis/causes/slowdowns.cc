@@ -166,6 +166,11 @@ void take_long_steps(Replay& replay, std::vector<Cause>& causes) {
       };
       std::optional<Cause> cause = slowdown(replay, {Shape::kSpell, {plane}}, in_waits, common);
       if (!cause || std::ranges::any_of(causes, touches)) continue;
+      // Ranks that took far longer still are sought first, and what all took is found later.
+      const double beyond_ns = replay.paced_ns(plane) - common[plane];
+      if (!in_waits &&
+          beyond_ns > std::max(common[plane] / 2, kLeastExcess * replay.series.recorded_ns))
+        continue;
       // Where only some ranks wait for long, they had run ahead.
       double& lost_ns = cause->finding.lost_ns;
       lost_ns = std::min(step_ns(replay, plane) - cause->finding.work_ns,

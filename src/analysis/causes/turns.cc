@@ -33,12 +33,28 @@ double span_ns(const Series& series, std::span<const double> paced_ns, size_t co
   return walls_ns[1] - others_ns[1] * (has_usual ? walls_ns[0] / others_ns[0] : 1);
 }
 
+// At a lock the order changes, but in most steps each rank waits for one part more than another.
+bool is_a_ladder(const Replay& replay, size_t wait, size_t column) {
+  if (replay.series.in_ticks() || replay.is_summed()) return false;
+  const auto planes = thinned<uint32_t>(replay.planes_with(column), kFewPlanes);
+  const auto fits = [&](uint32_t plane) {
+    std::vector<float> ns = replay.read(plane, wait, all_but({}, replay.sample.ranks()));
+    std::ranges::sort(ns);
+    const double part_ns = replay.load(plane, column).mean_ns;
+    return std::ranges::all_of(indexes(ns.size()), [&](size_t i) {
+      return std::abs(ns[i] - ns[0] - i * part_ns) < kLargeLoss * (ns.size() - 1) * part_ns;
+    });
+  };
+  return filtered(planes, fits).size() > kNearlyAlways * planes.size();
+}
+
 // Waiting in every step could be for anything, unless it rises and falls with the region's time, a
 // wait grows from rank to rank, or the steps hold nothing else.
 bool is_waited_for(const Replay& replay, size_t column) {
   const Series& series = replay.series;
   const bool are_few = replay.sample.ranks() < 2 * kMostCauses;
   const auto is_a_queue = [&](size_t wait) {
+    if (is_a_ladder(replay, wait, column)) return true;
     const double ns = growth_by_rank_ns(replay.sample, wait);
     // Among few ranks any wait may grow, but hardly by just what each takes in the region.
     return are_few ? std::abs(ns / series.regions[column].mean_ns - 1) < kLargeLoss : ns > 0;

@@ -30,14 +30,32 @@ double time_of(const RunProfile::Row& row, WallSource source) {
                  row.work.among_running.max_ns);
 }
 
+// Ticks lengthen as a run goes on. This is the work in each of `parts` equal spans of its time.
+std::vector<double> work_of_spans(const RunProfile& run, WallSource source, size_t parts) {
+  const auto length_ns = [&](const RunProfile::Row& of) { return time_of(of, source) + 1; };
+  const double span_ns = sum_of(run.rows, length_ns) / parts;
+  std::vector<double> work_ns(parts, 1);
+  double from = 0;
+  for (const RunProfile::Row& row : run.rows) {
+    const double to = from + length_ns(row) / span_ns;
+    for (auto part = static_cast<size_t>(from); part < parts && part < to; ++part) {
+      const double inside = std::min(to, part + 1.0) - std::max(from, 1.0 * part);
+      work_ns[part] += row.work.mean_ns * inside * span_ns / length_ns(row);
+    }
+    from = to;
+  }
+  return work_ns;
+}
+
 // The median step in each of `parts` equal numbers of rows, which a program's own rare long steps
-// do not move. All ticks are equally long, so there it is their work.
+// do not move.
 std::vector<double> times_of_parts(const RunProfile& run, WallSource source, size_t parts) {
+  if (!run.counts_steps) return work_of_spans(run, source, parts);
   std::vector<std::vector<double>> steps_ns(parts);
   for (size_t i = 0; i < run.rows.size(); ++i) {
     const RunProfile::Row& row = run.rows[i];
-    const double ns = run.counts_steps ? time_of(row, source) : row.work.mean_ns;
-    steps_ns[i * parts / run.rows.size()].push_back(ns / static_cast<double>(row.steps.count));
+    steps_ns[i * parts / run.rows.size()].push_back(time_of(row, source) /
+                                                    static_cast<double>(row.steps.count));
   }
   return mapped(steps_ns, [](const std::vector<double>& part) { return median(part) + 1; });
 }
@@ -99,7 +117,8 @@ double noise_share(const std::array<RunProfile, 2>& runs, bool by_wall_clock) {
   const auto& [a, b] = runs;
   const size_t rows = std::min(a.rows.size(), b.rows.size());
   double error = 0;
-  for (const size_t parts : {kParts, a.rows.size() == b.rows.size() ? rows : kParts}) {
+  const bool in_step = a.counts_steps && b.counts_steps && a.rows.size() == b.rows.size();
+  for (const size_t parts : {kParts, in_step ? rows : kParts}) {
     const auto times = [&](const RunProfile& of) {
       return times_of_parts(of, of.source(by_wall_clock), std::min(parts, rows));
     };

@@ -54,9 +54,10 @@ struct Report {
   std::vector<GroupLoad> groups;
   std::vector<size_t> hiding_columns;  // Work regions in which ranks wait for each other.
 
-  std::vector<Load> loads;            // By column, among the groups that work there.
-  std::vector<size_t> working_ranks;  // By column: how many those groups have.
-  std::vector<size_t> columns;        // The work regions that ran, the costliest first.
+  std::vector<Load> loads;             // By column, among the groups that work there.
+  std::vector<size_t> working_ranks;   // By column: how many those groups have.
+  std::vector<double> working_shares;  // And their share of all time there.
+  std::vector<size_t> columns;         // The work regions that ran, the costliest first.
   // By column: those groups' places in `groups`.
   std::vector<std::vector<size_t>> working_groups;
   Timeline timeline;

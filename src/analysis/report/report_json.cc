@@ -173,6 +173,7 @@ void add_tables(const Report& report, Json& json) {
     Json region = with_load({{"name", region_name(trace, column)},
                              {"working_ranks", report.working_ranks[column]},
                              {"working_groups", report.working_groups[column]},
+                             {"working_share", report.working_shares[column]},
                              {"sampling_error_ns", trace.regions()[column].sampling_error_ns},
                              {"in_part", trace.may_have_folded(column, report.series.steps)}},
                             report.loads[column]);

@@ -5,28 +5,44 @@
 #include "analysis/causes/finding.h"
 #include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
+#include "analysis/sample/peers.h"
 
 namespace laggard::analysis {
 
 std::vector<size_t> waits_beside_work(const query::Trace& trace, const Series& series,
                                       const Sample& sample) {
   if (sample.planes() == 0 || series.work.mean_ns > (1 + kLeastSaving) * series.wall_ns) return {};
-  const std::vector<double> work_ns =
-      sample.over_run(work_columns(trace), all_but({}, sample.ranks()));
-  const auto busiest = static_cast<uint32_t>(std::ranges::max_element(work_ns) - work_ns.begin());
-  if (work_ns[busiest] > (1 + kLargeLoss) * series.wall_ns) return {};
+  const std::vector<uint32_t> ranks = all_but({}, sample.ranks());
+  if (std::ranges::max(sample.over_run(work_columns(trace), ranks)) >
+      (1 + kLargeLoss) * series.wall_ns)
+    return {};
   const auto mean_ns = [&](size_t column) { return series.regions[column].mean_ns; };
   std::vector<size_t> waits = filtered(trace.columns_of_kind(RegionKind::kWait), [&](size_t of) {
     return mean_ns(of) > kLeastSaving * series.wall_ns;
   });
-  std::ranges::stable_sort(waits, std::greater{}, [&](size_t of) {
-    return sample.over_run({&of, 1}, {&busiest, 1})[0] / mean_ns(of);
-  });
-  double over_ns = sum_of(series.regions, &Load::mean_ns) - series.wall_ns;
-  for (size_t count = 1; count <= waits.size(); ++count) {
-    over_ns -= mean_ns(waits[count - 1]);
-    if (std::abs(over_ns) < kLargeLoss * series.wall_ns)
-      return {waits.begin(), waits.begin() + count};
+  // Without the right ones, each rank's regions add up to the clock's time.
+  const std::vector<uint32_t> few = thinned<uint32_t>(ranks, kFewRanks);
+  const auto misfit_ns = [&](const std::vector<size_t>& taken) {
+    const auto rest = filtered(indexes(sample.columns()),
+                               [&](size_t of) { return std::ranges::count(taken, of) == 0; });
+    return sum_of(sample.over_run(rest, few),
+                  [&](double ns) { return std::abs(ns - series.wall_ns); });
+  };
+  std::vector<size_t> taken;
+  for (double least_ns = misfit_ns(taken); !waits.empty();) {
+    const std::vector<double> misfits = mapped(waits, [&](size_t wait) {
+      std::vector<size_t> more = taken;
+      more.push_back(wait);
+      return misfit_ns(more);
+    });
+    const auto best = std::ranges::min_element(misfits);
+    if (*best >= least_ns) break;
+    least_ns = *best;
+    taken.push_back(waits[best - misfits.begin()]);
+    std::erase(waits, taken.back());
+    const double over_ns =
+        sum_of(series.regions, &Load::mean_ns) - sum_of(taken, mean_ns) - series.wall_ns;
+    if (std::abs(over_ns) < kLargeLoss * series.wall_ns) return taken;
   }
   return {};
 }

@@ -74,6 +74,18 @@ bool is_paced_by_totals(const Replay& replay) {
   return 2 * saved_ns < most_ns - mean_ns;
 }
 
+// One rank's share of the exact mean is small among many, but must bear its decoded values out.
+bool lacks_time(const Series& series, const Sample& sample, const std::vector<Peers>& groups) {
+  if (series.source != WallSource::kClock || !series.has_waits) return false;
+  const double mean_ns = series.wall_ns - series.recorded_ns;
+  if (mean_ns > kLeastSaving * series.wall_ns) return true;
+  const std::vector<uint32_t> ranks = ranks_of(groups);
+  const std::vector<double> sums =
+      sample.over_run(mapped(indexes(sample.columns()), std::identity()), ranks);
+  const double most_ns = median(sums) - std::ranges::min(sums);
+  return most_ns > 2 * kLeastExcess * series.wall_ns && 2 * mean_ns * ranks.size() > most_ns;
+}
+
 }  // namespace
 
 Replay::Replay(const query::Trace& trace, const Series& series, Sample& sample,
@@ -84,6 +96,7 @@ Replay::Replay(const query::Trace& trace, const Series& series, Sample& sample,
       groups(groups),
       phases(phases),
       values_(sample),
+      has_untimed_code_(lacks_time(series, sample, groups)),
       sums_(std::make_unique_for_overwrite<float[]>(planes() * phase_count() * sample.ranks())),
       coupling_(std::move(coupling)) {
   steps_ = mapped(indexes(planes()), [&](size_t plane) { return moment(plane).steps.first; });

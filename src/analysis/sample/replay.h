@@ -138,6 +138,8 @@ class Replay {
   Saving rough(const Saving& saving, bool is_plain = true) const;
   // Whether widened windows show single steps only roughly.
   bool is_summed() const { return is_summed_; }
+  // Whether the mean rank, or any one, spent a notable time outside the regions.
+  bool has_untimed_code() const { return has_untimed_code_; }
   // By the mean rank, which is the most that dealing work out can save.
   double waited_ns() const { return waited_ns_; }
   // The waiting that neither the replay nor a steady transfer explains.
@@ -192,6 +194,7 @@ class Replay {
 
   Sample& values_;
   bool is_summed_ = has_widened_windows(trace, series.steps);
+  bool has_untimed_code_ = false;
   std::vector<uint64_t> steps_;
   std::vector<double> weights_;
   std::unique_ptr<float[]> sums_;

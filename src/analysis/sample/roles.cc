@@ -53,6 +53,7 @@ struct Judge {
   bool sets_pace(size_t wait) const {
     // Ticks cut a queue so that only a few of its ranks seem to wait.
     if (series.in_ticks() && growth_by_rank_ns(sample, wait) > 0) return false;
+    const ptrdiff_t most_slow = peers.few.size() == 3 ? 1 : std::ssize(peers.few) / 4;
     const double ns = over_run(wait, [&](size_t plane, std::span<const float> totals) {
       const std::span<const float> line = sample.line(plane, wait);
       const Lie own = lie_of(line);
@@ -60,7 +61,7 @@ struct Judge {
       const auto raised = [&](float of) { return of - own.usual_ns > own.above_ns / 2; };
       if (own.above_ns < kLopsided * own.below_ns ||
           total.usual_ns - totals[own.highest] > kMatch * own.above_ns ||
-          4 * std::ranges::count_if(gather(line, peers.few), raised) > std::ssize(peers.few))
+          std::ranges::count_if(gather(line, peers.few), raised) > most_slow)
         return 0.0;
       double lead_ns = largest(totals) - total.usual_ns;  // That may be a server's, and no peer's.
       double waited_ns = 0;

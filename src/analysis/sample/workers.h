@@ -11,6 +11,7 @@ namespace laggard::analysis {
 struct Workers {
   std::vector<size_t> groups = {};  // Places in those that were given.
   size_t ranks = 0;
+  double share = 1;  // Of all time there. Many others with a moment each can have much of it.
   // The region's mean over those that still ran, as a multiple of that over all.
   double over_all = 1;
 

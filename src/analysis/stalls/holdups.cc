@@ -58,9 +58,11 @@ uint64_t habit_of(std::span<const Spell> holds, const Spell& hold) {
 }  // namespace
 
 void Holdups::add(const query::Trace& trace, const query::Block& block, const Tallies& tallies) {
-  const int64_t whole_ns = static_cast<int64_t>(block.tick_ns) - kLeastWaitNs;
   for (size_t plane = 0; plane < tallies.planes(); ++plane) {
     const StepRange tick = {block.times[plane].step, 1};
+    // The first of longer ticks may be half as long.
+    const auto length_ns = static_cast<int64_t>(block.times[plane].wall_ns);
+    const int64_t whole_ns = std::clamp(length_ns, block.tick_ns / 2, block.tick_ns) - kLeastWaitNs;
     const uint32_t running = trace.running_ranks(tick.first);
     const Busy in_all(tallies.total_work(plane), whole_ns, running);
     double waits_ns = 0;
