@@ -122,6 +122,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [time_limit_with_stores_out_leaves_no_trace](time_limit_with_stores_out_leaves_no_trace.md): At a time limit with the stores silent, the trace came after SIGKILL.
 - [two_disks_restored_from_backups_unmarked](two_disks_restored_from_backups_unmarked.md): Two lost disks that are restored from backups took saved windows with them, unmarked.
 - [two_disks_restored_under_a_live_job](two_disks_restored_under_a_live_job.md): A job never saved again once two stores were restored under it.
+- [two_lost_disks_leave_a_store_recovering](two_lost_disks_leave_a_store_recovering.md): After two lost disks under live jobs, stores could stay `recovering` for ever.
 - [two_old_folders_close_in_silence](two_old_folders_close_in_silence.md): `close` on two backups did not say that the run may have gone on.
 - [unreadable_state_keeps_store_down](unreadable_state_keeps_store_down.md): A store never started if neither slot of one state file could be read.
 - [unseen_ranks_outlive_their_kill](unseen_ranks_outlive_their_kill.md): Killed ranks that the tracer could not see went on getting ticks.

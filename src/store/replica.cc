@@ -272,7 +272,12 @@ void Replica::start_copy() {
   const Mark& from = state_.committed();
   finds_no_copy_ = std::exchange(asked_after_, from.records()) == from.records() &&
                    fetcher_.result() != Fetcher::Result::kAccepted;
-  if (chosen_.records() > from.records()) {
+  // Records that a leader calls chosen may have gone with two disks, and it learns that only from
+  // stores that have recovered. So while nobody has them, every other try is for the vote.
+  const Vote* owed = vote_owed();
+  const bool lacks_records = chosen_.records() > from.records();
+  asks_for_vote_ = owed && (!lacks_records || (finds_no_copy_ && !asks_for_vote_));
+  if (lacks_records && !asks_for_vote_) {
     Read read = read_request(run_, Read::RECORDS, from.bytes(), chosen_.bytes());
     *read.mutable_chosen() = chosen_;
     fetcher_.fetch(std::move(read), [this, from](std::string& records) {
@@ -283,7 +288,7 @@ void Replica::start_copy() {
       copy_after_ = {};
       return true;
     });
-  } else if (const Vote* owed = vote_owed()) {
+  } else if (asks_for_vote_) {
     fetcher_.fetch(vote_request(run_, *owed), [this, from, vote = *owed](std::string& record) {
       if (extend(from, record) != vote.mark()) return false;
       incoming_ = {vote, std::make_shared<std::string>(std::move(record)), true};

@@ -114,6 +114,7 @@ class Replica {
   net::Time copy_after_{};
   std::optional<uint64_t> asked_after_;  // So many records, when it last began to copy.
   bool finds_no_copy_ = false;
+  bool asks_for_vote_ = false;  // In that attempt.
 
   uint64_t promise_ = 0;
   Mark chosen_;
