@@ -66,6 +66,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [close_run_flag_ignored_with_data](close_run_flag_ignored_with_data.md): `close --run NAME --data` ignored the name.
 - [close_trusts_a_retired_folder](close_trusts_a_retired_folder.md): `close --data` counted a replaced store's old folder as a witness.
 - [closed_job_goes_on_untraced_in_silence](closed_job_goes_on_untraced_in_silence.md): A suspended job that was closed lost its later steps in silence.
+- [damaged_first_record_stops_kept_rows](damaged_first_record_stops_kept_rows.md): One bad bit in the only folder's first record kept `close --rows` from saving any rows.
 - [damaged_names_in_kept_rows_pass_for_whole](damaged_names_in_kept_rows_pass_for_whole.md): Damage to the files that name a program's code gave kept rows wrong names.
 - [damaged_ring_header_drops_all_kept_rows](damaged_ring_header_drops_all_kept_rows.md): One bad bit in a kept ring's header dropped all kept rows in silence.
 - [file_from_rows_alone](file_from_rows_alone.md): A file from kept rows alone had the wrong date, and said too much about its first gap.

@@ -3,6 +3,7 @@
 #include <set>
 #include <utility>
 
+#include "format/first_record.h"
 #include "model/error.h"
 #include "store/membership.h"
 
@@ -28,6 +29,17 @@ size_t count_current(const std::vector<Witness>& witnesses, const std::vector<Ro
     if (std::ranges::none_of(all, knows_later)) current.insert(index);
   }
   return current.size();
+}
+
+// No root can go on without that record. Empty unless `records` begin with the second, whose link
+// proves what was rebuilt.
+std::string first_record_before(std::string_view records, std::string_view damage) {
+  const std::optional<format::RecordHead> next = damage.empty() ? std::nullopt : take_head(records);
+  if (!next || next->header.index != 1) return {};
+  const auto first = format::rebuild_first_record(damage, std::span(&*next, 1));
+  if (!first || first->header.self != next->header.previous) return {};
+  return std::string(reinterpret_cast<const char*>(&first->header), sizeof first->header) +
+         first->manifest;
 }
 
 }  // namespace
@@ -128,7 +140,12 @@ void Remains::read(const std::function<void(Record&)>& take) {
   Mark taken, from;
   std::string damage;  // Between the two.
   while (from.records() < furthest_.records()) {
-    const std::string records = next_records(from);
+    std::string records = next_records(from);
+    if (const std::string first = first_record_before(records, damage); !first.empty()) {
+      records.insert(0, first);
+      from = taken;
+      damage.clear();
+    }
     for (std::string_view rest = records; !rest.empty(); damage.clear()) {
       std::string_view bytes = rest;
       const format::RecordHead head = take_head(bytes).value();
