@@ -25,7 +25,8 @@ def test(lab):
         )
 
     lab.at(3)
-    later = follow("--steps", "60-74" if CONTROL else "12s-15s")
+    steps = ["--steps", "60-74" if CONTROL else "12s-15s"]
+    later = follow(*steps)
     whole = follow() if CONTROL else None
     lab.at(4)
     for name in ("store0", "store1"):
@@ -35,9 +36,10 @@ def test(lab):
     for name in ("store0", "store1"):
         lab.signal(name, signal.SIGCONT)
     counts = [len(process.communicate(timeout=40)[0].splitlines()) for process in (whole, later)]
+    within = len(lab.lines("windows", lab.run, *steps))
     return (
-        counts[0] == 90 and counts[1] >= 15,
-        f"expected 90 steps from the one and 15 from the other; got {counts[0]} and {counts[1]}",
+        counts == [90, within] and within > 0,
+        f"expected 90 steps from the one and {within} from the other; got {counts[0]} and {counts[1]}",
     )
 
 

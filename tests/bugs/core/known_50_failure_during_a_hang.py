@@ -17,9 +17,10 @@ def test(lab):
     if not CONTROL:
         lab.at(5 + 5)
         lab.kill("aggregator1")
-        lab.at(5 + 10)
-        lab.start("aggregator1")
-    wait_for(lambda: lab.settled() >= 20, 40)
+    if not wait_for(lambda: lab.settled() >= 20, lab.t0 + 5 + 10 - time.monotonic()):
+        if not CONTROL:
+            lab.start("aggregator1")
+        wait_for(lambda: lab.settled() >= 20, 40)
     took = time.monotonic() - lab.t0 - 5
     return (
         took <= 11,
