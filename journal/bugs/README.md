@@ -5,6 +5,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 ## Still open
 
+- [brief_functions_pass_their_error](brief_functions_pass_their_error.md): A function that runs for only a second or so can be off by more than its stated error.
 - [deaths_apart_lose_a_long_tick](deaths_apart_lose_a_long_tick.md): Ranks that are killed seconds apart lose a tick that an outage has lengthened.
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.

@@ -1,12 +1,12 @@
 #!/usr/bin/python3
-"""In a run of many phases, functions go on getting time for a minute after their last call, past their error.
+"""In a run of many phases, functions go on getting time for a minute after their last call.
 
 Trigger: plain use. One rank runs 160 functions one after another, each for 10 steps of 130 ms. It takes 210 s.
 CONTROL=1 runs 8 such functions.
 """
-import json
+import collections
 
-from lib_clients import CONTROL, LAGGARD, build, call, mpirun, run, seconds, verdict
+from lib_clients import CONTROL, build, mpirun, rows, run, verdict
 
 count = 8 if CONTROL else 160
 build(
@@ -27,12 +27,11 @@ int main(int c, char** v) {
 }"""
 )
 run([*mpirun(1), "./app"], timeout=400)
-regions = json.loads(call([LAGGARD, "info", "--json", "t.lag"]).stdout)["regions"]
-errors = {of["name"]: of.get("sampling_error_ns", 0) / 1e9 for of in regions if of["name"][1:].isdigit()}
-sums = seconds(0)
-wrong = {
-    name: (round(sums[name, "work"], 2), error)
-    for name, error in errors.items()
-    if abs(sums[name, "work"] - 1.3) > error + 0.05
-}
-verdict(len(wrong) < 2, "each function's 1.3 s, to within its error", wrong)
+by_lag = collections.Counter()  # By the number of functions that had begun since.
+for row in rows():
+    if row["ns"] and row["region"][1:].isdigit():
+        by_lag[int(row["first_step"]) // 10 - int(row["region"][1:])] += int(row["ns"]) / 1e9
+named, late = by_lag.total(), sum(value for lag, value in by_lag.items() if lag > 4)
+verdict(named > 0.8 * 1.3 * count and late < 0.1 * named,
+        f"{1.3 * count:.0f} s in the functions, and next to none of it from 5 s after their last call",
+        f"{named:.1f} s and {late:.1f} s")
