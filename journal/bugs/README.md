@@ -49,7 +49,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [throughout_with_short_holes_in_ticks](throughout_with_short_holes_in_ticks.md): In ticks, a rank is slow "throughout" despite lulls of under half a second.
 - [tracer_uses_up_the_process_limit](tracer_uses_up_the_process_limit.md): The tracer's processes count towards the user's `ulimit -u`.
 - [turns_with_no_queue_go_unnamed](turns_with_no_queue_go_unnamed.md): Turns in every step get no finding if no wait shows their queue.
-- [unmodified_lammps_loses_over_1_percent](unmodified_lammps_loses_over_1_percent.md): An unmodified LAMMPS loses about 2%.
+- [unmodified_lammps_loses_over_1_percent](unmodified_lammps_loses_over_1_percent.md): An unmodified LAMMPS loses a little over 1%.
 
 ## Saved data: stores, `close` and salvage
 

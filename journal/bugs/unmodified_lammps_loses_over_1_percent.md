@@ -1,15 +1,19 @@
-# An unmodified LAMMPS loses about 2%
+# An unmodified LAMMPS loses a little over 1%
 
 **Found by.** A measurement against release 1.2, on a virtual machine of 32 cores whose host had other work.
 
 **How it showed.** `bench/recorder/lammps_steps.py --rounds 1 --steps 8000` gave 2.1, 2.4 and 7.8% (the last while the
-host held cores back), against 1.1 and 1.1% for release 1.2 in turn with it. These runs last 25 s, so the tracer's
-start weighs more than in the usual 62 s. The tracer's processor time rose from 0.8 or 0.9% of a core to between 1.4
-and 2.7%, and the wrappers' share from 0.35% to 0.5%.
+host held cores back), against 1.1% for release 1.2 in turn with it.
 
-**Cause.** Not established. The fixes of booking and naming make the agent look more often, write notes, and send each
-caller's part of a function.
+**Cause.** The first guess, that the agent's new looks and notes had doubled the cost, was wrong. Those runs last 25 s, and the
+benchmark counted what the libraries do once, as they start and end, as if it went on for the whole run. What remains is
+the agent's and the aggregators' work on cores that ranks need: the tracer takes 1.1 to 1.4% of one core, and every rank waits for most of that.
 
-**Still open.** No attempt has been made yet. The agent needs a profile on a quiet machine.
+**What was done.** A profile showed that notes written as JSON took a quarter of the naming thread's time, and they are now plain bytes.
+The benchmark gives the time that comes once apart, and the libraries start faster (25 to 29 ms, against 15 for release 1.2).
+Runs of 63 s then gave 0.93% against 0.63% for release 1.2 on one day. After further fixes of booking they gave 1.24 and 1.32% against 0.78 and 1.04%.
+While the host held cores back, one run gave 3.2%, and one of release 1.2 gave 16.7%. The untraced controls lay between -0.6 and +0.4%, so the two days may not differ.
+
+**Still open.** The fixes of booking and naming cost about 0.3% in all, and were kept.
 
 **Test.** That benchmark. It needs all cores and a quiet machine, so the suite does not run it.
