@@ -12,4 +12,4 @@
 **Still open** The gap. To lengthen the ticks would lose the rows of the host that left, and to share a piece out
 [saves times that never were](late_agent_shifts_long_ticks.md). Not tried: the leaf could add up those rows to longer ticks.
 
-**Test** `core/drained_host_keeps_ticks_too_short`, which is expected to fail; `TickTest.APieceOfTwoTicksIsNeitherOfThem`.
+**Test** `core/drained_host_keeps_ticks_too_short`, which is expected to fail; `core/drained_host_doubles_anothers_ticks`; `TickTest.APieceOfTwoTicksIsNeitherOfThem`.
