@@ -582,9 +582,11 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [known_52_straggler_erased](known_52_straggler_erased.md): A process that lags threefold for 200 ms is erased.
 - [late_dispute_leaves_exact_totals_wrong](late_dispute_leaves_exact_totals_wrong.md): A region's kind that was settled late left earlier totals wrong, and exact.
 - [live_readers_lose_a_renamed_trace](live_readers_lose_a_renamed_trace.md): Live readers lost a run whose trace took a numbered name.
+- [live_viewer_keeps_totals_that_a_dispute_outdates](live_viewer_keeps_totals_that_a_dispute_outdates.md): A live viewer kept total work that a late change of a region's kind had outdated.
 - [order_made_before_its_steps_is_kept](order_made_before_its_steps_is_kept.md): The live viewer kept an order by slowness that it made before its steps were saved.
 - [page_hides_imbalance_after_a_group_ends](page_hides_imbalance_after_a_group_ends.md): After a group had finished, the viewer gave no imbalance to a region that lost 15 s.
 - [pair_drops_doubts](pair_drops_doubts.md): The page for two traces drops the doubts of `diff`.
+- [pair_keeps_the_verdict_of_an_open_run](pair_keeps_the_verdict_of_an_open_run.md): The page for two runs kept the verdict that it gave while one was live.
 - [pair_region_number](pair_region_number.md): `#region=1` is refused on the page for two traces.
 - [path_crosses_the_wrap](path_crosses_the_wrap.md): The page joins a front's path across its wrap.
 - [planned_end_passes_90_percent](planned_end_passes_90_percent.md): A run of the planned length takes more than 90% of its budget.

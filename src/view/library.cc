@@ -120,7 +120,8 @@ size_t Library::prepare_sketches(const query::Trace& trace, StepRange steps, Ser
 
 std::shared_ptr<const Plane> Library::find_plane(const query::Trace& trace, size_t block,
                                                  RankRange span, Series series, Depth depth) {
-  auto plane = planes_.find({block, trace.tiling().tile_of(span.first), series, depth});
+  auto plane = planes_.find(
+      {block, trace.tiling().tile_of(span.first), series, depth, trace.has_outdated_totals(block)});
   return plane && span.within(plane->ranks) == span ? plane : nullptr;
 }
 
@@ -145,8 +146,9 @@ void Library::for_each_plane(const query::Trace& trace, size_t block,
     const RankRange ranks = ranks_to_keep(tiling, spans[missing[i]], depth);
     std::shared_ptr<const Plane> plane;
     const auto make = [&] {
-      plane = planes_.insert({block, tiling.tile_of(ranks.first), series, depth},
-                             make_plane(trace, *reader, ranks, series, depth));
+      plane = planes_.insert(
+          {block, tiling.tile_of(ranks.first), series, depth, trace.has_outdated_totals(block)},
+          make_plane(trace, *reader, ranks, series, depth));
     };
     if (reader) attempts.run(make);
     visit(missing[i], plane.get());

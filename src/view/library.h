@@ -65,7 +65,8 @@ class Library {
   const size_t sharers_;
   std::mutex sketching_;
   Cache<SketchKey, Sketch> sketches_{0};
-  Cache<std::tuple<size_t, uint32_t, Series, Depth>, Plane> planes_{0};  // By block and tile.
+  // By block and tile, and last as for sketches.
+  Cache<std::tuple<size_t, uint32_t, Series, Depth, bool>, Plane> planes_{0};
 };
 
 }  // namespace laggard::view

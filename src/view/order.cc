@@ -77,7 +77,10 @@ std::shared_ptr<const Ordering> Orderings::find(const query::Trace& trace, Order
   }
   const std::scoped_lock lock(making_);
   steps = steps.within({0, trace.steps()});
-  const std::tuple key(series, steps.first, steps.count);
+  const Range<size_t> blocks = trace.blocks(steps);
+  const auto outdated = filtered(indexes(blocks.first, blocks.end()),
+                                 [&](size_t of) { return trace.has_outdated_totals(of); });
+  const std::tuple key(series, steps.first, steps.count, outdated.size());
   if (auto found = by_slowness_.find(key)) return found;
   Attempts attempts;  // The picture names what cannot be read.
   const std::vector<int64_t> sums = sum_ranks(trace, library_, series, steps, attempts);

@@ -37,7 +37,7 @@ class Orderings {
 
   Library& library_;
   std::mutex making_;
-  Cache<std::tuple<Series, uint64_t, uint64_t>, Ordering> by_slowness_{kBytes};
+  Cache<std::tuple<Series, uint64_t, uint64_t, size_t>, Ordering> by_slowness_{kBytes};
 };
 
 }  // namespace laggard::view

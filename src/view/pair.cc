@@ -20,7 +20,7 @@ Response Pair::answer(const Request& request) {
 Response Pair::diff() {
   const std::shared_ptr<const RunState> a = before_.state();
   const std::shared_ptr<const RunState> b = after_.state();
-  return *diff_.get({a->trace.steps(), b->trace.steps()}, [&] {
+  return *diff_.get({a->trace.steps(), a->trace.ended(), b->trace.steps(), b->trace.ended()}, [&] {
     return json_reply(
         analyse("diff", {{a->trace, query::Selection::all(a->trace), before_.name()},
                          {b->trace, query::Selection::all(b->trace), after_.name()}}));

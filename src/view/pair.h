@@ -20,7 +20,8 @@ class Pair {
 
   Api& before_;
   Api& after_;
-  Memo<std::pair<uint64_t, uint64_t>, Response> diff_;  // By the runs' lengths.
+  // By each run's length, and whether it has ended.
+  Memo<std::tuple<uint64_t, bool, uint64_t, bool>, Response> diff_;
 };
 
 }  // namespace laggard::view

@@ -187,7 +187,7 @@ function draw() {
   diff.want(
     {},
     {},
-    models.map(({ run, problems }) => [run.steps, problems]),
+    models.map(({ run, problems }) => [run.steps, run.live, problems]),
   );
   const scales = models.map(scaleOf).map((own, _, all) => sharedScale(own, all));
   const names = models.map(({ run }) => run.name).join(" and ");
