@@ -51,9 +51,8 @@ def test_the_example_names_the_rank_that_it_slows(laggard):
     lists = laggard.json("slowest", "t.lag", "--steps", "20-29", "--regions", "solve")
     assert len(lists) == 10
     assert all(entry["ns"][entry["ranks"].index(2)] >= 59_000_000 for entry in lists)
-    # On the real clock a busy machine stalls other ranks too, so this asks only that it is among them.
-    assert any(2 in it["ranks"] and it["region"] == "solve" and it["first_step"] <= 25 < it["first_step"] + it["steps"]
-               for it in laggard.json("stragglers", "t.lag"))
+    # A busy machine's own stalls can hide it from `stragglers`, which test_recorder.py asks on a quiet clock.
+    assert max(range(4), key=lambda rank: sum(entry["ns"][entry["ranks"].index(rank)] for entry in lists)) == 2
 
 
 @pytest.mark.parametrize("ending, status", [("exit 0", 0), ("exit 7", 7), ("kill -SEGV $$", 139)])

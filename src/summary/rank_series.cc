@@ -18,6 +18,8 @@ constexpr int kBaselinePoints = 5;
 constexpr int kEdgePoints = 3;
 constexpr double kSharpShare = 0.7;
 constexpr int kShortPoints = 8;
+// An edge lies within a step if those on its two sides differ by this share.
+constexpr double kWholeShare = 0.85;
 // What is usual for a rank is judged within this many points of a stretch.
 constexpr int kNearbyPoints = 64;
 // A mild stretch is ordinary if others as high start more often than once in this many points.
@@ -150,7 +152,7 @@ std::optional<Stretch> RankSeries::stretch_from(int edge, int direction) const {
   return stretch;
 }
 
-RankSeries::Ends RankSeries::ends_of(const Stretch& stretch) const {
+RankSeries::Ends RankSeries::ends_of(const Stretch& stretch, bool may_cut_steps) const {
   Ends ends;
   for (const int outwards : {-1, 1}) {
     const int edge = outwards < 0 ? stretch.first : stretch.last;
@@ -174,8 +176,13 @@ RankSeries::Ends RankSeries::ends_of(const Stretch& stretch) const {
     };
     const int slope = top - std::min(*outside, median_between(*this, beyond(kEdgePoints),
                                                               beyond(kEdgePoints + 2)));
+    const auto fall_across = [&](int point) {
+      return points[beyond(point - 1)].level - points[beyond(point + 1)].level;
+    };
+    const bool cuts_step = may_cut_steps && std::max(fall_across(0), fall_across(1)) >=
+                                                kWholeShare * std::max(slope, stretch.height());
     if (inside - *outside + luck < kSharpShare * stretch.height() ||
-        steepest + luck < kSharpShare * slope)
+        (steepest + luck < kSharpShare * slope && !cuts_step))
       ++ends.gentle;
   }
   return ends;

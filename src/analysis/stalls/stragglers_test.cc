@@ -99,6 +99,21 @@ TEST(Stragglers, LongMildSpellsAreListedWherever) {
   }
 }
 
+TEST(Stragglers, ALongStallThatBeginsAndEndsInsideStepsIsListed) {
+  for (const uint64_t length : {6, 40}) {
+    for (const double part : {1.25, 1.5, 1.75, 2.0, 2.5}) {
+      Grid grid = Model{.ranks = 64, .steps = 200, .spread = 0.01}.grid();
+      slow_down(grid, {70, length}, {9, 1}, {1, 1}, 3);
+      for (const uint64_t step : {uint64_t{69}, 70 + length})
+        slow_down(grid, {step, 1}, {9, 1}, {1, 1}, part);
+      const std::vector<Episode> found = episodes_of(grid);
+      ASSERT_FALSE(found.empty()) << length << ' ' << part;
+      EXPECT_EQ(found[0].rank, 9U);
+      EXPECT_EQ(found[0].steps.within({70, length}).count, length);
+    }
+  }
+}
+
 TEST(Stragglers, ALongSpellThatBeginsInsideAWidenedWindowIsListedWhole) {
   for (const StepRange steps : {StepRange{91, 106}, {83, 100}, {94, 70}}) {
     Grid grid = Model{.ranks = 64, .steps = 320, .spread = 0.01}.grid();
