@@ -10,6 +10,7 @@ Trigger: a table. The ways to end are crossed with the states of the stores and 
 import ctypes
 import glob
 import itertools
+import multiprocessing
 import os
 import shlex
 import shutil
@@ -36,6 +37,8 @@ ENDINGS = "finished", "killed", "terminated"
 STATES = "sound", "behind", "full", "gone", "replaced", "another"
 ROWS = "kept", "late", "absent"
 AT_ONCE = 24
+# A job does without stores that take 3 s to reserve its name, as they can if all cells start at the same moment.
+STARTING = multiprocessing.Semaphore(2)
 
 
 def send(pids, number):
@@ -131,15 +134,17 @@ def strike(stores, state):
 
 def play(laggard, program, kind, ending, state, rows):
     """Returns what is wrong, or nothing."""
-    stores = kind(laggard)
-    job = laggard.start_job(
-        "a",
-        [*stores.flags, "--run", "tide", "--work-dir", "WORK", "--out", "tide.lag"],
-        ["sh", "-c", f"{program} {RANKS} {STEPS} {HOLD} 5"],
-    )
+    with STARTING:
+        stores = kind(laggard)
+        job = laggard.start_job(
+            "a",
+            [*stores.flags, "--run", "tide", "--work-dir", "WORK", "--out", "tide.lag"],
+            ["sh", "-c", f"{program} {RANKS} {STEPS} {HOLD} 5"],
+        )
+        wait_until(lambda: os.path.exists("a/WORK/cluster.json"), 60, "the job's start")
 
     def saved():
-        return laggard.saved_steps(*stores.source) if os.path.exists("a/WORK/cluster.json") else set()
+        return laggard.saved_steps(*stores.source)
 
     wait_until(saved, 60, "saved steps")
     stores.note_early_state()
