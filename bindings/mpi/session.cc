@@ -175,7 +175,7 @@ void close_books(const paths::Registers& caller) {
 
 // The program finishes, or exits, before MPI_Finalize. A signal's handler may do so amid a call.
 void before_finish() {
-  if (timer != nullptr && owns_recorder && outermost.frame == nullptr && !is_in_spin())
+  if (timer != nullptr && outermost.frame == nullptr && !is_in_spin())
     close_books({CALLER_WORDS()});
 }
 
@@ -198,7 +198,7 @@ void start_timing(const char* folder) {
   all_ranks = laggard_size();
   path_file = &own_file;
   laggard_before_steps(before_step);
-  laggard_before_finish(before_finish);
+  if (owns_recorder) laggard_before_finish(before_finish);  // It also puts off an exit's finish.
   in_forked_children(stop_timing);
 }
 
@@ -254,8 +254,10 @@ void on_late_object(const LoadedObject& object) {
   object.for_each_reference([&](const char* name, uintptr_t /*place*/, bool /*asks*/) {
     sets_up |= std::string_view(name).starts_with("laggard_init");
   });
-  if (sets_up && yields_recorder && timer->leave_work_to_program({CALLER_WORDS()}))
+  if (sets_up && yields_recorder && timer->leave_work_to_program({CALLER_WORDS()})) {
     owns_recorder = pcontrol_ends_steps = false;
+    laggard_before_finish(nullptr);
+  }
 }
 
 bool put_off_finish(const paths::Registers& caller) {

@@ -369,6 +369,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [first_of_two_naps_is_work](first_of_two_naps_is_work.md): If a polling loop napped twice in a round, the first nap was work.
 - [fortran_names_do_not_compile](fortran_names_do_not_compile.md): Fortran that follows the manual does not compile.
 - [function_vanishes_after_setup](function_vanishes_after_setup.md): A function vanished from one rank when its peer slowed down.
+- [guest_loses_its_last_step_in_an_exit_handler](guest_loses_its_last_step_in_an_exit_handler.md): A program with its own recorder that left by `_exit` in an exit handler lost its last step.
 - [handles_get_false_savings](handles_get_false_savings.md): Rows that were handed in faster than their times got savings of 0 ns, or of 2,432%.
 - [hung_rank_is_placed_in_the_wrong_function](hung_rank_is_placed_in_the_wrong_function.md): A hung rank was said to be in the function that is usually largest.
 - [idle_threads_of_other_jobs_take_names](idle_threads_of_other_jobs_take_names.md): Idle threads of a user's other jobs took the locked memory for samples.
