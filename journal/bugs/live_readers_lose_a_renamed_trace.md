@@ -8,4 +8,4 @@
 
 **Fix.** It goes through the same numbered names as the writer, until one is the run's or does not exist.
 
-**Test.** `tests/bugs/stores/live_readers_lose_a_renamed_trace.py`, which fails without the fix.
+**Test.** `tests/bugs/stores/live_readers_lose_a_renamed_trace.py`, which fails without the fix, and `follower_misses_the_end_of_a_second_job.py` beside it.
