@@ -4,6 +4,7 @@
 
 **How it showed** One agent was paused for 21 s, so that its rank's ticks doubled. Another host finished and was given back. 76 ticks became a
 `ring_full` gap. Where they had doubled only once, they were saved instead with twice their time and none, in turn.
+It needs no outage if the leaving rank began later, and ends within a beat after an older one's ticks doubled with age: that cost 2 to 26 ticks.
 
 **Cause** The host that left had handed in short ticks, so the run keeps those until they are settled. The other's long pieces cannot be cut so finely.
 
@@ -12,4 +13,4 @@
 **Still open** The gap. To lengthen the ticks would lose the rows of the host that left, and to share a piece out
 [saves times that never were](late_agent_shifts_long_ticks.md). Not tried: the leaf could add up those rows to longer ticks.
 
-**Test** `core/drained_host_keeps_ticks_too_short`, which is expected to fail; `core/drained_host_doubles_anothers_ticks`; `TickTest.APieceOfTwoTicksIsNeitherOfThem`.
+**Test** `core/drained_host_keeps_ticks_too_short` and `core/drained_host_at_a_doubling_makes_a_gap`, which are expected to fail; `core/drained_host_doubles_anothers_ticks`; `TickTest.APieceOfTwoTicksIsNeitherOfThem`.
