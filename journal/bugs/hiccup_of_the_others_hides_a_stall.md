@@ -10,5 +10,5 @@ have a dip or a slope there. Which rule then turns it away was not traced.
 
 **Still open** [Allowing an edge inside a step](stall_that_begins_inside_a_step_unlisted.md) mended five other runs, but not these.
 
-**Test** `tests/bugs/answers/hiccup_of_the_others_hides_a_stall.py`, which is expected to fail. The test on the real clock now asks
-the exact lists for the rank, and `test_minimal_example_names_the_rank_that_it_slows` asks `stragglers`, on a quiet clock.
+**Test** `tests/bugs/answers/hiccup_of_the_others_hides_a_stall.py`, which is expected to fail. The test on the real clock
+is excused only if its exact values show such a delay near the stall.

@@ -41,12 +41,12 @@ def scenario(site):
                 "HOME=$PWD/home $RUN bin/mpirun --oversubscribe", "$RUN bin/mpirun --oversubscribe --tune tuned",
                 "HOME=$PWD/home $RUN slow/mpirun -H n0,n1"]
     for number, command in enumerate(commands):
-        began = time.monotonic()
+        began, limit = time.monotonic(), 20 if "slow/" in command else 8
         run = site.start(command.replace("$RUN", f"$L run --out {number}.lag --")
                          + f" -n 2 sh -c 'touch {number}.began; ./stepper $STEPS 10'")
-        until(lambda: Path(f"{number}.began").exists() or run.poll() is not None, 20)
+        until(lambda: Path(f"{number}.began").exists() or run.poll() is not None, limit)
         delay = time.monotonic() - began
-        came = (run.wait(60), site.saved(f"{number}.lag")) if delay < 20 else "no start in 20 s"
+        came = (run.wait(60), site.saved(f"{number}.lag")) if delay < limit else f"no start in {limit} s"
         if came != (0, 7):
             print(Path("said").read_text())
             return False, f"expected `{command}` at once, with status 0 and 7 steps; came {came}"
