@@ -37,8 +37,9 @@ def test(lab):
         lab.signal(name, signal.SIGCONT)
     counts = [len(process.communicate(timeout=40)[0].splitlines()) for process in (whole, later)]
     within = len(lab.lines("windows", lab.run, *steps))
+    overlapping = sum(w["begin_ns"] < 15e9 and w["begin_ns"] + w["wall_ns"] > 12e9 for w in lab.windows())
     return (
-        counts == [90, within] and within > 0,
+        counts == [90, within] and within >= (15 if CONTROL else max(overlapping - 1, 1)),
         f"expected 90 steps from the one and {within} from the other; got {counts[0]} and {counts[1]}",
     )
 
