@@ -43,6 +43,16 @@ std::vector<uint32_t> long_planes(const Replay& replay, std::span<const double> 
   });
 }
 
+// Whether a few ranks lie far beyond the rest, and are not merely the top of their spread.
+bool has_stragglers(const Replay& replay, size_t plane) {
+  const Peers& peers = replay.groups[0];
+  const std::vector<float> ns = replay.read(plane, std::nullopt, peers.few);
+  const double low_ns = quantile(ns, kYardstickQuantile);
+  const double high_ns = quantile(ns, kNearlyAlways);
+  return largest(replay.read(plane, std::nullopt, peers.ranks)) - high_ns >
+         std::max({low_ns / 2, 4 * (high_ns - low_ns), kLeastExcess * replay.series.recorded_ns});
+}
+
 // The planes that some are compared with. For a drift, those are its own first ones.
 std::vector<uint32_t> usual_planes(const Replay& replay, Shape shape,
                                    std::span<const uint32_t> planes) {
@@ -167,10 +177,7 @@ void take_long_steps(Replay& replay, std::vector<Cause>& causes) {
       std::optional<Cause> cause = slowdown(replay, {Shape::kSpell, {plane}}, in_waits, common);
       if (!cause || std::ranges::any_of(causes, touches)) continue;
       // Ranks that took far longer still are sought first, and what all took is found later.
-      const double beyond_ns = replay.paced_ns(plane) - common[plane];
-      if (!in_waits &&
-          beyond_ns > std::max(common[plane] / 2, kLeastExcess * replay.series.recorded_ns))
-        continue;
+      if (!in_waits && has_stragglers(replay, plane)) continue;
       // Where only some ranks wait for long, they had run ahead.
       double& lost_ns = cause->finding.lost_ns;
       lost_ns = std::min(step_ns(replay, plane) - cause->finding.work_ns,
