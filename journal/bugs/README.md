@@ -74,6 +74,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [damaged_names_in_kept_rows_pass_for_whole](damaged_names_in_kept_rows_pass_for_whole.md): Damage to the files that name a program's code gave kept rows wrong names.
 - [damaged_ring_header_drops_all_kept_rows](damaged_ring_header_drops_all_kept_rows.md): One bad bit in a kept ring's header dropped all kept rows in silence.
 - [file_from_rows_alone](file_from_rows_alone.md): A file from kept rows alone had the wrong date, and said too much about its first gap.
+- [finish_in_lost_steps_is_dated_at_their_end](finish_in_lost_steps_is_dated_at_their_end.md): A finish in steps that two lost disks took along was dated at their end.
 - [folder_without_the_run_stops_salvage](folder_without_the_run_stops_salvage.md): A folder that never had the run kept `close` from passing a damaged record.
 - [follower_outlives_a_restore](follower_outlives_a_restore.md): A follower that had read past the stores' backups waited for ever after their restore.
 - [foreign_folder_among_a_jobs_own](foreign_folder_among_a_jobs_own.md): One foreign folder among a job's own kept it from writing any trace.

@@ -43,13 +43,26 @@ void Processes::take(const format::Manifest& manifest, double saved_ns) {
   if (saved_ns > 0) take_groups(manifest, saved_ns);
   if (manifest.has_block() && block.first_step() > next_step_) recall_departures(manifest);
   next_step_ = manifest.ledger().next_step();
-  for (const format::Departure& departure : block.departures())
-    add_departure(format::from_message(departure, ranks_));
+  take_departures(block);
   if (manifest.has_block()) at_last_block_ = read_whereabouts(block.whereabouts(), ranks_);
   if (!manifest.has_end()) return;
   const bool closed_later = manifest.end().how() == format::End::CLOSED;
   whereabouts_ =
       closed_later ? at_last_block_ : read_whereabouts(manifest.end().whereabouts(), ranks_);
+}
+
+// A root that never saw the steps which lost disks took along lists their departures at their end.
+void Processes::take_departures(const format::Block& block) {
+  for (const format::Gap& gap : block.gaps()) {
+    if (gap.cause() != format::Gap::OUT_OF_REACH) continue;
+    if (gap.first_step() != out_of_reach_.end()) out_of_reach_ = {gap.first_step(), 0};
+    out_of_reach_.count += gap.steps();
+  }
+  for (const format::Departure& listed : block.departures()) {
+    Departure departure = format::from_message(listed, ranks_);
+    if (departure.step == out_of_reach_.end()) departure.lost_steps = out_of_reach_.count;
+    add_departure(std::move(departure));
+  }
 }
 
 // A rank leaves once. A root that cannot tell which ranks blocks have listed may list it again.

@@ -46,6 +46,7 @@ class Processes {
     double held_ns = 0;
   };
 
+  void take_departures(const format::Block& block);
   void add_departure(Departure departure);
   void recall_departures(const format::Manifest& manifest);
   void take_groups(const format::Manifest& manifest, double saved_ns);
@@ -56,6 +57,7 @@ class Processes {
   double longest_held_ns_ = 0;
   std::shared_ptr<const Groups> groups_;
   uint32_t groups_digest_ = 0;
+  StepRange out_of_reach_{};  // The latest such steps.
   uint64_t next_step_ = 0;
   std::vector<Departure> departures_;
   std::vector<bool> has_left_;  // By rank, once any has.
