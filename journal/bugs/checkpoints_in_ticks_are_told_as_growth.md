@@ -8,6 +8,7 @@
 cause were joined only if both were scattered, but one can keep a period, and averaging leaves a rest that seems to last.
 
 **Fix** In ticks, the periods' quarters are laid upon each other, and no one jump may be most of the climb. What the same rank has in the same region
-is joined to a plain spell, unless it is a drift, or lasts beneath a single spell. All of 87 traces then have one finding.
+is joined to a plain spell, unless it is a drift, or lasts beneath a single spell. All of 191 kept traces then have one finding. In one further run, whose
+trace was lost, one of five checkpoints still had a finding of its own, with its right cost.
 
 **Test** `tests/bugs/answers/checkpoints_in_ticks_are_told_as_growth.py`, on four traces that each failed before.

@@ -116,6 +116,14 @@ void take_away(Replay& replay, uint32_t worst, std::span<const double> shares,
   removal.weights = mapped(
       steps, [&, all = sum(steps)](double own) { return own * finding.touched_steps / all; });
   std::vector<double> by_column(sample.columns());
+  const auto outside_ns = [&](size_t plane) {
+    const double ns = sum_over(sample.columns(), [&](size_t of) { return sample.line(plane, of)[worst]; });
+    return replay.moment(plane).wall_ns / replay.moment(plane).steps.count - ns;
+  };
+  const bool is_between_regions =
+      finding.kind == Kind::kStopped &&
+      dot(removal.weights, mapped(removal.planes, outside_ns)) > kNearlyAlways * finding.excess_ns * finding.touched_steps &&
+      replay.has_untimed_code();
   for (size_t place = 0; const size_t plane : removal.planes) {
     const auto lost_ns = [&](size_t column) {
       return shares[sample.moment_of(plane)] * sample.line(plane, column)[worst];
@@ -125,6 +133,7 @@ void take_away(Replay& replay, uint32_t worst, std::span<const double> shares,
     // Time lost inside a wait is in no phase. It held the others up as far as all were waiting. A
     // rank that is stopped after its part of a step's last wait holds them up in the next step.
     double left_ns = sum(mapped(replay.phases.slack, lost_ns));
+    if (is_between_regions) left_ns += std::max(outside_ns(plane), 0.0);
     const bool carries = finding.kind == Kind::kStopped && sample.whole() &&
                          !replay.moment(plane).by_clock && plane + 1 < replay.planes();
     for (const size_t held : indexes(plane, plane + (carries ? 2 : 1))) {
@@ -136,7 +145,7 @@ void take_away(Replay& replay, uint32_t worst, std::span<const double> shares,
     ++place;
   }
   finding.lost_ns = steps.empty() ? finding.excess_ns * finding.touched_steps : cause.held_ns;
-  finding.column = main_column(by_column);
+  finding.column = is_between_regions ? std::nullopt : main_column(by_column);
   const double most = most_share_of_work(replay, worst, spared, removal.planes);
   replay.take_away(removal, [&](size_t plane, size_t, std::span<float> values) {
     for (float& ns : values)

@@ -84,13 +84,13 @@ bool is_regridding(const Series& series, const Regrids& regrids, size_t moment) 
 
 // Periods differ in their number of ticks, so that one jump in each can pass for a slope. This lays
 // their quarters upon each other.
-bool jumps(const Regrids& regrids, std::span<const double> imbalances) {
+bool jumps(const Series& series, const Regrids& regrids, std::span<const double> imbalances) {
   std::array<std::vector<double>, 4> quarters;
   for (size_t i = 1; i < regrids.moments.size(); ++i) {
-    const auto period =
-        imbalances.subspan(regrids.moments[i - 1], regrids.moments[i] - regrids.moments[i - 1]);
+    const auto period = filtered(indexes(regrids.moments[i - 1], regrids.moments[i]),
+                                 [&](size_t of) { return !is_regridding(series, regrids, of); });
     for (size_t age = 0; age < period.size(); ++age)
-      quarters.at(4 * age / period.size()).push_back(period[age]);
+      quarters.at(4 * age / period.size()).push_back(imbalances[period[age]]);
   }
   const auto levels = mapped(quarters, [](const std::vector<double>& of) { return median(of); });
   const auto is_most = [climb = levels.back() - levels[0]](double a, double b) {
@@ -123,7 +123,7 @@ double growth_ns(const Series& series, const Regrids& regrids) {
   const bool grows = likeness > kGrows && loss_ns > kLeastSaving * series.recorded_ns &&
                      std::min({fit(0, half)[0], fit(half, 2 * regrids.period)[0],
                                fit(0, 2 * regrids.period, false)[0]}) > kGrows * kGrows * slope;
-  return grows && !(series.in_ticks() && jumps(regrids, imbalances)) ? slope : 0;
+  return grows && !(series.in_ticks() && jumps(series, regrids, imbalances)) ? slope : 0;
 }
 
 // What those steps take beyond the others, apart from the load's own imbalance.
