@@ -50,7 +50,7 @@ def check_rank_1_is_slow(trace):
     work = trace.work_ns()
     for note in trace.path.parent.glob("lost_ms*"):
         work[int(note.name[-1])] -= float(note.read_text()) * 1e6
-    assert work[1] > 2 * work[0]
+    assert work[1] > 2 * max(work[0], 0)
 
 
 @sampled
