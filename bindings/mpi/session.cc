@@ -166,11 +166,11 @@ void end_step() {
 }
 
 void close_books(const paths::Registers& caller) {
-  laggard_before_finish(nullptr);
   timer->finish(caller);
   // A single mark only turned profiling on.
   if (marks == 1 && pcontrol_switches && !ends_own_steps()) laggard_turn_to_clock();
   if (has_lost_a_step) laggard_turn_to_clock();
+  laggard_before_finish(nullptr);
 }
 
 // The program finishes, or exits, before MPI_Finalize. A signal's handler may do so amid a call.

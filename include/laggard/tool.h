@@ -52,7 +52,8 @@ LAGGARD_API void* laggard_open_piece(void);
 
 /* Has the recording thread call `hook` whenever it is about to end a step. */
 LAGGARD_API void laggard_before_steps(void (*hook)(void));
-/* Likewise when it is about to finish, also by an exit. NULL takes that back. */
+/* Likewise when it is about to finish, also by an exit. An exit then finishes only after the
+ * program's handlers. NULL takes all that back, and amid such an exit it finishes at once. */
 LAGGARD_API void laggard_before_finish(void (*hook)(void));
 
 /* Whether the ticks are, or will be, the processor's cycles and not CLOCK_MONOTONIC. */

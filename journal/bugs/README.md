@@ -390,6 +390,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [late_wait_of_a_large_program_has_no_name](late_wait_of_a_large_program_has_no_name.md): After a set-up with 240 large stretches, the largest wait had no name.
 - [lazy_deepbind_module_is_untimed](lazy_deepbind_module_is_untimed.md): A module that was loaded lazily with `RTLD_DEEPBIND` was not timed.
 - [linked_profiler_moves_waits_to_another_caller](linked_profiler_moves_waits_to_another_caller.md): Behind a linked profiler, all waits of one call went to one caller.
+- [linked_program_loses_its_last_step_at_exit](linked_program_loses_its_last_step_at_exit.md): A program that links the MPI library and left by `_exit` in an exit handler lost its last step.
 - [long_function_partly_booked_to_main](long_function_partly_booked_to_main.md): Whole seconds of a long function were booked to main.
 - [long_poll_booked_as_work](long_poll_booked_as_work.md): Time inside MPI_Test was booked as the program's work.
 - [lost_core_between_polls_is_wait](lost_core_between_polls_is_wait.md): A rank that shared its core was shown as waiting, if it tested several requests as it computed.

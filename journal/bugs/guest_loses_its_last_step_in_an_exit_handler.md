@@ -7,7 +7,6 @@
 **Cause** The finish waited for the handlers whenever the MPI library timed calls. But where that library has not started the recorder, its
 `MPI_Finalize` finishes nothing.
 
-**Fix** The library asks for that wait only while the recorder is its own. A program that links it and also ends its own steps still records after
-`MPI_Finalize`, so `_exit` in a handler loses its step in progress, as it does anywhere else.
+**Fix** The library asks for that wait only while the recorder is its own. That left [a corner](linked_program_loses_its_last_step_at_exit.md).
 
 **Test** `tests/bugs/clients/guest_loses_its_last_step_in_an_exit_handler.py`, which failed before.

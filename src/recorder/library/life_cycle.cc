@@ -106,6 +106,10 @@ bool is_in_plug_in() {
 #endif
 }
 
+void review_exit() {
+  if (is_put_off) at_exit(0, nullptr);
+}
+
 void watch_ends(void (*leave)(), void (*finish)(), bool (*goes_on)()) {
   leave_recording = leave;
   finish_recording = finish;

@@ -11,5 +11,7 @@ bool is_in_plug_in();
 // agent reports that the process died. Call this once. If `goes_on` holds at the exit, `finish`
 // waits for the program's other handlers and destructors, unless this copy is in a plug-in.
 void watch_ends(void (*leave)(), void (*finish)(), bool (*goes_on)());
+// Call this when `goes_on` may have ceased to hold. A finish that has waited then comes at once.
+void review_exit();
 
 }  // namespace laggard

@@ -292,7 +292,10 @@ void* laggard_open_piece(void) { return laggard::open_piece; }
 
 void laggard_before_steps(void (*hook)(void)) { laggard::before_step = hook; }
 
-void laggard_before_finish(void (*hook)(void)) { laggard::before_finish = hook; }
+void laggard_before_finish(void (*hook)(void)) {
+  laggard::before_finish = hook;
+  laggard::review_exit();
+}
 
 int laggard_counts_cycles(void) {
   using namespace laggard;
