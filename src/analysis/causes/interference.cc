@@ -117,13 +117,14 @@ void take_away(Replay& replay, uint32_t worst, std::span<const double> shares,
       steps, [&, all = sum(steps)](double own) { return own * finding.touched_steps / all; });
   std::vector<double> by_column(sample.columns());
   const auto outside_ns = [&](size_t plane) {
-    const double ns = sum_over(sample.columns(), [&](size_t of) { return sample.line(plane, of)[worst]; });
+    const double ns =
+        sum_over(sample.columns(), [&](size_t of) { return sample.line(plane, of)[worst]; });
     return replay.moment(plane).wall_ns / replay.moment(plane).steps.count - ns;
   };
-  const bool is_between_regions =
-      finding.kind == Kind::kStopped &&
-      dot(removal.weights, mapped(removal.planes, outside_ns)) > kNearlyAlways * finding.excess_ns * finding.touched_steps &&
-      replay.has_untimed_code();
+  const bool is_between_regions = finding.kind == Kind::kStopped &&
+                                  dot(removal.weights, mapped(removal.planes, outside_ns)) >
+                                      kNearlyAlways * finding.excess_ns * finding.touched_steps &&
+                                  replay.has_untimed_code();
   for (size_t place = 0; const size_t plane : removal.planes) {
     const auto lost_ns = [&](size_t column) {
       return shares[sample.moment_of(plane)] * sample.line(plane, column)[worst];
