@@ -18,12 +18,6 @@ net::Time held_for(const wire::Pace& pace, net::Time beat) {
   return std::min(net::Time(pace.sent_ns() - pace.stepped_ns()), beat);
 }
 
-// How much longer than usual the latest ending took to be told, as after its agent's outage.
-net::Time lateness_of_ending(const wire::Pace& pace) {
-  if (!pace.has_ended_ns() || pace.ended_ns() <= 0 || pace.ended_ns() > pace.sent_ns()) return {};
-  return std::max(net::Time(pace.sent_ns() - pace.ended_ns()), kBeat) - kBeat;
-}
-
 }  // namespace
 
 void BlockClock::observe(const wire::Progress& progress, net::Time now) {
@@ -55,12 +49,15 @@ void BlockClock::observe(const wire::Progress& progress, net::Time now) {
   if (progress.active() > 0 && progress_.active() == 0 && progress_.silent() > 0)
     returned_at_ = now;
   if (progress.active() > 0 || !progress.some_ended()) active_at_ = now;
+  if (progress.active() > 0) {
+    heard_running_at_ = now;
+    heard_running_ns_ = progress.pace().sent_ns();
+  }
   // A new plan counts all ranks as running until it hears of them.
   if (progress.some_ended() && progress.running() < fewest_running_) {
-    rank_ended_at_ = std::max(rank_ended_at_, now - lateness_of_ending(progress.pace()));
+    rank_ended_at_ = std::max(rank_ended_at_, date_of_ending(progress, now));
     fewest_running_ = progress.running();
   }
-  if (progress.active() > 0) heard_running_at_ = now;
   progress_ = progress;
   progress_.set_recorded(recorded);
   // The last blocks may be as wide as earlier ones.
@@ -76,6 +73,17 @@ void BlockClock::observe(const wire::Progress& progress, net::Time now) {
   // The stopping host's rows may by then be in no other place than its leaf.
   if (complete >= asked_to_flush_.recorded)
     flush_through_ = std::max(flush_through_, asked_to_flush_.recorded);
+}
+
+// After its agent's outage, an ending may be much older than the last word of a running rank. Both
+// words may have waited for a paused aggregator, so they are compared on the run's clock.
+net::Time BlockClock::date_of_ending(const wire::Progress& progress, net::Time now) const {
+  const int64_t ended_ns = progress.pace().ended_ns();
+  const bool was_seen =
+      progress.active() < progress_.active() && progress.silent() <= progress_.silent();
+  if (was_seen || ended_ns <= 0 || ended_ns >= heard_running_ns_) return now;
+  const net::Time earlier = net::Time(heard_running_ns_ - ended_ns) - kBeat;
+  return earlier > 0s ? heard_running_at_ - earlier : now;
 }
 
 // To a new root all steps are news, however long ago they ended.

@@ -93,6 +93,7 @@ class BlockClock {
   bool is_needed_soon() const;
   bool has_stalled(net::Time now) const;
   bool is_hung(net::Time now) const;
+  net::Time date_of_ending(const wire::Progress& progress, net::Time now) const;
   void note_step(const wire::Pace& pace, net::Time now);
   // The most that a block can have.
   uint64_t most_block_steps() const;
@@ -129,6 +130,7 @@ class BlockClock {
   uint32_t fewest_running_ = UINT32_MAX;
   net::Time rank_ended_at_ = net::kAtOnce;
   net::Time heard_running_at_{};
+  int64_t heard_running_ns_ = 0;  // When that word was sent.
   std::deque<Sighting> sightings_;
   std::optional<Sighting> paced_from_;  // About when the last block closed.
   net::Time step_time_{};               // Zero until it has been measured.

@@ -71,8 +71,12 @@ TEST_F(BlockClockTest, EndsWithoutASilentHostOnlyIfOthersHaveEndedSince) {
 TEST_F(BlockClockTest, TakesAnEndingThatIsToldLateForAsOldAsItIs) {
   clock_.observe(no_progress({0, 1}), 19s);  // Neither of these plans is an ending.
   clock_.observe(no_progress({0, 4}), 19s);
-  clock_.observe(running(20, 200, 2), 20s);
   wire::Progress progress = running(20, 200, 2);
+  progress.mutable_pace()->set_sent_ns(net::Time(20s).count());
+  BlockClock paused = clock_;
+  paused.observe(progress, 30s);
+  clock_.observe(progress, 20s);
+  clock_.observe(running(20, 200, 4), 21s);
   progress.set_running(2);
   progress.set_active(0);
   progress.set_some_ended(true);
@@ -81,6 +85,8 @@ TEST_F(BlockClockTest, TakesAnEndingThatIsToldLateForAsOldAsItIs) {
   BlockClock just_before = clock_;
   just_before.observe(progress, 30s);
   EXPECT_TRUE(just_before.run_is_over(1h));
+  paused.observe(progress, 30s);
+  EXPECT_TRUE(paused.run_is_over(1h));
 
   progress.mutable_pace()->set_ended_ns(net::Time(5s).count());
   clock_.observe(progress, 30s);
