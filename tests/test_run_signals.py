@@ -56,7 +56,7 @@ def started(words, folder, **options):
 
 
 def witness_of(pid):
-    """The one in its group, which starts last."""
+    """The one in its group."""
     for child, words in children_of(pid).items():
         with contextlib.suppress(ProcessLookupError):
             if words[0] == "witness" and os.getpgid(child) == pid:
@@ -65,7 +65,8 @@ def witness_of(pid):
 
 
 def await_witness(pid, wait_until):
-    wait_until(lambda: witness_of(pid))
+    """Both, in whichever order they start. One in mid-exec has no command line, so to_every_process would miss it."""
+    wait_until(lambda: [words[0] for words in children_of(pid).values()].count("witness") == 2)
 
 
 @pytest.mark.parametrize("traced", [False, True])
