@@ -524,6 +524,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [one_stop_hides_untimed_work](one_stop_hides_untimed_work.md): Any stop or lost core hid untimed work.
 - [outage_is_told_as_damage](outage_is_told_as_damage.md): Stores that fell silent during an analysis were told as damage.
 - [output_in_three_regions_called_stragglers](output_in_three_regions_called_stragglers.md): Regular output that runs through three regions fills the list of stragglers.
+- [own_stop_hides_untimed_work](own_stop_hides_untimed_work.md): A rank's stop inside a region hid its own untimed work.
 - [pipeline_in_ticks_is_slow_communication](pipeline_in_ticks_is_slow_communication.md): In ticks, a sweep from rank to rank was slow communication, or no finding.
 - [rebalancing_interval_goes_by_the_last_tick](rebalancing_interval_goes_by_the_last_tick.md): In ticks, the advised interval of rebalancing was a random part of the one that was priced.
 - [region_every_few_steps_is_a_stall](region_every_few_steps_is_a_stall.md): In widened windows, a region that runs every few steps was listed as a stall.
@@ -538,6 +539,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [slow_checkpoint_hidden_as_periodic](slow_checkpoint_hidden_as_periodic.md): A stall of 3 s was left out as output, because it hit an output step.
 - [slow_group_met_seldom_is_mispriced](slow_group_met_seldom_is_mispriced.md): A slow group that the others meet only now and then, or its heavy ranks, were priced wrongly.
 - [slow_link_among_three_is_turns](slow_link_among_three_is_turns.md): Among three ranks, one's slow messages were turns.
+- [slow_writer_of_a_second_group_vanishes](slow_writer_of_a_second_group_vanishes.md): A checkpoint's slow writer was named only in the first group.
 - [slow_writer_vanishes_in_a_slowdown](slow_writer_vanishes_in_a_slowdown.md): A rank that was far slower in a checkpoint of all was in no finding.
 - [slowdown_of_all_that_were_quicker](slowdown_of_all_that_were_quicker.md): "All processes took longer" was said of steps in which a quarter were quicker.
 - [small_pipeline_gets_an_all_clear](small_pipeline_gets_an_all_clear.md): A sweep over fewer than eight ranks got no finding.

@@ -35,7 +35,8 @@ bool may_explain(std::span<const Cause> interference, const Finding& untimed) {
     const Finding& of = cause.finding;
     const bool hit =
         std::ranges::any_of(untimed.ranks, [&](uint32_t rank) { return of.names(rank); });
-    return hit ? of.excess_ns * of.touched_steps : 0;
+    const bool in_a_region = of.kind == Kind::kStopped && of.column;
+    return hit && !in_a_region ? of.excess_ns * of.touched_steps : 0;
   });
   return lost_ns > kBorneOut * untimed.excess_ns * untimed.touched_steps;
 }

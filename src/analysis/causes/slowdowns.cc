@@ -44,8 +44,7 @@ std::vector<uint32_t> long_planes(const Replay& replay, std::span<const double> 
 }
 
 // Whether a few ranks lie far beyond the rest, and are not merely the top of their spread.
-bool has_stragglers(const Replay& replay, size_t plane) {
-  const Peers& peers = replay.groups[0];
+bool has_stragglers(const Replay& replay, const Peers& peers, size_t plane) {
   const std::vector<float> ns = replay.read(plane, std::nullopt, peers.few);
   const double low_ns = quantile(ns, kYardstickQuantile);
   const double high_ns = quantile(ns, kNearlyAlways);
@@ -177,7 +176,8 @@ void take_long_steps(Replay& replay, std::vector<Cause>& causes) {
       std::optional<Cause> cause = slowdown(replay, {Shape::kSpell, {plane}}, in_waits, common);
       if (!cause || std::ranges::any_of(causes, touches)) continue;
       // Ranks that took far longer still are sought first, and what all took is found later.
-      if (!in_waits && has_stragglers(replay, plane)) continue;
+      const auto straggle = [&](const Peers& of) { return has_stragglers(replay, of, plane); };
+      if (!in_waits && std::ranges::any_of(replay.groups, straggle)) continue;
       // Where only some ranks wait for long, they had run ahead.
       double& lost_ns = cause->finding.lost_ns;
       lost_ns = std::min(step_ns(replay, plane) - cause->finding.work_ns,
