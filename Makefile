@@ -19,8 +19,10 @@ check = ctest --test-dir $(1) -j $(JOBS) --output-on-failure && \
 CONDA := micromamba run --prefix $(CURDIR)/build-conda/tarball
 TARBALL := -DCMAKE_INSTALL_LIBDIR=lib -DLAGGARD_FORTRAN=OFF -DLAGGARD_BENCH=OFF
 SHIPPED := laggard laggard_static laggard_mpi laggard_kokkos laggard_python
+WRAPPERS := bindings/mpi/wrappers.cc
 
-.PHONY: build demo tarball test faults bugs golden portable sanitize lint style tidy clean
+.PHONY: build demo tarball test faults bugs golden portable sanitize lint style tidy tidy-folder tidy-others \
+        tidy-wrappers clean
 
 build:
 	packages/install build
@@ -73,11 +75,19 @@ style:
 	packages/install lint test
 	.ci/style
 
+tidy: tidy-others tidy-wrappers
+
 # clang-tidy cannot read g++'s precompiled headers.
-tidy:
+tidy-folder:
 	packages/install build test lint
 	$(call compile,build-lint,-DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON,messages)
-	.ci/tidy build-lint
+
+tidy-others: tidy-folder
+	.ci/tidy build-lint '*.c' '*.cc' ':!$(WRAPPERS)'
+
+# This one file has a function for each call of MPI, and takes one core half an hour.
+tidy-wrappers: tidy-folder
+	.ci/tidy build-lint $(WRAPPERS)
 
 clean:
 	rm -rf build build-*
