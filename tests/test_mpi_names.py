@@ -157,12 +157,12 @@ def test_threads_that_wait_for_one_are_idle_in_its_function(tmp_path):
     trace = Trace(tmp_path / "t.lag", [*MPIRUN["mpich"], "-n", 1, "nice", "-n", -20, program, "uneven_threads"],
                   OMP_WAIT_POLICY="passive")
     totals = trace.totals_ns()
-    idle_ns = totals["sea_ice (idle threads)"][0]
+    is_named = totals["sea_ice (idle threads)"][0] > 0.25 * totals["sea_ice"][0] > 0
     # The program tells how long its worker lacked a core, as a share of its work. Samples cannot explain that part of
     # the wait, and if it is about half, the wait stays with the function around.
-    if float(trace.run.stdout) > 0.5:
-        idle_ns += totals["uneven_threads (idle threads)"][0]
-    assert idle_ns > 0.25 * totals["sea_ice"][0] > 0
+    if not is_named and float(trace.run.stdout) > 0.5:
+        pytest.xfail("the worker lacked a core for over half of its work")
+    assert is_named
 
 
 @sampled

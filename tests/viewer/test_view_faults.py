@@ -158,10 +158,10 @@ def test_a_live_run_is_followed_to_its_end(laggard, page, live):
     page.open(url + "#steps=0-9").wait_for(lambda: page.text("#run-state") == "live")
     wait_for_more()
     assert page.link() == {"steps": "0-9"}
-    page.press("f")
+    # A slow server never catches up with the run, so the page need not come to rest.
+    page.find("body").send_keys("f")
     wait_for_more()
     page.wait_for(lambda: page.link()["steps"].endswith(f"-{steps_saved(page) - 1}"))
-    # A slow server never catches up with the run, so the page need not come to rest.
     page.mouse_at(0.5, 0.5, page.mouse_at(0, 0)).perform()
     page.wait_for(lambda: "rank" in page.text("#tooltip"))
 
