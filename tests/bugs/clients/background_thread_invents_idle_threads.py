@@ -1,8 +1,9 @@
 #!/usr/bin/python3
 """One background thread makes a third of a perfectly even OpenMP loop `advect (idle threads)`, with a false finding.
 
-Trigger: plain use: each rank has two OpenMP threads with equal work, and a thread that writes output for 5 ms in
+Trigger: plain use: a rank has two OpenMP threads with equal work, and a thread that writes output for 5 ms in
 every 100, which nobody waits for. That thread is counted as one of the loop's team. CONTROL=1 does not start it.
+There is one rank, since threads that share a core do wait for each other.
 """
 from lib_clients import CONTROL, build, mpirun, run, seconds, show, verdict
 
@@ -24,7 +25,7 @@ int main(int c, char** v) {
 }""",
     "-fopenmp",
 )
-print(run([*mpirun(2), "./app", str(int(not CONTROL))]).stderr)
+print(run([*mpirun(1), "./app", str(int(not CONTROL))]).stderr)
 show(seconds(0))
-idle = max(seconds(rank)["advect (idle threads)", "work"] for rank in (0, 1))
+idle = seconds(0)["advect (idle threads)", "work"]
 verdict(idle < 1.2, "next to none of 10 s in advect (idle threads)", f"{idle:.1f} s")
