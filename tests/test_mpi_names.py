@@ -35,6 +35,16 @@ def slow_region(trace):
     return max(regions, key=lambda region: totals[region["name"]][1] - totals[region["name"]][0])
 
 
+def excess_of_rank_1(trace):
+    """Over rank 0, in each work region."""
+    totals = trace.totals_ns()
+    excess = {name: totals[name][1] - totals[name][0] for name, kind in trace.kinds().items() if kind == "work"}
+    # On shared cores one rank really takes longer in advect, as its own stopwatch shows.
+    seconds = dict(line.split() for line in trace.run.stdout.splitlines())
+    excess["advect"] -= (float(seconds["1"]) - float(seconds["0"])) * 1e9
+    return excess
+
+
 def time_in(trace, function):
     """On the processor or off it."""
     totals = trace.totals_ns()
@@ -103,19 +113,15 @@ def test_a_stripped_program_gets_its_names_afterwards(tmp_path):
 @sampled
 def test_a_rare_long_function_is_named_where_it_ran(tmp_path):
     trace = trace_of(tmp_path, "checkpoint")
-    assert slow_region(trace)["name"] == "write_checkpoint"
+    excess = excess_of_rank_1(trace)
+    assert max(excess, key=excess.get) == "write_checkpoint"
     windows = [line for line in trace.read("slowest") if line["region"] == "write_checkpoint" and any(line["ns"])]
     assert len(windows) < len(trace.states()) * 0.6
 
 
 @sampled
 def test_a_small_function_that_grows_late_gets_the_time(tmp_path):
-    trace = trace_of(tmp_path, "late_change")
-    totals = trace.totals_ns()
-    excess = {name: totals[name][1] - totals[name][0] for name, kind in trace.kinds().items() if kind == "work"}
-    # On shared cores one rank really takes longer in advect, as its own stopwatch shows.
-    seconds = dict(line.split() for line in trace.run.stdout.splitlines())
-    excess["advect"] -= (float(seconds["1"]) - float(seconds["0"])) * 1e9
+    excess = excess_of_rank_1(trace_of(tmp_path, "late_change"))
     assert max(excess, key=excess.get) == "sea_ice"
     assert excess["sea_ice"] > 2 * excess["advect"]
 

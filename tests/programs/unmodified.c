@@ -118,11 +118,13 @@ static APART void uneven_threads(void) {
 #endif
 
 static APART void checkpoint(void) {
+  double seconds = 0;
   for (int round = 0; round < 4 * kRounds; ++round) {
-    advect();
+    seconds -= MPI_Wtime(), advect(), seconds += MPI_Wtime();
     if (rank == 1 && round == 2 * kRounds) write_checkpoint();
     sum_up();
   }
+  printf("%d %f\n", rank, seconds);
 }
 
 /* Both call MPI from one instruction, at one depth of the stack. */
