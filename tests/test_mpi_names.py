@@ -167,6 +167,8 @@ def test_threads_that_wait_for_one_are_idle_in_its_function(tmp_path):
     # The program tells how long its worker lacked a core, as a share of its work. Samples cannot explain that part of
     # the wait, and if it is about half, the wait stays with the function around.
     if not is_named and float(trace.run.stdout) > 0.5:
+        idle_ns = totals["sea_ice (idle threads)"][0] + totals["uneven_threads (idle threads)"][0]
+        assert idle_ns > 0.25 * totals["sea_ice"][0] > 0
         pytest.xfail("the worker lacked a core for over half of its work")
     assert is_named
 

@@ -169,7 +169,7 @@ def test_a_live_run_is_followed_to_its_end(laggard, page, live):
     laggard.finish(run, status=130)
     [info] = laggard.json("info", "live.lag")
     page.wait_for(lambda: page.text("#run-state") == info["state"])
-    assert steps_saved(page.open(url + "#region=5")) == info["steps"]
+    assert steps_saved(page.settle().open(url + "#region=5")) == info["steps"]
     assert "rank" in page.hover(0.01, 0.5)
     assert not page.shown_text("#problem, #notice")
 
