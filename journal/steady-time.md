@@ -10,4 +10,4 @@ and rows that were handed in took their times from the calendar.
 
 The root bridges a gap by the processes' ages, so no two hosts' calendars meet either. An agent relates a process in another time
 namespace to its own clock by the kernel's offsets. The calendar is left to date the run's start, and to line up a ring whose
-process cannot be seen. The agent [mends the times](bugs/known_30_old_recorder_follows_the_calendar.md) of programs that were linked statically with 1.1.
+process cannot be seen. The agent [mends the times](bugs/old_recorder_follows_the_calendar.md) of programs that were linked statically with 1.1.

@@ -18,17 +18,17 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [hang_before_a_first_step_is_unsaved](hang_before_a_first_step_is_unsaved.md): A hang in one of the first two steps is saved late.
 - [hung_file_holds_up_the_command](hung_file_holds_up_the_command.md): Outside a batch job, the command waits for as long as a file of the tracer's hangs.
 - [hung_wrapper_for_other_hosts](hung_wrapper_for_other_hosts.md): A wrapper that hangs on `--version` holds back a command with other hosts for 30 s.
-- [known_02_two_disks_lost](known_02_two_disks_lost.md): Saved windows vanish when a second disk is lost before the first has recovered.
-- [known_10_two_launches_mix](known_10_two_launches_mix.md): Two nameless launches that each lack a rank are mixed in one trace.
-- [known_22_short_stops_lose_their_name](known_22_short_stops_lose_their_name.md): A short stop of a rank is a stall with no reason.
-- [known_27_slowed_function_gets_less](known_27_slowed_function_gets_less.md): A small function that grows for some seconds can get well under its added time.
-- [known_38_cut_ring_kills_program](known_38_cut_ring_kills_program.md): Cutting a ring's file short kills the program with SIGBUS.
-- [known_40_restart_with_one_down](known_40_restart_with_one_down.md): With one store down, restarting another stops saving.
-- [known_44_cold_calls_over_10_us](known_44_cold_calls_over_10_us.md): Recording calls take over 10 µs once the program's work has emptied the caches.
-- [known_45_calls_sleep_while_pages_move](known_45_calls_sleep_while_pages_move.md): A recording call sleeps while the kernel moves the pages that it touches.
-- [known_47_polling_loses_over_1_percent](known_47_polling_loses_over_1_percent.md): A program that polls between tiny pieces of work loses far more than 1%.
-- [known_51_steps_lose_their_bound](known_51_steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
-- [known_55_paths_merge_before_the_first_look](known_55_paths_merge_before_the_first_look.md): Until the agent's first look, paths with one instruction and depth are one.
+- [two_disks_lost](two_disks_lost.md): Saved windows vanish when a second disk is lost before the first has recovered.
+- [two_launches_mix](two_launches_mix.md): Two nameless launches that each lack a rank are mixed in one trace.
+- [short_stops_lose_their_name](short_stops_lose_their_name.md): A short stop of a rank is a stall with no reason.
+- [slowed_function_gets_less](slowed_function_gets_less.md): A small function that grows for some seconds can get well under its added time.
+- [cut_ring_kills_program](cut_ring_kills_program.md): Cutting a ring's file short kills the program with SIGBUS.
+- [restart_with_one_down](restart_with_one_down.md): With one store down, restarting another stops saving.
+- [cold_calls_over_10_us](cold_calls_over_10_us.md): Recording calls take over 10 µs once the program's work has emptied the caches.
+- [calls_sleep_while_pages_move](calls_sleep_while_pages_move.md): A recording call sleeps while the kernel moves the pages that it touches.
+- [polling_loses_over_1_percent](polling_loses_over_1_percent.md): A program that polls between tiny pieces of work loses far more than 1%.
+- [steps_lose_their_bound](steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
+- [paths_merge_before_the_first_look](paths_merge_before_the_first_look.md): Until the agent's first look, paths with one instruction and depth are one.
 - [late_agent_shifts_long_ticks](late_agent_shifts_long_ticks.md): Ticks that a rank cut before its agent's first look are shifted by up to their length.
 - [later_launch_without_runs_host](later_launch_without_runs_host.md): If all `run` processes die and their host is not the job's, later launches are traced only as far as their rings hold.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
@@ -84,9 +84,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [half_copied_rows_end_the_run](half_copied_rows_end_the_run.md): Rows that were still being copied ended the run on the stores for good.
 - [interrupted_close_leaves_its_copies](interrupted_close_leaves_its_copies.md): An interrupted `close` left its copies beside the trace.
 - [keeping_rows_trips_over_a_draft](keeping_rows_trips_over_a_draft.md): A host's rows missed the shared disk if a file vanished during their copy.
-- [known_07_late_rows](known_07_late_rows.md): Rows that came after a run's end on long-lived stores were lost.
-- [known_32_end_seen_then_not](known_32_end_seen_then_not.md): One reader saw a run's end, and the next did not.
-- [known_37_old_job_cannot_fail_over](known_37_old_job_cannot_fail_over.md): A job of release 1.0 could not replace a silent root on later stores.
+- [late_rows_are_lost](late_rows_are_lost.md): Rows that came after a run's end on long-lived stores were lost.
+- [end_seen_then_not](end_seen_then_not.md): One reader saw a run's end, and the next did not.
+- [old_job_cannot_fail_over](old_job_cannot_fail_over.md): A job of release 1.0 could not replace a silent root on later stores.
 - [lagging_store_turns_saved_steps_into_gaps](lagging_store_turns_saved_steps_into_gaps.md): With two long-lived stores out, `run` copied the third however far behind it was.
 - [listings_lose_their_output_in_silence](listings_lose_their_output_in_silence.md): `runs` and `status` exited with 0 when their output could not be written.
 - [live_backup_commits_a_lost_vote](live_backup_commits_a_lost_vote.md): A folder copied during a change of root committed a vote that was never chosen.
@@ -179,11 +179,11 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [idle_block_crashes_the_root](idle_block_crashes_the_root.md): Over budget, a block in which no rank was in any region killed every root.
 - [kill_in_an_outage_loses_a_long_tick](kill_in_an_outage_loses_a_long_tick.md): A kill during an outage lost far more than 2.6 s.
 - [killed_stranger_ends_run](killed_stranger_ends_run.md): A second job under a live run's name could end the run, or keep it from ending.
-- [known_04_killed_run_loses_its_last_ticks](known_04_killed_run_loses_its_last_ticks.md): A run in ticks that was killed while it hung lost its last second or two.
-- [known_33_lost_hosts_ranks_are_left_out](known_33_lost_hosts_ranks_are_left_out.md): A killed job's last list leaves out a lost host's ranks without a word.
-- [known_3_lost_host_in_a_rest](known_3_lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
-- [known_48_deaf_root_in_a_rest](known_48_deaf_root_in_a_rest.md): Saving paused for over 5 s when the root's host went deaf in a rest.
-- [known_50_failure_during_a_hang](known_50_failure_during_a_hang.md): A failure during a hang put off saving the steps before it.
+- [killed_run_loses_its_last_ticks](killed_run_loses_its_last_ticks.md): A run in ticks that was killed while it hung lost its last second or two.
+- [lost_hosts_ranks_are_left_out](lost_hosts_ranks_are_left_out.md): A killed job's last list leaves out a lost host's ranks without a word.
+- [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
+- [deaf_root_in_a_rest](deaf_root_in_a_rest.md): Saving paused for over 5 s when the root's host went deaf in a rest.
+- [failure_during_a_hang](failure_during_a_hang.md): A failure during a hang put off saving the steps before it.
 - [lag_hides_its_parts](lag_hides_its_parts.md): A region that tripled was not named, if other regions of that rank rose with it.
 - [last_block_counted_twice](last_block_counted_twice.md): The last block of steps was saved again as empty ticks.
 - [last_open_region_lost_in_ticks](last_open_region_lost_in_ticks.md): A rank that stayed in an open region after its last step was saved as zero in ticks.
@@ -283,11 +283,11 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [ignored_stop_hangs_run_later](ignored_stop_hangs_run_later.md): `run` could stay stopped after its command had gone on.
 - [jobs_that_end_together_lose_their_traces](jobs_that_end_together_lose_their_traces.md): Jobs that ended together in one folder lost their traces to the temporary folder.
 - [kept_rows_wait_for_a_clock](kept_rows_wait_for_a_clock.md): Kept rows could not be saved if one host's agent had never heard from the tree.
-- [known_05_nameless_launches_get_no_trace](known_05_nameless_launches_get_no_trace.md): Two nameless launches of one size that overlapped got no trace.
-- [known_06_later_launch_after_run_has_died](known_06_later_launch_after_run_has_died.md): After all three `laggard run` processes had died, a later launch was traced only as far as its rings held.
-- [known_08_sweep_takes_a_live_folder](known_08_sweep_takes_a_live_folder.md): After a jump of the calendar, another run swept a live job's rings.
-- [known_09_hosts_of_one_name](known_09_hosts_of_one_name.md): Two hosts of one name counted as one.
-- [known_30_old_recorder_follows_the_calendar](known_30_old_recorder_follows_the_calendar.md): With the static recorder of 1.1, a jump of the calendar stretched the run.
+- [nameless_launches_get_no_trace](nameless_launches_get_no_trace.md): Two nameless launches of one size that overlapped got no trace.
+- [later_launch_after_run_has_died](later_launch_after_run_has_died.md): After all three `laggard run` processes had died, a later launch was traced only as far as its rings held.
+- [sweep_takes_a_live_folder](sweep_takes_a_live_folder.md): After a jump of the calendar, another run swept a live job's rings.
+- [hosts_of_one_name](hosts_of_one_name.md): Two hosts of one name counted as one.
+- [old_recorder_follows_the_calendar](old_recorder_follows_the_calendar.md): With the static recorder of 1.1, a jump of the calendar stretched the run.
 - [kokkos_tool_in_an_option_drops_ours](kokkos_tool_in_an_option_drops_ours.md): A Kokkos tool in a launcher's option took the place of ours.
 - [kokkos_turns_own_steps_into_ticks](kokkos_turns_own_steps_into_ticks.md): With `--kokkos`, a program's own steps became ticks if its set-up took over 3 s.
 - [large_stack_limit_stops_the_command](large_stack_limit_stops_the_command.md): Where no thread could start, `run` refused to start the command.
@@ -378,9 +378,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [idle_threads_of_other_jobs_take_names](idle_threads_of_other_jobs_take_names.md): Idle threads of a user's other jobs took the locked memory for samples.
 - [kernel_time_loses_its_name_in_silence](kernel_time_loses_its_name_in_silence.md): For an ordinary user, time in the kernel lost its name, and nothing said why.
 - [killed_rank_died_in_main](killed_rank_died_in_main.md): A rank that was killed in a long function had sometimes "died in main".
-- [known_23_lost_core_mispriced](known_23_lost_core_mispriced.md): A lost core was priced too low, and stops were dated too early. It no longer shows.
-- [known_25_clock_setting_loses_names](known_25_clock_setting_loses_names.md): After laggard_set("clock", "monotonic"), samples were not placed.
-- [known_26_longjmp_turns_waits_into_work](known_26_longjmp_turns_waits_into_work.md): After a longjmp out of an MPI call, deeper calls went untimed.
+- [lost_core_mispriced](lost_core_mispriced.md): A lost core was priced too low, and stops were dated too early. It no longer shows.
+- [clock_setting_loses_names](clock_setting_loses_names.md): After laggard_set("clock", "monotonic"), samples were not placed.
+- [longjmp_turns_waits_into_work](longjmp_turns_waits_into_work.md): After a longjmp out of an MPI call, deeper calls went untimed.
 - [kokkos_before_mpi_gives_empty_trace](kokkos_before_mpi_gives_empty_trace.md): With `--kokkos`, starting Kokkos before MPI lost steps, waits and work.
 - [largest_wait_is_other_waits](largest_wait_is_other_waits.md): Beside 40 own regions, a wait that grew late got no name.
 - [last_seconds_on_a_shared_core_go_to_main](last_seconds_on_a_shared_core_go_to_main.md): On a shared core, part of a program's last function was saved as `main`.
@@ -507,8 +507,8 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [idle_rank_counted_twice](idle_rank_counted_twice.md): With an idle rank, the same waiting was both a finding and "a further" loss.
 - [imbalance_may_cost_nothing_beside_a_sure_saving](imbalance_may_cost_nothing_beside_a_sure_saving.md): The imbalance might have cost nothing, above a finding that surely saved 12%.
 - [joint_lag_vanishes_from_its_regions](joint_lag_vanishes_from_its_regions.md): `stragglers --regions` misses a stall that is part of a lag in several regions.
-- [known16_lasting_differences_at_scale](known16_lasting_differences_at_scale.md): At 32,768 ranks, lasting differences of 6% were "no pattern".
-- [known17_saving_passes_cost](known17_saving_passes_cost.md): Dealing work out was said to save more than the imbalance cost.
+- [lasting_differences_at_scale](lasting_differences_at_scale.md): At 32,768 ranks, lasting differences of 6% were "no pattern".
+- [saving_passes_cost](saving_passes_cost.md): Dealing work out was said to save more than the imbalance cost.
 - [land_tiles](land_tiles.md): An ocean with land lost 34% to imbalance that never changes, and got "No process or host stands out".
 - [larger_periodic_output_called_stragglers](larger_periodic_output_called_stragglers.md): Regular checkpoints were listed as stalls beside smaller output.
 - [late_output_dated_from_step_0](late_output_dated_from_step_0.md): Periodic work that begins late or stops early was told as lasting the whole run.
@@ -591,8 +591,8 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [host_file_ignores_renumbered_ranks](host_file_ignores_renumbered_ranks.md): `--host-file` misplaces the ranks of a CSV file that lacks some.
 - [inclusive_time_goes_to_wrong_parent](inclusive_time_goes_to_wrong_parent.md): A region with two callers keeps the first as its parent.
 - [joined_csv_with_commented_headers](joined_csv_with_commented_headers.md): Joined CSV files with commented headers are all read by the first.
-- [known_28_csv_milliseconds](known_28_csv_milliseconds.md): Whole milliseconds without a unit are read as nanoseconds.
-- [known_52_straggler_erased](known_52_straggler_erased.md): A process that lags threefold for 200 ms is erased.
+- [csv_milliseconds_read_as_nanoseconds](csv_milliseconds_read_as_nanoseconds.md): Whole milliseconds without a unit are read as nanoseconds.
+- [straggler_erased](straggler_erased.md): A process that lags threefold for 200 ms is erased.
 - [late_dispute_leaves_exact_totals_wrong](late_dispute_leaves_exact_totals_wrong.md): A region's kind that was settled late left earlier totals wrong, and exact.
 - [live_readers_lose_a_renamed_trace](live_readers_lose_a_renamed_trace.md): Live readers lost a run whose trace took a numbered name.
 - [live_viewer_keeps_totals_that_a_dispute_outdates](live_viewer_keeps_totals_that_a_dispute_outdates.md): A live viewer kept total work that a late change of a region's kind had outdated.

@@ -9,4 +9,4 @@
 **Fix** It also counts the largest added sum of each earlier piece of the step. That is a bound for every region with no table
 of its own, so a step in which different regions get 39 hours together, at different moments, has further times refused too.
 
-**Test** `core/added_time_over_39_hours_is_ring_full`.
+**Test** `ticks/added_time_over_39_hours_is_ring_full`.

@@ -8,4 +8,4 @@
 
 **Fix** The agent raises it too.
 
-**Test** `tests/bugs/long_runs/agent_keeps_soft_file_limit.py`.
+**Test** `tests/bugs/launch/agent_keeps_soft_file_limit.py`.

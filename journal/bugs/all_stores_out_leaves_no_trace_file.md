@@ -9,5 +9,5 @@
 **Fix** It writes the file from the rows. The earlier steps are an `out_of_reach` gap, and the printed command completes
 it later.
 
-**Test** `tests/bugs/stores/all_stores_out_leaves_no_trace_file.py`, and
-`tests/bugs/stores/every_ending_keeps_its_windows.py`.
+**Test** `tests/bugs/salvage/all_stores_out_leaves_no_trace_file.py`, and
+`tests/bugs/salvage/every_ending_keeps_its_windows.py`.

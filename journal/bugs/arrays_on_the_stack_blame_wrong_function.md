@@ -10,4 +10,4 @@ pool.
 **Fix** The agent treats all meters of one stretch as the first of them, in the log of visits, the samples and the rows. All
 depths of a recursion are one stretch.
 
-**Test** `tests/bugs/clients/arrays_on_the_stack_blame_wrong_function.py`, which failed before.
+**Test** `tests/bugs/function_names/arrays_on_the_stack_blame_wrong_function.py`, which failed before.

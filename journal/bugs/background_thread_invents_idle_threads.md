@@ -10,7 +10,7 @@
 there is none, as when the main thread just hands work out, do all count. A background thread beside such a pool therefore still
 counts.
 
-**Test** `tests/bugs/clients/background_thread_invents_idle_threads.py`.
+**Test** `tests/bugs/threads/background_thread_invents_idle_threads.py`.
 It first had two ranks, so four busy threads on its three cores, and once failed with 1.6 s. Both ranks had lacked a core for half of that run, and
 threads that share one do wait for each other, though that run was not kept to prove it. With one rank and the same limit it gives 0.0 s
 in eleven runs of eleven, and 3.4 s on release 1.2.

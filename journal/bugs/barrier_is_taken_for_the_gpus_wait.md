@@ -8,4 +8,4 @@
 
 **Fix** The wait is taken without which each rank's regions best add up to the clock's time.
 
-**Test** `tests/bugs/answers/barrier_is_taken_for_the_gpus_wait.py`, which failed before.
+**Test** `tests/bugs/report/barrier_is_taken_for_the_gpus_wait.py`, which failed before.

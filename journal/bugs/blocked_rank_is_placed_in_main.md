@@ -9,5 +9,5 @@ functions that compute. And a dead process that had not been waited for looked l
 
 **Fix** A thread that neither ran nor queued has no share of queueing. A peek that finds no stack counts for nothing.
 
-**Test** `tests/bugs/clients/blocked_rank_is_placed_in_main.py` and `Idleness.AThreadThatSleepsThroughALookHasNotQueued`. Six at once on four
+**Test** `tests/bugs/function_names/blocked_rank_is_placed_in_main.py` and `Idleness.AThreadThatSleepsThroughALookHasNotQueued`. Six at once on four
 busy cores, the script failed in 10 of 12 runs before and in none of 12 after.

@@ -8,4 +8,4 @@
 
 **Fix** Only saved steps count.
 
-**Test** `tests/bugs/answers/break_even_counts_gap.py`.
+**Test** `tests/bugs/report/break_even_counts_gap.py`.

@@ -11,4 +11,4 @@ neighbour gets its time. The stated error counts chance in the samples and unexp
 **Still open** No fix was tried. Following each sample would bring back [wrong blame by chance](programs_with_their_own_books.md). The error could take in one look's
 time at each change, but findings name a function only beyond its error, so that needs the plantings in real programs again.
 
-**Test** `tests/bugs/clients/brief_functions_pass_their_error.py`, which is expected to fail now and then. It did in 3 runs of 13.
+**Test** `tests/bugs/function_names/brief_functions_pass_their_error.py`, which is expected to fail now and then. It did in 3 runs of 13.

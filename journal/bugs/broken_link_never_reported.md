@@ -9,4 +9,4 @@ that.
 
 **Fix** The limit is a whole round of its contacts.
 
-**Test** `core/broken_link_never_reported`; `Failover.MovesATileThatOneAgentCannotReachThoughThereAreOnlyTwoAggregators`.
+**Test** `failover/broken_link_never_reported`; `Failover.MovesATileThatOneAgentCannotReachThoughThereAreOnlyTwoAggregators`.

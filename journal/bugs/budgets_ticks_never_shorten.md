@@ -9,5 +9,5 @@
 **Fix** When the pace has room for eight more records like the last, and windows are narrow again, recorders are asked for ticks
 half as long. The run follows once the long ones are saved. Each halving costs one short block.
 
-**Test** `core/budgets_ticks_never_shorten`, which fails before the fix;
+**Test** `budget/budgets_ticks_never_shorten`, which fails before the fix;
 `ScheduleChooserTest.TicksThatTheBudgetLengthenedShortenOnceRecordersCutThem`.

@@ -8,4 +8,4 @@
 
 **Fix** An unwinding ends a nap, as it ends a call.
 
-**Test** `tests/bugs/clients/cancelled_progress_thread_hides_io.py`.
+**Test** `tests/bugs/threads/cancelled_progress_thread_hides_io.py`.

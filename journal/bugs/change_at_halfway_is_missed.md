@@ -8,4 +8,4 @@
 
 **Fix.** A series is judged twice, split first after a half and after a third. None of 200 drawn runs misses it now. The oracle's false runs stayed at 37 in 1,000, and its close savings at 86%.
 
-**Test.** `tests/bugs/answers/change_at_halfway_is_missed.py`, which fails without the fix.
+**Test.** `tests/bugs/report/change_at_halfway_is_missed.py`, which fails without the fix.

@@ -9,4 +9,4 @@
 **Fix** A change must be more than the widths can explain. Comparing only one width was tried first, and
 [missed plain changes](change_judged_by_one_window_width.md).
 
-**Test** `tests/bugs/answers/change_invented_by_budget.py`.
+**Test** `tests/bugs/report/change_invented_by_budget.py`.

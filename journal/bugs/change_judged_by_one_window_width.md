@@ -8,4 +8,4 @@
 
 **Fix** All windows count. If those of the worse part are narrower, the change must be greater by the ratio of the widths.
 
-**Test** `tests/bugs/answers/change_judged_by_one_window_width.py`.
+**Test** `tests/bugs/report/change_judged_by_one_window_width.py`.

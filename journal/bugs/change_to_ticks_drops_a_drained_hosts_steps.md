@@ -10,5 +10,5 @@
 times its longest step. A rank that is merely slow keeps its steps. If ticks are needed only after the agent has gone,
 [the gap ends where its ranks did](drained_hosts_leaf_is_lost.md).
 
-**Test** `core/change_to_ticks_drops_a_drained_hosts_steps`, which fails before the fix;
+**Test** `ends/change_to_ticks_drops_a_drained_hosts_steps`, which fails before the fix;
 `ScheduleChooserTest.TicksSaveALeavingHostsLeadOnlyIfOthersEndNoStepsAndItCanResend`.

@@ -8,4 +8,4 @@
 
 **Fix** The sums must show the direction that was found. If only spikes hide it, they are left out, and the sentence says so.
 
-**Test** `tests/bugs/answers/change_told_backwards.py`.
+**Test** `tests/bugs/report/change_told_backwards.py`.

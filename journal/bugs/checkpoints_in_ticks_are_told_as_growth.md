@@ -11,4 +11,4 @@ cause were joined only if both were scattered, but one can keep a period, and av
 is joined to a plain spell, unless it is a drift, or lasts beneath a single spell. All of 191 kept traces then have one finding. In one further run, whose
 trace was lost, one of five checkpoints still had a finding of its own, with its right cost.
 
-**Test** `tests/bugs/answers/checkpoints_in_ticks_are_told_as_growth.py`, on four traces that each failed before.
+**Test** `tests/bugs/report/checkpoints_in_ticks_are_told_as_growth.py`, on four traces that each failed before.

@@ -9,4 +9,4 @@
 **Fix** In ticks, a plain spell takes the rank's others of about its height with it, and is joined with what is left of that rank and region. A period
 that wanders by a tick is still not told as one.
 
-**Test** `Answers.InTicksCheckpointsAreOneFinding`, and `tests/bugs/clients/checkpoints_in_ticks_fall_apart.py`.
+**Test** `Answers.InTicksCheckpointsAreOneFinding`, and `tests/bugs/report/checkpoints_in_ticks_fall_apart.py`.

@@ -10,4 +10,4 @@
 keeps its offset, as in `.omp_outlined.0x13f0`, and lies under its caller. The symbol before it is not evidence, since its own
 function may have been inlined elsewhere.
 
-**Test** `tests/bugs/clients/clang_openmp_loops_share_one_name.py`.
+**Test** `tests/bugs/function_names/clang_openmp_loops_share_one_name.py`.

@@ -10,4 +10,4 @@ Clang also nests functions in their namespaces, where we did not look.
 **Fix** `DebugInfo` indexes each file's units and each unit's functions by their own ranges, once, for all compilers. That costs
 one pass over the units' headers, and saves a pass over the unit for each new address.
 
-**Test** `tests/bugs/clients/clang_programs_get_no_lines.py`.
+**Test** `tests/bugs/function_names/clang_programs_get_no_lines.py`.

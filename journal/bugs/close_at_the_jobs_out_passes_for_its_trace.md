@@ -8,4 +8,4 @@
 
 **Fix** One that `close` has ended is not, so the trace takes the next free name.
 
-**Test** `tests/bugs/stores/close_at_the_jobs_out_passes_for_its_trace.py`.
+**Test** `tests/bugs/salvage/close_at_the_jobs_out_passes_for_its_trace.py`.

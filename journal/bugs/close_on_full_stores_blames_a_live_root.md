@@ -8,4 +8,4 @@
 
 **Fix.** It blames a root only if two stores can write.
 
-**Test.** `tests/bugs/stores/close_on_full_stores_blames_a_live_root.py`.
+**Test.** `tests/bugs/salvage/close_on_full_stores_blames_a_live_root.py`.

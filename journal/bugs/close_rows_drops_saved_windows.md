@@ -15,5 +15,5 @@ which earlier readers call `unknown`. It is written into the finished file, sinc
 have needed a header and the schedule of ticks. `close` refuses if it finds nothing of the run; with only `--rows` and
 `--out` it takes the rows alone.
 
-**Test** `tests/bugs/stores/close_rows_drops_saved_windows.py`, `tests/test_golden_store.py`, and the table in
-`tests/bugs/stores/every_ending_keeps_its_windows.py`.
+**Test** `tests/bugs/salvage/close_rows_drops_saved_windows.py`, `tests/test_golden_store.py`, and the table in
+`tests/bugs/salvage/every_ending_keeps_its_windows.py`.

@@ -9,5 +9,5 @@
 **Fix** Copies of another identity than the rows' are left out before anything is read. `close` then refuses, and `run`
 takes its rows alone. Plain `close` compares the identity in a job's cluster file too.
 
-**Test** `tests/bugs/stores/close_rows_gives_another_jobs_trace.py`, and
-`tests/bugs/stores/every_ending_keeps_its_windows.py`.
+**Test** `tests/bugs/salvage/close_rows_gives_another_jobs_trace.py`, and
+`tests/bugs/salvage/every_ending_keeps_its_windows.py`.

@@ -9,5 +9,5 @@
 **Fix** One test serves both now. It takes the schedule from the log's last ledger, and compares its mark with each
 ring's oldest piece.
 
-**Test** `tests/bugs/stores/close_rows_in_ticks_trusts_old_backups.py` and
-`tests/bugs/stores/close_rows_on_restored_stores_blames_rings.py`.
+**Test** `tests/bugs/salvage/close_rows_in_ticks_trusts_old_backups.py` and
+`tests/bugs/salvage/close_rows_on_restored_stores_blames_rings.py`.

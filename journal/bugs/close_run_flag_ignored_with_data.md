@@ -8,4 +8,4 @@
 
 **Fix** Either names the run, and two different names are refused.
 
-**Test** `tests/bugs/stores/close_run_flag_ignored_with_data.py`.
+**Test** `tests/bugs/salvage/close_run_flag_ignored_with_data.py`.

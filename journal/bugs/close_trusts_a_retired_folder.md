@@ -10,4 +10,4 @@
 backups. Nor is one whose state has a damaged slot while its log goes on. A first try also distrusted a replacement
 whose roster did not say that it had taken over, but that is true of one that has lost its disk and recovered.
 
-**Test** `tests/bugs/stores/close_trusts_a_retired_folder.py`, and `tests/test_golden_store.py`.
+**Test** `tests/bugs/salvage/close_trusts_a_retired_folder.py`, and `tests/test_golden_store.py`.

@@ -9,5 +9,5 @@
 **Fix.** Such a row is refused by its line. A region's name may still begin with `#`, unless the rest is another
 region's name.
 
-**Test.** `tests/bugs/values/commented_out_csv_row_is_counted.py`, from a second test that found it, and
+**Test.** `tests/bugs/import/commented_out_csv_row_is_counted.py`, from a second test that found it, and
 `Csv.FlawsAndAmbiguitiesAreNamed`.

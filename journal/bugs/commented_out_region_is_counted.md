@@ -8,4 +8,4 @@
 
 **Fix.** `replay` says that it takes it for a region. It cannot refuse it, since `#pragma omp for` is a fair name.
 
-**Test.** `tests/bugs/values/commented_out_region_is_counted.py`, which fails without the fix.
+**Test.** `tests/bugs/import/commented_out_region_is_counted.py`, which fails without the fix.

@@ -8,6 +8,6 @@
 
 **Fix** That rule waits 10 s from when a first running rank is heard again. If the others stay away, that host's rings may overflow meanwhile.
 
-**Test** `core/common_outage_within_the_rings_makes_a_gap`, which fails 8 times of 8 before the fix; `BlockClock.GivesAllHostsTimeToReturnOnceTheFirstHas`.
+**Test** `failover/common_outage_within_the_rings_makes_a_gap`, which fails 8 times of 8 before the fix; `BlockClock.GivesAllHostsTimeToReturnOnceTheFirstHas`.
 Its first form left the rings 1.05 s after the last link had healed, and they really overflowed in 2 runs of 6: saving resumes 0.4 to
 1.6 s later, since TCP repeats a first packet only after a second. The program now slows down for that time.

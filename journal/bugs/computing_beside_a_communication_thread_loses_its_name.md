@@ -6,4 +6,4 @@
 
 **Cause** and **Fix** are those of [output beside such a thread](output_beside_a_communication_thread_loses_its_name.md).
 
-**Test** `tests/bugs/clients/computing_beside_a_communication_thread_loses_its_name.py`.
+**Test** `tests/bugs/threads/computing_beside_a_communication_thread_loses_its_name.py`.

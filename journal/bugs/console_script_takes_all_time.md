@@ -9,4 +9,4 @@
 **Fix** The top level of a script in a `bin` folder, with no `.py`, is not the program's own. The innermost function then has the time, as with
 `python -m`. That may be one of a package that the program calls.
 
-**Test** `tests/bugs/clients/console_script_takes_all_time.py`, which failed before.
+**Test** `tests/bugs/function_names/console_script_takes_all_time.py`, which failed before.

@@ -9,4 +9,4 @@
 **Fix** One function finds those that work there, for all three. `mean_ns` stays over all ranks, as release 1.2 documents it. For a run of several
 groups, `diff` now decodes as many values as a report does.
 
-**Test** `tests/bugs/values/coupled_regions_balance.py`.
+**Test** `tests/bugs/report/coupled_regions_balance.py`.

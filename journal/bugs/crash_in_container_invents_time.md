@@ -10,4 +10,4 @@ and a false hang.
 **Fix.** The fix of [close_rows_invents_time_for_killed_ranks](close_rows_invents_time_for_killed_ranks.md) mends it
 too.
 
-**Test.** `tests/bugs/clients/crash_in_container_invents_time.py`.
+**Test.** `tests/bugs/ends/crash_in_container_invents_time.py`.

@@ -11,4 +11,4 @@
 91%. A host with a core for each thread is sampled as before. The ranks' affinity would be steadier, but tells nothing of a
 process that pins each thread.
 
-**Test** `tests/bugs/clients/crowded_ranks_get_no_samples.py`.
+**Test** `tests/bugs/function_names/crowded_ranks_get_no_samples.py`.

@@ -10,4 +10,4 @@ began with `operator` was taken for one.
 
 **Fix** Only the symbol's shortest valid start is demangled, which has no return type or arguments. Signs in a class's arguments are no brackets.
 
-**Test** `tests/bugs/clients/cxx_templates_are_named_after_return_types.py` and `FunctionName.NoReturnTypeOrScopeTakesItsPlace`, which failed before.
+**Test** `tests/bugs/function_names/cxx_templates_are_named_after_return_types.py` and `FunctionName.NoReturnTypeOrScopeTakesItsPlace`, which failed before.

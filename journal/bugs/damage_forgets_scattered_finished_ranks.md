@@ -9,4 +9,4 @@
 **Fix** The ledger counts the ranks that it lacks, and readers then say with the damage that ranks which finished in the lost steps are unknown and would look idle. The ranks themselves stay unknown:
 every record repeats the list, so a long one would take the budget from the values.
 
-**Test** `tests/bugs/values/damage_forgets_scattered_finished_ranks.py`, which fails without the fix.
+**Test** `tests/bugs/finished_ranks/damage_forgets_scattered_finished_ranks.py`, which fails without the fix.

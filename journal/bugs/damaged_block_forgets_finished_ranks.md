@@ -14,6 +14,6 @@ copies](damaged_first_block_loses_all_hosts.md), and counts of calls, which are 
 earlier releases have no second word of it: readers then say, with the damage, that ranks which finished there would
 count as idle.
 
-**Test.** `tests/bugs/values/damaged_block_forgets_finished_ranks.py`,
-`tests/bugs/stores/damaged_block_loses_departures.py`. `test_readers_agree.py` damages each record of seeded runs in
+**Test.** `tests/bugs/finished_ranks/damaged_block_forgets_finished_ranks.py`,
+`tests/bugs/readers/damaged_block_loses_departures.py`. `test_readers_agree.py` damages each record of seeded runs in
 turn.

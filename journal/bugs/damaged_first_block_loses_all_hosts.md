@@ -12,5 +12,5 @@ was not enough, since a short run may never double its length. A copy is put off
 its block's room, so that it never turns a block into a gap. It costs about a dozen copies of the placement in twelve
 hours. Traces of earlier releases have no copy: their hosts stay unknown, and readers show none.
 
-**Test.** `tests/bugs/values/damaged_first_block_loses_all_hosts.py`,
-`tests/bugs/stores/damaged_first_block_loses_hosts.py`.
+**Test.** `tests/bugs/readers/damaged_first_block_loses_all_hosts.py`,
+`tests/bugs/readers/damaged_first_block_loses_hosts.py`.

@@ -9,4 +9,4 @@
 **Fix** Salvage rebuilds it too, if the second record's link proves the result. It still warns of the folder's damage. With the second record
 damaged as well, the rows are still not saved, and stay.
 
-**Test** `tests/bugs/stores/damaged_first_record_stops_kept_rows.py`.
+**Test** `tests/bugs/salvage/damaged_first_record_stops_kept_rows.py`.

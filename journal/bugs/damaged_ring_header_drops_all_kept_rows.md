@@ -17,4 +17,4 @@ That still lost every kept step, as did a bad bit in most other fields of a head
 says which ring is wrong. So a host now keeps a second, checksummed copy of its index and of each ring's header and regions, in the file `heads`, and
 `close` reads the rings through that. It costs one more file for each host. Rows that release 1.2 kept have no such copy, and get the mark.
 
-**Test.** `tests/bugs/stores/damaged_ring_header_drops_all_kept_rows.py`. Before the second copy, 13 of its 17 kinds of damage lost steps.
+**Test.** `tests/bugs/salvage/damaged_ring_header_drops_all_kept_rows.py`. Before the second copy, 13 of its 17 kinds of damage lost steps.

@@ -9,4 +9,4 @@ steps.
 
 **Fix** A periodic or scattered finding is levelled in its own steps only.
 
-**Test** `tests/bugs/answers/day_and_night_priced_at_nothing.py`.
+**Test** `tests/bugs/report/day_and_night_priced_at_nothing.py`.

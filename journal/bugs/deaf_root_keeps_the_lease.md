@@ -10,4 +10,4 @@
 long each time. To do so on a timer alone was rejected: each new term starts the deadline anew, so a lone root would never mark a
 gap. Stores of earlier releases do not say it.
 
-**Test** `core/deaf_root_keeps_the_lease`.
+**Test** `failover/deaf_root_keeps_the_lease`.

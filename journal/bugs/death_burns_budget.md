@@ -8,4 +8,4 @@
 
 **Fix** After a death, one that passes the pace is widened like any other. A live reader then sees the gap grow in larger parts.
 
-**Test** `core/death_burns_budget`, which fails before the fix.
+**Test** `ends/death_burns_budget`, which fails before the fix.

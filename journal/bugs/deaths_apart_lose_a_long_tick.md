@@ -8,4 +8,4 @@
 
 **Still open** That tick is either partial or a gap. To save it in part was tried, and broke the promise of whole windows.
 
-**Test** `core/deaths_apart_lose_a_long_tick`, which is expected to fail.
+**Test** `ends/deaths_apart_lose_a_long_tick`, which is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** Every gap whose length the trace knows is, at either end of the steps too.
 
-**Test.** `tests/bugs/views/diff_averages_a_first_gap.py`, which fails without the fix.
+**Test.** `tests/bugs/diff/diff_averages_a_first_gap.py`, which fails without the fix.

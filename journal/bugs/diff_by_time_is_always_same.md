@@ -10,5 +10,5 @@ timings were 539% `slower`, where one trace had wide windows.
 **Fix** The totals decide only if they cover the same job. Otherwise an average step does, and in ticks the verdict is `unknown`. A range of
 steps takes the rest of either run's windows in both.
 
-**Test** `tests/bugs/answers/diff_by_time_is_always_same.py` and `tests/bugs/answers/diff_calls_unfinished_ticks_faster.py` and
-`tests/bugs/answers/diff_steps_with_wide_windows.py`.
+**Test** `tests/bugs/diff/diff_by_time_is_always_same.py` and `tests/bugs/diff/diff_calls_unfinished_ticks_faster.py` and
+`tests/bugs/diff/diff_steps_with_wide_windows.py`.

@@ -10,4 +10,4 @@ change of every ordinary step.
 **Fix** Long steps excuse no more than their own sums differ by. Widened windows are left out of that, since windows of unequal width had
 looked like long steps.
 
-**Test** `tests/bugs/answers/diff_checkpoints_hide_slowdown.py`.
+**Test** `tests/bugs/diff/diff_checkpoints_hide_slowdown.py`.

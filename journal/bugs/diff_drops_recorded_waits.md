@@ -8,4 +8,4 @@
 
 **Fix** The verdict is `unknown` if a run is known to have taken a tenth longer than its busiest rank's work.
 
-**Test** `tests/bugs/answers/diff_drops_recorded_waits.py`.
+**Test** `tests/bugs/diff/diff_drops_recorded_waits.py`.

@@ -10,4 +10,4 @@ reached far back.
 **Fix.** They do only if their first windows begin within 0.5% of the time that is left. Otherwise the verdict follows
 an average step.
 
-**Test.** `tests/bugs/views/diff_from_a_time_on_flips_verdict.py`, which fails without the fix.
+**Test.** `tests/bugs/diff/diff_from_a_time_on_flips_verdict.py`, which fails without the fix.

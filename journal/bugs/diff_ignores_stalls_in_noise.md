@@ -10,4 +10,4 @@
 those at the same steps are the program. At first their share was added to the other steps' allowance, which made `same` wider than three
 standard errors. The two errors now make one.
 
-**Test** `tests/bugs/answers/diff_ignores_stalls_in_noise.py`, and `Diff.LongStepsAreNotAddedToTheLeastAllowance`.
+**Test** `tests/bugs/diff/diff_ignores_stalls_in_noise.py`, and `Diff.LongStepsAreNotAddedToTheLeastAllowance`.

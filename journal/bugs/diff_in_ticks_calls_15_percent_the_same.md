@@ -8,4 +8,4 @@
 
 **Fix** It compares the work in 16 equal spans of each run's time.
 
-**Test** `tests/bugs/answers/diff_in_ticks_calls_15_percent_the_same.py`, which failed before.
+**Test** `tests/bugs/diff/diff_in_ticks_calls_15_percent_the_same.py`, which failed before.

@@ -8,4 +8,4 @@
 
 **Fix** If one run needs that measure, both get it.
 
-**Test** `tests/bugs/answers/diff_mixes_two_measures.py`.
+**Test** `tests/bugs/diff/diff_mixes_two_measures.py`.

@@ -9,4 +9,4 @@
 **Fix.** Both take them from `Selection::steps_of_peers`. A group that has finished counts as having reached its end,
 even if the run did not.
 
-**Test.** `tests/bugs/views/diff_of_a_group_times_the_other.py`, which fails without the fix.
+**Test.** `tests/bugs/diff/diff_of_a_group_times_the_other.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Fix** It is widened until it cuts no window of either run.
 
-**Test** `tests/bugs/answers/diff_open_range_flips_verdict.py`.
+**Test** `tests/bugs/diff/diff_open_range_flips_verdict.py`.

@@ -9,4 +9,4 @@
 **Fix.** Both take it from those that still run. The regions' times stay means of all ranks, and the rest is "in no
 region", as it is with a clock.
 
-**Test.** `tests/bugs/values/diff_without_a_clock_counts_finished_ranks.py`, which fails without the fix.
+**Test.** `tests/bugs/diff/diff_without_a_clock_counts_finished_ranks.py`, which fails without the fix.

@@ -13,4 +13,4 @@ It needs no outage if the leaving rank began later, and ends within a beat after
 **Still open** The gap. To lengthen the ticks would lose the rows of the host that left, and to share a piece out
 [saves times that never were](late_agent_shifts_long_ticks.md). Not tried: the leaf could add up those rows to longer ticks.
 
-**Test** `core/drained_host_keeps_ticks_too_short` and `core/drained_host_at_a_doubling_makes_a_gap`, which are expected to fail; `core/drained_host_doubles_anothers_ticks`; `TickTest.APieceOfTwoTicksIsNeitherOfThem`.
+**Test** `ends/drained_host_keeps_ticks_too_short` and `ends/drained_host_at_a_doubling_makes_a_gap`, which are expected to fail; `ends/drained_host_doubles_anothers_ticks`; `TickTest.APieceOfTwoTicksIsNeitherOfThem`.

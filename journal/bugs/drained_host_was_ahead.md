@@ -9,4 +9,4 @@
 **Fix** One more block closes when the steps that it asked for are whole. Until then its rows are only in their leaf, since a step
 is saved whole or not at all.
 
-**Test** `core/drained_host_was_ahead`; `BlockClockTest.FlushesWhatIsWholeWithinABeatAndDoesNotChaseTheFastestRank`.
+**Test** `ends/drained_host_was_ahead`; `BlockClockTest.FlushesWhatIsWholeWithinABeatAndDoesNotChaseTheFastestRank`.

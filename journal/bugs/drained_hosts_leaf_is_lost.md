@@ -11,5 +11,5 @@ steps were a gap, of which only ten had rows of that host.
 steps and on the run's clock. A new leaf waits for their rows only up to there, under any schedule, and takes the agent's word if that returns.
 It costs about 30 bytes and its name for each finished host in each record until then, and one record without steps. The rows that the leaf had are still a gap.
 
-**Test** `core/drained_hosts_leaf_is_lost`, which fails before the fix;
+**Test** `ends/drained_hosts_leaf_is_lost`, which fails before the fix;
 `TileBufferTest.ANewLeafWaitsForALeavingRankOnlyUpToItsEndAndStillTakesItsRows`.

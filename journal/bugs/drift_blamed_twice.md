@@ -8,4 +8,4 @@
 
 **Fix** They leave out the ranks that another finding names for half of the run or more.
 
-**Test** `tests/bugs/views/drift_blamed_twice.py`.
+**Test** `tests/bugs/report/drift_blamed_twice.py`.

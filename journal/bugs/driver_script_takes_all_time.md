@@ -11,4 +11,4 @@ its innermost function has the time. That depends on the stack alone, so all ran
 package makes them, but the slowest rank has none. A driver's function of another name keeps the time, which is true but says little.
 Drivers that use `runpy` or `exec`, or start `mpirun`, were already right.
 
-**Test** `tests/bugs/clients/driver_script_takes_all_time.py`, which failed before.
+**Test** `tests/bugs/function_names/driver_script_takes_all_time.py`, which failed before.

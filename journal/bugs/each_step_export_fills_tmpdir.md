@@ -8,4 +8,4 @@
 
 **Fix.** It takes 64 at a time.
 
-**Test.** `tests/bugs/values/each_step_export_fills_tmpdir.py`.
+**Test.** `tests/bugs/readers/each_step_export_fills_tmpdir.py`.

@@ -10,4 +10,4 @@
 in a block whose work steps have the looser bound, was decoded from that layer but given the window's error. It is now
 decoded from the windows.
 
-**Test.** `tests/bugs/values/each_step_ignores_stored_stalls.py`.
+**Test.** `tests/bugs/readers/each_step_ignores_stored_stalls.py`.

@@ -8,4 +8,4 @@
 
 **Fix** It also remembers the leader's shortest usual step, which it has seen during the long one.
 
-**Test** `core/early_finish_near_the_end_turns_to_clock`, which fails before the fix.
+**Test** `ends/early_finish_near_the_end_turns_to_clock`, which fails before the fix.

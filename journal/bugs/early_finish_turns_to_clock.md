@@ -9,4 +9,4 @@ steps were saved as ticks.
 
 **Fix** The root measures the leader's steps since that rank ended, and takes the shorter of the two.
 
-**Test** `core/early_finish_turns_to_clock`; `ScheduleChooserTest.OneLongStepDoesNotMakeAnEarlyFinishAnotherComponent`.
+**Test** `ends/early_finish_turns_to_clock`; `ScheduleChooserTest.OneLongStepDoesNotMakeAnEarlyFinishAnotherComponent`.

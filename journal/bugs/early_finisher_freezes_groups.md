@@ -12,5 +12,5 @@ into other groups, each finished rank stays with most of its old one. Otherwise 
 usual. A new root knows them only if the last record has them, or if there is one group; otherwise they stay as they
 are, without further copies.
 
-**Test.** `tests/bugs/values/early_finisher_freezes_groups.py` and `damaged_block_loses_groups_after_a_finish.py`,
+**Test.** `tests/bugs/finished_ranks/early_finisher_freezes_groups.py` and `damaged_block_loses_groups_after_a_finish.py`,
 which fail without the fix.

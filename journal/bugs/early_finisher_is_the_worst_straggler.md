@@ -10,4 +10,4 @@ time of zero.
 **Fix.** One filter on all that the searches find holds each spell to its own rank's end, as others are held to the
 trace's. A long one must fall back before it, and one from step 0 needs four times as many steps of life after it.
 
-**Test.** `tests/bugs/values/early_finisher_is_the_worst_straggler.py`, which fails without the fix.
+**Test.** `tests/bugs/finished_ranks/early_finisher_is_the_worst_straggler.py`, which fails without the fix.

@@ -9,4 +9,4 @@ all.
 
 **Fix** The ring is made large enough for them, which takes up to 64 KB more.
 
-**Test** `tests/bugs/clients/early_region_number_given_twice.py`.
+**Test** `tests/bugs/in_process/early_region_number_given_twice.py`.

@@ -10,4 +10,4 @@ had doubled in length, and in the other through the one spell.
 
 **Fix** Ticks are scaled to one length first, and the growth must also show without the worst period.
 
-**Test** `tests/bugs/answers/even_load_is_told_as_growing.py`, on both traces. It failed before.
+**Test** `tests/bugs/report/even_load_is_told_as_growing.py`, on both traces. It failed before.

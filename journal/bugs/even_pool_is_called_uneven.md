@@ -13,4 +13,4 @@ samples came while it held Python's lock, had more threads blocked than idle, or
 functions then have all the time. So a pool that is both crowded and uneven gets no such finding. OpenMP's teams are judged as before.
 It costs eight small reads for each such peek, and nothing in a program without working threads.
 
-**Test** `tests/bugs/clients/even_pool_is_called_uneven.py`, which failed before, `Evidence.ATeamThatIsHeldUpIsNotIdle`, and `TeamWatch.*`.
+**Test** `tests/bugs/threads/even_pool_is_called_uneven.py`, which failed before, `Evidence.ATeamThatIsHeldUpIsNotIdle`, and `TeamWatch.*`.

@@ -11,4 +11,4 @@ as of unknown length. At first it went by the greater of the two counts, and a f
 ticks which are shorter than steps then spend the budget early. It costs up
 to 7 bytes a record in such runs.
 
-**Test** `long_runs/expected_steps_starves_ticks`, `core/ticks_outrun_expected_steps`; `Pace.CountsTheProgramsStepsInTicks`.
+**Test** `budget/expected_steps_starves_ticks`, `budget/ticks_outrun_expected_steps`; `Pace.CountsTheProgramsStepsInTicks`.

@@ -10,4 +10,4 @@
 the rest are added to `other work` and `other waits`, which `replay` says. Giving each rank only its own regions would
 not do, since a decoded zero need not be zero. Other files keep their limit.
 
-**Test.** `tests/bugs/values/export_of_many_regions_does_not_replay.py`, which fails without the fix.
+**Test.** `tests/bugs/import/export_of_many_regions_does_not_replay.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Fix** Only the user's own and root's are. Another's is refused like a file of that name.
 
-**Test** `tests/bugs/stores/export_writes_into_another_users_pipe.py`, which fails without the fix.
+**Test** `tests/bugs/readers/export_writes_into_another_users_pipe.py`, which fails without the fix.

@@ -10,5 +10,5 @@ every time, with status 0.
 **Fix.** 1 and `true` are the mark. Zero, `false` and the usual words for a missing value are none. Anything else is
 refused with its line.
 
-**Test.** `tests/bugs/values/exported_csv_with_na_replays_as_zeros.py`, which fails without the fix, and
+**Test.** `tests/bugs/import/exported_csv_with_na_replays_as_zeros.py`, which fails without the fix, and
 `Csv.OnlyAMarkMakesARankFinish`.

@@ -10,4 +10,4 @@
 search was limited". The page gets the same sentences from `api/episode-limits`, and the report has them as `episode_limits`. The stalls
 themselves are not in such a trace.
 
-**Test** `tests/bugs/views/false_all_clear_on_stalls.py`.
+**Test** `tests/bugs/report/false_all_clear_on_stalls.py`.

@@ -8,4 +8,4 @@
 
 **Fix** It is a queue too if, in most steps, the sorted waits rise by one rank's part each. [Other turns remain](turns_with_no_queue_go_unnamed.md).
 
-**Test** `tests/bugs/answers/few_ranks_at_a_lock_get_an_all_clear.py`, which failed before.
+**Test** `tests/bugs/report/few_ranks_at_a_lock_get_an_all_clear.py`, which failed before.

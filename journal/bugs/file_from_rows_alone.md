@@ -11,4 +11,4 @@ a gap. A ring notes how far it is freed, and not whether those steps became wind
 **Fix.** `info` begins at the run's start. The gap now says that stores had taken the steps, which is true of both.
 Its reason cannot be more exact without them, and closing again with the stores' folders gives each gap its own.
 
-**Test.** `tests/bugs/stores/file_from_rows_alone.py`, which failed before.
+**Test.** `tests/bugs/salvage/file_from_rows_alone.py`, which failed before.

@@ -8,4 +8,4 @@
 
 **Fix** Each part's account is scaled to the run's ranks, and the rest of it is time after finishing.
 
-**Test** `Answers.RanksThatFinishJustWhereAPartBeginsAreIdleInIt`, and `tests/bugs/clients/final_output_counts_as_work_of_all.py`.
+**Test** `Answers.RanksThatFinishJustWhereAPartBeginsAreIdleInIt`, and `tests/bugs/report/final_output_counts_as_work_of_all.py`.

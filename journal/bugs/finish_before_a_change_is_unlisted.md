@@ -8,4 +8,4 @@
 
 **Fix** The root also lists each rank that is new to the ledger's list of departed ones, as gone from the block's first step.
 
-**Test** `core/finish_before_a_change_is_unlisted`.
+**Test** `ends/finish_before_a_change_is_unlisted`.

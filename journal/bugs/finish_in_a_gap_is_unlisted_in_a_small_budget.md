@@ -8,4 +8,4 @@
 
 **Fix** The ledger [counts the listed ranks that it lacks](finished_ranks_are_listed_twice.md), so a block lists them whenever there are more.
 
-**Test** `core/finish_in_a_gap_is_unlisted_in_a_small_budget`, which fails before the fix.
+**Test** `ends/finish_in_a_gap_is_unlisted_in_a_small_budget`, which fails before the fix.

@@ -8,4 +8,4 @@
 
 **Fix** As after a damaged block, they say that it left in the lost steps, and give `earliest_step`.
 
-**Test** `tests/bugs/stores/finish_in_lost_steps_is_dated_at_their_end.py`.
+**Test** `tests/bugs/salvage/finish_in_lost_steps_is_dated_at_their_end.py`.

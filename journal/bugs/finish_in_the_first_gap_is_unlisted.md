@@ -9,4 +9,4 @@ listed.
 
 **Fix** The first block that saves a step lists all that have finished, and the gaps before it list none.
 
-**Test** `core/finish_in_the_first_gap_is_unlisted`.
+**Test** `ends/finish_in_the_first_gap_is_unlisted`.

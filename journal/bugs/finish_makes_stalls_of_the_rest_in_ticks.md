@@ -8,4 +8,4 @@
 
 **Fix** Only ranks that still run count.
 
-**Test** `Stragglers.InTicksAFinishMakesNoStallOfTheRest`, and `tests/bugs/clients/finish_makes_stalls_of_the_rest_in_ticks.py`.
+**Test** `Stragglers.InTicksAFinishMakesNoStallOfTheRest`, and `tests/bugs/report/finish_makes_stalls_of_the_rest_in_ticks.py`.

@@ -9,11 +9,11 @@ was saved as interrupted, and 160 of its 260 steps were neither saved nor marked
 endings by when it heard of them.
 
 **Fix** Agents say when their ranks finished, and the root compares that with when it last heard a running rank. A death still counts from when it is told.
-The first plan also passed for an ending, which showed once in `core/cut_host_with_an_aggregator_ends_the_run` when the whole machine stalled at its start.
+The first plan also passed for an ending, which showed once in `failover/cut_host_with_an_aggregator_ends_the_run` when the whole machine stalled at its start.
 
 At first the finish was dated against the root's own clock. A second independent test showed that a run with a lost host then stayed open, if the root had
-been paused over the finish (`core/finish_in_a_pause_leaves_the_run_open`). Both words are now compared on the run's clock.
+been paused over the finish (`ends/finish_in_a_pause_leaves_the_run_open`). Both words are now compared on the run's clock.
 
 If ranks really do end about when the last others fall silent, or later, the run still ends at the deadline, and says of which ranks nothing is known.
 
-**Test** `core/finish_told_late_ends_the_run`; `BlockClockTest.TakesAnEndingThatIsToldLateForAsOldAsItIs`.
+**Test** `ends/finish_told_late_ends_the_run`; `BlockClockTest.TakesAnEndingThatIsToldLateForAsOldAsItIs`.

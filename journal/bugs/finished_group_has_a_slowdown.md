@@ -8,4 +8,4 @@
 
 **Fix** A group's report ends where its last rank does.
 
-**Test** `tests/bugs/values/finished_group_has_a_slowdown.py`.
+**Test** `tests/bugs/finished_ranks/finished_group_has_a_slowdown.py`.

@@ -8,4 +8,4 @@
 
 **Fix** A group has no lead in steps in which it runs alone. Nor is a whole group that goes on said to run on alone.
 
-**Test** `tests/bugs/values/finished_group_makes_the_other_slow.py`.
+**Test** `tests/bugs/finished_ranks/finished_group_makes_the_other_slow.py`.

@@ -11,5 +11,5 @@ was analysed.
 **Fix.** Such a selection is refused, with the step at which the group ended. A group's sums and lists also count a
 rank that has left as exactly zero.
 
-**Test.** `tests/bugs/views/finished_group_stands_still.py`, which fails without the fix. `odd_traces_test.cc` expects the refusal
+**Test.** `tests/bugs/finished_ranks/finished_group_stands_still.py`, which fails without the fix. `odd_traces_test.cc` expects the refusal
 wherever no rank of the group ran in the selected steps, and nowhere else.

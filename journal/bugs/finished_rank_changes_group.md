@@ -10,4 +10,4 @@ just before.
 **Fix.** Several groups that are known at the first finish stay, as they did, and are still copied. Only a run that
 had one group then is sorted again, which the ledger notes. There a later merge can still move a finished rank.
 
-**Test.** `tests/bugs/views/finished_rank_changes_group.py`, which fails without the fix.
+**Test.** `tests/bugs/finished_ranks/finished_rank_changes_group.py`, which fails without the fix.

@@ -9,4 +9,4 @@ whose age counted from 1970.
 
 **Fix** A leaf keeps no row of a rank that the ledger has spoken for. A block then does not depend on whether one came, either.
 
-**Test** `core/finished_rank_stretches_the_first_tick`, also with `GAP=1`.
+**Test** `ends/finished_rank_stretches_the_first_tick`, also with `GAP=1`.

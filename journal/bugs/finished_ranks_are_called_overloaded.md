@@ -13,5 +13,5 @@ that had its load before and the least load since. A first version took the ligh
 step, which under 15% of noise made the stand-ins too light and invented an overload. Of 300 drawn runs, 22 named a
 finished rank before, and none of 500 does now.
 
-**Test.** `tests/bugs/values/finished_ranks_are_called_overloaded.py` and `overload_ends_with_others_finish.py`, which
+**Test.** `tests/bugs/finished_ranks/finished_ranks_are_called_overloaded.py` and `overload_ends_with_others_finish.py`, which
 fail without the fix.

@@ -10,5 +10,5 @@ ranks for unlisted.
 **Fix** Readers take a rank's first departure only. The ledger counts the listed ranks that it has no room for, so the root lists none again
 when they fit. Only if another rank has meanwhile ended within a gap can it not tell them apart, and release 1.2 reads that trace wrongly.
 
-**Test** `core/finished_ranks_are_listed_twice`; `BlockJob.ListsNoRankAgainWhenTheLedgerHasRoomForItAtLast`. Every seed of the simulation
+**Test** `ends/finished_ranks_are_listed_twice`; `BlockJob.ListsNoRankAgainWhenTheLedgerHasRoomForItAtLast`. Every seed of the simulation
 requires that no rank is listed twice.

@@ -11,4 +11,4 @@ ranks that ended last, here one, and they copied its rises.
 A heavy rank therefore turns ordinary at its finish again, which in 2 of 300 drawn runs with 15% of noise gave a
 [second, invented overload](heavy_ranks_finish_invents_an_overload.md).
 
-**Test.** `tests/bugs/answers/finished_ranks_blamed_after_their_end.py`, which fails without the fix.
+**Test.** `tests/bugs/finished_ranks/finished_ranks_blamed_after_their_end.py`, which fails without the fix.

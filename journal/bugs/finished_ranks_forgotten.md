@@ -12,4 +12,4 @@ silent, the root's heartbeats carry that list. The plan does not, since it is in
 the step after its ended ranks' last, which saves their departure. It costs about 20 bytes a record for each such tile. The list
 stops growing at a 4,096th of the budget, which takes ranks that end in no order and a budget of a few kilobytes a rank.
 
-**Test** `core/finished_ranks_forgotten`; `TileBufferTest.AFreshLeafLearnsFromTheLedgerWhoHasFinished`.
+**Test** `ends/finished_ranks_forgotten`; `TileBufferTest.AFreshLeafLearnsFromTheLedgerWhoHasFinished`.

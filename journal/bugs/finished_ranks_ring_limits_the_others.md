@@ -8,4 +8,4 @@
 
 **Fix** The rings of ended ranks count only once no running one is heard.
 
-**Test** `core/finished_ranks_ring_limits_the_others`, which fails before the fix.
+**Test** `ends/finished_ranks_ring_limits_the_others`, which fails before the fix.

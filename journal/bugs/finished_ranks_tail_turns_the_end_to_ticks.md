@@ -8,4 +8,4 @@
 
 **Fix** It stops once that rank's rows are all settled. If the run ends within the same block, those steps still become ticks, which loses no time.
 
-**Test** `core/finished_ranks_tail_turns_the_end_to_ticks`.
+**Test** `ends/finished_ranks_tail_turns_the_end_to_ticks`.

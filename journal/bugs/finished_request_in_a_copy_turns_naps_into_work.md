@@ -11,4 +11,4 @@ with a `Status`, or a NumPy call between two tests.
 **Fix** A single request is known by its handle, read before the call. That adds a load and a test to `MPI_Test`. The next poll
 may come as late as a timed wait may, after 300 µs. Arrays of requests are still known by their place.
 
-**Test** `tests/bugs/clients/finished_request_in_a_copy_turns_naps_into_work.py`.
+**Test** `tests/bugs/polls/finished_request_in_a_copy_turns_naps_into_work.py`.

@@ -10,5 +10,5 @@
 Requests are told apart by where they lie, so this needs no knowledge of null handles, and also covers one that completes amid the
 loop.
 
-**Test** `tests/bugs/clients/finished_request_turns_naps_into_work.py`. Also
+**Test** `tests/bugs/polls/finished_request_turns_naps_into_work.py`. Also
 `PollingLoopTest.ALoopGoesOnUntilItsOpenRequestIsDone`.

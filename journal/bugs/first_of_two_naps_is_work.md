@@ -8,4 +8,4 @@
 
 **Fix** All count, joined at the last one's end. From the second round on the first is known, and so is placed exactly.
 
-**Test** `tests/bugs/clients/first_of_two_naps_is_work.py` and `PollingLoopTest.BothNapsOfARoundAreWaiting`.
+**Test** `tests/bugs/polls/first_of_two_naps_is_work.py` and `PollingLoopTest.BothNapsOfARoundAreWaiting`.

@@ -8,4 +8,4 @@
 
 **Fix** The gap lasts until a multiple of the new length, where every piece ends. That makes it longer by less than one such tick.
 
-**Test** `core/first_tick_after_a_gap_is_partial`, which mostly fails before the fix; `ScheduleChooserTest.LongerTicksAfterAGapBeginWhereEveryPieceDoes`.
+**Test** `ticks/first_tick_after_a_gap_is_partial`, which mostly fails before the fix; `ScheduleChooserTest.LongerTicksAfterAGapBeginWhereEveryPieceDoes`.

@@ -9,4 +9,4 @@
 **Fix** A request [holds only for 1.8 s](sigterm_burns_budget.md). That first fix knew a request by its mark, so a high one would
 have hidden later ones. Each now carries its time.
 
-**Test** `core/flush_mark_keeps_the_clock`; `BlockClockTest.FlushesAgainForALaterRequestWithALowerMark`.
+**Test** `ticks/flush_mark_keeps_the_clock`; `BlockClockTest.FlushesAgainForALaterRequestWithALowerMark`.

@@ -14,4 +14,4 @@ not call it exact, and `windows` and `info` mark it.
 Leaving such lists out was tried first. The fault scenarios `too_many_regions*` failed, rightly: every region has a
 line in every window.
 
-**Test.** `tests/bugs/values/folded_region_reads_as_exact_zero.py`.
+**Test.** `tests/bugs/readers/folded_region_reads_as_exact_zero.py`.

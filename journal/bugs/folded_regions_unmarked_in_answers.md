@@ -8,4 +8,4 @@
 
 **Fix** The report marks it "(in part)" and `diff` with `?`, which a change within the error of the samples also gets.
 
-**Test** `tests/bugs/values/folded_regions_unmarked_in_answers.py`, and `Diff.AChangeWithinTheErrorOfTheSamplesIsMarked`.
+**Test** `tests/bugs/readers/folded_regions_unmarked_in_answers.py`, and `Diff.AChangeWithinTheErrorOfTheSamplesIsMarked`.

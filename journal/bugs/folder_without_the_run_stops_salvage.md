@@ -8,4 +8,4 @@
 
 **Fix** It looks only in those that hold the damaged record.
 
-**Test** `tests/bugs/stores/folder_without_the_run_stops_salvage.py`.
+**Test** `tests/bugs/salvage/folder_without_the_run_stops_salvage.py`.

@@ -11,4 +11,4 @@ at second 3.
 answer are waited for, which is now a type of error of its own. Before, a wrong flag or a damaged record was retried
 for 30 minutes too.
 
-**Test.** `tests/bugs/core/follower_gives_up.py`.
+**Test.** `tests/bugs/readers/follower_gives_up.py`.

@@ -9,4 +9,4 @@
 **Fix** It fails, and says why, unless what the stores hold can follow what it has seen. A reader that first looks again when the new log has grown
 past that place still says only that no store has the next record.
 
-**Test** `tests/bugs/stores/follower_outlives_a_restore.py`.
+**Test** `tests/bugs/readers/follower_outlives_a_restore.py`.

@@ -9,4 +9,4 @@
 **Fix.** A follower waits, and says so, until a block has the region or group. It fails only if the run ends without
 it.
 
-**Test.** `tests/bugs/core/follower_refuses_a_later_region.py`.
+**Test.** `tests/bugs/readers/follower_refuses_a_later_region.py`.

@@ -9,4 +9,4 @@
 **Fix.** The fix of [follower_gives_up](follower_gives_up.md) mends it too: only stores that do not answer are waited
 for.
 
-**Test.** `tests/bugs/stores/follower_waits_after_the_end.py`.
+**Test.** `tests/bugs/readers/follower_waits_after_the_end.py`.

@@ -8,4 +8,4 @@
 
 **Fix** The same check. `close` still takes another user's rows, but not beside one's own.
 
-**Test** `tests/bugs/stores/foreign_spare_folder_stops_salvage.py`.
+**Test** `tests/bugs/salvage/foreign_spare_folder_stops_salvage.py`.

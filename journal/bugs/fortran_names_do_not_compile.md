@@ -9,4 +9,4 @@
 
 **Fix.** It has them all. Programs that were compiled with the earlier module link as before.
 
-**Test.** `tests/bugs/clients/fortran_names_do_not_compile.py`.
+**Test.** `tests/bugs/in_process/fortran_names_do_not_compile.py`.

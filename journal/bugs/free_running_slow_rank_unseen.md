@@ -11,4 +11,4 @@ out", while `diff` gave a load balance of 0.67.
 those that go on after the end that wastes most time. Load balance stays among the running ranks, says so, and is the same in `diff` and
 with `--group`. A unit test that wanted no finding when half of the ranks finish early now wants this one alone.
 
-**Test** `tests/bugs/answers/free_running_slow_rank_unseen.py`, and `Answers.ARankThatRunsOnAloneIsTheFinding`.
+**Test** `tests/bugs/report/free_running_slow_rank_unseen.py`, and `Answers.ARankThatRunsOnAloneIsTheFinding`.

@@ -9,5 +9,5 @@
 **Fix** Stores report failing writes. Whatever keeps them from taking the rows, beforehand or in the attempt, the file
 is then made in a copy.
 
-**Test** `tests/bugs/stores/full_stores_leave_no_trace_file.py`, and
-`tests/bugs/stores/every_ending_keeps_its_windows.py`.
+**Test** `tests/bugs/salvage/full_stores_leave_no_trace_file.py`, and
+`tests/bugs/salvage/every_ending_keeps_its_windows.py`.

@@ -11,5 +11,5 @@ of each visit for seconds, and counted as independent proof that the work had ch
 statistic, the samples count only for as much as that unevenness allows, and the process's period is moved by up to a tenth. The
 usual period is now 9.566 ms, which we searched for to keep clear of round times.
 
-**Test** `tests/bugs/answers/function_vanishes_after_setup.py`, which showed it only now and then, and
+**Test** `tests/bugs/function_names/function_vanishes_after_setup.py`, which showed it only now and then, and
 `Evidence.SamplesThatKeepStepWithTheVisitsAreWorthLittle`.

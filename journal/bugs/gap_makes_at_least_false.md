@@ -8,4 +8,4 @@
 
 **Fix** One function tells whether a saved window is wider than a step.
 
-**Test** `tests/bugs/views/gap_makes_at_least_false.py`.
+**Test** `tests/bugs/report/gap_makes_at_least_false.py`.

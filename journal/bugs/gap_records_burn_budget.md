@@ -9,4 +9,4 @@
 **Fix** The first is. Each further part is as long as the gap so far, up to a full block. So a step may be marked up to a block
 later, and is saved if its rows come meanwhile.
 
-**Test** `core/gap_records_burn_budget`; `BlockClockTest.WritesALongOutageInFewRecords`.
+**Test** `budget/gap_records_burn_budget`; `BlockClockTest.WritesALongOutageInFewRecords`.

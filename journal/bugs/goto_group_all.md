@@ -8,4 +8,4 @@
 
 **Fix.** It asks the same function.
 
-**Test.** `tests/bugs/views/goto_group_all.py`.
+**Test.** `tests/bugs/viewer/goto_group_all.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Ranges in words, with blanks or with dots are read as ranges.
 
-**Test.** `tests/bugs/views/goto_range_in_words.py`.
+**Test.** `tests/bugs/viewer/goto_range_in_words.py`.

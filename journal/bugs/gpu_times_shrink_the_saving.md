@@ -10,4 +10,4 @@ the barrier.
 **Fix** If the work fits the clock, and the waits that the busiest rank has most of hold just the excess, those are left out, and a note says so. Work
 that overlaps other work is still scaled.
 
-**Test** `Answers.AWaitForWorkThatIsAddedTooCountsOnce`, and `tests/bugs/clients/gpu_times_shrink_the_saving.py`.
+**Test** `Answers.AWaitForWorkThatIsAddedTooCountsOnce`, and `tests/bugs/report/gpu_times_shrink_the_saving.py`.

@@ -8,4 +8,4 @@
 
 **Fix** A wait counts as a meeting if it joins all the ranks that the report is about.
 
-**Test** `tests/bugs/answers/group_denies_barrier.py`.
+**Test** `tests/bugs/report/group_denies_barrier.py`.

@@ -9,4 +9,4 @@
 **Fix** Both take the balance among the ranks that still run, of the run and of each region. The totals of `diff` stay over all ranks, as
 the report's account is.
 
-**Test** `tests/bugs/values/group_report_counts_finished_ranks.py` and `tests/bugs/values/diff_counts_finished_ranks.py`.
+**Test** `tests/bugs/finished_ranks/group_report_counts_finished_ranks.py` and `tests/bugs/diff/diff_counts_finished_ranks.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** That average is over the steps in which any of them ran, in the one function that all readers ask. The panel counts a rank's peers with it too, and no longer as all less its own.
 
-**Test.** `tests/bugs/views/group_that_finishes_in_a_wide_window.py`.
+**Test.** `tests/bugs/finished_ranks/group_that_finishes_in_a_wide_window.py`.

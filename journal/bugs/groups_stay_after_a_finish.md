@@ -10,4 +10,4 @@ the first finish.
 
 **Still open** `report` parts the ranks by their regions all the same, but `--group` cannot choose them. Programs can name their groups.
 
-**Test** `tests/bugs/values/groups_stay_after_a_finish.py`, which is expected to fail.
+**Test** `tests/bugs/finished_ranks/groups_stay_after_a_finish.py`, which is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix** Groups and slow communication share that sentence: "got steadily slower, and at last took".
 
-**Test** `tests/bugs/answers/growing_group_figure_of_its_end.py`.
+**Test** `tests/bugs/report/growing_group_figure_of_its_end.py`.

@@ -9,4 +9,4 @@
 
 **Fix** The library asks for that wait only while the recorder is its own. That left [a corner](linked_program_loses_its_last_step_at_exit.md).
 
-**Test** `tests/bugs/clients/guest_loses_its_last_step_in_an_exit_handler.py`, which failed before.
+**Test** `tests/bugs/ends/guest_loses_its_last_step_in_an_exit_handler.py`, which failed before.

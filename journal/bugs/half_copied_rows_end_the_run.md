@@ -10,4 +10,4 @@ its last steps a gap. With the whole rows it then said that the run had already 
 **Fix.** They count only if an agent would read the file, by the agent's own check. Otherwise they are like absent rows: the run stays open, the
 file is marked, and nothing is deleted. A ring that is damaged for good so leaves the run open until `close` ends it without rows.
 
-**Test.** `tests/bugs/stores/half_copied_rows_end_the_run.py`.
+**Test.** `tests/bugs/salvage/half_copied_rows_end_the_run.py`.

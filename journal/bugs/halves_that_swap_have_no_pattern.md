@@ -8,4 +8,4 @@
 
 **Fix** That of [day_and_night_priced_at_nothing](day_and_night_priced_at_nothing.md).
 
-**Test** `tests/bugs/answers/halves_that_swap_have_no_pattern.py`.
+**Test** `tests/bugs/report/halves_that_swap_have_no_pattern.py`.

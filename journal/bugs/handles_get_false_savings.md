@@ -8,4 +8,4 @@
 
 **Fix** That of [saving_over_the_run](saving_over_the_run.md). The tracer's share, which is an upper bound, stops at one core.
 
-**Test** `tests/bugs/clients/handles_get_false_savings.py`.
+**Test** `tests/bugs/report/handles_get_false_savings.py`.

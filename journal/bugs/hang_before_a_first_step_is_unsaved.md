@@ -9,4 +9,4 @@
 **Still open** To turn to the clock after 6 s cost sound programs their steps, which was worse. The time waits in the rings, and the ranks'
 death or the run's end saves it. It is lost only if the tracer dies too.
 
-**Test** `core/hang_before_a_first_step_is_unsaved`, which is expected to fail.
+**Test** `ticks/hang_before_a_first_step_is_unsaved`, which is expected to fail.

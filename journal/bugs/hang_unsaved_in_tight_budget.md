@@ -9,5 +9,5 @@
 **Fix** It closes any, and borrows as SIGTERM does. But a program whose steps take over 6 s would then spend all on short blocks.
 So while such a loan is open, a stall counts only at twice the length of the longest that has ended.
 
-**Test** `core/hang_unsaved_in_tight_budget`; `BlockClockTest.AHangClosesAWideBlockButLongStepsDoNotWhileThatIsOwed`.
+**Test** `budget/hang_unsaved_in_tight_budget`; `BlockClockTest.AHangClosesAWideBlockButLongStepsDoNotWhileThatIsOwed`.
 `WidensAsFarAsHalfARingAndWaitsForThat` had required the bug, and now has steps that go on.

@@ -9,4 +9,4 @@
 **Fix.** A claim is measured on ranks that ran. An overload names no rank that had finished before it, and ends with the last of its ranks or of their peers. Keeping the stand-ins heavy was not tried: that is what once made them copy others' rises.
 Of 500 fresh drawn runs, one then still named light ranks, for [another reason](finish_leaves_half_heavy.md).
 
-**Test.** `tests/bugs/answers/heavy_ranks_finish_invents_an_overload.py`, which fails without the fix.
+**Test.** `tests/bugs/finished_ranks/heavy_ranks_finish_invents_an_overload.py`, which fails without the fix.

@@ -10,5 +10,5 @@ have a dip or a slope there. Which rule then turns it away was not traced.
 
 **Still open** [Allowing an edge inside a step](stall_that_begins_inside_a_step_unlisted.md) mended five other runs, but not these.
 
-**Test** `tests/bugs/answers/hiccup_of_the_others_hides_a_stall.py`, which is expected to fail. The test on the real clock
+**Test** `tests/bugs/report/hiccup_of_the_others_hides_a_stall.py`, which is expected to fail. The test on the real clock
 is excused only if its exact values show such a delay near the stall.

@@ -9,4 +9,4 @@
 **Fix.** Hosts are found by the file's own numbers. A list of nodes without slots is refused then, since the job's
 size, and so the size of its blocks, is unknown.
 
-**Test.** `tests/bugs/values/host_file_ignores_renumbered_ranks.py`.
+**Test.** `tests/bugs/import/host_file_ignores_renumbered_ranks.py`.

@@ -15,4 +15,4 @@ That change first dropped the rows that another stopped agent had left in a leaf
 later one dropped its own (`host_given_back_in_anothers_outage`). A stopping agent now says where its ended ranks' rows end. Ticks keep their
 length until those are saved, and a tail causes no change before.
 
-**Test** Those two scripts; `ScheduleChooserTest.DropsNoRowsThatAStoppedAgentHasLeftInALeaf`; `core/host_given_back_after_its_output`.
+**Test** Those two scripts; `ScheduleChooserTest.DropsNoRowsThatAStoppedAgentHasLeftInALeaf`; `ends/host_given_back_after_its_output`.

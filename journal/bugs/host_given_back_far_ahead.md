@@ -9,5 +9,5 @@
 **Fix** An aggregator keeps up to 128 MB of rows past the credit, for ended processes whose agent is stopping. Ticks lengthen at once for such an agent.
 Rows beyond that room still need their agent to return.
 
-**Test** `core/host_given_back_far_ahead`, which fails before the fix; `TileBufferTest.TakesAStoppingAgentsEndedRanksPastTheCreditWhileItHasRoom`;
+**Test** `ends/host_given_back_far_ahead`, which fails before the fix; `TileBufferTest.TakesAStoppingAgentsEndedRanksPastTheCreditWhileItHasRoom`;
 `ScheduleChooserTest.LongerTicksWaitForASilentHostUnlessAStoppingOneNeedsThem`.

@@ -9,4 +9,4 @@ was too narrow for the budget asked for longer ticks, got none, and was tried ag
 
 **Fix.** While such rows are unsaved, a block cannot count on longer ticks, and is saved as it is.
 
-**Test.** `tests/bugs/core/host_given_back_in_a_tight_budget.py`, which fails without the fix.
+**Test.** `tests/bugs/ends/host_given_back_in_a_tight_budget.py`, which fails without the fix.

@@ -12,4 +12,4 @@ supervisor did not.
 and the spare folder check their owner, traces and temporary files are made exclusively, and a false mark of an
 encoder's crash only makes an aggregator rehearse its tasks.
 
-**Test.** `tests/bugs/launcher/host_takes_another_users_ring_folder.py`, which failed before.
+**Test.** `tests/bugs/launch/host_takes_another_users_ring_folder.py`, which failed before.

@@ -25,6 +25,6 @@ of its parts. And a first caller whose part stayed in `kernel` became a region w
 A row from an agent has up to twice as many regions of work, and the leaf packs it again. Each record's ledger has about 10 bytes for each part, of 256 at most.
 A caller that creeps up to 4% after it has taken 2 s stays in its function.
 
-**Test** `tests/bugs/launcher/hosts_name_one_function_differently.py` and `tests/bugs/clients/late_second_caller_halves_the_first.py`, which both failed
+**Test** `tests/bugs/function_names/hosts_name_one_function_differently.py` and `tests/bugs/function_names/late_second_caller_halves_the_first.py`, which both failed
 before, and `Callers.*` for the root's rule. The two faults are `rest_of_a_divided_function_understates_error.py` and `first_caller_holds_no_time.py`
 in `tests/bugs/clients`.

@@ -9,5 +9,5 @@
 **Fix** A visit that has lasted 0.3 s at a look is placed by its own latest samples. Either way the place is the innermost region with four fifths
 of that time. A rank that crashes at once in a rare function has no sample there, and is still placed where it usually is.
 
-**Test** `tests/bugs/clients/hung_rank_is_placed_in_the_wrong_function.py`, which failed before, and
+**Test** `tests/bugs/function_names/hung_rank_is_placed_in_the_wrong_function.py`, which failed before, and
 `Translator.WorkIsPlacedWhereItSurelyIsOrWhereALongVisitWasSeen`.

@@ -8,4 +8,4 @@
 
 **Fix** A claim's peers have at least what the exact mean and maximum leave them, so no claim passes the exact imbalance.
 
-**Test** `tests/bugs/answers/identical_ranks_blamed.py`.
+**Test** `tests/bugs/report/identical_ranks_blamed.py`.

@@ -8,4 +8,4 @@
 
 **Fix** The ladder treats it as a block with one quiet region.
 
-**Test** `core/idle_block_crashes_the_root`, which fails before the fix; `BlockJob.FitsABlockWithoutRegionsIntoAnyBudget`.
+**Test** `failover/idle_block_crashes_the_root`, which fails before the fix; `BlockJob.FitsABlockWithoutRegionsIntoAnyBudget`.

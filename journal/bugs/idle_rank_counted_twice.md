@@ -7,6 +7,6 @@
 **Cause** Lasting differences were evened out by multiplying each rank's time, which gives a rank at zero nothing.
 
 **Fix** A rank that is nearly idle is filled up with a share of the mean. The sums are also checked in the end
-([known17_saving_passes_cost](known17_saving_passes_cost.md)).
+([saving_passes_cost](saving_passes_cost.md)).
 
-**Test** `tests/bugs/answers/idle_rank_counted_twice.py`.
+**Test** `tests/bugs/report/idle_rank_counted_twice.py`.

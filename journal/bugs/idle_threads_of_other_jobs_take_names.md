@@ -11,4 +11,4 @@ change `perf_event_paranoid`.
 That costs a system call for each idle thread at each look, and such a thread's samples until then. The report's advice now also
 names the locked memory.
 
-**Test** `tests/bugs/clients/idle_threads_of_other_jobs_take_names.py`, which now asks for the names.
+**Test** `tests/bugs/threads/idle_threads_of_other_jobs_take_names.py`, which now asks for the names.

@@ -8,4 +8,4 @@
 
 **Fix** Only what passes the heaviest rank's work counts. In ticks, where much idling lowered the range too, it keeps what the busiest rank has more in all.
 
-**Test** `tests/bugs/answers/imbalance_may_cost_nothing_beside_a_sure_saving.py` and `views/ticks_imbalance_may_cost_nothing.py`, which fail without the fix.
+**Test** `tests/bugs/report/imbalance_may_cost_nothing_beside_a_sure_saving.py` and `report/ticks_imbalance_may_cost_nothing.py`, which fail without the fix.

@@ -12,4 +12,4 @@
 but ranks of an unmodified program name different ancestors of one function, and that would flatten their trees.
 Earlier traces lack the mark, so there only two different parents are noticed.
 
-**Test.** `tests/bugs/values/inclusive_time_goes_to_wrong_parent.py`. Also `Nesting.*`.
+**Test.** `tests/bugs/import/inclusive_time_goes_to_wrong_parent.py`. Also `Nesting.*`.

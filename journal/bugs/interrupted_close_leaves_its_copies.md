@@ -9,4 +9,4 @@
 **Fix.** A small process waits for the end of the one that saves kept rows, and removes the folder. That holds for SIGKILL too, and inside
 `run`. Drafts go on a signal as those of `export` do. A draft still outlasts SIGKILL.
 
-**Test.** `tests/bugs/stores/interrupted_close_leaves_its_copies.py`.
+**Test.** `tests/bugs/salvage/interrupted_close_leaves_its_copies.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A comment that names the columns in other places, or with another unit, is refused by its line.
 
-**Test.** `tests/bugs/values/joined_csv_with_commented_headers.py`. Also `Csv.FlawsAndAmbiguitiesAreNamed`.
+**Test.** `tests/bugs/import/joined_csv_with_commented_headers.py`. Also `Csv.FlawsAndAmbiguitiesAreNamed`.

@@ -4,9 +4,9 @@
 
 **How it showed.** It said "No stragglers" of a region in which a rank took eight times as long.
 
-**Cause.** [The fix for erased lags](known_52_straggler_erased.md) replaced a lag's parts by one stall, and the reader
+**Cause.** [The fix for erased lags](straggler_erased.md) replaced a lag's parts by one stall, and the reader
 dropped repeats before it selected regions.
 
 **Fix.** Parts that stand out alone are stored too, and regions are selected before repeats are dropped.
 
-**Test.** `tests/bugs/answers/joint_lag_vanishes_from_its_regions.py`.
+**Test.** `tests/bugs/report/joint_lag_vanishes_from_its_regions.py`.

@@ -10,5 +10,5 @@ unless the run was told to end. Completion no longer tells it that, and gives up
 **Fix** Rings of ended processes tell the clock if nobody else has in 2.5 s, which also puts that host's ticks in their place.
 If none knows it, the wait is 15 s.
 
-**Test** `launcher/kept_rows_wait_for_a_clock`, and `launcher/kept_ring_without_a_base_is_shifted`, in which a run of 5 s
+**Test** `salvage/kept_rows_wait_for_a_clock`, and `salvage/kept_ring_without_a_base_is_shifted`, in which a run of 5 s
 had read as one of 41 s.

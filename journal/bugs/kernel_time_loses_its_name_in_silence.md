@@ -9,4 +9,4 @@
 **Fix** Where such a stretch lacks far more samples than sleep or chance explains, the function around it is marked, and `run` and
 `report` name the setting. The names themselves need the privilege.
 
-**Test** `tests/bugs/clients/kernel_time_loses_its_name_in_silence.py`, which failed before.
+**Test** `tests/bugs/function_names/kernel_time_loses_its_name_in_silence.py`, which failed before.

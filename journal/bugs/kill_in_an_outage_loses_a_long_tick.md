@@ -9,5 +9,5 @@
 **Fix** A dead rank's open piece is closed at its last call or the last look at it. If that is over 1.28 s into a tick, it has a
 row there, as a rank that finishes has. At first that was saved [even if others outlived it](one_death_leaves_part_of_a_long_tick.md).
 
-**Test** `core/kill_in_an_outage_loses_a_long_tick`, which fails before the fix;
+**Test** `ends/kill_in_an_outage_loses_a_long_tick`, which fails before the fix;
 `TickTest.ADeathKeepsALongTickInProgressEvenUnseenAndInsideACall`.

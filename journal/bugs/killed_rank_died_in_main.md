@@ -9,4 +9,4 @@ function. If the visit's last part began at the look before, that was most of it
 
 **Fix** The kernel's record of the thread's end has its time, and no samples are due after that. It costs nothing, since the record was read anyway.
 
-**Test** `tests/bugs/clients/killed_rank_died_in_main.py` makes the look late, and failed in three runs of three before. The older script is unchanged.
+**Test** `tests/bugs/function_names/killed_rank_died_in_main.py` makes the look late, and failed in three runs of three before. The older script is unchanged.

@@ -3,7 +3,7 @@
 **Found by** an independent test of the agents, aggregators and the election. The second form was known by reading.
 
 **How it showed** A stranger that was killed made the root save the end of a live run (`killed_stranger_ends_run`). Strangers that
-ran in place of a lost host kept the root from ever marking a gap (`known_35_root_hears_strangers`).
+ran in place of a lost host kept the root from ever marking a gap (`root_hears_strangers`).
 
 **Cause** A fresh leaf gave each rank to the first ring that it heard. The root's only test was a digest of all rings, which it
 waived once any process had died, and which made it ignore all progress when it failed.
@@ -13,5 +13,5 @@ refuses all other rings. Before the first save, an agent remembers that its ring
 that cannot be read, and such a ring takes no rank from another host. A stranger that began in the very midst of the launch is
 still caught only by the digest. It costs some 7 bytes a record and 21 a message.
 
-**Test** `core/killed_stranger_ends_run`, `core/known_35_root_hears_strangers`;
+**Test** `failover/killed_stranger_ends_run`, `failover/root_hears_strangers`;
 `TileBufferTest.AFreshLeafBelievesNoRingFromBeforeOrAfterTheLaunch`, `ARingThatWasRefusedTakesNoFreshLeafBeforeTheFirstSave`.

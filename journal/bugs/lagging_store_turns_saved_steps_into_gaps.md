@@ -11,4 +11,4 @@ stores.
 rows stay, and the printed command completes the run once two stores are back.
 
 **Test** `tests/bugs/stores/lagging_store_turns_saved_steps_into_gaps.py`, and
-`tests/bugs/stores/every_ending_keeps_its_windows.py`.
+`tests/bugs/salvage/every_ending_keeps_its_windows.py`.

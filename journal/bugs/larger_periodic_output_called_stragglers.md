@@ -9,4 +9,4 @@ own.
 
 **Fix** They are judged by the episodes beside them, and then tested as a series.
 
-**Test** `tests/bugs/answers/larger_periodic_output_called_stragglers.py`.
+**Test** `tests/bugs/report/larger_periodic_output_called_stragglers.py`.

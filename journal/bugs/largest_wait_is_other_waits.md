@@ -10,4 +10,4 @@
 that: past 32 waits, one becomes a region only by its share of the time. A program can still use up 240, but each of the last must
 take a tenth of the time for some seconds.
 
-**Test** `tests/bugs/clients/largest_wait_is_other_waits.py`.
+**Test** `tests/bugs/report/largest_wait_is_other_waits.py`.

@@ -10,5 +10,5 @@
 run cannot end meanwhile. For silent ranks the ledger's own clock is the bound. That clock alone would have been wrong by as much
 as ranks start apart. It costs up to a beat (1.28 s) before the first tick is cut, and no data.
 
-**Test** `core/last_block_counted_twice`; `ScheduleChooserTest.TicksWaitToHearWhereTheSettledStepsEnd`; every timed seed of the
+**Test** `ends/last_block_counted_twice`; `ScheduleChooserTest.TicksWaitToHearWhereTheSettledStepsEnd`; every timed seed of the
 simulation now compares the trace's length with the run's.

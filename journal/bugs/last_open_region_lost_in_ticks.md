@@ -10,4 +10,4 @@ the leaf for the ticks did not wait for its rows.
 **Fix** Its agent says if 0.1 s or more were booked after its last row. It then departs only with the next step, like a rank
 that died.
 
-**Test** `core/last_open_region_lost_in_ticks`; `TickTest.TimeInAnOpenRegionAfterTheLastStepIsATail`.
+**Test** `ticks/last_open_region_lost_in_ticks`; `TickTest.TimeInAnOpenRegionAfterTheLastStepIsATail`.

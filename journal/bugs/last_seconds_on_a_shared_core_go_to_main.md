@@ -14,4 +14,4 @@ seen. Likewise, the first look counted the queueing of all of MPI's start, which
 then gave 0.1 and 0.5 s, the second with a quarter of a core for each rank. That rest is spread over the run, and within the
 stated error.
 
-**Test** `tests/bugs/clients/last_seconds_on_a_shared_core_go_to_main.py`: 0.4 to 1.3 s were lacking before, and none is now.
+**Test** `tests/bugs/function_names/last_seconds_on_a_shared_core_go_to_main.py`: 0.4 to 1.3 s were lacking before, and none is now.

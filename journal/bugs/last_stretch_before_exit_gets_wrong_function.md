@@ -8,4 +8,4 @@
 
 **Fix** It says nothing then, and the agent follows the stretch to the end, as for a rank that is killed.
 
-**Test** `tests/bugs/clients/last_stretch_before_exit_gets_wrong_function.py`, which failed before.
+**Test** `tests/bugs/function_names/last_stretch_before_exit_gets_wrong_function.py`, which failed before.

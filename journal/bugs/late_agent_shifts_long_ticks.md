@@ -12,4 +12,4 @@ region, and counts in the tick where it begins.
 rank's life had, which the simulation refused in dozens of seeds. A gap would lose all ranks' time until the agent came. Not tried: recorders and the
 run's clock could both take their phase from the calendar.
 
-**Test** `core/late_agent_shifts_long_ticks`, which is expected to fail.
+**Test** `ticks/late_agent_shifts_long_ticks`, which is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** Readers work such a block's totals out anew. The sums stay exact. The lists do so with up to ten ranks, and otherwise come from decoded values with their error. The viewer's coarsest pictures of those steps still come from the stored totals.
 
-**Test.** `tests/bugs/views/late_dispute_leaves_exact_totals_wrong.py`, which fails without the fix. Its first form also passed a wrong rank that was not called exact; it now requires the right one, with 4 and 12 ranks.
+**Test.** `tests/bugs/viewer/late_dispute_leaves_exact_totals_wrong.py`, which fails without the fix. Its first form also passed a wrong rank that was not called exact; it now requires the right one, with 4 and 12 ranks.

@@ -8,4 +8,4 @@
 
 **Fix** It rebinds only the loader's own slots, and only of symbols with a version.
 
-**Test** `tests/bugs/clients/late_mpi_resets_function_pointers.py`.
+**Test** `tests/bugs/in_process/late_mpi_resets_function_pointers.py`.

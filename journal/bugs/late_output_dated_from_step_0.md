@@ -9,4 +9,4 @@ was two findings of 96 steps, for 75.
 
 **Fix** A period has a first and a last step, which are fitted as the ends of a spell are.
 
-**Test** `tests/bugs/answers/late_output_dated_from_step_0.py` and `tests/bugs/answers/changed_output_interval_told_twice.py`.
+**Test** `tests/bugs/report/late_output_dated_from_step_0.py` and `tests/bugs/report/changed_output_interval_told_twice.py`.

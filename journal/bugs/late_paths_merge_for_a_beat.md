@@ -12,4 +12,4 @@ two seconds.
 **Fix** The agent also unwinds at its glances, which come four times a second, and after a new path at first every 23 ms. That
 gave 4.4 s. Without the quicker ones it was 0.6 s. It costs one more word read at each glance.
 
-**Test** `tests/bugs/clients/late_paths_merge_for_a_beat.py`.
+**Test** `tests/bugs/function_names/late_paths_merge_for_a_beat.py`.

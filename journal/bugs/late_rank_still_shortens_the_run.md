@@ -8,4 +8,4 @@
 
 **Fix** A start that is over a second late is part of the first step.
 
-**Test** `core/late_rank_still_shortens_the_run`.
+**Test** `ends/late_rank_still_shortens_the_run`.

@@ -9,4 +9,4 @@
 **Fix** A dozen more are kept for calls without their sites, so that wait is `MPI_Allreduce`. Like the last of the others, one takes 0.4 s
 within some 8 s. Later work shares a meter, which samples divide. A call that has its meter costs what it did.
 
-**Test** `tests/bugs/clients/late_wait_of_a_large_program_has_no_name.py`, which failed before.
+**Test** `tests/bugs/function_names/late_wait_of_a_large_program_has_no_name.py`, which failed before.

@@ -4,7 +4,7 @@
 
 **How it showed** With a small ring, 7 of 1,500 steps were saved.
 
-**Cause** The supervisor on `run`'s host [started a new coordinator](known_06_later_launch_after_run_has_died.md) only
+**Cause** The supervisor on `run`'s host [started a new coordinator](later_launch_after_run_has_died.md) only
 for a launch that it saw there.
 
 **Fix** It also does once all launches that it knows are finished. So a launch on other hosts still waits while an

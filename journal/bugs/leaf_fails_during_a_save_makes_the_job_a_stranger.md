@@ -11,4 +11,4 @@ So every block passed for another launch's.
 **Fix** When more ranks have departed, a leaf forgets those that it knows only as leaving, and takes them from the same ledger. On the real programs
 all 8 runs then ended, with only the lost leaf's steps as a gap, where none of 4 had before.
 
-**Test** `core/leaf_fails_during_a_save_makes_the_job_a_stranger`; `TileBufferTest.KeepsTheDigestWhenALaterLedgerSplitsRanksThatWereLeavingTogether`.
+**Test** `failover/leaf_fails_during_a_save_makes_the_job_a_stranger`; `TileBufferTest.KeepsTheDigestWhenALaterLedgerSplitsRanksThatWereLeavingTogether`.

@@ -9,4 +9,4 @@
 **Still open** The 90% could then be kept only by a gap, with the budget unspent. The pace now keeps the last block's room
 within the 90%, so it takes a block that fits in no form, or one that SIGTERM closes, to pass that.
 
-**Test** `core/least_trace_passes_90_percent`, which is expected to fail.
+**Test** `budget/least_trace_passes_90_percent`, which is expected to fail.

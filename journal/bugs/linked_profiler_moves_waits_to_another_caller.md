@@ -10,4 +10,4 @@
 libraries never read. Waits before that look still go to the instruction's first path. A call reads that one more word, beside those that it
 has just compared.
 
-**Test** `tests/bugs/clients/linked_profiler_moves_waits_to_another_caller.py`, which failed before.
+**Test** `tests/bugs/function_names/linked_profiler_moves_waits_to_another_caller.py`, which failed before.

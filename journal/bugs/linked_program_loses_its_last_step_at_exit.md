@@ -8,4 +8,4 @@
 
 **Fix** An exit waits only until `MPI_Finalize`.
 
-**Test** `tests/bugs/clients/linked_program_loses_its_last_step_at_exit.py`, which failed before.
+**Test** `tests/bugs/ends/linked_program_loses_its_last_step_at_exit.py`, which failed before.

@@ -9,4 +9,4 @@ and a rank kept its old peers.
 
 **Fix.** Their keys have the digest of the groups.
 
-**Test.** `tests/bugs/views/live_viewer_keeps_figures_of_old_groups.py`, which fails without the fix.
+**Test.** `tests/bugs/viewer/live_viewer_keeps_figures_of_old_groups.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Fix** Decoded planes and orders by slowness are too.
 
-**Test** `tests/bugs/stores/live_viewer_keeps_totals_that_a_dispute_outdates.py`, which failed before.
+**Test** `tests/bugs/readers/live_viewer_keeps_totals_that_a_dispute_outdates.py`, which failed before.

@@ -9,4 +9,4 @@
 **Fix** If all ranks that are heard have ended without a step, the change comes during the first wait. It now takes 12 s, as it
 does with steps.
 
-**Test** `core/lone_rank_without_steps`, which fails before the fix.
+**Test** `ticks/lone_rank_without_steps`, which fails before the fix.

@@ -12,7 +12,7 @@ learns its own at its end. Nor does it borrow the stand-in's profile any more: i
 left the same call, if its own allow that. A part of it ends where the samples show other work. A visit that turns out to be a
 usual one hands its samples back.
 
-**Test** `tests/bugs/clients/long_function_partly_booked_to_main.py`, `tests/bugs/answers/long_stretch_booked_to_main.py`, and
+**Test** `tests/bugs/function_names/long_function_partly_booked_to_main.py`, `tests/bugs/function_names/long_stretch_booked_to_main.py`, and
 `Translator.AVisitThatGoesOnIsFoundInWhicheverMeterHoldsIt`.
 
 The seeded programs of `bench/books` then showed three more ways into `main`. A function that blocked once for a second was over before the

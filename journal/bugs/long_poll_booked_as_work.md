@@ -9,6 +9,6 @@ data takes milliseconds.
 
 **Fix** Every poll is timed, like any other call. One reading for each poll would not do: it cannot say whether a long interval
 lay inside the poll or after it. This costs time in programs that poll very often, as [the entry on
-that](known_47_polling_loses_over_1_percent.md) says.
+that](polling_loses_over_1_percent.md) says.
 
-**Test** `tests/bugs/clients/long_poll_booked_as_work.py`.
+**Test** `tests/bugs/polls/long_poll_booked_as_work.py`.

@@ -14,6 +14,6 @@ so each small block took from it, and a hang could borrow it all. Now it keeps 1
 taken, within the plan's 90%. A hang that does not fit beside that waits in the rings. If the job is then killed, its steps are
 the last block.
 
-**Test** `core/long_regions_burn_budget`; `ScheduleChooserTest.LongRegionsAreNoHangsWhileTheLastOneIsOwedFor`,
+**Test** `budget/long_regions_burn_budget`; `ScheduleChooserTest.LongRegionsAreNoHangsWhileTheLastOneIsOwedFor`,
 `BlockClockTest.AHangWaitsIfTheBudgetSaysSoButAFlushDoesNot`,
 `Pace.LeavesTheLastBlockWhatTheCoarsestHaveTakenWithinThePlansShare`.

@@ -8,4 +8,4 @@
 
 **Fix** It leaves them out, as the fit does.
 
-**Test** `tests/bugs/answers/long_regrids_hide_the_growth_in_ticks.py`, which failed before.
+**Test** `tests/bugs/report/long_regrids_hide_the_growth_in_ticks.py`, which failed before.

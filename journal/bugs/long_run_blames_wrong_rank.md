@@ -9,4 +9,4 @@
 **Fix** The list must allow the rank a third of the excess that it has in the stand-in. See also
 [report_samples_miss_who_is_slow](report_samples_miss_who_is_slow.md).
 
-**Test** `tests/bugs/answers/long_run_blames_wrong_rank.py`.
+**Test** `tests/bugs/report/long_run_blames_wrong_rank.py`.

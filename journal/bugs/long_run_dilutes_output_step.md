@@ -8,4 +8,4 @@
 
 **Fix** In a sample, a period keeps only the steps that show the excess. The period itself comes from the exact series.
 
-**Test** `tests/bugs/answers/long_run_dilutes_output_step.py`.
+**Test** `tests/bugs/report/long_run_dilutes_output_step.py`.

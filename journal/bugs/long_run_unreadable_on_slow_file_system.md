@@ -10,4 +10,4 @@ request queued the same work again.
 **Fix** A read looks ahead 16 KB at a time, and ends after 64 calls of the disk. A store that is asked again for a read
 in progress says so and does not queue it, and the reader goes on waiting.
 
-**Test** `tests/bugs/long_runs/long_run_unreadable_on_slow_file_system.py`, and `src/store/fetcher_test.cc`.
+**Test** `tests/bugs/readers/long_run_unreadable_on_slow_file_system.py`, and `src/store/fetcher_test.cc`.

@@ -8,5 +8,5 @@
 
 **Fix** Long ones are not given back.
 
-**Test** `tests/bugs/clients/long_stalls_in_ticks_name_no_rank.py`, which can pass by chance without the fix. A trace that had shown it is now
+**Test** `tests/bugs/report/long_stalls_in_ticks_name_no_rank.py`, which can pass by chance without the fix. A trace that had shown it is now
 answered rightly.

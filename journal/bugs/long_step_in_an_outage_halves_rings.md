@@ -8,4 +8,4 @@
 
 **Fix** It then goes by the mean size of the rows in the ring, which is exact by the time that it fills.
 
-**Test** `core/long_step_in_an_outage_halves_rings`, which fails before the fix.
+**Test** `ticks/long_step_in_an_outage_halves_rings`, which fails before the fix.

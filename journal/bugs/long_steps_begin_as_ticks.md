@@ -11,4 +11,4 @@ with, and later the stall itself counted as the time without steps.
 **Fix** A running process has no such tail before its first step, and its second is compared with the first. The calls must have lasted for two usual steps.
 So a hang before the first step is saved only after `first_step_seconds`, or at the run's end.
 
-**Test** `core/long_steps_begin_as_ticks`; `core/long_stall_in_a_step_turns_to_clock`; `ScheduleChooserTest.ALongCallLateInAnyStepIsNoTail`.
+**Test** `ticks/long_steps_begin_as_ticks`; `ticks/long_stall_in_a_step_turns_to_clock`; `ScheduleChooserTest.ALongCallLateInAnyStepIsNoTail`.

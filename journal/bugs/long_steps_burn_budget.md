@@ -9,4 +9,4 @@ were wanted, and each short block ended that.
 
 **Fix** Stalls are always measured, and the guard acts whenever the pace has no block to spare.
 
-**Test** `core/long_steps_burn_budget`.
+**Test** `budget/long_steps_burn_budget`.

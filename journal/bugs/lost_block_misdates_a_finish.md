@@ -9,4 +9,4 @@
 **Fix.** Such a departure carries the lost steps. The text says "in the lost steps 64-127", and the JSON has
 `earliest_step`.
 
-**Test.** `tests/bugs/values/lost_block_misdates_a_finish.py`, which fails without the fix.
+**Test.** `tests/bugs/finished_ranks/lost_block_misdates_a_finish.py`, which fails without the fix.

@@ -16,4 +16,4 @@ in all. A rank that keeps its core has no such credit, and a round of a few requ
 This is the one inference that is left. It can book as waiting short tasks that come amid long spins on a shared core, by about as
 much as it saves a plain spin.
 
-**Test** `tests/bugs/clients/lost_core_between_polls_is_wait.py`, and both sides of the rule in `src/paths/polling_loop_test.cc`.
+**Test** `tests/bugs/polls/lost_core_between_polls_is_wait.py`, and both sides of the rule in `src/paths/polling_loop_test.cc`.

@@ -9,7 +9,7 @@ more than that between two losses inside a poll.
 
 **Fix** The limit is 64. That alone left 13% as work, so the credit is also four times the gaps' due share, not twice.
 
-**Test** `tests/bugs/clients/lost_core_in_a_slow_spin_is_work.py`.
+**Test** `tests/bugs/polls/lost_core_in_a_slow_spin_is_work.py`.
 
 With pauses of up to four times the longest seen inside a poll, 94 to 98% of that spin was waiting in four runs on a busy machine.
 

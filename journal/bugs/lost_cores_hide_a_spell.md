@@ -14,4 +14,4 @@ steps. Much interference rules out growth that no region's regrids confirm.
 In nine further runs beside three busy loops, eight name the rank, where four did. Seventeen healthy ones got no new finding.
 [One kind remains](own_lost_core_hides_a_spell.md).
 
-**Test** `tests/bugs/answers/lost_cores_hide_a_spell.py`, which failed before.
+**Test** `tests/bugs/report/lost_cores_hide_a_spell.py`, which failed before.

@@ -11,4 +11,4 @@ refused the run for good, and `runs` showed the other two as behind.
 past that point, and has not heard of it, sets its log aside, where readers can still have its windows. If nothing was
 saved since the loss, its records come back instead.
 
-**Test.** `tests/bugs/stores/lost_disk_returns_after_the_close.py`, which failed before.
+**Test.** `tests/bugs/salvage/lost_disk_returns_after_the_close.py`, which failed before.

@@ -9,4 +9,4 @@
 **Fix** The recorder notes which regions were begun too deep. An end of any other closes that region and all inside it, as it
 does within the limit.
 
-**Test** `tests/bugs/clients/missed_ends_swallow_later_regions.py`, also with `SCOPE=1`.
+**Test** `tests/bugs/in_process/missed_ends_swallow_later_regions.py`, also with `SCOPE=1`.

@@ -8,4 +8,4 @@
 
 **Fix** They put it in the assignment. From there it reaches the cluster file, the roles and the writer.
 
-**Test** `tests/bugs/stores/moved_stores_leave_no_trace_file.py`.
+**Test** `tests/bugs/salvage/moved_stores_leave_no_trace_file.py`.

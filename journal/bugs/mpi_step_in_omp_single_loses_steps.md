@@ -9,4 +9,4 @@
 **Fix** The rank turns the run to the clock before it ends any further step. Ending the lost steps later, on the recording thread,
 would keep the count but put their time in the wrong ones.
 
-**Test** `tests/bugs/clients/mpi_step_in_omp_single_loses_steps.py`.
+**Test** `tests/bugs/ticks/mpi_step_in_omp_single_loses_steps.py`.

@@ -8,4 +8,4 @@
 
 **Fix** Such a name now ends after its offset.
 
-**Test** `tests/bugs/stores/name_refuses_program_with_a_space.py`.
+**Test** `tests/bugs/launch/name_refuses_program_with_a_space.py`.

@@ -4,7 +4,7 @@
 
 **How it showed** Two launches by a remote shell, a second apart and with different arguments, were both refused.
 
-**Cause** [Parents](known_05_nameless_launches_get_no_trace.md) tell launches apart only on one host.
+**Cause** [Parents](nameless_launches_get_no_trace.md) tell launches apart only on one host.
 
 **Fix** Processes without a launch name also leave a digest of their arguments, working folder and
 `MASTER_PORT`. Two whole launches are apart if each has one digest, and those differ.

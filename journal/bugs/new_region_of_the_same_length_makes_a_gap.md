@@ -9,4 +9,4 @@ was added.
 
 **Fix** Agent and leaf compare a digest of the table.
 
-**Test** `core/new_region_of_the_same_length_makes_a_gap`.
+**Test** `ticks/new_region_of_the_same_length_makes_a_gap`.

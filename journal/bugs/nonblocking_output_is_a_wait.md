@@ -10,4 +10,4 @@
 One that also covers a message is still a wait, since its time cannot be divided. While such I/O is under way, a wait looks at
 each of its requests.
 
-**Test** `tests/bugs/clients/nonblocking_output_is_a_wait.py`.
+**Test** `tests/bugs/polls/nonblocking_output_is_a_wait.py`.

@@ -10,5 +10,5 @@
 A folder whose log has forked is never spliced on. Damaged records at the end are cut off, since an end needs the last ledger, and the trace is marked.
 `close` warns and exits with 1, and `run` deletes nothing.
 
-**Test.** `tests/bugs/stores/one_bad_bit_in_the_last_folder_gives_no_trace.py`. `CloseWorksFromFoldersAndWarnsOfOneAlone` expected the refusal,
+**Test.** `tests/bugs/salvage/one_bad_bit_in_the_last_folder_gives_no_trace.py`. `CloseWorksFromFoldersAndWarnsOfOneAlone` expected the refusal,
 and now expects the same words and the log's bytes in the file.

@@ -10,4 +10,4 @@
 over 1.28 s. If it reaches only to a last sign of life, none may go on for over 20 ms. Otherwise the tick is a `process_died` gap. The simulation's
 check is as strict as it was at first. The cost is [that tick](deaths_apart_lose_a_long_tick.md).
 
-**Test** `core/one_death_leaves_part_of_a_long_tick`, which fails before the fix; seed 1145.
+**Test** `ends/one_death_leaves_part_of_a_long_tick`, which fails before the fix; seed 1145.

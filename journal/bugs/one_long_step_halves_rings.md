@@ -8,4 +8,4 @@
 
 **Fix** It keeps the latest of each rank.
 
-**Test** `core/one_long_step_halves_rings`; `TileBufferTest.ARingIsAsLargeAsItsAgentLastSaid`.
+**Test** `ticks/one_long_step_halves_rings`; `TileBufferTest.ARingIsAsLargeAsItsAgentLastSaid`.

@@ -8,4 +8,4 @@
 
 **Fix** For a process that has died, it is ten usual steps. For one that lives, the longest step puts it off only to 120 s, or to twice that step.
 
-**Test** `core/one_long_step_hides_the_tail`; `ScheduleChooserTest.OneLongStepHidesNoTailFromAKill`.
+**Test** `ends/one_long_step_hides_the_tail`; `ScheduleChooserTest.OneLongStepHidesNoTailFromAKill`.

@@ -9,4 +9,4 @@
 **Fix** If one unusually long step can explain half of the growth, the root measures again from that rank's next step on. Components
 that have had such a step turn to the clock 5 s and a step later than before.
 
-**Test** `core/one_slow_step_turns_to_clock`, which fails before the fix; `ScheduleChooserTest.OneStallIsNoOtherComponentButHidesNone`.
+**Test** `ticks/one_slow_step_turns_to_clock`, which fails before the fix; `ScheduleChooserTest.OneStallIsNoOtherComponentButHidesNone`.

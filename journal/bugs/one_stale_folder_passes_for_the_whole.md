@@ -11,5 +11,5 @@ deleted. This is what was left of the trace of gaps that was once seen on 1,000 
 whenever the folders do not vouch. If they cannot either, the trace says so, nothing is deleted, and `run` prints the
 command. The steps themselves cannot be had while the hosts are cut off.
 
-**Test** `tests/bugs/launcher/one_stale_folder_passes_for_the_whole.py`, and
-`tests/bugs/stores/every_ending_keeps_its_windows.py`.
+**Test** `tests/bugs/salvage/one_stale_folder_passes_for_the_whole.py`, and
+`tests/bugs/salvage/every_ending_keeps_its_windows.py`.

@@ -8,4 +8,4 @@
 
 **Fix** It is dropped only if its own ranks lost over a third of that time.
 
-**Test** `tests/bugs/answers/one_stop_hides_untimed_work.py`, which failed before.
+**Test** `tests/bugs/report/one_stop_hides_untimed_work.py`, which failed before.

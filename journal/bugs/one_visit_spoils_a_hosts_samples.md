@@ -1,6 +1,6 @@
 # One ill-timed look could cost a host its functions, or crash its agent
 
-**Found by** `long_runs/agent_keeps_soft_file_limit`, with 128 ranks on three cores. Now and then all time stayed in `main`, or the agent died of SIGSEGV.
+**Found by** `launch/agent_keeps_soft_file_limit`, with 128 ranks on three cores. Now and then all time stayed in `main`, or the agent died of SIGSEGV.
 
 **Cause** A visit can be in its meter before the log shows its end. It is then credited to the time between two readings of one moment. Where that came to
 -1 ns, the rate of samples was 0/0. The NaN went into the host's pool for good, and into a split with no shares, which the translator read past.

@@ -8,4 +8,4 @@
 
 **Fix** One byte now says whether to search at all.
 
-**Test** `tests/bugs/clients/open_file_request_slows_every_poll.py`.
+**Test** `tests/bugs/call_cost/open_file_request_slows_every_poll.py`.

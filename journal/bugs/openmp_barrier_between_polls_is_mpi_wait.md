@@ -8,4 +8,4 @@
 
 **Fix** A yield is a nap only within 10 µs of the poll.
 
-**Test** `tests/bugs/clients/openmp_barrier_between_polls_is_mpi_wait.py`, and `src/paths/polling_loop_test.cc`.
+**Test** `tests/bugs/threads/openmp_barrier_between_polls_is_mpi_wait.py`, and `src/paths/polling_loop_test.cc`.

@@ -8,4 +8,4 @@
 
 **Fix.** They are kept under the steps that they cover.
 
-**Test.** `tests/bugs/views/order_made_before_its_steps_is_kept.py`, which fails without the fix.
+**Test.** `tests/bugs/viewer/order_made_before_its_steps_is_kept.py`, which fails without the fix.

@@ -15,5 +15,5 @@ process notes its processor time at the start and the finish, so the last interv
 
 It costs other threads two readings of the clock for each call. While they wait, rows are held for one more look.
 
-**Test** `tests/bugs/clients/other_threads_waits_are_a_coin_toss.py`, `tests/bugs/clients/one_poll_on_a_thread_hides_io.py` and
+**Test** `tests/bugs/threads/other_threads_waits_are_a_coin_toss.py`, `tests/bugs/threads/one_poll_on_a_thread_hides_io.py` and
 `src/paths/other_threads_test.cc`.

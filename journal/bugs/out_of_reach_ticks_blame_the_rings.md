@@ -11,5 +11,5 @@ pieces that had been freed.
 **Fix** That tick is a gap too if the ring's oldest piece lies past its beginning. The lost stretch is then an
 `out_of_reach` gap of the true length, though not of the true number of ticks.
 
-**Test** `tests/bugs/stores/out_of_reach_ticks_blame_the_rings.py` and
-`tests/bugs/stores/out_of_reach_turn_cuts_time_out.py`.
+**Test** `tests/bugs/salvage/out_of_reach_ticks_blame_the_rings.py` and
+`tests/bugs/salvage/out_of_reach_turn_cuts_time_out.py`.

@@ -12,4 +12,4 @@ for earlier endings, unless a gap follows them (`cut_host_with_the_root_ends_the
 
 At first each new plan dated the earlier endings anew (`cut_host_with_an_aggregator_ends_the_run`).
 
-**Test** Those two scripts; `core/outage_beside_finished_ranks_ends_the_run`; `BlockClockTest.EndsWithoutASilentHostOnlyIfOthersHaveEndedSince`.
+**Test** Those two scripts; `ends/outage_beside_finished_ranks_ends_the_run`; `BlockClockTest.EndsWithoutASilentHostOnlyIfOthersHaveEndedSince`.

@@ -14,6 +14,6 @@ computing got the usual share of sleep.
 shares are those of the remaining time. A row's waiting comes out of the stretches that had it. The scripts gave 2.9 and 2.5 s. We
 did not name such sleep by the peeks alone: a thread that only keeps MPI moving waits during all output, too.
 
-**Test** `tests/bugs/clients/output_beside_a_communication_thread_loses_its_name.py`,
+**Test** `tests/bugs/threads/output_beside_a_communication_thread_loses_its_name.py`,
 `computing_beside_a_communication_thread_loses_its_name.py` beside it, and
 `Translator.WaitingBehindOtherThreadsComesOutOfTheStretchThatHasIt`, which replaces the test of the old rule.

@@ -4,9 +4,9 @@
 
 **How it showed.** 17 of rank 0's 20 outputs were listed, and buried the one real stall.
 
-**Cause.** [Joint lags](known_52_straggler_erased.md) are named after the part that stands out most. That changed from
+**Cause.** [Joint lags](straggler_erased.md) are named after the part that stands out most. That changed from
 one output to the next, so no region had a period.
 
 **Fix.** Parts that all stand out alone are not joined.
 
-**Test.** `tests/bugs/answers/output_in_three_regions_called_stragglers.py`.
+**Test.** `tests/bugs/report/output_in_three_regions_called_stragglers.py`.

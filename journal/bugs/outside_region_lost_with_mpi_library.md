@@ -8,4 +8,4 @@
 
 **Fix** Once the program has chosen that region, it stays, and the MPI library treats it as any other of the program's own.
 
-**Test** `tests/bugs/clients/outside_region_lost_with_mpi_library.py`.
+**Test** `tests/bugs/in_process/outside_region_lost_with_mpi_library.py`.

@@ -10,4 +10,4 @@
 region's source is `several functions`, on whichever host. They stay one region: a name that depended on what each
 host had seen would differ between hosts.
 
-**Test.** `tests/bugs/clients/overloads_blame_the_wrong_line.py`, which fails without the fix.
+**Test.** `tests/bugs/function_names/overloads_blame_the_wrong_line.py`, which fails without the fix.

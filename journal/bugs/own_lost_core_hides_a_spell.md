@@ -9,4 +9,4 @@ shows as rare.
 
 **Still open** No further fix was tried.
 
-**Test** `tests/bugs/answers/own_lost_core_hides_a_spell.py`, which is expected to fail.
+**Test** `tests/bugs/report/own_lost_core_hides_a_spell.py`, which is expected to fail.

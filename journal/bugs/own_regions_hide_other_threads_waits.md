@@ -11,4 +11,4 @@ to where its sleep began. The wait is taken from that region alone, and not at a
 makes no call gets a meter with no time, which leads the agent to the path file. Waits that are more than 5 s old when an agent
 first sees them have no mark left, and stay work.
 
-**Test** `tests/bugs/clients/own_regions_hide_other_threads_waits.py`, which failed before.
+**Test** `tests/bugs/threads/own_regions_hide_other_threads_waits.py`, which failed before.

@@ -8,4 +8,4 @@
 
 **Fix** A stop that a region holds is not.
 
-**Test** `tests/bugs/answers/own_stop_hides_untimed_work.py`, which failed before.
+**Test** `tests/bugs/report/own_stop_hides_untimed_work.py`, which failed before.

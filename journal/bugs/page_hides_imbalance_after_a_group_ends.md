@@ -8,4 +8,4 @@
 
 **Fix.** The server works the figure out for the steps in view, with the report's groups and the report's function. The page only shows it.
 
-**Test.** `tests/bugs/views/page_hides_imbalance_after_a_group_ends.py`, for the whole run and for steps before and after the finish. It fails without the fix.
+**Test.** `tests/bugs/viewer/page_hides_imbalance_after_a_group_ends.py`, for the whole run and for steps before and after the finish. It fails without the fix.

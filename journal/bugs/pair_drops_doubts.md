@@ -8,4 +8,4 @@
 
 **Fix.** It sends both, and the page shows them with the same note.
 
-**Test.** `tests/bugs/views/pair_drops_doubts.py`.
+**Test.** `tests/bugs/viewer/pair_drops_doubts.py`.

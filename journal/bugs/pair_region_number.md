@@ -8,4 +8,4 @@
 
 **Fix.** A number that is no region's name is a column of A.
 
-**Test.** `tests/bugs/views/pair_region_number.py`.
+**Test.** `tests/bugs/viewer/pair_region_number.py`.

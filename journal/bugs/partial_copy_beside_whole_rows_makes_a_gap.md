@@ -9,4 +9,4 @@ which had finished.
 
 **Fix.** Each rank is taken from one folder in which its ring can be read, and an agent's index lists only those. Other ranks are absent, like those of a host that kept nothing.
 
-**Test.** `tests/bugs/stores/partial_copy_beside_whole_rows_makes_a_gap.py`.
+**Test.** `tests/bugs/salvage/partial_copy_beside_whole_rows_makes_a_gap.py`.

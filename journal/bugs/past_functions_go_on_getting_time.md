@@ -9,7 +9,7 @@ added up to 2, and all were halved.
 
 **Fix** What the sure changes take beyond a visit's time comes out of the other functions alone.
 
-**Test** `Evidence.ANewFunctionTakesThePlaceOfManySmallOnes`, which gave a half before, and `tests/bugs/clients/past_functions_go_on_getting_time.py`.
+**Test** `Evidence.ANewFunctionTakesThePlaceOfManySmallOnes`, which gave a half before, and `tests/bugs/function_names/past_functions_go_on_getting_time.py`.
 That judges the time which goes to functions that ended 5 s before: 68 s of 208 before the fix. After it, that was under 0.5 s with a core for each run, and up to 17 s on
 shared ones, where samples are few. The limit is 21 s. At first it
 judged each function's stated error, and so failed now and then for [another bug](brief_functions_pass_their_error.md).

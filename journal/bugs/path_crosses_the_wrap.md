@@ -8,4 +8,4 @@
 
 **Fix.** The line is broken where the shorter way between two moments leads past the last rank.
 
-**Test.** `tests/bugs/views/path_crosses_the_wrap.py`.
+**Test.** `tests/bugs/report/path_crosses_the_wrap.py`.

@@ -9,4 +9,4 @@
 **Fix** An agent tells its rings only after a hello has been answered within 20 ms. That limit doubles with each round that misses it, so slow
 links take a few rounds, and no single delay counts. It costs one round trip at the start.
 
-**Test** `core/paused_agent_gets_a_stale_clock`, which fails before the fix.
+**Test** `ticks/paused_agent_gets_a_stale_clock`, which fails before the fix.

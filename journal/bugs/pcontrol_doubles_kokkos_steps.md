@@ -8,4 +8,4 @@
 
 **Fix** It is not if that variable is set.
 
-**Test** `tests/bugs/clients/pcontrol_doubles_kokkos_steps.py`.
+**Test** `tests/bugs/ticks/pcontrol_doubles_kokkos_steps.py`.

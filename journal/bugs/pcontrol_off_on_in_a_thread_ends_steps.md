@@ -8,4 +8,4 @@
 
 **Fix** It first asks whether the call only switches.
 
-**Test** `tests/bugs/clients/pcontrol_off_on_in_a_thread_ends_steps.py`.
+**Test** `tests/bugs/ticks/pcontrol_off_on_in_a_thread_ends_steps.py`.

@@ -9,4 +9,4 @@ slow in a wait.
 
 **Fix** So few ticks are no yardstick, all of the region's ticks count for its parts, and a wait that grows evenly from rank to rank sets no pace.
 
-**Test** `Answers.ASweepIsTurnsWhereverTheTicksCutIt`, and `tests/bugs/clients/pipeline_in_ticks_is_slow_communication.py`.
+**Test** `Answers.ASweepIsTurnsWhereverTheTicksCutIt`, and `tests/bugs/report/pipeline_in_ticks_is_slow_communication.py`.

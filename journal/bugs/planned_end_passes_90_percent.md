@@ -9,4 +9,4 @@
 **Fix.** It keeps to the pace like any other, and takes more only to avoid a gap. A run that is over budget and only a
 few blocks long gets up to a tenth fewer bytes.
 
-**Test.** `tests/bugs/values/planned_end_passes_90_percent.py`.
+**Test.** `tests/bugs/budget/planned_end_passes_90_percent.py`.

@@ -9,4 +9,4 @@
 **Fix** [Naps are now timed where they happen](sleep_elsewhere_turns_work_into_waits.md). The ring holds work and waiting apart,
 whether or not an agent lives.
 
-**Test** `tests/bugs/clients/polled_work_is_wait_after_agent_restart.py`.
+**Test** `tests/bugs/polls/polled_work_is_wait_after_agent_restart.py`.

@@ -8,4 +8,4 @@
 
 **Fix** [There is no such meter any more](sleep_elsewhere_turns_work_into_waits.md): that work never leaves its region.
 
-**Test** `tests/bugs/clients/polling_regions_become_other_work.py`.
+**Test** `tests/bugs/polls/polling_regions_become_other_work.py`.

@@ -10,4 +10,4 @@
 since hosts may each have a copy. Programs under `/usr` have no digest, or hosts with different builds of Python would no
 longer be compared. One file under two names is still two groups, as a program may act by its name.
 
-**Test** `tests/bugs/clients/programs_of_one_name_are_one_group.py`, which failed before.
+**Test** `tests/bugs/launch/programs_of_one_name_are_one_group.py`, which failed before.

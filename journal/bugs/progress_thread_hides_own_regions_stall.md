@@ -10,5 +10,5 @@ always been so.
 **Fix** A mark also says whether a call was answered in its slot. A sleep counts only up to such an answer. One that still goes on
 at a look counts if it is in a futex or a loop of naps, or if the agent may not ask.
 
-**Test** `tests/bugs/clients/progress_thread_hides_own_regions_stall.py`, which failed before, and
+**Test** `tests/bugs/threads/progress_thread_hides_own_regions_stall.py`, which failed before, and
 `OtherThreads.OnlyASleepThatLastsUntilAnAnswerIsForTheOtherThread`.

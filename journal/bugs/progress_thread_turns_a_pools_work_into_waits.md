@@ -10,5 +10,5 @@
 as those were awake, the overlap is open, and its peeks count a moment as waiting only if none of them runs. Such waits are thus
 known for each look, not for each step, and carry their error.
 
-**Test** `tests/bugs/clients/progress_thread_turns_a_pools_work_into_waits.py`, which failed before, and
+**Test** `tests/bugs/threads/progress_thread_turns_a_pools_work_into_waits.py`, which failed before, and
 `OtherThreads.SleepBesideAPoolThatWorksIsNoWait`.

@@ -8,4 +8,4 @@
 
 **Fix.** The paths of the file and of its secret are made absolute when it is first read.
 
-**Test.** `tests/bugs/stores/python_chdir_turns_to_other_stores.py`, which fails without the fix.
+**Test.** `tests/bugs/readers/python_chdir_turns_to_other_stores.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Fix.** A fork waits for the library's calls. A child whose parent had started workers runs its loops itself. It had no workers before either, since threads are not inherited.
 
-**Test.** `tests/bugs/values/python_child_hangs_after_a_call.py`, which fails without the fix.
+**Test.** `tests/bugs/readers/python_child_hangs_after_a_call.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Fix** A process that finds another's sessions leaves them untouched, also at its end, and opens its own.
 
-**Test** `tests/bugs/stores/python_pool_hangs_on_a_run_on_stores.py`, which fails without the fix.
+**Test** `tests/bugs/readers/python_pool_hangs_on_a_run_on_stores.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Fix.** A snapshot is replaced only by a longer one, under a lock that is not held while the stores are asked.
 
-**Test.** `tests/bugs/stores/python_refresh_goes_back_in_threads.py`.
+**Test.** `tests/bugs/readers/python_refresh_goes_back_in_threads.py`.

@@ -8,4 +8,4 @@
 
 **Fix** They are, and the marks are booleans.
 
-**Test** `tests/bugs/values/python_stragglers_exact_is_a_number.py`, which fails without the fix.
+**Test** `tests/bugs/readers/python_stragglers_exact_is_a_number.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Fix.** The command's sentences on periodic episodes and limited searches come as warnings.
 
-**Test.** `tests/bugs/values/python_stragglers_hides_its_limits.py`.
+**Test.** `tests/bugs/readers/python_stragglers_hides_its_limits.py`.

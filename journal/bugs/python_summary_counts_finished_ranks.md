@@ -12,5 +12,5 @@ ordinary rank at three times its peers.
 **Fix.** A list now carries its number of running ranks, and Python gets the mean from the same code as the command
 line. The viewer's panel sums the windows between departures apart, and divides each part by those that ran then.
 
-**Test.** `tests/bugs/values/python_summary_counts_finished_ranks.py`, `tests/bugs/views/frames_count_finished.py`,
-`tests/bugs/views/finished_ranks_count_as_peers.py`, `tests/bugs/views/slowest_mean_counts_finished.py`.
+**Test.** `tests/bugs/finished_ranks/python_summary_counts_finished_ranks.py`, `tests/bugs/viewer/frames_count_finished.py`,
+`tests/bugs/finished_ranks/finished_ranks_count_as_peers.py`, `tests/bugs/viewer/slowest_mean_counts_finished.py`.

@@ -9,4 +9,4 @@
 **Fix** They are read for every thread, from CPython 3.11 on, whose threads know their numbers. So each sample of a Python
 process's workers now wakes the agent too.
 
-**Test** `tests/bugs/clients/python_threads_are_called_sleep.py`, which failed before.
+**Test** `tests/bugs/threads/python_threads_are_called_sleep.py`, which failed before.

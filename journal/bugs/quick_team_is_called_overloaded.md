@@ -9,4 +9,4 @@
 **Still open** Ranks were left out of a finding if the rest waited as much after their end. That cleared the team among 8 ranks but not among 16, and took the slow rank's saving
 further from the truth, so it was undone. The replay would have to leave such a team out of the pace and of the peers.
 
-**Test** `tests/bugs/answers/quick_team_is_called_overloaded.py`, which is expected to fail.
+**Test** `tests/bugs/report/quick_team_is_called_overloaded.py`, which is expected to fail.

@@ -10,4 +10,4 @@ was then dropped as a comment. A title, or a note in an unused column, could do 
 **Fix.** Only a well quoted cell, in a row that is no comment, may go on over a line's end. Otherwise the quote is
 text, or the row is refused by its line.
 
-**Test.** `tests/bugs/values/quote_in_csv_comment_swallows_rows.py`. Also `Csv.*`.
+**Test.** `tests/bugs/import/quote_in_csv_comment_swallows_rows.py`. Also `Csv.*`.

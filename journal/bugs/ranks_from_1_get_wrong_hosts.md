@@ -9,4 +9,4 @@
 
 **Fix.** Ranks from 1 to N count from 1, and `replay` says so, unless the host file has exactly N + 1 places.
 
-**Test.** `tests/bugs/values/ranks_from_1_get_wrong_hosts.py`.
+**Test.** `tests/bugs/import/ranks_from_1_get_wrong_hosts.py`.

@@ -9,4 +9,4 @@
 **Fix** A piece that takes over 2 s is raced against each other store, once in a reader's life. Behind a thin link of
 its own, a reader so wastes up to two pieces.
 
-**Test** `tests/bugs/stores/reader_stays_with_the_slow_store.py`, and `src/store/fetcher_test.cc`.
+**Test** `tests/bugs/readers/reader_stays_with_the_slow_store.py`, and `src/store/fetcher_test.cc`.

@@ -8,4 +8,4 @@
 
 **Fix** They go by the mean of the whole ticks in the steps that are spoken of.
 
-**Test** `tests/bugs/clients/rebalancing_interval_goes_by_the_last_tick.py`.
+**Test** `tests/bugs/report/rebalancing_interval_goes_by_the_last_tick.py`.

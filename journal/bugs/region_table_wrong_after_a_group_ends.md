@@ -8,4 +8,4 @@
 
 **Fix** It is scaled step by step, by those of both that still run.
 
-**Test** `tests/bugs/values/region_table_wrong_after_a_group_ends.py`.
+**Test** `tests/bugs/finished_ranks/region_table_wrong_after_a_group_ends.py`.

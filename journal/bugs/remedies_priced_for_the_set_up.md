@@ -8,4 +8,4 @@
 
 **Fix** They go to the part whose steps times its imbalance is largest. Its length in place of that still lost the advice behind a long, balanced spin-up.
 
-**Test** `tests/bugs/answers/remedies_priced_for_the_set_up.py` and `remedies_priced_for_a_long_spin_up.py`, which fail without the fix.
+**Test** `tests/bugs/report/remedies_priced_for_the_set_up.py` and `remedies_priced_for_a_long_spin_up.py`, which fail without the fix.

@@ -8,4 +8,4 @@
 
 **Fix** It is made only of traces with a clock. No release sampled a replay.
 
-**Test** `tests/bugs/values/replayed_own_regions_are_called_sampled.py`, which fails without the fix.
+**Test** `tests/bugs/import/replayed_own_regions_are_called_sampled.py`, which fails without the fix.

@@ -12,6 +12,6 @@ from an empty list. A rising course could cover all steps too.
 child process, so that no failure of the analysis can end the coordinator. The viewer still makes its report in its own process: there any
 exception is survived, but a crash would not be.
 
-**Test** `tests/bugs/answers/report_crashes_on_empty_steps.py` and `tests/bugs/values/report_crashes_on_empty_steps.py` and
-`tests/bugs/core/report_crashes_on_final_output.py`. `OddTraces` in `analysis_test` puts random traces of odd shapes through `report`,
+**Test** `tests/bugs/report/report_crashes_on_empty_steps.py` and `tests/bugs/readers/python_report_crashes_on_empty_steps.py` and
+`tests/bugs/readers/report_crashes_on_final_output.py`. `OddTraces` in `analysis_test` puts random traces of odd shapes through `report`,
 `stragglers` and `diff`. It met this crash in 18 of its first 800.

@@ -9,5 +9,5 @@ which there were none.
 
 **Fix** A set of all ranks is no grade of the others. Ranks in different regions are no longer joined either ([late_spell](late_spell.md)).
 
-**Test** `tests/bugs/values/report_crashes_on_two_components.py`. `OddTraces` in `analysis_test` puts random traces of odd shapes through
+**Test** `tests/bugs/report/report_crashes_on_two_components.py`. `OddTraces` in `analysis_test` puts random traces of odd shapes through
 `report`, `stragglers` and `diff`.

@@ -8,4 +8,4 @@
 
 **Fix.** The two are told apart by the error's type, and the count is gone.
 
-**Test.** `tests/bugs/long_runs/report_gives_up_after_16_damaged_blocks.py`.
+**Test.** `tests/bugs/readers/report_gives_up_after_16_damaged_blocks.py`.

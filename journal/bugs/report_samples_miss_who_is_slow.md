@@ -12,4 +12,4 @@ in which it leads. That costs up to 16 more decoded blocks, in runs that have su
 for a finding only if its own list allows the ranks a third of their excess, and a finding that the lists refute in a tenth of the steps is
 not "throughout".
 
-**Test** `tests/bugs/long_runs/report_samples_miss_who_is_slow.py`, and `Answers.ASampleTellsSlowRanksThatTakeTurnsApart`.
+**Test** `tests/bugs/report/report_samples_miss_who_is_slow.py`, and `Answers.ASampleTellsSlowRanksThatTakeTurnsApart`.

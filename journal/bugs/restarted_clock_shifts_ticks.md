@@ -15,4 +15,4 @@ shift remains.
 
 Keeping the clock against the calendar was rejected: a new root whose calendar is ahead would then put a hole into every ring.
 
-**Test** `core/restarted_clock_shifts_ticks`, `core/late_agent_gets_a_young_clock`, which fail before the fix.
+**Test** `ticks/restarted_clock_shifts_ticks`, `ticks/late_agent_gets_a_young_clock`, which fail before the fix.

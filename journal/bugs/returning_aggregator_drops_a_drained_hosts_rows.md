@@ -8,4 +8,4 @@
 
 **Fix** An aggregator gets no tiles back while ended ranks have unsettled rows and the agent of some has gone. The others carry its load for that long.
 
-**Test** `core/returning_aggregator_drops_a_drained_hosts_rows`.
+**Test** `ends/returning_aggregator_drops_a_drained_hosts_rows`.

@@ -8,4 +8,4 @@
 
 **Still open** Dialling more often could shorten that time, which was not tried, but nothing can remove it.
 
-**Test** `core/rings_fill_while_links_reopen`, which is expected to fail now and then.
+**Test** `failover/rings_fill_while_links_reopen`, which is expected to fail now and then.

@@ -8,4 +8,4 @@
 
 **Fix.** A row there whose step, rank and time are numbers is refused with its line. It is not taken as data, since a table of settings can look the same.
 
-**Test.** `tests/bugs/values/rows_above_the_csv_header_are_dropped.py`, which fails without the fix.
+**Test.** `tests/bugs/import/rows_above_the_csv_header_are_dropped.py`, which fails without the fix.

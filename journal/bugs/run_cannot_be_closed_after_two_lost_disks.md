@@ -10,7 +10,7 @@ in their place. It noticed only peers with empty folders.
 
 **Fix** The stores [find the loss](two_disks_restored_from_backups_unmarked.md) and mark the run. A marked run forgets what
 was chosen, and a leader's mark replaces it in any case. See also
-[known_02_two_disks_lost](known_02_two_disks_lost.md).
+[two_disks_lost](two_disks_lost.md).
 
-**Test** `tests/bugs/stores/run_cannot_be_closed_after_two_lost_disks.py` and
+**Test** `tests/bugs/salvage/run_cannot_be_closed_after_two_lost_disks.py` and
 `tests/bugs/stores/two_disks_restored_beside_a_full_store.py`.

@@ -14,6 +14,6 @@ saved. If nothing moves for 25 s the trace is marked, and the rows stay. Full ri
 while some process still runs. With some ranks' rows absent the root must be told, and any `missing` gap then marks
 the trace as not whole.
 
-**Test.** `tests/bugs/stores/run_deletes_rows_that_it_did_not_save.py` and `close_rows_gives_up_on_its_own_agent.py`,
+**Test.** `tests/bugs/salvage/run_deletes_rows_that_it_did_not_save.py` and `close_rows_gives_up_on_its_own_agent.py`,
 which failed before.
 As found they sent SIGSTOP after a fixed time, when the agent had often finished. It now stops itself at its 30th message.

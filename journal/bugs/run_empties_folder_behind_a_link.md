@@ -10,4 +10,4 @@ that it led to.
 **Fix** Folders of rows are written, read and deleted only if they are real folders of the job's user, beside the trace
 as well as among the temporary files.
 
-**Test** `tests/bugs/stores/run_empties_folder_behind_a_link.py`.
+**Test** `tests/bugs/launch/run_empties_folder_behind_a_link.py`.

@@ -14,5 +14,5 @@ the enclosing function. A new agent sends no rows before its first look, unless 
 
 It costs one small file for each process at each look that has news, and a long history is written more seldom.
 
-**Test** `tests/bugs/launcher/salvage_blames_the_wrong_function.py`, `tests/bugs/stores/kept_rows_misname_sleep.py` and
+**Test** `tests/bugs/salvage/salvage_blames_the_wrong_function.py`, `tests/bugs/salvage/kept_rows_misname_sleep.py` and
 `src/paths/history_test.cc`.

@@ -20,6 +20,6 @@ that the table of regions changes a few times for each doubling of the run.
 
 The cost is that a burst of noise which few samples saw now shows in the enclosing function.
 
-**Test** `tests/bugs/views/sampled_times_called_exact.py`, `StretchTest.AnExcessInOneLargeFunctionIsNeverSpreadOverTheLargest`,
+**Test** `tests/bugs/viewer/sampled_times_called_exact.py`, `StretchTest.AnExcessInOneLargeFunctionIsNeverSpreadOverTheLargest`,
 `src/paths/uncertainty_test.cc` and `test_a_sampled_time_is_never_called_exact`. The seeded programs of `bench/books` hold the
 stated errors against their own stopwatches.

@@ -9,4 +9,4 @@
 **Fix** If the regions hold a tenth more than the clock, the run is explained in recorded time. The account and the savings are then scaled
 to the clock, and a note says so. A clock that shows no time at all is ignored, where shares were "nan%".
 
-**Test** `tests/bugs/views/saving_over_the_run.py`, and `Answers.RegionsThatOverlapAreScaledToTheClock`.
+**Test** `tests/bugs/report/saving_over_the_run.py`, and `Answers.RegionsThatOverlapAreScaledToTheClock`.

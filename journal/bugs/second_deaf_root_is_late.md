@@ -13,5 +13,5 @@ guesses did not mend it, and stay since each saves time of its own: a root that 
 does not stretch its first wait for the old one's neighbours. Logging each delay found the cause. The slowest of 24 failures then
 took 2.7 s.
 
-**Test** `core/second_deaf_root_is_late`, which showed the bug in most runs but not in all;
+**Test** `failover/second_deaf_root_is_late`, which showed the bug in most runs but not in all;
 `Liveness.WaitsNoLongerUnderLoadForOneThatSharedTheOldRootsHost`.

@@ -15,4 +15,4 @@ takes its place.
 
 At first a header without a digest, as `run` and earlier releases write, made nobody a guest. A second test showed that.
 
-**Test** `core/second_jobs_aggregator_takes_the_run`, also with `EARLY=1`; `stores/hand_started_aggregator_takes_a_jobs_run`.
+**Test** `failover/second_jobs_aggregator_takes_the_run`, also with `EARLY=1`; `stores/hand_started_aggregator_takes_a_jobs_run`.

@@ -8,4 +8,4 @@
 
 **Fix** The range of such a cause reaches what it saves alone, as far as the run has waiting that the replay lacks.
 
-**Test** `tests/bugs/clients/second_phase_in_ticks_saves_nothing.py`.
+**Test** `tests/bugs/report/second_phase_in_ticks_saves_nothing.py`.

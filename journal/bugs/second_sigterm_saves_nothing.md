@@ -8,4 +8,4 @@
 
 **Fix** Each request carries its time.
 
-**Test** `core/second_sigterm_saves_nothing`; `BlockClockTest.FlushesAgainForALaterRequestWithALowerMark`.
+**Test** `ends/second_sigterm_saves_nothing`; `BlockClockTest.FlushesAgainForALaterRequestWithALowerMark`.

@@ -9,4 +9,4 @@
 **Fix** It goes to those that ran. Some may have followed a waking, so where a stretch sleeps, all of it also counts in the stated
 error.
 
-**Test** `tests/bugs/clients/shared_core_inflates_sleep_past_stated_error.py`.
+**Test** `tests/bugs/function_names/shared_core_inflates_sleep_past_stated_error.py`.

@@ -18,5 +18,5 @@ own where its samples differ beyond chance.
 The agent wakes 43 times a second for such a program. On a busy machine the tracer took up to 4.6% of a core for two such ranks, against 2.0%
 with a lasting pool. The report still says so where no such thread is ever caught.
 
-**Test** `tests/bugs/clients/short_lived_threads_are_called_sleep.py`, which failed before, and
+**Test** `tests/bugs/threads/short_lived_threads_are_called_sleep.py`, which failed before, and
 `Stretch.ARankWhoseMainThreadOnlyWaitsKeepsItsOwnThreadsFunctions`.

@@ -10,4 +10,4 @@
 long as the deadline are the rows taken for the cause. To exit was rejected: a lone aggregator can often code a block step by
 step.
 
-**Test** `core/short_memory_makes_uncodable_gaps`.
+**Test** `failover/short_memory_makes_uncodable_gaps`.

@@ -9,4 +9,4 @@ poll.
 
 **Fix** The begin of any region but the poll's own ends that.
 
-**Test** `tests/bugs/clients/short_own_regions_between_polls_vanish.py`.
+**Test** `tests/bugs/polls/short_own_regions_between_polls_vanish.py`.

@@ -10,4 +10,4 @@
 program one descriptor. It still has no names if it ends before an agent has seen it, if its process is out of the agent's sight, or if
 its limit on the size of files is under 1.4 MB.
 
-**Test** `tests/bugs/clients/short_shared_memory_invents_a_group.py`, which failed before.
+**Test** `tests/bugs/launch/short_shared_memory_invents_a_group.py`, which failed before.

@@ -8,4 +8,4 @@
 
 **Fix** It marks that rank's `other work` as unread, and `run` and `report` say so. The names are still lost.
 
-**Test** `tests/bugs/launcher/short_shared_memory_loses_names_in_silence.py`, which failed before.
+**Test** `tests/bugs/function_names/short_shared_memory_loses_names_in_silence.py`, which failed before.

@@ -10,4 +10,4 @@ tell when it came.
 **Still open** The last step has been published by then, and cannot grow. A step for every tail would change the count of steps in all runs that mark
 them, and a lower limit would leave it to chance. Reading the scheduler's counts at each step is a system call, which recording promises not to make.
 
-**Test** `tests/bugs/clients/short_tail_is_dropped.py`, which is expected to fail.
+**Test** `tests/bugs/ends/short_tail_is_dropped.py`, which is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix** It is divided by their mean length.
 
-**Test** `tests/bugs/answers/short_tick_inflates_an_averaged_share.py`, which failed before.
+**Test** `tests/bugs/report/short_tick_inflates_an_averaged_share.py`, which failed before.

@@ -10,4 +10,4 @@ a block.
 **Fix** A request holds for 1.8 s, in which every agent has spoken, and longer only while ranks are silent or a backlog lasts. It
 then shrinks to the steps that are whole.
 
-**Test** `core/sigterm_burns_budget`; `BlockClockTest.FlushesWhatIsWholeWithinABeatAndDoesNotChaseTheFastestRank`.
+**Test** `budget/sigterm_burns_budget`; `BlockClockTest.FlushesWhatIsWholeWithinABeatAndDoesNotChaseTheFastestRank`.

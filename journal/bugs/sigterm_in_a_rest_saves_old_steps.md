@@ -8,4 +8,4 @@
 
 **Fix** Each request ends the rest and goes to the root at once.
 
-**Test** `core/sigterm_in_a_rest_saves_old_steps`, which fails before the fix.
+**Test** `ends/sigterm_in_a_rest_saves_old_steps`, which fails before the fix.

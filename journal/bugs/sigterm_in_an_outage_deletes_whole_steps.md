@@ -13,4 +13,4 @@ abandoned 2.5 s before it would give up. Ranks that never recorded have a flag o
 mending the end afterwards was rejected: the hosts that are heard free their rows of a gap. The cost is that such a
 trace comes from kept rows, a few seconds later.
 
-**Test** `tests/bugs/launcher/sigterm_in_an_outage_deletes_whole_steps.py`.
+**Test** `tests/bugs/salvage/sigterm_in_an_outage_deletes_whole_steps.py`.

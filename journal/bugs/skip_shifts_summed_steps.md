@@ -9,4 +9,4 @@ others' 4-7, and were saved as exact.
 
 **Fix.** It marks the sum, which ends at its usual step and is a gap.
 
-**Test.** `tests/bugs/clients/skip_shifts_summed_steps.py`.
+**Test.** `tests/bugs/ticks/skip_shifts_summed_steps.py`.

@@ -11,5 +11,5 @@ sleeps have one instruction.
 that a poll proved. Any other sleep is waiting only if a poll follows. In ticks, a sleep of seconds that comes straight after the
 loop's last poll is still shown as waiting while it lasts.
 
-**Test** `tests/bugs/clients/sleep_after_polling_loop_is_wait.py`, which failed before, and
+**Test** `tests/bugs/polls/sleep_after_polling_loop_is_wait.py`, which failed before, and
 `PollingLoopTest.ASleepFromALoopsPlaceIsWorkUnlessItIsLikeItsNaps`.

@@ -20,4 +20,4 @@ nap from a lost core. Exporting the sleeps' names would have put us into every p
 It costs two readings of the clock for each nap after an empty poll. Blocking in anything else between polls, such as a condition
 variable, is now work off the processor.
 
-**Test** `tests/bugs/clients/sleep_elsewhere_turns_work_into_waits.py`, and `src/paths/polling_loop_test.cc`.
+**Test** `tests/bugs/polls/sleep_elsewhere_turns_work_into_waits.py`, and `src/paths/polling_loop_test.cc`.

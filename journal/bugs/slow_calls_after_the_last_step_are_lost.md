@@ -10,5 +10,5 @@
 run is ended, after 120 s, or once it has hung for as long as the calls took. One that lives needs calls in four ticks.
 The root must have seen them for half of those 120 s, or the rest of a step that was suspended would count.
 
-**Test** `core/slow_calls_after_the_last_step_are_lost`, which fails before the fix;
+**Test** `ends/slow_calls_after_the_last_step_are_lost`, which fails before the fix;
 `ScheduleChooserTest.SlowCallsAfterTheLastStepBecomeTicksOnceNoStepIsToBeExpected`.

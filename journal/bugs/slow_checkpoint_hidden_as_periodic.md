@@ -8,4 +8,4 @@
 
 **Fix** One with over three times the usual excess of its series is listed.
 
-**Test** `tests/bugs/answers/slow_checkpoint_hidden_as_periodic.py`.
+**Test** `tests/bugs/report/slow_checkpoint_hidden_as_periodic.py`.

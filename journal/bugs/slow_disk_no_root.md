@@ -12,7 +12,7 @@ promise that it sees rise. The back-off and the campaign's timeouts double with 
 stores ignores the third. That store then copies from its peers, and if one of those fails, there is a new election. The rules of
 safety are as they were, and stores of earlier releases only lack the first hint.
 
-**Test** `core/slow_disk_no_root`; `UnevenLog.AnElectionEndsAndItsWinnerHolds`, with syncs of up to 8 s, slow links and up to 40
+**Test** `failover/slow_disk_no_root`; `UnevenLog.AnElectionEndsAndItsWinnerHolds`, with syncs of up to 8 s, slow links and up to 40
 candidates; `Log.ALoserThatReachedTheThirdStoreFirstDoesNotEndTheWinnersTerm`. `Log.ANewLeaderFinishesTheHigherOfTwoVotes` holds
 the real code to the rule that only the model had checked, and fails when that rule is taken out. `tests/model/election.pml` shows
 that an election ends and its winner stays, and that it does not without any one of the four rules.

@@ -10,4 +10,4 @@
 The 3 s for reserving a name stay, since the application waits for that, and a job that gets no answer uses stores of
 its own.
 
-**Test** `tests/bugs/stores/slow_disks_cannot_close.py`.
+**Test** `tests/bugs/salvage/slow_disks_cannot_close.py`.

@@ -8,4 +8,4 @@
 
 **Fix** One of three may be.
 
-**Test** `tests/bugs/answers/slow_link_among_three_is_turns.py`, which failed before.
+**Test** `tests/bugs/report/slow_link_among_three_is_turns.py`, which failed before.

@@ -13,5 +13,5 @@ long as one is. Patience follows the last answer's time, and a late answer count
 Mbit/s in 3.2 s, where the link needs 2.7. Stores out of reach are an error of their own, and not damage. A store that
 dies in the middle of a piece now costs 1 s, not 0.2.
 
-**Test** `tests/bugs/core/slow_link_cannot_read.py`, `tests/bugs/core/slow_link_says_damaged.py`,
-`tests/bugs/long_runs/slow_link_never_fetches.py`, and `src/store/fetcher_test.cc`.
+**Test** `tests/bugs/failover/slow_link_cannot_read.py`, `tests/bugs/failover/slow_link_says_damaged.py`,
+`tests/bugs/failover/slow_link_never_fetches.py`, and `src/store/fetcher_test.cc`.

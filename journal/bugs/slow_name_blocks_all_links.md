@@ -11,4 +11,4 @@
 dialled at its last address while it is looked up again. So the first dial after a host has changed its address goes to the old
 one.
 
-**Test** `core/slow_name_blocks_all_links`, `long_runs/one_slow_name_blocks_all_links`; `NamesTest`.
+**Test** `failover/slow_name_blocks_all_links`, `failover/one_slow_name_blocks_all_links`; `NamesTest`.

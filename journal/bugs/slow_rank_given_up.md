@@ -10,5 +10,5 @@ a cut of half the deadline lost steps that were older than it.
 **Fix** Progress says from which step on the silent ranks owe rows. The deadline counts only while they hold up the next step, and
 from when they were last heard.
 
-**Test** `core/slow_rank_given_up`, `core/short_outage_passes_the_deadline`;
+**Test** `ends/slow_rank_given_up`, `failover/short_outage_passes_the_deadline`;
  `BlockClockTest.GivesUpNoSlowProcessForAnotherHostsSilence`.

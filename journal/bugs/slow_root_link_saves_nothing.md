@@ -9,4 +9,4 @@
 **Fix** A piece goes as parts of 64 KiB, one right after another, and the store answers each. That holds down to about 1 Mbit/s,
 and works with stores of earlier releases. It costs 31 more small messages each way for 2 MiB.
 
-**Test** `core/slow_root_link_saves_nothing`; `ThinLinkLog.ARecordThatTakesLongerThanTheLeaseIsSavedInOneTerm`.
+**Test** `failover/slow_root_link_saves_nothing`; `ThinLinkLog.ARecordThatTakesLongerThanTheLeaseIsSavedInOneTerm`.

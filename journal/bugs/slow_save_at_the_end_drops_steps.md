@@ -8,4 +8,4 @@
 
 **Fix** The time that a block takes does not count toward any patience with rows.
 
-**Test** `core/slow_save_at_the_end_drops_steps`; `BlockClockTest.DoesNotTakeItsOwnSlowSaveForLateRows`.
+**Test** `failover/slow_save_at_the_end_drops_steps`; `BlockClockTest.DoesNotTakeItsOwnSlowSaveForLateRows`.

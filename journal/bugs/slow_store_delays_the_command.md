@@ -8,4 +8,4 @@
 
 **Fix** Only `runs`, `status` and `close` do. A job looks for one second.
 
-**Test** `tests/bugs/stores/slow_store_delays_the_command.py`.
+**Test** `tests/bugs/launch/slow_store_delays_the_command.py`.

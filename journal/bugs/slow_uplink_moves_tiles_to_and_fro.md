@@ -9,4 +9,4 @@ had sent.
 
 **Fix** The wait counts from the last time that the kernel saw a part of the backlog acknowledged.
 
-**Test** `core/slow_uplink_moves_tiles_to_and_fro`.
+**Test** `failover/slow_uplink_moves_tiles_to_and_fro`.

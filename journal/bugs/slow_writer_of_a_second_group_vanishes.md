@@ -8,4 +8,4 @@
 
 **Fix** They are sought in each.
 
-**Test** `tests/bugs/answers/slow_writer_of_a_second_group_vanishes.py`, which failed before.
+**Test** `tests/bugs/report/slow_writer_of_a_second_group_vanishes.py`, which failed before.

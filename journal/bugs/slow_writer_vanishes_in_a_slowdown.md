@@ -8,4 +8,4 @@
 
 **Fix** A long step stays if a rank took far longer still. A stall in a region that hardly runs is priced as it was found.
 
-**Test** `tests/bugs/answers/slow_writer_vanishes_in_a_slowdown.py`, which failed before.
+**Test** `tests/bugs/report/slow_writer_vanishes_in_a_slowdown.py`, which failed before.

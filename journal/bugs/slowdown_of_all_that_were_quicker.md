@@ -8,4 +8,4 @@
 
 **Fix** The gate needs nine in ten ranks to be slower on the untouched values.
 
-**Test** `tests/bugs/answers/slowdown_of_all_that_were_quicker.py`.
+**Test** `tests/bugs/report/slowdown_of_all_that_were_quicker.py`.

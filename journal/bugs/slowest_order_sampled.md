@@ -10,4 +10,4 @@
 that is eleventh throughout would still be missed. The first such order of a long, wide run takes as long as `export
 --format weights`.
 
-**Test.** `tests/bugs/views/slowest_order_sampled.py`.
+**Test.** `tests/bugs/viewer/slowest_order_sampled.py`.

@@ -8,5 +8,5 @@
 
 **Fix** They are, if the wait grows by just what each rank takes in the region.
 
-**Test** `Answers.ASweepOfFewRanksIsTurns`, `tests/bugs/clients/small_pipeline_gets_an_all_clear.py`, and for short steps
-`tests/bugs/answers/short_sweep_gets_an_all_clear.py`.
+**Test** `Answers.ASweepOfFewRanksIsTurns`, `tests/bugs/report/small_pipeline_gets_an_all_clear.py`, and for short steps
+`tests/bugs/report/short_sweep_gets_an_all_clear.py`.

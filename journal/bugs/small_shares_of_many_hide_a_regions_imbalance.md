@@ -8,4 +8,4 @@
 
 **Fix** Only the workers' share of it is. That comes from decoded values, so it counts as 1 from 96% on. The viewer uses the whole run's share for any steps.
 
-**Test** `tests/bugs/views/small_shares_of_many_hide_a_regions_imbalance.py`, which failed before.
+**Test** `tests/bugs/viewer/small_shares_of_many_hide_a_regions_imbalance.py`, which failed before.

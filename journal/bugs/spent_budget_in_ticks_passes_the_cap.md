@@ -9,4 +9,4 @@ the end that `close` writes.
 
 **Fix** They keep only the fields that readers and a new root need.
 
-**Test** `core/spent_budget_in_ticks_passes_the_cap`; `Budget.TheReserveHoldsTheLastTwoRecordsOfAVeryLongRunInTicks`.
+**Test** `budget/spent_budget_in_ticks_passes_the_cap`; `Budget.TheReserveHoldsTheLastTwoRecordsOfAVeryLongRunInTicks`.

@@ -11,4 +11,4 @@ then.
 ends book nothing, so that the next poll can still claim that gap. If none comes, up to a microsecond goes to the neighbouring
 region.
 
-**Test** `tests/bugs/clients/spin_through_a_region_is_work.py`.
+**Test** `tests/bugs/polls/spin_through_a_region_is_work.py`.

@@ -9,5 +9,5 @@
 **Fix** A main thread that mostly wakes as soon as another's call is answered has slept for that call, whatever the pool does. One
 that never wakes, as when a thread runs the whole model, is still judged by the pool.
 
-**Test** `tests/bugs/clients/spinning_pool_hides_other_threads_waits.py`, `mpis_own_thread_hides_other_threads_waits.py`
+**Test** `tests/bugs/threads/spinning_pool_hides_other_threads_waits.py`, `mpis_own_thread_hides_other_threads_waits.py`
 beside it, and `OtherThreads.ASleepThatEndsWithAnAnswerWasForIt`.

@@ -8,4 +8,4 @@
 
 **Fix** All idle time after an end is, and the ranks ran on for "up to" that long.
 
-**Test** `tests/bugs/values/staggered_ends_priced_at_half.py`.
+**Test** `tests/bugs/finished_ranks/staggered_ends_priced_at_half.py`.

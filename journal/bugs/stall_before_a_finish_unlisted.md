@@ -9,4 +9,4 @@ one, and allowed for a widened window even where the steps are exact.
 
 **Fix.** One ordinary step before the finish is enough. Only decoded spells must end before the rank's last window.
 
-**Test.** `tests/bugs/answers/stall_before_a_finish_unlisted.py`, which fails without the fix.
+**Test.** `tests/bugs/finished_ranks/stall_before_a_finish_unlisted.py`, which fails without the fix.

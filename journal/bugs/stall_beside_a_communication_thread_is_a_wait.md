@@ -17,5 +17,5 @@ A first version took an overlap for work until a peek had shown it, and so misse
 now counts as waiting, within the stated error. The marks took a twelfth of the path file's room for return addresses, so its size
 is unchanged. A process whose other threads call MPI takes 132 KB more of locked memory.
 
-**Test** `tests/bugs/clients/stall_beside_a_communication_thread_is_a_wait.py`, which failed before,
+**Test** `tests/bugs/threads/stall_beside_a_communication_thread_is_a_wait.py`, which failed before,
 `src/paths/other_threads_test.cc` and `Translator.AnotherThreadsWaitGoesToTheRowsAndTheRegionThatHadIt`.

@@ -11,4 +11,4 @@ mid-run was a stall.
 
 **Still open** One that takes over a fifth of the run from its first step on looks like such a load, and is not listed.
 
-**Test** `tests/bugs/answers/stall_from_step_0_unlisted.py`, and one in `tests/test_hard_answers.py` that is expected to fail.
+**Test** `tests/bugs/report/stall_from_step_0_unlisted.py`, and one in `tests/test_hard_answers.py` that is expected to fail.

@@ -11,4 +11,4 @@ not tried, since it makes a stall of every rank that does not shrink with the re
 where steps are tiny in between, so they must be alike. Traces of earlier releases lack these among their stored stalls, but the search of
 the values finds them.
 
-**Test** `tests/bugs/answers/stall_in_short_step_missed.py`.
+**Test** `tests/bugs/report/stall_in_short_step_missed.py`.

@@ -8,4 +8,4 @@
 
 **Fix** Each tick is measured by its own length.
 
-**Test** `tests/bugs/answers/stall_is_cut_where_ticks_double.py`, which failed before.
+**Test** `tests/bugs/report/stall_is_cut_where_ticks_double.py`, which failed before.

@@ -9,4 +9,4 @@
 **Fix** The parts are judged against the steps on each side of the whole, in the search of the values and among the stored stalls. They are
 listed as two episodes.
 
-**Test** `tests/bugs/answers/stall_with_gap_missed.py`.
+**Test** `tests/bugs/report/stall_with_gap_missed.py`.

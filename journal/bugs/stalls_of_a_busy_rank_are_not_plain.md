@@ -9,4 +9,4 @@ each tick than usual, for which a busy rank has no room.
 
 **Fix** It is enough that it fills the tick.
 
-**Test** `tests/bugs/answers/stalls_of_a_busy_rank_are_not_plain.py`, which failed before.
+**Test** `tests/bugs/report/stalls_of_a_busy_rank_are_not_plain.py`, which failed before.

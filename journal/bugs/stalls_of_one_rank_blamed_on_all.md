@@ -16,5 +16,5 @@ the right rank, but only in 42 runs, and priced it far too low in some.
 **Corners** Among 16 ranks on a busy machine, noise hides the stretches in two runs of three. The loss is then told as uneven steps, as it is where
 several ranks take turns to stall.
 
-**Test** `Answers.InTicksDelaysThatPassAmongNeighboursAreTheirSources`, `tests/bugs/clients/stalls_of_one_rank_blamed_on_all.py`, and for an unmodified
-program `tests/bugs/answers/stalls_of_an_unmodified_rank_blamed_on_all.py`.
+**Test** `Answers.InTicksDelaysThatPassAmongNeighboursAreTheirSources`, `tests/bugs/report/stalls_of_one_rank_blamed_on_all.py`, and for an unmodified
+program `tests/bugs/report/stalls_of_an_unmodified_rank_blamed_on_all.py`.

@@ -9,4 +9,4 @@ files'](nonblocking_output_is_a_wait.md).
 
 **Fix** They are, and one list now says which calls take requests, for that check and for loops of polls.
 
-**Test** `tests/bugs/clients/status_of_nonblocking_output_is_a_wait.py`.
+**Test** `tests/bugs/polls/status_of_nonblocking_output_is_a_wait.py`.

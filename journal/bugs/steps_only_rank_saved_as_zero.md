@@ -13,5 +13,5 @@ at the deadline, it returns to steps as usual. A ring without a clock has no row
 Waiting for all ranks before any change was not chosen: one lost host would hold the change up for good. The other ranks' steps
 that did not fit their rings meanwhile are `ring_full` gaps.
 
-**Test** `core/steps_only_rank_saved_as_zero`; `ScheduleChooserTest.ARankThatKeepsItsStepsTakesTheRunBackFromTheClock`;
+**Test** `ticks/steps_only_rank_saved_as_zero`; `ScheduleChooserTest.ARankThatKeepsItsStepsTakesTheRunBackFromTheClock`;
 `simulation --rough`.

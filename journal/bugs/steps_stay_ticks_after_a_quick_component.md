@@ -8,4 +8,4 @@
 
 **Fix** Once the run has had ticks, a rank whose whole life is settled has no count.
 
-**Test** `core/steps_stay_ticks_after_a_quick_component`.
+**Test** `ticks/steps_stay_ticks_after_a_quick_component`.

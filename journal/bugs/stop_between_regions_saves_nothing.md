@@ -9,4 +9,4 @@
 **Fix** If the rank's regions lack most of the stop, that time counts as far as the others waited, and no region is named. The figure is the mean rank's
 waiting, so among few ranks it is somewhat low.
 
-**Test** `tests/bugs/answers/stop_between_regions_saves_nothing.py`, which failed before.
+**Test** `tests/bugs/report/stop_between_regions_saves_nothing.py`, which failed before.

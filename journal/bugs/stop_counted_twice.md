@@ -8,4 +8,4 @@
 
 **Fix** It is taken out of the replay, as work is.
 
-**Test** `tests/bugs/views/stop_counted_twice.py`.
+**Test** `tests/bugs/report/stop_counted_twice.py`.

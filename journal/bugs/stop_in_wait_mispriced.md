@@ -8,4 +8,4 @@
 
 **Fix** What is left of the stop is carried into the next step's waiting.
 
-**Test** `tests/bugs/views/stop_in_wait_mispriced.py`.
+**Test** `tests/bugs/report/stop_in_wait_mispriced.py`.

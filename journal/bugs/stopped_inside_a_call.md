@@ -14,4 +14,4 @@ call from a stray write. A shorter stop costs nothing. To guess that tick was re
 A call that has booked a region's time but not yet the total, or that is publishing a piece, is now accounted for exactly, and so is
 any call of a process that has died. Only a stop inside `laggard_add` [still costs a tick](stopped_inside_an_add.md).
 
-**Test** `core/stopped_inside_a_call`; `TickTest.AProcessThatIsStoppedWhileItBooksItsTimeLacksNoTick`, `…AfterPublishingLacksNoTick`, `TickTest.AProcessThatIsStoppedInACallLacksOnlyThatTick`.
+**Test** `ticks/stopped_inside_a_call`; `TickTest.AProcessThatIsStoppedWhileItBooksItsTimeLacksNoTick`, `…AfterPublishingLacksNoTick`, `TickTest.AProcessThatIsStoppedInACallLacksOnlyThatTick`.

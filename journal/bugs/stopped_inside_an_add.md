@@ -12,4 +12,4 @@ moves the doubt to the other side of the reading. It would take an atomic exchan
 recorder avoids for its cost. Other calls, and a process that dies there, cost no tick.
 Not tried: the agent could close the tick without the time, and note in the ring that the recorder must move it to the next piece.
 
-**Test** `core/stopped_inside_an_add`, which is expected to fail.
+**Test** `ticks/stopped_inside_an_add`, which is expected to fail.

@@ -8,4 +8,4 @@
 
 **Still open** It was found too late for a fix to be tried. A leaf could keep such rows until they are settled, and get its tile back.
 
-**Test** `core/store_outage_drops_a_drained_hosts_rows`, which is expected to fail.
+**Test** `ends/store_outage_drops_a_drained_hosts_rows`, which is expected to fail.

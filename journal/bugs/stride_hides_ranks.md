@@ -8,4 +8,4 @@
 
 **Fix** "One rank in N" needs every run to be a single rank.
 
-**Test** `tests/bugs/answers/stride_hides_ranks.py`.
+**Test** `tests/bugs/report/stride_hides_ranks.py`.

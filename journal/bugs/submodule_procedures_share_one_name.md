@@ -8,5 +8,5 @@
 
 **Fix.** The module's mark is looked for first. The procedure is `ocean::ice`.
 
-**Test.** `tests/bugs/clients/submodule_procedures_share_one_name.py`, which fails without the fix, and
+**Test.** `tests/bugs/function_names/submodule_procedures_share_one_name.py`, which fails without the fix, and
 `FunctionName.SpellsOutFortranModules`.

@@ -8,4 +8,4 @@
 
 **Fix** It is moved only as far as other ranks were spared. A stop of all stays in the account's work, and the finding tells of it.
 
-**Test** `tests/bugs/answers/suspension_is_taken_from_the_imbalance.py`, which failed before.
+**Test** `tests/bugs/report/suspension_is_taken_from_the_imbalance.py`, which failed before.

@@ -8,4 +8,4 @@
 
 **Fix** The same field is priced that was taken: 18.7 s.
 
-**Test** `tests/bugs/views/swinging_load_underpriced.py`.
+**Test** `tests/bugs/report/swinging_load_underpriced.py`.

@@ -10,4 +10,4 @@ parts queued, beside those of the next.
 **Fix** A store counts as heard while its kernel acknowledges bytes. A leader that has lost a term over a large record is twice
 and then four times as patient, until it saves one.
 
-**Test** `core/thin_link_loses_every_term`.
+**Test** `failover/thin_link_loses_every_term`.

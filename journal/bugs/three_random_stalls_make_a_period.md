@@ -8,4 +8,4 @@
 
 **Fix** It is cut short only if three or more beats are plainly absent.
 
-**Test** `tests/bugs/answers/three_random_stalls_make_a_period.py`.
+**Test** `tests/bugs/report/three_random_stalls_make_a_period.py`.

@@ -9,4 +9,4 @@
 **Fix** The exact series shows stretches of half a second and four waits in which no rank stands out. With a tenth of the run in those, it reads "on
 average, though not at all times". The spells are not dated.
 
-**Test** `Answers.InTicksARankThatIsSlowInSpellsIsNotSoThroughout`, and `tests/bugs/clients/throughout_with_holes_in_ticks.py`.
+**Test** `Answers.InTicksARankThatIsSlowInSpellsIsNotSoThroughout`, and `tests/bugs/report/throughout_with_holes_in_ticks.py`.

@@ -9,4 +9,4 @@
 **Still open** The trace does not show where a step ends. A short lull with a dozen waits is just as well the solver within one step, in which case the word is true.
 No fix was built.
 
-**Test** `tests/bugs/answers/throughout_with_short_holes_in_ticks.py`, which is expected to fail.
+**Test** `tests/bugs/report/throughout_with_short_holes_in_ticks.py`, which is expected to fail.

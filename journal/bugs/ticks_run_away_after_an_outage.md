@@ -15,5 +15,5 @@ them from shortening. A crowded ring also stops waiting for a first step a beat 
 the first ticks of a run with many regions can still be longer than its age asks for. With 250 regions they reached 320 ms, since word of
 the crowded ring waited for a beat and a heartbeat. It now goes up the tree at once, and they stay at 80 ms.
 
-**Test** `core/ticks_run_away_after_an_outage`, `core/wide_rows_get_long_ticks`;
+**Test** `ticks/ticks_run_away_after_an_outage`, `ticks/wide_rows_get_long_ticks`;
 `ScheduleChooserTest.CrowdedRingsHaveTheirTicksSavedAtOnce`.

@@ -13,5 +13,5 @@ all ended and settled.
 At first it asked for no level at all. Ticks then shortened in each long region, and the short blocks for that spent a small budget
 (`long_regions_hurry_every_block`), or kept long steps from returning (`steps_never_return_while_ticks_flap`).
 
-**Test** Those two scripts; `core/ticks_stay_long_after_an_outage`, also with `DRAIN=1`;
+**Test** Those two scripts; `ticks/ticks_stay_long_after_an_outage`, also with `DRAIN=1`;
 `TickTest.AnIdleProcessNeedsLongTicksOnlyUntilItsLastCallIsSaved`.

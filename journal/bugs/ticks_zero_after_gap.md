@@ -13,5 +13,5 @@ process with a clock goes on writing steps that were given up, and its agent kee
 tick whose time was freed all the same has no row, so it is a gap. A leaf takes any ending. The cost is a gap that is longer by up
 to a tick, or by as much as the ranks are apart.
 
-**Test** `core/ticks_zero_after_gap`; `TickTest.TimeInStepsThatWereGivenUpIsKeptForTicks`, `ATickWhoseTimeWasFreedHasNoRow`;
+**Test** `ticks/ticks_zero_after_gap`; `TickTest.TimeInStepsThatWereGivenUpIsKeptForTicks`, `ATickWhoseTimeWasFreedHasNoRow`;
 `simulation --rough`, which has late ranks and agents, and adds up each rank's time across gaps.

@@ -8,4 +8,4 @@
 
 **Fix** If saving is stuck or ranks are missed, the 12 s count from the signal.
 
-**Test** `tests/bugs/stores/time_limit_with_stores_out_leaves_no_trace.py`.
+**Test** `tests/bugs/salvage/time_limit_with_stores_out_leaves_no_trace.py`.

@@ -11,4 +11,4 @@ with regions is not sampled.
 that has no path yet takes one at its first call in a region, which costs one copy of its stack. Finer names would need a meter for each path inside
 the regions, whose time the library cannot tell from theirs. They would use up the meters that waits need.
 
-**Test** `tests/bugs/clients/time_outside_regions_is_other_work.py`, which failed before.
+**Test** `tests/bugs/function_names/time_outside_regions_is_other_work.py`, which failed before.

@@ -10,4 +10,4 @@
 poll. Only its end shows that, so it is booked when the next poll comes, and ticks that are saved during one of many seconds have
 it as work.
 
-**Test** `tests/bugs/clients/timed_wait_between_polls_is_work.py`, and `src/paths/polling_loop_test.cc`.
+**Test** `tests/bugs/polls/timed_wait_between_polls_is_work.py`, and `src/paths/polling_loop_test.cc`.

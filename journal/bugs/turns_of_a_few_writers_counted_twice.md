@@ -8,4 +8,4 @@
 
 **Fix** The turns take that waiting.
 
-**Test** `tests/bugs/answers/turns_of_a_few_writers_counted_twice.py`, which fails without the fix.
+**Test** `tests/bugs/report/turns_of_a_few_writers_counted_twice.py`, which fails without the fix.

@@ -9,4 +9,4 @@ only for those. The root learns of the loss only from stores that have recovered
 
 **Fix** While nobody has those records, every other try is for the vote.
 
-**Test** `tests/bugs/core/two_lost_disks_leave_a_store_recovering.py`.
+**Test** `tests/bugs/failover/two_lost_disks_leave_a_store_recovering.py`.

@@ -9,4 +9,4 @@ the others' shares were gone.
 
 **Fix** A leaf passes over a list that is shorter than one it has taken.
 
-**Test** `core/two_lost_disks_make_the_job_a_stranger`.
+**Test** `failover/two_lost_disks_make_the_job_a_stranger`.

@@ -10,5 +10,5 @@
 **Fix** That time starts anew when another step becomes whole. Unless a deadline is set, rows are given up only when other rings
 are nearly full, or 900 s after the other ranks have ended. The cost is that a lost host's gap is marked later.
 
-**Test** `core/two_short_outages_pass_the_deadline`; `BlockClockTest.ASecondSilentHostDoesNotInheritTheFirstOnesTime`,
+**Test** `failover/two_short_outages_pass_the_deadline`; `BlockClockTest.ASecondSilentHostDoesNotInheritTheFirstOnesTime`,
 `BlockClock.WithoutADeadlineWaitsForASilentHostWhileTheRingsLast`.

@@ -8,4 +8,4 @@
 
 **Fix** It is left to them only if a few ranks lie far beyond the spread of the rest. None of 180 shapes then loses its slowdown.
 
-**Test** `tests/bugs/answers/uneven_checkpoint_is_called_noise.py`, which failed before.
+**Test** `tests/bugs/report/uneven_checkpoint_is_called_noise.py`, which failed before.

@@ -11,4 +11,4 @@ close. The agent tries that lock for a process that it cannot see. The recorder 
 descriptor, which it does not on every file system, and notes that in the ring. Cost: four system calls at set-up.
 Left: a forked child keeps the lock while it lives, and earlier static recorders take none.
 
-**Test.** `tests/bugs/stores/unseen_ranks_outlive_their_kill.py`, which failed before.
+**Test.** `tests/bugs/salvage/unseen_ranks_outlive_their_kill.py`, which failed before.

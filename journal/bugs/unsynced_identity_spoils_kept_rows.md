@@ -9,4 +9,4 @@
 **Fix** All are synced before the host says that its rows are kept. In rows of earlier releases, an empty identity or
 empty settings give way to another host's.
 
-**Test** `tests/bugs/launcher/unsynced_identity_spoils_kept_rows.py`.
+**Test** `tests/bugs/salvage/unsynced_identity_spoils_kept_rows.py`.

@@ -9,4 +9,4 @@
 **Fix** The allowance for that error grows as the windows get fewer. What is left is no untimed code, but the time after the other ranks'
 end: it is booked as `finished`, with a range from zero.
 
-**Test** `tests/bugs/views/untimed_invented.py`.
+**Test** `tests/bugs/report/untimed_invented.py`.

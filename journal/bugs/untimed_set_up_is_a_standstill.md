@@ -8,4 +8,4 @@
 
 **Fix** If the run goes on afterwards, nobody was stopped, and a few ranks did not wait either, it is their untimed work.
 
-**Test** `tests/bugs/answers/untimed_set_up_is_a_standstill.py`, which failed before.
+**Test** `tests/bugs/report/untimed_set_up_is_a_standstill.py`, which failed before.

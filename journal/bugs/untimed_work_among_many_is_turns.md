@@ -8,4 +8,4 @@
 
 **Fix** It is also sought if one rank lacks 6% of the run, and the exact mean bears that out.
 
-**Test** `tests/bugs/answers/untimed_work_among_many_is_turns.py`, which failed before.
+**Test** `tests/bugs/report/untimed_work_among_many_is_turns.py`, which failed before.

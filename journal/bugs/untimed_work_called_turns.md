@@ -10,4 +10,4 @@ others.
 **Fix** That difference is no longer counted as turns. If up to half of the ranks lie apart in it over the run, and wait as much less, it is
 booked as imbalance and the finding `untimed_work` names them. Otherwise it is "communication or waiting for code that is not timed".
 
-**Test** `tests/bugs/answers/untimed_work_called_turns.py`, and `Answers.ARankThatIsSlowOutsideAnyRegionIsNamed`.
+**Test** `tests/bugs/report/untimed_work_called_turns.py`, and `Answers.ARankThatIsSlowOutsideAnyRegionIsNamed`.

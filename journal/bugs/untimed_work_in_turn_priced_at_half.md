@@ -8,4 +8,4 @@
 
 **Fix** Each step's largest lead among them is summed.
 
-**Test** `tests/bugs/answers/untimed_work_in_turn_priced_at_half.py`.
+**Test** `tests/bugs/report/untimed_work_in_turn_priced_at_half.py`.

@@ -10,4 +10,4 @@ valgrind checks, and the range has bytes that are not in use.
 **Fix.** It asks `mincore`, a megabyte at a time from the top. `madvise` would need one call, but it changes the
 mappings beyond the hole.
 
-**Test.** `tests/bugs/clients/valgrind_fails_under_run.py`, which fails without the fix.
+**Test.** `tests/bugs/in_process/valgrind_fails_under_run.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Fix.** They are marked as estimates wherever a block may have folded the region.
 
-**Test.** `tests/bugs/values/viewer_calls_folded_totals_exact.py`.
+**Test.** `tests/bugs/viewer/viewer_calls_folded_totals_exact.py`.

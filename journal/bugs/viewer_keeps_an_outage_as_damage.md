@@ -8,4 +8,4 @@
 
 **Fix.** The refusal is `format::Unanswered`, like every other silence of the stores. The other errors of the stores' client are about damage or a missing record. The cost: during an outage the viewer gives no report of a run that it has not copied whole, and says why.
 
-**Test.** tests/bugs/stores/viewer_keeps_an_outage_as_damage.py.
+**Test.** tests/bugs/readers/viewer_keeps_an_outage_as_damage.py.

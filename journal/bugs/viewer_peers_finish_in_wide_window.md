@@ -10,4 +10,4 @@ ran in its first step.
 **Fix.** The panel divides by the ranks that ran in the window's average step.
 The report and Python [followed](wide_window_counts_finished_ranks.md).
 
-**Test.** `tests/bugs/values/viewer_peers_finish_in_wide_window.py`.
+**Test.** `tests/bugs/viewer/viewer_peers_finish_in_wide_window.py`.

@@ -14,4 +14,4 @@ It takes three such samples, so the first second can be missed, and a program in
 a quarter of the others' waits keeps its spins as idle threads. Wrapping the barriers would be exact, but the one at a region's
 end has no entry point.
 
-**Test** `tests/bugs/clients/wait_in_omp_single_is_work.py`, and `OtherThreads.OnlyASpinForTheTeamIsAsGoodAsSleep`.
+**Test** `tests/bugs/threads/wait_in_omp_single_is_work.py`, and `OtherThreads.OnlyASpinForTheTeamIsAsGoodAsSleep`.

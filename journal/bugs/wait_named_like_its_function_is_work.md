@@ -10,4 +10,4 @@
 it stays in the process's list, and loses the tie. Its earlier time then counts as the wait's, and `report` says that the kind is disputed.
 Where only some ranks name the region, most ranks still win, as they do among marked regions.
 
-**Test** `tests/bugs/clients/wait_named_like_its_function_is_work.py`, which failed before, and `Translator.AFunctionGivesWayToAWaitOfItsName`.
+**Test** `tests/bugs/function_names/wait_named_like_its_function_is_work.py`, which failed before, and `Translator.AFunctionGivesWayToAWaitOfItsName`.

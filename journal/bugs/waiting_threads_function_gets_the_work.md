@@ -9,4 +9,4 @@
 **Fix** Another thread's sample is dropped if it lies inside one of our wrappers. That is told by the frame's file, since the wrappers end in
 jumps and lose their names.
 
-**Test** `tests/bugs/clients/waiting_threads_function_gets_the_work.py`, which failed before.
+**Test** `tests/bugs/threads/waiting_threads_function_gets_the_work.py`, which failed before.

@@ -9,4 +9,4 @@
 **Fix** The table's title then says that its rows are estimates by whole windows, and the JSON has `processes_exact`. The true rows are not
 in such a trace. Leaving the table out would hide a rank that is slow throughout, for which it is right.
 
-**Test** `tests/bugs/views/who_was_slowest_over_budget.py`.
+**Test** `tests/bugs/viewer/who_was_slowest_over_budget.py`.

@@ -11,4 +11,4 @@ imbalance.
 put a mean above its maximum, where those that left did most of the work, so it is raised as far as that needs. The
 report's account multiplies by the same number, and so stays exact.
 
-**Test.** `tests/bugs/values/wide_window_counts_finished_ranks.py` and `finish_inside_a_wide_window_is_imbalance.py`, which fail without the fix.
+**Test.** `tests/bugs/finished_ranks/wide_window_counts_finished_ranks.py` and `finish_inside_a_wide_window_is_imbalance.py`, which fail without the fix.

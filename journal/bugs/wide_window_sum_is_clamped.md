@@ -9,4 +9,4 @@
 **Fix.** The root halves a wide block while the census says that a rank's sum could reach the limit. If the budget has
 no room for the narrower blocks, they are marked gaps.
 
-**Test.** `tests/bugs/values/wide_window_sum_is_clamped.py`.
+**Test.** `tests/bugs/readers/wide_window_sum_is_clamped.py`.

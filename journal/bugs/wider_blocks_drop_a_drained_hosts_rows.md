@@ -8,4 +8,4 @@
 
 **Fix** It keeps them.
 
-**Test** `core/wider_blocks_drop_a_drained_hosts_rows`; `TileBufferTest.KeepsItsRowsWhenTheCreditChanges`.
+**Test** `ends/wider_blocks_drop_a_drained_hosts_rows`; `TileBufferTest.KeepsItsRowsWhenTheCreditChanges`.

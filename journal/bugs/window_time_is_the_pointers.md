@@ -8,4 +8,4 @@
 
 **Fix.** They are those of the list's own steps.
 
-**Test.** `tests/bugs/views/window_time_is_the_pointers.py`.
+**Test.** `tests/bugs/viewer/window_time_is_the_pointers.py`.

@@ -9,4 +9,4 @@
 **Fix** A reader takes a later tail that points at a sound piece, and writes its own only if the ring's is still the one that it
 saw. A lock on the folder was not chosen, since a paused agent would keep it.
 
-**Test** `core/woken_agent_spoils_rings`; `TickTest.AnAgentThatWakesFollowsTheOneThatStoodInForIt`.
+**Test** `ticks/woken_agent_spoils_rings`; `TickTest.AnAgentThatWakesFollowsTheOneThatStoodInForIt`.

@@ -10,4 +10,4 @@
 or begun since, the nap stays in the region that had it. Seeded programs then showed that a function which blocks between two
 loops of computing and polls was taken for a nap. So a sleep that work follows now counts only from its second round on.
 
-**Test** `tests/bugs/clients/work_after_a_nap_vanishes.py`, which failed before, and `PollingLoopTest.WorkAfterANapStaysAfterIt`.
+**Test** `tests/bugs/polls/work_after_a_nap_vanishes.py`, which failed before, and `PollingLoopTest.WorkAfterANapStaysAfterIt`.

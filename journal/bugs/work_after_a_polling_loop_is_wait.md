@@ -10,4 +10,4 @@ meter of naps, and a step's end made the guess final.
 **Fix** [Naps are now timed where they happen](sleep_elsewhere_turns_work_into_waits.md), so the meter that stands in is always
 one of work. And [a step's end ends the stretch](work_before_step_end_gets_wrong_function.md).
 
-**Test** `tests/bugs/clients/work_after_a_polling_loop_is_wait.py`, also with `LONG=1`.
+**Test** `tests/bugs/polls/work_after_a_polling_loop_is_wait.py`, also with `LONG=1`.

@@ -10,4 +10,4 @@
 0.1 s in all, which lost 5% of a run of two seconds. Making one always would add a step of a few microseconds to every run that marks
 steps, and change its count.
 
-**Test** `tests/bugs/clients/work_after_last_step_is_dropped.py`.
+**Test** `tests/bugs/ends/work_after_last_step_is_dropped.py`.

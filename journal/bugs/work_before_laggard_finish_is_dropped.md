@@ -9,4 +9,4 @@
 **Fix** The recorder calls the library when it is about to finish, which an exit does too. Time in the program's own lasting
 regions makes no last step, as the manual says: otherwise every such program would get one.
 
-**Test** `tests/bugs/clients/work_before_laggard_finish_is_dropped.py`, which failed before.
+**Test** `tests/bugs/ends/work_before_laggard_finish_is_dropped.py`, which failed before.

@@ -11,4 +11,4 @@ true meter.
 call, and ends the stretch in its own meter. Rows are also held until any stretch that began in them has ended, not only one of
 250 ms.
 
-**Test** `tests/bugs/clients/work_before_step_end_gets_wrong_function.py`.
+**Test** `tests/bugs/function_names/work_before_step_end_gets_wrong_function.py`.

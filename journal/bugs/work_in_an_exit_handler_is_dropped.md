@@ -9,4 +9,4 @@
 **Fix** If the MPI library is still timing the exiting thread, the finish waits until all handlers and destructors have run. A process
 that is killed or calls `_exit` in one of them, before `MPI_Finalize`, now counts as dead.
 
-**Test** `tests/bugs/clients/work_in_an_exit_handler_is_dropped.py`, which failed before.
+**Test** `tests/bugs/ends/work_in_an_exit_handler_is_dropped.py`, which failed before.

@@ -29,7 +29,7 @@ struct RunSettings {
   // beat.
   uint32_t least_resting_ranks = 64;
   // Up to here, a run on several hosts can afford to send rows on each beat of a rest, so that a
-  // lost host takes few steps with it. See journal/bugs/known_3_lost_host_in_a_rest.md.
+  // lost host takes few steps with it. See journal/bugs/lost_host_in_a_rest.md.
   uint32_t most_ranks_on_each_beat = 1024;
 
   Tiling tiling(uint32_t ranks, size_t aggregators = 1) const;

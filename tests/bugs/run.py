@@ -2,7 +2,7 @@
 """Runs the scripts in these folders side by side. Each shows one bug on the real programs, and exits 0 without it.
 
     run.py                  all of them
-    run.py core NAME        a folder's, and one more
+    run.py ends NAME        a folder's, and one more
     run.py --control        each without its trigger, so that all must pass
 
 Those in open.txt are expected to fail. It needs root; see README.md.
@@ -31,7 +31,7 @@ def name_of(script):
 
 
 def all_scripts():
-    return [path for path in sorted(HERE.glob("*/*.py")) if not path.name.startswith("lib_")]
+    return [path for path in sorted(HERE.glob("*/*.py")) if path.parent.name != "lib"]
 
 
 def open_bugs():

@@ -13,7 +13,7 @@ import json
 import shutil
 import subprocess
 
-from lib_operator import CONTROL, Stores, descendants, kill_descendants, main, wait_until
+from lib.stores import CONTROL, Stores, descendants, kill_descendants, main, wait_until
 
 
 def case(laggard):

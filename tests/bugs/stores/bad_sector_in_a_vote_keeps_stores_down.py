@@ -9,8 +9,8 @@ Trigger: the sector lies in store 2's last record, which is a vote, as one that 
 import signal
 import time
 
-from lib_faults import BAD_SECTORS, preloading
-from lib_operator import CONTROL, Stores, kill_descendants, main, records_of, wait_until
+from lib.faults import BAD_SECTORS, preloading
+from lib.stores import CONTROL, Stores, kill_descendants, main, records_of, wait_until
 
 
 def case(laggard):

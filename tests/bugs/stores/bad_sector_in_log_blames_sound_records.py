@@ -6,8 +6,8 @@ CONTROL=1 it reads as zeros instead.
 """
 import time
 
-from lib_faults import BAD_SECTORS, has_bad_sectors, preloading, spoil_sector
-from lib_operator import CONTROL, Stores, main, records_of, wait_until
+from lib.faults import BAD_SECTORS, has_bad_sectors, preloading, spoil_sector
+from lib.stores import CONTROL, Stores, main, records_of, wait_until
 
 LOG = "cluster0/runs/old.log"
 

@@ -8,8 +8,8 @@ zeros instead.
 """
 import time
 
-from lib_faults import BAD_SECTORS, preloading, spoil_sector
-from lib_operator import CONTROL, Stores, main, wait_until
+from lib.faults import BAD_SECTORS, preloading, spoil_sector
+from lib.stores import CONTROL, Stores, main, wait_until
 
 STATE = "cluster0/runs/old.state"
 

@@ -7,8 +7,8 @@ Trigger: the first 8 KiB of the run's state file and of its log, which lie side 
     CONTROL=1 only the state file is hit.
 """
 
-from lib_faults import BAD_SECTORS, preloading
-from lib_operator import CONTROL, Stores, main, wait_until
+from lib.faults import BAD_SECTORS, preloading
+from lib.stores import CONTROL, Stores, main, wait_until
 
 
 def case(laggard):

@@ -11,7 +11,7 @@ import re
 import signal
 import time
 
-from lib_operator import CONTROL, Stores, descendants, main, wait_until
+from lib.stores import CONTROL, Stores, descendants, main, wait_until
 
 
 def case(laggard):

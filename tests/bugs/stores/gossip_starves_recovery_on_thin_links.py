@@ -6,8 +6,8 @@ started again. With CONTROL=1 they hold 30 runs.
 """
 import time
 
-from lib_faults import thin_link_to, write_view
-from lib_operator import CONTROL, Stores, main, wait_until
+from lib.faults import thin_link_to, write_view
+from lib.stores import CONTROL, Stores, main, wait_until
 
 
 def case(laggard):

@@ -9,7 +9,7 @@ import os
 import signal
 import time
 
-from lib_operator import CONTROL, Stores, main, roles, wait_until
+from lib.stores import CONTROL, Stores, main, roles, wait_until
 
 
 def case(laggard):

@@ -7,7 +7,7 @@ CONTROL=1 store 2 keeps up.
 """
 import os
 
-from lib_operator import CONTROL, Stores, fill_disk, main, wait_until
+from lib.stores import CONTROL, Stores, fill_disk, main, wait_until
 
 
 def case(laggard):

@@ -10,7 +10,7 @@ import shutil
 import signal
 import time
 
-from lib_operator import CONTROL, SetUpFailed, Stores, fill_disk, main, records_of, roles, wait_until
+from lib.stores import CONTROL, SetUpFailed, Stores, fill_disk, main, records_of, roles, wait_until
 
 
 def case(laggard):

@@ -9,7 +9,7 @@ Trigger: the log is copied before the state file, as rsync and sorted tar do, an
 import shutil
 import time
 
-from lib_operator import CONTROL, Stores, kill_descendants, main, wait_until
+from lib.stores import CONTROL, Stores, kill_descendants, main, wait_until
 
 
 def case(laggard):

@@ -13,8 +13,8 @@ import subprocess
 import sys
 import urllib.request
 
-from lib_case import BUILD
-from lib_operator import CONTROL, main, wait_until
+from lib.case import BUILD
+from lib.stores import CONTROL, main, wait_until
 
 
 def case(laggard):

@@ -15,7 +15,7 @@ Cause: Store::look_for_loss (src/store/store.cc) marks only the runs that a stor
 import os
 import signal
 
-from lib_operator import CONTROL, Stores, main, roles, wait_until
+from lib.stores import CONTROL, Stores, main, roles, wait_until
 
 
 def case(laggard):

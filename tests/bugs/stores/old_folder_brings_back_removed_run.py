@@ -10,7 +10,7 @@ import os
 import shutil
 import time
 
-from lib_operator import CONTROL, Stores, main, wait_until
+from lib.stores import CONTROL, Stores, main, wait_until
 
 
 def case(laggard):

@@ -6,7 +6,7 @@ Trigger: all three are restored, as documented, from backups of two stores. The 
     with one flipped bit. With CONTROL=1 none is flipped.
 """
 
-from lib_operator import CONTROL, Stores, main, records_of, wait_until
+from lib.stores import CONTROL, Stores, main, records_of, wait_until
 
 
 def case(laggard):

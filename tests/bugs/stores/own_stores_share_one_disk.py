@@ -7,7 +7,7 @@ which the trace is fetched again.
 import glob
 import os
 
-from lib_operator import CONTROL, Stores, main, records_of
+from lib.stores import CONTROL, Stores, main, records_of
 
 
 def case(laggard):

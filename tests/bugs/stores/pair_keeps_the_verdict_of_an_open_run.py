@@ -10,7 +10,7 @@ import json
 import subprocess
 import urllib.request
 
-from lib_operator import CONTROL, PROGRAM, Stores, main, wait_until
+from lib.stores import CONTROL, PROGRAM, Stores, main, wait_until
 
 LINGERING = PROGRAM.replace("laggard_finish();", 'while (access("go", F_OK)) usleep(10000);\n    laggard_finish();')
 

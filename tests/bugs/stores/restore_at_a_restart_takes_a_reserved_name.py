@@ -10,7 +10,7 @@ reservation, and store 0 must not give up the one copy.
 import os
 import shutil
 
-from lib_operator import Stores, main, remove_run_that_a_backup_has, wait_until
+from lib.stores import Stores, main, remove_run_that_a_backup_has, wait_until
 
 
 def restart(stores, folders):

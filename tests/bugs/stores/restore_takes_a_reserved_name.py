@@ -7,7 +7,7 @@ CONTROL=1 the backup is made after the removal.
 """
 import os
 
-from lib_operator import PROGRAM, Stores, main, remove_run_that_a_backup_has, wait_until
+from lib.stores import PROGRAM, Stores, main, remove_run_that_a_backup_has, wait_until
 
 STEPS = 12000
 # The usual program, with 40 regions and steps of 1 ms.

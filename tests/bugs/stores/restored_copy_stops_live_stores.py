@@ -8,7 +8,7 @@ import os
 import shutil
 import time
 
-from lib_operator import CONTROL, Stores, main
+from lib.stores import CONTROL, Stores, main
 
 
 def case(laggard):

@@ -9,7 +9,7 @@ replaced.
 import json
 import os
 
-from lib_operator import CONTROL, Stores, main, wait_until
+from lib.stores import CONTROL, Stores, main, wait_until
 
 
 def case(laggard):

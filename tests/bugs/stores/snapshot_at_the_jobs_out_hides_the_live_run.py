@@ -13,7 +13,7 @@ import signal
 import subprocess
 import time
 
-from lib_operator import CONTROL, descendants, main, wait_until
+from lib.stores import CONTROL, descendants, main, wait_until
 
 SOURCE = ("--cluster", "a/WORK/cluster.json")
 

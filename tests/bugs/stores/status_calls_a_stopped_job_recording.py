@@ -10,7 +10,7 @@ import os
 import signal
 import time
 
-from lib_operator import CONTROL, Stores, descendants, main, note_rings, wait_until
+from lib.stores import CONTROL, Stores, descendants, main, note_rings, wait_until
 
 
 def case(laggard):

@@ -6,7 +6,7 @@ Trigger: the disks of the stores fill under a live run. With CONTROL=1 only one 
 import json
 import time
 
-from lib_operator import CONTROL, SetUpFailed, Stores, fill_disk, main, wait_until
+from lib.stores import CONTROL, SetUpFailed, Stores, fill_disk, main, wait_until
 
 
 def case(laggard):

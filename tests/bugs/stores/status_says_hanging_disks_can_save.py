@@ -8,8 +8,8 @@ Trigger: fdatasync does not return on two stores, as on a hard NFS mount whose s
 
 import json
 
-from lib_faults import preloading
-from lib_operator import CONTROL, Stores, main, wait_until
+from lib.faults import preloading
+from lib.stores import CONTROL, Stores, main, wait_until
 
 DISK = r"""
 #include <errno.h>

@@ -7,7 +7,7 @@ its listed address. With CONTROL=1 the file is brought up to date after each.
 """
 import json
 
-from lib_operator import CONTROL, Stores, main, wait_until
+from lib.stores import CONTROL, Stores, main, wait_until
 
 
 def case(laggard):

@@ -5,7 +5,7 @@ Trigger: store 2 lags (its disk is full), the job is killed, and the disks of st
 started on backups from before the job, as docs/stores.md#backing-up-and-restoring says. With CONTROL=1 on empty
 folders.
 """
-from lib_operator import Stores, fill_disk, kill_job_that_store_2_missed, main, restore_two_and_close
+from lib.stores import Stores, fill_disk, kill_job_that_store_2_missed, main, restore_two_and_close
 
 
 def case(laggard):

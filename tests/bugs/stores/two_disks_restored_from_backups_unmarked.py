@@ -4,7 +4,7 @@
 Trigger: store 2 is down for a while, the job is killed, and the disks of stores 0 and 1 are lost. Both are started
 on backups from before the job, as docs/stores.md#backing-up-and-restoring says. With CONTROL=1 on empty folders.
 """
-from lib_operator import Stores, kill_job_that_store_2_missed, main, restore_two_and_close
+from lib.stores import Stores, kill_job_that_store_2_missed, main, restore_two_and_close
 
 
 def case(laggard):

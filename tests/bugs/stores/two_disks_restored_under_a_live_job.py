@@ -9,7 +9,7 @@ import os
 import shutil
 import signal
 
-from lib_operator import CONTROL, UNEVEN_PROGRAM, Stores, main, roles, wait_until
+from lib.stores import CONTROL, UNEVEN_PROGRAM, Stores, main, roles, wait_until
 
 
 def end_of(windows):

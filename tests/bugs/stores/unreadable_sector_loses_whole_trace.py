@@ -4,8 +4,8 @@
 Trigger: reads that touch 512 bytes at the header of a block in the middle fail with EIO, as a disk reports a bad
 sector. With CONTROL=1 the same sector reads as zeros.
 """
-from lib_faults import preloading, spoil_sector
-from lib_operator import CONTROL, main, records_of
+from lib.faults import preloading, spoil_sector
+from lib.stores import CONTROL, main, records_of
 
 DISK = r"""
 #define _GNU_SOURCE

@@ -5,8 +5,8 @@ refuses the folders.
 Trigger: while the stores are stopped, a sector of each slot goes bad on store 0: in an old run's state, and then in
 the roster. Reads fail with EIO until the sector is written. With CONTROL=1 they read as zeros instead.
 """
-from lib_faults import BAD_SECTORS, has_bad_sectors, preloading, spoil_sector
-from lib_operator import CONTROL, Stores, main, wait_until
+from lib.faults import BAD_SECTORS, has_bad_sectors, preloading, spoil_sector
+from lib.stores import CONTROL, Stores, main, wait_until
 
 
 def case(laggard):

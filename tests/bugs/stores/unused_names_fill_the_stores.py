@@ -7,7 +7,7 @@ makes one so, and copies its file for 9,999 more. The next job cannot use the st
 import glob
 import shutil
 
-from lib_operator import CONTROL, SetUpFailed, Stores, main, wait_until
+from lib.stores import CONTROL, SetUpFailed, Stores, main, wait_until
 
 
 def case(laggard):

@@ -1,0 +1,13 @@
+# Whole milliseconds without a unit are read as nanoseconds
+
+**Found by.** Reading the journal of CSV input.
+
+**How it showed.** 1200 ms became 1200 ns, with only a message.
+
+**Cause.** Whole numbers were taken for nanoseconds once one reached 1,000.
+
+**Fix.** Whole numbers without a unit are refused, with the flag that gives it. Times with fractions are still
+seconds, and `replay` says so: that is what timers print, and refusing them would turn away most files that work
+today, among them a user's own example, which has a bare `duration` column.
+
+**Test.** `tests/bugs/import/csv_milliseconds_read_as_nanoseconds.py`.

@@ -1,31 +1,0 @@
-# A program that polls between tiny pieces of work loses far more than 1%
-
-**Found by** measurements of hpcc's RandomAccess, and again by an independent test of the MPI library.
-
-**How it showed** A loop with one `MPI_Testany` for each random update of a large table lost 5 to 30% under release 1.2, with 63
-of 64 polls untimed. That [booked their time wrongly](long_poll_booked_as_work.md). With each poll timed in full it lost 116 to
-207%.
-
-**Cause** The loop is as fast as it is because the processor overlaps the cache misses of two rounds. That is a cliff: once a
-round no longer fits its window, the loop takes twice as long. We put bare stand-ins for a wrapper into it, in turn, with Open MPI
-on a busy virtual machine with an AMD EPYC.
-
-| Around each poll | Loss in three runs |
-|---|---|
-| A call that only passes it on | 2 to 6% |
-| 80 more instructions | 6 to 9% |
-| Two readings of the cycle counter, the least that tells a long poll from long work | 4 to 9% |
-| Those and 20 instructions, or 16 stores | 3 to 10% |
-| Those and 40 instructions | 97 to 100% |
-| Two readings of `CLOCK_MONOTONIC_COARSE` (one run) | 108% |
-
-**Still open** A poll that repeats the one before, at once and in vain, now takes a short way of about 48 instructions. It reads
-the counter twice and notes how far it has got, and the books are made up when the spin ends, or after 200 µs. So it is as exact
-as the long way. The loop lost 10, 12, 13, 15 and 76% under Open MPI at a load of 80, where release 1.2 lost 24 to 27%. Versions
-of 85 and 56 instructions lost 60 to 105%, so another processor may fall off the cliff.
-
-Timing only some polls cannot be right: a long poll or long work would hide among the rest, and the one clock that is cheap to
-read and could catch it costs more than the counter. Even a wrapper that does nothing passes 1%. Polls from several places in
-turn, those of other threads, and on x86-64 those under another clock than the counter still take the long way.
-
-**Test** `tests/bugs/clients/known_47_polling_loses_over_1_percent.py`, which is expected to fail.

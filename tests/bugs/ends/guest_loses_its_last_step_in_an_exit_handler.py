@@ -1,0 +1,34 @@
+#!/usr/bin/python3
+"""An MPI program with its own regions returns 0, but is said to have died, and its last step is lost.
+
+Promise: an exit with status 0 stops recording as laggard_finish does, and keeps the last step (R8, recording.md).
+Trigger: an exit handler from before MPI_Init finalizes MPI and leaves by _exit(0), to skip the destructors. The same
+comes of a rank that mpirun kills in its handlers. CONTROL=1 leaves the _exit out.
+"""
+from lib.programs import CONTROL, LAGGARD, RECORDER, build, call, mpirun, of_kind, run, seconds, verdict
+
+build(r"""
+#include <laggard/laggard.h>
+#include <mpi.h>
+static void leave(void) {
+  MPI_Finalize();
+  if (!CONTROL) _exit(0);
+}
+int main(int argc, char** argv) {
+  int rank;
+  atexit(leave);
+  MPI_Init(&argc, &argv);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  laggard_init(rank, 2);
+  int solve = laggard_region("solve", LAGGARD_WORK), output = laggard_region("output", LAGGARD_WORK);
+  for (int step = 0; step < 50; ++step) {
+    laggard_begin(solve), usleep(10000), laggard_end(solve);
+    MPI_Barrier(MPI_COMM_WORLD);
+    laggard_step();
+  }
+  laggard_begin(output), sleep(2), laggard_end(output);
+}
+""", f"-DCONTROL={int(CONTROL)}", *RECORDER)
+print(run([*mpirun(2), "./app"]).stderr)
+died, worked = "died" in call([LAGGARD, "report", "t.lag"]).stdout, of_kind(seconds(0), "work")
+verdict(worked > 2.4 and not died, "2.5 s of work, and no death", f"{worked:.2f} s, died: {died}")

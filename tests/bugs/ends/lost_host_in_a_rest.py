@@ -1,0 +1,10 @@
+#!/usr/bin/python3
+"""A host that is lost late in a rest takes up to 10 s of every rank's finished steps with it.
+
+Trigger: 72 ranks on two hosts. One host, with its rings, is lost 9 s after its agent last spoke. CONTROL=1 has 36
+ranks, which never rest.
+"""
+from lib.cluster import CONTROL, main
+from lib.rests import lose_a_host_late_in_a_rest
+
+main(lambda lab: lose_a_host_late_in_a_rest(lab, 18 if CONTROL else 36, delay=1.5))

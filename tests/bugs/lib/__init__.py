@@ -1,0 +1,1 @@
+"""What the scripts share. Each subject's folder has a link to this package, so a script runs from anywhere."""
