@@ -31,8 +31,8 @@ inline constexpr uint32_t kMostJoinedMs = 2000;
 inline constexpr std::string_view kOtherWork = "other work";
 inline constexpr std::string_view kOtherWaits = "other waits";
 
-// What sets apart a region that is named after an unmodified program's code. These numbers are
-// stored.
+// What the agent has found out about a region's time, mostly in an unmodified program. These
+// numbers are stored, and a packed region has room for 16.
 enum class Nature : uint8_t {
   kPlain,
   kOffProcessor,  // Its parent was blocked, in I/O or asleep.
@@ -48,11 +48,14 @@ enum class Nature : uint8_t {
   // These go from agents to the root, and are never stored. See tree/census/callers.h.
   kOfCaller,        // "f in g": the part of f that g called.
   kOfWantedCaller,  // The same, where some process spends much in f under each of several callers.
+  // Kernels are not traced, so time in these two may be a GPU's work or its wait for other ranks.
+  kInGpuLibrary,  // Its parent was in a GPU's driver or runtime.
+  kBesideGpu,     // No samples divide it, and its process had loaded a GPU's driver.
 };
 // One that this release does not know is plain.
 inline Nature nature_numbered(uint32_t number) {
-  return number <= static_cast<uint32_t>(Nature::kOfWantedCaller) ? static_cast<Nature>(number)
-                                                                  : Nature::kPlain;
+  return number <= static_cast<uint32_t>(Nature::kBesideGpu) ? static_cast<Nature>(number)
+                                                             : Nature::kPlain;
 }
 
 struct Region {
@@ -68,7 +71,12 @@ struct Region {
   // be off, over any steps so far: three standard errors, and what no sample explained.
   int64_t sampling_error_ns = 0;
 
-  bool is_of_caller() const { return nature >= Nature::kOfCaller; }
+  bool is_of_caller() const {
+    return nature == Nature::kOfCaller || nature == Nature::kOfWantedCaller;
+  }
+  bool may_hold_gpu_time() const {
+    return nature == Nature::kInGpuLibrary || nature == Nature::kBesideGpu;
+  }
   // The name of the function that it is a caller's part of, or else its own.
   std::string_view whole() const {
     return std::string_view(name).substr(0, is_of_caller() ? name.find(kInCaller) : name.npos);
