@@ -22,11 +22,13 @@ int run(const Flags& flags) {
 void define(CLI::App& app, Flags& flags) {
   app.add_option("IN", flags.input,
                  "A .npy array (steps, ranks, regions) of integer nanoseconds or float seconds, "
-                 "or a CSV file with the columns step, rank, region and time")
+                 "or a CSV file with a row for each time or a column for each timer")
       ->type_name("")
       ->required();
   add_list(app, "--wait-regions", "7,32-36", flags.options.wait_regions,
-           "The regions that are waits, by column or name");
+           "The regions that are waits, by column or name; MPI_... always are");
+  add_list(app, "--work-regions", "MPI_Pack", flags.options.work_regions,
+           "The regions that are work, whatever their names or the file say");
   add_list(app, "--region-names", "A,B", flags.options.region_names,
            "A name for each column [region_0, region_1, ...]");
   add_value(app, "--time-unit", "UNIT", flags.options.time_unit, "The unit of the file's times")
@@ -35,7 +37,11 @@ void define(CLI::App& app, Flags& flags) {
             "For a CSV file that leaves it open")
       ->check(CLI::IsMember({"point", "comma"}));
   add_value(app, "--column", "ROLE=NAME", flags.options.columns,
-            "The CSV column that holds the step, rank, region, time or host; repeatable");
+            "The CSV column that holds the step, rank, region, time, host or epoch; repeatable");
+  add_list(app, "--timer-columns", "A,B", flags.options.timer_columns,
+           "The CSV columns that each hold one region's times");
+  add_list(app, "--ignore-columns", "A,B", flags.options.ignored_columns,
+           "CSV columns to leave out");
   flags.playback.add_to(app);
   add_value(app, "--host-file", "FILE", flags.options.host_file,
             "Each rank's host: a Slurm node list, an MPI host file, or a line for each")

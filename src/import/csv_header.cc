@@ -1,12 +1,13 @@
 #include "import/csv_header.h"
 
-#include <boost/algorithm/string.hpp>
-
 #include <algorithm>
 
+#include "import/csv_names.h"
 #include "import/csv_number.h"
 #include "import/csv_rows.h"
+#include "import/csv_timers.h"
 #include "model/error.h"
+#include "model/sequences.h"
 #include "model/text.h"
 
 namespace laggard::importer {
@@ -14,78 +15,46 @@ namespace {
 
 constexpr uint64_t kLastHeaderLine = 1000;
 
-constexpr size_t kRequiredRoles = kKind;
+// Step, rank, region and time, by which the header is told from titles.
+constexpr size_t kMainRoles = kKind;
 
 // The names that each role goes by, in lower case and without spaces or punctuation. Its own name
-// comes first. A time column's may be followed by a unit, or be a unit alone.
+// comes first. names_the_time() knows the time's other names.
 const std::array<std::vector<std::string_view>, kRoles> kNames = {{
     {"step", "firststep", "timestep", "stepid", "stepnumber", "iteration", "iter", "cycle"},
     {"rank", "mpirank", "rankid", "process", "proc", "pe"},
     {"region", "regionname", "timer", "timername", "section", "phase", "function", "name"},
-    {"time", "duration", "dur", "elapsed", "elapsedtime", "walltime", "runtime", "selftime",
-     "exclusivetime", "value", ""},
+    {"time"},
     {"kind"},
     {"unit", "units", "timeunit"},
     {"host", "hostname", "node", "nodename", "machine"},
     {"thread", "threadid", "tid", "run", "trial", "repetition"},
+    {"epoch", "epochid", "epochnumber"},
 }};
 
-// Words that make a time column one figure among several. "min" is a unit too.
-constexpr std::array<std::string_view, 7> kStatistics = {"min",     "max",    "avg", "mean",
-                                                         "average", "median", "sum"};
-
-std::string plain_name(std::string_view cell) {
-  std::string name = boost::to_lower_copy(std::string(cell), std::locale::classic());
-  boost::erase_all(name, "\u00a0");
-  std::erase_if(name, [](unsigned char c) { return c < 0x80 && std::isalnum(c) == 0; });
-  return name;
-}
-
-// What follows a time column's base name: "ms" in "Time (ms)" and in "time in ms".
-std::optional<std::string> ending_of_time(const std::string& cell) {
-  const std::string name = plain_name(cell);
-  for (const std::string_view base : kNames[kTime]) {
-    if (name.empty() || !name.starts_with(base)) continue;
-    if (!base.empty() && boost::iequals(cell, std::string(base) + "s")) return "";  // A plural.
-    std::string_view rest = std::string_view(name).substr(base.size());
-    if (rest.starts_with("in")) rest.remove_prefix(2);
-    if (name == base || ns_per_unit(rest) ||
-        (!base.empty() && std::ranges::count(kStatistics, rest)))
-      return std::string(rest);
-  }
-  return std::nullopt;
-}
-
-bool is_statistic(const std::string& cell) {
-  return std::ranges::count(kStatistics, ending_of_time(cell).value_or("")) > 0;
-}
-
-// The unit in a time column's name, or else in its last word, as in "kernel (ms)".
-std::optional<double> unit_in_name(const std::string& cell) {
-  if (const auto ending = ending_of_time(cell)) return ns_per_unit(*ending);
-  const std::string name = boost::trim_right_copy_if(cell, boost::is_any_of(")]"));
-  const size_t last_word = name.find_last_of(" _([/");
-  if (last_word == std::string::npos) return std::nullopt;
-  return ns_per_unit(plain_name(name.substr(last_word)));
-}
-
 // The columns that the user named. An empty name says that there is none.
-using Choices = std::array<std::optional<std::string>, kRoles>;
+struct Choices : std::array<std::optional<std::string>, kRoles> {
+  std::vector<std::string> without_role;  // The timers, and those to ignore.
+};
 
-Choices parse_choices(const std::vector<std::string>& columns) {
+Choices parse_choices(const ReplayOptions& options) {
   Choices choices;
-  for (const std::string& choice : columns) {
+  choices.without_role = flattened<std::string>({options.timer_columns, options.ignored_columns});
+  if (!options.timer_columns.empty()) choices[kRegion] = choices[kTime] = "";
+  for (const std::string& choice : options.columns) {
     const size_t sign = choice.find('=');
     const auto role = std::ranges::find(kNames, std::string_view(choice).substr(0, sign),
                                         [](const auto& names) { return names[0]; });
     if (sign == std::string::npos || role == kNames.end()) {
       throw Error(
-          "--column takes ROLE=NAME, with the role step, rank, region, time, kind, unit, host or "
-          "thread, not '{}'",
+          "--column takes ROLE=NAME, with the role step, rank, region, time, kind, unit, host, "
+          "thread or epoch, not '{}'",
           printable(choice));
     }
     choices[role - kNames.begin()] = choice.substr(sign + 1);
   }
+  if (!options.timer_columns.empty() && (choices[kRegion] != "" || choices[kTime] != ""))
+    throw Error("--timer-columns gives both the regions and their times, so --column cannot");
   return choices;
 }
 
@@ -96,9 +65,10 @@ std::vector<size_t> find_role(std::span<const std::string> cells, Role role,
   };
   const auto fits = [&](const std::string& cell) {
     if (choices[role]) return chosen_for(cell, choices[role]);
+    if (is_among(cell, choices.without_role)) return false;
     if (std::ranges::any_of(choices, [&](const auto& other) { return chosen_for(cell, other); }))
       return false;
-    if (role == kTime) return ending_of_time(cell).has_value();
+    if (role == kTime) return names_the_time(cell);
     return std::ranges::count(kNames[role], plain_name(cell)) > 0;
   };
   std::vector<size_t> places;
@@ -113,10 +83,24 @@ struct Candidate {
   std::array<std::vector<size_t>, kRoles> places;
 
   size_t roles_found() const {
-    return std::count_if(places.begin(), places.begin() + kRequiredRoles,
+    return std::count_if(places.begin(), places.begin() + kMainRoles,
                          [](const auto& found) { return !found.empty(); });
   }
+  // A title that lists a few names has fewer cells than the header below it.
+  std::pair<size_t, size_t> rating() const {
+    return {roles_found(), header.cells.size() - std::ranges::count(header.cells, "")};
+  }
 };
+
+// A file with a column for each timer may name only the rank, and so may a title: "Rank,4".
+bool could_be_header(const Candidate& row) {
+  const std::vector<std::string>& cells = row.header.cells;
+  if (row.roles_found() > 1) return true;
+  return !row.places[kRank].empty() && std::ssize(cells) - std::ranges::count(cells, "") > 1 &&
+         std::ranges::none_of(cells, [](const std::string& cell) {
+           return parse_csv_number(cell, '.') || parse_csv_number(cell, ',');
+         });
+}
 
 // Of the first rows under each delimiter, the one that names the most of what is needed.
 Candidate best_candidate(std::string_view text, const Choices& choices) {
@@ -129,15 +113,16 @@ Candidate best_candidate(std::string_view text, const Choices& choices) {
       candidate.header.cells.assign(row.cells.begin(), row.cells.end());
       for (int role = 0; role < kRoles; ++role)
         candidate.places[role] = find_role(candidate.header.cells, Role(role), choices);
-      if (candidate.roles_found() > best.roles_found()) best = std::move(candidate);
-      return best.roles_found() < kRequiredRoles && row.line < kLastHeaderLine;
+      if (could_be_header(candidate) && candidate.rating() > best.rating())
+        best = std::move(candidate);
+      return best.roles_found() < kMainRoles && row.line < kLastHeaderLine;
     };
     try {
       for_each_csv_row(text, delimiter, consider);
     } catch (const Error&) {
       continue;  // Quotes that are right for one delimiter seem unclosed to another.
     }
-    if (best.roles_found() == kRequiredRoles) break;
+    if (best.roles_found() == kMainRoles) break;
   }
   return best;
 }
@@ -151,18 +136,17 @@ std::optional<size_t> choose(const Candidate& found, Role role, const Choices& c
   const std::string_view name = kNames[role][0];
   if (places.empty() && !choices[role].value_or("").empty())
     throw Error("line {}: no column is named '{}'", header.line, printable(*choices[role]));
-  if (places.empty() && role < kRequiredRoles) {
-    throw Error(
-        "line {}: no column is named {}; there must be step, rank, region and time, and --column "
-        "{}=NAME takes another name",
-        header.line, name, name);
+  if (places.empty() && (role == kRank || role == kTime)) {
+    throw Error("line {}: no column is named {}; --column {}=NAME takes another name{}",
+                header.line, name, name,
+                role == kTime ? ", and --column region= reads a column for each timer" : "");
   }
   if (places.empty()) return std::nullopt;
   if (places.size() == 1 || role == kThread) return places[0];
 
   std::vector<size_t> plainest = places;
   std::erase_if(plainest, [&](size_t place) {
-    return role == kTime ? is_statistic(header.cells[place])
+    return role == kTime ? names_a_statistic(header.cells[place])
                          : plain_name(header.cells[place]) != name;
   });
   const size_t taken = plainest.empty() ? places[0] : plainest[0];
@@ -182,56 +166,102 @@ std::optional<double> choose_unit(const CsvHeader& header, const ReplayOptions& 
   const std::string& name = header.cells[*header.places[kTime]];
   const std::optional<double> in_name = unit_in_name(name);
   const bool minimum_or_minutes = in_name && plain_name(name).ends_with("min");
-  if (options.time_unit.empty()) {
-    if (!minimum_or_minutes) return in_name;
+  if (minimum_or_minutes && options.time_unit.empty()) {
     throw Error("line {}: '{}' could be a minimum or minutes; give --time-unit", header.line,
                 printable(name));
   }
-  if (in_name && !minimum_or_minutes && in_name != ns_per_unit(options.time_unit))
-    options.tell(fmt::format("reading '{}' in {}, as told", printable(name), options.time_unit));
-  return ns_per_unit(options.time_unit);
+  return unit_to_use(name, minimum_or_minutes ? std::nullopt : in_name, options);
 }
 
-}  // namespace
-
-CsvHeader find_csv_header(std::string_view text, const ReplayOptions& options) {
-  const Choices choices = parse_choices(options.columns);
-  const Candidate best = best_candidate(text, choices);
-  if (best.roles_found() < 2) {
-    throw Error(
-        "no row names the columns step, rank, region and time, with commas, semicolons or tabs "
-        "between them");
-  }
-  CsvHeader header = best.header;
-  for (int role = 0; role < kRoles; ++role)
-    header.places[role] = choose(best, Role(role), choices, options);
-  header.ns_per_unit = choose_unit(header, options);
-
+void find_exported_columns(CsvHeader& header) {
   const auto called = [&](std::string_view name) -> std::optional<size_t> {
     const auto found = std::ranges::find(header.cells, name, plain_name);
     if (found == header.cells.end()) return std::nullopt;
     return found - header.cells.begin();
   };
   header.gap = called("gap");
-  if (called("firststep") == header.places[kStep]) header.steps = called("steps");
+  if (header.places[kStep] && called("firststep") == header.places[kStep])
+    header.steps = called("steps");
   if (header.exported()) header.finished = called("finished");
+}
+
+// A second name of a role is spare too, but pandas' nameless index is not.
+std::vector<size_t> find_spare_places(const CsvHeader& header, const ReplayOptions& options) {
+  return filtered(indexes(header.cells.size()), [&](size_t place) {
+    const std::string& cell = header.cells[place];
+    return !plain_name(cell).empty() && !cell.starts_with("Unnamed: ") &&
+           std::ranges::count(header.places, place) == 0 &&
+           !is_among(cell, options.ignored_columns);
+  });
+}
+
+}  // namespace
+
+bool is_among(const std::string& cell, const std::vector<std::string>& names) {
+  return std::ranges::count(names, plain_name(cell), plain_name) > 0;
+}
+
+std::optional<double> unit_to_use(const std::string& cell, std::optional<double> in_header,
+                                  const ReplayOptions& options) {
+  if (options.time_unit.empty()) return in_header;
+  if (in_header && in_header != ns_per_unit(options.time_unit))
+    options.tell(fmt::format("reading '{}' in {}, as told", printable(cell), options.time_unit));
+  return ns_per_unit(options.time_unit);
+}
+
+CsvHeader find_csv_header(std::string_view text, const ReplayOptions& options) {
+  const Choices choices = parse_choices(options);
+  const Candidate best = best_candidate(text, choices);
+  if (best.roles_found() == 0) {
+    throw Error(
+        "no row names the columns, with commas, semicolons or tabs between them; there must be one "
+        "for the rank, and either region and time or a column for each timer");
+  }
+  CsvHeader header = best.header;
+  for (const std::string& name : choices.without_role) {
+    if (!is_among(name, header.cells))
+      throw Error("line {}: no column is named '{}'", header.line, printable(name));
+  }
+  for (int role = 0; role < kRoles; ++role) {
+    header.is_chosen[role] = choices[role].has_value();
+    if (role != kTime || !header.has_timer_columns())
+      header.places[role] = choose(best, Role(role), choices, options);
+  }
+  header.spare_places = find_spare_places(header, options);
+  if (header.has_timer_columns()) {
+    if (!choices[kTime].value_or("").empty())
+      throw Error(
+          "line {}: no column is named region; --column region=NAME takes another name, "
+          "and --timer-columns reads a column for each timer",
+          header.line);
+    header.times = find_timers(header, options);
+    return header;
+  }
+  header.times = {{*header.places[kTime], choose_unit(header, options)}};
+  find_exported_columns(header);
   return header;
 }
 
 bool is_other_header(const CsvHeader& header, std::span<const std::string_view> cells,
                      const ReplayOptions& options) {
   const std::vector<std::string> names(cells.begin(), cells.end());
-  const Choices choices = parse_choices(options.columns);
+  const Choices choices = parse_choices(options);
+  if (header.has_timer_columns()) {
+    // A header's unit is part of its timers' names.
+    return names.size() > 1 && !find_role(names, kRank, choices).empty() &&
+           !std::ranges::equal(names, header.cells, {}, plain_name, plain_name);
+  }
   size_t found = 0, in_place = 0;
-  for (size_t role = 0; role < kRequiredRoles; ++role) {
+  for (size_t role = 0; role < kMainRoles; ++role) {
     const std::vector<size_t> places = find_role(names, Role(role), choices);
     found += !places.empty();
-    in_place += std::ranges::count(places, header.places[role]);
+    in_place +=
+        header.places[role] ? std::ranges::count(places, header.places[role]) : places.empty();
   }
   // A remark may well name a column or two.
-  if (found + 1 < kRequiredRoles) return false;
+  if (found + 1 < kMainRoles) return false;
   const size_t time = *header.places[kTime];
-  if (in_place < kRequiredRoles) return true;
+  if (in_place < kMainRoles) return true;
   // Under a plain header, a remark that names no unit changes none.
   const std::optional<double> unit = unit_in_name(names[time]);
   return (unit || header.cells[0].starts_with('#')) && unit != unit_in_name(header.cells[time]);

@@ -61,6 +61,7 @@ bool move_exponent(std::string_view& text, std::string& plain) {
 }  // namespace
 
 std::optional<CsvNumber> parse_csv_number(std::string_view cell, char decimal_mark) {
+  skip_space(cell);
   std::string plain = skip(cell, "-") || skip(cell, "\u2212") ? "-" : "";
   if (plain.empty()) skip(cell, "+");
   move_whole_part(cell, decimal_mark, plain);

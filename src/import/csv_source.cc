@@ -4,6 +4,7 @@
 #include <map>
 #include <tuple>
 
+#include "import/csv_restarts.h"
 #include "import/csv_table.h"
 #include "model/error.h"
 #include "model/sequences.h"
@@ -15,22 +16,81 @@ namespace {
 // Times that never fall over this many steps, on any rank, are hardly those of single steps.
 constexpr uint64_t kLeastRisingSteps = 8;
 constexpr size_t kRanksShown = 4;
+constexpr size_t kTimersShown = 20;
 constexpr size_t kMostNamed = kMaxRegions - 2;  // Beside the two that others are folded into.
 
 int64_t label_of(const CsvTiming& timing) { return timing.label; }
 uint32_t rank_of(const CsvTiming& timing) { return timing.rank; }
 
+auto place_of(const CsvTiming& timing) {
+  return std::tuple<int64_t, uint32_t, uint32_t>(timing.label, timing.rank, timing.region);
+}
+
+void tell_of_reading(const CsvTable& table, const ReplayOptions& options) {
+  const CsvHeader& header = table.header;
+  if (header.has_timer_columns() && options.timer_columns.empty()) {
+    const auto name_of = [](const Region& region) { return printable(region.name); };
+    options.tell(
+        fmt::format("reading {} as timers: {}{}", count_text(table.regions.size(), "column"),
+                    fmt::join(mapped(first_of(table.regions, kTimersShown), name_of), ", "),
+                    table.regions.size() > kTimersShown ? ", ..." : ""));
+  }
+  if (!header.places[kStep] && !header.is_chosen[kStep])
+    options.tell("no column is named step, so the times are totals and the trace has one step");
+  if (table.epochs_counted_on > 0) {
+    options.tell(fmt::format(
+        "the steps start again with the column '{}', so they count on through its {} values",
+        printable(header.cells[*header.places[kEpoch]]), table.epochs_counted_on));
+  }
+  if (!table.assumed_unit.empty()) {
+    options.tell(
+        fmt::format("reading the times as {}; --time-unit says otherwise", table.assumed_unit));
+  }
+}
+
+// Two rows of one step, rank and region are calls, unless something else may tell them apart.
+void check_are_calls(std::string_view text, const CsvTable& table, const Restarts& restarts,
+                     const CsvTiming& first, const CsvTiming& second) {
+  const CsvHeader& header = table.header;
+  const auto refuse = [&](const std::string& doubt, std::string_view remedy,
+                          std::string_view role) {
+    throw Error(
+        "lines {} and {} have the same {}rank and region, and {}, so they may not be calls; {}, "
+        "or add them all up with --column {}=",
+        +first.line, +second.line, header.places[kStep] ? "step, " : "", doubt, remedy, role);
+  };
+  const auto refuse_for_lack_of = [&](const std::string& doubt, std::string_view role) {
+    const std::string name = printable(column_of_passes(text, header, first.line, second.line));
+    refuse(doubt,
+           name.empty()
+               ? fmt::format("add a column '{}'", role)
+               : fmt::format("give --column {0}='{1}' if the column '{1}' is the {0}", role, name),
+           role);
+  };
+  if (!table.several_threads.empty()) {
+    refuse(fmt::format("the column '{}' varies", printable(table.several_threads)),
+           "keep the rows of one", "thread");
+  }
+  if (!header.places[kStep] && !header.is_chosen[kStep])
+    refuse_for_lack_of("no column is named step", "step");
+  const auto told_to_add = [&](Role role) {
+    return header.is_chosen[role] && !header.places[role];
+  };
+  if (!told_to_add(kEpoch) && !told_to_add(kThread) && restarts.lie_between(first, second)) {
+    refuse_for_lack_of(fmt::format("the column '{}' starts again between them",
+                                   printable(header.cells[*header.places[kStep]])),
+                       "epoch");
+  }
+}
+
 // Holds only the file's rows, so a sparse file takes little memory.
 class CsvSource final : public Source {
  public:
-  CsvSource(CsvTable table, const ReplayOptions& options)
+  CsvSource(std::string_view text, CsvTable table, const ReplayOptions& options)
       : Source(0, 0, with_chosen_waits(table.regions, options)),
         timings_(std::move(table.timings)) {
-    if (!table.assumed_unit.empty()) {
-      options.tell(
-          fmt::format("reading the times as {}; --time-unit says otherwise", table.assumed_unit));
-    }
-    add_up_calls(table.several_threads, options);
+    tell_of_reading(table, options);
+    add_up_calls(text, table, options);
     if (regions_.size() > kMaxRegions) fold_regions(options);
     ranks_in_file = number_ranks(options);
     take_hosts(table, options);
@@ -75,45 +135,38 @@ class CsvSource final : public Source {
                                      [](const Window& of) { return of.steps.end(); });
   }
 
-  // Leaves one row for each step, rank and region, in that order. Names two that it added up, if
-  // any.
-  std::string add_up_rows() {
-    const auto place = [](const CsvTiming& t) {
-      return std::tuple<int64_t, uint32_t, uint32_t>(t.label, t.rank, t.region);
-    };
-    if (!std::ranges::is_sorted(timings_, {}, place)) std::ranges::stable_sort(timings_, {}, place);
-    std::string example;
+  // Leaves one row for each step, rank and region, in that order. `before_adding` sees each pair.
+  void add_up_rows(const auto& before_adding) {
+    if (!std::ranges::is_sorted(timings_, {}, place_of))
+      std::ranges::stable_sort(timings_, {}, place_of);
     size_t kept = 0;
     for (const CsvTiming& timing : timings_) {
-      if (kept == 0 || place(timing) != place(timings_[kept - 1])) {
+      if (kept == 0 || place_of(timing) != place_of(timings_[kept - 1])) {
         timings_[kept++] = timing;
         continue;
       }
       CsvTiming& sum = timings_[kept - 1];
-      if (example.empty()) example = fmt::format("lines {} and {}", +sum.line, +timing.line);
+      before_adding(sum, timing);
       if ((sum.ns += timing.ns) <= kMaxStepNs) continue;
       throw Error("line {}: that step's calls together pass the limit of 39 hours", +timing.line);
     }
     timings_.resize(kept);
     largest_ns_ = static_cast<int64_t>(std::ranges::max(timings_, {}, &CsvTiming::ns).ns);
-    return example;
   }
 
-  void add_up_calls(const std::string& several_threads, const ReplayOptions& options) {
+  void add_up_calls(std::string_view text, const CsvTable& table, const ReplayOptions& options) {
     const size_t rows = timings_.size();
-    const std::string example = add_up_rows();
-    if (!example.empty() && !several_threads.empty()) {
-      throw Error(
-          "{} have the same step, rank and region, and the column '{}' varies, so they may not be "
-          "calls; keep the rows of one, or add them all up with --column thread=",
-          example, printable(several_threads));
-    }
-    if (!example.empty()) {
-      options.tell(fmt::format(
-          "adding up rows with the same step, rank and region as calls, such as {}: {} rows give "
-          "{} times",
-          example, rows, timings_.size()));
-    }
+    const Restarts restarts(timings_);
+    std::string example;
+    add_up_rows([&](const CsvTiming& first, const CsvTiming& second) {
+      check_are_calls(text, table, restarts, first, second);
+      if (example.empty()) example = fmt::format("lines {} and {}", +first.line, +second.line);
+    });
+    if (example.empty()) return;
+    options.tell(
+        fmt::format("adding up rows with the same step, rank and region as calls, such as {}: {} "
+                    "rows give {} times",
+                    example, rows, timings_.size()));
   }
 
   // An export may have more regions than a process can record. As in a block, those with the
@@ -140,7 +193,7 @@ class CsvSource final : public Source {
     regions_.push_back({std::string(kOtherWork)});
     regions_.push_back({std::string(kOtherWaits), RegionKind::kWait});
     for (CsvTiming& timing : timings_) timing.region = places[timing.region];
-    add_up_rows();
+    add_up_rows([](const CsvTiming&, const CsvTiming&) {});
   }
 
   // Closes the holes, since an idle rank that never existed would lower every mean. Returns the
@@ -262,7 +315,7 @@ class CsvSource final : public Source {
 std::unique_ptr<Source> open_csv(std::string_view text, const ReplayOptions& options) {
   if (!options.region_names.empty())
     throw Error("a CSV file names its regions: leave out --region-names");
-  return std::make_unique<CsvSource>(read_csv_table(text, options), options);
+  return std::make_unique<CsvSource>(text, read_csv_table(text, options), options);
 }
 
 }  // namespace laggard::importer

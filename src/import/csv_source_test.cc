@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "model/error.h"
+#include "model/sequences.h"
 #include "model/text.h"
 
 namespace laggard::importer {
@@ -150,45 +151,156 @@ TEST(Csv, RunningTotalsAreRemarkedOn) {
   EXPECT_EQ(open_and_listen(text + "10,0,a,1\n").second, "");
 }
 
-TEST(Csv, FlawsAndAmbiguitiesAreNamed) {
-  const std::string header = "step,rank,region,time\n";
-  for (const auto& [text, complaint] : std::vector<std::pair<std::string, std::string>>{
-           {header, "no rows"},
-           {header + "#DIV/0!,0,a,0.5\n", "line 2: the step"},
-           {header + "0,0,a,0.5\n0,1,a,-0.5\n", "line 3: the time '-0.5' is negative"},
-           {header + "0,0,a,NaN\n", "line 2: the time 'NaN' is not a number"},
-           {header + "0,0,a,0.5\n0,1,a", "line 3: the time is missing"},
-           {header + "0,0,a,0,5\n", "line 2: the row has 5 cells"},
-           {header + "0,0,\"a,0.5\n0,1,a,0.5\n", "line 2: a quote is never closed"},
-           {"step,rank,region,s,note\n0,0,a,1,\"b\n0,1,\"a\",1,\n",
-            "line 2: a quote is never closed"},
-           {header + "0,0.5,a,0.5\n", "line 2: the rank '0.5' is not a whole number"},
-           {"step,rank,thread,region,s\n0,0,0,a,1\n0,0,1,a,1\n", "the column 'thread' varies"},
-           {"step,rank,region,time,duration_ms\n", "both 'time' and 'duration_ms'"},
-           {"step,rank,region,time_min,time_max,time_avg\n", "--column time=NAME"},
-           {"step,rank,region,Time (min)\n0,0,a,1.5\n", "a minimum or minutes"},
-           {"first_step,steps,rank,region,ns\n0,4,0,a,1\n2,1,0,a,1\n", "inside the window"},
-           {"first_step,steps,rank,region,ns\n0,4,0,a,1\n0,2,1,a,1\n", "another length"},
-           {header + "0,0,a,12\n", "any unit"},
-           {header + "0,0,a,1200.0\n", "any unit"},
-           {header + "0,0,a,1200\n", "any unit"},
-           {"# step,rank,region,s\n0,0,a,1\n# step,rank,region,ms\n", "line 3: this header"},
-           {"# step,rank,region,s\n0,0,a,1\n# rank,step,region,s\n", "line 3: this header"},
-           {"region,step,rank,s\na,0,0,1\n# a,0,1,1\n", "line 3: '# a' could be a region"},
-           {"host,step,rank,region,s\nn1,0,0,a,1\n#n1,0,1,a,1\n", "line 3: a row that begins"},
-           {header + "0,0,a,12 ms\n0,1,a,0.5\n", "line 3 has none"},
-           {header + "0,0,a,200000.5\n", "39 hours"},
-           {header + "0,0,caf\xe9,0.5\n", "not UTF-8"},
-           {header + "0,0,a,\"1,234\"\n", "--decimal-mark"},
-           {"step;rank;region;time\n0;0;a;0,5\n0;1;a;0.5\n", "line 3"},
-           {"step,rank,time\n0,0,1\n", "no column is named region"},
-           {"step,rank,region,time_ms,time_s\n", "both 'time_ms' and 'time_s'"},
-           {"0,0,a,0.5\n", "no row names the columns"},
-           {std::string("\xff\xfes\0t\0", 6), "UTF-8"},
-       }) {
+std::vector<std::string> names_of(const Source& source) {
+  return mapped(source.regions(), [](const Region& region) { return region.name; });
+}
+
+void expect_refusals(const std::vector<std::pair<std::string, std::string>>& cases) {
+  for (const auto& [text, complaint] : cases) {
     EXPECT_THAT([&file = text] { open_csv(file, {}); }, ThrowsMessage<Error>(HasSubstr(complaint)))
         << text;
   }
+}
+
+TEST(Csv, AColumnForEachTimerIsRead) {
+  for (const char* text : {
+           "Rank,a,b,Total (s)\n    0, 1.000E-03, 2.000E-03, 9.0E-03\n1, 3.000E-03,0.0,9.0E-03\n",
+           "Rank,4\nrank,a,b,Total T_USED (ms)\n0,1.0,2.0,3\n1,3.0,,3\n",
+           ",step,host,b,rank,a\n0,7,n1,0.002,0,0.001\n1,7,n1,NA,1,0.003\n",
+           "# rank;a;b;step_time\n0;0,001;0,002;0,5\n# rank;a;b;step_time\n1;0,003;0;0,5\n",
+           "rank,a,b,unit\n0,1,2,ms\n1,3000,0,us\n",
+       }) {
+    SCOPED_TRACE(text);
+    const auto source = open_csv(text, {});
+    const bool swapped = names_of(*source)[0] == "b";
+    EXPECT_THAT(names_of(*source), ::testing::UnorderedElementsAre("a", "b"));
+    EXPECT_EQ(all_values(*source),
+              swapped ? (std::vector<int64_t>{2'000'000, 1'000'000, 0, 3'000'000})
+                      : (std::vector<int64_t>{1'000'000, 2'000'000, 3'000'000, 0}));
+  }
+  EXPECT_THAT(values_of("step,rank,a_ms,b (us)\n0,0,1,2\n1,0,3,4\n"),
+              ElementsAre(1'000'000, 2'000, 3'000'000, 4'000));
+  EXPECT_THAT(values_of("step,rank,time_ns\n0,0,5\n"), ElementsAre(5));
+  EXPECT_THAT(values_of("rank,mix_h,flux_min\n0,0.5,0.25\n"),
+              ElementsAre(500'000'000, 250'000'000));
+}
+
+TEST(Csv, AColumnThatMayBeNoTimerIsNamed) {
+  expect_refusals({
+      {"rank,a,b,cells\n0,0.5,0.25,4096\n", "'cells' may not be a timer"},
+      {"rank,a,b,all\n0,0.5,0.25,0.75\n1,0.1,0.2,0.3\n", "'all' may not be a timer"},
+      {"rank,data_time,loss\n0,0.5,0.25\n", "'loss' may not be a timer"},
+      {"rank,time,a,b\n0,17.5,0.5,0.25\n", "'time' may not be a timer"},
+      {"rank,what,took\n0,halo,0.5\n", "'what' may not be a timer"},
+      {"rank,a,a\n0,0.5,0.25\n", "two columns are called 'a'"},
+      {"rank,a_ms,b_time\n0,0.5,0.25\n", "only some timers have a unit"},
+      {"rank,a,b\n0,0.5,0.25\n1,0.5", "line 3: the row ends before the column 'b'"},
+      {"rank,a,b\n0,0.5,0.25\n# rank,b,a\n1,0.5,0.25\n", "line 3: this header"},
+      {"0,0.5,0.25\nrank,a,b\n1,0.5,0.25\n", "line 1: this row reads as data"},
+  });
+  const char* text = "rank,a,cells,phase\n0,0.5,3,0.25\n";
+  EXPECT_THAT(values_of(text, {.ignored_columns = {"cells", "phase"}}), ElementsAre(500'000'000));
+  EXPECT_THAT(values_of(text, {.timer_columns = {"phase", "cells"}}),
+              ElementsAre(3'000'000'000, 250'000'000));
+  EXPECT_THROW(open_csv(text, {.timer_columns = {"absent"}}), Error);
+}
+
+TEST(Csv, TotalsAreOneStep) {
+  const auto [source, said] = open_and_listen("rank,region,ns\n0,a,1\n1,a,2\n");
+  EXPECT_THAT(all_values(*source), ElementsAre(1, 2));
+  EXPECT_THAT(said, HasSubstr("one step"));
+  const char* text = "it,rank,region,ns\n0,0,a,1\n1,0,a,2\n";
+  expect_refusals({{text, "--column step='it'"}});
+  EXPECT_THAT(values_of(text, {.columns = {"step="}}), ElementsAre(3));
+}
+
+// Two passes of four steps, whose times are 1 to 8. `first` is the cell of the first pass.
+std::string two_passes(std::string_view column, std::string_view first, std::string_view second) {
+  std::string text = fmt::format("clock,{},step,rank,region,ns\n", column);
+  for (int row = 0; row < 8; ++row)
+    text += fmt::format("{},{},{},0,a,{}\n", row, row < 4 ? first : second, row % 4, row + 1);
+  return text;
+}
+
+TEST(Csv, StepsCountOnThroughEpochs) {
+  const auto [source, said] = open_and_listen(two_passes("Epoch", "9", "10"));
+  EXPECT_THAT(all_values(*source), ElementsAre(1, 2, 3, 4, 5, 6, 7, 8));
+  EXPECT_EQ(source->label(7), 7);
+  EXPECT_THAT(said, HasSubstr("'Epoch'"));
+  EXPECT_THAT(values_of(two_passes("epoch", "10", "9")), ElementsAre(5, 6, 7, 8, 1, 2, 3, 4));
+  EXPECT_EQ(open_csv("epoch,step,rank,region,ns\n0.5,10,0,a,1\n1.0,20,0,a,1\n", {})->label(1), 20);
+  EXPECT_THAT(values_of("epoch,step,rank,region,ns\n1700000000,0,0,a,1\n1700000001,0,1,a,2\n"),
+              ElementsAre(1, 2));
+}
+
+TEST(Csv, StepsThatStartAgainAreNotAddedUpUnasked) {
+  const std::string text = two_passes("shot", "b", "a");
+  expect_refusals({{text, "--column epoch='shot'"},
+                   {"step,rank,region,ns\n0,0,a,1\n1,0,a,1\n2,0,a,1\n3,0,a,1\n2,0,a,1\n",
+                    "the column 'step' starts again"}});
+  EXPECT_THAT(values_of(text, {.columns = {"epoch=shot"}}), ElementsAre(1, 2, 3, 4, 5, 6, 7, 8));
+  EXPECT_THAT(values_of(text, {.columns = {"epoch="}}), ElementsAre(6, 8, 10, 12));
+  EXPECT_THAT(values_of("step,rank,region,ns\n1,0,a,1\n0,0,a,2\n1,0,a,3\n0,0,a,4\n"),
+              ElementsAre(6, 4));
+}
+
+TEST(Csv, MpiCallsAreWaitsUnlessSomeoneSaysOtherwise) {
+  const char* text =
+      "rank,region,kind,ns\n0,MPI_Wait,,1\n0,MPI_Pack,work,1\n0,mpi_send,,1\n0,impi,,1\n";
+  const auto kinds = [&](const ReplayOptions& options) {
+    return mapped(open_csv(text, options)->regions(),
+                  [](const Region& of) { return of.kind == RegionKind::kWait; });
+  };
+  EXPECT_THAT(kinds({}), ElementsAre(true, false, true, false));
+  EXPECT_THAT(kinds({.wait_regions = {"impi"}, .work_regions = {"mpi_send"}}),
+              ElementsAre(true, false, false, true));
+  EXPECT_THROW(kinds({.wait_regions = {"impi"}, .work_regions = {"3"}}), Error);
+}
+
+TEST(Csv, ANoBreakSpaceIsASpace) {
+  const auto source = open_csv(
+      "step,rank,region,ns\n0,0,sea "
+      "ice,1\n0,1,sea\u00a0ice,2\n0,\u00a02,sea\u202fice\u00a0,3\u00a0\n",
+      {});
+  EXPECT_THAT(names_of(*source), ElementsAre("sea ice"));
+  EXPECT_THAT(all_values(*source), ElementsAre(1, 2, 3));
+}
+
+TEST(Csv, FlawsAndAmbiguitiesAreNamed) {
+  const std::string header = "step,rank,region,time\n";
+  expect_refusals({
+      {header, "no rows"},
+      {header + "#DIV/0!,0,a,0.5\n", "line 2: the step"},
+      {header + "0,0,a,0.5\n0,1,a,-0.5\n", "line 3: the time '-0.5' is negative"},
+      {header + "0,0,a,NaN\n", "line 2: the time 'NaN' is not a number"},
+      {header + "0,0,a,0.5\n0,1,a", "line 3: the time is missing"},
+      {header + "0,0,a,0,5\n", "line 2: the row has 5 cells"},
+      {header + "0,0,\"a,0.5\n0,1,a,0.5\n", "line 2: a quote is never closed"},
+      {"step,rank,region,s,note\n0,0,a,1,\"b\n0,1,\"a\",1,\n", "line 2: a quote is never closed"},
+      {header + "0,0.5,a,0.5\n", "line 2: the rank '0.5' is not a whole number"},
+      {"step,rank,thread,region,s\n0,0,0,a,1\n0,0,1,a,1\n", "the column 'thread' varies"},
+      {"step,rank,region,time,duration_ms\n", "both 'time' and 'duration_ms'"},
+      {"step,rank,region,time_min,time_max,time_avg\n", "--column time=NAME"},
+      {"step,rank,region,Time (min)\n0,0,a,1.5\n", "a minimum or minutes"},
+      {"first_step,steps,rank,region,ns\n0,4,0,a,1\n2,1,0,a,1\n", "inside the window"},
+      {"first_step,steps,rank,region,ns\n0,4,0,a,1\n0,2,1,a,1\n", "another length"},
+      {header + "0,0,a,12\n", "any unit"},
+      {header + "0,0,a,1200.0\n", "any unit"},
+      {header + "0,0,a,1200\n", "any unit"},
+      {"# step,rank,region,s\n0,0,a,1\n# step,rank,region,ms\n", "line 3: this header"},
+      {"# step,rank,region,s\n0,0,a,1\n# rank,step,region,s\n", "line 3: this header"},
+      {"region,step,rank,s\na,0,0,1\n# a,0,1,1\n", "line 3: '# a' could be a region"},
+      {"host,step,rank,region,s\nn1,0,0,a,1\n#n1,0,1,a,1\n", "line 3: a row that begins"},
+      {header + "0,0,a,12 ms\n0,1,a,0.5\n", "line 3 has none"},
+      {header + "0,0,a,200000.5\n", "39 hours"},
+      {header + "0,0,caf\xe9,0.5\n", "not UTF-8"},
+      {header + "0,0,a,\"1,234\"\n", "--decimal-mark"},
+      {"step;rank;region;time\n0;0;a;0,5\n0;1;a;0.5\n", "line 3"},
+      {"step,rank,code,time\n0,0,7,1.5\n", "--column region=NAME"},
+      {"step,rank,region,time_ms,time_s\n", "both 'time_ms' and 'time_s'"},
+      {"0,0,a,0.5\n", "no row names the columns"},
+      {std::string("\xff\xfes\0t\0", 6), "UTF-8"},
+  });
 }
 
 }  // namespace

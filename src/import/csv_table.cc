@@ -7,9 +7,11 @@
 #include <cmath>
 #include <unordered_map>
 
-#include "import/csv_header.h"
+#include "import/csv_names.h"
 #include "import/csv_number.h"
+#include "import/csv_restarts.h"
 #include "import/csv_rows.h"
+#include "import/csv_timers.h"
 #include "model/error.h"
 #include "model/limits.h"
 #include "model/text.h"
@@ -17,11 +19,16 @@
 namespace laggard::importer {
 namespace {
 
-constexpr double kLargestLabel = 1e15;
 // No run is longer, so a gap that is must be a mistake, and would take days to play.
 constexpr double kLongestGapSteps = 1e9;
 constexpr uint64_t kLinesBetweenReleases = 1 << 19;  // Some tens of megabytes.
 constexpr std::array<std::string_view, 5> kWordsForNo = {"false", "na", "nan", "null", "none"};
+
+bool is_word_for_no(std::string_view text) {
+  return std::ranges::any_of(kWordsForNo, [&](std::string_view word) {
+    return word.size() == text.size() && boost::iequals(word, text, std::locale::classic());
+  });
+}
 
 bool is_utf8(std::string_view text) {
   const std::string plain = boost::erase_all_copy(std::string(text), "\\");
@@ -40,8 +47,9 @@ size_t count_lines(std::string_view text, const ReplayOptions& options) {
 class Reading {
  public:
   Reading(std::string_view text, const CsvHeader& header, char mark, const ReplayOptions& options)
-      : header_(header), options_(options), mark_(mark) {
-    table_.timings.reserve(count_lines(text, options));
+      : header_(header), options_(options), mark_(mark), timer_check_(header) {
+    table_.header = header;
+    table_.timings.reserve(count_lines(text, options) * header.times.size());
     try {
       for_each_csv_row(
           text, header.delimiter,
@@ -49,6 +57,7 @@ class Reading {
             line_ = row.line;
             if (line_ % kLinesBetweenReleases == 0) options.release_pages();
             if (row.line < header.line) check_title(row.cells);
+            if (row.line == header.line && header.has_timer_columns()) name_timers();
             if (row.line > header.line) take(row.cells);
             return true;
           },
@@ -68,6 +77,10 @@ class Reading {
     if (table_.timings.empty())
       throw Error("there are no rows after the header on line {}", header_.line);
     check_commented_regions();
+    if (header_.has_timer_columns() && options_.timer_columns.empty()) timer_check_.finish();
+    if ((header_.is_chosen[kEpoch] || !epochs_.are_timestamps()) &&
+        epochs_.count_on(table_.timings))
+      table_.epochs_counted_on = epochs_.size();
     const double scale = bare_line_ == 0 ? 1 : assume_unit();
     for (CsvTiming& timing : table_.timings) {
       timing.ns = std::nearbyint(timing.ns * scale);
@@ -93,16 +106,18 @@ class Reading {
   std::string_view cell(Cells cells, Role role) const { return cell(cells, header_.places[role]); }
 
   std::string name_of(std::string_view text) const {
-    return header_.exported() ? bytes_of_csv_text(text) : std::string(text);
+    return header_.exported() ? bytes_of_csv_text(text) : with_plain_spaces(text);
   }
 
   // Sorting a file moves its header down. But a table of settings may stand above it too.
   void check_title(Cells cells) const {
-    const auto is_number = [&](Role role) {
-      return parse_csv_number(cell(cells, role), '.') || parse_csv_number(cell(cells, role), ',');
+    const auto is_number = [&](std::optional<size_t> place) {
+      return parse_csv_number(cell(cells, place), '.') || parse_csv_number(cell(cells, place), ',');
     };
-    const bool has_value = is_number(kRank) && is_number(kTime) && !cell(cells, kRegion).empty();
-    if (cells[0].starts_with('#') || !is_number(kStep)) return;
+    const bool has_value = is_number(header_.places[kRank]) && is_number(header_.times[0].place) &&
+                           (header_.has_timer_columns() || !cell(cells, kRegion).empty());
+    if (cells[0].starts_with('#') || (header_.places[kStep] && !is_number(header_.places[kStep])))
+      return;
     if (has_value || (header_.exported() && !cell(cells, header_.gap).empty())) {
       fail(
           "this row reads as data, but stands above the header on line {}; move the header to the "
@@ -162,24 +177,72 @@ class Reading {
       fail("the row has {} cells, but the header has {}; a cell with a '{}' in it needs quotes",
            cells.size(), header_.cells.size(), header_.delimiter);
     }
-    const int64_t label = whole(cell(cells, kStep), "step", -kLargestLabel, kLargestLabel);
+    const int64_t label = header_.places[kStep]
+                              ? whole(cell(cells, kStep), "step", -kLargestLabel, kLargestLabel)
+                              : 0;
     const bool gap = !cell(cells, header_.gap).empty() && cell(cells, kTime).empty();
     if (gap || header_.exported()) take_window(label, cell(cells, header_.steps), gap);
     if (gap) return;
     const auto rank = static_cast<uint32_t>(whole(cell(cells, kRank), "rank", 0, kMaxRanks - 1));
-    const uint32_t column = region(cell(cells, kRegion), cell(cells, kKind));
-    const double ns = time(cell(cells, kTime), cell(cells, kUnit));
-    table_.timings.push_back({label, column, ns, rank, line_});
-    if (is_marked(cell(cells, header_.finished))) {
-      table_.timings.back().ns = 0;  // Whatever it was decoded as.
-      int64_t& first = table_.finishing_labels.try_emplace(rank, label).first->second;
-      first = std::min(first, label);
+    if (header_.has_timer_columns()) {
+      take_timers(cells, label, rank);
+    } else {
+      take_region(cells, label, rank);
     }
     if (header_.places[kHost]) take_host(rank, cell(cells, kHost));
     if (!header_.places[kThread]) return;
-    if (table_.timings.size() == 1) first_thread_ = cell(cells, kThread);
+    if (!first_thread_) first_thread_ = cell(cells, kThread);
     if (first_thread_ != cell(cells, kThread))
       table_.several_threads = header_.cells[*header_.places[kThread]];
+  }
+
+  void add(Cells cells, const CsvTiming& timing) {
+    table_.timings.push_back(timing);
+    if (header_.places[kEpoch] && !header_.exported()) epochs_.take(cell(cells, kEpoch));
+  }
+
+  void take_region(Cells cells, int64_t label, uint32_t rank) {
+    const uint32_t column = region(cell(cells, kRegion), cell(cells, kKind));
+    add(cells, {label, column, time(cells, header_.times[0]).ns, rank, line_});
+    if (!is_marked(cell(cells, header_.finished))) return;
+    table_.timings.back().ns = 0;  // Whatever it was decoded as.
+    int64_t& first = table_.finishing_labels.try_emplace(rank, label).first->second;
+    first = std::min(first, label);
+  }
+
+  void name_timers() {
+    for (const CsvColumnOfTimes& timer : header_.times) {
+      const std::string& name = header_.cells[timer.place];
+      if (columns_.contains(name_of(name))) fail("two columns are called '{}'", printable(name));
+      find_region(name);
+    }
+  }
+
+  // A pivoted table has an empty cell, or "NA", for a timer that a rank did not enter.
+  void take_timers(Cells cells, int64_t label, uint32_t rank) {
+    row_.assign(header_.times.size(), {});
+    for (uint32_t column = 0; column < row_.size(); ++column) {
+      const CsvColumnOfTimes& timer = header_.times[column];
+      const std::string& name = header_.cells[timer.place];
+      if (timer.place >= cells.size()) fail("the row ends before the column '{}'", printable(name));
+      const std::string_view text = cells[timer.place];
+      if (!text.empty() && !is_word_for_no(text)) {
+        if (options_.timer_columns.empty() && table_.timings.size() < row_.size())
+          check_is_number(name, text);
+        row_[column] = time(cells, timer);
+      }
+      add(cells, {label, column, row_[column].ns, rank, line_});
+    }
+    timer_check_.take_row(row_);
+  }
+
+  // Text in the first row is hardly a flaw of that row.
+  void check_is_number(const std::string& name, std::string_view text) const {
+    if (parse_csv_number(text, '.') || parse_csv_number(text, ',')) return;
+    doubt_timer(
+        name,
+        fmt::format("it has '{}' on line {}; if it names the regions, give --column region=NAME",
+                    printable(text.substr(0, 60)), line_));
   }
 
   // An export has 1 or nothing there, and tools that it passes through spell both their own way.
@@ -187,10 +250,10 @@ class Reading {
     if (text.empty()) return false;
     const std::optional<CsvNumber> read = parse_csv_number(text, mark_);
     if (read && (read->value == 0 || read->value == 1)) return read->value == 1;
-    const std::string word = boost::to_lower_copy(std::string(text), std::locale::classic());
-    if (word != "true" && std::ranges::count(kWordsForNo, word) == 0)
+    const bool is_true = boost::iequals(text, "true", std::locale::classic());
+    if (!is_true && !is_word_for_no(text))
       fail("'{}' under finished is neither 1 nor empty", printable(text.substr(0, 60)));
-    return word == "true";
+    return is_true;
   }
 
   void take_window(int64_t label, std::string_view steps, bool gap) {
@@ -245,27 +308,40 @@ class Reading {
   }
 
   // In nanoseconds if the unit is known, and else as it stands.
-  double time(std::string_view text, std::string_view unit_cell) {
+  TimerCheck::Value time(Cells cells, const CsvColumnOfTimes& column) {
+    const std::string_view text = cell(cells, column.place);
     const CsvNumber read = number(text, "time");
     if (read.value < 0) fail("the time '{}' is negative", printable(text));
-    const std::string_view unit = read.unit.empty() ? unit_cell : read.unit;
-    const std::optional<double> unit_ns = unit.empty() ? header_.ns_per_unit : ns_per_unit(unit);
+    const std::string_view unit = read.unit.empty() ? cell(cells, kUnit) : read.unit;
+    const std::optional<double> unit_ns = unit.empty() ? column.ns_per_unit : ns_per_unit(unit);
     if (!unit.empty() && !unit_ns) fail("the unit '{}' is not ns, us, ms or s", printable(unit));
-    if (read.value == 0) return 0;
+    if (read.value == 0) return {};
     (unit_ns ? unit_line_ : bare_line_) = line_;
+    if (unit_line_ == bare_line_)
+      fail("only some timers have a unit; name one for '{}' and each other, or give --time-unit",
+           printable(header_.cells[column.place]));
     if (unit_line_ != 0 && bare_line_ != 0) {
       fail("the time on line {} has a unit, but that on line {} has none", unit_line_, bare_line_);
     }
     any_fraction_ |= !read.spelled_whole && read.value != std::floor(read.value);
-    return read.value * unit_ns.value_or(1);
+    return {read.value * unit_ns.value_or(1), !read.spelled_whole};
   }
 
   uint32_t region(std::string_view text, std::string_view kind) {
     // Most files go through their regions in turn.
     const uint32_t next = last_region_ + 1 < spellings_.size() ? last_region_ + 1 : 0;
     last_region_ = next < spellings_.size() && text == spellings_[next] ? next : find_region(text);
-    if (!kind.empty() && boost::istarts_with(kind, "wait", std::locale::classic()))
-      table_.regions[last_region_].kind = RegionKind::kWait;
+    if (kind.empty()) return last_region_;
+    // One row's "wait" goes before another's "work", and either before what the name suggests.
+    RegionKind& known = table_.regions[last_region_].kind;
+    if (boost::istarts_with(kind, "wait", std::locale::classic())) {
+      known = RegionKind::kWait;
+      has_stated_kind_[last_region_] = true;
+    } else if (!has_stated_kind_[last_region_] &&
+               boost::iequals(kind, "work", std::locale::classic())) {
+      known = RegionKind::kWork;
+      has_stated_kind_[last_region_] = true;
+    }
     return last_region_;
   }
 
@@ -278,7 +354,8 @@ class Reading {
         fail("the region '{}' is not UTF-8; save the file as UTF-8", printable(name));
       const size_t most = header_.exported() ? query::kMostColumns : kMaxRegions;
       if (table_.regions.size() == most) fail("there are more than {} regions", most);
-      table_.regions.push_back({name});
+      table_.regions.push_back({name, kind_by_name(name)});
+      has_stated_kind_.push_back(false);
       spellings_.emplace_back(text);
     }
     return found->second;
@@ -300,6 +377,10 @@ class Reading {
   const ReplayOptions& options_;
   const char mark_;
   CsvTable table_;
+  TimerCheck timer_check_;
+  std::vector<TimerCheck::Value> row_;
+  Epochs epochs_;
+  std::vector<bool> has_stated_kind_;  // For each region.
   std::unordered_map<std::string, uint32_t> columns_;
   std::vector<std::string> spellings_;  // Of each region, in its first cell.
   // What the row before had, which saves looking it up.
@@ -307,7 +388,7 @@ class Reading {
   const std::pair<const int64_t, CsvWindow>* last_window_ = nullptr;
   std::pair<uint32_t, std::string> last_host_;  // Its rank and cell.
   uint64_t line_ = 0;
-  std::string first_thread_;
+  std::optional<std::string> first_thread_;
   std::string failure_;
   std::string first_ambiguity_;
   uint64_t unit_line_ = 0;  // The last line whose time has a unit,

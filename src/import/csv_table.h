@@ -1,4 +1,4 @@
-// Reads the timings in a CSV file: a row for each time. Pure functions.
+// Reads the timings in a CSV file: a row for each time, or for each rank and step. Pure functions.
 #pragma once
 
 #include <cstdint>
@@ -8,12 +8,15 @@
 #include <unordered_map>
 #include <vector>
 
+#include "import/csv_header.h"
 #include "import/host_names.h"
 #include "import/replay.h"
 #include "model/block_shape.h"
 #include "query/trace.h"
 
 namespace laggard::importer {
+
+constexpr int64_t kLargestLabel = 1'000'000'000'000'000;
 
 // A file's rows are all in memory at once, so this is small.
 struct CsvTiming {
@@ -34,10 +37,12 @@ struct CsvWindow {
 };
 
 struct CsvTable {
+  CsvHeader header;
   std::vector<Region> regions;     // In order of first appearance. An export may have too many.
   std::vector<CsvTiming> timings;  // In the file's order, and never empty.
   std::string assumed_unit;        // If neither the file nor the options name one.
   std::string several_threads;     // The name of the column of threads or trials, if it varies.
+  size_t epochs_counted_on = 0;    // Their number, if the labels are not the file's own steps.
   std::map<int64_t, CsvWindow> windows;  // By label.
   std::unordered_map<uint32_t, int64_t>
       finishing_labels;  // By rank: the first that it did not run.

@@ -11,7 +11,7 @@
 
 namespace laggard::importer {
 
-// `text` is that of a file with step, rank, region and time columns.
+// `text` is that of a table of ranks' times.
 std::unique_ptr<Source> open_csv(std::string_view text, const ReplayOptions& options);
 
 bool is_npy(std::string_view file);

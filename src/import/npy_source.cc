@@ -210,8 +210,10 @@ std::vector<Region> regions_of(const Array& array, const std::vector<std::string
     throw Error("the array has {} regions, but --region-names has {}", array.regions, names.size());
   }
   std::vector<Region> regions(array.regions);
-  for (size_t i = 0; i < regions.size(); ++i)
+  for (size_t i = 0; i < regions.size(); ++i) {
     regions[i].name = names.empty() ? fmt::format("region_{}", i) : names[i];
+    regions[i].kind = kind_by_name(regions[i].name);
+  }
   return regions;
 }
 

@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/interprocess/file_mapping.hpp>
 
 #include <algorithm>
@@ -15,7 +16,8 @@
 namespace laggard::importer {
 namespace {
 
-Range<size_t> find_columns(const std::vector<Region>& regions, const std::string& choice) {
+Range<size_t> find_columns(const std::vector<Region>& regions, const std::string& choice,
+                           std::string_view flag) {
   if (const auto named = std::ranges::find(regions, choice, &Region::name);
       named != regions.end()) {
     return {static_cast<size_t>(named - regions.begin()), 1};
@@ -26,11 +28,17 @@ Range<size_t> find_columns(const std::vector<Region>& regions, const std::string
     const size_t last = ends[2].matched ? std::stoul(ends[2]) : first;
     if (first <= last && last < regions.size()) return {first, last - first + 1};
   }
-  throw Error("--wait-regions: {} is not a region's name, nor a column or range within 0-{}",
+  throw Error("{}: {} is not a region's name, nor a column or range within 0-{}", flag,
               in_quotes(choice), regions.size() - 1);
 }
 
 }  // namespace
+
+RegionKind kind_by_name(std::string_view name) {
+  const bool is_mpi =
+      boost::istarts_with(name, "MPI_", std::locale::classic()) || name.starts_with("PMPI_");
+  return is_mpi ? RegionKind::kWait : RegionKind::kWork;
+}
 
 std::vector<Region> with_chosen_waits(std::vector<Region> regions, const ReplayOptions& options) {
   for (const Region& region : regions) {
@@ -42,11 +50,28 @@ std::vector<Region> with_chosen_waits(std::vector<Region> regions, const ReplayO
     if (std::ranges::count(regions, name, &Region::name) > 1)
       throw Error("two regions are called {}", in_quotes(name));
   }
-  for (const std::string& choice : options.wait_regions) {
-    const Range<size_t> columns = find_columns(regions, choice);
-    for (size_t column = columns.first; column < columns.end(); ++column) {
-      regions[column].kind = RegionKind::kWait;
+  std::vector<std::optional<RegionKind>> chosen(regions.size());
+  const auto choose = [&](const auto& choices, std::string_view flag, RegionKind kind) {
+    for (const std::string& choice : choices) {
+      const Range<size_t> columns = find_columns(regions, choice, flag);
+      for (size_t column = columns.first; column < columns.end(); ++column) {
+        if (chosen[column].value_or(kind) != kind)
+          throw Error("{} cannot be both a wait and work", in_quotes(regions[column].name));
+        chosen[column] = regions[column].kind = kind;
+      }
     }
+  };
+  choose(options.wait_regions, "--wait-regions", RegionKind::kWait);
+  choose(options.work_regions, "--work-regions", RegionKind::kWork);
+  for (size_t column = 0; column < regions.size(); ++column) {
+    const Region& region = regions[column];
+    if (chosen[column] || region.kind != RegionKind::kWait ||
+        kind_by_name(region.name) != region.kind)
+      continue;
+    options.tell(
+        fmt::format("taking MPI's calls, such as {}, for waits; --work-regions says otherwise",
+                    in_quotes(region.name)));
+    break;
   }
   return regions;
 }
@@ -63,6 +88,8 @@ std::unique_ptr<Source> open_timings(const std::filesystem::path& path,
     const std::string_view bytes(static_cast<const char*>(mapped.get_address()), mapped.get_size());
     const bool npy = is_npy(bytes) || path.extension() == ".npy";
     if (npy && !options.columns.empty()) throw Error("--column is only for CSV files");
+    if (npy && !(options.timer_columns.empty() && options.ignored_columns.empty()))
+      throw Error("--timer-columns and --ignore-columns are only for CSV files");
     ReplayOptions of_text = options;
     of_text.release_pages = [&] { madvise(mapped.get_address(), bytes.size(), MADV_DONTNEED); };
     source = npy ? open_npy(std::move(mapped), options) : open_csv(bytes, of_text);

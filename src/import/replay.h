@@ -14,11 +14,14 @@ namespace laggard::importer {
 struct ReplayOptions {
   std::vector<std::string> region_names = {};  // For a file that does not name its columns.
   std::vector<std::string> wait_regions = {};  // Names, column numbers and ranges such as "32-36".
+  std::vector<std::string> work_regions = {};  // Likewise, whatever their names or the file say.
   // These are empty to go by the file.
-  std::string time_unit = {};             // "ns", "us", "ms", "s", "min" or "h".
-  std::string decimal_mark = {};          // "point" or "comma".
-  std::vector<std::string> columns = {};  // Such as "time=duration_ms", or "host=" for none.
-  std::filesystem::path host_file = {};   // A line for each rank.
+  std::string time_unit = {};                   // "ns", "us", "ms", "s", "min" or "h".
+  std::string decimal_mark = {};                // "point" or "comma".
+  std::vector<std::string> columns = {};        // Such as "time=duration_ms", or "host=" for none.
+  std::vector<std::string> timer_columns = {};  // Each holds the times of one region.
+  std::vector<std::string> ignored_columns = {};
+  std::filesystem::path host_file = {};  // A line for each rank.
 
   // Hears of everything that was assumed, added up or renumbered, a sentence at a time.
   std::function<void(const std::string&)> tell = [](const std::string&) {};
@@ -30,7 +33,11 @@ struct ReplayOptions {
 std::unique_ptr<Source> open_timings(const std::filesystem::path& path,
                                      const ReplayOptions& options);
 
-// Marks the waits that the user has named. Throws Error for a name or a choice that cannot be used.
+// For a file that does not say: MPI's calls are waits, as in a traced program.
+RegionKind kind_by_name(std::string_view name);
+
+// Marks the waits and the work that the user has named. Throws Error for a name or a choice that
+// cannot be used.
 std::vector<Region> with_chosen_waits(std::vector<Region> regions, const ReplayOptions& options);
 
 }  // namespace laggard::importer
