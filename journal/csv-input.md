@@ -33,3 +33,17 @@ idle ranks, which lower every mean. The price is that reports name other numbers
 **Our own arrays** are float nanoseconds, while other float arrays are seconds. A mark in the header
 would miss old exports and be lost by `numpy.save`, so floats that are all whole and reach 1,000 are
 nanoseconds, and `replay` says so.
+
+**A column for each timer.** This is how FDS and Meep write their totals, and we had refused it by design, telling people to reshape the file. The danger in
+reading it is that every column becomes a time, so that a count of cells or a total outweighs all timers. Taking every column and printing their names
+would have been a warning in place of a right answer. Asking for the timers' names every time is safe, but real files have dozens. So totals and text are left out
+where the name or the cells settle it, and five kinds of doubt are refused with the column's name. A total that has an unusual name, and also holds over 1% of
+untimed work, still passes as a timer; it cannot be told from a region that takes half of the time. Our first form refused every column with text. Of 43 altered copies of a sample, that
+wrongly refused the one with a column of remarks, and blamed the column for five single bad cells. A column now counts as text only if it has no number, and is
+taken for the regions' names only if a rank has several rows in a step.
+
+**Steps that start again.** Five epochs of 137 steps were added up as calls, which hid every stall. Adding `epoch` to the names of trials would have mended that
+one file and no other. A rule on values alone cannot work: a column that numbers calls and one that numbers epochs have the same values. The order of the
+rows does tell them apart. If a rank's steps mostly rise, and fall between two rows that would be added up, the file is refused, and the message names the
+column that changes least between those rows. That also catches a log that was continued from a checkpoint, which has no such column. A shuffled file with
+an unusual name for its epochs is still added up, and says so.

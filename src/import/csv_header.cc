@@ -97,9 +97,7 @@ bool could_be_header(const Candidate& row) {
   const std::vector<std::string>& cells = row.header.cells;
   if (row.roles_found() > 1) return true;
   return !row.places[kRank].empty() && std::ssize(cells) - std::ranges::count(cells, "") > 1 &&
-         std::ranges::none_of(cells, [](const std::string& cell) {
-           return parse_csv_number(cell, '.') || parse_csv_number(cell, ',');
-         });
+         std::ranges::none_of(cells, is_csv_number);
 }
 
 // Of the first rows under each delimiter, the one that names the most of what is needed.
@@ -234,6 +232,7 @@ CsvHeader find_csv_header(std::string_view text, const ReplayOptions& options) {
           "line {}: no column is named region; --column region=NAME takes another name, "
           "and --timer-columns reads a column for each timer",
           header.line);
+    header.text_places = find_text_places(text, header);
     header.times = find_timers(header, options);
     return header;
   }

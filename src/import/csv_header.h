@@ -31,6 +31,7 @@ struct CsvHeader {
   std::array<std::optional<size_t>, kRoles> places;  // Among the cells.
   std::array<bool, kRoles> is_chosen{};  // The user named that column, or said that there is none.
   std::vector<size_t> spare_places;      // Of the columns that have a name but no role.
+  std::vector<size_t> text_places;  // Those of them that hold text, in a file of timers' columns.
   // Only in an exported trace: the steps that a row covers, and why it holds no value.
   std::optional<size_t> steps;
   std::optional<size_t> gap;

@@ -1,6 +1,9 @@
 #include "import/csv_number.h"
 
+#include <boost/algorithm/string/predicate.hpp>
+
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <string>
 #include <utility>
@@ -8,6 +11,8 @@
 
 namespace laggard::importer {
 namespace {
+
+constexpr std::array<std::string_view, 5> kWordsForNo = {"false", "na", "nan", "null", "none"};
 
 bool is_digit(char c) { return c >= '0' && c <= '9'; }
 
@@ -76,6 +81,16 @@ std::optional<CsvNumber> parse_csv_number(std::string_view cell, char decimal_ma
   if (error != std::errc{} || stop != end) return std::nullopt;
   if (!number.unit.empty() && !ns_per_unit(number.unit)) return std::nullopt;
   return number;
+}
+
+bool is_csv_number(std::string_view cell) {
+  return parse_csv_number(cell, '.') || parse_csv_number(cell, ',');
+}
+
+bool is_word_for_no(std::string_view cell) {
+  return std::ranges::any_of(kWordsForNo, [&](std::string_view word) {
+    return word.size() == cell.size() && boost::iequals(word, cell, std::locale::classic());
+  });
 }
 
 std::optional<double> ns_per_unit(std::string_view unit) {

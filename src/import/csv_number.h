@@ -28,6 +28,11 @@ inline std::optional<int64_t> parse_digits(std::string_view cell) {
 // `decimal_mark` is '.' or ','. The other one, a space or an apostrophe may group thousands.
 std::optional<CsvNumber> parse_csv_number(std::string_view cell, char decimal_mark);
 
+// With either decimal mark.
+bool is_csv_number(std::string_view cell);
+// Such as "NA" or "false", as tools spell an empty cell.
+bool is_word_for_no(std::string_view cell);
+
 // How many nanoseconds there are in a unit such as "ms" or "seconds", given in lower case.
 std::optional<double> ns_per_unit(std::string_view unit);
 

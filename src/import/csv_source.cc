@@ -50,7 +50,8 @@ void tell_of_reading(const CsvTable& table, const ReplayOptions& options) {
 
 // Two rows of one step, rank and region are calls, unless something else may tell them apart.
 void check_are_calls(std::string_view text, const CsvTable& table, const Restarts& restarts,
-                     const CsvTiming& first, const CsvTiming& second) {
+                     const CsvTiming& first, const CsvTiming& second,
+                     const ReplayOptions& options) {
   const CsvHeader& header = table.header;
   const auto refuse = [&](const std::string& doubt, std::string_view remedy,
                           std::string_view role) {
@@ -67,6 +68,12 @@ void check_are_calls(std::string_view text, const CsvTable& table, const Restart
                : fmt::format("give --column {0}='{1}' if the column '{1}' is the {0}", role, name),
            role);
   };
+  if (!header.text_places.empty() && options.timer_columns.empty()) {
+    throw Error(
+        "lines {0} and {1} have the same step and rank, so the column '{2}' may name their "
+        "regions; give --column region='{2}' if it does, and else --ignore-columns",
+        +first.line, +second.line, printable(header.cells[header.text_places[0]]));
+  }
   if (!table.several_threads.empty()) {
     refuse(fmt::format("the column '{}' varies", printable(table.several_threads)),
            "keep the rows of one", "thread");
@@ -159,7 +166,7 @@ class CsvSource final : public Source {
     const Restarts restarts(timings_);
     std::string example;
     add_up_rows([&](const CsvTiming& first, const CsvTiming& second) {
-      check_are_calls(text, table, restarts, first, second);
+      check_are_calls(text, table, restarts, first, second, options);
       if (example.empty()) example = fmt::format("lines {} and {}", +first.line, +second.line);
     });
     if (example.empty()) return;

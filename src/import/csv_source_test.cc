@@ -168,6 +168,7 @@ TEST(Csv, AColumnForEachTimerIsRead) {
            "Rank,4\nrank,a,b,Total T_USED (ms)\n0,1.0,2.0,3\n1,3.0,,3\n",
            ",step,host,b,rank,a\n0,7,n1,0.002,0,0.001\n1,7,n1,NA,1,0.003\n",
            "# rank;a;b;step_time\n0;0,001;0,002;0,5\n# rank;a;b;step_time\n1;0,003;0;0,5\n",
+           "rank,a,note,b\n0,0.001,,0.002\n1,0.003,checked,0\n",
            "rank,a,b,unit\n0,1,2,ms\n1,3000,0,us\n",
        }) {
     SCOPED_TRACE(text);
@@ -191,7 +192,7 @@ TEST(Csv, AColumnThatMayBeNoTimerIsNamed) {
       {"rank,a,b,all\n0,0.5,0.25,0.75\n1,0.1,0.2,0.3\n", "'all' may not be a timer"},
       {"rank,data_time,loss\n0,0.5,0.25\n", "'loss' may not be a timer"},
       {"rank,time,a,b\n0,17.5,0.5,0.25\n", "'time' may not be a timer"},
-      {"rank,what,took\n0,halo,0.5\n", "'what' may not be a timer"},
+      {"rank,what,took\n0,halo,0.5\n0,mix,0.5\n", "--column region='what'"},
       {"rank,a,a\n0,0.5,0.25\n", "two columns are called 'a'"},
       {"rank,a_ms,b_time\n0,0.5,0.25\n", "only some timers have a unit"},
       {"rank,a,b\n0,0.5,0.25\n1,0.5", "line 3: the row ends before the column 'b'"},

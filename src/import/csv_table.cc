@@ -22,13 +22,6 @@ namespace {
 // No run is longer, so a gap that is must be a mistake, and would take days to play.
 constexpr double kLongestGapSteps = 1e9;
 constexpr uint64_t kLinesBetweenReleases = 1 << 19;  // Some tens of megabytes.
-constexpr std::array<std::string_view, 5> kWordsForNo = {"false", "na", "nan", "null", "none"};
-
-bool is_word_for_no(std::string_view text) {
-  return std::ranges::any_of(kWordsForNo, [&](std::string_view word) {
-    return word.size() == text.size() && boost::iequals(word, text, std::locale::classic());
-  });
-}
 
 bool is_utf8(std::string_view text) {
   const std::string plain = boost::erase_all_copy(std::string(text), "\\");
@@ -112,7 +105,7 @@ class Reading {
   // Sorting a file moves its header down. But a table of settings may stand above it too.
   void check_title(Cells cells) const {
     const auto is_number = [&](std::optional<size_t> place) {
-      return parse_csv_number(cell(cells, place), '.') || parse_csv_number(cell(cells, place), ',');
+      return is_csv_number(cell(cells, place));
     };
     const bool has_value = is_number(header_.places[kRank]) && is_number(header_.times[0].place) &&
                            (header_.has_timer_columns() || !cell(cells, kRegion).empty());
@@ -226,23 +219,10 @@ class Reading {
       const std::string& name = header_.cells[timer.place];
       if (timer.place >= cells.size()) fail("the row ends before the column '{}'", printable(name));
       const std::string_view text = cells[timer.place];
-      if (!text.empty() && !is_word_for_no(text)) {
-        if (options_.timer_columns.empty() && table_.timings.size() < row_.size())
-          check_is_number(name, text);
-        row_[column] = time(cells, timer);
-      }
+      if (!text.empty() && !is_word_for_no(text)) row_[column] = time(cells, timer);
       add(cells, {label, column, row_[column].ns, rank, line_});
     }
     timer_check_.take_row(row_);
-  }
-
-  // Text in the first row is hardly a flaw of that row.
-  void check_is_number(const std::string& name, std::string_view text) const {
-    if (parse_csv_number(text, '.') || parse_csv_number(text, ',')) return;
-    doubt_timer(
-        name,
-        fmt::format("it has '{}' on line {}; if it names the regions, give --column region=NAME",
-                    printable(text.substr(0, 60)), line_));
   }
 
   // An export has 1 or nothing there, and tools that it passes through spell both their own way.

@@ -4,6 +4,8 @@
 #include <cmath>
 
 #include "import/csv_names.h"
+#include "import/csv_number.h"
+#include "import/csv_rows.h"
 #include "model/error.h"
 #include "model/sequences.h"
 #include "model/text.h"
@@ -15,12 +17,25 @@ namespace {
 constexpr double kRoundingOfSums = 0.01;
 // Of two columns, either would be the other's sum whenever they are alike.
 constexpr size_t kLeastColumnsWithSum = 3;
+// Enough to pass a few spoilt cells at the top of a timer's column.
+constexpr uint64_t kRowsThatShowText = 100;
+
+[[noreturn]] void doubt_timer(const std::string& name, std::string_view why) {
+  throw Error(
+      "the column '{}' may not be a timer: {}; leave it out with --ignore-columns, or name all "
+      "timers with --timer-columns",
+      printable(name), why);
+}
 
 std::vector<size_t> without_totals(const CsvHeader& header, const ReplayOptions& options) {
   std::vector<size_t> places;
   for (const size_t place : header.spare_places) {
     const std::string& name = header.cells[place];
-    if (!names_a_total(name) || header.spare_places.size() == 1) {
+    if (std::ranges::count(header.text_places, place) > 0) {
+      options.tell(fmt::format("leaving out '{}', which holds text", printable(name)));
+      continue;
+    }
+    if (!names_a_total(name) || header.spare_places.size() - header.text_places.size() == 1) {
       places.push_back(place);
       continue;
     }
@@ -61,11 +76,21 @@ std::vector<size_t> chosen_places(const CsvHeader& header, const ReplayOptions& 
 
 }  // namespace
 
-void doubt_timer(const std::string& name, std::string_view why) {
-  throw Error(
-      "the column '{}' may not be a timer: {}; leave it out with --ignore-columns, or name all "
-      "timers with --timer-columns",
-      printable(name), why);
+std::vector<size_t> find_text_places(std::string_view text, const CsvHeader& header) {
+  std::vector<bool> has_text(header.cells.size());
+  std::vector<bool> has_number(header.cells.size());
+  for_each_csv_row(text, header.delimiter, [&](const CsvRow& row) {
+    if (row.line <= header.line || row.cells[0].starts_with('#')) return true;
+    for (const size_t place : indexes(std::min(row.cells.size(), header.cells.size()))) {
+      const std::string_view cell = row.cells[place];
+      if (is_csv_number(cell)) has_number[place] = true;
+      if (!cell.empty() && !is_word_for_no(cell) && cell != header.cells[place])
+        has_text[place] = true;
+    }
+    return row.line < header.line + kRowsThatShowText;
+  });
+  return filtered(header.spare_places,
+                  [&](size_t place) { return has_text[place] && !has_number[place]; });
 }
 
 std::vector<CsvColumnOfTimes> find_timers(const CsvHeader& header, const ReplayOptions& options) {

@@ -10,11 +10,11 @@
 
 namespace laggard::importer {
 
+// Of the columns that have no role, those with text and no number in the first rows.
+std::vector<size_t> find_text_places(std::string_view text, const CsvHeader& header);
+
 // Goes by the names of the columns that have no role.
 std::vector<CsvColumnOfTimes> find_timers(const CsvHeader& header, const ReplayOptions& options);
-
-// Throws the Error that asks the user whether a column is a timer. `why` says what is odd about it.
-[[noreturn]] void doubt_timer(const std::string& name, std::string_view why);
 
 // Goes by the columns' values.
 class TimerCheck {
@@ -27,7 +27,7 @@ class TimerCheck {
   explicit TimerCheck(const CsvHeader& header);
   // A value for each of the header's timers.
   void take_row(std::span<const Value> row);
-  // Calls doubt_timer() for a column that looks like a count, or like the others' sum.
+  // Throws an Error for a column that looks like a count, or like the others' sum.
   void finish() const;
 
  private:
