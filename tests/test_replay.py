@@ -209,3 +209,15 @@ def test_timedeltas_bring_their_unit(laggard, unit, ns):
     np.save(laggard.folder / "in.npy", np.full((2, 2, 1), 7, f"timedelta64[{unit}]"))
     laggard("replay", "in.npy", "--out", "t.lag")
     assert laggard.json("slowest", "t.lag")[0]["ns"] == [7 * ns] * 2
+
+
+def test_totals_with_a_column_for_each_timer_name_the_slow_ranks(laggard, tmp_path):
+    work = np.where(np.arange(128) // 32 == 2, 1.17, 1) * np.random.default_rng(1).normal(10, 0.1, (2, 128))
+    total = work.sum(0).max() + 1
+    (tmp_path / "cpu.csv").write_text("Rank,VELO,PRES,MPI_Wait,Total (s)\n" + "".join(
+        f"{rank:5},{a:10.3E},{b:10.3E},{total - a - b:10.3E},{total:10.3E}\n" for rank, (a, b) in enumerate(work.T)))
+    laggard("replay", "cpu.csv", "--out", "t.lag")
+    regions = laggard.json("info", "t.lag")[0]["regions"]
+    assert [region["name"] for region in regions] == ["VELO", "PRES", "MPI_Wait"]
+    assert [region["kind"] for region in regions] == ["work", "work", "wait"]
+    assert laggard.json("report", "t.lag")[0]["findings"][0]["ranks"] == list(range(64, 96))
