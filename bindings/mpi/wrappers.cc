@@ -189,6 +189,16 @@ int as_pcontrol(int level, const Registers& caller, Forward forward) {
 
 }  // namespace
 
+// clang-tidy's analyzer takes a second for each wrapper, so .ci/tidy deals them out among shards.
+#ifdef LAGGARD_SHARD
+#define IF_IN_SHARD                                            \
+  if constexpr (__COUNTER__ % LAGGARD_SHARDS != LAGGARD_SHARD) \
+    return 0;                                                  \
+  else
+#else
+#define IF_IN_SHARD
+#endif
+
 // Defines `symbol` with `count` arguments a0, a1, ... The rest is what it does, given `caller`,
 // `next`, `forward`, and its Arguments `in` a language.
 #define WRAP(symbol, count, ...)                                                              \
@@ -202,7 +212,7 @@ int as_pcontrol(int level, const Registers& caller, Forward forward) {
     [[maybe_unused]] const auto in = [&](Language language) {                                 \
       return Arguments::of(language BOOST_PP_ENUM_TRAILING_PARAMS(count, a), 0, 0);           \
     };                                                                                        \
-    return __VA_ARGS__;                                                                       \
+    IF_IN_SHARD return __VA_ARGS__;                                                           \
   }
 
 #define FORTRAN_NAMES(wrap, name, ...)                                  \
