@@ -1,0 +1,73 @@
+// The part of the agent that finds new rings, and gives each to the stream of its tile.
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "agent/agent.h"
+
+namespace laggard::tree {
+namespace {
+
+// After a ring has appeared, more are likely, and the run may be a short one.
+constexpr net::Time kStart = 3s;
+
+}  // namespace
+
+void Agent::find_rings() {
+  for (auto& ring : finder_->find_new()) {
+    if (newcomers_.empty()) contacts_.ask_soon();
+    found_at_ = io_.now();
+    newcomers_.push_back({std::move(ring)});
+  }
+  // Kept rows have only their ended rings' word, but a host that is sure gets the first turn.
+  if (!plan_.clock().is_started(io_.now()) && io_.now() - found_at_ >= kSuspicion) {
+    for (const auto& [tile, stream] : streams_) {
+      for (const Source& source : stream.sources)
+        hear_clock_of(source.ring->status(), /*if_ended=*/true, io_.now(), plan_.clock());
+    }
+  }
+  adopt_rings();
+  // The tree may be slow to form, and the scheduler's counts do not say when a loss was.
+  for (Source& source : newcomers_) source.watch.look(source.ring->status(), true, io_.now());
+}
+
+bool Agent::is_starting() const { return io_.now() - found_at_ < kStart; }
+
+bool Agent::doubts_clock() const {
+  return !fresh_clock_.is_fresh() && !newcomers_.empty() && plan_.clock().is_started(io_.now());
+}
+
+void Agent::adopt_rings() {
+  if (!plan_.has_tree() || !plan_.clock().is_known()) return;
+  for (const Source& source : newcomers_)
+    hear_clock_of(source.ring->status(), /*if_ended=*/false, io_.now(), plan_.clock());
+  for (Source& source : std::exchange(newcomers_, {})) {
+    Ring* ring = source.ring.get();
+    if (!fresh_clock_.is_fresh() && ring->status().awaits_run_clock) {
+      newcomers_.push_back(std::move(source));
+      continue;
+    }
+    ring->follow(schedule_, run_clock_ns());
+    const RingStatus status = ring->status();
+    const bool starts_over = status.state == ProcessState::kRunning && !schedule_.by_clock() &&
+                             status.steps < plan_.wire().saved_through();
+    if (status.ranks != plan_.tiling().ranks || status.rank >= status.ranks || starts_over) {
+      spdlog::error("rank {} of {} belongs to another run than '{}', and is not traced",
+                    status.rank, status.ranks, cluster_.run);
+      continue;
+    }
+    if (schedule_.by_clock()) source.watch.follow(schedule_, clock_ahead(), io_.now());
+    ring->release(plan_.released());
+    Stream& stream = streams_[plan_.tiling().tile_of(status.rank)];
+    source.rank = status.rank;
+    const auto later = std::ranges::upper_bound(stream.sources, source.rank, {}, &Source::rank);
+    stream.sources.insert(later, std::move(source));
+    if (rings_++ == 0 && !plan_.wire().rows_on_each_beat()) contacts_.make_acquaintances();
+    stream.leaf.reset();
+    spare_links_due_at_ = io_.now() + kSettling;
+  }
+}
+
+}  // namespace laggard::tree

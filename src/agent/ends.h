@@ -1,0 +1,16 @@
+// Tells a leaf whether, when and how a process has ended. Pure functions.
+#pragma once
+
+#include "recorder/ring.h"
+#include "tree/wire/rows.pb.h"
+
+namespace laggard::tree {
+
+void describe_life(const RingStatus& status, bool in_full, wire::Rows::Batch& batch);
+
+// For a process that has ended: dates that in its `pace`, and takes out what no longer matters once
+// the steps below `released` are settled.
+void describe_end(const RingStatus& status, const Schedule& schedule, uint64_t released,
+                  int64_t now_ns, wire::Pace& pace);
+
+}  // namespace laggard::tree

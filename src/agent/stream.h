@@ -1,0 +1,50 @@
+// What an agent remembers of the rings of one tile, and of its exchange with their leaf. None of it
+// matters after a restart. Plain data.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "agent/cadence.h"
+#include "agent/process_watch.h"
+#include "recorder/ring.h"
+
+namespace laggard::tree {
+
+// One rank's ring.
+struct Source {
+  std::unique_ptr<Ring> ring;
+  uint32_t rank = 0;
+  uint64_t next_step = 0;  // The first one that the leaf lacks.
+  // What the leaf was last told.
+  uint64_t told_steps = 0;
+  uint32_t told_table = 0;
+  ProcessState told_state = ProcessState::kRunning;
+  ProcessWatch watch{};
+};
+
+struct Stream {
+  std::vector<Source> sources;  // By rank.
+  std::optional<uint32_t> leaf;
+  uint64_t serial = 0;
+  bool in_step = false;  // The leaf has answered the last message, so rows are worth sending.
+  bool leaf_has_answered = false;
+  bool needs_plan = false;  // The leaf has died, or lost the root.
+  bool takes_all = false;   // As in the leaf's last credit.
+  bool told_pressed = false;
+  bool resends = false;  // The tile has moved, and the next block waits for its rows.
+  // By this leaf or an earlier one.
+  net::Time answered_at = net::Time::min();
+  net::Time told_all_at{};
+  Cadence cadence;
+  std::optional<net::Time> waiting_since;
+  net::Time sending_at = net::kAtOnce;                  // Its message was last seen on its way.
+  uint32_t hellos_answered = 0;                         // By others, while it was waiting.
+  uint64_t row_bytes = kMaxRegions * sizeof(uint32_t);  // In the last message that had any.
+};
+
+using Streams = std::map<uint32_t, Stream>;  // By tile.
+
+}  // namespace laggard::tree
