@@ -19,7 +19,7 @@ inline constexpr Time kNoDeadline = Time::max();
 // "host:port" of a listening node, or an opaque name for a peer that has connected to this one.
 using Address = std::string;
 
-enum class Service : uint8_t { kStore = 1, kTree = 2, kLaunch = 3 };
+enum class Service : uint8_t { kStore = 1, kTree = 2, kLaunch = 3, kSegments = 4 };
 
 inline constexpr size_t kMaxMessageBytes = size_t{128} << 20;
 

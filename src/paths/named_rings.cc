@@ -7,6 +7,7 @@
 
 #include "model/packed_regions.h"
 #include "paths/layout.h"
+#include "paths/named_pieces.h"
 #include "paths/namer.h"
 #include "paths/note.h"
 #include "paths/translator.h"
@@ -52,6 +53,7 @@ class NamedRing final : public Ring {
       hold_back(status);
       named_->unix_ahead_ns = status.unix_ahead_ns;
       status.regions = named_->sent_regions;
+      status.has_final_names = named_->good_through_ns == INT64_MAX;
       if (status.open_region >= 0)
         status.open_region = named_->translator.open_region(status.open_region);
     }
@@ -89,6 +91,12 @@ class NamedRing final : public Ring {
 
   std::vector<RegionCalls> calls() override {
     return named_ ? named_->translator.calls() : std::vector<RegionCalls>{};
+  }
+
+  Unsaved unsaved() override {
+    Unsaved unsaved = ring_->unsaved();
+    if (named_) name_pieces(named_->translator, named_->unix_ahead_ns, unsaved);
+    return unsaved;
   }
 
  private:

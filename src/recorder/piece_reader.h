@@ -5,55 +5,32 @@
 
 #include <cstdint>
 #include <optional>
-#include <span>
 #include <vector>
 
-#include "recorder/library/layout.h"
+#include "recorder/piece_source.h"
 
 namespace laggard {
 
 inline constexpr uint64_t kVersion1Magic = 0x31474e495247414c;  // "LAGRING1"
 inline constexpr size_t kVersion1HeaderBytes = 32;
 
-struct Piece {
-  // Times with both ends included. Empty by default.
-  struct Moments {
-    int64_t first_ns = INT64_MAX;
-    int64_t last_ns = INT64_MIN;
-
-    bool overlaps(int64_t begin_ns, int64_t end_ns) const {
-      return first_ns < end_ns && last_ns >= begin_ns;
-    }
-  };
-
-  PieceHeader header{};
-  const char* values = nullptr;  // Until this thread reads another piece.
-  uint64_t end_position = 0;
-  bool after_damage = false;  // Something between it and the piece before cannot be read.
-  Moments unknown{};          // What an open piece cannot account for.
-
-  // One more than the last region that it has a value for.
-  size_t regions() const;
-  void add_to(std::span<int64_t> ns) const;
-};
-
-class PieceReader {
+class PieceReader final : public PieceSource {
  public:
   // `shape` is a checked copy.
   PieceReader(RingHeader* ring, const RingShape& shape);
 
   // Looks at the recorder's counters again. One that makes no sense keeps its last value.
   void refresh();
-  bool finished() const { return finished_; }
+  bool finished() const override { return finished_; }
   void note_death() { has_died_ = true; }
-  bool has_ended() const { return finished_ || has_died_; }
+  bool has_ended() const override { return finished_ || has_died_; }
   uint64_t steps() const { return steps_; }
   // So many have ended since the open piece began, at the least.
   uint64_t open_steps() const { return open_steps_; }
-  uint64_t tail() const { return tail_; }
+  uint64_t tail() const override { return tail_; }
   uint64_t used_bytes() const { return head_ - tail_; }
   // The last sound one that was seen. All zero in version 1.
-  const PieceStart& start() const { return start_; }
+  const PieceStart& start() const override { return start_; }
   int64_t last_call_ns() const;
   // Whether a call has come after the open piece's deadline, and not published it.
   bool was_called_when_due() const { return last_call_ns() >= deadline_ns(); }
@@ -67,17 +44,16 @@ class PieceReader {
   int64_t known_ns() const { return open_ ? open_->end_ns : start_.ns; }
 
   // The first sound piece from `position` on. After the last comes the open one, if it was closed.
-  std::optional<Piece> at(uint64_t position);
+  std::optional<Piece> at(uint64_t position) override;
   // The sound piece right at `position`, followed by its values, until this thread reads another.
   // Null if there is none, and in version 1.
-  const PieceHeader* copy_of(uint64_t position) const;
+  const PieceHeader* copy_of(uint64_t position) const override;
   // Starts to fetch pieces, which are in the recorder's cache or in none.
-  void prefetch(uint64_t position, uint64_t bytes) const;
-  // Whether damage lies between `position` and the end. Needs at(position) to be empty.
-  bool ends_in_damage(uint64_t position) const { return position < head_; }
+  void prefetch(uint64_t position, uint64_t bytes) const override;
+  bool ends_in_damage(uint64_t position) const override { return position < head_; }
 
   // Lets the recorder overwrite all before `position`, and mends what a stray write did there.
-  void free_up_to(uint64_t position);
+  void free_up_to(uint64_t position) override;
 
  private:
   bool is_version_1() const { return shape_.magic == kVersion1Magic; }

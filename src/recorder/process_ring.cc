@@ -4,6 +4,7 @@
 
 #include "recorder/library/tick_level.h"
 #include "recorder/library/warm_up.h"
+#include "recorder/piece_reader.h"
 #include "recorder/ring_names.h"
 #include "recorder/row_cutter.h"
 
@@ -145,7 +146,72 @@ class ProcessRing final : public Ring {
     refresh();
   }
 
+  Unsaved unsaved() override {
+    refresh();
+    if (has_clock() && !pieces_.finished()) pieces_.close_open_piece(last_known_ns());
+    const PieceStart& start = pieces_.start();
+    Unsaved unsaved{.pieces = {},
+                    .has_freed = pieces_.tail() > 0,
+                    .released_steps = ring_->released,
+                    .base_ns = base_ns_,
+                    .opened_ns = start.opened_ns,
+                    .end_ns = pieces_.known_ns(),
+                    .end_unix_ns = start.unix_ns + (pieces_.known_ns() - start.ns)};
+    for (uint64_t position = pieces_.tail(); position != UINT64_MAX;) {
+      const std::optional<Piece> piece = pieces_.at(position);
+      unsaved.ends_in_damage = !piece && pieces_.ends_in_damage(position);
+      if (!piece) break;
+      unsaved.pieces.push_back(loosen(*piece, position));
+      position = piece->end_position;
+    }
+    return unsaved;
+  }
+
  private:
+  LoosePiece loosen(const Piece& piece, uint64_t position) const {
+    const PieceHeader& header = piece.header;
+    const PieceStart& start = pieces_.start();
+    const bool is_open = piece.end_position == UINT64_MAX;
+    LoosePiece loose{
+        .step = header.step,
+        .label = header.label,
+        .end_unix_ns = is_open ? start.unix_ns + (header.end_ns - start.ns) : header.end_unix_ns,
+        .begin_ns = header.begin_ns,
+        .end_ns = header.end_ns,
+        .still_ns = header.still_ns,
+        .still_region = header.still_region,
+        .lack = header.lack,
+        .begins_step = header.begins_step != 0,
+        .ends_step = header.ends_step != 0,
+        .after_damage = piece.after_damage,
+        .unbalanced = header.unbalanced,
+        .unknown_first_ns = piece.unknown.first_ns,
+        .unknown_last_ns = piece.unknown.last_ns,
+        .ns = std::vector<int64_t>(piece.regions())};
+    piece.add_to(loose.ns);
+    if (!has_clock()) return loose;
+    loose.tick_level = std::max(level_from(position), pieces_.finished() ? 0 : start.tick_level);
+    loose.is_too_fast =
+        start.hasty_head > position || (start.in_haste != 0 && pieces_.open_steps() > 0);
+    return loose;
+  }
+
+  // The highest at which a piece from `position` on was cut.
+  uint32_t level_from(uint64_t position) const {
+    uint32_t highest = 0;
+    for (uint32_t level = 0; level < kTickLevels; ++level) {
+      const uint64_t head = state_->level_heads[level].load(std::memory_order_relaxed);
+      if (head > position && head - position <= shape_.ring_bytes) highest = level;
+    }
+    return highest;
+  }
+
+  // On the ring's clock: no call that began before then can still book time.
+  int64_t last_known_ns() const {
+    return alive_ns_ + pieces_.start().drift_ns -
+           (process_->has_timed_its_end() ? 0 : kCallMarginNs);
+  }
+
   bool has_clock() const { return windows_ != Windows::kSteps; }
 
   // On the ring's clock. Where the program's steps cut, no time does.
@@ -180,8 +246,7 @@ class ProcessRing final : public Ring {
     free_settled_pieces();
     if (!has_clock()) return;
     keep(state_->alive_ns, alive_ns_);
-    const int64_t until_ns =
-        alive_ns_ + pieces_.start().drift_ns - (process_->has_timed_its_end() ? 0 : kCallMarginNs);
+    const int64_t until_ns = last_known_ns();
     if (schedule_.by_clock() && !pieces_.finished() &&
         (process_state_ == ProcessState::kDied || next_call_publishes(until_ns)))
       pieces_.close_open_piece(until_ns);
@@ -334,10 +399,7 @@ class ProcessRing final : public Ring {
         .too_fast = start.hasty_head > pieces_.tail() || (start.in_haste != 0 && merges_now),
         .tick_level = 0};
     const uint64_t first = first_busy_position();
-    for (uint32_t level = 0; level < kTickLevels; ++level) {
-      const uint64_t head = state_->level_heads[level].load(std::memory_order_relaxed);
-      if (head > first && head - first <= shape_.ring_bytes) pace.tick_level = level;
-    }
+    pace.tick_level = level_from(first);
     if (!pieces_.finished()) {
       const bool may_grow = pieces_.known_ns() == start.ns;
       pace.latest_tick_level = may_grow ? start.tick_level : roomy_level();

@@ -13,6 +13,7 @@
 #include "model/process_facts.h"
 #include "model/row.h"
 #include "model/schedule.h"
+#include "recorder/unsaved.h"
 
 namespace laggard {
 
@@ -80,6 +81,7 @@ struct RingStatus {
   enum class Tail : uint8_t { kNone, kInLastRow, kAfterRows } tail = Tail::kNone;
   bool awaits_run_clock = false;  // The first follow() will fix where its time lies on that clock.
   std::optional<ProcessEnd> ending{};
+  bool has_final_names = true;  // Or else an ended process's code is still being named.
 };
 
 class Ring {
@@ -105,6 +107,8 @@ class Ring {
   virtual void release(uint64_t step) = 0;
   // Since the process began, by place in RingStatus::regions. Empty if it does not count them.
   virtual std::vector<RegionCalls> calls() { return {}; }
+  // For a segment, once the process has ended and has its final names. It frees nothing.
+  virtual Unsaved unsaved() { return {}; }
 };
 
 class RingFinder {

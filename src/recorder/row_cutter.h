@@ -6,13 +6,13 @@
 #include <array>
 #include <string>
 
-#include "recorder/piece_reader.h"
+#include "recorder/piece_source.h"
 
 namespace laggard {
 
 class RowCutter {
  public:
-  explicit RowCutter(PieceReader& pieces) : pieces_(pieces), position_(pieces.tail()) {}
+  explicit RowCutter(PieceSource& pieces) : pieces_(pieces), position_(pieces.tail()) {}
 
   // These two append the row for the trace's `step`, or one that says why it has no values, or
   // nothing if it was dropped. A piece with more than `regions` regions counts as damaged.
@@ -53,7 +53,7 @@ class RowCutter {
   void add_up_step(uint64_t step, size_t regions, std::string& rows);
   void pass_step(uint64_t end_position);
 
-  PieceReader& pieces_;
+  PieceSource& pieces_;
   // The pieces before `position_` all lie before `passed_`.
   uint64_t position_;
   uint64_t previous_position_ = 0;  // Of the last piece that seek() passed.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <cerrno>
 #include <cstdio>
@@ -81,6 +82,11 @@ class Folder : public Disk {
   void rename(const std::string& from, const std::string& to) override {
     if (::rename((root_ / from).c_str(), (root_ / to).c_str()) != 0)
       format::fail_to("rename", root_ / from);
+  }
+
+  void remove(const std::string& path) override {
+    if (::unlink((root_ / path).c_str()) != 0 && errno != ENOENT)
+      format::fail_to("remove", root_ / path);
   }
 
   void sync(const std::string& path) override {

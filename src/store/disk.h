@@ -35,11 +35,14 @@ class Disk {
   virtual void write(const std::string& path, uint64_t offset, std::string_view bytes) = 0;
   virtual void truncate(const std::string& path, uint64_t bytes) = 0;
   virtual void rename(const std::string& from, const std::string& to) = 0;
+  // A missing file is no failure.
+  virtual void remove(const std::string& path) = 0;
   // Only what has been synced outlasts a power loss: a file's bytes, or a folder's names.
   virtual void sync(const std::string& path) = 0;
 };
 
 inline constexpr const char* kRunsFolder = "runs";
+inline constexpr const char* kSegmentsFolder = "segments";
 
 // A scratch folder is never synced, so what it holds outlasts any process but not a power loss.
 enum class Keeping { kLasting, kScratch };

@@ -9,12 +9,12 @@
 #include <string_view>
 #include <vector>
 
-#include "format/record.h"
 #include "net/node.h"
+#include "store/log_writer.h"
 
 namespace laggard::store {
 
-class Proposer final : public net::Node {
+class Proposer final : public net::Node, public LogWriter {
  public:
   enum class Role { kIdle, kCampaigning, kLeading };
 
@@ -49,13 +49,13 @@ class Proposer final : public net::Node {
   Role role() const;
 
   // The rest is for a leader. It starts with every earlier record saved.
-  uint64_t epoch() const;  // Unique to this term, and above that of every earlier one.
-  const std::optional<format::RecordHead>& first_saved() const;
-  const std::optional<format::RecordHead>& last_saved() const;
+  uint64_t epoch() const override;
+  const std::optional<format::RecordHead>& first_saved() const override;
+  const std::optional<format::RecordHead>& last_saved() const override;
   // One record at a time: it is saved, and visible to readers, once appending() turns false while
   // the role is still kLeading. A `body` with room for the whole record is not copied.
-  void append(std::string_view manifest, std::string body, bool last);
-  bool appending() const;
+  void append(std::string_view manifest, std::string body, bool last) override;
+  bool appending() const override;
   // Finds out now, and not with the next record, whether it still has two stores.
   void check_stores();
 

@@ -79,6 +79,11 @@ void MemoryDisk::rename(const std::string& from, const std::string& to) {
   files_.erase(from);
 }
 
+void MemoryDisk::remove(const std::string& path) {
+  begin_call(true);
+  files_.erase(path);
+}
+
 void MemoryDisk::sync(const std::string& path) {
   begin_call(true);
   if (ignores_syncs) return;

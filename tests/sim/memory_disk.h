@@ -26,6 +26,7 @@ class MemoryDisk : public store::Disk {
   void write(const std::string& path, uint64_t offset, std::string_view bytes) override;
   void truncate(const std::string& path, uint64_t bytes) override;
   void rename(const std::string& from, const std::string& to) override;
+  void remove(const std::string& path) override;
   void sync(const std::string& path) override;
 
   // After so many more changes every call throws, as if its process had died there.

@@ -30,7 +30,7 @@ uint32_t digest_of(const std::vector<net::Address>& addresses) {
 
 }  // namespace
 
-Root::Root(net::Io& io, Outbox& outbox, store::Proposer& log, FailureTimeout& timeout,
+Root::Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& timeout,
            const net::Cluster& cluster, const RunSettings& settings, uint32_t self,
            const Plan& known, bool follows_rival)
     : io_(io),

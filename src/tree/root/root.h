@@ -6,7 +6,7 @@
 #include <memory>
 #include <optional>
 
-#include "store/proposer.h"
+#include "store/log_writer.h"
 #include "tree/owned_nodes.h"
 #include "tree/root/block_clock.h"
 #include "tree/root/block_job.h"
@@ -18,7 +18,7 @@ namespace laggard::tree {
 class Root : public std::enable_shared_from_this<Root> {
  public:
   // `known` is its aggregator's plan, which follows this root's.
-  Root(net::Io& io, Outbox& outbox, store::Proposer& log, FailureTimeout& timeout,
+  Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& timeout,
        const net::Cluster& cluster, const RunSettings& settings, uint32_t self, const Plan& known,
        bool follows_rival);
 
@@ -82,7 +82,7 @@ class Root : public std::enable_shared_from_this<Root> {
 
   net::Io& io_;
   Outbox& outbox_;
-  store::Proposer& log_;
+  store::LogWriter& log_;
   FailureTimeout& timeout_;
   const std::string run_;
   const std::string identity_;
