@@ -185,7 +185,7 @@ TEST_F(BlockClockTest, GivesUpRowsOnlyWhenRingsAreNearlyFullAndNothingMoves) {
   clock_.observe(running(0, 1024, 1), 60s);
   EXPECT_TRUE(clock_.due_block(60s)->give_up_on_late_rows);
   // After an outage every ring is full, and its agent must get the time to reconnect.
-  clock_.restart_patience(60s);
+  clock_.patience().restart(60s);
   EXPECT_FALSE(clock_.due_block(60s + kStall - 1ms));
 }
 
@@ -198,7 +198,7 @@ TEST_F(BlockClockTest, NeverGivesUpForRingsThatWait) {
 
 TEST_F(BlockClockTest, EndsAtOnceWhenAllHaveFinishedAndLaterWhenTold) {
   clock_.observe(running(3, 5, 1), 1s);
-  clock_.end_run(2s);
+  clock_.patience().end_run(2s);
   EXPECT_FALSE(clock_.run_is_over(2s + kStall - 1ms));
   EXPECT_TRUE(clock_.run_is_over(2s + kStall));
   wire::Progress finished;
@@ -211,7 +211,7 @@ TEST_F(BlockClockTest, EndsAtOnceWhenAllHaveFinishedAndLaterWhenTold) {
 
 TEST_F(BlockClockTest, KeepsEveryStepOfProcessesThatFinishAfterTheRunWasToldToEnd) {
   clock_.observe(running(3, 5), 1s);
-  clock_.end_run(2s);
+  clock_.patience().end_run(2s);
   clock_.observe(running(20, 20), 2s + kLastRows);
   EXPECT_EQ(clock_.progress().recorded(), 5);
   EXPECT_TRUE(clock_.progress().died());
@@ -257,7 +257,7 @@ TEST_F(BlockClockTest, FlushesWhatIsWholeWithinABeatAndDoesNotChaseTheFastestRan
 TEST_F(BlockClockTest, ANewPlanDoesNotPutOffAHang) {
   clock_.observe(running(20, 20), 1s);
   clock_.observe(no_progress({0, 4}), 6s);
-  clock_.restart_patience(6s);
+  clock_.patience().restart(6s);
   clock_.observe(running(7, 20), 7s);
   EXPECT_FALSE(clock_.due_block(7s));
   clock_.observe(running(20, 20), 7s);
@@ -287,20 +287,20 @@ TEST_F(BlockClockTest, AHangClosesAWideBlockButLongStepsDoNotWhileThatIsOwed) {
 }
 
 TEST_F(BlockClockTest, FlushesAgainForALaterRequestWithALowerMark) {
-  clock_.ask_to_flush(60, 1, 1s);
+  clock_.flush_wishes().ask(60, 1, 1s);
   clock_.observe(running(10, 60), 3s);
   clock_.settle(10);
   clock_.observe(running(20, 60), 5s);
   EXPECT_FALSE(clock_.due_block(5s));
-  clock_.ask_to_flush(20, 2, 5s);
+  clock_.flush_wishes().ask(20, 2, 5s);
   EXPECT_EQ(clock_.due_block(5s)->steps, (StepRange{10, 10}));
 }
 
 TEST_F(BlockClockTest, DoesNotTakeItsOwnSlowSaveForLateRows) {
   clock_.observe(running(100, 400), 1s);
-  clock_.end_run(2s);
+  clock_.patience().end_run(2s);
   clock_.settle(64);
-  clock_.discount_block(16s, 17s);
+  clock_.patience().discount_block(16s, 17s);
   EXPECT_FALSE(clock_.run_is_over(17s));
   EXPECT_FALSE(clock_.due_block(17s)->give_up_on_late_rows);
 }
@@ -324,14 +324,14 @@ TEST_F(BlockClockTest, WritesALongOutageInFewRecords) {
 TEST_F(BlockClockTest, AHangWaitsIfTheBudgetSaysSoButAFlushDoesNot) {
   clock_.observe(running(20, 20), 1s);
   EXPECT_TRUE(clock_.due_block(8s)->can_wait);
-  clock_.put_off_hangs();
+  clock_.hangs().put_off();
   EXPECT_FALSE(clock_.due_block(9s));
-  clock_.ask_to_flush(20, 1, 9s);
+  clock_.flush_wishes().ask(20, 1, 9s);
   EXPECT_FALSE(clock_.due_block(9s)->can_wait);
 }
 
 TEST_F(BlockClockTest, AFlushOutlastsALeafThatMoves) {
-  clock_.ask_to_flush(60, 1, 1s);
+  clock_.flush_wishes().ask(60, 1, 1s);
   clock_.observe(running(10, 60), 3s);
   clock_.observe(running(0, 60), 4s);
   clock_.observe(running(10, 60), 5s);
@@ -340,7 +340,7 @@ TEST_F(BlockClockTest, AFlushOutlastsALeafThatMoves) {
 
 TEST_F(BlockClockTest, AFlushWaitsForTheStepThatSavesADeparture) {
   clock_.review_schedule(/*ranks=*/6, 0s);
-  clock_.ask_to_flush(3, 1, 1s);
+  clock_.flush_wishes().ask(3, 1, 1s);
   clock_.observe(running(2, 2), 3s);
   clock_.settle(2);
   clock_.observe(running(3, 3), 5s);

@@ -10,6 +10,7 @@
 #include "tree/census/departed.h"
 #include "tree/census/whereabouts.h"
 #include "tree/root/block_manifest.h"
+#include "tree/root/quiet_times.h"
 #include "tree/timing.h"
 
 namespace laggard::tree {
@@ -61,7 +62,7 @@ Root::Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& t
   if (header_ && ledger_.saved_through() == ledger_.next_step()) {
     format::Ledger earlier = ledger_;
     for (format::Departed& tile : *earlier.mutable_departed()) tile.clear_just_finished();
-    clock_.resume_running(header_->ranks() - count_departed(earlier));
+    clock_.patience().resume_running(header_->ranks() - count_departed(earlier));
   }
   if (log_has_lost_steps()) clock_.resume_with(schedule_of(known.wire().schedule()));
   *plan_.mutable_schedule() = to_wire(clock_.schedule());
@@ -104,14 +105,14 @@ bool Root::log_has_lost_steps() const {
 }
 
 void Root::advance() {
-  clock_.excuse_silence(known_.awake_for(io_.now()) < kWaking);
+  clock_.set_resting(known_.awake_for(io_.now()) < kWaking);
   const bool just_settled = appending_ && !log_.appending();
   if (just_settled) {
     appending_ = false;
     jobs_undone_ = 0;
     const uint64_t first = ledger_.next_step(), bytes = ledger_.bytes_before();
     times_.note("stores", io_.now());
-    clock_.discount_block(times_.total(), io_.now());
+    clock_.patience().discount_block(times_.total(), io_.now());
     read_log();
     LAGGARD_CHECK(ledger_.next_step() >= first && ledger_.bytes_before() > bytes);
     if (ledger_.next_step() > first) {
@@ -140,13 +141,12 @@ void Root::advance() {
 void Root::update_rest(bool just_settled) {
   const net::Time now = io_.now();
   const bool may_rest = is_idle() && plan_.absent().empty() && now - announced_at_ >= kSilence &&
-                        plan_.ranks() >= settings_.least_resting_ranks &&
-                        clock_.may_go_on_resting();
+                        plan_.ranks() >= settings_.least_resting_ranks && may_go_on_resting(clock_);
   const bool is_explained = known_.awake_for(now) >= now - announced_at_ - kLate;  // By a new plan.
   if (known_.rests()) {
     if (!may_rest) *plan_.mutable_rest() = known_.roused(now).rest();
   } else if (may_rest && (just_settled || is_explained || known_.awake_for(now) >= kLongBeat) &&
-             clock_.may_begin_rest(now)) {
+             may_begin_rest(clock_, now)) {
     plan_.mutable_rest()->set_from_ns(known_.clock().ns_at(now));
     plan_.mutable_rest()->set_until_ns(kNoEnd);
   }
@@ -161,7 +161,7 @@ bool Root::is_idle() const { return !job_ && !appending_ && !retry_at_ && !plan_
 
 bool Root::is_calm() const {
   if (known_.awake_for(io_.now()) < kWaking) return known_.rests();
-  return is_idle() && (!header_ || clock_.is_calm(io_.now()));
+  return is_idle() && (!header_ || tree::is_calm(clock_, io_.now()));
 }
 
 void Root::update_owners(bool just_settled) {
@@ -170,7 +170,7 @@ void Root::update_owners(bool just_settled) {
   const bool keeps_rows =
       clock_.progress().leaving() > 0 && clock_.progress().departed_lack_agent();
   const bool good_moment =
-      !job_ && !keeps_rows && (just_settled || clock_.has_time_for_moves(io_.now()));
+      !job_ && !keeps_rows && (just_settled || has_time_for_moves(clock_, io_.now()));
   const Tiling tiling = header_ ? format::tiling_of(*header_) : Tiling{};
   liveness_.set_settling(resending_time(tiling.ranks));
   has_suspects_ = false;
@@ -205,7 +205,7 @@ void Root::update_schedule() {
   plan_.set_widest_block_steps(clock_.widest_block_steps());
   announce_new_plan();
   // Silent ranks have had their time, and the others need only send their rows again.
-  if (had_given_up) clock_.restart_patience(io_.now() - (kStall - kLastRows));
+  if (had_given_up) clock_.patience().restart(io_.now() - (kStall - kLastRows));
 }
 
 // Nodes forget their children's progress when the plan changes, so the root does too. It starts the
@@ -217,7 +217,7 @@ void Root::announce_new_plan() {
   if (job_) ++jobs_undone_;
   job_.reset();
   clock_.observe(no_progress({0, std::max(plan_.ranks(), 1U)}), io_.now());
-  clock_.restart_patience(io_.now());
+  clock_.patience().restart(io_.now());
 }
 
 void Root::start_next() {
@@ -335,7 +335,7 @@ void Root::follow(BlockJob::Next next) {
   if (const auto* narrow = std::get_if<BlockJob::TooNarrow>(&next)) {
     return clock_.widen_to(narrow->steps);
   }
-  if (std::holds_alternative<BlockJob::TooEarly>(next)) return clock_.put_off_hangs();
+  if (std::holds_alternative<BlockJob::TooEarly>(next)) return clock_.hangs().put_off();
   auto* record = std::get_if<BlockJob::Record>(&next);
   if (!record) {
     retry_at_ = io_.now() + kBlockRetry;
@@ -419,7 +419,7 @@ void Root::take_reply(const wire::HeartbeatReply& reply) {
     has_suspects_ |= liveness_.suspect(reply.aggregator(), io_.now(), "is short of memory");
   }
   if (ranks_heard_ == 0 && reply.ranks() <= kMaxRanks) ranks_heard_ = reply.ranks();
-  clock_.ask_to_flush(reply.flush_through(), reply.flush_asked_ns(), io_.now());
+  clock_.flush_wishes().ask(reply.flush_through(), reply.flush_asked_ns(), io_.now());
 }
 
 void Root::take_refusal(uint32_t aggregator) {
@@ -443,7 +443,7 @@ void Root::take_progress(const wire::Progress& progress) {
 
 wire::Status Root::take_request(const wire::Ask& ask) {
   if (ask.end_run()) {
-    clock_.end_run(io_.now());
+    clock_.patience().end_run(io_.now());
     clock_due_at_ = guest_waits_until_ = net::kAtOnce;
   }
   wire::Status status;
@@ -467,7 +467,8 @@ wire::Status Root::take_request(const wire::Ask& ask) {
 
 void Root::discount_pause(net::Time pause) {
   liveness_.discount_pause(pause);
-  clock_.discount_pause(io_.now());
+  clock_.patience().excuse_until(io_.now());
+  clock_.hangs().restart(io_.now());
 }
 
 bool Root::is_guest() const {

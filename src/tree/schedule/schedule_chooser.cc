@@ -305,16 +305,15 @@ ScheduleChooser::Advice ScheduleChooser::advise_on_clock(const Schedule& schedul
   if ((pace.crowded() || would_shorten) && pace.released() >= at.settled)
     return {{}, UINT64_MAX, !at.is_hurrying};
 
-  // The ticks so far are saved after a hang, and before the way back: then again if the rings were
+  // The ticks so far are saved before the way back: then again if the rings were
   // so full that the latest steps were merged.
   const bool is_common = steps_are_common_again(at);
-  const bool hangs = ticks_hang(at);
-  const int hurries = is_common && pace.too_fast() ? kMostHurries : is_common || hangs;
+  const int hurries = is_common && pace.too_fast() ? kMostHurries : is_common;
   if (hurries == 0) hurries_ = 0;
   const uint64_t whole_end = std::min(at.progress.complete(), at.progress.recorded());
   if (hurries_ < hurries && !at.is_hurrying && (hurries_ == 0 || whole_end > at.settled)) {
     ++hurries_;
-    return {.change = {}, .hurry = true, .is_for_hang = !is_common};
+    return {.change = {}, .hurry = true};
   }
 
   // Each process has ended a step since the last tick, and none has gone past `steps`.
@@ -330,19 +329,6 @@ ScheduleChooser::Advice ScheduleChooser::advise_on_clock(const Schedule& schedul
                    .begin = begin,
                    .first_end = {steps, 0},
                    .tick_level = schedule.tick_level}};
-}
-
-// A block that a hang closes may borrow. Until that is paid back, the quiet must be unusual to
-// count, or a program with long regions would spend all on them.
-bool ScheduleChooser::ticks_hang(const Situation& at) {
-  if (at.progress.pace().busy()) {
-    if (quiet_since_) longest_quiet_ = std::max(longest_quiet_, at.now - *quiet_since_);
-    quiet_since_.reset();
-    return false;
-  }
-  if (!quiet_since_) quiet_since_ = at.now - kHang;
-  // One that has been saved stays a hang, so that it is saved once.
-  return hurries_ > 0 || !at.is_in_debt || at.now - *quiet_since_ >= 2 * longest_quiet_;
 }
 
 bool ScheduleChooser::steps_are_common_again(const Situation& at) {

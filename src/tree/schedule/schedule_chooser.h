@@ -21,7 +21,6 @@ class ScheduleChooser {
     uint32_t ranks = 0;
     bool run_is_over = false;
     bool gives_up_on_rows = false;  // So those of silent ranks are not worth waiting for.
-    bool is_in_debt = false;        // One more block now would pass the budget's pace.
     bool is_hurrying = false;
     net::Time now;
   };
@@ -31,7 +30,6 @@ class ScheduleChooser {
     uint64_t save_below = UINT64_MAX;  // Later steps may yet be cut in another way.
     bool hurry = false;                // Those that are whole should be saved now.
     bool will_change = false;          // So the trace is not over, even if the run is.
-    bool is_for_hang = false;          // The hurry, which may then give way to the budget.
   };
 
   Advice advise(const Schedule& schedule, const Situation& at);
@@ -60,7 +58,6 @@ class ScheduleChooser {
   bool one_has_ended_apart(const Situation& at, uint64_t unsettled, bool& wait);
   bool steps_have_parted(const Situation& at, uint64_t unsettled, bool& wait);
   bool steps_have_ceased(const Situation& at);
-  bool ticks_hang(const Situation& at);
   bool steps_are_common_again(const Situation& at);
   uint32_t least_level(const Schedule& schedule, const Situation& at) const;
   Schedule clock_from(const Schedule& schedule, const Situation& at, uint32_t level) const;
@@ -79,8 +76,6 @@ class ScheduleChooser {
   std::optional<net::Time> stepless_since_;
   std::optional<net::Time> slow_tail_since_;
   std::optional<Sample> common_since_;
-  std::optional<net::Time> quiet_since_;  // No process has made a call.
-  net::Time longest_quiet_{};             // That has ended.
   int hurries_ = 0;
   int returns_ = 0;
 };

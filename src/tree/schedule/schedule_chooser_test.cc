@@ -90,21 +90,6 @@ TEST_F(ScheduleChooserTest, OneLongStepDoesNotMakeAnEarlyFinishAnotherComponent)
   }
 }
 
-TEST_F(ScheduleChooserTest, LongRegionsAreNoHangsWhileTheLastOneIsOwedFor) {
-  pace_.set_wants_clock(true);
-  const Schedule ticks = advise().change.value();
-  EXPECT_TRUE(advise(ticks).hurry);
-  at_.is_in_debt = true;
-  pace_.set_busy(true);
-  at_.now = 2s;
-  advise(ticks);
-  pace_.set_busy(false);
-  at_.now = 8s;
-  EXPECT_FALSE(advise(ticks).hurry);
-  at_.now = 18s;
-  EXPECT_TRUE(advise(ticks).hurry);
-}
-
 TEST_F(ScheduleChooserTest, TicksThatTheBudgetLengthenedShortenOnceRecordersCutThem) {
   pace_.set_wants_clock(true);
   pace_.set_busy(true);

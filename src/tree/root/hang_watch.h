@@ -1,0 +1,49 @@
+// Notices that the program may hang, so that what it has done is saved before someone kills the
+// job. In steps that is when none becomes whole, and in ticks when no process makes a call. One
+// thread.
+#pragma once
+
+#include <optional>
+
+#include "tree/root/standing.h"
+
+namespace laggard::tree {
+
+class HangWatch {
+ public:
+  explicit HangWatch(net::Time now) : stepped_at_(now) {}
+
+  // A further step is whole. Before `progress` is taken into the standing.
+  void note_step(const Standing& before, const wire::Progress& progress, net::Time now);
+  // Between blocks, while the clock cuts and all ranks are heard.
+  void watch_calls(const Standing& at, net::Time now);
+  // After a pause of this process, which does not know whether the program has moved meanwhile.
+  void restart(net::Time now) { stepped_at_ = now; }
+  // The steps have been numbered anew.
+  void forget_steps(net::Time now);
+  // With each record. `is_in_debt` if the budget's pace has no room to spare for another like it.
+  void note_record(bool is_in_debt);
+  // The budget has no room for a block that a hang closes, until another has been saved.
+  void put_off() { is_put_off_ = true; }
+
+  net::Time stepped_at() const { return stepped_at_; }
+  bool has_stalled(const Standing& at, net::Time now) const;
+  // Whether the whole steps should be saved now. Rows last came at `moved_at`.
+  bool wants_steps(const Standing& at, net::Time moved_at, net::Time now) const;
+  // The same for the ticks before a hang.
+  bool wants_ticks(const Standing& at) const { return !is_put_off_ && hung_through_ > at.settled; }
+
+ private:
+  bool can_afford(net::Time stall) const;
+
+  net::Time stepped_at_;  // When the last whole step ended.
+  bool has_stepped_ = false;
+  std::optional<net::Time> quiet_since_;  // No process has made a call.
+  bool has_asked_for_ticks_ = false;      // In that time.
+  uint64_t hung_through_ = 0;
+  net::Time longest_stall_{};  // Of either kind, that has ended.
+  bool is_in_debt_ = false;
+  bool is_put_off_ = false;
+};
+
+}  // namespace laggard::tree
