@@ -2,12 +2,14 @@
 
 import hashlib
 import json
+import struct
 from pathlib import Path
 
 import pytest
 
 GOLDEN = Path(__file__).parent / "traces" / "golden"
 DIGESTS = json.loads((GOLDEN / "digests.json").read_text())
+PROCESSES = json.loads((GOLDEN / "processes.json").read_text())
 
 
 def digests_of(laggard, trace):
@@ -36,6 +38,44 @@ def digests_of(laggard, trace):
 def test_a_golden_trace_reads_as_it_always_has(laggard, name):
     laggard("verify", GOLDEN / name, "--decode")
     assert digests_of(laggard, GOLDEN / name) == DIGESTS[name]
+
+
+def processes_of(laggard, trace):
+    """What release 1.3 said of who ran, and what rests on that. Later releases may add keys."""
+    def read(*words):
+        return laggard(words[0], trace, *words[1:], status=None).stdout
+
+    def digest(text):
+        return hashlib.sha256(text.encode()).hexdigest()
+
+    def lists_of(group):
+        lists = map(json.loads, read("slowest", "--group", group, "--json").splitlines())
+        return digest(json.dumps([[line["first_step"], line["region"], line["ns"], line["sum_ns"]] for line in lists]))
+
+    info = json.loads(read("info", "--json"))
+    return {
+        "groups": [[group["name"], group["ranks"], lists_of(group["name"])] for group in info["groups"]],
+        "departures": [[left.get(key) for key in ("ranks", "step", "how", "earliest_step")]
+                       for left in info["departures"]],
+        "whereabouts": [[some[key] for key in ("ranks", "state", "region")] for some in info["whereabouts"]],
+        "csv": digest(read("export", "--format", "csv")),
+    }
+
+
+def with_a_damaged_manifest(trace, record, folder):
+    data, offset = bytearray(trace.read_bytes()), 0
+    for _ in range(record):
+        offset += 56 + sum(struct.unpack_from("<II", data, offset + 16))
+    data[offset + 60] ^= 1
+    (folder / trace.name).write_bytes(data)
+    return folder / trace.name
+
+
+@pytest.mark.parametrize("case", PROCESSES)
+def test_ranks_end_and_are_grouped_as_they_always_were(laggard, tmp_path, case):
+    name, _, record = case.partition(" without record ")
+    trace = with_a_damaged_manifest(GOLDEN / name, int(record), tmp_path) if record else GOLDEN / name
+    assert processes_of(laggard, trace) == PROCESSES[case]
 
 
 @pytest.mark.parametrize("name", ["ticks-2.lag", "ticks-3.lag"])
