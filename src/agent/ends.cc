@@ -1,17 +1,10 @@
 #include "agent/ends.h"
 
 #include "agent/own_pace.h"
+#include "format/process_facts.h"
 
 namespace laggard::tree {
 namespace {
-
-wire::Rows::Ending to_wire(const ProcessEnd& ending) {
-  wire::Rows::Ending message;
-  message.set_own_steps(ending.own_steps);
-  if (ending.ns) message.set_ns(*ending.ns);
-  message.set_is_exact(ending.is_exact);
-  return message;
-}
 
 std::optional<int64_t> finished_ns(const RingStatus& status) {
   if (status.state != ProcessState::kFinished || !status.ending) return std::nullopt;
@@ -25,7 +18,7 @@ void describe_life(const RingStatus& status, bool in_full, wire::Rows::Batch& ba
   if (in_full && status.pace.windows != Windows::kSteps) batch.set_opened_ns(status.pace.opened_ns);
   batch.set_state(static_cast<wire::Rows::State>(status.state));
   batch.set_has_tail(status.tail == RingStatus::Tail::kAfterRows);
-  if (status.ending) *batch.mutable_ending() = to_wire(*status.ending);
+  if (status.ending) *batch.mutable_ending() = format::to_message(*status.ending);
 }
 
 void describe_end(const RingStatus& status, const Schedule& schedule, uint64_t released,

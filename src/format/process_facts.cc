@@ -14,6 +14,11 @@ constexpr uint64_t kLongestUs = uint64_t{1} << 52;
 
 int64_t clamped(uint64_t time) { return static_cast<int64_t>(std::min(time, kLongestUs)); }
 
+template <typename Value>
+std::optional<Value> given(bool is_there, Value value) {
+  return is_there ? std::optional(std::move(value)) : std::nullopt;
+}
+
 bool runs_fit(const RankRuns& runs, uint32_t ranks) {
   for (int i = 1; i < runs.size(); i += 2) {
     if (runs[i] == 0) return false;
@@ -47,6 +52,48 @@ void append_runs(RankRuns& runs, const RankRuns& higher, uint32_t ranks) {
   std::vector<laggard::RankRange> all = from_runs(runs, ranks);
   std::ranges::copy(from_runs(higher, ranks), std::back_inserter(all));
   runs = to_runs(merged(std::move(all)));
+}
+
+Life::End to_message(const LifeEnd& end) {
+  Life::End message;
+  message.set_own_steps(end.own_steps);
+  if (end.ns) message.set_ns(*end.ns);
+  message.set_lived_ns(end.lived_ns);
+  if (end.doubt_ns) message.set_doubt_ns(*end.doubt_ns);
+  message.mutable_tail_ns()->Assign(end.tail_ns.begin(), end.tail_ns.end());
+  return message;
+}
+
+LifeEnd from_message(const Life::End& message) {
+  return {.own_steps = message.own_steps(),
+          .ns = given(message.has_ns(), message.ns()),
+          .lived_ns = message.lived_ns(),
+          .doubt_ns = given(message.has_doubt_ns(), message.doubt_ns()),
+          .tail_ns = {message.tail_ns().begin(), message.tail_ns().end()}};
+}
+
+Life to_message(const laggard::Life& life) {
+  Life message;
+  message.set_rank(life.rank);
+  message.set_incarnation(life.incarnation);
+  if (life.first_ns) message.set_first_ns(*life.first_ns);
+  message.set_group(life.group);
+  message.set_state(static_cast<uint32_t>(life.state));
+  if (life.region) message.set_region(*life.region);
+  if (life.end) *message.mutable_end() = to_message(*life.end);
+  return message;
+}
+
+laggard::Life from_message(const Life& message, uint32_t ranks) {
+  if (message.rank() >= ranks || message.state() > static_cast<uint32_t>(ProcessState::kDied))
+    throw Error("the life of rank {} is invalid", message.rank());
+  return {.rank = message.rank(),
+          .incarnation = message.incarnation(),
+          .first_ns = given(message.has_first_ns(), message.first_ns()),
+          .group = message.group(),
+          .state = static_cast<ProcessState>(message.state()),
+          .region = given(message.has_region(), message.region()),
+          .end = given(message.has_end(), from_message(message.end()))};
 }
 
 Departure to_message(const laggard::Departure& departure) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "format/trace.pb.h"
+#include "model/life.h"
 #include "model/process_facts.h"
 
 namespace laggard::format {
@@ -17,6 +18,11 @@ std::vector<laggard::RankRange> from_runs(const RankRuns& runs, uint32_t ranks);
 
 // Adds ranks that lie above all of those in `runs`.
 void append_runs(RankRuns& runs, const RankRuns& higher, uint32_t ranks);
+
+Life::End to_message(const LifeEnd& end);
+LifeEnd from_message(const Life::End& message);
+Life to_message(const laggard::Life& life);
+laggard::Life from_message(const Life& message, uint32_t ranks);
 
 Departure to_message(const laggard::Departure& departure);
 laggard::Departure from_message(const Departure& message, uint32_t ranks);

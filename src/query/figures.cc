@@ -43,12 +43,6 @@ Summary tally_tile(const Trace& trace, const BlockReader& reader, const Selectio
   const Block& block = reader.block();
   const RankRange all = block.shape.tiling.ranks_of({0, tile});
   const std::vector<uint32_t> ranks = rank_list(overlap(members.ranks, {all}));
-  // A rank that has left is exactly zero, whatever it decodes as.
-  std::vector<uint64_t> ends(all.count, trace.steps());
-  for (const Departure& left : trace.departures()) {
-    for (const uint32_t rank : rank_list(overlap(left.ranks, {all})))
-      ends[rank - all.first] = left.step;
-  }
   const TileSelection whole = {{block.columns.begin(), block.columns.end()}};
   Summary part = empty_like(reader.summary());
   for (Tallies* tallies : {&part.windows, &part.steps}) {
@@ -56,8 +50,9 @@ Summary tally_tile(const Trace& trace, const BlockReader& reader, const Selectio
     const auto add_members = [&](Tally& tally, size_t plane, std::span<const int64_t> ns) {
       const uint64_t step =
           tallies == &part.steps ? block.times[plane].step : block.shape.windows[plane].first;
+      // An absent rank is exactly zero, whatever it decodes as.
       for (const uint32_t rank : ranks)
-        add(tally, {rank, step < ends[rank - all.first] ? ns[rank - all.first] : 0});
+        add(tally, {rank, trace.presence().has(rank, step) ? ns[rank - all.first] : 0});
     };
     Grid work(tallies->planes(), 1, all);
     const auto take = [&](size_t plane, size_t column, std::span<const int64_t> ns) {

@@ -30,7 +30,8 @@ std::string_view Hosts::name_of(uint32_t rank) const {
   return rank < of_rank.size() ? names[of_rank[rank]] : std::string_view();
 }
 
-Processes::Processes(uint32_t ranks) : ranks_(ranks), groups_(std::make_shared<Groups>(ranks)) {
+Processes::Processes(uint32_t ranks)
+    : ranks_(ranks), groups_(std::make_shared<Groups>(ranks)), presence_(ranks) {
   groupings_[0].groups = groups_;
 }
 
@@ -61,18 +62,8 @@ void Processes::take_departures(const format::Block& block) {
   for (const format::Departure& listed : block.departures()) {
     Departure departure = format::from_message(listed, ranks_);
     if (departure.step == out_of_reach_.end()) departure.lost_steps = out_of_reach_.count;
-    add_departure(std::move(departure));
+    presence_.add(std::move(departure));
   }
-}
-
-// A rank leaves once. A root that cannot tell which ranks blocks have listed may list it again.
-void Processes::add_departure(Departure departure) {
-  has_left_.resize(ranks_);
-  std::vector<uint32_t> ranks = rank_list(departure.ranks);
-  std::erase_if(ranks, [&](uint32_t rank) { return has_left_[rank]; });
-  for (const uint32_t rank : ranks) has_left_[rank] = true;
-  departure.ranks = ranges_of(ranks);
-  if (!ranks.empty()) departures_.push_back(std::move(departure));
 }
 
 // The blocks before this one are lost. Its ledger may have all who have left, in them or elsewhere.
@@ -86,7 +77,7 @@ void Processes::recall_departures(const format::Manifest& manifest) {
   const auto note = [&](const Departure& departure) {
     for (const uint32_t rank : rank_list(departure.ranks)) known[rank] = true;
   };
-  std::ranges::for_each(departures_, note);
+  std::ranges::for_each(presence_.departures(), note);
   for (const format::Departure& own : block.departures()) note(format::from_message(own, ranks_));
   for (const bool died : {false, true}) {
     std::vector<uint32_t> ranks;
@@ -99,7 +90,7 @@ void Processes::recall_departures(const format::Manifest& manifest) {
     std::ranges::sort(ranks);
     ranks.erase(std::unique(ranks.begin(), ranks.end()), ranks.end());
     if (ranks.empty()) continue;
-    add_departure({ranges_of(ranks), block.first_step(), died, block.first_step() - next_step_});
+    presence_.add({ranges_of(ranks), block.first_step(), died, block.first_step() - next_step_});
   }
 }
 

@@ -11,6 +11,7 @@
 #include "format/trace.pb.h"
 #include "model/process_facts.h"
 #include "query/groups.h"
+#include "query/presence.h"
 
 namespace laggard::query {
 
@@ -34,7 +35,7 @@ class Processes {
   const Hosts& hosts() const { return *hosts_; }
   const Groups& groups() const { return *groups_; }
   uint32_t groups_digest() const { return groups_digest_; }
-  const std::vector<Departure>& departures() const { return departures_; }
+  const Presence& presence() const { return presence_; }
   // Lost steps in which ranks may have left, with no later word of it.
   const std::vector<StepRange>& forgotten() const { return forgotten_; }
   const std::vector<Whereabouts>& whereabouts() const { return whereabouts_; }
@@ -47,7 +48,6 @@ class Processes {
   };
 
   void take_departures(const format::Block& block);
-  void add_departure(Departure departure);
   void recall_departures(const format::Manifest& manifest);
   void take_groups(const format::Manifest& manifest, double saved_ns);
 
@@ -59,8 +59,7 @@ class Processes {
   uint32_t groups_digest_ = 0;
   StepRange out_of_reach_{};  // The latest such steps.
   uint64_t next_step_ = 0;
-  std::vector<Departure> departures_;
-  std::vector<bool> has_left_;  // By rank, once any has.
+  Presence presence_;
   std::vector<StepRange> forgotten_;
   std::vector<Whereabouts> at_last_block_;
   std::vector<Whereabouts> whereabouts_;

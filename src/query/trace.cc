@@ -414,24 +414,11 @@ double Trace::mean_running(StepRange steps, std::optional<size_t> group) const {
 }
 
 double Trace::mean_running_among(const std::vector<RankRange>& ranks, StepRange steps) const {
-  if (const uint64_t end = end_of(ranks); end > steps.first && end < this->steps())
-    steps = steps.within({0, end});
-  auto running = static_cast<double>(count_of(ranks));
-  for (const Departure& left : departures()) {
-    if (left.step >= steps.end()) break;
-    const auto missed_steps = static_cast<double>(steps.end() - std::max(left.step, steps.first));
-    running -= count_of(overlap(left.ranks, ranks)) * missed_steps / steps.count;
-  }
-  return std::max(running, 0.0);
+  return presence().mean_among(ranks, steps);
 }
 
 uint64_t Trace::end_of(const std::vector<RankRange>& ranks) const {
-  auto running = static_cast<int64_t>(count_of(ranks));
-  for (const Departure& left : departures()) {
-    running -= count_of(overlap(left.ranks, ranks));
-    if (running <= 0) return left.step;
-  }
-  return steps();
+  return std::min(presence().end_of(ranks), steps());
 }
 
 std::span<const StepTime> Trace::times(const Window& window) const {

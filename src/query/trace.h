@@ -156,8 +156,9 @@ class Trace {
   // A place in groups().
   size_t group_of(uint32_t rank) const { return processes_.groups().place_of(rank); }
   uint32_t threads_of(uint32_t rank) const { return processes_.groups().threads_of(rank); }
+  const Presence& presence() const { return processes_.presence(); }
   // The ranks that finished or died before the run's last step, in order of step.
-  const std::vector<Departure>& departures() const { return processes_.departures(); }
+  const std::vector<Departure>& departures() const { return presence().departures(); }
   // How many of a group's ranks, or of all, had not left before that step. At least one.
   uint32_t running_ranks(uint64_t step, std::optional<size_t> group = {}) const;
   // The same for any ranks, which may all have left.

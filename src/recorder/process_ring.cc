@@ -294,10 +294,12 @@ class ProcessRing final : public Ring {
   // How far its pieces reach, on the run's clock.
   Mark known() const { return {pieces_.steps(), pieces_.known_ns() + base_ns_.value_or(0)}; }
 
-  ProcessEnd ending() const {
+  LifeEnd ending() const {
+    const bool is_exact = pieces_.finished() || process_->has_timed_its_end();
     return {.own_steps = known().own_steps,
             .ns = has_clock() ? std::optional(known().ns) : std::nullopt,
-            .is_exact = pieces_.finished() || process_->has_timed_its_end()};
+            .lived_ns = state_ != nullptr ? lived_ns() : 0,
+            .doubt_ns = is_exact ? std::optional<int64_t>(0) : std::nullopt};
   }
 
   RingStatus::Tail tail() {

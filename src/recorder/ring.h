@@ -10,14 +10,13 @@
 #include <string_view>
 #include <vector>
 
+#include "model/life.h"
 #include "model/process_facts.h"
 #include "model/row.h"
 #include "model/schedule.h"
 #include "recorder/unsaved.h"
 
 namespace laggard {
-
-enum class ProcessState : uint8_t { kRunning, kFinished, kDied };
 
 // How a process marks steps, from which the root chooses a schedule. Times are on the run's clock,
 // and mean nothing until the ring follows one.
@@ -42,13 +41,6 @@ struct Pace {
   uint32_t tick_level = 0;        // The shortest ticks that its unreleased time can be cut into.
   bool is_crowded = false;        // Its ticks get longer for lack of room.
   uint32_t latest_tick_level = 0;  // Of the one in progress.
-};
-
-// Where a process ended. That holds under any schedule.
-struct ProcessEnd {
-  uint64_t own_steps = 0;
-  std::optional<int64_t> ns{};  // On the run's clock, if it has that.
-  bool is_exact = true;         // Or else that is only the last sign of its life.
 };
 
 struct RingStatus {
@@ -80,7 +72,7 @@ struct RingStatus {
   // may be in a last row, or in none.
   enum class Tail : uint8_t { kNone, kInLastRow, kAfterRows } tail = Tail::kNone;
   bool awaits_run_clock = false;  // The first follow() will fix where its time lies on that clock.
-  std::optional<ProcessEnd> ending{};
+  std::optional<LifeEnd> ending{};
   bool has_final_names = true;  // Or else an ended process's code is still being named.
 };
 

@@ -36,7 +36,7 @@ class Application::MemoryRing : public Ring {
 
   RingStatus status() override {
     const Scenario& scenario = application_.scenario_;
-    std::optional<ProcessEnd> ending;
+    std::optional<LifeEnd> ending;
     if (process_.state != ProcessState::kRunning) ending = {.own_steps = process_.steps.size()};
     return {.rank = rank_,
             .ranks = scenario.ranks,

@@ -170,7 +170,7 @@ void list_lives(const TileView& tile, wire::Census& census) {
     census.set_last_end_ns(std::max(census.last_end_ns(), end_ns));
     if (!process.is_cut_short || !tile.steps.contains(process.recorded - 1)) continue;
     wire::Census::Step& step = *census.mutable_steps(process.recorded - 1 - tile.steps.first);
-    add_cut(step, end_ns + (process.ending->is_exact() ? kJobEndsWithinNs : kTickEndsWithinNs));
+    add_cut(step, end_ns + (process.ending->has_doubt_ns() ? kJobEndsWithinNs : kTickEndsWithinNs));
     add_ranks(*step.mutable_cut_short(), own);
   }
 }

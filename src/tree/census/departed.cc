@@ -96,7 +96,7 @@ void describe_leaving(uint32_t index, const TileView& tile, bool with_settled,
     bool all_have_clocks = true;
     for (const RankRange own : ranks) {
       const HeardProcess& process = tile.processes[own.first - tile.ranks.first];
-      const wire::Rows::Ending& ending = process.ending.value();
+      const format::Life::End& ending = process.ending.value();
       leaving.set_launch(leaving.launch() + process.share_of_launch());
       if (is_settled) continue;
       leaving.set_own_steps(std::max(leaving.own_steps(), ending.own_steps()));

@@ -29,7 +29,7 @@ struct HeardProcess {
   bool stopped = false;
   bool agent_leaves = false;
   bool has_tail = false;
-  std::optional<wire::Rows::Ending> ending;
+  std::optional<format::Life::End> ending;
   bool is_cut_short = false;  // Its last row is of a tick in which it died.
   uint32_t open_region = UINT32_MAX;
   uint64_t open_for_ms = 0;

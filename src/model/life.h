@@ -1,0 +1,46 @@
+// The life of one process: who it is, when it began, and how, when and where it ended. Its agent
+// reads this from the ring, and tells the tile's leaf. Needs no library, so the recorder can
+// include it. Plain data.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace laggard {
+
+// An end is known only if the process finished or its agent saw it die. So a process whose host is
+// lost, or whose rows were put aside while it ran, stays kRunning.
+enum class ProcessState : uint8_t { kRunning, kFinished, kDied };
+
+struct LifeEnd {
+  // The mark at which it ended, which holds under any schedule.
+  uint64_t own_steps = 0;
+  std::optional<int64_t> ns{};  // On the run's clock, if its ring has that.
+
+  int64_t lived_ns = 0;  // From the ring's opening to the last sign of life.
+  // It may have lived so much longer, if nobody saw it die. Empty if that has no known bound.
+  std::optional<int64_t> doubt_ns = 0;
+  // The tail: its time after its last row under the present schedule, which is in no step. By place
+  // in its table of regions, and empty if there is none.
+  std::vector<int64_t> tail_ns{};
+
+  bool operator==(const LifeEnd&) const = default;
+};
+
+struct Life {
+  uint32_t rank = 0;
+  // The Unix time at which its ring was opened, which tells it from that rank of another launch.
+  int64_t incarnation = 0;
+  std::optional<int64_t> first_ns{};  // The same moment on the run's clock, if its ring has that.
+  std::string group{};                // The name that the program gave, if any.
+  ProcessState state = ProcessState::kRunning;
+  // The innermost open region, as a place in its table: where it is, or where it died.
+  std::optional<uint32_t> region{};
+  std::optional<LifeEnd> end{};  // Unless it runs.
+
+  bool operator==(const Life&) const = default;
+};
+
+}  // namespace laggard
