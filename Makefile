@@ -10,19 +10,19 @@ SANITIZE := -DLAGGARD_SANITIZE=address,undefined -DCMAKE_CXX_FLAGS_RELEASE=-O1 -
 # $(call compile,FOLDER,FLAGS,TARGET) builds TARGET in FOLDER, and $(call check,FOLDER) tests it.
 compile = cmake -S . -B $(1) -G Ninja --log-level=WARNING $(2) && \
           cmake --build $(1) -j $(JOBS) --target $(3)
-check = ctest --test-dir $(1) -j $(JOBS) --output-on-failure && \
-        LAGGARD=$(1)/laggard $(PYTHON) -m pytest -q --durations 5 \
-            --dist loadgroup -n $(WORKERS) --ignore tests/portable --ignore tests/bugs tests
+check = status=0; \
+        ctest --test-dir $(1) -j $(JOBS) --output-on-failure --output-junit results/ctest.xml || status=1; \
+        LAGGARD=$(1)/laggard $(PYTHON) -m pytest -q --durations 5 --junitxml $(1)/results/pytest.xml \
+            --dist loadgroup -n $(WORKERS) --ignore tests/portable --ignore tests/bugs tests && exit $$status
 
 # conda-forge's newest compilers and libraries, for glibc 2.28. A Fortran module suits only the
 # compiler that made it, so the tarball has its source instead.
 CONDA := micromamba run --prefix $(CURDIR)/build-conda/tarball
 TARBALL := -DCMAKE_INSTALL_LIBDIR=lib -DLAGGARD_FORTRAN=OFF -DLAGGARD_BENCH=OFF
 SHIPPED := laggard laggard_static laggard_mpi laggard_kokkos laggard_python
-WRAPPERS := bindings/mpi/wrappers.cc
 
-.PHONY: build demo tarball test faults bugs golden portable sanitize lint style tidy tidy-folder tidy-others \
-        tidy-wrappers clean
+.PHONY: build demo tarball test faults bugs controls golden portable sanitize lint style tidy clean \
+        build-tests build-sanitized build-portable build-aarch64 conda-packages tidy-folder
 
 build:
 	packages/install build
@@ -39,34 +39,23 @@ tarball:
 	mkdir -p build
 	$(CONDA) python packaging/tarball.py build-tarball build/laggard.tar.gz
 
-test:
-	packages/install build test
-	$(call compile,build,-DLAGGARD_TESTS=ON,all)
+test: build-tests
 	$(call check,build)
 
-faults: build
-	packages/install test
-	$(PYTHON) tests/faults/run.py
+faults bugs:
+	.ci/run $@
 
-bugs: build
-	packages/install test
-	tests/releases.sh
-	$(PYTHON) tests/bugs/run.py
+controls:
+	.ci/run --control bugs
 
 golden:
 	packages/install build test lint
-	tests/codec_builds.sh
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) tests/codec_builds.sh
 
-portable: tarball
-	packages/install build test portable
-	packages/install-conda openmpi python3.8 python3.10 python3.12 python3.13 python3.15
-	$(CONDA) cmake --build build-tarball -j $(JOBS) --target codec_test
-	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) tests/portable/build_for_aarch64.sh
-	$(PYTHON) -m pytest -q -n $(WORKERS) tests/portable
+portable: build-portable build-aarch64
+	$(PYTHON) -m pytest -q -n $(WORKERS) --junitxml build-tarball/results/pytest.xml tests/portable
 
-sanitize:
-	packages/install build test
-	$(call compile,build-sanitize,$(SANITIZE),all)
+sanitize: build-sanitized
 	$(call check,build-sanitize)
 
 lint: style tidy
@@ -75,19 +64,33 @@ style:
 	packages/install lint test
 	.ci/style
 
-tidy: tidy-others tidy-wrappers
+tidy:
+	.ci/run $@
+
+# The rest are steps of the targets above, which .ci/run schedules apart.
+build-tests:
+	packages/install build test
+	$(call compile,build,-DLAGGARD_TESTS=ON,all)
+
+build-sanitized:
+	packages/install build test
+	$(call compile,build-sanitize,$(SANITIZE),all)
+
+conda-packages:
+	packages/install-conda tarball openmpi python3.8 python3.10 python3.12 python3.13 python3.15
+
+build-portable: conda-packages tarball
+	packages/install build test portable
+	$(CONDA) cmake --build build-tarball -j $(JOBS) --target codec_test
+
+build-aarch64:
+	packages/install build portable
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) tests/portable/build_for_aarch64.sh
 
 # clang-tidy cannot read g++'s precompiled headers.
 tidy-folder:
 	packages/install build test lint
 	$(call compile,build-lint,-DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON,messages)
-
-tidy-others: tidy-folder
-	.ci/tidy build-lint '*.c' '*.cc' ':!$(WRAPPERS)'
-
-# This one file has a function for each call of MPI, and takes one core half an hour.
-tidy-wrappers: tidy-folder
-	.ci/tidy build-lint $(WRAPPERS)
 
 clean:
 	rm -rf build build-*

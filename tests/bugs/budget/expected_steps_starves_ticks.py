@@ -6,6 +6,7 @@ under 0.5 ms, so that the run turns to ticks by itself (docs/windows.md). The bu
 which is the default 1 GB for five and a half hours of such steps.
 CONTROL=1: the same length as --expected-seconds.
 """
+# cores: own
 import json
 import os
 

@@ -5,6 +5,7 @@ Trigger: a run's first step holds 3 s of set-up, and B is a copy whose first blo
 gap's true length and `info` the true elapsed time, but `diff` prices its steps at the average.
 CONTROL=1 puts the long step and the damage into the second block.
 """
+# cores: own
 import json
 import subprocess
 from pathlib import Path

@@ -5,6 +5,7 @@ live).
 Trigger: an unmodified MPI program, which is traced in ticks, runs for 10 s; the same program is aborted after 5 s.
 CONTROL=1 lets B finish.
 """
+# cores: own
 import json
 import os
 import subprocess

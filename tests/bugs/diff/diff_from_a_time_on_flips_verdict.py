@@ -5,6 +5,7 @@ Trigger: no fault. B's steps take 9.5 ms and A's 10 ms. B had a small budget, an
 wide windows. B's total then has that whole window, and A's only what follows the time. The totals decide.
 CONTROL=1 gives the range as steps.
 """
+# cores: own
 import json
 
 from lib.views import CONTROL, compile_c, laggard, main

@@ -6,6 +6,7 @@ four times as long in B. `diff --group ice` calls B about three times slower, al
 ice 300 steps. `report --group ice` rightly ends at step 99.
 CONTROL=1 gives `--steps 0-99` as well.
 """
+# cores: own
 import json
 
 from lib.views import CONTROL, compile_c, laggard, main

@@ -6,6 +6,7 @@ calls it from ice() for 5 ms. Its host saves `kernel in advect` and `kernel in i
 The report says "There are 2 groups", and "most of all in kernel in advect". It never mentions ice.
 CONTROL=1 puts both ranks on one host.
 """
+# cores: own
 import re
 from pathlib import Path
 

@@ -5,6 +5,7 @@ Promise: `run` and `report` say when names are missing (docs/mpi-and-kokkos.md#m
 Trigger: /dev/shm is over half full, and the hosts' launcher takes 4 s. CONTROL=1 leaves /dev/shm empty.
 Cause: the path file in the memfd goes with its process, and the note that stands in its place leaves no mark.
 """
+# cores: own
 from pathlib import Path
 
 from lib.launcher import CONTROL, main

@@ -5,6 +5,7 @@ ns.
 Trigger: `simulate --steps-per-second` faster than the pattern's own timings, or a program that gives laggard_add()
 the times of four GPU streams that overlap. The control has no pace, and one stream.
 """
+# cores: own
 
 from lib.views import CONTROL, compile_c, laggard, main, report, simulate
 

@@ -4,6 +4,7 @@
 Trigger: rank 4 of 12 is twice as heavy in one region, and each barrier takes a steady 15 ms more.
 CONTROL=1 leaves out the 15 ms.
 """
+# cores: own
 from lib.views import CONTROL, compile_c, laggard, main, report
 
 APP = r"""

@@ -7,6 +7,7 @@ For 5 s of that time, rank 1 alone also calls regrid(). The trace has no gap and
 time to main or relax, and may give regrid seconds that it never took, even on the rank that never calls it.
 CONTROL=1 frees the disk before the program ends.
 """
+# cores: own
 import csv
 from pathlib import Path
 

@@ -3,6 +3,7 @@
 
 Trigger: the signals go to the number of the process that was started. CONTROL=1 starts the command without `run`.
 """
+# cores: own
 import os
 import signal
 import subprocess

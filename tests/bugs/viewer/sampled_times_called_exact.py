@@ -4,6 +4,7 @@
 Trigger: three functions between two MPI calls. Rank 0 does twice the work in `beta` alone, which is not the
 largest, and so takes a fifth longer. The control puts an MPI call after each function.
 """
+# cores: own
 
 from lib.views import CONTROL, MPIRUN, compile_c, get, laggard, main, report, viewer
 
