@@ -4,6 +4,7 @@
 Trigger: the launches come faster than their roles can start, and each must give back what it has held.
 CONTROL=1 starts 50.
 """
+# cores: own
 from pathlib import Path
 
 from lib.launcher import CONTROL, main, need, until

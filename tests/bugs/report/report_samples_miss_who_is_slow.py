@@ -22,7 +22,7 @@ if os.environ.get("RHYTHM") == "random":
     slow = np.repeat(random.choice([MOSTLY, SELDOM], 40, p=[0.7, 0.3]), STEPS // 40)
 with long_runs.folder() as work:
     with open(f"{work}/in.npy", "wb") as file:
-        np.long_runs.format.write_array_header_1_0(
+        np.lib.format.write_array_header_1_0(
             file, {"descr": "|u1", "fortran_order": False, "shape": (STEPS, RANKS, 40)}
         )
         for step in range(STEPS):
