@@ -131,3 +131,10 @@ def test_kokkos_regions_are_traced(tmp_path):
     assert trace.states() == ["saved"] * 3
     assert all(line["ns"][1] > 0 for line in trace.read("slowest"))
     assert trace.read("info")[0]["unbalanced_calls"] == 0
+
+
+def test_tracing_kokkos_regions_adds_no_fence(tmp_path):
+    program = build(tmp_path, "mpicxx.openmpi", PROGRAMS / "kokkos_fences.cc", "-I/usr/include/trilinos",
+                    "-ltrilinos_kokkoscore")
+    trace = Trace(tmp_path / "t.lag", as_ranks(program, 1), ["--kokkos"], LAGGARD_KOKKOS_STEP="time step")
+    assert trace.run.stdout.split() == ["0", "1"] and trace.states() == ["saved"] * 3

@@ -1,5 +1,5 @@
-// A Kokkos Tools library that times profiling regions. It leaves kernels alone: to report those,
-// Kokkos would fence the device around each one, and so change the run that is being measured.
+// A Kokkos Tools library that times profiling regions, on the host's clock. It leaves kernels
+// alone, since their callbacks say only when they were launched.
 #include <cstdint>
 #include <cstdlib>
 #include <cstring>
@@ -50,6 +50,12 @@ void kokkosp_init_library(int /*load_order*/, uint64_t /*version*/, uint32_t /*d
   if (laggard_rank() == 0 &&
       laggard::mpi::programs_copy() == laggard::mpi::ProgramsCopy::kOutOfReach)
     laggard::mpi::say_that_copy_is_out_of_reach("Kokkos regions");
+}
+
+// Unless a tool declines, Kokkos waits for the device at every push and pop, so kernels could no
+// longer overlap the host's work. This is the first member of Kokkos_Tools_ToolSettings.
+void kokkosp_request_tool_settings(uint32_t /*settings*/, bool* requires_global_fencing) {
+  *requires_global_fencing = false;
 }
 
 void kokkosp_push_profile_region(const char* name) {

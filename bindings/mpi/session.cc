@@ -84,12 +84,28 @@ Word self_beside(Word world) {
   return is_number ? world + 1 : reinterpret_cast<Word>(find_symbol("ompi_mpi_comm_self"));
 }
 
+// A tool may define both names, as Darshan does. But only MPI's own library has PMPI_Comm_rank too.
+bool has_tool_before_finalize() {
+  const auto address_of = [](const char* name) {
+    return reinterpret_cast<uintptr_t>(find_next_symbol(name));
+  };
+  const uintptr_t in_mpi = address_of("PMPI_Comm_rank");
+  const uintptr_t finalize = address_of("MPI_Finalize");
+  const uintptr_t profiled_finalize = address_of("PMPI_Finalize");
+  bool is_mpis_own = false;
+  for_each_object([&](const LoadedObject& object) {
+    is_mpis_own |=
+        object.holds(in_mpi) && object.holds(finalize) && object.holds(profiled_finalize);
+  });
+  return !is_mpis_own;
+}
+
 // MPI_Finalize first deletes the attributes of MPI_COMM_SELF, the latest first, and libraries do
 // their last work there. Ours is the earliest. Another tool's report, which would come before, is
 // left out.
 bool finish_in_last_callback(Word self) {
   if (self == 0 || !create_key.is_found() || !set_attribute.is_found() || !free_key.is_found() ||
-      find_next_symbol("MPI_Finalize") != find_next_symbol("PMPI_Finalize")) {
+      has_tool_before_finalize()) {
     return false;
   }
   const auto on_copy =

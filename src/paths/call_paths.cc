@@ -148,6 +148,10 @@ size_t CallPaths::innermost_shared(const Stack& stack, const Stack& other) {
   return outermost;
 }
 
+size_t CallPaths::first_with_own_time(const Stack& stack) {
+  return std::ranges::find_if(stack, &Function::has_own_time, &Frame::function) - stack.begin();
+}
+
 // Stripping leaves a library its public names. Such a function says more than an offset inside it.
 size_t CallPaths::best_named(const Stack& stack, size_t first) {
   const size_t end = stack.size();
@@ -232,6 +236,9 @@ void CallPaths::learn(Code::Known& known, const Stack& stack, Name* python) {
       stack, [](const Frame& frame) { return frame.function->kind == FunctionKind::kThreads; });
   known.sighted.is_in_mpi = std::ranges::any_of(std::span(stack).first(known.frame),
                                                 &Function::is_wrapper, &Frame::function);
+  known.sighted.is_in_gpu_library = std::ranges::any_of(
+      std::span(stack).first(first_with_own_time(stack)),
+      [](const Frame& frame) { return frame.function->kind == FunctionKind::kGpu; });
   known.sighted.name = python;
   if (known.frame == stack.size()) return;
 

@@ -17,6 +17,7 @@ struct Sighted {
   Name* name = nullptr;
   bool waits_for_threads = false;
   bool is_in_openmp = false;
+  bool is_in_gpu_library = false;
   bool is_in_mpi = false;  // In a call that is timed as a wait.
 };
 
@@ -76,6 +77,7 @@ class CallPaths {
   using Stack = std::vector<Frame>;  // Innermost first. It ends before Python's interpreter.
 
   static size_t innermost_shared(const Stack& stack, const Stack& other);
+  static size_t first_with_own_time(const Stack& stack);
   static size_t best_named(const Stack& stack, size_t first);
   static CallKey key_of_call(const Stack& stack);
   static Name name_of_frame(const Stack& stack, size_t frame);

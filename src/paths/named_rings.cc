@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "model/packed_regions.h"
+#include "paths/gpu_use.h"
 #include "paths/layout.h"
 #include "paths/named_pieces.h"
 #include "paths/namer.h"
@@ -47,6 +48,7 @@ class NamedRing final : public Ring {
 
   RingStatus status() override {
     RingStatus status = ring_->status();
+    status.regions = gpu_use_.marked(status.regions, status.pid, status.age_ns);
     if (!named_ && status.regions.size() != plain_bytes_) look_for_meters(status);
     if (named_) {
       learn_names(status);
@@ -187,6 +189,7 @@ class NamedRing final : public Ring {
 
   const std::unique_ptr<Ring> ring_;
   const std::shared_ptr<Namer> namer_;
+  GpuUse gpu_use_;
   size_t plain_bytes_ = 0;        // Of the regions when they last had no meter.
   std::unique_ptr<Named> named_;  // Null until the ring has a meter.
 };

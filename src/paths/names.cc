@@ -31,6 +31,12 @@ bool has_several_functions(const Name& name) {
   });
 }
 
+// Whether a thread spins in a GPU's driver or sleeps there is only a setting, so both are one
+// region.
+bool is_within_gpu_part(const Name& name) {
+  return name.made_by != nullptr && name.made_by->region.nature == Nature::kInGpuLibrary;
+}
+
 }  // namespace
 
 Name* Names::intern(Name name) {
@@ -55,6 +61,14 @@ Name* Names::part_of(Name& function, Nature nature) {
   const char* mark = nature == Nature::kOffProcessor ? " (off the processor)" : " (idle threads)";
   return intern(
       {.region = {.name = function.region.name + mark, .nature = nature}, .made_by = &function});
+}
+
+Name* Names::gpu_part_of(Name* function) {
+  const std::string whose = function != nullptr ? function->region.name : std::string(kOtherWork);
+  constexpr std::string_view kMark = " (GPU)";
+  return intern({.region = {.name = whose.substr(0, kMaxRegionNameBytes - kMark.size()) += kMark,
+                            .nature = Nature::kInGpuLibrary},
+                 .made_by = function});
 }
 
 // Each change makes the trace store its table of regions again, so a line must win clearly.
@@ -116,6 +130,7 @@ const Name* Names::enclosing_region(const Name& name) const {
 }
 
 void Names::offer(Name& name, double share) {
+  if (is_within_gpu_part(name)) return offer(*name.made_by, share);
   const size_t rivals = name.whole != nullptr ? parts_ : region_count();
   const size_t excess = std::max(rivals, kPlentyOfRegions) - kPlentyOfRegions;
   if (share >= kSmallestShare * std::exp2(static_cast<double>(excess) / kRegionsPerDoubling) &&
@@ -184,8 +199,9 @@ void Names::renew_lists() {
   for (const Name* name : admitted_) {
     Region& region = regions.emplace_back(name->region);
     if (const Name* parent = enclosing_region(*name)) region.parent = parent->region.name;
-    const bool is_part =
-        region.nature == Nature::kOffProcessor || region.nature == Nature::kIdleThreads;
+    const bool is_part = region.nature == Nature::kOffProcessor ||
+                         region.nature == Nature::kIdleThreads ||
+                         region.nature == Nature::kInGpuLibrary;
     if (const Name* function = is_part ? name->made_by : name->whole)
       region.source = function->region.source;
   }
@@ -196,9 +212,13 @@ void Names::renew_lists() {
 uint16_t Names::number_of(const Name& name) {
   if (name.number) return *name.number;
   if (name.whole != nullptr) return number_of(*name.whole);
-  const Name* caller = name.region.kind == RegionKind::kWork ? enclosing_region(name) : nullptr;
+  if (is_within_gpu_part(name)) return number_of(*name.made_by);
+  // In its caller, a GPU's time would pass for the processor's.
+  const bool is_gpus = name.region.nature == Nature::kInGpuLibrary;
+  const Name* caller =
+      name.region.kind == RegionKind::kWork && !is_gpus ? enclosing_region(name) : nullptr;
   if (caller != nullptr) return caller->number.value_or(0);
-  Name& rest = *intern({other_region(name.region.kind)});
+  Name& rest = is_gpus ? *gpu_part_of(nullptr) : *intern({other_region(name.region.kind)});
   admit(rest);
   return rest.number.value_or(0);
 }

@@ -45,6 +45,8 @@ class Names {
   Name* intern(Name name);
   // The time that a function spent off the processor, or its threads idle.
   Name* part_of(Name& function, Nature nature);
+  // The time that a function spent in a GPU's library. Null stands for all small or unknown ones.
+  Name* gpu_part_of(Name* function);
 
   // A name's source is its hottest line, unless it stands for several functions, such as overloads.
   void count_line(Name& name, const std::string& line, const Definition& definition);

@@ -1,10 +1,8 @@
 #include "paths/program.h"
 
-#include <dwarf.h>
 #include <elfutils/libdwfl.h>
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <gelf.h>
 #include <sys/auxv.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -15,6 +13,7 @@
 
 #include "model/error.h"
 #include "paths/debug_info.h"
+#include "paths/elf_file.h"
 #include "paths/function_name.h"
 
 namespace laggard::paths {
@@ -68,42 +67,10 @@ std::string text_of(const DebugInfo::Line& line) {
   return line.file.empty() ? "" : fmt::format("{}:{}", base_name(line.file), line.number);
 }
 
-std::vector<GElf_Phdr> segments_of(Elf* elf, uint32_t type) {
-  std::vector<GElf_Phdr> segments;
-  GElf_Phdr segment;
-  for (int i = 0; gelf_getphdr(elf, i, &segment) != nullptr; ++i) {
-    if (segment.p_type == type) segments.push_back(segment);
-  }
-  return segments;
-}
-
-// Even a stripped file lists where its functions start, for unwinding. Gives the extent of the one
-// around `address`, or that byte alone.
-std::pair<uint64_t, uint64_t> unnamed_extent(Elf* elf, uint64_t address) {
-  struct Header {
-    uint8_t version, frames_encoding, count_encoding, table_encoding;
-    int32_t frames;
-    uint32_t count;
-  };
-  struct Entry {
-    int32_t start;
-    int32_t frame;
-  };
-  for (const GElf_Phdr& segment : segments_of(elf, PT_GNU_EH_FRAME)) {
-    const Elf_Data* data = elf_getdata_rawchunk(elf, static_cast<int64_t>(segment.p_offset),
-                                                segment.p_filesz, ELF_T_WORD);
-    if (data == nullptr || data->d_size < sizeof(Header)) continue;
-    const auto* header = static_cast<const Header*>(data->d_buf);
-    if (header->table_encoding != (DW_EH_PE_datarel | DW_EH_PE_sdata4)) continue;
-    const std::span entries(reinterpret_cast<const Entry*>(header + 1),
-                            (data->d_size - sizeof(Header)) / sizeof(Entry));
-    const auto start = [&](const Entry& entry) { return segment.p_vaddr + entry.start; };
-    const auto next = std::ranges::upper_bound(entries, address, {}, start);
-    if (next != entries.begin()) {
-      return {start(next[-1]), next != entries.end() ? start(*next) : address + 1};
-    }
-  }
-  return {address, address + 1};
+Function function_of_file(const CodeFile& file) {
+  return {.name = file_name_of(file.path),
+          .kind = kind_of(file),
+          .is_wrapper = is_file_of_wrappers(file)};
 }
 
 }  // namespace
@@ -184,7 +151,13 @@ Dwfl_Module* Program::add_module(const std::string& name, const Descriptor& file
   Dwfl_Module* module = dwfl_report_elf(dwfl_, name.c_str(), name.c_str(), copy,
                                         modules_.size() * kFileSpacing, /*add_p_vaddr=*/true);
   dwfl_report_end(dwfl_, nullptr, nullptr);
-  if (module == nullptr) close(copy);
+  if (module == nullptr) {
+    close(copy);
+    return nullptr;
+  }
+  const CodeFile code = read_code_file(name, file.get());
+  whole_files_[module] = function_of_file(code);
+  whole_files_[module].file = module;
   Dwarf_Addr bias = 0;
   if (Elf* elf = dwfl_module_getelf(module, &bias); elf != nullptr && dwfl_pid(dwfl_) < 0) {
     dwfl_attach_state(dwfl_, elf, 1, &Unwinding::kCallbacks, &*unwinding_);
@@ -311,7 +284,7 @@ const std::vector<Program::Symbol>& Program::symbols_of(Dwfl_Module* module) {
 uint64_t Program::address_of(const MemoryMap& map, std::string_view symbol) {
   for (const auto& [end, mapping] : map.by_end()) {
     const bool may_have_it =
-        &mapping == map.program() || kind_of(mapping.file) == FunctionKind::kInterpreter;
+        &mapping == map.program() || kind_of({mapping.file}) == FunctionKind::kInterpreter;
     if (!may_have_it || locate(map, mapping.start) == 0) continue;
     const std::vector<Symbol>& symbols = symbols_of(modules_[{mapping.file, mapping.inode}]);
     const auto found = std::ranges::find(symbols, symbol, &Symbol::name);
@@ -340,13 +313,14 @@ const Function& Program::function_at(const MemoryMap& map, uint64_t address) {
   Dwfl_Module* module = location == 0 ? nullptr : dwfl_addrmodule(dwfl_, location);
   const Mapping* mapping = map.find(address);
   if (mapping == nullptr || mapping->file.empty()) return unknown;
-  const std::string file = base_name(mapping->file);
-  Function function{.name = file, .file = module, .kind = kind_of(mapping->file)};
-  function.is_wrapper = is_file_of_wrappers(mapping->file);
   if (module == nullptr) {
-    function.nature = Nature::kUnreadFile;
-    return unread_files_.try_emplace(mapping->file, function).first->second;
+    const auto [unread, is_new] = unread_files_.try_emplace(mapping->file);
+    if (is_new) unread->second = function_of_file({mapping->file});
+    unread->second.nature = Nature::kUnreadFile;
+    return unread->second;
   }
+  Function function = whole_files_[module];
+  const std::string file = function.name;
 
   // Nothing is named after a run-time library, whose symbols may lie in a large compressed file.
   const auto symbols = function.has_own_time() ? symbols_of(module) : std::span<const Symbol>{};
@@ -357,9 +331,9 @@ const Function& Program::function_at(const MemoryMap& map, uint64_t address) {
   if (symbol != nullptr) {
     function.name = name_of(module, *symbol);
     function.is_part = is_part_of_function(symbol->name);
-    // Another tool's wrappers may stand between the program and ours.
-    if (function.name == "_start" || function.name.starts_with("MPI_"))
-      function.kind = FunctionKind::kRuntime;
+    if (const FunctionKind kind = kind_of_linked_function(function.name);
+        kind != FunctionKind::kProgram)
+      function.kind = kind;
     start = symbol->start;
     end = symbol->end;
   } else {

@@ -98,6 +98,7 @@ class Program {
   std::unique_ptr<DebugInfo> debug_info_;
   std::unique_ptr<Unwinding> unwinding_;
   std::map<std::pair<std::string, uint64_t>, Dwfl_Module*> modules_;  // By name and inode.
+  std::map<Dwfl_Module*, Function> whole_files_;  // What holds for all functions of each.
   std::map<std::string, Function> unread_files_;
   std::map<Dwfl_Module*, std::vector<Symbol>> symbols_;
   // By their innermost function. Most processes take the same ones, and unwinding is slow.

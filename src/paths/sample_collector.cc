@@ -259,6 +259,14 @@ Name* SampleCollector::python_function(int thread) {
   return name;
 }
 
+// A driver's own threads have no function of the program's on their stacks, and are no work.
+Sighted SampleCollector::sight(const Snapshot& snapshot, Name* python, bool is_main) {
+  Sighted sighted = paths_.name_of_sample(snapshot, python);
+  if (sighted.is_in_gpu_library && (sighted.name != nullptr || is_main))
+    sighted.name = names_.gpu_part_of(whole_of(sighted.name));
+  return sighted;
+}
+
 void SampleCollector::on_sample(Thread& thread, int64_t at_ns, const Snapshot& snapshot) {
   const bool is_present = at_ns >= log_.present().begin_ns;
   if (is_present ? log_.purpose().activity == Activity::kCall : !log_.visit_at(at_ns)) return;
@@ -266,7 +274,7 @@ void SampleCollector::on_sample(Thread& thread, int64_t at_ns, const Snapshot& s
   const bool is_main = thread.id == thread_;
   const bool is_fresh = is_present && log_.now_ns() - at_ns < kFreshSampleNs;
   Name* const python = is_fresh ? python_function(thread.own_number) : nullptr;
-  const Sighted sighted = paths_.name_of_sample(snapshot, python);
+  const Sighted sighted = sight(snapshot, python, is_main);
   Sample sample{at_ns, &Evidence::running, sighted.name};
   if (is_main && file_.callers_seen > 0) sightings_.push_back({at_ns, sighted.waits_for_threads});
   if (is_main && sighted.name != nullptr) mains_functions_.insert(whole_of(sighted.name));
@@ -328,8 +336,8 @@ bool SampleCollector::peek() {
   const size_t bytes = paths_.map().copy_memory(registers.sp, stack.data(), sizeof stack);
   Name* python = python_function(file_.thread);
   if (read_state() != state) return false;
-  const Sighted sighted =
-      paths_.name_of_sample({registers, std::span(stack).first(bytes / sizeof(uint64_t))}, python);
+  const Sighted sighted = sight({registers, std::span(stack).first(bytes / sizeof(uint64_t))},
+                                python, /*is_main=*/true);
   const bool waits_for_threads =
       sighted.waits_for_threads ||
       (std::atoi(state.c_str()) == SYS_futex && working_threads() > 1 && peek_at_team());

@@ -77,6 +77,7 @@ class SampleCollector {
     bool is_held = false;             // See Evidence::held.
   };
 
+  Sighted sight(const Snapshot& snapshot, Name* python, bool is_main);
   void on_sample(Thread& thread, int64_t at_ns, const Snapshot& snapshot);
   void place(Sample& sample) const;
   bool lies_in(const Span& span, const Sample& sample) const;

@@ -297,11 +297,23 @@ Name* WatchedProcess::name_of(const Purpose& purpose, double ns, bool may_leave)
   return names_.intern(paths_.name_of_call(call, purpose.after, ns));
 }
 
+// A region has one nature. Where that must tell of a GPU, another region says what was refused.
+void WatchedProcess::mark_unsampled(Name& function) {
+  if (!collector_.is_refused() && !collector_.is_memory_refused()) return;
+  Name* refused = &function;
+  if (collector_.is_refused() && gpu_use_.is_found(pid_, looked_ns_ - file_->opened_ns)) {
+    names_.mark(function, Nature::kBesideGpu);
+    refused = names_.intern({other_region(RegionKind::kWork)});
+    names_.offer(*refused, 1);
+  }
+  names_.mark(*refused,
+              collector_.is_memory_refused() ? Nature::kUnreadMemory : Nature::kUnsampled);
+}
+
 SharedSplit WatchedProcess::split_of(ByName shares, Name& outer) {
   if (const double unexplained = shares[nullptr]; unexplained > 0) {
     shares[&outer] += unexplained;
-    if (collector_.is_refused()) names_.mark(outer, Nature::kUnsampled);
-    if (collector_.is_memory_refused()) names_.mark(outer, Nature::kUnreadMemory);
+    mark_unsampled(outer);
   }
   Split split;
   std::optional<Share> behind;

@@ -1,6 +1,7 @@
 // Follows one process through its path file, and names its meters. One thread at a time.
 #pragma once
 
+#include "paths/gpu_use.h"
 #include "paths/thread_watch.h"
 #include "paths/uncertainty.h"
 #include "paths/work_profile.h"
@@ -66,6 +67,7 @@ class WatchedProcess {
   void note_idleness();
   void note_wait_behind(const ThreadWatch::Behind& behind);
   Name* name_of(const Purpose& purpose, double ns, bool may_leave = false);
+  void mark_unsampled(Name& function);
   // Gives unexplained time to the function that enclosed it.
   SharedSplit split_of(ByName shares, Name& outer);
   // An unfinished visit has no `use`.
@@ -86,6 +88,7 @@ class WatchedProcess {
   ThreadWatch threads_;
   CallPaths paths_;
   SampleCollector collector_;
+  GpuUse gpu_use_;
   Uncertainty uncertainty_;
   History history_;
   WorkProfile profile_;

@@ -22,6 +22,7 @@ Json describe_regions(const Trace& trace) {
     if (trace.parent_of(column)) facts["parent"] = valid_utf8(region.parent);
     if (!region.source.empty()) facts["source"] = valid_utf8(region.source);
     if (trace.may_have_folded(column, {0, trace.steps()})) facts["partly_folded"] = true;
+    if (region.may_hold_gpu_time()) facts["gpu"] = true;
     if (region.is_sampled() && region.sampling_error_ns != kUnstatedErrorNs)
       facts["sampling_error_ns"] = region.sampling_error_ns;
     if (region.kind_disputed) facts["kind_disputed"] = true;
