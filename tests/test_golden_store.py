@@ -119,3 +119,19 @@ def test_a_folder_with_a_damaged_state_does_not_vouch_for_the_end_of_its_log(lag
 def test_rows_without_their_index_are_not_said_to_be_used(laggard, kept_rows):
     (laggard.folder / "rows" / "n0" / "index").write_bytes(b"")
     assert "no rows are kept" in laggard(*kept_rows, "--data", "store0", "--data", "store1", status=1).stderr
+
+
+def test_backups_of_release_1_2_are_marked_when_all_three_are_restored(stores, laggard):
+    """They were made while the run `tide` went on, and their rosters do not say when their folders were."""
+    archive = Path(__file__).with_name("golden") / "backups-1.2.tar.gz"
+    for index in range(3):
+        stores.kill(index)
+        shutil.rmtree(laggard.folder / f"store{index}", ignore_errors=True)
+    subprocess.run(["tar", "-xzf", archive, "--no-same-owner", "--transform=s/backup/store/"], cwd=laggard.folder,
+                   check=True)
+    for index in range(3):
+        stores.start(index)
+    stores.await_three_copies()
+    assert "may be missing" in stores("close", "tide", "--out", "t.lag").stderr
+    assert laggard.json("info", "t.lag")[0]["may_lack_windows"]
+    assert len(saved_steps(laggard, "t.lag")) >= 16

@@ -10,6 +10,6 @@ it](sleep_elsewhere_turns_work_into_waits.md).
 **Fix** Of such a meter, what samples have not seen running goes to the poll, unless the scheduler says that the rank did not
 sleep. That is an estimate, as it was in that release.
 
-**Test** `tests/bugs/upgrades/earlier_mpi_librarys_naps_become_work.py`.
+**Test** `tests/test_golden_kept_rows.py`.
 
 In four runs, 74 to 85% of the wait was then saved as one. Where the rest goes was not established.

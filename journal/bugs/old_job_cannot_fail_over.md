@@ -11,6 +11,6 @@ something. Today's readers do so while a vote for the end is in doubt, and can t
 at every LOOK would wake the root for each follower and watcher, which ask every 0.25 s or less often. Cost: a reader
 that has to ask twice may wake an idle root once.
 
-**Test.** `tests/bugs/upgrades/old_job_cannot_fail_over.py`, which failed before.
+**Test.** None since release 1.4, which no longer serves live jobs of 1.0.
 `Log.WritersOfRelease10TakeOverFromEachOther` is back as it was, but for a field that no longer exists, and
 `Log.AFollowerDoesNotWakeAnIdleLeader` guards the cost.

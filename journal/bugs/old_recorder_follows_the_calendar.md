@@ -10,4 +10,4 @@
 opening instead. Rows that were handed in whole, and all of release 1.0, have no second clock, so nothing can tell a
 jump from a pause there.
 
-**Test** `old_recorder_follows_the_calendar.py`, which failed before.
+**Test** None since release 1.4, which no longer traces programs with that recorder.

@@ -10,4 +10,4 @@ removed for other addresses.
 **Fix** There it goes by the files' own times. A copy that keeps them, as `cp -a`, `rsync -a` and `tar` do, was last written before it was born.
 A copy of such a folder that keeps no times is still not known.
 
-**Test** `tests/bugs/upgrades/restored_backups_of_1_2_are_unmarked.py`, and `test_backups_without_their_rosters_mark_open_runs` in `tests/test_stores.py`.
+**Test** `tests/test_golden_store.py`, and `test_backups_without_their_rosters_mark_open_runs` in `tests/test_stores.py`.

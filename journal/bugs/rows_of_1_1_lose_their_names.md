@@ -9,4 +9,4 @@
 **Fix** The agent knows such a file by its size, converts it, and takes each meter's division from that release's note of
 samples. Today's layout keeps every field of release 1.2 in its place.
 
-**Test** `tests/bugs/upgrades/rows_of_1_1_lose_their_names.py`.
+**Test** `tests/test_golden_kept_rows.py`.

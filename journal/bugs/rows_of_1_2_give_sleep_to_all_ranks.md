@@ -13,4 +13,4 @@ such rows tells that from sleep. So time beyond the usual time awake now stays w
 
 The price is that in those last rows, a rank that did sleep has its sleep there too, and not under the function that slept.
 
-**Test** `tests/bugs/upgrades/rows_of_1_2_give_sleep_to_all_ranks.py`, and `rows_of_1_2_give_sleep_to_queued_ranks.py` for the busy host.
+**Test** `tests/test_golden_kept_rows.py`.

@@ -64,7 +64,7 @@ def verdict_of(status, output, may_show, must_show):
 
 def play(script, args, free_cores, is_last_try=False):
     log = args.logs / f"{script.parent.name}.{script.stem}.log"
-    releases = {f"LAGGARD_1_{minor}": str(SOURCE / f"build-releases/1.{minor}/build/laggard") for minor in range(4)}
+    releases = {"LAGGARD_1_3": str(SOURCE / "build-releases/1.3/build/laggard")}
     variables = {**releases, **os.environ, "PYTHONDONTWRITEBYTECODE": "1", "CONTROL": str(int(args.control))}
     cores, began = free_cores.get(), time.monotonic()
     with log.open("w") as out, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Stores of release 1.2 are upgraded one at a time, under a job of that release and one of this.
+"""Stores of release 1.3 are upgraded one at a time, under a job of that release and one of this.
 
 Promises: released folders open in every later version, stores upgrade one at a time, and no read shows less than an
     earlier one. Readers of both releases look on.
@@ -15,7 +15,7 @@ PLAYED = "--ranks", 64, "--block-steps", 8, "--steps", STEPS, "--steps-per-secon
 
 
 def case(laggard):
-    old = Laggard(os.environ["LAGGARD_1_2"])
+    old = Laggard(os.environ["LAGGARD_1_3"])
     stores = Stores(old)
     before = stores.record("before", 40, "before.lag")
     programs = {"old": old, "new": laggard}

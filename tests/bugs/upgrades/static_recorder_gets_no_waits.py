@@ -2,8 +2,8 @@
 """With the static recorder, the MPI and Kokkos libraries record nothing.
 
 Trigger: a program links liblaggard.a, as docs/install.md advises for subprojects. It is this release's, with
-`run` as it is and with --mpi and --kokkos, or that of 1.2 (beside LAGGARD_1_2), with --mpi. The last was traced by
-release 1.2 if it exported its symbols, or if it left the set-up to --mpi.
+`run` as it is and with --mpi and --kokkos, or that of 1.3 (beside LAGGARD_1_3), with --mpi. The last was traced by
+release 1.3 if it exported its symbols, or if it left the set-up to --mpi.
 CONTROL=1 links the shared recorder.
 """
 import os
@@ -28,7 +28,7 @@ int main(int c, char** v) {
   Kokkos::finalize();
   MPI_Finalize();
 }"""
-NEW, OLD = f"{BUILD}/liblaggard.a", os.path.dirname(os.environ["LAGGARD_1_2"]) + "/liblaggard.a"
+NEW, OLD = f"{BUILD}/liblaggard.a", os.path.dirname(os.environ["LAGGARD_1_3"]) + "/liblaggard.a"
 for name, linking in {"new": [NEW], "old": [OLD], "old_exported": [OLD, "-rdynamic"]}.items():
     build(PROGRAM, "-fopenmp", "-I/usr/include/trilinos", "-ltrilinos_kokkoscore",
           *(RECORDER if CONTROL else [RECORDER[0], *linking]), out=name, compiler=tool("mpicxx"), suffix=".cc")

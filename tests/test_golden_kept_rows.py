@@ -1,0 +1,124 @@
+"""Rows that earlier releases kept. Every later version must complete their runs: never make them again.
+
+Each archive of golden/kept-rows is named after the release whose `run` made it: 1.1 is 3bb600d, 1.2 is 1908e41 and 1.3
+is 1134e43. Release 1.0 kept no rows. The stores' disks filled up in the middle of a job, its host kept the rest, and
+all was killed. An archive has those rows, two stores' folders, the program's source, and the trace that release 1.3's
+`close` made of them.
+
+steps, ticks   Four ranks. Rank 2 finishes after 80 steps, rank 3 is killed after 100, and the others finish after 120.
+               In step s, rank r worked for 5 ms + r us + s ns.
+ring-of-1.0    The same, linked with the static recorder of release 1.0.
+sampled        An unmodified MPI program. Both ranks compute in `advect`, and rank 1 then sleeps in `await_disk`.
+queued         The same, on one core beside two busy processes.
+naps           An unmodified program whose rank 0 waits for three quarters of each step, in MPI_Test and usleep.
+"""
+
+import csv
+import os
+import re
+import subprocess
+from collections import Counter
+from pathlib import Path
+
+import pytest
+from under_test import SANITIZED
+
+GOLDEN = Path(__file__).with_name("golden") / "kept-rows"
+EARLIER = "closed-by-1.3.lag"
+TIMED = ["1.1-steps", "1.3-steps", "1.3-ring-of-1.0", "1.2-ticks", "1.3-ticks"]
+SAMPLED = ["1.1-sampled", "1.2-sampled", "1.2-queued", "1.2-naps", "1.3-sampled"]
+
+INODE = """
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fstat(int file, struct stat* facts) {
+  const int result = syscall(SYS_fstat, file, facts);
+  if (result == 0 && facts->st_ino == NOW) facts->st_ino = THEN;
+  return result;
+}
+"""
+
+
+def put_program_back(folder):
+    """Before release 1.3, rows had no names without their program, which they knew by its path and its inode."""
+    if SANITIZED:
+        pytest.skip("no library can be loaded ahead of the sanitizers'")
+    program = folder / "model"
+    for maps in folder.glob("rows/*/*.maps"):
+        inode, path = re.search(r"(\d+) +(/.*/model)$", maps.read_text(), re.MULTILINE).groups()
+        maps.write_text(maps.read_text().replace(path, str(program)))
+    subprocess.run(["cc", "-shared", "-fPIC", f"-DNOW={program.stat().st_ino}", f"-DTHEN={inode}", "-xc", "-", "-o",
+                    "inode.so"], input=INODE, text=True, cwd=folder, check=True)
+    return {**os.environ, "LD_PRELOAD": str(folder / "inode.so")}
+
+
+def close(laggard, name):
+    """Makes t.lag."""
+    subprocess.run(["tar", "-xzf", GOLDEN / f"{name}.tar.gz", "--no-same-owner"], cwd=laggard.folder, check=True)
+    variables = put_program_back(laggard.folder) if name in SAMPLED and name < "1.3" else None
+    done = laggard("close", "tide", "--data", "store0", "--data", "store1", "--rows", "rows", "--out", "t.lag",
+                   env=variables)
+    assert not done.stderr
+    laggard("verify", "t.lag", "--decode")
+
+
+def saved_steps(laggard, trace):
+    return {step for window in laggard.json("windows", trace) if window["state"] == "saved"
+            for step in range(window["first_step"], window["first_step"] + window["steps"])}
+
+
+def exact_values(laggard, trace):
+    return {(line["first_step"], line["region"], rank): ns for line in laggard.json("slowest", trace)
+            for rank, ns in zip(line["ranks"], line["ns"]) if ns}
+
+
+def shares(laggard, trace, rank, kind=None):
+    """Of a rank's time in the last 150 steps, all of which were kept rows."""
+    first, sums = max(saved_steps(laggard, trace)) - 150, Counter()
+    for row in csv.DictReader(laggard("export", trace, "--steps", f"{first}-", "--ranks", rank).stdout.splitlines()):
+        if kind in (None, row["kind"]):
+            sums[row["region"], row["kind"]] += int(row["ns"] or 0)
+    return Counter({region: ns / sum(sums.values()) for region, ns in sums.items()})
+
+
+def share_with(word, of):
+    return sum(share for (region, _), share in of.items() if word in region)
+
+
+@pytest.mark.parametrize("name", TIMED)
+def test_every_step_that_release_1_3_saved_has_the_same_values(laggard, name):
+    close(laggard, name)
+    steps = saved_steps(laggard, EARLIER)
+    assert len(steps) >= 100 and steps <= saved_steps(laggard, "t.lag")
+    values = exact_values(laggard, "t.lag")
+    assert {place: ns for place, ns in values.items() if place[0] in steps} == exact_values(laggard, EARLIER)
+    if "ticks" not in name:
+        assert all(ns == 5_000_000 + 1000 * rank + step for (step, region, rank), ns in values.items()
+                   if region == "work")
+    assert "died" in laggard("info", "t.lag").stdout
+
+
+@pytest.mark.parametrize("name", SAMPLED)
+def test_functions_have_the_time_that_release_1_3_gave_them(laggard, name):
+    close(laggard, name)
+    assert saved_steps(laggard, "t.lag") == saved_steps(laggard, EARLIER)
+    for rank in range(2):
+        now, then = (shares(laggard, trace, rank) for trace in ("t.lag", EARLIER))
+        assert all(abs(now[region] - then[region]) < 0.03 for region in {*now, *then}), (now, then)
+
+
+def test_rows_of_1_1_keep_their_names(laggard):
+    close(laggard, "1.1-sampled")
+    assert share_with("advect", shares(laggard, "t.lag", 1, "work")) > 0.01
+
+
+@pytest.mark.parametrize("name", ["1.2-sampled", "1.2-queued"])
+def test_rows_of_1_2_give_no_sleep_to_a_rank_that_never_slept(laggard, name):
+    close(laggard, name)
+    assert share_with("await_disk", shares(laggard, "t.lag", 0, "work")) < 0.02
+
+
+def test_naps_between_polls_that_release_1_2_timed_are_waits(laggard):
+    close(laggard, "1.2-naps")
+    assert sum(share for (_, kind), share in shares(laggard, "t.lag", 0).items() if kind == "wait") > 0.5
