@@ -1,178 +1,208 @@
 #include "sim/application.h"
 
-#include <algorithm>
-#include <cstring>
+#include <spdlog/spdlog.h>
 
-#include "model/row.h"
+#include <algorithm>
+
 #include "sim/violation.h"
 
 namespace laggard::sim {
 namespace {
 
-std::string make_row(RowHeader header, const std::vector<size_t>& regions, const Values& ns) {
-  header.regions = regions.size();
-  header.value_bytes = std::ranges::max(ns) > UINT32_MAX ? 8 : 4;
-  std::string row(header.row_bytes(), '\0');
-  std::memcpy(row.data(), &header, sizeof header);
-  for (size_t i = 0; i < regions.size(); ++i) {
-    std::memcpy(&row[sizeof header + i * header.value_bytes], &ns[regions[i]], header.value_bytes);
-  }
-  return row;
-}
+using Gait = Phase::Gait;
+using State = Truth::State;
 
-void enter_region(Process& process, size_t region) {
-  process.regions.push_back(region);
-  process.table += static_cast<char>(region == kWaitRegion ? RegionKind::kWait : RegionKind::kWork);
-  process.table += static_cast<char>(kRegionNames[region].size());
-  process.table += kRegionNames[region];
-}
+constexpr Time kCalendarAtStart = 1'800'000'000s;
+// In an unequal phase, odd ranks end one step for so many of the others'.
+constexpr uint64_t kUnequalRatio = 3;
+// One drawn value in a hundred is so many times the usual.
+constexpr int64_t kSpike = 3;
 
 }  // namespace
 
-class Application::MemoryRing : public Ring {
+// The real ring, with a check of each thing that an agent asks of it.
+class Application::WatchedRing : public Ring {
  public:
-  MemoryRing(Application& application, uint32_t rank)
-      : application_(application), rank_(rank), process_(application.processes_[rank]) {}
+  WatchedRing(Application& application, const Process& process)
+      : application_(application), process_(process), ring_(process.open_ring()) {}
 
-  RingStatus status() override {
-    const Scenario& scenario = application_.scenario_;
-    std::optional<LifeEnd> ending;
-    if (process_.state != ProcessState::kRunning) ending = {.own_steps = process_.steps.size()};
-    return {.rank = rank_,
-            .ranks = scenario.ranks,
-            .state = process_.state,
-            .steps = process_.steps.size(),
-            .capacity_rows = scenario.ring_rows,
-            .patient = scenario.patient,
-            .regions = process_.table,
-            .ending = ending};
+  RingStatus status() override { return ring().status(); }
+  void follow(const Schedule& schedule, int64_t run_clock_ns) override {
+    ring().follow(schedule, run_clock_ns);
   }
-
-  void follow(const Schedule& /*schedule*/, int64_t /*run_clock_ns*/) override {}
-
-  uint64_t released() override { return process_.released; }
+  uint64_t released() override { return ring().released(); }
 
   void read(uint64_t first, uint64_t end, std::string& rows) override {
-    require(process_.released <= first && end <= process_.steps.size(),
+    require(first == end || (ring().released() <= first &&
+                             (application_.scenario_.is_timed() || end <= process_.steps.size())),
             "an agent read steps {} to {} of rank {}, which its ring does not hold", first, end,
-            rank_);
-    for (uint64_t step = first; step < end; ++step) rows += process_.steps[step].row;
+            process_.rank);
+    ring().read(first, end, rows);
   }
 
   void release(uint64_t step) override {
     application_.on_release(step);
-    process_.released = std::max(process_.released, step);
+    uint64_t& released = application_.strides_[process_.rank].released;
+    released = std::max(released, step);
+    ring().release(step);
   }
 
+  Unsaved unsaved() override { return ring().unsaved(); }
+
  private:
+  Ring& ring() const {
+    require(!application_.hosts_[process_.host].left_at,
+            "the ring of rank {} is used after it went", process_.rank);
+    return *ring_;
+  }
+
   Application& application_;
-  uint32_t rank_;
-  Process& process_;
+  const Process& process_;
+  const std::unique_ptr<Ring> ring_;
 };
 
 class Application::Finder : public RingFinder {
  public:
   Finder(Application& application, uint32_t host)
-      : application_(application), host_(host), found_(application.processes_.size()) {}
+      : application_(application), unfound_(application.hosts_.at(host).ranks) {}
 
   std::vector<std::unique_ptr<Ring>> find_new() override {
     std::vector<std::unique_ptr<Ring>> rings;
-    for (const uint32_t rank : application_.ranks_on(host_)) {
+    std::erase_if(unfound_, [&](uint32_t rank) {
       const Process& process = application_.processes_[rank];
-      if (found_[rank] || !process.started) continue;
-      found_[rank] = true;
-      rings.push_back(std::make_unique<MemoryRing>(application_, rank));
-    }
+      if (process.state == State::kUnstarted) return false;
+      rings.push_back(std::make_unique<WatchedRing>(application_, process));
+      return true;
+    });
     return rings;
   }
 
  private:
   Application& application_;
-  uint32_t host_;
-  std::vector<bool> found_;
+  std::vector<uint32_t> unfound_;
 };
 
 Application::Application(World& world, const Scenario& scenario)
     : world_(world),
       scenario_(scenario),
-      processes_(scenario.ranks),
-      ranks_(scenario.hosts),
-      scale_ns_(world.random.pick<int64_t>({1, 1'000, 1'000, 3'000'000})),
-      levels_(world.random.pick({1, 3, 1'000, 100'000})) {
-  Random& random = world.random;
-  for (Process& process : processes_) {
-    const auto rank = static_cast<uint32_t>(&process - processes_.data());
-    process.host = scenario.ranks_in_order ? rank * scenario.hosts / scenario.ranks
-                                           : random.below(scenario.hosts);
-    ranks_[process.host].push_back(rank);
-    process.planned_steps = scenario.steps;
-    for (uint64_t& step : process.first_entered) {
-      step = random.one_in(5) ? random.below(2 * scenario.steps) : 0;
-    }
-    world.after(random.between(0ms, 300ms), [this, &process] {
-      process.started = true;
-      world_.after(scenario_.step_time, [this, &process] { take_step(process); });
-    });
+      program_(Program::draw(scenario, world.random)),
+      strides_(scenario.ranks) {
+  // The clocks have their own source of chance, which takes no draw from the faults.
+  Random clocks(Random(world.random).next());
+  for (const Stay& stay : program_.stays) {
+    const auto index = static_cast<uint32_t>(hosts_.size());
+    Host& host = hosts_.emplace_back();
+    host.stay = stay;
+    host.clock.offset = clocks.between(1h, 1000h);
+    host.clock.fast_ppm = static_cast<int64_t>(clocks.below(400));
+    host.clock.calendar_ahead =
+        kCalendarAtStart - (scenario.calendars_agree ? host.clock.offset : 0s);
+    if (stay.end == Stay::End::kLost) world.after(stay.time, [this, index] { on_leaving(index); });
   }
-  plan_ending();
-}
-
-void Application::plan_ending() {
-  Random& random = world_.random;
-  if (scenario_.ending == Scenario::Ending::kAllFinish) return;
-  for (int victims = scenario_.ending == Scenario::Ending::kSomeFinishEarly ? 3 : 1; victims > 0;
-       --victims) {
-    Process& victim = processes_[random.below(processes_.size())];
-    victim.planned_steps = random.between(scenario_.steps / 2, scenario_.steps);
-    if (random.one_in(10)) victim.planned_steps = 0;
-    if (scenario_.ending == Scenario::Ending::kOneDies) victim.fate = ProcessState::kDied;
-    if (scenario_.ending == Scenario::Ending::kOneHangs) victim.fate = ProcessState::kRunning;
+  for (const Part& part : program_.parts) {
+    const auto rank = static_cast<uint32_t>(processes_.size());
+    Process& process =
+        processes_.emplace_back(world, scenario, hosts_[part.host].clock, rank, part);
+    hosts_[part.host].ranks.push_back(rank);
+    if (!scenario.is_timed())
+      world.after(part.starts_at, [this, &process] { hand_in_row(process); });
   }
+  if (scenario.is_timed()) go_on();
 }
 
 int64_t Application::draw_value(size_t region) {
   Random& random = world_.random;
   if (scenario_.noisy_waits)
     return 1'000'000 + random.below(region == kWaitRegion ? 9'000'000 : 300'000);
-  const int64_t ns = scale_ns_ * (levels_ + static_cast<int64_t>(random.below(levels_)));
-  return random.one_in(100) ? 3 * ns : ns;
+  const int64_t ns =
+      program_.scale_ns * (program_.levels + static_cast<int64_t>(random.below(program_.levels)));
+  return random.one_in(100) ? kSpike * ns : ns;
 }
 
-bool Application::has_room(const Process& process) const {
-  const auto unreleased = process.steps.begin() + std::min(process.released, process.steps.size());
-  return std::count_if(unreleased, process.steps.end(), [](const Process::Step& step) {
-           return !step.dropped;
-         }) < scenario_.ring_rows;
+int64_t Application::largest_value() const {
+  return scenario_.noisy_waits ? 0 : kSpike * program_.scale_ns * 2 * program_.levels;
 }
 
-void Application::take_step(Process& process) {
-  const uint64_t number = process.steps.size();
-  if (number == process.planned_steps) {
-    process.state = process.fate;
-    return;
-  }
+void Application::hand_in_row(Process& process) {
+  const uint64_t step = process.steps.size();
+  if (process.state == State::kLost) return;
+  if (process.runs() && (step == process.part.steps || world_.now() >= process.part.ends_at))
+    return end(process);
+  world_.after(process.part.step_time, [this, &process] { hand_in_row(process); });
+  if (!process.runs()) return process.start(largest_value());
+  if (scenario_.patient && !process.has_room()) return;
+
   Random& random = world_.random;
-  world_.after(scenario_.step_time, [this, &process] { take_step(process); });
-  const bool dropped = !has_room(process);
-  if (dropped && scenario_.patient) return;
-
   const size_t turn = random.below(kRegionNames.size());
+  Values ns = process.part.values ? process.part.values(step) : Values{};
   for (size_t i = 0; i < kRegionNames.size(); ++i) {
     const size_t region = (turn + i) % kRegionNames.size();
-    if (process.first_entered[region] == number) enter_region(process, region);
+    const bool is_entered =
+        process.part.values ? ns[region] != 0 : process.part.first_entered[region] <= step;
+    if (is_entered && !process.has_region(region)) process.name_region(region);
+    if (is_entered && !process.part.values) ns[region] = draw_value(region);
   }
-  Process::Step& step = process.steps.emplace_back();
-  for (const size_t region : process.regions) step.ns[region] = draw_value(region);
-  step.ended_at = world_.now();
-  step.dropped = dropped;
-  deepest_backlog_ = std::max(deepest_backlog_, number + 1 - std::min(number, process.released));
-  if (random.one_in(2'000)) wall_clock_ += random.between(0h, 2h) - 1h;
-  if (dropped) return;
-  RowHeader header{};
-  header.step = number;
-  header.label = label_of(number);
-  header.end_unix_ns = (wall_clock_ + world_.now()).count();
-  step.row = make_row(header, process.regions, step.ns);
+  if (random.one_in(2'000))
+    hosts_[process.host].clock.calendar_ahead += random.between(0h, 2h) - 1h;
+  process.hand_in(ns);
+  const uint64_t released = strides_[process.rank].released;
+  deepest_backlog_ = std::max(deepest_backlog_, step + 1 - std::min(step, released));
+}
+
+// All timed processes act at the same moments, as ranks do that wait for each other.
+void Application::go_on() {
+  const auto& phases = scenario_.phases;
+  const auto phase = std::ranges::upper_bound(phases, world_.now(), {}, &Phase::until);
+  const Gait gait = phase == phases.end() ? Gait::kNoSteps : phase->gait;
+  for (Process& process : processes_) act(process, gait);
+  if (stopped()) return;
+  world_.after(gait == Gait::kTooFast ? 1ms : world_.random.spread(2ms, 60ms), [this] { go_on(); });
+}
+
+void Application::act(Process& process, Gait gait) {
+  const Time now = world_.now();
+  const Part& part = process.part;
+  Stride& stride = strides_[process.rank];
+  const bool has_steps = gait != Gait::kNoSteps && gait != Gait::kHang && now > kAllStarted;
+  const bool is_due =
+      has_steps && (gait == Gait::kTooFast || now - stride.last_at >= part.step_time);
+  if (is_due) {
+    stride.last_at = now;
+    ++stride.count;
+  }
+  if (process.state == State::kUnstarted && now >= part.starts_at) return process.start();
+  if (!process.runs()) return;
+  if (now >= part.ends_at || process.steps.size() == part.steps) return end(process);
+  if (gait == Gait::kHang) return;
+
+  Random& random = world_.random;
+  if (!random.one_in(3)) process.enter(random.below(kAddedRegion));
+  if (part.adds && random.one_in(3)) process.add(random.between(1us, 2ms).count());
+  const bool passes_over =
+      gait == Gait::kUnequal && process.rank % 2 == 1 && stride.count % kUnequalRatio != 0;
+  if (is_due && part.marks_steps && !passes_over) process.end_step();
+}
+
+void Application::end(Process& process) {
+  constexpr std::array kFates = {"finishes", "dies", "hangs"};
+  process.meet(process.part.fate);
+  world_.label_log("application");
+  spdlog::info("rank {} on {} {} after {} steps", process.rank, host_name(process.host),
+               kFates.at(static_cast<size_t>(process.part.fate)), process.steps.size());
+  Host& host = hosts_[process.host];
+  const auto has_ended = [&](uint32_t rank) { return processes_[rank].has_known_end(); };
+  if (host.stay.end != Stay::End::kGivenBack || !std::ranges::all_of(host.ranks, has_ended)) return;
+  world_.after(host.stay.time, [this, index = process.host] {
+    hosts_[index].asked_at = world_.now();
+    on_leaving(index);
+  });
+}
+
+void Application::remove_host(uint32_t host) {
+  world_.label_log("application");
+  spdlog::info("{} has gone, with its rings", host_name(host));
+  hosts_[host].left_at = world_.now();
+  for (const uint32_t rank : hosts_[host].ranks) processes_[rank].vanish();
 }
 
 std::unique_ptr<RingFinder> Application::rings_of(uint32_t host) {
@@ -180,9 +210,14 @@ std::unique_ptr<RingFinder> Application::rings_of(uint32_t host) {
 }
 
 bool Application::stopped() const {
-  return std::ranges::all_of(processes_, [](const Process& process) {
-    return process.started && process.steps.size() == process.planned_steps &&
-           process.state == process.fate;
+  return std::ranges::none_of(processes_, [](const Process& process) {
+    return process.state == State::kUnstarted || process.runs();
+  });
+}
+
+bool Application::has_open_ends() const {
+  return std::ranges::any_of(processes_, [&](const Process& process) {
+    return process.state == State::kHung || hosts_[process.host].is_lost();
   });
 }
 

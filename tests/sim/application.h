@@ -1,41 +1,26 @@
-// The traced program: processes that record rows into rings in memory, and the truth about them.
+// The traced program of every scenario. It plays a Program on processes that run the real recorder,
+// on hosts that may be given back or lost.
 #pragma once
 
-#include <array>
+#include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
-#include "recorder/ring.h"
-#include "sim/scenario.h"
-#include "sim/world.h"
+#include "sim/process.h"
 
 namespace laggard::sim {
 
-inline constexpr std::array<std::string_view, 4> kRegionNames = {"flux", "halo", "ice", "output"};
-inline constexpr size_t kWaitRegion = 1;
-using Values = std::array<int64_t, kRegionNames.size()>;
+struct Host {
+  HostClock clock;
+  std::vector<uint32_t> ranks;
+  Stay stay;
+  std::optional<Time> asked_at;  // To go, if it is given back.
+  std::optional<Time> left_at;   // From then on its rings are gone.
 
-struct Process {
-  struct Step {
-    Values ns{};
-    Time ended_at{};
-    std::string row;
-    bool dropped = false;
-  };
-
-  uint32_t host = 0;
-  bool started = false;
-  ProcessState state = ProcessState::kRunning;
-  std::vector<Step> steps;
-  uint64_t released = 0;
-
-  uint64_t planned_steps = 0;
-  ProcessState fate = ProcessState::kFinished;  // kRunning if it hangs.
-  std::vector<size_t> regions;                  // In the order of its table.
-  std::array<uint64_t, kRegionNames.size()> first_entered{};
-  std::string table;
+  bool is_lost() const { return left_at && stay.end == Stay::End::kLost; }
 };
 
 class Application {
@@ -43,37 +28,51 @@ class Application {
   Application(World& world, const Scenario& scenario);
 
   std::unique_ptr<RingFinder> rings_of(uint32_t host);
-  const std::vector<Process>& processes() const { return processes_; }
-  std::vector<Process>& processes() { return processes_; }
-  const std::vector<uint32_t>& ranks_on(uint32_t host) const { return ranks_.at(host); }
+  const std::deque<Process>& processes() const { return processes_; }
+  std::deque<Process>& processes() { return processes_; }
+  const std::deque<Host>& hosts() const { return hosts_; }
+  // Takes the host's rings away, and any process that still runs there.
+  void remove_host(uint32_t host);
+
   // Whether every process has recorded all that it ever will.
   bool stopped() const;
+  // Whether only a user can end the run, since some process will never be seen to end.
+  bool has_open_ends() const;
   uint64_t longest_steps() const;
-  // The most steps that any ring has ever held or dropped past its released step.
+  // The most rows that any ring has ever held or dropped past its released step.
   uint64_t deepest_backlog() const { return deepest_backlog_; }
 
   static std::string host_name(uint32_t host) { return "host" + std::to_string(host); }
-  static int64_t label_of(uint64_t step) { return 1000 + 3 * static_cast<int64_t>(step); }
 
   // Called whenever an agent frees rows.
   std::function<void(uint64_t step)> on_release;
+  // Called when a host's Stay ends. It must remove_host() once the host has gone.
+  std::function<void(uint32_t host)> on_leaving;
 
  private:
-  class MemoryRing;
+  class WatchedRing;
   class Finder;
 
-  void plan_ending();
-  void take_step(Process& process);
-  bool has_room(const Process& process) const;
+  void hand_in_row(Process& process);
   int64_t draw_value(size_t region);
+  int64_t largest_value() const;
+  void go_on();
+  void act(Process& process, Phase::Gait gait);
+  void end(Process& process);
 
   World& world_;
   const Scenario& scenario_;
-  std::vector<Process> processes_;
-  std::vector<std::vector<uint32_t>> ranks_;  // By host.
-  int64_t scale_ns_;
-  int64_t levels_;  // How many different values there are; few make for ties.
-  Time wall_clock_ = 1'800'000'000s;
+  const Program program_;
+  std::deque<Host> hosts_;
+  std::deque<Process> processes_;
+
+  // By rank.
+  struct Stride {
+    uint64_t released = 0;
+    Time last_at = kAllStarted;  // When its last step was due, whether or not it marked that.
+    uint64_t count = 0;
+  };
+  std::vector<Stride> strides_;
   uint64_t deepest_backlog_ = 0;
 };
 

@@ -140,7 +140,7 @@ TEST(BusyHosts, LoseNoStepAndRestartNobodyThoughSomeJoinLateAndFirstPacketsTakeS
   for (uint32_t index = 0; index < run.scenario.aggregators; index += 10)
     holder_of(launch::kStores + index).pause(1h);
   ASSERT_TRUE(world.run_until(5min, [&] { return run.job.history.ended(); }));
-  EXPECT_EQ(check_trace(run.job.longest_log(), run.scenario, run.job.application, world.now())
+  EXPECT_EQ(check_trace(run.job.longest_log(), run.scenario, run.job.application, {world.now()})
                 .saved_steps,
             run.scenario.steps);
   for (const auto& [address, starts] : run.job.starts) EXPECT_EQ(starts, 1) << address;

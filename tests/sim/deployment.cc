@@ -1,5 +1,7 @@
 #include "sim/deployment.h"
 
+#include <spdlog/spdlog.h>
+
 #include "agent/agent.h"
 #include "sim/clients.h"
 #include "sim/violation.h"
@@ -19,6 +21,7 @@ Deployment::Deployment(World& world, const Scenario& scenario)
     if (service == net::Service::kStore) overhear(store::parse(message).value().ask());
   };
   application.on_release = [this](uint64_t step) { run_history.released(step); };
+  application.on_leaving = [this](uint32_t host) { let_go(host); };
   for (uint32_t index = 0; index < store::kStores; ++index) {
     add_store(index, cluster.stores[index], false);
   }
@@ -31,10 +34,11 @@ Deployment::Deployment(World& world, const Scenario& scenario)
         }));
   }
   for (uint32_t host = 0; host < scenario.hosts; ++host) {
-    world.add(fmt::format("agent{}", host), 100ms, [this, host](Machine& machine) {
-      return std::make_unique<tree::Agent>(machine, cluster, Application::host_name(host),
-                                           rings_of(host));
-    });
+    agents.push_back(
+        &world.add(fmt::format("agent{}", host), 100ms, [this, host](Machine& machine) {
+          return std::make_unique<tree::Agent>(machine, cluster, Application::host_name(host),
+                                               application.rings_of(host));
+        }));
   }
   for (const int number : {0, 1}) {
     for (History* history : {&run_history, &rival_history}) {
@@ -49,6 +53,45 @@ Deployment::Deployment(World& world, const Scenario& scenario)
     });
   }
   for (Machine& machine : world.machines()) machine.crash(world.random.spread(1ms, 200ms));
+}
+
+void Deployment::let_go(uint32_t host) {
+  application.hosts()[host].stay.end == Stay::End::kLost ? remove_host(host) : ask_to_stop(host, 0);
+}
+
+void Deployment::remove_host(uint32_t host) {
+  agents[host]->remove();
+  application.remove_host(host);
+}
+
+// A host is given back once its agent has stopped as it was asked to. One that is killed meanwhile
+// is started and asked again.
+void Deployment::ask_to_stop(uint32_t host, uint64_t asked_life) {
+  if (application.hosts()[host].left_at) return;
+  Machine& agent = *agents[host];
+  if (agent.node() && agent.life() != asked_life) {
+    asked_life = agent.life();
+    agent.after_exit = [this, host] { remove_host(host); };
+    world.label_log(agent.address());
+    spdlog::info("is asked to stop, since its host is given back");
+    agent.request_stop();
+  }
+  world.after(100ms, [=, this] { ask_to_stop(host, asked_life); });
+}
+
+void Deployment::finish_run() {
+  const Time began_at = world.now();
+  require(world.run_until(began_at + kTimeToFinish + 2 * scenario.length(),
+                          [&] { return application.stopped() || run_history.ended(); }),
+          "the application still waits for room after healing");
+  if (application.has_open_ends()) {
+    world.run_until(began_at + 5s);
+    tree::wire::Ask ask;
+    ask.set_end_run(true);
+    start_asking(ask);
+  }
+  require(world.run_until(world.now() + kTimeToFinish, [&] { return run_history.ended(); }),
+          "the run does not end after healing");
 }
 
 void Deployment::overhear(const store::Ask& ask) {

@@ -13,12 +13,18 @@
 
 namespace laggard::sim {
 
+// Catching up is slow here, because records travel in tiny pieces.
+inline constexpr Time kTimeToFinish = 60s;
+
 struct Deployment {
   Deployment(World& world, const Scenario& scenario);
 
   // Puts a store with an empty disk at a new address. The old one is left as it is.
   void replace_store(uint32_t index);
   void start_asking(const tree::wire::Ask& ask);
+  // Waits for the application and then for the run's end, which it asks for if a user would have
+  // to. Throws Violation if either does not come.
+  void finish_run();
   store::Store* store(uint32_t index) const;
   Machine* root() const;
   // Whether the store serves, and its disk holds all that it should, undamaged.
@@ -28,19 +34,20 @@ struct Deployment {
   const Scenario& scenario;
   net::Cluster cluster;
   Application application;
-  std::function<std::unique_ptr<RingFinder>(uint32_t host)> rings_of = [this](uint32_t host) {
-    return application.rings_of(host);
-  };
   History run_history;
   History rival_history;
   bool rivals_active = true;
 
   std::array<Machine*, store::kStores> stores{};
   std::vector<Machine*> aggregators;
+  std::vector<Machine*> agents;  // By host.
   // The one store whose disk has lost something and is not yet whole again.
   std::optional<uint32_t> wounded;
 
  private:
+  void let_go(uint32_t host);
+  void remove_host(uint32_t host);
+  void ask_to_stop(uint32_t host, uint64_t asked_life);
   void overhear(const store::Ask& ask);
   Machine& add_store(uint32_t index, const net::Address& address, bool replace);
   std::vector<const MemoryDisk*> sound_disks() const;

@@ -173,10 +173,12 @@ TEST(Rest, LetsNoFailureHoldUpABlockForFourSeconds) {
 
 TEST(Rest, LetsTheStepsBeforeAHangBeSavedWithinEightSeconds) {
   for (uint64_t steps = 20; steps < 31; ++steps) {
-    Watched run(steps, resting(many_tiles(8, 0)));
-    Process& hanging = run.deployment.application.processes().back();
-    hanging.planned_steps = steps;
-    hanging.fate = ProcessState::kRunning;
+    Scenario scenario = resting(many_tiles(8, 0));
+    scenario.adapt = [steps](Program& program) {
+      program.parts.back().steps = steps;
+      program.parts.back().fate = Fate::kHangs;
+    };
+    Watched run(steps, scenario);
     run.world.run_until(steps * 1s);
     ASSERT_TRUE(run.plan.rests());
     EXPECT_TRUE(run.world.run_until(steps * 1s + 8s, [&] { return run.plan.released() == steps; }))

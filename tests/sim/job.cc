@@ -35,6 +35,8 @@ void JobHost::destroy() {
   for (auto& [address, role] : roles_) stop(role);
   supervisor->crash(kForever);
   destroyed = true;
+  if (ring_host && !job_.application.hosts()[*ring_host].left_at)
+    job_.application.remove_host(*ring_host);
 }
 
 void JobHost::stop(Role& role) {
@@ -54,15 +56,17 @@ net::Address JobHost::reserve_address() { return fmt::format("{}:{}", name, ++po
 
 std::vector<launch::wire::RingSet> JobHost::look_at_rings() {
   if (!ring_host || job_.world.now() < rings_appear_at) return {};
+  const Host& host = job_.application.hosts()[*ring_host];
+  if (host.left_at) return {};
   launch::wire::RingSet rings;
   rings.set_began_ns((supervisor->now() - job_.world.now()).count());  // With the world.
   rings.set_grew_ns(rings.began_ns());
-  for (const uint32_t rank : job_.application.ranks_on(*ring_host)) {
+  for (const uint32_t rank : host.ranks) {
     const Process& process = job_.application.processes()[rank];
-    if (!process.started) continue;
+    if (process.state == Truth::State::kUnstarted) continue;
     rings.set_ranks(job_.scenario.ranks);
     rings.set_rings(rings.rings() + 1);
-    if (process.state == ProcessState::kRunning) rings.set_running(true);
+    if (!process.has_known_end()) rings.set_running(true);
   }
   if (rings.rings() == 0) return {};
   return {rings};

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "launch/protocol/layout.h"
+#include "sim/fault_watch.h"
 #include "sim/job.h"
 #include "sim/simulation.h"
 #include "sim/violation.h"
@@ -18,32 +19,16 @@ constexpr Time kKillWait = 30s;
 // The manual allows 5 s after the others' start, which here is within the first half second.
 constexpr Time kLatestRings = 4500ms;
 
-Scenario draw_scenario(Random& random, Time length) {
-  using enum Scenario::Ending;
-  Scenario s;
-  s.ending = random.pick({kAllFinish, kAllFinish, kSomeFinishEarly, kOneDies, kOneHangs});
-  s.ranks = random.between(1, 6);
-  s.hosts = random.between(1, std::min(s.ranks, 3U));
-  s.aggregators = random.between(0, 3);
-  s.step_time = 1s;
-  s.steps = length / s.step_time;
-  s.ring_rows = 2 * s.steps + 256;
-  s.settings.tile_ranks = random.pick({2, 16});
-  s.settings.fan_in = 2;
-  s.settings.block_steps = random.between(2, 8);
-  if (s.steps % 2 == 1) s.settings.least_resting_ranks = 1;
-  s.storm = length;
-  return s;
-}
-
 class JobTrial {
  public:
-  explicit JobTrial(World& world)
+  JobTrial(World& world, const Choices& chosen)
       : world_(world),
         random_(world.random),
-        scenario_(draw_scenario(random_, random_.between(20s, 120s))),
+        scenario_(Scenario::draw_job(random_, chosen)),
         fan_in_(std::array{1U, 2U, launch::kHostFanIn}[scenario_.steps % 3]),
-        job_(world, scenario_, random_.between(0, 4), fan_in_) {
+        job_(world, scenario_, random_.between(0, 4), fan_in_),
+        watch_(world, job_.history.run()) {
+    job_.application.on_leaving = [this](uint32_t host) { leaving_.push_back(host); };
     note(fmt::format("{} hosts, {} to a parent; {}", job_.hosts.size(), fan_in_,
                      scenario_.describe()));
   }
@@ -67,12 +52,15 @@ class JobTrial {
             "no trace is written");
     Outcome outcome;
     if (job_.abandoned) {
-      require(outage || ended_amid_faults_, "the run was abandoned needlessly");
+      // The hosts cannot tell a lost host from one that may yet bring its rows.
+      require(outage || ended_amid_faults_ || has_lost_ranks(), "the run was abandoned needlessly");
       check_kept_rows();
     }
     // A coordinator that is cut off may abandon a run that the hosts have ended.
     if (!job_.abandoned || job_.assignment()->ended()) {
-      outcome.counts = check_trace(job_.longest_log(), scenario_, job_.application, world_.now());
+      world_.label_log("trace");
+      outcome.counts = check_trace(job_.longest_log(), scenario_, job_.application,
+                                   watch_.faults(world_.now(), /*held_messages=*/true));
     }
     check_that_hosts_leave();
     outcome.digest = world_.digest();
@@ -83,6 +71,10 @@ class JobTrial {
   void note(const std::string& text) {
     world_.label_log("nemesis");
     spdlog::info(text);
+  }
+
+  bool has_lost_ranks() const {
+    return std::ranges::any_of(job_.application.hosts(), &Host::is_lost);
   }
 
   void check_first_assignment() {
@@ -111,6 +103,20 @@ class JobTrial {
     }
   }
 
+  // A host with ranks goes at the start of a round, so that only one store at a time loses its
+  // disk. One that is given back is told first, and is killed if it does not leave by itself.
+  void let_go(JobHost& host) {
+    if (std::ranges::count(job_.assignment()->stores(), host.name, &launch::wire::Place::host) > 1)
+      return;
+    if (job_.application.hosts()[*host.ring_host].stay.end == Stay::End::kGivenBack) {
+      note(fmt::format("{} is given back", host.name));
+      for (Machine* process : host.processes()) process->request_stop();
+      world_.run_until(world_.now() + kKillWait, [&] { return host.has_left(); });
+    }
+    note(fmt::format("{} is gone", host.name));
+    host.destroy();
+  }
+
   void round() {
     storming_ = true;
     if (job_.coordinator() && random_.one_in(4)) {
@@ -119,12 +125,16 @@ class JobTrial {
       world_.run_until(world_.now() + 2 * launch::kSignalReachesAll);
     }
     JobHost& victim = living_host();
-    if (!victim.has_ranks() && random_.percent(80)) {
+    if (!leaving_.empty()) {
+      let_go(job_.hosts[leaving_.back()]);
+      leaving_.pop_back();
+    } else if (!victim.has_ranks() && random_.percent(80)) {
       note(fmt::format("{} is lost", victim.name));
       victim.destroy();
     }
-    // Only the coordinator can tell that an application whose process hangs is over.
-    if (random_.one_in(8) && scenario_.ending != Scenario::Ending::kOneHangs) {
+    // Only the coordinator can tell that an application is over whose process hangs or is lost.
+    if (random_.one_in(8) && scenario_.ending != Scenario::Ending::kOneHangs &&
+        !scenario_.loses_host) {
       note("the coordinator is killed");
       job_.head.destroy();
     }
@@ -256,6 +266,8 @@ class JobTrial {
   const Scenario scenario_;
   const uint32_t fan_in_;
   Job job_;
+  FaultWatch watch_;
+  std::vector<uint32_t> leaving_;  // Hosts with ranks whose stay is over.
   std::optional<Time> ended_at_;
   bool storming_ = false;
   bool ended_amid_faults_ = false;
@@ -263,10 +275,10 @@ class JobTrial {
 
 }  // namespace
 
-Outcome simulate_job(uint64_t seed, bool verbose) {
-  spdlog::set_level(verbose ? spdlog::level::debug : spdlog::level::off);
-  World world(seed, verbose);
-  return JobTrial(world).run();
+Outcome simulate_job(uint64_t seed, const Choices& chosen) {
+  spdlog::set_level(chosen.verbose ? spdlog::level::debug : spdlog::level::off);
+  World world(seed, chosen.verbose);
+  return JobTrial(world, chosen).run();
 }
 
 }  // namespace laggard::sim

@@ -86,7 +86,7 @@ struct TimedJob {
   void expect_whole_trace_and_no_restart() {
     for (const auto& [address, starts] : job.starts) EXPECT_EQ(starts, 1) << address;
     ASSERT_TRUE(world.run_until(10min, [&] { return job.history.ended(); }));
-    EXPECT_EQ(check_trace(job.longest_log(), scenario, job.application, world.now()).saved_steps,
+    EXPECT_EQ(check_trace(job.longest_log(), scenario, job.application, {world.now()}).saved_steps,
               scenario.steps);
   }
 

@@ -63,7 +63,7 @@ TEST_P(ManyHosts, NoneHearsFromAllAndAnyMayBeLost) {
   world.run_until(10min, [&] { return job.application.stopped(); });
   for (JobHost& host : job.hosts) host.supervisor->request_stop();
   ASSERT_TRUE(world.run_until(world.now() + kKillWait, [&] { return job.written_at.has_value(); }));
-  EXPECT_EQ(check_trace(job.longest_log(), scenario, job.application, world.now()).saved_steps,
+  EXPECT_EQ(check_trace(job.longest_log(), scenario, job.application, {world.now()}).saved_steps,
             scenario.steps);
   EXPECT_TRUE(world.run_until(world.now() + kKillWait, [&] {
     return std::ranges::all_of(

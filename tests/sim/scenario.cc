@@ -2,11 +2,18 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <utility>
 
+#include "model/limits.h"
+
 namespace laggard::sim {
 namespace {
+
+using Gait = Phase::Gait;
+
+constexpr uint32_t kTimedRingRows = 400;
 
 // Waits give way before work does only where values take more bytes than the exact lists.
 void crowd_with_noisy_waits(Scenario& s, Random& random) {
@@ -87,30 +94,155 @@ Scenario draw_usual(Random& random) {
   return s;
 }
 
-}  // namespace
-
 // Variations have their own source of chance, so that a new one leaves most seeds as they were.
-Scenario Scenario::draw(Random& random) {
+Scenario draw_with_rows(Random& random) {
   Scenario scenario = draw_usual(random);
   Random variation(scenario.storm.count());
   if (scenario.short_of_budget && variation.one_in(4)) {
     crowd_with_noisy_waits(scenario, variation);
-  } else if (scenario.kind != Kind::kDuel && variation.one_in(4)) {
+  } else if (scenario.kind != Scenario::Kind::kDuel && variation.one_in(4)) {
     slow_down_for_rests(scenario, variation);
   }
   return scenario;
 }
 
+std::vector<Phase> draw_phases(Random& random) {
+  using enum Phase::Gait;
+  std::vector<Phase> phases;
+  Time until = kAllStarted;
+  for (uint64_t count = random.between(1, 4); count > 0; --count) {
+    const Gait gait = random.pick({kEqual, kEqual, kEqual, kUnequal, kNoSteps, kTooFast, kHang});
+    until += gait == kTooFast ? random.between(1s, 2s) : random.between(3s, 16s);
+    phases.push_back({gait, until});
+  }
+  return phases;
+}
+
+void roughen(Scenario& s, Random& random) {
+  s.rough = s.calendars_agree = true;
+  s.step_time = random.pick<Time>({20ms, 20ms, 200ms});
+  s.settings.deadline_seconds = random.pick({5, 900, 900});
+  s.settings.most_ranks_on_each_beat = random.pick({0, 1024});
+  s.settings.block_steps = kBlockSteps;
+  s.storm += 15s;
+  const Time more = random.between(0s, 30s);
+  if (random.one_in(2)) s.phases.front().gait = Gait::kEqual;
+  for (Phase& phase : s.phases) phase.until += phase.gait == Gait::kTooFast ? 0s : more;
+  std::ranges::sort(s.phases, {}, &Phase::until);
+  // About as long as a tail must be to become ticks.
+  if (random.one_in(3))
+    s.phases.push_back({Gait::kNoSteps, s.length() + random.between(4500ms, 7s)});
+}
+
+// It has so few ranks that the exact lists of the slowest hold every value.
+Scenario draw_timed(Random& random, const Choices& chosen) {
+  using enum Scenario::Ending;
+  const Scenario usual = draw_usual(random);
+  Scenario s;
+  if (usual.kind == Scenario::Kind::kOneFault) s.kind = usual.kind;
+  s.ending = random.pick({kAllFinish, kAllFinish, kSomeFinishEarly, kSomeFinishEarly,
+                          kSomeFinishEarly, kAllDie, kAllDie, kOneDies, kOneHangs});
+  s.ranks = std::min(usual.ranks, kSlowest);
+  s.hosts = usual.hosts;
+  s.aggregators = usual.aggregators;
+  s.ring_rows = kTimedRingRows;
+  s.step_time = random.between(150ms, 500ms);
+  s.phases = draw_phases(random);
+  s.calendars_agree = false;
+  s.deaths_are_timed = chosen.no_deadline;
+  s.tick = usual.tick;
+  s.piece_bytes = 1'000'000;
+  s.storm = random.between(5s, 30s);
+  s.between_faults = random.spread(200ms, 3s);
+  s.settings = {.tile_ranks = usual.settings.tile_ranks,
+                .fan_in = 2,
+                .block_steps = random.pick({8U, 64U}),
+                .least_resting_ranks = s.ranks % 2 * UINT32_MAX,
+                .most_ranks_on_each_beat = 0};
+  if (chosen.rough) {
+    roughen(s, random);
+    s.settings.waits_while_rings_last = chosen.no_deadline;
+  }
+  return s;
+}
+
+// A run of rows with one fault keeps all its ranks, since it times the pause in saving.
+void add_ends(Scenario& s, const Choices& chosen, Random& random) {
+  using enum Scenario::Ending;
+  s.with = chosen.with;
+  if (s.kind == Scenario::Kind::kOneFault && !s.is_timed()) return;
+  if (s.ending != kOneHangs && random.one_in(5)) s.ending = random.pick({kSomeDie, kAllDie});
+  s.gives_back_host = s.hosts > 1 && random.one_in(3) && s.with.segments;
+  s.loses_host = s.hosts > 1 && random.one_in(8) && !s.patient;
+}
+
+}  // namespace
+
+Scenario Scenario::draw(Random& random, const Choices& chosen) {
+  const bool is_timed = chosen.timed || chosen.rough;
+  Scenario scenario = is_timed ? draw_timed(random, chosen) : draw_with_rows(random);
+  if (!is_timed && chosen.no_deadline) {
+    while (scenario.kind != Kind::kTight) scenario = draw_with_rows(random);
+    scenario.settings.waits_while_rings_last = true;
+  }
+  add_ends(scenario, chosen, random);
+  return scenario;
+}
+
+Scenario Scenario::draw_job(Random& random, const Choices& chosen) {
+  using enum Ending;
+  Scenario s;
+  s.storm = random.between(20s, 120s);
+  s.ending = random.pick({kAllFinish, kAllFinish, kSomeFinishEarly, kOneDies, kOneHangs});
+  s.ranks = random.between(1, 6);
+  s.hosts = random.between(1, std::min(s.ranks, 3U));
+  s.aggregators = random.between(0, 3);
+  s.step_time = 1s;
+  s.steps = s.storm / s.step_time;
+  s.ring_rows = 2 * s.steps + 256;
+  s.settings.tile_ranks = random.pick({2, 16});
+  s.settings.fan_in = 2;
+  s.settings.block_steps = random.between(2, 8);
+  if (s.steps % 2 == 1) s.settings.least_resting_ranks = 1;
+  if (chosen.timed) {
+    s.phases = draw_phases(random);
+    // Fast steps are not stretched with the rest, since they take long to simulate.
+    const double stretch = s.storm / 1.0s / (s.length() / 1.0s);
+    for (Phase& phase : s.phases) {
+      if (phase.gait == Gait::kTooFast && stretch > 1) phase.gait = Gait::kNoSteps;
+      phase.until = std::chrono::duration_cast<Time>(phase.until * stretch);
+    }
+    s.ring_rows = 4 * kTimedRingRows;
+    s.settings.block_steps = kBlockSteps;
+  }
+  add_ends(s, chosen, random);
+  return s;
+}
+
+bool Scenario::has_phase(Gait gait) const {
+  return std::ranges::count(phases, gait, &Phase::gait) > 0;
+}
+
 std::string Scenario::describe() const {
   constexpr std::array kKinds = {"one fault", "roomy", "tight", "duel"};
-  constexpr std::array kEndings = {"all finish", "some finish early", "one dies", "one hangs"};
+  constexpr std::array kEndings = {"all finish", "some finish early", "one dies",
+                                   "one hangs",  "some die",          "all die"};
+  constexpr std::array kGaits = {"equal steps", "unequal steps", "no steps", "fast steps",
+                                 "a hang"};
+  std::string program = is_timed() ? "" : fmt::format("{} rows, ", steps);
+  for (const Phase& phase : phases) {
+    program += fmt::format("{} until {} ms, ", kGaits.at(static_cast<size_t>(phase.gait)),
+                           phase.until / 1ms);
+  }
   return fmt::format(
-      "{}, {}: {} ranks in tiles of {} on {} hosts, {} aggregators, {} steps of {} ms in blocks of "
-      "{}, {}rings of {}, deadline {} s, budget {}, faults for {} ms",
-      kKinds.at(static_cast<size_t>(kind)), kEndings.at(static_cast<size_t>(ending)), ranks,
-      settings.tile_ranks, hosts, aggregators, steps, step_time / 1ms, settings.block_steps,
-      patient ? "patient " : "", ring_rows, settings.deadline_seconds, settings.budget_bytes,
-      storm / 1ms);
+      "{}{}, {}{}{}: {} ranks in tiles of {} on {} hosts, {} aggregators, {}steps of {} ms in "
+      "blocks of {}, {}rings of {}, deadline {} s{}, budget {}, faults for {} ms",
+      kKinds.at(static_cast<size_t>(kind)), rough ? " and rough" : "",
+      kEndings.at(static_cast<size_t>(ending)), gives_back_host ? ", a host is given back" : "",
+      loses_host ? ", a host is lost" : "", ranks, settings.tile_ranks, hosts, aggregators, program,
+      step_time / 1ms, settings.block_steps, patient ? "patient " : "", ring_rows,
+      settings.deadline_seconds, settings.waits_while_rings_last ? " at the end" : "",
+      settings.budget_bytes, storm / 1ms);
 }
 
 }  // namespace laggard::sim

@@ -1,12 +1,40 @@
 // Everything about one simulated run that is fixed before it starts.
 #pragma once
 
+#include <functional>
 #include <string>
+#include <vector>
 
 #include "sim/random.h"
 #include "tree/run_settings.h"
 
 namespace laggard::sim {
+
+struct Program;
+
+// How the ranks of a timed program mark steps, until some moment.
+struct Phase {
+  enum class Gait { kEqual, kUnequal, kNoSteps, kTooFast, kHang };
+
+  Gait gait = Gait::kEqual;
+  Time until{};
+};
+
+// Faults and checks whose mechanisms the product does not have yet.
+struct Awaited {
+  bool lives = false;     // A known death makes no later gap, and every tail is kept.
+  bool segments = false;  // Hosts are given back amid other faults.
+  bool grid = false;      // A late agent or a leaving host costs no tick.
+};
+
+// What the user of the simulation chooses. The seed draws all the rest.
+struct Choices {
+  bool verbose = false;  // Logs every fault, and what the nodes log.
+  bool timed = false;
+  bool rough = false;        // Implies `timed`.
+  bool no_deadline = false;  // Silent hosts are waited for while the rings last.
+  Awaited with{};
+};
 
 struct Scenario {
   enum class Kind {
@@ -15,10 +43,12 @@ struct Scenario {
     kTight,     // Any faults, with small rings and a short deadline: gaps need a true cause.
     kDuel,      // As kRoomy, but the stores take all the faults, and leases never hold off a rival.
   };
-  enum class Ending { kAllFinish, kSomeFinishEarly, kOneDies, kOneHangs };
+  enum class Ending { kAllFinish, kSomeFinishEarly, kOneDies, kOneHangs, kSomeDie, kAllDie };
 
   Kind kind = Kind::kRoomy;
   Ending ending = Ending::kAllFinish;
+  bool gives_back_host = false;  // One whose ranks have ended early. Its rings go with it.
+  bool loses_host = false;       // With its ranks and rings, and without a word.
   uint32_t ranks = 1;
   uint32_t hosts = 1;
   uint32_t aggregators = 1;
@@ -27,19 +57,39 @@ struct Scenario {
   bool patient = false;         // Processes wait for room in their rings.
   bool short_of_budget = false;
   bool noisy_waits = false;  // And nearly even work.
-  uint64_t steps = 0;
   Time step_time{};
   tree::RunSettings settings;
+
+  // A program either hands in so many rows of drawn values, as `replay` does, or is *timed*: it
+  // goes through the phases, and the recorder's clock measures its regions.
+  uint64_t steps = 0;
+  std::vector<Phase> phases;
+  // A rough run has late ranks and agents, ranks without steps or ticks, and slow disks and links.
+  bool rough = false;
+  bool calendars_agree = true;
+  bool deaths_are_timed = true;  // Or else an agent knows only when it last saw a process alive.
+  // For a named scenario, which changes the program that was drawn.
+  std::function<void(Program&)> adapt;
 
   Time tick{};
   uint64_t piece_bytes = 0;
   Time storm{};  // How long faults go on.
   Time between_faults{};
+  Awaited with;
 
-  static Scenario draw(Random& random);
+  // For roles that stay where they were started, and for a whole job.
+  static Scenario draw(Random& random, const Choices& chosen);
+  static Scenario draw_job(Random& random, const Choices& chosen);
+
+  bool is_timed() const { return !phases.empty(); }
+  bool has_phase(Phase::Gait gait) const;
+  // How long the program runs if it never waits for room.
+  Time length() const { return is_timed() ? phases.back().until : Time(step_time * steps); }
   std::string describe() const;
 };
 
+// Every rank that is not late has started by then.
+inline constexpr Time kAllStarted = 300ms;
 // After faults end, all is well again within this time.
 inline constexpr Time kRecoveryTime = 15s;
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "sim/fault_watch.h"
 #include "sim/nemesis.h"
 #include "sim/violation.h"
 
@@ -9,8 +10,6 @@ namespace laggard::sim {
 namespace {
 
 constexpr Time kLongestOutage = 5s;
-// Catching up is slow here, because records travel in tiny pieces.
-constexpr Time kTimeToFinish = 60s;
 
 // Returns how much longer than usual the longest wait for a save was.
 Time endure_one_fault(Deployment& deployment, Nemesis& nemesis) {
@@ -31,29 +30,13 @@ Time endure_one_fault(Deployment& deployment, Nemesis& nemesis) {
   return longest;
 }
 
-void finish_run(Deployment& deployment) {
+void await_rival(Deployment& deployment) {
   World& world = deployment.world;
-  const Scenario& scenario = deployment.scenario;
-  const Time healed_at = world.now();
   const uint64_t rival_bytes = deployment.rival_history.owed().bytes;
-  require(world.run_until(healed_at + kRecoveryTime,
+  require(world.run_until(world.now() + kRecoveryTime,
                           [&] { return deployment.rival_history.owed().bytes > rival_bytes; }),
           "the second run saves nothing after healing");
   deployment.rivals_active = false;
-
-  require(world.run_until(
-              healed_at + kTimeToFinish + 2 * scenario.step_time * scenario.steps,
-              [&] { return deployment.application.stopped() || deployment.run_history.ended(); }),
-          "the application still waits for room after healing");
-  if (scenario.ending == Scenario::Ending::kOneHangs) {
-    world.run_until(healed_at + 5s);
-    tree::wire::Ask ask;
-    ask.set_end_run(true);
-    deployment.start_asking(ask);
-  }
-  require(
-      world.run_until(world.now() + kTimeToFinish, [&] { return deployment.run_history.ended(); }),
-      "the run does not end after healing");
 }
 
 void await_three_copies(Deployment& deployment) {
@@ -74,35 +57,73 @@ void await_three_copies(Deployment& deployment) {
           "the three stores do not all end up with whole copies");
 }
 
+// Agents start late, disks are slow and links are thin.
+void roughen(Deployment& deployment) {
+  World& world = deployment.world;
+  Random& random = world.random;
+  for (Machine* agent : deployment.agents) {
+    if (!random.one_in(3)) continue;
+    world.after(random.one_in(2) ? 0s : random.between(0s, 20s),
+                [&random, agent] { agent->crash(random.between(3s, 30s)); });
+  }
+  if (!random.one_in(3)) return;
+  for (Machine& machine : world.machines()) {
+    if (machine.disk) machine.work_takes = random.pick<Time>({0ms, 0ms, 50ms, 300ms});
+    machine.link_delay = random.pick<Time>({0ms, 0ms, 5ms});
+    machine.link_bytes_a_second = random.pick<uint64_t>({0, 200'000});
+  }
+}
+
+// Returns the longest outage, where that is timed.
+Time endure_faults(Deployment& deployment, Nemesis& nemesis) {
+  World& world = deployment.world;
+  const Scenario& scenario = deployment.scenario;
+  Time outage{};
+  if (scenario.kind == Scenario::Kind::kDuel) {
+    nemesis.start_duel();
+  } else if (scenario.kind != Scenario::Kind::kOneFault) {
+    nemesis.start_storm();
+  } else if (scenario.is_timed()) {
+    world.run_until(world.random.between(2s, 5s));
+    nemesis.strike_once();
+  } else {
+    outage = endure_one_fault(deployment, nemesis);
+  }
+  world.run_until(scenario.storm);
+  nemesis.heal();
+  for (Machine& machine : world.machines()) machine.work_takes = {};
+  return outage;
+}
+
 }  // namespace
 
-Outcome simulate(uint64_t seed, bool verbose, const Sabotage& sabotage, Deadline deadline) {
-  spdlog::set_level(verbose ? spdlog::level::debug : spdlog::level::off);
-  World world(seed, verbose);
-  Scenario scenario = Scenario::draw(world.random);
-  while (deadline == Deadline::kNone && scenario.kind != Scenario::Kind::kTight)
-    scenario = Scenario::draw(world.random);
-  scenario.settings.waits_while_rings_last = deadline == Deadline::kNone;
+Outcome simulate(uint64_t seed, const Choices& chosen, const Sabotage& sabotage) {
+  spdlog::set_level(chosen.verbose ? spdlog::level::debug : spdlog::level::off);
+  World world(seed, chosen.verbose);
+  const Scenario scenario = Scenario::draw(world.random, chosen);
   world.label_log("scenario");
   spdlog::info(scenario.describe());
   Deployment deployment(world, scenario);
+  deployment.rivals_active = !scenario.is_timed();
+  const FaultWatch watch(world, deployment.cluster.run);
+  if (scenario.rough) roughen(deployment);
   if (sabotage.at_start) sabotage.at_start(deployment);
 
   Outcome outcome;
   Nemesis nemesis(deployment);
-  if (scenario.kind == Scenario::Kind::kOneFault) {
-    outcome.longest_outage = endure_one_fault(deployment, nemesis);
-  } else {
-    scenario.kind == Scenario::Kind::kDuel ? nemesis.start_duel() : nemesis.start_storm();
-    world.run_until(scenario.storm);
-  }
-  nemesis.heal();
-  finish_run(deployment);
+  outcome.longest_outage = endure_faults(deployment, nemesis);
+  if (deployment.rivals_active) await_rival(deployment);
+  deployment.finish_run();
   await_three_copies(deployment);
+  // The checker needs whole lives, even of ranks that the run has ended without.
+  if (scenario.is_timed())
+    world.run_until(2 * scenario.length(), [&] { return deployment.application.stopped(); });
 
   if (sabotage.before_checks) sabotage.before_checks(deployment);
-  outcome.counts =
-      check_trace(deployment.run_history.log(), scenario, deployment.application, scenario.storm);
+  const bool held_messages = scenario.kind != Scenario::Kind::kOneFault || scenario.rough;
+  world.label_log("trace");
+  outcome.counts = check_trace(deployment.run_history.log(), scenario, deployment.application,
+                               watch.faults(scenario.storm, held_messages));
   outcome.digest = world.digest();
   return outcome;
 }

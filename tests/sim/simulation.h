@@ -20,20 +20,10 @@ struct Sabotage {
   std::function<void(Deployment&)> before_checks;
 };
 
-// Unless a user sets a deadline, silent hosts are waited for while the rings last.
-enum class Deadline { kSet, kNone };
-
-// Throws Violation if a promise is broken. `verbose` logs every fault and what the nodes log.
-Outcome simulate(uint64_t seed, bool verbose = false, const Sabotage& sabotage = {},
-                 Deadline deadline = Deadline::kSet);
-
-// The same with real recorders, in a program whose steps the clock must sometimes stand in for.
-// A `rough` one also has late ranks and agents, ranks without steps or ticks, slow disks and links,
-// and so gaps.
-Outcome simulate_timed(uint64_t seed, bool verbose, bool rough = false,
-                       Deadline deadline = Deadline::kSet);
+// Throws Violation if a promise is broken.
+Outcome simulate(uint64_t seed, const Choices& chosen = {}, const Sabotage& sabotage = {});
 
 // The same for a whole `laggard run`, whose supervisors place and replace the roles.
-Outcome simulate_job(uint64_t seed, bool verbose);
+Outcome simulate_job(uint64_t seed, const Choices& chosen = {});
 
 }  // namespace laggard::sim

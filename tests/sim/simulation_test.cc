@@ -15,7 +15,7 @@ using testing::HasSubstr;
 std::string first_violation(const Sabotage& sabotage) {
   for (uint64_t seed = 0; seed < 50; ++seed) {
     try {
-      simulate(seed, false, sabotage);
+      simulate(seed, {}, sabotage);
     } catch (const Violation& violation) {
       return violation.what();
     }
@@ -37,7 +37,7 @@ TEST(Simulation, ASeedReplaysExactly) {
     const uint64_t digest = simulate(seed).digest;
     EXPECT_NE(digest, simulate(seed + 100).digest);
     EXPECT_EQ(digest, simulate(seed).digest);
-    EXPECT_EQ(simulate_job(seed, false).digest, simulate_job(seed, false).digest);
+    EXPECT_EQ(simulate_job(seed).digest, simulate_job(seed).digest);
   }
 }
 

@@ -15,13 +15,21 @@ struct TraceCounts {
   uint64_t gap_steps = 0;
   uint64_t clock_steps = 0;
   uint64_t changes_of_kind = 0;
+
+  TraceCounts& operator+=(const TraceCounts& other);
 };
 
-// No two blocks list the same rank as leaving. Readers before release 1.3 would count it twice.
-void check_departures(const std::string& bytes);
+// What the faults did. They may excuse a gap or a poor schedule, but never a wrong value.
+struct Faults {
+  Time ended_at{};
+  bool moved_clocks = false;
+  bool held_messages = false;
+  // The run's clock starts anew if all who knew it are gone.
+  bool reset_run_clock = false;
+};
 
-// Faults ended at `healed_at`. Throws Violation if a promise is broken.
+// Throws Violation if a promise is broken.
 TraceCounts check_trace(const std::string& bytes, const Scenario& scenario,
-                        const Application& application, Time healed_at);
+                        const Application& application, const Faults& faults);
 
 }  // namespace laggard::sim

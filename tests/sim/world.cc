@@ -33,7 +33,7 @@ Machine::Machine(World& world, size_t id, net::Address address, Time tick, Progr
       random_(world.random.next()),
       clock_offset_(world.random.between(1h, 1000h)) {}
 
-Time Machine::now() { return world_.now() + clock_offset_; }
+Time Machine::now() { return world_.now() + clock_offset_ + jumped_; }
 
 uint64_t Machine::random() { return random_.next(); }
 
@@ -56,7 +56,7 @@ void Machine::offload(std::function<void()> work, std::function<void()> done) {
 }
 
 void Machine::start() {
-  if (node_) return;
+  if (node_ || is_removed_) return;
   ++life_;
   world_.label_log(address_);
   spdlog::info("starts");
@@ -96,6 +96,7 @@ void Machine::run(uint64_t life, std::function<void()> event) {
   if (node_ && node_->done()) {
     spdlog::info("exits");
     crash(restarts_after_exit ? world_.random.spread(10ms, 2s) : 1000h);
+    if (after_exit) after_exit();
   }
 }
 
@@ -124,6 +125,12 @@ void Machine::crash(Time downtime) {
   world_.after(downtime, [this, life = ++life_] {
     if (life == life_) start();
   });
+}
+
+void Machine::remove() {
+  is_removed_ = true;
+  held_.clear();
+  node_.reset();
 }
 
 void Machine::request_stop() {

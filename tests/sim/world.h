@@ -43,7 +43,10 @@ class Machine final : public net::Io {
   void crash(Time downtime);
   void request_stop();
   void pause(Time duration);
-  void jump_clock(Time by) { clock_offset_ += by; }
+  void jump_clock(Time by) { jumped_ += by; }
+  bool has_clock_jumped() const { return jumped_ != 0s; }
+  // Kills the process for good, and nobody is told.
+  void remove();
   // Ends any pause or downtime now.
   void revive();
 
@@ -54,7 +57,8 @@ class Machine final : public net::Io {
   bool loses_power_on_halt = false;
   bool restarts_after_exit = true;
   std::function<void()> after_event;
-  Time work_takes{};  // Each job of a worker thread, such as a write to a busy disk.
+  std::function<void()> after_exit;  // Of its own accord.
+  Time work_takes{};                 // Each job of a worker thread, such as a write to a busy disk.
   // Of each connection on which it sends. Without a rate, messages do not queue.
   Time link_delay{};
   uint64_t link_bytes_a_second = 0;
@@ -82,7 +86,9 @@ class Machine final : public net::Io {
   Random random_;  // Its own, so that the same messages make it do the same in another world.
   std::unique_ptr<net::Node> node_;
   uint64_t life_ = 0;
-  Time clock_offset_;
+  const Time clock_offset_;
+  Time jumped_{};
+  bool is_removed_ = false;
   Time paused_until_{};
   std::deque<std::function<void()>> held_;  // What happened during a pause.
 };

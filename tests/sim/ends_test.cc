@@ -1,0 +1,154 @@
+// Ranks that finish or die, and hosts that are given back or lost. Each test is a bug that once
+// was.
+#include <gmock/gmock.h>
+
+#include "sim/named_run.h"
+
+namespace laggard::sim {
+namespace {
+
+using Gait = Phase::Gait;
+
+constexpr uint64_t kSeeds = 4;
+
+// The three ranks of host 1 end all their steps in 5 s, and the one of host 0 takes 50 s.
+Scenario host_far_ahead() {
+  Scenario scenario = plain_scenario(4, 2);
+  scenario.steps = 250;
+  scenario.settings.tile_ranks = 1;
+  scenario.adapt = [](Program& program) {
+    for (Part& part : program.parts) {
+      part.host = &part == &program.parts.front() ? 0 : 1;
+      if (part.host == 1) part.step_time = 20ms;
+    }
+    program.stays[1] = {Stay::End::kGivenBack, 1s};
+  };
+  return scenario;
+}
+
+TEST(GivenBackHost, DISABLED_KeepsItsRowsThroughOutagesOfTwoStores) {
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
+    NamedRun run(seed, host_far_ahead());
+    ASSERT_TRUE(run.run_until_gone(1));
+    for (Time at = 15s; at < 46s; at += 9s) {
+      run.world.run_until(at);
+      for (const uint32_t store : {0, 1}) run.deployment.stores[store]->pause(6s);
+    }
+    EXPECT_EQ(run.finish().saved_steps, run.scenario.steps) << seed;
+  }
+}
+
+TEST(GivenBackHost, DISABLED_KeepsItsRowsThroughTheFailureOfALeaf) {
+  for (const uint32_t victim : {0, 1}) {
+    NamedRun run(victim, host_far_ahead());
+    ASSERT_TRUE(run.run_until_gone(1));
+    run.deployment.aggregators[victim]->crash(1h);
+    EXPECT_EQ(run.finish().saved_steps, run.scenario.steps) << victim;
+  }
+}
+
+TEST(GivenBackHost, DISABLED_KeepsItsRowsThoughNoAggregatorRunsWhenItGoes) {
+  NamedRun run(0, host_far_ahead());
+  run.world.run_until(4s);
+  for (Machine* aggregator : run.deployment.aggregators) aggregator->crash(30s);
+  ASSERT_TRUE(run.run_until_gone(1));
+  EXPECT_EQ(run.finish().saved_steps, run.scenario.steps);
+}
+
+// The checker fails a run of equal steps that has ticks.
+TEST(GivenBackHost, DISABLED_LeavesEqualStepsAloneThoughAnAggregatorFailsAsItGoes) {
+  for (Time after = 0ms; after < 2s; after += 250ms) {
+    Scenario scenario = plain_scenario(6, 3);
+    scenario.phases = {{Gait::kEqual, 20s}};
+    scenario.aggregators = 3;
+    scenario.settings.tile_ranks = 2;
+    scenario.adapt = [](Program& program) {
+      for (Part& part : program.parts) part.ends_at = part.host == 2 ? 6s : part.ends_at;
+      program.stays[2].end = Stay::End::kGivenBack;
+    };
+    NamedRun run(0, scenario);
+    run.world.run_until(6s + after);
+    for (const uint32_t index : {1, 2}) run.deployment.aggregators[index]->pause(10s);
+    EXPECT_EQ(run.finish().gap_steps, 0) << after / 1ms;
+  }
+}
+
+// The checker requires each finished rank's windows and tail to add up to its life.
+TEST(Tail, DISABLED_IsKeptHoweverShort) {
+  for (const Time tail : {3ms, 80ms, 600ms}) {
+    Scenario scenario = plain_scenario(2, 1);
+    scenario.phases = {{Gait::kEqual, 3s}, {Gait::kHang, 3s + tail}};
+    scenario.step_time = 1ms;
+    scenario.adapt = [](Program& program) {
+      for (Part& part : program.parts) part.ends_with_a_call = part.adds = false;
+    };
+    const TraceCounts counts = NamedRun(0, scenario).finish();
+    EXPECT_EQ(counts.gap_steps, 0);
+    EXPECT_EQ(counts.clock_steps, 0);
+  }
+}
+
+// Beside four servers, 25 ranks set up for 100 steps, and one of them finishes after 50. Then half
+// of the others turn to other work.
+TEST(Groups, DISABLED_StillFormAfterARankHasFinished) {
+  constexpr uint32_t kFinisher = 24;
+  Scenario scenario = plain_scenario(29, 1);
+  scenario.steps = 500;
+  scenario.adapt = [](Program& program) {
+    for (uint32_t rank = 0; rank < program.parts.size(); ++rank) {
+      program.parts[rank].values = [rank](uint64_t step) {
+        Values ns{};
+        ns[rank > kFinisher ? 3 : rank >= 12 && step >= 100 ? 2 : 0] = 4'000'000 + 1'000 * rank;
+        return ns;
+      };
+    }
+    program.parts[kFinisher].steps = 50;
+  };
+  NamedRun run(0, scenario);
+  run.finish();
+  const query::Trace trace = run.trace();
+  EXPECT_EQ(trace.group_of(0), trace.group_of(11));
+  EXPECT_EQ(trace.group_of(12), trace.group_of(23));
+  EXPECT_NE(trace.group_of(0), trace.group_of(12));
+}
+
+TEST(Death, DISABLED_OfAWorkerCostsOnlyTheStepThatItCutsShort) {
+  Scenario scenario = plain_scenario(8, 2);
+  scenario.steps = 200;
+  scenario.adapt = [](Program& program) {
+    for (const uint32_t rank : {2, 7}) {
+      program.parts[rank].steps = 10 * rank;
+      program.parts[rank].fate = Fate::kDies;
+    }
+  };
+  EXPECT_EQ(NamedRun(0, scenario).finish().saved_steps, 198);
+}
+
+// An outage of the only aggregator has made the ticks long.
+TEST(Death, DISABLED_OfRanksSecondsApartLosesNoTick) {
+  Scenario scenario = scenario_in_ticks(2, 1, 16s, [](Program& program) {
+    for (Part& part : program.parts) part.fate = Fate::kDies;
+    program.parts[0].ends_at = 14s;
+  });
+  scenario.aggregators = 1;
+  scenario.ring_rows = 64;
+  NamedRun run(0, scenario);
+  run.world.run_until(2s);
+  run.deployment.aggregators[0]->crash(14s);
+  EXPECT_EQ(run.finish().gap_steps, 0);
+  EXPECT_GT(Time(run.trace().elapsed_ns()), 15s);
+}
+
+// Above 1,024 ranks, agents once sent rows only every 10 s. The checker allows 3 s.
+TEST(LostHost, DISABLED_OfALargeRunTakesThreeSecondsAtMost) {
+  for (Time at = 20s; at < 31s; at += 2500ms) {
+    Scenario scenario = plain_scenario(1040, 2);
+    scenario.step_time = 1s;
+    scenario.steps = 50;
+    scenario.adapt = [at](Program& program) { program.stays[1] = {Stay::End::kLost, at}; };
+    EXPECT_GE(NamedRun(0, scenario).finish().saved_steps, (at - 3s - kAllStarted) / 1s) << at / 1ms;
+  }
+}
+
+}  // namespace
+}  // namespace laggard::sim

@@ -1,0 +1,327 @@
+// The lives of timed processes. Whatever schedules the roots chose, each process's windows and gaps
+// must be its life, cut into parts: exactly, in order, and with nothing left out or twice.
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+#include "sim/life_check.h"
+#include "sim/violation.h"
+
+namespace laggard::sim {
+namespace {
+
+using Cause = format::Gap;
+using State = Truth::State;
+
+// Half a tick of rounding on each of two hosts, a tick of drift, and a message's way.
+constexpr Time kTicksAgreeWithin = 50ms;
+// Ranks start apart, and hosts' clocks drift.
+constexpr Time kTimesAgreeWithin = 400ms;
+// Rows are not given up for the sake of a ring that is emptier than this.
+constexpr double kPressedRing = 0.25;
+
+int64_t spent_in(Values ns) {
+  ns[kAddedRegion] = 0;
+  return std::reduce(ns.begin(), ns.end());
+}
+
+int64_t added_until(const Process& process, int64_t ns) {
+  int64_t sum = 0;
+  for (const Truth::Addition& addition : process.additions)
+    sum += addition.at_ns <= ns ? addition.ns : 0;
+  return sum;
+}
+
+int64_t last_step_end_ns(const Process& process) {
+  return process.steps.empty() ? process.start_ns : process.steps.back().end_ns;
+}
+
+class TimedLifeCheck final : public LifeCheck {
+ public:
+  explicit TimedLifeCheck(const Evidence& evidence)
+      : evidence_(evidence), trace_(evidence.trace), processes_(evidence.processes()) {
+    for (const Process& process : processes_) places_.push_back({process.start_ns, 0});
+  }
+
+  void take_gap(const query::Window& window) override {
+    check_cause(window);
+    end_stretch();
+    follows_gap_ = has_gap_ = true;
+    has_death_gap_ |= window.gap->cause == Cause::PROCESS_DIED;
+  }
+
+  void take_saved(const query::Window& window, const query::BlockReader& reader) override {
+    require(!has_death_gap_ || evidence_.scenario.rough || evidence_.scenario.with.lives,
+            "step {} is saved after a death", window.steps.first);
+    read_values(window, reader);
+    const bool by_clock = reader.block().cut() == query::Cut::kClock;
+    (by_clock ? has_ticks_ : has_own_steps_) = true;
+    if (by_clock) longest_tick_ = std::max(longest_tick_, Time(reader.block().tick_ns));
+    check_presence(window.steps.first);
+    if (follows_gap_ && by_clock) return add_to_stretch(window);
+    const auto own_step = static_cast<size_t>(trace_.times(window)[0].label);
+    if (follows_gap_) find_places(own_step);
+    move_on(window.steps.first, by_clock ? std::nullopt : std::optional(own_step));
+  }
+
+  // take_saved() has held these against each life.
+  ValuesByRank truth_of(StepRange /*steps*/) const override { return values_; }
+
+  void take_end() override {
+    end_stretch();
+    check_length();
+    if (!follows_gap_ && !(trace_.state() == "interrupted" && evidence_.may_be_cut_short())) {
+      for (const Process& process : processes_) check_tail(process);
+    }
+    const bool has_steps =
+        std::ranges::any_of(processes_, [](const Process& each) { return !each.steps.empty(); });
+    const bool keeps_steps = std::ranges::any_of(
+        processes_, [](const Process& each) { return each.part.windows == Windows::kSteps; });
+    require(!has_ticks_ || !has_steps || !has_equal_steps() || evidence_.faults.moved_clocks,
+            "equal steps were cut by the clock");
+    require(has_steps || !has_own_steps_ || keeps_steps, "steps came from nowhere");
+  }
+
+ private:
+  // How far the windows so far reach into one life.
+  struct Place {
+    int64_t ns = 0;
+    int64_t added_ns = 0;
+  };
+  // The ticks that follow a gap, without the first. Where they begin in a life is known only by
+  // the trace's own clock.
+  struct Stretch {
+    Time begin{}, end{};
+    std::vector<Time> spent;  // By rank.
+  };
+
+  static std::pair<Time, Time> life_of(const Process& process) {
+    return {process.clock.time_at(process.start_ns), process.state == State::kHung
+                                                         ? Time::max() / 2
+                                                         : process.clock.time_at(process.end_ns)};
+  }
+
+  std::pair<Time, Time> life_of_run() const {
+    std::pair life(Time::max(), Time::min());
+    for (const Process& process : processes_) {
+      life = {std::min(life.first, life_of(process).first),
+              std::max(life.second, life_of(process).second)};
+    }
+    return life;
+  }
+
+  bool has_equal_steps() const {
+    const Scenario& scenario = evidence_.scenario;
+    const auto is_equal = [](Phase phase) { return phase.gait == Phase::Gait::kEqual; };
+    // One that hangs before its first step is like a server, which marks none.
+const auto leaves_the_choice = [](const Process& process) { return process.part.windows != Windows::kClock && process.part.marks_steps && (process.has_known_end() || !process.steps.empty());
+    };
+    return !scenario.rough && std::ranges::all_of(scenario.phases, is_equal) &&
+           std::ranges::all_of(processes_, leaves_the_choice);
+  }
+
+  // The trace's clock is the age of the oldest rank that still runs.
+  bool has_true_times() const {
+    return std::ranges::all_of(
+        processes_, [](const Process& each) { return each.part.starts_at <= kAllStarted; });
+  }
+
+  // With so few ranks, the lists of the slowest hold every value.
+  void read_values(const query::Window& window, const query::BlockReader& reader) {
+    values_.assign(processes_.size(), {});
+    for (size_t region = 0; region < kRegionNames.size(); ++region) {
+      const auto column = trace_.column_of(kRegionNames[region]);
+      if (!column) continue;
+      const Tally tally = reader.tally(reader.summary().windows, window.plane, *column);
+      for (const RankValue& listed : tally.slowest()) values_[listed.rank][region] = listed.ns;
+    }
+  }
+
+  // Before the step is added to the lives.
+  void check_presence(uint64_t step) const {
+    for (const Process& process : processes_) {
+      if (!trace_.presence().has(process.rank, step)) {
+        require(process.has_known_end() && values_[process.rank] == Values{},
+                "rank {} is absent from step {}, in which it lived", process.rank, step);
+      } else if (evidence_.scenario.with.lives && !follows_gap_) {
+        require(!process.has_known_end() || places_[process.rank].ns < process.end_ns ||
+                    process.end_ns == process.start_ns,
+                "rank {} is present in step {}, after its end", process.rank, step);
+      }
+    }
+  }
+
+  // `own_step` is empty for a tick.
+  void move_on(uint64_t step, std::optional<size_t> own_step) {
+    Time earliest = Time::max(), latest = Time::min();
+    for (const Process& process : processes_) {
+      Place& place = places_[process.rank];
+      Values ns = values_[process.rank];
+      const int64_t from_ns = place.ns, to_ns = place.ns += spent_in(ns);
+      place.added_ns += std::exchange(ns[kAddedRegion], 0);
+      require(to_ns <= process.end_ns && ns == process.spent_between(from_ns, to_ns),
+              "step {} is no part of the life of rank {}", step, process.rank);
+      require(place.added_ns <= added_until(process, to_ns),
+              "step {} has time that rank {} had not added yet", step, process.rank);
+      if (to_ns == process.end_ns && process.has_known_end()) continue;
+      if (own_step) {
+        check_own_step(process, step, *own_step, from_ns);
+        continue;
+      }
+      // Nobody may have seen the very moment of a death.
+      if (process.state == State::kDied && to_ns >= process.last_call_ns) continue;
+      // The step that leads back from the clock ends with a step, not with a tick.
+      if (to_ns == from_ns ||
+          std::ranges::binary_search(process.steps, to_ns, {}, &Truth::Step::end_ns))
+        continue;
+      earliest = std::min(earliest, process.clock.time_at(to_ns));
+      latest = std::max(latest, process.clock.time_at(to_ns));
+    }
+    require(evidence_.faults.held_messages || latest <= earliest ||
+                latest - earliest <= kTicksAgreeWithin,
+            "the ranks end tick {} at very different times", step);
+  }
+
+  void check_own_step(const Process& process, uint64_t step, size_t own_step,
+                      int64_t from_ns) const {
+    const Place& place = places_[process.rank];
+    const bool is_absent = own_step >= process.steps.size() && process.has_known_end() &&
+                           place.ns == from_ns && evidence_.scenario.with.lives;
+    require(is_absent ||
+                (own_step < process.steps.size() && place.ns == process.steps[own_step].end_ns &&
+                 place.added_ns == added_until(process, place.ns)),
+            "step {} is not the step {} of rank {}", step, own_step, process.rank);
+  }
+
+  // A step of the program says exactly where each life goes on.
+  void find_places(size_t own_step) {
+    end_stretch();
+    follows_gap_ = false;
+    for (const Process& process : processes_) {
+      const int64_t ns = own_step == 0                     ? process.start_ns
+                         : own_step > process.steps.size() ? process.end_ns
+                                                           : process.steps[own_step - 1].end_ns;
+      places_[process.rank] = {ns, added_until(process, ns)};
+    }
+  }
+
+  void add_to_stretch(const query::Window& window) {
+    const Time end(trace_.times(window)[0].end_ns);
+    if (!stretch_) {
+      stretch_ = {end, end, std::vector<Time>(values_.size())};
+      return;
+    }
+    stretch_->end = end;
+    for (size_t rank = 0; rank < values_.size(); ++rank)
+      stretch_->spent[rank] += Time(spent_in(values_[rank]));
+  }
+
+  void end_stretch() {
+    const std::optional<Stretch> stretch = std::exchange(stretch_, std::nullopt);
+    if (!stretch || evidence_.faults.reset_run_clock) return;
+    const auto [start, end] = life_of_run();
+    for (const Process& process : processes_) {
+      const auto [began, ended] = life_of(process);
+      const Time lived = std::max(
+          std::min(ended, start + stretch->end) - std::max(began, start + stretch->begin), Time{});
+      const Time spent = stretch->spent[process.rank];
+      // Whatever the trace's clock, a rank that lived throughout the run spent all of the time.
+      const bool is_known =
+          has_true_times() || (began < start + kTimesAgreeWithin && ended >= end - 100ms);
+      require(!is_known || std::chrono::abs(spent - lived) <= 2 * kTimesAgreeWithin + longest_tick_,
+              "rank {} spent {} ms in the ticks after a gap, which hold {} ms of it", process.rank,
+              lived / 1ms, spent / 1ms);
+    }
+  }
+
+  void check_length() const {
+    const Scenario& scenario = evidence_.scenario;
+    // Only calendars tell steps that lie beside a finished rank's last from those of a late rank.
+    const bool may_overlap = !scenario.calendars_agree && scenario.has_phase(Phase::Gait::kUnequal);
+    if (may_overlap || evidence_.faults.reset_run_clock) return;
+    const auto [began, ended] = life_of_run();
+    const Time elapsed(trace_.elapsed_ns());
+    const bool is_whole = trace_.state() == "finished" && has_true_times() &&
+                          !trace_.windows().empty() && trace_.windows().back().saved();
+    require(elapsed <= ended - began + kTimesAgreeWithin &&
+                (!is_whole || elapsed >= ended - began - kTimesAgreeWithin),
+            "a run of {} ms is saved as one of {} ms", (ended - began) / 1ms, elapsed / 1ms);
+  }
+
+  // The trace does not end in a gap, so nothing is missing but a step that never ended.
+  void check_tail(const Process& process) const {
+    const Place& place = places_[process.rank];
+    const bool is_finished = process.state == State::kFinished;
+    const int64_t owed_ns = is_finished ? process.end_ns : last_step_end_ns(process);
+    if (evidence_.application.has_open_ends() || (!is_finished && !evidence_.scenario.with.lives) ||
+        (trace_.state() != "finished" && !evidence_.scenario.with.lives))
+      return;
+    require(
+        place.ns >= owed_ns && (!is_finished || place.added_ns == added_until(process, owed_ns)),
+        "the last {} ns of rank {} are lost", owed_ns - place.ns, process.rank);
+  }
+
+  // When the windows so far end, as far as that is known.
+  Time reached() const {
+    Time latest{};
+    for (const Process& process : processes_)
+      latest = std::max(latest, process.clock.time_at(places_[process.rank].ns));
+    return latest;
+  }
+
+  bool is_true_of(const Process& process, Cause::Cause cause) const {
+    switch (cause) {
+      case Cause::PROCESS_DIED:
+        return process.state == State::kDied &&
+               (follows_gap_ || places_[process.rank].ns >= last_step_end_ns(process) ||
+                !evidence_.scenario.with.lives);
+      case Cause::RING_FULL:
+        return process.fullest >= kPressedRing ||
+               (!evidence_.scenario.with.grid && evidence_.application.has_open_ends());
+      case Cause::MISSING:
+        return process.state == State::kHung || evidence_.host_of(process).is_lost();
+      default:
+        return false;
+    }
+  }
+
+  void check_cause(const query::Window& window) const {
+    const query::Gap& gap = *window.gap;
+    const bool is_true = std::ranges::any_of(processes_, [&](const Process& process) {
+      return (gap.more_missing || names(gap, process.rank)) && is_true_of(process, gap.cause);
+    });
+    // Only a rough run, or one that waits for a rank in vain, has rings that can fill.
+    const bool may_fill = evidence_.scenario.rough || evidence_.application.has_open_ends();
+    if (is_true && (gap.cause != Cause::RING_FULL || may_fill)) return;
+    require(gap.cause == Cause::MISSING, "step {} is a gap for a false reason: {}",
+            window.steps.first, gap.reason());
+    const bool rings_filled = std::ranges::any_of(
+        processes_, [](const Process& each) { return each.fullest >= kPressedRing; });
+    const bool has_late_ranks = !has_true_times();
+    require(evidence_.scenario.rough &&
+                (rings_filled || evidence_.is_overdue(reached()) ||
+                 (has_late_ranks && evidence_.scenario.settings.deadline_seconds < 900)),
+            "step {} was given up although its rows could have waited", window.steps.first);
+  }
+
+  const Evidence& evidence_;
+  const query::Trace& trace_;
+  const std::deque<Process>& processes_;
+  std::vector<Place> places_;  // By rank. While `follows_gap_`, those before that gap.
+  ValuesByRank values_;
+  std::optional<Stretch> stretch_;
+  Time longest_tick_{};
+  bool follows_gap_ = false;
+  bool has_gap_ = false;
+  bool has_death_gap_ = false;
+  bool has_ticks_ = false;
+  bool has_own_steps_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<LifeCheck> check_timed_lives(const Evidence& evidence) {
+  return std::make_unique<TimedLifeCheck>(evidence);
+}
+
+}  // namespace laggard::sim
