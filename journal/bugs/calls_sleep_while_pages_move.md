@@ -11,4 +11,5 @@ in none of 20 without that.
 of the whole machine, `vm.compact_unevictable_allowed`, exempts locked pages. The fault suite lets a sleep pass if the same call had a minor fault while the
 kernel moved pages, so another sleep could hide there. `tests/test_recorder.py` shows by itself that the calls never enter the kernel.
 
-**Test** `tests/bugs/call_cost/calls_sleep_while_pages_move.py`, which is expected to fail.
+**Test** `tests/bugs/call_cost/calls_sleep_while_pages_move.py`, which
+checks that no call sleeps once the pages have arrived.

@@ -9,4 +9,5 @@
 **Still open** [Stalls at random](diff_ignores_stalls_in_noise.md) now count as noise, and `diff` says when time off the core has a part in a change. A verdict of `unknown`
 for those cases would also hide a real slowdown on a host that is always overfull, so the verdict stays. A neighbour that only takes memory bandwidth leaves no mark in a trace at all.
 
-**Test** `Diff.SaysWhenCoresWereTakenAway`, and `tests/bugs/diff/diff_on_a_busy_machine.py`, which is expected to fail.
+**Test** `Diff.SaysWhenCoresWereTakenAway`, and `tests/bugs/diff/diff_on_a_busy_machine.py`, which
+checks that `diff` names the machine's part.

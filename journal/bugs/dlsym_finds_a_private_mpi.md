@@ -10,4 +10,5 @@
 them. Hiding the wrappers of every late MPI [was tried](../../experiments/launches-and-signals). The script passed, but a program
 that loads MPI globally and looks its calls up lost its whole trace.
 
-**Test** `dlsym_finds_a_private_mpi.py`, which is expected to fail.
+**Test** `dlsym_finds_a_private_mpi.py`, which
+checks that a call which is found so works.

@@ -12,5 +12,5 @@ outlive it, and is as it was. **Above 1,024 ranks the 10 s remain.** With an exc
 lost 0.85 to 1.1% at a barrier every 200 ms and 2.1 to 2.6% at 10 ms, so the 1% forbids it. Rows that have not left a host go with it, so no change but sending can
 mend that. Sending on every other beat would, by those figures, still pass the 1% at 10 ms.
 
-**Test** `ends/lost_host_in_a_rest`; `Rest.LetsALostHostOfASmallRunTakeTwoStepsAtMost`. `ends/lost_host_of_a_large_run` is
-expected to fail.
+**Test** `ends/lost_host_in_a_rest`; `Rest.LetsALostHostOfASmallRunTakeTwoStepsAtMost`. `ends/lost_host_of_a_large_run`
+checks that no more than those 10 s are lost.

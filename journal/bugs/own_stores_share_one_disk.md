@@ -15,4 +15,5 @@ promise. Likewise `simulate` and `replay` without a pace or a `--work-dir` sync 
 folder to read from and report nothing as saved before then, and their input can be played again, so syncs would cost
 [most of their speed](../pipeline-speed.md) to protect nothing.
 
-**Test.** `tests/bugs/stores/own_stores_share_one_disk.py`, which is expected to fail.
+**Test.** `tests/bugs/stores/own_stores_share_one_disk.py`, which
+checks that the damage is told, and costs only its own block.

@@ -11,4 +11,5 @@ test's program lasts two seconds.
 **Still open** The time stays with the function that enclosed it, with its error, so nothing false is said. Unwinding in the
 process would break the 10 µs. The test's program now waits for the agent's first look, and its checks are unchanged.
 
-**Test** `tests/bugs/function_names/paths_merge_before_the_first_look.py`, which is expected to fail.
+**Test** `tests/bugs/function_names/paths_merge_before_the_first_look.py`, which
+checks that the time stays with their caller, and that neither gets the other's.

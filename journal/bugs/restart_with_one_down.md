@@ -23,4 +23,5 @@ host. After a crash there is no note at all.
 So this is the price of recovering from old disks. Rows wait in the
 rings, and a job with `--out` gets its file.
 
-**Test** `tests/bugs/stores/restart_with_one_down.py` still fails.
+**Test** `tests/bugs/stores/restart_with_one_down.py`
+checks that saving only pauses: once all three are up it goes on, with no gap.

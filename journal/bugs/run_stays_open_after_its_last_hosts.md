@@ -8,4 +8,5 @@
 
 **Still open** An end cannot be taken back. To save one at the deadline lost 267 of 350 steps of a job that was still running.
 
-**Test** `ends/run_stays_open_after_its_last_hosts`, which is expected to fail.
+**Test** `ends/run_stays_open_after_its_last_hosts`, which
+checks that the run stays open, and that `close` ends it with all that was saved.

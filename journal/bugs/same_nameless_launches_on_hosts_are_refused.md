@@ -12,4 +12,5 @@ order. Parting them by the pause between their starts, as on one host, [was trie
 The script passed. But when the launches reached the second host in the opposite order, each trace had one rank of each,
 unmarked. `MASTER_PORT` now counts in the digest, which parts PyTorch's launches. Others need `LAGGARD_LAUNCH_NAME`.
 
-**Test** `same_nameless_launches_on_hosts_are_refused.py`, which is expected to fail.
+**Test** `same_nameless_launches_on_hosts_are_refused.py`, which
+checks that they are refused, with the advice to name them.

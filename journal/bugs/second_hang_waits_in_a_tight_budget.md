@@ -9,4 +9,5 @@
 **Still open** It cannot be had together with the budget. Saving at 6 s regardless [made gaps](long_steps_burn_budget.md) of 3
 steps in 8. The steps wait in the rings, and SIGTERM or the ranks' death saves them. They are lost only if the tracer dies too.
 
-**Test** `budget/second_hang_waits_in_a_tight_budget`, which is expected to fail.
+**Test** `budget/second_hang_waits_in_a_tight_budget`, which
+checks that the steps are saved by then.

@@ -12,4 +12,5 @@ than that.
 rests saved for the 1%. We also looked for a mark that outlasts the stop, in a process's `stat`, `status`, `sched` and `schedstat` before and after one.
 Only its count of switches and its times had changed, as after any sleep.
 
-**Test** `tests/bugs/report/short_stops_lose_their_name.py`, which is expected to fail.
+**Test** `tests/bugs/report/short_stops_lose_their_name.py`, which
+checks that each stop is listed as a stall, and that no other rank is said to have been stopped.

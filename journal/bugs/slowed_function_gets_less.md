@@ -11,4 +11,5 @@ and counts in the stated error.
 A [stale share of queueing](blocked_rank_is_placed_in_main.md) has been mended since, and hosts now agree on callers. The plantings were not run again, and
 sampling on Arm has still never run there.
 
-**Test** `tests/bugs/function_names/slowed_function_gets_less.py`, which is expected to fail now and then.
+**Test** `tests/bugs/function_names/slowed_function_gets_less.py`, which
+checks that what the function lacks is within its stated error.

@@ -15,5 +15,6 @@ bits a rank for work and 13.6 for waits, with every rank's load given for free a
 widens windows, each of which keeps its 2% and its exact lists. `windows`, `error_ns`, Python's `errors()` and the
 viewer mark the single steps as estimates.
 
-**Test.** `tests/bugs/budget/steps_lose_their_bound.py`. It is expected to fail. `test_readers_agree.py`
+**Test.** `tests/bugs/budget/steps_lose_their_bound.py`
+checks that each widened window keeps its 2%, and that each single step is within the error that is stated for it. `test_readers_agree.py`
 holds every reader's stated error to the truth on each rung.

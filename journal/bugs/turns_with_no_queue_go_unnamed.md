@@ -8,4 +8,5 @@
 
 **Still open** The test of sorted waits, which mended [the lock](few_ranks_at_a_lock_get_an_all_clear.md), cannot see either. The size of the waiting alone fits by chance among few ranks.
 
-**Test** `tests/bugs/report/turns_with_no_queue_go_unnamed.py`, which is expected to fail.
+**Test** `tests/bugs/report/turns_with_no_queue_go_unnamed.py`, which
+checks that no rank is blamed instead: there is no finding, or one of uneven steps.

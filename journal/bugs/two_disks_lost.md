@@ -12,4 +12,5 @@ failed store stop all saving. The loss is no longer silent. [The stores tell of 
 mark the runs that were open, and [a live job marks the gap](two_disks_restored_under_a_live_job.md). The names of runs that the
 third store never heard of cannot be known.
 
-**Test** `tests/bugs/stores/two_disks_lost.py` still fails. `tests/test_stores.py` has the notice.
+**Test** `tests/bugs/stores/two_disks_lost.py`
+checks that `runs` tells of the loss. `tests/test_stores.py` has the notice.

@@ -16,4 +16,5 @@ Only the time between the starts is left, and [that was tried](../../experiments
 over 0.25 s after the others opens a new launch. The script passed, and four ranks of one launch that a shell started
 0.3 s apart got no trace.
 
-**Test** `two_launches_mix.py`, which is expected to fail.
+**Test** `two_launches_mix.py`, which
+checks that they are saved as one launch, and that names keep them apart.

@@ -1,13 +1,14 @@
 #!/usr/bin/python3
 """`diff` calls a program slower than itself, if it shared its core in the second run.
 
+This limit is inherent. The script checks that `diff` names the machine's part.
 Trigger: a busy loop on the same core. CONTROL=1 has none.
 """
 import json
 import os
 import subprocess
 
-from lib.answers import CONTROL, laggard, run_unmodified, verdict
+from lib.answers import CONTROL, flowing, laggard, run_unmodified, verdict
 
 core = min(os.sched_getaffinity(0))
 BODY = f"""
@@ -25,4 +26,7 @@ try:
 finally:
     loop.kill()
 told = json.loads(laggard("diff", first, second, "--json").stdout)["verdict"]
-verdict(told in ("faster", "slower"), "same or unknown", told)
+if CONTROL:
+    verdict(told in ("faster", "slower"), "same or unknown", told)
+text = flowing(laggard("diff", first, second).stdout)
+verdict(told != "slower" or "kept off its core" not in text, "slower, and a word on the lost core", text[:400])

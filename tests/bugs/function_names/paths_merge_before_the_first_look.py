@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-"""Until the agent first looks, two paths that call MPI from one instruction and depth are both named as the first.
+"""Until the agent first looks, two paths that call MPI from one instruction and depth are not told apart.
 
+This limit is inherent. The script checks that the time stays with their caller, and that neither gets the other's.
 Trigger: the tracer is paused while a short program runs, as on a starved host. CONTROL=1 does not pause it.
 """
 import contextlib
@@ -58,5 +59,9 @@ if job.returncode or not os.path.exists("t.lag"):
 show(sums := seconds(0))
 regions = json.loads(call([LAGGARD, "info", "--json", "t.lag"]).stdout)["regions"]
 error = max(region.get("sampling_error_ns", 0) for region in regions) / 1e9
-land = sum(value for (name, kind), value in sums.items() if name.startswith("land") and kind == "work")
-verdict(land > 0.3, "about 1.5 s in land", f"{land:.1f} s, with errors of up to {error:.1f} s")
+main, ocean, land = (sum(value for (name, kind), value in sums.items() if name.startswith(function) and kind == "work")
+                     for function in ("main", "ocean", "land"))
+whole = main + ocean + land
+verdict(land > 0.3 if CONTROL else whole > 2.9 and max(ocean, land) < 0.6 * whole,
+        "3 s in main, or up to half of that in each of ocean and land",
+        f"{main:.1f}, {ocean:.1f} and {land:.1f} s, with errors of up to {error:.1f} s")

@@ -6,7 +6,8 @@ from pathlib import Path
 from lib.cluster import wait_for
 
 
-def lose_a_host_late_in_a_rest(lab, each, delay):
+def lose_a_host_late_in_a_rest(lab, each, delay, most_lost=2):
+    """`most_lost` counts steps of 1 s: those of the agents' beat, and one that may have been under way."""
     lab.cluster()
     lab.roles_for("h0", "h1")
     lab.launch([("h0", "s:1000:60")] * each + [("h1", "s:1000:60")] * each, delay=delay)
@@ -33,6 +34,6 @@ def lose_a_host_late_in_a_rest(lab, each, delay):
     time.sleep(25)
     saved = sum(w["steps"] for w in lab.windows() if w["state"] == "saved")
     return (
-        saved >= whole - 2,
-        f"expected all but the last two of the {whole} steps that every rank had ended; got {saved}",
+        saved >= whole - most_lost,
+        f"expected all but the last {most_lost} of the {whole} steps that every rank had ended; got {saved}",
     )
