@@ -50,4 +50,22 @@ def test_every_command_that_writes_a_file_takes_the_short_flag(laggard, command)
 
 def test_status_does_not_take_a_mistyped_name_for_a_run_without_a_root(stores):
     stores.await_three_copies()
-    assert "the stores have no run tyde" in stores("status", "--run", "tyde", status=1).stdout
+    said = stores("status", "--run", "tyde", status=1).stdout
+    assert "the stores have no run tyde" in said
+    assert "not possible" not in said
+
+
+@pytest.mark.parametrize("text, cause", [
+    ('{"secret_file": "s",\n "stores": ["a:1" "b:1"]}', "it is not valid JSON at line 2, column 23"),
+    ('{"secret_file": "s", "stores": [', "it ends in the middle of its JSON"),
+    ("", "it is empty"),
+    ("[]", "its JSON is not an object in braces"),
+    ('{"secret_file": "s"}', 'it has no "stores"'),
+    ('{"secret_file": "s", "stores": "a:1"}', 'its "stores" must be a list of addresses'),
+    ('{"secret_file": "s", "stores": [], "run": 7}', 'its "run" must be text in double quotes'),
+])
+def test_a_broken_cluster_file_is_refused_in_plain_words(laggard, tmp_path, text, cause):
+    (tmp_path / "c.json").write_text(text)
+    said = laggard("runs", "--cluster", "c.json", status=1).stderr
+    assert f"c.json is not a cluster file: {cause}" in said
+    assert "json.exception" not in said

@@ -42,7 +42,7 @@ class EndAwareAgent final : public tree::Agent {
     next_question_ =
         unanswered_for() + std::min<net::Time>(unanswered_for(), std::chrono::minutes(5));
     const auto ask = [cluster = cluster_, ended = ended_] {
-      if (store::check_health(cluster).run(cluster.run).ended) *ended = true;
+      if (store::look_up_run(cluster, cluster.run).ended) *ended = true;
     };
     net::offload_fallible(io_, ask, [](const std::string& failure) {
       if (!failure.empty()) spdlog::warn("cannot ask the stores: {}", failure);

@@ -155,8 +155,7 @@ int run(const Flags& flags) {
                          {"regions", selection.columns.size()}};
   }
   if (flags.trace.live()) {
-    const auto listed =
-        store::check_health(flags.trace.cluster().cluster()).run(flags.trace.name());
+    const auto listed = store::look_up_run(flags.trace.cluster().cluster(), flags.trace.name());
     if (listed.records > 0) facts["bytes_on_all_stores"] = listed.bytes_on_all_stores;
   }
   write_stdout(flags.json ? facts.dump() + '\n' : for_people(trace, facts, flags.trace.live()));

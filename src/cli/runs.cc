@@ -66,7 +66,8 @@ void print_tables(const store::Health& found) {
 }
 
 int list(const Flags& flags) {
-  const store::Health found = store::check_health(flags.cluster.cluster(), store::Look::kThorough);
+  const store::Health found =
+      store::check_health(flags.cluster.cluster(), store::Look::kThorough, store::Runs::all());
   flags.json ? print_json(found) : print_tables(found);
   if (!found.can_read()) {
     std::fflush(stdout);

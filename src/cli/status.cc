@@ -29,6 +29,7 @@ struct Status {
   Json json = Json::object();
   bool can_read = true;
   bool can_save = true;
+  bool lacks_run = false;  // That is then why nothing is saved, unless the stores fail too.
 
   template <typename... Args>
   void say(const char* topic, fmt::format_string<Args...> line, Args&&... args) {
@@ -121,7 +122,9 @@ void add_run(Status& status, const net::Cluster& cluster, const store::RunListin
   status.json["run"] = cluster.run;
   status.json["state"] = state;
   if (listed.records == 0 && !root && status.can_read) {
-    status.say("run", "the stores have no run {}, or it has not started yet",
+    status.lacks_run = true;
+    status.say("run",
+               "the stores have no run {}, or it has not started yet; `laggard runs` lists theirs",
                printable(cluster.run));
   } else {
     status.say("run", "{} {} {}", printable(cluster.run), ended ? "has" : "is", state);
@@ -162,7 +165,9 @@ int show(const Flags& flags) {
     if (cluster.aggregators.empty() || cluster.run.empty()) return std::nullopt;
     return tree::RootContact(cluster).ask(tree::RootContact::News::kFresh);
   });
-  const store::Health found = store::check_health(cluster, store::Look::kThorough);
+  const store::Health found = store::check_health(
+      cluster, store::Look::kThorough,
+      cluster.run.empty() ? store::Runs::all() : store::Runs::named(cluster.run));
 
   Status status;
   add_stores(status, found);
@@ -172,7 +177,8 @@ int show(const Flags& flags) {
     add_run(status, cluster, found.run(cluster.run), root.get());
   }
   status.json["can_save"] = status.can_save;
-  if (!status.can_save) status.say("saving", "is not possible at present; rows wait in the rings");
+  if (status.lacks_run ? !found.can_save() : !status.can_save)
+    status.say("saving", "is not possible at present; rows wait in the rings");
   fmt::print("{}", flags.json ? status.json.dump() + '\n' : status.text);
   return status.can_save ? 0 : 1;
 }

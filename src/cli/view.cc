@@ -32,7 +32,7 @@ view::Pulse take_pulse(const net::Cluster& cluster, const std::string& name,
                        tree::RootContact& contact) {
   // Only the run's own cluster file names its aggregators.
   if (cluster.run != name || cluster.aggregators.empty())
-    return {store::check_health(cluster).run(name).has_root};
+    return {store::look_up_run(cluster, name).has_root};
   const auto root = contact.ask();
   return root ? view::Pulse{true, tree::whereabouts_of(root->status().progress())} : view::Pulse{};
 }

@@ -14,7 +14,7 @@ constexpr auto kBetweenQuestions = 2s;
 }  // namespace
 
 bool stores_hold_the_end(const net::Cluster& cluster) {
-  return store::check_health(cluster).run(cluster.run).stores_with_end >= 2;
+  return store::look_up_run(cluster, cluster.run).stores_with_end >= 2;
 }
 
 bool wait_for_end(const net::Cluster& cluster,

@@ -43,7 +43,8 @@ store::Reservation reserve_name(net::Cluster& cluster, bool may_rename) {
   const std::string wanted = cluster.run;
   const auto deadline = std::chrono::steady_clock::now() + kReserving;
   std::set<std::string> listed;
-  for (const store::RunListing& run : store::check_health(cluster).runs) {
+  const store::Runs namesakes{wanted, wanted + '.'};
+  for (const store::RunListing& run : check_health(cluster, store::Look::kQuick, namesakes).runs) {
     std::smatch parts;  // Its first may have been removed.
     listed.insert(std::regex_match(run.name, parts, of_a_later_launch) ? parts.str(1) : run.name);
   }

@@ -4,6 +4,7 @@
 #include <openssl/sha.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <cstring>
@@ -22,6 +23,58 @@ namespace fs = std::filesystem;
 
 constexpr size_t kLeastSecretBytes = 16;
 
+// The JSON of a cluster file. Its errors are in the user's terms, and not in the library's.
+class ClusterFile {
+ public:
+  explicit ClusterFile(const fs::path& path) : path_(path) {
+    std::ifstream file(path);
+    if (!file) throw Error("cannot read {}: {}", path.string(), std::strerror(errno));
+    if (fs::is_directory(path)) refuse("it is a folder");
+    try {
+      json_ = nlohmann::json::parse(file);
+    } catch (const nlohmann::json::parse_error& error) {
+      refuse(flaw_at(error.byte));
+    } catch (const nlohmann::json::out_of_range&) {
+      refuse("it has a number that is too large");
+    }
+    if (!json_.is_object()) refuse("its JSON is not an object in braces");
+  }
+
+  template <typename Value>
+  Value optional(const char* key, const char* form) const {
+    try {
+      return json_.value(key, Value{});
+    } catch (const nlohmann::json::type_error&) {
+      refuse(fmt::format(R"(its "{}" must be {})", key, form));
+    }
+  }
+
+  template <typename Value>
+  Value needed(const char* key, const char* form) const {
+    if (!json_.contains(key)) refuse(fmt::format(R"(it has no "{}")", key));
+    return optional<Value>(key, form);
+  }
+
+ private:
+  [[noreturn]] void refuse(const std::string& why) const {
+    throw Error("{} is not a cluster file: {}", path_.string(), why);
+  }
+
+  // The library counts bytes from 1.
+  std::string flaw_at(size_t byte) const {
+    std::ifstream file(path_);
+    std::string text(byte, '\0');
+    if (!file.read(text.data(), std::ssize(text)))
+      return file.gcount() == 0 ? "it is empty" : "it ends in the middle of its JSON";
+    text.pop_back();
+    return fmt::format("it is not valid JSON at line {}, column {}",
+                       std::ranges::count(text, '\n') + 1, byte - (text.rfind('\n') + 1));
+  }
+
+  const fs::path path_;
+  nlohmann::json json_;
+};
+
 }  // namespace
 
 HostAndPort split_address(const Address& address) {
@@ -39,21 +92,17 @@ HostAndPort split_address(const Address& address) {
 }
 
 Cluster read_cluster_file(const fs::path& path) {
-  std::ifstream file(path);
-  if (!file) throw Error("cannot read {}: {}", path.string(), std::strerror(errno));
-  try {
-    const auto json = nlohmann::json::parse(file);
-    const fs::path place = fs::absolute(path);  // The process may move before it reads them again.
-    return {.secret_file = place.parent_path() / json.at("secret_file").get<std::string>(),
-            .stores = json.at("stores").get<std::vector<Address>>(),
-            .aggregators = json.value("aggregators", std::vector<Address>{}),
-            .run = json.value("run", ""),
-            .run_identity = json.value("run_identity", ""),
-            .trace_file = json.value("trace_file", ""),
-            .file = place};
-  } catch (const nlohmann::json::exception& error) {
-    throw Error("{} is not a cluster file: {}", path.string(), error.what());
-  }
+  const ClusterFile file(path);
+  const fs::path place = fs::absolute(path);  // The process may move before it reads them again.
+  constexpr const char* kAddresses = R"(a list of addresses, such as ["io1:7100", "io2:7100"])";
+  constexpr const char* kText = "text in double quotes";
+  return {.secret_file = place.parent_path() / file.needed<std::string>("secret_file", kText),
+          .stores = file.needed<std::vector<Address>>("stores", kAddresses),
+          .aggregators = file.optional<std::vector<Address>>("aggregators", kAddresses),
+          .run = file.optional<std::string>("run", kText),
+          .run_identity = file.optional<std::string>("run_identity", kText),
+          .trace_file = file.optional<std::string>("trace_file", kText),
+          .file = place};
 }
 
 void write_cluster_file(const fs::path& path, const Cluster& cluster) {

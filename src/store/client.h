@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -45,9 +46,11 @@ struct StoreHealth {
   bool is_held_up = false;         // Its disk hangs, or is very slow.
   bool serves_other_runs = false;  // It is recovering only those that no peer can give it.
   uint64_t bytes = 0;              // Of all runs.
-  uint64_t records_behind = 0;     // Saved records that it has yet to copy.
-  uint64_t damaged_records = 0;    // Found damaged and not yet repaired.
-  uint64_t repaired_records = 0;   // Since it started.
+  // Saved records that it has yet to copy. Unless all runs were asked for, that is how many fewer
+  // it has than the fullest store.
+  uint64_t records_behind = 0;
+  uint64_t damaged_records = 0;   // Found damaged and not yet repaired.
+  uint64_t repaired_records = 0;  // Since it started.
 
   const char* state_name() const {
     if (state == State::kUnreachable) return "unreachable";
@@ -67,7 +70,8 @@ struct RunListing {
 
 struct Health {
   std::vector<StoreHealth> stores;  // In the cluster's order.
-  std::vector<RunListing> runs;     // By name, as far as the stores that answered know.
+  std::vector<RunListing>
+      runs;  // Those asked for, by name, as far as the stores that answered know.
 
   // One without records if they do not know it.
   RunListing run(const std::string& name) const;
@@ -80,7 +84,17 @@ struct Health {
 // still arriving, and for the stores to find out whether an idle root has gone silent.
 enum class Look { kQuick, kThorough };
 
-// Does not throw for stores that stay silent.
-Health check_health(const net::Cluster& cluster, Look look = Look::kQuick);
+// Which runs to list. The stores' work grows with their number.
+struct Runs {
+  static Runs named(const std::string& name) { return {name, std::nullopt}; }
+  static Runs all() { return {"", ""}; }
+
+  std::string name;
+  std::optional<std::string> prefix;  // Also those whose names begin so.
+};
+
+// These do not throw for stores that stay silent.
+Health check_health(const net::Cluster& cluster, Look look = Look::kQuick, const Runs& runs = {});
+RunListing look_up_run(const net::Cluster& cluster, const std::string& name);
 
 }  // namespace laggard::store

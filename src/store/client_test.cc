@@ -49,7 +49,8 @@ class Stores : public testing::Test {
 
   template <typename Holds>
   void await(Holds holds) {
-    for (int tries = 0; !holds(check_health(stores_.cluster())); ++tries) {
+    for (int tries = 0; !holds(check_health(stores_.cluster(), Look::kQuick, Runs::all()));
+         ++tries) {
       ASSERT_LT(tries, 3000);
       std::this_thread::sleep_for(std::chrono::milliseconds(20));
     }

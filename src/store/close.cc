@@ -58,7 +58,7 @@ Closed close_run(const net::Cluster& cluster, const std::string& run) {
   // Stores that answer and can write are only slow.
   const auto wait_for = [&](const std::function<bool()>& is_done) {
     for (int rounds = 0; !loop.run_until(proposer, is_done, kCloseTimeout); ++rounds) {
-      const Health health = check_health(cluster, Look::kThorough);
+      const Health health = check_health(cluster, Look::kThorough, Runs::named(run));
       if (rounds == kMostRounds || !health.may_save()) return false;
       if (!leads() && health.run(run).has_root && proposer.epoch() == 0) return false;
     }

@@ -29,6 +29,8 @@ struct StoreOptions {
   Unreadable unreadable_state = Unreadable::kThrows;
   // Records travel in pieces of this size, so that heartbeats never wait long behind one.
   uint64_t piece_bytes = uint64_t{2} << 20;
+  // A page of a list takes about a millisecond to make, which is how long a save can wait for it.
+  size_t runs_in_a_page = 1000;
   uint64_t scrub_bytes_per_second = 8'000'000;
   net::Time scrub_pause = std::chrono::seconds(10);  // Between passes over everything.
 };

@@ -37,8 +37,10 @@ void LogReader::on_tick() {
   }
   if (candidate_ && candidate_->ended() && io_.now() >= one_will_do_at_) {
     found(*candidate_, furthest->index());
-  } else if (io_.now() >= ask_at_) {
-    ask_all();
+    return;
+  }
+  for (uint32_t store = 0; store < kStores; ++store) {
+    if (quorum_.is_due(store, kAskInterval)) ask(store);
   }
 }
 
@@ -58,15 +60,16 @@ bool LogReader::make_do() {
 }
 
 void LogReader::ask_all() {
-  ask_at_ = io_.now() + kAskInterval;
-  for (uint32_t store = 0; store < kStores; ++store) {
-    // A copy that is not merged may be that of a removed run, which no store must take on.
-    const std::optional<Status>& status = quorum_.status(store);
-    const bool has_begun = status && status->state().committed().records() > 0;
-    Ask ask;
-    if (candidate_ && (candidate_is_merged_ || has_begun)) *ask.mutable_chosen() = *candidate_;
-    quorum_.ask(store, ask);
-  }
+  for (uint32_t store = 0; store < kStores; ++store) ask(store);
+}
+
+void LogReader::ask(uint32_t store) {
+  // A copy that is not merged may be that of a removed run, which no store must take on.
+  const std::optional<Status>& status = quorum_.status(store);
+  const bool has_begun = status && status->state().committed().records() > 0;
+  Ask ask;
+  if (candidate_ && (candidate_is_merged_ || has_begun)) *ask.mutable_chosen() = *candidate_;
+  quorum_.ask(store, ask);
 }
 
 void LogReader::weigh_answers() {

@@ -54,6 +54,7 @@ class LogReader : public net::Node {
 
  private:
   void ask_all();
+  void ask(uint32_t store);
   void weigh_answers();
   bool weigh_votes_for_the_end();
   void found(const Mark& saved, uint32_t holder);
@@ -65,7 +66,6 @@ class LogReader : public net::Node {
   Fetcher fetcher_;
 
   bool finding_ = false;
-  net::Time ask_at_{};
   net::Time one_will_do_at_{};
   std::optional<Mark> candidate_;
   bool candidate_is_merged_ = false;

@@ -23,6 +23,10 @@ constexpr net::Time kLongestSilence = std::chrono::minutes(1);
 // Larger gossip is sent again only once it is answered, or could have been at 400 kbit/s.
 constexpr size_t kSmallGossipBytes = 4096;
 constexpr net::Time kSlowestByte = std::chrono::microseconds(20);
+// A peer that asks for a large list again has mostly asked before the last one came. So the pause
+// between two doubles, from the first of these to the second.
+constexpr net::Time kFirstListPause = std::chrono::seconds(1);
+constexpr net::Time kLongestListPause = std::chrono::seconds(16);
 
 // How closely any file system stamps one write as a write and as a change.
 constexpr uint64_t kTimesAgreeNs = 1'000'000'000;
@@ -65,13 +69,12 @@ bool is_copy(Disk& disk, const Roster& roster) {
   return latest.born > latest.written || latest.changed > latest.written + kTimesAgreeNs;
 }
 
-Membership::Membership(Context& context, std::function<void(Gossip&)> add_runs,
-                       std::function<void()> on_joined)
+Membership::Membership(Context& context, Replicas& replicas, Owner& owner)
     : context_(context),
       self_(context.options.index),
       others_{(self_ + 1) % kStores, (self_ + 2) % kStores},
-      add_runs_(std::move(add_runs)),
-      on_joined_(std::move(on_joined)),
+      replicas_(replicas),
+      owner_(owner),
       file_(roster_file(context.disk)) {
   const bool had_roster = context_.disk.size(file_.path()) > 0;
   if (const std::optional<Roster> roster = load(file_, context_.options.unreadable_state)) {
@@ -131,13 +134,19 @@ void Membership::claim() {
   context_.directory.learn(self_, member);
   claim_ = member;
   joined_ = false;
-  for (Peer& peer : peers_) peer.confirmed_by.reset();
+  for (Peer& peer : peers_) {
+    peer.confirmed_by = peer.listed_by = peer.listed_to = std::nullopt;
+    peer.list_after = peer.list_pause = {};
+  }
+}
+
+bool Membership::is_latest(uint32_t peer, const std::optional<Member>& member) const {
+  return member && is_same(*member, context_.directory.member(peer));
 }
 
 // A peer that was replaced or restarted meanwhile has to confirm again.
 bool Membership::confirmed(uint32_t peer) const {
-  const std::optional<Member>& by = peers_[peer].confirmed_by;
-  return joined_ || (by && is_same(*by, context_.directory.member(peer)));
+  return joined_ || is_latest(peer, peers_[peer].confirmed_by);
 }
 
 bool Membership::is_current(const Gossip& gossip) const {
@@ -146,7 +155,8 @@ bool Membership::is_current(const Gossip& gossip) const {
          is_same(gossip.members(sender), context_.directory.member(sender));
 }
 
-Membership::Holdings Membership::on_gossip(const net::Address& from, const Gossip& gossip) {
+Membership::Holdings Membership::on_gossip(const net::Address& from, const Gossip& gossip,
+                                           bool is_page) {
   const uint32_t sender = gossip.index();
   if (retirement_ || !is_well_formed(sender, gossip.members()) || sender == self_) {
     return Holdings::kStale;
@@ -167,10 +177,16 @@ Membership::Holdings Membership::on_gossip(const net::Address& from, const Gossi
   if (gossip.wants_reply() || !current) {
     peer.reply_to = from;
     peer.reply_may_ask = current;
+    peer.reply_about.clear();
+    for (int at = 0; is_page && at < gossip.runs_size(); ++at)
+      peer.reply_about.push_back(gossip.runs(at).name());
   }
   if (!current || !claim_ || !is_same(gossip.members(self_), *claim_)) return Holdings::kStale;
+  if (gossip.has_list()) peer.listed_to = gossip.members(sender);
   peer.is_shunned = context_.options.replace_alone && synced_.filling() && gossip.filling();
   if (peer.is_shunned) return Holdings::kStale;
+  if (is_page) return is_latest(sender, peer.listed_by) ? Holdings::kLater : Holdings::kStale;
+  peer.listed_by = gossip.members(sender);
   if (confirmed(sender)) return Holdings::kLater;
   peer.confirmed_by = gossip.members(sender);
   return Holdings::kConfirming;
@@ -226,7 +242,7 @@ void Membership::tell_replaced(const Roster& before) {
     const net::Address& address = before.members(peer).address();
     if (!address.empty() && address != synced_.members(peer).address() &&
         before.members(peer).generation() < synced_.members(peer).generation()) {
-      send_gossip(address, false);
+      send(context_.io, address, whole_list(peer, false));
     }
   }
 }
@@ -236,14 +252,15 @@ void Membership::advance() {
   if (!is_synced()) return save(wanted());
   for (const uint32_t index : others_) {
     Peer& peer = peers_[index];
-    if (const auto to = std::exchange(peer.reply_to, std::nullopt)) {
-      send_gossip(*to, peer.reply_may_ask && claim_ && !confirmed(index));
-    }
+    if (!peer.reply_to || context_.io.now() < send_after(index)) continue;
+    const bool asks = peer.reply_may_ask && claim_ && !confirmed(index);
+    send(context_.io, *std::exchange(peer.reply_to, std::nullopt),
+         next_message(index, asks, peer.reply_about));
   }
   if (!joined_ && confirmed(others_[0]) && confirmed(others_[1])) {
     joined_ = true;
     replacing_ = false;
-    on_joined_();
+    owner_.on_joined();
   }
 }
 
@@ -253,18 +270,25 @@ void Membership::on_recovered() {
 }
 
 bool Membership::needs_gossip(uint32_t peer) const {
-  return !joined_ || !recovered_ || !peers_[peer].is_level ||
+  return !joined_ || !recovered_ || !replicas_.not_level_with(peer).empty() ||
          context_.io.now() >= peers_[peer].heard_at + kLongestSilence ||
          !context_.directory.has_members(peers_[peer].members);
 }
 
-void Membership::note_change(bool has_leader) {
+void Membership::expect_change(bool has_leader) {
   const net::Time at = context_.io.now() + (has_leader ? kLedGossipDelay : kGossipInterval);
-  announce_at_ = std::min(idle_until(), at);
-  for (Peer& peer : peers_) peer.is_level = false;
+  announce_at_ = std::min(next_announcement(), at);
 }
 
 net::Time Membership::idle_until() const {
+  net::Time until = next_announcement();
+  for (const uint32_t peer : others_) {
+    if (peers_[peer].reply_to) until = std::min(until, send_after(peer));
+  }
+  return until;
+}
+
+net::Time Membership::next_announcement() const {
   if (!saving_ && !is_synced()) return net::kAtOnce;
   if (needs_gossip(others_[0]) || needs_gossip(others_[1])) return announce_at_;
   return std::min(peers_[others_[0]].heard_at, peers_[others_[1]].heard_at) + kLongestSilence;
@@ -283,7 +307,7 @@ bool Membership::is_link_busy(uint32_t peer) const {
   const bool reply_may_be_arriving =
       asked_at && now < *asked_at + kLongestSilence &&
       context_.io.receiving_at(context_.directory.address(peer)) >= now - kGossipInterval;
-  return now < peers_[peer].ask_after || reply_may_be_arriving;
+  return now < std::max(peers_[peer].ask_after, send_after(peer)) || reply_may_be_arriving;
 }
 
 void Membership::announce() {
@@ -293,20 +317,21 @@ void Membership::announce() {
   const net::Address& predecessor = context_.options.predecessor;
   if (!claim_ && !predecessor.empty() && predecessor != own_address()) {
     Message message;
-    message.mutable_report_request();
+    message.mutable_report_request()->mutable_listing();
     send(context_.io, predecessor, message);
   }
   const Directory& directory = context_.directory;
   for (const uint32_t peer : others_) {
     if (!needs_gossip(peer) || is_link_busy(peer)) continue;
-    const size_t bytes = send_gossip(directory.address(peer), true);
-    if (bytes > kSmallGossipBytes) {
+    const Message message = next_message(peer, true, {});
+    send(context_.io, directory.address(peer), message);
+    if (const size_t bytes = message.ByteSizeLong(); bytes > kSmallGossipBytes) {
       peers_[peer].asked_at = context_.io.now();
       peers_[peer].ask_after = context_.io.now() + static_cast<int64_t>(bytes) * kSlowestByte;
     }
     // The address on this disk may be older than the one in the cluster file.
     if (!confirmed(peer) && directory.configured().at(peer) != directory.address(peer)) {
-      send_gossip(directory.configured().at(peer), true);
+      send(context_.io, directory.configured().at(peer), message);
     }
   }
 }
@@ -319,16 +344,56 @@ Gossip Membership::gossip() const {
   gossip.set_blank(synced_.blank());
   gossip.set_restored(synced_.restored());
   gossip.set_recovering(!recovered_ && claim_ && is_same(*claim_, synced_.members(self_)));
-  add_runs_(gossip);
+  owner_.add_lost_disks(gossip);
   return gossip;
 }
 
-size_t Membership::send_gossip(const net::Address& to, bool wants_reply) {
+Gossip Membership::gossip_for(uint32_t peer, bool wants_reply) const {
+  Gossip head = gossip();
+  head.set_wants_reply(wants_reply);
+  const std::optional<Member>& listed_by = peers_[peer].listed_by;
+  head.set_has_list(listed_by && is_same(*listed_by, synced_.members(peer)) &&
+                    is_same(*claim_, synced_.members(self_)));
+  return head;
+}
+
+Message Membership::whole_list(uint32_t peer, bool wants_reply) const {
   Message message;
-  *message.mutable_gossip() = gossip();
-  message.mutable_gossip()->set_wants_reply(wants_reply);
-  send(context_.io, to, message);
-  return message.ByteSizeLong();
+  Gossip& list = *message.mutable_gossip() = gossip_for(peer, wants_reply);
+  for (const auto& [run, replica] : replicas_.all()) owner_.add_run(*replica, list);
+  return message;
+}
+
+net::Time Membership::send_after(uint32_t peer) const {
+  const bool repeats_list =
+      !takes_pages(peer) && is_same(peers_[peer].list_sent_to, synced_.members(peer));
+  return repeats_list ? peers_[peer].list_after : net::kAtOnce;
+}
+
+Message Membership::next_message(uint32_t index, bool wants_reply,
+                                 const std::vector<std::string>& about) {
+  Peer& peer = peers_[index];
+  if (!takes_pages(index)) {
+    Message list = whole_list(index, wants_reply);
+    if (list.ByteSizeLong() <= kSmallGossipBytes) return list;
+    const Member& member = synced_.members(index);
+    if (!is_same(std::exchange(peer.list_sent_to, member), member)) peer.list_pause = {};
+    peer.list_pause = std::clamp(2 * peer.list_pause, kFirstListPause, kLongestListPause);
+    peer.list_after = context_.io.now() + peer.list_pause;
+    return list;
+  }
+  Message message;
+  Gossip& page = *message.mutable_page() = gossip_for(index, wants_reply);
+  for (const std::string& run : about) {
+    if (const Replica* replica = replicas_.find(run)) owner_.add_run(*replica, page);
+  }
+  if (!about.empty()) return message;
+  for (const Replica* replica : next_in_turn(replicas_.not_level_with(index), peer.paged_through,
+                                             context_.options.runs_in_a_page)) {
+    owner_.add_run(*replica, page);
+    peer.paged_through = replica->name();
+  }
+  return message;
 }
 
 std::string Membership::awaited() const {

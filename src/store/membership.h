@@ -7,11 +7,12 @@
 #pragma once
 
 #include <array>
-#include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "store/context.h"
+#include "store/replicas.h"
 #include "store/slot_file.h"
 
 namespace laggard::store {
@@ -30,12 +31,21 @@ class Membership {
     kLater,
   };
 
-  // `add_runs` completes outgoing gossip. Throws Error if the folder is another store's, or
-  // another cluster's.
-  Membership(Context& context, std::function<void(Gossip&)> add_runs,
-             std::function<void()> on_joined);
+  class Owner {
+   public:
+    // These complete outgoing gossip.
+    virtual void add_lost_disks(Gossip& gossip) const = 0;
+    virtual void add_run(const Replica& replica, Gossip& gossip) const = 0;
+    virtual void on_joined() = 0;
 
-  Holdings on_gossip(const net::Address& from, const Gossip& gossip);
+   protected:
+    ~Owner() = default;
+  };
+
+  // Throws Error if the folder is another store's, or another cluster's.
+  Membership(Context& context, Replicas& replicas, Owner& owner);
+
+  Holdings on_gossip(const net::Address& from, const Gossip& gossip, bool is_page);
   // After that: whether it is from a peer's latest incarnation.
   bool is_current(const Gossip& gossip) const;
   // The store that it is to replace knows where the other two are.
@@ -45,10 +55,9 @@ class Membership {
   void on_tick();
   net::Time idle_until() const;
 
-  // Gossip ceases once both peers are known to hold the same records, until something changes. A
+  // Gossip ceases once all runs are level with both peers. Call this before one may cease to be. A
   // run's leader tells all stores of each record, so there is less hurry if it `has_leader`.
-  void note_level(uint32_t peer, bool is_level) { peers_.at(peer).is_level = is_level; }
-  void note_change(bool has_leader);
+  void expect_change(bool has_leader);
 
   // Notes on disk that every run is recovered, for `laggard close`.
   void on_recovered();
@@ -61,7 +70,7 @@ class Membership {
   // Which peers it has yet to hear from, in words.
   std::string awaited() const;
   const Roster& synced() const { return synced_; }
-  Gossip gossip() const;
+  Gossip gossip() const;  // Without runs.
 
  private:
   struct Peer {
@@ -71,7 +80,15 @@ class Membership {
     std::optional<net::Time> asked_at;  // If its reply has yet to come.
     net::Time ask_after{};
     bool reply_may_ask = false;
-    bool is_level = false;
+    std::vector<std::string> reply_about;  // The runs in the page that it awaits a reply to.
+    std::string paged_through;             // The last run in this store's last page to it.
+    // Its incarnation whose whole list this store has, and the one that has this store's.
+    std::optional<Member> listed_by;
+    std::optional<Member> listed_to;
+    // Its incarnation that was last sent a large list, and when that may get another.
+    Member list_sent_to;
+    net::Time list_after{};
+    net::Time list_pause{};
     bool is_shunned = false;  // Both it and this store are replacements that are being filled.
     Members members;          // In its latest gossip, if it has sent any.
   };
@@ -84,16 +101,23 @@ class Membership {
   bool is_synced() const;
   void save(const Roster& roster);
   void tell_replaced(const Roster& before);
+  net::Time next_announcement() const;
   void announce();
   bool is_link_busy(uint32_t peer) const;
-  // Returns its size.
-  size_t send_gossip(const net::Address& to, bool wants_reply);
+  bool is_latest(uint32_t peer, const std::optional<Member>& member) const;
+  bool takes_pages(uint32_t peer) const { return is_latest(peer, peers_[peer].listed_to); }
+  // The earliest time for any gossip to that peer.
+  net::Time send_after(uint32_t peer) const;
+  Gossip gossip_for(uint32_t peer, bool wants_reply) const;
+  Message whole_list(uint32_t peer, bool wants_reply) const;
+  // A page has the runs in `about`, or else the next of those that are not level.
+  Message next_message(uint32_t peer, bool wants_reply, const std::vector<std::string>& about);
 
   Context& context_;
   const uint32_t self_;
   const std::array<uint32_t, 2> others_;
-  std::function<void(Gossip&)> add_runs_;
-  std::function<void()> on_joined_;
+  Replicas& replicas_;
+  Owner& owner_;
 
   SlotFile file_;
   Roster synced_;

@@ -31,9 +31,9 @@ void MoveWatch::on_message(const net::Address&, net::Service, std::string_view b
 }
 
 void MoveWatch::on_tick() {
-  if (loop_.now() < ask_at_) return;
-  ask_at_ = loop_.now() + kAskInterval;
-  for (uint32_t store = 0; store < kStores; ++store) quorum_.ask(store, {});
+  for (uint32_t store = 0; store < kStores; ++store) {
+    if (quorum_.is_due(store, kAskInterval)) quorum_.ask(store, {});
+  }
 }
 
 }  // namespace laggard::store

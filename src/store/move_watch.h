@@ -26,7 +26,6 @@ class MoveWatch : private net::Node {
   Directory directory_;
   Quorum quorum_;
   net::Time look_at_{};
-  net::Time ask_at_{};
 };
 
 }  // namespace laggard::store

@@ -16,7 +16,7 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// A tick asks each store again after so long.
+// A tick asks each store again after so long, or later if that store is slow to answer.
 constexpr net::Time kRetry = milliseconds(100);
 // The same for the third store, if two have all the records. A little over the tree's heartbeat, so
 // that they share a wake-up.
@@ -437,9 +437,8 @@ void Proposer::on_tick() {
   const bool eager = state.phase == Phase::kPolling && now - state.phase_since < kEagerness;
   for (uint32_t store = 0; store < kStores; ++store) {
     if (state.is_content(store)) continue;
-    if (now - state.links[store].asked_at >= kRetry || (eager && !state.quorum.status(store))) {
+    if (state.quorum.is_due(store, eager && !state.quorum.status(store) ? net::Time() : kRetry))
       state.ask(store, state.intent(store));
-    }
   }
 }
 
@@ -448,13 +447,14 @@ net::Time Proposer::idle_until() const {
   if (state.phase == Phase::kIdle) return net::kNoDeadline;
   if (state.phase != Phase::kLeading) return net::kAtOnce;
   uint32_t awaited = 0;
-  net::Time asked_at = net::kNoDeadline;
+  net::Time asked_at = net::kNoDeadline, due_at = net::kNoDeadline;
   for (uint32_t store = 0; store < kStores; ++store) {
     if (state.is_content(store)) continue;
     ++awaited;
     asked_at = std::min(asked_at, state.links[store].asked_at);
+    due_at = std::min(due_at, state.links[store].asked_at + state.quorum.pause_for(store, kRetry));
   }
-  return awaited == 0 ? net::kNoDeadline : asked_at + (awaited == 1 ? kSlowRetry : kRetry);
+  return awaited == 1 ? std::max(asked_at + kSlowRetry, due_at) : due_at;
 }
 
 net::Time Proposer::heard_at() const {

@@ -3,6 +3,12 @@
 namespace laggard::store {
 namespace {
 
+// A store that is late by some time has about so many of a client's questions waiting,
+constexpr int kQuestionsInADelay = 8;
+// but one that has lost them all is not left alone for longer than this.
+constexpr net::Time kLongestPause = std::chrono::seconds(1);
+constexpr size_t kMostRemembered = 64;
+
 const Member& sender(const Status& status) { return status.members(status.index()); }
 
 uint64_t records(const Status& status) { return status.state().committed().records(); }
@@ -47,12 +53,28 @@ uint64_t Quorum::ask(uint32_t store, Ask ask) {
   Message message;
   *message.mutable_ask() = std::move(ask);
   send(io_, directory_.address(store), message);
+  asked_at_[store] = io_.now();
+  if (unanswered_[store].size() < kMostRemembered)
+    unanswered_[store].push_back({next_serial_, io_.now()});
   return next_serial_++;
 }
 
+net::Time Quorum::pause_for(uint32_t store, net::Time usual) const {
+  if (unanswered_[store].empty()) return usual;
+  const net::Time delay = asked_at_[store] - unanswered_[store].front().asked_at;
+  return std::max(usual, std::min(delay / kQuestionsInADelay, kLongestPause));
+}
+
+bool Quorum::is_due(uint32_t store, net::Time usual) const {
+  return io_.now() - asked_at_[store] >= pause_for(store, usual);
+}
+
 bool Quorum::on_status(const Status& status) {
-  if (status.serial() < first_serial_ || status.serial() >= next_serial_) return false;
-  if (!is_well_formed(status.index(), status.members())) return false;
+  if (status.serial() >= next_serial_ || !is_well_formed(status.index(), status.members()))
+    return false;
+  std::erase_if(unanswered_[status.index()],
+                [&](const Question& question) { return question.serial <= status.serial(); });
+  if (status.serial() < first_serial_) return false;
   if (!furthest_ || is_further(status, *furthest_)) furthest_ = status;
   if (!status.ready()) {
     // An old copy must not win for having answered last.

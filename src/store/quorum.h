@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <functional>
 #include <optional>
 #include <string>
@@ -22,6 +23,10 @@ class Quorum {
   void forget();
   // Fills in the run and the serial number, and returns the latter.
   uint64_t ask(uint32_t store, Ask ask);
+  // How long after the last question the next is due, if `usual` is the pause for a store that
+  // answers at once. It grows with the store's delay, so that a slow store gets fewer questions.
+  net::Time pause_for(uint32_t store, net::Time usual) const;
+  bool is_due(uint32_t store, net::Time usual) const;
   // Returns whether it was news. Only a store that has recovered the run brings any.
   bool on_status(const Status& status);
 
@@ -35,6 +40,11 @@ class Quorum {
   bool any(const std::function<bool(const Status&)>& holds) const;
 
  private:
+  struct Question {
+    uint64_t serial;
+    net::Time asked_at;
+  };
+
   net::Io& io_;
   Directory& directory_;
   std::string run_;
@@ -42,6 +52,8 @@ class Quorum {
   uint64_t first_serial_;
   std::array<std::optional<Status>, kStores> statuses_;
   std::optional<Status> furthest_;
+  std::array<std::deque<Question>, kStores> unanswered_;  // The oldest of them.
+  std::array<net::Time, kStores> asked_at_{};
 };
 
 // The longer of the two commit marks.

@@ -33,10 +33,10 @@ bool covers(const RunState& ours, const RunState& theirs) {
 
 }  // namespace
 
-Replica::Replica(Context& context, std::string run, std::function<void()> on_change)
+Replica::Replica(Context& context, std::string run, Owner& owner)
     : context_(context),
       run_(std::move(run)),
-      on_change_(std::move(on_change)),
+      owner_(owner),
       files_(context.disk, run_),
       fetcher_(context.io, context.directory, context.options.index) {}
 
@@ -54,6 +54,7 @@ void Replica::load() {
   if (state_.has_forked_after()) forked_after_ = state_.forked_after();
   if (state_.held_size() == int{kStores}) std::ranges::copy(state_.held(), held_.begin());
   state_.clear_held();
+  owner_.on_touched(*this);
 }
 
 void Replica::on_ask(const net::Address& from, Ask& ask) {
@@ -96,7 +97,9 @@ void Replica::doubt_leader(bool for_candidate) {
 }
 
 void Replica::on_gone(const net::Address& peer) {
-  if (peer == leader_) leader_.clear();
+  if (peer != leader_) return;
+  leader_.clear();
+  owner_.on_touched(*this);
 }
 
 void Replica::receive(uint64_t epoch, Piece& piece) {
@@ -147,6 +150,11 @@ void Replica::renegotiate(uint32_t peer, const RunEntry& entry) {
   if (now.records() <= owed.records() || is_other_log(owed)) owe(peer, entry);
 }
 
+void Replica::stop_awaiting(uint32_t peer) {
+  must_match_.at(peer).reset();
+  owner_.on_touched(*this);
+}
+
 // It forgets what was chosen, or it would never commit the records that take those places.
 void Replica::note_lost_records() {
   if (state_.committed().ended()) return;
@@ -179,6 +187,12 @@ bool Replica::held_more(uint32_t peer, const RunState& state) const {
 
 bool Replica::recovered() const {
   return std::ranges::none_of(must_match_, &std::optional<RunEntry>::has_value) && !must_yield();
+}
+
+bool Replica::is_level_with(const RunState& peers) const {
+  return recovered() && state_.committed() == peers.committed() &&
+         state_.has_forked_after() == peers.has_forked_after() &&
+         (may_lack_records_ == peers.may_lack_records() || state_.committed().ended());
 }
 
 bool Replica::is_disputed() const {
@@ -224,10 +238,7 @@ void Replica::set_aside() {
       },
       [this, next, path](bool saved) {
         writing_ = false;
-        if (!saved) {
-          write_after_ = context_.io.now() + kDiskRetry;
-          return;
-        }
+        if (!saved) return note_failed_write();
         spdlog::warn("store {}: its peers have another log of the run {}, so its own is now in {}",
                      context_.options.index, run_, *path);
         state_ = next;
@@ -243,7 +254,7 @@ void Replica::set_aside() {
         identity_ = std::ranges::max(std::exchange(peers_identity_, {}));
         copied_.reset();
         advance();
-        on_change_();
+        owner_.on_written(*this);
       });
 }
 
@@ -263,7 +274,7 @@ bool Replica::is_behind() const {
 }
 
 bool Replica::wants_copy() const {
-  return is_behind() && !copying() && context_.io.now() >= std::max(copy_after_, write_after_);
+  return is_behind() && !copying() && !write_after_ && context_.io.now() >= copy_after_;
 }
 
 void Replica::start_copy() {
@@ -295,12 +306,22 @@ void Replica::start_copy() {
       return true;
     });
   }
+  owner_.on_touched(*this);
 }
 
 bool Replica::on_data(const net::Address& from, Data& data) {
   if (!fetcher_.on_data(from, data)) return false;
   advance();
   return true;
+}
+
+void Replica::rewrite_state() {
+  rewrite_ = true;
+  advance();
+}
+
+bool Replica::needs_tick() const {
+  return fetcher_.busy() || write_after_ || (is_behind() && is_wanted());
 }
 
 void Replica::on_tick() {
@@ -326,13 +347,31 @@ bool Replica::can_vote() const {
 }
 
 void Replica::advance() {
-  if (writing_) return;
+  if (!writing_) start_write();
+  owner_.on_touched(*this);
+}
+
+void Replica::note_failed_write() {
+  write_after_ = context_.io.now() + kDiskRetry;
+  copied_.reset();
+  owner_.on_touched(*this);
+}
+
+void Replica::start_write() {
+  awaits_turn_ = took_turn_ = false;
   drop_what_is_overtaken();
-  if (context_.io.now() < write_after_) return;
+  if (write_after_ && context_.io.now() < *write_after_) return;
+  write_after_.reset();
   if (must_yield()) return set_aside();
   rewrite_ |= may_lack_records_ != state_.may_lack_records();
   const bool commit = state_.has_vote() && state_.vote().mark() == chosen_;
   if (!commit && !copied_ && !can_vote() && promise_ == state_.promised() && !rewrite_) return;
+  // An emptied store owes a promise for each stored run, and no save must queue behind those.
+  if (!copied_ && !is_wanted()) {
+    took_turn_ = owner_.has_idle_turn();
+    awaits_turn_ = !took_turn_;
+    if (awaits_turn_) return;
+  }
 
   RunState next = state_;
   next.set_promised(promise_);
@@ -380,11 +419,7 @@ void Replica::write(const RunState& next, const net::Bytes& records) {
       },
       [this, next, records](bool saved) {
         writing_ = false;
-        if (!saved) {
-          write_after_ = context_.io.now() + kDiskRetry;
-          copied_.reset();
-          return;
-        }
+        if (!saved) return note_failed_write();
         state_ = next;
         learn_chosen(state_.committed());
         if (!state_.has_vote()) {
@@ -393,7 +428,7 @@ void Replica::write(const RunState& next, const net::Bytes& records) {
           vote_record_ = records;
         }
         advance();
-        on_change_();
+        owner_.on_written(*this);
       });
 }
 

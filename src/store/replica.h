@@ -5,7 +5,6 @@
 #pragma once
 
 #include <array>
-#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -18,11 +17,29 @@ namespace laggard::store {
 
 class Replica {
  public:
-  Replica(Context& context, std::string run, std::function<void()> on_change);
+  class Owner {
+   public:
+    // Any answer that the replica gives may now be another.
+    virtual void on_touched(Replica& replica) = 0;
+    // Its state() has changed.
+    virtual void on_written(Replica& replica) = 0;
+    // Whether a write that no client waits for may begin.
+    virtual bool has_idle_turn() const = 0;
+
+   protected:
+    ~Owner() = default;
+  };
+
+  Replica(Context& context, std::string run, Owner& owner);
+
+  const std::string& name() const { return run_; }
 
   // Reads the run's files. Throws Error if it cannot.
   void load();
 
+  // A client has asked about the run, so for a while its writes and copies go first.
+  void note_client() { wanted_until_ = context_.io.now() + kLease; }
+  bool is_wanted() const { return led() || context_.io.now() < wanted_until_; }
   // Only once the run is recovered.
   void on_ask(const net::Address& from, Ask& ask);
   // Ends its lease, if it is the leader.
@@ -31,15 +48,21 @@ class Replica {
   void doubt_leader(bool for_candidate = false);
   void learn_chosen(const Mark& mark);
   bool on_data(const net::Address& from, Data& data);
+  bool needs_tick() const;
   void on_tick();
   void advance();
+  // It has a write that no client waits for, and advance() found no turn for it.
+  bool awaits_turn() const { return awaits_turn_; }
+  bool writes_in_its_turn() const { return writing_ && took_turn_; }
 
   // Recovery: the run must get at least as far as each peer was when it confirmed this incarnation.
   void owe(uint32_t peer, const RunEntry& entry);
   // What a peer says later is as good as what it said first, and may be easier to reach.
   void renegotiate(uint32_t peer, const RunEntry& entry);
-  void stop_awaiting(uint32_t peer) { must_match_.at(peer).reset(); }
+  void stop_awaiting(uint32_t peer);
   bool recovered() const;
+  // Neither it nor the peer that has that state can learn anything from the other.
+  bool is_level_with(const RunState& peers) const;
   // A peer has another log of this name. One of the two is set aside before either is served.
   bool is_disputed() const;
   bool is_other_log(const Mark& mark) const {
@@ -65,11 +88,12 @@ class Replica {
 
   // As in RunEntry.
   uint64_t loaded_identity() const { return had_records_ ? identity_ : 0; }
-  void rewrite_state() { rewrite_ = true; }
+  void rewrite_state();
   void describe(Status& status) const;
   // Its last attempt to copy what it lacks came to nothing.
   bool finds_no_copy() const { return finds_no_copy_ && is_behind(); }
   bool writing() const { return writing_; }
+  bool has_leader() const { return !leader_.empty(); }  // Whose lease may have ended.
   bool led() const { return !leader_.empty() && context_.io.now() < led_until_; }
   bool doubted() const { return led() && led_until_ != net::kNoDeadline; }
   const RunState& state() const { return state_; }
@@ -99,18 +123,23 @@ class Replica {
   void drop_what_is_overtaken();
   bool can_vote() const;
   const Vote* vote_owed() const;
+  void start_write();
+  void note_failed_write();
   void write(const RunState& next, const net::Bytes& records);
 
   Context& context_;
   const std::string run_;
-  std::function<void()> on_change_;
+  Owner& owner_;
   RunFiles files_;
   Fetcher fetcher_;
 
   RunState state_;
   net::Bytes vote_record_ = std::make_shared<std::string>();
   bool writing_ = false;
-  net::Time write_after_{};
+  bool awaits_turn_ = false;
+  bool took_turn_ = false;
+  net::Time wanted_until_{};
+  std::optional<net::Time> write_after_;  // Since its last write has failed.
   net::Time copy_after_{};
   std::optional<uint64_t> asked_after_;  // So many records, when it last began to copy.
   bool finds_no_copy_ = false;

@@ -9,6 +9,7 @@ namespace {
 
 // The application waits for this.
 constexpr net::Time kPatience = std::chrono::seconds(3);
+constexpr net::Time kAskInterval = std::chrono::milliseconds(50);
 
 class Reserver : public net::Node {
  public:
@@ -31,7 +32,9 @@ class Reserver : public net::Node {
     ask.set_intent(Ask::RESERVE);
     ask.set_epoch(epoch_);
     ask.set_reserved_for(identity_);
-    for (uint32_t store = 0; store < kStores; ++store) quorum_.ask(store, ask);
+    for (uint32_t store = 0; store < kStores; ++store) {
+      if (quorum_.is_due(store, kAskInterval)) quorum_.ask(store, ask);
+    }
   }
 
   Reservation outcome() const {

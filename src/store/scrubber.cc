@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kMostListed = 10'000;
 // Time lost waiting for a tick is made up, so the pace holds even when reads are small.
 constexpr net::Time kMostCredit = std::chrono::milliseconds(100);
+// A run's files cost about so much to open, so many small runs are read no faster than a large one.
+constexpr uint64_t kBytesForARun = 64 << 10;
 
 struct Checked {
   Mark intact;
@@ -50,13 +52,13 @@ void Scrubber::advance() {
 }
 
 void Scrubber::next_run() {
-  const auto next = replicas_.upper_bound(run_);
-  const bool pass_is_over = next == replicas_.end();
+  const auto next = replicas_.all().upper_bound(run_);
+  const bool pass_is_over = next == replicas_.all().end();
   run_ = pass_is_over ? "" : next->first;
   cursor_.Clear();
-  end_ = pass_is_over ? 0 : next->second.state().committed().bytes();
-  origin_ = pass_is_over ? 0 : next->second.state().committed().origin();
-  if (!pass_is_over) fetcher_.keep_to(next->second.state().committed());
+  end_ = pass_is_over ? 0 : next->second->state().committed().bytes();
+  origin_ = pass_is_over ? 0 : next->second->state().committed().origin();
+  if (!pass_is_over) fetcher_.keep_to(next->second->state().committed());
   if (pass_is_over) resume_at_ = context_.io.now() + context_.options.scrub_pause;
 }
 
@@ -82,7 +84,8 @@ void Scrubber::check(Replica& replica) {
       [this, &replica, checked](bool) {
         if (!checked->state_is_whole) replica.rewrite_state();
         if (checked->intact == cursor_) return fetch_repair();
-        const uint64_t bytes = checked->intact.bytes() - cursor_.bytes();
+        const uint64_t bytes =
+            checked->intact.bytes() - cursor_.bytes() + (cursor_.bytes() == 0 ? kBytesForARun : 0);
         resume_at_ = std::max(resume_at_, context_.io.now() - kMostCredit) +
                      net::Time(bytes * 1'000'000'000 / context_.options.scrub_bytes_per_second);
         move_to(checked->intact);

@@ -2,16 +2,13 @@
 // are damaged with a peer's copy. For the store's own thread.
 #pragma once
 
-#include <map>
 #include <set>
 #include <string>
 #include <utility>
 
-#include "store/replica.h"
+#include "store/replicas.h"
 
 namespace laggard::store {
-
-using Replicas = std::map<std::string, Replica, std::less<>>;
 
 class Scrubber {
  public:

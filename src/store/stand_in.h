@@ -19,7 +19,8 @@ class StandIn : public net::Node {
   }
 
   void on_message(const net::Address& from, net::Service, std::string_view bytes) override {
-    if (parse(bytes).value_or(Message()).has_report_request()) send(io_, from, answer_);
+    const Message message = parse(bytes).value_or(Message());
+    if (message.has_report_request() || message.has_health_request()) send(io_, from, answer_);
   }
   void on_tick() override {}
   void on_stop_request() override { was_stopped_ = true; }

@@ -8,14 +8,13 @@
 namespace laggard::store {
 namespace {
 
-constexpr net::Time kWatchTime = std::chrono::seconds(1);
-// Followers and watchers ask less often.
-constexpr net::Time kImpatience = std::chrono::milliseconds(200);
 constexpr net::Time kHeldUp = std::chrono::seconds(10);
-constexpr size_t kMostWatches = 4096;
 constexpr size_t kMostQueuedReads = 1024;
 constexpr uint32_t kMostRunningReads = 4;
 constexpr size_t kMostIdleRunsCopying = 3;
+constexpr size_t kMostIdleRunsWriting = 2;
+// At one event. Most of those that it passes over have only just been tried.
+constexpr size_t kMostTurnsOffered = 16;
 
 constexpr const char* kLostDisks =
     "it and another store have lost their folders or been restored together, so runs and windows "
@@ -25,29 +24,23 @@ constexpr const char* kLostDisks =
 
 Store::Store(net::Io& io, Disk& disk, StoreOptions options)
     : context_(io, disk, std::move(options)),
-      membership_(
-          context_, [this](Gossip& gossip) { add_runs(gossip); }, [this] { on_joined(); }),
+      replicas_(context_, *this),
+      membership_(context_, replicas_, *this),
       lost_disks_(context_.directory, membership_.synced()),
-      scrubber_(context_, replicas_) {
-  for (const std::string& run : list_runs(disk)) find_or_add(run)->load();
-  if (!replicas_.empty()) disk.sync(kRunsFolder);
+      scrubber_(context_, replicas_),
+      reporter_(context_, replicas_, *this),
+      watches_(io) {
+  for (const std::string& run : list_runs(disk)) replicas_.find_or_add(run).load();
+  if (!replicas_.all().empty()) disk.sync(kRunsFolder);
 }
 
-Replica* Store::find(std::string_view run) {
-  const auto found = replicas_.find(run);
-  return found == replicas_.end() ? nullptr : &found->second;
-}
-
-Replica* Store::find_or_add(const std::string& run) {
-  if (Replica* replica = find(run)) return replica;
-  const auto on_change = [this, run] {
-    notify(run);
-    membership_.note_change(replicas_.at(run).led() &&
-                            !replicas_.at(run).state().committed().ended());
-    note_recovery();
-    start_copy(run, replicas_.at(run));
-  };
-  return &replicas_.try_emplace(run, context_, run, on_change).first->second;
+void Store::on_written(Replica& replica) {
+  notify(replica);
+  membership_.expect_change(replica.led() && !replica.state().committed().ended());
+  replicas_.note_change(replica);
+  note_recovery();
+  start_copy(replica);
+  give_idle_turns();
 }
 
 bool Store::ready(const Replica* replica) const {
@@ -55,20 +48,17 @@ bool Store::ready(const Replica* replica) const {
 }
 
 bool Store::recovered() const {
-  return membership_.joined() &&
-         std::ranges::all_of(replicas_, [](const auto& entry) { return entry.second.recovered(); });
+  return membership_.joined() && replicas_.those(Replicas::kUnrecovered).empty();
 }
 
 std::string Store::why_it_takes_no_more() const {
-  if (replicas_.size() < kMaxRuns) return {};
-  const size_t runs = std::ranges::count_if(
-      replicas_, [](const auto& entry) { return entry.second.state().committed().records() > 0; });
+  const size_t runs = replicas_.totals().runs, names = replicas_.all().size();
   if (runs >= kMaxRuns) return fmt::format("it holds {} runs and takes no more", runs);
-  if (replicas_.size() < kMaxNames) return {};
+  if (names < kMaxNames) return {};
   return fmt::format(
       "jobs that recorded nothing have reserved {} names, and it takes no more until their state "
       "files, which have no log, are removed",
-      replicas_.size() - runs);
+      names - runs);
 }
 
 void Store::on_message(const net::Address& from, net::Service service, std::string_view bytes) {
@@ -78,37 +68,39 @@ void Store::on_message(const net::Address& from, net::Service service, std::stri
   if (message->has_ask()) on_ask(from, *message->mutable_ask());
   if (message->has_read()) on_read(from, message->read());
   if (message->has_data()) on_data(from, *message->mutable_data());
-  if (message->has_gossip()) on_gossip(from, message->gossip());
+  if (message->has_gossip()) on_gossip(from, message->gossip(), /*is_page=*/false);
+  if (message->has_page()) on_gossip(from, message->page(), /*is_page=*/true);
   if (message->has_report()) membership_.on_word_of_predecessor(message->report().holdings());
-  if (message->has_report_request()) on_report_request(from);
+  if (message->has_report_request()) on_report_request(from, message->report_request());
+  if (message->has_health_request()) reporter_.send_health(from);
 }
 
 void Store::on_gone(const net::Address& peer) {
-  for (auto& [run, replica] : replicas_) replica.on_gone(peer);
-  std::erase_if(watches_, [&](const auto& entry) { return entry.first.second == peer; });
+  for (Replica* replica : next_in_turn(replicas_.those(Replicas::kWithLeader)))
+    replica->on_gone(peer);
+  reporter_.on_gone(peer);
 }
 
 void Store::on_tick() {
   if (retirement()) return context_.stop();
   membership_.on_tick();
-  for (auto& [run, replica] : replicas_) replica.on_tick();
-  some_behind_ = false;
-  start_copies();
+  for (Replica* replica : next_in_turn(replicas_.those(Replicas::kNeedingTick))) {
+    replica->on_tick();
+    if (replica->is_wanted()) start_copy(*replica);
+  }
+  give_idle_turns();
   scrubber_.on_tick();
-  forget_old_watches();
+  reporter_.on_tick();
   note_recovery();
 }
 
-void Store::forget_old_watches() {
-  const net::Time now = context_.io.now();
-  std::erase_if(watches_, [&](const auto& entry) { return entry.second.until < now; });
-}
-
 net::Time Store::idle_until() const {
-  if (retirement() || !has_recovered_ || some_behind_ || !context_.disk_problem().empty()) {
+  const auto has_any = [this](Replicas::Kind kind) { return !replicas_.those(kind).empty(); };
+  if (retirement() || !has_recovered_ || has_any(Replicas::kNeedingTick) ||
+      has_any(Replicas::kBehind) || has_any(Replicas::kAwaitingTurn)) {
     return net::kAtOnce;
   }
-  return std::min(membership_.idle_until(), scrubber_.idle_until());
+  return std::min({membership_.idle_until(), scrubber_.idle_until(), reporter_.idle_until()});
 }
 
 void Store::note_recovery() {
@@ -121,35 +113,25 @@ void Store::note_recovery() {
 void Store::on_ask(const net::Address& from, Ask& ask) {
   const std::string& run = ask.run();
   if (!is_run_name(run)) return;
-  Replica* replica = find(run);
+  Replica* replica = replicas_.find(run);
   const bool only_looks = ask.intent() == Ask::LOOK || ask.intent() == Ask::CANVASS;
   const bool changes = !only_looks || ask.chosen().records() > 0;
-  if (!replica && changes && why_it_takes_no_more().empty()) replica = find_or_add(run);
+  if (!replica && changes && why_it_takes_no_more().empty()) replica = &replicas_.find_or_add(run);
   const bool was_writing = replica && replica->writing();
   if (replica) {
+    replica->note_client();
     // A candidate's mark is from its last term, and the stores may have lost those records since.
     if (ask.intent() != Ask::CANVASS && ask.intent() != Ask::PREPARE)
       replica->learn_chosen(ask.chosen());
     if (ready(replica)) replica->on_ask(from, ask);
-    if (ask.intent() == Ask::LOOK && keeps_asking(from, run)) replica->doubt_leader();
+    if (ask.intent() == Ask::LOOK && watches_.keeps_asking(run, from)) replica->doubt_leader();
     replica->advance();
-    start_copy(run, *replica);
+    start_copy(*replica);
   }
-  if (watches_.size() >= kMostWatches) forget_old_watches();
-  if (watches_.size() < kMostWatches || watches_.contains({run, from})) {
-    watches_[{run, from}] = {ask.serial(), context_.io.now() + kWatchTime,
-                             changes || !ready(replica)};
-    // The status after the write is the answer. If the disk is slow, the client asks again.
-    if (changes && replica && replica->writing() && !was_writing) return;
-  }
+  const bool is_watched = watches_.renew(run, from, ask.serial(), changes || !ready(replica));
+  // The status after the write is the answer. If the disk is slow, the client asks again.
+  if (is_watched && changes && replica && replica->writing() && !was_writing) return;
   send_status(from, run, ask.serial());
-}
-
-// Then it waits for something, such as a vote that only a leader can settle.
-bool Store::keeps_asking(const net::Address& client, const std::string& run) const {
-  const auto watch = watches_.find({run, client});
-  return watch != watches_.end() &&
-         context_.io.now() < watch->second.until - kWatchTime + kImpatience;
 }
 
 void Store::send_status(const net::Address& to, const std::string& run, uint64_t serial) {
@@ -160,32 +142,31 @@ void Store::send_status(const net::Address& to, const std::string& run, uint64_t
   status.set_index(context_.options.index);
   *status.mutable_members() = membership_.synced().members();
   status.set_piece_bytes(context_.options.piece_bytes);
-  const Replica* replica = find(run);
+  const Replica* replica = replicas_.find(run);
   status.set_ready(ready(replica));
   if (replica) replica->describe(status);
   send(context_.io, to, message);
 }
 
-void Store::notify(const std::string& run) {
-  const bool ended = replicas_.at(run).state().committed().ended();
-  for (auto entry = watches_.lower_bound({run, ""});
-       entry != watches_.end() && entry->first.first == run; ++entry) {
-    const Watch& watch = entry->second;
-    if ((watch.awaits_change || ended) && context_.io.now() <= watch.until)
-      send_status(entry->first.second, run, watch.serial);
-  }
+void Store::notify(const Replica& replica) {
+  const bool ended = replica.state().committed().ended();
+  watches_.visit(replica.name(), [&](const auto& run, const auto& client, const auto& watch) {
+    if (watch.awaits_change || ended) send_status(client, run, watch.serial);
+  });
 }
 
 void Store::on_joined() {
   look_for_loss();
   note_recovery();
-  for (const auto& [key, watch] : watches_) send_status(key.second, key.first, watch.serial);
+  watches_.visit_all([this](const auto& run, const auto& client, const auto& watch) {
+    send_status(client, run, watch.serial);
+  });
 }
 
 // Committed bytes are true whatever else the disk has lost, so these are served during recovery
 // too.
 void Store::on_read(const net::Address& from, Read read) {
-  Replica* replica = find(read.run());
+  Replica* replica = replicas_.find(read.run());
   Mark wanted;
   wanted.set_origin(read.origin());
   if (!replica || read.offset() >= read.end() || replica->is_other_log(wanted) ||
@@ -199,7 +180,6 @@ void Store::on_read(const net::Address& from, Read read) {
   }
   if (!replica->may_lack_records()) replica->learn_chosen(read.chosen());
   replica->advance();
-  some_behind_ |= replica->is_behind();
 
   const RunState& state = replica->state();
   const uint64_t committed_bytes = state.committed().bytes();
@@ -247,68 +227,87 @@ void Store::send_data(const net::Address& to, uint64_t id, Data data) {
 
 void Store::on_data(const net::Address& from, Data& data) {
   if (scrubber_.on_data(from, data)) return;
-  for (const auto& [run, replica] : copying_) {
+  for (const auto& [run, replica] : replicas_.those(Replicas::kCopying)) {
     if (replica->on_data(from, data)) return;
   }
 }
 
-// A run with a leader never waits its turn, since its next save may depend on this store.
-void Store::start_copy(const std::string& run, Replica& replica) {
-  some_behind_ |= replica.is_behind();
+// A run with a client never waits its turn, since its next save may depend on this store.
+void Store::start_copy(Replica& replica) {
   if (!replica.wants_copy()) return;
-  std::erase_if(copying_, [](const auto& entry) { return !entry.second->copying(); });
-  if (!replica.led() && copying_.size() >= kMostIdleRunsCopying) return;
+  if (!replica.is_wanted()) {
+    if (replicas_.those(Replicas::kCopying).size() >= kMostIdleRunsCopying) return;
+    last_to_copy_ = replica.name();
+  }
   replica.start_copy();
-  copying_[run] = &replica;
-  last_to_copy_ = run;
 }
 
-// In turn, so that runs that cannot be copied just now do not keep the others waiting.
-void Store::start_copies() {
-  auto entry = replicas_.upper_bound(last_to_copy_);
-  for (size_t left = replicas_.size(); left > 0; --left, ++entry) {
-    if (entry == replicas_.end()) entry = replicas_.begin();
-    start_copy(entry->first, entry->second);
+bool Store::has_idle_turn() const {
+  return replicas_.those(Replicas::kWritingInTurn).size() < kMostIdleRunsWriting;
+}
+
+// In turn, so that runs that cannot be copied or written just now do not keep the others waiting.
+void Store::give_idle_turns() {
+  for (Replica* replica :
+       next_in_turn(replicas_.those(Replicas::kBehind), last_to_copy_, kMostTurnsOffered))
+    start_copy(*replica);
+  for (Replica* replica :
+       next_in_turn(replicas_.those(Replicas::kAwaitingTurn), last_to_write_, kMostTurnsOffered)) {
+    if (!has_idle_turn()) return;
+    last_to_write_ = replica->name();
+    replica->advance();
   }
 }
 
-void Store::on_gossip(const net::Address& from, const Gossip& gossip) {
-  using Holdings = Membership::Holdings;
-  const Holdings holdings = membership_.on_gossip(from, gossip);
-  if (membership_.is_current(gossip)) note_holdings(gossip);
-  if (holdings == Holdings::kConfirming) {
-    lost_disks_.on_confirmation(gossip);
-    for (auto& [run, replica] : replicas_) replica.stop_awaiting(gossip.index());
+void Store::on_gossip(const net::Address& from, const Gossip& gossip, bool is_page) {
+  const Membership::Holdings holdings = membership_.on_gossip(from, gossip, is_page);
+  const bool is_stale = holdings == Membership::Holdings::kStale;
+  if (is_page ? !is_stale : membership_.is_current(gossip)) note_holdings(gossip, is_page);
+  if (!is_stale) merge(gossip, holdings, is_page);
+  look_for_loss();
+  membership_.advance();
+  give_idle_turns();
+}
+
+void Store::merge(const Gossip& gossip, Membership::Holdings holdings, bool is_page) {
+  const uint32_t peer = gossip.index();
+  const bool confirms = holdings == Membership::Holdings::kConfirming;
+  if (confirms) lost_disks_.on_confirmation(gossip);
+  if (!is_page) {  // The peer lacks any run that it does not list.
+    for (const auto& [run, replica] : replicas_.all()) {
+      if (confirms) replica->stop_awaiting(peer);
+      replicas_.note_level(peer, *replica, false);
+    }
   }
   for (const RunEntry& entry : gossip.runs()) {
-    if (holdings == Holdings::kStale || !is_run_name(entry.name())) continue;
-    Replica& replica = *find_or_add(entry.name());
+    if (!is_run_name(entry.name())) continue;
+    Replica& replica = replicas_.find_or_add(entry.name());
     // A copy that is not merged may be that of a removed run, whose name a later one has taken.
     const bool is_merging =
         entry.standing() == RunEntry::MERGING || entry.standing() == RunEntry::DISPUTED;
     if (!is_merging || (replica.state().committed().records() > 0 &&
                         !replica.has_replaced_records_of(entry.state())))
       replica.learn_chosen(entry.state().committed());
-    if (holdings == Holdings::kConfirming) replica.owe(gossip.index(), entry);
-    if (holdings == Holdings::kLater) replica.renegotiate(gossip.index(), entry);
+    confirms ? replica.owe(peer, entry) : replica.renegotiate(peer, entry);
     replica.learn_of_loss(entry);
     replica.advance();
+    replicas_.note_level(peer, replica, replica.is_level_with(entry.state()));
   }
-  if (holdings != Holdings::kStale) membership_.note_level(gossip.index(), is_level_with(gossip));
-  look_for_loss();
-  membership_.advance();
-  start_copies();
 }
 
-void Store::note_holdings(const Gossip& gossip) {
-  std::map<std::string_view, const RunState*> listed;
-  for (const RunEntry& entry : gossip.runs()) listed[entry.name()] = &entry.state();
+void Store::note_holdings(const Gossip& gossip, bool is_page) {
+  std::map<std::string_view, const RunState*> held;
+  for (const RunEntry& entry : gossip.runs()) held[entry.name()] = &entry.state();
+  if (!is_page) {
+    for (const auto& [run, replica] : replicas_.all())
+      held.try_emplace(run, &RunState::default_instance());
+  }
   bool has_less = false;
-  for (auto& [run, replica] : replicas_) {
-    const auto found = listed.find(run);
-    const RunState& state = found == listed.end() ? RunState::default_instance() : *found->second;
-    has_less |= replica.held_more(gossip.index(), state);
-    replica.note_held(gossip.index(), state);
+  for (const auto& [run, state] : held) {
+    Replica* replica = replicas_.find(run);
+    if (!replica) continue;
+    has_less |= replica->held_more(gossip.index(), *state);
+    replica->note_held(gossip.index(), *state);
   }
   lost_disks_.on_gossip(gossip, has_less);
 }
@@ -317,86 +316,77 @@ void Store::look_for_loss() {
   if (has_told_of_loss_ || !membership_.joined() || !lost_disks_.include_own_and_a_peers()) return;
   has_told_of_loss_ = true;
   spdlog::error("store {}: {}", context_.options.index, kLostDisks);
-  for (auto& [run, replica] : replicas_) {
-    replica.note_lost_records();
-    replica.advance();
-  }
-  membership_.note_change(false);
-}
-
-std::string Store::what_is_lost() const {
-  if (has_told_of_loss_) return kLostDisks;
-  for (const auto& [run, replica] : replicas_) {
-    const Mark& committed = replica.state().committed();
-    if (replica.may_lack_records() && committed.records() > 0 && !committed.ended()) {
-      return fmt::format(
-          "two stores lost their folders while run {} was open, so it may lack windows", run);
-    }
-  }
-  return {};
-}
-
-bool Store::is_level_with(const Gossip& gossip) const {
-  size_t same = 0;
-  for (const RunEntry& entry : gossip.runs()) {
-    const auto own = replicas_.find(entry.name());
-    same += own != replicas_.end() && own->second.state().committed() == entry.state().committed();
-  }
-  return same == replicas_.size();
-}
-
-void Store::add_runs(Gossip& gossip) const {
-  lost_disks_.describe(gossip);
-  for (const auto& [run, replica] : replicas_) {
-    RunEntry& entry = *gossip.add_runs();
-    entry.set_name(run);
-    *entry.mutable_state() = replica.state();
-    entry.mutable_state()->set_may_lack_records(replica.may_lack_records());
-    if (!ready(&replica)) entry.set_identity(replica.loaded_identity());
-    entry.set_led(replica.led());
-    entry.set_doubted(replica.doubted());
-    entry.set_standing(ready(&replica)         ? RunEntry::MERGED
-                       : replica.is_disputed() ? RunEntry::DISPUTED
-                                               : RunEntry::MERGING);
+  membership_.expect_change(false);
+  for (const auto& [run, replica] : replicas_.all()) {
+    replica->note_lost_records();
+    replica->advance();
+    if (replica->may_lack_records()) replicas_.note_change(*replica);
   }
 }
 
-void Store::on_report_request(const net::Address& from) {
-  Message message;
-  Report& report = *message.mutable_report();
-  for (auto& [run, replica] : replicas_) replica.doubt_leader();
+void Store::add_run(const Replica& replica, Gossip& gossip) const {
+  RunEntry& entry = *gossip.add_runs();
+  entry.set_name(replica.name());
+  *entry.mutable_state() = replica.state();
+  entry.mutable_state()->set_may_lack_records(replica.may_lack_records());
+  if (!ready(&replica)) entry.set_identity(replica.loaded_identity());
+  entry.set_led(replica.led());
+  entry.set_doubted(replica.doubted());
+  entry.set_standing(ready(&replica)         ? RunEntry::MERGED
+                     : replica.is_disputed() ? RunEntry::DISPUTED
+                                             : RunEntry::MERGING);
+}
+
+// While saving is slow, a job of release 1.3 or earlier asks for all runs twice a second, and reads
+// only the problem. Of those who ask for all runs, only such a job asks about its own run too.
+void Store::on_report_request(const net::Address& from, const ReportRequest& request) {
+  if (!request.has_listing() && watches_.has_asked(from)) return reporter_.send_health(from);
+  reporter_.on_request(from, request);
+}
+
+Report Store::health() const {
+  Report report;
   *report.mutable_holdings() = membership_.gossip();
   report.set_serving(serving());
-  report.set_problem(std::string(context_.disk_problem()));
-  report.set_cannot_write(!report.problem().empty());
+  report.set_problem(problem());
+  report.set_cannot_write(!context_.disk_problem().empty());
   report.set_is_held_up(context_.held_up_for() >= kHeldUp);
-  if (report.problem().empty() && report.is_held_up()) {
-    report.set_problem(fmt::format("{}its disk, which has finished no write for {} s", kAwaitsPeers,
-                                   context_.held_up_for() / std::chrono::seconds(1)));
-  }
-  if (report.problem().empty() && !membership_.awaited().empty()) {
-    report.set_problem(kAwaitsPeers + membership_.awaited());
-  }
-  for (const auto& [run, replica] : replicas_) {
-    if (!report.problem().empty() || !replica.is_disputed()) continue;
-    report.set_problem(fmt::format(
-        "a peer has another run called {}; if that lasts, move the older one's files away", run));
-  }
-  report.set_serves_other_runs(membership_.joined() && !membership_.filling());
-  for (const auto& [run, replica] : replicas_) {
-    if (replica.recovered()) continue;
-    if (!replica.finds_no_copy()) {
-      report.set_serves_other_runs(false);
-    } else if (report.problem().empty()) {
-      report.set_problem(fmt::format("{}a sound copy of record {} of run {}", kAwaitsPeers,
-                                     replica.state().committed().records(), run));
-    }
-  }
-  if (report.problem().empty()) report.set_problem(what_is_lost());
-  if (report.problem().empty()) report.set_problem(why_it_takes_no_more());
+  report.set_serves_other_runs(membership_.joined() && !membership_.filling() &&
+                               replicas_.those(Replicas::kUnrecovered).size() ==
+                                   replicas_.those(Replicas::kWithoutCopy).size());
   report.set_damaged_records(scrubber_.damaged_records());
   report.set_repaired_records(scrubber_.repaired_records());
-  send(context_.io, from, message);
+  report.set_records(replicas_.totals().records);
+  report.set_bytes(replicas_.totals().bytes);
+  return report;
+}
+
+// The gravest one.
+std::string Store::problem() const {
+  const auto first = [this](Replicas::Kind kind) {
+    return replicas_.those(kind).empty() ? nullptr : replicas_.those(kind).begin()->second;
+  };
+  if (!context_.disk_problem().empty()) return std::string(context_.disk_problem());
+  if (context_.held_up_for() >= kHeldUp) {
+    return fmt::format("{}its disk, which has finished no write for {} s", kAwaitsPeers,
+                       context_.held_up_for() / std::chrono::seconds(1));
+  }
+  if (const std::string peers = membership_.awaited(); !peers.empty()) return kAwaitsPeers + peers;
+  if (const Replica* run = first(Replicas::kDisputed)) {
+    return fmt::format(
+        "a peer has another run called {}; if that lasts, move the older one's files away",
+        run->name());
+  }
+  if (const Replica* run = first(Replicas::kWithoutCopy)) {
+    return fmt::format("{}a sound copy of record {} of run {}", kAwaitsPeers,
+                       run->state().committed().records(), run->name());
+  }
+  if (has_told_of_loss_) return kLostDisks;
+  if (const Replica* run = first(Replicas::kLackingRecords)) {
+    return fmt::format(
+        "two stores lost their folders while run {} was open, so it may lack windows", run->name());
+  }
+  return why_it_takes_no_more();
 }
 
 }  // namespace laggard::store

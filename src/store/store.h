@@ -3,7 +3,6 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -11,17 +10,20 @@
 
 #include "store/lost_disks.h"
 #include "store/membership.h"
+#include "store/reporter.h"
 #include "store/scrubber.h"
+#include "store/watches.h"
 
 namespace laggard::store {
 
 inline constexpr size_t kMaxRuns = 10'000;
 // With those that jobs have reserved, and have not used or not yet.
 inline constexpr size_t kMaxNames = 3 * kMaxRuns;
-// Reads, copies and scrubbing take at most half, so a save does not queue behind them.
+// Reads, scrubbing, and the runs that no client waits for take at most ten, so a save does not
+// queue behind them.
 inline constexpr unsigned kStoreThreads = 16;
 
-class Store : public net::Node {
+class Store : public net::Node, Replica::Owner, Membership::Owner, Reporter::Owner {
  public:
   // Reads the disk. Throws Error if it cannot, or if the disk is another store's.
   Store(net::Io& io, Disk& disk, StoreOptions options);
@@ -40,60 +42,55 @@ class Store : public net::Node {
   const std::optional<std::string>& retirement() const { return membership_.retirement(); }
 
  private:
-  // A client that hears of changes to a run for a while.
-  struct Watch {
-    uint64_t serial = 0;
-    net::Time until{};
-    // One that only looked at a serving store waits for nothing but the run's end.
-    bool awaits_change = false;
-  };
   struct QueuedRead {
     net::Address from;
     Read read;
   };
 
-  Replica* find(std::string_view run);
-  Replica* find_or_add(const std::string& run);
+  void on_touched(Replica& replica) override { replicas_.refile(replica); }
+  void on_written(Replica& replica) override;
+  bool has_idle_turn() const override;
+  void add_lost_disks(Gossip& gossip) const override { lost_disks_.describe(gossip); }
+  void add_run(const Replica& replica, Gossip& gossip) const override;
+  void on_joined() override;
+  Report health() const override;
+
   bool ready(const Replica* replica) const;
   bool recovered() const;
   std::string why_it_takes_no_more() const;
+  std::string problem() const;
 
   void on_ask(const net::Address& from, Ask& ask);
   void on_read(const net::Address& from, Read read);
   void on_data(const net::Address& from, Data& data);
-  void on_gossip(const net::Address& from, const Gossip& gossip);
-  void on_report_request(const net::Address& from);
+  void on_gossip(const net::Address& from, const Gossip& gossip, bool is_page);
+  void on_report_request(const net::Address& from, const ReportRequest& request);
 
-  bool keeps_asking(const net::Address& client, const std::string& run) const;
   void send_status(const net::Address& to, const std::string& run, uint64_t serial);
   void send_data(const net::Address& to, uint64_t id, Data data);
-  void notify(const std::string& run);
-  void forget_old_watches();
-  void on_joined();
+  void notify(const Replica& replica);
   void note_recovery();
-  void note_holdings(const Gossip& gossip);
+  void note_holdings(const Gossip& gossip, bool is_page);
+  void merge(const Gossip& gossip, Membership::Holdings holdings, bool is_page);
   void look_for_loss();
-  std::string what_is_lost() const;
   void start_reads();
-  void start_copy(const std::string& run, Replica& replica);
-  void start_copies();
-  void add_runs(Gossip& gossip) const;
-  bool is_level_with(const Gossip& gossip) const;
+  void start_copy(Replica& replica);
+  void give_idle_turns();
 
   Context context_;
   Replicas replicas_;
   Membership membership_;
   LostDisks lost_disks_;
   Scrubber scrubber_;
+  Reporter reporter_;
+  Watches watches_;
 
-  std::map<std::pair<std::string, net::Address>, Watch> watches_;  // By run and client.
   uint64_t status_sequence_ = 0;
   std::deque<QueuedRead> reads_;
   std::set<std::pair<net::Address, uint64_t>> unanswered_reads_;  // By client and id.
   uint32_t running_reads_ = 0;
-  std::map<std::string, Replica*> copying_;
   std::string last_to_copy_;
-  bool some_behind_ = false;  // A run may have something to copy.
+  std::string last_to_write_;
   bool has_recovered_ = false;
   bool has_told_of_loss_ = false;
 };

@@ -96,6 +96,7 @@ void MemoryDisk::sync(const std::string& path) {
   if (found != files_.end()) {
     for (const Write& write : found->second.pending) apply(write, found->second.synced);
     found->second.pending.clear();
+    return;
   }
   for (auto& [name, file] : files_) file.name_is_synced |= folder_of(name) == path;
 }

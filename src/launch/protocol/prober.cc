@@ -79,7 +79,7 @@ void Prober::probe_store(const net::Address& address) {
   message.mutable_ask()->set_serial(serial_);
   store::send(io_, address, message);
   if (root() && root()->saving_ms() * 1ms < kProbe) return store_problem_.clear();
-  message.mutable_report_request();
+  message.mutable_health_request();
   store::send(io_, address, message);
 }
 

@@ -19,20 +19,30 @@ def next_slot(folder):
     return (max(struct.unpack_from("<Q", state, offset + 24)[0] for offset in (0, 4096)) + 1) % 2
 
 
+def change_root():
+    for pid in roles("aggregator"):
+        os.kill(pid, signal.SIGKILL)
+    time.sleep(3)
+
+
 def case(laggard):
     stores, program = Stores(laggard), laggard.build_program()
     laggard.start_job("a", ["--cluster", stores.file, "--run", "tide"], [program, 4, 100, 16, 5])
     wait_until(
         lambda: len(laggard.saved_steps("tide", "--cluster", stores.file)) >= 16 and stores.level(), 30, "saved steps"
     )
-    for _ in range(
-        6
-    ):  # Until the vote will go to the first slot, and the commit to the second. A new root moves that on.
+    # Until the vote will go to the first slot, and the commit to the second. A new root moves that on.
+    for _ in range(6):
         if next_slot("cluster1") == next_slot("cluster2") == 0:
             break
-        for pid in roles("aggregator"):
-            os.kill(pid, signal.SIGKILL)
-        time.sleep(3)
+        if next_slot("cluster1") != next_slot("cluster2"):  # Store 2 then makes one write for two roots.
+            stores.stop(2)
+            change_root()
+            change_root()
+            stores.start(2)
+            wait_until(stores.level, 30, "three serving stores")
+        else:
+            change_root()
     else:
         raise SetUpFailed("the slots do not line up")
     for index in [] if CONTROL else [1, 2]:
