@@ -100,6 +100,9 @@ bool LogReader::weigh_votes_for_the_end() {
   for (uint32_t store = 0; store < kStores; ++store) {
     const std::optional<Status>& status = quorum_.status(store);
     if (!status) continue;
+    // The third answer may show that store's vote committed, which is not the lack of a vote.
+    const Mark& committed = status->state().committed();
+    if (committed.ended() && leads_to(*candidate_, committed)) return pass_on_end(committed);
     heard.push_back(&*status);
     const Mark& voted = status->state().vote().mark();
     if (voted.ended() && voted.records() == candidate_->records() + 1) voters.push_back(&*status);
@@ -107,13 +110,17 @@ bool LogReader::weigh_votes_for_the_end() {
   end_is_in_doubt_ = voters.size() > (heard.size() == kStores ? 1 : 0);
   for (const Status* voter : voters) {
     const Vote& vote = voter->state().vote();
-    if (!quorum_.two([&](const Status& status) { return status.state().vote() == vote; })) continue;
-    candidate_ = vote.mark();
-    end_is_in_doubt_ = false;
-    ask_all();
-    return true;
+    if (quorum_.two([&](const Status& status) { return status.state().vote() == vote; }))
+      return pass_on_end(vote.mark());
   }
   return end_is_in_doubt_;
+}
+
+bool LogReader::pass_on_end(const Mark& end) {
+  candidate_ = end;
+  end_is_in_doubt_ = false;
+  ask_all();
+  return true;
 }
 
 void LogReader::found(const Mark& saved, uint32_t holder) {

@@ -57,6 +57,7 @@ class LogReader : public net::Node {
   void ask(uint32_t store);
   void weigh_answers();
   bool weigh_votes_for_the_end();
+  bool pass_on_end(const Mark& end);  // Returns true.
   void found(const Mark& saved, uint32_t holder);
 
   net::Io& io_;
