@@ -58,6 +58,7 @@ struct Link {
   net::Time asked_at{};
   net::Time heard_at{};
   net::Time contested_at = net::kAtOnce;  // When it was last seen to be making a promise.
+  net::Time led_at = net::kAtOnce;        // When it was last seen to have a leader.
   // Until these Asks or later ones are answered, no other piece goes out, and the store may not
   // know who leads.
   uint64_t piece_serial = 0;
@@ -182,7 +183,7 @@ struct Proposer::State {
   bool is_vacant(const Status& status) const {
     const Link& link = links[status.index()];
     return !status.led() && !status.promising() && io.now() - link.heard_at < 2 * kRetry &&
-           link.contested_at <= io.now() - backoff;
+           link.contested_at <= io.now() - backoff && link.led_at <= io.now() - head_start;
   }
 
   // A campaign bears more silence with each round that has failed, and a leader with each term
@@ -392,6 +393,7 @@ struct Proposer::State {
   int lost_records = 0;
   int failed_rounds = 0;  // Its own and its rivals', in this campaign.
   net::Time backoff = kFirstBackoff;
+  net::Time head_start{};
   uint64_t rivals_epoch = 0;  // Of the last of theirs.
   uint64_t epoch = 0;
   Mark chosen;
@@ -410,7 +412,10 @@ Proposer::~Proposer() = default;
 void Proposer::on_message(const net::Address& from, net::Service, std::string_view bytes) {
   State& state = *state_;
   std::optional<Message> parsed = parse(bytes);
-  if (!parsed || state.phase == Phase::kIdle) return;
+  if (!parsed) return;
+  if (parsed->status().led() && parsed->status().index() < kStores)
+    state.links[parsed->status().index()].led_at = state.io.now();
+  if (state.phase == Phase::kIdle) return;
   state.excuse_silence();
   if (parsed->has_data()) state.fetcher.on_data(from, *parsed->mutable_data());
   if (parsed->has_status()) state.take_status(parsed->status());
@@ -480,7 +485,8 @@ void Proposer::discount_pause(net::Time pause) {
   state_->phase_since += pause;
 }
 
-void Proposer::campaign() {
+void Proposer::campaign(net::Time head_start) {
+  state_->head_start = head_start;
   if (state_->phase == Phase::kIdle) state_->poll();
 }
 

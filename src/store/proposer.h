@@ -39,8 +39,9 @@ class Proposer final : public net::Node, public LogWriter {
   void discount_pause(net::Time pause);
 
   // Keeps trying to lead until it does or resign() is called. Stores whose leader still answers
-  // turn it down without harm to that leader.
-  void campaign();
+  // turn it down without harm to that leader. If it sees a lease end, it leaves other candidates
+  // the first `head_start` after that.
+  void campaign(net::Time head_start = {});
   // Has the stores find out whether their leader answers, so that a campaign that begins kDoubtTime
   // later need not wait for that. Call it with each tick.
   void canvass();

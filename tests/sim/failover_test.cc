@@ -447,8 +447,9 @@ TEST(Failover, ReplacesARootThatCanNeitherHandOutItsWorkNorDoIt) {
   }
 }
 
+// In one seed of twenty, the root's last word to the stores comes well after its last heartbeat.
 TEST(Failover, LeavesTheFirstCandidateItsHeadStart) {
-  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
+  for (uint64_t seed = 0; seed < 10 * kSeeds; ++seed) {
     Watched run(seed, 2);
     run.world.run_until(run.world.random.between(10s, 20s));
     run.deployment.aggregators[0]->pause(1h);

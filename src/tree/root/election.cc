@@ -40,7 +40,10 @@ void Election::follow(bool run_has_ended, net::Time now) {
   concede_at_.reset();
   // The old lease must be over before the campaign, or the next group would catch up with it.
   if (run_has_ended || now < campaign_at_ - store::kDoubtTime - kCampaignStagger) return;
-  now < campaign_at_ ? log_.canvass() : log_.campaign();
+  if (now < campaign_at_) return log_.canvass();
+  // A root may have renewed its lease after its last heartbeat. Later groups count their turn from
+  // that lease's end too, since all would be campaigning by then.
+  log_.campaign(stagger() > kCampaignStagger ? stagger() : 0s);
 }
 
 void Election::won(net::Time now) {
