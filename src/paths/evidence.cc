@@ -137,9 +137,9 @@ ByName likely_parts(const ByName& holders, const Profile& usual, double nats_of_
 
 }  // namespace
 
-bool Evidence::has_run_unseen() const {
+bool Evidence::has_run_unseen(bool works_in_kernel) const {
   return expected - asleep - sum_of(running) >
-         kAlike * expected + kChanceErrors * std::sqrt(expected + 1);
+         kAlike * expected + (works_in_kernel ? 1 : kChanceErrors) * std::sqrt(expected + 1);
 }
 
 double Evidence::lacking_of_behind() const {

@@ -42,8 +42,9 @@ struct Evidence {       // NOLINT(bugprone-exception-escape): moving a flat_map 
 
   double visit_ns() const { return expected / visits; }
   double behind_ns() const { return behind > 0 ? behind / visits : 0; }  // For each visit.
-  // Whether far more samples are lacking than sleep or chance explains.
-  bool has_run_unseen() const;
+  // Whether far more samples are lacking than sleep or chance explains. If the thread is known to
+  // work in the kernel, the question is only where, and a likely lack is enough.
+  bool has_run_unseen(bool works_in_kernel) const;
   // The share of `behind` for which samples are indeed lacking.
   double lacking_of_behind() const;
   // Whether its other threads surely divide their time in another way than those of `team`.

@@ -180,6 +180,9 @@ std::optional<ThreadWatch::Behind> ThreadWatch::read_counts(double ended_calls_n
   const double in_calls_ns =
       ended_calls_ns + (log_.purpose().activity == Activity::kCall ? log_.present().ns() : 0);
   idleness_.note({static_cast<double>(until_ns - file_.opened_ns), *counts, in_calls_ns});
+  if (const auto ran_ns = static_cast<double>(counts->running_ns);
+      kernel_time_.wants_reading(ran_ns))
+    kernel_time_.note(kernel_ns_of(folder_), ran_ns, in_calls_ns);
 
   const int64_t from_ns = std::exchange(counted_ns_, until_ns);
   const ThreadTimes before = std::exchange(counts_, *counts);

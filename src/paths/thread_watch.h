@@ -6,8 +6,10 @@
 #include <string>
 
 #include "paths/idleness.h"
+#include "paths/kernel_time.h"
 #include "paths/other_threads.h"
 #include "paths/sampler.h"
+#include "paths/thread_state.h"
 #include "paths/visit_log.h"
 
 namespace laggard::paths {
@@ -42,6 +44,7 @@ class ThreadWatch {
   std::optional<Behind> read_counts(double ended_calls_ns);
 
   const Idleness& idleness() const { return idleness_; }
+  bool works_in_kernel() const { return kernel_time_.is_in_work(); }
   // Since the look before.
   bool others_wait() const { return others_waited_ns_ > 0; }
   bool needs_peeks() const { return others_wait() && other_threads_.needs_peeks(); }
@@ -59,6 +62,7 @@ class ThreadWatch {
   const std::filesystem::path folder_;
   ThreadTimesFile times_{folder_};
   Idleness idleness_;
+  KernelTime kernel_time_{kernel_ns_of(folder_)};
   OtherThreads other_threads_;
 
   // The other threads, by their folders. The pool is those that have never called MPI.

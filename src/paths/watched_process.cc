@@ -346,7 +346,7 @@ SharedSplit WatchedProcess::name_spell(const Spell& spell, const Use* use, Doubt
         !others_wait())
       names_.mark(*name->made_by, Nature::kUnsampledThreads);
   }
-  if (collector_.omits_kernel() && spell.evidence.has_run_unseen())
+  if (collector_.omits_kernel() && spell.evidence.has_run_unseen(threads_.works_in_kernel()))
     names_.mark(*stretch.outer, Nature::kUnsampledKernel);
   // Earlier releases did not time naps. They are what samples have not seen running between polls.
   if (use != nullptr && use->purpose.activity == Activity::kBetweenPolls &&
