@@ -18,6 +18,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [recorder-ring](recorder-ring.md): Rows wait in shared memory, and recording never enters the kernel.
 - [recorder-rules](recorder-rules.md): What open regions, last steps and threads mean.
 - [clock-windows](clock-windows.md): The clock cuts windows where steps are absent or unequal.
+- [one-grid](one-grid.md): Ticks take their phase from the calendar, and one rule gives their length.
 - [steady-time](steady-time.md): No duration comes from the calendar.
 - [groups](groups.md): Ranks are compared only with those that do the same job.
 - [mpi-wrappers](mpi-wrappers.md): One library wraps every MPI.

@@ -29,7 +29,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [polling_loses_over_1_percent](polling_loses_over_1_percent.md): A program that polls between tiny pieces of work loses far more than 1%.
 - [steps_lose_their_bound](steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
 - [paths_merge_before_the_first_look](paths_merge_before_the_first_look.md): Until the agent's first look, paths with one instruction and depth are one.
-- [late_agent_shifts_long_ticks](late_agent_shifts_long_ticks.md): Ticks that a rank cut before its agent's first look are shifted by up to their length.
 - [later_launch_without_runs_host](later_launch_without_runs_host.md): If all `run` processes die and their host is not the job's, later launches are traced only as far as their rings hold.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
@@ -143,6 +142,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [change_to_ticks_drops_a_drained_hosts_steps](change_to_ticks_drops_a_drained_hosts_steps.md): Giving back a host that had finished one step ahead lost the rest of the run.
 - [climb_dated_late](climb_dated_late.md): A climb from the first step on was dated from its middle.
 - [common_outage_within_the_rings_makes_a_gap](common_outage_within_the_rings_makes_a_gap.md): An outage of all hosts that the rings outlasted made a gap as it healed.
+- [deaf_root_in_a_rest](deaf_root_in_a_rest.md): Saving paused for over 5 s when the root's host went deaf in a rest.
 - [deaf_root_keeps_the_lease](deaf_root_keeps_the_lease.md): A root that reached only the stores held the run for good.
 - [death_burns_budget](death_burns_budget.md): After a rank's death, records of gaps spent a small budget.
 - [diff_from_a_time_on_flips_verdict](diff_from_a_time_on_flips_verdict.md): Over budget, `diff --steps 7s-` calls a faster run slower.
@@ -153,6 +153,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [early_finish_turns_to_clock](early_finish_turns_to_clock.md): A rank that finished early after one long step turned the run to the clock.
 - [encoder_that_never_ends](encoder_that_never_ends.md): An encoder that never ended, or was killed for its memory, stopped saving again and again.
 - [expected_steps_starves_ticks](expected_steps_starves_ticks.md): A true --expected-steps starved a run in ticks.
+- [failure_during_a_hang](failure_during_a_hang.md): A failure during a hang put off saving the steps before it.
 - [final_output_stretches_the_run](final_output_stretches_the_run.md): Steps that lay beside a finished rank's were added to the run's length.
 - [finish_before_a_change_is_unlisted](finish_before_a_change_is_unlisted.md): A rank that finished just before a change of schedule was never listed as finished.
 - [finish_in_a_gap_is_unlisted_in_a_small_budget](finish_in_a_gap_is_unlisted_in_a_small_budget.md): In a small budget, ranks that finished in a gap were never listed.
@@ -178,15 +179,12 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [host_given_back_in_a_tight_budget](host_given_back_in_a_tight_budget.md): With small rings and a tight budget, giving back a host stops all saving.
 - [idle_block_crashes_the_root](idle_block_crashes_the_root.md): Over budget, a block in which no rank was in any region killed every root.
 - [kill_in_an_outage_loses_a_long_tick](kill_in_an_outage_loses_a_long_tick.md): A kill during an outage lost far more than 2.6 s.
-- [killed_stranger_ends_run](killed_stranger_ends_run.md): A second job under a live run's name could end the run, or keep it from ending.
 - [killed_run_loses_its_last_ticks](killed_run_loses_its_last_ticks.md): A run in ticks that was killed while it hung lost its last second or two.
-- [lost_hosts_ranks_are_left_out](lost_hosts_ranks_are_left_out.md): A killed job's last list leaves out a lost host's ranks without a word.
-- [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
-- [deaf_root_in_a_rest](deaf_root_in_a_rest.md): Saving paused for over 5 s when the root's host went deaf in a rest.
-- [failure_during_a_hang](failure_during_a_hang.md): A failure during a hang put off saving the steps before it.
+- [killed_stranger_ends_run](killed_stranger_ends_run.md): A second job under a live run's name could end the run, or keep it from ending.
 - [lag_hides_its_parts](lag_hides_its_parts.md): A region that tripled was not named, if other regions of that rank rose with it.
 - [last_block_counted_twice](last_block_counted_twice.md): The last block of steps was saved again as empty ticks.
 - [last_open_region_lost_in_ticks](last_open_region_lost_in_ticks.md): A rank that stayed in an open region after its last step was saved as zero in ticks.
+- [late_agent_shifts_long_ticks](late_agent_shifts_long_ticks.md): Ticks that a rank cut before its agent's first look are shifted by up to their length.
 - [late_rank_still_shortens_the_run](late_rank_still_shortens_the_run.md): A run was still saved too short if one of two equal ranks began late.
 - [late_slow_rank_shortens_the_run](late_slow_rank_shortens_the_run.md): A run was saved too short if its slowest rank began late.
 - [leaf_fails_during_a_save_makes_the_job_a_stranger](leaf_fails_during_a_save_makes_the_job_a_stranger.md): If a drained host's leaf died during a save, the job never saved again.
@@ -198,6 +196,8 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [long_step_in_an_outage_halves_rings](long_step_in_an_outage_halves_rings.md): One long value among the unsaved ones halved the rings in an outage.
 - [long_steps_begin_as_ticks](long_steps_begin_as_ticks.md): A long call late in a step turned the run to the clock.
 - [long_steps_burn_budget](long_steps_burn_budget.md): Steps of over 6 s spent a tight budget on blocks of one step.
+- [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
+- [lost_hosts_ranks_are_left_out](lost_hosts_ranks_are_left_out.md): A killed job's last list leaves out a lost host's ranks without a word.
 - [many_hosts](many_hosts.md): The check of 1,000 machines had not passed.
 - [new_region_of_the_same_length_makes_a_gap](new_region_of_the_same_length_makes_a_gap.md): A region that was first named in mid-run could make sound steps a gap.
 - [one_death_leaves_part_of_a_long_tick](one_death_leaves_part_of_a_long_tick.md): A killed rank's part of a long tick was saved beside the others' whole ones.

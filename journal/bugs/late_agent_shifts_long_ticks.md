@@ -8,8 +8,10 @@ and 17.9 s in one tick of 10.2 s, and no gap. Sums over the whole stretch are ri
 **Cause** Until that look a ring does not know the run's clock, so its pieces end on multiples of its own. A piece holds one sum for each
 region, and counts in the tick where it begins.
 
-**Still open** To share such a piece between its ticks in proportion was tried. It mends that script, but saves times that no stretch of the
-rank's life had, which the simulation refused in dozens of seeds. A gap would lose all ranks' time until the agent came. Not tried: recorders and the
-run's clock could both take their phase from the calendar.
+**What failed** To share such a piece between its ticks in proportion mends that script, but saves times that no stretch of the
+rank's life had, which the simulation refused in dozens of seeds.
 
-**Test** `ticks/late_agent_shifts_long_ticks`, which is expected to fail.
+**Fix** Recorders and the run's clock both start from the calendar, so the pieces fit. If the calendars are over 40 ms apart, a piece that reaches
+over a tick's end makes a `clocks_apart` gap. See [one grid for ticks](../one-grid.md).
+
+**Test** `ticks/late_agent_shifts_long_ticks`; `LateAgentTest`; `Ticks.OfAHostWhoseAgentStartsLateEndWithTheOthers`.

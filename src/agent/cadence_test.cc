@@ -13,7 +13,7 @@ class CadenceTest : public testing::Test {
     plan.set_epoch(1);
     plan.set_block_steps(64);
     plan_.learn(plan);
-    plan_.clock().start(now_);
+    plan_.clock().start(now_, /*calendar=*/0s);
     EXPECT_TRUE(look());
   }
 

@@ -16,8 +16,9 @@ enum class Lack : uint8_t {
   kDropped,       // The ring was full. Such a row is simply left out.
   kSkipped,       // The program said that it has none.
   kDamaged,       // Something else than the recorder wrote into the ring.
-  kOtherVersion,  // The ring is of a later release than the agent.
+  kOtherVersion,  // The ring is of another release than the agent.
   kUnfinished,    // The process stands still in a recording call, which may yet add to this tick.
+  kClocksApart,   // The process cut this time by a calendar that is not the run's.
 };
 
 // Followed by `regions` little-endian nanosecond values in the order of the process's region table,

@@ -15,6 +15,12 @@ inline constexpr uint32_t kUsualTickLevel = 7;
 
 constexpr int64_t tick_ns_at(uint32_t level) { return kShortestTickNs << level; }
 
+// The run's clock starts as the calendar and this, which is 43 years and ends a tick of any level.
+// So a recorder knows where ticks end from the moment that its ring opens.
+inline constexpr int64_t kRunClockOriginNs = tick_ns_at(kUsualTickLevel) << 30;
+// A process's ticks may end so far from the run's. Hosts' calendars were seen 25 to 35 ms apart.
+inline constexpr int64_t kTicksAgreeNs = 40'000'000;
+
 // The end of the tick that `ns` lies in.
 constexpr int64_t tick_end(int64_t ns, uint32_t level) {
   return (ns / tick_ns_at(level) + 1) * tick_ns_at(level);

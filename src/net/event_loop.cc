@@ -204,6 +204,8 @@ void EventLoop::wake_on(int signal) {
 
 Time EventLoop::now() { return steady_now(); }
 
+Time EventLoop::calendar() { return std::chrono::system_clock::now().time_since_epoch(); }
+
 Time EventLoop::processor_time() {
   timespec used{};
   clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);

@@ -44,6 +44,7 @@ class EventLoop : public Io {
   void wake_on(int signal);
 
   Time now() override;
+  Time calendar() override;
   Time processor_time() override;
   uint64_t random() override;
   void send(const Address& to, Service service, Bytes message) override;

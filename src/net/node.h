@@ -36,6 +36,8 @@ class Io {
   virtual ~Io() = default;
 
   virtual Time now() = 0;
+  // Since 1970, as this host believes. It may be wrong, and may be set.
+  virtual Time calendar() { return now(); }
   // That this process has used, in all its threads and in the kernel.
   virtual Time processor_time() { return {}; }
   virtual uint64_t random() = 0;

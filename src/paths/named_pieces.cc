@@ -1,7 +1,6 @@
 #include "paths/named_pieces.h"
 
 #include <algorithm>
-#include <cstring>
 #include <utility>
 
 #include "model/schedule.h"
@@ -67,20 +66,8 @@ class PieceNamer {
   // `ns` are the meters' times in that part of the piece.
   std::vector<int64_t> translated(const LoosePiece& piece, const std::vector<int64_t>& ns,
                                   int64_t begin_ns, int64_t end_ns) const {
-    RowHeader header{};
-    header.end_unix_ns = piece.end_unix_ns - (piece.end_ns - end_ns);
-    header.wall_ns = end_ns - begin_ns;
-    header.regions = static_cast<uint16_t>(ns.size());
-    header.value_bytes = sizeof(int64_t);
-    std::string row(reinterpret_cast<const char*>(&header), sizeof header), named_row;
-    row.append(reinterpret_cast<const char*>(ns.data()), ns.size() * sizeof(int64_t));
-    translator_.translate(row, unix_ahead_ns_, named_row);
-    std::memcpy(&header, named_row.data(), sizeof header);
-    std::vector<int64_t> named(header.regions);
-    for (size_t i = 0; i < named.size(); ++i)
-      std::memcpy(&named[i], &named_row[sizeof header + i * header.value_bytes],
-                  header.value_bytes);
-    return named;
+    const int64_t ahead_ns = piece.end_unix_ns - unix_ahead_ns_ - piece.end_ns;
+    return translator_.translate(ns, begin_ns + ahead_ns, end_ns + ahead_ns);
   }
 
   const Translator& translator_;

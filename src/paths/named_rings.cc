@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <numeric>
 #include <utility>
 
 #include "model/packed_regions.h"
@@ -58,6 +59,7 @@ class NamedRing final : public Ring {
       status.has_final_names = named_->good_through_ns == INT64_MAX;
       if (status.open_region >= 0)
         status.open_region = named_->translator.open_region(status.open_region);
+      if (status.ending && !status.ending->tail_ns.empty()) name_tail(status);
     }
     return status;
   }
@@ -164,6 +166,12 @@ class NamedRing final : public Ring {
     if (named.translator.regions().size() != sent) {
       write_note(with_suffix(exchange.path_file, kRegionsSuffix), named.sent_regions);
     }
+  }
+
+  void name_tail(RingStatus& status) const {
+    std::vector<int64_t>& ns = status.ending->tail_ns;
+    const int64_t end_ns = status.opened_unix_ns + status.ending->lived_ns - status.unix_ahead_ns;
+    ns = named_->translator.translate(ns, end_ns - std::reduce(ns.begin(), ns.end()), end_ns);
   }
 
   void hold_back(RingStatus& status) {

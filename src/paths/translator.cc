@@ -284,6 +284,14 @@ void Translator::translate_values(std::span<int64_t> ns, int64_t begin_ns, int64
   }
 }
 
+std::vector<int64_t> Translator::translate(std::vector<int64_t> ns, int64_t begin_ns,
+                                           int64_t end_ns) const {
+  ns.resize(std::min(ns.size(), ring_regions_.size()));
+  Values named{.ns = std::vector<int64_t>(regions_.size()), .likely_behind_ns = {}};
+  translate_values(ns, begin_ns, end_ns, named);
+  return named.ns;
+}
+
 int64_t Translator::translate(std::string_view rows, int64_t unix_ahead_ns,
                               std::string& translated) const {
   std::vector<int64_t> ns;

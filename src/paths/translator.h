@@ -43,6 +43,8 @@ class Translator {
   // `unix_ahead_ns` is the rows' time less that of the Naming. Returns the end of the last row with
   // values, on the Naming's clock, or zero.
   int64_t translate(std::string_view rows, int64_t unix_ahead_ns, std::string& translated) const;
+  // The same for the values of one stretch of time, on the Naming's clock.
+  std::vector<int64_t> translate(std::vector<int64_t> ns, int64_t begin_ns, int64_t end_ns) const;
 
  private:
   struct RingRegion {

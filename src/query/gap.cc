@@ -26,6 +26,8 @@ GapWords words_for(const Gap& gap) {
       {format::Gap::NOT_IN_INPUT, {"not_in_input", "the replayed file has no values there"}},
       {format::Gap::OUT_OF_REACH,
        {"out_of_reach", "only stores that were then lost or out of reach had taken them"}},
+      {format::Gap::CLOCKS_APART,
+       {"clocks_apart", "a host's calendar was wrong, and its agent came too late to correct it"}},
       {format::Gap::UNCODABLE, {"uncodable", "the encoder failed on it"}},
       // Programs that read release 1.0's reasons know this one, and the row did never arrive.
       {format::Gap::RING_DAMAGED, {"missing", "a recorder's ring was overwritten or unreadable"}},

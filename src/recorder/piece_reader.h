@@ -38,7 +38,7 @@ class PieceReader final : public PieceSource {
 
   // Takes the open piece as going on until `ns`, if no call can add to it any more. One that a
   // process has left half written for long, or by its death, goes on too. Only if that call cannot
-  // be accounted for is its time unknown.
+  // be accounted for is its time unknown. That of a finished process ends with its last call.
   void close_open_piece(int64_t ns);
   // The pieces reach up to here.
   int64_t known_ns() const { return open_ ? open_->end_ns : start_.ns; }

@@ -6,7 +6,7 @@
 #include "recorder/library/warm_up.h"
 #include "recorder/piece_reader.h"
 #include "recorder/ring_names.h"
-#include "recorder/row_cutter.h"
+#include "recorder/scheduled_rows.h"
 
 namespace laggard {
 namespace {
@@ -22,10 +22,10 @@ constexpr int64_t kLeastTailNs = 100'000'000;
 // A recorder that has no room for a tick's piece tries again after so long.
 constexpr int64_t kRetryNs = kShortestTickNs;
 
-// Whole ticks, so that pieces that were cut before they knew the run's clock still fit it.
-int64_t nearest_ticks(int64_t ns) {
-  const int64_t half = ns < 0 ? -kShortestTickNs / 2 : kShortestTickNs / 2;
-  return (ns + half) / kShortestTickNs * kShortestTickNs;
+// What is left of `ns` beside the nearest multiple of a tick.
+int64_t beside_ticks(int64_t ns, uint32_t level) {
+  const int64_t tick_ns = tick_ns_at(level);
+  return (ns % tick_ns + tick_ns + tick_ns / 2) % tick_ns - tick_ns / 2;
 }
 
 uint32_t checksum_of_base(int64_t base_ns) { return checksum_of(&base_ns, sizeof base_ns, 0) | 1; }
@@ -47,13 +47,15 @@ class ProcessRing final : public Ring {
         process_(std::move(process)),
         names_(ring_.get(), shape, state_),
         pieces_(ring_.get(), shape),
-        cutter_(pieces_),
+        windows_(state_ == nullptr || state_->windows == Windows::kSteps ? Windows::kSteps
+                 : state_->windows == Windows::kClock                    ? Windows::kClock
+                                                                         : Windows::kAuto),
+        rows_(pieces_, has_clock()),
         step_bytes_(shape.ring_bytes) {
     pid_ = process_->pid();
     if (state_ == nullptr) return;
     if (state_->is_handle != 0) pid_ = 0;
-    if (state_->windows == Windows::kSteps) return;
-    windows_ = state_->windows == Windows::kClock ? Windows::kClock : Windows::kAuto;
+    if (!has_clock()) return;
     step_bytes_ = std::min(state_->step_bytes, shape.ring_bytes);
     if (const int64_t base_ns = state_->base_ns;
         state_->base_checksum == checksum_of_base(base_ns)) {
@@ -69,7 +71,7 @@ class ProcessRing final : public Ring {
     status.rank = shape_.rank;
     status.ranks = shape_.ranks;
     status.state = process_state_;
-    status.steps = steps();
+    status.steps = rows_.steps(process_state_, known());
     status.capacity_rows = capacity_rows();
     status.dropped_until = dropped_until(status.capacity_rows);
     status.patient = shape_.patient != 0;
@@ -87,8 +89,8 @@ class ProcessRing final : public Ring {
     const bool hands_in = !has_clock() && pieces_.steps() > pieces_.start().step;
     if (state_ != nullptr && !hands_in && !pieces_.finished()) locate(status);
     if (has_clock()) status.pace = pace();
-    if (has_clock() && pieces_.finished() && !schedule_.by_clock()) status.tail = tail();
-    if (process_state_ != ProcessState::kRunning) status.ending = ending();
+    if (has_clock() && pieces_.finished() && !schedule().by_clock()) status.tail = tail();
+    if (process_state_ != ProcessState::kRunning) status.ending = ending(status.steps);
     status.awaits_run_clock = has_clock() && !base_ns_;
     if (base_ns_) status.run_clock_ns = process_->now_ns() + pieces_.start().drift_ns + *base_ns_;
     return status;
@@ -96,12 +98,12 @@ class ProcessRing final : public Ring {
 
   void follow(const Schedule& schedule, int64_t run_clock_ns) override {
     if (schedule.by_clock() && schedule.first_step == released_ &&
-        schedule.begin.ns > schedule_.mark_of(released_).ns)
+        schedule.begin.ns > this->schedule().mark_of(released_).ns)
       may_return_to_ = released_;
-    schedule_ = schedule;
+    const int64_t offset_ns = has_clock() ? run_clock_ns - process_->now_ns() : 0;
+    if (has_clock() && !base_ns_) base_ns_ = base_near(offset_ns);
+    rows_.follow(schedule, base_ns_.value_or(0));
     if (!has_clock()) return;
-    const int64_t offset_ns = run_clock_ns - process_->now_ns();
-    if (!base_ns_) base_ns_ = nearest_ticks(offset_ns);
     // The run's clock is the fastest of all hosts', so this one can only fall behind.
     const int64_t behind_ns = offset_ns - *base_ns_;
     drift_ns_ = std::max(drift_ns_, behind_ns / kShortestTickNs * kShortestTickNs);
@@ -115,18 +117,7 @@ class ProcessRing final : public Ring {
   uint64_t released() override { return released_; }
 
   void read(uint64_t first, uint64_t end, std::string& rows) override {
-    for (uint64_t step = first; step < end; ++step) {
-      const Mark begin = mark_of(step);
-      if (schedule_.is_own(step)) {
-        cutter_.cut_step(step, begin.own_steps, names_.regions(), rows);
-      } else if (has_clock()) {
-        const Mark next = mark_of(step + 1);
-        cutter_.cut_span(
-            step, begin,
-            schedule_.by_clock() ? Mark{UINT64_MAX, next.ns} : Mark{next.own_steps, INT64_MAX},
-            tick_ns_at(schedule_.tick_level), names_.regions(), rows);
-      }
-    }
+    rows_.read(first, end, names_.regions(), rows);
   }
 
   void expect_status() override {
@@ -137,7 +128,7 @@ class ProcessRing final : public Ring {
     warm_up(&state_->changes, 1);
     warm_up(&state_->open, offsetof(OpenPiece, stack));
   }
-  void expect_read(uint64_t rows) override { cutter_.prefetch(rows); }
+  void expect_read(uint64_t rows) override { rows_.cutter().prefetch(rows); }
 
   void release(uint64_t step) override {
     released_ = std::max(released_, step);
@@ -148,7 +139,7 @@ class ProcessRing final : public Ring {
 
   Unsaved unsaved() override {
     refresh();
-    if (has_clock() && !pieces_.finished()) pieces_.close_open_piece(last_known_ns());
+    pieces_.close_open_piece(last_known_ns());
     const PieceStart& start = pieces_.start();
     Unsaved unsaved{.pieces = {},
                     .has_freed = pieces_.tail() > 0,
@@ -214,20 +205,23 @@ class ProcessRing final : public Ring {
 
   bool has_clock() const { return windows_ != Windows::kSteps; }
 
-  // On the ring's clock. Where the program's steps cut, no time does.
-  Mark mark_of(uint64_t step) const {
-    Mark mark = schedule_.mark_of(step);
-    const bool is_timed = has_clock() && mark.ns != 0 && !schedule_.is_own(step);
-    if (!is_timed || __builtin_sub_overflow(mark.ns, base_ns_.value_or(0), &mark.ns)) {
-      mark.ns = is_timed ? INT64_MAX : INT64_MIN;
-    }
-    return mark;
+  const Schedule& schedule() const { return rows_.schedule(); }
+
+  // The run's clock is `offset_ns` ahead of the ring's. The pieces so far end on the calendar's
+  // ticks, and go on fitting if those are nearly the run's. Drift then makes up the difference.
+  int64_t base_near(int64_t offset_ns) {
+    pieces_.refresh();
+    const uint32_t level = std::max(level_from(pieces_.tail()), pieces_.start().tick_level);
+    const int64_t apart_ns = offset_ns - state_->base_ns % tick_ns_at(kTickLevels - 1);
+    const int64_t beside_ns = beside_ticks(apart_ns, level);
+    return offset_ns -
+           (std::abs(beside_ns) <= kTicksAgreeNs ? beside_ns : beside_ticks(apart_ns, 0));
   }
 
   void refresh() {
     if (process_state_ == ProcessState::kRunning) {
-      const bool may_have_ticks = has_clock() && (schedule_.by_clock() || pieces_.steps() == 0);
-      if (is_ours_ && may_have_ticks) process_->time_its_end();
+      const bool may_have_ticks = has_clock() && (schedule().by_clock() || pieces_.steps() == 0);
+      if (is_ours_) process_->time_its_end();
       const bool watch_closely =
           may_have_ticks &&
           process_->now_ns() -
@@ -238,18 +232,30 @@ class ProcessRing final : public Ring {
       names_.refresh();
       if (ended) process_state_ = ProcessState::kDied;
       if (pieces_.finished()) process_state_ = ProcessState::kFinished;
-      if (process_state_ == ProcessState::kDied) pieces_.note_death();
       const PieceStart& start = pieces_.start();
       alive_ns_ = std::max({alive_ns_, process_->alive_ns(), start.ns - start.drift_ns});
+      if (process_state_ == ProcessState::kDied) note_death();
     }
+    if (state_ != nullptr && process_state_ != ProcessState::kRunning)
+      pieces_.close_open_piece(last_known_ns());
     if (!is_ours_) return;
     free_settled_pieces();
     if (!has_clock()) return;
     keep(state_->alive_ns, alive_ns_);
-    const int64_t until_ns = last_known_ns();
-    if (schedule_.by_clock() && !pieces_.finished() &&
-        (process_state_ == ProcessState::kDied || next_call_publishes(until_ns)))
-      pieces_.close_open_piece(until_ns);
+    if (schedule().by_clock() && process_state_ == ProcessState::kRunning &&
+        next_call_publishes(last_known_ns()))
+      pieces_.close_open_piece(last_known_ns());
+  }
+
+  // The last look at a process may have been long before its last call.
+  void note_death() {
+    pieces_.note_death();
+    const int64_t now_ns = process_->now_ns();
+    if (state_ != nullptr) {
+      const int64_t called_ns = pieces_.last_call_ns() - pieces_.start().drift_ns;
+      if (called_ns <= now_ns) alive_ns_ = std::max(alive_ns_, called_ns);
+    }
+    doubt_ns_ = process_->has_timed_its_end() ? 0 : std::max<int64_t>(now_ns - alive_ns_, 1);
   }
 
   // Without room, a recorder goes on adding to its open piece. Only it knows how much of the ring
@@ -275,31 +281,25 @@ class ProcessRing final : public Ring {
   // Steps that were given up before the process got to them may yet be wanted as ticks. So one with
   // a clock goes on writing them, and keeps them while it has the room.
   void free_settled_pieces() {
-    const Mark mark = mark_of(released_);
+    const Mark mark = rows_.mark_of(released_);
     const bool is_behind = has_clock() && pieces_.steps() < mark.own_steps;
     keep(ring_->released, is_behind ? pieces_.steps() : mark.own_steps);
     pieces_.free_up_to(pieces_.tail());
-    if (schedule_.by_clock() && may_return_to_ == released_) return;
+    if (schedule().by_clock() && may_return_to_ == released_) return;
     if (!owes_room_ || (is_behind && pieces_.used_bytes() < step_bytes_ / 4)) return;
-    cutter_.release(mark);
+    rows_.cutter().release(mark);
     owes_room_ = is_behind;
-  }
-
-  uint64_t steps() const {
-    if (process_state_ == ProcessState::kRunning) return schedule_.steps_at(known());
-    return schedule_.steps_of_ended(known(), has_clock(),
-                                    pieces_.finished() || died_late_in_tick(known()));
   }
 
   // How far its pieces reach, on the run's clock.
   Mark known() const { return {pieces_.steps(), pieces_.known_ns() + base_ns_.value_or(0)}; }
 
-  LifeEnd ending() const {
-    const bool is_exact = pieces_.finished() || process_->has_timed_its_end();
+  LifeEnd ending(uint64_t steps) {
     return {.own_steps = known().own_steps,
             .ns = has_clock() ? std::optional(known().ns) : std::nullopt,
             .lived_ns = state_ != nullptr ? lived_ns() : 0,
-            .doubt_ns = is_exact ? std::optional<int64_t>(0) : std::nullopt};
+            .doubt_ns = doubt_ns_,
+            .tail_ns = rows_.tail(steps)};
   }
 
   RingStatus::Tail tail() {
@@ -307,19 +307,8 @@ class ProcessRing final : public Ring {
     const PieceStart& start = pieces_.start();
     if (pieces_.steps() > start.marked_steps) return kInLastRow;
     if (start.ns - start.last_step_end_ns < kLeastTailNs) return kNone;
-    if (!tail_ns_) tail_ns_ = cutter_.booked_after(pieces_.steps());
+    if (!tail_ns_) tail_ns_ = rows_.cutter().booked_after(pieces_.steps());
     return *tail_ns_ >= kLeastTailNs ? kAfterRows : kNone;
-  }
-
-  // A tick that is cut short by a death has no row, unless that would lose more than a usual one.
-  // The root then decides whether it is whole.
-  bool died_late_in_tick(Mark death) const {
-    if (!schedule_.by_clock() || !has_clock()) return false;
-    const uint64_t step = schedule_.steps_at(death);
-    const int64_t begin_ns =
-        std::max(schedule_.mark_of(step + 1).ns - tick_ns_at(schedule_.tick_level),
-                 schedule_.mark_of(step).ns);
-    return death.ns - begin_ns > tick_ns_at(kUsualTickLevel);
   }
 
   // The inverse of laggard_ring_bytes. With wide rows in the ring, it goes by the mean of those
@@ -327,11 +316,12 @@ class ProcessRing final : public Ring {
   uint32_t capacity_rows() const {
     const auto regions = static_cast<uint32_t>(names_.regions());
     const size_t saving = state_ == nullptr ? sizeof(PieceHeader) - kVersion1HeaderBytes : 0;
-    const bool wide = !schedule_.by_clock() && ring_->wide_end.load() > pieces_.tail();
+    const bool wide = !schedule().by_clock() && ring_->wide_end.load() > pieces_.tail();
     // Ticks get longer once they have filled half of their room.
-    const size_t room = schedule_.by_clock() ? (shape_.ring_bytes - step_bytes_) / 2 : step_bytes_;
+    const size_t room = schedule().by_clock() ? (shape_.ring_bytes - step_bytes_) / 2 : step_bytes_;
     const size_t last_row = std::min(room, piece_bytes(regions, true) - saving);
-    const uint64_t held = pieces_.steps() - std::min(pieces_.steps(), mark_of(released_).own_steps);
+    const uint64_t held =
+        pieces_.steps() - std::min(pieces_.steps(), rows_.mark_of(released_).own_steps);
     const size_t row_bytes = std::clamp<size_t>(pieces_.used_bytes() / std::max<uint64_t>(held, 1),
                                                 piece_bytes(regions, false) - saving,
                                                 piece_bytes(regions, wide) - saving);
@@ -340,7 +330,7 @@ class ProcessRing final : public Ring {
 
   // A ring with a clock merges steps instead, and one that is not overrun need not be searched.
   uint64_t dropped_until(uint32_t capacity_rows) {
-    if (has_clock() || schedule_ != Schedule{} || pieces_.steps() <= released_ + capacity_rows) {
+    if (has_clock() || schedule() != Schedule{} || pieces_.steps() <= released_ + capacity_rows) {
       return 0;
     }
     const std::optional<Piece> oldest = pieces_.at(pieces_.tail());
@@ -364,16 +354,16 @@ class ProcessRing final : public Ring {
 
   int64_t lived_ns() const {
     const PieceStart& start = pieces_.start();
-    return (pieces_.finished() ? start.ns - start.drift_ns : alive_ns_) - start.opened_ns;
+    return (pieces_.finished() ? pieces_.known_ns() - start.drift_ns : alive_ns_) - start.opened_ns;
   }
 
   // Where the pieces begin that need ticks of their own level. One that has only its still part
   // left can be cut anywhere.
   uint64_t first_busy_position() {
     const std::optional<Piece> oldest =
-        schedule_.by_clock() ? pieces_.at(pieces_.tail()) : std::nullopt;
+        schedule().by_clock() ? pieces_.at(pieces_.tail()) : std::nullopt;
     const bool is_still =
-        oldest && oldest->header.end_ns - oldest->header.still_ns < mark_of(released_).ns;
+        oldest && oldest->header.end_ns - oldest->header.still_ns < rows_.mark_of(released_).ns;
     return is_still ? oldest->end_position : pieces_.tail();
   }
 
@@ -390,7 +380,7 @@ class ProcessRing final : public Ring {
         .entered = names_.entered(),
         .opened_ns = start.opened_ns + base_ns,
         .drift_ns = start.drift_ns,
-        .unreleased_ns = cutter_.unreleased_ns() + base_ns,
+        .unreleased_ns = rows_.cutter().unreleased_ns() + base_ns,
         .last_step_end_ns = start.last_step_end_ns + base_ns,
         .last_call_ns = std::min(pieces_.last_call_ns(), seen_ns()) + base_ns,
         .known_ns = seen_ns() + base_ns,
@@ -420,16 +410,16 @@ class ProcessRing final : public Ring {
   const std::shared_ptr<ProcessProbe> process_;
   RingNames names_;
   PieceReader pieces_;
-  RowCutter cutter_;
+  const Windows windows_;
+  ScheduledRows rows_;
 
-  Windows windows_ = Windows::kSteps;
   uint32_t step_bytes_;
   int64_t pid_ = 0;
   ProcessState process_state_ = ProcessState::kRunning;
   int64_t alive_ns_ = 0;  // On the process's monotonic clock.
+  int64_t doubt_ns_ = 0;  // As in LifeEnd.
 
   bool is_ours_ = false;  // To write to.
-  Schedule schedule_;
   std::optional<int64_t> base_ns_;
   int64_t drift_ns_ = 0;
   std::optional<int64_t> tail_ns_;

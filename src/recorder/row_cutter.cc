@@ -12,10 +12,15 @@ bool lies_before(const PieceHeader& piece, Mark mark) {
   return piece.step < mark.own_steps || (piece.end_ns <= mark.ns && piece.begin_ns < mark.ns);
 }
 
-// One of twice the length would fill one tick twice and leave the next empty. That passes only
-// where it is within the 20 ms by which hosts' ticks may differ.
-bool is_too_long(int64_t busy_ns, int64_t tick_ns) {
-  return tick_ns <= 2 * kShortestTickNs ? busy_ns / 2 > tick_ns : busy_ns > tick_ns + tick_ns / 2;
+// Why a piece that was busy from `begin_ns` to `end_ns` spoils the ticks on both sides of a mark,
+// if it does. It counts in the first of them, so that tick ends late for this process.
+Lack lack_at(int64_t mark_ns, int64_t begin_ns, int64_t end_ns, int64_t tick_ns) {
+  // A value may be 2% off, and a tick has two ends.
+  const int64_t tolerance_ns = std::max(kTicksAgreeNs, tick_ns / 100);
+  if (begin_ns >= mark_ns || end_ns <= mark_ns || end_ns - mark_ns <= tolerance_ns)
+    return Lack::kNone;
+  // Only a ring without room makes a piece longer than its ticks.
+  return end_ns - begin_ns > tick_ns + tolerance_ns ? Lack::kDropped : Lack::kClocksApart;
 }
 
 void append_row(const RowHeader& row, const void* values, std::string& rows) {
@@ -194,11 +199,8 @@ void RowCutter::cut_span(uint64_t step, Mark begin, Mark end, int64_t tick_ns, s
     if (header.begin_ns >= end.ns || header.step >= end.own_steps) break;
 
     const int64_t still_from_ns = header.end_ns - header.still_ns;
-    const bool busy_here = still_from_ns > begin.ns || header.begin_ns >= begin.ns;
-    const bool reaches_over = header.begin_ns < begin.ns || still_from_ns > end.ns;
-    if (busy_here && reaches_over && is_too_long(still_from_ns - header.begin_ns, tick_ns)) {
-      sum.lacks(Lack::kDropped);
-    }
+    for (const int64_t mark_ns : {begin.ns, end.ns})
+      sum.lacks(lack_at(mark_ns, header.begin_ns, still_from_ns, tick_ns));
     sum.lacks(header.lack);
     if (piece->unknown.overlaps(begin.ns, end.ns)) sum.lacks(Lack::kUnfinished);
     if (header.begin_ns >= begin.ns) {
@@ -220,13 +222,30 @@ void RowCutter::cut_span(uint64_t step, Mark begin, Mark end, int64_t tick_ns, s
   sum.append_to(rows);
 }
 
-int64_t RowCutter::booked_after(uint64_t own_steps) {
-  std::array<int64_t, kMaxProcessRegions> ns{};
-  for (auto piece = pieces_.at(pieces_.tail()); piece && piece->end_position != UINT64_MAX;
-       piece = pieces_.at(piece->end_position)) {
-    if (piece->header.step >= own_steps) piece->add_to(ns);
+std::vector<int64_t> RowCutter::time_after(Mark begin) {
+  const auto reading = std::pair(position_, passed_);
+  seek(begin);
+  std::vector<int64_t> ns;
+  for (uint64_t position = position_; position != UINT64_MAX;) {
+    const std::optional<Piece> piece = pieces_.at(position);
+    if (!piece) break;
+    const PieceHeader& header = piece->header;
+    position = piece->end_position;
+    if (lies_before(header, begin)) continue;
+    ns.resize(std::max(ns.size(), piece->regions()));
+    if (header.begin_ns >= begin.ns) {
+      piece->add_to(ns);
+    } else if (header.still_region < piece->regions()) {
+      ns[header.still_region] += std::min(header.still_ns, header.end_ns - begin.ns);
+    }
   }
-  return sum_of(ns);
+  std::tie(position_, passed_) = reading;
+  while (!ns.empty() && ns.back() == 0) ns.pop_back();
+  return ns;
+}
+
+int64_t RowCutter::booked_after(uint64_t own_steps) {
+  return sum_of(time_after({own_steps, INT64_MIN}));
 }
 
 void RowCutter::release(Mark mark) {

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <string>
+#include <vector>
 
 #include "recorder/piece_source.h"
 
@@ -17,11 +18,13 @@ class RowCutter {
   // These two append the row for the trace's `step`, or one that says why it has no values, or
   // nothing if it was dropped. A piece with more than `regions` regions counts as damaged.
   void cut_step(uint64_t step, uint64_t own_step, size_t regions, std::string& rows);
-  // All from `begin` up to the end's time or its step, whichever comes first. A piece that reaches
-  // over one of the marks must not have been busy for much more than `tick_ns`.
+  // All from `begin` up to the end's time or its step, whichever comes first. A piece that was busy
+  // well past one of the marks cannot be divided there, and leaves both rows without values.
   void cut_span(uint64_t step, Mark begin, Mark end, int64_t tick_ns, size_t regions,
                 std::string& rows);
 
+  // Each region's time from `begin` on, as far as it can be read. The last is not zero.
+  std::vector<int64_t> time_after(Mark begin);
   // The time in any region since the process ended so many steps.
   int64_t booked_after(uint64_t own_steps);
 

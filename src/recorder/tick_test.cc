@@ -22,6 +22,12 @@ constexpr int64_t kHourMs = 3'600'000;
 int64_t now_ns = 0;
 std::optional<int64_t> last_seen_ns;  // Once the process has died.
 
+int64_t calendar_ahead_ns = 0;
+
+int64_t read_clock(clockid_t clock) {
+  return now_ns + (clock == CLOCK_REALTIME ? calendar_ahead_ns : 0);
+}
+
 class Probe : public ProcessProbe {
  public:
   int64_t now_ns() override { return laggard::now_ns; }
@@ -34,16 +40,16 @@ class TickTest : public testing::Test {
  protected:
   TickTest() { make_ring(30'000); }
 
-  void make_ring(uint32_t bytes) {
+  void make_ring(uint32_t bytes, int64_t calendars_error_ms = 0) {
+    calendar_ahead_ns = calendars_error_ms * kMs;
     now_ns = kStartNs;
     last_seen_ns.reset();
     options_.max_regions = 2;
     options_.ring_bytes = bytes;
     shape_ = shape_for(options_, 0);
     memory_ = std::vector<RingHeader>(ring_file_bytes(shape_) / sizeof(RingHeader) + 1);
-    recorder_ =
-        Recorder::create(memory_.data(), shape_, options_,
-                         Clock(ClockSource::kMonotonic, [](clockid_t) { return now_ns; }), 0);
+    recorder_ = Recorder::create(memory_.data(), shape_, options_,
+                                 Clock(ClockSource::kMonotonic, read_clock), 0);
     recorder_->regions().find_or_add("a", LAGGARD_WORK);
     recorder_->regions().find_or_add("b", LAGGARD_WAIT);
   }
@@ -142,6 +148,50 @@ TEST_F(TickTest, APieceOfTwoTicksIsNeitherOfThem) {
   ring->follow(ticks(3), now_ns);
   ASSERT_GE(ring->status().steps, 20);
   EXPECT_THAT(read_rows(*ring, 4, 20), testing::IsEmpty());
+}
+
+// Its ticks have doubled many times when its agent first looks.
+class LateAgentTest : public TickTest {
+ protected:
+  // The run's clock is so far ahead of the process's own.
+  std::vector<TestRow> rows_with(int64_t calendar_ahead_ms, int64_t run_ahead_ms) {
+    make_ring(30'000, calendar_ahead_ms);
+    for (int turn = 0; turn < 100'000; ++turn) spend(0, 1);
+    const int64_t ahead_ns = run_ahead_ms * kMs;
+    ring_ = read_ring({std::shared_ptr<void>(), memory_.data()}, shape_, std::make_shared<Probe>());
+    ring_->follow({}, now_ns + ahead_ns);
+    Schedule schedule = ticks(ring_->status().pace.tick_level);
+    schedule.first_end.ns = tick_end(kStartNs + ahead_ns, schedule.tick_level);
+    tick_ns_ = tick_ns_at(schedule.tick_level);
+    EXPECT_GT(tick_ns_, 2000 * kMs);
+    for (int turn = 0; turn < 100'000; ++turn) {
+      ring_->follow(schedule, now_ns + ahead_ns);
+      spend(0, 1);
+      if (ring_->status().pace.tick_level > schedule.tick_level) break;
+    }
+    return read_rows(*ring_, 1, ring_->status().steps);
+  }
+
+  std::unique_ptr<Ring> ring_;
+  int64_t tick_ns_ = 0;
+};
+
+TEST_F(LateAgentTest, FindsTicksThatFitIfTheCalendarsNearlyAgree) {
+  for (const int64_t apart_ms : {-35, 0, 35}) {
+    const std::vector<TestRow> rows = rows_with(777'777, 777'777 + apart_ms);
+    EXPECT_GE(rows.size(), 4);
+    for (const TestRow& row : rows) EXPECT_NEAR(row.ns.at(0), tick_ns_, kTicksAgreeNs) << apart_ms;
+  }
+}
+
+TEST_F(LateAgentTest, MarksTheTicksThatAWrongCalendarHasShifted) {
+  int marked = 0;
+  for (const TestRow& row : rows_with(0, 777'777)) {
+    const bool is_marked = row.header.lack == Lack::kClocksApart;
+    marked += is_marked;
+    EXPECT_TRUE(is_marked || std::abs(row.ns.at(0) - tick_ns_) <= tick_ns_ / 50) << row.header.step;
+  }
+  EXPECT_GT(marked, 0);
 }
 
 TEST_F(TickTest, StrayBytesAmongThePiecesCostOnlyTheTicksThatTheyHit) {
@@ -314,7 +364,7 @@ TEST_F(TickTest, ADeathKeepsALongTickInProgressEvenUnseenAndInsideACall) {
   ring_cut_by(long_ticks);
   last_seen_ns = now_ns;
   for (int turn = 0; turn < 100; ++turn) spend(0, 10);
-  EXPECT_EQ(ring_cut_by(long_ticks)->status().steps, 0);
+  EXPECT_THAT(values(*ring_cut_by(long_ticks), 0, 1), ElementsAre(Pair(1000, 0)));
 
   for (int turn = 0; turn < 400; ++turn) spend(1, 10);
   part_of<RingState>(memory_.data(), sizeof(RingHeader))->open.is_adding = 1;
@@ -332,6 +382,26 @@ TEST_F(TickTest, TimeInAnOpenRegionAfterTheLastStepIsATail) {
   recorder_->finish();
   EXPECT_EQ(ring_cut_by({})->status().steps, 1);
   EXPECT_EQ(ring_cut_by({})->status().tail, RingStatus::Tail::kAfterRows);
+}
+
+TEST_F(TickTest, AllTimeAfterTheLastRowIsInTheTailWhetherItFinishesOrDies) {
+  for (const Windows windows : {Windows::kAuto, Windows::kSteps}) {
+    for (const bool dies : {false, true}) {
+      options_.windows = windows;
+      make_ring(30'000);
+      recorder_->begin(1, /*lasting=*/true);
+      now_ns += 25 * kMs;
+      recorder_->step(false);
+      now_ns += 33 * kMs;
+      recorder_->end(1);
+      dies ? void(last_seen_ns = now_ns) : recorder_->finish();
+      const RingStatus status = ring_cut_by({})->status();
+      EXPECT_EQ(status.steps, 1);
+      EXPECT_THAT(status.ending.value().tail_ns, ElementsAre(0, 33 * kMs)) << dies;
+      if (windows == Windows::kSteps) continue;
+      EXPECT_THAT(ring_cut_by(ticks(3))->status().ending.value().tail_ns, testing::IsEmpty());
+    }
+  }
 }
 
 TEST_F(TickTest, AnIdleProcessNeedsLongTicksOnlyUntilItsLastCallIsSaved) {

@@ -374,7 +374,7 @@ void Aggregator::settle() {
 
 // Others hear of it at once, or a successor might wait for a clock that nobody knows.
 void Aggregator::start_clock() {
-  plan_.clock().start(io_.now());
+  plan_.clock().start(io_.now(), io_.calendar());
   tell_others({});
   tell_listeners(/*is_failover=*/false);
 }

@@ -31,7 +31,7 @@ TEST(Ticks, DISABLED_ThatDoubleAsAnotherHostIsGivenBackMakeNoGap) {
   }
 }
 
-TEST(Ticks, DISABLED_OfAHostWhoseAgentStartsLateEndWithTheOthers) {
+TEST(Ticks, OfAHostWhoseAgentStartsLateEndWithTheOthers) {
   for (uint64_t seed = 0; seed < 4; ++seed) {
     Scenario scenario = scenario_in_ticks(2, 2, 27s, [](Program&) {});
     scenario.ring_rows = 400;

@@ -282,6 +282,8 @@ class TimedLifeCheck final : public LifeCheck {
                (!evidence_.scenario.with.grid && evidence_.application.has_open_ends());
       case Cause::MISSING:
         return process.state == State::kHung || evidence_.host_of(process).is_lost();
+      case Cause::CLOCKS_APART:
+        return !evidence_.scenario.calendars_agree || evidence_.faults.moved_clocks;
       default:
         return false;
     }

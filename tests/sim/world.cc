@@ -35,6 +35,8 @@ Machine::Machine(World& world, size_t id, net::Address address, Time tick, Progr
 
 Time Machine::now() { return world_.now() + clock_offset_ + jumped_; }
 
+Time Machine::calendar() { return world_.now() + 1'800'000'000s; }
+
 uint64_t Machine::random() { return random_.next(); }
 
 void Machine::send(const net::Address& to, net::Service service, net::Bytes message) {

@@ -34,6 +34,7 @@ class Machine final : public net::Io {
   Machine(World& world, size_t id, net::Address address, Time tick, Program program);
 
   Time now() override;
+  Time calendar() override;
   uint64_t random() override;
   void send(const net::Address& to, net::Service service, net::Bytes message) override;
   void offload(std::function<void()> work, std::function<void()> done) override;

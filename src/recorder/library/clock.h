@@ -51,6 +51,7 @@ class Clock {
 
   // The calendar is read only once, so setting it changes no duration.
   int64_t unix_ns() const { return read_ns_(CLOCK_MONOTONIC) + unix_ahead_ns_; }
+  int64_t unix_ahead_ns() const { return unix_ahead_ns_; }
   Reading read_both() const;
   // Zero if the counter stood still or stepped back.
   TickRate rate(Reading from, Reading to) const;

@@ -181,8 +181,9 @@ struct RingState {  // NOLINT(clang-analyzer-optin.performance.Padding): by who 
   // For each level, the position after the last piece that was cut at it.
   std::atomic<uint64_t> level_heads[kTickLevels];
 
-  // The agent writes these. The run's clock is the ring's and `base_ns`, which is set only once, so
-  // that every agent puts a piece in the same tick.
+  // The agent writes these. The run's clock is the ring's and `base_ns`. Until that has a checksum,
+  // it is what the calendar said when the ring opened. Then it never changes, so that every agent
+  // puts a piece in the same tick.
   std::atomic<int64_t> base_ns;
   std::atomic<uint32_t> base_checksum;
   std::atomic<uint32_t> asked_level;  // One more than the least level, while the clock cuts.

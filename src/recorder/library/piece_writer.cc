@@ -96,6 +96,8 @@ void PieceWriter::finish(uint16_t region, bool ends_step) {
   if (ends_step || follows_ticks()) {
     publish(ends_step ? Reason::kLastStep : Reason::kFinish, {region, book(region, clock_.ticks())},
             Lack::kNone);
+  } else if (open_.start.step == ring_.steps()) {
+    book(region, clock_.ticks());  // The ring has no room set aside, so the tail stays open.
   } else {
     start_piece(start_.ns, start_.unix_ns, clock_.read_both());
   }

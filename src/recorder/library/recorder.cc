@@ -89,6 +89,7 @@ Recorder* Recorder::create(void* memory, const RingShape& shape, const Options& 
   state->step_bytes = step_bytes_of(shape, options);
   state->first_step_seconds = options.first_step_seconds;
   state->clock_identity = clock_identity;
+  state->base_ns = kRunClockOriginNs + clock.unix_ahead_ns();
   copy_name(options.executable, state->executable);
   copy_name(options.group, state->group);
   state->open.stack[0] = {shape.max_regions, true};

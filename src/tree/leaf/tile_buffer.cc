@@ -32,6 +32,8 @@ format::Gap::Cause cause_of(Lack lack) {
       return format::Gap::NOT_IN_INPUT;
     case Lack::kOtherVersion:
       return format::Gap::RING_VERSION;
+    case Lack::kClocksApart:
+      return format::Gap::CLOCKS_APART;
     case Lack::kUnfinished:
       return format::Gap::MISSING;
     default:

@@ -24,22 +24,23 @@ class RunClock {
   }
 
   void hear(int64_t ns, net::Time now) {
-    if (ns > ns_at(now) && ns < 2 * kOriginNs) ahead_ns_ = ns - now.count();
+    if (ns > ns_at(now) && ns < kLatestNs) ahead_ns_ = ns - now.count();
   }
 
   // For a root that has heard of no clock. This one only gives the beat: no ring is told of it, and
   // it lies so far back that the run's own replaces it as soon as that is heard.
   void stand_in(net::Time now) {
-    if (!is_known()) hear(kOriginNs / 2 + now.count() % tick_ns_at(kUsualTickLevel), now);
+    if (!is_known()) hear(kRunClockOriginNs / 2 + now.count() % tick_ns_at(kUsualTickLevel), now);
   }
-  bool is_started(net::Time now) const { return ns_at(now) > kOriginNs / 4 * 3; }
-  // Any other that exists is ahead of this one, or nearly so. The ticks that recorders on this host
-  // have already cut fit it.
-  void start(net::Time now) { hear(kOriginNs + now.count() % tick_ns_at(kUsualTickLevel), now); }
+  bool is_started(net::Time now) const { return ns_at(now) > kRunClockOriginNs / 4 * 3; }
+  // The ticks that recorders have already cut by their calendars fit it. So does a clock of this
+  // run that all roles have forgotten.
+  void start(net::Time now, net::Time calendar) { hear(kRunClockOriginNs + calendar.count(), now); }
 
  private:
-  // 43 years, so that no process began before zero.
-  static constexpr int64_t kOriginNs = tick_ns_at(kUsualTickLevel) << 30;
+  // The year 2187 of the calendar. Only a damaged reading is later, and sums with it would
+  // overflow.
+  static constexpr int64_t kLatestNs = 6 * kRunClockOriginNs;
 
   std::optional<int64_t> ahead_ns_;
 };

@@ -1,0 +1,48 @@
+#include "recorder/scheduled_rows.h"
+
+#include <utility>
+
+namespace laggard {
+
+void ScheduledRows::follow(const Schedule& schedule, int64_t base_ns) {
+  if (std::exchange(schedule_, schedule) != schedule) tail_.reset();
+  base_ns_ = base_ns;
+}
+
+Mark ScheduledRows::mark_of(uint64_t step) const {
+  Mark mark = schedule_.mark_of(step);
+  const bool is_timed = has_clock_ && mark.ns != 0 && !schedule_.is_own(step);
+  if (!is_timed || __builtin_sub_overflow(mark.ns, base_ns_, &mark.ns))
+    mark.ns = is_timed ? INT64_MAX : INT64_MIN;
+  return mark;
+}
+
+// A tick that a death cuts short is whole, and a step is not.
+uint64_t ScheduledRows::steps(ProcessState state, Mark known) const {
+  if (state == ProcessState::kRunning) return schedule_.steps_at(known);
+  const bool keeps_last_span =
+      state == ProcessState::kFinished || (schedule_.by_clock() && has_clock_);
+  return schedule_.steps_of_ended(known, has_clock_, keeps_last_span);
+}
+
+void ScheduledRows::read(uint64_t first, uint64_t end, size_t regions, std::string& rows) {
+  for (uint64_t step = first; step < end; ++step) {
+    const Mark begin = mark_of(step);
+    if (schedule_.is_own(step)) {
+      cutter_.cut_step(step, begin.own_steps, regions, rows);
+    } else if (has_clock_) {
+      const Mark next = mark_of(step + 1);
+      cutter_.cut_span(
+          step, begin,
+          schedule_.by_clock() ? Mark{UINT64_MAX, next.ns} : Mark{next.own_steps, INT64_MAX},
+          tick_ns_at(schedule_.tick_level), regions, rows);
+    }
+  }
+}
+
+const std::vector<int64_t>& ScheduledRows::tail(uint64_t steps) {
+  if (!tail_) tail_ = cutter_.time_after(mark_of(steps));
+  return *tail_;
+}
+
+}  // namespace laggard
