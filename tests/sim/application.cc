@@ -28,6 +28,8 @@ class Application::WatchedRing : public Ring {
 
   RingStatus status() override { return ring().status(); }
   void follow(const Schedule& schedule, int64_t run_clock_ns) override {
+    Time& followed_at = application_.processes_[process_.rank].followed_at;
+    followed_at = std::min(followed_at, application_.world_.now());
     ring().follow(schedule, run_clock_ns);
   }
   uint64_t released() override { return ring().released(); }

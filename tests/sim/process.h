@@ -51,7 +51,8 @@ struct Truth {
   int64_t start_ns = 0;
   int64_t last_call_ns = 0;
   int64_t end_ns = INT64_MAX;
-  double fullest = 0;  // The largest share of its ring that was ever in use.
+  Time followed_at = Time::max();  // When an agent first told its ring the run's clock.
+  double fullest = 0;              // The largest share of its ring that was ever in use.
 
   bool has_known_end() const { return state == State::kFinished || state == State::kDied; }
   // The time that it spent in each region, without additions.

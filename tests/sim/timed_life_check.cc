@@ -19,6 +19,8 @@ constexpr Time kTicksAgreeWithin = 50ms;
 constexpr Time kTimesAgreeWithin = 400ms;
 // Rows are not given up for the sake of a ring that is emptier than this.
 constexpr double kPressedRing = 0.25;
+// Until then a ring's ticks are too short to lie across the run's by much.
+constexpr Time kLateAgent = 1s;
 
 int64_t spent_in(Values ns) {
   ns[kAddedRegion] = 0;
@@ -283,7 +285,9 @@ class TimedLifeCheck final : public LifeCheck {
       case Cause::MISSING:
         return process.state == State::kHung || evidence_.host_of(process).is_lost();
       case Cause::CLOCKS_APART:
-        return !evidence_.scenario.calendars_agree || evidence_.faults.moved_clocks;
+        return (!evidence_.scenario.calendars_agree || evidence_.faults.moved_clocks) &&
+               process.followed_at > life_of(process).first + kLateAgent &&
+               reached() <= process.followed_at;
       default:
         return false;
     }
