@@ -115,6 +115,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 
 ## Checking
 
+- [one-simulated-application](one-simulated-application.md): Every simulated scenario runs the real recorder, and one checker follows each life.
 - [simulation](simulation.md): A model, a seeded simulation and a fuzzer check the protocols.
 - [fault-suite](fault-suite.md): Real processes are checked from outside.
 - [fault-check-of-run](fault-check-of-run.md): An independent check of `run` and of ticks.

@@ -12,10 +12,10 @@ namespace {
 using testing::HasSubstr;
 
 // What the first of some seeds to break a promise says.
-std::string first_violation(const Sabotage& sabotage) {
+std::string first_violation(const Sabotage& sabotage, const Choices& chosen = {}) {
   for (uint64_t seed = 0; seed < 50; ++seed) {
     try {
-      simulate(seed, {}, sabotage);
+      simulate(seed, chosen, sabotage);
     } catch (const Violation& violation) {
       return violation.what();
     }
@@ -23,13 +23,15 @@ std::string first_violation(const Sabotage& sabotage) {
   return "";
 }
 
-Sabotage change_truth(const std::function<void(Process::Step&)>& change) {
+Sabotage change_lives(const std::function<void(Process&)>& change) {
   const auto before_checks = [change](Deployment& deployment) {
-    for (Process& process : deployment.application.processes()) {
-      for (Process::Step& step : process.steps) change(step);
-    }
+    std::ranges::for_each(deployment.application.processes(), change);
   };
   return {nullptr, before_checks};
+}
+
+Sabotage change_truth(const std::function<void(Process::Step&)>& change) {
+  return change_lives([change](Process& process) { std::ranges::for_each(process.steps, change); });
 }
 
 TEST(Simulation, ASeedReplaysExactly) {
@@ -68,6 +70,29 @@ TEST(Simulation, NoticesOneNanosecondInTheExactFigures) {
 TEST(Simulation, NoticesAPartialWindow) {
   const auto change = [](Process::Step& step) { step.dropped = true; };
   EXPECT_THAT(first_violation(change_truth(change)), HasSubstr("saved without the row"));
+}
+
+TEST(Simulation, NoticesTimeInAWrongRegion) {
+  const auto change = [](Process& process) { process.calls.front().region = kWaitRegion; };
+  EXPECT_THAT(first_violation(change_lives(change), {.timed = true}),
+              HasSubstr("is no part of the life"));
+}
+
+TEST(Simulation, NoticesOneNanosecondOfATailThatIsLost) {
+  const auto change = [](Process& process) {
+    if (process.state == Truth::State::kFinished) process.additions.push_back({process.end_ns, 1});
+  };
+  EXPECT_THAT(first_violation(change_lives(change), {.timed = true}), HasSubstr("are lost"));
+}
+
+TEST(Simulation, NoticesARankThatIsAbsentWhileItLives) {
+  const auto before_checks = [](Deployment& deployment) {
+    for (Process& process : deployment.application.processes()) {
+      if (process.state == Truth::State::kFinished)
+        process.steps.resize(deployment.application.longest_steps());
+    }
+  };
+  EXPECT_THAT(first_violation({nullptr, before_checks}), HasSubstr("presence"));
 }
 
 TEST(Simulation, NoticesAGapWithoutCause) {
