@@ -1,5 +1,6 @@
 """The viewer's page when the link is slow, the server stops, the trace is damaged or the run ends."""
 
+import contextlib
 import os
 import re
 import shlex
@@ -22,10 +23,16 @@ def steps_saved(page):
 
 
 def kill_all_of(run):
-    family = [psutil.Process(run.pid), *psutil.Process(run.pid).children(recursive=True)]
-    for kill in (signal.SIGSTOP, signal.SIGKILL):  # Stopped first, so that none starts another.
-        for process in family:
-            os.kill(process.pid, kill)
+    """Stops them first, so that none starts another. One may still start or end while they are being listed."""
+    head, family = psutil.Process(run.pid), set()
+    while more := {head, *head.children(recursive=True)} - family:
+        for process in more:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.suspend()
+        family |= more
+    for process in family:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.kill()
 
 
 def test_a_paused_server_leaves_nothing_of_the_old_region(laggard, page, samples):
