@@ -3,7 +3,7 @@
 import functools
 from dataclasses import dataclass
 
-from kinds import SOURCE, Job
+from kinds import SOURCE, Job, Kind
 from outcomes import Outcome
 
 COSTS = SOURCE / ".ci" / "costs.tsv"
@@ -13,12 +13,15 @@ LEAST_LOAD_PERCENT = 12
 
 @dataclass
 class Cost:
-    """The defaults are for a job that has not been measured yet."""
-    seconds: float = 30
-    load_percent: int = 40  # Of one core.
+    seconds: float
+    load_percent: int  # Of one core.
 
     def claimed_load(self) -> int:
         return min(100, max(LEAST_LOAD_PERCENT, self.load_percent))
+
+
+UNMEASURED = Cost(30, 40)
+UNMEASURED_SUITE = Cost(120, 100)
 
 
 @functools.cache
@@ -28,7 +31,7 @@ def measured_costs() -> dict[str, Cost]:
 
 
 def cost_of(job: Job) -> Cost:
-    return measured_costs().get(job.name, Cost())
+    return measured_costs().get(job.name, UNMEASURED_SUITE if job.kind is Kind.SUITE else UNMEASURED)
 
 
 def save_costs(outcomes: list[Outcome]) -> None:

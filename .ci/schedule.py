@@ -5,6 +5,7 @@ A name is a part of parts.toml, or selects a job and those below it: `tidy`, `bu
 
 import argparse
 import json
+import math
 import shutil
 import subprocess
 import sys
@@ -29,7 +30,7 @@ def divide_cores(jobs: list[Job]) -> Cores:
     shared = sum(cost_of(job).seconds * cost_of(job).claimed_load() / SLEEPERS_PERCENT
                  for job in jobs if job.kind is Kind.SLEEPER)
     shared += sum(cost_of(job).seconds * WORKERS / 2 for job in jobs if job.kind is Kind.SUITE)
-    return Cores.with_lanes(max(1, round(len(CORES) / CORES_OF_A_LANE * timed / (timed + shared))) if timed else 0)
+    return Cores.with_lanes(math.ceil(len(CORES) / CORES_OF_A_LANE * timed / (timed + shared)) if timed else 0)
 
 
 def select(jobs: list[Job], names: list[str]) -> list[Job]:

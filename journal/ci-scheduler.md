@@ -1,0 +1,67 @@
+# One scheduler for all of CI
+
+## The problem
+
+`.ci/run` took 47 minutes on 32 cores. Its stages ran one after another, and each script of a bug had three cores to
+itself. We ran all 614 scripts once against release 1.3, twelve at a time on four cores:
+
+| Scripts | Count | Minutes | Minutes of processor time |
+|---|---|---|---|
+| Those that time real programs | 171 | 52 | 27 |
+| All others | 443 | 137 | 25 |
+
+So 567 core-minutes were held for 52 of work. The processor times are lower bounds, since processes that die with their
+namespace were only sampled once a second. One file took clang-tidy half an hour. And there were holes: an open script
+could pass unnoticed, the fault suite drew a new seed each time, and a small machine skipped whole targets with status 0.
+
+## The choice
+
+| Option | Verdict |
+|---|---|
+| `make -j`, or Ninja's pools | Not tried. They count jobs, and cannot tell a job which cores it has |
+| pytest-xdist for everything | Not tried. All its workers are alike, and it knows nothing of builds |
+| CTest with `PROCESSORS` and `PROCESSOR_AFFINITY` | Not tried. It hands out whole cores, so sleepers could not share one |
+| CTest with one resource for all cores, in slots | Not tried. Small jobs would take each slot as it came free, and a job that needs three whole cores would wait until the end |
+| **CTest with a resource for each kind of job** | Chosen. CTest is needed anyway, and has priorities, dependencies, time limits and JUnit files |
+
+A timed script takes a lane of three cores, as it had before. Sleepers claim their measured load from 45% of the other
+cores. Computation runs beneath them at idle priority, and takes the lanes when the last timed script has ended.
+The lanes are half empty, which costs about 130 core-minutes. Idle computation could fill them, but it would share
+their caches and take a slice now and then, and a failure for no reason costs more than those four minutes.
+
+Two details came from the kernel and the tests. With `sched_autogroup_enabled`, priorities count only inside a session, and
+many tests start sessions of their own. So each test gets one, and all computation stays in CTest's. And a job writes to a
+file, since a stray daemon would keep a pipe open.
+
+With stand-ins for its 1,388 jobs, the scheduler and its wrappers used 140 s of processor time.
+
+## Computation
+
+| Change | Measured | Kept |
+|---|---|---|
+| The wrappers in shards, by `__COUNTER__` | One shard of 32 took 60 s, so the work stays about the same, but is no longer one piece | Yes, as 16 |
+| Building only release 1.3 for the tests of upgrades | The three older ones took 26, 29 and 38 minutes of compilers' time | Yes |
+| A precompiled header of the standard library | On 16 files: 3.0 s a file with it and without, and 4.3 against 4.6 s with sanitizers. We did not check that g++ accepted it | No |
+| `-O1` for the old release | 2.9 against 3.0 s a file | No |
+
+We had guessed that the builds were the largest part. On the same 16 files clang-tidy took 18.7 s a file, and 9.6 s
+without its path analyzer. For 620 files that would be about 190 core-minutes, twice what the old `.ci/run` allowed for.
+All these figures are from a busy machine. The whole run has not been timed yet.
+
+## Tests that failed now and then
+
+| Test | Found |
+|---|---|
+| `kernel_time_loses_its_name_in_silence` | It failed 5 runs of 8 beside two busy loops on two cores, and [the answer was indeed wrong](bugs/kernel_time_loses_its_name_in_silence.md) |
+| The viewer's tests of a killed run | They passed 24 times of 24 under that load. But they listed the run's processes once, so one that started or ended meanwhile would survive or raise an error. They now stop processes until none is new |
+| `checkpoints_in_ticks_fall_apart`, `background_thread_invents_idle_threads`, `salvage_blames_the_wrong_function`, `agent_keeps_soft_file_limit` | No failure in 7, 6, 5 and 3 runs on two cores beside one to four busy loops. No cause was found. Each has a lane |
+| Scripts that use mpi4py | They failed on a fresh machine, since no list had that package |
+
+Of the open scripts, those that depend on timing are marked `sometimes`, and only they may pass. To repeat each of
+them in CI until its bug shows would itself fail by chance, so that is the separate command `run.py --open`.
+The scripts of 17 inherent limits could fail only by crashing, and now check what the manual says of each.
+
+## The scripts' folders
+
+They were named after whoever found the bug, and are now subjects. The syntax trees of the scripts were compared before
+and after the move. That found one slip, in which `np.lib` had been renamed along with a module of ours.
