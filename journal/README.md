@@ -118,6 +118,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [one-simulated-application](one-simulated-application.md): Every simulated scenario runs the real recorder, and one checker follows each life.
 - [simulation](simulation.md): A model, a seeded simulation and a fuzzer check the protocols.
 - [fault-suite](fault-suite.md): Real processes are checked from outside.
+- [ci-scheduler](ci-scheduler.md): CTest schedules all of CI, and each kind of job gets the cores that it needs.
 - [fault-check-of-run](fault-check-of-run.md): An independent check of `run` and of ticks.
 - [fault-check-of-budget-and-launches](fault-check-of-budget-and-launches.md): One of tight budgets and of scripts.
 - [fault-check-of-resting-roles](fault-check-of-resting-roles.md): One of resting roles and of nameless launches.
