@@ -54,7 +54,7 @@ All these figures are from a busy machine. The whole run has not been timed yet.
 |---|---|
 | `kernel_time_loses_its_name_in_silence` | It failed 5 runs of 8 beside two busy loops on two cores, and [the answer was indeed wrong](bugs/kernel_time_loses_its_name_in_silence.md) |
 | The viewer's tests of a killed run | They passed 24 times of 24 under that load. But they listed the run's processes once, so one that started or ended meanwhile would survive or raise an error. They now stop processes until none is new |
-| `checkpoints_in_ticks_fall_apart`, `background_thread_invents_idle_threads`, `salvage_blames_the_wrong_function`, `agent_keeps_soft_file_limit` | No failure in 7, 6, 5 and 3 runs on two cores beside one to four busy loops. No cause was found. Each has a lane |
+| `checkpoints_in_ticks_fall_apart`, `background_thread_invents_idle_threads`, `salvage_blames_the_wrong_function`, `agent_keeps_soft_file_limit` | No failure in 7, 6, 6 and 3 runs on two cores beside one to four busy loops. No cause was found. Each has a lane |
 | Scripts that use mpi4py | They failed on a fresh machine, since no list had that package |
 
 Of the open scripts, those that depend on timing are marked `sometimes`, and only they may pass. To repeat each of
