@@ -51,8 +51,8 @@ if(LAGGARD_FORTRAN)
 endif()
 
 # In the order of the data's way: each folder uses only those before it.
-foreach(folder model entropy summary codec format recorder paths net store tree agent
-               query analysis view import simulate launch cli)
+foreach(folder model entropy summary codec format recorder segment paths net store tree agent
+               query analysis view import simulate salvage launch cli)
   add_subdirectory(src/${folder})
 endforeach()
 foreach(folder bindings examples packaging)

@@ -16,8 +16,10 @@ naps           An unmodified program whose rank 0 waits for three quarters of ea
 import csv
 import os
 import re
+import shutil
 import subprocess
 from collections import Counter
+from itertools import takewhile
 from pathlib import Path
 
 import pytest
@@ -25,7 +27,7 @@ from under_test import SANITIZED
 
 GOLDEN = Path(__file__).with_name("golden") / "kept-rows"
 EARLIER = "closed-by-1.3.lag"
-TIMED = ["1.1-steps", "1.3-steps", "1.3-ring-of-1.0", "1.2-ticks", "1.3-ticks"]
+CLOSE = "close", "tide", "--data", "store0", "--data", "store1", "--rows", "rows"
 SAMPLED = ["1.1-sampled", "1.2-sampled", "1.2-queued", "1.2-naps", "1.3-sampled"]
 
 INODE = """
@@ -53,12 +55,19 @@ def put_program_back(folder):
     return {**os.environ, "LD_PRELOAD": str(folder / "inode.so")}
 
 
-def close(laggard, name):
-    """Makes t.lag."""
+def unpack(laggard, name):
+    """Returns the folder of its one host."""
     subprocess.run(["tar", "-xzf", GOLDEN / f"{name}.tar.gz", "--no-same-owner"], cwd=laggard.folder, check=True)
+    return laggard.folder / "rows" / "n0"
+
+
+def close(laggard, name, damage=None):
+    """Makes t.lag."""
+    host = unpack(laggard, name)
+    if damage:
+        damage(host)
     variables = put_program_back(laggard.folder) if name in SAMPLED and name < "1.3" else None
-    done = laggard("close", "tide", "--data", "store0", "--data", "store1", "--rows", "rows", "--out", "t.lag",
-                   env=variables)
+    done = laggard(*CLOSE, "--out", "t.lag", env=variables)
     assert not done.stderr
     laggard("verify", "t.lag", "--decode")
 
@@ -86,21 +95,38 @@ def share_with(word, of):
     return sum(share for (region, _), share in of.items() if word in region)
 
 
-@pytest.mark.parametrize("name", TIMED)
+def sums_by_time(laggard, trace):
+    """Each rank's exact time in each region so far, at the end of each window before the first gap."""
+    values, so_far, sums = exact_values(laggard, trace), Counter(), {}
+    for window in takewhile(lambda window: window["state"] == "saved", laggard.json("windows", trace)):
+        so_far += {place[1:]: ns for place, ns in values.items() if place[0] == window["first_step"]}
+        sums[window["begin_ns"] + window["wall_ns"]] = dict(so_far)
+    return sums
+
+
+@pytest.mark.parametrize("name", ["1.1-steps", "1.3-steps", "1.3-ring-of-1.0"])
 def test_every_step_that_release_1_3_saved_has_the_same_values(laggard, name):
     close(laggard, name)
     steps = saved_steps(laggard, EARLIER)
-    assert len(steps) >= 100 and steps <= saved_steps(laggard, "t.lag")
+    assert len(steps) == 100 and steps <= saved_steps(laggard, "t.lag")
     values = exact_values(laggard, "t.lag")
     assert {place: ns for place, ns in values.items() if place[0] in steps} == exact_values(laggard, EARLIER)
-    if "ticks" not in name:
-        assert all(ns == 5_000_000 + 1000 * rank + step for (step, region, rank), ns in values.items()
-                   if region == "work")
+    assert all(ns == 5_000_000 + 1000 * rank + step for (step, region, rank), ns in values.items() if region == "work")
     assert "died" in laggard("info", "t.lag").stdout
 
 
-# The names of older rows still depend on how long ago their job began.
-@pytest.mark.parametrize("name", ["1.3-sampled"])
+@pytest.mark.parametrize("name", ["1.2-ticks", "1.3-ticks"])
+def test_ticks_add_up_to_what_release_1_3_saved(laggard, name):
+    """Their length is the root's choice. Release 1.3 took 10 ms."""
+    close(laggard, name)
+    now, then = (sums_by_time(laggard, trace) for trace in ("t.lag", EARLIER))
+    common = now.keys() & then.keys()
+    assert len(common) >= 80 and max(common) >= max(then) - 10_000_000
+    assert all(now[ns] == then[ns] for ns in common)
+    assert "died" in laggard("info", "t.lag").stdout
+
+
+@pytest.mark.parametrize("name", SAMPLED)
 def test_functions_have_the_time_that_release_1_3_gave_them(laggard, name):
     close(laggard, name)
     assert saved_steps(laggard, "t.lag") == saved_steps(laggard, EARLIER)
@@ -123,3 +149,52 @@ def test_rows_of_1_2_give_no_sleep_to_a_rank_that_never_slept(laggard, name):
 def test_naps_between_polls_that_release_1_2_timed_are_waits(laggard):
     close(laggard, "1.2-naps")
     assert sum(share for (_, kind), share in shares(laggard, "t.lag", 0).items() if kind == "wait") > 0.5
+
+
+def overwrite(path, offset, length=1):
+    """Flips one bit, or makes zeros."""
+    data = bytearray(path.read_bytes())
+    data[offset:offset + length] = [data[offset] ^ 1] if length == 1 else bytes(length)
+    path.write_bytes(data)
+
+
+@pytest.mark.parametrize("file, offset, length", [
+    *(("1.ring", offset, 1) for offset in (0, 8, 14, 16, 21, 25, 29, 56, 64, 88, 92, 97, 105)),
+    ("1.ring", 0, 4096), ("1.ring", 4096, 4096), ("index", 5, 1), ("heads", 40, 1)])
+def test_damage_to_a_rings_header_or_to_its_second_copy_costs_nothing(laggard, file, offset, length):
+    close(laggard, "1.3-steps", lambda host: overwrite(host / file, offset, length))
+    assert exact_values(laggard, EARLIER).items() <= exact_values(laggard, "t.lag").items()
+
+
+def test_a_damaged_header_without_a_second_copy_gives_the_saved_steps_with_a_mark(laggard):
+    overwrite(unpack(laggard, "1.1-steps") / "1.ring", 8)
+    assert "lacks its last steps" in laggard(*CLOSE, "--out", "t.lag").stderr
+    assert saved_steps(laggard, "t.lag") == set(range(64))
+    assert laggard.json("info", "t.lag")[0]["may_lack_rows"]
+
+
+def test_notes_on_names_that_are_cut_short_are_taken_from_their_second_copy(laggard):
+    def cut_short(host):
+        notes = [*host.glob("paths-*regions"), *host.glob("paths-*.history")]
+        for note in notes[1:]:
+            os.truncate(note, note.stat().st_size // 2)
+        notes[0].unlink()
+
+    close(laggard, "1.3-sampled", cut_short)
+    now, then = (shares(laggard, trace, 1) for trace in ("t.lag", EARLIER))
+    assert all(abs(now[region] - then[region]) < 0.03 for region in {*now, *then}), (now, then)
+
+
+def test_a_partial_copy_beside_a_whole_one_costs_nothing(laggard):
+    def copy_in_part(host):
+        part = shutil.copytree(host, host.with_name("a-part"), symlinks=True)
+        (part / "2.ring").unlink()
+        os.truncate(part / "3.ring", 100_000)
+
+    close(laggard, "1.3-steps", copy_in_part)
+    assert exact_values(laggard, EARLIER).items() <= exact_values(laggard, "t.lag").items()
+
+
+def test_an_identity_and_settings_that_were_never_synced_are_not_needed(laggard):
+    close(laggard, "1.3-steps", lambda host: [(host / name).write_text("") for name in ("identity", "settings")])
+    assert exact_values(laggard, EARLIER).items() <= exact_values(laggard, "t.lag").items()

@@ -13,4 +13,4 @@ Rows with no `heads`, as release 1.2 kept them, cannot be checked. It costs a co
 
 The copy also skips an agent's drafts of notes, one of which could vanish under it and fail it.
 
-**Test** `tests/bugs/salvage/damaged_names_in_kept_rows_pass_for_whole.py`, and `RingCopy.MendsTheFilesThatNameAProgramsCode`.
+**Test** `tests/test_golden_kept_rows.py`. Since release 1.4 the names are final before rows are kept.

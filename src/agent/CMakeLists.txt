@@ -1,1 +1,1 @@
-laggard_component(agent laggard_recorder laggard_tree)
+laggard_component(agent laggard_recorder laggard_segment laggard_tree)

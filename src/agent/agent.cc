@@ -7,7 +7,7 @@
 namespace laggard::tree {
 
 Agent::Agent(net::Io& io, net::Cluster cluster, std::string host,
-             std::unique_ptr<RingFinder> finder)
+             std::unique_ptr<RingFinder> finder, KeepOnDisk keep_on_disk)
     : io_(io),
       cluster_(std::move(cluster)),
       host_(std::move(host)),
@@ -15,9 +15,11 @@ Agent::Agent(net::Io& io, net::Cluster cluster, std::string host,
       plan_(cluster_.aggregators.size()),
       last_serial_(io.random() >> 1),
       contacts_(io, cluster_, plan_),
-      leaving_(io, plan_) {}
+      leaving_(io, plan_),
+      sealing_(io, cluster_, plan_, host_, std::move(keep_on_disk)) {}
 
 void Agent::on_message(const net::Address& from, net::Service service, std::string_view bytes) {
+  sealing_.on_message(from, service, bytes);
   const auto message = open_message(service, bytes, cluster_.run);
   if (!message) return;
   if (from == cluster_.supervisor) return follow_plan(plan_.learn(message->plan()));
@@ -51,6 +53,7 @@ void Agent::on_tick() {
     if (has_other_hosts()) contacts_.open_spare_links(streams_);
   }
   look_for_plan();
+  sealing_.tend(newcomers_, streams_, leaving_.deadline());
 }
 
 net::Time Agent::idle_until() const {
@@ -58,6 +61,7 @@ net::Time Agent::idle_until() const {
     return net::kAtOnce;
   }
   net::Time until = block_sent_at_ ? *block_sent_at_ + kSavePatience : net::kNoDeadline;
+  until = std::min(until, sealing_.idle_until());
   for (const auto& [tile, stream] : streams_) {
     if (stream.needs_plan) return net::kAtOnce;
     until = std::min(until, stream.cadence.idle_until(plan_));
@@ -72,7 +76,7 @@ void Agent::on_stop_request() {
   leaving_.flush_all_steps(newcomers_, streams_);
 }
 
-bool Agent::done() const { return plan_.ended() || leaving_.is_done(streams_); }
+bool Agent::done() const { return plan_.ended() || leaving_.is_done(sealing_.has_handed_over()); }
 
 bool Agent::has_running_ranks() const {
   return std::ranges::any_of(streams_, [](const auto& entry) {

@@ -11,6 +11,7 @@
 #include "agent/contacts.h"
 #include "agent/fresh_clock.h"
 #include "agent/leaving.h"
+#include "agent/sealing.h"
 #include "agent/stream.h"
 #include "net/cluster.h"
 #include "recorder/ring.h"
@@ -23,7 +24,8 @@ namespace laggard::tree {
 // Each tick is one look at the rings. While all is well, there is one on each beat.
 class Agent : public net::Node {
  public:
-  Agent(net::Io& io, net::Cluster cluster, std::string host, std::unique_ptr<RingFinder> finder);
+  Agent(net::Io& io, net::Cluster cluster, std::string host, std::unique_ptr<RingFinder> finder,
+        KeepOnDisk keep_on_disk = {});
 
   void on_message(const net::Address& from, net::Service service, std::string_view bytes) override;
   void on_gone(const net::Address& peer) override;
@@ -62,7 +64,6 @@ class Agent : public net::Node {
   wire::Rows gather_rows(Stream& stream, std::span<const RingStatus> statuses,
                          const Sight& sight) const;
   uint64_t credit_end(const Stream& stream) const;
-  uint64_t credit_end(const Stream& stream, const Source& source) const;
   uint64_t steps_to_send(const Stream& stream, const Source& source,
                          const RingStatus& status) const;
   void take_credit(const wire::Credit& credit);
@@ -87,6 +88,7 @@ class Agent : public net::Node {
   FreshClock fresh_clock_;
   Contacts contacts_;
   Leaving leaving_;
+  Sealing sealing_;
 };
 
 }  // namespace laggard::tree

@@ -45,7 +45,8 @@ void Agent::adopt_rings() {
     hear_clock_of(source.ring->status(), /*if_ended=*/false, io_.now(), plan_.clock());
   for (Source& source : std::exchange(newcomers_, {})) {
     Ring* ring = source.ring.get();
-    if (!fresh_clock_.is_fresh() && ring->status().awaits_run_clock) {
+    // A reader of its segment has placed a sealed ring on the run's clock, perhaps elsewhere.
+    if ((source.is_sealed || !fresh_clock_.is_fresh()) && ring->status().awaits_run_clock) {
       newcomers_.push_back(std::move(source));
       continue;
     }

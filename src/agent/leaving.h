@@ -1,5 +1,5 @@
-// What an agent does between the request to stop and its exit: it asks for its rows to be saved,
-// and stays until they are or its patience ends. One thread.
+// What an agent does between the request to stop and its exit: it asks for its whole steps to be
+// saved, and stays until they are or its patience ends. One thread.
 #pragma once
 
 #include <optional>
@@ -16,21 +16,20 @@ class Leaving {
 
   void begin();
   bool has_begun() const { return deadline_.has_value(); }
-  bool is_done(const Streams& streams) const;
+  std::optional<net::Time> deadline() const { return deadline_; }
+  // `has_handed_over` if no ended process needs its ring any more.
+  bool is_done(bool has_handed_over) const;
 
   // Asks for all steps that the rings have now. A new schedule numbers them anew.
   void flush_all_steps(std::span<const Source> newcomers, Streams& streams);
-  // What the root must know of one process, and then of all in a message.
-  void describe(const RingStatus& status, const Schedule& schedule, wire::Pace& pace) const;
   void describe(wire::Rows& rows) const;
 
  private:
-  bool takes_tail_away(const RingStatus& status, const Schedule& schedule) const;
-
   net::Io& io_;
   const Plan& plan_;
   std::optional<net::Time> deadline_;
   uint64_t flush_through_ = 0;
+  uint64_t running_through_ = 0;  // The same for the processes that ran, whose rows are not sealed.
   int64_t flush_asked_ns_ = 0;
 };
 

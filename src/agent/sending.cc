@@ -58,7 +58,7 @@ void Agent::poll(uint32_t tile, Stream& stream) {
   const bool due = stream.cadence.is_due(plan_, now);
   if (stream.waiting_since) stream.in_step = false;
   const auto has_credit = [&](const Source& source) {
-    return source.next_step < credit_end(stream, source);
+    return source.next_step < credit_end(stream);
   };
   if (!due && !(stream.in_step && std::ranges::any_of(stream.sources, has_credit))) return;
 
@@ -134,14 +134,9 @@ uint64_t Agent::credit_end(const Stream& stream) const {
   return plan_.released() + block_steps + in_proportion(block_steps, stream.row_bytes);
 }
 
-uint64_t Agent::credit_end(const Stream& stream, const Source& source) const {
-  return stream.takes_all && source.told_state != ProcessState::kRunning ? kNever
-                                                                         : credit_end(stream);
-}
-
 uint64_t Agent::steps_to_send(const Stream& stream, const Source& source,
                               const RingStatus& status) const {
-  const uint64_t end = std::min({status.steps, status.ready_steps, credit_end(stream, source)});
+  const uint64_t end = std::min({status.steps, status.ready_steps, credit_end(stream)});
   return end - std::min(end, source.next_step);
 }
 
@@ -182,7 +177,6 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
     } else {
       describe_end(status, schedule_, plan_.released(), rows.pace().sent_ns(), pace);
     }
-    leaving_.describe(status, schedule_, pace);
     join_pace(*rows.mutable_pace(), pace);
 
     wire::Rows::Batch& batch = *rows.add_batches();
@@ -230,7 +224,6 @@ void Agent::take_credit(const wire::Credit& credit) {
   stream.leaf_has_answered = true;
   stream.answered_at = io_.now();
   stream.needs_plan = credit.lost_root();
-  stream.takes_all = credit.takes_all();
   stream.in_step = credit.next_steps_size() == std::ssize(stream.sources);
   if (!stream.in_step) return follow_plan(plan_.learn(plan_.roused(io_.now())));
   for (size_t i = 0; i < stream.sources.size(); ++i) {

@@ -23,6 +23,7 @@ struct Source {
   uint32_t told_table = 0;
   ProcessState told_state = ProcessState::kRunning;
   ProcessWatch watch{};
+  bool is_sealed = false;
 };
 
 struct Stream {
@@ -32,7 +33,6 @@ struct Stream {
   bool in_step = false;  // The leaf has answered the last message, so rows are worth sending.
   bool leaf_has_answered = false;
   bool needs_plan = false;  // The leaf has died, or lost the root.
-  bool takes_all = false;   // As in the leaf's last credit.
   bool told_pressed = false;
   bool resends = false;  // The tile has moved, and the next block waits for its rows.
   // By this leaf or an earlier one.

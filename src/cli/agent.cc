@@ -12,6 +12,7 @@
 #include "cli/freed_memory.h"
 #include "net/event_loop.h"
 #include "paths/named_rings.h"
+#include "salvage/seal_host.h"
 #include "store/client.h"
 
 namespace laggard::cli {
@@ -20,10 +21,24 @@ namespace {
 struct Flags {
   ClusterFlags cluster;
   std::filesystem::path rings;
+  std::filesystem::path rows;
   std::string host;
   std::filesystem::path rank_hosts;
   uint64_t poll_ms = 100;
 };
+
+tree::KeepOnDisk keeper_for(const net::Cluster& cluster, const Flags& flags) {
+  const std::filesystem::path folder = std::filesystem::absolute(
+      flags.rows.empty() ? cluster.file.parent_path() / (cluster.run + ".rows") : flags.rows);
+  return [folder](const std::string& name, const std::string& segment) {
+    std::filesystem::create_directories(folder);
+    salvage::write_segment_file(folder, name, segment);
+    spdlog::warn(
+        "two stores did not take the last rows, so they are in {}; give that folder to "
+        "`laggard close --rows` if the run lacks them",
+        folder.string());
+  };
+}
 
 // An agent that missed the run's end finds no aggregator left to tell it, so it asks the stores:
 // ever more rarely, since in an outage thousands of agents do so.
@@ -31,7 +46,8 @@ class EndAwareAgent final : public tree::Agent {
  public:
   EndAwareAgent(net::Io& io, const net::Cluster& cluster, const Flags& flags)
       : Agent(io, cluster, flags.host.empty() ? boost::asio::ip::host_name() : flags.host,
-              paths::with_named_code(watch_ring_folder(flags.rings), flags.rings)),
+              paths::with_named_code(watch_ring_folder(flags.rings), flags.rings),
+              keeper_for(cluster, flags)),
         io_(io),
         cluster_(cluster) {}
 
@@ -95,6 +111,8 @@ int run_agent(const Flags& flags) {
 void define(CLI::App& app, Flags& flags) {
   add_value(app, "--rings", "DIR", flags.rings, "The folder that recorders find in LAGGARD_RINGS")
       ->required();
+  add_value(app, "--rows", "DIR", flags.rows,
+            "For rows that the stores do not take before it stops [RUN.rows, by the cluster file]");
   add_value(app, "--host", "NAME", flags.host, "This host's name in the trace");
   app.add_option("--rank-hosts", flags.rank_hosts, "From replay: lines of a rank and its host")
       ->check(CLI::ExistingFile)

@@ -1,5 +1,3 @@
-#include "tree/aggregator.h"
-
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
 #include "cli/freed_memory.h"
@@ -7,6 +5,7 @@
 #include "launch/process/process.h"
 #include "model/error.h"
 #include "net/event_loop.h"
+#include "salvage/keeping_aggregator.h"
 #include "tree/timing.h"
 
 namespace laggard::cli {
@@ -35,7 +34,7 @@ int run_aggregator(const Flags& flags) {
        .listen = flags.listen.empty() ? cluster.aggregators[flags.index] : flags.listen,
        .tick = tree::kAggregatorTick,
        .worker_threads = flags.threads});
-  tree::Aggregator aggregator(loop, cluster, flags.index, flags.settings, &guard);
+  salvage::KeepingAggregator aggregator(loop, cluster, flags.index, flags.settings, &guard);
   loop.serve(aggregator);
   return 0;
 }

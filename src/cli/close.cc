@@ -1,15 +1,15 @@
-#include "store/close.h"
+#include <spdlog/cfg/env.h>
+#include <spdlog/spdlog.h>
 
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
 #include "format/new_file.h"
-#include "launch/completion.h"
 #include "launch/free_name.h"
-#include "launch/kept_rows.h"
 #include "launch/recording.h"
-#include "launch/wholeness.h"
 #include "model/error.h"
 #include "model/text.h"
+#include "salvage/completion.h"
+#include "salvage/wholeness.h"
 #include "store/client.h"
 
 namespace laggard::cli {
@@ -28,9 +28,9 @@ store::Closed close_on_stores(const Flags& flags) {
   const net::Cluster cluster = flags.cluster.cluster();
   const std::string& run = flags.run.empty() ? cluster.run : flags.run;
   if (run.empty()) throw Error("name the run to close; `laggard runs` lists them");
-  if (flags.out.empty()) return store::close_run(cluster, run);
+  if (flags.out.empty()) return salvage::close_on_stores(cluster, run);
   format::NewFile::check(flags.out);  // Refuses a bad path before the run is ended.
-  store::Closed closed = store::close_run(cluster, run);
+  store::Closed closed = salvage::close_on_stores(cluster, run);
   store::save_trace_file(cluster, run, flags.out);
   return closed;
 }
@@ -38,10 +38,9 @@ store::Closed close_on_stores(const Flags& flags) {
 void warn(const std::string& text) { fmt::print(stderr, "laggard: warning: {}\n", text); }
 
 int complete(const Flags& flags) {
-  using OnStores = launch::Completed::OnStores;
+  using OnStores = salvage::Completed::OnStores;
   if (flags.run.empty()) throw Error("name the run whose rows these are");
-  launch::Completion completion;
-  completion.rows = flags.rows;
+  salvage::Completion completion;
   completion.run = flags.run;
   completion.folders = flags.folders;
   completion.out = flags.out;
@@ -53,20 +52,20 @@ int complete(const Flags& flags) {
   } else if (flags.out.empty()) {
     throw Error("give --out, the trace file to write");
   }
-  const launch::KeptRows rows(flags.rows);
-  if (!flags.if_any && rows.rings == 0) {
+  salvage::KeptRows rows(flags.rows);
+  if (!flags.if_any && rows.rings() == 0) {
     throw Error("no rows are kept in {}; add --if-any for a trace of only what the stores hold",
                 printable(flags.rows.front().string()));
   }
   // The job's tracer may have written it since `run` printed this command, and with fewer rows.
-  if (!flags.out.empty() && store::is_trace_of(flags.out, flags.run, rows.identity)) {
+  if (!flags.out.empty() && store::is_trace_of(flags.out, flags.run, rows.identity())) {
     completion.out = launch::first_free(flags.out);
     fmt::print("{} is an earlier trace of this run, and stays.\n", printable(flags.out.string()));
   }
-  const launch::Completed completed = launch::complete_run(completion);
+  const salvage::Completed completed = salvage::complete_run(completion, std::move(rows));
   const std::string run = printable(flags.run), ranks = count_text(completed.rings, "rank");
   if (completed.is_stuck) {
-    warn("saving the kept rows came to a halt; they may be damaged, or this host too busy");
+    warn("saving the kept rows came to a halt; they or the saved steps may be damaged");
   } else if (completed.on_stores == OnStores::kEnded) {
     fmt::print("Run {} is closed, with the kept rows of {}.\n", run, ranks);
   } else if (completed.on_stores == OnStores::kHadEnded) {
@@ -79,7 +78,7 @@ int complete(const Flags& flags) {
   }
   if (!flags.out.empty())
     fmt::print("Wrote {}.\n", printable(launch::describe_trace(completion.out)));
-  for (const std::string& doubt : launch::doubts_about(completed.end)) warn(doubt);
+  for (const std::string& doubt : salvage::doubts_about(completed.end)) warn(doubt);
   if (!completed.damage.empty()) warn(completed.damage);
   return completed.is_stuck || !completed.damage.empty() ? 1 : 0;
 }
@@ -94,15 +93,17 @@ int close(const Flags& given) {
     throw Error("give either --cluster for live stores, or --data for the folders that they left");
   }
   format::NewFile::remove_drafts_on_signal();
+  spdlog::set_level(spdlog::level::off);  // Salvage runs a root, which logs each block.
+  spdlog::cfg::load_env_levels();
   if (!flags.rows.empty()) return complete(flags);
-  const store::Closed closed = flags.folders.empty()
-                                   ? close_on_stores(flags)
-                                   : store::close_from_folders(flags.folders, flags.run, flags.out);
+  const store::Closed closed =
+      flags.folders.empty() ? close_on_stores(flags)
+                            : salvage::close_from_folders(flags.folders, flags.run, flags.out);
   fmt::print("Run {} {} after {}.\n", closed.run,
              closed.had_ended ? "had already ended" : "is closed",
              count_text(closed.steps, "step"));
   if (!flags.out.empty()) fmt::print("Wrote {}.\n", printable(flags.out.string()));
-  if (closed.may_lack_windows) {
+  if (closed.end.may_lack_windows()) {
     warn(flags.folders.empty() ? "later windows may be missing, since two stores lost their disks "
                                  "while the run was open"
                                : "later windows may be missing, since only the whole and latest "

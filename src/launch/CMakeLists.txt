@@ -1,3 +1,3 @@
-laggard_component(launch laggard_analysis laggard_simulate laggard_store laggard_tree
+laggard_component(launch laggard_analysis laggard_salvage laggard_simulate laggard_store laggard_tree
                   nlohmann_json::nlohmann_json)
 add_subdirectory(witness)

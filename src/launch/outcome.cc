@@ -4,20 +4,23 @@
 #include <utility>
 
 #include "format/file.h"
-#include "launch/completion.h"
 #include "launch/free_name.h"
 #include "launch/kept_rows.h"
 #include "launch/protocol/assignment.h"
 #include "launch/recording.h"
-#include "launch/wholeness.h"
 #include "model/error.h"
 #include "query/verify.h"
+#include "salvage/completion.h"
+#include "salvage/wholeness.h"
 #include "store/client.h"
 
 namespace laggard::launch {
 namespace {
 
 namespace fs = std::filesystem;
+using salvage::Completed;
+using salvage::KeptRows;
+using salvage::require_whole;
 
 constexpr const char* kIsTemporary =
     "; it is among the temporary files instead, which may not last";
@@ -73,7 +76,7 @@ class TraceWriter {
       std::string problem = failure;
       if (write_in_spare_folder(outcome)) {
         problem += kIsTemporary;
-      } else if (!own_rows_folders_of(launch_).empty()) {  // Their copies take the most room.
+      } else if (!own_rows_folders_of(launch_).empty()) {  // The saved steps alone take less room.
         takes_rows_ = false;
         problem = fmt::format("could not save the kept rows: {}", error.what());
         if (!try_to_write(outcome, [&] { return fs::path(launch_.out()); }))
@@ -133,14 +136,14 @@ class TraceWriter {
     adopt_stray_rows(launch_);
     const bool had_stores = !cluster_.stores.empty();  // A launch that was rescued had none.
     completed_ =
-        complete_run({.rows = takes_rows_ ? own_rows_folders_of(launch_) : std::vector<fs::path>(),
-                      .run = launch_.run(),
-                      .identity = launch_.identity(),
-                      .folders = store_folders_of(launch_),
-                      .cluster = had_stores ? std::optional(cluster_) : std::nullopt,
-                      .cluster_lasts = had_stores && launch_.lasting_stores(),
-                      .out = out,
-                      .makes_do = true});
+        salvage::complete_run({.run = launch_.run(),
+                               .identity = launch_.identity(),
+                               .folders = store_folders_of(launch_),
+                               .cluster = had_stores ? std::optional(cluster_) : std::nullopt,
+                               .cluster_lasts = had_stores && launch_.lasting_stores(),
+                               .out = out,
+                               .makes_do = true},
+                              takes_rows_ ? KeptRows(own_rows_folders_of(launch_)) : KeptRows());
   }
 
   // What was written is read back.

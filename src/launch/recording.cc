@@ -19,6 +19,7 @@
 #include "launch/site/interface.h"
 #include "model/error.h"
 #include "query/describe.h"
+#include "salvage/completion.h"
 #include "store/client.h"
 #include "store/close.h"
 #include "store/protocol.h"
@@ -241,7 +242,7 @@ void Recording::save(bool ended) {
   if (!options_.owns_stores()) {
     if (!ended) {
       std::this_thread::sleep_for(kRootIsForgotten);
-      store::close_run(cluster_, cluster_.run);
+      salvage::close_on_stores(cluster_, cluster_.run);
     }
     if (!options_.out.empty()) store::save_trace_file(cluster_, cluster_.run, options_.out);
     return;
@@ -252,7 +253,7 @@ void Recording::save(bool ended) {
     if (fs::exists(folder_.store_folder(index))) folders.push_back(folder_.store_folder(index));
   }
   if (folders.empty()) throw Error("no store has started");
-  const store::Closed closed = store::close_from_folders(folders, cluster_.run, options_.out);
+  const store::Closed closed = salvage::close_from_folders(folders, cluster_.run, options_.out);
   if (!closed.damage.empty()) throw Error("{}", closed.damage);
 }
 

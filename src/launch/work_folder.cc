@@ -53,7 +53,8 @@ Role WorkFolder::aggregator(const Arguments& cluster, uint32_t index) const {
 Role WorkFolder::agent(const Arguments& cluster, const std::string& host,
                        const fs::path& rings) const {
   return {fmt::format("the agent of {}", host),
-          join({"agent", "--rings", rings, "--host=" + host}, cluster), logs() / "agents.log"};
+          join({"agent", "--rings", rings, "--rows", path / "rows", "--host=" + host}, cluster),
+          logs() / "agents.log"};
 }
 
 void WorkFolder::write_cluster_file(net::Cluster cluster) const {

@@ -8,7 +8,6 @@
 namespace laggard::paths {
 
 // Counts or shares, by name. Null stands for time that nothing explains.
-using ByName = boost::container::flat_map<Name*, double>;
 
 inline ByName all_in(Name* name, double value = 1) {
   ByName values;

@@ -44,8 +44,8 @@ SharedList without_names_of_meters(std::vector<Region> regions) {
 
 class NamedRing final : public Ring {
  public:
-  NamedRing(std::unique_ptr<Ring> ring, std::shared_ptr<Namer> namer)
-      : ring_(std::move(ring)), namer_(std::move(namer)) {}
+  NamedRing(std::unique_ptr<Ring> ring, std::shared_ptr<Namer> namer, GivenShares given_shares)
+      : ring_(std::move(ring)), namer_(std::move(namer)), given_shares_(given_shares) {}
 
   RingStatus status() override {
     RingStatus status = ring_->status();
@@ -130,7 +130,7 @@ class NamedRing final : public Ring {
       if (!name) continue;
       const fs::path path_file = namer_->folder() / name->path_file;
       fetch_from_first_launch(path_file);
-      named_.reset(new Named{std::shared_ptr<Exchange>(new Exchange{path_file})});
+      named_.reset(new Named{std::shared_ptr<Exchange>(new Exchange{path_file, given_shares_})});
       learn_names(status);
       namer_->watch(named_->exchange);
       return;
@@ -197,6 +197,7 @@ class NamedRing final : public Ring {
 
   const std::unique_ptr<Ring> ring_;
   const std::shared_ptr<Namer> namer_;
+  const GivenShares given_shares_;
   GpuUse gpu_use_;
   size_t plain_bytes_ = 0;        // Of the regions when they last had no meter.
   std::unique_ptr<Named> named_;  // Null until the ring has a meter.
@@ -204,14 +205,17 @@ class NamedRing final : public Ring {
 
 class NamedRingFinder final : public RingFinder {
  public:
-  NamedRingFinder(std::unique_ptr<RingFinder> finder, const fs::path& folder)
-      : finder_(std::move(finder)), namer_(std::make_shared<Namer>(folder)) {}
+  NamedRingFinder(std::unique_ptr<RingFinder> finder, const fs::path& folder,
+                  GivenShares given_shares)
+      : finder_(std::move(finder)),
+        namer_(std::make_shared<Namer>(folder)),
+        given_shares_(given_shares) {}
 
   std::vector<std::unique_ptr<Ring>> find_new() override {
     namer_->beat();
     std::vector<std::unique_ptr<Ring>> rings = finder_->find_new();
     for (std::unique_ptr<Ring>& ring : rings) {
-      ring = std::make_unique<NamedRing>(std::move(ring), namer_);
+      ring = std::make_unique<NamedRing>(std::move(ring), namer_, given_shares_);
       ring->status();  // Sampling starts now, not when the tree is ready.
     }
     return rings;
@@ -220,13 +224,14 @@ class NamedRingFinder final : public RingFinder {
  private:
   const std::unique_ptr<RingFinder> finder_;
   const std::shared_ptr<Namer> namer_;
+  const GivenShares given_shares_;
 };
 
 }  // namespace
 
 std::unique_ptr<RingFinder> with_named_code(std::unique_ptr<RingFinder> finder,
-                                            const fs::path& folder) {
-  return std::make_unique<NamedRingFinder>(std::move(finder), folder);
+                                            const fs::path& folder, GivenShares given_shares) {
+  return std::make_unique<NamedRingFinder>(std::move(finder), folder, given_shares);
 }
 
 }  // namespace laggard::paths

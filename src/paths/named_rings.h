@@ -6,12 +6,14 @@
 #include <filesystem>
 #include <memory>
 
+#include "paths/naming.h"
 #include "recorder/ring.h"
 
 namespace laggard::paths {
 
 // `finder` finds the rings of `folder`.
 std::unique_ptr<RingFinder> with_named_code(std::unique_ptr<RingFinder> finder,
-                                            const std::filesystem::path& folder);
+                                            const std::filesystem::path& folder,
+                                            GivenShares given_shares = {});
 
 }  // namespace laggard::paths

@@ -2,7 +2,9 @@
 // once it is handed over.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -13,6 +15,9 @@
 
 namespace laggard::paths {
 
+struct Name;
+class Names;
+using ByName = boost::container::flat_map<Name*, double>;
 using SharedList = std::shared_ptr<const std::vector<Region>>;
 
 // An estimate gains from later samples for this long. Rows wait for no longer.
@@ -79,9 +84,13 @@ struct Naming {
   std::optional<uint32_t> stuck_in{};  // The name of a call that has lasted since the look before.
 };
 
+// For a path file whose samples were kept in another way: how they divide each meter's time.
+using GivenShares = std::map<uint16_t, ByName> (*)(const std::filesystem::path& path_file, Names&);
+
 // What passes between one process's ring and the namer.
 struct Exchange {
   const std::filesystem::path path_file;
+  const GivenShares given_shares = nullptr;
   std::mutex mutex{};
   // Those of the ring, under its numbers, up to its last that is no meter. Meters are nameless.
   SharedList own_regions = std::make_shared<std::vector<Region>>();

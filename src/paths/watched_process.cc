@@ -10,7 +10,6 @@
 
 #include "model/error.h"
 #include "paths/note.h"
-#include "paths/release_1_1.h"
 #include "recorder/process_numbers.h"
 
 namespace laggard::paths {
@@ -77,7 +76,6 @@ int open_path_file(const fs::path& path) {
 }
 
 std::shared_ptr<PathFile> map_file(const fs::path& path) {
-  if (std::shared_ptr<PathFile> old = read_path_file_of_1_1(path)) return old;
   const Descriptor file(open_path_file(path));
   void* memory =
       lseek(file.get(), 0, SEEK_END) == sizeof(PathFile)
@@ -115,7 +113,8 @@ WatchedProcess::WatchedProcess(std::shared_ptr<Exchange> exchange, Host& host)
       collector_(*file_, thread_, log_, paths_, names_, host.epoll),
       history_(with_suffix(exchange_->path_file, kHistorySuffix), names_),
       profile_(*file_, log_, collector_, threads_.idleness(), history_.inherited()),
-      shares_of_1_1_(read_shares_of_1_1(exchange_->path_file, names_)),
+      given_shares_(exchange_->given_shares ? exchange_->given_shares(exchange_->path_file, names_)
+                                            : std::map<uint16_t, ByName>()),
       looked_ns_(file_->opened_ns) {}
 
 void WatchedProcess::look() {
@@ -214,7 +213,7 @@ void WatchedProcess::find_stretches() {
     if (use.is_call() && purpose.after < kMaxSites && (ns = main_path(purpose.after).first) > 0)
       purpose.after = main_path(purpose.after).second;
     Stretch& stretch = stretch_of(purpose, ns);
-    const uint16_t leader = use.is_call() || !shares_of_1_1_.empty()
+    const uint16_t leader = use.is_call() || !given_shares_.empty()
                                 ? meter
                                 : leaders.emplace(&stretch, meter).first->second;
     log_.set_leader(meter, leader);
@@ -536,9 +535,9 @@ void WatchedProcess::name_meters() {
           std::abs(spell.evidence.expected - named.samples) > 1 + kLeastNews * named.samples))) {
       named = {use.stretch->version, spell.span.begin_ns, spell.evidence.expected};
       naming_.meters[meter].split = name_spell(spell, &use, named.doubt);
-      if (const auto old = shares_of_1_1_.find(meter);
-          old != shares_of_1_1_.end() && !use.is_call())
-        naming_.meters[meter].split = split_of(old->second, *use.stretch->outer);
+      if (const auto given = given_shares_.find(meter);
+          given != given_shares_.end() && !use.is_call())
+        naming_.meters[meter].split = split_of(given->second, *use.stretch->outer);
       has_news_ = true;
     }
     if (use.is_call() && use.visits > 0) {

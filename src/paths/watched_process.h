@@ -92,7 +92,7 @@ class WatchedProcess {
   Uncertainty uncertainty_;
   History history_;
   WorkProfile profile_;
-  const std::map<uint16_t, ByName> shares_of_1_1_;
+  const std::map<uint16_t, ByName> given_shares_;
 
   SharedList own_regions_ = std::make_shared<std::vector<Region>>();
   bool ended_ = false;

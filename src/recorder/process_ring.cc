@@ -145,6 +145,7 @@ class ProcessRing final : public Ring {
                     .has_freed = pieces_.tail() > 0,
                     .released_steps = ring_->released,
                     .base_ns = base_ns_,
+                    .own_steps = pieces_.steps(),
                     .opened_ns = start.opened_ns,
                     .end_ns = pieces_.known_ns(),
                     .end_unix_ns = start.unix_ns + (pieces_.known_ns() - start.ns)};

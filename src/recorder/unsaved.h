@@ -41,6 +41,7 @@ struct Unsaved {
   uint64_t released_steps = 0;  // So many of the process's own steps were.
 
   std::optional<int64_t> base_ns;  // The run's clock less the ring's, if the ring has learnt that.
+  uint64_t own_steps = 0;          // That the process has ended.
   int64_t opened_ns = 0;
   int64_t end_ns = 0;  // The pieces reach up to here.
   int64_t end_unix_ns = 0;

@@ -152,7 +152,7 @@ TEST_F(Stores, ReadersRefuseWithOneStore) {
   EXPECT_THAT([&] { saved_trace(); }, ThrowsMessage<Error>(HasSubstr("without two stores")));
 }
 
-TEST_F(Stores, NewStoresGoOnFromWhatOneRecoveringStoreHolds) {
+TEST_F(Stores, AFileGoesOnFromWhatOneRecoveringStoreHolds) {
   append(3);
   await_three_copies();
   stop_all();
@@ -162,8 +162,13 @@ TEST_F(Stores, NewStoresGoOnFromWhatOneRecoveringStoreHolds) {
   remains.look_in_folders("tide", "");
   EXPECT_EQ(remains.look_on_stores(stores_.cluster()), "");
   EXPECT_FALSE(remains.is_vouched_for());
-  copy_to_new_stores(remains, {copy}, [](const format::Manifest&) {});
-  EXPECT_EQ(contents(copy / "runs/tide.log"), log_);
+  const Closed closed = write_trace_file(remains, copy, [](LogWriter& log, bool is_vouched_for) {
+    EXPECT_FALSE(is_vouched_for);
+    EXPECT_TRUE(log.first_saved() && log.last_saved());
+    return false;
+  });
+  EXPECT_TRUE(contents(copy).starts_with(log_));
+  EXPECT_TRUE(closed.end.may_lack_windows());
 }
 
 TEST_F(Stores, AReplacementIsFoundWithTheOldClusterFileAndTheOldStoreRetires) {
@@ -228,6 +233,13 @@ TEST_F(Stores, CloseRefusesWhileARootLives) {
               ThrowsMessage<Error>(HasSubstr("still being recorded")));
 }
 
+Closed close_from_folders(const std::vector<fs::path>& folders, const std::string& run,
+                          const fs::path& out) {
+  Remains remains(folders, InUse::kRefuse);
+  remains.look_in_folders(remains.choose_run(run), "");
+  return write_trace_file(remains, out);
+}
+
 TEST_F(Stores, CloseWorksFromFoldersAndWarnsOfOneAlone) {
   append(4);
   await_three_copies();
@@ -243,10 +255,12 @@ TEST_F(Stores, CloseWorksFromFoldersAndWarnsOfOneAlone) {
               HasSubstr("record 1 of run tide is damaged"));
   EXPECT_TRUE(contents(out).starts_with(contents(log_of(1))));
   fs::remove(out);
-  EXPECT_FALSE(close_from_folders({stores_.data(0), stores_.data(1)}, "", out).may_lack_windows);
+  EXPECT_FALSE(
+      close_from_folders({stores_.data(0), stores_.data(1)}, "", out).end.may_lack_windows());
   EXPECT_EQ(end_of(contents(out)).ledger().next_step(), 384U);
   fs::remove(out);
-  EXPECT_TRUE(close_from_folders({stores_.data(2), stores_.data(2)}, "tide", out).may_lack_windows);
+  EXPECT_TRUE(
+      close_from_folders({stores_.data(2), stores_.data(2)}, "tide", out).end.may_lack_windows());
   EXPECT_TRUE(end_of(contents(out)).end().may_lack_windows());
 }
 

@@ -6,10 +6,10 @@
 #include <filesystem>
 #include <functional>
 #include <string>
-#include <vector>
 
 #include "format/trace.pb.h"
 #include "net/cluster.h"
+#include "store/log_writer.h"
 
 namespace laggard::store {
 
@@ -19,29 +19,21 @@ struct Closed {
   std::string run;
   uint64_t steps = 0;
   bool had_ended = false;
-  bool may_lack_windows = false;
+  format::End end;              // It says what the trace may lack.
   bool is_from_copies = false;  // Of folders, which the stores may have gone on with.
   std::string damage;           // See Remains::damage(). The file has what is left.
 };
 
+// Appends what it can to a log that has no end, perhaps up to one. `is_vouched_for` if two stores
+// say that nothing else was saved. Returns whether there were rows to append, saved or not.
+using GoOn = std::function<bool(LogWriter& log, bool is_vouched_for)>;
+
 // Ends `run` after its last saved window, unless it has ended. Refuses while it has a live root,
 // or if the cluster file is that of another run of this name.
-Closed close_run(const net::Cluster& cluster, const std::string& run);
+Closed close_run(const net::Cluster& cluster, const std::string& run, const GoOn& go_on = {});
 
-// Writes a new trace file with all of `run` that one to three data folders hold, and an end.
-// `run` may be empty if they hold only one. The folders are not changed.
-Closed close_from_folders(const std::vector<std::filesystem::path>& folders, std::string run,
-                          const std::filesystem::path& out);
-
-// Makes the folders `copies`, each with all of `remains`, so that new stores can go on from there.
-// An end that `close` made is left out, since rows may have come after it. `note` gets the
-// manifest of each record that is copied.
-void copy_to_new_stores(Remains& remains, const std::vector<std::filesystem::path>& copies,
-                        const std::function<void(const format::Manifest&)>& note);
-
-// Writes a new trace file with all of `remains`, and an end. `amend` may change each manifest, but
-// only the end's in size.
-Closed write_trace_file(Remains& remains, const std::filesystem::path& out,
-                        const std::function<void(format::Manifest&)>& amend = {});
+// Writes a new trace file with all of `remains`, and an end. With `go_on`, an end that `close` made
+// is left out, since rows may have come after it.
+Closed write_trace_file(Remains& remains, const std::filesystem::path& out, const GoOn& go_on = {});
 
 }  // namespace laggard::store

@@ -120,6 +120,7 @@ std::unique_ptr<Disk> open_data_folder(const fs::path& folder, Keeping keeping) 
   if (make_private_folder(folder)) File(parent, O_RDONLY).sync();
   auto disk = std::make_unique<Folder>(folder, FolderLock::Use::kWriting, keeping);
   make_private_folder(folder / kRunsFolder);
+  if (make_private_folder(folder / kSegmentsFolder)) disk->sync(".");
   return disk;
 }
 

@@ -29,7 +29,8 @@ Store::Store(net::Io& io, Disk& disk, StoreOptions options)
       lost_disks_(context_.directory, membership_.synced()),
       scrubber_(context_, replicas_),
       reporter_(context_, replicas_, *this),
-      watches_(io) {
+      watches_(io),
+      segments_(context_) {
   for (const std::string& run : list_runs(disk)) replicas_.find_or_add(run).load();
   if (!replicas_.all().empty()) disk.sync(kRunsFolder);
 }
@@ -62,6 +63,8 @@ std::string Store::why_it_takes_no_more() const {
 }
 
 void Store::on_message(const net::Address& from, net::Service service, std::string_view bytes) {
+  if (auto message = parse_segment_message(service, bytes))
+    return segments_.on_message(from, *std::move(message));
   if (service != net::Service::kStore) return;
   std::optional<Message> message = parse(bytes);
   if (!message) return;
@@ -91,6 +94,10 @@ void Store::on_tick() {
   give_idle_turns();
   scrubber_.on_tick();
   reporter_.on_tick();
+  segments_.sweep([this](const std::string& run) {
+    const Replica* replica = replicas_.find(run);
+    return replica && ready(replica) ? replica->state().committed() : Mark();
+  });
   note_recovery();
 }
 

@@ -12,6 +12,7 @@
 #include "store/membership.h"
 #include "store/reporter.h"
 #include "store/scrubber.h"
+#include "store/segment_shelf.h"
 #include "store/watches.h"
 
 namespace laggard::store {
@@ -84,6 +85,7 @@ class Store : public net::Node, Replica::Owner, Membership::Owner, Reporter::Own
   Scrubber scrubber_;
   Reporter reporter_;
   Watches watches_;
+  SegmentShelf segments_;
 
   uint64_t status_sequence_ = 0;
   std::deque<QueuedRead> reads_;

@@ -18,7 +18,7 @@
 
 namespace laggard::tree {
 
-class Aggregator final : public net::Node, private Outbox {
+class Aggregator : public net::Node, private Outbox {
  public:
   // `index` is its place in `cluster.aggregators`. Only a real process can have a `guard`.
   Aggregator(net::Io& io, net::Cluster cluster, uint32_t index, const RunSettings& settings,
@@ -33,6 +33,14 @@ class Aggregator final : public net::Node, private Outbox {
   bool done() const override;
 
   bool is_root() const { return root_ != nullptr; }
+
+ protected:
+  // For one that has other sources of rows than agents. After giving any to nodes(), it calls
+  // settle().
+  const net::Cluster& cluster() const { return cluster_; }
+  const Plan& plan() const { return plan_; }
+  OwnedNodes& nodes() { return nodes_; }
+  void settle();
 
  private:
   void to_aggregator(uint32_t index, wire::Message message) override;
@@ -50,7 +58,6 @@ class Aggregator final : public net::Node, private Outbox {
   void pass_on_rousing();
   void tell_listeners(bool is_failover);
   void notice_pause();
-  void settle();
   bool misses_root() const;
   void start_clock();
   void follow_election();

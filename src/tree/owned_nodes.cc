@@ -163,6 +163,7 @@ wire::Progress OwnedNodes::progress_of(const OwnedNode& owned) const {
 void OwnedNodes::report(TreeNode node, OwnedNode& owned, bool is_wave) {
   wire::Message message;
   wire::Progress& progress = *message.mutable_progress() = progress_of(owned);
+  owned.has_silent_ranks = progress.silent() > 0;
   Milestone milestone{progress.complete(), progress.flush_through(), progress.running() == 0,
                       is_pressed(progress.pace(), plan_.schedule())};
   if (milestone.flush_through <= plan_.released()) milestone.flush_through = 0;
@@ -331,6 +332,14 @@ void OwnedNodes::discount_pause() {
   for (auto& [node, owned] : nodes_) {
     for (Child& child : owned.children) child.heard_at = io_.now();
   }
+}
+
+std::vector<RankRange> OwnedNodes::tiles_with_silent_ranks() const {
+  std::vector<RankRange> tiles;
+  for (const auto& [node, owned] : nodes_) {
+    if (owned.tile && owned.has_silent_ranks) tiles.push_back(tiling_.ranks_of(node));
+  }
+  return tiles;
 }
 
 uint64_t OwnedNodes::recorded_steps() const {

@@ -52,6 +52,8 @@ class OwnedNodes {
   void discount_pause();
   // By the rank that is furthest on, of those under the nodes here.
   uint64_t recorded_steps() const;
+  // The tiles here that wait for rows from an agent that is not heard.
+  std::vector<RankRange> tiles_with_silent_ranks() const;
 
  private:
   struct Child {
@@ -76,6 +78,7 @@ class OwnedNodes {
     TileAnswers answers;
     std::vector<Child> children;  // Of an inner node.
     Milestone reported;
+    bool has_silent_ranks = false;
     net::Time wave_at{};                // When it last reported without a milestone.
     std::optional<uint64_t> heartbeat;  // The last that all its children answered.
 

@@ -92,9 +92,11 @@ inline constexpr net::Time kLastRows = kSilence + kLate;
 inline constexpr net::Time kStopPatience = 8s;
 inline constexpr net::Time kTimeToNoticeDeath = 2s;
 inline constexpr net::Time kLinger = 3s;
-// A stopping agent then asks for ticks, if its ranks' last time is in no step that the others end.
+// After so long without a step, a process that makes calls seems to end none.
 inline constexpr net::Time kPatienceWithTail = 2s;
-// With less time left than this, it may be gone before a change to ticks has had its rows.
-inline constexpr net::Time kTimeToResend = 3s;
+// A stopping agent leaves itself so long to write a segment that the stores have not taken.
+inline constexpr net::Time kTimeForDisk = 2s;
+// An agent whose processes have all ended waits so long for their rows to be saved, and then seals.
+inline constexpr net::Time kSealPatience = 5s;
 
 }  // namespace laggard::tree

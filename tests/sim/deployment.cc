@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "agent/agent.h"
+#include "salvage/keeping_aggregator.h"
 #include "sim/clients.h"
 #include "sim/violation.h"
 #include "tree/aggregator.h"
@@ -29,8 +30,8 @@ Deployment::Deployment(World& world, const Scenario& scenario)
     cluster.aggregators.push_back(fmt::format("aggregator{}", index));
     aggregators.push_back(
         &world.add(cluster.aggregators.back(), scenario.tick, [this, index](Machine& machine) {
-          return std::make_unique<tree::Aggregator>(machine, cluster, index,
-                                                    this->scenario.settings);
+          return std::make_unique<salvage::KeepingAggregator>(machine, cluster, index,
+                                                              this->scenario.settings);
         }));
   }
   for (uint32_t host = 0; host < scenario.hosts; ++host) {

@@ -26,7 +26,7 @@ Scenario host_far_ahead() {
   return scenario;
 }
 
-TEST(GivenBackHost, DISABLED_KeepsItsRowsThroughOutagesOfTwoStores) {
+TEST(GivenBackHost, KeepsItsRowsThroughOutagesOfTwoStores) {
   for (uint64_t seed = 0; seed < kSeeds; ++seed) {
     NamedRun run(seed, host_far_ahead());
     ASSERT_TRUE(run.run_until_gone(1));
@@ -38,7 +38,7 @@ TEST(GivenBackHost, DISABLED_KeepsItsRowsThroughOutagesOfTwoStores) {
   }
 }
 
-TEST(GivenBackHost, DISABLED_KeepsItsRowsThroughTheFailureOfALeaf) {
+TEST(GivenBackHost, KeepsItsRowsThroughTheFailureOfALeaf) {
   for (const uint32_t victim : {0, 1}) {
     NamedRun run(victim, host_far_ahead());
     ASSERT_TRUE(run.run_until_gone(1));
@@ -47,7 +47,7 @@ TEST(GivenBackHost, DISABLED_KeepsItsRowsThroughTheFailureOfALeaf) {
   }
 }
 
-TEST(GivenBackHost, DISABLED_KeepsItsRowsThoughNoAggregatorRunsWhenItGoes) {
+TEST(GivenBackHost, KeepsItsRowsThoughNoAggregatorRunsWhenItGoes) {
   NamedRun run(0, host_far_ahead());
   run.world.run_until(4s);
   for (Machine* aggregator : run.deployment.aggregators) aggregator->crash(30s);

@@ -4,6 +4,7 @@
 
 #include "agent/agent.h"
 #include "launch/protocol/host_node.h"
+#include "salvage/keeping_aggregator.h"
 #include "sim/clients.h"
 #include "sim/violation.h"
 #include "store/store.h"
@@ -102,8 +103,8 @@ std::unique_ptr<net::Node> JobHost::start_role(Machine& machine, const Duty& dut
                                          job_.application.rings_of(*ring_host));
   }
   if (duty.role == Duty::Role::kAggregator) {
-    return std::make_unique<tree::Aggregator>(machine, cluster_, duty.index,
-                                              job_.scenario.settings);
+    return std::make_unique<salvage::KeepingAggregator>(machine, cluster_, duty.index,
+                                                        job_.scenario.settings);
   }
   if (!machine.disk) {
     machine.disk = std::make_unique<MemoryDisk>(job_.world.random);

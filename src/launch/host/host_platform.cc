@@ -11,6 +11,7 @@
 #include "launch/protocol/timing.h"
 #include "launch/work_folder.h"
 #include "recorder/library/ring_file.h"
+#include "salvage/kept_rows.h"
 
 namespace laggard::launch {
 namespace {
@@ -276,7 +277,7 @@ void HostPlatform::rescue(const wire::Launch& launch, uint32_t ring_set,
   keep_rows(launch, ring_set, [=, this, ranks = ring_sets_.at(ring_set).seen.ranks()] {
     in_background(
         [=, secret = secret_.path()] {
-          const bool is_whole = KeptRows(own_rows_folders_of(launch)).rings >= ranks;
+          const bool is_whole = salvage::KeptRows(own_rows_folders_of(launch)).rings() >= ranks;
           launch::say("a launch came after the coordinator's end. {}",
                       is_whole ? write_trace_of(launch, secret).problem()
                                : how_to_complete(launch, launch.out()));

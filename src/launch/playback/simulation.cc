@@ -7,7 +7,6 @@
 #include <thread>
 
 #include "laggard/laggard.h"
-#include "launch/completion.h"
 #include "launch/ending.h"
 #include "launch/host/ring_folder.h"
 #include "launch/playback/early_check.h"
@@ -15,8 +14,9 @@
 #include "launch/process/console.h"
 #include "launch/process/signals.h"
 #include "launch/protocol/layout.h"
-#include "launch/wholeness.h"
 #include "model/error.h"
+#include "salvage/completion.h"
+#include "salvage/wholeness.h"
 #include "simulate/hosts.h"
 #include "store/client.h"
 #include "store/protocol.h"
@@ -279,13 +279,15 @@ class Simulation {
   bool write_what_can_be_read() const {
     const RecordingOptions& options = options_.recording;
     if (options.owns_stores() || options.out.empty()) return false;
-    Completion completion;
+    salvage::Completion completion;
     completion.cluster = recording_->cluster();
     completion.run = completion.cluster->run;
     completion.identity = completion.cluster->run_identity;
     completion.out = options.out;
     try {
-      for (const std::string& doubt : doubts_about(complete_run(completion).end)) say_line(doubt);
+      for (const std::string& doubt :
+           salvage::doubts_about(salvage::complete_run(completion, {}).end))
+        say_line(doubt);
     } catch (const Error&) {
       return false;
     }

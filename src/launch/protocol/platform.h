@@ -29,7 +29,7 @@ class Platform {
 
   // Writes the cluster file, by which readers find the roles.
   virtual void publish(const wire::Launch& launch) = 0;
-  // Copies a ring folder to disk, for `laggard close --rows`.
+  // Seals a ring folder in a segment on disk, for `laggard close --rows`.
   virtual void keep_rows(const wire::Launch& launch, uint32_t ring_set,
                          std::function<void()> done) = 0;
   // From the stores if the run has ended, and otherwise from their folders and the kept rows.

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""A finished host is given back while its last rows are only in their leaf. If that is lost, so are all later steps.
+"""A finished host is given back with rows unsaved. If their leaf is lost, so are they, and all later steps.
 
 Trigger: two ranks finish their 40 steps at second 4 and their agent gets SIGTERM, while the others are in a long
-step 30. The only aggregator is then restarted. Steps 30 to 39 are lost with it, but no later step needs that host.
+step 30. The only aggregator is then restarted. Steps 30 to 39 must come from the stores.
 CONTROL=1 leaves the aggregator alone.
 """
 from lib.cluster import CONTROL, gap_text, main
@@ -21,7 +21,7 @@ def test(lab):
     lab.await_end()
     gaps, counts = lab.gaps(), lab.exact("count")
     saved = [sum(line["of"].get(rank, 0) for line in counts) // 1_000_000 for rank in range(4)]
-    expected = [80, 80, 40, 40] if CONTROL else [70, 70, 30, 30]
+    expected = [80, 80, 40, 40]
     return saved == expected, f"expected {expected} of the ranks' steps; got {saved}, and {gap_text(gaps)}"
 
 

@@ -43,30 +43,27 @@ ssize_t pread64(int, void*, size_t, off_t) __attribute__((alias("pread")));
 ssize_t pwrite64(int, const void*, size_t, off_t) __attribute__((alias("pwrite")));
 """
 
-# An agent that reads kept rows makes the file `paused` in $CASE, and sleeps for 15 s, in the middle of sending them.
-HELD_UP_AGENT = r"""
+# A process that reads kept rows makes the file `paused` in $CASE, and sleeps for 15 s, in the middle of saving them.
+HELD_UP_SALVAGE = r"""
+#define _GNU_SOURCE
 #include <fcntl.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <unistd.h>
-static int is_agent, has_kept_rows, sent;
-__attribute__((constructor)) static void look(int count, char** words) {
-  is_agent = count > 1 && !strcmp(words[1], "agent");
-  for (int i = 0; i < count; ++i) has_kept_rows |= !!strstr(words[i], "/rows/");
-}
-static void note_send(void) {
-  if (!is_agent || !has_kept_rows || ++sent != 30) return;
+static int reads;
+static void note_read(int fd) {
+  char link[64], path[4096] = "";
+  snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+  if (readlink(link, path, sizeof path - 1) <= 0 || !strstr(path, ".rows/") || ++reads != 12) return;
   close(openat(open(getenv("CASE"), O_RDONLY), "paused", O_CREAT | O_WRONLY, 0600));
   sleep(15);
 }
-ssize_t send(int fd, const void* bytes, size_t count, int flags) {
-  return note_send(), syscall(SYS_sendto, fd, bytes, count, flags, 0, 0);
+ssize_t pread(int fd, void* bytes, size_t count, off_t offset) {
+  return note_read(fd), syscall(SYS_pread64, fd, bytes, count, offset);
 }
-ssize_t sendmsg(int fd, const struct msghdr* message, int flags) {
-  return note_send(), syscall(SYS_sendmsg, fd, message, flags);
-}
+ssize_t pread64(int, void*, size_t, off_t) __attribute__((alias("pread")));
 """
 
 
@@ -78,9 +75,9 @@ def preloading(source, **variables):
     return {**os.environ, "LD_PRELOAD": os.path.abspath("disk.so"), **variables}
 
 
-def hold_up_agents_of_kept_rows():
-    """In all that is started from now on."""
-    os.environ.update(preloading(HELD_UP_AGENT, CASE=os.getcwd()))
+def hold_up_reading_of_kept_rows():
+    """In the middle of salvage, in all that is started from now on."""
+    os.environ.update(preloading(HELD_UP_SALVAGE, CASE=os.getcwd()))
 
 
 def spoil_sector(file, offset, reads_as_zeros):

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""If one of its own agents is held up, `close --rows` makes a final gap of the kept rows, and says that it has
+"""If it is held up, `close --rows` makes a final gap of the kept rows, and says that it has
 them.
 
-Trigger: the agent that `close` starts is paused for 15 s, as on a crowded login node or a file system that hangs.
+Trigger: a read of the rows takes 15 s, as on a crowded login node or a file system that hangs.
 The run ends on the long-lived stores as `finished`, with a gap. `close` prints "closed, with the kept rows of 4
 ranks" and exits 0. A second `close --rows --out` "takes no more rows", and writes the gap again.
 CONTROL=1 pauses nothing.
@@ -10,7 +10,7 @@ CONTROL=1 pauses nothing.
 import glob
 import os
 
-from lib.faults import hold_up_agents_of_kept_rows
+from lib.faults import hold_up_reading_of_kept_rows
 from lib.stores import CONTROL, Stores, descendants, fill_disk, kill_descendants, main, wait_until
 
 STEPS = 1000
@@ -32,7 +32,7 @@ def case(laggard):
     wait_until(lambda: not any(store["problem"] for store in stores.listing("store").values()), 20, "room")
 
     if not CONTROL:
-        hold_up_agents_of_kept_rows()
+        hold_up_reading_of_kept_rows()
     close = laggard.start("close", "tide", "--cluster", stores.file, "--rows", rows, "--out", "1.lag", log="close.txt")
     wait_until(lambda: CONTROL or os.path.exists("paused"), 60, "the pause")
     print("status", close.wait(), open("close.txt").read())

@@ -2,7 +2,7 @@
 """`close --rows` on a folder that is still being copied ends the run on long-lived stores, with its last steps a gap.
 
 Promises: absent rows are gaps that the printed command completes later, and an end there takes every rank's rows.
-Trigger: the printed command runs while one ring is cut short, and again when all of it has come.
+Trigger: the printed command runs while one segment is cut short, and again when all of it has come.
     CONTROL=1 runs it only then.
 """
 import glob
@@ -15,19 +15,18 @@ def case(laggard):
     before = descendants()
     stores.start_job([program, 4, 100, 64, 5])
     wait_until(lambda: stores.saved() >= 56, 30, "saved steps")
-    stores.stop(0, 1)
+    stores.stop()
     open("a/go", "w").close()
-    ring = wait_until(lambda: glob.glob("a/*.rows/*/1.ring"), 40, "kept rows")[0]
+    segment = wait_until(lambda: glob.glob("a/*.rows/*"), 40, "kept rows")[0]
     kill_descendants(spare=before)
-    stores.start(0), stores.start(1)
-    wait_until(stores.level, 20, "the stores")
-    close = "close", "tide", "--rows", ring.rsplit("/", 2)[0], "--out"
-    whole = open(ring, "rb").read()
+    stores.start_all()
+    close = "close", "tide", "--rows", segment.rsplit("/", 1)[0], "--out"
+    whole = open(segment, "rb").read()
     warned = CONTROL
     if not CONTROL:
-        open(ring, "wb").write(whole[:len(whole) // 2])
+        open(segment, "wb").write(whole[:len(whole) // 2])
         warned = "lacks its last steps" in stores(*close, "early.lag").stderr
-        open(ring, "wb").write(whole)
+        open(segment, "wb").write(whole)
     done = stores(*close, "late.lag")
     print(done.stdout, done.stderr)
     saved = len(laggard.saved_steps("late.lag")), stores.saved()

@@ -2,7 +2,7 @@
 """`close --rows PART --rows WHOLE` makes a gap of rows that it was given, and exits 0 without a warning.
 
 Promises: only absent rows are gaps, and rows may be given twice.
-Trigger: a first gathering of a host's rows broke off before two of its four rings. Both it and the second are given.
+Trigger: a first gathering of a host's rows broke off in the third of its four ranks. Both it and the second are given.
     With CONTROL=1 the first is whole too.
 """
 
@@ -18,8 +18,9 @@ STEPS = 300
 def case(laggard):
     rows, _ = laggard.killed_job_with_rows("a", laggard.build_program(), steps=STEPS)
     shutil.copytree(rows, "part", symlinks=True)
-    for ring in [] if CONTROL else glob.glob("part/*/[23].ring"):
-        os.remove(ring)
+    [segment] = glob.glob("part/*")
+    if not CONTROL:
+        os.truncate(segment, os.path.getsize(segment) * 6 // 10)
     folders, saved, said = [f"--data=a/WORK/store{index}" for index in range(3)], [], ""
     for attempt in range(4):
         said += laggard("close", "tide", *folders, "--rows", "part", "--rows", rows, "--out", f"{attempt}.lag").stderr

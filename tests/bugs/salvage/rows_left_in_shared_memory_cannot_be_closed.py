@@ -52,7 +52,7 @@ def play(laggard, program, name, temporary):
 def case(laggard):
     program = laggard.build_program()
     cases = {"same": "same/disk", "memory": "/dev/shm", "tight": "tight/tmp"}
-    sizes = {"/dev/shm": "200m", "tight/tmp": "16k", **{f"{name}/disk": "8m" for name in cases}}
+    sizes = {"/dev/shm": "200m", "tight/tmp": "8k", **{f"{name}/disk": "8m" for name in cases}}
     try:
         for folder, size in sizes.items():
             mount(folder, size)

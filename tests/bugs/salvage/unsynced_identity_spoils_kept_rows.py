@@ -3,7 +3,7 @@
 rings.
 
 Trigger: two hosts keep their rows, since the stores are paused, and the job is killed. The power cut of one host is
-modelled: a preloaded library notes each file that is synced, and that host's other files are then emptied, as
+modelled: a preloaded library notes each file that is synced, and that host's file is emptied unless it was, as
 delayed allocation leaves them. CONTROL=1 empties nothing.
 """
 import signal
@@ -50,13 +50,13 @@ def scenario(site):
     send(tracer, signal.SIGKILL)
     time.sleep(1)
     rows, synced = next(Path().glob("tide.*.rows")), Path("synced").read_text().split()
-    unsynced = [
-        file for file in (rows / "n1").iterdir() if not file.is_symlink() and str(file.stat().st_ino) not in synced
-    ]
-    need(not any(file.suffix == ".ring" for file in unsynced), "the rings' syncs were not seen")
+    need(synced, "no syncs were seen")
+    unsynced = [file for file in rows.glob("n1*") if str(file.stat().st_ino) not in synced]
     print("never synced:", [file.name for file in unsynced])
     for file in [] if CONTROL else unsynced:
         file.write_text("")
+    for segment in Path().glob("W/store*/segments/*"):
+        segment.unlink()
     folders = " ".join(f"--data {runs.parent}" for runs in Path().glob("W/store*/runs"))
     print(site.sh(f"$L close tide {folders} --rows {rows} --out whole.lag")[1])
     saved = site.saved("whole.lag")

@@ -9,12 +9,13 @@
 
 #include "format/trace.pb.h"
 #include "net/cluster.h"
+#include "salvage/kept_rows.h"
+#include "store/close.h"
 
-namespace laggard::launch {
+namespace laggard::salvage {
 
 // Any of the folders may be absent.
 struct Completion {
-  std::vector<std::filesystem::path> rows;
   std::string run;
   std::string identity;  // If empty, it is that of the rows.
   // What was saved is in the folders of the run's own stores, or on live stores, or both.
@@ -43,9 +44,17 @@ struct Completed {
   std::string damage;     // Which saved record or kept file has no sound copy, if any.
 };
 
-// Saves the rows and writes the trace. It changes neither `rows` nor `folders`, so it can be done
-// again when more has come. An end on lasting stores is final, so it saves one there only with the
-// rows of all ranks, after all that those stores hold.
-Completed complete_run(const Completion& completion);
+// Saves the rows, with any segments that the stores hold, and writes the trace. It changes no
+// folder, so it can be done again when more has come. An end on lasting stores is final, so it
+// saves one there only with the rows of all ranks, after all that those stores hold.
+Completed complete_run(const Completion& completion, KeptRows rows);
 
-}  // namespace laggard::launch
+// These two end a run after what its stores hold. That includes their segments, if those cover
+// every rank that had not ended. The first is as store::close_run().
+store::Closed close_on_stores(const net::Cluster& cluster, const std::string& run);
+// Writes a new trace file from one to three data folders, which are not changed. `run` may be empty
+// if they hold only one.
+store::Closed close_from_folders(const std::vector<std::filesystem::path>& folders, std::string run,
+                                 const std::filesystem::path& out);
+
+}  // namespace laggard::salvage

@@ -1,14 +1,18 @@
-#include "paths/release_1_1.h"
+#include "salvage/old/paths_of_1_1.h"
 
 #include <algorithm>
 #include <cstring>
 #include <nlohmann/json.hpp>
 #include <sstream>
 
+#include "paths/layout.h"
 #include "paths/note.h"
 
-namespace laggard::paths {
+namespace laggard::salvage::old {
 namespace {
+
+using paths::ByName;
+using paths::PathFile;
 
 // It has the same magic, and another size.
 struct OldPathFile {  // NOLINT(clang-analyzer-optin.performance.Padding): as that release laid it
@@ -75,20 +79,20 @@ uint8_t todays_number(uint8_t old_call) {
   std::istringstream calls(kOldCalls);
   std::string name;
   for (int call = 0; call <= old_call; ++call) {
-    if (!(calls >> name)) return kNoCall;
+    if (!(calls >> name)) return paths::kNoCall;
   }
-  return static_cast<uint8_t>(std::ranges::find(kCallNames, "MPI_" + name) - kCallNames);
+  return static_cast<uint8_t>(std::ranges::find(paths::kCallNames, "MPI_" + name) -
+                              paths::kCallNames);
 }
 
 }  // namespace
 
-std::shared_ptr<PathFile> read_path_file_of_1_1(const std::filesystem::path& path) {
-  std::error_code absent;
-  if (std::filesystem::file_size(path, absent) != sizeof(OldPathFile)) return nullptr;
+std::string in_todays_layout(std::string bytes) {
+  if (bytes.size() != sizeof(OldPathFile)) return bytes;
   const auto old = std::make_unique<OldPathFile>();
-  if (!std::ifstream(path).read(reinterpret_cast<char*>(old.get()), sizeof *old)) return nullptr;
+  bytes.copy(reinterpret_cast<char*>(old.get()), sizeof *old);
 
-  auto file = std::make_shared<PathFile>();
+  auto file = std::make_unique<PathFile>();
   file->magic = old->magic;
   file->process = old->process;
   file->thread = old->thread;
@@ -100,12 +104,13 @@ std::shared_ptr<PathFile> read_path_file_of_1_1(const std::filesystem::path& pat
   std::memcpy(static_cast<void*>(file->meters), old->meters, sizeof old->meters);
   std::memcpy(static_cast<void*>(file->sites), old->sites, sizeof old->sites);
   std::memcpy(file->return_addresses, old->return_addresses, sizeof file->return_addresses);
-  for (Meter& meter : file->meters) meter.purpose.call = todays_number(meter.purpose.call);
-  return file;
+  for (paths::Meter& meter : file->meters) meter.purpose.call = todays_number(meter.purpose.call);
+  return {reinterpret_cast<const char*>(file.get()), sizeof *file};
 }
 
-std::map<uint16_t, ByName> read_shares_of_1_1(const std::filesystem::path& path, Names& names) try {
-  const std::string bytes = read_note(with_suffix(path, kProfileSuffix));
+std::map<uint16_t, ByName> read_shares_of_1_1(const std::filesystem::path& path,
+                                              paths::Names& names) try {
+  const std::string bytes = paths::read_note(paths::with_suffix(path, kProfileSuffix));
   if (bytes.empty()) return {};
   std::map<uint16_t, ByName> meters;
   for (const nlohmann::json& entry : nlohmann::json::from_cbor(bytes)) {
@@ -124,4 +129,4 @@ std::map<uint16_t, ByName> read_shares_of_1_1(const std::filesystem::path& path,
   return {};
 }
 
-}  // namespace laggard::paths
+}  // namespace laggard::salvage::old

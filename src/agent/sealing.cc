@@ -1,0 +1,192 @@
+#include "agent/sealing.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "store/segment_names.h"
+#include "tree/timing.h"
+
+namespace laggard::tree {
+namespace {
+
+// A segment is closed after the rank that takes it past this, so that it holds up no link for long.
+constexpr size_t kUsualSegmentBytes = size_t{2} << 20;
+// The pause between two sendings doubles from the first to the second.
+constexpr net::Time kFirstPause = 250ms;
+constexpr net::Time kLongestPause = 16s;
+
+segment::Origin origin_of(const net::Cluster& cluster, const std::string& host) {
+  segment::Origin origin;
+  origin.set_run(cluster.run);
+  origin.set_identity(cluster.run_identity);
+  origin.set_host(host);
+  return origin;
+}
+
+bool runs(const Source* source) { return source->ring->status().state == ProcessState::kRunning; }
+
+// An end is saved with the step after the process's last. A leaf wants nothing of a stranger.
+bool is_settled(const Source& source) {
+  return source.next_step == kNever || source.ring->released() > source.ring->status().steps;
+}
+
+}  // namespace
+
+Sealing::Sealing(net::Io& io, const net::Cluster& cluster, const Plan& plan,
+                 const std::string& host, KeepOnDisk keep_on_disk)
+    : io_(io),
+      cluster_(cluster),
+      plan_(plan),
+      keep_on_disk_(std::move(keep_on_disk)),
+      sealer_(origin_of(cluster, host)) {}
+
+void Sealing::tend(std::span<Source> newcomers, Streams& streams,
+                   std::optional<net::Time> exit_at) {
+  // While the host's ranks run, this must cost them nothing.
+  const auto has_running = [](const auto& entry) {
+    return std::ranges::count(entry.second.sources, ProcessState::kRunning, &Source::told_state) >
+           0;
+  };
+  if (!exit_at && std::ranges::any_of(streams, has_running)) {
+    has_unsealed_ = false;
+    return all_ended_at_.reset();
+  }
+
+  std::vector<Source*> sources;
+  for (auto& [tile, stream] : streams) {
+    for (Source& source : stream.sources) sources.push_back(&source);
+  }
+  for (Source& source : newcomers) sources.push_back(&source);
+  const bool is_time = is_time_to_seal(sources, exit_at);
+  std::erase_if(sources, [](const Source* source) { return runs(source) || is_settled(*source); });
+  std::set<uint32_t> unsettled;
+  for (const Source* source : sources) unsettled.insert(source->ring->status().rank);
+  std::erase_if(parcels_, [&](const Parcel& parcel) {
+    return std::ranges::none_of(parcel.ranks,
+                                [&](uint32_t rank) { return unsettled.contains(rank); });
+  });
+
+  // A process that waits for room is no real one, and its host is not taken away unasked.
+  std::erase_if(sources, [&](const Source* source) {
+    return source->is_sealed || (!exit_at && source->ring->status().patient);
+  });
+  has_unsealed_ = !sources.empty();
+  const bool is_last_chance = exit_at && io_.now() >= *exit_at - kTimeForDisk;
+  const auto is_final = [](const Source* source) {
+    const RingStatus status = source->ring->status();
+    return status.has_final_names && !status.awaits_run_clock;
+  };
+  if (is_time && (is_last_chance || std::ranges::all_of(sources, is_final))) seal(sources);
+  for (Parcel& parcel : parcels_) {
+    if (io_.now() >= parcel.due_at) send(parcel);
+    if (is_last_chance && parcel.disk_due_at && io_.now() >= *parcel.disk_due_at)
+      write_to_disk(parcel);
+  }
+}
+
+// Most rows are saved before then, and thousands of hosts end together.
+bool Sealing::is_time_to_seal(std::span<Source* const> sources, std::optional<net::Time> exit_at) {
+  if (sources.empty() || std::ranges::any_of(sources, runs)) {
+    all_ended_at_.reset();
+  } else if (!all_ended_at_) {
+    all_ended_at_ = io_.now();
+  }
+  return (exit_at && io_.now() >= *exit_at - kStopPatience + kTimeToNoticeDeath) ||
+         (all_ended_at_ && io_.now() >= *all_ended_at_ + kSealPatience);
+}
+
+net::Time Sealing::idle_until() const {
+  net::Time until =
+      has_unsealed_ && all_ended_at_ ? *all_ended_at_ + kSealPatience : net::kNoDeadline;
+  for (const Parcel& parcel : parcels_) until = std::min(until, parcel.due_at);
+  return until;
+}
+
+// A segment has the ranks of one tile, so that only that tile's owner needs it.
+void Sealing::seal(std::span<Source* const> sources) {
+  std::set<uint32_t> ranks;
+  for (Source* source : sources) {
+    const uint32_t rank = source->ring->status().rank;
+    const bool is_of_other_tile =
+        !ranks.empty() && plan_.has_tree() &&
+        plan_.tiling().tile_of(rank) != plan_.tiling().tile_of(*ranks.begin());
+    if (is_of_other_tile || sealer_.piece_bytes() >= kUsualSegmentBytes)
+      add_parcel(std::exchange(ranks, {}));
+    // Even a reading of the run's clock that came late places a ring better than its calendar.
+    if (source->ring->status().awaits_run_clock && plan_.clock().is_started(io_.now()))
+      source->ring->follow(plan_.schedule(), plan_.clock().ns_at(io_.now()));
+    sealer_.add(*source->ring);
+    source->is_sealed = true;
+    ranks.insert(rank);
+  }
+  if (!ranks.empty()) add_parcel(std::move(ranks));
+  has_unsealed_ = false;
+}
+
+void Sealing::add_parcel(std::set<uint32_t> ranks) {
+  const auto bytes = std::make_shared<const std::string>(sealer_.seal());
+  const std::string name = store::SegmentName::of(*ranks.begin(), *ranks.rbegin(), *bytes).text();
+  spdlog::info("sealed the unsaved rows of {} ranks in segment {}, of {} bytes", ranks.size(), name,
+               bytes->size());
+  parcels_.push_back({.name = name,
+                      .ranks = std::move(ranks),
+                      .bytes = bytes,
+                      .due_at = io_.now(),
+                      .pause = kFirstPause,
+                      .disk_due_at = io_.now()});
+}
+
+// The leaf's copy counts for nothing here. But it spares that leaf a search, and the leaf passes it
+// on to stores that come back later.
+void Sealing::send(Parcel& parcel) {
+  const net::Time sent_at = parcel.due_at - parcel.pause / 2;
+  parcel.due_at = io_.now() + parcel.pause;
+  parcel.pause = std::min(2 * parcel.pause, kLongestPause);
+  if (parcel.bytes->size() > store::kMaxSegmentBytes) return;
+  std::vector<net::Address> takers = cluster_.stores;
+  if (plan_.has_tree() && *parcel.ranks.begin() < plan_.tiling().ranks) {
+    const uint32_t leaf = plan_.owner({0, plan_.tiling().tile_of(*parcel.ranks.begin())});
+    if (cluster_.aggregators[leaf] != parcel.leaf) takers.push_back(cluster_.aggregators[leaf]);
+  }
+  store::SegmentMessage put =
+      store::segment_message(store::SegmentMessage::PUT, cluster_.run, parcel.name);
+  put.set_bytes(*parcel.bytes);
+  const net::Bytes message = net::serialize(put);
+  const bool is_first = parcel.pause == 2 * kFirstPause;
+  for (const net::Address& taker : takers) {
+    const bool is_on_its_way = !is_first && io_.sending_at(taker) > sent_at;
+    if (!parcel.stores.contains(taker) && !is_on_its_way)
+      io_.send(taker, net::Service::kSegments, message);
+  }
+}
+
+void Sealing::on_message(const net::Address& from, net::Service service, std::string_view bytes) {
+  const auto message = store::parse_segment_message(service, bytes);
+  if (!message || message->kind() != store::SegmentMessage::HELD) return;
+  const auto parcel = std::ranges::find(parcels_, message->name(), &Parcel::name);
+  if (parcel == parcels_.end()) return;
+  if (std::ranges::count(cluster_.stores, from) == 0) {
+    parcel->leaf = from;
+  } else if (parcel->stores.insert(from); parcel->stores.size() == 2) {
+    spdlog::info("segment {} is on two stores", parcel->name);
+    parcels_.erase(parcel);
+  }
+}
+
+void Sealing::write_to_disk(Parcel& parcel) {
+  if (!keep_on_disk_) return;
+  parcel.disk_due_at.reset();
+  net::offload_fallible(
+      io_, [keep = keep_on_disk_, name = parcel.name, bytes = parcel.bytes] { keep(name, *bytes); },
+      [this, name = parcel.name](const std::string& failure) {
+        const auto written = std::ranges::find(parcels_, name, &Parcel::name);
+        if (written == parcels_.end()) return;
+        if (failure.empty()) return void(parcels_.erase(written));
+        spdlog::error("segment {} is neither on two stores nor on disk: {}", name, failure);
+        written->disk_due_at = io_.now() + kHeartbeat;
+      });
+}
+
+}  // namespace laggard::tree

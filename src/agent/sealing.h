@@ -1,0 +1,63 @@
+// Keeps the one rule of custody: an unsaved row is in a live ring or in a durable segment. A host
+// may be taken away once its processes have ended, or its agent is told to stop. So the agent then
+// seals the ended ones' rows, and sends them to the stores. One thread.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <optional>
+#include <set>
+#include <span>
+
+#include "agent/stream.h"
+#include "segment/seal.h"
+#include "tree/wire/plan.h"
+
+namespace laggard::tree {
+
+// Syncs a segment that two stores did not take in time. It is called on another thread, and throws
+// if it fails.
+using KeepOnDisk = std::function<void(const std::string& name, const std::string& segment)>;
+
+class Sealing {
+ public:
+  Sealing(net::Io& io, const net::Cluster& cluster, const Plan& plan, const std::string& host,
+          KeepOnDisk keep_on_disk);
+
+  // `exit_at` is when the agent will go, if it has been told to.
+  void tend(std::span<Source> newcomers, Streams& streams, std::optional<net::Time> exit_at);
+  void on_message(const net::Address& from, net::Service service, std::string_view bytes);
+  net::Time idle_until() const;
+  // As of the last tend(): whether every ended process is settled, or in a durable segment.
+  bool has_handed_over() const { return !has_unsealed_ && parcels_.empty(); }
+
+ private:
+  // A segment that is not durable yet.
+  struct Parcel {
+    std::string name;
+    std::set<uint32_t> ranks;
+    net::Bytes bytes;
+    std::set<net::Address> stores{};  // That have synced it.
+    net::Address leaf{};              // That has it in memory.
+    net::Time due_at{};
+    net::Time pause{};
+    std::optional<net::Time> disk_due_at{};  // Empty while it is being written there.
+  };
+
+  bool is_time_to_seal(std::span<Source* const> sources, std::optional<net::Time> exit_at);
+  void seal(std::span<Source* const> sources);
+  void add_parcel(std::set<uint32_t> ranks);
+  void send(Parcel& parcel);
+  void write_to_disk(Parcel& parcel);
+
+  net::Io& io_;
+  const net::Cluster& cluster_;
+  const Plan& plan_;
+  const KeepOnDisk keep_on_disk_;
+  segment::Sealer sealer_;
+  std::list<Parcel> parcels_;
+  std::optional<net::Time> all_ended_at_;
+  bool has_unsealed_ = false;
+};
+
+}  // namespace laggard::tree

@@ -1,0 +1,1 @@
+laggard_component(salvage laggard_agent laggard_paths laggard_query laggard_segment)

@@ -1,0 +1,209 @@
+#include "salvage/keeping_aggregator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "model/error.h"
+#include "salvage/sealed_rows.h"
+
+namespace laggard::salvage {
+namespace {
+
+using namespace std::chrono_literals;
+using store::SegmentMessage;
+
+// Between two questions to the stores, while ranks are silent or segments are kept here. Whatever
+// was lost on its way is sent again after the next.
+constexpr net::Time kAskingPause = 1s;
+// The root's records share these connections, so only so many segments are on their way at once.
+constexpr size_t kMostUnderWay = 4;
+
+}  // namespace
+
+KeepingAggregator::KeepingAggregator(net::Io& io, net::Cluster cluster, uint32_t index,
+                                     const tree::RunSettings& settings, tree::CrashGuard* guard)
+    : Aggregator(io, std::move(cluster), index, settings, guard), io_(io), index_(index) {}
+
+void KeepingAggregator::on_message(const net::Address& from, net::Service service,
+                                   std::string_view bytes) {
+  if (auto message = store::parse_segment_message(service, bytes)) {
+    if (message->run() == cluster().run) take(from, std::move(*message));
+  } else {
+    Aggregator::on_message(from, service, bytes);
+  }
+  tend();
+}
+
+void KeepingAggregator::on_tick() {
+  Aggregator::on_tick();
+  tend();
+}
+
+net::Time KeepingAggregator::idle_until() const {
+  return std::min(Aggregator::idle_until(), serve_at_);
+}
+
+void KeepingAggregator::take(const net::Address& from, SegmentMessage message) {
+  const std::string& name = message.name();
+  if (message.kind() == SegmentMessage::LISTING) return take_listing(from, message);
+  if (message.kind() != SegmentMessage::PUT && message.kind() != SegmentMessage::CONTENT) return;
+  if (!kept_.contains(name) && store::is_called(message.bytes(), name))
+    keep(name, std::move(*message.mutable_bytes()));
+  if (kept_.contains(name)) wanted_.erase(name);
+  if (message.kind() == SegmentMessage::PUT && kept_.contains(name))
+    store::send(io_, from, store::segment_message(SegmentMessage::HELD, cluster().run, name));
+  if (fetching_.erase(name) > 0) fetch_more();
+}
+
+// One that is of no use is kept unopened, so that it is not fetched again and again.
+void KeepingAggregator::keep(const std::string& name, std::string bytes) {
+  Kept& kept = kept_[name] = {std::make_shared<const std::string>(std::move(bytes))};
+  serve_at_ = net::kAtOnce;
+  try {
+    kept.segment = segment::Segment::of_bytes(kept.bytes);
+    if (kept.segment->origin().identity() != cluster().run_identity)
+      throw Error("it is of another run of this name");
+    spdlog::info("reads segment {} of host {}", name, kept.segment->origin().host());
+  } catch (const Error& error) {
+    kept.segment.reset();
+    spdlog::warn("cannot use segment {}: {}", name, error.what());
+  }
+}
+
+// A store that was out, has lost its disk or has been replaced gets its copy from here.
+void KeepingAggregator::take_listing(const net::Address& from, const SegmentMessage& listing) {
+  const std::set<std::string> listed(listing.names().begin(), listing.names().end());
+  for (const std::string& name : listed) {
+    const auto parts = store::SegmentName::parse(name);
+    if (parts && !kept_.contains(name) && owns_any(*parts)) wanted_[name].push_back(from);
+  }
+  fetch_more();
+  size_t under_way = io_.sending_at(from) > io_.now() - kAskingPause ? kMostUnderWay : 0;
+  for (auto& [name, kept] : kept_) {
+    if (listed.contains(name)) {
+      kept.stores.insert(from);
+      continue;
+    }
+    const store::SegmentName parts = store::SegmentName::parse(name).value();
+    if (!parts.overlaps(listing.first_rank(), listing.last_rank())) continue;
+    kept.stores.erase(from);
+    if (!kept.segment || under_way++ >= kMostUnderWay) continue;
+    SegmentMessage put = store::segment_message(SegmentMessage::PUT, cluster().run, name);
+    put.set_bytes(*kept.bytes);
+    store::send(io_, from, put);
+  }
+}
+
+void KeepingAggregator::fetch_more() {
+  for (auto& [name, stores] : wanted_) {
+    if (fetching_.size() >= kMostUnderWay) return;
+    if (stores.empty() || !fetching_.insert(name).second) continue;
+    std::swap(stores[io_.random() % stores.size()], stores.back());
+    store::send(io_, stores.back(),
+                store::segment_message(SegmentMessage::GET, cluster().run, name));
+    stores.pop_back();
+  }
+}
+
+void KeepingAggregator::tend() {
+  if (!plan().has_tree()) return;
+  const net::Time now = io_.now();
+  const tree::wire::Plan& latest = plan().wire();
+  const Occasion occasion{latest.epoch(), latest.version(), latest.released(), latest.ended()};
+  const Occasion before = std::exchange(occasion_, occasion);
+  if (before != occasion || now >= serve_at_) {
+    for (auto entry = kept_.begin(); entry != kept_.end();)
+      entry = serve(entry->first, entry->second) ? std::next(entry) : kept_.erase(entry);
+    // A leaf takes ranks for silent unless it hears of them again.
+    serve_at_ = kept_.empty() ? net::kNoDeadline : plan().clock().next_beat(now);
+  }
+  const bool has_moved = before.epoch != occasion.epoch || before.version != occasion.version;
+  if (!plan().ended() && (has_moved || now >= ask_at_)) ask_stores();
+}
+
+void KeepingAggregator::ask_stores() {
+  const net::Time asked_at = ask_at_ == net::kAtOnce ? ask_at_ : ask_at_ - kAskingPause;
+  ask_at_ = io_.now() + kAskingPause;
+  std::set<uint32_t> ends;
+  for (const RankRange ranks : nodes().tiles_with_silent_ranks())
+    ends.insert({ranks.first, ranks.end() - 1});
+  for (const auto& [name, kept] : kept_) {
+    const store::SegmentName parts = store::SegmentName::parse(name).value();
+    if (kept.segment) ends.insert({parts.first_rank, parts.last_rank});
+  }
+  const auto is_arriving = [&](const net::Address& store) {
+    return !fetching_.empty() && io_.receiving_at(store) > asked_at;
+  };
+  if (ends.empty() || std::ranges::any_of(cluster().stores, is_arriving)) return;
+  wanted_.clear();
+  fetching_.clear();
+  SegmentMessage question = store::segment_message(SegmentMessage::LIST, cluster().run);
+  question.set_first_rank(*ends.begin());
+  question.set_last_rank(*ends.rbegin());
+  tell_stores(question);
+}
+
+// A ring that never learnt the run's clock is placed by the calendar, which may be wrong. So its
+// agent first gets time to come back.
+bool KeepingAggregator::open_rings(const std::string& name, Kept& kept) {
+  if (!kept.segment) return false;
+  const auto& processes = kept.segment->head().processes();
+  const tree::RunClock& clock = plan().clock();
+  const auto is_its_tile = [parts = store::SegmentName::parse(name).value()](RankRange tile) {
+    return parts.overlaps(tile.first, tile.end() - 1);
+  };
+  if (std::ranges::any_of(processes, segment::awaits_run_clock)) {
+    const bool is_missed = clock.is_started(io_.now()) &&
+                           std::ranges::any_of(nodes().tiles_with_silent_ranks(), is_its_tile);
+    kept.missed_since = is_missed ? std::min(kept.missed_since, io_.now()) : net::kNoDeadline;
+    if (kept.missed_since > io_.now() - tree::kSilence) return false;
+  }
+  const int64_t ahead_ns = clock.ns_at(io_.now()) - io_.calendar().count();
+  for (int place = 0; place < processes.size(); ++place)
+    kept.rings.push_back(std::make_unique<segment::SegmentRing>(kept.segment, place, ahead_ns));
+  std::ranges::sort(kept.rings, {}, &segment::SegmentRing::rank);
+  return !kept.rings.empty();
+}
+
+// A segment whose tile has moved stays until the stores can give it to the new owner.
+bool KeepingAggregator::serve(const std::string& name, Kept& kept) {
+  if (kept.rings.empty() && !open_rings(name, kept)) return true;
+  const auto has_settled = [&](const auto& ring) { return is_settled(*ring, plan()); };
+  if (std::ranges::all_of(kept.rings, has_settled)) {
+    spdlog::info("segment {} is settled", name);
+    // If `close` has ended the run, the stores keep it. They see to ended runs themselves.
+    if (!plan().ended())
+      tell_stores(store::segment_message(SegmentMessage::DROP, cluster().run, name));
+    return false;
+  }
+  std::map<uint32_t, std::vector<segment::SegmentRing*>> tiles;
+  for (const auto& ring : kept.rings) {
+    if (ring->ranks() != plan().tiling().ranks) continue;
+    const uint32_t tile = plan().tiling().tile_of(ring->rank());
+    if (plan().owner({0, tile}) == index_) tiles[tile].push_back(ring.get());
+  }
+  for (const auto& [tile, rings] : tiles) {
+    tree::wire::Rows rows = name_ranks(rings, plan(), plan().clock().ns_at(io_.now()));
+    if (add_rows(rings, plan(), nodes().take_rows(rows), rows)) nodes().take_rows(std::move(rows));
+  }
+  if (!tiles.empty()) settle();
+  return !tiles.empty() || kept.stores.size() < 2;
+}
+
+bool KeepingAggregator::owns_any(const store::SegmentName& name) const {
+  if (!plan().has_tree()) return false;
+  const Tiling tiling = plan().tiling();
+  const uint32_t last = tiling.tile_of(std::min(name.last_rank, tiling.ranks - 1));
+  for (uint32_t tile = tiling.tile_of(name.first_rank); tile <= last; ++tile) {
+    if (plan().owner({0, tile}) == index_) return true;
+  }
+  return false;
+}
+
+void KeepingAggregator::tell_stores(const SegmentMessage& message) {
+  for (const net::Address& store : cluster().stores) store::send(io_, store, message);
+}
+
+}  // namespace laggard::salvage

@@ -1,0 +1,65 @@
+// An aggregator that also keeps the segments of its tiles. It finds them on the stores, gives their
+// rows to its leaves as an agent would, sees that every store has a copy, and has them dropped once
+// they are settled. So a leaf is only a cache, whichever hosts have gone. One thread.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "segment/segment_ring.h"
+#include "store/segment_names.h"
+#include "tree/aggregator.h"
+
+namespace laggard::salvage {
+
+class KeepingAggregator final : public tree::Aggregator {
+ public:
+  KeepingAggregator(net::Io& io, net::Cluster cluster, uint32_t index,
+                    const tree::RunSettings& settings, tree::CrashGuard* guard = nullptr);
+
+  void on_message(const net::Address& from, net::Service service, std::string_view bytes) override;
+  void on_tick() override;
+  net::Time idle_until() const override;
+
+ private:
+  struct Kept {
+    net::Bytes bytes;
+    segment::Segment::Shared segment{};
+    std::vector<std::unique_ptr<segment::SegmentRing>> rings{};  // By rank.
+    std::set<net::Address> stores{};                             // Known to have it.
+    net::Time missed_since = net::kNoDeadline;
+  };
+  // Rows are given anew whenever one of these changes.
+  struct Occasion {
+    uint64_t epoch = 0;
+    uint64_t version = 0;
+    uint64_t released = 0;
+    bool has_ended = false;
+
+    bool operator==(const Occasion&) const = default;
+  };
+
+  void take(const net::Address& from, store::SegmentMessage message);
+  void keep(const std::string& name, std::string bytes);
+  void take_listing(const net::Address& from, const store::SegmentMessage& listing);
+  void fetch_more();
+  void tend();
+  void ask_stores();
+  bool open_rings(const std::string& name, Kept& kept);
+  // Returns whether it is still needed here.
+  bool serve(const std::string& name, Kept& kept);
+  bool owns_any(const store::SegmentName& name) const;
+  void tell_stores(const store::SegmentMessage& message);
+
+  net::Io& io_;
+  const uint32_t index_;
+  std::map<std::string, Kept> kept_;                         // By name, like the next two.
+  std::map<std::string, std::vector<net::Address>> wanted_;  // With the stores that listed it.
+  std::set<std::string> fetching_;
+  Occasion occasion_;
+  net::Time serve_at_ = net::kNoDeadline;
+  net::Time ask_at_ = net::kAtOnce;
+};
+
+}  // namespace laggard::salvage

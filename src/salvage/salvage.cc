@@ -1,0 +1,232 @@
+#include "salvage/salvage.h"
+
+#include <tbb/parallel_for_each.h>
+
+#include <algorithm>
+#include <deque>
+#include <map>
+#include <utility>
+
+#include "salvage/sealed_rows.h"
+#include "salvage/settings.h"
+#include "store/continued_log.h"
+#include "store/protocol.h"
+#include "store/remains.h"
+#include "tree/root/root.h"
+
+namespace laggard::salvage {
+namespace {
+
+namespace wire = tree::wire;
+using namespace std::chrono_literals;
+
+// The root's patience is far shorter than so many heartbeats, so after these it is stuck.
+constexpr int kMostIdleHeartbeats = 600;
+
+// The root gives up on rows as time passes. So its time stands still while anything else can
+// happen, however long that takes.
+class StillTime final : public net::Io {
+ public:
+  net::Time now() override { return now_; }
+  uint64_t random() override { return 0; }
+  void send(const net::Address&, net::Service, net::Bytes) override {}
+  void offload(std::function<void()>, std::function<void()>) override {}
+
+  void pass(net::Time time) { now_ += time; }
+
+ private:
+  net::Time now_ = 1h;
+};
+
+// One aggregator that has every node of the tree, and is its root.
+class Tree final : tree::Outbox {
+ public:
+  Tree(const KeptRows& rows, store::LogWriter& log) : log_(log), ranks_(rows.ranks()) {
+    net::Cluster cluster;
+    cluster.aggregators = {"here"};
+    cluster.run = rows.run();
+    cluster.run_identity = rows.identity();
+    if (log.last_saved() && !log.first_saved()) throw Stuck("the run's first record is lost");
+    if (cluster.run_identity.empty() && log.first_saved())
+      cluster.run_identity = store::manifest_of(*log.first_saved(), rows.run()).header().identity();
+    tree::RunSettings settings = settings_of(rows.settings());
+    settings.least_resting_ranks = UINT32_MAX;
+    root_ = std::make_shared<tree::Root>(time_, static_cast<Outbox&>(*this), log, timeout_, cluster,
+                                         settings, 0, plan_, /*follows_rival=*/false);
+    open_rings(rows);
+    wire::HeartbeatReply reply;
+    reply.set_ranks(ranks_);
+    root_->take_reply(reply);
+  }
+
+  bool hears_all_ranks() {
+    follow_root();
+    if (!plan_.has_tree()) return rings_.size() >= ranks_;
+    give_rows(/*only_names=*/true);
+    beat();
+    return !root_->misses_ranks();
+  }
+
+  void run() {
+    for (int idle = 0; settle(), !plan_.ended(); give_rows(), beat()) {
+      const std::pair place(plan_.wire().version(), records());
+      idle = std::exchange(place_, place) == place ? idle + 1 : 0;
+      if (idle == kMostIdleHeartbeats)
+        throw Stuck("saving the kept rows came to a halt at step {}", plan_.released());
+      if (idle == 0) continue;
+      // Nothing more will come of the ranks that have no segment, or still ran when it was made.
+      wire::Ask end;
+      end.set_end_run(true);
+      root_->take_request(end);
+      time_.pass(tree::kHeartbeat);
+    }
+  }
+
+ private:
+  struct Job {
+    std::function<void()> work, done;
+  };
+  struct Tile {
+    std::vector<segment::SegmentRing*> rings;
+    wire::Rows rows;
+    wire::Credit credit;
+    bool has_rows = false;
+  };
+
+  uint64_t records() const { return log_.last_saved() ? log_.last_saved()->header.index + 1 : 0; }
+
+  void open_rings(const KeptRows& rows) {
+    int64_t last_ns = kRunClockOriginNs;
+    for (const auto& [rank, kept] : rows.processes()) {
+      rings_.emplace_back(kept.segment, kept.place, rows.run_clock_ahead_ns());
+      last_ns = std::max(last_ns, rings_.back().last_ns());
+    }
+    plan_.clock().hear(last_ns, time_.now());
+  }
+
+  void give_rows(bool only_names = false) {
+    if (!plan_.has_tree()) return;
+    if (plan_.tiling().ranks != ranks_) {
+      throw Stuck("the kept rows are of {} ranks, and the run has {}", ranks_,
+                  plan_.tiling().ranks);
+    }
+    std::map<uint32_t, Tile> tiles;
+    for (segment::SegmentRing& ring : rings_)
+      tiles[plan_.tiling().tile_of(ring.rank())].rings.push_back(&ring);
+    const int64_t now_ns = plan_.clock().ns_at(time_.now());
+    tbb::parallel_for_each(tiles, [&](auto& entry) {
+      entry.second.rows = name_ranks(entry.second.rings, plan_, now_ns);
+    });
+    for (auto& [index, tile] : tiles) tile.credit = nodes_.take_rows(tile.rows);
+    if (only_names) return;
+    tbb::parallel_for_each(tiles, [&](auto& entry) {
+      Tile& tile = entry.second;
+      tile.has_rows = add_rows(tile.rings, plan_, tile.credit, tile.rows);
+    });
+    for (auto& [index, tile] : tiles) {
+      if (tile.has_rows) nodes_.take_rows(std::move(tile.rows));
+    }
+  }
+
+  void beat() {
+    wire::Heartbeat heartbeat;
+    *heartbeat.mutable_departed() = root_->ledger().departed();
+    *heartbeat.mutable_leaving() = root_->ledger().leaving();
+    nodes_.take_departed(heartbeat);
+    nodes_.on_heartbeat(++heartbeats_);
+    deliver_messages();
+  }
+
+  void follow_root() { nodes_.follow_plan(plan_.learn(root_->plan())); }
+
+  // Until only new rows or more time can change anything.
+  void settle() {
+    for (uint64_t before = UINT64_MAX;
+         std::exchange(before, records()) != records() || !messages_.empty() || !jobs_.empty();) {
+      std::vector<Job> jobs = std::exchange(jobs_, {});
+      tbb::parallel_for_each(jobs, [](const Job& job) { job.work(); });
+      for (const Job& job : jobs) job.done();
+      deliver_messages();
+      root_->advance();
+      follow_root();
+    }
+  }
+
+  void deliver_messages() {
+    for (; !messages_.empty(); messages_.pop_front()) {
+      wire::Message& message = messages_.front();
+      if (!plan_.has_same_owners(message.plan())) continue;
+      const auto is_top = [&](const auto& sent) {
+        return tree::node_of(sent.node()) == plan_.tiling().top();
+      };
+      if (message.has_task()) {
+        nodes_.take_task(std::move(*message.mutable_task()));
+      } else if (message.has_progress()) {
+        if (is_top(message.progress())) root_->take_progress(message.progress());
+        nodes_.take_progress(message.progress());
+      } else if (message.has_result() && is_top(message.result())) {
+        root_->take_result(std::move(*message.mutable_result()));
+      } else if (message.has_result()) {
+        nodes_.take_result(std::move(*message.mutable_result()));
+      }
+    }
+  }
+
+  void to_aggregator(uint32_t /*index*/, wire::Message message) override {
+    *message.mutable_plan() = plan_.wire();
+    messages_.push_back(std::move(message));
+  }
+
+  // The root tries a task that fails again. A lack of memory says nothing against the rows.
+  void offload(std::function<void()> work, std::function<void()> done) override {
+    const auto attempt = [work = std::move(work)] {
+      try {
+        work();
+      } catch (const std::bad_alloc&) {
+        throw;
+      } catch (const std::exception&) {
+        return;
+      }
+    };
+    jobs_.push_back({attempt, std::move(done)});
+  }
+
+  store::LogWriter& log_;
+  const uint32_t ranks_;
+  StillTime time_;
+  tree::Plan plan_{1};
+  tree::FailureTimeout timeout_;
+  tree::OwnedNodes nodes_{time_, *this, plan_, 0};
+  std::shared_ptr<tree::Root> root_;
+  std::deque<segment::SegmentRing> rings_;  // By rank.
+  std::deque<wire::Message> messages_;
+  std::vector<Job> jobs_;
+  uint64_t heartbeats_ = 0;
+  std::pair<uint64_t, uint64_t> place_{UINT64_MAX, 0};  // The plan's version, and the records.
+};
+
+}  // namespace
+
+bool covers_all_lives(const KeptRows& rows, store::LogWriter& log) try {
+  return rows.are_of_all_ranks() || (rows.rings() > 0 && Tree(rows, log).hears_all_ranks());
+} catch (const Stuck&) {
+  return false;
+}
+
+void salvage(const KeptRows& rows, store::LogWriter& log) { Tree(rows, log).run(); }
+
+std::string complete_log(std::string log, std::span<const std::string> segments) {
+  KeptRows rows;
+  for (const std::string& bytes : segments)
+    rows.add(segment::Segment::of_bytes(std::make_shared<const std::string>(bytes)), "a segment");
+  store::ContinuedLog continued([&](std::string_view record) { log += record; });
+  for (std::string_view rest = log; !rest.empty();) {
+    std::string_view bytes = rest;
+    continued.note(store::take_head(bytes).value());
+    rest.remove_prefix(continued.last_saved()->header.record_bytes());
+  }
+  salvage(rows, continued);
+  return log;
+}
+
+}  // namespace laggard::salvage

@@ -1,0 +1,32 @@
+#include "salvage/settings.h"
+
+#include <cmath>
+#include <sstream>
+
+namespace laggard::salvage {
+
+tree::RunSettings settings_of(std::span<const std::string> flags) {
+  tree::RunSettings settings;
+  for (const std::string& flag : flags) {
+    std::istringstream words(flag);
+    std::string name;
+    std::getline(words, name, '=');
+    const auto read_ppm = [&](uint32_t& ppm) {
+      if (double share = 0; words >> share) ppm = std::lround(share * 1e6);
+    };
+    if (name == "--budget") words >> settings.budget_bytes;
+    if (name == "--expected-steps") words >> settings.expected_steps;
+    if (name == "--expected-seconds") words >> settings.expected_seconds;
+    if (name == "--window-error") read_ppm(settings.window_error_ppm);
+    if (name == "--region-error") read_ppm(settings.region_error_ppm);
+    if (name == "--block-steps") words >> settings.block_steps;
+    if (name == "--block-seconds") words >> settings.block_seconds;
+    if (name == "--tile-ranks") words >> settings.tile_ranks;
+    if (name == "--fan-in") words >> settings.fan_in;
+    if (name == "--no-clock") words >> std::boolalpha >> settings.no_clock;
+    if (name == "--no-hosts") words >> std::boolalpha >> settings.no_hosts;
+  }
+  return settings;
+}
+
+}  // namespace laggard::salvage

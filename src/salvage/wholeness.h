@@ -1,0 +1,31 @@
+// The one rule for whether a trace is whole. It is whole only if it has this run's identity, all
+// that the stores saved, on the word of two current ones or of an end, and every rank's last rows.
+// A trace that may lack either says so in its end. Kept rows and stores' folders are deleted only
+// on the strength of an outcome that is `verified`, which takes require_whole().
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "format/trace.pb.h"
+#include "query/trace.h"
+#include "salvage/kept_rows.h"
+#include "store/log_writer.h"
+
+namespace laggard::salvage {
+
+// The rings are a witness too: they have freed only what the stores held. So if they have freed
+// more than this log has, it is an old copy, whoever vouches for it.
+bool rings_know_more(const KeptRows& rows, const store::LogWriter& log);
+
+// As salvage(), and writes into the trace what it may lack. `is_vouched_for` if two stores say that
+// nothing was saved after `log`.
+void salvage_and_mark(const KeptRows& rows, bool is_vouched_for, store::LogWriter& log);
+
+// One sentence for each thing that a trace with this end may lack.
+std::vector<std::string> doubts_about(const format::End& end);
+
+// Throws Error, with what is wrong or lacking. It reads no bodies. `identity` may be unknown.
+void require_whole(const query::Trace& trace, const std::string& identity);
+
+}  // namespace laggard::salvage

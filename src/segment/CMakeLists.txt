@@ -1,0 +1,1 @@
+laggard_component(segment laggard_format laggard_recorder)

@@ -1,0 +1,44 @@
+// A segment that has been opened. It keeps only its head in memory, so that those of thousands of
+// hosts can be read side by side. Any thread.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "segment/segment.pb.h"
+
+namespace laggard::segment {
+
+class Segment {
+ public:
+  using Shared = std::shared_ptr<const Segment>;
+  // How much of a process's pieces is there. The worst comes first.
+  enum class Soundness { kCutShort, kDamaged, kSound };
+
+  // Returns fewer bytes at the end. Any thread may call it.
+  using Read = std::function<std::string(uint64_t offset, uint64_t bytes)>;
+
+  // These three throw Error unless one of its heads is sound, and of a version that this one reads.
+  Segment(Read read, uint64_t size);
+  static Shared of_bytes(std::shared_ptr<const std::string> bytes);
+  static Shared of_file(const std::filesystem::path& path);
+
+  const stored::Head& head() const { return head_; }
+  const stored::Origin& origin() const { return head_.origin(); }
+  // `process` is a place in the head's list. The first reads all its pieces.
+  Soundness check(size_t process) const;
+  // Returns fewer bytes at the end of its pieces. Throws Error if the file has gone.
+  std::string read_pieces(size_t process, uint64_t offset, uint64_t bytes) const;
+
+ private:
+  bool take_head(uint64_t frame_offset, uint64_t size);
+
+  const Read read_;
+  stored::Head head_;
+  std::vector<uint64_t> offsets_;  // Of each process's pieces.
+};
+
+}  // namespace laggard::segment

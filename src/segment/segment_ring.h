@@ -1,0 +1,67 @@
+// One process of a segment, read as its ring would be. One thread at a time.
+#pragma once
+
+#include <optional>
+
+#include "recorder/ring.h"
+#include "recorder/scheduled_rows.h"
+#include "segment/segment_pieces.h"
+
+namespace laggard::segment {
+
+// Whether its ring has a clock, and never learnt the run's.
+bool awaits_run_clock(const stored::Process& process);
+// The run's clock less the calendar, if that process's ring had learnt the run's clock.
+std::optional<int64_t> run_clock_ahead_ns(const stored::Process& process);
+
+class SegmentRing final : public Ring {
+ public:
+  // A ring that never learnt the run's clock is placed on it by the calendar, which is
+  // `run_clock_ahead_ns` behind.
+  SegmentRing(Segment::Shared segment, size_t process,
+              int64_t run_clock_ahead_ns = kRunClockOriginNs);
+
+  RingStatus status() override;
+  void follow(const Schedule& schedule, int64_t run_clock_ns) override;
+  uint64_t released() override { return released_; }
+  void read(uint64_t first, uint64_t end, std::string& rows) override;
+  void release(uint64_t step) override;
+  std::vector<RegionCalls> calls() override;
+
+  uint32_t rank() const { return process_.life().rank(); }
+  uint32_t ranks() const { return pieces_.segment().head().ranks(); }
+  const std::string& host() const { return pieces_.segment().origin().host(); }
+  // The latest time in it, on the run's clock. Zero if it has no clock.
+  int64_t last_ns() const;
+  // Until the next read, it takes no memory for pieces.
+  void rest() { pieces_.rest(); }
+
+ private:
+  // What status() tells of the unreleased pieces.
+  struct Unreleased {
+    int64_t begin_ns = 0;
+    uint32_t tick_level = 0;
+    bool is_too_fast = false;
+    uint64_t first_own_step = 0;
+  };
+
+  bool has_clock() const;
+  ProcessState state() const { return static_cast<ProcessState>(process_.life().state()); }
+  const Schedule& schedule() const { return rows_->schedule(); }
+  Mark known() const { return {process_.own_steps(), process_.end_ns() + base_ns_}; }
+  const Unreleased& unreleased();
+  Pace pace();
+  RingStatus::Tail tail();
+
+  SegmentPieces pieces_;
+  const stored::Process& process_;
+  const std::string& table_;
+  const size_t regions_;
+  const int64_t base_ns_;
+  std::optional<ScheduledRows> rows_;
+  uint64_t released_ = 0;
+  std::optional<Unreleased> unreleased_;
+  std::optional<int64_t> tail_ns_;
+};
+
+}  // namespace laggard::segment

@@ -1,0 +1,195 @@
+#include "store/segment_shelf.h"
+
+#include <utility>
+
+#include "format/trace.pb.h"
+#include "model/error.h"
+#include "store/run_files.h"
+
+namespace laggard::store {
+namespace {
+
+// No run's name has this character, and none begins like a draft.
+constexpr char kAfterRun = '@';
+constexpr char kDraftMark = '.';
+// Thousands of hosts may seal at once, and must leave the disk's threads to the logs.
+constexpr uint32_t kMostRunningJobs = 2;
+// A request that finds so much waiting is dropped, and comes again.
+constexpr size_t kMostWaitingBytes = size_t{256} << 20;
+
+std::string draft_path(const std::string& run, const std::string& name) {
+  return segment_path(kDraftMark + run, name);
+}
+
+// After an end that `close` made, kept rows may still go into a file, which needs the segments too.
+bool was_ended_by_root(Disk& disk, const std::string& run, const Mark& end) {
+  const std::string record =
+      RunFiles(disk, run).read_records(end.bytes() - end.last_bytes(), end.bytes(), 1);
+  std::string_view rest = record;
+  const std::optional<format::RecordHead> head = take_head(rest);
+  format::Manifest manifest;
+  return head && manifest.ParseFromString(head->manifest) && manifest.has_end() &&
+         manifest.end().how() != format::End::CLOSED;
+}
+
+}  // namespace
+
+std::string segment_path(const std::string& run, const std::string& name) {
+  return fmt::format("{}/{}{}{}", kSegmentsFolder, run, kAfterRun, name);
+}
+
+std::map<std::string, std::set<std::string>> list_segments(Disk& disk) {
+  std::map<std::string, std::set<std::string>> segments;
+  for (const std::string& file : disk.list(kSegmentsFolder)) {
+    const size_t mark = file.find(kAfterRun);
+    if (mark != std::string::npos && SegmentName::parse(file.substr(mark + 1)))
+      segments[file.substr(0, mark)].insert(file.substr(mark + 1));
+  }
+  return segments;
+}
+
+// A store that was killed may have named a segment, and not yet synced that name.
+SegmentShelf::SegmentShelf(Context& context)
+    : context_(context), held_(list_segments(context.disk)) {
+  if (!held_.empty()) context_.disk.sync(kSegmentsFolder);
+  for (const auto& [run, names] : std::map(held_)) {
+    if (run.starts_with(kDraftMark)) drop_all(run);
+  }
+}
+
+bool SegmentShelf::holds(const SegmentMessage& message) const {
+  const auto run = held_.find(message.run());
+  return run != held_.end() && run->second.contains(message.name());
+}
+
+void SegmentShelf::on_message(const net::Address& from, SegmentMessage message) {
+  const SegmentMessage::Kind kind = message.kind();
+  if (kind == SegmentMessage::LIST) return answer_list(from, message);
+  const auto answer = [&](SegmentMessage::Kind reply) {
+    send(context_.io, from, segment_message(reply, message.run(), message.name()));
+  };
+  const bool is_held = holds(message);
+  if (kind == SegmentMessage::PUT && is_held) return answer(SegmentMessage::HELD);
+  if (kind == SegmentMessage::GET && !is_held) return answer(SegmentMessage::CONTENT);
+  const bool has_work =
+      kind == SegmentMessage::PUT
+          ? SegmentName::parse(message.name()) && waiting_bytes_ < kMostWaitingBytes
+          : is_held && (kind == SegmentMessage::GET || kind == SegmentMessage::DROP);
+  if (!has_work || !busy_.insert(segment_path(message.run(), message.name())).second) return;
+  waiting_bytes_ += message.bytes().size();
+  waiting_.push_back({from, std::move(message)});
+  start_jobs();
+}
+
+void SegmentShelf::answer_list(const net::Address& from, const SegmentMessage& question) {
+  SegmentMessage listing = segment_message(SegmentMessage::LISTING, question.run());
+  listing.set_first_rank(question.first_rank());
+  listing.set_last_rank(question.last_rank());
+  if (const auto run = held_.find(question.run()); run != held_.end()) {
+    for (const std::string& name : run->second) {
+      if (SegmentName::parse(name).value().overlaps(question.first_rank(), question.last_rank()))
+        listing.add_names(name);
+    }
+  }
+  send(context_.io, from, listing);
+}
+
+void SegmentShelf::sweep(const std::function<Mark(const std::string& run)>& committed) {
+  for (const auto& entry : held_) {
+    const std::string& run = entry.first;
+    const Mark end = committed(run);
+    if (!end.ended() || !swept_.insert(run).second) continue;
+    const auto is_settled = std::make_shared<bool>(false);
+    context_.read([=, &disk = context_.disk] { *is_settled = was_ended_by_root(disk, run, end); },
+                  [=, this](bool) { *is_settled ? drop_all(run) : void(); });
+  }
+}
+
+void SegmentShelf::drop_all(const std::string& run) {
+  const auto found = held_.find(run);
+  if (found == held_.end()) return;
+  for (const std::string& name : std::set(found->second))
+    on_message({}, segment_message(SegmentMessage::DROP, run, name));
+}
+
+void SegmentShelf::start_jobs() {
+  while (running_ < kMostRunningJobs && !waiting_.empty()) {
+    const auto job = std::make_shared<Job>(std::move(waiting_.front()));
+    waiting_.pop_front();
+    waiting_bytes_ -= job->message.bytes().size();
+    ++running_;
+    if (job->message.kind() == SegmentMessage::PUT) {
+      put(job);
+    } else if (job->message.kind() == SegmentMessage::GET) {
+      get(job);
+    } else {
+      drop(job);
+    }
+  }
+}
+
+// A failure is no problem of the store's: a segment may be too large for a disk that takes records.
+void SegmentShelf::put(const std::shared_ptr<Job>& job) {
+  const SegmentMessage& message = job->message;
+  const auto write = [job, &message, &disk = context_.disk] {
+    if (!is_called(message.bytes(), message.name())) throw Error("it is misnamed");
+    const std::string draft = draft_path(message.run(), message.name());
+    try {
+      disk.write(draft, 0, message.bytes());
+      disk.sync(draft);
+    } catch (const Error&) {
+      disk.remove(draft);
+      throw;
+    }
+    disk.rename(draft, segment_path(message.run(), message.name()));
+    disk.sync(kSegmentsFolder);
+  };
+  context_.read(write, [this, job, &message](bool is_synced) {
+    if (is_synced) {
+      held_[message.run()].insert(message.name());
+      swept_.erase(message.run());
+      send(context_.io, job->from,
+           segment_message(SegmentMessage::HELD, message.run(), message.name()));
+    }
+    finish(*job);
+  });
+}
+
+// A damaged copy is no longer listed, so that whoever has a sound one sends that.
+void SegmentShelf::get(const std::shared_ptr<Job>& job) {
+  SegmentMessage& message = job->message;
+  const auto read = [job, &message, &disk = context_.disk] {
+    const std::string path = segment_path(message.run(), message.name());
+    std::string bytes = disk.read(path, 0, std::min<uint64_t>(disk.size(path), kMaxSegmentBytes));
+    if (is_called(bytes, message.name())) message.set_bytes(std::move(bytes));
+  };
+  context_.read(read, [this, job, &message](bool was_read) {
+    if (was_read && message.bytes().empty()) forget(message);
+    message.set_kind(SegmentMessage::CONTENT);
+    send(context_.io, job->from, message);
+    finish(*job);
+  });
+}
+
+// It needs no sync: one that comes back is dropped again.
+void SegmentShelf::drop(const std::shared_ptr<Job>& job) {
+  forget(job->message);
+  context_.read([path = segment_path(job->message.run(), job->message.name()),
+                 &disk = context_.disk] { disk.remove(path); },
+                [this, job](bool) { finish(*job); });
+}
+
+void SegmentShelf::forget(const SegmentMessage& message) {
+  held_[message.run()].erase(message.name());
+  if (!held_[message.run()].empty()) return;
+  held_.erase(message.run());
+  swept_.erase(message.run());
+}
+
+void SegmentShelf::finish(const Job& job) {
+  --running_;
+  busy_.erase(segment_path(job.message.run(), job.message.name()));
+  start_jobs();
+}
+
+}  // namespace laggard::store

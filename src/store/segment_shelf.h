@@ -1,0 +1,55 @@
+// The segments that one store holds. They never change and any copy can be checked, so the stores
+// need not agree about them, and do not speak of them to each other. For the store's own thread.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+
+#include "store/context.h"
+#include "store/segment_names.h"
+
+namespace laggard::store {
+
+// The names of the segments in a data folder, by run.
+std::map<std::string, std::set<std::string>> list_segments(Disk& disk);
+// Relative to a data folder.
+std::string segment_path(const std::string& run, const std::string& name);
+
+class SegmentShelf {
+ public:
+  explicit SegmentShelf(Context& context);
+
+  void on_message(const net::Address& from, SegmentMessage message);
+  // Drops the segments of the runs that a root has ended, in case word of that did not come.
+  // `committed` gives a run's commit mark.
+  void sweep(const std::function<Mark(const std::string& run)>& committed);
+
+ private:
+  struct Job {
+    net::Address from;
+    SegmentMessage message;
+  };
+
+  bool holds(const SegmentMessage& message) const;
+  void answer_list(const net::Address& from, const SegmentMessage& question);
+  void drop_all(const std::string& run);
+  void start_jobs();
+  void put(const std::shared_ptr<Job>& job);
+  void get(const std::shared_ptr<Job>& job);
+  void drop(const std::shared_ptr<Job>& job);
+  void forget(const SegmentMessage& message);
+  void finish(const Job& job);
+
+  Context& context_;
+  std::map<std::string, std::set<std::string>> held_;  // Synced. By run.
+  std::set<std::string> swept_;                        // Ended runs that have been looked at.
+  std::deque<Job> waiting_;
+  std::set<std::string> busy_;  // The paths that have a job, waiting or running.
+  size_t waiting_bytes_ = 0;
+  uint32_t running_ = 0;
+};
+
+}  // namespace laggard::store
