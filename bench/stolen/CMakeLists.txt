@@ -1,4 +1,5 @@
 add_executable(stolen_probe probe.c)
+add_executable(stolen_send_tail send_tail.c)
 foreach(program ranks packed)
   add_executable(stolen_${program} ${program}.c)
   target_link_libraries(stolen_${program} PRIVATE laggard_shared)

@@ -13,9 +13,6 @@ constexpr net::Time kSuddenStep = 1ms;
 // step, and in a beat.
 constexpr uint64_t kLooksInAStep = 4;
 constexpr uint64_t kLooksInABeat = 32;
-// A look costs each host little, but a large run pays for the slowest of many hosts. So while all
-// moves on, it looks on every other beat, at the price of not naming a stop that lies between two.
-constexpr uint32_t kMostRanksOnEachBeat = 1024;
 
 uint64_t steps_left(const Sight& sight, const Plan& plan) {
   return plan.block_start(sight.ready) + plan.block_steps() - sight.ready;
@@ -32,16 +29,13 @@ net::Time time_held_up(std::span<const net::Time> silences, bool by_clock) {
   return longest;
 }
 
-bool Cadence::take(const Sight& sight, Plan& plan, net::Time now) {
-  if (now >= beat_at_) {
-    const uint64_t gain =
-        sight.ready - std::min(sight.ready, std::exchange(ready_on_beat_, sight.ready));
-    steps_a_beat_ = std::exchange(skips_beat_, false) ? (gain + 1) / 2 : gain;
-    skips_beat_ = may_skip_beat(sight, plan, now);
-    beat_at_ = plan.clock().next_beat(now, skips_beat_ ? 2 * kBeat : kBeat);
+Speech Cadence::take(const Sight& sight, Plan& plan, net::Time now) {
+  const bool is_beat = now >= beat_at_;
+  if (is_beat) {
+    steps_a_beat_ = sight.ready - std::min(sight.ready, std::exchange(ready_on_beat_, sight.ready));
+    beat_at_ = plan.clock().next_beat(now);
   }
   look_at_ = next_look(sight, plan, now);
-  speaks_each_beat_ = sight.has_other_hosts && plan.wire().rows_on_each_beat();
 
   const uint64_t end = std::min(sight.ready, sight.credited);
   const bool is_awaited = end > sight.sent && (plan.block_start(end) > sight.sent ||
@@ -50,19 +44,11 @@ bool Cadence::take(const Sight& sight, Plan& plan, net::Time now) {
   if (is_awaited) plan.learn(plan.roused(plan.clock().next_beat(now + kSavePatience)));
   const bool has_news = sight.has_ending || sight.is_newly_pressed;
   if (has_news || sight.is_in_trouble || sight.still_for >= kSilence) plan.learn(plan.roused(now));
-  // In a large run, the rows of a long beat would hold up the block's last one on its way.
-  const bool clears_way = plan.wire().ranks() > kMostRanksOnEachBeat && sight.sent + 1 < end &&
-                          steps_left(sight, plan) == 1 && !plan.schedule().by_clock();
-  const bool speaks =
-      now >= report_at(plan) || is_awaited || clears_way || has_news || sight.has_backlog;
-  if (speaks) spoke_at_ = now;
-  return speaks;
-}
-
-bool Cadence::may_skip_beat(const Sight& sight, const Plan& plan, net::Time now) const {
-  const bool is_even = plan.clock().next_beat(now, 2 * kBeat) - now > kBeat;
-  return is_even && plan.rests() && plan.wire().ranks() > kMostRanksOnEachBeat &&
-         sight.still_for < kBeat && steps_left(sight, plan) > 2 * (steps_a_beat_ + 1);
+  if (now >= report_at(plan) || is_awaited || has_news || sight.has_backlog) {
+    spoke_at_ = now;
+    return Speech::kExchange;
+  }
+  return is_beat && sight.has_other_hosts && end > sight.sent ? Speech::kRowsOnly : Speech::kNone;
 }
 
 // A block's last row should not wait for the beat, so looks close in on the time that the pace

@@ -32,6 +32,14 @@ struct Sight {
 // ticks, its last call.
 net::Time time_held_up(std::span<const net::Time> silences, bool by_clock);
 
+enum class Speech {
+  kNone,
+  // In a rest, so that a lost host takes no more than a beat's rows with it. The leaf answers only
+  // if it could not take them, and the scheduler's counts are not read.
+  kRowsOnly,
+  kExchange,
+};
+
 class Cadence {
  public:
   // The next look is due at once, and leads to a message.
@@ -39,24 +47,19 @@ class Cadence {
   // Whether the rings must be looked at, even if the leaf would take no row.
   bool is_due(const Plan& plan, net::Time now) const { return now >= due_at(plan); }
   net::Time idle_until(const Plan& plan) const { return std::min(due_at(plan), look_at_); }
-  // Returns whether to send a message now. Ends the run's rest if the root should know of `sight`.
-  bool take(const Sight& sight, Plan& plan, net::Time now);
+  // Returns what to send now. Ends the run's rest if the root should know of `sight`.
+  Speech take(const Sight& sight, Plan& plan, net::Time now);
 
  private:
   net::Time report_at(const Plan& plan) const {
-    if (!spoke_at_) return net::kAtOnce;
-    const net::Time usual = plan.next_report(*spoke_at_);
-    return speaks_each_beat_ ? std::min(usual, plan.clock().next_beat(*spoke_at_)) : usual;
+    return spoke_at_ ? plan.next_report(*spoke_at_) : net::kAtOnce;
   }
   net::Time due_at(const Plan& plan) const { return std::min(beat_at_, report_at(plan)); }
-  bool may_skip_beat(const Sight& sight, const Plan& plan, net::Time now) const;
   net::Time next_look(const Sight& sight, const Plan& plan, net::Time now) const;
 
   std::optional<net::Time> spoke_at_;
   net::Time beat_at_ = net::kAtOnce;
   net::Time look_at_ = net::kAtOnce;  // If the rings may hold something urgent before that.
-  bool skips_beat_ = false;
-  bool speaks_each_beat_ = false;
   uint64_t ready_on_beat_ = 0;
   uint64_t steps_a_beat_ = 0;
 };

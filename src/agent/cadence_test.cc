@@ -35,9 +35,9 @@ class CadenceTest : public testing::Test {
   }
 
   bool look() {
-    const bool speaks = cadence_.take(sight_, plan_, now_);
-    if (speaks) sight_.sent = std::min(sight_.ready, sight_.credited);
-    return speaks;
+    speech_ = cadence_.take(sight_, plan_, now_);
+    if (speech_ != Speech::kNone) sight_.sent = std::min(sight_.ready, sight_.credited);
+    return speech_ == Speech::kExchange;
   }
 
   // Sleeps until the next look, while a step ends each second.
@@ -50,6 +50,7 @@ class CadenceTest : public testing::Test {
   net::Time now_{};
   Plan plan_{1};
   Cadence cadence_;
+  Speech speech_{};
   Sight sight_{.ready = 0, .sent = 0, .credited = 128, .ring_rows = 4096};
 };
 
@@ -69,26 +70,15 @@ TEST_F(CadenceTest, InARestLooksOnEachBeatAndSpeaksOnTheLongOne) {
   EXPECT_TRUE(plan_.rests());
 }
 
-TEST_F(CadenceTest, InALargeRunsRestLooksOnEveryOtherBeatWhileAllMovesOn) {
+TEST_F(CadenceTest, InARestSendsRowsOnEachBeatIfOtherHostsWouldOutliveThisOne) {
   rest_in_large_run();
-  for (const int beat : {1, 2, 4, 6, 8}) {
-    sight_.still_for = beat == 8 ? kBeat : 0s;
-    sleep_and_look();
+  for (int beat = 1; beat <= 20; ++beat) {
+    sight_.has_other_hosts = beat < 12;
+    if (sleep_and_look()) continue;
     EXPECT_EQ(now_, beat * kBeat);
+    EXPECT_EQ(speech_, sight_.has_other_hosts ? Speech::kRowsOnly : Speech::kNone) << beat;
   }
-  EXPECT_EQ(cadence_.idle_until(plan_), 9 * kBeat);
-  sight_.still_for = {};
-  while (sight_.sent < 64) sleep_and_look();
-  EXPECT_LE(now_, 64s + kBeat / 4);
-}
-
-TEST_F(CadenceTest, InALargeRunsRestSendsABlocksLastRowAlone) {
-  rest_in_large_run();
-  while (sight_.sent < 63) sleep_and_look();
-  EXPECT_EQ(sight_.sent, 63);
   EXPECT_TRUE(plan_.rests());
-  while (!sleep_and_look()) continue;
-  EXPECT_EQ(sight_.sent, 64);
 }
 
 TEST_F(CadenceTest, SendsABlocksLastRowWithoutWaitingForTheBeat) {
@@ -109,7 +99,7 @@ TEST_F(CadenceTest, EndsARestAtOnceForAHangAStopOrADeath) {
        {Sight{.still_for = kSilence}, Sight{.has_ending = true}, Sight{.is_in_trouble = true}}) {
     now_ += 1s;
     rest();
-    EXPECT_TRUE(cadence_.take(sight, plan_, now_));
+    EXPECT_EQ(cadence_.take(sight, plan_, now_), Speech::kExchange);
     EXPECT_FALSE(plan_.rests());
   }
 }

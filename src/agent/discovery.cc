@@ -67,7 +67,7 @@ void Agent::adopt_rings() {
     source.rank = status.rank;
     const auto later = std::ranges::upper_bound(stream.sources, source.rank, {}, &Source::rank);
     stream.sources.insert(later, std::move(source));
-    if (rings_++ == 0 && !plan_.wire().rows_on_each_beat()) contacts_.make_acquaintances();
+    if (rings_++ == 0) contacts_.make_acquaintances();
     stream.leaf.reset();
     spare_links_due_at_ = io_.now() + kSettling;
   }

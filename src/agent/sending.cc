@@ -53,6 +53,7 @@ void Agent::poll(uint32_t tile, Stream& stream) {
     stream.leaf = leaf;
     stream.in_step = stream.leaf_has_answered = false;
     stream.waiting_since.reset();
+    stream.serial = 0;
     stream.cadence.hurry();
   }
   const bool due = stream.cadence.is_due(plan_, now);
@@ -75,23 +76,30 @@ void Agent::poll(uint32_t tile, Stream& stream) {
     has_new_loss |= source.watch.has_lost_time() && !had_lost_time;
   }
   const Sight sight = sight_of(stream, statuses);
-  const bool sends = stream.cadence.take(sight, plan_, now);
+  Speech speech = stream.cadence.take(sight, plan_, now);
+  if (speech == Speech::kRowsOnly && !stream.in_step) speech = Speech::kExchange;
   // The scheduler's counts are cumulative, and cost more to read than all the rest of a look.
-  if ((sends && (due || sight.completes_block(plan_))) || has_new_loss || is_starting()) {
+  if ((speech == Speech::kExchange && (due || sight.completes_block(plan_))) || has_new_loss ||
+      is_starting()) {
     for (size_t i = 0; i < statuses.size(); ++i)
       stream.sources[i].watch.look(statuses[i], true, now);
   }
-  if (!sends) return;
+  if (speech == Speech::kNone) return;
 
   // A repeat keeps its serial, so that a slow answer still counts.
   if (!stream.waiting_since) {
     stream.serial = ++last_serial_;
-    stream.waiting_since = now;
+    if (speech == Speech::kExchange) stream.waiting_since = now;
     stream.hellos_answered = 0;
   }
   wire::Message message;
   *message.mutable_rows() = gather_rows(stream, statuses, sight);
   message.mutable_rows()->set_tile(tile);
+  if (speech == Speech::kRowsOnly) {
+    message.mutable_rows()->set_needs_no_credit(true);
+    for (auto source = stream.sources.begin(); const auto& batch : message.rows().batches())
+      (source++)->next_step += batch.steps();
+  }
   *message.mutable_rows()->mutable_own_time() =
       own_time_.read(io_.processor_time(), plan_.released(), time_of_other_roles());
   post(io_, cluster_.aggregators[leaf], cluster_.run, plan_, std::move(message));
@@ -219,7 +227,8 @@ void Agent::take_credit(const wire::Credit& credit) {
   const auto found = streams_.find(credit.tile());
   if (found == streams_.end()) return;
   Stream& stream = found->second;
-  if (!stream.waiting_since || credit.serial() != stream.serial) return;
+  if (credit.serial() != stream.serial) return;
+  stream.serial = 0;
   stream.waiting_since.reset();
   stream.leaf_has_answered = true;
   stream.answered_at = io_.now();

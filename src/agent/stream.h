@@ -29,7 +29,7 @@ struct Source {
 struct Stream {
   std::vector<Source> sources;  // By rank.
   std::optional<uint32_t> leaf;
-  uint64_t serial = 0;
+  uint64_t serial = 0;   // Of the last message, until that is answered.
   bool in_step = false;  // The leaf has answered the last message, so rows are worth sending.
   bool leaf_has_answered = false;
   bool needs_plan = false;  // The leaf has died, or lost the root.

@@ -46,10 +46,10 @@ struct Pace {
 struct RingStatus {
   uint32_t rank = 0;
   uint32_t ranks = 0;
-  ProcessState state = ProcessState::kRunning;  // Once it is not running, `steps` is final.
-  uint64_t steps = 0;          // The trace's steps that have ended here, under the schedule.
   uint32_t capacity_rows = 0;  // At the present row size.
   bool patient = false;        // The process waits for room, so it never drops a row.
+  ProcessState state = ProcessState::kRunning;  // Once it is not running, `steps` is final.
+  uint64_t steps = 0;          // The trace's steps that have ended here, under the schedule.
   std::string_view regions;    // See model/packed_regions.h. Covers every row below `steps`.
   int64_t opened_unix_ns = 0;  // Tells this ring from one of the same rank in another launch.
   int64_t unix_ahead_ns = 0;   // Its rows' Unix times less the process's monotonic clock.

@@ -160,10 +160,7 @@ void Aggregator::dispatch(const net::Address& from, wire::Message message) {
       if (!same_owners) message.mutable_hello()->clear_unreachable_ms();
       return take_hello(from, message.hello());
     case wire::Message::kRows:
-      listeners_[from] = io_.now();
-      *reply.mutable_credit() = nodes_.take_rows(std::move(*message.mutable_rows()));
-      reply.mutable_credit()->set_lost_root(misses_root());
-      return to_peer(from, std::move(reply));
+      return take_rows(from, std::move(*message.mutable_rows()));
     case wire::Message::kHeartbeat:
       return take_heartbeat(message);
     case wire::Message::kHeartbeatReply:
@@ -192,6 +189,20 @@ void Aggregator::dispatch(const net::Address& from, wire::Message message) {
     default:
       return;
   }
+}
+
+// An answer wakes its agent once more, which takes a core from the application.
+void Aggregator::take_rows(const net::Address& from, wire::Rows rows) {
+  listeners_[from] = io_.now();
+  const bool needs_credit = !rows.needs_no_credit() || misses_root();
+  std::vector<uint64_t> ends;
+  for (const wire::Rows::Batch& batch : rows.batches())
+    ends.push_back(batch.first_step() + batch.steps());
+  wire::Message reply;
+  wire::Credit& credit = *reply.mutable_credit() = nodes_.take_rows(std::move(rows));
+  credit.set_lost_root(misses_root());
+  if (needs_credit || !std::ranges::equal(ends, credit.next_steps()))
+    to_peer(from, std::move(reply));
 }
 
 void Aggregator::take_hello(const net::Address& from, const wire::Hello& hello) {

@@ -25,12 +25,8 @@ struct RunSettings {
   uint64_t deadline_seconds = 900;  // Rows that are this much later than others' become a gap.
   // Unless the user sets one, the deadline is only for a run's end and for rings that never fill.
   bool waits_while_rings_last = true;
-  // A smaller run costs its ranks little as it is, and keeps the rows of a lost host to the last
-  // beat.
+  // A smaller run costs its ranks little as it is.
   uint32_t least_resting_ranks = 64;
-  // Up to here, a run on several hosts can afford to send rows on each beat of a rest, so that a
-  // lost host takes few steps with it. See journal/bugs/lost_host_in_a_rest.md.
-  uint32_t most_ranks_on_each_beat = 1024;
 
   Tiling tiling(uint32_t ranks, size_t aggregators = 1) const;
 };

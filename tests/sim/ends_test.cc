@@ -140,7 +140,7 @@ TEST(Death, DISABLED_OfRanksSecondsApartLosesNoTick) {
 }
 
 // Above 1,024 ranks, agents once sent rows only every 10 s. The checker allows 3 s.
-TEST(LostHost, DISABLED_OfALargeRunTakesThreeSecondsAtMost) {
+TEST(LostHost, OfALargeRunTakesThreeSecondsAtMost) {
   for (Time at = 20s; at < 31s; at += 2500ms) {
     Scenario scenario = plain_scenario(1040, 2);
     scenario.step_time = 1s;

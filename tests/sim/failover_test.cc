@@ -38,7 +38,6 @@ Scenario many_tiles(uint32_t tiles, uint64_t blocks) {
 // It rests between blocks, whose last rows come at 64 s and 128 s.
 Scenario resting(Scenario scenario) {
   scenario.settings.least_resting_ranks = 1;
-  scenario.settings.most_ranks_on_each_beat = 0;
   scenario.settings.block_steps = 64;
   scenario.steps = 140;
   return scenario;
@@ -117,13 +116,17 @@ TEST(Heartbeats, BringTheBusiestProcessFewMoreMessagesInAFarLargerRun) {
 
 TEST(Rest, LeavesOneExchangeOnEachLongBeat) {
   Watched run(1, resting(many_tiles(8, 0)));
-  int rows = 0;
+  int rows = 0, credits = 0;
   run.world.run_until(70s);
   run.heartbeats = 0;
-  run.on_message = [&](const tree::wire::Message& message) { rows += message.has_rows(); };
+  run.on_message = [&](const tree::wire::Message& message) {
+    rows += message.has_rows() && !message.rows().needs_no_credit();
+    credits += message.has_credit();
+  };
   run.world.run_until(70s + 5 * tree::kLongBeat);
   EXPECT_EQ(run.heartbeats, 5 * (run.scenario.aggregators - 1));
   EXPECT_LE(rows, 5 * run.scenario.ranks);
+  EXPECT_EQ(credits, rows);
   ASSERT_TRUE(run.ends());
   EXPECT_EQ(run.failovers, 0);
 }
@@ -232,9 +235,8 @@ TEST(Rest, GivesNoStatusAsFreshUntilANewRootHasHeardTheRanks) {
   }
 }
 
-TEST(Rest, LetsALostHostOfASmallRunTakeTwoStepsAtMost) {
+TEST(Rest, LetsALostHostTakeTwoStepsAtMost) {
   Scenario scenario = resting(many_tiles(8, 0));
-  scenario.settings.most_ranks_on_each_beat = scenario.ranks;
   for (Time at = 20100ms; at < 20s + tree::kLongBeat; at += 1s) {
     Watched run(1, scenario);
     run.world.run_until(at);

@@ -7,7 +7,6 @@ namespace {
 
 // Of a host's rows, at most so many seconds' worth may be lost with it.
 constexpr Time kLostWithAHost = 3s;
-constexpr Time kLostInARest = 11s;
 
 }  // namespace
 
@@ -32,9 +31,8 @@ bool Evidence::is_overdue(Time recorded_at) const {
 
 bool Evidence::may_be_lost(const Process& process, Time recorded_at) const {
   const Host& host = host_of(process);
-  return host.is_lost() &&
-         (recorded_at > *host.left_at - (scenario.with.grid ? kLostWithAHost : kLostInARest) ||
-          recorded_at < faults.ended_at + kRecoveryTime);
+  return host.is_lost() && (recorded_at > *host.left_at - kLostWithAHost ||
+                            recorded_at < faults.ended_at + kRecoveryTime);
 }
 
 bool names(const query::Gap& gap, uint32_t rank) {

@@ -31,7 +31,6 @@ Scenario scenario_for(Random& random, uint32_t aggregators) {
   // A run that may rest does so between the longer ones.
   scenario.settings.block_steps = random.pick({2, 4, 32, 64});
   if (random.one_in(2)) scenario.settings.least_resting_ranks = 1;
-  scenario.settings.most_ranks_on_each_beat = 0;
   return scenario;
 }
 

@@ -28,7 +28,6 @@ void crowd_with_noisy_waits(Scenario& s, Random& random) {
 // Blocks are so far apart that the run rests between them, and the faults last for several.
 void slow_down_for_rests(Scenario& s, Random& random) {
   s.settings.least_resting_ranks = 1;
-  s.settings.most_ranks_on_each_beat = 0;
   s.step_time = std::max<Time>(s.step_time, 200ms);
   s.settings.block_steps = std::min<uint32_t>(64, random.between(10s, 30s) / s.step_time);
   s.storm = random.between(45s, 80s);
@@ -122,7 +121,6 @@ void roughen(Scenario& s, Random& random) {
   s.rough = s.calendars_agree = true;
   s.step_time = random.pick<Time>({20ms, 20ms, 200ms});
   s.settings.deadline_seconds = random.pick({5, 900, 900});
-  s.settings.most_ranks_on_each_beat = random.pick({0, 1024});
   s.settings.block_steps = kBlockSteps;
   s.storm += 15s;
   const Time more = random.between(0s, 30s);
@@ -157,8 +155,7 @@ Scenario draw_timed(Random& random, const Choices& chosen) {
   s.settings = {.tile_ranks = usual.settings.tile_ranks,
                 .fan_in = 2,
                 .block_steps = random.pick({8U, 64U}),
-                .least_resting_ranks = s.ranks % 2 * UINT32_MAX,
-                .most_ranks_on_each_beat = 0};
+                .least_resting_ranks = s.ranks % 2 * UINT32_MAX};
   if (chosen.rough) {
     roughen(s, random);
     s.settings.waits_while_rings_last = chosen.no_deadline;

@@ -184,7 +184,6 @@ void Root::update_owners(bool just_settled) {
   plan_.set_ranks(tiling.ranks);
   plan_.set_tile_ranks(tiling.tile_ranks);
   plan_.set_fan_in(tiling.fan_in);
-  plan_.set_rows_on_each_beat(tiling.ranks <= settings_.most_ranks_on_each_beat);
   announce_new_plan();
 }
 
