@@ -274,8 +274,8 @@ def test_a_run_that_cannot_end_gets_what_stores_on_other_disks_saved(laggard, si
     if reachable == "rows and stores":
         require_steps(laggard, "t.lag", 2, 400)
         assert "lacks" not in said
-    elif reachable == "stores":
-        assert saved_steps(out) >= saved and "lacks its last steps" in said
+    elif reachable == "stores":  # The agents have sealed the rest there.
+        assert saved_steps(out) == 400 and "lacks" not in said
     else:
         assert "neither they nor their folders could be reached" in said and "lacks its last steps" not in said
 

@@ -2,6 +2,7 @@
 
 #include "agent/own_pace.h"
 #include "format/process_facts.h"
+#include "tree/wire/plan.h"
 
 namespace laggard::tree {
 namespace {
@@ -27,6 +28,12 @@ void describe_end(const RingStatus& status, const Schedule& schedule, uint64_t r
   if (status.steps >= released) return;
   forget_tail(pace);
   if (schedule != Schedule{}) forget_count(pace);
+}
+
+// An end is saved with the step after the process's last or, if the budget is spent, with the
+// run's.
+bool is_end_saved(const RingStatus& status, uint64_t released) {
+  return released > status.steps && released != kNever;
 }
 
 }  // namespace laggard::tree

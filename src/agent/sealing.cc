@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "agent/ends.h"
 #include "store/segment_names.h"
 #include "tree/timing.h"
 
@@ -27,9 +28,11 @@ segment::Origin origin_of(const net::Cluster& cluster, const std::string& host) 
 
 bool runs(const Source* source) { return source->ring->status().state == ProcessState::kRunning; }
 
-// An end is saved with the step after the process's last. A leaf wants nothing of a stranger.
+// A leaf wants nothing of a stranger.
 bool is_settled(const Source& source) {
-  return source.next_step == kNever || source.ring->released() > source.ring->status().steps;
+  const uint64_t released = source.ring->released();
+  return (source.next_step == kNever && released != kNever) ||
+         is_end_saved(source.ring->status(), released);
 }
 
 }  // namespace

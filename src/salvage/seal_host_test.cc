@@ -68,13 +68,14 @@ TEST_F(SealHost, KeepsEveryUnsavedRowAndLittleElse) {
 }
 
 TEST_F(SealHost, GivesNoEndToAProcessThatRunsAndLeavesItsRingAlone) {
-  const int64_t value = 7;
+  const int64_t value = 0;
   laggard_recorder_row(recorder_, &value, 1);
   const std::string before = paths::read_note(rings_ / "0.ring");
   segment::SegmentRing kept = ring_of(seal());
   EXPECT_EQ(kept.status().state, ProcessState::kRunning);
   EXPECT_FALSE(kept.status().ending);
   EXPECT_EQ(kept.status().steps, 1);
+  EXPECT_THAT(read_rows(kept).at(0).ns, testing::ElementsAre(0));  // Its region counts too.
   EXPECT_TRUE(paths::read_note(rings_ / "0.ring") == before);
 }
 

@@ -77,7 +77,7 @@ bool add_rows(TileRings rings, const tree::Plan& plan, const wire::Credit& credi
 }
 
 bool is_settled(segment::SegmentRing& ring, const tree::Plan& plan) {
-  return plan.ended() || plan.released() > status_under(plan, ring).steps;
+  return plan.ended() || tree::is_end_saved(status_under(plan, ring), plan.released());
 }
 
 }  // namespace laggard::salvage

@@ -27,9 +27,7 @@ stored::Piece to_stored(const LoosePiece& loose) {
   piece.set_begins_step(loose.begins_step);
   piece.set_ends_step(loose.ends_step);
   piece.set_tick_level(loose.tick_level);
-  auto end = loose.ns.end();
-  while (end != loose.ns.begin() && *std::prev(end) == 0) --end;
-  piece.mutable_ns()->Add(loose.ns.begin(), end);
+  piece.mutable_ns()->Add(loose.ns.begin(), loose.ns.end());
   piece.set_unbalanced(loose.unbalanced);
   piece.set_after_damage(loose.after_damage);
   piece.set_is_too_fast(loose.is_too_fast);

@@ -74,12 +74,11 @@ class SegmentTest : public testing::Test {
     return Segment::of_bytes(std::make_shared<const std::string>(std::move(bytes)));
   }
 
-  // A row's values, and all of its header that does not depend on how they are laid out.
+  // A row's values, and all of its header but for their width.
   static auto rows_of(Ring& ring, uint64_t first, uint64_t end) {
     std::vector<std::pair<std::vector<int64_t>, std::vector<int64_t>>> all;
     for (TestRow& row : read_rows(ring, first, end)) {
       const RowHeader& header = row.header;
-      row.ns.resize(3);
       all.push_back({{static_cast<int64_t>(header.step), header.label, header.end_unix_ns,
                       header.wall_ns, static_cast<int64_t>(header.lack)},
                      row.ns});

@@ -34,12 +34,14 @@ Deployment::Deployment(World& world, const Scenario& scenario)
                                                               this->scenario.settings);
         }));
   }
+  const auto keep_on_disk = [this](const std::string&, const std::string& segment) {
+    kept_on_disk.push_back(segment);
+  };
   for (uint32_t host = 0; host < scenario.hosts; ++host) {
-    agents.push_back(
-        &world.add(fmt::format("agent{}", host), 100ms, [this, host](Machine& machine) {
-          return std::make_unique<tree::Agent>(machine, cluster, Application::host_name(host),
-                                               application.rings_of(host));
-        }));
+    agents.push_back(&world.add(fmt::format("agent{}", host), 100ms, [=, this](Machine& machine) {
+      return std::make_unique<tree::Agent>(machine, cluster, Application::host_name(host),
+                                           application.rings_of(host), keep_on_disk);
+    }));
   }
   for (const int number : {0, 1}) {
     for (History* history : {&run_history, &rival_history}) {

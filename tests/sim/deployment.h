@@ -40,7 +40,8 @@ struct Deployment {
 
   std::array<Machine*, store::kStores> stores{};
   std::vector<Machine*> aggregators;
-  std::vector<Machine*> agents;  // By host.
+  std::vector<Machine*> agents;           // By host.
+  std::vector<std::string> kept_on_disk;  // The segments that agents could not give to two stores.
   // The one store whose disk has lost something and is not yet whole again.
   std::optional<uint32_t> wounded;
 

@@ -1,0 +1,2 @@
+add_executable(make_kept_rows make_kept_rows.cc)
+target_link_libraries(make_kept_rows PRIVATE laggard_salvage laggard_simulate CLI11::CLI11)

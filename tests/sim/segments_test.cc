@@ -1,0 +1,201 @@
+// The life of a segment on the stores, and salvage from any moment of any scenario.
+#include <gmock/gmock.h>
+
+#include "launch/work_folder.h"
+#include "salvage/salvage.h"
+#include "segment/seal.h"
+#include "sim/named_run.h"
+#include "store/segment_shelf.h"
+
+namespace laggard::sim {
+namespace {
+
+// Host 1 is given back after 6 s, with rows that the rank of host 0 reaches after 100 s of 160.
+Scenario host_far_ahead() {
+  Scenario scenario = plain_scenario(2, 2);
+  scenario.steps = 800;
+  scenario.adapt = [](Program& program) {
+    program.parts[1].steps = 500;
+    program.parts[1].step_time = 10ms;
+    program.stays[1] = {Stay::End::kGivenBack, 1s};
+  };
+  return scenario;
+}
+
+size_t stores_with_segments(const Deployment& deployment) {
+  return std::ranges::count_if(deployment.stores, [](Machine* store) {
+    return !store::list_segments(*store->disk).empty();
+  });
+}
+
+void restart_aggregators(Deployment& deployment) {
+  for (Machine* aggregator : deployment.aggregators) aggregator->crash(1s);
+}
+
+TEST(Segment, OutlastsAPowerCutAndGoesOnceItsRowsAreSaved) {
+  NamedRun run(0, host_far_ahead());
+  ASSERT_TRUE(run.run_until_gone(1));
+  restart_aggregators(run.deployment);
+  for (Machine* store : run.deployment.stores) {
+    store->disk->lose_power();
+    store->crash(1s);
+  }
+  run.world.run_until(90s);
+  EXPECT_EQ(stores_with_segments(run.deployment), 3);
+  run.world.run_until(130s);
+  EXPECT_EQ(stores_with_segments(run.deployment), 0);
+  EXPECT_EQ(run.finish().saved_steps, run.scenario.steps);
+}
+
+TEST(Segment, OutlastsTheLossOfEachStoresDiskInTurn) {
+  NamedRun run(0, host_far_ahead());
+  ASSERT_TRUE(run.run_until_gone(1));
+  for (uint32_t index = 0; index < store::kStores; ++index) {
+    Machine& store = *run.deployment.stores[index];
+    run.deployment.wounded = index;
+    store.crash(1s);
+    store.disk->restore({});
+    run.world.run_until(run.world.now() + 10s);
+    run.deployment.wounded.reset();
+    restart_aggregators(run.deployment);
+    run.world.run_until(run.world.now() + 10s);
+  }
+  EXPECT_EQ(run.finish().saved_steps, run.scenario.steps);
+}
+
+TEST(Segment, IsTakenFromTheOneStoreWhoseCopyIsSound) {
+  NamedRun run(0, host_far_ahead());
+  ASSERT_TRUE(run.run_until_gone(1));
+  for (const uint32_t index : {0, 1}) {
+    MemoryDisk& disk = *run.deployment.stores[index]->disk;
+    disk.flip_bit(store::segment_path("tide", *store::list_segments(disk).at("tide").begin()), 999);
+  }
+  restart_aggregators(run.deployment);
+  EXPECT_EQ(run.finish().saved_steps, run.scenario.steps);
+}
+
+TEST(Segment, GoesToDiskWhileTheStoresAreOutAndReachesThemFromItsLeaf) {
+  NamedRun run(0, host_far_ahead());
+  run.world.run_until(4s);
+  for (Machine* store : run.deployment.stores) store->crash(20s);
+  ASSERT_TRUE(run.run_until_gone(1));
+  EXPECT_EQ(run.deployment.kept_on_disk.size(), 1);
+  EXPECT_EQ(stores_with_segments(run.deployment), 0);
+  run.world.run_until(35s);
+  restart_aggregators(run.deployment);
+  EXPECT_EQ(run.finish().saved_steps, run.scenario.steps);
+}
+
+TEST(Segment, IsMadeUnaskedWhenAHostsRanksHaveAllEnded) {
+  Scenario scenario = host_far_ahead();
+  scenario.adapt = [adapt = scenario.adapt](Program& program) {
+    adapt(program);
+    program.stays[1] = {};
+  };
+  NamedRun run(0, scenario);
+  run.world.run_until(15s);
+  run.deployment.agents[1]->remove();
+  restart_aggregators(run.deployment);
+  EXPECT_EQ(run.finish().saved_steps, run.scenario.steps);
+}
+
+TEST(Segment, KeepsAnEndThatASpentBudgetHasNoRoomFor) {
+  Scenario scenario = host_far_ahead();
+  scenario.short_of_budget = true;
+  scenario.settings.budget_bytes = 700;
+  scenario.settings.block_steps = 2;
+  scenario.settings.expected_steps = 2;
+  NamedRun run(0, scenario);
+  ASSERT_TRUE(run.run_until_gone(1));
+  run.world.run_until(150s);
+  restart_aggregators(run.deployment);
+  run.deployment.finish_run();
+  EXPECT_EQ(run.trace().state(), "finished");
+  EXPECT_EQ(run.trace().windows().back().gap->cause, format::Gap::BUDGET);
+}
+
+TEST(Segment, GoesFromAStoreThatWasOutUntilTheRunHadEnded) {
+  NamedRun run(0, host_far_ahead());
+  ASSERT_TRUE(run.run_until_gone(1));
+  run.deployment.stores[2]->crash(200s);
+  run.finish();
+  EXPECT_EQ(stores_with_segments(run.deployment), 1);
+  run.world.run_until(240s);
+  EXPECT_EQ(stores_with_segments(run.deployment), 0);
+}
+
+// All that can be had once the tracer has gone for good.
+struct Remains {
+  explicit Remains(Deployment& deployment) : segments(deployment.kept_on_disk) {
+    for (Machine* store : deployment.stores) {
+      MemoryDisk& disk = *store->disk;
+      const std::string& path = deployment.run_history.path();
+      const std::string own = disk.size(path) > 0 ? disk.read(path, 0, disk.size(path)) : "";
+      const uint64_t committed = store::RunFiles(disk, "tide").load().state.committed().bytes();
+      if (committed > log.size()) log = own.substr(0, committed);
+      for (const std::string& file : disk.list(store::kSegmentsFolder)) {
+        if (file.starts_with("tide"))
+          segments.push_back(disk.read("segments/" + file, 0, SIZE_MAX));
+      }
+    }
+    for (uint32_t host = 0; host < deployment.scenario.hosts; ++host) {
+      if (deployment.application.hosts()[host].left_at) continue;
+      segment::Origin origin;
+      origin.set_host(Application::host_name(host));
+      for (const std::string& flag : launch::flags_of(deployment.scenario.settings))
+        origin.add_settings(flag);
+      segment::Sealer sealer(origin);
+      for (const auto& ring : deployment.application.rings_of(host)->find_new()) sealer.add(*ring);
+      segments.push_back(sealer.seal());
+    }
+  }
+
+  std::string log;
+  std::vector<std::string> segments;
+};
+
+// The aggregators are killed for good at some moment, and the program goes on to its
+// end. The trace must be as true as any other, and the same each time.
+void salvage_seed(uint64_t seed, bool timed, uint64_t& salvaged_steps) {
+  World world(seed, NamedRun::logs());
+  const Scenario scenario =
+      Scenario::draw(world.random, {.timed = timed, .with = {.segments = true}});
+  if (scenario.patient || scenario.loses_host) return;
+  SCOPED_TRACE(fmt::format("seed {}: {}", seed, scenario.describe()));
+  Deployment deployment(world, scenario);
+  deployment.rivals_active = false;
+  world.run_until(world.random.between(0s, scenario.length()));
+  // Rings that never learn the run's clock are placed by their calendars, which are hours apart.
+  const auto has_followed = [](const Process& process) { return process.followed_at < 1h; };
+  if (timed && !std::ranges::all_of(deployment.application.processes(), has_followed)) return;
+  for (Machine* aggregator : deployment.aggregators) aggregator->remove();
+  world.run_until(world.now() + scenario.length() + 1min,
+                  [&] { return deployment.application.stopped(); });
+  world.run_until(world.now() + 10s);
+
+  const Remains remains(deployment);
+  if (store::extend({}, remains.log).ended()) return;
+  const std::string log = salvage::complete_log(remains.log, remains.segments);
+  EXPECT_TRUE(log.starts_with(remains.log));
+  EXPECT_TRUE(log == salvage::complete_log(remains.log, remains.segments));
+  try {
+    salvaged_steps +=
+        check_trace(log, scenario, deployment.application, {.ended_at = world.now()}).saved_steps;
+  } catch (const std::exception& violation) {
+    ADD_FAILURE() << violation.what();
+  }
+}
+
+TEST(Salvage, CompletesAnyRunFromAnyMoment) {
+  spdlog::set_level(NamedRun::logs() ? spdlog::level::debug : spdlog::level::off);
+  const char* const more = std::getenv("LAGGARD_SALVAGE_SEEDS");
+  const uint64_t seeds = more != nullptr ? std::stoul(more) : 100;
+  for (const bool timed : {false, true}) {
+    uint64_t salvaged_steps = 0;
+    for (uint64_t seed = 0; seed < seeds; ++seed) salvage_seed(seed, timed, salvaged_steps);
+    EXPECT_GT(salvaged_steps, 10 * seeds);
+  }
+}
+
+}  // namespace
+}  // namespace laggard::sim
