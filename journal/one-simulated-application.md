@@ -61,12 +61,19 @@ on other seeds than those that the tests use. The application now draws as the o
 | Test | Fails in release 1.3 | Cause |
 |---|---|---|
 | The first candidate becomes the root | 11 of 200 seeds | A root that answered a store after its last heartbeat held its lease past the second group's turn. All were campaigning by then, and whoever asked first won |
-| A deaf root, with a deaf aggregator and store, holds up no block for 4 s | 3 of 8 seeds | Not found. See below |
+| A deaf root, with a deaf aggregator and store, holds up no block for 4 s | 3 of 8 seeds | The deaf root closed a block early, and its successor waited for a whole new one |
 
 Later candidates now count their turn from the moment when they last saw the lease, and 400 of 400 seeds pass. Counting only
 what a candidate saw during its campaign still failed 3 of 100, since the lease may end just before that begins. It must
 also use the answers to its canvassing.
 
-In the second test, a new root is in place about 1.5 s after the block's last row, and the agents are in touch with it at once. In the run that
-we read, the block was still unsaved 2.4 s later, and the agents spoke only on their beats. We guessed that a heartbeat which misses
-the end of a rest was taken for a sign of health. Counting it as deaf changed little: 5 of 12 seeds still failed.
+In the second test we first guessed that a heartbeat which misses the end of a rest was taken for a sign of health. That was
+true, but mending it alone left 5 of 12 seeds failing. The rows' numbers showed the real cause. The deaf root took the silence for
+a hang and proposed the 51 steps that it had, and its successor finished that vote. Only the old root knew that the block was
+closed early, so steps 51 to 63 waited for step 114. A new root now takes a short last block for the sign of an outage.
+
+| Change, each on top of the one before | Failing runs, of 960 in 12 seeds |
+|---|---|
+| A new root saves the rest of a short block | 7 |
+| A heartbeat that misses a rest's end never puts off a campaign | 5 |
+| The rest of that block does not wait for a step that only the fastest rank has ended | 0 |

@@ -237,9 +237,7 @@ void Aggregator::take_heartbeat(const wire::Message& message) {
   const net::Time longest = misses_end ? kHeartbeat : kBeat + (plan_.rests() ? kLongBeat : kBeat);
   const net::Time next_at = now + std::min<net::Time>(heartbeat.next_ms() * 1ms, longest);
   // A root that cannot hear keeps nobody from standing. If it can, the stores keep its lease.
-  const bool is_deaf =
-      !root_ && same_root &&
-      (heartbeat.is_unanswered() || (misses_end && plan_.awake_for(now) >= kHeartbeat));
+  const bool is_deaf = !root_ && same_root && (heartbeat.is_unanswered() || misses_end);
   heartbeat_due_at_ = is_deaf ? std::min(heartbeat_due_at_, next_at) : next_at;
   const bool was_promised = !std::exchange(root_is_deaf_, is_deaf) && !misses_end;
   if (!root_ && !is_deaf) {

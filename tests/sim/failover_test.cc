@@ -254,9 +254,11 @@ TEST(Rest, LetsALostHostTakeTwoStepsAtMost) {
 TEST(Rest, LetsNoDeafRootHoldUpABlockForFourSeconds) {
   Scenario one_tile = eight_tiles(0);
   one_tile.settings.tile_ranks = one_tile.ranks;
-  for (Scenario scenario : {resting(one_tile), resting(eight_tiles(0))}) {
+  // The seed decides whom the agents ask first, and which ranks start last.
+  for (auto [seed, scenario] : std::vector<std::pair<uint64_t, Scenario>>{
+           {1, resting(one_tile)}, {1, resting(eight_tiles(0))}, {7, resting(one_tile)}}) {
     for (scenario.step_time = 900ms; scenario.step_time < 1060ms; scenario.step_time += 4ms) {
-      Watched run(1, scenario);
+      Watched run(seed, scenario);
       const Time last_row = 64 * scenario.step_time;
       run.world.run_until(last_row - 1500ms);
       ASSERT_TRUE(run.plan.rests());

@@ -23,7 +23,9 @@ void BlockClock::observe(const wire::Progress& progress, net::Time now) {
   const uint64_t recorded = std::max(before.recorded(), cut_off ? 0 : progress.recorded());
   in_outage_ |= before.silent() > 0 && at_.most_whole > 0 && hangs_.has_stalled(at_, now) &&
                 patience_.restarted_at() <= now - kHang;
-  if (progress.silent() == 0 && std::exchange(in_outage_, false)) held_up_end_ = recorded;
+  // The fastest rank's latest step may be a beat away from being whole.
+  if (progress.silent() == 0 && std::exchange(in_outage_, false))
+    held_up_end_ = recorded - std::min<uint64_t>(recorded, 1);
 
   const bool moves_on =
       std::min(progress.complete(), recorded) > std::max(at_.most_whole, at_.settled);

@@ -50,6 +50,9 @@ class BlockClock {
   void widen_to(uint64_t steps);
   // The pace has much room to spare.
   void allow_shorter_ticks();
+  // For a new root, with the length of its predecessor's last block. A root that goes deaf closes
+  // one early, and the rest of that block's steps should not wait for a whole new one.
+  void inherit_block(uint64_t steps) { in_outage_ = steps < full_block_steps(); }
   uint32_t widest_block_steps() const { return widest_block_steps_; }
   // How many steps the next block has, unless something closes it early.
   uint64_t full_block_steps() const;

@@ -79,6 +79,7 @@ void Root::read_log() {
   if (!identity_.empty() && first.header().identity() != identity_) {
     throw Error("the run '{}' on these stores is another one of the same name", run_);
   }
+  const bool header_was_read = header_.has_value();
   header_ = first.header();
   ledger_ = last.ledger();
   ledger_.set_bytes_before(ledger_.bytes_before() + log_.last_saved()->header.record_bytes());
@@ -92,6 +93,8 @@ void Root::read_log() {
   if (const auto opening = opening_of(ledger_)) *plan_.mutable_opening() = *opening;
 
   const format::Block& block = last.block();
+  if (last.has_block() && !header_was_read)
+    clock_.inherit_block(ledger_.next_step() - block.first_step());
   if (!block.profiles().empty()) profiles_ = block.profiles();
   if (!block.gaps().empty()) last_gap_ = *block.gaps().rbegin();
   plan_.set_saved_through(ledger_.saved_through());
