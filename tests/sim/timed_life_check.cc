@@ -285,9 +285,10 @@ class TimedLifeCheck final : public LifeCheck {
       case Cause::MISSING:
         return process.state == State::kHung || evidence_.host_of(process).is_lost();
       case Cause::CLOCKS_APART:
-        return (!evidence_.scenario.calendars_agree || evidence_.faults.moved_clocks) &&
-               process.followed_at > life_of(process).first + kLateAgent &&
-               reached() <= process.followed_at;
+        return evidence_.faults.moved_clocks ||
+               (!evidence_.scenario.calendars_agree &&
+                process.followed_at > life_of(process).first + kLateAgent &&
+                reached() <= process.followed_at);
       default:
         return false;
     }
