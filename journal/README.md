@@ -27,6 +27,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [naming-whole-run](naming-whole-run.md): Hosts pool thin samples, and a rank gets a name only on its own evidence.
 - [naming-under-noise](naming-under-noise.md): What noise may borrow, sampling 128 ranks, and what LAMMPS pays.
 - [knowing-libraries](knowing-libraries.md): A library is known by its symbols, and time in a GPU's is marked.
+- [waits-by-phase](waits-by-phase.md): A wait in a shared routine is named after the phase that waited.
 - [python-from-outside](python-from-outside.md): The agent reads Python's frames.
 
 ## Compressing

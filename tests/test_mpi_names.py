@@ -147,6 +147,17 @@ def test_a_function_has_its_time_under_each_large_caller(tmp_path):
         assert trace.totals_ns()[f"sea_ice in {caller}"][0] > 0.2 * trace.work_ns()[0]
 
 
+@pytest.mark.parametrize("situation", ["shared_halo", "late_halo"])
+def test_a_wait_in_a_shared_routine_lies_under_the_phase_that_waited(tmp_path, situation):
+    trace = trace_of(tmp_path, situation)
+    totals, parent = trace.totals_ns(), parents(trace)
+    waits = [name for name, kind in trace.kinds().items() if kind == "wait"]
+    assert parent["MPI_Allreduce in sum_up in reflux"] == "reflux"
+    for rank, phase in enumerate(["transport", "reflux"]):
+        waited_there = sum(totals[name][rank] for name in waits if parent[name] == phase)
+        assert waited_there > 0.5 * sum(totals[name][rank] for name in waits)
+
+
 @sampled
 def test_a_library_that_takes_another_s_place_gets_its_own_names(tmp_path):
     for name in ["first", "second"]:

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <cstring>
 #include <utility>
@@ -28,6 +29,18 @@ constexpr uint32_t kMostMeters = 240;
 // its core, for up to the second of these.
 constexpr int64_t kShortestLastStepNs = 5'000'000;
 constexpr int64_t kLongestQueueNs = 95'000'000;
+
+// Calls that only start communication, such as MPI_Isend, would use meters up for little.
+constexpr auto kOnlyStarts = [] {
+  std::array<bool, std::size(paths::kCallNames)> starts{};
+  for (size_t call = 0; call < starts.size(); ++call) {
+    const std::string_view name = paths::kCallNames[call];
+    starts[call] = name.starts_with("MPI_Start") ||
+                   (name.starts_with("MPI_I") && !name.starts_with("MPI_Intercomm") &&
+                    !name.ends_with("probe"));
+  }
+  return starts;
+}();
 
 // How long this thread has waited for a core so far: see the kernel's sched-stats document.
 int64_t queued_ns() {
@@ -81,7 +94,10 @@ CallTimer::CallTimer(const OwnPathFile& file, bool times_work)
   may_spin_ = is_repeated && idle_ticks == now - changed_at_;
   if (may_spin_) repeated_ = call;
   book_gap(before, &call.caller, idle_ticks, now);
-  open_call({Activity::kCall, call.number, within_, kNoSite, sites_.first_alike(site_)}, now);
+  if (loop_.has_paused()) [[unlikely]]
+    log_pause(now);
+  if (!may_spin_) sites_.count_call(site_);
+  open_call(call.number, now);
 }
 
 [[gnu::flatten]] void CallTimer::leave(bool polled_in_vain) {
@@ -90,6 +106,7 @@ CallTimer::CallTimer(const OwnPathFile& file, bool times_work)
   const int64_t now = laggard_now().ticks;
   if (now == 0) return;
   loop_.end_call(polled_in_vain, now);
+  offer_to_path(now - changed_at_, now);
   meters_.count_visit(*call_bid_, now - changed_at_, now);
   close_call(now);
   if (may_spin_ && polled_in_vain) start_spin();
@@ -107,13 +124,14 @@ void CallTimer::book_spin(const Spin::Ending& ending) {
   const int64_t until = ending.polls.until;
   loop_.note_repeats(ending.polls);
   meters_.count_repeats(*call_bid_, ending.polls.polls, until - changed_at_, until);
+  offer_to_path(until - changed_at_, until);
   changed_at_ = until;
   file_.now.since_ticks.store(until, kRelaxed);
   if (!ending.began_at) return;
   is_in_call_ = true;
   repeated_.subject = ending.subject;
   book_gap(site_, nullptr, loop_.begin_call(repeated_, *ending.began_at), *ending.began_at);
-  open_call(call_bid_->purpose, *ending.began_at);
+  open_call(call_bid_->purpose.call, *ending.began_at);
 }
 
 // A nap that is known to be part of a wait is booked as it goes, like the poll before it.
@@ -125,8 +143,7 @@ bool CallTimer::begin_nap(paths::Nap nap, uint64_t pc) {
   if (const std::optional<int64_t> idle_ticks = loop_.begin_nap(nap, pc, now)) {
     is_in_call_ = true;
     book_gap(site_, nullptr, *idle_ticks, now);
-    const uint16_t site = within_ == kNoRegion ? sites_.first_alike(site_) : kNoSite;
-    open_call({Activity::kCall, call_bid_->purpose.call, within_, kNoSite, site}, now);
+    open_call(call_bid_->purpose.call, now);
   }
   return true;
 }
@@ -135,7 +152,10 @@ void CallTimer::end_nap(bool has_slept) {
   const int64_t now = laggard_now().ticks;
   const bool was_waiting = loop_.end_nap(has_slept, now);
   if (!is_in_call_) return;
-  if (was_waiting) meters_.add_time(*call_bid_, now - changed_at_, now);
+  if (was_waiting) {
+    offer_to_path(now - changed_at_, now);
+    meters_.add_time(*call_bid_, now - changed_at_, now);
+  }
   close_call(was_waiting ? now : changed_at_);
 }
 
@@ -220,12 +240,34 @@ void CallTimer::book_work(uint16_t before, const paths::Registers* caller, int64
   if (ticks >= logged_visit_ticks_) log_visit(meter, ticks, until);
 }
 
-void CallTimer::open_call(Purpose purpose, int64_t now) {
-  call_bid_ = &meters_.bid_of(purpose);
+// A routine that many functions call may wait little for each. So its paths share one meter, until
+// one of them has waited enough for its own.
+void CallTimer::open_call(uint8_t call, int64_t now) {
+  const uint16_t site = within_ == kNoRegion ? site_ : kNoSite;
+  Purpose purpose{Activity::kCall, call, within_, site, site};
+  const bool is_of_path = !kOnlyStarts[call] && sites_.is_one_of_several(site);
+  call_bid_ = is_of_path ? &meters_.bid_of(purpose) : nullptr;
+  path_without_meter_.reset();
+  if (call_bid_ == nullptr || call_bid_->meter == kNoMeter) {
+    if (site != kNoSite && !kOnlyStarts[call]) path_without_meter_ = purpose;
+    call_bid_ =
+        &meters_.bid_of({Activity::kCall, call, within_, kNoSite, sites_.first_alike(site)});
+    if (!is_of_path) purpose = call_bid_->purpose;
+  }
   const int16_t meter = meters_.meter_for(*call_bid_);
   switch_to(purpose, meter, now);
   // The agent gives the time of a long call to the open region, before the call has ended.
   if (within_ != kNoRegion) laggard_enter(begun_region_ = meters_.region(meter));
+}
+
+// A new path is told apart while its first long call lasts, so that is asked only now.
+void CallTimer::offer_to_path(int64_t ticks, int64_t now) {
+  if (!path_without_meter_ || !sites_.is_one_of_several(path_without_meter_->after)) return;
+  const Purpose shared = call_bid_->purpose;
+  MeterTable::Bid& bid = meters_.bid_of(*path_without_meter_);
+  const bool has_meter = meters_.offer_for_detail(bid, ticks, now);
+  if (has_meter) path_without_meter_.reset();
+  call_bid_ = has_meter ? &bid : &meters_.bid_of(shared);  // One bid may have displaced the other.
 }
 
 void CallTimer::close_call(int64_t now) {
@@ -260,6 +302,13 @@ void CallTimer::log_visit(int16_t meter, int64_t ticks, int64_t now) {
   file_.visits[logged % paths::kVisits] = {now, static_cast<uint64_t>(ticks),
                                            static_cast<uint8_t>(meter)};
   file_.visits_logged.store(logged + 1, std::memory_order_release);
+}
+
+// A meter that small calls share does not say in which of the program's regions they lay.
+void CallTimer::log_pause(int64_t now) {
+  if (call_bid_->purpose.within != within_) return;
+  const int16_t meter = within_ == kNoRegion ? meters_.meter_for(*call_bid_) : call_bid_->meter;
+  if (meter != kNoMeter) log_visit(meter, now - changed_at_, now);
 }
 
 void CallTimer::switch_to(Purpose purpose, int16_t meter, int64_t now) {

@@ -50,11 +50,14 @@ class CallTimer {
   // Books the time since the last call, of which `idle_ticks` were part of its wait.
   void book_gap(uint16_t before, const paths::Registers* caller, int64_t idle_ticks, int64_t now);
   void book_work(uint16_t before, const paths::Registers* caller, int64_t from, int64_t until);
-  void open_call(paths::Purpose purpose, int64_t now);
+  void open_call(uint8_t call, int64_t now);
+  // So much waiting may earn the call's path a meter of its own, which then becomes the call's.
+  void offer_to_path(int64_t ticks, int64_t now);
   void close_call(int64_t now);
   void open_work(int64_t now);
   bool end_stretch(const paths::Registers& caller, int64_t least_ticks);
   void log_visit(int16_t meter, int64_t ticks, int64_t now);
+  void log_pause(int64_t now);
   void switch_to(paths::Purpose purpose, int16_t meter, int64_t now);
 
   Spin spin_;
@@ -70,6 +73,7 @@ class CallTimer {
   uint16_t site_ = paths::kNoSite;
   int16_t within_ = paths::kNoRegion;
   MeterTable::Bid* call_bid_ = nullptr;
+  std::optional<paths::Purpose> path_without_meter_;  // Of that call, if it could have one.
   bool is_in_call_ = false;
   bool may_spin_ = false;  // The call has repeated a poll at once.
   Call repeated_{};

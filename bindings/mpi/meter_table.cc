@@ -55,13 +55,18 @@ bool MeterTable::earns_meter(Bid& bid, int64_t ticks, int64_t now) const {
   return bid.ticks >= price_ticks_;
 }
 
+bool MeterTable::offer_for_detail(Bid& bid, int64_t ticks, int64_t now) {
+  if (earns_meter(bid, ticks, now) && bid.ticks >= first_price_ticks_ && has_room())
+    bid.meter = add_meter(bid.purpose);
+  return bid.meter != kNoMeter;
+}
+
 // Samples name the work in a shared meter, but nothing would name a call there.
 int16_t MeterTable::award(paths::Purpose purpose) {
-  const uint32_t reserved = most_meters_ - std::size(shared_meters_);
-  if (used_ < reserved) return add_meter(purpose);
+  if (has_room()) return add_meter(purpose);
   if (purpose.activity != paths::Activity::kCall) return kNoMeter;
   purpose.after = paths::kNoSite;
-  for (uint32_t meter = reserved; meter < used_; ++meter) {
+  for (uint32_t meter = first_reserved(); meter < used_; ++meter) {
     if (file_.meters[meter].purpose == purpose) return static_cast<int16_t>(meter);
   }
   return used_ + std::size(shared_meters_) < paths::kSignpost ? add_meter(purpose) : kNoMeter;

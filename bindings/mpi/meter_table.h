@@ -58,6 +58,10 @@ class MeterTable {
     return number;
   }
 
+  // For a purpose whose time has a good name in another meter, so that its own is never free.
+  // Returns whether it has one now.
+  bool offer_for_detail(Bid& bid, int64_t ticks, int64_t now);
+
   // For a bid that has its meter. They do not count for the shortest.
   void count_repeats(Bid& bid, int64_t visits, int64_t ticks, int64_t now) {
     paths::Meter& meter = file_.meters[add_time(bid, ticks, now)];
@@ -70,6 +74,9 @@ class MeterTable {
  private:
   static constexpr auto kRelaxed = std::memory_order_relaxed;
   static constexpr int kBidBits = 13;
+  // For the work before it, its own call, and the calls of all paths that are alike.
+  static constexpr uint32_t kBidsOfSite = 3;
+  static_assert(kBidsOfSite * paths::kMaxSites >= 1 << kBidBits);
 
   static uint32_t hash_of(paths::Purpose purpose) {
     return hash(std::bit_cast<uint64_t>(purpose), kBidBits);
@@ -77,11 +84,15 @@ class MeterTable {
   // The program's work empties the caches between calls. The sites of one loop have numbers in a
   // row, so this puts their bids on few lines and one page.
   static uint32_t home_of(paths::Purpose purpose) {
-    static_assert(2 * paths::kMaxSites <= 1 << kBidBits);
     if (purpose.after == paths::kNoSite) return hash_of(purpose);
-    return 2 * purpose.after + (purpose.activity == paths::Activity::kCall ? 1 : 0);
+    const uint32_t place = purpose.activity != paths::Activity::kCall ? 0
+                           : purpose.is_call_on_one_path()            ? 1
+                                                                      : 2;
+    return kBidsOfSite * purpose.after + place;
   }
 
+  uint32_t first_reserved() const { return most_meters_ - std::size(shared_meters_); }
+  bool has_room() const { return used_ < first_reserved(); }
   Bid& search(paths::Purpose purpose);
   bool earns_meter(Bid& bid, int64_t ticks, int64_t now) const;
   int16_t award(paths::Purpose purpose);
@@ -96,7 +107,7 @@ class MeterTable {
   int64_t price_ticks_ = 0;
   int16_t shared_meters_[3] = {kNoMeter, kNoMeter, kNoMeter};
   int16_t regions_[kMaxRegions] = {};
-  Bid bids_[1 << kBidBits];
+  Bid bids_[kBidsOfSite * paths::kMaxSites];
 };
 
 }  // namespace laggard::mpi

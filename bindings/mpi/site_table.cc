@@ -64,8 +64,12 @@ uint16_t SiteTable::search(uint64_t pc, uint64_t sp) {
   file_.sites[site].sp = sp;
   uint16_t& alike = site_of_pc_[hash(pc, kBucketBits)];
   if (alike == kNoSite || file_.sites[alike].pc != pc) alike = site;
-  links_[site] = {
-      .next_in_bucket = bucket, .first_alike = alike, .last_successor = kNoSite, .copied = false};
+  links_[site] = {.next_in_bucket = bucket,
+                  .first_alike = alike,
+                  .last_successor = kNoSite,
+                  .copied = false,
+                  .has_alike = false};
+  links_[site].has_alike = links_[alike].has_alike = alike != site;
   return bucket = site;
 }
 

@@ -17,6 +17,19 @@ class SiteTable {
 
   bool is_empty() const { return used_ == 0; }
 
+  void count_call(uint16_t site) {
+    if (site == paths::kNoSite) return;
+    paths::Site& known = file_.sites[site];
+    if (known.calls < UINT16_MAX) ++known.calls;
+    known.newest_at_last_call = used_ - 1;
+  }
+
+  // Whether other paths end in its instruction, and it has been told apart from them.
+  bool is_one_of_several(uint16_t site) const {
+    return site != paths::kNoSite && links_[site].has_alike &&
+           file_.sites[site].return_addresses.load(std::memory_order_relaxed) > 0;
+  }
+
   // One site for all paths that end in the same instruction, unless the agent names them apart.
   uint16_t first_alike(uint16_t site) const {
     if (site == paths::kNoSite) return site;
@@ -44,6 +57,7 @@ class SiteTable {
     uint16_t first_alike;
     uint16_t last_successor;
     bool copied;
+    bool has_alike;
   };
 
   static constexpr int kBucketBits = 12;

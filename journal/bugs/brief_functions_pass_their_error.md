@@ -1,4 +1,4 @@
-# A function that runs for only a second or so can be off by more than its stated error
+# A function that runs for only a second or so could be off by more than its stated error
 
 **Found by** `past_functions_go_on_getting_time.py`, in its first form, which failed in 4 runs of 17 on busy cores.
 
@@ -8,7 +8,16 @@ Most were among the first ten. With several busy neighbours on its core, one got
 **Cause** A division of a stretch is kept until samples surely show another. A function that begins or ends between two looks may have too few for that, and its
 neighbour gets its time. The stated error counts chance in the samples and unexplained time, but not this lag.
 
-**Still open** No fix was tried. Following each sample would bring back [wrong blame by chance](programs_with_their_own_books.md). The error could take in one look's
-time at each change, but findings name a function only beyond its error, so that needs the plantings in real programs again.
+**Fix** The lag is measured. Beside what it books, the agent keeps a plain count of each process's samples, and a function's error is at least the distance between the two,
+and two standard errors more. Where the division was right, the distance is chance and adds little.
 
-**Test** `tests/bugs/function_names/brief_functions_pass_their_error.py`, which is expected to fail now and then. It did in 3 runs of 13.
+| Option | Verdict |
+|---|---|
+| Follow each sample | Not tried again. It brings back [wrong blame by chance](programs_with_their_own_books.md) |
+| Add one look's time at each change | Rejected. The change that is missed adds nothing, and each one that is found costs a finding its name |
+| The distance, from the split at each look | 3 runs of 10 still failed, as 3 of 5 did before. Rows wait for samples, and then go by a later split |
+| The same, from every split until the rows were sent | Chosen. None of 12 failed |
+
+Time asleep is not covered, since it has no such count.
+
+**Test** `tests/bugs/function_names/brief_functions_pass_their_error.py`, `UncertaintyTest.TakesInWhatAnOutdatedDivisionHasMoved` and `TakesInEverySplitThatARowMayHaveGoneBy`.

@@ -13,7 +13,7 @@ more than that between two losses inside a poll.
 
 With pauses of up to four times the longest seen inside a poll, 94 to 98% of that spin was waiting in four runs on a busy machine.
 
-**Still open** Six more runs, at a load of 130, gave 93 to 98%. We ran the rule by itself in twelve such spins of 4 s, to see what it misses:
+**That was not enough.** Six more runs, at a load of 130, gave 93 to 98%. We ran the rule by itself in twelve such spins of 4 s, to see what it misses:
 
 | A lost core between polls was work because | ms in a run |
 |---|---|
@@ -22,6 +22,15 @@ With pauses of up to four times the longest seen inside a poll, 94 to 98% of tha
 | The credit was used up | 0 to 40 |
 | It was under 50 µs | 7 to 11 |
 
-The first two are chance, with a long tail, so the script stays on the open list. Only the thread's time on the processor tells a lost
-core from a task amid the spin, and reading that is a system call, which recording promises not to make. The agent could correct rows
-from the kernel's [records of switches](stall_beside_a_communication_thread_is_a_wait.md). That was not built.
+The first two are chance, with a long tail. Only the thread's time on the processor tells a lost core from a task amid the spin, and reading that is a system call,
+which recording promises not to make.
+
+**Second fix** The process logs each pause that it has booked as work. Where a thread both spins and queues, the agent has the kernel
+[record its switches](stall_beside_a_communication_thread_is_a_wait.md), and gives the call those pauses that were all spent in the queue. In six alternated runs, work after
+the first ten steps was 14 to 25 ms of 3.6 s, where it had been 32 to 394 ms.
+
+Two first guesses were wrong. We allowed 50 µs for the switch itself, which took up to 70 in a virtual machine. And the records began only after the first pause was seen,
+by when the agent's own start had taken the core for 100 ms.
+
+**What cannot be known** Nothing records a switch before the agent's first look, which left 39 to 102 ms as work in those runs, or where perf events are refused. The credit
+stays for those cases, and the manual states the limit.

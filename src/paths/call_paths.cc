@@ -49,6 +49,7 @@ void CallPaths::note_mapping(Mapping mapping) {
   code_was_replaced_ = true;
   stacks_.clear();
   keys_.clear();
+  paths_.clear();
 }
 
 bool CallPaths::unwind_new_sites() {
@@ -207,6 +208,70 @@ Name CallPaths::name_of_call(const std::string& call, uint16_t site, double seen
   return name;
 }
 
+// All depths of a recursion are one path.
+std::vector<size_t> CallPaths::frames_of_chain(const Stack& stack, size_t first) {
+  std::vector<size_t> frames;
+  const auto name_at = [&](size_t frame) -> const std::string& {
+    return stack[frame].function->name;
+  };
+  for (size_t frame = best_named(stack, first); frame < stack.size();
+       frame = best_named(stack, frame + 1)) {
+    frames.erase(std::ranges::find(frames, name_at(frame), name_at), frames.end());
+    frames.push_back(frame);
+  }
+  return frames;
+}
+
+Chain CallPaths::chain_of(const Stack& stack, std::span<const size_t> frames) {
+  Chain chain;
+  for (const size_t frame : frames) chain.push_back(stack[frame].function->name);
+  return chain;
+}
+
+Phases::Path* CallPaths::path_of(uint16_t site) {
+  if (site >= kMaxSites || file_.sites[site].return_addresses == 0) return nullptr;
+  const auto [known, is_new] = paths_.try_emplace(site);
+  if (is_new) {
+    const Stack& stack = stack_of(site);
+    const Chain chain = chain_of(stack, frames_of_chain(stack));
+    if (!chain.empty()) known->second = &code_.phases.path_of(chain);
+  }
+  return known->second;
+}
+
+void CallPaths::count_calls() {
+  std::vector<Phases::Taken> taken;
+  for (uint16_t number = 0; number < kMaxSites && file_.sites[number].pc != 0; ++number) {
+    const Site& site = file_.sites[number];
+    if (Phases::Path* path = site.calls > 0 ? path_of(number) : nullptr) {
+      taken.push_back({path, static_cast<uint32_t>(site.calls), number,
+                       static_cast<uint32_t>(site.newest_at_last_call)});
+    }
+  }
+  code_.phases.note_calls(taken);
+}
+
+void CallPaths::count_work(uint16_t before, uint16_t after, double ns) {
+  const Stack& stack = stack_of(after);
+  const size_t frame = frame_around(stack, stack_of(before), /*may_leave=*/true);
+  code_.phases.add_work(chain_of(stack, frames_of_chain(stack, frame)), ns);
+}
+
+CallPaths::Division CallPaths::divide(uint16_t site, double seen_ns) {
+  const Phases::Path* path = path_of(site);
+  const Phases::Division places = path != nullptr ? code_.phases.divide(*path) : Phases::Division{};
+  if (places.phase == 0) return {};
+  const Stack& stack = stack_of(site);
+  const std::vector<size_t> frames = frames_of_chain(stack);
+  const auto name_at = [&](size_t place) -> Name* {
+    if (place == 0 || place >= frames.size()) return nullptr;
+    Name function = name_of_frame(stack, frames[place]);
+    function.seen_ns = seen_ns;
+    return names_.intern(std::move(function));
+  };
+  return {name_at(places.phase), name_at(places.around_all)};
+}
+
 Name CallPaths::name_of_stretch(uint16_t before, uint16_t after, bool may_leave) {
   const Stack& stack = stack_of(after);
   const Stack& earlier = stack_of(before);
@@ -218,12 +283,16 @@ Name CallPaths::name_of_stretch(uint16_t before, uint16_t after, bool may_leave)
   };
   if (code_.has_seen_python && (entry(stack) == nullptr || entry(stack) != entry(earlier)))
     return {{"Python code"}};
-  // A stretch that leads back in its function may as well go round a loop of any caller's.
+  return name_of_frame(stack, frame_around(stack, earlier, may_leave));
+}
+
+// A stretch that leads back in its function may as well go round a loop of any caller's.
+size_t CallPaths::frame_around(const Stack& stack, const Stack& earlier, bool may_leave) {
   const size_t shared = innermost_shared(stack, earlier);
   const auto start = std::ranges::find(earlier, stack.empty() ? nullptr : stack[shared].function,
                                        &Frame::function);
   const bool leads_back = start != earlier.end() && start->address >= stack[shared].address;
-  return name_of_frame(stack, leads_back && may_leave ? innermost_shared(stack, {}) : shared);
+  return leads_back && may_leave ? innermost_shared(stack, {}) : shared;
 }
 
 void CallPaths::learn(Code::Known& known, const Stack& stack, Name* python) {

@@ -7,6 +7,7 @@
 #include <unordered_set>
 
 #include "paths/names.h"
+#include "paths/phases.h"
 #include "paths/program.h"
 
 namespace laggard::paths {
@@ -30,6 +31,7 @@ struct Code {
   };
 
   Program program;
+  Phases phases;
   bool has_seen_python = false;
   std::unordered_set<std::string_view> callers_of_mpi;
   std::unordered_map<uint64_t, Known> stacks;  // By a hash of their functions.
@@ -54,6 +56,17 @@ class CallPaths {
 
   // "MPI_Wait in exchange", after the function that made the call.
   Name name_of_call(const std::string& call, uint16_t site, double seen_ns);
+  // As in Phases::Division, with null for zero.
+  struct Division {
+    Name* phase = nullptr;
+    Name* around_all = nullptr;
+  };
+  Division divide(uint16_t site, double seen_ns);
+  // Tells the host's Phases how often this process has taken each path.
+  void count_calls();
+  // And that it has worked so much more between those sites.
+  void count_work(uint16_t before, uint16_t after, double ns);
+  Phases& phases() { return code_.phases; }
   // The site's instruction, and that of the function which its call is named after.
   using CallKey = std::pair<uint64_t, uint64_t>;
   CallKey key_of_call(uint16_t site);
@@ -79,12 +92,17 @@ class CallPaths {
   static size_t innermost_shared(const Stack& stack, const Stack& other);
   static size_t first_with_own_time(const Stack& stack);
   static size_t best_named(const Stack& stack, size_t first);
+  static size_t frame_around(const Stack& stack, const Stack& earlier, bool may_leave);
+  static std::vector<size_t> frames_of_chain(const Stack& stack, size_t first = 0);
+  static Chain chain_of(const Stack& stack, std::span<const size_t> frames);
   static CallKey key_of_call(const Stack& stack);
   static Name name_of_frame(const Stack& stack, size_t frame);
 
   void know_code_at(uint64_t address);
   Stack stack_from(uint64_t address, uint64_t sp, std::span<const ReturnAddress> callers);
   const Stack& stack_of(uint16_t site);
+  // Null until the site is unwound, or if it has no function of the program's.
+  Phases::Path* path_of(uint16_t site);
   void learn(Code::Known& known, const Stack& stack, Name* python);
 
   PathFile& file_;
@@ -98,6 +116,7 @@ class CallPaths {
   std::unordered_map<uint16_t, Stack> stacks_;
   std::unordered_map<uint16_t, size_t> keys_;
   std::map<CallKey, uint16_t> first_sites_;
+  std::unordered_map<uint16_t, Phases::Path*> paths_;
 };
 
 }  // namespace laggard::paths

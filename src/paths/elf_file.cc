@@ -101,6 +101,7 @@ CodeFile read_code_file(const std::string& path, int descriptor) {
   Dwarf_Addr bias = 0;
   Elf* elf = dwfl_module_getelf(module, &bias);
   CodeFile file{path, soname_of(elf)};
+  if (kind_of(file) != FunctionKind::kProgram) return file;  // Its symbols would say no more.
   // An executable is the program's own, whatever it has linked statically.
   GElf_Ehdr header;
   if (gelf_getehdr(elf, &header) == nullptr || header.e_type == ET_EXEC ||

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
-#include <gnu/libc-version.h>
 
 #include "paths/elf_file.h"
 #include "paths/memory_map.h"
@@ -62,10 +61,10 @@ CodeFile read_file_with(const void* code) {
 }
 
 TEST(FileKind, ALibraryIsReadButAnExecutablesSymbolsSayNothing) {
-  const CodeFile library = read_file_with(reinterpret_cast<const void*>(&gnu_get_libc_version));
-  EXPECT_EQ(library.soname, "libc.so.6");
-  EXPECT_THAT(library.versions, testing::Contains(testing::StartsWith("GLIBC_2.")));
-  EXPECT_THAT(library.functions, testing::Contains("getpid"));
+  const CodeFile library = read_file_with(reinterpret_cast<const void*>(&elf_version));
+  EXPECT_EQ(library.soname, "libelf.so.1");
+  EXPECT_THAT(library.versions, testing::Contains(testing::StartsWith("ELFUTILS_1.")));
+  EXPECT_THAT(library.functions, testing::Contains("elf_version"));
   EXPECT_THAT(read_file_with(reinterpret_cast<const void*>(&expect_kind)).functions,
               testing::IsEmpty());
 }

@@ -82,8 +82,11 @@ struct ReturnAddress {
 inline constexpr uint64_t kSharesMeter = 1;
 
 struct Site {
-  uint64_t pc;  // Where the MPI call returns to.
-  uint64_t sp;
+  // Release 1.3 and earlier left the two small fields zero.
+  uint64_t pc : 48;     // Where the MPI call returns to.
+  uint64_t calls : 16;  // It stops at its largest.
+  uint64_t sp : 48;
+  uint64_t newest_at_last_call : 16;  // The site that was. Sites are numbered in the order of time.
   // The agent fills these in from a copy of the stack. From then on the process tells this path
   // from others with the same `pc` and `sp` by comparing the return addresses in place.
   uint32_t first_return_address;
@@ -113,8 +116,11 @@ struct alignas(8) Purpose {
   uint8_t call = kNoCall;
   int16_t within = kNoRegion;  // A region of the program's own. Then there are no sites.
   uint16_t before = kNoSite;
-  uint16_t after = kNoSite;  // Or the site of the call itself.
+  // A call has a site here that stands for all paths to its instruction. If it is for the one path
+  // alone, that site is `before` too.
+  uint16_t after = kNoSite;
 
+  bool is_call_on_one_path() const { return activity == Activity::kCall && before != kNoSite; }
   bool operator==(const Purpose&) const = default;
 };
 
@@ -125,7 +131,9 @@ struct Meter {
   std::atomic<int64_t> shortest_ticks;
 };
 
-// One pass through a stretch. It tells the agent where a sample belongs.
+// One pass through a stretch. It tells the agent where a sample belongs. With the meter of a call,
+// it is a pause amid a spin of that call. The same time then comes before it as a visit of work,
+// unless it lay in a region of the program's own.
 struct Visit {
   int64_t end_ticks;
   uint64_t ticks : 56;

@@ -63,6 +63,23 @@ Name* Names::part_of(Name& function, Nature nature) {
       {.region = {.name = function.region.name + mark, .nature = nature}, .made_by = &function});
 }
 
+Name* Names::wait_in_phase(Name& wait, Name& phase) {
+  Name* part = intern({.region = {.name = wait.region.name + kInCaller + phase.region.name,
+                                  .kind = RegionKind::kWait,
+                                  .source = wait.region.source},
+                       .made_by = &phase});
+  if (part != &wait) part->undivided = &wait;  // A name that is too long is cut.
+  return part;
+}
+
+void Names::place(Name& wait, Name* parent, double ns) {
+  if (parent != nullptr && wait.placed_in != nullptr && ns <= wait.placed_ns) return;
+  wait.placed_in = parent;
+  wait.placed_ns = ns;
+  if (wait.number && parent != nullptr) admit(*parent);
+  may_have_changed_ = true;
+}
+
 Name* Names::gpu_part_of(Name* function) {
   const std::string whose = function != nullptr ? function->region.name : std::string(kOtherWork);
   constexpr std::string_view kMark = " (GPU)";
@@ -120,6 +137,7 @@ void Names::mark(Name& name, Nature nature) {
 }
 
 const Name* Names::enclosing_region(const Name& name) const {
+  if (name.placed_in != nullptr) return name.placed_in;
   for (const std::string& caller : name.callers) {
     const auto found = names_.find({caller, RegionKind::kWork});
     if (found != names_.end() && found->second.number && &found->second != &name)
@@ -156,6 +174,7 @@ void Names::admit(Name& name) {
   } else if (name.made_by != nullptr) {
     admit(*name.made_by);
   }
+  if (name.placed_in != nullptr) admit(*name.placed_in);
 }
 
 void Names::inherit(const std::vector<Region>& regions) {
@@ -212,6 +231,7 @@ void Names::renew_lists() {
 uint16_t Names::number_of(const Name& name) {
   if (name.number) return *name.number;
   if (name.whole != nullptr) return number_of(*name.whole);
+  if (name.undivided != nullptr) return number_of(*name.undivided);
   if (is_within_gpu_part(name)) return number_of(*name.made_by);
   // In its caller, a GPU's time would pass for the processor's.
   const bool is_gpus = name.region.nature == Nature::kInGpuLibrary;

@@ -28,6 +28,11 @@ struct Name {
   Name* made_by = nullptr;
   // For "f in g": f. The root decides whether it stays a region apart from that.
   Name* whole = nullptr;
+  // For "MPI_Wait in halo in advect": the wait of all phases, which has its time if it is small.
+  Name* undivided = nullptr;
+  // For that wait: its parent in place of the routine, and the time that speaks for this choice.
+  Name* placed_in = nullptr;
+  double placed_ns = 0;
   std::unordered_map<std::string, int> samples_of_line{};
   std::map<Definition, int> samples_of_definition{};
   double error_ns = 0;           // The largest of any process's total in it.
@@ -45,6 +50,10 @@ class Names {
   Name* intern(Name name);
   // The time that a function spent off the processor, or its threads idle.
   Name* part_of(Name& function, Nature nature);
+  // That part of a routine's wait which belongs to one phase.
+  Name* wait_in_phase(Name& wait, Name& phase);
+  // Gives the wait of all phases that parent, unless more time speaks for another. Null undoes it.
+  void place(Name& wait, Name* parent, double ns);
   // The time that a function spent in a GPU's library. Null stands for all small or unknown ones.
   Name* gpu_part_of(Name* function);
 

@@ -54,6 +54,8 @@ struct Naming {
     RegionCalls calls{};  // Since the start.
     // An earlier meter of the same stretch. Its time is then named as that one's.
     std::optional<uint16_t> leader{};
+    // So much of that name's share is only what samples have not explained.
+    std::optional<Share> unexplained{};
   };
   // Times are on CLOCK_MONOTONIC.
   struct Earlier {

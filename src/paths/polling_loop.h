@@ -54,7 +54,7 @@ class PollingLoop {
   int64_t begin_call(const Call& call, int64_t now) {
     const int64_t gap = now - std::exchange(changed_at_, now);
     int64_t idle = 0;
-    follows_soon_ = false;
+    follows_soon_ = has_paused_ = false;
     worked_after_idle_ = 0;
     if (is_in_vain_ && call.is_poll()) {
       // Programs also put syncs around their work. Only one that is repeated is a poll.
@@ -83,6 +83,10 @@ class PollingLoop {
 
   // The time from the end of that span on.
   int64_t worked_after_idle() const { return worked_after_idle_; }
+
+  // Whether the time before that call was no waiting only because it may have been a task amid a
+  // spin. It may as well have been the loss of the core: see lost_cores.h.
+  bool has_paused() const { return has_paused_; }
 
   void end_call(bool polled_in_vain, int64_t now) {
     const int64_t ticks = now - std::exchange(changed_at_, now);
@@ -202,6 +206,7 @@ class PollingLoop {
         owed_ -= gap;
         return gap;
       }
+      has_paused_ = true;
     }
     spun_in_polls_ = spun_in_gaps_ = 0;
     if (napped_ > 0) worked_after_idle_ = now - napped_until_;
@@ -217,6 +222,7 @@ class PollingLoop {
   CallKind kind_ = CallKind::kOther;
   bool follows_soon_ = false;  // It is a poll, and came soon or after a nap.
   bool is_in_vain_ = false;
+  bool has_paused_ = false;
 
   uint64_t open_subject_ = 0;  // Of the last poll that found nothing.
   PastNap known_nap_;          // This loop has made it between two polls.

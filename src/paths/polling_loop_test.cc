@@ -167,9 +167,11 @@ TEST_F(PollingLoopTest, ASpinThatLosesItsCoreStillWaits) {
   EXPECT_GT(idle_ns_, 0.95 * lost_between_ns);
   spin(1000);
   idle_ns_ = 0;
+  EXPECT_FALSE(loop_.has_paused());
   now_ += 40 * kMs;
   poll();
   EXPECT_EQ(idle_ns_, 0);
+  EXPECT_TRUE(loop_.has_paused());
 }
 
 }  // namespace

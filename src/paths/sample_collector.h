@@ -47,6 +47,8 @@ class SampleCollector {
   // The samples that the main thread would have had, had it run for all of that time that it lived.
   double samples_due(int64_t begin_ns, int64_t end_ns) const;
 
+  // When the main thread ended, which a look learns of only later. Until then, the largest value.
+  int64_t ended_ns() const { return ended_ns_; }
   // Those that have lately worked, with the main one.
   int working_threads() const { return working_threads_; }
   bool is_refused() const { return is_refused_; }
@@ -118,8 +120,8 @@ class SampleCollector {
   bool is_memory_refused_ = false;
   // From each of these times on, samples came after so much processor time. Zero if none came.
   std::map<int64_t, int64_t> periods_ns_{{0, 0}};
-  int64_t ended_ns_ = INT64_MAX;  // The main thread's end, which a look learns of only later.
-  double skew_ = 0.5;             // Moves the period off one that has kept step.
+  int64_t ended_ns_ = INT64_MAX;
+  double skew_ = 0.5;  // Moves the period off one that has kept step.
   std::vector<Sample> samples_;
   std::vector<ThreadWatch::Sighting> sightings_;
   std::vector<Sample> behind_;  // Their weights are nanoseconds.

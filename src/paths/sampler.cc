@@ -182,9 +182,11 @@ Sampler::News Sampler::take(const std::function<void(int64_t, const Snapshot&)>&
       on_mapping({made->start, made->start + made->bytes, made->file_offset, made->inode,
                   reinterpret_cast<const char*>(made + 1)});
     } else if (header.type == PERF_RECORD_SWITCH && size > kTime) {
+      const State awake =
+          (header.misc & PERF_RECORD_MISC_SWITCH_OUT_PREEMPT) != 0 ? State::kQueued : State::kAwake;
       const bool sleeps = header.misc == PERF_RECORD_MISC_SWITCH_OUT;
       news.switches.push_back(
-          {static_cast<int64_t>(record[kTime]), sleeps ? State::kAsleep : State::kAwake});
+          {static_cast<int64_t>(record[kTime]), sleeps ? State::kAsleep : awake});
     } else if (header.type == PERF_RECORD_FORK) {
       const auto* begun = reinterpret_cast<const TaskRecord*>(record.data());
       if (begun->pid == begun->parent)

@@ -31,7 +31,8 @@ class Sampler {
     kSwitches,  // It takes no samples, and tells when the thread leaves its core and returns.
   };
 
-  enum class State : uint8_t { kUnknown, kAwake, kAsleep };
+  // A thread that is kQueued is awake too, but has lost its core.
+  enum class State : uint8_t { kUnknown, kAwake, kQueued, kAsleep };
   struct Switch {
     int64_t at_ns;
     State to;

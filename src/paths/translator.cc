@@ -13,6 +13,8 @@ namespace {
 
 constexpr double kMostBehind = 0.9999;  // Of a split, whatever a note says.
 constexpr double kNearlyAll = 0.8;
+// With less of a stretch explained, a process is placed in the function around all of it.
+constexpr float kLeastExplained = 0.1F;
 constexpr std::string_view kFunctionMark = " (function)";
 
 // Of a spell of kBehind, in that time.
@@ -117,11 +119,20 @@ bool Translator::learn(const std::shared_ptr<const Naming>& naming) {
   return true;
 }
 
-uint16_t Translator::place_around(const Split& split) const {
-  if (split.front().part >= kNearlyAll) return place_of(split.front().name);
+// Unexplained time lies with an outer function, often the program's outermost. That does not say
+// that the process is there, and not in the functions that its samples show.
+uint16_t Translator::place_around(Split split, std::optional<Share> unexplained) const {
+  if (split.front().part >= kNearlyAll && !unexplained) return place_of(split.front().name);
+  if (unexplained && unexplained->part > 1 - kLeastExplained) unexplained.reset();
+  double left = 0;
+  for (Share& share : split) {
+    if (unexplained && share.name == unexplained->name)
+      share.part = std::max(share.part - unexplained->part, 0.0F);
+    if (is_behind(regions_[place_of(share.name)])) share.part = 0;
+    left += share.part;
+  }
+  std::ranges::stable_sort(split, std::greater(), &Share::part);
   std::map<uint16_t, double> held;
-  double left = 1;
-  for (const auto& [name, part] : split) left -= is_behind(regions_[place_of(name)]) ? part : 0;
   std::vector<uint16_t> around_largest;
   for (const Share& share : split) {
     uint16_t place = place_of(share.name);
@@ -133,9 +144,12 @@ uint16_t Translator::place_around(const Split& split) const {
       place = parent->second;
     }
   }
-  const auto sure = std::ranges::find_if(
-      around_largest, [&](uint16_t place) { return held[place] >= kNearlyAll * left; });
-  if (sure != around_largest.end()) return *sure;
+  // The function around all of them may have no region. Then most of the time must do.
+  for (const double least : {kNearlyAll, 0.5}) {
+    const auto sure = std::ranges::find_if(
+        around_largest, [&](uint16_t place) { return held[place] >= least * left; });
+    if (sure != around_largest.end()) return *sure;
+  }
   const auto rest = places_.find({std::string(kOtherWork), RegionKind::kWork});
   return rest != places_.end() ? rest->second : around_largest.back();
 }
@@ -145,18 +159,21 @@ uint16_t Translator::place_around(const Split& split) const {
 uint16_t Translator::open_region(uint32_t ring_region) const {
   uint16_t region = ring_regions_.at(ring_region).unnamed_place;
   const Split* split = split_of(ring_region);
+  std::optional<Share> unexplained;
+  if (split != nullptr) unexplained = naming_->meters[ring_regions_[ring_region].meter].unexplained;
   for (const Naming::Earlier& part : *naming_->earlier) {
-    if (part.meter == kUnknownMeter && ring_regions_[ring_region].is_meter_of_work)
-      split = part.split.get();
+    if (part.meter != kUnknownMeter || !ring_regions_[ring_region].is_meter_of_work) continue;
+    split = part.split.get();
+    unexplained.reset();  // A long visit may be anywhere, also where no sample can show it.
   }
-  if (split != nullptr) region = place_around(*split);
+  if (split != nullptr) region = place_around(*split, unexplained);
   const std::optional<uint32_t> call = naming_->stuck_in;
   return call && regions_[region].name == kOtherWaits ? place_of(*call) : region;
 }
 
 std::vector<RegionCalls> Translator::calls() const {
   std::vector<RegionCalls> sums(regions_.size());
-  for (const auto& [split, calls, leader] : naming_->meters) {
+  for (const auto& [split, calls, leader, unexplained] : naming_->meters) {
     if (calls.count == 0) continue;
     RegionCalls& sum = sums[place_of(split->front().name)];
     sum = {sum.count + calls.count,

@@ -84,6 +84,19 @@ TEST(Translator, WorkIsPlacedWhereItSurelyIsOrWhereALongVisitWasSeen) {
   EXPECT_EQ(translator.open_region(1), 2);
 }
 
+TEST(Translator, WorkIsNotPlacedByWhatSamplesLeaveOpen) {
+  Translator translator({});
+  Naming naming =
+      naming_of({{"main"}, {.name = "pair", .parent = "main"}, {"other work"}, {"apart"}},
+                {{{0, 0.55}, {1, 0.45}}, {{0, 0.97}, {1, 0.03}}, {{1, 0.7}, {3, 0.3}}});
+  naming.meters[0].unexplained = {0, 0.5};
+  naming.meters[1].unexplained = {0, 0.97};
+  learn(translator, {meter(0), meter(1), meter(2)}, naming);
+  EXPECT_EQ(translator.open_region(0), 1);
+  EXPECT_EQ(translator.open_region(1), 0);
+  EXPECT_EQ(translator.open_region(2), 1);
+}
+
 TEST(Translator, AFunctionGivesWayToAWaitOfItsName) {
   const Region wait{"halo", RegionKind::kWait};
   const Naming naming = naming_of({{"halo"},

@@ -3,16 +3,65 @@
 #include <algorithm>
 #include <cmath>
 
-#include "paths/evidence.h"
-
 namespace laggard::paths {
 namespace {
 
 constexpr double kErrors = 3;
 // Time with fewer samples than this for each second had none.
 constexpr double kLeastRate = 0.01;
+// Where a total has left the samples' own by more than chance, it can be that much further off.
+constexpr double kErrorsBeyondSamples = 2;
+
+// A function's idle threads count with it here, since samples do not show those as such.
+Name* counted_as(Name* name) {
+  return name->region.nature == Nature::kIdleThreads && name->made_by != nullptr ? name->made_by
+                                                                                 : name;
+}
 
 }  // namespace
+
+void SampledTime::add(const Evidence& evidence, double ns) {
+  if (!(evidence.expected > 0)) return;
+  const double period_ns = ns / evidence.expected;
+  const auto count = [&](Name* name, double least, double most) {
+    by_name_[name].least_ns += least * period_ns;
+    by_name_[name].most_ns += most * period_ns;
+  };
+  for (const auto& [name, samples] : evidence.running) {
+    if (name == nullptr) continue;
+    count(counted_as(name), counted_as(name) == name ? samples : 0, samples);
+    if (name->whole != nullptr) count(name->whole, samples, samples);
+  }
+  for (const auto& [name, samples] : evidence.beside) count(name, 0, samples);
+}
+
+ByName shares_by_function(const Split& split, Names& names) {
+  ByName shares;
+  for (const auto& [id, part] : split) {
+    Name* name = counted_as(&names.with_id(id));
+    if (is_behind(name->region) || name->region.nature == Nature::kOffProcessor) continue;
+    shares[name] += part;
+    if (name->whole != nullptr) shares[name->whole] += part;
+  }
+  return shares;
+}
+
+void Booking::allow(const ByName& way) {
+  const bool is_first = shares.empty();
+  for (const auto& [name, share] : way) shares.try_emplace(name, is_first ? share : 0, share);
+  for (auto& [name, bounds] : shares) {
+    const auto found = way.find(name);
+    const double share = found != way.end() ? found->second : 0;
+    bounds = {std::min(bounds.first, share), std::max(bounds.second, share)};
+  }
+}
+
+void Uncertainty::add_booked(const Booking& booking) {
+  for (const auto& [name, bounds] : booking.shares) {
+    tallies_[name].booked.least_ns += bounds.first * booking.ns;
+    tallies_[name].booked.most_ns += bounds.second * booking.ns;
+  }
+}
 
 void Uncertainty::add(uint16_t meter, const Split& split, double ns, double samples,
                       double unexplained, Names& names) {
@@ -40,13 +89,25 @@ void Uncertainty::add(uint16_t meter, const Split& split, double ns, double samp
 void Uncertainty::add_range(Name& name, double ns) { tallies_[&name].range_ns += ns; }
 
 // Even a name that had every sample may lack the time of a few that went astray by chance.
-void Uncertainty::report(Names& names) const {
+// A division is kept until samples surely show another, so a function that begins or ends gets
+// more or less than its samples say, by an amount that no rule bounds. It is measured instead.
+void Uncertainty::report(Names& names, const SampledTime& sampled) const {
+  for (const auto& [name, bounds] : sampled.by_name()) {
+    if (!tallies_.contains(name)) names.note_error(*name, bounds.least_ns);
+  }
   for (const auto& [name, tally] : tallies_) {
     const double unseen_ns = kErrors * kErrors * tally.period_ns / (tally.ns + 1);
-    const double chance_ns = std::hypot(kErrors * std::sqrt(tally.variance), unseen_ns);
+    const double chance_ns =
+        std::min(std::hypot(kErrors * std::sqrt(tally.variance), unseen_ns), tally.ns);
     double open_ns = tally.range_ns;
     for (const auto& [meter, ns] : unexplained_ns_) open_ns += tally.meters[meter] ? ns : 0;
-    names.note_error(*name, open_ns + std::min(chance_ns, tally.ns));
+    const auto found = sampled.by_name().find(name);
+    const auto [least_ns, most_ns] =
+        found != sampled.by_name().end() ? found->second : SampledTime::Bounds{};
+    const double departure_ns =
+        std::max(least_ns - tally.booked.least_ns, tally.booked.most_ns - most_ns);
+    names.note_error(*name, std::max(open_ns + chance_ns,
+                                     departure_ns + kErrorsBeyondSamples / kErrors * chance_ns));
   }
 }
 

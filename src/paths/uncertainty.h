@@ -7,9 +7,37 @@
 #include <map>
 #include <unordered_map>
 
-#include "paths/names.h"
+#include "paths/evidence.h"
 
 namespace laggard::paths {
+
+// Each function's time on the processor, as a plain count of one process's samples gives it.
+class SampledTime {
+ public:
+  // With several threads, a function's time lies between the main thread's and that of all.
+  struct Bounds {
+    double least_ns = 0;
+    double most_ns = 0;
+  };
+
+  // The samples of `ns` of work.
+  void add(const Evidence& evidence, double ns);
+  const std::unordered_map<Name*, Bounds>& by_name() const { return by_name_; }
+
+ private:
+  std::unordered_map<Name*, Bounds> by_name_;
+};
+
+// The shares of `split` in the terms of SampledTime.
+ByName shares_by_function(const Split& split, Names& names);
+
+// Time that has been divided in one of several ways.
+struct Booking {  // NOLINT(bugprone-exception-escape): moving a flat_map cannot throw.
+  double ns = 0;
+  boost::container::flat_map<Name*, std::pair<double, double>> shares{};  // The least and the most.
+
+  void allow(const ByName& way);
+};
 
 class Uncertainty {
  public:
@@ -17,11 +45,13 @@ class Uncertainty {
   // may have been that of any name which the meter has at any time.
   void add(uint16_t meter, const Split& split, double ns, double samples, double unexplained,
            Names& names);
+  // What has gone into rows. Unlike the above, this takes each moment once.
+  void add_booked(const Booking& booking);
   // For time whose bounds are known.
   void add_range(Name& name, double ns);
 
   // Tells `names` the error of each.
-  void report(Names& names) const;
+  void report(Names& names, const SampledTime& sampled) const;
 
  private:
   struct Tally {
@@ -29,6 +59,7 @@ class Uncertainty {
     double period_ns = 0;  // Times that.
     double variance = 0;
     double range_ns = 0;
+    SampledTime::Bounds booked{};
     std::bitset<kMaxRegions + 1> meters;
   };
 

@@ -15,7 +15,7 @@ class UncertaintyTest : public testing::Test {
     return names_.id_of(name);
   }
   double stated_ns(size_t region) {
-    uncertainty_.report(names_);
+    uncertainty_.report(names_, sampled_);
     Naming naming;
     names_.describe(naming);
     return static_cast<double>(naming.regions->at(region).sampling_error_ns);
@@ -23,6 +23,7 @@ class UncertaintyTest : public testing::Test {
 
   Names names_;
   Uncertainty uncertainty_;
+  SampledTime sampled_;
 };
 
 TEST_F(UncertaintyTest, HoldsWhatTheSamplesGiveAndLittleMore) {
@@ -51,6 +52,30 @@ TEST_F(UncertaintyTest, TimeThatWasUnexplainedCountsForNamesThatComeLater) {
   uncertainty_.add(1, {{id("b"), 1}}, 5e9, 1e6, 0, names_);
   EXPECT_GE(stated_ns(1), 2e9);
   EXPECT_LT(stated_ns(2), 0.1e9);
+}
+
+TEST_F(UncertaintyTest, TakesInWhatAnOutdatedDivisionHasMoved) {
+  const Split outdated{{id("a"), 1}};
+  for (const char* running : {"a", "a", "b"}) {
+    uncertainty_.add(0, outdated, 1e9, 100, 0, names_);
+    Booking booking{1e9};
+    booking.allow(shares_by_function(outdated, names_));
+    uncertainty_.add_booked(booking);
+    sampled_.add({.expected = 100, .running = all_in(&names_.with_id(id(running)), 100)}, 1e9);
+  }
+  for (const size_t region : {0, 1}) {
+    EXPECT_GE(stated_ns(region), 1e9);
+    EXPECT_LT(stated_ns(region), 1.5e9);
+  }
+}
+
+TEST_F(UncertaintyTest, TakesInEverySplitThatARowMayHaveGoneBy) {
+  Booking booking{1e9};
+  booking.allow(shares_by_function({{id("a"), 1}}, names_));
+  booking.allow(shares_by_function({{id("b"), 0.6F}, {id("a"), 0.4F}}, names_));
+  uncertainty_.add_booked(booking);
+  sampled_.add({.expected = 100, .running = all_in(&names_.with_id(id("a")), 100)}, 1e9);
+  for (const size_t region : {0, 1}) EXPECT_NEAR(stated_ns(region), 0.7e9, 0.1e9);
 }
 
 TEST_F(UncertaintyTest, ChangesTheRegionsSeldom) {

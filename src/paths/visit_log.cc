@@ -67,6 +67,19 @@ std::vector<Span> VisitLog::visits_from(uint64_t first,
   return visits;
 }
 
+std::vector<Pause> VisitLog::pauses_from(uint64_t first,
+                                         const std::bitset<kMaxRegions>& call_meters) const {
+  std::vector<Pause> pauses;
+  for (uint64_t number = std::max(first, oldest()); number < count_; ++number) {
+    if (!call_meters[file_.visits[number % kVisits].meter]) continue;
+    const Span span = visit(number);
+    Pause& pause = pauses.emplace_back(Pause{span.meter, {}, span.begin_ns, span.end_ns});
+    if (const Span work = visit(number - 1); number > 0 && work.end_ns == span.end_ns)
+      pause.work_meter = work.meter;
+  }
+  return pauses;
+}
+
 int64_t VisitLog::whole_since_ns(uint64_t first) const {
   return first < oldest() ? visit(oldest()).begin_ns : 0;
 }

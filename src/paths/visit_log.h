@@ -21,6 +21,14 @@ struct Span {
   double ns() const { return static_cast<double>(end_ns - begin_ns); }
 };
 
+// Time amid a spin that has been booked as work.
+struct Pause {
+  uint16_t call_meter = 0;
+  std::optional<uint16_t> work_meter{};  // None in a region of the program's own.
+  int64_t begin_ns = 0;
+  int64_t end_ns = 0;
+};
+
 class VisitLog {
  public:
   explicit VisitLog(const PathFile& file);
@@ -43,6 +51,7 @@ class VisitLog {
   std::optional<Span> visit_at(int64_t at_ns) const;
   // Those of some meters, from number `first` on, that are still there.
   std::vector<Span> visits_from(uint64_t first, const std::bitset<kMaxRegions>& meters) const;
+  std::vector<Pause> pauses_from(uint64_t first, const std::bitset<kMaxRegions>& call_meters) const;
   // The time from which they are all there.
   int64_t whole_since_ns(uint64_t first) const;
 

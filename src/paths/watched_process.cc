@@ -50,6 +50,9 @@ constexpr double kLargeCallerShare = 0.04;
 // The share may be that of a spell, from so much time on, since the root divides no part late.
 constexpr double kLargeCallerNs = 0.5e9;
 
+// A phase that has waited this long before another calls its routine keeps that time.
+constexpr double kLongAloneNs = 0.25e9;
+
 const Region* own_region(const Purpose& purpose, const std::vector<Region>& own_regions) {
   const auto number = static_cast<size_t>(purpose.within);
   return number < own_regions.size() && !own_regions[number].name.empty() ? &own_regions[number]
@@ -118,6 +121,7 @@ WatchedProcess::WatchedProcess(std::shared_ptr<Exchange> exchange, Host& host)
       looked_ns_(file_->opened_ns) {}
 
 void WatchedProcess::look() {
+  lost_cores_.watch_if_needed(clock_ns(CLOCK_MONOTONIC));
   std::unique_lock lock(exchange_->mutex);
   bool has_new_paths =
       std::exchange(own_regions_, exchange_->own_regions) != exchange_->own_regions;
@@ -141,7 +145,11 @@ void WatchedProcess::look() {
       looked_ns_ - reviewed_ns_ >= std::min(reviewed_ns_ - file_->opened_ns, kLongestReviewNs);
   if (is_reviewed) reviewed_ns_ = looked_ns_;
   has_news_ = is_reviewed;
-  if (has_new_paths || is_reviewed || named_.size() != profile_.uses().size()) find_stretches();
+  const bool has_new_meters = named_.size() != profile_.uses().size();
+  if (has_new_paths || is_reviewed || has_new_meters || has_rising_path()) inform_phases();
+  const bool has_new_phases =
+      std::exchange(phases_version_, paths_.phases().version()) != paths_.phases().version();
+  if (has_new_paths || is_reviewed || has_new_meters || has_new_phases) find_stretches();
   const bool is_calm = profile_.read_meters(std::max(kLeastChange * period_ns_, kSmallestChangeNs));
 
   threads_.look_at_others(open_region, collector_.take_sightings());
@@ -175,9 +183,14 @@ bool WatchedProcess::is_around_own_regions(const Purpose& purpose) const {
 // Making a name takes far longer than finding it, so one process does that for all.
 Stretch& WatchedProcess::stretch_of(Purpose purpose, double ns) {
   const Region* own = own_region(purpose, *own_regions_);
+  const Name* phase =
+      purpose.is_call_on_one_path() ? paths_.divide(purpose.after, ns).phase : nullptr;
+  const std::string within = own != nullptr     ? own->name
+                             : phase != nullptr ? phase->region.name
+                                                : "";
   Stretch& stretch = host_.stretches[boost::hash_value(
-      std::tuple(purpose.activity, purpose.call, own != nullptr ? own->name : "",
-                 paths_.key_of(purpose.before), paths_.key_of(purpose.after)))];
+      std::tuple(purpose.activity, purpose.call, within, paths_.key_of(purpose.before),
+                 paths_.key_of(purpose.after)))];
   if (stretch.name == nullptr || ns > 2 * stretch.named_ns) {
     // Work that has not ended may go anywhere, as work that leads back may.
     if (purpose.after == kNoSite) purpose.after = purpose.before;
@@ -188,12 +201,37 @@ Stretch& WatchedProcess::stretch_of(Purpose purpose, double ns) {
   return stretch;
 }
 
+// A phase that begins late must divide the waits soon, and reviews come ever more rarely.
+bool WatchedProcess::has_rising_path() const {
+  for (size_t meter = 0; meter < informed_.size(); ++meter) {
+    const Meter& now = file_->meters[meter];
+    if (now.purpose.is_call_on_one_path() && static_cast<double>(now.visits) > 2 * informed_[meter])
+      return true;
+  }
+  return false;
+}
+
+void WatchedProcess::inform_phases() {
+  paths_.count_calls();
+  informed_.resize(profile_.uses().size());
+  for (size_t meter = 0; meter < informed_.size(); ++meter) {
+    const Use& use = profile_.uses()[meter];
+    const Meter& now = file_->meters[meter];
+    const double total = use.is_call() ? static_cast<double>(now.visits)
+                                       : static_cast<double>(now.ticks) * file_->ns_per_tick;
+    const double more = total - std::exchange(informed_[meter], total);
+    if (!use.is_call() && more > 0) paths_.count_work(use.purpose.before, use.purpose.after, more);
+  }
+  paths_.phases().add_time(
+      static_cast<double>(looked_ns_ - std::exchange(informed_ns_, looked_ns_)));
+}
+
 void WatchedProcess::find_stretches() {
   std::vector<Use>& uses = profile_.uses();
   named_.resize(uses.size());
   naming_.meters.resize(uses.size());
-  // A call's meter is for all paths that give it one name. The work that leads there shows the main
-  // one.
+  // A call's shared meter is for all paths that give it one name. The work that leads there shows
+  // the main one.
   boost::container::flat_map<CallPaths::CallKey, std::pair<double, uint16_t>> main_paths;
   const auto main_path = [&](uint16_t site) -> auto& {
     return main_paths[paths_.key_of_call(site)];
@@ -210,9 +248,13 @@ void WatchedProcess::find_stretches() {
     Purpose purpose = use.purpose;
     double ns = use.read_ns;
     if (is_around_own_regions(purpose)) purpose.before = purpose.after = 0;
-    if (use.is_call() && purpose.after < kMaxSites && (ns = main_path(purpose.after).first) > 0)
+    if (use.is_call() && !purpose.is_call_on_one_path() && purpose.after < kMaxSites &&
+        (ns = main_path(purpose.after).first) > 0)
       purpose.after = main_path(purpose.after).second;
     Stretch& stretch = stretch_of(purpose, ns);
+    if (use.is_call())
+      place_undivided(meter, *(use.stretch != nullptr ? use.stretch : &stretch)->name,
+                      purpose.after, ns);
     const uint16_t leader = use.is_call() || !given_shares_.empty()
                                 ? meter
                                 : leaders.emplace(&stretch, meter).first->second;
@@ -223,6 +265,21 @@ void WatchedProcess::find_stretches() {
     use.past = {};
     use.present.evidence = {};
   }
+}
+
+// The plain name of a divided wait keeps its small phases, so it lies around them all. But if one
+// phase had long been alone, the name has mostly that one's time.
+void WatchedProcess::place_undivided(size_t meter, Name& wait, uint16_t site, double seen_ns) {
+  if (wait.undivided != nullptr) return;
+  const Use& use = profile_.uses()[meter];
+  // Only an instruction's first site can have had the shared meter to itself.
+  const CallPaths::Division first = paths_.divide(use.purpose.after, 0);
+  const bool was_alone =
+      first.around_all != nullptr && use.stretch != nullptr && use.read_ns >= kLongAloneNs;
+  Name* parent = was_alone ? first.phase : paths_.divide(site, seen_ns).around_all;
+  if (is_placed_[meter] == (parent != nullptr)) return;
+  is_placed_.flip(meter);
+  names_.place(wait, parent, was_alone ? use.read_ns : 0);
 }
 
 void WatchedProcess::note_idleness() {
@@ -261,6 +318,25 @@ void WatchedProcess::note_wait_behind(const ThreadWatch::Behind& behind) {
   }
 }
 
+// Those pauses are named as the call around them is.
+void WatchedProcess::note_lost_cores() {
+  using Kind = Naming::Earlier::Kind;
+  const uint64_t first = std::exchange(next_pause_, log_.count());
+  has_lost_cores_ = false;
+  if (!lost_cores_.is_watching()) return;
+  std::bitset<kMaxRegions> calls;
+  for (size_t meter = 0; meter < named_.size(); ++meter)
+    calls[meter] = profile_.uses()[meter].is_call();
+  for (const Pause& pause : lost_cores_.find(log_.pauses_from(first, calls))) {
+    const int16_t within = profile_.uses()[pause.call_meter].purpose.within;
+    if (!pause.work_meter && within == kNoRegion) continue;
+    history_.settle({pause.work_meter.value_or(within), pause.begin_ns, pause.end_ns,
+                     pause.work_meter ? Kind::kVisit : Kind::kBehind,
+                     naming_.meters[pause.call_meter].split});
+    has_lost_cores_ = has_new_history_ = true;
+  }
+}
+
 bool WatchedProcess::sleeps() const {
   return threads_.idleness().asleep_ns() > kLeastDoubt * period_ns_ &&
          !collector_.is_memory_refused();
@@ -293,7 +369,9 @@ Name* WatchedProcess::name_of(const Purpose& purpose, double ns, bool may_leave)
     return names_.intern({other_region(RegionKind::kWait)});
   const std::string call = kCallNames[purpose.call];
   if (own != nullptr) return names_.intern({wait_in(call, own)});
-  return names_.intern(paths_.name_of_call(call, purpose.after, ns));
+  Name* wait = names_.intern(paths_.name_of_call(call, purpose.after, ns));
+  Name* phase = purpose.is_call_on_one_path() ? paths_.divide(purpose.after, ns).phase : nullptr;
+  return phase != nullptr ? names_.wait_in_phase(*wait, *phase) : wait;
 }
 
 // A region has one nature. Where that must tell of a GPU, another region says what was refused.
@@ -384,6 +462,40 @@ void WatchedProcess::count_error(const Spell& spell, Uncertainty& uncertainty) {
   uncertainty.add(spell.span.meter, *spell.split, spell.ns,
                   spell.is_one_visit ? spell.evidence.expected + spell.evidence.behind : INFINITY,
                   spell.unexplained, names_);
+  if (!spell.is_one_visit) return;
+  Booking booking{spell.ns};
+  booking.allow(shares_by_function(*spell.split, names_));
+  uncertainty.add_booked(booking);
+}
+
+// The spells that it overlaps count by their lengths.
+ByName WatchedProcess::shares_of(const Span& span) {
+  ByName shares;
+  double left = 1;
+  const auto add = [&](const Split& split, double weight) {
+    for (const auto& [name, share] : shares_by_function(split, names_))
+      shares[name] += weight * share;
+    left -= weight;
+  };
+  for (const Spell& spell : profile_.unsettled()) {
+    const Span both{span.meter, std::max(span.begin_ns, spell.span.begin_ns),
+                    std::min(span.end_ns, spell.span.end_ns)};
+    if (!spell.is_one_visit && spell.span.meter == span.meter && both.ns() > 0)
+      add(*spell.split, both.ns() / span.ns());
+  }
+  if (left > 0) add(*naming_.meters[span.meter].split, left);
+  return shares;
+}
+
+// A row goes by the split that holds when it is sent, which may be that of any look until then.
+void WatchedProcess::follow_unsent() {
+  std::erase_if(unsent_, [&](Unsent& time) {
+    if (has_news_ || time.booking.shares.empty()) time.booking.allow(shares_of(time.span));
+    const bool is_sent = time.span.end_ns <= std::max(good_through_ns_, looked_ns_ - kSettlingNs);
+    if (is_sent) uncertainty_.add_booked(time.booking);
+    return is_sent;
+  });
+  if (doubt_ < kLeastDoubt) good_through_ns_ = looked_ns_;
 }
 
 void WatchedProcess::state_errors() {
@@ -392,11 +504,17 @@ void WatchedProcess::state_errors() {
     if (use.is_call() || use.purpose.within != kNoRegion) continue;
     uncertainty_.add(meter, *naming_.meters[meter].split, use.recent_ns,
                      samples_a_ns_ * use.recent_ns, named_[meter].doubt.unexplained, names_);
+    if (use.recent_ns > 0)
+      unsent_.push_back(
+          {{static_cast<uint16_t>(meter), profile_.credited_before_ns(), profile_.credited_ns()},
+           {use.recent_ns}});
   }
+  follow_unsent();
   if (!has_news_) return;
   Uncertainty so_far = uncertainty_;
+  for (const Unsent& time : unsent_) so_far.add_booked(time.booking);
   for (const Spell& spell : profile_.unsettled()) count_error(spell, so_far);
-  so_far.report(names_);
+  so_far.report(names_, profile_.sampled());
 }
 
 void WatchedProcess::name_earlier() {
@@ -487,6 +605,7 @@ void WatchedProcess::offer_names() {
       Name& name = names_.with_id(id);
       shares[&name] += part * share;
       if (name.whole != nullptr) shares[name.whole] += part * share;
+      if (name.undivided != nullptr && !name.number) shares[name.undivided] += part * share;
       if (part * use.present.ns >= std::max(kLargeCallerNs, kLargeCallerShare * spell_ns))
         ++large_in_spell[&name];
     }
@@ -497,10 +616,12 @@ void WatchedProcess::offer_names() {
     if (is_around_own_regions(use.purpose)) shares[use.stretch->outer] = 1;
   }
   const bool is_too_early = doubt_ >= kLeastDoubt && 2 * age_ns < kSettlingNs && !ended_;
+  const auto meters = static_cast<size_t>(std::ranges::count_if(
+      profile_.uses(), [](const Use& use) { return !use.purpose.is_call_on_one_path(); }));
   ByName large_callers;
   for (const auto& [name, share] : shares) {
-    const bool is_wanted = name->region.kind == RegionKind::kWait &&
-                           (named_.size() <= kFewMeters ||
+    const bool is_wanted = name->region.kind == RegionKind::kWait && name->undivided == nullptr &&
+                           (meters <= kFewMeters ||
                             (!name->region.parent.empty() && names_.region_count() < kFewRegions));
     if (name->whole == nullptr) names_.offer(*name, is_wanted ? 1 : std::min(share, 1.0));
     const bool is_large =
@@ -524,6 +645,7 @@ void WatchedProcess::name_meters() {
     Named& named = named_[meter];
     if (const std::optional<uint16_t> leader = naming_.meters[meter].leader) {
       naming_.meters[meter].split = naming_.meters[*leader].split;
+      naming_.meters[meter].unexplained = naming_.meters[*leader].unexplained;
       named = {};
       continue;
     }
@@ -538,6 +660,11 @@ void WatchedProcess::name_meters() {
       if (const auto given = given_shares_.find(meter);
           given != given_shares_.end() && !use.is_call())
         naming_.meters[meter].split = split_of(given->second, *use.stretch->outer);
+      naming_.meters[meter].unexplained.reset();
+      if (!use.is_call() && named.doubt.unexplained > 0) {
+        naming_.meters[meter].unexplained = {names_.id_of(*use.stretch->outer),
+                                             static_cast<float>(named.doubt.unexplained)};
+      }
       has_news_ = true;
     }
     if (use.is_call() && use.visits > 0) {
@@ -555,6 +682,7 @@ void WatchedProcess::name_meters() {
                                 share);
   }
   doubt_ = std::max(doubt_, error);
+  note_lost_cores();
   name_earlier();
   state_errors();
   if (collector_.period_ns() == 0) doubt_ = 0;
@@ -570,8 +698,8 @@ int64_t WatchedProcess::hand_over() {
   if (has_news_ || naming_.regions != regions)
     exchange_->naming = std::make_shared<Naming>(naming_);
   if (doubt_ < kLeastDoubt)
-    exchange_->good_through_ns =
-        (works ? log_.present().begin_ns : looked_ns_) + (others_wait() ? 0 : kSameBeatNs);
+    exchange_->good_through_ns = (works ? log_.present().begin_ns : looked_ns_) +
+                                 (others_wait() || has_lost_cores_ ? 0 : kSameBeatNs);
   if (ended_) exchange_->good_through_ns = INT64_MAX;
   const int64_t age_ns = looked_ns_ - file_->opened_ns;
   if (has_more_stacks_) return kHurriedLookNs;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "paths/gpu_use.h"
+#include "paths/lost_cores.h"
 #include "paths/thread_watch.h"
 #include "paths/uncertainty.h"
 #include "paths/work_profile.h"
@@ -60,9 +61,18 @@ class WatchedProcess {
     Doubt doubt{};
   };
 
+  // Usual visits whose rows may not have been sent.
+  struct Unsent {  // NOLINT(bugprone-exception-escape): moving a flat_map cannot throw.
+    Span span;
+    Booking booking;
+  };
+
   bool is_around_own_regions(const Purpose& purpose) const;
   Stretch& stretch_of(Purpose purpose, double ns);
+  bool has_rising_path() const;
+  void inform_phases();
   void find_stretches();
+  void place_undivided(size_t meter, Name& wait, uint16_t site, double seen_ns);
   bool others_wait() const { return threads_.others_wait(); }
   void note_idleness();
   void note_wait_behind(const ThreadWatch::Behind& behind);
@@ -73,7 +83,10 @@ class WatchedProcess {
   // An unfinished visit has no `use`.
   SharedSplit name_spell(const Spell& spell, const Use* use, Doubt& doubt);
   void bridge_absence();
+  void note_lost_cores();
   void count_error(const Spell& spell, Uncertainty& uncertainty);
+  ByName shares_of(const Span& span);
+  void follow_unsent();
   void state_errors();
   void name_earlier();
   void offer_names();
@@ -89,6 +102,9 @@ class WatchedProcess {
   CallPaths paths_;
   SampleCollector collector_;
   GpuUse gpu_use_;
+  LostCores lost_cores_{*file_, pid_, thread_};
+  uint64_t next_pause_ = 0;      // A place in the log.
+  bool has_lost_cores_ = false;  // Since the look before.
   Uncertainty uncertainty_;
   History history_;
   WorkProfile profile_;
@@ -102,12 +118,19 @@ class WatchedProcess {
   bool has_news_ = false;
   bool has_new_history_ = true;
   uint32_t stacks_seen_ = 0;
+  uint64_t phases_version_ = 0;
+  // How far inform_phases() has got, in time and in each meter.
+  int64_t informed_ns_ = file_->opened_ns;
+  std::vector<double> informed_;        // The time of work, and the visits of a call.
+  std::bitset<kMaxRegions> is_placed_;  // The meters for which place_undivided() has done so.
   int64_t looked_ns_;
   double period_ns_ = 0;  // Since the look before, like the next.
   double samples_a_ns_ = 0;
   int64_t reviewed_ns_ = 0;
   double doubt_ = 0;
   std::vector<Named> named_;
+  std::vector<Unsent> unsent_;
+  int64_t good_through_ns_ = 0;  // The last look that left no doubt.
   Naming naming_;
 };
 

@@ -137,6 +137,7 @@ Evidence WorkProfile::gather(Span span, double ns, double visits, const Stretch&
   collector_.move_samples(
       span, /*is_repeated=*/visits > 1 && evidence.expected < kSamplesOfEvenVisit * visits,
       evidence);
+  sampled_.add(evidence, ns - behind_ns);
   return evidence;
 }
 
@@ -253,6 +254,7 @@ std::vector<Spell> WorkProfile::take_settled() {
 
 void WorkProfile::credit_samples(double weight, Stretch& open) {
   weight_ = weight;
+  credited_before_ns_ = credited_ns_;
   meter_of_ended_.reset();
   std::vector<Span> usual = log_.visits_from(next_visit_, changed_);
   std::erase_if(usual, [&](const Span& visit) {
@@ -270,9 +272,11 @@ void WorkProfile::credit_samples(double weight, Stretch& open) {
     worked_ns_ += use.stretch->usual.visit_ns > 0 ? use.recent_ns : 0;
     usual_ns_ += use.recent_visits * use.stretch->usual.visit_ns;
   }
-  const bool lasts = log_.purpose().activity != Activity::kCall &&
-                     log_.present().ns() >= kUnfinishedNs && log_.present().meter < uses_.size() &&
-                     file_.ran_until_ns == 0;
+  // The time from a death to this look must not make a usual visit a long one with no samples.
+  Span lived = log_.present();
+  lived.end_ns = std::min(lived.end_ns, collector_.ended_ns());
+  const bool lasts = log_.purpose().activity != Activity::kCall && lived.ns() >= kUnfinishedNs &&
+                     log_.present().meter < uses_.size() && file_.ran_until_ns == 0;
   // What was taken for work can turn out to have been a nap, or a poll of a spin.
   was_no_visit_ = last_goes_on_ && !(lasts && goes_on_in(log_.present())) &&
                   log_.whole_since_ns(next_visit_) == 0;

@@ -8,6 +8,7 @@
 #include "paths/idleness.h"
 #include "paths/sample_collector.h"
 #include "paths/stretch.h"
+#include "paths/uncertainty.h"
 
 namespace laggard::paths {
 
@@ -56,6 +57,8 @@ class WorkProfile {
   // Whether it has instead proved to be waiting.
   bool was_no_visit() const { return was_no_visit_; }
   int64_t credited_ns() const { return credited_ns_; }
+  int64_t credited_before_ns() const { return credited_before_ns_; }  // At the look before.
+  const SampledTime& sampled() const { return sampled_; }
 
  private:
   bool stands_out(const Span& visit) const;
@@ -74,6 +77,7 @@ class WorkProfile {
   SampleCollector& collector_;
   const Idleness& idleness_;
 
+  SampledTime sampled_;
   std::vector<Use> uses_;
   std::vector<std::pair<double, double>> read_;  // Each one's time and visits, as of the log.
   std::deque<Spell> unsettled_;
@@ -83,6 +87,7 @@ class WorkProfile {
   // The first visit that has not been credited, and a time before its beginning.
   uint64_t next_visit_;
   int64_t credited_ns_;
+  int64_t credited_before_ns_ = 0;
   // These are of the present look.
   std::bitset<kMaxRegions> changed_;  // The meters whose visits are worth reading.
   std::optional<uint16_t> meter_of_ended_;

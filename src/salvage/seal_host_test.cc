@@ -96,7 +96,7 @@ TEST_F(SealHost, WritesNothingOfAProgramsStackToDisk) {
   const auto file = std::make_unique<paths::PathFile>();
   file->magic = paths::kPathFileMagic;
   file->stacks_copied = 1;
-  std::memcpy(&file->sites[0].pc, "a caller", 8);
+  std::memcpy(static_cast<void*>(&file->sites[0]), "a caller", 8);
   for (paths::StackCopy& stack : file->stacks) std::memcpy(&stack.stack[9], "password", 8);
   const auto read = [&](const std::string&) {
     return std::string(reinterpret_cast<const char*>(file.get()), sizeof *file);

@@ -85,6 +85,18 @@ static APART void two_callers(void) {
   for (int round = 0; round < 2 * kRounds; ++round) dynamics(), mixing();
 }
 
+/* Rank 0 waits in one phase and rank 1 in the other, through two layers that they share. */
+static APART void halo(void) { sum_up(), sink = 7; }
+static APART void transport(void) { usleep(rank == 1 ? 1000 * kLongMs : 0), halo(), sink = 8; }
+static APART void reflux(void) { usleep(rank == 0 ? 1000 * kLongMs : 0), halo(), sink = 9; }
+static APART void shared_halo(void) {
+  for (int round = 0; round < 2 * kRounds; ++round) transport(), reflux();
+}
+static APART void late_halo(void) {
+  for (int round = 0; round < 3 * kRounds; ++round) transport();
+  for (int round = 0; round < 4 * kRounds; ++round) reflux();
+}
+
 /* The second library is loaded where the first one lay. */
 static APART void plug_ins(void) {
   for (int second = 0; second < 2; ++second) {
@@ -244,6 +256,8 @@ int main(int argc, char** argv) {
   RUN_IF_NAMED(blocked);
   RUN_IF_NAMED(clock_reads);
   RUN_IF_NAMED(two_callers);
+  RUN_IF_NAMED(shared_halo);
+  RUN_IF_NAMED(late_halo);
   RUN_IF_NAMED(plug_ins);
 #ifdef _OPENMP
   RUN_IF_NAMED(uneven_threads);

@@ -2,7 +2,7 @@
 """A function that runs for only a second or so gets part of its neighbours' time, beyond its stated error.
 
 Promise: a sampled region has the most by which a rank's total in it may be off (docs/mpi-and-kokkos.md).
-Trigger: one rank runs 16 functions one after another, each for 10 steps of 130 ms, and shares its core. It shows
+Trigger: one rank runs 16 functions one after another, each for 10 steps of 130 ms, and shares its core. It showed
 in some runs. CONTROL=1 runs them all in each step.
 """
 import json

@@ -9,7 +9,7 @@ import os
 import subprocess
 import sys
 
-from lib.programs import CONTROL, build, figures, mpirun, of_kind, run, seconds, show, verdict
+from lib.programs import CONTROL, build, figures, mpirun, of_kind, rows, run, seconds, show, verdict
 
 build(
     r"""
@@ -47,4 +47,8 @@ print(done.stderr)
 sums, waited = seconds(0), figures(done.stdout)["waited"]
 show(sums)
 wait = of_kind(sums, "wait")
-verdict(wait > 0.9 * waited, f"rank 0 to have {waited:.2f} s of waits", f"{wait:.2f} s")
+# By then the agent has the kernel record the rank's switches.
+late_work = sum(int(row["ns"] or 0) for row in rows()
+                if row["rank"] == "0" and row["kind"] == "work" and int(row["first_step"]) >= 50) / 1e9
+verdict(wait > 0.9 * waited and late_work < 0.01 * waited,
+        f"rank 0 to have {waited:.2f} s of waits, and no work in the second half", f"{wait:.2f} s, and {late_work:.2f} s")
