@@ -51,4 +51,4 @@ wait = of_kind(sums, "wait")
 late_work = sum(int(row["ns"] or 0) for row in rows()
                 if row["rank"] == "0" and row["kind"] == "work" and int(row["first_step"]) >= 50) / 1e9
 verdict(wait > 0.9 * waited and late_work < 0.01 * waited,
-        f"rank 0 to have {waited:.2f} s of waits, and no work in the second half", f"{wait:.2f} s, and {late_work:.2f} s")
+        f"rank 0 to have {waited:.2f} s of waits, and no work late on", f"{wait:.2f} s, and {late_work:.2f} s")
