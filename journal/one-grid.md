@@ -18,3 +18,7 @@ was busy for over 40 ms and 1% past a tick's end makes a gap of the ticks on bot
 
 **The price.** Where a host's calendar is wrong and its ring also hears the run's clock late, ticks that used to be saved shifted are now a gap. That was 6 of 400
 simulated runs with timed ranks, whose calendars are hours apart, and 2 of 300 with right calendars, in both of which a node's steady clock had jumped.
+
+**What failed.** With right calendars, 2 simulated runs in 1,000 still had such a gap. An aggregator that had just started knew the run's clock only from a
+message that was 3 or 4 s late, and answered an agent's hello at once. To trust the calendar then would shift the ticks of a host whose calendar is really ahead.
+So the agent waits up to 15 s for the clock to catch up with a ring's calendar, if that ring's ticks would not fit otherwise.

@@ -46,7 +46,9 @@ void Agent::adopt_rings() {
   for (Source& source : std::exchange(newcomers_, {})) {
     Ring* ring = source.ring.get();
     // A reader of its segment has placed a sealed ring on the run's clock, perhaps elsewhere.
-    if ((source.is_sealed || !fresh_clock_.is_fresh()) && ring->status().awaits_run_clock) {
+    if (const RingStatus first = ring->status();
+        (source.is_sealed && first.awaits_run_clock) ||
+        !fresh_clock_.suits(first, plan_.clock(), io_.now())) {
       newcomers_.push_back(std::move(source));
       continue;
     }

@@ -11,7 +11,9 @@ namespace laggard::tree {
 
 class FreshClock {
  public:
-  bool is_fresh() const { return is_fresh_; }
+  bool is_fresh() const { return fresh_at_.has_value(); }
+  // Whether that ring may be told what the clock shows now.
+  bool suits(const RingStatus& status, const RunClock& clock, net::Time now) const;
   // Takes the answer to a hello. Returns whether that has made the clock fresh.
   bool time_round_trip(net::Time sent_at, net::Time now);
 
@@ -19,7 +21,7 @@ class FreshClock {
   // A reading counts if its round trip was this short. That doubles with each that was not.
   net::Time longest_round_trip_ = kClocksAgree;
   net::Time missed_at_ = net::Time::min();
-  bool is_fresh_ = false;
+  std::optional<net::Time> fresh_at_;
 };
 
 // If every role has restarted, only the rings still know the run's clock: to within a tick.

@@ -92,6 +92,8 @@ class ProcessRing final : public Ring {
     if (has_clock() && pieces_.finished() && !schedule().by_clock()) status.tail = tail();
     if (process_state_ != ProcessState::kRunning) status.ending = ending(status.steps);
     status.awaits_run_clock = has_clock() && !base_ns_;
+    if (status.awaits_run_clock && tick_ns_at(longest_level()) > 2 * kTicksAgreeNs)
+      status.clock_by_calendar_ns = process_->now_ns() + status.unix_ahead_ns + kRunClockOriginNs;
     if (base_ns_) status.run_clock_ns = process_->now_ns() + pieces_.start().drift_ns + *base_ns_;
     return status;
   }
@@ -198,6 +200,10 @@ class ProcessRing final : public Ring {
     return highest;
   }
 
+  uint32_t longest_level() const {
+    return std::max(level_from(pieces_.tail()), pieces_.start().tick_level);
+  }
+
   // On the ring's clock: no call that began before then can still book time.
   int64_t last_known_ns() const {
     return alive_ns_ + pieces_.start().drift_ns -
@@ -212,9 +218,8 @@ class ProcessRing final : public Ring {
   // ticks, and go on fitting if those are nearly the run's. Drift then makes up the difference.
   int64_t base_near(int64_t offset_ns) {
     pieces_.refresh();
-    const uint32_t level = std::max(level_from(pieces_.tail()), pieces_.start().tick_level);
     const int64_t apart_ns = offset_ns - state_->base_ns % tick_ns_at(kTickLevels - 1);
-    const int64_t beside_ns = beside_ticks(apart_ns, level);
+    const int64_t beside_ns = beside_ticks(apart_ns, longest_level());
     return offset_ns -
            (std::abs(beside_ns) <= kTicksAgreeNs ? beside_ns : beside_ticks(apart_ns, 0));
   }

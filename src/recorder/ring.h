@@ -68,6 +68,8 @@ struct RingStatus {
   // What the run's clock must be showing, if an earlier agent has told the ring. Once the process
   // has ended, that may rest on the calendar.
   std::optional<int64_t> run_clock_ns{};
+  // What it has taken that clock to show so far, if its ticks are too long to fit just any other.
+  std::optional<int64_t> clock_by_calendar_ns{};
   // It has finished, and after the last step that it marked came time that ticks would hold. That
   // may be in a last row, or in none.
   enum class Tail : uint8_t { kNone, kInLastRow, kAfterRows } tail = Tail::kNone;
