@@ -10,7 +10,6 @@ It needs no outage if the leaving rank began later, and ends within a beat after
 
 **Fix** A piece of two ticks now makes a gap too, as longer ones did, unless ticks are of 20 ms or less.
 
-**Still open** The gap. To lengthen the ticks would lose the rows of the host that left, and to share a piece out
-[saves times that never were](late_agent_shifts_long_ticks.md). Not tried: the leaf could add up those rows to longer ticks.
+**Second fix** The gap stayed, since longer ticks would have lost the rows of the host that left. A [segment](../segments.md) has that host's pieces, so they are cut anew.
 
-**Test** `ends/drained_host_keeps_ticks_too_short` and `ends/drained_host_at_a_doubling_makes_a_gap`, which are expected to fail; `ends/drained_host_doubles_anothers_ticks`; `TickTest.APieceOfTwoTicksIsNeitherOfThem`.
+**Test** `ends/drained_host_keeps_ticks_too_short` and `ends/drained_host_at_a_doubling_makes_a_gap`; `ends/drained_host_doubles_anothers_ticks`; `TickTest.APieceOfTwoTicksIsNeitherOfThem`.

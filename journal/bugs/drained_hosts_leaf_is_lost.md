@@ -9,7 +9,7 @@ steps were a gap, of which only ten had rows of that host.
 
 **Fix** Once the agent of such ranks stops or falls silent, the ledger lists them as *leaving*, with the place where they ended in their own
 steps and on the run's clock. A new leaf waits for their rows only up to there, under any schedule, and takes the agent's word if that returns.
-It costs about 30 bytes and its name for each finished host in each record until then, and one record without steps. The rows that the leaf had are still a gap.
+It costs about 30 bytes and its name for each finished host in each record until then, and one record without steps. The rows that the leaf had were still a gap, until [segments](../segments.md).
 
 **Test** `ends/drained_hosts_leaf_is_lost`, which fails before the fix;
 `TileBufferTest.ANewLeafWaitsForALeavingRankOnlyUpToItsEndAndStillTakesItsRows`.

@@ -6,6 +6,6 @@
 
 **Cause** Another aggregator may win the lapsed lease. It takes the old root for dead and moves its tiles, whose rows were nowhere else.
 
-**Still open** It was found too late for a fix to be tried. A leaf could keep such rows until they are settled, and get its tile back.
+**Fix** The agent seals those rows in a [segment](../segments.md) on two stores, so no leaf has the only copy.
 
-**Test** `ends/store_outage_drops_a_drained_hosts_rows`, which is expected to fail.
+**Test** `ends/store_outage_drops_a_drained_hosts_rows`; `GivenBackHost.*` in the simulation.

@@ -11,7 +11,6 @@
 #include "model/error.h"
 #include "model/life.h"
 #include "salvage/old/converter.h"
-#include "segment/segment_ring.h"
 
 namespace laggard::salvage {
 namespace {
@@ -27,13 +26,9 @@ bool is_own(const fs::path& folder) {
   return stat(folder.c_str(), &status) == 0 && status.st_uid == geteuid();
 }
 
-const segment::stored::Process& stored_of(const KeptRows::Process& kept) {
-  return kept.segment->head().processes(static_cast<int>(kept.place));
-}
-
 // A host may have sealed a rank while it ran, and again after its end.
 auto worth_of(const KeptRows::Process& kept) {
-  const segment::stored::Process& process = stored_of(kept);
+  const segment::stored::Process& process = kept.stored();
   return std::tuple(process.life().has_end(), kept.doubt.empty(), process.own_steps(),
                     process.end_ns());
 }
@@ -104,7 +99,6 @@ void KeptRows::add(const Segment::Shared& segment, const std::string& where,
           fmt::format("{} is damaged, so some steps are gaps; copy that file again", where);
     }
     ranks_ = segment->head().ranks();
-    if (!run_clock_ahead_ns_) run_clock_ahead_ns_ = segment::run_clock_ahead_ns(process);
     if (process.has_freed()) {
       const Mark so_far = freed_.value_or(Mark{});
       freed_ = {std::max(so_far.own_steps, process.freed().own_steps()),
@@ -141,7 +135,7 @@ Segment::Shared KeptRows::hold(std::string bytes) {
 
 bool KeptRows::has_ends_of(RankRange ranks) const {
   const auto is_final = [](const auto& entry) {
-    return stored_of(entry.second).life().has_end() && entry.second.doubt.empty();
+    return entry.second.stored().life().has_end() && entry.second.doubt.empty();
   };
   return std::count_if(processes_.lower_bound(ranks.first), processes_.lower_bound(ranks.end()),
                        is_final) == ranks.count;
@@ -152,10 +146,6 @@ std::string KeptRows::doubt() const {
     if (!kept.doubt.empty()) return kept.doubt;
   }
   return {};
-}
-
-int64_t KeptRows::run_clock_ahead_ns() const {
-  return run_clock_ahead_ns_.value_or(kRunClockOriginNs);
 }
 
 bool KeptRows::have_freed_past(const Schedule& schedule, uint64_t step) const {

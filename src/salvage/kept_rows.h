@@ -27,6 +27,10 @@ class KeptRows {
     size_t place = 0;
     // Why it is not to be trusted in full, if so. A sound copy may yet come.
     std::string doubt;
+
+    const segment::stored::Process& stored() const {
+      return segment->head().processes(static_cast<int>(place));
+    }
   };
 
   KeptRows() = default;
@@ -55,8 +59,6 @@ class KeptRows {
   const std::string& run() const { return run_; }
   const std::string& identity() const { return identity_; }
   const std::vector<std::string>& settings() const { return settings_; }
-  // The run's clock less the calendar.
-  int64_t run_clock_ahead_ns() const;
 
   // A ring frees only what the stores hold, so it is a witness of how much they saved.
   bool have_freed_anything() const { return freed_.has_value(); }
@@ -70,7 +72,6 @@ class KeptRows {
   std::string identity_;
   std::string identified_by_;
   std::vector<std::string> settings_;
-  std::optional<int64_t> run_clock_ahead_ns_;
   std::optional<Mark> freed_;
 
   uint64_t held_bytes_ = 0;

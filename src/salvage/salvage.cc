@@ -7,6 +7,7 @@
 #include <map>
 #include <utility>
 
+#include "salvage/placing.h"
 #include "salvage/sealed_rows.h"
 #include "salvage/settings.h"
 #include "store/continued_log.h"
@@ -41,7 +42,8 @@ class StillTime final : public net::Io {
 // One aggregator that has every node of the tree, and is its root.
 class Tree final : tree::Outbox {
  public:
-  Tree(const KeptRows& rows, store::LogWriter& log) : log_(log), ranks_(rows.ranks()) {
+  Tree(const KeptRows& rows, store::LogWriter& log)
+      : log_(log), ranks_(rows.ranks()), rings_(open_rings(rows)) {
     net::Cluster cluster;
     cluster.aggregators = {"here"};
     cluster.run = rows.run();
@@ -53,7 +55,8 @@ class Tree final : tree::Outbox {
     settings.least_resting_ranks = UINT32_MAX;
     root_ = std::make_shared<tree::Root>(time_, static_cast<Outbox&>(*this), log, timeout_, cluster,
                                          settings, 0, plan_, /*follows_rival=*/false);
-    open_rings(rows);
+    plan_.clock().hear(kRunClockOriginNs, time_.now());
+    for (const segment::SegmentRing& ring : rings_) plan_.clock().hear(ring.last_ns(), time_.now());
     wire::HeartbeatReply reply;
     reply.set_ranks(ranks_);
     root_->take_reply(reply);
@@ -94,15 +97,6 @@ class Tree final : tree::Outbox {
   };
 
   uint64_t records() const { return log_.last_saved() ? log_.last_saved()->header.index + 1 : 0; }
-
-  void open_rings(const KeptRows& rows) {
-    int64_t last_ns = kRunClockOriginNs;
-    for (const auto& [rank, kept] : rows.processes()) {
-      rings_.emplace_back(kept.segment, kept.place, rows.run_clock_ahead_ns());
-      last_ns = std::max(last_ns, rings_.back().last_ns());
-    }
-    plan_.clock().hear(last_ns, time_.now());
-  }
 
   void give_rows(bool only_names = false) {
     if (!plan_.has_tree()) return;
@@ -193,12 +187,12 @@ class Tree final : tree::Outbox {
 
   store::LogWriter& log_;
   const uint32_t ranks_;
+  std::deque<segment::SegmentRing> rings_;
   StillTime time_;
   tree::Plan plan_{1};
   tree::FailureTimeout timeout_;
   tree::OwnedNodes nodes_{time_, *this, plan_, 0};
   std::shared_ptr<tree::Root> root_;
-  std::deque<segment::SegmentRing> rings_;  // By rank.
   std::deque<wire::Message> messages_;
   std::vector<Job> jobs_;
   uint64_t heartbeats_ = 0;

@@ -16,7 +16,7 @@ namespace wire = tree::wire;
 RingStatus status_under(const tree::Plan& plan, segment::SegmentRing& ring) {
   ring.follow(plan.schedule(), 0);
   ring.release(plan.released());
-  const RingStatus status = ring.status();
+  RingStatus status = ring.status();
   ring.rest();
   return status;
 }

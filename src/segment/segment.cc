@@ -13,7 +13,7 @@
 
 namespace laggard::segment {
 
-Segment::Shared Segment::of_bytes(std::shared_ptr<const std::string> bytes) {
+Segment::Shared Segment::of_bytes(const std::shared_ptr<const std::string>& bytes) {
   const auto read = [bytes](uint64_t offset, uint64_t count) {
     return bytes->substr(std::min<uint64_t>(offset, bytes->size()), count);
   };

@@ -23,7 +23,7 @@ class Segment {
 
   // These three throw Error unless one of its heads is sound, and of a version that this one reads.
   Segment(Read read, uint64_t size);
-  static Shared of_bytes(std::shared_ptr<const std::string> bytes);
+  static Shared of_bytes(const std::shared_ptr<const std::string>& bytes);
   static Shared of_file(const std::filesystem::path& path);
 
   const stored::Head& head() const { return head_; }

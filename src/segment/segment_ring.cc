@@ -26,11 +26,6 @@ bool awaits_run_clock(const stored::Process& process) {
          process.pace().windows() != static_cast<uint32_t>(Windows::kSteps);
 }
 
-std::optional<int64_t> run_clock_ahead_ns(const stored::Process& process) {
-  if (!process.has_base_ns()) return std::nullopt;
-  return process.end_ns() + process.base_ns() - process.end_unix_ns();
-}
-
 SegmentRing::SegmentRing(Segment::Shared segment, size_t process, int64_t run_clock_ahead_ns)
     : pieces_(std::move(segment), process),
       process_(pieces_.process()),

@@ -11,8 +11,6 @@ namespace laggard::segment {
 
 // Whether its ring has a clock, and never learnt the run's.
 bool awaits_run_clock(const stored::Process& process);
-// The run's clock less the calendar, if that process's ring had learnt the run's clock.
-std::optional<int64_t> run_clock_ahead_ns(const stored::Process& process);
 
 class SegmentRing final : public Ring {
  public:

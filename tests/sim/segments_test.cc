@@ -4,6 +4,7 @@
 #include "launch/work_folder.h"
 #include "salvage/salvage.h"
 #include "segment/seal.h"
+#include "sim/job.h"
 #include "sim/named_run.h"
 #include "store/segment_shelf.h"
 
@@ -124,6 +125,19 @@ TEST(Segment, GoesFromAStoreThatWasOutUntilTheRunHadEnded) {
   EXPECT_EQ(stores_with_segments(run.deployment), 0);
 }
 
+// A batch system kills what is left of a host 30 s after the signal.
+TEST(Segment, IsOnDiskBeforeAJobsHostIsTakenBack) {
+  World world(0, NamedRun::logs());
+  Scenario scenario = host_far_ahead();
+  scenario.adapt = [](Program& program) { program.parts[1].step_time = 10ms; };
+  Job job(world, scenario, /*spare_hosts=*/3);
+  world.run_until(30s);
+  const auto host = std::ranges::find(job.hosts, 1, &JobHost::ring_host);
+  EXPECT_FALSE(host->has_kept_rows);
+  host->supervisor->request_stop();
+  EXPECT_TRUE(world.run_until(60s, [&] { return host->has_kept_rows; }));
+}
+
 // All that can be had once the tracer has gone for good.
 struct Remains {
   explicit Remains(Deployment& deployment) : segments(deployment.kept_on_disk) {
@@ -184,6 +198,18 @@ void salvage_seed(uint64_t seed, bool timed, uint64_t& salvaged_steps) {
   } catch (const std::exception& violation) {
     ADD_FAILURE() << violation.what();
   }
+}
+
+TEST(Salvage, GivesTheRunItsTrueLengthThoughNoHostHeardItsClockAndCalendarsAreHoursApart) {
+  Scenario scenario = scenario_in_ticks(4, 4, 13s, [](Program&) {});
+  scenario.calendars_agree = false;
+  NamedRun run(0, scenario);
+  for (Machine* aggregator : run.deployment.aggregators) aggregator->remove();
+  run.world.run_until(20s);
+  const Remains remains(run.deployment);
+  const query::Trace trace(format::open_memory_log(
+      std::make_shared<std::string>(salvage::complete_log(remains.log, remains.segments))));
+  EXPECT_NEAR(Time(trace.elapsed_ns()) / 1.0s, 13, 1);
 }
 
 TEST(Salvage, CompletesAnyRunFromAnyMoment) {

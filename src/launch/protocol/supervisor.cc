@@ -221,6 +221,7 @@ void Supervisor::advance() {
   if (assignment().ending() && !ending_at_) ending_at_ = io_.now();
   if ((assignment().ended() || assignment().abandoned()) && !closed_at_) closed_at_ = io_.now();
   assign_duties();
+  notice_giving_back();
   if (should_keep_rows()) keep_rows();
   if (should_write()) write_trace();
   finish();

@@ -99,6 +99,7 @@ class Supervisor {
   void notice_ending();
   bool root_should_end() const;
   bool should_abandon() const;
+  void notice_giving_back();
   bool should_keep_rows() const;
   void keep_rows();
   bool should_write() const;
@@ -132,6 +133,8 @@ class Supervisor {
   net::Time running_at_;  // When a process was last known to run, or none to have ended.
   net::Time needed_at_;   // When it last had word of a running process, or from the coordinator.
   std::optional<net::Time> ending_at_;
+  std::optional<net::Time> given_back_at_;  // It has had SIGTERM, and its processes have ended.
+  bool has_had_sigterm_ = false;
   std::optional<net::Time> closed_at_;  // When it learnt that the run is ended or abandoned.
   Work rows_ = Work::kNotBegun;
   Work trace_ = Work::kNotBegun;

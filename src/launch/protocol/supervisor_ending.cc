@@ -72,11 +72,19 @@ bool Supervisor::should_abandon() const {
           prober_->standstill() >= kStandstill);
 }
 
+// Its agent seals the rows on the stores, but those may be out until the host has gone.
+void Supervisor::notice_giving_back() {
+  has_had_sigterm_ |= circumstances_.terminated_at.has_value();
+  if (has_had_sigterm_ && circumstances_.processes == wire::ENDED && !given_back_at_)
+    given_back_at_ = io_.now();
+}
+
 bool Supervisor::should_keep_rows() const {
   if (rows_ != Work::kNotBegun || !circumstances_.ring_set || rows_are_safe(assignment()))
     return false;
   if (assignment().abandoned()) return true;
-  const net::Time since = std::min(circumstances_.welcomed_at, ending_at_.value_or(io_.now()));
+  const net::Time since = std::min({circumstances_.welcomed_at, ending_at_.value_or(io_.now()),
+                                    given_back_at_.value_or(io_.now())});
   return circumstances_.processes == wire::ENDED && io_.now() - since >= kKeepRows;
 }
 

@@ -41,7 +41,7 @@ class Host {
   }
 
   std::string read(const std::string& name) const {
-    const std::string head = head_of(name);
+    std::string head = head_of(name);
     if (paths::is_of_paths(name) && !head.empty()) return head;
     std::string bytes = paths::read_note(folder_ / name);
     return bytes.empty() ? bytes : bytes.replace(0, head.size(), head);

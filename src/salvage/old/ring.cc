@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <numeric>
 #include <utility>
 
 #include "format/record.h"
@@ -41,7 +40,9 @@ uint32_t seal_of(std::string_view record, uint64_t seed = 0) {
 
 // These two wrap around, since a stray write may have left any values.
 int64_t sum_of(const std::vector<int64_t>& values) {
-  return static_cast<int64_t>(std::accumulate(values.begin(), values.end(), uint64_t{0}));
+  uint64_t sum = 0;
+  for (const int64_t value : values) sum += static_cast<uint64_t>(value);
+  return static_cast<int64_t>(sum);
 }
 int64_t minus(int64_t a, int64_t b) { return static_cast<int64_t>(static_cast<uint64_t>(a) - b); }
 
@@ -351,10 +352,10 @@ class Reader {
     pace.ticks_since_step = start_.pieces_since_step;
   }
 
-  const std::string_view file_;
-  const Header header_;
   State state_{};  // All zero in version 1, like the next.
   Start start_{};
+  const std::string_view file_;
+  const Header header_;
   bool finished_ = false;
   uint64_t steps_ = 0;
   uint64_t tail_ = 0;
