@@ -43,6 +43,7 @@ Sealing::Sealing(net::Io& io, const net::Cluster& cluster, const Plan& plan,
       cluster_(cluster),
       plan_(plan),
       keep_on_disk_(std::move(keep_on_disk)),
+      directory_(cluster.stores),
       sealer_(origin_of(cluster, host)) {}
 
 void Sealing::tend(std::span<Source> newcomers, Streams& streams,
@@ -148,7 +149,11 @@ void Sealing::send(Parcel& parcel) {
   parcel.due_at = io_.now() + parcel.pause;
   parcel.pause = std::min(2 * parcel.pause, kLongestPause);
   if (parcel.bytes->size() > store::kMaxSegmentBytes) return;
-  std::vector<net::Address> takers = cluster_.stores;
+  store::expect_stores_at(cluster_.stores, directory_);
+  std::vector<net::Address> takers;
+  for (uint32_t store = 0; store < store::kStores; ++store) {
+    if (!parcel.stores.include(store, directory_)) takers.push_back(directory_.address(store));
+  }
   if (plan_.has_tree() && *parcel.ranks.begin() < plan_.tiling().ranks) {
     const uint32_t leaf = plan_.owner({0, plan_.tiling().tile_of(*parcel.ranks.begin())});
     if (cluster_.aggregators[leaf] != parcel.leaf) takers.push_back(cluster_.aggregators[leaf]);
@@ -160,8 +165,7 @@ void Sealing::send(Parcel& parcel) {
   const bool is_first = parcel.pause == 2 * kFirstPause;
   for (const net::Address& taker : takers) {
     const bool is_on_its_way = !is_first && io_.sending_at(taker) > sent_at;
-    if (!parcel.stores.contains(taker) && !is_on_its_way)
-      io_.send(taker, net::Service::kSegments, message);
+    if (!is_on_its_way) io_.send(taker, net::Service::kSegments, message);
   }
 }
 
@@ -170,9 +174,9 @@ void Sealing::on_message(const net::Address& from, net::Service service, std::st
   if (!message || message->kind() != store::SegmentMessage::HELD) return;
   const auto parcel = std::ranges::find(parcels_, message->name(), &Parcel::name);
   if (parcel == parcels_.end()) return;
-  if (std::ranges::count(cluster_.stores, from) == 0) {
-    parcel->leaf = from;
-  } else if (parcel->stores.insert(from); parcel->stores.size() == 2) {
+  if (message->members().empty()) parcel->leaf = from;
+  if (store::learn_roster(*message, directory_)) parcel->stores.note(*message, /*holds=*/true);
+  if (parcel->stores.are_two(directory_)) {
     spdlog::info("segment {} is on two stores", parcel->name);
     parcels_.erase(parcel);
   }

@@ -11,6 +11,7 @@
 
 #include "agent/stream.h"
 #include "segment/seal.h"
+#include "store/segment_holders.h"
 #include "tree/wire/plan.h"
 
 namespace laggard::tree {
@@ -37,8 +38,8 @@ class Sealing {
     std::string name;
     std::set<uint32_t> ranks;
     net::Bytes bytes;
-    std::set<net::Address> stores{};  // That have synced it.
-    net::Address leaf{};              // That has it in memory.
+    store::SegmentHolders stores{};  // That have synced it.
+    net::Address leaf{};             // That has it in memory.
     net::Time due_at{};
     net::Time pause{};
     std::optional<net::Time> disk_due_at{};  // Empty while it is being written there.
@@ -54,6 +55,7 @@ class Sealing {
   const net::Cluster& cluster_;
   const Plan& plan_;
   const KeepOnDisk keep_on_disk_;
+  store::Directory directory_;
   segment::Sealer sealer_;
   std::list<Parcel> parcels_;
   std::optional<net::Time> all_ended_at_;

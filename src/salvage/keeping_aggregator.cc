@@ -24,7 +24,10 @@ constexpr size_t kMostUnderWay = 4;
 
 KeepingAggregator::KeepingAggregator(net::Io& io, net::Cluster cluster, uint32_t index,
                                      const tree::RunSettings& settings, tree::CrashGuard* guard)
-    : Aggregator(io, std::move(cluster), index, settings, guard), io_(io), index_(index) {}
+    : Aggregator(io, std::move(cluster), index, settings, guard),
+      io_(io),
+      index_(index),
+      directory_(this->cluster().stores) {}
 
 void KeepingAggregator::on_message(const net::Address& from, net::Service service,
                                    std::string_view bytes) {
@@ -74,22 +77,20 @@ void KeepingAggregator::keep(const std::string& name, std::string bytes) {
 
 // A store that was out, has lost its disk or has been replaced gets its copy from here.
 void KeepingAggregator::take_listing(const net::Address& from, const SegmentMessage& listing) {
+  const bool is_current = store::learn_roster(listing, directory_);
   const std::set<std::string> listed(listing.names().begin(), listing.names().end());
   for (const std::string& name : listed) {
     const auto parts = store::SegmentName::parse(name);
     if (parts && !kept_.contains(name) && owns_any(*parts)) wanted_[name].push_back(from);
   }
   fetch_more();
+  if (!is_current) return;
   size_t under_way = io_.sending_at(from) > io_.now() - kAskingPause ? kMostUnderWay : 0;
   for (auto& [name, kept] : kept_) {
-    if (listed.contains(name)) {
-      kept.stores.insert(from);
-      continue;
-    }
     const store::SegmentName parts = store::SegmentName::parse(name).value();
     if (!parts.overlaps(listing.first_rank(), listing.last_rank())) continue;
-    kept.stores.erase(from);
-    if (!kept.segment || under_way++ >= kMostUnderWay) continue;
+    kept.stores.note(listing, listed.contains(name));
+    if (listed.contains(name) || !kept.segment || under_way++ >= kMostUnderWay) continue;
     SegmentMessage put = store::segment_message(SegmentMessage::PUT, cluster().run, name);
     put.set_bytes(*kept.bytes);
     store::send(io_, from, put);
@@ -136,7 +137,7 @@ void KeepingAggregator::ask_stores() {
   const auto is_arriving = [&](const net::Address& store) {
     return !fetching_.empty() && io_.receiving_at(store) > asked_at;
   };
-  if (ends.empty() || std::ranges::any_of(cluster().stores, is_arriving)) return;
+  if (ends.empty() || std::ranges::any_of(directory_.addresses(), is_arriving)) return;
   wanted_.clear();
   fetching_.clear();
   SegmentMessage question = store::segment_message(SegmentMessage::LIST, cluster().run);
@@ -189,7 +190,7 @@ bool KeepingAggregator::serve(const std::string& name, Kept& kept) {
     if (add_rows(rings, plan(), nodes().take_rows(rows), rows)) nodes().take_rows(std::move(rows));
   }
   if (!tiles.empty()) settle();
-  return !tiles.empty() || kept.stores.size() < 2;
+  return !tiles.empty() || !kept.stores.are_two(directory_);
 }
 
 bool KeepingAggregator::owns_any(const store::SegmentName& name) const {
@@ -203,7 +204,8 @@ bool KeepingAggregator::owns_any(const store::SegmentName& name) const {
 }
 
 void KeepingAggregator::tell_stores(const SegmentMessage& message) {
-  for (const net::Address& store : cluster().stores) store::send(io_, store, message);
+  store::expect_stores_at(cluster().stores, directory_);
+  for (const net::Address& store : directory_.addresses()) store::send(io_, store, message);
 }
 
 }  // namespace laggard::salvage

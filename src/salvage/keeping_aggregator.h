@@ -8,6 +8,7 @@
 #include <set>
 
 #include "segment/segment_ring.h"
+#include "store/segment_holders.h"
 #include "store/segment_names.h"
 #include "tree/aggregator.h"
 
@@ -27,7 +28,7 @@ class KeepingAggregator final : public tree::Aggregator {
     net::Bytes bytes;
     segment::Segment::Shared segment{};
     std::vector<std::unique_ptr<segment::SegmentRing>> rings{};  // By rank.
-    std::set<net::Address> stores{};                             // Known to have it.
+    store::SegmentHolders stores{};
     net::Time missed_since = net::kNoDeadline;
   };
   // Rows are given anew whenever one of these changes.
@@ -54,6 +55,7 @@ class KeepingAggregator final : public tree::Aggregator {
 
   net::Io& io_;
   const uint32_t index_;
+  store::Directory directory_;
   std::map<std::string, Kept> kept_;                         // By name, like the next two.
   std::map<std::string, std::vector<net::Address>> wanted_;  // With the stores that listed it.
   std::set<std::string> fetching_;

@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "store/segment_holders.h"
 #include "store/session.h"
 
 namespace laggard::store {
@@ -60,7 +61,7 @@ class Asker final : public net::Node {
 
 }  // namespace
 
-// A segment that counts is on two stores, so any two list it.
+// A segment that counts is on two stores, so any two list it. They may say that one was replaced.
 void fetch_segments(const net::Cluster& cluster, const std::string& run,
                     const std::function<bool(const SegmentName&)>& is_wanted,
                     const std::function<void(const std::string& name, std::string bytes)>& take) {
@@ -68,8 +69,13 @@ void fetch_segments(const net::Cluster& cluster, const std::string& run,
   SegmentMessage list = segment_message(SegmentMessage::LIST, run);
   list.set_last_rank(UINT32_MAX);
   std::map<std::string, std::vector<net::Address>> holders;
-  for (const auto& [store, listing] : asker.ask(cluster.stores, list, 2)) {
-    for (const std::string& name : listing.names()) holders[name].push_back(store);
+  Directory directory(cluster.stores);
+  for (std::vector<net::Address> asked; asked != directory.addresses();) {
+    asked = directory.addresses();
+    for (const auto& [store, listing] : asker.ask(asked, list, 2)) {
+      learn_roster(listing, directory);
+      for (const std::string& name : listing.names()) holders[name].push_back(store);
+    }
   }
   std::set<net::Address> silent;
   for (const auto& [name, stores] : holders) {

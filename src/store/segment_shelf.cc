@@ -49,8 +49,8 @@ std::map<std::string, std::set<std::string>> list_segments(Disk& disk) {
 }
 
 // A store that was killed may have named a segment, and not yet synced that name.
-SegmentShelf::SegmentShelf(Context& context)
-    : context_(context), held_(list_segments(context.disk)) {
+SegmentShelf::SegmentShelf(Context& context, const Membership& membership)
+    : context_(context), membership_(membership), held_(list_segments(context.disk)) {
   if (!held_.empty()) context_.disk.sync(kSegmentsFolder);
   for (const auto& [run, names] : std::map(held_)) {
     if (run.starts_with(kDraftMark)) drop_all(run);
@@ -65,12 +65,14 @@ bool SegmentShelf::holds(const SegmentMessage& message) const {
 void SegmentShelf::on_message(const net::Address& from, SegmentMessage message) {
   const SegmentMessage::Kind kind = message.kind();
   if (kind == SegmentMessage::LIST) return answer_list(from, message);
-  const auto answer = [&](SegmentMessage::Kind reply) {
-    send(context_.io, from, segment_message(reply, message.run(), message.name()));
+  // Until its peers have confirmed it, this store may be one that was replaced long ago.
+  if (kind == SegmentMessage::PUT && !membership_.joined()) return;
+  const auto reply_with = [&](SegmentMessage::Kind reply) {
+    answer(from, segment_message(reply, message.run(), message.name()));
   };
   const bool is_held = holds(message);
-  if (kind == SegmentMessage::PUT && is_held) return answer(SegmentMessage::HELD);
-  if (kind == SegmentMessage::GET && !is_held) return answer(SegmentMessage::CONTENT);
+  if (kind == SegmentMessage::PUT && is_held) return reply_with(SegmentMessage::HELD);
+  if (kind == SegmentMessage::GET && !is_held) return reply_with(SegmentMessage::CONTENT);
   const bool has_work =
       kind == SegmentMessage::PUT
           ? SegmentName::parse(message.name()) && waiting_bytes_ < kMostWaitingBytes
@@ -79,6 +81,12 @@ void SegmentShelf::on_message(const net::Address& from, SegmentMessage message) 
   waiting_bytes_ += message.bytes().size();
   waiting_.push_back({from, std::move(message)});
   start_jobs();
+}
+
+void SegmentShelf::answer(const net::Address& to, SegmentMessage message) {
+  message.set_index(context_.options.index);
+  *message.mutable_members() = membership_.synced().members();
+  send(context_.io, to, message);
 }
 
 void SegmentShelf::answer_list(const net::Address& from, const SegmentMessage& question) {
@@ -91,7 +99,7 @@ void SegmentShelf::answer_list(const net::Address& from, const SegmentMessage& q
         listing.add_names(name);
     }
   }
-  send(context_.io, from, listing);
+  answer(from, std::move(listing));
 }
 
 void SegmentShelf::sweep(const std::function<Mark(const std::string& run)>& committed) {
@@ -148,8 +156,7 @@ void SegmentShelf::put(const std::shared_ptr<Job>& job) {
     if (is_synced) {
       held_[message.run()].insert(message.name());
       swept_.erase(message.run());
-      send(context_.io, job->from,
-           segment_message(SegmentMessage::HELD, message.run(), message.name()));
+      answer(job->from, segment_message(SegmentMessage::HELD, message.run(), message.name()));
     }
     finish(*job);
   });
@@ -166,7 +173,7 @@ void SegmentShelf::get(const std::shared_ptr<Job>& job) {
   context_.read(read, [this, job, &message](bool was_read) {
     if (was_read && message.bytes().empty()) forget(message);
     message.set_kind(SegmentMessage::CONTENT);
-    send(context_.io, job->from, message);
+    answer(job->from, message);
     finish(*job);
   });
 }

@@ -8,7 +8,7 @@
 #include <set>
 #include <string>
 
-#include "store/context.h"
+#include "store/membership.h"
 #include "store/segment_names.h"
 
 namespace laggard::store {
@@ -20,7 +20,7 @@ std::string segment_path(const std::string& run, const std::string& name);
 
 class SegmentShelf {
  public:
-  explicit SegmentShelf(Context& context);
+  SegmentShelf(Context& context, const Membership& membership);
 
   void on_message(const net::Address& from, SegmentMessage message);
   // Drops the segments of the runs that a root has ended, in case word of that did not come.
@@ -34,6 +34,7 @@ class SegmentShelf {
   };
 
   bool holds(const SegmentMessage& message) const;
+  void answer(const net::Address& to, SegmentMessage message);
   void answer_list(const net::Address& from, const SegmentMessage& question);
   void drop_all(const std::string& run);
   void start_jobs();
@@ -44,6 +45,7 @@ class SegmentShelf {
   void finish(const Job& job);
 
   Context& context_;
+  const Membership& membership_;
   std::map<std::string, std::set<std::string>> held_;  // Synced. By run.
   std::set<std::string> swept_;                        // Ended runs that have been looked at.
   std::deque<Job> waiting_;

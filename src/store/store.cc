@@ -30,7 +30,7 @@ Store::Store(net::Io& io, Disk& disk, StoreOptions options)
       scrubber_(context_, replicas_),
       reporter_(context_, replicas_, *this),
       watches_(io),
-      segments_(context_) {
+      segments_(context_, membership_) {
   for (const std::string& run : list_runs(disk)) replicas_.find_or_add(run).load();
   if (!replicas_.all().empty()) disk.sync(kRunsFolder);
 }

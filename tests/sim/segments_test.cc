@@ -64,6 +64,28 @@ TEST(Segment, OutlastsTheLossOfEachStoresDiskInTurn) {
   EXPECT_EQ(run.finish().saved_steps, run.scenario.steps);
 }
 
+// The agent and the aggregators have only the first addresses.
+TEST(Segment, GoesToTheSuccessorsOfReplacedStores) {
+  Scenario scenario = host_far_ahead();
+  scenario.adapt = [adapt = scenario.adapt](Program& program) {
+    adapt(program);
+    program.parts[1].step_time = 50ms;
+  };
+  NamedRun run(0, scenario);
+  for (const uint32_t index : {0, 1}) {
+    run.world.run_until(3s + index * 8s);
+    Machine* const old = run.deployment.stores[index];
+    run.deployment.wounded = index;
+    old->remove();
+    run.deployment.replace_store(index);
+  }
+  ASSERT_TRUE(run.run_until_gone(1));
+  EXPECT_GE(stores_with_segments(run.deployment), 2);
+  EXPECT_TRUE(run.deployment.kept_on_disk.empty());
+  restart_aggregators(run.deployment);
+  EXPECT_EQ(run.finish().saved_steps, run.scenario.steps);
+}
+
 TEST(Segment, IsTakenFromTheOneStoreWhoseCopyIsSound) {
   NamedRun run(0, host_far_ahead());
   ASSERT_TRUE(run.run_until_gone(1));
