@@ -82,6 +82,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [rows-on-each-beat](rows-on-each-beat.md): Rows leave their host on every beat, with no answer.
 - [the-rest](the-rest.md): A calm run speaks once in 10 s between blocks.
 - [a-blocks-time](a-blocks-time.md): Leaves work ahead, and a million ranks take 2.4 times as long.
+- [lives](lives.md): Each block says who lived in it, a death costs one step, and a crash draws on the reserve.
 - [control-tree](control-tree.md): Supervisors report through a tree.
 - [moving-roles](moving-roles.md): Moves travel in the plan and restart nobody, and supervisors keep the agents' beat.
 - [first-assignment](first-assignment.md): Hosts get the list of aggregators from their parents.

@@ -5,12 +5,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 ## Still open
 
-- [deaths_apart_lose_a_long_tick](deaths_apart_lose_a_long_tick.md): Ranks that are killed seconds apart lose a tick that an outage has lengthened.
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
 - [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.
-- [finish_in_a_gap_lists_others_again](finish_in_a_gap_lists_others_again.md): In a small budget, a rank that ends unheard has earlier ones listed again.
-- [groups_stay_after_a_finish](groups_stay_after_a_finish.md): Groups that form after a rank has finished are not stored, if the run had several by then.
 - [helper_of_the_same_program_costs_the_trace](helper_of_the_same_program_costs_the_trace.md): Ranks that at once start their own program again in the background may get no trace.
 - [hiccup_of_the_others_hides_a_stall](hiccup_of_the_others_hides_a_stall.md): Among few ranks, a long stall can go unlisted if most ranks are held up near its edge.
 - [hang_before_a_first_step_is_unsaved](hang_before_a_first_step_is_unsaved.md): A hang in one of the first two steps is saved late.
@@ -41,7 +38,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [same_nameless_launches_on_hosts_are_refused](same_nameless_launches_on_hosts_are_refused.md): Two nameless launches of one command that overlap on several hosts are refused.
 - [script_cannot_signal_its_own_group](script_cannot_signal_its_own_group.md): Under `run`, a script's `kill -- -$$` finds no group.
 - [second_hang_waits_in_a_tight_budget](second_hang_waits_in_a_tight_budget.md): In a tight budget, a hang can be saved later than after 6 s.
-- [short_tail_is_dropped](short_tail_is_dropped.md): A short piece of work between the last step and `MPI_Finalize` is in no step.
 - [signal_for_run_alone_is_late_or_lost](signal_for_run_alone_is_late_or_lost.md): A signal for `run` alone comes 0.1 s late, and SIGKILL or SIGSTOP not at all.
 - [stopped_inside_an_add](stopped_inside_an_add.md): A stop of over 3 s inside `laggard_add` makes a gap of one tick.
 - [throughout_with_short_holes_in_ticks](throughout_with_short_holes_in_ticks.md): In ticks, a rank is slow "throughout" despite lulls of under half a second.
@@ -131,6 +127,10 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 ## The tree: agents, aggregators and the network
 
+- [deaths_apart_lose_a_long_tick](deaths_apart_lose_a_long_tick.md): Ranks that are killed seconds apart lose a tick that an outage has lengthened.
+- [finish_in_a_gap_lists_others_again](finish_in_a_gap_lists_others_again.md): In a small budget, a rank that ends unheard has earlier ones listed again.
+- [groups_stay_after_a_finish](groups_stay_after_a_finish.md): Groups that form after a rank has finished are not stored, if the run had several by then.
+- [short_tail_is_dropped](short_tail_is_dropped.md): A short piece of work between the last step and `MPI_Finalize` is in no step.
 - [added_time_over_39_hours_is_ring_full](added_time_over_39_hours_is_ring_full.md): An added time that took a step past 39 hours was accepted, and the gap blamed a full ring.
 - [bad_first_partition_unnamed](bad_first_partition_unnamed.md): Ranks that differed by degrees until a first rebalance got no finding.
 - [broken_link_never_reported](broken_link_never_reported.md): With two aggregators, a broken link from an agent was never reported.

@@ -6,6 +6,8 @@
 
 **Cause** A ring holds one sum for each region and tick. So the rows of ranks that live on cannot be cut at the first death.
 
-**Still open** That tick is either partial or a gap. To save it in part was tried, and broke the promise of whole windows.
+**Why it stayed open** That tick is either partial or a gap. To save it in part was tried, and broke the promise of whole windows.
 
-**Test** `ends/deaths_apart_lose_a_long_tick`, which is expected to fail.
+**Fix** A tick is whole if it has all that each rank recorded in it, and the trace says when each died. See [lives](../lives.md).
+
+**Test** `ends/deaths_apart_lose_a_long_tick` and `Death.OfRanksSecondsApartLosesNoTick`.

@@ -8,6 +8,8 @@ the servers.
 **Cause** A finished rank shows nothing of its job, so a passing change of the groups would lose its own for good. The root therefore keeps those of
 the first finish.
 
-**Still open** `report` parts the ranks by their regions all the same, but `--group` cannot choose them. Programs can name their groups.
+**Why it stayed open** `report` parts the ranks by their regions all the same, but `--group` cannot choose them. Programs can name their groups.
 
-**Test** `tests/bugs/finished_ranks/groups_stay_after_a_finish.py`, which is expected to fail.
+**Fix** Each block sorts only the ranks that lived in it, and the reader places the others. See [lives](../lives.md).
+
+**Test** `tests/bugs/finished_ranks/groups_stay_after_a_finish.py` and `Groups.StillFormAfterARankHasFinished`.

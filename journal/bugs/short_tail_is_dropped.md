@@ -7,7 +7,9 @@
 **Cause** Such work makes a step only from 5 ms on. All of the run's queueing for a core is added to that, up to 95 ms, since the library cannot
 tell when it came.
 
-**Still open** The last step has been published by then, and cannot grow. A step for every tail would change the count of steps in all runs that mark
+**Why it stayed open** The last step has been published by then, and cannot grow. A step for every tail would change the count of steps in all runs that mark
 them, and a lower limit would leave it to chance. Reading the scheduler's counts at each step is a system call, which recording promises not to make.
 
-**Test** `tests/bugs/ends/short_tail_is_dropped.py`, which is expected to fail.
+**Fix** The time after a rank's last step is stored with its end, as sums that are no step. See [lives](../lives.md).
+
+**Test** `tests/bugs/ends/short_tail_is_dropped.py` and `Tail.IsKeptHoweverShort`.

@@ -6,6 +6,7 @@
 #include "cli/trace_flags.h"
 #include "model/text.h"
 #include "query/describe.h"
+#include "query/endings.h"
 #include "query/whereabouts.h"
 #include "store/client.h"
 
@@ -117,6 +118,8 @@ std::string for_people(const query::Trace& trace, const nlohmann::ordered_json& 
                      std::min(100.0 * trace.tracer_ns() / (trace.elapsed_ns() + 1), 99.0)));
   }
   if (!trace.departures().empty()) line("Left early", departures_text(trace));
+  if (const std::string deaths = query::deaths_text(trace); !deaths.empty()) line("Deaths", deaths);
+  if (const std::string tails = query::tails_text(trace); !tails.empty()) line("Tails", tails);
   if (!trace.whereabouts().empty())
     line("At the end", query::whereabouts_text(trace.whereabouts(), trace.ranks()));
   line("Values", bounds_text(trace));

@@ -17,6 +17,8 @@ constexpr double kHeadStartWithoutPlan = 0.3;
 constexpr double kSecondsWithoutPlan = 12 * 3600;
 // The pace leaves the last block this much, or what the coarsest blocks have taken if that is more.
 constexpr uint64_t kSmallBlockBytes = 1024;
+// After a crash, the record that ends the run says who died when and where.
+constexpr uint64_t kBytesForDeaths = 4096;
 
 double plan_elapsed(const Header& header, uint64_t steps, int64_t elapsed_ms) {
   if (header.expected_steps() != 0) return static_cast<double>(steps) / header.expected_steps();
@@ -47,7 +49,7 @@ uint64_t paced_bytes(const Header& header, const Ledger& ledger) {
 
 uint64_t reserved_bytes(const Ledger& ledger) {
   Ledger list;
-  *list.mutable_departed() = ledger.departed();
+  if (ledger.has_roll()) *list.mutable_roll() = ledger.roll();
   return kReservedBytes + list.ByteSizeLong();
 }
 
@@ -66,7 +68,7 @@ Ledger ledger_at_the_end(const Ledger& ledger) {
 Ledger ledger_when_spent(const Ledger& ledger) {
   Ledger spent = ledger_at_the_end(ledger);
   spent.set_cut(ledger.cut());
-  *spent.mutable_departed() = ledger.departed();
+  if (ledger.has_roll()) *spent.mutable_roll() = ledger.roll();
   return spent;
 }
 
@@ -94,6 +96,13 @@ BlockRoom room_for(const Header& header, const Ledger& ledger, bool is_last_bloc
               : std::min(room.cap_bytes, left_of(paced + borrowed, ledger.bytes_before()));
   room.early_bytes = std::min(room.last_resort_bytes, spare);
   return room;
+}
+
+uint64_t room_after_crash(const BlockRoom& room, uint64_t steps, uint64_t steps_left) {
+  const uint64_t bytes =
+      room.last_resort_bytes - std::min(room.last_resort_bytes / 4, kBytesForDeaths);
+  return static_cast<uint64_t>(static_cast<double>(bytes) * static_cast<double>(steps) /
+                               static_cast<double>(std::max(steps, steps_left)));
 }
 
 }  // namespace laggard::format

@@ -10,7 +10,7 @@ namespace laggard::format {
 
 // Kept back so that a run can always say that its budget is spent, and then end.
 inline constexpr uint64_t kReservedBytes = 256;
-// The same, with the list of departed ranks that the first of those two records repeats.
+// The same, with the roll of ends that the first of those two records repeats.
 uint64_t reserved_bytes(const Ledger& ledger);
 
 // The ledgers of those two records, with no more than that has room for.
@@ -36,5 +36,9 @@ struct BlockRoom {
 
 // `ledger` counts the record in question. Nothing need be kept back after a run's last block.
 BlockRoom room_for(const Header& header, const Ledger& ledger, bool is_last_block);
+// What a block of `steps` may take of the `steps_left` before a crash. It draws on the reserve: the
+// part of the budget that the pace has not reached, which is never less than half of what a run of
+// half its length had. Blocks before the last may take half of that together.
+uint64_t room_after_crash(const BlockRoom& room, uint64_t steps, uint64_t steps_left);
 
 }  // namespace laggard::format

@@ -71,7 +71,7 @@ TEST(Budget, TheReserveHoldsTheLastTwoRecordsOfAVeryLongRunInTicks) {
   ledger.set_tracer_us(uint64_t{1} << 40);
   ledger.set_noise_scale(1);
   ledger.set_cut(std::string(43, 'x'));
-  ledger.add_departed()->set_launch(1);
+  ledger.mutable_roll()->mutable_finished()->set_bits(std::string(4096, 'x'));
   Manifest spent, end;
   *spent.mutable_ledger() = ledger_when_spent(ledger);
   spent.mutable_exhausted();

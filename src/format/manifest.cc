@@ -164,6 +164,38 @@ size_t section_count(const BlockShape& shape) {
   return section_of(shape.tiling, shape.tiling.top(), shape.layers().back()) + 1;
 }
 
+void HostList::add(const std::string& name, uint32_t ranks) {
+  const auto [place, is_new] = places.emplace(name, places.size());
+  if (is_new) placement.add_names(name);
+  if (placement.hosts().empty() || *placement.hosts().rbegin() != place->second) {
+    placement.add_hosts(place->second);
+    placement.add_counts(0);
+  }
+  *placement.mutable_counts()->rbegin() += ranks;
+}
+
+Profiles to_profiles(const std::map<uint32_t, ProfileRun>& runs, uint32_t ranks) {
+  Profiles profiles;
+  std::map<ProfileRun, uint32_t> places;
+  uint32_t rank = 0;
+  for (auto next = runs.begin(); next != runs.end();) {
+    const ProfileRun& run = next++->second;
+    const auto [place, is_new] = places.emplace(run, places.size());
+    if (is_new) {
+      Profiles::Profile& profile = *profiles.add_profiles();
+      profile.set_group(run.group);
+      profile.set_threads(run.threads);
+    }
+    if (profiles.places().empty() || *profiles.places().rbegin() != place->second) {
+      profiles.add_places(place->second);
+      profiles.add_counts(0);
+    }
+    const uint32_t end = next == runs.end() ? ranks : next->first;
+    *profiles.mutable_counts()->rbegin() += end - std::exchange(rank, end);
+  }
+  return profiles;
+}
+
 std::string compress_placement(const Placement& placement) { return compress(placement); }
 
 Placement decompress_placement(std::string_view bytes, uint32_t ranks) {

@@ -1,8 +1,10 @@
 // Conversions between manifests and the model's types, shared by the root and by readers.
 #pragma once
 
+#include <map>
 #include <string>
 #include <string_view>
+#include <unordered_map>
 #include <vector>
 
 #include "format/trace.pb.h"
@@ -33,6 +35,24 @@ BlockShape shape_of(const Header& header, const Block& block, uint64_t next_step
 // Where a node's section lies among a block's sections. The summary is section 0.
 size_t section_of(const Tiling& tiling, TreeNode node, Layer layer = Layer::kWindows);
 size_t section_count(const BlockShape& shape);
+
+// Takes the hosts of ranks in rank order.
+struct HostList {
+  void add(const std::string& name, uint32_t ranks);
+
+  Placement placement{};
+  std::unordered_map<std::string, uint32_t> places{};
+};
+
+struct ProfileRun {
+  std::string group;
+  uint32_t threads = 1;
+
+  auto operator<=>(const ProfileRun&) const = default;
+};
+// `runs` are by their first ranks, and there must be some. Each reaches to the next, and the first
+// begins at rank 0, so that ranks which none is about cost no bytes.
+Profiles to_profiles(const std::map<uint32_t, ProfileRun>& runs, uint32_t ranks);
 
 std::string compress_placement(const Placement& placement);
 // Throws Error unless it places exactly `ranks` ranks.

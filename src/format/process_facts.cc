@@ -108,6 +108,53 @@ laggard::Departure from_message(const Departure& message, uint32_t ranks) {
   return {from_runs(message.ranks(), ranks), message.step(), message.died()};
 }
 
+Endings to_message(const laggard::Endings& endings) {
+  Endings message;
+  for (const Death& death : endings.deaths) {
+    Endings::Death& some = *message.add_deaths();
+    *some.mutable_ranks() = to_runs(death.ranks);
+    some.set_earliest_ns(death.earliest_ns);
+    if (death.latest_ns) some.set_span_ns(*death.latest_ns - death.earliest_ns);
+    if (death.region) some.set_region(*death.region);
+  }
+  for (const Tail& tail : endings.tails) {
+    Endings::Tail& some = *message.add_tails();
+    some.set_region(tail.region);
+    some.set_wait(tail.wait);
+    some.set_sum_ns(tail.sum_ns);
+    for (const auto [rank, ns] : tail.longest) {
+      some.add_longest_ranks(rank);
+      some.add_longest_ns(ns);
+    }
+  }
+  *message.mutable_lost_tails() = to_runs(endings.lost_tails);
+  return message;
+}
+
+laggard::Endings from_message(const Endings& message, uint32_t ranks) {
+  const auto ns_of = [](uint64_t ns, int64_t most_ns = INT64_MAX) {
+    return static_cast<int64_t>(std::min<uint64_t>(ns, most_ns));
+  };
+  laggard::Endings endings{.lost_tails = from_runs(message.lost_tails(), ranks)};
+  for (const Endings::Death& some : message.deaths()) {
+    if (some.ranks().empty()) throw Error("a list of deaths is invalid");
+    const int64_t earliest_ns = ns_of(some.earliest_ns(), kLatestDeathNs);
+    endings.deaths.push_back(
+        {from_runs(some.ranks(), ranks), earliest_ns,
+         given(some.has_span_ns(), earliest_ns + ns_of(some.span_ns(), kLongestLifeNs)),
+         given(some.has_region(), some.region())});
+  }
+  for (const Endings::Tail& some : message.tails()) {
+    Tail& tail = endings.tails.emplace_back(Tail{some.region(), some.wait(), ns_of(some.sum_ns())});
+    for (int i = 0; i < some.longest_ranks_size(); ++i) {
+      if (i >= some.longest_ns_size() || some.longest_ranks(i) >= ranks)
+        throw Error("a list of tails is invalid");
+      tail.longest.push_back({some.longest_ranks(i), ns_of(some.longest_ns(i))});
+    }
+  }
+  return endings;
+}
+
 Interference to_message(const laggard::Interference& interval, uint64_t block_first_step) {
   Interference message;
   *message.mutable_ranks() = to_runs(interval.ranks);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "format/trace.pb.h"
+#include "model/endings.h"
 #include "model/life.h"
 #include "model/process_facts.h"
 
@@ -26,6 +27,9 @@ laggard::Life from_message(const Life& message, uint32_t ranks);
 
 Departure to_message(const laggard::Departure& departure);
 laggard::Departure from_message(const Departure& message, uint32_t ranks);
+
+Endings to_message(const laggard::Endings& endings);
+laggard::Endings from_message(const Endings& message, uint32_t ranks);
 
 Interference to_message(const laggard::Interference& interval, uint64_t block_first_step);
 laggard::Interference from_message(const Interference& message, uint64_t block_first_step,

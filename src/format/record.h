@@ -11,7 +11,7 @@ namespace laggard::format {
 
 inline constexpr std::string_view kRecordMagic = "LAGREC";
 // The version that is written. Every earlier one is read.
-inline constexpr uint8_t kFormatVersion = 3;
+inline constexpr uint8_t kFormatVersion = 4;
 
 inline bool is_known_version(uint8_t version) { return version >= 1 && version <= kFormatVersion; }
 

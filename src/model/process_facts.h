@@ -23,7 +23,7 @@ struct RegionCalls {
   int64_t shortest_ns = 0;
 };
 
-// Ranks that recorded nothing from `step` on. If they finished, their values there are zero.
+// Ranks that have no row from `step` on, and are absent there.
 struct Departure {
   std::vector<RankRange> ranks;
   uint64_t step = 0;

@@ -47,6 +47,21 @@ std::vector<Range<Number>> overlap(const std::vector<Range<Number>>& some,
   return both;
 }
 
+// The numbers of `some` that `others` lacks. Each list must rise.
+template <typename Number>
+std::vector<Range<Number>> without(const std::vector<Range<Number>>& some,
+                                   const std::vector<Range<Number>>& others) {
+  if (some.empty()) return {};
+  std::vector<Range<Number>> between;
+  Number next = 0;
+  for (const Range<Number>& other : others) {
+    if (other.first > next) between.push_back({next, other.first - next});
+    next = other.end();
+  }
+  if (some.back().end() > next) between.push_back({next, some.back().end() - next});
+  return overlap(some, between);
+}
+
 // How many numbers the ranges hold. They must not overlap.
 template <typename Number>
 Number count_of(const std::vector<Range<Number>>& ranges) {

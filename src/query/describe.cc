@@ -4,6 +4,7 @@
 
 #include "model/sequences.h"
 #include "model/text.h"
+#include "query/endings.h"
 #include "query/whereabouts.h"
 
 namespace laggard::query {
@@ -172,6 +173,9 @@ Json describe_trace(const Trace& trace) {
       {"budget_exhausted", trace.exhausted()},
       {"unbalanced_calls", unbalanced_calls},
       {"departures", describe_departures(trace)},
+      {"deaths", describe_deaths(trace)},
+      {"tails", describe_tails(trace)},
+      {"lost_tails", describe_ranks(trace.endings().lost_tails)},
       {"whereabouts", describe_whereabouts(trace.whereabouts())},
       {"may_lack_windows", trace.ended() && trace.end()->may_lack_windows()},
       {"may_lack_rows", trace.ended() && trace.end()->may_lack_rows()},

@@ -59,29 +59,25 @@ constexpr Dialect kJsonLines = {.quote = json_string,
                                 .none = "null",
                                 .gap = "{{\"first_step\":{},\"steps\":{},\"gap\":\"{}\"{}}}\n"};
 
-// The step from which each rank had finished. Empty if no selected one had in the selected steps,
-// so that an export of saved steps never changes as the run goes on.
-std::vector<uint64_t> finishing_steps(const Trace& trace, const Selection& selection) {
-  std::vector<uint64_t> steps;
-  for (const Departure& departure : trace.departures()) {
-    if (departure.died || departure.step >= trace.whole_windows(selection.steps).end()) continue;
-    for (const uint32_t rank : rank_list(overlap(departure.ranks, selection.ranks))) {
-      steps.resize(trace.ranks(), UINT64_MAX);
-      steps[rank] = departure.step;
-    }
-  }
-  return steps;
+// Whether a selected rank is absent from some of the selected steps, so that an export of saved
+// steps never changes as the run goes on. Before format 4, all steps after a death are gaps.
+bool has_absent_ranks(const Trace& trace, const Selection& selection) {
+  const uint64_t end = trace.whole_windows(selection.steps).end();
+  return std::ranges::any_of(trace.departures(), [&](const Departure& left) {
+    return left.step < end && !overlap(left.ranks, selection.ranks).empty() &&
+           (!left.died || trace.blocks({left.step, end - left.step}).count > 0);
+  });
 }
 
 class LineWriter {
  public:
   LineWriter(const Trace& trace, const Selection& selection, const Dialect& dialect,
-             bool with_times, std::vector<uint64_t> finishing_steps)
+             bool with_times, bool marks_absent)
       : trace_(trace),
         dialect_(dialect),
         with_times_(with_times),
         first_rank_(selection.ranks.at(0).first),
-        finishing_steps_(std::move(finishing_steps)) {
+        marks_absent_(marks_absent) {
     const auto add_host = [&](std::string_view name) {
       hosts_.push_back(fmt::format(fmt::runtime(dialect.host), dialect.quote(name)));
     };
@@ -120,7 +116,7 @@ class LineWriter {
 
   // The cells at the end of a line.
   std::string last_cells(const Window& window, bool finished = false) const {
-    return times_of(window) + (finishing_steps_.empty() ? "" : finished ? ",1" : ",");
+    return times_of(window) + (!marks_absent_ ? "" : finished ? ",1" : ",");
   }
 
   std::string text_of(const Portion& portion, Range<size_t> rows) const {
@@ -150,7 +146,7 @@ class LineWriter {
     std::string row_start;
     for (size_t row = rows.first; row < rows.end(); ++row) {
       const uint32_t rank = portion.ranks[row % portion.ranks.size()];
-      const bool runs = finishing_steps_.empty() || window.steps.first < finishing_steps_[rank];
+      const bool runs = trace_.presence().has(rank, window.steps.first);
       const std::string& end = runs ? running : finished;
       const std::vector<uint32_t>& host_of = trace_.hosts().of_rank;
       row_start.assign(start)
@@ -183,15 +179,15 @@ class LineWriter {
   const Dialect& dialect_;
   bool with_times_;
   uint32_t first_rank_;
-  std::vector<uint64_t> finishing_steps_;  // Empty if there is no column for them.
+  bool marks_absent_;  // In a column of its own.
   std::vector<std::string> hosts_;
   std::vector<std::string> columns_;
   size_t column_bytes_ = 0;  // Of all of them.
 };
 
 void export_lines(const Trace& trace, const Selection& selection, const Dialect& dialect,
-                  bool with_times, std::vector<uint64_t> finishing_steps, const Output& output) {
-  const LineWriter writer(trace, selection, dialect, with_times, std::move(finishing_steps));
+                  bool with_times, bool marks_absent, const Output& output) {
+  const LineWriter writer(trace, selection, dialect, with_times, marks_absent);
   for_each_portion(trace, selection, /*with_errors=*/true,
                    [&](const Portion& portion) { writer.write(portion, output); });
 }
@@ -202,14 +198,14 @@ void export_csv(const Trace& trace, const Selection& selection, const Output& ou
                 bool with_times) {
   output("first_step,steps,rank,host,region,kind,ns,error_ns,gap");
   if (with_times) output(",cut,begin_ns,wall_ns");
-  std::vector<uint64_t> finishing = finishing_steps(trace, selection);
-  output(finishing.empty() ? "\n" : ",finished\n");
-  export_lines(trace, selection, kCsv, with_times, std::move(finishing), output);
+  const bool marks_absent = has_absent_ranks(trace, selection);
+  output(marks_absent ? ",finished\n" : "\n");
+  export_lines(trace, selection, kCsv, with_times, marks_absent, output);
 }
 
 void export_json_lines(const Trace& trace, const Selection& selection, const Output& output,
                        bool with_times) {
-  export_lines(trace, selection, kJsonLines, with_times, {}, output);
+  export_lines(trace, selection, kJsonLines, with_times, /*marks_absent=*/false, output);
 }
 
 }  // namespace laggard::query

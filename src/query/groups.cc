@@ -5,7 +5,7 @@
 
 namespace laggard::query {
 
-Groups::Groups(uint32_t ranks) : groups_{{"all", {{0, ranks}}}}, runs_{{.end_rank = ranks}} {}
+Groups::Groups(uint32_t ranks) : groups_{{kAll, {{0, ranks}}}}, runs_{{.end_rank = ranks}} {}
 
 Groups::Groups(const format::Profiles& profiles) {
   std::map<std::string, uint32_t> places;
@@ -14,7 +14,7 @@ Groups::Groups(const format::Profiles& profiles) {
     const auto& profile = profiles.profiles(static_cast<int>(profiles.places(i)));
     const std::string& name = profile.group();
     const auto [place, is_new] = places.emplace(name, groups_.size());
-    if (is_new) groups_.push_back({name.empty() ? "all" : name, {}});
+    if (is_new) groups_.push_back({name.empty() ? kAll : name, {}});
     groups_[place->second].ranks.push_back({rank, profiles.counts(i)});
     rank += profiles.counts(i);
     runs_.push_back({rank, place->second, std::max(profile.threads(), 1U)});

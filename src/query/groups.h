@@ -12,6 +12,9 @@ namespace laggard::query {
 
 class Groups {
  public:
+  // The name of a run's only group, unless it was given one.
+  static constexpr const char* kAll = "all";
+
   // One group of all ranks, whose threads are unknown.
   explicit Groups(uint32_t ranks);
   explicit Groups(const format::Profiles& profiles);
@@ -21,6 +24,8 @@ class Groups {
   size_t place_of(uint32_t rank) const { return run_of(rank).group; }
   // One if unknown.
   uint32_t threads_of(uint32_t rank) const { return run_of(rank).threads; }
+  // The ranks from this one up to there have its group and threads.
+  uint32_t alike_until(uint32_t rank) const { return run_of(rank).end_rank; }
 
  private:
   struct Run {

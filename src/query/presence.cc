@@ -14,6 +14,8 @@ void Presence::add(Departure departure) {
   ends_.resize(ranks_, kNoEnd);
   for (const uint32_t rank : ranks) ends_[rank] = departure.step;
   departure.ranks = ranges_of(ranks);
+  const auto middle = gone_.insert(gone_.end(), departure.ranks.begin(), departure.ranks.end());
+  std::ranges::inplace_merge(gone_, middle, {}, &RankRange::first);
   const auto later = std::ranges::upper_bound(departures_, departure.step, {}, &Departure::step);
   departures_.insert(later, std::move(departure));
 }

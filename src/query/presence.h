@@ -24,6 +24,8 @@ class Presence {
   const std::vector<Departure>& departures() const { return departures_; }
   bool all_stay() const { return departures_.empty(); }
 
+  // The ranks that have left by the trace's last step.
+  const std::vector<RankRange>& gone() const { return gone_; }
   // The first step in which the rank is absent. In ticks, it fills only part of the step before.
   uint64_t end_of(uint32_t rank) const { return ends_.empty() ? kNoEnd : ends_[rank]; }
   // That of the last of these ranks to leave.
@@ -37,6 +39,7 @@ class Presence {
  private:
   uint32_t ranks_;
   std::vector<Departure> departures_;
+  std::vector<RankRange> gone_;
   std::vector<uint64_t> ends_;  // By rank, once any has left.
 };
 

@@ -1,14 +1,17 @@
 #include "query/processes.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "format/manifest.h"
 #include "format/process_facts.h"
+#include "format/roll.h"
 #include "model/sequences.h"
-#include "query/selection.h"
 
 namespace laggard::query {
 namespace {
+
+constexpr uint32_t kFirstVersionWithRoll = 4;
 
 Hosts hosts_of(const format::Placement& placement) {
   Hosts hosts;
@@ -30,83 +33,90 @@ std::string_view Hosts::name_of(uint32_t rank) const {
   return rank < of_rank.size() ? names[of_rank[rank]] : std::string_view();
 }
 
-Processes::Processes(uint32_t ranks)
-    : ranks_(ranks), groups_(std::make_shared<Groups>(ranks)), presence_(ranks) {
-  groupings_[0].groups = groups_;
-}
+Processes::Processes(uint32_t ranks) : ranks_(ranks), groupings_(ranks), presence_(ranks) {}
 
-void Processes::take(const format::Manifest& manifest, double saved_ns) {
+void Processes::take(const format::Manifest& manifest, uint32_t version, double saved_ns) {
   const format::Block& block = manifest.block();
-  if (!block.placement().empty() && hosts_->names.empty()) {
-    hosts_ =
-        std::make_shared<Hosts>(hosts_of(format::decompress_placement(block.placement(), ranks_)));
-  }
-  if (saved_ns > 0) take_groups(manifest, saved_ns);
-  if (manifest.has_block() && block.first_step() > next_step_) recall_departures(manifest);
+  const format::End& end = manifest.end();
+  if (!block.placement().empty()) take_hosts(block.placement());
+  take_departures(manifest);
+  if (manifest.has_block() && block.first_step() > next_step_) recall_departures(manifest, version);
   next_step_ = manifest.ledger().next_step();
-  take_departures(block);
+  for (Departure& departure : std::exchange(at_next_step_, {})) {
+    if (departure.step < next_step_ || version < kFirstVersionWithRoll) {
+      presence_.add(std::move(departure));
+    } else {
+      at_next_step_.push_back(std::move(departure));
+    }
+  }
+  if (block.has_endings() || end.has_endings())
+    take_endings(block.has_endings() ? block.endings() : end.endings());
+  // Earlier versions' groups go on saying where the absent ranks belong.
+  if (saved_ns > 0)
+    groupings_.take(manifest, saved_ns,
+                    version < kFirstVersionWithRoll ? std::vector<RankRange>() : presence_.gone());
+
   if (manifest.has_block()) at_last_block_ = read_whereabouts(block.whereabouts(), ranks_);
   if (!manifest.has_end()) return;
-  const bool closed_later = manifest.end().how() == format::End::CLOSED;
-  whereabouts_ =
-      closed_later ? at_last_block_ : read_whereabouts(manifest.end().whereabouts(), ranks_);
+  whereabouts_ = end.how() == format::End::CLOSED ? at_last_block_
+                                                  : read_whereabouts(end.whereabouts(), ranks_);
+}
+
+// A placement lacks the hosts of ranks whose agent had gone, which an earlier record then has.
+void Processes::take_hosts(const std::string& placement) {
+  if (!hosts_->names.empty() && std::ranges::count(hosts_->names, "") == 0) return;
+  const Hosts more = hosts_of(format::decompress_placement(placement, ranks_));
+  if (hosts_->names.empty()) {
+    hosts_ = std::make_shared<Hosts>(more);
+    return;
+  }
+  format::HostList both;
+  for (uint32_t rank = 0; rank < ranks_; ++rank)
+    both.add(std::string((hosts_->name_of(rank).empty() ? more : *hosts_).name_of(rank)), 1);
+  hosts_ = std::make_shared<Hosts>(hosts_of(both.placement));
 }
 
 // A root that never saw the steps which lost disks took along lists their departures at their end.
-void Processes::take_departures(const format::Block& block) {
-  for (const format::Gap& gap : block.gaps()) {
+void Processes::take_departures(const format::Manifest& manifest) {
+  for (const format::Gap& gap : manifest.block().gaps()) {
     if (gap.cause() != format::Gap::OUT_OF_REACH) continue;
     if (gap.first_step() != out_of_reach_.end()) out_of_reach_ = {gap.first_step(), 0};
     out_of_reach_.count += gap.steps();
   }
-  for (const format::Departure& listed : block.departures()) {
-    Departure departure = format::from_message(listed, ranks_);
+  for (const format::Departure& listed :
+       manifest.has_end() ? manifest.end().departures() : manifest.block().departures()) {
+    Departure& departure = at_next_step_.emplace_back(format::from_message(listed, ranks_));
     if (departure.step == out_of_reach_.end()) departure.lost_steps = out_of_reach_.count;
-    presence_.add(std::move(departure));
   }
 }
 
-// The blocks before this one are lost. Its ledger may have all who have left, in them or elsewhere.
-void Processes::recall_departures(const format::Manifest& manifest) {
-  const format::Block& block = manifest.block();
-  // Ledgers before release 1.3 have neither.
-  if ((!manifest.ledger().has_last_opened_ms() && manifest.ledger().departed().empty()) ||
-      manifest.ledger().listed_only() != 0)
-    forgotten_.push_back({next_step_, block.first_step() - next_step_});
-  std::vector<bool> known(ranks_);
-  const auto note = [&](const Departure& departure) {
-    for (const uint32_t rank : rank_list(departure.ranks)) known[rank] = true;
-  };
-  std::ranges::for_each(presence_.departures(), note);
-  for (const format::Departure& own : block.departures()) note(format::from_message(own, ranks_));
+// The blocks before this one are lost. Its roll has all who have left, in them or elsewhere.
+void Processes::recall_departures(const format::Manifest& manifest, uint32_t version) {
+  format::Ledger ledger = manifest.ledger();
+  const StepRange lost = {next_step_, manifest.block().first_step() - next_step_};
+  if (version < kFirstVersionWithRoll) {
+    // Ledgers before release 1.3 have no list, and those of 1.3 may have left ranks out.
+    if ((!ledger.has_last_opened_ms() && ledger.departed().empty()) || ledger.listed_only() != 0)
+      forgotten_.push_back(lost);
+    // No block had listed these yet.
+    for (auto& tile : *ledger.mutable_departed()) tile.clear_just_finished();
+    ledger.clear_leaving();
+    format::upgrade(ledger, ranks_);
+  }
+  std::vector<RankRange> listed;
+  for (const Departure& departure : at_next_step_) append(listed, departure.ranks);
+  listed = merged(std::move(listed));
   for (const bool died : {false, true}) {
-    std::vector<uint32_t> ranks;
-    for (const format::Departed& tile : manifest.ledger().departed()) {
-      for (const format::Departure& some : tile.ranks()) {
-        if (some.died() == died) append(ranks, rank_list(format::from_message(some, ranks_).ranks));
-      }
-    }
-    std::erase_if(ranks, [&](uint32_t rank) { return known[rank]; });
-    std::ranges::sort(ranks);
-    ranks.erase(std::unique(ranks.begin(), ranks.end()), ranks.end());
-    if (ranks.empty()) continue;
-    presence_.add({ranges_of(ranks), block.first_step(), died, block.first_step() - next_step_});
+    const format::RankSet& set = died ? ledger.roll().died() : ledger.roll().finished();
+    at_next_step_.push_back(
+        {without(format::from_set(set, ranks_), listed), lost.end(), died, lost.count});
   }
 }
 
-// Ranks may all do one job while they start up, and some may idle for a block. So the run's groups
-// are those that have held for the longest.
-void Processes::take_groups(const format::Manifest& manifest, double saved_ns) {
-  Grouping& grouping = groupings_[manifest.ledger().profiles()];
-  if (const std::string& profiles = manifest.block().profiles(); !profiles.empty()) {
-    grouping.groups = std::make_shared<Groups>(format::decompress_profiles(profiles, ranks_));
-  }
-  grouping.held_ns += saved_ns;
-  if (grouping.groups && grouping.held_ns >= longest_held_ns_) {
-    longest_held_ns_ = grouping.held_ns;
-    groups_ = grouping.groups;
-    groups_digest_ = manifest.ledger().profiles();
-  }
+void Processes::take_endings(const format::Endings& endings) {
+  auto all = std::make_shared<Endings>(*endings_);
+  all->add(format::from_message(endings, ranks_));
+  endings_ = std::move(all);
 }
 
 }  // namespace laggard::query

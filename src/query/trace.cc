@@ -166,7 +166,7 @@ void Trace::take(const format::RecordHead& head) {
     require(exhausted_ || records_lost || next_step == steps(), head);
     add_gap(next_step,
             exhausted_ ? Gap{.cause = format::Gap::BUDGET, .missing = {}} : damaged_gap());
-    processes_.take(manifest, 0);
+    processes_.take(manifest, head.header.version, 0);
     if (manifest.has_end()) end_ = manifest.end();
     exhausted_ |= manifest.has_exhausted();
   }
@@ -214,7 +214,7 @@ void Trace::take_block(const format::RecordHead& head, const format::Manifest& r
   }
   double saved_ns = 0;
   for (const StepTime& time : block->times) saved_ns += std::max<double>(time.wall_ns, 1);
-  processes_.take(record, saved_ns);
+  processes_.take(record, head.header.version, saved_ns);
 
   add_gap(manifest.first_step(), damaged_gap());
   Window window{.steps = {}, .gap = nullptr, .block = static_cast<uint32_t>(blocks_.size())};

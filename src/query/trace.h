@@ -159,6 +159,9 @@ class Trace {
   const Presence& presence() const { return processes_.presence(); }
   // The ranks that finished or died before the run's last step, in order of step.
   const std::vector<Departure>& departures() const { return presence().departures(); }
+  // When and where ranks died, in order of time, and their time after their last steps. Empty
+  // before format 4.
+  const Endings& endings() const { return processes_.endings(); }
   // How many of a group's ranks, or of all, had not left before that step. At least one.
   uint32_t running_ranks(uint64_t step, std::optional<size_t> group = {}) const;
   // The same for any ranks, which may all have left.

@@ -19,15 +19,9 @@ constexpr size_t kMostRangesNamed = 4;
 // A shorter stay is ordinary, and says nothing.
 constexpr int64_t kNotableMs = 1000;
 
-std::string who(const std::vector<RankRange>& ranks, uint32_t count) {
-  if (count == 1) return "rank " + to_text(ranks);
-  const bool all_named = ranks.size() <= kMostRangesNamed && count_of(ranks) == count;
-  return all_named ? "ranks " + to_text(ranks) : count_text(count, "rank");
-}
-
 std::string clause(const Whereabouts& some) {
   const auto verb = [&](const char* one, const char* many) { return some.count == 1 ? one : many; };
-  const std::string ranks = who(some.ranks, some.count);
+  const std::string ranks = ranks_text(some.ranks, some.count);
   const std::string place =
       some.region.empty() ? "outside every region" : "in " + printable(some.region);
   const bool notable = some.shortest_ms >= kNotableMs;
@@ -52,6 +46,12 @@ std::string clause(const Whereabouts& some) {
 }
 
 }  // namespace
+
+std::string ranks_text(const std::vector<RankRange>& ranks, uint32_t count) {
+  if (count == 1) return "rank " + to_text(ranks);
+  const bool all_named = ranks.size() <= kMostRangesNamed && count_of(ranks) == count;
+  return all_named ? "ranks " + to_text(ranks) : count_text(count, "rank");
+}
 
 std::string whereabouts_text(std::vector<Whereabouts> all) {
   std::ranges::stable_sort(all, {}, [](const Whereabouts& some) {
@@ -84,7 +84,7 @@ std::string whereabouts_text(const std::vector<Whereabouts>& some, uint32_t rank
   if (next < ranks) others.push_back({next, ranks - next});
   // The list may name only some of its own ranks.
   const std::string unknown = count_of(others) == ranks - listed
-                                  ? who(others, ranks - listed)
+                                  ? ranks_text(others, ranks - listed)
                                   : count_text(ranks - listed, "rank");
   return fmt::format("{}; nothing is known of {}", whereabouts_text(some), unknown);
 }
@@ -117,7 +117,7 @@ std::string departure_text(const Departure& departure) {
     when = "in the lost steps " +
            to_text(StepRange{departure.step - departure.lost_steps, departure.lost_steps});
   }
-  return fmt::format("{} {} {}", who(departure.ranks, count_of(departure.ranks)),
+  return fmt::format("{} {} {}", ranks_text(departure.ranks, count_of(departure.ranks)),
                      departure.died ? "died" : "finished", when);
 }
 

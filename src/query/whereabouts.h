@@ -11,6 +11,9 @@
 
 namespace laggard::query {
 
+// "rank 1", "ranks 0-3,7" or, if they are scattered or `ranks` has only some, "512 ranks".
+std::string ranks_text(const std::vector<RankRange>& ranks, uint32_t count);
+
 // "rank 1 has been in solve for 90.0 s; 511 ranks wait in MPI_Allreduce". The fewest come first,
 // since the ranks that differ are the ones to look at.
 std::string whereabouts_text(std::vector<Whereabouts> all);

@@ -123,10 +123,7 @@ class Tree final : tree::Outbox {
   }
 
   void beat() {
-    wire::Heartbeat heartbeat;
-    *heartbeat.mutable_departed() = root_->ledger().departed();
-    *heartbeat.mutable_leaving() = root_->ledger().leaving();
-    nodes_.take_departed(heartbeat);
+    nodes_.take_roll(root_->ledger().roll());
     nodes_.on_heartbeat(++heartbeats_);
     deliver_messages();
   }

@@ -248,7 +248,7 @@ void Aggregator::take_heartbeat(const wire::Message& message) {
   if (heartbeat.relayed()) tell_below(message);
   reply_to_root(heartbeat.relayed() && plan_.has_nodes(index_));
   suspect_.reset();
-  nodes_.take_departed(heartbeat);
+  if (heartbeat.has_roll()) nodes_.take_roll(heartbeat.roll());
   nodes_.on_heartbeat(heartbeat.serial());
   if (spare_links_due_at_ && now >= *spare_links_due_at_) open_spare_links();
 }
@@ -448,10 +448,8 @@ void Aggregator::send_heartbeats(bool may_relay) {
   const bool was_heard = std::exchange(has_heard_others_, false);
   message.mutable_heartbeat()->set_is_unanswered(may_relay &&
                                                  (!was_heard || hears_only_own_host()));
-  if (root_->misses_ranks()) {
-    *message.mutable_heartbeat()->mutable_departed() = root_->ledger().departed();
-    *message.mutable_heartbeat()->mutable_leaving() = root_->ledger().leaving();
-  }
+  if (!root_->leaves_know_roll())
+    *message.mutable_heartbeat()->mutable_roll() = root_->ledger().roll();
   for (uint32_t index = 0; index < cluster_.aggregators.size(); ++index) {
     const bool is_asked = !is_relayed_ || !plan_.has_nodes(index);
     if (is_asked) root_->note_heartbeat(index);

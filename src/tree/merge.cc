@@ -91,9 +91,9 @@ void merge_progress(wire::Progress& into, const wire::Progress& higher) {
   into.set_running(into.running() + higher.running());
   add_silent(into, higher.silent(), higher.silent_from());
   into.set_some_nameless(into.some_nameless() || higher.some_nameless());
-  into.set_departed(into.departed() + higher.departed());
-  into.set_leaving(into.leaving() + higher.leaving());
-  into.set_departed_lack_agent(into.departed_lack_agent() || higher.departed_lack_agent());
+  if (into.roll() != higher.roll()) into.set_roll(kUnknownRoll);
+  into.set_has_fresh_death(into.has_fresh_death() || higher.has_fresh_death());
+  into.set_has_only_word_of_end(into.has_only_word_of_end() || higher.has_only_word_of_end());
   into.set_active(into.active() + higher.active());
   into.set_some_ended(into.some_ended() || higher.some_ended());
   into.set_launch(into.launch() + higher.launch());

@@ -9,6 +9,9 @@
 
 namespace laggard::tree {
 
+// In place of the digest of a roll, for leaves that have different ones or an invalid one.
+inline constexpr uint64_t kUnknownRoll = 1;
+
 // Appends ranks above all that are listed, or only notes that there are more.
 void add_ranks(wire::Ranks& list, RankRange ranks);
 void add_ranks(wire::Ranks& list, const wire::Ranks& higher);

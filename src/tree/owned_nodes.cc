@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "format/manifest.h"
-#include "tree/census/departed.h"
 #include "tree/census/whereabouts.h"
 #include "tree/leaf/tile_task.h"
 #include "tree/merge.h"
@@ -15,8 +14,6 @@ namespace {
 
 // Without a root, a leaf reports no more often than this.
 constexpr net::Time kWaveTime = kHeartbeat / 2;
-// For the rows of hosts that are given back while they are far ahead, in all tiles together.
-constexpr size_t kBytesPastCredit = size_t{128} << 20;
 
 }  // namespace
 
@@ -56,7 +53,7 @@ void OwnedNodes::reassign() {
       }
       if (level == 0 && same_tiles && old.contains(node) && old[node].tile->suits(plan_)) {
         owned.tile = std::move(old[node].tile);
-        owned.tile->set_credit(plan_.credit_steps());
+        owned.tile->widen_credit(plan_.credit_steps());
         owned.answers = std::move(old[node].answers);
       } else if (level == 0) {
         owned.tile.emplace(tiling.ranks_of(node), plan_);
@@ -80,16 +77,9 @@ void OwnedNodes::on_heartbeat(uint64_t serial) {
   }
 }
 
-void OwnedNodes::take_departed(const wire::Heartbeat& heartbeat) {
-  const auto tile_for = [this](const auto& listed) {
-    const auto found = nodes_.find({0, listed.tile()});
-    return found != nodes_.end() && fits(listed, tiling_) ? &*found->second.tile : nullptr;
-  };
-  for (const format::Departed& some : heartbeat.departed()) {
-    if (TileBuffer* tile = tile_for(some)) tile->take_departed(some);
-  }
-  for (const format::Leaving& some : heartbeat.leaving()) {
-    if (TileBuffer* tile = tile_for(some)) tile->take_leaving(some);
+void OwnedNodes::take_roll(const format::Roll& roll) {
+  for (auto& [node, owned] : nodes_) {
+    if (owned.tile) owned.tile->take_roll(roll);
   }
 }
 
@@ -114,7 +104,7 @@ wire::Credit OwnedNodes::take_rows(wire::Rows rows) {
       std::ranges::any_of(rows.batches(),
                           [](const auto& batch) { return batch.state() != wire::Rows::RUNNING; });
   const bool presses = !owned.reported.is_pressed && is_pressed(rows.pace(), plan_.schedule());
-  owned.tile->take(std::move(rows), io_.now(), credit, kBytesPastCredit / nodes_.size());
+  owned.tile->take(std::move(rows), io_.now(), credit);
   // Finding the milestone means looking at every rank of the tile.
   const auto is_in_later_block = [&](uint64_t step) {
     return plan_.block_start(step) > owned.reported.complete;
@@ -151,7 +141,7 @@ OwnedNodes::Child* OwnedNodes::find_child(TreeNode node) {
 
 // All but the whereabouts, which take long to gather.
 wire::Progress OwnedNodes::progress_of(const OwnedNode& owned) const {
-  if (owned.tile) return owned.tile->progress(roll_call_at());
+  if (owned.tile) return owned.tile->lives().progress(roll_call_at());
   wire::Progress progress = owned.children.front().progress;
   progress.clear_whereabouts();
   for (const Child& child : std::span(owned.children).subspan(1))
@@ -174,7 +164,7 @@ void OwnedNodes::report(TreeNode node, OwnedNode& owned, bool is_wave) {
 
   for (const Child& child : owned.children) join_whereabouts(progress, child.progress);
   if (owned.tile) {
-    list_whereabouts(*owned.tile, roll_call_at(), progress);
+    list_whereabouts(owned.tile->lives(), roll_call_at(), progress);
     progress.set_heartbeat(heartbeat_);
   }
   join_own_time(*progress.mutable_aggregators(),
@@ -211,6 +201,7 @@ void OwnedNodes::start_task(TreeNode node, uint64_t job, wire::Task task) {
     owned.gathering = std::move(task);
     return ask_children(owned);
   }
+  owned.tile->take_roll(task.roll());
   owned.answer = owned.answers.take(task, *owned.tile, worker(node, *owned.tile));
   send_answer(node, owned);
   owned.answers.work_ahead(*owned.tile, worker(node, *owned.tile));

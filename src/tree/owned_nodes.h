@@ -35,7 +35,7 @@ class OwnedNodes {
   void follow_plan(Plan::Change change);
   // Reports progress and repeats lost tasks. Without a root, call it as if there were heartbeats.
   void on_heartbeat(uint64_t serial);
-  void take_departed(const wire::Heartbeat& heartbeat);
+  void take_roll(const format::Roll& roll);
   // The other aggregators that have children of the nodes here.
   const std::set<uint32_t>& below() const { return below_; }
   // And those that have their parents.

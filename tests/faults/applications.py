@@ -29,6 +29,7 @@ class SmallRun(Run):
         # A gap names at most eight ranges of ranks, which the first host's fit into.
         self.host_ranks = [sorted(ranks[:7]), sorted(ranks[7:40]), sorted(ranks[40:])]
         self.recordings = [cluster.folder / f"{name}-{host}.rows" for host in hosts]
+        self.lost_recordings = []
         self.start_time = time.time() + 1
         self._plan = {"library": str(cluster.laggard.with_name("liblaggard.so")), "seed": draw.getrandbits(32),
                       "size": self.RANKS, "steps": self.MOST_STEPS, "ring_rows": ring_rows, "start": self.start_time,
@@ -85,7 +86,7 @@ class SmallRun(Run):
         self.cluster.wait_until("the rings overflow", lambda: drops() >= wanted, 0.5)
 
     def check_values(self, trace):
-        recorded = check_values.read_recordings(self.recordings)
+        recorded = check_values.read_recordings(self.recordings, self.lost_recordings)
         found = check_values.breaches(recorded, check_values.read_contents(trace), self.whole)
         if (trace.info["state"] == "finished") == recorded.dead.any():
             found.append(f"wrong cause: the run reads as {trace.info['state']}")

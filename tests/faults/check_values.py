@@ -23,7 +23,8 @@ class Recorded:
     values: np.ndarray  # By step, rank and region. A rank that has finished is zero.
     full: np.ndarray  # By step and rank: the ring may have had no room.
     dead: np.ndarray  # By step and rank: the process had died, or died during this step.
-    absent: np.ndarray  # By step and rank: it had died before this step.
+    absent: np.ndarray  # By step and rank: its host was lost before this step, so that its end is unknown.
+    cut: np.ndarray  # By step and rank: its death cut this step short, or else the other one that is marked.
     slept_in: list  # The steps in which a recording call went to sleep.
     crowds: dict  # The step from which a rank has entered a crowd of regions, each as long as "mix".
 
@@ -38,18 +39,20 @@ class Contents:
     planes: np.ndarray
 
 
-def read_recordings(paths):
+def read_recordings(paths, lost=()):
+    """The hosts of the `lost` ones took their rings along."""
     hosts = [[json.loads(line) for line in path.read_text().split("\n")[:-1]] for path in paths]
     shape = max(sum("rows" in line for line in lines) for lines in hosts), sum(len(it[0]["ranks"]) for it in hosts)
-    recorded = Recorded(np.zeros((*shape, len(REGIONS)), np.int64), *np.zeros((3, *shape), bool), [], {})
-    for lines in hosts:
+    recorded = Recorded(np.zeros((*shape, len(REGIONS)), np.int64), *np.zeros((4, *shape), bool), [], {})
+    for path, lines in zip(paths, hosts):
         ranks, steps = lines[0]["ranks"], [line for line in lines if "rows" in line]
         for step, line in enumerate(steps):
             recorded.values[step, ranks] = line["rows"]
             recorded.full[step, line["full"]] = True
         if "finished" not in lines[-1]:
             recorded.dead[max(0, len(steps) - 1):, ranks] = True
-            recorded.absent[len(steps):, ranks] = True
+            recorded.cut[max(0, len(steps) - 1):len(steps) + 1, ranks] = True
+            recorded.absent[len(steps):, ranks] = path in lost
         recorded.slept_in += [line["slept_in"] for line in lines if "slept_in" in line]
         recorded.crowds.update({ranks[0]: line["crowd"] for line in lines if "crowd" in line})
     return recorded
@@ -110,7 +113,7 @@ def check_plane(window, regions, grid, plane):
 def check_saved(window, plane, lists, regions, recorded):
     first, steps = window["first_step"], window["steps"]
     if recorded.absent[steps_of(window)].any():
-        yield f"partial: {window} is saved without a process that had died"
+        yield f"partial: {window} is saved without a process whose end is unknown"
     if window["label"] != FIRST_LABEL + first:
         yield f"label: wrong in {window}"
     values = values_of(window, regions, lists, recorded)
@@ -124,7 +127,7 @@ def check_saved(window, plane, lists, regions, recorded):
 def check_gap(gap, plane, recorded):
     if not np.isnan(plane).all():
         yield f"partial: {gap} has values"
-    evidence = {"ring_full": recorded.full, "process_died": recorded.dead}.get(gap["reason"])
+    evidence = {"ring_full": recorded.full, "process_died": recorded.cut}.get(gap["reason"])
     if evidence is None:
         return
     if not evidence[steps_of(gap)].any(axis=1).all():
@@ -132,6 +135,12 @@ def check_gap(gap, plane, recorded):
     suspects = np.flatnonzero((recorded.full | recorded.dead)[steps_of(gap)].any(axis=0))
     if not set() < missing_ranks(gap) <= set(suspects):
         yield f"wrong cause: {gap} names no ranks, or ranks that lost nothing"
+
+
+def steps_cut(cut):
+    """A death in the last step that any rank began may as well have come just after it."""
+    steps = np.flatnonzero(cut).tolist()
+    return steps + [len(cut)] if steps == [len(cut) - 1] else steps
 
 
 def breaches(recorded, contents, whole=True):
@@ -143,6 +152,8 @@ def breaches(recorded, contents, whole=True):
     if whole and not recorded.dead[end:].all():
         found.append(f"silent loss: the trace has {end} of {len(recorded.values)} recorded steps")
     saved = [step for window in contents.windows if window["state"] == "saved" for step in steps_of(window)]
+    found += [f"partial: the step in which rank {rank} died is saved" for rank, cut in enumerate(recorded.cut.T)
+              if cut.any() and set(steps_cut(cut)) <= set(saved)]
     found += [f"silent loss: no region {name}" for column, name in enumerate(REGIONS)
               if name not in contents.regions and recorded.values[saved, :, column].any()]
     lists = {(entry["first_step"], entry["steps"], entry["region"]): entry for entry in contents.lists}

@@ -163,7 +163,10 @@ VALUE_DOCTORS = {
     "a wrong label": ("label", lambda _, it: put(it.windows[0], label=0)),
     "a gap has a value": ("partial", lambda _, it: it.planes[2, 0].fill(0)),
     "a gap has a list": ("partial", lambda was, it: it.lists.extend(lists_of(2, 1, was.values))),
-    "saved without a dead process": ("partial", lambda was, _: was.absent[7].fill(True)),
+    "saved without a lost host": ("partial", lambda was, _: was.absent[7].fill(True)),
+    "the step that a death cut short is saved": ("partial", lambda was, _: was.cut[4:6, 3].fill(True)),
+    "a gap goes on after a death": ("wrong cause", lambda was, it: (
+        was.dead[1:, 3].fill(True), was.cut[1:3, 3].fill(True), put(it.windows[2], reason="process_died"))),
     "a gap covers a step that had room": ("wrong cause", lambda was, _: was.full[3].fill(False)),
     "nobody died": ("wrong cause", lambda _, it: put(it.windows[2], reason="process_died")),
     "a gap blames the wrong rank": ("wrong cause", lambda _, it: put(it.windows[2], **gap(2, 2, rank=4))),

@@ -56,7 +56,7 @@ TEST(GivenBackHost, KeepsItsRowsThoughNoAggregatorRunsWhenItGoes) {
 }
 
 // The checker fails a run of equal steps that has ticks.
-TEST(GivenBackHost, DISABLED_LeavesEqualStepsAloneThoughAnAggregatorFailsAsItGoes) {
+TEST(GivenBackHost, LeavesEqualStepsAloneThoughAnAggregatorFailsAsItGoes) {
   for (Time after = 0ms; after < 2s; after += 250ms) {
     Scenario scenario = plain_scenario(6, 3);
     scenario.phases = {{Gait::kEqual, 20s}};
@@ -74,7 +74,7 @@ TEST(GivenBackHost, DISABLED_LeavesEqualStepsAloneThoughAnAggregatorFailsAsItGoe
 }
 
 // The checker requires each finished rank's windows and tail to add up to its life.
-TEST(Tail, DISABLED_IsKeptHoweverShort) {
+TEST(Tail, IsKeptHoweverShort) {
   for (const Time tail : {3ms, 80ms, 600ms}) {
     Scenario scenario = plain_scenario(2, 1);
     scenario.phases = {{Gait::kEqual, 3s}, {Gait::kHang, 3s + tail}};
@@ -90,7 +90,7 @@ TEST(Tail, DISABLED_IsKeptHoweverShort) {
 
 // Beside four servers, 25 ranks set up for 100 steps, and one of them finishes after 50. Then half
 // of the others turn to other work.
-TEST(Groups, DISABLED_StillFormAfterARankHasFinished) {
+TEST(Groups, StillFormAfterARankHasFinished) {
   constexpr uint32_t kFinisher = 24;
   Scenario scenario = plain_scenario(29, 1);
   scenario.steps = 500;
@@ -112,7 +112,7 @@ TEST(Groups, DISABLED_StillFormAfterARankHasFinished) {
   EXPECT_NE(trace.group_of(0), trace.group_of(12));
 }
 
-TEST(Death, DISABLED_OfAWorkerCostsOnlyTheStepThatItCutsShort) {
+TEST(Death, OfAWorkerCostsOnlyTheStepThatItCutsShort) {
   Scenario scenario = plain_scenario(8, 2);
   scenario.steps = 200;
   scenario.adapt = [](Program& program) {
@@ -125,7 +125,7 @@ TEST(Death, DISABLED_OfAWorkerCostsOnlyTheStepThatItCutsShort) {
 }
 
 // An outage of the only aggregator has made the ticks long.
-TEST(Death, DISABLED_OfRanksSecondsApartLosesNoTick) {
+TEST(Death, OfRanksSecondsApartLosesNoTick) {
   Scenario scenario = scenario_in_ticks(2, 1, 16s, [](Program& program) {
     for (Part& part : program.parts) part.fate = Fate::kDies;
     program.parts[0].ends_at = 14s;

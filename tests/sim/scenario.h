@@ -22,7 +22,7 @@ struct Phase {
 
 // Faults and checks whose mechanisms the product does not have yet.
 struct Awaited {
-  bool lives = false;     // A known death makes no later gap, and every tail is kept.
+  bool lives = true;      // A known death makes no later gap, and every tail is kept.
   bool segments = false;  // Hosts are given back amid other faults.
   bool grid = false;      // A late agent or a leaving host costs no tick.
 };

@@ -148,8 +148,9 @@ class TimedLifeCheck final : public LifeCheck {
         require(process.has_known_end() && values_[process.rank] == Values{},
                 "rank {} is absent from step {}, in which it lived", process.rank, step);
       } else if (evidence_.scenario.with.lives && !follows_gap_) {
+        // If the run's clock was put forward, a rank's last call may lie ticks after its last work.
         require(!process.has_known_end() || places_[process.rank].ns < process.end_ns ||
-                    process.end_ns == process.start_ns,
+                    evidence_.faults.moved_clocks || process.end_ns == process.start_ns,
                 "rank {} is present in step {}, after its end", process.rank, step);
       }
     }
@@ -189,8 +190,11 @@ class TimedLifeCheck final : public LifeCheck {
   void check_own_step(const Process& process, uint64_t step, size_t own_step,
                       int64_t from_ns) const {
     const Place& place = places_[process.rank];
-    const bool is_absent = own_step >= process.steps.size() && process.has_known_end() &&
-                           place.ns == from_ns && evidence_.scenario.with.lives;
+    // One that was ahead of the others may have died in the ticks before their steps.
+    const bool has_ended = own_step >= process.steps.size() ||
+                           (process.state == State::kDied && from_ns >= process.last_call_ns);
+    const bool is_absent = has_ended && process.has_known_end() && place.ns == from_ns &&
+                           evidence_.scenario.with.lives;
     require(is_absent ||
                 (own_step < process.steps.size() && place.ns == process.steps[own_step].end_ns &&
                  place.added_ns == added_until(process, place.ns)),
@@ -245,16 +249,36 @@ class TimedLifeCheck final : public LifeCheck {
     if (may_overlap || evidence_.faults.reset_run_clock) return;
     const auto [began, ended] = life_of_run();
     const Time elapsed(trace_.elapsed_ns());
+    Time longest_tail{};
+    for (const Process& process : processes_)
+      longest_tail = std::max(longest_tail, Time(tail_of(process).ns));
     const bool is_whole = trace_.state() == "finished" && has_true_times() &&
                           !trace_.windows().empty() && trace_.windows().back().saved();
     require(elapsed <= ended - began + kTimesAgreeWithin &&
-                (!is_whole || elapsed >= ended - began - kTimesAgreeWithin),
+                (!is_whole || elapsed + longest_tail >= ended - began - kTimesAgreeWithin),
             "a run of {} ms is saved as one of {} ms", (ended - began) / 1ms, elapsed / 1ms);
+  }
+
+  // With so few ranks, the lists of the longest tails hold every one.
+  Place tail_of(const Process& process) const {
+    Place sum;
+    for (const Tail& tail : trace_.endings().tails) {
+      const auto own = std::ranges::find(tail.longest, process.rank, &Tail::Part::rank);
+      if (own != tail.longest.end())
+        (tail.region == kRegionNames[kAddedRegion] ? sum.added_ns : sum.ns) += own->ns;
+    }
+    return sum;
   }
 
   // The trace does not end in a gap, so nothing is missing but a step that never ended.
   void check_tail(const Process& process) const {
-    const Place& place = places_[process.rank];
+    Place place = places_[process.rank];
+    // After a gap, the place of a rank that has ended is its end, whatever its tail has.
+    if (!has_gap_ || place.ns != process.end_ns) {
+      const Place tail = tail_of(process);
+      place = {place.ns + tail.ns, place.added_ns + tail.added_ns};
+    }
+    require(place.ns <= process.end_ns, "the tail of rank {} is counted twice", process.rank);
     const bool is_finished = process.state == State::kFinished;
     const int64_t owed_ns = is_finished ? process.end_ns : last_step_end_ns(process);
     if (evidence_.application.has_open_ends() || (!is_finished && !evidence_.scenario.with.lives) ||

@@ -4,6 +4,7 @@
 
 #include "format/file_log.h"
 #include "format/manifest.h"
+#include "format/process_facts.h"
 #include "model/packed_regions.h"
 #include "tree/leaf/tile_task.h"
 #include "tree/merge.h"
@@ -84,7 +85,11 @@ tree::TileView RowsToTrace::view(RankRange ranks, StepRange steps) const {
     batch.set_rank(rank);
     batch.set_host(fake.host);
     batch.set_recorded(fake.finishes_after.value_or(steps.end()));
-    if (fake.finishes_after) batch.set_state(tree::wire::Rows::FINISHED);
+    if (fake.finishes_after) {
+      batch.set_state(fake.dies_in ? tree::wire::Rows::DIED : tree::wire::Rows::FINISHED);
+      *batch.mutable_ending() = format::to_message(fake.end);
+    }
+    if (fake.dies_in) batch.set_open_region(*fake.dies_in);
     batch.set_table(rows.tables_size());
     rows.add_tables(pack_regions(fake.regions));
     batch.set_opened_unix_ns(kOpenedUnixNs + fake.clock_error_ns);
@@ -109,6 +114,7 @@ tree::TileView RowsToTrace::view(RankRange ranks, StepRange steps) const {
   tree::TileBuffer tile(ranks, plan);
   tree::wire::Credit credit;
   tile.take(std::move(rows), {}, credit);
+  tile.take_roll(ledger_.roll());
   return tile.view(steps).value();
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "format/record.h"
+#include "model/life.h"
 #include "query/trace.h"
 #include "tree/leaf/tile_buffer.h"
 #include "tree/root/block_job.h"
@@ -25,6 +26,9 @@ struct FakeProcess {
   uint64_t paused_step = 0;    // It is longer by `pause_ns`.
   int64_t pause_ns = 0;
   std::string host{};
+  // With `finishes_after`. If it has a place in `regions`, it dies there instead.
+  std::optional<uint32_t> dies_in{};
+  LifeEnd end{};
 };
 
 // Tiles have four ranks.

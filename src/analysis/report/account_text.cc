@@ -7,6 +7,7 @@
 #include "analysis/report/sums.h"
 #include "analysis/report/wording.h"
 #include "analysis/wording/figures.h"
+#include "query/endings.h"
 #include "query/whereabouts.h"
 
 namespace laggard::analysis {
@@ -162,6 +163,8 @@ std::vector<std::string> notes(const Report& report) {
   const Account& account = report.account;
   const double wall_ns = report.series.wall_ns;
   std::vector<std::string> found;
+  if (trace.endings().deaths.size() > 1)
+    found.push_back(fmt::format("By the run's clock, {}.", query::deaths_text(trace)));
   if (!trace.whereabouts().empty())
     found.push_back(fmt::format("At the end, {}.",
                                 query::whereabouts_text(trace.whereabouts(), trace.ranks())));
@@ -169,7 +172,7 @@ std::vector<std::string> notes(const Report& report) {
   for (const Departure& departure : trace.departures()) {
     const StepRange steps = report.series.steps;
     const bool notable = departure.died
-                             ? trace.whereabouts().empty()
+                             ? trace.whereabouts().empty() || departure.step + 1 < steps.end()
                              : departure.step + kLeastExcess * steps.count + 1 < steps.end();
     if (notable && departure.step < steps.end() && departures.size() <= kMostListed)
       departures.push_back(departures.size() < kMostListed ? query::departure_text(departure)

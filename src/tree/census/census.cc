@@ -2,23 +2,18 @@
 
 #include <algorithm>
 #include <array>
-#include <unordered_map>
 
-#include "format/process_facts.h"
+#include "format/manifest.h"
 #include "model/error.h"
-#include "tree/census/departed.h"
+#include "tree/census/ends.h"
 #include "tree/census/grouping.h"
 #include "tree/census/interference.h"
+#include "tree/census/opening.h"
 #include "tree/census/region_census.h"
 #include "tree/merge.h"
 
 namespace laggard::tree {
 namespace {
-
-// Rows that each hold all of a life make a job's last tick, if those lives ended together.
-constexpr int64_t kJobEndsWithinNs = tick_ns_at(kUsualTickLevel);
-// One that reaches only to a last sign of life must end with all others, as in any tick.
-constexpr int64_t kTickEndsWithinNs = kClocksAgree.count();
 
 // Notes why a step lacks a row. A row that is lost for good outweighs one that may yet come.
 void add_lack(wire::Census::Step& step, format::Gap::Cause cause) {
@@ -32,11 +27,6 @@ void add_length(wire::Census::Step& step, int64_t wall_ns) {
   step.set_longest_ns(std::max(step.longest_ns(), wall_ns));
 }
 
-void add_cut(wire::Census::Step& step, int64_t whole_until_ns) {
-  if (!step.has_whole_until_ns() || whole_until_ns < step.whole_until_ns())
-    step.set_whole_until_ns(whole_until_ns);
-}
-
 void add_start(wire::Census& census, int64_t ns) {
   if (!census.has_first_start_ns() || ns < census.first_start_ns()) census.set_first_start_ns(ns);
 }
@@ -45,10 +35,6 @@ void join_step(wire::Census::Step& into, const wire::Census::Step& higher) {
   add_lack(into, higher.lack());
   into.set_is_awaited(into.is_awaited() || higher.is_awaited());
   add_ranks(*into.mutable_lacking(), higher.lacking());
-  if (higher.has_whole_until_ns()) {
-    add_cut(into, higher.whole_until_ns());
-    add_ranks(*into.mutable_cut_short(), higher.cut_short());
-  }
   if (!into.has_label() && higher.has_label()) into.set_label(higher.label());
   into.set_end_unix_ns(std::max(into.end_unix_ns(), higher.end_unix_ns()));
   into.set_end_ns(std::max(into.end_ns(), higher.end_ns()));
@@ -148,48 +134,15 @@ class RowCount {
   std::array<int64_t, kSlabRows> column_{};
 };
 
-void list_departures(const TileView& tile, wire::Census& census) {
-  for (uint32_t place = 0; place < tile.ranks.count; ++place) {
-    const HeardProcess& process = tile.processes[place];
-    if (!is_gone(tile, place)) continue;
-    census.set_some_gone(true);
-    if (process.recorded < tile.steps.first) continue;
-    const bool died = process.state == wire::Rows::DIED;
-    add_departure(census, format::to_message(
-                              Departure{{{tile.ranks.first + place, 1}}, process.recorded, died}));
-  }
-}
-
-void list_lives(const TileView& tile, wire::Census& census) {
-  for (uint32_t rank = tile.ranks.first; const HeardProcess& process : tile.processes) {
-    const RankRange own{rank++, 1};
+void list_starts(const TileView& tile, wire::Census& census) {
+  for (const HeardProcess& process : tile.processes) {
     if (process.opened_ns) add_start(census, *process.opened_ns);
-    if (process.state == wire::Rows::RUNNING) census.set_last_end_ns(INT64_MAX);
-    if (!process.ending) continue;
-    const int64_t end_ns = std::min(process.ending->ns(), INT64_MAX - kJobEndsWithinNs);
-    census.set_last_end_ns(std::max(census.last_end_ns(), end_ns));
-    if (!process.is_cut_short || !tile.steps.contains(process.recorded - 1)) continue;
-    wire::Census::Step& step = *census.mutable_steps(process.recorded - 1 - tile.steps.first);
-    add_cut(step, end_ns + (process.ending->has_doubt_ns() ? kJobEndsWithinNs : kTickEndsWithinNs));
-    add_ranks(*step.mutable_cut_short(), own);
+    if (process.opened_unix_ns != 0)
+      add_opening(census, process.opened_unix_ns, process.opened_unix_ns);
+    if (process.state != wire::Rows::RUNNING && process.recorded < tile.steps.end())
+      census.set_some_gone(true);
   }
 }
-
-// The hosts of ranks, in rank order.
-struct HostList {
-  void add(const std::string& name, uint32_t ranks) {
-    const auto [place, is_new] = places.emplace(name, places.size());
-    if (is_new) placement.add_names(name);
-    if (placement.hosts().empty() || *placement.hosts().rbegin() != place->second) {
-      placement.add_hosts(place->second);
-      placement.add_counts(0);
-    }
-    *placement.mutable_counts()->rbegin() += ranks;
-  }
-
-  format::Placement& placement;
-  std::unordered_map<std::string, uint32_t> places{};
-};
 
 }  // namespace
 
@@ -204,15 +157,15 @@ wire::Census take_census(const wire::Task& task, const TileView& tile) {
   list_cohorts(tile, totals,
                task.block().tick_us() != 0 ? count.last_labels() : std::span<const int64_t>(),
                census);
-  list_departures(tile, census);
-  list_lives(tile, census);
-  describe_launch(task, tile, census);
+  list_starts(tile, census);
+  *census.mutable_ends() = list_ends(task, tile);
   if (task.block().tick_us() != 0) census.set_most_marked_steps(count.highest_label());
   list_interference(tile, task.block().tick_us() != 0, census);
   if (task.census().with_placement()) {
-    HostList hosts{*census.mutable_placement()};
+    format::HostList hosts;
     for (const HeardProcess& process : tile.processes)
       hosts.add(process.host ? *process.host : "", 1);
+    *census.mutable_placement() = std::move(hosts.placement);
   }
   return census;
 }
@@ -221,7 +174,7 @@ wire::Census join_censuses(const wire::Task& task, std::span<const wire::Result>
   const uint64_t steps = steps_of(task).count;
   const uint32_t ranks = task.header().ranks();
   wire::Census joined;
-  HostList hosts{*joined.mutable_placement()};
+  format::HostList hosts;
   for (const wire::Result& child : children) {
     const wire::Census& part = child.census();
     if (static_cast<uint64_t>(part.steps_size()) != steps) throw Error("a census has wrong steps");
@@ -232,10 +185,10 @@ wire::Census join_censuses(const wire::Task& task, std::span<const wire::Result>
     join_regions(joined, part);
     join_cohorts(joined, part, ranks);
     join_interference(joined, part, ranks);
-    for (const format::Departure& some : part.departures()) add_departure(joined, some);
-    join_launch(joined, part);
+    join_ends(*joined.mutable_ends(), part.ends(), ranks);
+    if (part.has_first_opened_ns())
+      add_opening(joined, part.first_opened_ns(), part.last_opened_ns());
     joined.set_most_marked_steps(std::max(joined.most_marked_steps(), part.most_marked_steps()));
-    joined.set_last_end_ns(std::max(joined.last_end_ns(), part.last_end_ns()));
     if (part.has_first_start_ns()) add_start(joined, part.first_start_ns());
     if (part.some_gone()) joined.set_some_gone(true);
     const format::Placement& more = part.placement();
@@ -245,17 +198,8 @@ wire::Census join_censuses(const wire::Task& task, std::span<const wire::Result>
       hosts.add(more.names(more.hosts(i)), more.counts(i));
     }
   }
+  *joined.mutable_placement() = std::move(hosts.placement);
   return joined;
-}
-
-void drop_partial_ticks(wire::Census& census) {
-  for (wire::Census::Step& step : *census.mutable_steps()) {
-    const bool is_partial =
-        step.has_whole_until_ns() && step.whole_until_ns() < census.last_end_ns();
-    if (!is_partial || step.lack() != format::Gap::UNKNOWN) continue;
-    step.set_lack(format::Gap::PROCESS_DIED);
-    *step.mutable_lacking() = step.cut_short();
-  }
 }
 
 }  // namespace laggard::tree

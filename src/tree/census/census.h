@@ -12,7 +12,5 @@ namespace laggard::tree {
 wire::Census take_census(const wire::Task& task, const TileView& tile);
 // The children are in rank order. Throws Error if one does not fit the task.
 wire::Census join_censuses(const wire::Task& task, std::span<const wire::Result> children);
-// For the root. A tick in which a rank died is a gap if others went on.
-void drop_partial_ticks(wire::Census& census);
 
 }  // namespace laggard::tree

@@ -5,11 +5,11 @@
 #include <algorithm>
 #include <filesystem>
 #include <map>
-#include <optional>
 #include <set>
 #include <tuple>
 #include <unordered_map>
 
+#include "format/manifest.h"
 #include "format/process_facts.h"
 #include "format/record.h"
 #include "model/sequences.h"
@@ -19,7 +19,7 @@ namespace {
 
 using Cohort = wire::Census::Cohort;
 using Times = std::map<uint64_t, double>;
-using Key = std::tuple<std::string_view, std::string_view, uint32_t, bool, std::string_view, bool>;
+using Key = std::tuple<std::string_view, std::string_view, uint32_t, bool, std::string_view>;
 
 // Ranks do the same job if one spends at least this share of what the other does in that other's
 // main region. Rank 0 stays with the rest however long it writes output, since it also computes.
@@ -32,8 +32,8 @@ constexpr size_t kMostJobs = 32;
 constexpr std::string_view kOthers = "others";
 
 Key key_of(const Cohort& cohort) {
-  return {cohort.group(),       cohort.executable(),  cohort.threads(),
-          cohort.marks_steps(), cohort.main_region(), cohort.gone()};
+  return {cohort.group(), cohort.executable(), cohort.threads(), cohort.marks_steps(),
+          cohort.main_region()};
 }
 
 void add_times(Cohort& cohort, Times times) {
@@ -190,68 +190,6 @@ std::vector<std::string> name_jobs(const std::vector<Job>& jobs) {
   return names;
 }
 
-using Profile = std::pair<std::string, uint32_t>;  // A group's name, and a number of threads.
-using Runs = std::map<uint32_t, std::pair<Profile, uint32_t>>;  // By first rank, with their counts.
-
-Runs runs_of(const std::vector<Job>& jobs, uint32_t ranks) {
-  const std::vector<std::string> names = name_jobs(jobs);
-  Runs runs;
-  for (size_t job = 0; job < jobs.size(); ++job) {
-    for (const Cohort* cohort : jobs[job].cohorts) {
-      for (const RankRange run : format::from_runs(cohort->ranks(), ranks)) {
-        runs[run.first] = {{names[job], cohort->threads()}, run.count};
-      }
-    }
-  }
-  return runs;
-}
-
-// `runs` have every rank.
-format::Profiles to_profiles(const Runs& runs) {
-  format::Profiles profiles;
-  std::map<Profile, uint32_t> places;
-  for (const auto& [first_rank, run] : runs) {
-    const auto [place, is_new] = places.emplace(run.first, places.size());
-    if (is_new) {
-      format::Profiles::Profile& profile = *profiles.add_profiles();
-      profile.set_group(run.first.first);
-      profile.set_threads(run.first.second);
-    }
-    if (profiles.places().empty() || *profiles.places().rbegin() != place->second) {
-      profiles.add_places(place->second);
-      profiles.add_counts(0);
-    }
-    *profiles.mutable_counts()->rbegin() += run.second;
-  }
-  return profiles;
-}
-
-// Ranks that were alike before, and are now.
-struct Piece {
-  RankRange ranks;
-  Profile before;
-  std::optional<Profile> now;  // Empty if they have ended.
-};
-
-std::vector<Piece> pieces_of(const format::Profiles& before, const Runs& now) {
-  std::vector<Piece> pieces;
-  auto run = now.begin();
-  uint32_t rank = 0;
-  for (int i = 0; i < before.places_size(); ++i) {
-    const auto& old = before.profiles(static_cast<int>(before.places(i)));
-    for (const uint32_t end = rank + before.counts(i); rank < end;
-         rank = pieces.back().ranks.end()) {
-      while (run != now.end() && run->first + run->second.second <= rank) ++run;
-      const bool runs = run != now.end() && run->first <= rank;
-      const uint32_t next = run == now.end() ? end : run->first + (runs ? run->second.second : 0);
-      pieces.push_back({{rank, std::min(next, end) - rank},
-                        {old.group(), old.threads()},
-                        runs ? std::optional(run->second.first) : std::nullopt});
-    }
-  }
-  return pieces;
-}
-
 }  // namespace
 
 void list_cohorts(const TileView& tile, std::span<const RankTotals> totals,
@@ -262,11 +200,13 @@ void list_cohorts(const TileView& tile, std::span<const RankTotals> totals,
   };
   std::map<Key, Members> cohorts;
   for (uint32_t place = 0; place < tile.ranks.count; ++place) {
+    if (tile.processes[place].has_known_end() && tile.processes[place].recorded <= tile.steps.first)
+      continue;
     const RegionTable* table = tile.processes[place].table.get();
     const wire::Observation& seen = tile.processes[place].observed();
     Members& members = cohorts[{seen.group(), seen.executable(), std::max(seen.threads(), 1U),
                                 marked_steps.empty() || marked_steps[place] > 0,
-                                main_region_of(table, totals[place]), is_gone(tile, place)}];
+                                main_region_of(table, totals[place])}];
     members.ranks.push_back({tile.ranks.first + place, 1});
     RankTotals& sums = members.totals[table];
     sums.resize(std::max(sums.size(), totals[place].size()));
@@ -274,14 +214,13 @@ void list_cohorts(const TileView& tile, std::span<const RankTotals> totals,
   }
 
   for (auto& [key, members] : cohorts) {
-    const auto& [group, executable, threads, marks_steps, main_region, gone] = key;
+    const auto& [group, executable, threads, marks_steps, main_region] = key;
     Cohort& cohort = *census.add_cohorts();
     cohort.set_group(std::string(group));
     cohort.set_executable(std::string(executable));
     cohort.set_threads(threads);
     cohort.set_marks_steps(marks_steps);
     cohort.set_main_region(std::string(main_region));
-    cohort.set_gone(gone);
     const uint32_t first_place = members.ranks.front().first - tile.ranks.first;
     *cohort.mutable_ranks() = format::to_runs(merged(std::move(members.ranks)));
     if (!group.empty() || cohorts.size() > kMaxRegions) continue;  // Then no one will ask.
@@ -316,48 +255,17 @@ void join_cohorts(wire::Census& into, const wire::Census& higher, uint32_t ranks
 
 format::Profiles choose_groups(const wire::Census& census, uint32_t ranks) {
   const auto cohorts = mapped(census.cohorts(), [](const Cohort& of) { return &of; });
-  return to_profiles(runs_of(find_jobs(cohorts), ranks));
-}
-
-format::Profiles revise_groups(const wire::Census& census, uint32_t ranks,
-                               const format::Profiles& before) {
-  std::vector<const Cohort*> running;
-  for (const Cohort& cohort : census.cohorts()) {
-    if (!cohort.gone()) running.push_back(&cohort);
-  }
-  // The last few do odd jobs.
-  if (2 * sum_of(running, [](const Cohort* of) { return size_of(*of); }) <= ranks) return before;
-  const Runs fresh = runs_of(find_jobs(running), ranks);
-  const std::vector<Piece> pieces = pieces_of(before, fresh);
-
-  // For each earlier group, how many of its running ranks each fresh one has.
-  std::map<std::string, std::map<std::string, uint32_t>> heirs;
-  std::set<std::string> names;
-  for (const Piece& piece : pieces) {
-    if (!piece.now) continue;
-    heirs[piece.before.first][piece.now->first] += piece.ranks.count;
-    names.insert(piece.now->first);
-  }
-  const bool split = std::ranges::any_of(heirs, [](auto& of) { return of.second.size() > 1; });
-  if (!split && names.size() == heirs.size()) return before;
-
-  Runs runs;
-  bool any_left_alone = false;
-  for (const Piece& piece : pieces) {
-    Profile profile = piece.now.value_or(piece.before);
-    if (const auto found = heirs.find(profile.first); !piece.now && found != heirs.end()) {
-      profile.first =
-          std::ranges::max_element(found->second, {}, [](auto& of) { return of.second; })->first;
-    } else if (!piece.now) {
-      any_left_alone = true;
+  const std::vector<Job> jobs = find_jobs(cohorts);
+  const std::vector<std::string> names = name_jobs(jobs);
+  std::map<uint32_t, format::ProfileRun> runs;
+  for (size_t job = 0; job < jobs.size(); ++job) {
+    for (const Cohort* cohort : jobs[job].cohorts) {
+      for (const RankRange run : format::from_runs(cohort->ranks(), ranks))
+        runs[run.first] = {names[job], cohort->threads()};
     }
-    runs[piece.ranks.first] = {profile, piece.ranks.count};
   }
-  // Only the one group of a run may lack a name.
-  for (auto& [first, run] : runs) {
-    if (any_left_alone && run.first.first.empty()) run.first.first = kOthers;
-  }
-  return to_profiles(runs);
+  if (runs.empty()) runs[0] = {};
+  return format::to_profiles(runs, ranks);
 }
 
 }  // namespace laggard::tree

@@ -52,8 +52,7 @@ void keep_most_telling(std::vector<Whereabouts> places, wire::Progress& progress
 void locate(const HeardProcess& process, Whereabouts& place) {
   const bool finished = process.state == wire::Rows::FINISHED;
   static const Region kNone;
-  const bool is_inside = !finished && process.table && process.open_region < process.table->size();
-  const Region& open = is_inside ? (*process.table)[process.open_region] : kNone;
+  const Region& open = !finished && process.open() ? *process.open() : kNone;
   place.region = open.whole();
   place.wait = open.kind == RegionKind::kWait;
   const State living = process.stopped ? State::kStopped : State::kRunning;
@@ -65,7 +64,7 @@ void locate(const HeardProcess& process, Whereabouts& place) {
 
 }  // namespace
 
-void list_whereabouts(const TileBuffer& tile, net::Time now, wire::Progress& progress) {
+void list_whereabouts(const TileRanks& tile, net::Time now, wire::Progress& progress) {
   std::vector<Whereabouts> places;
   Whereabouts own;  // This runs for every rank with each heartbeat, so it keeps its memory.
   own.count = 1;

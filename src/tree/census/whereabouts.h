@@ -12,7 +12,7 @@
 namespace laggard::tree {
 
 // Leaves out running processes whose agents have fallen silent.
-void list_whereabouts(const TileBuffer& tile, net::Time now, wire::Progress& progress);
+void list_whereabouts(const TileRanks& tile, net::Time now, wire::Progress& progress);
 // `higher` is of later ranks.
 void join_whereabouts(wire::Progress& into, const wire::Progress& higher);
 

@@ -1,5 +1,5 @@
-// An answer depends on the task and the rows alone. Once a tile has all of a block's rows, they
-// change only if a rank goes to an older ring, which changes the launch.
+// An answer depends on the task, the roll and the rows alone. Once a tile has all of a block's
+// rows, they change only if a rank goes to an older ring, which changes the launch.
 #include "tree/leaf/tile_answers.h"
 
 #include <algorithm>
@@ -39,8 +39,8 @@ void TileAnswers::work_ahead(const TileBuffer& tile, const Start& start) {
     const StepRange steps = steps_of(guess.task);
     // A real run is a block ahead only after an outage, when a wrong guess would delay its
     // recovery.
-    if (!guess.is_due || (tile.may_drop() && steps.first != tile.released())) continue;
-    guess.is_due = std::ranges::any_of(tile.processes(), [&](const HeardProcess& process) {
+    if (!guess.is_due || (tile.lives().may_drop() && steps.first != tile.released())) continue;
+    guess.is_due = std::ranges::any_of(tile.lives().processes(), [&](const HeardProcess& process) {
       return process.next_step < steps.end();
     });
     if (!guess.is_due) find(guess.task, tile, start);
@@ -55,13 +55,14 @@ std::shared_ptr<Answer> TileAnswers::find(const wire::Task& task, const TileBuff
         *kept.answer && (*kept.answer)->outcome_case() == wire::Result::OUTCOME_NOT_SET;
     return failed || (kept.steps != steps && kept.steps.overlaps(steps));
   });
-  const uint64_t digest = format::checksum(task.SerializeAsString()) + launch_of(tile.processes());
+  const uint64_t digest = format::checksum(task.SerializeAsString()) +
+                          launch_of(tile.lives().processes()) + tile.lives().roll_digest();
   const auto same = std::ranges::find(kept_, digest, &Kept::digest);
   if (same != kept_.end()) return same->answer;
 
   auto answer = std::make_shared<Answer>();
   const bool rows_may_come =
-      std::ranges::any_of(tile.processes(), [&](const HeardProcess& process) {
+      std::ranges::any_of(tile.lives().processes(), [&](const HeardProcess& process) {
         return process.owes_rows() && process.next_step < steps.end();
       });
   if (!rows_may_come && kept_.size() < kMostKept) kept_.push_back({steps, digest, answer});

@@ -7,9 +7,10 @@
 #include "format/manifest.h"
 #include "model/error.h"
 #include "summary/summary.h"
-#include "tree/census/departed.h"
+#include "tree/census/opening.h"
 #include "tree/census/region_census.h"
 #include "tree/leaf/tile_task.h"
+#include "tree/root/block_ends.h"
 #include "tree/wire/plan.h"
 #include "tree/wire/row_packing.h"
 
@@ -27,7 +28,6 @@ struct Offer {
   wire::Rows::State state = wire::Rows::RUNNING;
   int64_t opened_unix_ns = 100;
   uint32_t ring_rows = 0;
-  size_t spare_bytes = 0;  // Unless it is zero, the agent is stopping.
 };
 
 class TileBufferTest : public testing::Test {
@@ -57,9 +57,8 @@ class TileBufferTest : public testing::Test {
     if (offer.state != wire::Rows::RUNNING)
       batch.mutable_ending()->set_own_steps(offer.steps.end());
     pack_rows(read, rows);
-    rows.set_flush_asked_ns(offer.spare_bytes > 0 ? 1 : 0);
     wire::Credit credit;
-    tile_.take(rows, {}, credit, offer.spare_bytes);
+    tile_.take(rows, {}, credit);
     return credit.next_steps(0);
   }
 
@@ -87,35 +86,28 @@ class TileBufferTest : public testing::Test {
                           do_tile_task(request, *tile_.view({0, steps})).summary());
   }
 
+  // Adds the ends that a record of so many steps would.
+  void log_ends(uint64_t steps) {
+    log_.mutable_ledger()->set_next_step(steps);
+    note_ends(task(steps).header(), census(steps), 1000, log_);
+  }
+  const HeardProcess& process(uint32_t rank) const { return tile_.lives().processes()[rank]; }
+  wire::Progress progress() const { return tile_.lives().progress({}); }
+
+  format::Manifest log_;
   TileBuffer tile_{{0, 2}, Plan(1)};
 };
 
-TEST_F(TileBufferTest, TakesAStoppingAgentsEndedRanksPastTheCreditWhileItHasRoom) {
-  Offer all{.steps = {0, 300}, .rows = {}, .spare_bytes = 1000};
-  for (uint64_t step = 0; step < 300; ++step) all.rows[step] = {step, 1};
-  EXPECT_EQ(offer(all), 128);
-  all.state = wire::Rows::FINISHED;
-  EXPECT_EQ(offer(all), 300);
-  all.rank = 1;
-  EXPECT_EQ(offer(all), 128);
-  tile_.release(250);
-  const TileView view = tile_.view({250, 50}).value();
-  for (uint64_t step = 250; step < 300; ++step) {
-    const RowRun& run = view.runs_of(step).front();
-    EXPECT_EQ(run.values(0).at(run.first_row), step);
-  }
-}
-
 TEST_F(TileBufferTest, KeepsItsRowsWhenTheCreditChanges) {
-  Offer all{.steps = {0, 600}, .rows = {}, .state = wire::Rows::FINISHED, .spare_bytes = 1000};
-  for (uint64_t step = 0; step < 600; ++step) all.rows[step] = {step, 1};
-  ASSERT_EQ(offer(all), 600);
+  Offer all{.steps = {0, 1000}, .rows = {}};
+  for (uint64_t step = 0; step < 1000; ++step) all.rows[step] = {step, 1};
   uint64_t first = 0;
   for (const uint64_t credit : {200, 512, 128, 256}) {
+    const uint64_t held_end = offer(all);
     tile_.release(first += 70);
-    tile_.set_credit(credit);
-    const TileView view = tile_.view({first, credit / 2}).value();
-    for (uint64_t step = first; step < first + credit / 2; ++step) {
+    tile_.widen_credit(credit);
+    const TileView view = tile_.view({first, held_end - first}).value();
+    for (uint64_t step = first; step < held_end; ++step) {
       const RowRun& run = view.runs_of(step).front();
       EXPECT_EQ(run.values(0).at(run.first_row), step);
     }
@@ -133,7 +125,7 @@ TEST_F(TileBufferTest, ForgetsWhatAnAgentSaidBeforeItFoundItsFirstRank) {
   };
   say({1}, 100);
   say({0, 1}, 200);
-  EXPECT_EQ(tile_.progress({}).pace().stepped_ns(), 200);
+  EXPECT_EQ(tile_.lives().progress({}).pace().stepped_ns(), 200);
 }
 
 TEST_F(TileBufferTest, MatchesRegionsByNameAndCountsAResentRowOnce) {
@@ -165,16 +157,16 @@ TEST_F(TileBufferTest, TellsDroppedFromLateFromDead) {
   for (const auto& step : found.steps()) causes.push_back(step.lack());
   EXPECT_THAT(causes,
               testing::ElementsAre(Gap::UNKNOWN, Gap::RING_FULL, Gap::MISSING, Gap::PROCESS_DIED));
-  EXPECT_EQ(tile_.progress({}).complete(), 2);
+  EXPECT_EQ(tile_.lives().progress({}).complete(), 2);
   EXPECT_THROW(summary_of(2), Error);
 }
 
 TEST_F(TileBufferTest, AnOlderRingTakesItsRankBackWithNoneOfTheOthersRows) {
   offer({.steps = {0, 2}, .rows = {{0, {9, 9}}, {1, {9, 9}}}, .opened_unix_ns = 200});
-  const uint64_t intruded = tile_.progress({}).launch();
+  const uint64_t intruded = tile_.lives().progress({}).launch();
   offer({.rank = 1, .steps = {0, 2}, .rows = {{0, {0, 0}}, {1, {0, 0}}}, .opened_unix_ns = 0});
   EXPECT_EQ(offer({.steps = {0, 1}, .rows = {{0, {1, 2}}}}), 1);
-  EXPECT_NE(tile_.progress({}).launch(), intruded);
+  EXPECT_NE(tile_.lives().progress({}).launch(), intruded);
   EXPECT_EQ(summary_of(1).windows.at(0, 0).max_ns(), 1);
   EXPECT_EQ(census(2).steps(1).lack(), Gap::MISSING);
 }
@@ -189,7 +181,7 @@ TEST_F(TileBufferTest, AFinishedProcessIsZero) {
 TEST_F(TileBufferTest, LeavesOutAnImpossibleValueAndASecondClaimToARank) {
   offer({.steps = {0, 1}, .rows = {{0, {UINT64_MAX, 1}}}});
   EXPECT_EQ(offer({.steps = {0, 2}, .rows = {{1, {1, 1}}}, .opened_unix_ns = 101}), kNever);
-  EXPECT_EQ(tile_.processes()[0].why_no_row(0), Gap::RING_DAMAGED);
+  EXPECT_EQ(tile_.lives().processes()[0].why_no_row(0), Gap::RING_DAMAGED);
   EXPECT_EQ(census(2).steps(1).lacking().ranges(0).first(), 0);
 }
 
@@ -211,23 +203,33 @@ TEST_F(TileBufferTest, TakesNothingThatRestsOnATableWhichItLacks) {
   EXPECT_FALSE(answers(table.substr(0, 5) + 'c'));
 }
 
-TEST_F(TileBufferTest, AFreshLeafLearnsFromTheLedgerWhoHasFinished) {
-  offer({.rank = 0, .steps = {0, 0}, .rows = {}, .state = wire::Rows::FINISHED});
+TEST_F(TileBufferTest, OnlyTheStepThatADeathCutsShortIsAGap) {
+  offer({.rank = 0, .steps = {0, 1}, .rows = {{0, {1, 1}}}, .state = wire::Rows::DIED});
+  offer({.rank = 1, .steps = {0, 3}, .rows = {{0, {1, 1}}, {1, {1, 1}}, {2, {1, 1}}}});
+  const wire::Census found = census(3);
+  EXPECT_EQ(found.steps(0).lack(), Gap::UNKNOWN);
+  EXPECT_EQ(found.steps(1).lack(), Gap::PROCESS_DIED);
+  EXPECT_EQ(found.steps(2).lack(), Gap::UNKNOWN);
+}
+
+TEST_F(TileBufferTest, AFreshLeafLearnsFromTheRollWhoHasFinished) {
+  const Offer finished{.rank = 0, .steps = {0, 0}, .rows = {}, .state = wire::Rows::FINISHED};
   const Offer other{.rank = 1, .steps = {0, 1}, .rows = {{0, {7, 8}}}, .opened_unix_ns = 123};
+  offer(finished);
   offer(other);
-  const uint64_t launch = tile_.progress({}).launch();
-  format::Ledger ledger;
-  note_departed({}, census(1), ledger);
+  log_.mutable_ledger()->set_launch(progress().launch());
+  log_ends(1);
 
   tile_ = {{0, 2}, Plan(1)};
   offer(other);
-  EXPECT_EQ(tile_.progress({}).silent(), 1);
-  tile_.take_departed(ledger.departed(0));
-  EXPECT_EQ(tile_.progress({}).silent(), 0);
-  EXPECT_EQ(tile_.progress({}).complete(), 1);
-  EXPECT_EQ(tile_.progress({}).launch(), launch);
-  offer({.rank = 0, .steps = {0, 0}, .rows = {}, .state = wire::Rows::FINISHED});
-  EXPECT_EQ(tile_.progress({}).launch(), launch);
+  EXPECT_EQ(progress().silent(), 1);
+  tile_.take_roll(log_.ledger().roll());
+  EXPECT_EQ(progress().silent(), 0);
+  EXPECT_EQ(progress().complete(), 1);
+  EXPECT_EQ(progress().launch(), log_.ledger().launch());
+  offer(finished);
+  EXPECT_EQ(progress().launch(), log_.ledger().launch());
+  EXPECT_TRUE(census(1).ends().departures().empty());
 }
 
 TEST_F(TileBufferTest, AFreshLeafBelievesNoRingFromBeforeOrAfterTheLaunch) {
@@ -243,7 +245,7 @@ TEST_F(TileBufferTest, AFreshLeafBelievesNoRingFromBeforeOrAfterTheLaunch) {
   for (const int64_t ns : {kLaunchNs - kSecondNs, kLaunchNs + 2 * kSecondNs})
     EXPECT_EQ(offer({.steps = {}, .rows = {}, .state = wire::Rows::DIED, .opened_unix_ns = ns}),
               kNever);
-  EXPECT_FALSE(tile_.progress({}).died());
+  EXPECT_FALSE(tile_.lives().progress({}).died());
   EXPECT_EQ(offer({.rank = 0, .steps = {}, .rows = {}, .opened_unix_ns = kLaunchNs}), 0);
   EXPECT_EQ(offer({.rank = 1, .steps = {}, .rows = {}, .opened_unix_ns = kLaunchNs + kSecondNs}),
             0);
@@ -251,73 +253,77 @@ TEST_F(TileBufferTest, AFreshLeafBelievesNoRingFromBeforeOrAfterTheLaunch) {
 
 TEST_F(TileBufferTest, ARingThatWasRefusedTakesNoFreshLeafBeforeTheFirstSave) {
   EXPECT_EQ(offer({.steps = {kNever, 0}, .rows = {}, .state = wire::Rows::DIED}), kNever);
-  EXPECT_FALSE(tile_.progress({}).died());
+  EXPECT_FALSE(tile_.lives().progress({}).died());
 }
 
 TEST_F(TileBufferTest, TakesAnEndingWithALowerCount) {
   offer({.steps = {5, 0}, .rows = {}});
   offer({.steps = {4, 0}, .rows = {}, .state = wire::Rows::FINISHED});
-  EXPECT_EQ(tile_.progress({}).running(), 1);
+  EXPECT_EQ(tile_.lives().progress({}).running(), 1);
 }
 
 TEST_F(TileBufferTest, ARingIsAsLargeAsItsAgentLastSaid) {
   offer({.rank = 0, .steps = {}, .rows = {}, .ring_rows = 583});
   offer({.rank = 1, .steps = {}, .rows = {}, .ring_rows = 999});
-  EXPECT_EQ(tile_.progress({}).ring_rows(), 583);
+  EXPECT_EQ(tile_.lives().progress({}).ring_rows(), 583);
   offer({.rank = 0, .steps = {}, .rows = {}, .ring_rows = 999});
-  EXPECT_EQ(tile_.progress({}).ring_rows(), 999);
+  EXPECT_EQ(tile_.lives().progress({}).ring_rows(), 999);
 }
 
 TEST_F(TileBufferTest, TheBlockWithARanksLastStepAlreadySaysThatItHasFinished) {
   offer({.rank = 0, .steps = {0, 1}, .rows = {{0, {1, 1}}}, .state = wire::Rows::FINISHED});
   offer({.rank = 1, .steps = {0, 1}, .rows = {{0, {1, 1}}}, .state = wire::Rows::DIED});
-  format::Ledger ledger;
-  note_departed({}, census(1), ledger);
+  log_ends(1);
   tile_ = {{0, 2}, Plan(1)};
-  tile_.take_departed(ledger.departed(0));
-  EXPECT_EQ(tile_.processes()[0].state, wire::Rows::FINISHED);
-  EXPECT_EQ(tile_.processes()[1].state, wire::Rows::RUNNING);
+  tile_.take_roll(log_.ledger().roll());
+  EXPECT_EQ(process(0).state, wire::Rows::FINISHED);
+  EXPECT_EQ(process(1).state, wire::Rows::RUNNING);  // The step that it cut short is still to come.
 }
 
-TEST_F(TileBufferTest, ANewLeafWaitsForALeavingRankOnlyUpToItsEndAndStillTakesItsRows) {
+TEST_F(TileBufferTest, ANewLeafWaitsForARankThatEndedAheadOnlyUpToThereAndStillTakesItsRows) {
   const Offer ahead = {.rank = 0,
                        .steps = {0, 2},
                        .rows = {{0, {1, 1}}, {1, {1, 1}}},
                        .state = wire::Rows::FINISHED};
   offer(ahead);
-  format::Header header;
-  header.set_ranks(2);
-  format::Ledger ledger;
-  note_departed(header, census(0), ledger, /*at_any_cost=*/true);
-  ASSERT_EQ(ledger.leaving_size(), 1);
-  const uint64_t launch = launch_of(tile_.processes());
+  log_.mutable_ledger()->set_launch(progress().launch());
+  log_ends(0);
+  ASSERT_EQ(log_.ledger().roll().ahead_size(), 1);
 
   tile_ = {{0, 2}, Plan(1)};
-  tile_.take_leaving(ledger.leaving(0));
-  EXPECT_EQ(launch_of(tile_.processes()), launch);
-  EXPECT_EQ(tile_.processes()[0].why_no_row(1), Gap::MISSING);
-  EXPECT_EQ(tile_.processes()[0].why_no_row(2), Gap::UNKNOWN);
+  tile_.take_roll(log_.ledger().roll());
+  EXPECT_EQ(progress().launch(), log_.ledger().launch());
+  EXPECT_EQ(process(0).why_no_row(1), Gap::MISSING);
+  EXPECT_EQ(process(0).why_no_row(2), Gap::UNKNOWN);
   EXPECT_EQ(offer(ahead), 2);
-  tile_.take_leaving(ledger.leaving(0));
-  EXPECT_EQ(launch_of(tile_.processes()), launch);
-  EXPECT_FALSE(tile_.processes()[0].owes_rows());
+  tile_.take_roll(log_.ledger().roll());
+  EXPECT_EQ(progress().launch(), log_.ledger().launch());
+  EXPECT_FALSE(process(0).owes_rows());
 }
 
-TEST_F(TileBufferTest, KeepsTheDigestWhenALaterLedgerSplitsRanksThatWereLeavingTogether) {
-  const auto leaving = [](RankRange ranks, uint64_t launch) {
-    format::Leaving some;
-    *some.mutable_ranks() = format::to_runs(std::vector{ranks});
-    some.set_launch(launch);
-    some.set_own_steps(100);
-    return some;
-  };
-  tile_.take_leaving(leaving({0, 2}, 30));
-  format::Departed first;
-  *first.mutable_just_finished() = leaving({0, 1}, 10).ranks();
-  first.set_launch(10);
-  tile_.take_departed(first);
-  tile_.take_leaving(leaving({1, 1}, 20));
-  EXPECT_EQ(launch_of(tile_.processes()), 30);
+TEST_F(TileBufferTest, AgreesWithTheLedgerAsRanksDepartOneByOneAndAsTheLogLosesRecords) {
+  const Offer first{.rank = 0, .steps = {0, 1}, .rows = {}, .state = wire::Rows::FINISHED};
+  Offer second = first;
+  second.rank = 1;
+  second.steps = {0, 5};
+  second.opened_unix_ns = 123;
+  offer(first);
+  offer(second);
+  log_.mutable_ledger()->set_launch(progress().launch());
+  const format::Ledger earliest = log_.ledger();
+  for (const uint64_t steps : {0, 2, 6}) {
+    log_ends(steps);
+    tile_ = {{0, 2}, Plan(1)};
+    tile_.take_roll(log_.ledger().roll());
+    EXPECT_EQ(progress().launch(), log_.ledger().launch());
+  }
+  EXPECT_TRUE(log_.ledger().roll().ahead().empty());
+
+  tile_.take_roll(earliest.roll());
+  EXPECT_EQ(progress().silent(), 2);
+  offer(first);
+  offer(second);
+  EXPECT_EQ(progress().launch(), earliest.launch());
 }
 
 }  // namespace

@@ -11,8 +11,9 @@
 #include "summary/summary.h"
 #include "tree/census/callers.h"
 #include "tree/census/census.h"
-#include "tree/census/departed.h"
+#include "tree/census/opening.h"
 #include "tree/fitting/noise.h"
+#include "tree/root/block_ends.h"
 #include "tree/root/block_manifest.h"
 
 namespace laggard::tree {
@@ -45,17 +46,39 @@ uint64_t BlockJob::Record::bytes() const {
 
 BlockJob::BlockJob(const format::Header& header, const format::Ledger& ledger,
                    const BlockOrder& order)
-    : header_(header), ledger_before_(ledger), order_(order) {
+    : header_(header), ledger_before_(ledger), order_(order), whole_order_(order) {
   if (!is_time_to_try_afresh(order.steps)) return;
   (ledger.noise_scale() > 0 ? order_.trials.over_budget : order_.trials.at_full_detail).clear();
 }
 
 wire::Task BlockJob::start() {
+  return order_.crash_end != 0 && is_wide() ? start_part(kBlockSteps) : census_taking();
+}
+
+// The last steps before a crash make a block of their own, unless the parts before them must be so
+// wide that they take those too.
+wire::Task BlockJob::start_part(uint64_t steps) {
+  const BlockOrder whole = whole_order_;
+  const uint64_t before_last = whole.crash_end - whole.steps.first - kBlockSteps;
+  if (order_.steps.count != before_last || !is_part()) steps = std::min(steps, before_last);
+  BlockOrder part = whole;
+  if (steps < whole.steps.count) {
+    part.steps.count = steps;
+    part.is_last = part.can_wait = false;
+    part.can_widen = true;
+  }
+  *this = BlockJob(header_, ledger_before_, part);
+  whole_order_ = whole;
+  return census_taking();
+}
+
+wire::Task BlockJob::census_taking() {
   start_manifest();
   wire::Task census = task();
   census.mutable_census()->set_with_placement(!ledger_before_.placement_saved() ||
                                               ledger_before_.placement_lacks_copy() ||
                                               manifest_.has_header_copy());
+  census.mutable_census()->set_is_last(order_.steps.count == 0 && order_.is_last);
   return census;
 }
 
@@ -63,7 +86,7 @@ wire::Task BlockJob::start_shorter(uint64_t steps) {
   order_.steps.count = steps;
   order_.is_last = order_.can_widen = order_.can_wait = false;
   *this = BlockJob(header_, ledger_before_, order_);
-  return start();
+  return census_taking();
 }
 
 void BlockJob::start_manifest() {
@@ -89,6 +112,7 @@ wire::Task BlockJob::task() const {
   block.clear_placement();
   block.clear_profiles();
   block.clear_departures();
+  block.clear_endings();
   block.clear_whereabouts();
   block.clear_interference();
   block.clear_more_interference();
@@ -98,13 +122,14 @@ wire::Task BlockJob::task() const {
   block.clear_labels();
   block.clear_wall_us();
   block.clear_begin_us();
+  if (ledger_before_.has_roll()) *task.mutable_roll() = ledger_before_.roll();
   task.set_end_step(order_.steps.end());
   return task;
 }
 
 BlockJob::Next BlockJob::take(wire::Result result) {
   if (result.has_census()) return take_census(std::move(*result.mutable_census()), result.launch());
-  if (times_.empty() || result.launch() != manifest_.ledger().launch()) return Failure{};
+  if (times_.empty() || result.launch() != launch_) return Failure{};
   if (result.has_summary()) return take_summary(unpack_summary(shape(), result.summary()));
   if (!summary_) return Failure{};
   if (result.has_noise() && !fit_) return take_noise(result.noise());
@@ -119,66 +144,48 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
   if (!order_.give_up_on_late_rows && std::ranges::any_of(census.steps(), is_late))
     return Failure{};
   census_ = std::move(census);
-  drop_partial_ticks(census_);
-  listed_ = add_earlier_departures(header_, ledger_before_, order_.steps.first, census_);
+  launch_ = launch;
+  if (order_.steps.count == 0 && order_.is_last) return LastCensus{std::move(census_)};
   format::Block& block = *manifest_.mutable_block();
   format::Ledger& ledger = *manifest_.mutable_ledger();
-  count_program_steps();
-  const size_t saved_runs = note_gaps(Gap::UNKNOWN);
-  note_ended(saved_runs > 0);
-  if (saved_runs == 0) return take_only_gaps();
+  if (order_.crash_end != 0) find_room();
+  const size_t saved_runs = note_gaps_and_ends(Gap::UNKNOWN);
+  if (order_.steps.count == 0 && block.departures().empty() && census_.ends().ahead().empty())
+    return Failure{};
+  if (saved_runs == 0) return Record{manifest_, {}, next_steps(kBlockSteps), order_.trials};
   if (saved_runs > kBlockSteps) return start_shorter(kBlockSteps);
   choose_callers(census_, ledger);
   if (is_wide() && may_pass_widest_value(census_)) return start_shorter(order_.steps.count / 2);
   // Every saved window comes from the very processes that the first one came from.
-  if (ledger.placement_saved() && launch != ledger.launch()) return Failure{};
-  ledger.set_launch(launch);
+  if (ledger.placement_saved() && launch != ledger_before_.launch()) return Failure{};
+  ledger.set_launch(launch - census_.ends().launch());
 
   times_ = time_steps(census_, block, ledger);
   note_opening(census_, ledger);
-  room_ = format::room_for(header_, ledger, order_.is_last);
+  find_room();
   if (header_.no_clock()) {
     for (format::StepTime& time : times_) time = {time.step, time.label};
   }
-  describe_processes(header_, census_, order_.profiles, room_.paced_bytes, manifest_);
+  describe_processes(header_, census_, room_.paced_bytes, manifest_);
   block.set_codec_version(kCodecVersion);
   // A wide block is ordered only when nothing finer fits.
   return attempt(is_wide() ? least_detail(order_.steps.count) : full_detail(header_));
 }
 
-// Until a step is saved, the ledger cannot say who has been listed. So the block that saves the
-// first lists all that have finished by then.
-size_t BlockJob::note_gaps(Gap::Cause cause_of_whole_steps) {
-  format::Block& block = *manifest_.mutable_block();
-  const size_t saved_runs = describe_gaps(census_, cause_of_whole_steps, block);
-  if (saved_runs > 0 || ledger_before_.placement_saved()) return saved_runs;
-  block.clear_departures();
-  for (const format::Departure& some : census_.departures()) {
-    if (some.died()) *block.add_departures() = some;
-  }
-  return 0;
+size_t BlockJob::note_gaps_and_ends(Gap::Cause cause_of_whole_steps) {
+  count_program_steps();
+  const uint64_t room = format::room_for(header_, manifest_.ledger(), order_.is_last).paced_bytes;
+  note_ends(header_, census_, std::max(room, room_.paced_bytes), manifest_);
+  return describe_gaps(census_, cause_of_whole_steps, *manifest_.mutable_block());
 }
 
-void BlockJob::note_ended(bool saves_steps) {
-  format::Ledger& ledger = *manifest_.mutable_ledger();
-  const bool knows_launch = saves_steps || ledger_before_.placement_saved();
-  if (!order_.is_last)
-    (knows_launch ? note_departed : note_leaving)(header_, census_, ledger,
-                                                  order_.departed_lack_agent);
-  if (knows_launch) note_listed(listed_, ledger);
-}
-
-// After a death all steps are gaps. Their records keep to the pace, since none is urgent.
-BlockJob::Next BlockJob::take_only_gaps() {
-  const format::Ledger& ledger = manifest_.ledger();
-  Record record{.manifest = manifest_, .body = {}, .trials = order_.trials};
-  if (order_.steps.count == 0)
-    return count_ended(ledger) > count_ended(ledger_before_) ? Next(record) : Failure{};
-  if (census_.steps().rbegin()->lack() != Gap::PROCESS_DIED) return record;
-  const uint64_t room = format::room_for(header_, ledger, order_.is_last).paced_bytes;
-  if (record.bytes() > room && can_widen()) return too_narrow();
-  record.next_steps = order_.steps.count;
-  return record;
+void BlockJob::find_room() {
+  room_ = format::room_for(header_, manifest_.ledger(), order_.is_last);
+  if (order_.crash_end == 0) return;
+  room_.paced_bytes = std::max(
+      room_.paced_bytes,
+      format::room_after_crash(room_, order_.steps.count, order_.crash_end - order_.steps.first));
+  room_.early_bytes = std::max(room_.early_bytes, room_.paced_bytes);
 }
 
 void BlockJob::count_program_steps() {
@@ -213,7 +220,8 @@ BlockJob::Next BlockJob::take_summary(Summary summary) {
   summary.stalls.clear();  // Nodes need only the tallies.
   summary_ = {now, pack_summary(summary), std::move(stored)};
   if (!fit_) {
-    const bool misses = first_miss_ || expects_to_miss(ledger_before_, order_.steps);
+    const bool misses =
+        first_miss_ || (order_.crash_end == 0 && expects_to_miss(ledger_before_, order_.steps));
     return misses && !is_wide() ? noise_measuring() : encoding();
   }
   // Only full detail goes on regardless, to measure what it would take.
@@ -299,6 +307,7 @@ BlockJob::Next BlockJob::take_coding(const wire::Coded& coded) {
     const uint64_t halves = 2 * bytes <= allowed_bytes() ? 2 : 1;
     record.next_steps = std::max<uint64_t>(order_.steps.count / halves, kBlockSteps);
   }
+  record.next_steps = next_steps(record.next_steps);
   if (!fit_) return record;
   best_ = std::move(record);
   fit_->note({coded.bytes(), bytes}, true);
@@ -340,12 +349,11 @@ BlockJob::TooNarrow BlockJob::too_narrow() const {
 }
 
 BlockJob::Next BlockJob::give_up() {
+  if (is_part()) return start_part(2 * std::max<uint64_t>(order_.steps.count, kBlockSteps));
   if (can_widen()) return too_narrow();
   if (order_.can_wait) return TooEarly{};
   start_manifest();
-  count_program_steps();
-  note_gaps(Gap::BUDGET);
-  note_ended(/*saves_steps=*/false);
+  note_gaps_and_ends(Gap::BUDGET);
   manifest_.mutable_block()->set_full_detail_bytes(fit_ ? fit_->full_detail_bytes()
                                                         : first_miss_.value_or(RecordSize{}).bytes);
   return Record{manifest_, {}, std::max<uint64_t>(order_.steps.count, kBlockSteps)};

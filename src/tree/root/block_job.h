@@ -23,7 +23,7 @@ struct Trials {
 };
 
 struct BlockOrder {
-  StepRange steps;  // None, for a record that only saves who has departed.
+  StepRange steps;  // None, for a record that only saves ends.
   bool give_up_on_late_rows = false;
   bool is_last = false;
   bool can_widen = false;                  // A block of more steps could be ordered instead.
@@ -32,9 +32,9 @@ struct BlockOrder {
   uint64_t program_steps = 0;              // How many the schedule has counted by their end.
   std::vector<Whereabouts> whereabouts{};  // To keep, in case this is the last block that is saved.
   Trials trials{};                         // As the last record left them.
-  std::string profiles{};                  // Those of the latest block that is known to have any.
-  bool departed_lack_agent = false;        // So only the ledger can tell a new leaf of them.
   bool can_wait = false;                   // Only a hang closes it.
+  // Not zero if the job has crashed. The steps up to there are its last, and get the reserve.
+  uint64_t crash_end = 0;
 };
 
 class BlockJob {
@@ -55,7 +55,11 @@ class BlockJob {
   };
   // A block that can wait would take the room of the run's last.
   struct TooEarly {};
-  using Next = std::variant<wire::Task, Record, Failure, TooNarrow, TooEarly>;
+  // The answer to an order of no steps that is the last.
+  struct LastCensus {
+    wire::Census census;
+  };
+  using Next = std::variant<wire::Task, Record, Failure, TooNarrow, TooEarly, LastCensus>;
 
   // `ledger` is that of the trace so far, with the size of all its records.
   BlockJob(const format::Header& header, const format::Ledger& ledger, const BlockOrder& order);
@@ -66,8 +70,7 @@ class BlockJob {
 
  private:
   Next take_census(wire::Census census, uint64_t launch);
-  void note_ended(bool saves_steps);
-  Next take_only_gaps();
+  void find_room();
   Next take_summary(Summary summary);
   Next take_noise(const wire::Noise& noise);
   Next take_coding(const wire::Coded& coded);
@@ -84,9 +87,16 @@ class BlockJob {
   BlockShape shape() const;
   bool is_wide() const { return order_.steps.count > kBlockSteps; }
   wire::Task start_shorter(uint64_t steps);
+  wire::Task start_part(uint64_t steps);
+  wire::Task census_taking();
+  bool is_part() const { return order_.steps.count < whole_order_.steps.count; }
+  // The rest of an order that is done in parts is ordered as one again.
+  uint64_t next_steps(uint64_t wanted) const {
+    return is_part() ? whole_order_.steps.count : wanted;
+  }
   void start_manifest();
   void count_program_steps();
-  size_t note_gaps(format::Gap::Cause cause_of_whole_steps);
+  size_t note_gaps_and_ends(format::Gap::Cause cause_of_whole_steps);
   wire::Task task() const;
   uint64_t allowed_bytes() const;
   bool can_widen() const { return order_.can_widen && order_.steps.count < kMaxWideBlockSteps; }
@@ -94,9 +104,10 @@ class BlockJob {
   format::Header header_;
   format::Ledger ledger_before_;
   BlockOrder order_;
+  BlockOrder whole_order_;  // After a crash, a wide one is done in parts.
 
   wire::Census census_;
-  uint64_t listed_ = 0;  // The ranks whose departure this block or an earlier one lists.
+  uint64_t launch_ = 0;  // That the census was of.
   format::Manifest manifest_;
   std::vector<format::StepTime> times_;
   format::BlockRoom room_;

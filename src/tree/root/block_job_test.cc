@@ -2,13 +2,13 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <cmath>
 
 #include "format/manifest.h"
 #include "format/process_facts.h"
 #include "query/block_reader.h"
+#include "query/endings.h"
 #include "support/rows_to_trace.h"
 
 namespace laggard::tree {
@@ -104,7 +104,7 @@ TEST(BlockJob, SavesALateFinishInARecordWithoutStepsAndListsItOnce) {
   run.add_block(8);
   EXPECT_TRUE(std::holds_alternative<BlockJob::Failure>(run.add_block(0)));
   run.processes[5].finishes_after = 8;
-  EXPECT_EQ(std::get<BlockJob::Record>(run.add_block(0)).manifest.ledger().departed_size(), 1);
+  EXPECT_EQ(std::get<BlockJob::Record>(run.add_block(0)).manifest.block().departures_size(), 1);
   run.add_block(8);
   EXPECT_EQ(run.open().windows().size(), 16);
   EXPECT_THAT(run.open().departures(), ElementsAre(Departure{{{5, 1}}, 8, false}));
@@ -131,37 +131,111 @@ TEST(BlockJob, CopiesThePlacementOnlyWhenItKnowsEveryHost) {
   EXPECT_THAT(hosts_of_next_block(), ElementsAre());
 }
 
-TEST(BlockJob, ListsNoRankAgainWhenTheLedgerHasRoomForItAtLast) {
+TEST(BlockJob, ListsEachOfScatteredRanksOnceInASmallBudget) {
   RowsToTrace run(ranks_of(64, steady({{{"a"}, 20}})), 20'000);
-  int listed = 0;
-  const auto add_block = [&] {
+  const auto listed_in_next_block = [&] {
     const auto record = std::get<BlockJob::Record>(run.add_block(8));
+    EXPECT_LE(record.manifest.ledger().roll().ByteSizeLong(), 64 / 8 + 4);
+    uint32_t listed = 0;
     for (const format::Departure& some : record.manifest.block().departures())
       listed += count_of(format::from_runs(some.ranks(), 64));
-    return record.manifest.ledger().departed_size();
+    return listed;
   };
-  // In each tile, the list of one rank in two is longer than that of all four.
-  for (int rank = 0; rank < 12; rank += 2) run.processes[rank].finishes_after = 4;
-  run.processes[12].finishes_after = 4;
-  ASSERT_EQ(add_block(), 0);
+  for (int rank = 0; rank < 60; rank += 2) run.processes[rank].finishes_after = 4;
+  EXPECT_EQ(listed_in_next_block(), 30);
   for (int rank = 1; rank < 12; rank += 2) run.processes[rank].finishes_after = 12;
-  ASSERT_EQ(add_block(), 4);
-  EXPECT_EQ(listed, 13);
+  EXPECT_EQ(listed_in_next_block(), 6);
+  run.processes[63].finishes_after = 14;  // Unheard, as in a gap.
+  EXPECT_EQ(listed_in_next_block(), 1);
+  EXPECT_EQ(run.open().departures().back(), (Departure{{{63, 1}}, 16, false}));
 }
 
-// A known issue: see journal/bugs/finish_in_a_gap_lists_others_again.md.
-TEST(BlockJob, IsExpectedToListRanksAgainIfTheLedgerLacksThemAndAnotherEndedUnheard) {
-  RowsToTrace run(ranks_of(64, steady({{{"a"}, 20}})), 20'000);
-  for (int rank = 0; rank <= 12; rank += 2) run.processes[rank].finishes_after = 4;
+TEST(BlockJob, GroupsGoOnChangingAfterAFinishAndTheRankKeepsItsOwn) {
+  auto ranks = ranks_of(8, steady({{{"setup"}, 20}}));
+  ranks.resize(11, steady({{{"serve"}, 20}}));
+  ranks[8].finishes_after = 12;
+  RowsToTrace run(ranks);
   run.add_block(8);
-  run.processes[63].finishes_after = 6;
-  const auto record = std::get<BlockJob::Record>(run.add_block(8));
-  const auto listed =
-      count_of(format::from_runs(record.manifest.block().departures(0).ranks(), 64));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed, 1), "listed");
+  run.add_block(8);
+  for (int rank = 0; rank < 8; ++rank)
+    run.processes[rank] = steady({{{rank < 4 ? "atm" : "ocn"}, 9}});
+  run.add_block(64);
+  EXPECT_THAT(run.open().groups(), ElementsAre(Group{"atm", {{0, 4}}}, Group{"ocn", {{4, 4}}},
+                                               Group{"serve", {{8, 3}}}));
+}
+
+TEST(BlockJob, SavesTheTimeAfterTheLastStepsWithTheEnds) {
+  auto ranks = ranks_of(12, steady({{{"a"}, 20}, {{"halo", RegionKind::kWait}, 1}}));
+  for (int64_t rank = 0; rank < 12; ++rank) {
+    ranks[rank].finishes_after = rank < 6 ? 3 : 12;
+    ranks[rank].end.tail_ns = {rank + 1, rank == 7 ? 500 : 0};
+  }
+  RowsToTrace run(ranks);
+  run.add_block(8);
+  run.add_block(4);
   const query::Trace trace = run.open();
-  ASSERT_EQ(trace.departures().size(), 2);
-  EXPECT_EQ(trace.departures().back(), (Departure{{{63, 1}}, 8, false}));
+  ASSERT_EQ(trace.endings().tails.size(), 2);
+  EXPECT_EQ(trace.endings().tails[0], (Tail{"halo", true, 500, {{7, 500}}}));
+  const Tail& work = trace.endings().tails[1];
+  EXPECT_EQ(work.sum_ns, 12 * 13 / 2);
+  ASSERT_EQ(work.longest.size(), kSlowest);
+  EXPECT_EQ(work.longest.front(), (Tail::Part{11, 12}));
+  EXPECT_EQ(trace.steps(), 12);
+  EXPECT_THAT(trace.departures(), ElementsAre(Departure{{{0, 6}}, 3, false}));
+}
+
+// Ranks 4-5 die in `a` at 10 s, and the others in `halo` so much later.
+std::string deaths_after(int64_t later_ns, std::optional<int64_t> doubt_ns) {
+  auto ranks = ranks_of(12, steady({{{"a"}, 20}, {{"halo", RegionKind::kWait}, 1}}));
+  for (int64_t rank = 0; rank < 12; ++rank) {
+    const bool is_first = rank == 4 || rank == 5;
+    ranks[rank].finishes_after = 3;
+    ranks[rank].dies_in = is_first ? 0 : 1;
+    ranks[rank].end = {.lived_ns = 10'000 * kMs + rank * 1000 + (is_first ? 0 : later_ns),
+                       .doubt_ns = doubt_ns};
+  }
+  RowsToTrace run(ranks);
+  run.add_block(4);
+  return query::deaths_text(run.open());
+}
+
+TEST(BlockJob, SaysWhoDiedFirstOnlyIfTheTimesProveIt) {
+  EXPECT_EQ(deaths_after(2000 * kMs, 0),
+            "ranks 4-5 died first, in a, at 0:10.000; ranks 0-3,6-11 died later, in halo, at "
+            "0:12.000");
+  EXPECT_EQ(deaths_after(5 * kMs, 0),
+            "ranks 0-11 died in several regions, at 0:10.000 (the first to be seen: rank 4, in a)");
+  EXPECT_EQ(deaths_after(2000 * kMs, std::nullopt),
+            "ranks 0-11 died in several regions, after 0:10.000");
+}
+
+// Returns the trace of a run whose pace allows only wide windows, with 976 steps unsaved at a
+// crash.
+query::Trace crash_in_wide_windows(uint64_t budget_bytes) {
+  constexpr uint64_t kWide = 976;
+  FakeProcess process = steady({{{"a"}, 0}, {{"b"}, 0}, {{"c"}, 0}});
+  process.ns = [](uint64_t step, size_t place) { return kMs + (step * 7919 + place) % 100'003; };
+  RowsToTrace run(ranks_of(8, process), budget_bytes, 2 * budget_bytes);
+  run.add_block(kWide);
+  for (uint64_t left = kWide; left > 0; left = 2 * kWide - run.open().steps())
+    run.add_block(left, {.steps = {}, .is_last = true, .crash_end = 2 * kWide});
+  return run.open();
+}
+
+TEST(BlockJob, SavesTheStepsBeforeACrashSinglyFromTheReserve) {
+  const query::Trace trace = crash_in_wide_windows(1'000'000);
+  EXPECT_EQ(trace.windows().front().steps.count, 976);
+  EXPECT_EQ(trace.windows().size(), 1 + 976);
+  EXPECT_TRUE(std::ranges::all_of(trace.windows(), &query::Window::saved));
+}
+
+TEST(BlockJob, GivesASmallReserveToTheVeryLastStepsAndMakesNoGap) {
+  for (uint64_t budget = 2000; budget < 100'000; budget += budget / 4) {
+    const query::Trace trace = crash_in_wide_windows(budget);
+    EXPECT_TRUE(std::ranges::all_of(trace.windows(), &query::Window::saved)) << budget;
+    EXPECT_LE(trace.stored_bytes() + format::kReservedBytes, budget);
+    EXPECT_TRUE(budget < 15'000 || trace.windows().back().steps.count == 1) << budget;
+  }
 }
 
 TEST(BlockJob, FitsABlockWithoutRegionsIntoAnyBudget) {

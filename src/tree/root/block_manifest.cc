@@ -4,8 +4,8 @@
 
 #include "format/manifest.h"
 #include "format/record.h"
-#include "tree/census/departed.h"
 #include "tree/census/grouping.h"
+#include "tree/census/opening.h"
 #include "tree/census/region_census.h"
 #include "tree/merge.h"
 #include "tree/timing.h"
@@ -58,9 +58,7 @@ int64_t measured_length_ns(const wire::Census::Step& step, int64_t begin_ns, int
 int64_t latest_end_ns(const wire::Census& census, const wire::Census::Step& step,
                       const format::Ledger& ledger) {
   if (!census.has_first_opened_ns()) return kLongestNs;
-  const std::optional<wire::Opening> opening = opening_of(ledger);
-  const int64_t first_ns =
-      std::min(census.first_opened_ns(), opening ? opening->first_ns() : INT64_MAX);
+  const int64_t first_ns = first_opened_ns(census, ledger);
   const auto since_ns = static_cast<int64_t>(static_cast<uint64_t>(step.end_unix_ns()) - first_ns);
   return std::clamp<int64_t>(since_ns, 0, kLongestNs);
 }
@@ -72,26 +70,6 @@ int64_t age_at(const wire::Census& census, const wire::Census::Step& step, int64
   if (census.first_start_ns() <= 0 || step.end_ns() <= census.first_start_ns()) return own_ns;
   const int64_t by_clock_ns = step.end_ns() - census.first_start_ns() - kClocksAgree.count();
   return std::max(own_ns, std::min(by_clock_ns, latest_end_ns));
-}
-
-// Empty if they must stay as they are, since a new root may not know those of ranks that have
-// ended.
-std::optional<format::Profiles> groups_for(const wire::Census& census, uint32_t ranks,
-                                           format::Ledger& ledger, std::string_view last_profiles) {
-  if (!ledger.placement_saved() || !census.some_gone()) return choose_groups(census, ranks);
-  format::Profiles before;
-  if (ledger.profiles() == 0 || last_profiles.empty()) {
-    before.add_profiles()->set_threads(1);
-    before.add_places(0);
-    before.add_counts(ranks);
-  } else {
-    before = format::decompress_profiles(last_profiles, ranks);
-  }
-  if (digest_of(before) != ledger.profiles()) return std::nullopt;
-  // Groups that were known at the first finish stay. A passing change would lose that rank's.
-  const auto is_first = [&](const auto& of) { return of.group() == before.profiles(0).group(); };
-  if (std::ranges::all_of(before.profiles(), is_first)) ledger.set_one_group_at_a_finish(true);
-  return ledger.one_group_at_a_finish() ? revise_groups(census, ranks, before) : before;
 }
 
 }  // namespace
@@ -132,13 +110,11 @@ size_t describe_gaps(const wire::Census& census, Gap::Cause cause_of_whole_steps
     in_run = cause == Gap::UNKNOWN;
     ++step;
   }
-  *block.mutable_departures() = census.departures();
   return runs;
 }
 
 void describe_processes(const format::Header& header, const wire::Census& census,
-                        std::string_view last_profiles, uint64_t room_bytes,
-                        format::Manifest& manifest) {
+                        uint64_t room_bytes, format::Manifest& manifest) {
   format::Block& block = *manifest.mutable_block();
   format::Ledger& ledger = *manifest.mutable_ledger();
   describe_regions(census, block);
@@ -151,17 +127,16 @@ void describe_processes(const format::Header& header, const wire::Census& census
   const auto affords = [&](const std::string& copy) {
     return copy.size() <= room_bytes / kRoomForACopy;
   };
-  if (const auto profiles = groups_for(census, header.ranks(), ledger, last_profiles)) {
-    const uint32_t digest = digest_of(*profiles);
-    const bool changed = digest != ledger.profiles();
-    if (digest != 0 && (changed || ledger.profiles_lack_copy() || manifest.has_header_copy())) {
-      std::string packed = format::compress_profiles(*profiles);
-      if (changed || manifest.has_header_copy() || affords(packed))
-        block.set_profiles(std::move(packed));
-    }
-    if (changed || !block.profiles().empty()) ledger.set_profiles_lack_copy(changed && digest != 0);
-    ledger.set_profiles(digest);
+  const format::Profiles profiles = choose_groups(census, header.ranks());
+  const uint32_t digest = digest_of(profiles);
+  const bool changed = digest != ledger.profiles();
+  if (digest != 0 && (changed || ledger.profiles_lack_copy() || manifest.has_header_copy())) {
+    std::string packed = format::compress_profiles(profiles);
+    if (changed || manifest.has_header_copy() || affords(packed))
+      block.set_profiles(std::move(packed));
   }
+  if (changed || !block.profiles().empty()) ledger.set_profiles_lack_copy(changed && digest != 0);
+  ledger.set_profiles(digest);
   // A new leaf does not know the hosts of departed ranks whose agent has gone.
   const auto& hosts = census.placement().names();
   const bool is_partial = ledger.placement_saved() && std::ranges::count(hosts, "") > 0;

@@ -14,15 +14,13 @@ void add_gap(format::Block& block, StepRange steps, format::Gap::Cause cause,
              const wire::Ranks& lacking);
 
 // The steps that lack rows become gaps, as do the others unless `cause_of_whole_steps` is UNKNOWN.
-// Notes the ranks that ended, too. Returns how many runs of saved steps there are.
+// Returns how many runs of saved steps there are.
 size_t describe_gaps(const wire::Census& census, format::Gap::Cause cause_of_whole_steps,
                      format::Block& block);
 
 // The rest is for a block that saves steps. These are its regions, hosts, groups and interference.
-// `last_profiles` are those of the latest block that is known to have any.
 void describe_processes(const format::Header& header, const wire::Census& census,
-                        std::string_view last_profiles, uint64_t room_bytes,
-                        format::Manifest& manifest);
+                        uint64_t room_bytes, format::Manifest& manifest);
 
 // When each whole step ran. Moves the ledger's clock on past them.
 std::vector<format::StepTime> time_steps(const wire::Census& census, const format::Block& block,

@@ -5,10 +5,12 @@
 #include "format/first_record.h"
 #include "format/manifest.h"
 #include "format/record.h"
+#include "format/roll.h"
 #include "model/check.h"
 #include "model/error.h"
-#include "tree/census/departed.h"
+#include "tree/census/opening.h"
 #include "tree/census/whereabouts.h"
+#include "tree/root/block_ends.h"
 #include "tree/root/block_manifest.h"
 #include "tree/root/quiet_times.h"
 #include "tree/timing.h"
@@ -59,11 +61,8 @@ Root::Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& t
   }
   read_log();
   clock_.resume();
-  if (header_ && ledger_.saved_through() == ledger_.next_step()) {
-    format::Ledger earlier = ledger_;
-    for (format::Departed& tile : *earlier.mutable_departed()) tile.clear_just_finished();
-    clock_.patience().resume_running(header_->ranks() - count_departed(earlier));
-  }
+  if (header_ && ledger_.saved_through() == ledger_.next_step())
+    clock_.patience().resume_running(ranks_not_gone() + ledger_.gone_at_next_step());
   if (log_has_lost_steps()) clock_.resume_with(schedule_of(known.wire().schedule()));
   *plan_.mutable_schedule() = to_wire(clock_.schedule());
   update_owners(false);
@@ -82,6 +81,9 @@ void Root::read_log() {
   const bool header_was_read = header_.has_value();
   header_ = first.header();
   ledger_ = last.ledger();
+  format::upgrade(ledger_, header_->ranks());
+  roll_digest_ = format::digest_of(ledger_.roll());
+  last_census_.reset();
   ledger_.set_bytes_before(ledger_.bytes_before() + log_.last_saved()->header.record_bytes());
   exhausted_ = last.has_exhausted();
   const uint64_t paced = format::paced_bytes(*header_, ledger_);
@@ -95,7 +97,6 @@ void Root::read_log() {
   const format::Block& block = last.block();
   if (last.has_block() && !header_was_read)
     clock_.inherit_block(ledger_.next_step() - block.first_step());
-  if (!block.profiles().empty()) profiles_ = block.profiles();
   if (!block.gaps().empty()) last_gap_ = *block.gaps().rbegin();
   plan_.set_saved_through(ledger_.saved_through());
   plan_.set_released(exhausted_ ? kNever : ledger_.next_step());
@@ -169,11 +170,7 @@ bool Root::is_calm() const {
 
 void Root::update_owners(bool just_settled) {
   liveness_.set_timeout(timeout_.at(io_.now()));
-  // A leaf may have the only copy of the rows of a host that was given back.
-  const bool keeps_rows =
-      clock_.progress().leaving() > 0 && clock_.progress().departed_lack_agent();
-  const bool good_moment =
-      !job_ && !keeps_rows && (just_settled || has_time_for_moves(clock_, io_.now()));
+  const bool good_moment = !job_ && (just_settled || has_time_for_moves(clock_, io_.now()));
   const Tiling tiling = header_ ? format::tiling_of(*header_) : Tiling{};
   liveness_.set_settling(resending_time(tiling.ranks));
   has_suspects_ = false;
@@ -218,6 +215,8 @@ void Root::announce_new_plan() {
   *plan_.mutable_rest() = known_.roused(io_.now()).rest();  // Even if its end was set for later.
   if (job_) ++jobs_undone_;
   job_.reset();
+  last_census_.reset();
+  leaves_roll_ = 0;
   clock_.observe(no_progress({0, std::max(plan_.ranks(), 1U)}), io_.now());
   clock_.patience().restart(io_.now());
 }
@@ -239,18 +238,29 @@ void Root::start_next() {
   } else if (clock_.run_is_over(now) || header_->ranks() == 0) {
     if (exhausted_ ||
         (ledger_.next_step() >= progress.recorded() && !clock_.schedule_will_change()))
-      append_end();
-  } else if (owes_departures()) {
+      end_run();
+  } else if (owes_ends()) {
     start_job({.steps = {ledger_.next_step(), 0}, .cut = ledger_.cut()});
   }
 }
 
+uint32_t Root::ranks_not_gone() const {
+  return header_->ranks() - count_of(format::gone_ranks(ledger_.roll(), header_->ranks()));
+}
+
 // No next step may come before a leaf moves, and the new one would wait for those ranks.
-bool Root::owes_departures() const {
-  const wire::Progress& progress = clock_.progress();
-  return progress.departed_lack_agent() &&
-         progress.departed() + progress.leaving() > count_ended(ledger_) && !exhausted_ &&
+bool Root::owes_ends() const {
+  return clock_.progress().has_only_word_of_end() && leaves_know_roll() && !exhausted_ &&
          clock_.cut_for_ledger() == ledger_.cut();
+}
+
+// The run is over and did not finish, or a death has brought it to a halt. A job that carries on
+// after a death keeps to its pace.
+bool Root::has_crashed() const {
+  const wire::Progress& progress = clock_.progress();
+  if (clock_.run_is_over(io_.now())) return progress.died() || progress.running() > 0;
+  return progress.has_fresh_death() &&
+         (clock_.hangs().has_stalled(clock_.standing(), io_.now()) || clock_.is_hurrying());
 }
 
 // A block that cannot be coded is tried again a step at a time, and a step that cannot be is a gap.
@@ -269,14 +279,13 @@ void Root::start_block(BlockOrder order) {
     order.steps.count = 1;
     order.is_last = order.can_widen = false;
   }
+  if (has_crashed()) order.crash_end = std::max(order.steps.end(), clock_.progress().recorded());
   start_job(std::move(order));
 }
 
 void Root::start_job(BlockOrder order) {
-  order.departed_lack_agent = clock_.progress().departed_lack_agent();
   order.whereabouts = whereabouts_if_hung(clock_.progress());
   order.trials = trials_;
-  order.profiles = profiles_;
   note_own_time();
   job_ = std::make_shared<BlockJob>(*header_, ledger_, order);
   follow(job_->start());
@@ -337,6 +346,10 @@ void Root::follow(BlockJob::Next next) {
   if (const auto* narrow = std::get_if<BlockJob::TooNarrow>(&next)) {
     return clock_.widen_to(narrow->steps);
   }
+  if (auto* last = std::get_if<BlockJob::LastCensus>(&next)) {
+    last_census_ = std::move(last->census);
+    return;
+  }
   if (std::holds_alternative<BlockJob::TooEarly>(next)) return clock_.hangs().put_off();
   auto* record = std::get_if<BlockJob::Record>(&next);
   if (!record) {
@@ -385,12 +398,19 @@ void Root::append_header() {
   append(manifest);
 }
 
+// The ends that no block has listed go into the last record.
+void Root::end_run() {
+  if (last_census_ || ranks_not_gone() == 0) return append_end();
+  start_job({.steps = {ledger_.next_step(), 0}, .is_last = true});
+}
+
 void Root::append_end() {
   const wire::Progress& progress = clock_.progress();
   format::Manifest manifest = manifest_at(std::max(ledger_.next_step(), progress.recorded()));
   *manifest.mutable_ledger() = format::ledger_at_the_end(manifest.ledger());
   const bool finished = progress.running() == 0 && !progress.died();
   manifest.mutable_end()->set_how(finished ? format::End::FINISHED : format::End::INTERRUPTED);
+  if (last_census_) note_last_ends(*header_, *last_census_, ledger_, manifest);
   format::copy_header_if_due(*header_, manifest);
   if (!finished) note_whereabouts(progress, *header_, manifest);
   append(manifest);
@@ -430,7 +450,8 @@ void Root::take_refusal(uint32_t aggregator) {
 }
 
 void Root::take_progress(const wire::Progress& progress) {
-  const bool all_known = progress.silent() == 0 && !progress.some_nameless();
+  leaves_roll_ = progress.roll();
+  const bool all_known = progress.silent() == 0 && !progress.some_nameless() && leaves_know_roll();
   const bool foreign =
       ledger_.placement_saved() && all_known && progress.launch() != ledger_.launch();
   if (foreign && !told_of_other_launch_) {

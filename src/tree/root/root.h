@@ -36,8 +36,8 @@ class Root : public std::enable_shared_from_this<Root> {
   // The serial of the last heartbeat that every leaf is known to have heard.
   uint64_t last_wave() const { return clock_.progress().heartbeat(); }
   const wire::Plan& plan() const { return plan_; }
-  // Then leaves may need to be told which ranks have departed.
   bool misses_ranks() const { return clock_.progress().silent() > 0; }
+  bool leaves_know_roll() const { return leaves_roll_ == roll_digest_; }
   const format::Ledger& ledger() const { return ledger_; }
 
   // Whether no other run's clock can exist, or one that may is no longer worth waiting for.
@@ -69,13 +69,16 @@ class Root : public std::enable_shared_from_this<Root> {
   void start_next();
   void start_block(BlockOrder order);
   void start_job(BlockOrder order);
-  bool owes_departures() const;
+  uint32_t ranks_not_gone() const;
+  bool owes_ends() const;
+  bool has_crashed() const;
   bool lacks_memory() const;
   void note_own_time();
   void append_gap(uint64_t end_step, format::Gap::Cause cause, const wire::Ranks& lacking);
   void follow(BlockJob::Next next);
   void append_exhausted();
   void append_header();
+  void end_run();
   void append_end();
   void append(const format::Manifest& manifest, std::string body = {});
   format::Manifest manifest_at(uint64_t next_step) const;
@@ -101,6 +104,9 @@ class Root : public std::enable_shared_from_this<Root> {
 
   std::optional<format::Header> header_;
   format::Ledger ledger_;  // Its `bytes_before` counts every saved record.
+  uint64_t roll_digest_ = 0;
+  uint64_t leaves_roll_ = 0;                 // As in their latest progress.
+  std::optional<wire::Census> last_census_;  // Once the run is over.
   bool exhausted_ = false;
   bool appending_ = false;
   bool told_of_other_launch_ = false;
@@ -108,7 +114,6 @@ class Root : public std::enable_shared_from_this<Root> {
 
   std::shared_ptr<BlockJob> job_;
   Trials trials_;
-  std::string profiles_;  // Of the latest block with any that this root has seen.
   uint64_t last_task_ = 0;
   int failed_tries_ = 0;  // At coding the steps that come next.
   int jobs_undone_ = 0;   // By moves, since the last record.

@@ -16,8 +16,8 @@ def test(lab):
     lab.await_end()
     gaps = lab.gaps()
     return (
-        [gap["reason"] for gap in gaps] == ["process_died"],
-        f"expected one gap, process_died; got {gap_text(gaps)} in {lab.lines('runs')[-1]['records']} records",
+        [(gap["reason"], gap["steps"]) for gap in gaps] == [("process_died", 1)],
+        f"expected one step of process_died; got {gap_text(gaps)} in {lab.lines('runs')[-1]['records']} records",
     )
 
 

@@ -38,4 +38,5 @@ script = f"for r in 0 1; do {early} RANK=$r ./app & done; wait"
 done = run(["sh", "-c", script])
 print(done.stderr)
 last = [line for line in done.stderr.splitlines() if "wrote" in line][-1]
-verdict("(10 in gaps)" in last, "the ten steps after rank 1's failure to be gaps", last)
+verdict("20 steps (1 in gaps)" in last and "rank 1 died in solve" in " ".join(done.stderr.split()),
+        "rank 1's failure to be a death, and its step a gap", last)

@@ -42,4 +42,4 @@ for program in "loader", "linked":
         said = run(["sh", "-c", f"for r in 0 1; do RANK=$r ./{program} & done; wait"], out=f"{program}{fails}.lag",
                    FAILS=str(fails), FINISHES=str(int(CONTROL))).stderr
         gaps[program, fails] = int(said.split(" in gaps)")[-2].rsplit("(", 1)[1])
-verdict(all(count == 10 * fails for (_, fails), count in gaps.items()), "gaps after a failure alone", gaps)
+verdict(all(count == fails for (_, fails), count in gaps.items()), "a gap for a failure alone", gaps)

@@ -12,7 +12,8 @@ from trial import SCENARIOS, scenario
 
 @scenario
 def dying_processes(trial):
-    """One host finishes early and counts as zero. Another dies while its agent and the root are down."""
+    """One host finishes early and counts as zero. Another dies while its agent and the root are down, and the
+    third is traced on alone."""
     run = trial.start_run()
     run.finish_producers(run.producers[1:2], run.step_now() + 80)
     trial.survive("root killed", killed(trial, run.root()))
@@ -20,20 +21,21 @@ def dying_processes(trial):
     with killed(trial, run.agents[0], run.root()):
         trial.sleep(2)
         run.producers[0].kill()
-    run.wait_until_settled(run.step_now() + 40)
+    run.wait_until_saved(run.step_now() + 40)
     with killed(trial, run.agents[0], run.root()):
         pass
-    run.wait_until_settled(run.step_now())
+    run.wait_until_saved(run.step_now())
 
 
 def run_without_first_host(trial):
     """Starts a run, and takes a host away with its processes and rings."""
     run = trial.start_run(deadline_seconds=5)
-    run.excuse(["missing", "process_died"], run.host_ranks[0])
+    run.excuse(["missing"], run.host_ranks[0])
     with cut_off(trial, run.agents[0]):
+        run.agents[0].kill()  # First, or its word of the deaths could arrive once the link is back.
         run.producers[0].kill()
-        run.agents[0].kill()
         shutil.rmtree(run.rings / "host0")
+        run.lost_recordings.append(run.recordings[0])
         trial.sleep(2)
     return run
 

@@ -1,0 +1,133 @@
+#include "tree/census/ends.h"
+
+#include <algorithm>
+#include <map>
+#include <tuple>
+#include <utility>
+
+#include "format/process_facts.h"
+#include "model/endings.h"
+#include "model/sequences.h"
+
+namespace laggard::tree {
+namespace {
+
+using Listed = HeardProcess::Listed;
+using Ranks = std::vector<RankRange>;
+using Departures = std::map<std::pair<uint64_t, bool>, Ranks>;  // By step, and whether they died.
+
+Death death_of(RankRange own, const HeardProcess& process) {
+  const format::Life::End& end = *process.end;
+  const auto span = [](int64_t ns) { return std::clamp<int64_t>(ns, 0, kLongestLifeNs); };
+  const int64_t ns = end.has_ns() ? std::clamp<int64_t>(end.ns(), 0, kLatestDeathNs)
+                                  : std::clamp<int64_t>(process.opened_unix_ns, 0,
+                                                        kLatestDeathNs - kLongestLifeNs) +
+                                        span(end.lived_ns());
+  return {.ranks = {own},
+          .earliest_ns = ns,
+          .latest_ns = end.has_doubt_ns() ? std::optional(ns + span(end.doubt_ns())) : std::nullopt,
+          .region = std::string(process.open() ? process.open()->whole() : "")};
+}
+
+void add_tails(uint32_t rank, const HeardProcess& process, std::vector<Tail>& tails) {
+  const auto& tail_ns = process.end->tail_ns();
+  const int regions = std::min<int>(tail_ns.size(), process.table ? process.table->size() : 0);
+  // A function's parts under each caller are one region here.
+  std::map<std::pair<std::string_view, bool>, int64_t> own;
+  for (int place = 0; place < regions; ++place) {
+    const Region& region = (*process.table)[place];
+    if (tail_ns[place] > 0)
+      own[{region.whole(), region.kind == RegionKind::kWait}] +=
+          std::min(tail_ns[place], kMaxStepNs);
+  }
+  for (const auto& [region, ns] : own)
+    tails.push_back({std::string(region.first), region.second, ns, {{rank, ns}}});
+}
+
+// Ranks that reach equally far share one note, with the latest of their marks.
+class AheadNotes {
+ public:
+  void add(RankRange own, const HeardProcess& process) {
+    const format::Life::End& end = *process.end;
+    const bool died = process.state == wire::Rows::DIED;
+    auto& [note, ranks] = notes_[{process.recorded, died, process.has_long_tail, end.has_ns()}];
+    ranks.push_back(own);
+    note.set_died(died);
+    note.set_has_long_tail(process.has_long_tail);
+    note.set_own_steps(std::max(note.own_steps(), end.own_steps()));
+    if (end.has_ns()) note.set_ns(std::max(note.ns(), end.ns()));
+  }
+
+  void write(wire::Ends& ends) {
+    for (auto& [key, entry] : notes_) {
+      *entry.first.mutable_ranks() = format::to_runs(merged(std::move(entry.second)));
+      *ends.add_ahead() = entry.first;
+    }
+  }
+
+ private:
+  std::map<std::tuple<uint64_t, bool, bool, bool>, std::pair<format::Roll::Ahead, Ranks>> notes_;
+};
+
+void write(Departures departures, wire::Ends& ends) {
+  ends.clear_departures();
+  for (auto& [when, ranks] : departures) {
+    *ends.add_departures() =
+        format::to_message(Departure{merged(std::move(ranks)), when.first, when.second});
+  }
+}
+
+void add_endings(format::Endings& into, const Endings& more, uint32_t ranks) {
+  Endings all = format::from_message(into, ranks);
+  all.add(more);
+  into = format::to_message(all);
+}
+
+}  // namespace
+
+wire::Ends list_ends(const wire::Task& task, const TileView& tile) {
+  wire::Ends ends;
+  Departures departures;
+  AheadNotes ahead;
+  Endings endings, by_calendar;
+  for (uint32_t rank = tile.ranks.first; const HeardProcess& process : tile.processes) {
+    const RankRange own{rank++, 1};
+    if (!process.has_known_end() || process.listed == Listed::kGone) continue;
+    const bool died = process.state == wire::Rows::DIED;
+    if (task.census().is_last() || process.is_over_by(tile.steps.end())) {
+      departures[{std::max(process.recorded, tile.steps.first), died}].push_back(own);
+      if (process.end) add_tails(own.first, process, endings.tails);
+      if (!process.end && process.has_long_tail) endings.lost_tails.push_back(own);
+    } else if (tile.steps.count == 0 && process.listed == Listed::kNot) {
+      ahead.add(own, process);
+    } else {
+      continue;
+    }
+    if (process.listed != Listed::kNot) continue;
+    ends.set_launch(ends.launch() + process.opened_unix_ns);
+    if (died)
+      (process.end->has_ns() ? endings : by_calendar).deaths.push_back(death_of(own, process));
+  }
+  write(std::move(departures), ends);
+  ahead.write(ends);
+  if (!endings.empty()) add_endings(*ends.mutable_endings(), endings, tile.ranks.end());
+  if (!by_calendar.empty()) add_endings(*ends.mutable_by_calendar(), by_calendar, tile.ranks.end());
+  return ends;
+}
+
+void join_ends(wire::Ends& into, const wire::Ends& higher, uint32_t ranks) {
+  if (higher.ByteSizeLong() == 0) return;
+  Departures departures;
+  for (const wire::Ends* part : {&std::as_const(into), &higher}) {
+    for (const format::Departure& some : part->departures())
+      append(departures[{some.step(), some.died()}], format::from_runs(some.ranks(), ranks));
+  }
+  write(std::move(departures), into);
+  into.mutable_ahead()->MergeFrom(higher.ahead());
+  add_endings(*into.mutable_endings(), format::from_message(higher.endings(), ranks), ranks);
+  add_endings(*into.mutable_by_calendar(), format::from_message(higher.by_calendar(), ranks),
+              ranks);
+  into.set_launch(into.launch() + higher.launch());
+}
+
+}  // namespace laggard::tree

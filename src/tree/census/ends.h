@@ -1,0 +1,14 @@
+// The part of a census that finds the ends which the log lacks. Pure functions.
+#pragma once
+
+#include "tree/leaf/tile_buffer.h"
+
+namespace laggard::tree {
+
+// A rank departs in the first record after which it has no part in any step. A census of no steps
+// also notes the ends that lie ahead, and the run's last one has all of them depart.
+wire::Ends list_ends(const wire::Task& task, const TileView& tile);
+// `higher` is of later ranks in a run of `ranks`.
+void join_ends(wire::Ends& into, const wire::Ends& higher, uint32_t ranks);
+
+}  // namespace laggard::tree

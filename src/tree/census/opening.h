@@ -1,0 +1,20 @@
+// When a launch's rings were opened. The ledger keeps that, so that a new leaf can refuse the rings
+// of another launch without having heard the right ones. Pure functions.
+#pragma once
+
+#include <optional>
+
+#include "tree/wire/tree.pb.h"
+
+namespace laggard::tree {
+
+// Both are Unix times.
+void add_opening(wire::Census& census, int64_t first_ns, int64_t last_ns);
+// For a block that saves steps, once the ledger has the run's start.
+void note_opening(const wire::Census& census, format::Ledger& ledger);
+// Empty until the ledger has it.
+std::optional<wire::Opening> opening_of(const format::Ledger& ledger);
+// The Unix time at which the first ring was opened, by the ledger or else by the census.
+int64_t first_opened_ns(const wire::Census& census, const format::Ledger& ledger);
+
+}  // namespace laggard::tree

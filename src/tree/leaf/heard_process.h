@@ -1,0 +1,80 @@
+// What a leaf knows about one process: its life, and how far its rows have come. Plain data.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "model/block_shape.h"
+#include "net/node.h"
+#include "tree/timing.h"
+#include "tree/wire/rows.pb.h"
+
+namespace laggard::tree {
+
+using RegionTable = std::vector<Region>;
+
+struct HeardProcess {
+  // What the log's roll says of it.
+  enum class Listed : uint8_t {
+    kNot,
+    kAhead,  // Its end is known, but lies after the settled steps.
+    kGone,   // It is absent from every unsettled step.
+  };
+
+  // Who it is.
+  std::shared_ptr<const std::string> host;  // Null until its agent has been heard.
+  int64_t opened_unix_ns = 0;               // Its incarnation. Zero if its ring cannot be read.
+  std::optional<int64_t> opened_ns;         // On the run's clock.
+  Lack unreadable = Lack::kNone;
+
+  // How it has ended, by its agent's word or else by the roll's.
+  wire::Rows::State state = wire::Rows::RUNNING;
+  std::shared_ptr<const format::Life::End> end;  // Only its agent tells this.
+  Listed listed = Listed::kNot;
+  bool is_recalled = false;  // Only the roll says that it has ended.
+  bool cuts_step = false;    // It died in step `recorded`, and has no row for it.
+  bool has_long_tail = false;
+
+  // Where it is.
+  bool stopped = false;
+  uint32_t open_region = UINT32_MAX;
+  uint64_t open_for_ms = 0;
+  std::shared_ptr<const wire::Observation> observation;  // With all unsettled intervals.
+
+  // Its rows.
+  uint64_t next_step = 0;  // Earlier steps have a row here, were dropped, or are settled.
+  uint64_t recorded = 0;
+  uint64_t dropped_until = 0;
+  std::map<uint64_t, Lack> lacks;  // By step, for rows that came without values.
+  uint32_t table_digest = 0;       // As it was last sent.
+  std::shared_ptr<const RegionTable> table;
+  uint32_t ring_rows = 0;  // Of the smallest ring on its host, as last heard.
+
+  // Its agent.
+  net::Time heard_at{};
+  bool agent_leaves = false;
+
+  const wire::Observation& observed() const {
+    return observation ? *observation : wire::Observation::default_instance();
+  }
+  // Null if none is open.
+  const Region* open() const {
+    return table && open_region < table->size() ? &(*table)[open_region] : nullptr;
+  }
+  bool is_in_touch(net::Time now) const { return host && now - heard_at <= kSilence; }
+  bool owes_rows() const { return state == wire::Rows::RUNNING || next_step < recorded; }
+  // A ring that cannot be read counts as dead, but nobody knows when its process ends.
+  bool has_known_end() const { return state != wire::Rows::RUNNING && unreadable == Lack::kNone; }
+  // Whether it has no part in any step from `step` on. The time after its last row has a part in
+  // the next step if it died there, or if it is long, since a change to ticks would give it rows.
+  bool is_over_by(uint64_t step) const {
+    return has_known_end() && recorded + (cuts_step || has_long_tail ? 1 : 0) <= step;
+  }
+  // Why it has no row for `step`. UNKNOWN if it is absent there, so that its values are zero.
+  format::Gap::Cause why_no_row(uint64_t step) const;
+};
+
+}  // namespace laggard::tree

@@ -1,0 +1,282 @@
+#include "tree/leaf/tile_ranks.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "format/process_facts.h"
+#include "format/roll.h"
+#include "model/error.h"
+#include "model/packed_regions.h"
+#include "tree/merge.h"
+#include "tree/own_time.h"
+#include "tree/wire/row_packing.h"
+
+namespace laggard::tree {
+namespace {
+
+using Listed = HeardProcess::Listed;
+
+constexpr size_t kMaxHostNameBytes = 255;
+// Far more than the steps that are usually unsettled at a leaf.
+constexpr int kMostIntervals = 512;
+// Less time after a process's last step is only its way out, and not worth ticks.
+constexpr double kLongTailNs = 100e6;
+
+std::shared_ptr<const std::string> host_called(const std::string& name) {
+  return std::make_shared<const std::string>(name, 0, kMaxHostNameBytes);
+}
+
+// The intervals stay in order, and apart from each other.
+void observe(HeardProcess& process, wire::Observation latest, uint64_t released) {
+  const auto news = std::exchange(*latest.mutable_intervals(), {});
+  uint64_t end = 0;
+  for (const auto* list : {&process.observed().intervals(), &news}) {
+    for (const wire::Observation::Interval& interval : *list) {
+      if (interval.first_step() < end || interval.first_step() >= kNever || interval.steps() == 0 ||
+          interval.steps() >= kNever || latest.intervals_size() == kMostIntervals)
+        continue;
+      end = interval.first_step() + interval.steps();
+      if (end > released) *latest.add_intervals() = interval;
+    }
+  }
+  process.observation = std::make_shared<const wire::Observation>(std::move(latest));
+}
+
+bool has_long_tail(const format::Life::End& end) {
+  double ns = 0;
+  for (const int64_t part_ns : end.tail_ns()) ns += static_cast<double>(part_ns);
+  return ns >= kLongTailNs;
+}
+
+}  // namespace
+
+uint64_t launch_of(std::span<const HeardProcess> processes) {
+  uint64_t sum = 0;
+  for (const HeardProcess& process : processes) {
+    if (process.listed == Listed::kNot) sum += process.opened_unix_ns;
+  }
+  return sum;
+}
+
+TileRanks::TileRanks(RankRange ranks, const Plan& plan)
+    : ranks_(ranks),
+      schedule_(plan.schedule()),
+      released_(plan.released()),
+      processes_(ranks.count) {
+  for (HeardProcess& process : processes_) process.next_step = released_;
+  if (plan.wire().has_opening()) admit_only(plan.wire().opening());
+}
+
+std::optional<std::vector<HeardProcess*>> TileRanks::hear(const wire::Rows& rows, net::Time now) {
+  const auto host = host_called(rows.host());
+  std::vector<std::shared_ptr<const RegionTable>> tables;
+  for (const std::string& bytes : rows.tables()) tables.push_back(table_for(bytes));
+
+  std::vector<HeardProcess*> senders;
+  senders.reserve(rows.batches_size());
+  for (const wire::Rows::Batch& batch : rows.batches()) {
+    HeardProcess* process = senders.emplace_back(claim(batch, host));
+    if (!process) continue;
+    if (batch.told_table() != 0) {
+      if (batch.told_table() != process->table_digest) return std::nullopt;
+    } else if (batch.table() < tables.size()) {
+      const auto& table = tables[batch.table()];
+      if (!process->table || table->size() >= process->table->size()) process->table = table;
+      process->table_digest = digest_of_table(rows.tables(static_cast<int>(batch.table())));
+    }
+    process->heard_at = now;
+    process->agent_leaves = rows.flush_asked_ns() != 0;
+    process->ring_rows = rows.ring_rows();
+    process->dropped_until = std::clamp(batch.dropped_until(), process->dropped_until, kNever - 1);
+    may_drop_ |= rows.may_drop();
+    flush_through_ = std::max(flush_through_, rows.flush_through());
+    flush_asked_ns_ = std::max(flush_asked_ns_, rows.flush_asked_ns());
+    hear_life(batch, *process);
+  }
+  if (!senders.empty() && senders.front()) hear_agent(rows, now);
+  return senders;
+}
+
+void TileRanks::hear_life(const wire::Rows::Batch& batch, HeardProcess& process) const {
+  if (batch.has_opened_ns()) process.opened_ns = batch.opened_ns();
+  if (batch.state() == wire::Rows::RUNNING) {
+    if (process.state == wire::Rows::RUNNING)
+      process.recorded = std::clamp(batch.recorded(), process.recorded, kNever - 1);
+  } else if (!process.end && process.listed != Listed::kGone) {
+    // An end is final, even with a lower count: it may lie before the schedule's beginning.
+    const format::Life::End& end = batch.ending();
+    process.recorded = std::min(batch.recorded(), kNever - 1);
+    process.state = batch.state();
+    process.end = std::make_shared<const format::Life::End>(end);
+    process.is_recalled = false;
+    process.unreadable = static_cast<Lack>(batch.unreadable());
+    const bool has_last_tick = !schedule_.is_own(process.recorded - 1) && end.has_ns() &&
+                               process.recorded > schedule_.steps_at({end.own_steps(), end.ns()});
+    process.cuts_step = batch.state() == wire::Rows::DIED && !has_last_tick;
+    process.has_long_tail = batch.has_tail() || has_long_tail(end);
+  }
+  if (batch.state() != process.state) return;
+  // Its tail may get better names for a while.
+  if (process.end && !std::ranges::equal(process.end->tail_ns(), batch.ending().tail_ns()))
+    process.end = std::make_shared<const format::Life::End>(batch.ending());
+  process.stopped = batch.stopped();
+  process.open_region = batch.has_open_region() ? batch.open_region() : UINT32_MAX;
+  process.open_for_ms = batch.open_for_ms();
+  if (batch.has_observation()) observe(process, batch.observation(), released_);
+}
+
+void TileRanks::hear_agent(const wire::Rows& rows, net::Time now) {
+  AgentNews& latest = agents_[rows.batches(0).rank()];
+  if (rows.pace().sent_ns() < latest.pace.sent_ns()) return;
+  latest = {rows.pace(), rows.own_time(), now};
+  for (const wire::Rows::Batch& batch : rows.batches()) {
+    latest.end_step =
+        std::max(latest.end_step, batch.state() == wire::Rows::RUNNING ? kNever : batch.recorded());
+  }
+  // The agent may have spoken before it found its first rank's ring.
+  for (int i = 1; i < rows.batches_size(); ++i) agents_.erase(rows.batches(i).rank());
+}
+
+void TileRanks::forget(uint32_t place) {
+  processes_[place] = {};
+  processes_[place].next_step = released_;
+  voided_.push_back(place);
+}
+
+bool TileRanks::is_stranger(int64_t opened_unix_ns) const {
+  return opening_ && opened_unix_ns != 0 &&
+         (opened_unix_ns < opening_->first_ns() || opened_unix_ns > opening_->last_ns());
+}
+
+// Of rings that may be the run's, the older keeps a rank, whichever comes first, so that every leaf
+// makes the same choice. A wrong clock can only make it one that the root refuses.
+HeardProcess* TileRanks::claim(const wire::Rows::Batch& batch,
+                               const std::shared_ptr<const std::string>& host) {
+  if (!ranks_.contains(batch.rank()) || is_stranger(batch.opened_unix_ns())) return nullptr;
+  const uint32_t place = batch.rank() - ranks_.first;
+  HeardProcess& process = processes_[place];
+  if (process.host && process.opened_unix_ns == batch.opened_unix_ns()) return &process;
+  const auto own_host = batch.host().empty() ? host : host_called(batch.host());
+  // Until a step is saved, only its agent remembers that an earlier leaf knew an older ring.
+  if (!opening_ && batch.first_step() == kNever && released_ != kNever) return nullptr;
+  if (process.host) {
+    // A ring that cannot be read says nothing of its age, and takes a rank only on its own host.
+    const auto age = [&](int64_t opened_unix_ns) {
+      return std::tuple(is_stranger(opened_unix_ns),
+                        opened_unix_ns == 0 && *process.host != *own_host, opened_unix_ns);
+    };
+    if (age(process.opened_unix_ns) < age(batch.opened_unix_ns())) return nullptr;
+    if (process.listed != Listed::kNot) roll_digest_ = kUnknownRoll;  // It must be told again.
+    forget(place);
+  }
+  process.host = own_host;
+  process.opened_unix_ns = batch.opened_unix_ns();
+  return &process;
+}
+
+// Processes mostly have the same table, and sharing it lets a leaf treat their rows alike.
+std::shared_ptr<const RegionTable> TileRanks::table_for(const std::string& bytes) {
+  if (tables_.size() > size_t{2} * ranks_.count) {
+    std::erase_if(tables_, [](const auto& entry) { return entry.second.use_count() == 1; });
+  }
+  auto& table = tables_[bytes];
+  if (!table) table = std::make_shared<const RegionTable>(unpack_regions(bytes));
+  return table;
+}
+
+void TileRanks::release(uint64_t step) {
+  released_ = step;
+  for (HeardProcess& process : processes_) {
+    process.next_step = std::max(process.next_step, step);
+    process.lacks.erase(process.lacks.begin(), process.lacks.lower_bound(step));
+  }
+}
+
+void TileRanks::take_roll(const format::Roll& roll) try {
+  const uint64_t digest = format::digest_of(roll);
+  if (digest == roll_digest_) return;
+  format::Roll::Ahead finished, died;
+  died.set_died(true);
+  std::vector<std::pair<Listed, const format::Roll::Ahead*>> listing(ranks_.count,
+                                                                     {Listed::kNot, &finished});
+  const auto note = [&](const std::vector<RankRange>& ranks, Listed listed, const auto& end) {
+    for (const RankRange here : overlap(ranks, {ranks_}))
+      std::fill_n(&listing[here.first - ranks_.first], here.count, std::pair(listed, &end));
+  };
+  for (const format::Roll::Ahead& some : roll.ahead())
+    note(format::from_runs(some.ranks(), kMaxRanks), Listed::kAhead, some);
+  note(format::from_set(roll.finished(), kMaxRanks), Listed::kGone, finished);
+  note(format::from_set(roll.died(), kMaxRanks), Listed::kGone, died);
+  for (uint32_t place = 0; place < ranks_.count; ++place)
+    list(place, listing[place].first, *listing[place].second);
+  roll_digest_ = digest;
+} catch (const Error&) {
+  roll_digest_ = kUnknownRoll;
+}
+
+void TileRanks::list(uint32_t place, Listed listed, const format::Roll::Ahead& end) {
+  HeardProcess& process = processes_[place];
+  if (listed == process.listed) return;
+  // What an earlier roll put in place of its agent's word no longer holds.
+  if (listed < process.listed && (process.is_recalled || process.listed == Listed::kGone))
+    forget(place);
+  process.listed = listed;
+  if (listed == Listed::kNot || (listed == Listed::kAhead && process.end)) return;
+  process.state = end.died() ? wire::Rows::DIED : wire::Rows::FINISHED;
+  process.is_recalled = !process.end;
+  process.unreadable = Lack::kNone;
+  process.has_long_tail = end.has_long_tail();
+  if (listed == Listed::kAhead) {
+    const Mark mark{end.own_steps(), end.ns()};
+    process.recorded = std::min(schedule_.steps_of_ended(mark, end.has_ns(), true), kNever - 1);
+    process.cuts_step = end.died() && process.recorded <= schedule_.steps_at(mark);
+    return;
+  }
+  // After a change to ticks, its ring may still give rows for the tail that the log already has.
+  if (process.recorded > released_) voided_.push_back(place);
+  process.recorded = 0;
+  process.cuts_step = false;
+  process.lacks.clear();
+}
+
+wire::Progress TileRanks::progress(net::Time now) const {
+  wire::Progress progress;
+  progress.set_complete(kNever);
+  for (uint32_t rank = ranks_.first; const HeardProcess& process : processes_) {
+    const RankRange own{rank++, 1};
+    const bool runs = process.state == wire::Rows::RUNNING, in_touch = process.is_in_touch(now);
+    progress.set_recorded(std::max(progress.recorded(), process.recorded));
+    progress.set_running(progress.running() + runs);
+    progress.set_active(progress.active() + (runs && in_touch));
+    add_silent(progress, process.owes_rows() && !in_touch, process.next_step);
+    runs
+        ? progress.set_ring_rows(smaller_ring(progress.ring_rows(), process.ring_rows))
+        : progress.set_ended_ring_rows(smaller_ring(progress.ended_ring_rows(), process.ring_rows));
+    if (process.unreadable != Lack::kNone) progress.set_some_nameless(true);
+    if (process.state == wire::Rows::DIED) progress.set_died(true);
+    if (in_touch && !runs) progress.set_some_ended(true);
+    if (process.has_known_end() && process.listed != Listed::kGone) {
+      const bool lacks_agent = process.end && (!in_touch || process.agent_leaves);
+      if (process.state == wire::Rows::DIED) progress.set_has_fresh_death(true);
+      if (lacks_agent && process.listed == Listed::kNot) progress.set_has_only_word_of_end(true);
+    }
+    if (process.owes_rows()) add_holding(progress, process.next_step, own);
+    if (process.dropped_until > released_) add_dropping(progress, process.dropped_until, own);
+  }
+  progress.set_launch(launch_of(processes_));
+  progress.set_roll(roll_digest_);
+  progress.set_may_drop(may_drop_);
+  progress.set_flush_through(flush_through_);
+  progress.set_flush_asked_ns(flush_asked_ns_);
+  for (const auto& [rank, news] : agents_) {
+    wire::Pace pace = news.pace;
+    const bool is_silent = now - news.heard_at > kSilence;
+    if (is_silent) pace.clear_released();
+    if (!is_silent || news.end_step > released_) join_pace(*progress.mutable_pace(), pace);
+    join_own_time(*progress.mutable_agents(), news.own_time);
+  }
+  return progress;
+}
+
+}  // namespace laggard::tree

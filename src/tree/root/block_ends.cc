@@ -1,0 +1,142 @@
+#include "tree/root/block_ends.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "format/manifest.h"
+#include "format/process_facts.h"
+#include "format/record.h"
+#include "format/roll.h"
+#include "model/endings.h"
+#include "model/limits.h"
+#include "model/sequences.h"
+#include "tree/census/opening.h"
+
+namespace laggard::tree {
+namespace {
+
+using Ranks = std::vector<RankRange>;
+
+// The details take no more than one part in so many of a block's room.
+constexpr uint64_t kRoomForDetails = 4;
+// Any block may take this much for them, which holds a first death and the sums of tails.
+constexpr uint64_t kLeastBytesForDetails = 96;
+// A field's number and length.
+constexpr uint64_t kFramingBytes = 8;
+
+// With times since the run's start.
+Endings endings_of(const wire::Census& census, const format::Ledger& ledger, uint32_t ranks) {
+  const auto since = [&](const format::Endings& found, int64_t start_ns) {
+    Endings endings = format::from_message(found, ranks);
+    for (Death& death : endings.deaths) {
+      const auto shift = [&](int64_t& ns) { ns = std::max<int64_t>(ns - start_ns, 0); };
+      shift(death.earliest_ns);
+      if (death.latest_ns) shift(*death.latest_ns);
+    }
+    return endings;
+  };
+  // The rank that began first may have gone, and a new leaf has never heard it.
+  const int64_t start_unix_ns = first_opened_ns(census, ledger);
+  const int64_t unheard_ns = census.first_opened_ns() - start_unix_ns;
+  Endings endings = since(census.ends().endings(), census.first_start_ns() - unheard_ns);
+  endings.add(since(census.ends().by_calendar(), start_unix_ns));
+  return endings;
+}
+
+// As much as fits, down to the first death, all others as one, and two sums of tails.
+format::Endings fitted(Endings endings, uint64_t bytes) {
+  constexpr size_t kFewestDeaths = 2;
+  for (size_t most = std::max<size_t>(endings.deaths.size(), kMaxRegions);; most /= 2) {
+    endings.deaths = shortened(std::move(endings.deaths), std::max(most, kFewestDeaths));
+    endings.tails = shortened(std::move(endings.tails), std::min<size_t>(most, kMaxRegions));
+    format::Endings message = format::to_message(endings);
+    if (most == 0 || message.ByteSizeLong() <= bytes) return message;
+  }
+}
+
+void add_to_roll(const wire::Ends& ends, uint32_t ranks, format::Roll& roll) {
+  Ranks finished = format::from_set(roll.finished(), ranks);
+  Ranks died = format::from_set(roll.died(), ranks);
+  for (const format::Departure& some : ends.departures())
+    append(some.died() ? died : finished, format::from_runs(some.ranks(), ranks));
+  if (!finished.empty()) *roll.mutable_finished() = format::to_set(merged(std::move(finished)));
+  if (!died.empty()) *roll.mutable_died() = format::to_set(merged(std::move(died)));
+
+  const Ranks gone = format::gone_ranks(roll, ranks);
+  roll.mutable_ahead()->MergeFrom(ends.ahead());
+  for (format::Roll::Ahead& some : std::exchange(*roll.mutable_ahead(), {})) {
+    *some.mutable_ranks() = format::to_runs(without(format::from_runs(some.ranks(), ranks), gone));
+    if (!some.ranks().empty()) *roll.add_ahead() = std::move(some);
+  }
+}
+
+// The hosts of the ranks that end in this record, and no names for the others.
+format::Placement hosts_of_ended(const wire::Census& census, uint32_t ranks) {
+  Ranks ended;
+  for (const auto& some : census.ends().departures())
+    append(ended, format::from_runs(some.ranks(), ranks));
+  for (const auto& some : census.ends().ahead())
+    append(ended, format::from_runs(some.ranks(), ranks));
+  ended = merged(std::move(ended));
+
+  const format::Placement& all = census.placement();
+  format::HostList hosts;
+  uint32_t next = 0, first = 0;
+  for (int i = 0; i < all.hosts_size(); first += all.counts(i++)) {
+    for (const RankRange here : overlap(ended, {{first, all.counts(i)}})) {
+      if (here.first > next) hosts.add("", here.first - next);
+      hosts.add(all.names(static_cast<int>(all.hosts(i))), here.count);
+      next = here.end();
+    }
+  }
+  if (next < ranks) hosts.add("", ranks - next);
+  return hosts.placement;
+}
+
+}  // namespace
+
+void note_ends(const format::Header& header, const wire::Census& census, uint64_t room_bytes,
+               format::Manifest& manifest) {
+  format::Block& block = *manifest.mutable_block();
+  format::Ledger& ledger = *manifest.mutable_ledger();
+  const wire::Ends& ends = census.ends();
+  if (block.first_step() < ledger.next_step()) ledger.clear_gone_at_next_step();
+  if (ends.departures().empty() && ends.ahead().empty()) return;
+
+  *block.mutable_departures() = ends.departures();
+  add_to_roll(ends, header.ranks(), *ledger.mutable_roll());
+  ledger.set_launch(ledger.launch() - ends.launch());
+  for (const format::Departure& some : ends.departures()) {
+    if (some.step() < ledger.next_step()) continue;
+    ledger.set_gone_at_next_step(ledger.gone_at_next_step() +
+                                 count_of(format::from_runs(some.ranks(), header.ranks())));
+  }
+  if (Endings endings = endings_of(census, ledger, header.ranks()); !endings.empty()) {
+    *block.mutable_endings() =
+        fitted(std::move(endings), std::max(room_bytes / kRoomForDetails, kLeastBytesForDetails));
+  }
+  // By the first saved step their agents may have gone, and a new leaf would not know their hosts.
+  if (!ledger.placement_saved() && !header.no_hosts())
+    block.set_placement(format::compress_placement(hosts_of_ended(census, header.ranks())));
+}
+
+void note_last_ends(const format::Header& header, const wire::Census& census,
+                    const format::Ledger& before, format::Manifest& manifest) {
+  const auto room_bytes = [&] {
+    const uint64_t taken = before.bytes_before() + sizeof(format::RecordHeader) +
+                           manifest.ByteSizeLong() + kFramingBytes;
+    return header.budget_bytes() - std::min(taken, header.budget_bytes());
+  };
+  format::End& end = *manifest.mutable_end();
+  if (Endings endings = endings_of(census, before, header.ranks()); !endings.empty()) {
+    *end.mutable_endings() = fitted(std::move(endings), room_bytes() / 2);
+    if (room_bytes() == 0) end.clear_endings();
+  }
+  // No saved window follows, so nothing rests on these.
+  for (const format::Departure& some : census.ends().departures()) {
+    if (some.ByteSizeLong() + kFramingBytes > room_bytes()) break;
+    *end.add_departures() = some;
+  }
+}
+
+}  // namespace laggard::tree

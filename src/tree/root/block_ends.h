@@ -1,0 +1,18 @@
+// Writes the ends that a census found into a record. Pure functions.
+#pragma once
+
+#include "tree/wire/tree.pb.h"
+
+namespace laggard::tree {
+
+// Lists the departures in a block, and adds all ends to its ledger's roll. The details of deaths
+// and tails give way to `room_bytes`, which is that of the whole record.
+void note_ends(const format::Header& header, const wire::Census& census, uint64_t room_bytes,
+               format::Manifest& manifest);
+
+// The same for the record that ends a run, in what is left of the budget. `before` is the ledger of
+// the trace so far.
+void note_last_ends(const format::Header& header, const wire::Census& census,
+                    const format::Ledger& before, format::Manifest& manifest);
+
+}  // namespace laggard::tree
