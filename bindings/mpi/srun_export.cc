@@ -5,14 +5,13 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cctype>
 #include <cerrno>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
 #include <string_view>
 
-#include "launch/site/srun_switches.h"
+#include "launch/site/srun_words.h"
 #include "path_file.h"
 #include "recorder/library/c_library.h"
 
@@ -28,26 +27,9 @@ const char* only_our_preloads() {
   return are_ours ? preloads : nullptr;
 }
 
-// Of a word like --NAME or --NAME=VALUE. Empty for any other.
-std::string_view long_name(const char* word) {
-  if (std::strncmp(word, "--", 2) != 0) return {};
-  return launch::srun_option_in_full({word + 2, std::strcspn(word + 2, "=")});
-}
-
-// The list of --export, if this word has it, or else null.
-const char* list_in(char** word) {
-  const char* const sign = std::strchr(*word, '=');
-  if (long_name(*word) == "export") return sign != nullptr ? sign + 1 : nullptr;
-  return long_name(word[-1]) == "export" && std::strchr(word[-1], '=') == nullptr ? *word : nullptr;
-}
-
-// That list, if it holds ALL.
-const char* exports_in(char** word) {
-  const char* const list = list_in(word);
-  if (list == nullptr) return nullptr;
-  const bool has_all = strcasecmp(list, "ALL") == 0 || strncasecmp(list, "ALL,", 4) == 0 ||
-                       strcasestr(list, ",ALL") != nullptr;
-  return has_all ? list : nullptr;
+bool holds_all(const char* list) {
+  return strcasecmp(list, "ALL") == 0 || strncasecmp(list, "ALL,", 4) == 0 ||
+         strcasestr(list, ",ALL") != nullptr;
 }
 
 // Where the value that it assigns begins, or null.
@@ -84,18 +66,18 @@ void preload_by_default(const char* ours) {
 
 void move_preloads_into_option(int count, char** words) {
   const char* const ours = only_our_preloads();
-  bool assigns = false;
-  bool has_components = false;
-  for (int i = 1; i < count; ++i) {
-    assigns |= preloads_in(exports_in(words + i)) != nullptr;
-    has_components |= std::strcmp(words[i], ":") == 0;
-  }
-  if (ours == nullptr || !assigns) return;
-  for (int i = 1; i < count; ++i) {
-    const char* const list = exports_in(words + i);
-    if (preloads_in(list) != nullptr || (list != nullptr && has_components))
-      words[i] = with_ours(words[i], preloads_in(list), ours);
-  }
+  if (ours == nullptr) return;
+  const auto assigns = [](const char* list) { return holds_all(list) && preloads_in(list); };
+  bool some_assigns = false;
+  launch::for_each_export(words[0], count, words, assigns,
+                          [&](int, const char*) { some_assigns = true; });
+  if (!some_assigns) return;
+  const bool has_components = std::any_of(
+      words + 1, words + count, [](const char* word) { return std::strcmp(word, ":") == 0; });
+  launch::for_each_export(words[0], count, words, holds_all, [&](int index, const char* list) {
+    if (assigns(list) || has_components)
+      words[index] = with_ours(words[index], preloads_in(list), ours);
+  });
   if (has_components) preload_by_default(ours);
   unsetenv("LD_PRELOAD");
 }
@@ -170,35 +152,13 @@ char* also_exporting(char* word, const char* list) {
   return changed;
 }
 
-bool is_switch(std::string_view name) {
-  for (const char* space = launch::kSrunSwitches; space != nullptr;
-       space = std::strchr(space + 1, ' ')) {
-    if (name == std::string_view(space + 1, std::strcspn(space + 1, " "))) return true;
-  }
-  return false;
-}
-
-bool takes_next_word(const char* word) {
-  std::string_view option = word;
-  if (option.starts_with("--"))
-    return option.find('=') == option.npos && !is_switch(long_name(word));
-  option.remove_prefix(1);
-  while (option.size() > 1 && std::isalpha(static_cast<unsigned char>(option[1])) != 0 &&
-         is_switch({option.data(), 1}))
-    option.remove_prefix(1);
-  return option.size() == 1 && !is_switch(option);
-}
-
-// The program may have an --export of its own.
 void export_our_variables(int count, char** words) {
-  bool is_programs = false;
-  for (int i = 1; i < count; ++i) {
-    const std::string_view word = words[i];
-    is_programs = word != ":" && (is_programs || !word.starts_with('-') || word == "--");
-    if (is_programs || word == ":") continue;
-    if (i + 1 < count && words[i + 1][0] != '-' && takes_next_word(words[i])) ++i;
-    if (const char* list = list_in(words + i)) words[i] = also_exporting(words[i], list);
-  }
+  const auto drops_ours = [](const char* list) {
+    return also_exporting(const_cast<char*>(list), list) != list;
+  };
+  launch::for_each_export(words[0], count, words, drops_ours, [&](int index, const char* list) {
+    words[index] = also_exporting(words[index], list);
+  });
   for (const char* name : {"SLURM_EXPORT_ENV", "SRUN_EXPORT_ENV"}) {
     char* const list = std::getenv(name);
     if (list != nullptr && *list != '\0') setenv(name, also_exporting(list, list), 1);

@@ -152,7 +152,7 @@ launch::TracerOptions tracer_for(const Flags& flags) {
   }
   launch::PortRange::parse(tracer.host.ports);
   if (!flags.host_launcher.empty()) {
-    tracer.host_launcher = {"sh", "-c", flags.host_launcher + R"( "$@")", "sh"};
+    tracer.host_launcher.words = {"sh", "-c", flags.host_launcher + R"( "$@")", "sh"};
   }
   return tracer;
 }

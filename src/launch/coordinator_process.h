@@ -7,8 +7,8 @@
 #include <string>
 
 #include "launch/host/host.h"
-#include "launch/process/shell_words.h"
 #include "launch/recording.h"
+#include "launch/site/site.h"
 #include "recorder/library/process.h"
 
 namespace laggard::launch {
@@ -16,11 +16,11 @@ namespace laggard::launch {
 struct TracerOptions {
   RecordingOptions recording;
   HostOptions host;
-  Arguments host_launcher;  // Starts what follows it once on each host. Empty for this host alone.
+  HostLauncher host_launcher;  // For all hosts. Empty for this host alone.
   // The same for at least the given hosts. If empty, `host_launcher` does that too.
-  std::function<Arguments(const Arguments& hosts)> launcher_for;
+  std::function<HostLauncher(const Arguments& hosts)> launcher_for;
   // They take the place of a `host_launcher` that reaches no host.
-  std::vector<Arguments> launchers_of_parts;
+  std::vector<HostLauncher> launchers_of_parts;
   std::string advice_on_unheard_ranks;
 };
 

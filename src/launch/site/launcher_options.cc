@@ -1,8 +1,9 @@
 #include "launch/site/launcher_options.h"
 
 #include <algorithm>
-#include <cctype>
 #include <cstddef>
+
+#include "launch/process/process.h"
 
 namespace laggard::launch {
 namespace {
@@ -11,16 +12,13 @@ size_t count_values(const std::string& name, const std::string& next_word,
                     const OptionSyntax& syntax) {
   if (std::ranges::count(syntax.with_two_values, name) > 0)
     return next_word.find('=') != std::string::npos ? 1 : 2;
-  return std::ranges::count(syntax.switches, name) > 0 || next_word.starts_with('-') ? 0 : 1;
+  const bool is_value = !next_word.starts_with('-') && next_word != ":";
+  return is_value && std::ranges::count(syntax.switches, name) == 0 ? 1 : 0;
 }
 
-// As in -ln, for -l -n.
-std::string after_switches(std::string letters, const OptionSyntax& syntax) {
-  while (letters.size() > 1 && std::isalpha(static_cast<unsigned char>(letters[1])) != 0 &&
-         std::ranges::count(syntax.switches, letters.substr(0, 1)) > 0) {
-    letters.erase(0, 1);
-  }
-  return letters;
+bool may_be_program(const LauncherOption& option, const OptionSyntax& syntax) {
+  return option.words.size() == 2 && !option.is_one_of(syntax.with_any_value) &&
+         !option.is_one_of(syntax.with_two_values) && is_program(find_program(option.value));
 }
 
 }  // namespace
@@ -32,31 +30,34 @@ void LauncherOption::set_value(Arguments& command, const std::string& changed) c
 
 std::vector<LauncherOption> launcher_options(const Arguments& command, const OptionSyntax& syntax) {
   std::vector<LauncherOption> options;
+  size_t program = 0;
+  bool is_in_doubt = false;
   for (auto word = command.begin() + 1; word < command.end();) {
     if (!word->starts_with('-')) {
       word = std::find(word, command.end(), ":");
       if (word != command.end()) ++word;
+      ++program;
+      is_in_doubt = false;
       continue;
     }
-    const bool is_long = word->starts_with("--");
-    std::string spelled = word->substr(is_long ? 2 : 1);
-    if (syntax.joins_short_values && !is_long) spelled = after_switches(spelled, syntax);
-    const size_t name_end = syntax.joins_short_values && !is_long ? 1 : spelled.find('=');
+    const std::string spelled = word->substr(word->starts_with("--") ? 2 : 1);
+    const size_t name_end = spelled.find('=');
     LauncherOption& option = options.emplace_back();
     option.name = spelled.substr(0, name_end);
-    if (syntax.in_full != nullptr) option.name = std::string(syntax.in_full(option.name));
     option.first_word = word - command.begin();
-    option.program = std::count(command.begin(), word, ":");
+    option.program = program;
+    option.is_in_doubt = is_in_doubt;
 
     auto next = word + 1;
     if (name_end < spelled.size()) {
-      option.value = spelled.substr(name_end + (spelled[name_end] == '=' ? 1 : 0));
+      option.value = spelled.substr(name_end + 1);
     } else if (next < command.end()) {
       next +=
           std::min<std::ptrdiff_t>(count_values(option.name, *next, syntax), command.end() - next);
       if (next > word + 1) option.value = word[1];
     }
     option.words.assign(word, next);
+    is_in_doubt = is_in_doubt || may_be_program(option, syntax);
     word = next;
   }
   return options;

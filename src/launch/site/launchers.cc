@@ -1,5 +1,8 @@
 #include "launch/site/launchers.h"
 
+#include <fmt/ranges.h>
+
+#include <algorithm>
 #include <csignal>
 #include <utility>
 
@@ -7,15 +10,31 @@
 #include "model/error.h"
 
 namespace laggard::launch {
+namespace {
+
+Arguments words_of(const HostLauncher& launcher, const MemoryFile& host_file) {
+  Arguments words = launcher.words;
+  if (!launcher.hosts.empty())
+    std::ranges::replace(words, HostLauncher::kHostFile, host_file.path_for_others().string());
+  return words;
+}
+
+}  // namespace
+
+Launchers::Started::Started(const HostLauncher& launcher, const Arguments& command,
+                            const std::filesystem::path& log)
+    : host_file(fmt::format("{}\n", fmt::join(launcher.hosts, "\n"))),
+      process(Process::start_detached(join(words_of(launcher, host_file), command), "/dev/null",
+                                      log)) {}
 
 Launchers::Launchers(Launcher launcher, Arguments host_command, std::filesystem::path log)
     : launcher_(std::move(launcher)),
       command_(std::move(host_command)),
       log_(std::move(log)),
-      first_(Process::start_detached(join(launcher_({}), command_), "/dev/null", log_)) {}
+      first_(launcher_({}), command_, log_) {}
 
 void Launchers::tend(const Arguments& missed_hosts, net::Time now) {
-  std::erase_if(later_, [](Process& launcher) { return launcher.poll().has_value(); });
+  std::erase_if(later_, [](Started& launcher) { return launcher.process.poll().has_value(); });
   if (missed_hosts.empty()) {
     missed_since_.reset();
     patience_ = kRevive;
@@ -24,16 +43,16 @@ void Launchers::tend(const Arguments& missed_hosts, net::Time now) {
   if (!missed_since_) missed_since_ = now;
   if (now - *missed_since_ < patience_) return;
   patience_ *= 3;
-  start_later(join(join(launcher_(missed_hosts), command_), {"--revive"}));
+  start_later(launcher_(missed_hosts), join(command_, {"--revive"}));
 }
 
-void Launchers::add(const std::vector<Arguments>& launchers) {
-  for (const Arguments& launcher : launchers) start_later(join(launcher, command_));
+void Launchers::add(const std::vector<HostLauncher>& launchers) {
+  for (const HostLauncher& launcher : launchers) start_later(launcher, command_);
 }
 
-void Launchers::start_later(const Arguments& command) {
+void Launchers::start_later(const HostLauncher& launcher, const Arguments& command) {
   try {
-    later_.push_back(Process::start_detached(command, "/dev/null", log_));
+    later_.emplace_back(launcher, command, log_);
   } catch (const Error& error) {
     say("{}", error.what());
   }
@@ -41,12 +60,12 @@ void Launchers::start_later(const Arguments& command) {
 
 bool Launchers::all_have_ended() {
   tend({}, {});
-  return first_.poll() && later_.empty();
+  return first_ending() && later_.empty();
 }
 
 void Launchers::terminate() const {
-  first_.signal(SIGTERM);
-  for (const Process& launcher : later_) launcher.signal(SIGTERM);
+  first_.process.signal(SIGTERM);
+  for (const Started& launcher : later_) launcher.process.signal(SIGTERM);
 }
 
 }  // namespace laggard::launch

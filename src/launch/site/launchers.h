@@ -7,15 +7,16 @@
 #include <list>
 #include <optional>
 
-#include "launch/process/process.h"
+#include "launch/process/memory_file.h"
 #include "launch/protocol/timing.h"
+#include "launch/site/site.h"
 
 namespace laggard::launch {
 
 class Launchers {
  public:
-  // Gives the words that start what follows them on at least those hosts, or on all if given none.
-  using Launcher = std::function<Arguments(const Arguments& hosts)>;
+  // Gives one for at least those hosts, or on all if given none.
+  using Launcher = std::function<HostLauncher(const Arguments& hosts)>;
 
   // Starts `host_command` on all hosts. Every launcher writes to `log`.
   Launchers(Launcher launcher, Arguments host_command, std::filesystem::path log);
@@ -24,19 +25,27 @@ class Launchers {
   void tend(const Arguments& missed_hosts, net::Time now);
   // Starts the host command once more, after each of `launchers`. On each host the first to come
   // serves, and another only waits.
-  void add(const std::vector<Arguments>& launchers);
-  const std::optional<Ending>& first_ending() { return first_.poll(); }
+  void add(const std::vector<HostLauncher>& launchers);
+  const std::optional<Ending>& first_ending() { return first_.process.poll(); }
   bool all_have_ended();
   void terminate() const;
 
  private:
-  void start_later(const Arguments& command);
+  struct Started {
+    Started(const HostLauncher& launcher, const Arguments& command,
+            const std::filesystem::path& log);
+
+    const MemoryFile host_file;
+    Process process;
+  };
+
+  void start_later(const HostLauncher& launcher, const Arguments& command);
 
   const Launcher launcher_;
   const Arguments command_;
   const std::filesystem::path log_;
-  Process first_;
-  std::list<Process> later_;
+  Started first_;
+  std::list<Started> later_;
   std::optional<net::Time> missed_since_;
   net::Time patience_ = kRevive;
 };

@@ -48,7 +48,9 @@ Dialect hydra() {
   return {
       .syntax = {.switches = {"disable-auto-cleanup", "envall", "envnone", "genvall", "genvnone",
                               "l", "prepend-rank", "print-all-exitcodes", "v", "verbose"},
-                 .with_two_values = {"env", "genv"}},
+                 .with_two_values = {"env", "genv"},
+                 .with_any_value = {"bootstrap", "bootstrap-exec", "host", "hosts", "launcher",
+                                    "launcher-exec", "map-by", "rmk"}},
       .naming_hosts = {"f", "host", "hostfile", "hostlist", "hosts", "machine", "machinefile"},
       .reaching_hosts = {"bootstrap", "bootstrap-exec", "iface", "launcher", "launcher-exec",
                          "localhost", "rmk"},
@@ -61,7 +63,8 @@ Dialect pals() {
                               "genvnone", "l", "label", "line-buffer", "no-abort-on-failure",
                               "no-transfer", "no-vni", "shared", "single-node-vni", "transfer", "v",
                               "verbose"},
-                 .with_two_values = {}},
+                 .with_two_values = {},
+                 .with_any_value = {}},
       .naming_hosts = {},
       .reaching_hosts = {},
       // Slingshot has only a few virtual networks for a node's applications, and TCP needs none.
@@ -74,6 +77,25 @@ Dialect dialect_of(Launcher launcher) {
   if (launcher == Launcher::kPals) return pals();
   if (launcher == Launcher::kPrte) return open_mpi({"--runtime-options", "recoverable"});
   return open_mpi({"--enable-recovery"});
+}
+
+// Whether its host file is a pipe or a descriptor, which only one process can read.
+bool names_piped_hosts(const LauncherOption& option) {
+  const std::string& path = option.value;
+  std::error_code shown_by_the_launcher;
+  return option.is_one_of({"f", "hostfile", "machine", "machinefile"}) &&
+         (path == "/dev/stdin" || path.starts_with("/dev/fd/") ||
+          path.starts_with("/proc/self/fd/") ||
+          std::filesystem::is_fifo(path, shown_by_the_launcher));
+}
+
+// For any launcher but Open MPI's. A pipe that may be the program's input is left unread.
+std::vector<LauncherOption> options_of(Launcher launcher, const Arguments& command) {
+  std::vector<LauncherOption> options = launcher_options(command, dialect_of(launcher).syntax);
+  std::erase_if(options, [](const LauncherOption& option) {
+    return option.is_in_doubt && names_piped_hosts(option);
+  });
+  return options;
 }
 
 // Such as OMPI_MCA_orte_default_hostfile, prte_default_dash_host and I_MPI_HYDRA_HOST_FILE.
@@ -147,7 +169,8 @@ int count_ranks(const Arguments& command, const std::vector<LauncherOption>& opt
 Arguments hosts_of_hydras_programs(const std::vector<LauncherOption>& options) {
   std::set<std::string> hosts;
   for (const LauncherOption& option : options) {
-    if (option.name == "host") hosts.insert(option.value);
+    if (option.name != "host") continue;
+    for (const std::string& host : split_at(option.value, ',')) hosts.insert(host);
   }
   const bool several = std::ranges::count(options, "host", &LauncherOption::name) > 1;
   return several ? Arguments(hosts.begin(), hosts.end()) : Arguments();
@@ -181,19 +204,26 @@ Launcher kind_of_mpirun(const Arguments& command, bool has_hosts) {
   return mentions("mpiexec version ") ? Launcher::kPals : Launcher::kUnsupported;
 }
 
-Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_names_hosts,
-                        const Arguments& some) {
+HostLauncher second_mpirun(Launcher launcher, const Arguments& command, bool job_names_hosts,
+                           const Arguments& some) {
   const Dialect dialect = dialect_of(launcher);
   const bool is_open_mpi = launcher == Launcher::kOpenMpi || launcher == Launcher::kPrte;
   const std::vector<LauncherOption> options =
-      is_open_mpi ? open_mpi_options(command) : launcher_options(command, dialect.syntax);
+      is_open_mpi ? open_mpi_options(command) : options_of(launcher, command);
   if (launcher == Launcher::kPals) {
     // It starts a single process unless it is given a count, and does not tell them the count.
     const std::set<std::string> hosts = hosts_of_pals(options);
     if (hosts.empty()) return {};
-    const Arguments start = {command.front(), "-n", std::to_string(hosts.size()), "--hosts",
-                             fmt::format("{}", fmt::join(hosts, ","))};
-    return join(join(start, dialect.once_a_host), with_host_count(hosts.size()));
+    const Arguments start = {"env",
+                             "-u",
+                             "PALS_HOSTLIST",
+                             command.front(),
+                             "-n",
+                             std::to_string(hosts.size()),
+                             "--hostfile",
+                             HostLauncher::kHostFile};
+    return {join(join(start, dialect.once_a_host), with_host_count(hosts.size())),
+            {hosts.begin(), hosts.end()}};
   }
   const Arguments changes = changes_to_variables(is_open_mpi, options);
   Arguments words = join(changes.empty() ? changes : join({"env"}, changes), {command.front()});
@@ -206,8 +236,7 @@ Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_na
   if (listed.empty() && is_open_mpi && std::ranges::none_of(options, names_hosts))
     listed = hosts_of_rank_file(options);
   if (!listed.empty())
-    words =
-        join(words, {is_open_mpi ? "--host" : "-hosts", fmt::format("{}", fmt::join(listed, ","))});
+    words = join(words, {is_open_mpi ? "--hostfile" : "-f", HostLauncher::kHostFile});
   bool has_hosts =
       job_names_hosts || !listed.empty() ||
       std::ranges::any_of(environment(), is_setting_for_hosts, &Variables::value_type::first);
@@ -221,27 +250,21 @@ Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_na
         (std::ranges::count(kPortSettings, option.value) > 0 || places_ranks(option.value)))
       continue;
     if ((names_hosts(option) && listed.empty()) || option.is_one_of(dialect.reaching_hosts))
-      words = join(words, option.words);
+      words = join(std::move(words), option.words);
     has_hosts |= names_hosts(option) || is_setting_for_hosts(option.value);
   }
-  return has_hosts ? join(words, dialect.once_a_host) : Arguments();
+  return has_hosts ? HostLauncher{join(words, dialect.once_a_host), listed} : HostLauncher();
 }
 
 // Open MPI takes no such file.
 void copy_piped_hosts(Launcher launcher, Arguments& command, std::list<MemoryFile>& copies) {
   if (launcher != Launcher::kHydra && launcher != Launcher::kPals) return;
-  for (const LauncherOption& option : launcher_options(command, dialect_of(launcher).syntax)) {
-    const std::string& path = option.value;
-    if (!option.is_one_of({"f", "hostfile", "machine", "machinefile"})) continue;
-    std::error_code shown_by_the_launcher;
-    const bool is_for_one = path == "/dev/stdin" || path.starts_with("/dev/fd/") ||
-                            path.starts_with("/proc/self/fd/") ||
-                            std::filesystem::is_fifo(path, shown_by_the_launcher);
-    if (!is_for_one) continue;
+  for (const LauncherOption& option : options_of(launcher, command)) {
+    if (!names_piped_hosts(option)) continue;
     // It is made first, since the pipe can be read only once.
     MemoryFile& copy = copies.emplace_back();
     const std::filesystem::path name = copy.path_for_others();
-    const std::ifstream file(path);
+    const std::ifstream file(option.value);
     if (!file) continue;
     std::ostringstream hosts;
     hosts << file.rdbuf();

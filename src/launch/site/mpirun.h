@@ -16,8 +16,8 @@ Launcher kind_of_mpirun(const Arguments& command, bool has_hosts);
 // The launcher of `command` once more, with its options for choosing and reaching hosts, and one
 // process on each. Empty if neither it, nor its variables, nor the job name any hosts. Open MPI
 // goes only to `some`, if any are given.
-Arguments second_mpirun(Launcher launcher, const Arguments& command, bool job_names_hosts,
-                        const Arguments& some = {});
+HostLauncher second_mpirun(Launcher launcher, const Arguments& command, bool job_names_hosts,
+                           const Arguments& some = {});
 
 // Two launchers must read the host file. If that is a pipe or a descriptor, `command` gets a copy.
 void copy_piped_hosts(Launcher launcher, Arguments& command, std::list<MemoryFile>& copies);

@@ -47,11 +47,9 @@ std::vector<LauncherOption>::const_iterator application_in(
     const std::vector<LauncherOption>& options) {
   const auto application = std::ranges::find(options, "app", &LauncherOption::name);
   const auto starts_program = [](const LauncherOption& option) {
-    return option.is_one_of({"c", "n", "np"}) ||
-           (!option.is_one_of(
-                {"H", "host", "hostfile", "default-hostfile", "machinefile", "launch-agent"}) &&
-            !option.value.empty() && is_program(find_program(option.value)));
+    return option.is_one_of({"c", "n", "np"});
   };
+  if (application == options.end() || application->is_in_doubt) return options.end();
   return std::any_of(options.begin(), application, starts_program) ? options.end() : application;
 }
 
@@ -184,7 +182,9 @@ const OptionSyntax& open_mpi_syntax() {
                    "merge-stderr-to-stdout", "nolocal", "noprefix", "novm", "oversubscribe",
                    "pernode", "q", "quiet", "report-bindings", "tag-output", "timestamp-output",
                    "use-hwthread-cpus", "v", "verbose"},
-      .with_two_values = {"gmca", "gpmixmca", "mca", "pmixmca", "prtemca"}};
+      .with_two_values = {"gmca", "gpmixmca", "mca", "pmixmca", "prtemca"},
+      .with_any_value = {"H", "default-hostfile", "host", "hostfile", "launch-agent", "machinefile",
+                         "map-by", "rank-by"}};
   return syntax;
 }
 
@@ -242,7 +242,10 @@ Arguments hosts_of_several_programs(const std::vector<LauncherOption>& options) 
     if (is_file ? !lines_of(option.value).empty() : option.is_one_of({"H", "host"}))
       programs.insert(option.program);
   }
-  return files == 0 || (files == 1 && programs.size() == 1) ? Arguments() : named_hosts(options);
+  const bool are_in_application_file =
+      std::ranges::count(options, "app", &LauncherOption::name) > 0 && !programs.contains(0);
+  const bool are_plain = files == 0 ? !are_in_application_file : files == 1 && programs.size() == 1;
+  return are_plain ? Arguments() : named_hosts(options);
 }
 
 // Lines are like `NAME = VALUE`, or hold options like `--mca NAME VALUE`.

@@ -20,7 +20,8 @@ std::vector<LauncherOption> open_mpi_options(const Arguments& command);
 Arguments named_hosts(const std::vector<LauncherOption>& options);
 
 // All hosts of a command whose programs name their own, some in host files, since one program may
-// have only one such file. Empty for any other command.
+// have only one such file. Likewise those of an application file, which no command line may hold.
+// Empty for any other command.
 Arguments hosts_of_several_programs(const std::vector<LauncherOption>& options);
 
 // Whether that setting places or binds ranks in a way that Open MPI refuses beside --map-by.

@@ -12,6 +12,7 @@
 #include "launch/site/open_mpi.h"
 #include "launch/site/slurm.h"
 #include "model/error.h"
+#include "model/sequences.h"
 
 namespace laggard::launch {
 namespace {
@@ -41,11 +42,11 @@ Arguments flux_exec() {
 
 // For a script in a job of PBS, LSF or Grid Engine, which presumably calls the mpiexec on the PATH.
 // Open MPI's would not pass our variables on.
-Arguments scripts_mpiexec() {
+HostLauncher scripts_mpiexec() {
   const Arguments mpiexec = {"mpiexec"};
   const Launcher kind = kind_of_mpirun(mpiexec, /*has_hosts=*/true);
   const bool passes_variables = kind == Launcher::kHydra || kind == Launcher::kPals;
-  return passes_variables ? second_mpirun(kind, mpiexec, true) : Arguments();
+  return passes_variables ? second_mpirun(kind, mpiexec, true) : HostLauncher();
 }
 
 }  // namespace
@@ -72,13 +73,13 @@ Launcher launcher_of(const Arguments& command, bool has_hosts) {
                                                              : Launcher::kOther;
 }
 
-Arguments once_on_each_host(Launcher launcher, const Arguments& command, const Arguments& some) {
+HostLauncher once_on_each_host(Launcher launcher, const Arguments& command, const Arguments& some) {
   if (launched_count() > 1 && !is_set("SLURM_PTY_PORT")) {
     throw Error("the launcher goes inside: laggard run --out T.lag -- mpirun ... (or srun ...)");
   }
   // Flux may run inside a Slurm job. Where it runs alone, srun is often a script that calls it.
-  if (in_flux_instance() && !(launcher == Launcher::kSrun && in_slurm_job())) return flux_exec();
-  if (in_slurm_job()) return slurm_side_step();
+  if (in_flux_instance() && !(launcher == Launcher::kSrun && in_slurm_job())) return {flux_exec()};
+  if (in_slurm_job()) return {slurm_side_step()};
   if (launcher == Launcher::kSrun) {
     throw Error("this srun would get nodes of its own; start laggard inside sbatch or salloc");
   }
@@ -87,15 +88,15 @@ Arguments once_on_each_host(Launcher launcher, const Arguments& command, const A
   }
   if (is_mpirun(launcher)) return second_mpirun(launcher, command, in_other_job(), some);
   if (launcher == Launcher::kOther && !in_other_job()) return {};
-  Arguments words = launcher == Launcher::kOther ? scripts_mpiexec() : Arguments();
-  if (words.empty()) {
+  HostLauncher second = launcher == Launcher::kOther ? scripts_mpiexec() : HostLauncher();
+  if (second.empty()) {
     say("ranks on other hosts than this one cannot be heard; {}",
         advice_on_unheard_ranks(launcher, false));
   }
-  return words;
+  return second;
 }
 
-std::vector<Arguments> once_on_parts_of_hosts(Launcher launcher, const Arguments& command) {
+std::vector<HostLauncher> once_on_parts_of_hosts(Launcher launcher, const Arguments& command) {
   constexpr size_t kMostLaunchers = 32;
   if (launcher != Launcher::kOpenMpi || in_slurm_job() || in_flux_instance()) return {};
   const std::vector<LauncherOption> options = open_mpi_options(command);
@@ -107,9 +108,11 @@ std::vector<Arguments> once_on_parts_of_hosts(Launcher launcher, const Arguments
     if (index % each == 0) parts.emplace_back();
     parts.back().push_back(hosts[index]);
   }
-  for (Arguments& part : parts)
-    part = join(once_on_each_host(launcher, command, part), with_host_count(hosts.size()));
-  return parts;
+  return mapped(parts, [&](const Arguments& part) {
+    HostLauncher own = once_on_each_host(launcher, command, part);
+    append(own.words, with_host_count(hosts.size()));
+    return own;
+  });
 }
 
 uint32_t launched_count() {

@@ -23,6 +23,18 @@ enum class Launcher {
   kUnsupported,
 };
 
+// The words that start what follows them once on each of some hosts. Linux limits a word to 128 KB,
+// which a few thousand names fill, so hosts that Laggard lists itself go in a file.
+struct HostLauncher {
+  // Stands in `words` for a file that has one of `hosts` on each line.
+  static constexpr const char* kHostFile = "<hosts>";
+
+  Arguments words = {};
+  Arguments hosts = {};
+
+  bool empty() const { return words.empty(); }
+};
+
 // After the first of these, a launcher's own programs are waited for only if other hosts' trace
 // depends on their answer. Their first start can be slow on a shared disk.
 inline constexpr std::chrono::seconds kLauncherAnswers(1), kLauncherLoads(30);
@@ -38,18 +50,18 @@ bool may_use_other_hosts(const Arguments& command);
 // if they have given a command that reaches some.
 Launcher launcher_of(const Arguments& command, bool has_hosts);
 
-// The words that start what follows them once on each host of the job. Empty if the job has no
+// For each host of the job. Empty if the job has no
 // other host than this one, or none that can be reached, which it says. Throws Error if the command
 // would get hosts that nobody can know yet. If `some` are given, it may leave out the others: Open
 // MPI starts nothing if any host is dead.
-Arguments once_on_each_host(Launcher launcher, const Arguments& command,
-                            const Arguments& some = {});
+HostLauncher once_on_each_host(Launcher launcher, const Arguments& command,
+                               const Arguments& some = {});
 
-// Under `mpirun --novm` the command runs though a spare host is dead, and those words then start
+// Under `mpirun --novm` the command runs though a spare host is dead, and that launcher then starts
 // nothing. Each of these starts it on a few hosts. Empty for any other command.
-std::vector<Arguments> once_on_parts_of_hosts(Launcher launcher, const Arguments& command);
+std::vector<HostLauncher> once_on_parts_of_hosts(Launcher launcher, const Arguments& command);
 
-// In a process that those words started, the number of such processes. Zero if unknown.
+// In a process that one of them started, the number of such processes. Zero if unknown.
 uint32_t launched_count();
 
 // The words that tell the command after them that number, under a launcher that does not.

@@ -1,13 +1,17 @@
 #include "launch/site/site.h"
 #include "launch/process/question.h"
 
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <boost/algorithm/string/replace.hpp>
+#include <fstream>
 #include <iterator>
 #include <sstream>
 
 #include "launch/process/memory_file.h"
+#include "launch/site/mpirun.h"
 #include "launch/site/slurm.h"
 
 namespace laggard::launch {
@@ -20,9 +24,31 @@ Arguments words(const std::string& line) {
   return {std::istream_iterator<std::string>(stream), {}};
 }
 
-std::string each_host(Launcher launcher, const std::string& command) {
-  return shell_line(once_on_each_host(launcher, words(command)));
+// With the lines of its host file in brackets.
+std::string line_of(const HostLauncher& launcher) {
+  return boost::replace_all_copy(fmt::format("{}", fmt::join(launcher.words, " ")),
+                                 HostLauncher::kHostFile,
+                                 fmt::format("[{}]", fmt::join(launcher.hosts, " ")));
 }
+
+std::string each_host(Launcher launcher, const std::string& command) {
+  return line_of(once_on_each_host(launcher, words(command)));
+}
+
+// Like srun, it reads its options with getopt.
+class StandInForSrun {
+ public:
+  StandInForSrun() {
+    std::ofstream(path)
+        << "#!/bin/sh\n"
+           "getopt -o lN:n:J: -l job-name:,exact,unbuffered,wait:,wait-for-children "
+           "-- \"$@\"\n";
+    std::filesystem::permissions(path, std::filesystem::perms::owner_all);
+  }
+  ~StandInForSrun() { std::filesystem::remove(path); }
+
+  const std::string path = fmt::format("{}srun-{}", testing::TempDir(), getpid());
+};
 
 TEST(Site, KeepsOnlyTheOptionsThatChooseAndReachHosts) {
   EXPECT_THAT(each_host(Launcher::kOpenMpi,
@@ -40,8 +66,8 @@ TEST(Site, DealsTheHostsOfAnMpirunThatStartsOnlyThoseItUsesToFewLaunchers) {
   const std::string options = fmt::format("--hostfile {} ./app", file.path().string());
   const auto parts = once_on_parts_of_hosts(Launcher::kOpenMpi, words("mpirun --novm " + options));
   ASSERT_EQ(parts.size(), 25U);
-  EXPECT_THAT(shell_line(parts.back()),
-              testing::AllOf(testing::StartsWith("mpirun --host n96,n97,n98,n99 --map-by"),
+  EXPECT_THAT(line_of(parts.back()),
+              testing::AllOf(testing::StartsWith("mpirun --hostfile [n96 n97 n98 n99] --map-by"),
                              testing::EndsWith("env LAGGARD_HOST_COUNT=100")));
   EXPECT_TRUE(once_on_parts_of_hosts(Launcher::kOpenMpi, words("mpirun " + options)).empty());
 }
@@ -75,8 +101,8 @@ TEST(Site, NoticesHostsThatASettingNames) {
 
 TEST(Site, CountsHostsAndRanksForPals) {
   Arguments command = words("mpiexec --hosts b,a,b --envnone -n 2 ./ocean -n 9 : -n 3 ./ice");
-  EXPECT_THAT(shell_line(once_on_each_host(Launcher::kPals, command)),
-              testing::AllOf(testing::StartsWith("mpiexec -n 2 --hosts a,b --ppn 1"),
+  EXPECT_THAT(line_of(once_on_each_host(Launcher::kPals, command)),
+              testing::AllOf(testing::HasSubstr(" mpiexec -n 2 --hostfile [a b] --ppn 1"),
                              testing::EndsWith("env LAGGARD_HOST_COUNT=2")));
   Variables variables;
   pass_to_ranks(Launcher::kPals, command, variables, {});
@@ -84,10 +110,13 @@ TEST(Site, CountsHostsAndRanksForPals) {
 }
 
 TEST(Site, AddsToWhatSrunExportsAndLeavesTheProgramsOptionsAlone) {
-  const auto passed = [](const std::string& line) {
+  const StandInForSrun srun;
+  const auto passed = [&](const std::string& line) {
     Variables variables = {{"A", "1"}, {"B", "2"}};
     Arguments command = words(line);
+    command[0] = srun.path;
     pass_through_srun(true, command, variables);
+    command[0] = "srun";
     return shell_line(command);
   };
   EXPECT_EQ(passed("srun -N3 -l --export=NONE app"), "srun -N3 -l --export=A,B app");
@@ -99,6 +128,62 @@ TEST(Site, AddsToWhatSrunExportsAndLeavesTheProgramsOptionsAlone) {
   EXPECT_EQ(passed("srun --exact app --export=csv"), "srun --exact app --export=csv");
   EXPECT_EQ(passed("srun --exp=X=1 app"), "srun --exp=A,B,X=1 app");
   EXPECT_EQ(passed("srun --unbuf app --export=csv"), "srun --unbuf app --export=csv");
+  EXPECT_EQ(passed("srun --wait-for-children app --export csv"),
+            "srun --wait-for-children app --export csv");
+  EXPECT_EQ(passed("srun --wait 5 -lJ sh --export=X app"),
+            "srun --wait 5 -lJ sh --export=A,B,X app");
+  EXPECT_EQ(passed("srun -- app --export=csv"), "srun -- app --export=csv");
+  EXPECT_EQ(passed("srun -l app --export=csv : -n 2 --export=X ice --export"),
+            "srun -l app --export=csv : -n 2 --export=A,B,X ice --export");
+}
+
+TEST(Site, ChangesNoWordThatMayBeTheProgramsIfSrunDoesNotAnswer) {
+  Variables variables = {{"A", "1"}};
+  Arguments command = words("/no/srun --export=X -n 2 --export=Y app");
+  pass_through_srun(true, command, variables);
+  EXPECT_EQ(shell_line(command), "/no/srun --export=A,X -n 2 --export=Y app");
+}
+
+TEST(Site, LeavesTheProgramsPipeAloneAfterAnUnknownSwitch) {
+  const MemoryFile pipe("a\n");
+  for (const Launcher launcher : {Launcher::kHydra, Launcher::kPals}) {
+    const std::string line = "mpiexec --new-switch sh -f " + pipe.path().string();
+    Arguments command = words(line);
+    std::list<MemoryFile> copies;
+    copy_piped_hosts(launcher, command, copies);
+    EXPECT_EQ(shell_line(command), line);
+    EXPECT_EQ(each_host(launcher, line), "");
+  }
+}
+
+TEST(Site, NoWordGrowsWithTheHosts) {
+  constexpr size_t kHosts = 12'288;
+  Arguments hosts;
+  std::string list, ranks, programs, each_with_one = "mpiexec";
+  for (size_t index = 0; index < kHosts; ++index) {
+    const std::string& host =
+        hosts.emplace_back(fmt::format("x{:05}c2s4b0n0.hsn.cm.cluster.example.org", index));
+    list += host + '\n';
+    ranks += fmt::format("rank {}={} slot=0\n", index, host);
+    programs += fmt::format("-H {} ./app\n", host);
+    each_with_one += fmt::format("{} -host {} ./app", index > 0 ? " :" : "", host);
+  }
+  const MemoryFile host_file(list), rank_file(ranks), application_file(programs);
+  const std::string file = host_file.path();
+  const auto check = [&](Launcher launcher, const std::string& command,
+                         const Arguments& some = {}) {
+    const HostLauncher second = once_on_each_host(launcher, words(command), some);
+    EXPECT_TRUE(second.hosts == hosts) << command.substr(0, 60);
+    EXPECT_LT(shell_line(second.words).size(), 500U) << command.substr(0, 60);
+  };
+  check(Launcher::kPals, "mpiexec --hostfile " + file + " ./app");
+  check(Launcher::kHydra, each_with_one);
+  for (const Launcher launcher : {Launcher::kOpenMpi, Launcher::kPrte}) {
+    check(launcher, "mpirun --rankfile " + rank_file.path().string() + " ./app");
+    check(launcher, "mpirun --app " + application_file.path().string());
+    check(launcher, fmt::format("mpirun --hostfile {0} ./ocean : --hostfile {0} ./ice", file));
+    check(launcher, "mpirun --hostfile " + file + " ./app", /*some=*/hosts);
+  }
 }
 
 TEST(Site, LetsSrunsOptionAssignAVariableOfOurs) {
@@ -115,11 +200,11 @@ TEST(Site, JoinsTheHostsOfProgramsThatEachNameTheirOwn) {
       each_host(Launcher::kOpenMpi,
                 fmt::format("mpirun --hostfile {} ./ocean : --hostfile {} ./ice : -H d:4 ./air",
                             ocean.path().string(), ice.path().string())),
-      testing::StartsWith("mpirun --host a,b,c,d --map-by"));
+      testing::StartsWith("mpirun --hostfile [a b c d] --map-by"));
   EXPECT_THAT(each_host(Launcher::kOpenMpi, "mpirun --app " + programs.path().string()),
-              testing::StartsWith("mpirun -H e:2 -H f --map-by"));
+              testing::StartsWith("mpirun --hostfile [e f] --map-by"));
   EXPECT_THAT(each_host(Launcher::kHydra, "mpiexec -host a ./ocean : -host b ./ice"),
-              testing::StartsWith("mpiexec -hosts a,b -ppn 1"));
+              testing::StartsWith("mpiexec -f [a b] -ppn 1"));
 }
 
 TEST(ShellWords, WritesAnyTextWithoutQuotes) {

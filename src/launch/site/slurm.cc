@@ -11,8 +11,9 @@
 #include "launch/process/question.h"
 #include "launch/site/launcher_options.h"
 #include "launch/site/site.h"
-#include "launch/site/srun_switches.h"
+#include "launch/site/srun_words.h"
 #include "model/error.h"
+#include "model/sequences.h"
 
 namespace laggard::launch {
 namespace {
@@ -49,11 +50,18 @@ Arguments one_task_a_node(const std::string& count_variable) {
           "--input=none", "--export=ALL"};
 }
 
-OptionSyntax srun_syntax() {
-  return {.switches = split_at(kSrunSwitches + 1, ' '),
-          .with_two_values = {},
-          .joins_short_values = true,
-          .in_full = srun_option_in_full};
+// srun's own, of those whose list `matters`. Each is as if its list were a word of its own.
+std::vector<LauncherOption> export_options(const Arguments& command, const auto& matters) {
+  const std::vector<const char*> words = mapped(command, &std::string::c_str);
+  std::vector<LauncherOption> options;
+  for_each_export(words[0], std::ssize(words), words.data(), matters,
+                  [&](int index, const char* list) {
+                    options.push_back({.name = "export",
+                                       .value = list,
+                                       .first_word = static_cast<size_t>(index),
+                                       .words = {command[index]}});
+                  });
+  return options;
 }
 
 // Of a value of --export. srun reads no further than NONE, in any case of letters.
@@ -100,9 +108,9 @@ void preload_by_options(const std::string& preloads, const Variables& variables,
                         Arguments& command) {
   const std::string assignment = ",LD_PRELOAD=" + preloads;
   bool first_has_option = false;
-  for (const LauncherOption& option : launcher_options(command, srun_syntax())) {
-    if (option.name != "export") continue;
-    first_has_option |= option.program == 0;
+  const size_t first_colon = std::ranges::find(command, ":") - command.begin();
+  for (const LauncherOption& option : export_options(command, [](const char*) { return true; })) {
+    first_has_option |= option.first_word < first_colon;
     if (!boost::contains(option.value, "LD_PRELOAD="))
       option.set_value(command, option.value + assignment);
   }
@@ -145,8 +153,12 @@ void pass_through_srun(bool command_is_srun, Arguments& command, Variables& vari
       variables[name] = also_exporting(also_preloading(variable(name), own_preloads(ours)), ours);
   }
   if (!command_is_srun) return;
-  for (const LauncherOption& option : launcher_options(command, srun_syntax())) {
-    if (option.name != "export") continue;
+  const auto concerns_ours = [&](const std::string& list) {
+    return !exports_all(exports_in(list)) || std::ranges::any_of(ours, [&](const auto& entry) {
+      return boost::contains(list, entry.first + '=');
+    });
+  };
+  for (const LauncherOption& option : export_options(command, concerns_ours)) {
     const bool clears_preload = option.value.ends_with("LD_PRELOAD=");
     option.set_value(
         command, also_exporting(option.value + (clears_preload ? own_preloads(ours) : ""), ours));
