@@ -8,7 +8,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
 - [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.
-- [helper_of_the_same_program_costs_the_trace](helper_of_the_same_program_costs_the_trace.md): Ranks that at once start their own program again in the background may get no trace.
 - [hiccup_of_the_others_hides_a_stall](hiccup_of_the_others_hides_a_stall.md): Among few ranks, a long stall can go unlisted if most ranks are held up near its edge.
 - [hang_before_a_first_step_is_unsaved](hang_before_a_first_step_is_unsaved.md): A hang in one of the first two steps is saved late.
 - [hung_file_holds_up_the_command](hung_file_holds_up_the_command.md): Outside a batch job, the command waits for as long as a file of the tracer's hangs.
@@ -269,6 +268,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [given_work_dir_is_open_to_others](given_work_dir_is_open_to_others.md): Others could read the logs in a `--work-dir` that the user had made.
 - [group_kill_misses_own_group](group_kill_misses_own_group.md): SIGKILL and SIGSTOP for the job's group missed a command that had taken its own.
 - [healed_host_ends_a_live_run](healed_host_ends_a_live_run.md): Without a coordinator, a host that had been cut off ended a live run.
+- [helper_of_the_same_program_costs_the_trace](helper_of_the_same_program_costs_the_trace.md): Ranks that at once start their own program again in the background got no trace.
 - [host_cut_off_before_its_launch_loses_all](host_cut_off_before_its_launch_loses_all.md): A host that was cut off just before its rank started cost the launch all its steps.
 - [host_file_for_each_program_gets_no_trace](host_file_for_each_program_gets_no_trace.md): A coupled job with a host file for each program got no trace.
 - [host_file_in_a_pipe_gets_no_trace](host_file_in_a_pipe_gets_no_trace.md): A host file in a pipe gave no trace.
@@ -281,8 +281,10 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [ignored_stop_hangs_run_later](ignored_stop_hangs_run_later.md): `run` could stay stopped after its command had gone on.
 - [jobs_that_end_together_lose_their_traces](jobs_that_end_together_lose_their_traces.md): Jobs that ended together in one folder lost their traces to the temporary folder.
 - [kept_rows_wait_for_a_clock](kept_rows_wait_for_a_clock.md): Kept rows could not be saved if one host's agent had never heard from the tree.
+- [many_hosts_pass_the_limit_of_a_word](many_hosts_pass_the_limit_of_a_word.md): Under PALS there was no trace from 3,197 hosts up.
 - [nameless_launches_get_no_trace](nameless_launches_get_no_trace.md): Two nameless launches of one size that overlapped got no trace.
 - [later_launch_after_run_has_died](later_launch_after_run_has_died.md): After all three `laggard run` processes had died, a later launch was traced only as far as its rings held.
+- [new_srun_switches_change_the_programs_arguments](new_srun_switches_change_the_programs_arguments.md): After a new switch of `srun`, the program's own `--export` was rewritten.
 - [sweep_takes_a_live_folder](sweep_takes_a_live_folder.md): After a jump of the calendar, another run swept a live job's rings.
 - [hosts_of_one_name](hosts_of_one_name.md): Two hosts of one name counted as one.
 - [old_recorder_follows_the_calendar](old_recorder_follows_the_calendar.md): With the static recorder of 1.1, a jump of the calendar stretched the run.
@@ -334,6 +336,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [subshells_kill_0_ends_tracing](subshells_kill_0_ends_tracing.md): A subshell's `kill 0` ended the tracing of later launches.
 - [taken_names_delay_the_command](taken_names_delay_the_command.md): Each earlier job of the same name held the command back by 14 ms.
 - [task_farm_loses_its_last_launches](task_farm_loses_its_last_launches.md): Launches that had no roles 42 s after their script's end were given up and deleted.
+- [torchrun_restart_loses_the_trace](torchrun_restart_loses_the_trace.md): After torchrun restarted its workers on several hosts, every step was a gap.
 - [unloaded_plug_in_counts_as_a_death](unloaded_plug_in_counts_as_a_death.md): A process that unloaded its static recorder, and exited with 0, was saved as dead.
 - [unloaded_static_recorder_crashes_exit](unloaded_static_recorder_crashes_exit.md): A plug-in with the static recorder crashed the program once it was unloaded.
 - [unreadable_cluster_file_stops_the_job](unreadable_cluster_file_stops_the_job.md): In a batch job, a cluster file that could not be read kept the program from running.

@@ -122,6 +122,8 @@ std::filesystem::path launch_folder(const std::filesystem::path& first, uint32_t
 std::string launch_name(const std::filesystem::path& folder);
 // At which its ranks meet, which tells it from others of that name. Zero if they do not say.
 uint32_t launch_port(const std::filesystem::path& folder);
+// Zero for the launcher's own ranks, one for helpers that those have started, and so on.
+uint32_t launch_depth(const std::filesystem::path& folder);
 // Sends every later process on to the next folder. Throws on failure.
 void close_launch_folder(const std::filesystem::path& folder);
 

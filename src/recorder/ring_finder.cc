@@ -77,6 +77,11 @@ uint32_t launch_port(const std::filesystem::path& folder) {
   return std::sscanf(launch_text(folder).c_str(), "%*u:%u", &port) == 1 ? port : 0;
 }
 
+uint32_t launch_depth(const std::filesystem::path& folder) {
+  uint32_t depth = 0;
+  return std::sscanf(launch_text(folder).c_str(), "%*u:%*u:%u", &depth) == 1 ? depth : 0;
+}
+
 // No recorder's own text begins like this one.
 void close_launch_folder(const std::filesystem::path& folder) {
   const std::filesystem::path link = folder / "closed";

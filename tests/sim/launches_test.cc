@@ -33,6 +33,7 @@ struct Folder {
   bool is_closed = false;
   std::string parent = {};
   bool is_of_world = false;
+  std::optional<Time> worker_started_at = {};  // Under torchrun, which names all attempts alike.
 };
 
 // It has rings, and starts no roles.
@@ -56,6 +57,10 @@ struct BareHost final : launch::Platform {
       set.set_ranks(folder.size);
       set.set_parent(folder.parent);
       set.set_is_of_world(folder.is_of_world);
+      if (folder.worker_started_at) {
+        set.set_name("torch-job");
+        set.set_worker_started_ns(folder.worker_started_at->count());
+      }
       set.set_rings(folder.ranks.size());
       set.set_began_ns(folder.ranks.front().began_at.count());
       set.set_grew_ns(folder.ranks.back().began_at.count());
@@ -292,6 +297,35 @@ TEST(Coordinator, KeepsAWrappersToolOutOfTheLaunchThatFollowsIt) {
   }
   script.wait(10s);
   EXPECT_EQ(script.traces(), (std::map<uint32_t, std::multiset<uint32_t>>{{1, {1}}, {2, {2, 2}}}));
+}
+
+// Attempts follow each other at once, on any hosts, and their ranks load for long or fail
+// meanwhile.
+TEST(Coordinator, MakesOneLaunchOfEachAttemptOfAnElasticJob) {
+  spdlog::set_level(spdlog::level::off);
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    Script script(seed);
+    Random& random = script.world.random;
+    script.wait(3s);
+    std::map<uint32_t, std::multiset<uint32_t>> expected;
+    for (uint32_t attempt = 1; attempt <= kLaunches; ++attempt) {
+      const uint32_t size = 3, first_host = random.below(kHosts), failing = random.below(2 * size);
+      const Time length = random.spread(400ms, 20s);
+      for (uint32_t rank = 0; rank < size; ++rank) {
+        if (rank == failing) continue;
+        BareHost& host = script.hosts[(first_host + rank) % kHosts];
+        const Time loading = random.between(0s, length / 2);
+        script.world.after(loading, [=, &host, started_at = host.machine->now()] {
+          const Rank own = {attempt, rank, host.machine->now(), started_at + length};
+          host.folders.push_back({.size = size, .ranks = {own}, .worker_started_at = started_at});
+        });
+        expected[attempt].insert(attempt);
+      }
+      script.wait(length + random.spread(100ms, 3s));
+    }
+    script.wait(10s);
+    EXPECT_EQ(script.traces(), expected) << "seed " << seed;
+  }
 }
 
 TEST(Coordinator, TellsHostsOfOneNameApart) {

@@ -169,6 +169,9 @@ void HostPlatform::add_ring(RingSet& set, std::unique_ptr<Ring> ring) {
   if (seen.rings() == 0) {
     seen.set_name(launch_name(set.folder));
     seen.set_port(launch_port(set.folder));
+    seen.set_depth(launch_depth(set.folder));
+    if (const auto age = age_of_workers(set.folder))
+      seen.set_worker_started_ns((loop_.now() - *age).count());
     seen.set_began_ns(seen.grew_ns());
     seen.set_program(std::string(status.executable));
   }

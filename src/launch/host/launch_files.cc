@@ -74,6 +74,14 @@ void read_signs(const fs::path& folder, wire::RingSet& set) {
   set.set_command(text_of(kOtherCommandsName).empty() ? text_of(kCommandName) : "");
 }
 
+std::optional<std::chrono::nanoseconds> age_of_workers(const fs::path& folder) {
+  std::error_code absent;
+  const std::chrono::nanoseconds started(
+      std::atoll(fs::read_symlink(folder / kWorkerName, absent).c_str()));
+  if (absent) return std::nullopt;
+  return std::chrono::steady_clock::now().time_since_epoch() - started;
+}
+
 void gather_path_files(const fs::path& first, const fs::path& folder) {
   std::error_code is_there;
   for (const fs::path& file : with_notes(first, own_path_files(first, folder)))

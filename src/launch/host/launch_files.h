@@ -2,7 +2,9 @@
 // first launch, `first`, which holds those of the later ones. Any thread. Nothing throws.
 #pragma once
 
+#include <chrono>
 #include <filesystem>
+#include <optional>
 
 #include "launch/launch.pb.h"
 
@@ -10,6 +12,8 @@ namespace laggard::launch {
 
 // What its processes have left there for the coordinator.
 void read_signs(const std::filesystem::path& folder, wire::RingSet& set);
+// How long ago torchrun started the folder's processes. Empty under any other launcher.
+std::optional<std::chrono::nanoseconds> age_of_workers(const std::filesystem::path& folder);
 
 // Links the path files into the launch's own folder, where no agent has done so.
 void gather_path_files(const std::filesystem::path& first, const std::filesystem::path& folder);

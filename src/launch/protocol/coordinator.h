@@ -148,6 +148,7 @@ class Coordinator final : public net::Node {
   std::vector<Stray> strays() const;
   bool place_strays();  // Returns whether none is left.
   uint32_t owner_for(const Stray& stray);
+  bool is_other_attempt(const Launch& launch, const Stray& stray) const;
   bool is_named(const wire::RingSet& set) const;
   Verdict judge(const Launch& first, const Launch& second) const;
   bool find_mixed_launches();  // Returns whether it is sure of all.

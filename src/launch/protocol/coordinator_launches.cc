@@ -12,8 +12,10 @@ namespace laggard::launch {
 namespace {
 
 // Only launches of one kind can take each other's processes.
-using Kind = std::tuple<std::string, uint32_t, uint32_t>;
-Kind kind_of(const wire::RingSet& set) { return {set.name(), set.port(), set.ranks()}; }
+using Kind = std::tuple<std::string, uint32_t, uint32_t, uint32_t>;
+Kind kind_of(const wire::RingSet& set) {
+  return {set.name(), set.port(), set.depth(), set.ranks()};
+}
 
 void keep_if_shared(std::optional<std::string>& shared, const std::string& own) {
   shared = shared.value_or(own) == own ? own : "";
@@ -86,7 +88,7 @@ uint32_t Coordinator::owner_for(const Stray& stray) {
   for (uint32_t index = 0; index < launches_.size(); ++index) {
     const Launch& launch = launches_[index];
     if (kind_of(launch.set) != kind_of(set) || launch.set.rings() >= set.ranks() ||
-        launch.members.contains(stray.host)) {
+        launch.members.contains(stray.host) || is_other_attempt(launch, stray)) {
       continue;
     }
     // All of an MPI's processes are alive when one begins, so those were a wrapper's tools.
@@ -102,6 +104,27 @@ uint32_t Coordinator::owner_for(const Stray& stray) {
     platform_.say("a further launch goes untraced, because the given aggregators serve one run");
   }
   return launches_.size();
+}
+
+// torchrun starts all workers of an attempt at once, when it has ended those of the last. So two
+// hosts' workers are of one attempt only if each host's were started before the other's ended.
+bool Coordinator::is_other_attempt(const Launch& launch, const Stray& stray) const {
+  const auto precedes = [](const Host& first, const wire::RingSet& earlier, const Host& second,
+                           const wire::RingSet& later) {
+    // A host that has fallen silent may have been lost, and replaced in the next attempt.
+    const net::Time last_alive = first.ours(std::max(earlier.alive_ns(), earlier.grew_ns())) +
+                                 (earlier.running() ? kRingsAppear : 0s);
+    return later.has_worker_started_ns() && last_alive < second.ours(later.worker_started_ns());
+  };
+  const Host& host = hosts_.at(stray.host);
+  const wire::RingSet& set = host.hello.ring_sets(stray.index);
+  return set.has_worker_started_ns() && std::ranges::any_of(launch.members, [&](const auto& entry) {
+           const Host& member = hosts_.at(entry.first);
+           const uint32_t index = entry.second.ring_set();
+           if (std::cmp_greater_equal(index, member.hello.ring_sets_size())) return false;
+           const wire::RingSet& its = member.hello.ring_sets(index);
+           return precedes(member, its, host, set) || precedes(host, set, member, its);
+         });
 }
 
 // A host that is only recalled may have any process still running.

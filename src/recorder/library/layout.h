@@ -28,8 +28,8 @@ namespace laggard {
 inline constexpr uint64_t kRingMagic = 0x32474e495247414c;  // "LAGRING2"
 inline constexpr uint64_t kMaxRingBytes = uint64_t{1} << 30;
 inline constexpr char kIndexName[] = "index";
-// A symbolic link whose text, "RANKS-NAME" or "RANKS:PORT-NAME", tells the folder's launch from
-// others of the same job. Its ranks meet at that port.
+// A symbolic link whose text, "RANKS:PORT:DEPTH-NAME", tells the folder's launch from others of the
+// same job. Its ranks meet at that port, if it is not zero. See inherit_depth for the depth.
 inline constexpr char kLaunchName[] = "launch";
 // Before that text once the launch has all its rings.
 inline constexpr char kClosedPrefix[] = "closed:";
@@ -43,6 +43,8 @@ inline constexpr char kOtherParentsName[] = "other-parents";
 // Likewise for a digest of their commands.
 inline constexpr char kCommandName[] = "command";
 inline constexpr char kOtherCommandsName[] = "other-commands";
+// Under torchrun, one has the first process's worker_started_ns.
+inline constexpr char kWorkerName[] = "worker";
 inline constexpr uint32_t kMaxLaunches = 10'000;
 
 // The first entry fixes `ranks` for the folder. Entries that differ are from another launch.

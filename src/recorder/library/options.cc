@@ -7,6 +7,7 @@
 #include <cstring>
 #include <string_view>
 
+#include "recorder/library/ancestry.h"
 #include "recorder/library/hydra.h"
 
 namespace laggard {
@@ -24,7 +25,7 @@ struct Launcher {
 // Innermost first: torchrun may be started by any other, and mpirun inside a job inherits Slurm's
 // from the step that started its daemon.
 // PALS and prterun do not say how many ranks there are, so `laggard run` does.
-constexpr Launcher kLaunchers[] = {{"RANK", "WORLD_SIZE", "TORCHELASTIC_RUN_ID"},
+constexpr Launcher kLaunchers[] = {{"RANK", "WORLD_SIZE", kElasticVariable},
                                    {"OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE"},
                                    {"PMI_RANK", "PMI_SIZE"},
                                    {"FLUX_TASK_RANK", "FLUX_JOB_SIZE"},
@@ -131,34 +132,42 @@ uint16_t meeting_port() {
                                                                                            : 0;
 }
 
-void name_launch(Options& options) {
-  // Several launches may join in one run, if the program numbers their ranks itself. Then the
-  // launcher's size is not the run's, and what it says of the launch means nothing.
-  const bool is_one_launch = launched_size() == options.size;
-  const int meeting = is_one_launch && !variable("LAGGARD_LAUNCH_NAME") ? meeting_port() : 0;
-  const int start =
-      meeting != 0
-          ? std::snprintf(options.launch, sizeof options.launch, "%d:%d-", options.size, meeting)
-          : std::snprintf(options.launch, sizeof options.launch, "%d-", options.size);
-  char* const name = options.launch + start;
-  const size_t room = sizeof options.launch - start;
+// What the launcher calls the launch, or nothing. TORCHELASTIC_RESTART_COUNT is no part of it,
+// since each host counts only the failures of its own workers.
+void launchers_name(bool is_one_launch, std::span<char> name) {
   const auto take = [&](const char* key) {
-    return variable(key) != nullptr && std::snprintf(name, room, "%s=%s", key, variable(key)) > 0;
+    return variable(key) != nullptr &&
+           std::snprintf(name.data(), name.size(), "%s=%s", key, variable(key)) > 0;
   };
   if (take("LAGGARD_LAUNCH_NAME") || !is_one_launch) return;
-  if (const char* id = variable("TORCHELASTIC_RUN_ID");
-      id != nullptr && std::strcmp(id, "none") != 0) {
-    const char* restarts = variable("TORCHELASTIC_RESTART_COUNT");
-    std::snprintf(name, room, "torch%s-%s", restarts != nullptr ? restarts : "", id);
+  if (const char* id = variable(kElasticVariable); id != nullptr && std::strcmp(id, "none") != 0) {
+    std::snprintf(name.data(), name.size(), "torch-%s", id);
     return;
   }
   if (const int port = hydra_launch(); port != 0) {
-    std::snprintf(name, room, "port%d", port);
+    std::snprintf(name.data(), name.size(), "port%d", port);
     return;
   }
   for (const char* key : kLaunchVariables) {
     if (take(key)) return;
   }
+}
+
+void name_launch(Options& options) {
+  // Several launches may join in one run, if the program numbers their ranks itself. Then the
+  // launcher's size is not the run's, and what it says of the launch means nothing.
+  const bool is_one_launch = launched_size() == options.size;
+  const int port = is_one_launch && !variable("LAGGARD_LAUNCH_NAME") ? meeting_port() : 0;
+  char name[sizeof options.launch - sizeof "-2147483648:65535:4294967295-"] = {};
+  launchers_name(is_one_launch, name);
+  const auto write = [&](uint32_t depth) {
+    std::snprintf(options.launch, sizeof options.launch, "%d:%hu:%u-%s", options.size,
+                  static_cast<uint16_t>(port), depth, name);
+  };
+  write(0);
+  if (!is_one_launch || options.size == 1) return;
+  options.worker_started_ns = worker_started_ns();
+  write(inherit_depth(options.launch, options.rank));
 }
 
 bool in_range(const Options& options) {
@@ -214,7 +223,7 @@ int complete_options(const laggard_options& given, Options& options) {
   options.size = given.size;
   const bool automatic = given.size == 0 || given.size == LAGGARD_AUTO;
   if (automatic && !read_rank_and_size(options.rank, options.size)) return LAGGARD_INVALID;
-  if (variable("LAGGARD_LAUNCHES") != nullptr) name_launch(options);
+  if (variable(kLaunchesVariable) != nullptr) name_launch(options);
 
   if (given.ring_bytes != 0) options.ring_bytes = given.ring_bytes;
   options.sum_steps = std::max(given.sum_steps != 0 ? given.sum_steps : options.sum_steps, 1U);

@@ -34,6 +34,7 @@ struct Options {
   char executable[RingState::kNameBytes] = {};
   char launch[320] = {};  // Empty unless each launch is to have a folder of its own.
   bool has_twin = false;  // See kTwinsName.
+  int64_t worker_started_ns = 0;  // See kWorkerName.
 };
 
 // False, with `place` unchanged, if the name is too long.

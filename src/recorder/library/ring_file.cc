@@ -9,6 +9,7 @@
 #include <sys/statvfs.h>
 
 #include <algorithm>
+#include <cinttypes>
 #include <climits>
 #include <cstdlib>
 #include <cstring>
@@ -134,6 +135,9 @@ uint32_t digest_of_command() {
 void leave_signs(const Descriptor& folder, const Options& options) {
   if (is_in_world()) agree_on(folder, kWorldName, "yes");
   if (options.has_twin) agree_on(folder, kTwinsName, "yes");
+  char started[24];
+  std::snprintf(started, sizeof started, "%" PRId64, options.worker_started_ns);
+  if (options.worker_started_ns != 0) agree_on(folder, kWorkerName, started);
   char parent[16];
   std::snprintf(parent, sizeof parent, "%d", getppid());
   if (getppid() <= 1 || agree_on(folder, kParentName, parent) != LAGGARD_OK)
@@ -166,6 +170,28 @@ bool all_have_ended(const Descriptor& folder, int64_t ticks_before) {
     }
   }
   return has_rings;
+}
+
+// Whether that rank's process has ended, and had last recorded before `ns` of CLOCK_MONOTONIC.
+bool ended_before(const Descriptor& folder, uint32_t rank, int64_t ns) {
+  const std::optional<ProcessId> process = process_of(folder, rank);
+  if (!process) return true;  // Its ring has been freed.
+  const Descriptor ring(openat(folder.get(), ring_file_name(rank).data(), O_RDONLY | O_CLOEXEC));
+  PieceStart last{};
+  constexpr off_t kLastStart = sizeof(RingHeader) + offsetof(RingState, open.start);
+  return pread(ring.get(), &last, sizeof last, kLastStart) == sizeof last &&
+         last.ns - last.drift_ns < ns && has_ended(*process);
+}
+
+// torchrun starts all workers of an attempt at once, when it has ended those of the last. Without
+// this, the next attempt would fill the places of ranks that failed before they recorded.
+bool holds_earlier_attempt(const Descriptor& folder, const Options& options) {
+  if (options.worker_started_ns == 0) return false;
+  const Descriptor index(openat(folder.get(), kIndexName, O_RDONLY | O_CLOEXEC));
+  for (IndexEntry entry{}; read(index.get(), &entry, sizeof entry) == sizeof entry;) {
+    if (ended_before(folder, entry.rank, options.worker_started_ns)) return true;
+  }
+  return false;
 }
 
 // Where the launcher gives no name, only their lives tell a launch's processes from the next one's.
@@ -281,7 +307,8 @@ int create_in(const char* folder_path, const Options& options, Recorder** record
   if (tells_launches_apart) {  // A folder belongs to the launch whose process came first.
     if (const int result = agree_on(folder, kLaunchName, options.launch); result != LAGGARD_OK)
       return result;
-    if (launch_is_over(folder, options)) return LAGGARD_TAKEN;
+    if (launch_is_over(folder, options) || holds_earlier_attempt(folder, options))
+      return LAGGARD_TAKEN;
   }
 
   const auto name = ring_file_name(options.rank);
