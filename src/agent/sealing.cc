@@ -17,6 +17,8 @@ constexpr size_t kUsualSegmentBytes = size_t{2} << 20;
 // The pause between two sendings doubles from the first to the second.
 constexpr net::Time kFirstPause = 250ms;
 constexpr net::Time kLongestPause = 16s;
+// An agent that has only seconds left must not miss stores that come back.
+constexpr net::Time kPauseBeforeExit = 500ms;
 
 segment::Origin origin_of(const net::Cluster& cluster, const std::string& host) {
   segment::Origin origin;
@@ -84,6 +86,7 @@ void Sealing::tend(std::span<Source> newcomers, Streams& streams,
   };
   if (is_time && (is_last_chance || std::ranges::all_of(sources, is_final))) seal(sources);
   for (Parcel& parcel : parcels_) {
+    if (exit_at) parcel.due_at = std::min(parcel.due_at, parcel.sent_at + kPauseBeforeExit);
     if (io_.now() >= parcel.due_at) send(parcel);
     if (is_last_chance && parcel.disk_due_at && io_.now() >= *parcel.disk_due_at)
       write_to_disk(parcel);
@@ -145,7 +148,7 @@ void Sealing::add_parcel(std::set<uint32_t> ranks) {
 // The leaf's copy counts for nothing here. But it spares that leaf a search, and the leaf passes it
 // on to stores that come back later.
 void Sealing::send(Parcel& parcel) {
-  const net::Time sent_at = parcel.due_at - parcel.pause / 2;
+  const net::Time sent_at = std::exchange(parcel.sent_at, io_.now());
   parcel.due_at = io_.now() + parcel.pause;
   parcel.pause = std::min(2 * parcel.pause, kLongestPause);
   if (parcel.bytes->size() > store::kMaxSegmentBytes) return;
@@ -162,9 +165,8 @@ void Sealing::send(Parcel& parcel) {
       store::segment_message(store::SegmentMessage::PUT, cluster_.run, parcel.name);
   put.set_bytes(*parcel.bytes);
   const net::Bytes message = net::serialize(put);
-  const bool is_first = parcel.pause == 2 * kFirstPause;
   for (const net::Address& taker : takers) {
-    const bool is_on_its_way = !is_first && io_.sending_at(taker) > sent_at;
+    const bool is_on_its_way = sent_at != net::kAtOnce && io_.sending_at(taker) > sent_at;
     if (!is_on_its_way) io_.send(taker, net::Service::kSegments, message);
   }
 }
@@ -182,6 +184,7 @@ void Sealing::on_message(const net::Address& from, net::Service service, std::st
   }
 }
 
+// The agent goes on trying the stores until its exit, since a live run reads no disk.
 void Sealing::write_to_disk(Parcel& parcel) {
   if (!keep_on_disk_) return;
   parcel.disk_due_at.reset();
@@ -189,8 +192,7 @@ void Sealing::write_to_disk(Parcel& parcel) {
       io_, [keep = keep_on_disk_, name = parcel.name, bytes = parcel.bytes] { keep(name, *bytes); },
       [this, name = parcel.name](const std::string& failure) {
         const auto written = std::ranges::find(parcels_, name, &Parcel::name);
-        if (written == parcels_.end()) return;
-        if (failure.empty()) return void(parcels_.erase(written));
+        if (written == parcels_.end() || failure.empty()) return;
         spdlog::error("segment {} is neither on two stores nor on disk: {}", name, failure);
         written->disk_due_at = io_.now() + kHeartbeat;
       });

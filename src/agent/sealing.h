@@ -29,20 +29,21 @@ class Sealing {
   void tend(std::span<Source> newcomers, Streams& streams, std::optional<net::Time> exit_at);
   void on_message(const net::Address& from, net::Service service, std::string_view bytes);
   net::Time idle_until() const;
-  // As of the last tend(): whether every ended process is settled, or in a durable segment.
+  // As of the last tend(): whether every ended process is settled, or sealed on two stores.
   bool has_handed_over() const { return !has_unsealed_ && parcels_.empty(); }
 
  private:
-  // A segment that is not durable yet.
+  // A segment that is not on two stores yet.
   struct Parcel {
     std::string name;
     std::set<uint32_t> ranks;
     net::Bytes bytes;
     store::SegmentHolders stores{};  // That have synced it.
     net::Address leaf{};             // That has it in memory.
+    net::Time sent_at = net::kAtOnce;
     net::Time due_at{};
     net::Time pause{};
-    std::optional<net::Time> disk_due_at{};  // Empty while it is being written there.
+    std::optional<net::Time> disk_due_at{};  // Empty once it is there, or on its way.
   };
 
   bool is_time_to_seal(std::span<Source* const> sources, std::optional<net::Time> exit_at);

@@ -109,6 +109,18 @@ TEST(Segment, GoesToDiskWhileTheStoresAreOutAndReachesThemFromItsLeaf) {
   EXPECT_EQ(run.finish().saved_steps, run.scenario.steps);
 }
 
+TEST(Segment, ReachesStoresThatComeBackInItsAgentsLastSecond) {
+  NamedRun run(0, host_far_ahead());
+  run.world.run_until(4s);
+  for (Machine* aggregator : run.deployment.aggregators) aggregator->crash(30s);
+  for (Machine* store : run.deployment.stores) store->crash(1h);
+  const Host& host = run.deployment.application.hosts()[1];
+  ASSERT_TRUE(run.world.run_until(20s, [&] { return host.asked_at.has_value(); }));
+  run.world.run_until(*host.asked_at + 6500ms);
+  for (Machine* store : run.deployment.stores) store->revive();
+  EXPECT_EQ(run.finish().saved_steps, run.scenario.steps);
+}
+
 TEST(Segment, IsMadeUnaskedWhenAHostsRanksHaveAllEnded) {
   Scenario scenario = host_far_ahead();
   scenario.adapt = [adapt = scenario.adapt](Program& program) {
