@@ -68,6 +68,8 @@ The price of one process is that a crash of the encoder now ends `close`, where 
   Salvage had the same fault, and made 22 days of a run of 13 s. It now takes a host whose lives the calendar puts over a minute from all others to have begun with them.
 - **That a segment is settled once the plan has passed its last step.** A spent budget passes every step and saves no end, so the run was called
   interrupted. One of 1,200 seeds that salvage from a random moment showed it.
+- **That any two stores that answer are two stores.** One that had been replaced went on answering an agent that knew only its first cluster file. A check of custody
+  at each host's exit showed it in the simulation. Answers now carry the roster.
 - **That zeros at a row's end need not be stored.** A region that was zero in all kept steps vanished from the trace. The check of every value at scale showed it.
 - **That old rows read the same whenever they are closed.** Which functions get a region depended on their share of the time since
   the process began, up to the moment of closing. One golden file had lost `advect` eight minutes after it was made. Naming now stops the
@@ -79,7 +81,7 @@ Without tests. The code grew: the old salvage was short because it borrowed the 
 
 | | Release 1.3 | Now |
 |---|---|---|
-| Keeping rows, salvage and closing | 1,419 | 1,834 |
-| The segment's format and its ring | | 820 |
-| Custody: the agent's sealing, the stores' shelf and client, and the owner | The exceptions in the tree | 1,007 |
-| Old layouts | 146, and branches throughout the live reader | 846, in one folder that never changes |
+| Keeping rows, salvage and closing | 1,419 | 1,887 |
+| The segment's format and its ring | | 813 |
+| Custody: the agent's sealing, the stores' shelf and client, and the owner | The exceptions in the tree | 1,100 |
+| Old layouts | 146, and branches throughout the live reader | 847, in one folder that never changes |

@@ -12,4 +12,4 @@ kept.
 that are read from kept rows count as ended, wherever they ran. A process that the tracer cannot see at all, as from a
 container of its own, is [known by a lock](unseen_ranks_outlive_their_kill.md).
 
-**Test** `tests/bugs/salvage/close_rows_invents_time_for_killed_ranks.py`, and `src/launch/ring_copy_test.cc`.
+**Test** `tests/bugs/salvage/close_rows_invents_time_for_killed_ranks.py`, and `src/salvage/seal_host_test.cc`.

@@ -10,4 +10,4 @@ draft, it failed to open it, and the failure was taken for the shared disk's. On
 
 **Fix** The copy leaves out any file or link that is gone by the time that it is read.
 
-**Test** `RingCopy.GoesPastFilesThatComeAndGo`. The scenario also shows it if the draft's `rename` is held up for 8 ms.
+**Test** `SealHost.GoesPastFilesThatComeAndGo`. The scenario also shows it if the draft's `rename` is held up for 8 ms.

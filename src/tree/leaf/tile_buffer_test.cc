@@ -28,6 +28,7 @@ struct Offer {
   wire::Rows::State state = wire::Rows::RUNNING;
   int64_t opened_unix_ns = 100;
   uint32_t ring_rows = 0;
+  std::optional<uint32_t> threads{};
 };
 
 class TileBufferTest : public testing::Test {
@@ -54,6 +55,7 @@ class TileBufferTest : public testing::Test {
     batch.set_steps(offer.steps.count);
     batch.set_recorded(offer.steps.end());
     batch.set_state(offer.state);
+    if (offer.threads) batch.mutable_observation()->set_threads(*offer.threads);
     if (offer.state != wire::Rows::RUNNING)
       batch.mutable_ending()->set_own_steps(offer.steps.end());
     pack_rows(read, rows);
@@ -97,6 +99,12 @@ class TileBufferTest : public testing::Test {
   format::Manifest log_;
   TileBuffer tile_{{0, 2}, Plan(1)};
 };
+
+TEST_F(TileBufferTest, ASegmentErasesNoCountOfThreads) {
+  offer({.steps = {0, 1}, .rows = {{0, {1, 2}}}, .threads = 4});
+  offer({.steps = {1, 0}, .rows = {}, .threads = 0});
+  EXPECT_EQ(tile_.view({0, 1})->processes[0].observed().threads(), 4);
+}
 
 TEST_F(TileBufferTest, KeepsItsRowsWhenTheCreditChanges) {
   Offer all{.steps = {0, 1000}, .rows = {}};

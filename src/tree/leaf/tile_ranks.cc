@@ -40,6 +40,8 @@ void observe(HeardProcess& process, wire::Observation latest, uint64_t released)
       if (end > released) *latest.add_intervals() = interval;
     }
   }
+  // A segment has no count of threads, and must not erase the one that its agent gave.
+  if (latest.threads() == 0) latest.set_threads(process.observed().threads());
   process.observation = std::make_shared<const wire::Observation>(std::move(latest));
 }
 
