@@ -14,6 +14,7 @@ naps           An unmodified program whose rank 0 waits for three quarters of ea
 """
 
 import csv
+import hashlib
 import os
 import re
 import shutil
@@ -30,28 +31,39 @@ EARLIER = "closed-by-1.3.lag"
 CLOSE = "close", "tide", "--data", "store0", "--data", "store1", "--rows", "rows"
 SAMPLED = ["1.1-sampled", "1.2-sampled", "1.2-queued", "1.2-naps", "1.3-sampled"]
 
+LIBC = Path("/usr/lib/x86_64-linux-gnu/libc.so.6")
+LIBC_DIGEST = "6b4a45352fd0c540"  # How the SHA-256 of the one that those jobs had begins.
 INODE = """
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 int fstat(int file, struct stat* facts) {
   const int result = syscall(SYS_fstat, file, facts);
-  if (result == 0 && facts->st_ino == NOW) facts->st_ino = THEN;
+  if (result == 0 && facts->st_ino == PROGRAM_NOW) facts->st_ino = PROGRAM_THEN;
+  else if (result == 0 && facts->st_ino == LIBC_NOW) facts->st_ino = LIBC_THEN;
   return result;
 }
 """
 
 
 def put_program_back(folder):
-    """Before release 1.3, rows had no names without their program, which they knew by its path and its inode."""
+    """Before release 1.3, rows had no names without their program and its C library, known by path and inode.
+
+    Copies of those two stand in, and no other library is found."""
     if SANITIZED:
         pytest.skip("no library can be loaded ahead of the sanitizers'")
-    program = folder / "model"
+    if not LIBC.exists() or not hashlib.sha256(LIBC.read_bytes()).hexdigest().startswith(LIBC_DIGEST):
+        pytest.skip("those rows' samples are filed under the frames of another build of the C library")
+    files, inodes = {"PROGRAM": folder / "model", "LIBC": Path(shutil.copy(LIBC, folder))}, {}
     for maps in folder.glob("rows/*/*.maps"):
-        inode, path = re.search(r"(\d+) +(/.*/model)$", maps.read_text(), re.MULTILINE).groups()
-        maps.write_text(maps.read_text().replace(path, str(program)))
-    subprocess.run(["cc", "-shared", "-fPIC", f"-DNOW={program.stat().st_ino}", f"-DTHEN={inode}", "-xc", "-", "-o",
-                    "inode.so"], input=INODE, text=True, cwd=folder, check=True)
+        text = maps.read_text().replace(" /", " /absent/")
+        for name, file in files.items():
+            inode, path = re.search(rf"(\d+) +(/.*/{file.name})$", text, re.MULTILINE).groups()
+            text = text.replace(path, str(file))
+            inodes |= {f"{name}_THEN": inode, f"{name}_NOW": file.stat().st_ino}
+        maps.write_text(text)
+    subprocess.run(["cc", "-shared", "-fPIC", *(f"-D{name}={inode}" for name, inode in inodes.items()), "-xc", "-",
+                    "-o", "inode.so"], input=INODE, text=True, cwd=folder, check=True)
     return {**os.environ, "LD_PRELOAD": str(folder / "inode.so")}
 
 
