@@ -262,7 +262,6 @@ def test_a_run_that_cannot_end_gets_what_stores_on_other_disks_saved(laggard, si
         return site.run(f"{laggard} windows --json {trace}", tmp_path, status=None).count('"saved"')
 
     wait_until(lambda: saved_steps("--cluster /dev/shm/work/cluster.json") >= 16)
-    saved = saved_steps("--cluster /dev/shm/work/cluster.json")
     program.chmod(0o600)  # No role can start again.
     site.signal(SIGKILL, program, role="aggregator")
     if "stores" not in reachable:
