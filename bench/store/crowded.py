@@ -82,8 +82,9 @@ class Centre:
         (folder / "go-on").touch()
         words = ["run", "--no-mpi", "--cluster", "../c.json", "--run", folder.name, "--block-steps", str(block_steps),
                  "--", sys.executable, "-S", "-c", APPLICATION, str(program.parent / "liblaggard.so")]
-        self.jobs.append(subprocess.Popen([program, *words], cwd=folder, env={**os.environ, "TMPDIR": str(folder)},
-                                          stdin=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+        # At a centre, jobs take no processor time from the stores.
+        self.jobs.append(subprocess.Popen(["nice", "-n", "19", program, *words], cwd=folder, stdin=subprocess.DEVNULL,
+                                          stderr=subprocess.DEVNULL, env={**os.environ, "TMPDIR": str(folder)}))
 
     def end(self) -> None:
         for flag in Path().glob("live*/go-on"):

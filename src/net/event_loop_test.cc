@@ -5,11 +5,14 @@
 
 #include <algorithm>
 #include <atomic>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/write.hpp>
 #include <random>
 #include <thread>
 
 #include "model/error.h"
 #include "net/cluster.h"
+#include "net/link.h"
 
 namespace laggard::net {
 namespace {
@@ -122,6 +125,35 @@ TEST(EventLoop, DropsAMessageOverTheLimitAndKeepsTheLink) {
   ASSERT_TRUE(client.run_until(
       inbox, [&] { return !inbox.messages.empty(); }, kPatience));
   EXPECT_EQ(inbox.messages.front().size(), 5);
+}
+
+// As a store that is paused or loading, while its kernel takes connections.
+TEST(EventLoop, SpendsNoHandshakeOnThoseWhoGaveUp) {
+  constexpr int kCallers = 100;
+  EventLoop server({.secret = "secret", .listen = "127.0.0.1:0"});
+  const auto [host, port] = split_address(server.listening_address());
+  boost::asio::io_context context;
+  std::vector<boost::asio::ip::tcp::socket> callers;
+  const Tls tls("secret");
+  for (int caller = 0; caller < kCallers; ++caller) {
+    TlsSession session(tls);
+    session.start(TlsSession::Side::kDialling);
+    session.shake_hands();
+    auto& socket = callers.emplace_back(context);
+    socket.connect({boost::asio::ip::make_address(host), port});
+    boost::asio::write(socket, boost::asio::buffer(session.outgoing()));
+    socket.shutdown(boost::asio::socket_base::shutdown_send);
+  }
+  Inbox inbox;
+  std::jthread serving([&](const std::stop_token& stop) {
+    server.run_until(
+        inbox, [&] { return stop.stop_requested(); }, kPatience);
+  });
+  for (auto& socket : callers) {
+    char answer = 0;
+    boost::system::error_code ended;
+    EXPECT_EQ(socket.read_some(boost::asio::buffer(&answer, 1), ended), 0U);
+  }
 }
 
 TEST(EventLoop, SaysWhenThePortIsTaken) {

@@ -1,6 +1,7 @@
 #include "net/link.h"
 
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
@@ -18,6 +19,9 @@ using boost::system::error_code;
 using namespace std::chrono_literals;
 
 constexpr Time kOpeningLimit = 5s;
+// A dialler whose connection the other kernel has taken is waiting for a busy process. To dial
+// again would lose its place in the queue, and give that process one more handshake to do.
+constexpr Time kQueueingLimit = 30s;
 constexpr size_t kMaxQueuedFrames = 4096;
 constexpr size_t kMaxQueuedBytes = 2 * kMaxMessageBytes;
 // Roles that start together dial each other before all of them listen.
@@ -81,8 +85,12 @@ void Link::dial(Names& names, Time delay) {
   timer_.async_wait(then([this] { connect(); }));
 }
 
+// A process that comes back from a pause finds the connections of many who have given up. Their
+// handshakes would take so long that those behind them gave up too.
 void Link::accept() {
-  limit_opening_time();
+  pollfd hang_up{.fd = socket_.native_handle(), .events = POLLRDHUP, .revents = 0};
+  if (poll(&hang_up, 1, 0) > 0) return fail("it gave up");
+  limit_opening_time(kOpeningLimit);
   start(TlsSession::Side::kAccepting);
 }
 
@@ -93,7 +101,7 @@ void Link::connect() {
   } catch (const Error& error) {
     return fail(error.what());
   }
-  limit_opening_time();
+  limit_opening_time(kOpeningLimit);
   const auto connected = [this, self = shared_from_this()](const error_code& error, const auto&) {
     if (broken_) return;
     if (error == asio::error::connection_refused && quick_redials_ < kQuickRedials) {
@@ -101,6 +109,7 @@ void Link::connect() {
     }
     refused_ = error == asio::error::connection_refused;
     if (error) return fail(error.message());
+    limit_opening_time(kQueueingLimit);
     start(TlsSession::Side::kDialling);
   };
   names_->find(place.host, [this, connected, port = place.port](const Names::Answer& answer) {
@@ -112,8 +121,8 @@ void Link::connect() {
   });
 }
 
-void Link::limit_opening_time() {
-  timer_.expires_after(kOpeningLimit);
+void Link::limit_opening_time(Time limit) {
+  timer_.expires_after(limit);
   timer_.async_wait([self = shared_from_this()](const error_code& cancelled) {
     if (!cancelled && !self->open_) self->fail("no answer");
   });

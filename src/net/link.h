@@ -64,7 +64,7 @@ class Link : public std::enable_shared_from_this<Link> {
   bool attempt(Step step);
 
   void connect();
-  void limit_opening_time();
+  void limit_opening_time(Time limit);
   void start(TlsSession::Side side);
   void read_next();
   void take(std::string_view bytes);

@@ -6,6 +6,7 @@
 
 #include <cerrno>
 #include <cstdio>
+#include <future>
 #include <optional>
 #include <system_error>
 
@@ -94,6 +95,21 @@ class Folder : public Disk {
     File file(root_ / path, O_RDONLY);
     file.sync();
     file.close();
+  }
+
+  // Even a clean file's sync waits for the device, which serves many such waits at once.
+  void sync_all(const std::vector<std::string>& paths) override {
+    constexpr size_t kMostThreads = 16;
+    constexpr size_t kFilesForAThread = 64;
+    const size_t threads = std::min(paths.size() / kFilesForAThread + 1, kMostThreads);
+    const auto sync_share = [&](size_t first) {
+      for (size_t at = first; at < paths.size(); at += threads) sync(paths[at]);
+    };
+    std::vector<std::future<void>> others;
+    for (size_t share = 1; share < threads; ++share)
+      others.push_back(std::async(std::launch::async, sync_share, share));
+    sync_share(0);
+    for (std::future<void>& other : others) other.get();
   }
 
  private:

@@ -39,6 +39,9 @@ class Disk {
   virtual void remove(const std::string& path) = 0;
   // Only what has been synced outlasts a power loss: a file's bytes, or a folder's names.
   virtual void sync(const std::string& path) = 0;
+  virtual void sync_all(const std::vector<std::string>& paths) {
+    for (const std::string& path : paths) sync(path);
+  }
 };
 
 inline constexpr const char* kRunsFolder = "runs";

@@ -41,7 +41,6 @@ Replica::Replica(Context& context, std::string run, Owner& owner)
       fetcher_(context.io, context.directory, context.options.index) {}
 
 void Replica::load() {
-  files_.sync();
   LoadedRun loaded = files_.load(context_.options.unreadable_state);
   state_ = std::move(loaded.state);
   vote_record_ = std::make_shared<std::string>(std::move(loaded.vote_record));

@@ -18,6 +18,11 @@ std::optional<format::RecordHeader> header_in(std::string_view bytes) {
   return header && header->record_bytes() <= kMaxRecordBytes ? header : std::nullopt;
 }
 
+bool is_of_a_run(const std::filesystem::path& file) {
+  return (file.extension() == ".log" || file.extension() == ".state") &&
+         is_run_name(file.stem().string());
+}
+
 // Reads heads along a log. Each call of the disk may take milliseconds, as on a network file
 // system, so it reads ahead, and is spent after a number that bounds the time of one answer.
 class HeadWalk {
@@ -53,10 +58,18 @@ class HeadWalk {
 std::set<std::string> list_runs(Disk& disk) {
   std::set<std::string> runs;
   for (const std::filesystem::path file : disk.list(kRunsFolder)) {
-    const bool ours = file.extension() == ".log" || file.extension() == ".state";
-    if (ours && is_run_name(file.stem().string())) runs.insert(file.stem());
+    if (is_of_a_run(file)) runs.insert(file.stem());
   }
   return runs;
+}
+
+void sync_runs(Disk& disk) {
+  std::vector<std::string> paths;
+  for (const std::string& file : disk.list(kRunsFolder)) {
+    if (is_of_a_run(file)) paths.push_back(std::string(kRunsFolder) + "/" + file);
+  }
+  disk.sync_all(paths);
+  if (!paths.empty()) disk.sync(kRunsFolder);
 }
 
 RunFiles::RunFiles(Disk& disk, const std::string& run)
@@ -156,12 +169,6 @@ std::string RunFiles::set_aside(const Mark& mark) const {
   if (disk_.size(log_) > 0) disk_.rename(log_, path);
   disk_.sync(kRunsFolder);
   return path;
-}
-
-void RunFiles::sync() {
-  for (const std::string& path : {log_, state_.path()}) {
-    if (disk_.size(path) > 0) disk_.sync(path);
-  }
 }
 
 void RunFiles::save(const RunState& state, uint64_t offset, std::string_view records) {

@@ -14,6 +14,8 @@ namespace laggard::store {
 
 // The names of the runs in a data folder.
 std::set<std::string> list_runs(Disk& disk);
+// A process that was killed may have left writes that are not yet synced.
+void sync_runs(Disk& disk);
 
 struct LoadedRun {
   RunState state;
@@ -28,8 +30,6 @@ class RunFiles {
   // Claims no more than the files hold: a torn vote is dropped, and if the state is lost or the log
   // is not the one that it describes, the commit mark is worked out from the log.
   LoadedRun load(Unreadable unreadable = Unreadable::kThrows);
-  // A process that was killed may have left writes that are not yet synced.
-  void sync();
   // Syncs `records` at `offset`, if there are any, and then `state`.
   void save(const RunState& state, uint64_t offset, std::string_view records);
   void repair(uint64_t offset, std::string_view record) const;

@@ -31,8 +31,8 @@ Store::Store(net::Io& io, Disk& disk, StoreOptions options)
       reporter_(context_, replicas_, *this),
       watches_(io),
       segments_(context_, membership_) {
+  sync_runs(disk);
   for (const std::string& run : list_runs(disk)) replicas_.find_or_add(run).load();
-  if (!replicas_.all().empty()) disk.sync(kRunsFolder);
 }
 
 void Store::on_written(Replica& replica) {
