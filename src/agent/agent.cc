@@ -48,6 +48,7 @@ void Agent::on_tick() {
   if (moved_at_ && io_.now() - *moved_at_ >= kSettling) moved_at_.reset();
   find_rings();
   for (auto& [tile, stream] : streams_) poll(tile, stream);
+  for (auto& [tile, spare] : spares_) poll(tile, spare);
   if (spare_links_due_at_ && io_.now() >= *spare_links_due_at_) {
     spare_links_due_at_.reset();
     if (has_other_hosts()) contacts_.open_spare_links(streams_);
@@ -88,6 +89,7 @@ bool Agent::has_running_ranks() const {
 
 void Agent::recut() {
   schedule_ = plan_.schedule();
+  spares_.clear();
   for (auto& [tile, stream] : streams_) {
     stream.leaf.reset();
     for (Source& source : stream.sources) {
@@ -103,6 +105,7 @@ void Agent::follow_plan(Plan::Change change) {
   if (change.addresses) plan_.relocate(cluster_);
   if (change.owners && plan_.schedule() != schedule_) recut();
   if (change.owners) adopt_rings();
+  if (change.owners || change.addresses) choose_spares();
   if (change.failover) spare_links_due_at_ = io_.now() + kSettling;
   if (!change.owners && !change.settled) return;
   if (change.settled && plan_.ended() && has_running_ranks())
@@ -114,6 +117,7 @@ void Agent::follow_plan(Plan::Change change) {
     for (Source& source : stream.sources) source.ring->release(plan_.released());
     poll(tile, stream);
   }
+  for (auto& [tile, spare] : spares_) poll(tile, spare);
 }
 
 void Agent::look_for_plan() {

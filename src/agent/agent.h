@@ -58,6 +58,9 @@ class Agent : public net::Node {
   bool is_starting() const;
   bool doubts_clock() const;
 
+  // In spare_streams.cc.
+  void choose_spares();
+
   // In sending.cc.
   void poll(uint32_t tile, Stream& stream);
   Sight sight_of(const Stream& stream, std::span<const RingStatus> statuses) const;
@@ -78,6 +81,7 @@ class Agent : public net::Node {
   Schedule schedule_;              // The plan's, once the rings follow it.
   std::vector<Source> newcomers_;  // Found before the tiles and the run's clock were known.
   Streams streams_;
+  Streams spares_;
   uint32_t rings_ = 0;    // In all streams.
   net::Time found_at_{};  // When the latest ring was.
   std::optional<net::Time> spare_links_due_at_;

@@ -43,6 +43,7 @@ void Agent::adopt_rings() {
   if (!plan_.has_tree() || !plan_.clock().is_known()) return;
   for (const Source& source : newcomers_)
     hear_clock_of(source.ring->status(), /*if_ended=*/false, io_.now(), plan_.clock());
+  const uint32_t rings_before = rings_;
   for (Source& source : std::exchange(newcomers_, {})) {
     Ring* ring = source.ring.get();
     // A reader of its segment has placed a sealed ring on the run's clock, perhaps elsewhere.
@@ -73,6 +74,7 @@ void Agent::adopt_rings() {
     stream.leaf.reset();
     spare_links_due_at_ = io_.now() + kSettling;
   }
+  if (rings_ != rings_before) choose_spares();
 }
 
 }  // namespace laggard::tree

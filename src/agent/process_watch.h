@@ -16,6 +16,8 @@ namespace laggard::tree {
 class ProcessWatch {
  public:
   explicit ProcessWatch(std::filesystem::path proc = "/proc") : proc_(std::move(proc)) {}
+  ProcessWatch(ProcessWatch&&) = default;
+  ProcessWatch& operator=(ProcessWatch&&) = default;
 
   // Call it with each fresh status. The scheduler's counts are cumulative, so they are read only if
   // `reads_counts`, or to see a stop end.

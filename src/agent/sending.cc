@@ -47,7 +47,7 @@ void squeeze(wire::Rows& rows) {
 void Agent::poll(uint32_t tile, Stream& stream) {
   if (!plan_.has_tree() || plan_.ended()) return;
   const net::Time now = io_.now();
-  const uint32_t leaf = plan_.owner({0, tile});
+  const uint32_t leaf = stream.is_spare ? *stream.leaf : plan_.owner({0, tile});
   if (stream.leaf != leaf) {
     stream.resends = stream.leaf.has_value();
     stream.leaf = leaf;
@@ -72,15 +72,15 @@ void Agent::poll(uint32_t tile, Stream& stream) {
     const RingStatus& status = statuses.emplace_back(source.ring->status());
     source.next_step = std::max(source.next_step, source.ring->released());
     const bool had_lost_time = source.watch.has_lost_time();
-    source.watch.look(status, due && source.watch.is_suspect(status), now);
+    source.watch.look(status, due && !stream.is_spare && source.watch.is_suspect(status), now);
     has_new_loss |= source.watch.has_lost_time() && !had_lost_time;
   }
   const Sight sight = sight_of(stream, statuses);
   Speech speech = stream.cadence.take(sight, plan_, now);
   if (speech == Speech::kRowsOnly && !stream.in_step) speech = Speech::kExchange;
   // The scheduler's counts are cumulative, and cost more to read than all the rest of a look.
-  if ((speech == Speech::kExchange && (due || sight.completes_block(plan_))) || has_new_loss ||
-      is_starting()) {
+  if (!stream.is_spare && ((speech == Speech::kExchange && (due || sight.completes_block(plan_))) ||
+                           has_new_loss || is_starting())) {
     for (size_t i = 0; i < statuses.size(); ++i)
       stream.sources[i].watch.look(statuses[i], true, now);
   }
@@ -100,6 +100,7 @@ void Agent::poll(uint32_t tile, Stream& stream) {
     for (auto source = stream.sources.begin(); const auto& batch : message.rows().batches())
       (source++)->next_step += batch.steps();
   }
+  message.mutable_rows()->set_is_spare(stream.is_spare);
   *message.mutable_rows()->mutable_own_time() =
       own_time_.read(io_.processor_time(), plan_.released(), time_of_other_roles());
   post(io_, cluster_.aggregators[leaf], cluster_.run, plan_, std::move(message));
@@ -224,8 +225,10 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
 }
 
 void Agent::take_credit(const wire::Credit& credit) {
-  const auto found = streams_.find(credit.tile());
-  if (found == streams_.end()) return;
+  const auto spare = spares_.find(credit.tile());
+  const bool is_spare = spare != spares_.end() && spare->second.serial == credit.serial();
+  const auto found = is_spare ? spare : streams_.find(credit.tile());
+  if (!is_spare && found == streams_.end()) return;
   Stream& stream = found->second;
   if (credit.serial() != stream.serial) return;
   stream.serial = 0;

@@ -15,7 +15,7 @@ namespace laggard::tree {
 
 // One rank's ring.
 struct Source {
-  std::unique_ptr<Ring> ring;
+  std::shared_ptr<Ring> ring;  // With its spare stream's source, if there is one.
   uint32_t rank = 0;
   uint64_t next_step = 0;  // The first one that the leaf lacks.
   // What the leaf was last told.
@@ -28,6 +28,9 @@ struct Source {
 
 struct Stream {
   std::vector<Source> sources;  // By rank.
+  // A spare stream sends the same rows again, to the aggregator that would inherit the tile. Its
+  // `leaf` is that one, whose silence it reports to nobody. It reads no counts of the scheduler's.
+  bool is_spare = false;
   std::optional<uint32_t> leaf;
   uint64_t serial = 0;   // Of the last message, until that is answered.
   bool in_step = false;  // The leaf has answered the last message, so rows are worth sending.

@@ -16,11 +16,14 @@ struct Flags {
   tree::RunSettings settings;
   uint32_t index = 0;
   std::string listen;
+  std::vector<std::pair<uint32_t, uint32_t>> ranks_beside;  // The first, and how many.
   unsigned threads = std::min(4U, launch::usable_cores());
 };
 
 int run_aggregator(const Flags& flags) {
-  const net::Cluster cluster = flags.cluster.cluster_with_run();
+  net::Cluster cluster = flags.cluster.cluster_with_run();
+  for (const auto& [first, count] : flags.ranks_beside)
+    cluster.ranks_beside.push_back({first, count});
   if (flags.index >= cluster.aggregators.size()) {
     throw Error("--index is {}, but the cluster has {} aggregators, numbered from 0", flags.index,
                 cluster.aggregators.size());
@@ -46,6 +49,7 @@ void define(CLI::App& app, Flags& flags) {
   add_value(app, "--listen", "HOST:PORT", flags.listen,
             "Listen here instead of on its address in the cluster");
   add_number(app, "--threads", 0, 256, flags.threads, "Tiles to code at once [4, or the cores]");
+  app.add_option("--ranks-beside", flags.ranks_beside)->delimiter(',')->group("");  // From `run`.
   flags.cluster.add_to(app);
   add_run_flags(app, flags.settings);
   app.footer(

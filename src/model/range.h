@@ -35,6 +35,14 @@ std::vector<Range<Number>> merged(std::vector<Range<Number>> ranges) {
   return fewest;
 }
 
+// From the lowest number of either to the highest.
+template <typename Number>
+Range<Number> spanning(Range<Number> a, Range<Number> b) {
+  if (a.count == 0 || b.count == 0) return a.count == 0 ? b : a;
+  const Number first = std::min(a.first, b.first);
+  return {first, std::max(a.end(), b.end()) - first};
+}
+
 // The numbers that are in both lists. Each list must rise.
 template <typename Number>
 std::vector<Range<Number>> overlap(const std::vector<Range<Number>>& some,

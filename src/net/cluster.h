@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "model/range.h"
 #include "net/node.h"
 
 namespace laggard::net {
@@ -22,6 +23,9 @@ struct Cluster {
   std::filesystem::path file = {};
   // Under `laggard run`, this host's. It knows where roles have moved. It is in no file.
   Address supervisor = {};
+  // Under `laggard run`, for each aggregator: from the lowest rank on its host to the highest. Only
+  // aggregators are told.
+  std::vector<RankRange> ranks_beside = {};
 };
 
 struct HostAndPort {

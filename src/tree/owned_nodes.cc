@@ -20,6 +20,7 @@ constexpr net::Time kWaveTime = kHeartbeat / 2;
 void OwnedNodes::follow_plan(Plan::Change change) {
   awake_since_ = plan_.rests() ? net::kNoDeadline : std::min(awake_since_, io_.now());
   if (!change.owners && !change.settled) return;
+  spares_.follow(plan_);
   if (change.owners) reassign();
   for (auto& [node, owned] : nodes_) {
     if (owned.tile) owned.tile->release(plan_.released());
@@ -56,7 +57,7 @@ void OwnedNodes::reassign() {
         owned.tile->widen_credit(plan_.credit_steps());
         owned.answers = std::move(old[node].answers);
       } else if (level == 0) {
-        owned.tile.emplace(tiling.ranks_of(node), plan_);
+        owned.tile.emplace(spares_.take_over(index, plan_));
       }
     }
   }
@@ -97,7 +98,10 @@ wire::Credit OwnedNodes::take_rows(wire::Rows rows) {
   credit.set_tile(rows.tile());
   credit.set_serial(rows.serial());
   const auto found = nodes_.find({0, rows.tile()});
-  if (found == nodes_.end()) return credit;
+  if (found == nodes_.end()) {
+    if (rows.is_spare()) spares_.take(std::move(rows), plan_, io_.now(), credit);
+    return credit;
+  }
   OwnedNode& owned = found->second;
   const bool may_end =
       rows.flush_through() > plan_.released() || owned.reported.flush_through > 0 ||

@@ -8,6 +8,7 @@
 #include <set>
 #include <vector>
 
+#include "tree/leaf/spare_tiles.h"
 #include "tree/leaf/tile_answers.h"
 #include "tree/leaf/tile_buffer.h"
 #include "tree/own_time.h"
@@ -109,6 +110,7 @@ class OwnedNodes {
   const uint32_t self_;
   Tiling tiling_;
   std::map<TreeNode, OwnedNode> nodes_;
+  SpareTiles spares_;
   std::set<uint32_t> below_;
   std::set<uint32_t> above_;
   net::Time awake_since_ = net::kAtOnce;  // When it heard that the last rest would end.

@@ -67,6 +67,7 @@ std::vector<launch::wire::RingSet> JobHost::look_at_rings() {
     if (process.state == Truth::State::kUnstarted) continue;
     rings.set_ranks(job_.scenario.ranks);
     rings.set_rings(rings.rings() + 1);
+    launch::add_rank(*rings.mutable_span(), rank);
     if (!process.has_known_end()) rings.set_running(true);
   }
   if (rings.rings() == 0) return {};

@@ -32,9 +32,9 @@ TEST(Replacer, RivalsNeverBlockEachOther) {
     const auto is_repaired = [&] { return job.is_repaired(); };
     ASSERT_TRUE(world.run_until(15s, is_repaired));
 
-    // The stores are on the first three spare hosts.
+    // The stores are on the spare hosts 1, 3 and 5.
     for (uint32_t place = 0; place < 2; ++place) {
-      JobHost& host = job.hosts[4 + place];
+      JobHost& host = job.hosts[4 + 2 * place];
       world.run_until(world.now() + random.pick<Time>({0s, random.spread(100us, 50ms)}));
       invite(job, host, place);
       if (random.one_in(2)) host.cut_until = world.now() + random.spread(10ms, 15s);

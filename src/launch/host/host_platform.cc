@@ -32,6 +32,13 @@ Arguments cluster_flags(const wire::Launch& launch) {
           fmt::format("--aggregators={}", fmt::join(cluster.aggregators, ","))};
 }
 
+std::string ranks_beside_flag(const wire::Launch& launch) {
+  const auto words = mapped(cluster_of(launch).ranks_beside, [](RankRange ranks) {
+    return fmt::format("{},{}", ranks.first, ranks.count);
+  });
+  return fmt::format("--ranks-beside={}", fmt::join(words, ","));
+}
+
 std::vector<net::Address> addresses_of(const wire::Launch& launch) {
   const wire::Assignment& assignment = launch.assignment();
   std::vector<net::Address> addresses;
@@ -183,6 +190,7 @@ void HostPlatform::add_ring(RingSet& set, std::unique_ptr<Ring> ring) {
   }
   seen.set_ranks(status.ranks);
   seen.set_rings(seen.rings() + 1);
+  add_rank(*seen.mutable_span(), status.rank);
   set.running.push_back({std::move(ring), opened_at});
 }
 
@@ -205,6 +213,7 @@ Role HostPlatform::role_for(const wire::Launch& launch, const Duty& duty) {
     role = folder.store(flags, duty.index, duty.generation);
   } else if (duty.role == Duty::Role::kAggregator) {
     append(flags, launch.settings());
+    flags.push_back(ranks_beside_flag(launch));
     role = folder.aggregator(flags, duty.index);
   } else {
     flags.push_back("--supervisor=" + loop_.listening_address());

@@ -54,6 +54,12 @@ auto merit(const wire::Outcome& outcome) {
 
 }  // namespace
 
+void add_rank(wire::RankSpan& span, uint32_t rank) {
+  const RankRange all = spanning(ranks_of(span), {rank, 1});
+  span.set_first(all.first);
+  span.set_count(all.count);
+}
+
 bool is_well_formed(const wire::Assignment& assignment) {
   return assignment.stores_size() == kStores && assignment.replacements_size() == kStores &&
          (assignment.moved_stores().empty() || assignment.moved_stores_size() == kStores);
@@ -141,6 +147,8 @@ net::Cluster cluster_of(const wire::Launch& launch) {
   for (int store = 0; store < launch.assignment().stores_size(); ++store)
     cluster.stores.push_back(whereabouts_of(launch.assignment(), store).address());
   cluster.aggregators = mapped(launch.assignment().aggregators(), &wire::Place::address);
+  for (const wire::Place& place : launch.assignment().aggregators())
+    cluster.ranks_beside.push_back(ranks_of(place.ranks_beside()));
   return cluster;
 }
 
@@ -153,6 +161,9 @@ tree::wire::Plan plan_of(const wire::Assignment& assignment) {
     move.set_place(place);
     move.set_generation(holder.generation());
     move.set_address(holder.address());
+    if (place < kStores) continue;
+    move.mutable_ranks_beside()->set_first(holder.ranks_beside().first());
+    move.mutable_ranks_beside()->set_count(holder.ranks_beside().count());
   }
   return plan;
 }

@@ -16,6 +16,9 @@ namespace laggard::launch {
 
 using store::kStores;
 
+inline RankRange ranks_of(const wire::RankSpan& span) { return {span.first(), span.count()}; }
+void add_rank(wire::RankSpan& span, uint32_t rank);
+
 bool is_well_formed(const wire::Assignment& assignment);
 // It lacks the aggregators, whose number grows with the hosts. Its host starts no role yet.
 inline bool is_outline(const wire::Assignment& assignment) {

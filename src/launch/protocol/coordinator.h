@@ -141,7 +141,8 @@ class Coordinator final : public net::Node {
   wire::Assignment without_roles(const Launch& launch) const;
   void start(uint32_t number, wire::Assignment assignment);
   net::Address take_offer(const std::string& name, uint32_t number);
-  wire::Place place_on(const std::string& name, const net::Address& address) const;
+  wire::Place place_on(const Launch& launch, const std::string& name,
+                       const net::Address& address) const;
 
   // In coordinator_launches.cc.
   void count_rings(const std::string& name, uint32_t index);

@@ -72,11 +72,11 @@ std::optional<wire::Assignment> Coordinator::assignment_for(uint32_t number) {
   wire::Assignment assignment;
   for (uint32_t store = 0; store < kStores; ++store) {
     const std::string& host = placement->stores[store];
-    *assignment.add_stores() =
-        place_on(host, options_.stores.empty() ? take_offer(host, number) : options_.stores[store]);
+    *assignment.add_stores() = place_on(
+        launch, host, options_.stores.empty() ? take_offer(host, number) : options_.stores[store]);
   }
   for (const std::string& host : placement->aggregators)
-    *assignment.add_aggregators() = place_on(host, take_offer(host, number));
+    *assignment.add_aggregators() = place_on(launch, host, take_offer(host, number));
   if (number == 1 && hosts_.size() < launched_) {
     platform_.say(fmt::format("only {} of {} hosts have reported", hosts_.size(), launched_));
   }
@@ -98,7 +98,7 @@ wire::Assignment Coordinator::without_roles(const Launch& launch) const {
   for (const std::string& host : place_stores(hosts)) {
     const size_t store = assignment.stores_size();
     *assignment.add_stores() =
-        place_on(host, options_.stores.empty() ? "" : options_.stores[store]);
+        place_on(launch, host, options_.stores.empty() ? "" : options_.stores[store]);
   }
   if (options_.aggregators.empty()) assignment.add_aggregators();
   assignment.set_ending(true);
@@ -130,11 +130,16 @@ net::Address Coordinator::take_offer(const std::string& name, uint32_t number) {
   return offer;
 }
 
-wire::Place Coordinator::place_on(const std::string& name, const net::Address& address) const {
+wire::Place Coordinator::place_on(const Launch& launch, const std::string& name,
+                                  const net::Address& address) const {
   wire::Place place;
   place.set_supervisor(hosts_.at(name).hello.supervisor());
   place.set_host(name);
   place.set_address(address);
+  const auto member = launch.members.find(name);
+  const auto& sets = hosts_.at(name).hello.ring_sets();
+  if (member != launch.members.end() && std::cmp_less(member->second.ring_set(), sets.size()))
+    *place.mutable_ranks_beside() = sets[member->second.ring_set()].span();
   return place;
 }
 

@@ -84,6 +84,7 @@ void HostNode::on_tick() {
     const size_t set = std::ranges::find(owners_, number) - owners_.begin();
     if (set < std::min(owners_.size(), rings.size())) {
       circumstances.ring_set = set;
+      circumstances.ranks = rings[set].span();
       circumstances.processes = rings[set].running() ? wire::RUNNING : wire::ENDED;
     }
     supervisor.on_tick(circumstances);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/sequences.h"
 #include "store/protocol.h"
 #include "tree/root/liveness.h"
 
@@ -10,10 +11,18 @@ namespace {
 
 constexpr uint32_t kMaxTilesEach = 8;
 
-// Rank 0 often has extra duties, so its host comes last.
-std::vector<std::string> by_preference(const Allocation& hosts) {
-  std::vector<std::string> names = hosts.spare;
-  names.insert(names.end(), hosts.busy.rbegin(), hosts.busy.rend());
+// Up to `count` of them, as far apart as they can be, since neighbours share racks.
+std::vector<std::string> spread(const std::vector<std::string>& hosts, size_t count) {
+  count = std::min(count, hosts.size());
+  std::vector<std::string> chosen;
+  while (chosen.size() < count) chosen.push_back(hosts[chosen.size() * hosts.size() / count]);
+  return chosen;
+}
+
+// Up to `count` hosts, spare ones first. Rank 0 often has extra duties, so its host comes last.
+std::vector<std::string> by_preference(const Allocation& hosts, size_t count) {
+  std::vector<std::string> names = spread(hosts.spare, count);
+  append(names, spread({hosts.busy.rbegin(), hosts.busy.rend()}, count - names.size()));
   return names;
 }
 
@@ -30,7 +39,8 @@ std::vector<std::string> around_one_spare(const Allocation& hosts, uint32_t tile
   const uint32_t standing_by = count != 0 ? 1 : (tiles - 1) / tree::kTilesInAGigabyte + 1;
   const uint32_t on_spare = count != 0 ? count - 1 : std::min(tiles + 1, kMaxAggregatorsOnHost);
   std::vector<std::string> placed(on_spare, hosts.spare.front());
-  for (std::string& host : deal(by_preference({.spare = {}, .busy = hosts.busy}), standing_by))
+  for (std::string& host :
+       deal(by_preference({.spare = {}, .busy = hosts.busy}, standing_by), standing_by))
     placed.push_back(std::move(host));
   return placed;
 }
@@ -44,7 +54,7 @@ bool can_lose(uint32_t lost, uint32_t aggregators) {
 }
 
 std::vector<std::string> place_stores(const Allocation& hosts) {
-  std::vector<std::string> names = by_preference(hosts);
+  std::vector<std::string> names = by_preference(hosts, store::kStores);
   const std::string shared = hosts.busy.empty() ? names.front() : hosts.busy.back();
   names.resize(store::kStores, shared);
   return names;
@@ -55,14 +65,14 @@ std::vector<std::string> place_aggregators(const Allocation& hosts, uint32_t til
   const size_t needed = count != 0 ? count : aggregators_for(tiles);
   if (needed <= hosts.spare.size() * kMaxAggregatorsOnHost) {
     const bool one_basket = hosts.spare.size() == 1 && needed > 1 && !hosts.busy.empty();
-    return one_basket ? around_one_spare(hosts, tiles, count) : deal(hosts.spare, needed);
+    return one_basket ? around_one_spare(hosts, tiles, count)
+                      : deal(spread(hosts.spare, needed), needed);
   }
   // Beside the application, a burst of coding delays every rank by as long as it lasts. One tile
   // for each aggregator makes the bursts short and simultaneous, and the root has none.
-  const std::vector<std::string> all = by_preference(hosts);
-  const size_t wanted =
-      count != 0 ? count : std::max(needed, std::min<size_t>(tiles + 1, all.size()));
-  return deal(all, std::min(wanted, all.size() * kMaxAggregatorsOnHost));
+  const size_t all = hosts.spare.size() + hosts.busy.size();
+  const size_t wanted = count != 0 ? count : std::max(needed, std::min<size_t>(tiles + 1, all));
+  return deal(by_preference(hosts, wanted), std::min(wanted, all * kMaxAggregatorsOnHost));
 }
 
 }  // namespace laggard::launch

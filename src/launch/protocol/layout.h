@@ -15,6 +15,8 @@ uint32_t aggregators_for(uint32_t tiles);
 // Whether the rest of that many can hold the tiles of those that are `lost`.
 bool can_lose(uint32_t lost, uint32_t aggregators);
 
+// Each list is in the order of the hosts' names. Roles of one kind get hosts that are far apart in
+// it.
 struct Allocation {
   std::vector<std::string> spare;  // Hosts without a process of the application.
   std::vector<std::string> busy;

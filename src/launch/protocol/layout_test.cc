@@ -15,6 +15,14 @@ TEST(Layout, StoresTakeThreeHostsEvenIfOnlyOneIsSpare) {
   EXPECT_THAT(place_stores({{}, {"a", "b"}}), ElementsAre("b", "a", "b"));
 }
 
+TEST(Layout, RolesOfOneKindLieFarApart) {
+  const std::vector<std::string> nine = {"a", "b", "c", "d", "e", "f", "g", "h", "i"};
+  EXPECT_THAT(place_stores({{}, nine}), ElementsAre("i", "f", "c"));
+  EXPECT_THAT(place_stores({nine, {"z"}}), ElementsAre("a", "d", "g"));
+  EXPECT_THAT(place_aggregators({{}, nine}, 1, 0), ElementsAre("i", "e"));
+  EXPECT_THAT(place_aggregators({nine, {"z"}}, 16, 0), ElementsAre("a", "d", "g"));
+}
+
 TEST(Layout, TheOnlySpareHostNeverGetsTwoStores) {
   EXPECT_THAT(place_stores({{"s"}, {"a"}}), ElementsAre("s", "a", "a"));
 }

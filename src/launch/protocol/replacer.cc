@@ -16,6 +16,18 @@ bool is_spare(const wire::Report& report) {
   return (report.own_signs() & (wire::RUNNING | wire::ENDED)) == 0;
 }
 
+// In ranks, to the nearest other place of that kind. Neighbouring ranks tend to share a rack.
+int64_t distance_to_others(const wire::Assignment& assignment, uint32_t place,
+                           const wire::RankSpan& ranks) {
+  int64_t nearest = kMaxRanks;
+  for (uint32_t other = 0; other < place_count(assignment) && ranks.count() > 0; ++other) {
+    const wire::RankSpan& theirs = latest_in(assignment, other).ranks_beside();
+    if (other != place && (other < kStores) == (place < kStores) && theirs.count() > 0)
+      nearest = std::min(nearest, std::abs(int64_t{theirs.first()} - ranks.first()));
+  }
+  return nearest;
+}
+
 }  // namespace
 
 Replacer::Replacer(net::Io& io, const wire::Launch& launch, const SupervisorReports& reports,
@@ -76,8 +88,10 @@ const SupervisorReports::Sender* Replacer::choose_for(uint32_t place) const {
         (last != invited_.end() && report.supervisor() == last->second.supervisor);
     // The aggregators elsewhere must be able to take over all tiles at once if this host is lost.
     const bool is_one_basket = !is_store && !can_lose(count + 1, assignment.aggregators_size());
+    const bool has_rank_0 = ranks_of(report.own_ranks()).contains(0);  // It often has extra duties.
     return std::tuple((report.own_signs() & wire::UNWARNED) == 0, has_failed, is_one_basket,
-                      is_store ? count : count / kMaxAggregatorsOnHost, !is_spare(report), count);
+                      is_store ? count : count / kMaxAggregatorsOnHost, !is_spare(report), count,
+                      has_rank_0, -distance_to_others(assignment, place, report.own_ranks()));
   };
   std::vector<const SupervisorReports::Sender*> hosts;
   for (const SupervisorReports::Sender& sender : reports_.senders()) {
@@ -86,7 +100,7 @@ const SupervisorReports::Sender* Replacer::choose_for(uint32_t place) const {
         is_store && is_spare(sender.report) && alike[sender.report.supervisor()] > 0;
     if (!sender.report.coordinates() && !has_enough) hosts.push_back(&sender);
   }
-  // Rank 0 often has extra duties, so the first host comes last.
+  // As in the first assignment, the last of equals comes first.
   std::ranges::sort(hosts, std::greater{},
                     [](const auto* sender) { return sender->report.host(); });
   return hosts.empty() ? nullptr : *std::ranges::min_element(hosts, {}, burden);

@@ -156,6 +156,7 @@ void Supervisor::accept(const wire::Invitation& invitation) {
   place.set_generation(invitation.generation());
   place.set_supervisor(self_.address);
   place.set_host(self_.host);
+  *place.mutable_ranks_beside() = circumstances_.ranks;
   spdlog::info("takes place {} of {}, in generation {}", number, launch_.run(), place.generation());
   learn(news);
 }
@@ -316,6 +317,7 @@ wire::Report Supervisor::own_report() const {
   report.set_digest(digest_);
   report.mutable_missed()->Assign(missed_.begin(), missed_.end());
   report.set_own_signs(own_signs());
+  *report.mutable_own_ranks() = circumstances_.ranks;
   report.set_signs(signs());
   report.set_hears_running(hears_running());
   return report;

@@ -12,6 +12,7 @@
 #include "tree/census/whereabouts.h"
 #include "tree/root/block_ends.h"
 #include "tree/root/block_manifest.h"
+#include "tree/root/displacement.h"
 #include "tree/root/quiet_times.h"
 #include "tree/timing.h"
 
@@ -40,6 +41,7 @@ Root::Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& t
       outbox_(outbox),
       log_(log),
       timeout_(timeout),
+      cluster_(cluster),
       run_(cluster.run),
       identity_(cluster.run_identity),
       aggregators_digest_(identity_.empty() ? digest_of(cluster.aggregators) : 0),
@@ -170,7 +172,11 @@ bool Root::is_calm() const {
 
 void Root::update_owners(bool just_settled) {
   liveness_.set_timeout(timeout_.at(io_.now()));
-  const bool good_moment = !job_ && (just_settled || has_time_for_moves(clock_, io_.now()));
+  // A leaf may have the only copy of the rows of a silent host, which may be lost.
+  const bool keeps_rows =
+      clock_.progress().silent() > 0 && clock_.progress().silent_from() > ledger_.next_step();
+  const bool good_moment =
+      !job_ && !keeps_rows && (just_settled || has_time_for_moves(clock_, io_.now()));
   const Tiling tiling = header_ ? format::tiling_of(*header_) : Tiling{};
   liveness_.set_settling(resending_time(tiling.ranks));
   has_suspects_ = false;
@@ -184,6 +190,7 @@ void Root::update_owners(bool just_settled) {
   plan_.set_ranks(tiling.ranks);
   plan_.set_tile_ranks(tiling.tile_ranks);
   plan_.set_fan_in(tiling.fan_in);
+  displace_leaves(plan_, cluster_, known_);
   announce_new_plan();
 }
 

@@ -87,6 +87,7 @@ class Root : public std::enable_shared_from_this<Root> {
   Outbox& outbox_;
   store::LogWriter& log_;
   FailureTimeout& timeout_;
+  const net::Cluster& cluster_;  // It follows the aggregators' moves.
   const std::string run_;
   const std::string identity_;
   const uint32_t aggregators_digest_;  // Zero if the identity tells jobs apart.

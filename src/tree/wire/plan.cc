@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "model/check.h"
+#include "model/sequences.h"
 
 namespace laggard::tree {
 
@@ -77,7 +78,10 @@ void Plan::relocate(net::Cluster& cluster) const {
     if (move.place() < stores) {
       cluster.stores[move.place()] = move.address();
     } else if (move.place() - stores < cluster.aggregators.size()) {
-      cluster.aggregators[move.place() - stores] = move.address();
+      const size_t index = move.place() - stores;
+      cluster.aggregators[index] = move.address();
+      if (index < cluster.ranks_beside.size())
+        cluster.ranks_beside[index] = {move.ranks_beside().first(), move.ranks_beside().count()};
     }
   }
 }
@@ -111,8 +115,12 @@ wire::Plan Plan::roused(net::Time at) const {
 
 bool Plan::is_valid(const wire::Plan& other) const {
   const auto& absent = other.absent();
-  return other.root() < aggregators_ && other.released() <= kNever &&
-         other.rest().until_ns() >= 0 &&
+  const auto is_present = [&](const wire::Displaced& tile) {
+    return tile.owner() < aggregators_ && !std::ranges::binary_search(absent, tile.owner());
+  };
+  return other.root() < aggregators_ && std::ranges::all_of(other.displaced(), is_present) &&
+         std::ranges::is_sorted(other.displaced(), {}, &wire::Displaced::tile) &&
+         other.released() <= kNever && other.rest().until_ns() >= 0 &&
          (other.ranks() == 0 ||
           Tiling{other.ranks(), other.tile_ranks(), other.fan_in()}.valid()) &&
          static_cast<uint32_t>(absent.size()) < aggregators_ &&
@@ -128,14 +136,31 @@ bool Plan::has_same_owners(const wire::Plan& other) const {
 }
 
 // An inner node lives with the tile in its middle, so most of its children's messages cross no
-// link. A tile leaves its home only while that aggregator is absent.
+// link.
 uint32_t Plan::owner(TreeNode node) const {
   LAGGARD_CHECK(has_tree() && !present_.empty());
   if (node == tiling().top()) return plan_.root();
   const uint32_t tile = middle_tile(node);
+  const auto& displaced = plan_.displaced();
+  const auto found = std::ranges::lower_bound(displaced, tile, {}, &wire::Displaced::tile);
+  return found != displaced.end() && found->tile() == tile ? found->owner()
+                                                           : owner_among(tile, present_);
+}
+
+// A tile leaves its home only while that aggregator is absent.
+uint32_t Plan::owner_among(uint32_t tile, std::span<const uint32_t> present) const {
   const uint32_t home = home_of(tile);
-  if (!std::ranges::binary_search(plan_.absent(), home)) return home;
-  return present_[(tile + 1) % present_.size()];
+  return std::ranges::binary_search(present, home) ? home : present[(tile + 1) % present.size()];
+}
+
+std::optional<uint32_t> Plan::heir(uint32_t tile, std::span<const net::Address> addresses) const {
+  const net::Address& lost = addresses[owner({0, tile})];
+  const std::vector<uint32_t> left =
+      filtered(present_, [&](uint32_t index) { return !share_a_host(addresses[index], lost); });
+  if (left.empty()) return std::nullopt;
+  // A run's only tile goes with the root, and the first that is left stands for root first.
+  const bool follows_root = tiling().tiles() == 1 && share_a_host(addresses[plan_.root()], lost);
+  return follows_root ? left.front() : owner_among(tile, left);
 }
 
 std::vector<uint32_t> Plan::successors() const {

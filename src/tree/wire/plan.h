@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -52,6 +53,9 @@ class Plan {
   bool has_tree() const { return plan_.ranks() != 0; }
   Tiling tiling() const { return {plan_.ranks(), plan_.tile_ranks(), plan_.fan_in()}; }
   uint32_t owner(TreeNode node) const;
+  // Who would get the tile if the host of its owner were lost. None if no other host has an
+  // aggregator. `addresses` are the aggregators'.
+  std::optional<uint32_t> heir(uint32_t tile, std::span<const net::Address> addresses) const;
   // Those that would stand for root first.
   std::vector<uint32_t> successors() const;
   // Who would get the node if its owner alone failed.
@@ -92,6 +96,7 @@ class Plan {
   bool learn_rest(const wire::Plan& other);
   uint32_t middle_tile(TreeNode node) const;
   uint32_t home_of(uint32_t tile) const;
+  uint32_t owner_among(uint32_t tile, std::span<const uint32_t> present) const;
 
   uint32_t aggregators_;
   wire::Plan plan_;
