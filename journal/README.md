@@ -64,6 +64,8 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [log-design](log-design.md): One record is in flight, and logs are the same bytes everywhere.
 - [log-pieces](log-pieces.md): Records travel in pieces.
 - [store-identity](store-identity.md): Any store serves an ended run, and a folder belongs to one cluster.
+- [crowded-stores](crowded-stores.md): A store's work for a request does not grow with its runs, and slowness causes no more requests.
+- [no-only-holder](no-only-holder.md): Leaves keep off their tiles' hosts, or a second aggregator has the rows.
 
 ## Launching
 
