@@ -33,7 +33,7 @@ class ClusterFile {
     try {
       json_ = nlohmann::json::parse(file);
     } catch (const nlohmann::json::parse_error& error) {
-      refuse(flaw_at(error.byte));
+      refuse(flaw_at(file, error.byte));
     } catch (const nlohmann::json::out_of_range&) {
       refuse("it has a number that is too large");
     }
@@ -60,9 +60,10 @@ class ClusterFile {
     throw Error("{} is not a cluster file: {}", path_.string(), why);
   }
 
-  // The library counts bytes from 1.
-  std::string flaw_at(size_t byte) const {
-    std::ifstream file(path_);
+  // The library counts bytes from 1. To open a pipe again would wait for another writer.
+  static std::string flaw_at(std::istream& file, size_t byte) {
+    file.clear();
+    if (!file.seekg(0)) return fmt::format("it is not valid JSON at byte {}", byte);
     std::string text(byte, '\0');
     if (!file.read(text.data(), std::ssize(text)))
       return file.gcount() == 0 ? "it is empty" : "it ends in the middle of its JSON";
