@@ -2,7 +2,7 @@
 """Stores of release 1.3 are upgraded one at a time, under a job of that release and one of this.
 
 Promises: released folders open in every later version, stores upgrade one at a time, and no read shows less than an
-    earlier one. Readers of both releases look on.
+    earlier one. Readers of both releases look on. The old one must refuse the new job's run by its format's number.
 Trigger: each store is stopped and started again with this program. With CONTROL=1 it starts with the old one.
 """
 
@@ -23,11 +23,17 @@ def case(laggard):
         program.start("simulate", *PLAYED, "--run", run, "--cluster", stores.file, "--out", f"{run}.lag", log="job.txt")
         for run, program in programs.items()
     ]
-    seen, shrunk = {run: [] for run in programs}, []
+    seen, shrunk, misread = {run: [] for run in programs}, [], []
 
     def look():
         for reader in programs.values():
             for run, earlier in seen.items():
+                if reader is old and run == "new":
+                    if earlier:
+                        done = old("windows", run, "--cluster", stores.file, "--json")
+                        if not done.returncode or done.stdout or "format version 4" not in done.stderr:
+                            misread.append(done.stdout + done.stderr)
+                    continue
                 windows = reader.windows(run, "--cluster", stores.file) or []
                 seen[run] = [(window["first_step"], window["state"]) for window in windows]
                 shrunk.extend([run] * (seen[run][: len(earlier)] != earlier))
@@ -52,9 +58,9 @@ def case(laggard):
     ]
     saved = [len(laggard.saved_steps(f"{run}.lag")) for run in programs]
     return (
-        statuses == [0, 0] and saved == [STEPS] * 2 and not shrunk and not differ,
+        statuses == [0, 0] and saved == [STEPS] * 2 and not shrunk and not misread and not differ,
         f"expected {STEPS} verified steps of each job; came {saved}, statuses {statuses}, "
-        f"reads that shrank {shrunk}, copies that differ {differ}",
+        f"reads that shrank {shrunk}, old reads of the new run {misread}, copies that differ {differ}",
     )
 
 
