@@ -259,3 +259,17 @@ def test_names_survive_the_agent(tmp_path, wait_until):
     assert set(trace.states()) == {"saved"}
     assert trace.totals_ns()["melt_ice"][1] > 0.8 * trace.work_ns()[1]
     check_rank_1_is_slow(trace)
+
+
+def test_a_rank_that_is_blocked_in_mpi_finalize_is_said_to_have_called_it(tmp_path, wait_until):
+    command = [LAGGARD, "run", "--out", "t.lag", "--work-dir", "work", "--",
+               *map(str, command_for(tmp_path, "one_leaves", "openmpi"))]
+    status = [LAGGARD, "status", "--cluster", "work/cluster.json"]
+    with subprocess.Popen(command, cwd=tmp_path, stdin=subprocess.DEVNULL) as run:
+        try:
+            wait_until(lambda: "rank 1 has called MPI_Finalize" in " ".join(
+                call(*status, cwd=tmp_path, status=None).stdout.split()))
+        finally:
+            run.terminate()
+    places = Trace.of_file(tmp_path / "t.lag").read("info")[0]["whereabouts"]
+    assert {place["region"] for place in places} == {"MPI_Finalize", "MPI_Allreduce in sum_up"}

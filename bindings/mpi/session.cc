@@ -284,6 +284,7 @@ bool put_off_finish(const paths::Registers& caller) {
 
 void finish(const paths::Registers& caller) {
   if (timer == nullptr || open_sessions > 0) return;  // Then the process's exit finishes.
+  own_file.contents().has_called_finalize = 1;
   close_books(caller);
   // Regions may yet follow, and then the process's exit finishes.
   if (owns_recorder)

@@ -350,6 +350,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 ## Booking: the recorder, the MPI library and naming
 
+- [facts_that_misleading_answers_lacked](facts_that_misleading_answers_lacked.md): A rank blocked in `MPI_Finalize` was finished, a hung rank a group, and crowded threads a lost core.
 - [brief_functions_pass_their_error](brief_functions_pass_their_error.md): A function that runs for only a second or so could be off by more than its stated error.
 - [lost_core_in_a_slow_spin_is_work](lost_core_in_a_slow_spin_is_work.md): A spin that was mostly between its polls had much of a lost core booked as work.
 - [agent_keeps_soft_file_limit](agent_keeps_soft_file_limit.md): With the usual limit of open files, an agent stopped sampling some of 128 ranks.

@@ -161,6 +161,7 @@ void ProcessWatch::describe(const RingStatus& status, uint64_t released, bool le
   observation.set_group(std::string(status.group));
   observation.set_executable(std::string(status.executable));
   observation.set_threads(counts_ ? counts_->busy_threads() : 0);
+  observation.set_cores(counts_ ? counts_->scarce_cores() : 0);
   for (const wire::Observation::Interval& interval : intervals_) {
     if (interval.first_step() >= told_through_) *observation.add_intervals() = interval;
   }

@@ -1,5 +1,6 @@
 #include "agent/scheduler_counts.h"
 
+#include <sched.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -33,7 +34,21 @@ SchedulerCounts::Sample SchedulerCounts::read(bool all_threads) {
     }
     thread.times = *now;
   }
+  if (all_threads) cores_ = busy_threads() > 1 ? count_cores() : 0;
   return sample;
+}
+
+// Zero if that is not known. Threads may each be bound to a core of their own.
+uint32_t SchedulerCounts::count_cores() const {
+  const int64_t least_ns = least_busy_ns();
+  cpu_set_t all{};
+  for (const auto& [folder, thread] : threads_) {
+    if (thread.times.running_ns <= least_ns) continue;
+    cpu_set_t own;
+    if (sched_getaffinity(std::stoi(folder.filename()), sizeof own, &own) != 0) return 0;
+    CPU_OR(&all, &all, &own);
+  }
+  return CPU_COUNT(&all);
 }
 
 // A folder has two links, and one more for each folder in it. That is quicker to ask than a list.

@@ -25,6 +25,8 @@ class SchedulerCounts {
   Sample read(bool all_threads);
   // Those that have run for a fair share of what the busiest has. Zero if none could be read.
   uint32_t busy_threads() const;
+  // The cores on which the busy threads may run, if they are fewer than those. Otherwise zero.
+  uint32_t scarce_cores() const { return cores_ < busy_threads() ? cores_ : 0; }
   bool is_stopped() const;
 
  private:
@@ -37,9 +39,11 @@ class SchedulerCounts {
   bool knows_all_threads() const;
   void find_threads();
   int64_t least_busy_ns() const;
+  uint32_t count_cores() const;
 
   std::filesystem::path folder_;
   std::map<std::filesystem::path, Thread> threads_;  // By each one's folder.
+  uint32_t cores_ = 0;                               // As of the last reading of all threads.
 };
 
 }  // namespace laggard::tree

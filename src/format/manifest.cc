@@ -185,6 +185,7 @@ Profiles to_profiles(const std::map<uint32_t, ProfileRun>& runs, uint32_t ranks)
       Profiles::Profile& profile = *profiles.add_profiles();
       profile.set_group(run.group);
       profile.set_threads(run.threads);
+      profile.set_cores(run.cores);
     }
     if (profiles.places().empty() || *profiles.places().rbegin() != place->second) {
       profiles.add_places(place->second);

@@ -47,6 +47,7 @@ struct HostList {
 struct ProfileRun {
   std::string group;
   uint32_t threads = 1;
+  uint32_t cores = 0;
 
   auto operator<=>(const ProfileRun&) const = default;
 };

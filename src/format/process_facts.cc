@@ -61,6 +61,7 @@ Life::End to_message(const LifeEnd& end) {
   message.set_lived_ns(end.lived_ns);
   if (end.doubt_ns) message.set_doubt_ns(*end.doubt_ns);
   message.mutable_tail_ns()->Assign(end.tail_ns.begin(), end.tail_ns.end());
+  message.set_in_mpi_finalize(end.in_mpi_finalize);
   return message;
 }
 
@@ -69,7 +70,8 @@ LifeEnd from_message(const Life::End& message) {
           .ns = given(message.has_ns(), message.ns()),
           .lived_ns = message.lived_ns(),
           .doubt_ns = given(message.has_doubt_ns(), message.doubt_ns()),
-          .tail_ns = {message.tail_ns().begin(), message.tail_ns().end()}};
+          .tail_ns = {message.tail_ns().begin(), message.tail_ns().end()},
+          .in_mpi_finalize = message.in_mpi_finalize()};
 }
 
 Life to_message(const laggard::Life& life) {

@@ -217,7 +217,7 @@ struct PathFile {  // NOLINT(clang-analyzer-optin.performance.Padding): by who w
 
   // The process writes these.
   alignas(64) Present now;
-  int64_t unused;
+  std::atomic<int64_t> has_called_finalize;  // Release 1.3 and earlier left it zero.
   std::atomic<uint64_t> visits_logged;
   std::atomic<uint32_t> meters_used;
   std::atomic<uint32_t> stacks_copied;

@@ -123,7 +123,7 @@ class NamedRing final : public Ring {
     int64_t released_ns = 0;
   };
 
-  void look_for_meters(const RingStatus& status) {
+  void look_for_meters(RingStatus& status) {
     plain_bytes_ = status.regions.size();
     for (const Region& region : unpack_regions(status.regions)) {
       const std::optional<MeterName> name = meter_named(region);
@@ -137,7 +137,7 @@ class NamedRing final : public Ring {
     }
   }
 
-  void learn_names(const RingStatus& status) {
+  void learn_names(RingStatus& status) {
     Named& named = *named_;
     Exchange& exchange = *named.exchange;
     std::unique_lock lock(exchange.mutex);
@@ -145,6 +145,7 @@ class NamedRing final : public Ring {
       namer_->hurry();
     }
     named.good_through_ns = exchange.good_through_ns;
+    if (status.ending) status.ending->in_mpi_finalize = exchange.has_called_finalize;
     exchange.released_ns = named.released_ns;
     exchange.open_region = status.open_region;
     const size_t sent = named.translator.regions().size();

@@ -97,6 +97,7 @@ struct Exchange {
   // Those of the ring, under its numbers, up to its last that is no meter. Meters are nameless.
   SharedList own_regions = std::make_shared<std::vector<Region>>();
   bool ended = false;
+  bool has_called_finalize = false;
   int open_region = -1;
   std::shared_ptr<const Naming> naming{};  // Null unless it is new to the ring.
   // Rows that were there by then, on CLOCK_MONOTONIC, will get no better names.

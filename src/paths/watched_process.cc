@@ -126,6 +126,7 @@ void WatchedProcess::look() {
   bool has_new_paths =
       std::exchange(own_regions_, exchange_->own_regions) != exchange_->own_regions;
   ended_ = all_are_due_ = exchange_->ended;
+  exchange_->has_called_finalize = file_->has_called_finalize != 0;
   history_.forget_before(exchange_->released_ns);
   const int open_region = exchange_->open_region;
   lock.unlock();

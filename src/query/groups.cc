@@ -17,7 +17,7 @@ Groups::Groups(const format::Profiles& profiles) {
     if (is_new) groups_.push_back({name.empty() ? kAll : name, {}});
     groups_[place->second].ranks.push_back({rank, profiles.counts(i)});
     rank += profiles.counts(i);
-    runs_.push_back({rank, place->second, std::max(profile.threads(), 1U)});
+    runs_.push_back({rank, place->second, std::max(profile.threads(), 1U), profile.cores()});
   }
   for (Group& group : groups_) group.ranks = merged(std::move(group.ranks));
 }

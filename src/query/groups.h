@@ -26,12 +26,15 @@ class Groups {
   uint32_t threads_of(uint32_t rank) const { return run_of(rank).threads; }
   // The ranks from this one up to there have its group and threads.
   uint32_t alike_until(uint32_t rank) const { return run_of(rank).end_rank; }
+  // On how many cores they may run, if it is known that those are too few for them. Otherwise zero.
+  uint32_t cores_of(uint32_t rank) const { return run_of(rank).cores; }
 
  private:
   struct Run {
     uint32_t end_rank = 0;
     uint32_t group = 0;
     uint32_t threads = 1;
+    uint32_t cores = 0;
   };
 
   const Run& run_of(uint32_t rank) const;

@@ -156,6 +156,7 @@ class Trace {
   // A place in groups().
   size_t group_of(uint32_t rank) const { return processes_.groups().place_of(rank); }
   uint32_t threads_of(uint32_t rank) const { return processes_.groups().threads_of(rank); }
+  uint32_t cores_of(uint32_t rank) const { return processes_.groups().cores_of(rank); }
   const Presence& presence() const { return processes_.presence(); }
   // The ranks that finished or died before the run's last step, in order of step.
   const std::vector<Departure>& departures() const { return presence().departures(); }

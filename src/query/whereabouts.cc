@@ -29,7 +29,8 @@ std::string clause(const Whereabouts& some) {
   const std::string after = notable ? ", after " + time + " there" : "";
   switch (some.state) {
     case State::kFinished:
-      return ranks + " finished";
+      if (some.region.empty()) return ranks + " finished";
+      return fmt::format("{} {} called {}", ranks, verb("has", "have"), printable(some.region));
     case State::kDead:
       return fmt::format("{} died {}{}", ranks, place, after);
     case State::kStopped:

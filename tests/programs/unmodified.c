@@ -218,6 +218,11 @@ static APART void until_told(void) {
   }
 }
 
+/* Rank 1 leaves the loop early, as after an error, and the other waits for it for ever. */
+static APART void one_leaves(void) {
+  for (int round = 0; rank != 1 || round < kRounds; ++round) advect(), sum_up();
+}
+
 #if MPI_VERSION >= 4
 static APART void large_counts(void) {
   for (int round = 0, sum = 0; round < kRounds; ++round) {
@@ -271,6 +276,7 @@ int main(int argc, char** argv) {
   RUN_IF_NAMED(idle_master);
   RUN_IF_NAMED(brief);
   RUN_IF_NAMED(until_told);
+  RUN_IF_NAMED(one_leaves);
 #if MPI_VERSION >= 4
   RUN_IF_NAMED(large_counts);
 #endif

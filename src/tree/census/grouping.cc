@@ -19,7 +19,8 @@ namespace {
 
 using Cohort = wire::Census::Cohort;
 using Times = std::map<uint64_t, double>;
-using Key = std::tuple<std::string_view, std::string_view, uint32_t, bool, std::string_view>;
+using Key =
+    std::tuple<std::string_view, std::string_view, uint32_t, uint32_t, bool, std::string_view>;
 
 // Ranks do the same job if one spends at least this share of what the other does in that other's
 // main region. Rank 0 stays with the rest however long it writes output, since it also computes.
@@ -32,8 +33,8 @@ constexpr size_t kMostJobs = 32;
 constexpr std::string_view kOthers = "others";
 
 Key key_of(const Cohort& cohort) {
-  return {cohort.group(), cohort.executable(), cohort.threads(), cohort.marks_steps(),
-          cohort.main_region()};
+  return {cohort.group(), cohort.executable(),  cohort.threads(),
+          cohort.cores(), cohort.marks_steps(), cohort.main_region()};
 }
 
 void add_times(Cohort& cohort, Times times) {
@@ -63,6 +64,19 @@ std::string_view main_region_of(const RegionTable* table, const RankTotals& tota
     most_ns = ns;
   }
   return name;
+}
+
+// Ranks that hang in their work pass no wait at all. That must not set them apart from those that
+// wait for them, so every wait that they know is listed then, with no time.
+void add_times_of(const RegionTable& table, const RankTotals& sums, Times& times) {
+  const auto is_wait = [&](size_t place) { return table[place].kind == RegionKind::kWait; };
+  bool has_waited = false;
+  for (size_t place = 0; place < sums.size(); ++place)
+    has_waited |= is_wait(place) && sums[place] > 0;
+  for (size_t place = 0; place < sums.size(); ++place) {
+    if (sums[place] > 0 || (is_wait(place) && !has_waited))
+      times[format::checksum(table[place].whole())] += sums[place];
+  }
 }
 
 // Parents may go round in a circle.
@@ -106,7 +120,8 @@ bool takes_part(const Cohort& cohort, const Cohort& owner) {
 // It does next to nothing, and spends its time in a wait that `busy` passes through too.
 bool only_waits_for(const Cohort& cohort, const Cohort& busy) {
   const auto longest = std::ranges::max_element(cohort.times(), {}, &Cohort::Time::ns);
-  return longest != cohort.times().end() && mean_ns(busy, longest->region()) > 0 &&
+  return longest != cohort.times().end() &&
+         std::ranges::count(busy.times(), longest->region(), &Cohort::Time::region) > 0 &&
          main_ns(cohort, cohort) < kUnderloadedShare * main_ns(busy, busy);
 }
 
@@ -205,7 +220,7 @@ void list_cohorts(const TileView& tile, std::span<const RankTotals> totals,
     const RegionTable* table = tile.processes[place].table.get();
     const wire::Observation& seen = tile.processes[place].observed();
     Members& members = cohorts[{seen.group(), seen.executable(), std::max(seen.threads(), 1U),
-                                marked_steps.empty() || marked_steps[place] > 0,
+                                seen.cores(), marked_steps.empty() || marked_steps[place] > 0,
                                 main_region_of(table, totals[place])}];
     members.ranks.push_back({tile.ranks.first + place, 1});
     RankTotals& sums = members.totals[table];
@@ -214,11 +229,12 @@ void list_cohorts(const TileView& tile, std::span<const RankTotals> totals,
   }
 
   for (auto& [key, members] : cohorts) {
-    const auto& [group, executable, threads, marks_steps, main_region] = key;
+    const auto& [group, executable, threads, cores, marks_steps, main_region] = key;
     Cohort& cohort = *census.add_cohorts();
     cohort.set_group(std::string(group));
     cohort.set_executable(std::string(executable));
     cohort.set_threads(threads);
+    cohort.set_cores(cores);
     cohort.set_marks_steps(marks_steps);
     cohort.set_main_region(std::string(main_region));
     const uint32_t first_place = members.ranks.front().first - tile.ranks.first;
@@ -229,9 +245,7 @@ void list_cohorts(const TileView& tile, std::span<const RankTotals> totals,
     }
     Times times;
     for (const auto& [table, sums] : members.totals) {
-      for (size_t place = 0; place < sums.size(); ++place) {
-        if (sums[place] > 0) times[format::checksum((*table)[place].whole())] += sums[place];
-      }
+      if (table != nullptr) add_times_of(*table, sums, times);
     }
     add_times(cohort, std::move(times));
   }
@@ -261,7 +275,7 @@ format::Profiles choose_groups(const wire::Census& census, uint32_t ranks) {
   for (size_t job = 0; job < jobs.size(); ++job) {
     for (const Cohort* cohort : jobs[job].cohorts) {
       for (const RankRange run : format::from_runs(cohort->ranks(), ranks))
-        runs[run.first] = {names[job], cohort->threads()};
+        runs[run.first] = {names[job], cohort->threads(), cohort->cores()};
     }
   }
   if (runs.empty()) runs[0] = {};

@@ -53,8 +53,9 @@ void locate(const HeardProcess& process, Whereabouts& place) {
   const bool finished = process.state == wire::Rows::FINISHED;
   static const Region kNone;
   const Region& open = !finished && process.open() ? *process.open() : kNone;
-  place.region = open.whole();
-  place.wait = open.kind == RegionKind::kWait;
+  const bool finalizes = finished && process.end && process.end->in_mpi_finalize();
+  place.region = finalizes ? "MPI_Finalize" : open.whole();
+  place.wait = finalizes || open.kind == RegionKind::kWait;
   const State living = process.stopped ? State::kStopped : State::kRunning;
   place.state = finished                            ? State::kFinished
                 : process.state == wire::Rows::DIED ? State::kDead

@@ -41,7 +41,10 @@ void observe(HeardProcess& process, wire::Observation latest, uint64_t released)
     }
   }
   // A segment has no count of threads, and must not erase the one that its agent gave.
-  if (latest.threads() == 0) latest.set_threads(process.observed().threads());
+  if (latest.threads() == 0) {
+    latest.set_threads(process.observed().threads());
+    latest.set_cores(process.observed().cores());
+  }
   process.observation = std::make_shared<const wire::Observation>(std::move(latest));
 }
 
@@ -119,8 +122,9 @@ void TileRanks::hear_life(const wire::Rows::Batch& batch, HeardProcess& process)
     process.has_long_tail = batch.has_tail() || has_long_tail(end);
   }
   if (batch.state() != process.state) return;
-  // Its tail may get better names for a while.
-  if (process.end && !std::ranges::equal(process.end->tail_ns(), batch.ending().tail_ns()))
+  // Its tail may get better names for a while, and the agent learns of MPI_Finalize with those.
+  if (process.end && (!std::ranges::equal(process.end->tail_ns(), batch.ending().tail_ns()) ||
+                      (batch.ending().in_mpi_finalize() && !process.end->in_mpi_finalize())))
     process.end = std::make_shared<const format::Life::End>(batch.ending());
   process.stopped = batch.stopped();
   process.open_region = batch.has_open_region() ? batch.open_region() : UINT32_MAX;

@@ -75,6 +75,23 @@ TEST(BlockJob, KeepsRanksThatWereDealtNextToNothingWithThoseTheyWaitFor) {
   EXPECT_EQ(groups_of(ranks).size(), 3);
 }
 
+TEST(BlockJob, KeepsARankThatHangsInItsWorkWithThoseThatWaitForIt) {
+  const Region reduce{"reduce", RegionKind::kWait};
+  auto ranks = ranks_of(4, steady({{{"main"}, 1}, {reduce, 800}}));
+  ranks[3] = steady({{{"relax"}, 801}, {reduce, 0}});
+  EXPECT_THAT(groups_of(ranks), ElementsAre(Group{"all", {{0, 4}}}));
+}
+
+TEST(BlockJob, KeepsTheCoresOfRanksThatHaveTooFew) {
+  RowsToTrace run(ranks_of(6, steady({{{"a"}, 5}})));
+  for (FakeProcess& rank : run.processes) rank.observation.set_threads(4);
+  run.processes[4].observation.set_cores(1);
+  run.add_block(8);
+  const query::Trace trace = run.open();
+  EXPECT_EQ(trace.groups().size(), 1);
+  for (uint32_t rank = 0; rank < 6; ++rank) EXPECT_EQ(trace.cores_of(rank), rank == 4 ? 1 : 0);
+}
+
 TEST(BlockJob, SetsAFewRanksThatMarkNoStepsApart) {
   auto ranks = ranks_of(5, steady({{{"main"}, 20}}));
   ranks[4].marks_steps = false;
