@@ -56,6 +56,9 @@ The aim was 10 s, and one restart of three missed it even on 32 cores. Each job 
 its peers wait in the same queue. On four cores the jobs' 1,000 processes and their side of the handshakes fill the processors. With 1,000 jobs, the next steps are fewer
 connections for a job, and handshakes off the store's thread.
 
+A rolling upgrade from 1.3, with 3,000 runs and 30 jobs of each release, delayed no job past its two blocks (6.5 s). Those jobs then came through a pause in 1.8 s and a restart in 6.5 s.
+At the full size on four cores, stores of 1.3 did not get all jobs saving even before the first fault.
+
 ## Found on the way
 
 A seed of the simulation showed a reader that missed a run's end after another had seen it. It had one vote for the end and a third answer without a vote, and concluded that

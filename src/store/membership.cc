@@ -344,7 +344,7 @@ Gossip Membership::gossip() const {
   gossip.set_blank(synced_.blank());
   gossip.set_restored(synced_.restored());
   gossip.set_recovering(!recovered_ && claim_ && is_same(*claim_, synced_.members(self_)));
-  owner_.add_lost_disks(gossip);
+  owner_.describe(gossip);
   return gossip;
 }
 

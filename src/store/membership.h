@@ -34,7 +34,7 @@ class Membership {
   class Owner {
    public:
     // These complete outgoing gossip.
-    virtual void add_lost_disks(Gossip& gossip) const = 0;
+    virtual void describe(Gossip& gossip) const = 0;
     virtual void add_run(const Replica& replica, Gossip& gossip) const = 0;
     virtual void on_joined() = 0;
 

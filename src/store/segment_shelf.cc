@@ -57,30 +57,57 @@ SegmentShelf::SegmentShelf(Context& context, const Membership& membership)
   }
 }
 
-bool SegmentShelf::holds(const SegmentMessage& message) const {
-  const auto run = held_.find(message.run());
-  return run != held_.end() && run->second.contains(message.name());
+bool SegmentShelf::holds(const std::string& run, const std::string& name) const {
+  const auto found = held_.find(run);
+  return found != held_.end() && found->second.contains(name);
 }
 
 void SegmentShelf::on_message(const net::Address& from, SegmentMessage message) {
   const SegmentMessage::Kind kind = message.kind();
   if (kind == SegmentMessage::LIST) return answer_list(from, message);
+  if (kind == SegmentMessage::BROWSE) return answer_browse(from, message);
   // Until its peers have confirmed it, this store may be one that was replaced long ago.
   if (kind == SegmentMessage::PUT && !membership_.joined()) return;
   const auto reply_with = [&](SegmentMessage::Kind reply) {
     answer(from, segment_message(reply, message.run(), message.name()));
   };
-  const bool is_held = holds(message);
+  const bool is_held = holds(message.run(), message.name());
   if (kind == SegmentMessage::PUT && is_held) return reply_with(SegmentMessage::HELD);
   if (kind == SegmentMessage::GET && !is_held) return reply_with(SegmentMessage::CONTENT);
   const bool has_work =
       kind == SegmentMessage::PUT
           ? SegmentName::parse(message.name()) && waiting_bytes_ < kMostWaitingBytes
           : is_held && (kind == SegmentMessage::GET || kind == SegmentMessage::DROP);
-  if (!has_work || !busy_.insert(segment_path(message.run(), message.name())).second) return;
-  waiting_bytes_ += message.bytes().size();
-  waiting_.push_back({from, std::move(message)});
+  if (has_work) add_job({from, std::move(message)});
+}
+
+bool SegmentShelf::keep(SegmentMessage copy, std::function<void(bool)> done) {
+  copy.set_kind(SegmentMessage::PUT);
+  return SegmentName::parse(copy.name()) && add_job({{}, std::move(copy), std::move(done)});
+}
+
+bool SegmentShelf::add_job(Job job) {
+  if (!busy_.insert(segment_path(job.message.run(), job.message.name())).second) return false;
+  waiting_bytes_ += job.message.bytes().size();
+  waiting_.push_back(std::move(job));
   start_jobs();
+  return true;
+}
+
+void SegmentShelf::answer_browse(const net::Address& from, const SegmentMessage& question) {
+  SegmentMessage page = segment_message(SegmentMessage::PAGE, question.run());
+  page.set_serial(question.serial());
+  for (auto run = held_.lower_bound(question.run()); run != held_.end() && page.names().empty();
+       ++run) {
+    const std::set<std::string>& names = run->second;
+    page.set_run(run->first);
+    for (auto name = run->first == question.run() ? names.upper_bound(question.name())
+                                                  : names.begin();
+         name != names.end() && std::cmp_less(page.names_size(), context_.options.runs_in_a_page);
+         ++name)
+      page.add_names(*name);
+  }
+  answer(from, std::move(page));
 }
 
 void SegmentShelf::answer(const net::Address& to, SegmentMessage message) {
@@ -156,6 +183,10 @@ void SegmentShelf::put(const std::shared_ptr<Job>& job) {
     if (is_synced) {
       held_[message.run()].insert(message.name());
       swept_.erase(message.run());
+    }
+    if (job->done) {
+      job->done(is_synced);
+    } else if (is_synced) {
       answer(job->from, segment_message(SegmentMessage::HELD, message.run(), message.name()));
     }
     finish(*job);

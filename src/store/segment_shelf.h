@@ -1,5 +1,5 @@
 // The segments that one store holds. They never change and any copy can be checked, so the stores
-// need not agree about them, and do not speak of them to each other. For the store's own thread.
+// need not agree about them. For the store's own thread.
 #pragma once
 
 #include <deque>
@@ -23,6 +23,10 @@ class SegmentShelf {
   SegmentShelf(Context& context, const Membership& membership);
 
   void on_message(const net::Address& from, SegmentMessage message);
+  bool is_empty() const { return held_.empty(); }
+  bool holds(const std::string& run, const std::string& name) const;
+  // Stores a peer's copy, and tells `done` whether that worked. False if it cannot begin now.
+  bool keep(SegmentMessage copy, std::function<void(bool)> done);
   // Drops the segments of the runs that a root has ended, in case word of that did not come.
   // `committed` gives a run's commit mark.
   void sweep(const std::function<Mark(const std::string& run)>& committed);
@@ -31,9 +35,11 @@ class SegmentShelf {
   struct Job {
     net::Address from;
     SegmentMessage message;
+    std::function<void(bool)> done = {};  // In place of an answer.
   };
 
-  bool holds(const SegmentMessage& message) const;
+  bool add_job(Job job);
+  void answer_browse(const net::Address& from, const SegmentMessage& question);
   void answer(const net::Address& to, SegmentMessage message);
   void answer_list(const net::Address& from, const SegmentMessage& question);
   void drop_all(const std::string& run);

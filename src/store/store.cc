@@ -30,7 +30,8 @@ Store::Store(net::Io& io, Disk& disk, StoreOptions options)
       scrubber_(context_, replicas_),
       reporter_(context_, replicas_, *this),
       watches_(io),
-      segments_(context_, membership_) {
+      segments_(context_, membership_),
+      segment_refill_(context_, segments_) {
   sync_runs(disk);
   for (const std::string& run : list_runs(disk)) replicas_.find_or_add(run).load();
 }
@@ -49,7 +50,8 @@ bool Store::ready(const Replica* replica) const {
 }
 
 bool Store::recovered() const {
-  return membership_.joined() && replicas_.those(Replicas::kUnrecovered).empty();
+  return membership_.joined() && replicas_.those(Replicas::kUnrecovered).empty() &&
+         segment_refill_.done();
 }
 
 std::string Store::why_it_takes_no_more() const {
@@ -63,8 +65,10 @@ std::string Store::why_it_takes_no_more() const {
 }
 
 void Store::on_message(const net::Address& from, net::Service service, std::string_view bytes) {
-  if (auto message = parse_segment_message(service, bytes))
-    return segments_.on_message(from, *std::move(message));
+  if (auto message = parse_segment_message(service, bytes)) {
+    if (!segment_refill_.on_message(*message)) segments_.on_message(from, *std::move(message));
+    return note_recovery();
+  }
   if (service != net::Service::kStore) return;
   std::optional<Message> message = parse(bytes);
   if (!message) return;
@@ -94,6 +98,7 @@ void Store::on_tick() {
   give_idle_turns();
   scrubber_.on_tick();
   reporter_.on_tick();
+  segment_refill_.on_tick();
   segments_.sweep([this](const std::string& run) {
     const Replica* replica = replicas_.find(run);
     return replica && ready(replica) ? replica->state().committed() : Mark();
@@ -279,7 +284,10 @@ void Store::on_gossip(const net::Address& from, const Gossip& gossip, bool is_pa
 void Store::merge(const Gossip& gossip, Membership::Holdings holdings, bool is_page) {
   const uint32_t peer = gossip.index();
   const bool confirms = holdings == Membership::Holdings::kConfirming;
-  if (confirms) lost_disks_.on_confirmation(gossip);
+  if (confirms) {
+    lost_disks_.on_confirmation(gossip);
+    segment_refill_.begin(peer, gossip.has_segments());
+  }
   if (!is_page) {  // The peer lacks any run that it does not list.
     for (const auto& [run, replica] : replicas_.all()) {
       if (confirms) replica->stop_awaiting(peer);
@@ -329,6 +337,11 @@ void Store::look_for_loss() {
     replica->advance();
     if (replica->may_lack_records()) replicas_.note_change(*replica);
   }
+}
+
+void Store::describe(Gossip& gossip) const {
+  lost_disks_.describe(gossip);
+  gossip.set_has_segments(!segments_.is_empty());
 }
 
 void Store::add_run(const Replica& replica, Gossip& gossip) const {
@@ -388,6 +401,7 @@ std::string Store::problem() const {
     return fmt::format("{}a sound copy of record {} of run {}", kAwaitsPeers,
                        run->state().committed().records(), run->name());
   }
+  if (!segment_refill_.done()) return fmt::format("{}its peers' segments", kAwaitsPeers);
   if (has_told_of_loss_) return kLostDisks;
   if (const Replica* run = first(Replicas::kLackingRecords)) {
     return fmt::format(

@@ -12,7 +12,7 @@
 #include "store/membership.h"
 #include "store/reporter.h"
 #include "store/scrubber.h"
-#include "store/segment_shelf.h"
+#include "store/segment_refill.h"
 #include "store/watches.h"
 
 namespace laggard::store {
@@ -51,7 +51,7 @@ class Store : public net::Node, Replica::Owner, Membership::Owner, Reporter::Own
   void on_touched(Replica& replica) override { replicas_.refile(replica); }
   void on_written(Replica& replica) override;
   bool has_idle_turn() const override;
-  void add_lost_disks(Gossip& gossip) const override { lost_disks_.describe(gossip); }
+  void describe(Gossip& gossip) const override;
   void add_run(const Replica& replica, Gossip& gossip) const override;
   void on_joined() override;
   Report health() const override;
@@ -86,6 +86,7 @@ class Store : public net::Node, Replica::Owner, Membership::Owner, Reporter::Own
   Reporter reporter_;
   Watches watches_;
   SegmentShelf segments_;
+  SegmentRefill segment_refill_;
 
   uint64_t status_sequence_ = 0;
   std::deque<QueuedRead> reads_;

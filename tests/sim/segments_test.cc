@@ -64,6 +64,24 @@ TEST(Segment, OutlastsTheLossOfEachStoresDiskInTurn) {
   EXPECT_EQ(run.finish().saved_steps, run.scenario.steps);
 }
 
+TEST(Segment, DoesSoWhileNoAggregatorRuns) {
+  NamedRun run(0, host_far_ahead());
+  ASSERT_TRUE(run.run_until_gone(1));
+  for (Machine* aggregator : run.deployment.aggregators) aggregator->crash(30s);
+  for (uint32_t index = 0; index < store::kStores; ++index) {
+    Machine& store = *run.deployment.stores[index];
+    run.deployment.wounded = index;
+    store.crash(1s);
+    store.disk->restore({});
+    ASSERT_TRUE(run.world.run_until(run.world.now() + 10s, [&] {
+      return store.node() && run.deployment.store(index)->serving();
+    }));
+    run.deployment.wounded.reset();
+    EXPECT_EQ(stores_with_segments(run.deployment), 3);
+  }
+  EXPECT_EQ(run.finish().saved_steps, run.scenario.steps);
+}
+
 // The agent and the aggregators have only the first addresses.
 TEST(Segment, GoesToTheSuccessorsOfReplacedStores) {
   Scenario scenario = host_far_ahead();
