@@ -74,6 +74,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [site-differences](site-differences.md): What differs among launchers and file systems.
 - [launchers-words](launchers-words.md): srun is asked where the program begins, and hosts go in files.
 - [attempts-and-helpers](attempts-and-helpers.md): Launches whose variables are the same are told apart.
+- [stand-in-coordinator](stand-in-coordinator.md): Later launches get their roles when all of `run` has died.
 - [one-launch-a-run](one-launch-a-run.md): A second launch is kept out of a trace.
 - [identities](identities.md): Nothing is recognised, reused or deleted by its name.
 - [portable-builds](portable-builds.md): One tarball serves the machines that sites run.

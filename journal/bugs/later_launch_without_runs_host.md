@@ -1,4 +1,4 @@
-# If all `run` processes die and their host is not the job's, later launches are traced only as far as their rings hold
+# If all `run` processes died and their host was not the job's, later launches were traced only as far as their rings held
 
 **Found by** A reading of the first round of fixes.
 
@@ -7,10 +7,10 @@
 **Cause** Only a supervisor on `run`'s host can [start a new coordinator](later_launch_elsewhere_after_run_has_died.md),
 since no other host can listen at the address that all dial.
 
-**Still open** A supervisor on that host too was tried, by a `--host-launcher` that includes it. The launch is then
+**What failed** A supervisor on that host too was tried, by a `--host-launcher` that includes it. The launch is then
 saved whole. But that host, which is usually a login node, took a store and an aggregator. And the supervisor is only
 one more process there: when all of the tracer's on that host were killed, as at a logout, 555 steps were saved again.
-A coordinator that moves to another host would need an election among the hosts, and copies of its notes. That was not
-tried.
 
-**Test** `later_launch_without_runs_host.py`, which is expected to fail.
+**Fix** One host watches for their death, and then keeps [a stand-in](../stand-in-coordinator.md) running.
+
+**Test** `later_launch_without_runs_host.py` and `stand_in_serves_later_launches.py`, which failed before, and `launches_test.cc`.

@@ -64,7 +64,8 @@ void prepare_in_place_of(pid_t parent, const std::function<TracerOptions()>& wis
   }
   const ReadyTracer ready = preparation.take();
   CoordinatorChild::keep_in_parents_place(
-      std::bind_front(coordinate, ready.options, ready.prepared), job);
+      std::bind_front(coordinate, ready.options, ready.prepared),
+      {.application = job.application, .lifeline = ready.options.lifeline});
 }
 
 class Application {
@@ -172,7 +173,9 @@ class Application {
 
   void start_coordinator() {
     coordinator_.emplace(std::bind_front(coordinate, ready_->options, ready_->prepared),
-                         JobSoFar{.application = identity_, .terminated = is_terminated_},
+                         JobSoFar{.application = identity_,
+                                  .lifeline = ready_->options.lifeline,
+                                  .terminated = is_terminated_},
                          notes_file_->path());
   }
 

@@ -31,7 +31,10 @@ constexpr auto kStandbyWaits = 1s;
 }  // namespace
 
 CoordinatorChild::CoordinatorChild(Coordinate coordinate, JobSoFar job, std::filesystem::path notes)
-    : coordinate_(std::move(coordinate)), job_(job), notes_(std::move(notes)) {
+    : coordinate_(std::move(coordinate)),
+      job_(std::move(job)),
+      notes_(std::move(notes)),
+      lifeline_(job_.lifeline) {
   start();
   keep_standby();
 }
@@ -103,6 +106,7 @@ void CoordinatorChild::keep_standby() {
   if (standby_ && !standby_->poll()) return;
   try {
     const auto stand_by = [this, parent = getpid()] {
+      const Lifeline lifeline(job_.lifeline);
       outlive(parent);
       keep_in_parents_place(coordinate_, job_);
     };

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "launch/coordinator_process.h"
+#include "launch/process/lifeline.h"
 
 namespace laggard::launch {
 
@@ -48,6 +49,7 @@ class CoordinatorChild {
   const Coordinate coordinate_;
   JobSoFar job_;
   const std::filesystem::path notes_;
+  const Lifeline lifeline_;
   std::optional<Process> process_;
   std::optional<Process> standby_;
   int messages_ = -1;  // While it lives.

@@ -9,11 +9,13 @@
 
 #include "analysis/report/report.h"
 #include "format/file.h"
+#include "format/record.h"
 #include "launch/end_watch.h"
 #include "launch/host/host_platform.h"
 #include "launch/kept_rows.h"
 #include "launch/launch_notes.h"
 #include "launch/process/console.h"
+#include "launch/process/lifeline.h"
 #include "launch/process/signals.h"
 #include "launch/protocol/coordinator.h"
 #include "launch/site/launchers.h"
@@ -62,10 +64,11 @@ wire::Job note_job(const TracerOptions& options, const Prepared& prepared,
   job.set_launched(options.host_launcher.empty() ? 1 : 0);
   job.set_advice_on_unheard_ranks(options.advice_on_unheard_ranks);
   for (const auto& [name, value] : environment())
-    job.add_environment(fmt::format("{}={}", name, value));
+    job.add_environment(format::checksum(fmt::format("{}={}", name, value)));
   job.set_pid_namespace(application.pid_namespace);
   job.set_start_ticks(application.start_ticks);
   job.set_pid(application.pid);
+  job.set_lifeline(options.lifeline);
   notes.add(note);
   return job;
 }
@@ -319,6 +322,7 @@ bool JobSoFar::application_has_ended() const {
 void coordinate(const TracerOptions& options, const Prepared& prepared, const JobSoFar& job) {
   spdlog::set_level(spdlog::level::off);
   ignore_other_signals();
+  const Lifeline lifeline(options.lifeline);
   LaunchNotes notes(kNotesOfChild);
   std::optional<CoordinatorProcess> process;
   try {

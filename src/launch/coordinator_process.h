@@ -21,12 +21,14 @@ struct TracerOptions {
   std::function<HostLauncher(const Arguments& hosts)> launcher_for;
   // They take the place of a `host_launcher` that reaches no host.
   std::vector<HostLauncher> launchers_of_parts;
+  net::Address lifeline;  // Empty for this host alone.
   std::string advice_on_unheard_ranks;
 };
 
 // How the job stands when a coordinator starts.
 struct JobSoFar {
-  ProcessId application;  // The user's command.
+  ProcessId application;       // The user's command.
+  net::Address lifeline = {};  // For each process that could start a coordinator to hold.
   bool terminated = false;
   bool had_coordinator = false;
 

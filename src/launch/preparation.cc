@@ -29,6 +29,11 @@ void choose_hosts(Launcher launcher, const Arguments& command, ReadyTracer& read
   ready.port.emplace(alone ? kLoopback : listening_on(tracer.host.interface).ip_address,
                      PortRange::parse(tracer.host.ports));
   tracer.host.coordinator = ready.port->address();
+  if (!alone) {
+    ready.lifelines_port.emplace(net::split_address(tracer.host.coordinator).host,
+                                 PortRange::parse(tracer.host.ports));
+    tracer.lifeline = ready.lifelines_port->address();
+  }
   tracer.advice_on_unheard_ranks = advice_on_unheard_ranks(launcher, !alone);
 }
 

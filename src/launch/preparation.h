@@ -18,6 +18,7 @@ struct ReadyTracer {
   TracerOptions options;
   std::optional<ReservedPort> port;  // The coordinator's, which outlasts it.
   Prepared prepared;
+  std::optional<ReservedPort> lifelines_port = {};
 };
 
 class Preparation {

@@ -1,5 +1,6 @@
 #include "launch/successor.h"
 
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -9,10 +10,12 @@
 #include "launch/end_watch.h"
 #include "launch/host/host_platform.h"
 #include "launch/process/console.h"
+#include "launch/process/lifeline.h"
 
 namespace laggard::launch {
 
 CoordinatorOptions coordinator_options(const wire::Job& job, LaunchNotes& notes) {
+  const bool has_heir = !job.lifeline().empty() && !job.first().is_of_stand_in();
   return {.address = job.address(),
           .first = job.first(),
           .stores = {job.stores().begin(), job.stores().end()},
@@ -23,6 +26,7 @@ CoordinatorOptions coordinator_options(const wire::Job& job, LaunchNotes& notes)
           .process = getpid(),
           .advice_on_unheard_ranks = job.advice_on_unheard_ranks(),
           .environment = {job.environment().begin(), job.environment().end()},
+          .bequest = has_heir ? std::optional(job) : std::nullopt,
           .remember = std::bind_front(&LaunchNotes::add, &notes),
           .recalled = notes.latest()};
 }
@@ -33,6 +37,10 @@ void succeed_coordinator(const std::filesystem::path& notes_file) {
   if (!notes.take_over()) _exit(0);
   const wire::Job job = notes.job();
   const JobSoFar so_far = {.application = {job.pid_namespace(), job.start_ticks(), job.pid()}};
+  const bool stands_in = job.first().is_of_stand_in();
+  // A stand-in cannot see the application, so it lasts as long as the heir's supervisor.
+  if (stands_in) prctl(PR_SET_PDEATHSIG, SIGKILL);
+  const Lifeline lifeline(stands_in ? "" : job.lifeline());
   SignalCatcher signals;
   const std::string secret = net::read_secret_file(job.first().secret_file());
   net::EventLoop loop(HostPlatform::loop_options(secret, job.address()));
@@ -43,7 +51,7 @@ void succeed_coordinator(const std::filesystem::path& notes_file) {
   const auto chores = [&] {
     if (std::ranges::count(signals.take(), SIGTERM) > 0) coordinator.on_stop_request();
     end_watch.tend(coordinator);
-    if (so_far.application_has_ended()) coordinator.on_application_end();
+    if (!stands_in && so_far.application_has_ended()) coordinator.on_application_end();
   };
   platform.drive(coordinator, signals, chores, [&] { return coordinator.over(); });
   loop.run_until(

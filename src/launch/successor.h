@@ -1,5 +1,6 @@
 // A coordinator that a host starts once every process of `laggard run` has died. It needs nothing
-// but the job's notes, which the supervisor on that host has kept open. Main thread only.
+// but the job's notes, which the supervisor on that host has kept open. On any other host it is a
+// stand-in, whose notes come from the heir and hold no launch. Main thread only.
 #pragma once
 
 #include <filesystem>

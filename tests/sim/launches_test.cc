@@ -102,7 +102,7 @@ struct BareHost final : launch::Platform {
 
 class Script {
  public:
-  explicit Script(uint64_t seed) : world(seed, false) {
+  explicit Script(uint64_t seed, bool has_heir = false) : world(seed, false) {
     for (uint32_t index = 0; index < kHosts; ++index) {
       BareHost& host = hosts[index];
       host.name = host.called = fmt::format("host{}", index);
@@ -116,11 +116,12 @@ class Script {
       host.machine->restarts_after_exit = false;
       host.machine->crash(world.random.spread(10ms, 1s));
     }
-    coordinator = &world.add(kCoordinator, launch::kHostTick, [this](Machine& machine) {
+    coordinator = &world.add(kCoordinator, launch::kHostTick, [this, has_heir](Machine& machine) {
       launch::CoordinatorOptions options;
       options.address = kCoordinator;
       options.first.set_run("tide");
       options.tile_ranks = 1;
+      if (has_heir) *options.bequest.emplace().mutable_first() = options.first;
       options.remember = [this](const wire::LaunchNote& note) { notes_[note.number()] = note; };
       for (const auto& [number, note] : notes_) options.recalled.push_back(note);
       return std::make_unique<launch::Coordinator>(machine, head_, options);
@@ -130,6 +131,24 @@ class Script {
   }
 
   void wait(Time time) { world.run_until(world.now() + time); }
+
+  // As the one heir does when it finds the lifeline cut.
+  Machine& start_stand_in() {
+    const auto is_heir = [](const BareHost& host) { return host.memory.succession().has_job(); };
+    EXPECT_EQ(std::ranges::count_if(hosts, is_heir), 1);
+    BareHost& heir = *std::ranges::find_if(hosts, is_heir);
+    const wire::Job job = heir.memory.succession().job();
+    head_.machine = &world.add(job.address(), launch::kHostTick, [=, this, &heir](Machine& own) {
+      launch::CoordinatorOptions options;
+      options.address = job.address();
+      options.first = job.first();
+      options.tile_ranks = 1;
+      static_cast<launch::HostNode*>(heir.machine->node())->follow_stand_in();
+      return std::make_unique<launch::Coordinator>(own, head_, options);
+    });
+    head_.machine->start();
+    return *head_.machine;
+  }
 
   // Nothing but its size tells it from the others. Each rank starts within `skew`, unless it is
   // `absent`, and all end together `length` after that.
@@ -357,6 +376,51 @@ TEST(HostNode, RescuesEachLaunchThatComesAfterTheCoordinator) {
   const std::vector<std::string>& rescued = script.hosts[0].rescued;
   ASSERT_EQ(rescued.size(), 2U);
   EXPECT_NE(rescued[0], rescued[1]);
+  EXPECT_EQ(script.hosts_alive(), 0U);
+}
+
+// Launches overlap, so that some hosts are calm when the coordinator dies.
+TEST(StandIn, GivesEachLaterLaunchItsRolesAndItsNumber) {
+  spdlog::set_level(spdlog::level::off);
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    Script script(seed, /*has_heir=*/true);
+    Random& random = script.world.random;
+    script.wait(5s);
+    const uint32_t first_without = random.between(1, 3);
+    Machine* current = script.coordinator;
+    for (uint32_t number = 1; number <= kLaunches; ++number) {
+      if (number == first_without) {
+        script.coordinator->crash(1000h);
+        script.wait(random.spread(10ms, 30s));
+        current = &script.start_stand_in();
+      } else if (random.one_in(3)) {
+        current->crash(10ms);
+      }
+      script.launch(3, random.below(kHosts), 0s, random.spread(20ms, 60s));
+      script.close_folders();
+      script.wait(10s);
+    }
+    script.wait(1min);
+    for (const BareHost& host : script.hosts) {
+      EXPECT_TRUE(host.rescued.empty()) << "seed " << seed;
+      ASSERT_EQ(host.memory.owners_size(), std::ssize(host.folders)) << "seed " << seed;
+      for (size_t set = 0; set < host.folders.size(); ++set)
+        EXPECT_EQ(host.memory.owners(set), host.folders[set].ranks[0].launch) << "seed " << seed;
+    }
+  }
+}
+
+// It cannot tell when the application ends, so the hosts must go as they do without it.
+TEST(StandIn, KeepsNoLaunchOpenAndNoHostWaiting) {
+  spdlog::set_level(spdlog::level::off);
+  Script script(0, /*has_heir=*/true);
+  script.wait(5s);
+  script.coordinator->crash(1000h);
+  script.start_stand_in();
+  script.launch(3, 0, 0s, 1s, /*absent=*/2);
+  script.wait(launch::kEndsWithoutCoordinator + 20s);
+  EXPECT_TRUE(script.hosts[0].memory.launches().at(0).assignment().ending());
+  script.wait(launch::kLeaveAlone);
   EXPECT_EQ(script.hosts_alive(), 0U);
 }
 

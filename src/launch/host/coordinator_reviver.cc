@@ -26,10 +26,10 @@ void CoordinatorReviver::open_notes(int64_t process) {
   const std::filesystem::path output = fmt::format("/proc/{}/fd/1", process);
   std::error_code elsewhere;
   if (!read_symlink(output, elsewhere).string().starts_with("/memfd:laggard")) return;
-  if (!notes_.emplace(open(output.c_str(), O_RDONLY | O_CLOEXEC)).is_open() ||
-      LaunchNotes(notes_path()).job().address() != options_.coordinator) {
-    notes_.reset();
-  }
+  const bool is_open = notes_.emplace(open(output.c_str(), O_RDONLY | O_CLOEXEC)).is_open();
+  const wire::Job job = is_open ? LaunchNotes(notes_path()).job() : wire::Job();
+  if (job.address() != options_.coordinator) return notes_.reset();
+  lifeline_.emplace(job.lifeline());
 }
 
 void CoordinatorReviver::tend(int64_t process, bool is_wanted) {

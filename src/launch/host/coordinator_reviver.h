@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "launch/host/host.h"
+#include "launch/process/lifeline.h"
 #include "launch/process/process.h"
 #include "recorder/library/descriptor.h"
 
@@ -30,6 +31,7 @@ class CoordinatorReviver {
   const std::filesystem::path log_;
   int64_t tried_ = 0;
   std::optional<Descriptor> notes_;
+  std::optional<Lifeline> lifeline_;  // With the notes.
   std::optional<Process> successor_;
   std::chrono::steady_clock::time_point next_start_;
 };

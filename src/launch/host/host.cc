@@ -11,6 +11,7 @@
 
 #include "launch/host/coordinator_reviver.h"
 #include "launch/host/host_platform.h"
+#include "launch/host/stand_in_keeper.h"
 #include "launch/process/console.h"
 #include "launch/process/signals.h"
 #include "launch/protocol/host_node.h"
@@ -67,6 +68,7 @@ constexpr int kLauncherStops = SIGQUIT;
   const auto log = platform.writer().log_for(options.logs / fmt::format("host-{}.log", name));
   dup2(open(log.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC), STDERR_FILENO);
   CoordinatorReviver reviver(options, log);
+  StandInKeeper stand_in(options, log);
   HostNode node(loop, platform,
                 {name, loop.listening_address(), options.coordinator, rings.machine()},
                 launched_count(), memory);
@@ -80,6 +82,7 @@ constexpr int kLauncherStops = SIGQUIT;
       if (number == kLauncherStops) node.on_launcher_stop();
     }
     reviver.tend(node.coordinators_process(), node.wants_coordinator());
+    stand_in.tend(node);
     if (getppid() == guard || (new_guard && !new_guard->poll())) return;
     HostOptions again = options;
     again.secret_file = "/dev/stdin";

@@ -86,11 +86,12 @@ void Coordinator::take_hello(const net::Address& from, wire::Hello hello) {
   for (int index = 0; index < host.hello.ring_sets_size(); ++index) {
     if (host.owners[index] != 0) count_rings(name, index);
   }
+  hear_of_succession(host.hello);
   welcome(name);
 }
 
 bool Coordinator::is_traceable(uint32_t number) const {
-  return number == 1 || options_.aggregators.empty();
+  return !launches_[number - 1].is_foreign && (number == 1 || options_.aggregators.empty());
 }
 
 void Coordinator::welcome(const std::string& name, bool wants_hello) {
@@ -117,6 +118,10 @@ void Coordinator::welcome(const std::string& name, bool wants_hello) {
   if (host.hello.known().empty()) *welcome.mutable_first() = options_.first;
   welcome.set_clock_ns(host.hello.clock_ns());
   welcome.set_process(options_.process);
+  welcome.set_is_of_stand_in(stands_in());
+  welcome.set_stand_in(stand_in_);
+  if (options_.bequest && name == heir_ && stand_in_.empty())
+    *welcome.mutable_bequest() = *options_.bequest;
   welcome.set_hosts(hosts_.size());
   welcome.set_application_ended(application_ended_at_.has_value());
   welcome.set_over(over_);
@@ -194,6 +199,7 @@ void Coordinator::on_tick() {
   if (doubted_since_ && io_.now() - *doubted_since_ >= kGraceAfterSigterm)
     on_word_of_job(most_were_warned(*doubted_since_));
   if (terminated_at_ && io_.now() - *terminated_at_ >= kGraceAfterSigterm) on_application_end();
+  appoint_heir();
   if (has_news_) {
     has_news_ = !place_strays();
     has_news_ |= !find_mixed_launches();
@@ -257,6 +263,7 @@ void Coordinator::tend(uint32_t number) {
 net::Time Coordinator::idle_until() const {
   net::Time until = net::kNoDeadline;
   for (const Launch& launch : launches_) {
+    if (launch.is_foreign) continue;
     if (!launch.supervisor) return net::kAtOnce;
     if (!launch.supervisor->finished()) until = std::min(until, launch.supervisor->idle_until());
   }
@@ -287,6 +294,9 @@ void Coordinator::advance() {
 bool Coordinator::hosts_have_joined() const {
   const net::Time quiet = io_.now() - joined_at_;
   if (hosts_.empty()) return quiet >= kFirstHostJoins;
+  // A stand-in hears nothing from the hosts of a launch that is calm.
+  if (stands_in())
+    return has_heard_heir_ && (quiet >= kUncountedHostsJoin || hosts_.size() == launched_);
   if (launched_ == 0) return quiet >= kUncountedHostsJoin;
   return hosts_.size() >= launched_ || quiet >= kCountedHostsJoin;
 }

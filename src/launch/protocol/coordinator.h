@@ -32,8 +32,10 @@ struct CoordinatorOptions {
   uint32_t fan_in = kHostFanIn;
   uint32_t least_resting_ranks = tree::RunSettings{}.least_resting_ranks;
   std::string advice_on_unheard_ranks;
-  // As "VARIABLE=value", what the application's command starts with. None of it names a launch.
-  std::set<std::string> environment;
+  // The checksum of each "VARIABLE=value" that the application's command starts with. None of them
+  // names a launch. The heir gets these, and must not get the user's secrets.
+  std::set<uint64_t> environment;
+  std::optional<wire::Job> bequest;  // For the heir, if there is to be one.
   // Gets a launch's note whenever that changes, before any host hears of the launch.
   std::function<void(const wire::LaunchNote&)> remember = [](const wire::LaunchNote&) {};
   // The latest note of each launch that earlier coordinators knew, in order.
@@ -96,6 +98,7 @@ class Coordinator final : public net::Node {
     wire::Launch outline;  // Its supervisor's launch as of the last note, without the aggregators.
     Warnings warnings;
     bool may_be_mixed = false;
+    bool is_foreign = false;  // A stand-in knows only that an earlier coordinator gave its number.
     std::optional<std::pair<uint32_t, uint64_t>> remembered;  // Its rings and its digest then.
   };
 
@@ -144,6 +147,12 @@ class Coordinator final : public net::Node {
   wire::Place place_on(const Launch& launch, const std::string& name,
                        const net::Address& address) const;
 
+  // In coordinator_heir.cc.
+  bool stands_in() const { return options_.first.is_of_stand_in(); }
+  void appoint_heir();
+  void hear_of_succession(const wire::Hello& hello);
+  void pass_over(uint32_t number);
+
   // In coordinator_launches.cc.
   void count_rings(const std::string& name, uint32_t index);
   std::vector<Stray> strays() const;
@@ -179,6 +188,9 @@ class Coordinator final : public net::Node {
   std::optional<net::Time> warned_at_;
   std::optional<net::Time> doubted_since_;
   net::Time next_warning_at_ = net::Time::min();
+  std::string heir_;             // The host that it has asked to be that.
+  net::Address stand_in_;        // As some host has said.
+  bool has_heard_heir_ = false;  // Only then can a stand-in know which numbers have been given.
   bool over_ = false;
 };
 

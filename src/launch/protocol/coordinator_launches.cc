@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "format/record.h"
 #include "launch/protocol/coordinator.h"
 #include "model/limits.h"
 
@@ -47,6 +48,7 @@ std::vector<Coordinator::Stray> Coordinator::strays() const {
     for (int index = 0; index < host.hello.ring_sets_size(); ++index) {
       const wire::RingSet& set = host.hello.ring_sets(index);
       if (host.owners[index] != 0 || set.ranks() == 0 || set.ranks() > kMaxRanks) continue;
+      if (stands_in() && set.is_settled()) continue;
       began_at = std::max(began_at, host.ours(set.began_ns()));
       found.push_back({began_at, name, static_cast<uint32_t>(index)});
     }
@@ -78,7 +80,7 @@ bool Coordinator::place_strays() {
 }
 
 bool Coordinator::is_named(const wire::RingSet& set) const {
-  return !set.name().empty() && !options_.environment.contains(set.name());
+  return !set.name().empty() && !options_.environment.contains(format::checksum(set.name()));
 }
 
 // Two launches may have the same name and size, but the first has all its rings before the second.

@@ -18,7 +18,10 @@ HostNode::HostNode(net::Io& io, Platform& platform, Identity self, uint32_t laun
       launched_(launched),
       owners_(memory.owners().begin(), memory.owners().end()),
       first_(memory.first()),
-      welcomed_at_(io.now()) {
+      welcomed_at_(io.now()),
+      needed_at_(io.now()),
+      succession_(memory.succession()) {
+  if (follows_stand_in()) self_.coordinator = succession_.stand_in();
   if (!memory.host().empty()) self_.host = memory.host();
   for (const wire::Launch& launch : memory.launches()) join(launch);
   remember();
@@ -43,7 +46,9 @@ void HostNode::take_welcome(const wire::Welcome& welcome) {
     remembered_.clear();
     return on_tick();
   }
+  take_succession(welcome);
   welcomed_at_ = io_.now();
+  if (!follows_stand_in()) needed_at_ = welcomed_at_;
   hello_interval_ = hello_interval(welcome.hosts());
   hello_is_answered_ |= welcome.clock_ns() == hello_at_.count();
   bool news = !welcome.launches().empty() || (welcome.application_ended() && !application_ended_);
@@ -66,6 +71,27 @@ void HostNode::take_welcome(const wire::Welcome& welcome) {
   if (news || welcome.wants_hello()) on_tick();
 }
 
+void HostNode::take_succession(const wire::Welcome& welcome) {
+  if (welcome.is_of_stand_in() && !follows_stand_in()) follow_stand_in();
+  if (follows_stand_in()) return;
+  if (!welcome.stand_in().empty() && welcome.stand_in() != succession_.stand_in()) {
+    succession_.Clear();
+    succession_.set_stand_in(welcome.stand_in());
+  } else if (welcome.has_bequest() && succession_.stand_in().empty()) {
+    succession_.set_stand_in(platform_.reserve_address());
+    if (succession_.stand_in().empty()) return;
+    wire::Job& job = *succession_.mutable_job() = welcome.bequest();
+    job.set_address(succession_.stand_in());
+    job.mutable_first()->set_is_of_stand_in(true);
+  }
+}
+
+void HostNode::follow_stand_in() {
+  succession_.set_has_begun(true);
+  self_.coordinator = succession_.stand_in();
+  last_hello_.clear();
+}
+
 void HostNode::join(const wire::Launch& launch) {
   if (!is_well_formed(launch.assignment())) return;
   const auto [found, is_new] =
@@ -75,12 +101,13 @@ void HostNode::join(const wire::Launch& launch) {
 
 void HostNode::on_tick() {
   if (hello_is_answered_) welcomed_at_ = io_.now();  // Its silence counts only from a question.
+  if (!follows_stand_in()) needed_at_ = welcomed_at_;
   const bool was_calm = idle_until() != net::kAtOnce;
   const std::vector<wire::RingSet> rings = platform_.look_at_rings();
   for (auto& [number, supervisor] : supervisors_) {
     Circumstances circumstances;
     circumstances.terminated_at = terminated_at_;
-    circumstances.welcomed_at = welcomed_at_;
+    circumstances.welcomed_at = needed_at_;
     const size_t set = std::ranges::find(owners_, number) - owners_.begin();
     if (set < std::min(owners_.size(), rings.size())) {
       circumstances.ring_set = set;
@@ -109,7 +136,11 @@ void HostNode::rescue_orphans(const std::vector<wire::RingSet>& rings) {
     ++number;
     wants_coordinator_ |= set.running() && !terminated_at_ && io_.now() - welcomed_at_ >= kMissed &&
                           io_.now() - net::Time(set.began_ns()) >= kRollCall;
-    const bool is_due = !set.running() && io_.now() - welcomed_at_ >= kKeepRows;
+    // A stand-in may be there by now, and has to be asked first.
+    const net::Time asked_at = succession_.stand_in().empty() || terminated_at_
+                                   ? welcomed_at_
+                                   : std::max(welcomed_at_, net::Time(set.began_ns()));
+    const bool is_due = !set.running() && io_.now() - asked_at >= kKeepRows;
     has_orphans_ |=
         !(orphans_.contains(index) && orphans_[index]) && !(set.running() && terminated_at_);
     if (!is_due || !orphans_.try_emplace(index, false).second) continue;
@@ -167,6 +198,7 @@ void HostNode::say_hello(const std::vector<wire::RingSet>& rings, bool is_calm) 
     if (supervisor.has_kept_rows()) hello.add_kept(number);
   }
   if (terminated_at_) hello.set_terminated_ns(terminated_at_->count());
+  hello.set_is_heir(succession_.has_job());
   hello.set_is_final(application_ended_);
   hello.set_complaint(platform_.complaint());
   std::string bytes = message.SerializeAsString();
@@ -179,17 +211,25 @@ void HostNode::say_hello(const std::vector<wire::RingSet>& rings, bool is_calm) 
   last_hello_ = std::move(bytes);
   hello_is_answered_ = false;
   hello_at_ = io_.now();
-  // These change all the time, and are no reason for a hello.
+  // These are no reason for a hello.
   hello.set_clock_ns(hello_at_.count());
+  hello.set_stand_in(succession_.stand_in());
   for (int set = 0; set < hello.ring_sets_size(); ++set) {
     hello.mutable_ring_sets(set)->set_alive_ns(rings[set].alive_ns());
+    const bool has_owner = std::cmp_less(set, owners_.size()) && owners_[set] != 0;
+    hello.mutable_ring_sets(set)->set_is_settled(has_owner || orphans_.contains(set));
   }
   post(io_, self_.coordinator, message);
+  // A stand-in answers only if the coordinator is dead for good.
+  if (!follows_stand_in() && !succession_.stand_in().empty() &&
+      io_.now() - welcomed_at_ >= kUnanswered)
+    post(io_, succession_.stand_in(), message);
 }
 
 void HostNode::remember() {
   std::vector<uint64_t> state(owners_.begin(), owners_.end());
   state.push_back(first_.run().size());
+  state.push_back(format::checksum(succession_.stand_in()) + succession_.has_begun());
   for (const auto& [number, supervisor] : supervisors_)
     state.push_back(supervisor.digest() + supervisor.finished());
   if (std::exchange(remembered_, state) == state) return;
@@ -197,6 +237,7 @@ void HostNode::remember() {
   memory.set_supervisor(self_.address);
   memory.set_host(self_.host);
   *memory.mutable_first() = first_;
+  *memory.mutable_succession() = succession_;
   memory.mutable_owners()->Assign(owners_.begin(), owners_.end());
   for (const auto& [number, supervisor] : supervisors_) {
     *memory.add_launches() = supervisor.launch();
@@ -218,7 +259,7 @@ bool HostNode::done() const {
   const auto is_finished = [](const auto& entry) { return entry.second.finished(); };
   if (!std::ranges::all_of(supervisors_, is_finished)) return false;
   const net::Time patience = terminated_at_ || launcher_stopped_at_ ? kMissed : kLeaveAlone;
-  return over_ || (!has_orphans_ && io_.now() - welcomed_at_ >= patience);
+  return over_ || (!has_orphans_ && io_.now() - needed_at_ >= patience);
 }
 
 }  // namespace laggard::launch

@@ -35,8 +35,17 @@ class HostNode final : public net::Node {
   // other hosts.
   bool wants_coordinator() const { return wants_coordinator_; }
 
+  // What a stand-in for the coordinator needs. Null unless this host is the heir.
+  const wire::Job* inherited_job() const {
+    return succession_.has_job() ? &succession_.job() : nullptr;
+  }
+  bool follows_stand_in() const { return succession_.has_begun(); }
+  // No coordinator can come again, and a stand-in has started.
+  void follow_stand_in();
+
  private:
   void take_welcome(const wire::Welcome& welcome);
+  void take_succession(const wire::Welcome& welcome);
   void join(const wire::Launch& launch);
   void rescue_orphans(const std::vector<wire::RingSet>& rings);
   void say_hello(const std::vector<wire::RingSet>& rings, bool is_calm);
@@ -61,7 +70,11 @@ class HostNode final : public net::Node {
   bool hello_is_answered_ = false;
   int64_t roll_call_ns_ = 0;  // The latest that it has answered.
   net::Time hello_interval_ = kHostTick;
-  net::Time welcomed_at_;
+  net::Time welcomed_at_;  // By the coordinator or its stand-in.
+  // By the coordinator alone. A stand-in never learns of the job's end, so it keeps no host
+  // waiting.
+  net::Time needed_at_;
+  wire::Succession succession_;
   bool application_ended_ = false;
   int64_t coordinators_process_ = 0;
   bool wants_coordinator_ = false;

@@ -29,8 +29,10 @@ void Supervisor::notice_ending() {
   const std::optional<net::Time>& terminated_at = circumstances_.terminated_at;
   const bool is_hurried = terminated_at && !reports_.any(wire::UNWARNED) &&
                           (all_ended || (any_runs && now - *terminated_at >= kGraceAfterSigterm));
-  if (is_hurried || now - std::max(running_at_, coordinator_heard_at_) >= kEndsWithoutCoordinator)
-    end(is_hurried);
+  // A stand-in cannot tell when the application ends.
+  const net::Time alive_at =
+      launch_.is_of_stand_in() ? running_at_ : std::max(running_at_, coordinator_heard_at_);
+  if (is_hurried || now - alive_at >= kEndsWithoutCoordinator) end(is_hurried);
 }
 
 void Supervisor::end(bool is_hurried) {
