@@ -21,7 +21,8 @@ asked only on the way to an `--export` that would have to change, and only about
 Most commands ask nothing. The test gives Slurm 22.05 a plug-in with a new switch and a new option.
 
 The preloaded library had a second fault of this kind: it put our libraries into any `--export=ALL,LD_PRELOAD=...`, also
-among the program's arguments. Both now use one function.
+among the program's arguments. Both now use one function. `run` itself still puts them before any library that a word of
+its command assigns to `LD_PRELOAD`, wherever that word stands, since the program may be a wrapper such as `env`.
 
 Other launchers have no common answer to ask for. Two of their words are ever replaced: Open MPI's `--app`, and a host
 file that is a pipe. Neither is touched after an option whose value is a program on this host, since that option may be an

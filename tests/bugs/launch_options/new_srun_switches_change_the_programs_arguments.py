@@ -24,13 +24,14 @@ def scenario(site):
     site.start_slurm()
     version = sum(int(part) << shift for part, shift in zip(site.must("srun -V").split()[-1].split("."), (16, 8, 0)))
     site.must(f"cc -shared -fPIC -DVERSION={version} new.c -o new.so")
-    Path("rank").write_text('echo "$*|${LAGGARD_RINGS:+rings}" > saw')
+    Path("rank").write_text('#!/bin/sh\necho "$*|${LAGGARD_RINGS:+rings}" > saw')
+    Path("rank").chmod(0o755)
     cases = [("--exact", "--export out.csv")] if CONTROL else [
         ("--new-switch", "--export out.csv"), ("--new-value sh --export=NONE --new-sw", "--export=csv"),
         ("-n 1", "--export=ALL,LD_PRELOAD=")]
     wrong = []
     for options, arguments in cases:
-        Path("script").write_text(launch := f"srun {options} /bin/sh rank {arguments}")
+        Path("script").write_text(launch := f"srun {options} ./rank {arguments}")
         for command in launch, "sh script":
             site.must(f"rm -f saw; salloc -N1 $L run -- {command}")
             if (saw := Path("saw").read_text().strip()) != f"{arguments}|rings":
