@@ -30,6 +30,12 @@ std::optional<signalfd_siginfo> next_signal(int descriptor) {
   return signal;
 }
 
+bool is_pending(int number) {
+  sigset_t pending;
+  sigpending(&pending);
+  return sigismember(&pending, number) == 1;
+}
+
 // For a process that is about to stop, in case somebody continues or kills the command alone.
 void wake_parent_with(pid_t command) {
   for (;;) {
@@ -51,6 +57,7 @@ void SignalRelay::attach(Process& command, const Arguments& words) {
   attached_at_ = Clock::now();
   outside_.emplace(witness_program_, words, Witness::Place::kOutside);
   in_group_.emplace(witness_program_, words, Witness::Place::kInGroup);
+  has_unwitnessed_sigterm_ = is_pending(SIGTERM);
 }
 
 void SignalRelay::detach() {
@@ -112,12 +119,17 @@ std::vector<int> SignalRelay::tend() {
 }
 
 // A script may end its own helpers with `kill 0`, and go on. If it does so in a subshell, that may
-// be gone by now, which no batch system's daemon is.
+// be gone by now, which no batch system's daemon is. Then only the witness's word makes it an
+// outsider's, since taking it for the job's end would cost every later launch.
 bool SignalRelay::is_commands_own(const signalfd_siginfo& signal) {
+  const bool is_unwitnessed = std::exchange(has_unwitnessed_sigterm_, false);
   auto sender = static_cast<pid_t>(signal.ssi_pid);
   while (sender > 1 && sender != command_->id()) {
     const std::optional<ProcStat> status = read_proc_stat(sender);
-    if (!status) return kill(sender, 0) != 0 && errno == ESRCH && in_group_->has_had(signal);
+    if (!status) {
+      return kill(sender, 0) != 0 && errno == ESRCH &&
+             (is_unwitnessed || !in_group_->denies(SIGTERM));
+    }
     sender = status->parent;
   }
   return sender == command_->id();
@@ -194,9 +206,7 @@ void SignalRelay::stop_with_command() {
   };
   const int cause = stopped_by();
   if (cause == 0 || !(is_asked_to_stop_ || (command_has_terminal() && cause == SIGTSTP))) return;
-  sigset_t pending;
-  sigpending(&pending);
-  if (sigismember(&pending, SIGCONT) == 1) return;
+  if (is_pending(SIGCONT)) return;
   // It is raised before the last look, since a SIGCONT that comes after that undoes it.
   const int number = is_job_control_stop(cause) ? cause : SIGTSTP;
   try {

@@ -70,6 +70,7 @@ class SignalRelay {
   Clock::time_point attached_at_;
   bool is_asked_to_stop_ = false;
   bool is_interrupted_ = false;
+  bool has_unwitnessed_sigterm_ = false;  // It came before the witnesses had started.
 };
 
 }  // namespace laggard::launch

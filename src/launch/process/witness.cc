@@ -85,19 +85,30 @@ bool Witness::has_told_of(const signalfd_siginfo& signal) {
   return was_seen;
 }
 
-// One that does not answer is replaced.
 bool Witness::has_had(const signalfd_siginfo& signal) {
-  if (!process_) return has_told_of(signal);
+  ask();
+  return has_told_of(signal);
+}
+
+// Signals that wait for it together are one, with the first one's sender.
+bool Witness::denies(uint32_t number) {
+  const auto is_such = [&](const Seen& seen) { return seen.signal.ssi_signo == number; };
+  return ask() && std::ranges::none_of(seen_, is_such);
+}
+
+// One that does not answer is replaced.
+bool Witness::ask() {
+  if (!process_) return false;
   const Clock::time_point deadline = Clock::now() + kAnswers;
   send(line_->get(), "?", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
   for (bool is_late = false; !is_late && !process_->poll();) {
     is_late = Clock::now() >= deadline;
     pollfd line = {line_->get(), POLLIN, 0};
     poll(&line, 1, kSenderReachesAll.count());
-    if (hear()) return has_told_of(signal);
+    if (hear()) return true;
   }
   stop();
-  return has_told_of(signal);
+  return false;
 }
 
 }  // namespace laggard::launch

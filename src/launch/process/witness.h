@@ -33,6 +33,8 @@ class Witness {
   bool has_told_of(const signalfd_siginfo& signal);
   // The same once it has had time to, which it may not have had on a busy host.
   bool has_had(const signalfd_siginfo& signal);
+  // Whether it says in time that it has had none of that number, from any sender.
+  bool denies(uint32_t number);
   // Forgets the signals whose twins did not come by `now`, and starts it again if it has died.
   void tend(std::chrono::steady_clock::time_point now);
 
@@ -44,6 +46,7 @@ class Witness {
 
   void start();
   void stop();
+  bool ask();   // Returns whether it has answered in time.
   bool hear();  // Returns whether it has answered a question.
 
   const std::filesystem::path program_;
