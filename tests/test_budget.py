@@ -111,6 +111,9 @@ def test_noise_in_small_regions_costs_only_their_bound(laggard):
     laggard("replay", "in.npy", "--budget", "40kB", "--verify", "--out", "t.lag")
     windows = laggard.json("windows", "t.lag")
     assert len(windows) == 64 and all((window["region_error"] or 1) > 0.25 for window in windows)
+    [info] = laggard.json("info", "t.lag")
+    assert (info["region_error"] or np.inf) == max(window["region_error"] or np.inf for window in windows)
+    assert info["asked_region_error"] == 0.1 and "10% of each region's" not in laggard("info", "t.lag").stdout
 
 
 def test_quiet_regions_keep_their_bound_while_noisy_ones_give_way(laggard):

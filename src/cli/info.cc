@@ -42,8 +42,12 @@ std::string bounds_text(const query::Trace& trace) {
   const format::Header& header = trace.header();
   std::string text =
       fmt::format("within {:g}% of each window's maximum", header.window_error_ppm() / 1e4);
-  if (header.region_error_ppm() != 0) {
-    text += fmt::format(" and {:g}% of each region's", header.region_error_ppm() / 1e4);
+  if (const uint32_t held_ppm = query::held_region_ppm(trace); held_ppm != 0)
+    text += fmt::format(" and {:g}% of each region's", held_ppm / 1e4);
+  const query::StepCounts steps = query::count_steps(trace);
+  if (steps.loosened > 0 && steps.loosened < steps.saved) {
+    text += fmt::format(" ({:g}% of each region's in {})", header.region_error_ppm() / 1e4,
+                        count_text(steps.saved - steps.loosened, "step"));
   }
   return text + "; sums and the ten slowest are exact" +
          (trace.has_sampled_regions() ? ", except in sampled regions" : "");

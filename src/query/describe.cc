@@ -110,6 +110,15 @@ bool is_loosened(const Trace& trace, const Block& block) {
   return asked_ppm != 0 && (!kept_ppm || *kept_ppm > asked_ppm);
 }
 
+uint32_t held_region_ppm(const Trace& trace) {
+  uint32_t loosest_ppm = trace.header().region_error_ppm();
+  for (size_t index = 0; loosest_ppm != 0 && index < trace.block_count(); ++index) {
+    const std::optional<uint32_t> ppm = trace.block(index).shape.bounds.region_ppm;
+    loosest_ppm = ppm ? std::max(loosest_ppm, *ppm) : 0;
+  }
+  return loosest_ppm;
+}
+
 bool has_step_lists(const Trace& trace, const Window& window) {
   return window.steps.count == 1 || trace.block(window.block).shape.step_lists;
 }
@@ -167,7 +176,8 @@ Json describe_trace(const Trace& trace) {
       {"last_unix_ms",
        timed ? Json(trace.block(trace.block_count() - 1).times.back().end_unix_ms) : Json()},
       {"window_error", header.window_error_ppm() / 1e6},
-      {"region_error", share_or_null(header.region_error_ppm())},
+      {"region_error", share_or_null(held_region_ppm(trace))},
+      {"asked_region_error", share_or_null(header.region_error_ppm())},
       {"bytes", trace.stored_bytes()},
       {"budget_bytes", header.budget_bytes()},
       {"budget_exhausted", trace.exhausted()},

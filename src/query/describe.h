@@ -25,6 +25,9 @@ struct StepCounts {
 StepCounts count_steps(const Trace& trace);
 // Whether it has a looser bound for each region than was asked for.
 bool is_loosened(const Trace& trace, const Block& block);
+// The share of each region's maximum that bounds its error in every saved window, in millionths.
+// Zero if some have only the window's bound.
+uint32_t held_region_ppm(const Trace& trace);
 // Whether each step of a saved window has its own ten-slowest lists.
 bool has_step_lists(const Trace& trace, const Window& window);
 // Whether each of its steps has its own values of work, within the bounds.
