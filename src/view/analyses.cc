@@ -3,6 +3,10 @@
 #include <sys/resource.h>
 #include <nlohmann/json.hpp>
 
+#include <algorithm>
+#include <tuple>
+#include <type_traits>
+
 #include "analysis/diff/comparison.h"
 #include "analysis/report/report.h"
 #include "model/sequences.h"
@@ -15,11 +19,12 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kListedEpisodes = 50;
+// The server keeps them, in 24 MB. The mildest make way.
+constexpr size_t kMostStalls = 500'000;
 constexpr int kNiceness = 5;  // It gives way to pictures.
 
 // The worst few dozen of the whole run, as `laggard stragglers` ranks them.
-json describe_episodes(const query::Trace& trace, const query::Selection& selection) {
-  const analysis::Stragglers found = analysis::find_stragglers(trace, selection);
+json describe_episodes(const analysis::Stragglers& found) {
   json episodes = json::array();
   for (const analysis::Episode& episode : found.episodes) {
     if (episodes.size() == kListedEpisodes) break;
@@ -31,9 +36,23 @@ json describe_episodes(const query::Trace& trace, const query::Selection& select
                         {"excess_ns", episode.excess_ns()},
                         {"ns", episode.ns},
                         {"usual_ns", episode.usual_ns},
+                        {"elsewhere_ns", episode.elsewhere_ns},
                         {"exact", episode.exact}});
   }
   return {{"episodes", std::move(episodes)}, {"limits", analysis::describe_limits(found)}};
+}
+
+// A line of JSON, and then the stalls as they lie in memory, since JSON would take five times as
+// much of it. The analyst is the same build as its asker.
+std::string encoded_search(const query::Subject& subject) {
+  static_assert(std::is_trivially_copyable_v<analysis::Spell>);
+  analysis::Stragglers found = analysis::find_stragglers(subject.trace, subject.selection);
+  std::ranges::sort(found.spells, {}, [](const analysis::Spell& of) {
+    return std::tuple(-of.excess_ns(), of.steps.first, of.who());
+  });
+  return (describe_episodes(found).dump() + '\n')
+      .append(reinterpret_cast<const char*>(found.spells.data()),
+              std::min(found.spells.size(), kMostStalls) * sizeof(analysis::Spell));
 }
 
 json describe_diff(const query::Subject& a, const query::Subject& b) {
@@ -51,29 +70,42 @@ json describe_diff(const query::Subject& a, const query::Subject& b) {
           {"text", describe_verdict(comparison)},
           {"total_ns", comparison.total.ns},
           {"same_steps", comparison.step.has_value()},
-          {"regions", std::move(regions)}};
+          {"regions", std::move(regions)},
+          {"notes", to_document(comparison, 0).sections.back().lines}};
 }
 
-json answer(std::string_view question, std::span<const query::Subject> subjects) {
+std::string answer(std::string_view question, std::span<const query::Subject> subjects) {
   const query::Subject& first = subjects[0];
-  if (question == "diff") return describe_diff(first, subjects[1]);
-  if (question == "episodes") return describe_episodes(first.trace, first.selection);
-  return json(to_json(analysis::Report(first.trace, first.selection)));
+  if (question == "diff") return describe_diff(first, subjects[1]).dump();
+  if (question == "search") return encoded_search(first);
+  return json(to_json(analysis::Report(first.trace, first.selection))).dump();
+}
+
+// That path leads to this very build, even once its file has been replaced.
+std::string ask(std::string_view question, std::span<const query::Subject> subjects) {
+  return query::ask_analyst("/proc/self/exe", {"laggard", kAnalystCommand}, question, subjects);
 }
 
 }  // namespace
 
-// That path leads to this very build, even once its file has been replaced.
 json analyse(std::string_view question, std::initializer_list<query::Subject> subjects) {
-  return json::parse(
-      query::ask_analyst("/proc/self/exe", {"laggard", kAnalystCommand}, question, subjects));
+  return json::parse(ask(question, subjects));
+}
+
+Search search(const query::Subject& subject) {
+  const std::string reply = ask("search", {&subject, 1});
+  const std::string_view line = std::string_view(reply).substr(0, reply.find('\n'));
+  const std::string_view stalls = std::string_view(reply).substr(line.size() + 1);
+  const json listed = json::parse(line);
+  Search found{listed.at("episodes"), listed.at("limits"),
+               std::vector<analysis::Spell>(stalls.size() / sizeof(analysis::Spell))};
+  std::ranges::copy(stalls, reinterpret_cast<char*>(found.stalls.data()));
+  return found;
 }
 
 void serve_analysis() {
   setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kNiceness);
-  query::serve_as_analyst([](std::string_view question, std::span<const query::Subject> subjects) {
-    return answer(question, subjects).dump();
-  });
+  query::serve_as_analyst(answer);
 }
 
 }  // namespace laggard::view

@@ -2,10 +2,12 @@
 // made by an analyst, which is this program started anew. Callable from any thread.
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
+#include <nlohmann/json.hpp>
 
 #include <initializer_list>
+#include <vector>
 
+#include "analysis/stalls/spell.h"
 #include "query/analyst.h"
 
 namespace laggard::view {
@@ -13,8 +15,17 @@ namespace laggard::view {
 // The command of this program that calls serve_analysis().
 inline constexpr const char* kAnalystCommand = "analyst";
 
-// "report" and "episodes" take one subject, and "diff" two.
+// "report" takes one subject, and "diff" two.
 nlohmann::json analyse(std::string_view question, std::initializer_list<query::Subject> subjects);
+
+// What the search for stragglers found.
+struct Search {
+  nlohmann::json episodes;
+  nlohmann::json limits;
+  std::vector<analysis::Spell> stalls;  // Each rank's part in all episodes, the worst first.
+};
+
+Search search(const query::Subject& subject);
 
 void serve_analysis();
 

@@ -6,7 +6,6 @@
 
 #include "model/sequences.h"
 #include "model/text.h"
-#include "view/analyses.h"
 #include "view/details.h"
 #include "view/page.h"
 #include "view/replies.h"
@@ -106,13 +105,20 @@ Who found_in(const std::vector<RankRange>& ranks, const query::Trace& trace) {
           ranks};
 }
 
-std::string describe_peers(const query::Trace& trace, const Who& who) {
-  const uint32_t peers = count_of(peers_of(trace, who.ranks));
-  if (peers == 0) return "";
-  const bool all = peers + count_of(who.ranks) == trace.ranks();
+std::string others_text(uint32_t count) {
+  return count == 1 ? "the other rank" : fmt::format("the other {} ranks", count_text(count));
+}
+
+// Only those that were present in some of the steps.
+std::string describe_peers(const query::Trace& trace, const Who& who, StepRange steps) {
+  const std::vector<RankRange> peers = peers_of(trace, who.ranks);
+  const uint32_t at_first = count_of(trace.presence().among(peers, steps.first));
+  if (at_first == 0 || steps.count == 0) return "";
+  const uint32_t at_last = count_of(trace.presence().among(peers, steps.end() - 1));
+  const bool all = count_of(peers) + count_of(who.ranks) == trace.ranks();
   return fmt::format(
-      "{}{}", peers == 1 ? "the other rank" : fmt::format("the other {} ranks", count_text(peers)),
-      all ? "" : " of the same group");
+      "{}{}{}", others_text(at_first), all ? "" : " of the same group",
+      at_last < at_first && at_last > 0 ? ", and by the end " + others_text(at_last) : "");
 }
 
 }  // namespace
@@ -144,9 +150,9 @@ Response Api::answer(const Request& request) {
   if (path == "api/gaps") return json_reply(describe_gaps(trace));
   if (path == "api/report") return json_reply(*report(trace, scope_of(request, trace)));
   if (path == "api/episodes")
-    return json_reply(episodes(trace, scope_of(request, trace))->at("episodes"));
+    return json_reply(episodes(trace, scope_of(request, trace))->episodes);
   if (path == "api/episode-limits")
-    return json_reply(episodes(trace, scope_of(request, trace))->at("limits"));
+    return json_reply(episodes(trace, scope_of(request, trace))->limits);
   if (path == "api/order") return json_reply(ordering(trace, request).lane_of_rank);
   if (path == "api/process") return profile(trace, request);
   if (path == "api/timeline") return timeline(trace, request);
@@ -185,11 +191,19 @@ std::shared_ptr<const json> Api::report(const query::Trace& trace, Scope scope) 
   });
 }
 
-std::shared_ptr<const json> Api::episodes(const query::Trace& trace, Scope scope) {
-  return episodes_.get({trace.steps(), trace.ended(), scope}, [&] {
+std::shared_ptr<const Search> Api::episodes(const query::Trace& trace, Scope scope) {
+  auto found = episodes_.get({trace.steps(), trace.ended(), scope}, [&] {
     const std::shared_ptr<void> shrunk = library_.shrink();
-    return analyse("episodes", {{trace, selection_of(trace, scope)}});
+    return search({trace, selection_of(trace, scope)});
   });
+  const std::scoped_lock lock(last_search_mutex_);
+  last_search_ = {scope, found};
+  return found;
+}
+
+std::shared_ptr<const Search> Api::last_search(Scope scope) {
+  const std::scoped_lock lock(last_search_mutex_);
+  return last_search_.first == scope ? last_search_.second : nullptr;
 }
 
 std::shared_ptr<const Api::Findings> Api::findings(const query::Trace& trace,
@@ -247,8 +261,12 @@ Response Api::timeline(const query::Trace& trace, const Request& request) {
 Response Api::picture(const query::Trace& trace, const Request& request) {
   const auto measure =
       static_cast<Measure>(request.choice("show", {"time", "over-mean", "stalls"}));
-  const Subject subject{series_of(request, trace), measure, scope_of(request, trace)};
+  Subject subject{series_of(request, trace), measure, scope_of(request, trace)};
   const StepBins across = step_bins_of(request);
+  // A picture of values is not kept waiting for its rings.
+  const std::shared_ptr<const Search> found =
+      measure == Measure::kStalls ? episodes(trace, subject.scope) : last_search(subject.scope);
+  if (found) subject.stalls = found->stalls;
   // The reply is a copy of the cells.
   const size_t cells = across.count() * request.number("rows", 1, kMostBins);
   std::shared_ptr<void> room =
@@ -264,7 +282,7 @@ Response Api::picture(const query::Trace& trace, const Request& request) {
 }
 
 Response Api::profile(const query::Trace& trace, const Request& request) {
-  const StepRange steps = request.has("step")
+  const StepRange asked = request.has("step")
                               ? StepRange{index_of(request, "step", trace.steps()), 1}
                               : request.range("steps", query::kEveryStep);
   const auto chosen = [&] {
@@ -273,13 +291,15 @@ Response Api::profile(const query::Trace& trace, const Request& request) {
     return found_in(found->ranks[index_of(request, "finding", found->ranks.size())], trace);
   };
   const Who who = chosen();
+  const StepRange steps = comparable_steps(trace, who.ranks, asked);
   const std::shared_ptr<void> room = room_.take(kDecoderBytes + kLaneBytes * trace.ranks());
   const std::optional<Response> not_yet = in_stages(request, trace, steps, [&](size_t ready) {
     return profiles_.prepare(trace, who.ranks, steps, ready);
   });
   if (not_yet) return *not_yet;
-  return profile_reply(profiles_.sum(trace, who.ranks, steps), who.name,
-                       describe_peers(trace, who));
+  const Profile sums = profiles_.sum(trace, who.ranks, steps);
+  return profile_reply(sums, who.name, describe_peers(trace, who, sums.steps),
+                       describe_ends(trace, who.ranks, asked));
 }
 
 }  // namespace laggard::view

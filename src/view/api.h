@@ -2,13 +2,15 @@
 // docs/spec/viewer-http.md describes. Callable from several threads at once.
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
+#include <nlohmann/json.hpp>
 
 #include <cstdint>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <tuple>
 
+#include "view/analyses.h"
 #include "view/bins.h"
 #include "view/http.h"
 #include "view/library.h"
@@ -39,7 +41,8 @@ class Api {
 
  private:
   // Kept until the run grows or ends, or another scope is asked for.
-  using Analysis = Memo<std::tuple<uint64_t, bool, Scope>, nlohmann::json>;
+  template <typename Value>
+  using Analysis = Memo<std::tuple<uint64_t, bool, Scope>, Value>;
   // The ranks of each finding and region in a report. A page may still show an earlier one of a
   // live run.
   struct Findings {
@@ -52,7 +55,9 @@ class Api {
   };
 
   std::shared_ptr<const nlohmann::json> report(const query::Trace& trace, Scope scope);
-  std::shared_ptr<const nlohmann::json> episodes(const query::Trace& trace, Scope scope);
+  std::shared_ptr<const Search> episodes(const query::Trace& trace, Scope scope);
+  // The last search to have ended, if it was of that scope. It never waits for one.
+  std::shared_ptr<const Search> last_search(Scope scope);
   std::shared_ptr<const Findings> findings(const query::Trace& trace, const Request& request);
   Ordering ordering(const query::Trace& trace, const Request& request);
   LaneBins lane_bins(const query::Trace& trace, const Request& request);
@@ -66,8 +71,10 @@ class Api {
   Orderings orderings_{library_};
   Profiles profiles_{library_};
   Room room_;
-  Analysis report_;
-  Analysis episodes_;
+  Analysis<nlohmann::json> report_;
+  Analysis<Search> episodes_;
+  std::mutex last_search_mutex_;
+  std::pair<Scope, std::shared_ptr<const Search>> last_search_;
   Cache<std::pair<uint64_t, Scope>, Findings> findings_{size_t{4} << 20};  // By the run's length.
 };
 

@@ -37,15 +37,21 @@ LaneBins::LaneBins(const Tiling& tiling, std::span<const uint32_t> lane_of_rank,
   }
 }
 
-std::vector<Spot> LaneBins::spots(std::span<const RankRange> neighbours) const {
+std::vector<Spot> LaneBins::spots(std::span<const RankRange> neighbours,
+                                  const query::Presence& presence) const {
   std::vector<Spot> spots;
-  std::vector<size_t> last_value_in_bin(count_, neighbours.size());
+  std::vector<size_t> last_spot_in_bin(count_, SIZE_MAX);
   for (uint32_t value = 0; value < neighbours.size(); ++value) {
     for (uint32_t rank = neighbours[value].first; rank < neighbours[value].end(); ++rank) {
       const uint32_t bin = bin_of_rank_[rank];
-      if (bin == count_ || last_value_in_bin[bin] == value) continue;
-      last_value_in_bin[bin] = value;
-      spots.push_back({value, bin, rank});
+      if (bin == count_) continue;
+      size_t& last = last_spot_in_bin[bin];
+      if (last == SIZE_MAX || spots[last].value != value) {
+        last = spots.size();
+        spots.push_back({value, bin, rank});
+      } else if (presence.end_of(rank) > presence.end_of(spots[last].rank)) {
+        spots[last].rank = rank;
+      }
     }
   }
   return spots;

@@ -57,7 +57,7 @@ struct LaneGrid {
 struct Spot {
   uint32_t value = 0;  // Its place in the line.
   uint32_t bin = 0;
-  uint32_t rank = 0;  // The lowest of its ranks in that bin.
+  uint32_t rank = 0;  // Of its ranks in that bin, the lowest of those that stay longest.
 };
 
 class LaneBins {
@@ -75,7 +75,8 @@ class LaneBins {
   // For a line with a value for each rank of that span.
   std::span<const Spot> spots(size_t span) const { return spots_of_span_[span]; }
   // For a line with a value for each of these ranges. One may reach into many bins, or none.
-  std::vector<Spot> spots(std::span<const RankRange> neighbours) const;
+  std::vector<Spot> spots(std::span<const RankRange> neighbours,
+                          const query::Presence& presence) const;
 
  private:
   uint32_t count_;

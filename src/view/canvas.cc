@@ -23,14 +23,22 @@ Evidence evidence_of(float error_ns) {
 
 }  // namespace
 
-Canvas::Canvas(const StepBins& across, const LaneBins& down, Measure measure)
+Canvas::Canvas(const StepBins& across, const LaneBins& down, Measure measure,
+               const query::Presence& presence)
     : across_(across),
       first_step_(across.steps().first),
       down_(down),
       measure_(measure),
+      presence_(presence),
       cells_(size_t{across.count()} * down.count()),
       errors_ns_(across.count()),
-      bin_mutexes_(across.count()) {}
+      bin_mutexes_(across.count()) {
+  for (const Departure& left : presence.departures()) {
+    if (!left.died) continue;
+    died_.resize(std::max<size_t>(died_.size(), left.ranks.back().end()));
+    for (const uint32_t rank : query::rank_list(left.ranks)) died_[rank] = true;
+  }
+}
 
 template <typename Paint>
 void Canvas::for_each_bin(const Listings& listings, Paint paint) {
@@ -48,10 +56,19 @@ inline void Canvas::offer(size_t bin, uint32_t lane_bin, StepRange steps, Cell o
   Cell& cell = cells_[bin * down_.count() + lane_bin];
   const StepRange whole = across_.whole(bin);
   const bool single_value = whole.count == 1 && down_.one_rank_each();
+  const uint64_t step = std::max({steps.first, whole.first, first_step_});
+  offered.step = step - whole.first;
+  if (!presence_.has(offered.rank, step)) {
+    if (cell.basis != Evidence::kNone || (cell.absent && cell.rank <= offered.rank)) return;
+    const bool died = offered.rank < died_.size() && died_[offered.rank];
+    cell.rank = offered.rank;
+    cell.absent = 1;
+    cell.died = died;
+    return;
+  }
   // A value that loses may yet be the true worst, so its bound counts too.
   if (error_ns > errors_ns_[bin] && error_ns != kUnbounded) errors_ns_[bin] = error_ns;
   if (!single_value && cell.basis != Evidence::kNone && offered.ns < cell.ns) return;
-  offered.step = std::max({steps.first, whole.first, first_step_}) - whole.first;
   offered.basis = evidence_of(error_ns);
   offered.averaged = steps.count > 1;
   offered.damaged = cell.damaged;
@@ -67,8 +84,10 @@ void Canvas::paint_lines(const Listings& listings, std::span<const float> ns, si
   const size_t first = spots.front().value;
   std::vector<float> worst_ns(spots.back().value - first + 1);
   std::vector<uint32_t> worst_place(worst_ns.size());
-  for_each_bin(listings, [&](size_t bin, Range<size_t> places) {
-    std::ranges::fill(worst_ns, std::numeric_limits<float>::lowest());
+  // For the values `among` of each line.
+  const auto find_worst = [&](Range<size_t> places, Range<size_t> among) {
+    std::ranges::fill(std::span(worst_ns).subspan(among.first, among.count),
+                      std::numeric_limits<float>::lowest());
     for (auto place = static_cast<uint32_t>(places.first); place < places.end(); ++place) {
       const Listing& listing = listings.all()[place];
       const auto zero = static_cast<float>(zero_ns(listing));
@@ -77,15 +96,23 @@ void Canvas::paint_lines(const Listings& listings, std::span<const float> ns, si
       const float most = listings.slowest(place).back().ns * share;
       const std::span<const float> line =
           ns.subspan(place * width + skipped + first, worst_ns.size());
-      for (size_t i = 0; i < line.size(); ++i) {
+      for (size_t i = among.first; i < among.end(); ++i) {
         const float value = std::min(std::max(0.0F, line[i] * share), most) - zero;
         worst_place[i] = value > worst_ns[i] ? place : worst_place[i];
         worst_ns[i] = std::max(value, worst_ns[i]);
       }
     }
+  };
+  for_each_bin(listings, [&](size_t bin, Range<size_t> places) {
+    find_worst(places, {0, worst_ns.size()});
     const std::scoped_lock lock(bin_mutexes_[bin]);
     for (const Spot& spot : spots) {
       const size_t i = spot.value - first;
+      // A rank that ends in this bin has its worst value before that.
+      if (!presence_.has(spot.rank, listings.all()[worst_place[i]].steps.first)) {
+        const auto lived = listings.overlapping({0, presence_.end_of(spot.rank)}).within(places);
+        if (lived.count > 0) find_worst(lived, {i, 1});
+      }
       const Listing& listing = listings.all()[worst_place[i]];
       offer(bin, spot.bin, listing.steps,
             Cell{.ns = worst_ns[i], .rank = spot.rank, .shared = decoded},
@@ -96,18 +123,26 @@ void Canvas::paint_lines(const Listings& listings, std::span<const float> ns, si
 
 void Canvas::paint_levels(const Listings& windows, std::span<const float> ns,
                           std::span<const Spot> spots) {
-  double zeros_ns = 0;
-  double steps = 0;
+  // Sums over the first so many windows, since a rank that ends has only those.
+  std::vector<double> zeros_ns = {0};
+  std::vector<double> steps = {0};
   for (const Listing& window : windows.all()) {
-    zeros_ns += zero_ns(window) * static_cast<double>(window.steps.count);
-    steps += static_cast<double>(window.steps.count);
+    zeros_ns.push_back(zeros_ns.back() + zero_ns(window) * static_cast<double>(window.steps.count));
+    steps.push_back(steps.back() + static_cast<double>(window.steps.count));
   }
-  const auto zero = static_cast<float>(zeros_ns / steps);
+  const auto level_of = [&](const Spot& spot) {
+    const uint64_t end = presence_.end_of(spot.rank);
+    const size_t lived = end >= windows.all().back().steps.end()
+                             ? windows.all().size()
+                             : windows.overlapping({0, end}).count;
+    return static_cast<float>((ns[spot.value] * steps.back() - zeros_ns[lived]) /
+                              std::max(steps[lived], 1.0));
+  };
   for_each_bin(windows, [&](size_t bin, Range<size_t> places) {
     const StepRange step{windows.all()[places.first].steps.first, 1};
     const std::scoped_lock lock(bin_mutexes_[bin]);
     for (const Spot& spot : spots) {
-      offer(bin, spot.bin, step, Cell{.ns = ns[spot.value] - zero, .rank = spot.rank, .level = 1},
+      offer(bin, spot.bin, step, Cell{.ns = level_of(spot), .rank = spot.rank, .level = 1},
             kUnbounded);
     }
   });
@@ -132,17 +167,28 @@ void Canvas::paint_lists(const Listings& listings) {
   });
 }
 
-void Canvas::paint_stall(const Listings& listings, const Stall& stall, bool is_sampled) {
+void Canvas::paint_indexed(const Listings& listings, const Stall& stall, bool is_sampled) {
   const std::optional<uint32_t> lane_bin = down_.bin_of(stall.rank);
-  if (!lane_bin) return;
+  if (!lane_bin || !across_.steps().contains(stall.step)) return;
   const size_t place = listings.overlapping({stall.step, 1}).first;
-  const bool over_usual = measure_ == Measure::kStalls;  // The usual time is an estimate.
-  const double ns = over_usual ? stall.excess_ns() : stall.ns - zero_ns(listings.all()[place]);
+  const double ns = stall.ns - zero_ns(listings.all()[place]);
   across_.split({stall.step, 1}, [&](size_t bin, StepRange steps) {
     const std::scoped_lock lock(bin_mutexes_[bin]);
     offer(bin, *lane_bin, steps,
           Cell{.ns = static_cast<float>(ns), .rank = stall.rank, .shared = 1},
-          over_usual || is_sampled ? kUnbounded : zero_error_ns(listings, place));
+          is_sampled ? kUnbounded : zero_error_ns(listings, place));
+  });
+}
+
+void Canvas::paint_excess(const analysis::Spell& stall) {
+  const std::optional<uint32_t> lane_bin = down_.bin_of(stall.rank);
+  if (!lane_bin) return;
+  const auto ns = static_cast<float>(stall.per_step(stall.excess_ns()));
+  across_.split(stall.steps, [&](size_t bin, StepRange steps) {
+    const std::scoped_lock lock(bin_mutexes_[bin]);
+    // The usual time is an estimate.
+    offer(bin, *lane_bin, {steps.first, 1}, Cell{.ns = ns, .rank = stall.rank, .shared = 1},
+          kUnbounded);
   });
 }
 

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "analysis/stalls/spell.h"
 #include "view/bins.h"
 #include "view/layers.h"
 
@@ -24,19 +25,22 @@ struct Cell {
   uint32_t averaged : 1 = 0;  // It is the mean step of a widened window.
   uint32_t level : 1 = 0;     // The estimate is that rank's mean over a block.
   uint32_t damaged : 1 = 0;   // Some of the cell's values cannot be read.
-  uint32_t shared : 3 = 0;    // One if the estimate is from that rank's time in its widened window.
+  uint32_t shared : 1 = 0;    // The estimate is from that rank's own samples or widened window.
+  uint32_t absent : 1 = 0;    // It has no value, because its ranks have ended.
+  uint32_t died : 1 = 0;      // That is how `rank` ended.
 };
 static_assert(sizeof(Cell) == 12);
 
 enum class Measure {
   kTime,
   kOverMean,  // Less the step's mean, which takes out whatever slows all processes alike.
-  kStalls,    // The indexed stalls alone, each less its process's usual time. Needs no tile.
+  kStalls,    // The stalls alone, each less its process's usual time. Needs no tile.
 };
 
 class Canvas {
  public:
-  Canvas(const StepBins& across, const LaneBins& down, Measure measure);
+  Canvas(const StepBins& across, const LaneBins& down, Measure measure,
+         const query::Presence& presence);
 
   // `ns` has a line of values for each listing: decoded ones, or else means of neighbours. `spots`
   // pick from these, after the first `skipped` of each line.
@@ -47,7 +51,8 @@ class Canvas {
                     std::span<const Spot> spots);
   void paint_lists(const Listings& listings);
   // The stall lies in one of the listings.
-  void paint_stall(const Listings& listings, const Stall& stall, bool is_sampled);
+  void paint_indexed(const Listings& listings, const Stall& stall, bool is_sampled);
+  void paint_excess(const analysis::Spell& stall);
   void mark_damaged(const Listings& windows, std::span<const Spot> spots);
 
   // For each bin of steps, the most by which any of its bounded cells is off.
@@ -66,13 +71,15 @@ class Canvas {
   float zero_error_ns(const Listings& listings, size_t place) const {
     return measure_ == Measure::kOverMean ? listings.listed_error_ns(place) : 0;
   }
-  // The caller holds the bin's lock.
+  // The caller holds the bin's lock. An absent rank's value is not taken.
   void offer(size_t bin, uint32_t lane_bin, StepRange steps, Cell offered, float error_ns);
 
   const StepBins& across_;
   const uint64_t first_step_;  // In view.
   const LaneBins& down_;
   Measure measure_;
+  const query::Presence& presence_;
+  std::vector<bool> died_;  // By rank, up to the last that did.
   std::vector<Cell> cells_;
   std::vector<float> errors_ns_;
   std::vector<std::mutex> bin_mutexes_;

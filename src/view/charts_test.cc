@@ -7,6 +7,7 @@
 #include <numeric>
 #include <random>
 
+#include "analysis/stalls/stragglers.h"
 #include "support/grids.h"
 #include "support/trace_builder.h"
 #include "view/order.h"
@@ -90,7 +91,7 @@ class Charts : public testing::Test {
                 std::optional<Backdrop> source, Measure measure = Measure::kTime) {
     std::vector<uint32_t> lane_of_rank = trace.hosts().of_rank;
     if (!by_host_) std::iota(lane_of_rank.begin(), lane_of_rank.end(), 0);
-    return paint_picture(trace, library_, {series, measure}, columns,
+    return paint_picture(trace, library_, {series, measure, kAllRanks, stalls_}, columns,
                          LaneBins(kTiling, lane_of_rank, lanes), source);
   }
 
@@ -131,6 +132,7 @@ class Charts : public testing::Test {
 
   const Grid values_ = make_values();
   Library library_{kTiling.ranks};
+  std::vector<analysis::Spell> stalls_;
   bool by_host_ = false;
 };
 
@@ -168,11 +170,12 @@ TEST_F(Charts, AStallOnALightRankShowsFromAfar) {
   const query::Trace trace = build().open();
   const StepBins all_steps{0, 1, kSteps};
   const LaneGrid all_ranks{.count = 1, .lanes_each = kTiling.ranks};
+  stalls_ = analysis::find_stragglers(trace, query::Selection::all(trace)).spells;
   const Picture sketch = paint(trace, kTotalWork, all_steps, all_ranks, Backdrop::kSketch);
-  ASSERT_FALSE(sketch.stalls.empty());
-  EXPECT_EQ(sketch.stalls[0].step, kStallStep);
+  ASSERT_EQ(sketch.stalls.size(), 1);
+  EXPECT_EQ(sketch.stalls[0].steps, (StepRange{kStallStep, 1}));
   EXPECT_EQ(sketch.stalls[0].rank, kStallRank);
-  EXPECT_EQ(sketch.stalls[0].region, kIce);
+  EXPECT_EQ(sketch.stalls[0].column, kIce);
 
   const Cell cell =
       paint(trace, kIce, all_steps, all_ranks, std::nullopt, Measure::kStalls).cells[0];
@@ -327,6 +330,31 @@ TEST_F(Charts, SlownessPutsTheSlowestFirst) {
     by_lane[ordering->lane_of_rank[rank]] = sum(kIce, kOver, rank);
   EXPECT_GT(std::ranges::min(std::span(by_lane).first(100)),
             std::ranges::max(std::span(by_lane).last(100)));
+}
+
+TEST_F(Charts, NoBackdropGivesAnEndedRankAValueOrLowersItsEarlierOnes) {
+  constexpr RankRange kEnded{100, 160};
+  constexpr uint64_t kEnd = 20;
+  constexpr double kNs = 1e8;
+  Grid values(64, 1, {0, kTiling.ranks});
+  for (size_t step = 0; step < values.windows(); ++step) {
+    for (uint32_t rank = 0; rank < kTiling.ranks; ++rank)
+      values.line(step, 0)[rank] = step >= kEnd && kEnded.contains(rank) ? 0 : kNs + rank * step;
+  }
+  query::TraceBuilder builder(kTiling);
+  builder.depart({{kEnded}, kEnd}).add_steps(query::testing::work_regions({"a"}), values);
+  for (const Backdrop source : {Backdrop::kSketch, Backdrop::kLevels, Backdrop::kTiles}) {
+    const Picture picture =
+        paint(builder.open(), kTotalWork, {0, 8, 8}, {.count = 100, .lanes_each = 3}, source);
+    ASSERT_EQ(picture.cells.size(), 800);
+    for (uint32_t i = 0; i < picture.cells.size(); ++i) {
+      const Cell& cell = picture.cells[i];
+      const bool ended = i / 100 * 8 >= kEnd && kEnded.within({i % 100 * 3, 3}).count == 3;
+      ASSERT_EQ(cell.absent == 1, ended) << "cell " << i;
+      ASSERT_EQ(cell.basis == Evidence::kNone, ended) << "cell " << i;
+      ASSERT_NEAR(cell.ns, ended ? 0 : kNs, 0.1 * kNs) << "cell " << i;
+    }
+  }
 }
 
 TEST_F(Charts, TheTimelineIsExactAndCountsGaps) {

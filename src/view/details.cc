@@ -11,6 +11,7 @@
 #include "model/sequences.h"
 #include "model/text.h"
 #include "query/describe.h"
+#include "query/endings.h"
 #include "query/whereabouts.h"
 
 namespace laggard::view {
@@ -22,6 +23,8 @@ constexpr size_t kListedWhereabouts = 5;
 // A process holds the run up if it stays in one region for this long, and for this many steps.
 constexpr int64_t kLongStayMs = 5000;
 constexpr int64_t kLongStaySteps = 3;
+constexpr size_t kListedDepartures = 20;
+constexpr size_t kDeparturesInASentence = 3;
 constexpr size_t kListedGaps = 200;
 constexpr int64_t kStretchesOfARun = 256;
 constexpr double kMostDriftInTicks = 0.01;  // A tick beside a change of the schedule may be odd.
@@ -70,6 +73,8 @@ bool is_held_up(const query::Trace& trace, const std::vector<Whereabouts>& all) 
   const int64_t long_ms = std::max(kLongStayMs, kLongStaySteps * (step_ns / kNsPerMs));
   return std::ranges::any_of(all, [&](const Whereabouts& some) {
     if (some.state == Whereabouts::State::kFinished) return false;
+    // Once steps have been saved without the dead, the run has outlived them.
+    if (trace.presence().end_of(some.ranks) < trace.steps()) return false;
     return some.state != Whereabouts::State::kRunning || some.longest_ms >= long_ms;
   });
 }
@@ -92,6 +97,15 @@ json describe_processes(std::vector<Whereabouts> all) {
     lines.push_back({{"text", query::whereabouts_text({some})}, {"rank", some.ranks[0].first}});
   }
   return lines;
+}
+
+// The earliest few.
+json describe_departures(const query::Trace& trace) {
+  const auto describe = [](const Departure& left) {
+    return json{
+        {"text", query::departure_text(left)}, {"rank", left.ranks[0].first}, {"step", left.step}};
+  };
+  return mapped(first_of(trace.departures(), kListedDepartures), describe);
 }
 
 json elapsed_ms(const query::Trace& trace, int64_t ns) {
@@ -145,6 +159,9 @@ json describe_saved(const query::Trace& trace, const query::Window& window, uint
   const Tally& tally = figures.tally(figures.finest(), plane, series);
   const double running = query::ranks_in_mean(trace, steps, scope, figures.finest(), plane);
   const query::StepTime& time = trace.time_of(steps.first);
+  const auto slowest = filtered(tally.slowest(), [&](const RankValue& of) {
+    return trace.presence().has(of.rank, steps.first);
+  });
   return {
       {"state", "saved"},
       {"first_step", steps.first},
@@ -154,11 +171,11 @@ json describe_saved(const query::Trace& trace, const query::Window& window, uint
       {"elapsed_ms", elapsed_ms(trace, time.begin_ns())},
       {"clock", reader.block().cut() == query::Cut::kClock},
       {"mean_ns", analysis::Load::of(tally, running).mean_ns},
-      {"of_ranks", trace.running_ranks(steps.first, scope)},
+      {"of_ranks", slowest.empty() ? 0 : trace.running_ranks(steps.first, scope)},
       {"exact", is_exact(trace, scope) && !is_sampled(trace, series) &&
                     !(series ? reader.block().may_have_folded(*series) : figures.decodes_totals())},
-      {"ranks", mapped(tally.slowest(), &RankValue::rank)},
-      {"ns", mapped(tally.slowest(), &RankValue::ns)}};
+      {"ranks", mapped(slowest, &RankValue::rank)},
+      {"ns", mapped(slowest, &RankValue::ns)}};
 }
 
 }  // namespace
@@ -183,6 +200,9 @@ json describe_run(const RunState& state, std::string_view name) {
           {"regions", describe_regions(trace)},
           {"groups", describe_groups(trace)},
           {"whereabouts", describe_processes(whereabouts)},
+          {"deaths", query::deaths_text(trace)},
+          {"departures", describe_departures(trace)},
+          {"ended_ranks", count_of(trace.presence().gone())},
           {"live", state.may_grow},
           {"state", standing},
           {"advice", valid_utf8(state.advice)},
@@ -220,6 +240,19 @@ json describe_step(const query::Trace& trace, uint64_t step, Series series, Scop
   } catch (const Error& error) {
     return describe_gap(trace.block(window.block).steps(), valid_utf8(error.what()), {});
   }
+}
+
+std::string describe_ends(const query::Trace& trace, const std::vector<RankRange>& ranks,
+                          StepRange steps) {
+  std::vector<std::string> clauses;
+  for (Departure left : trace.departures()) {
+    if (left.step >= steps.end() || clauses.size() > kDeparturesInASentence) break;
+    left.ranks = overlap(left.ranks, ranks);
+    if (left.ranks.empty()) continue;
+    clauses.push_back(clauses.size() < kDeparturesInASentence ? query::departure_text(left)
+                                                              : "others later");
+  }
+  return fmt::format("{}", fmt::join(clauses, "; "));
 }
 
 uint64_t step_at(const query::Trace& trace, int64_t elapsed_ns) {

@@ -5,7 +5,9 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include <cstdint>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "query/selection.h"
 #include "view/layers.h"
@@ -21,6 +23,9 @@ nlohmann::json describe_hosts(const query::Trace& trace);
 nlohmann::json describe_gaps(const query::Trace& trace);
 // Its ten slowest, or those of its window if it has no list of its own; or its gap.
 nlohmann::json describe_step(const query::Trace& trace, uint64_t step, Series series, Scope scope);
+// Says which of these ranks finished or died before the last of `steps`. Empty if none did.
+std::string describe_ends(const query::Trace& trace, const std::vector<RankRange>& ranks,
+                          StepRange steps);
 // The first saved step that had not ended by then, or else the last. Some step must be saved.
 uint64_t step_at(const query::Trace& trace, int64_t elapsed_ns);
 

@@ -37,6 +37,27 @@ RoughTimes add_up_levels(const query::BlockReader& reader, uint32_t tile,
   return {sums.begin(), sums.end()};
 }
 
+// The stored means count an absent rank as zero.
+void leave_out_absent(const query::Presence& presence, const Listings& windows,
+                      codec::Overview& overview) {
+  std::vector<float> scales(overview.groups.size(), 1);
+  size_t departed = 0;
+  for (size_t place = 0; place < windows.all().size(); ++place) {
+    const uint64_t step = windows.all()[place].steps.first;
+    const size_t now = std::ranges::upper_bound(presence.departures(), step, {}, &Departure::step) -
+                       presence.departures().begin();
+    for (size_t group = 0; now > 0 && group < scales.size(); ++group) {
+      const RankRange ranks = overview.groups[group];
+      if (now != departed) {
+        const uint32_t present = std::max(count_of(presence.among({ranks}, step)), 1U);
+        scales[group] = static_cast<float>(ranks.count) / static_cast<float>(present);
+      }
+      overview.mean_ns[place * scales.size() + group] *= scales[group];
+    }
+    departed = now;
+  }
+}
+
 }  // namespace
 
 Listings::Listings(size_t count, size_t entries_each, bool stored)
@@ -138,12 +159,13 @@ Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope
   sketch.steps = list(summary.steps, false);
   for (Stall stall : summary.stalls) {
     stall.region = reader.block().columns[stall.region];
-    if (series == kTotalWork || series == stall.region) sketch.stalls.push_back(stall);
+    if (series == stall.region) sketch.stalls.push_back(stall);
   }
   sketch.totals =
       sum_totals(trace, figures, scope, sketch.finest(), {0, sketch.finest().all().size()});
   if (!query::lists_hold_every_rank(trace)) {
     codec::Overview overview = series ? reader.overview(*series) : reader.total_work_overview();
+    leave_out_absent(trace.presence(), sketch.windows, overview);
     sketch.neighbours = std::move(overview.groups);
     sketch.means = RoughTimes(overview.mean_ns.begin(), overview.mean_ns.end());
   } else if (series == kTotalWork && scope == kAllRanks) {

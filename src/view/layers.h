@@ -74,9 +74,9 @@ using Totals = std::vector<analysis::Load>;
 struct Sketch {
   Listings windows;
   Listings steps;             // Empty unless the block is widened and keeps its step lists.
-  std::vector<Stall> stalls;  // In this series. Their regions are the trace's columns.
+  std::vector<Stall> stalls;  // A region's entries in the index, for their exact values.
   Totals totals;              // Over all of finest(), for the columns that were known so far.
-  // A codec::Overview, unless the lists hold every rank.
+  // A codec::Overview, of the ranks that are present, unless the lists hold every rank.
   std::vector<RankRange> neighbours;
   RoughTimes means;
   // If they do, the sketch of all ranks' total work has each rank's sum in each of those columns.

@@ -27,8 +27,8 @@ class Orderings {
  public:
   explicit Orderings(Library& library) : library_(library) {}
 
-  // Slowness is the time in `series` over `steps`. The trace must know its hosts if the order is
-  // theirs.
+  // Slowness is the time in `series` over `steps`: an estimate, but for one step's ten slowest. The
+  // trace must know its hosts if the order is theirs.
   std::shared_ptr<const Ordering> find(const query::Trace& trace, Order order, Series series,
                                        StepRange steps);
 

@@ -2,8 +2,6 @@
 #include "model/sequences.h"
 
 #include <algorithm>
-#include <mutex>
-#include <tuple>
 
 namespace laggard::view {
 namespace {
@@ -47,15 +45,6 @@ Effort effort_for(const query::Trace& trace, Library& library, Series series,
   return effort;
 }
 
-void keep_worst_stalls(std::vector<Stall>& stalls) {
-  std::ranges::sort(stalls, {}, [](const Stall& s) { return std::tuple(-s.excess_ns(), s); });
-  if (stalls.size() > kRingedStalls) stalls.resize(kRingedStalls);
-  while (!stalls.empty() &&
-         stalls.back().excess_ns() < stalls.front().excess_ns() / kRingedShareOfWorst) {
-    stalls.pop_back();
-  }
-}
-
 // Paints one picture, from several blocks at once.
 class Painter {
  public:
@@ -66,19 +55,20 @@ class Painter {
         subject_(subject),
         across_(across),
         down_(down),
-        canvas_(across, down, subject.measure) {
+        canvas_(across, down, subject.measure, trace.presence()) {
     picture_.step_bins = across.count();
     picture_.source = source;
   }
 
   Picture paint(std::span<const size_t> blocks) {
-    library_.for_each_sketch(trace_, blocks, subject_.series, subject_.scope, attempts_,
-                             [this](size_t block, const Sketch& sketch) {
-                               paint_stalls(block, sketch);
-                               if (subject_.measure != Measure::kStalls)
-                                 paint_values(block, sketch);
-                             });
-    keep_worst_stalls(picture_.stalls);
+    if (subject_.measure == Measure::kStalls) {
+      paint_stalls();
+    } else {
+      library_.for_each_sketch(
+          trace_, blocks, subject_.series, subject_.scope, attempts_,
+          [this](size_t block, const Sketch& sketch) { paint_values(block, sketch); });
+    }
+    choose_rings();
     picture_.errors_ns = canvas_.errors_ns();
     picture_.cells = canvas_.take();
     picture_.problem = attempts_.problem();
@@ -87,11 +77,13 @@ class Painter {
 
  private:
   void paint_values(size_t block, const Sketch& sketch) {
+    for (const Stall& stall : sketch.stalls)
+      canvas_.paint_indexed(sketch.finest(), stall, is_sampled(trace_, stall.region));
     canvas_.paint_lists(sketch.finest());
     if (query::lists_hold_every_rank(trace_)) return;
     if (picture_.source > Backdrop::kSketch) return paint_planes(block, sketch);
     canvas_.paint_lines(sketch.windows, mapped(sketch.means, &RoughNs::ns), 0,
-                        down_.spots(sketch.neighbours),
+                        down_.spots(sketch.neighbours, trace_.presence()),
                         /*decoded=*/false);
   }
 
@@ -111,20 +103,25 @@ class Painter {
     library_.for_each_plane(trace_, block, down_.spans(), subject_.series, depth, attempts_, paint);
   }
 
-  void paint_stalls(size_t block, const Sketch& sketch) {
-    std::vector<Stall> in_view;
-    for (const Stall& stall : sketch.stalls) {
-      if (!across_.steps().contains(stall.step) || !down_.bin_of(stall.rank)) continue;
-      in_view.push_back(stall);
-      if (subject_.measure == Measure::kStalls || subject_.series != kTotalWork) {
-        canvas_.paint_stall(sketch.finest(), stall, is_sampled(trace_, stall.region));
-      }
+  bool is_pictured(const analysis::Spell& stall) const {
+    return subject_.series.value_or(stall.column) == stall.column && down_.bin_of(stall.rank);
+  }
+
+  void paint_stalls() {
+    for (analysis::Spell stall : subject_.stalls) {
+      if (subject_.series != kTotalWork) stall.elsewhere_ns = 0;
+      if (is_pictured(stall)) canvas_.paint_excess(stall);
     }
-    // Regions fill ticks unevenly, so there only the search can tell a stall from the rhythm.
-    if (trace_.block(block).cut() == query::Cut::kClock) return;
-    keep_worst_stalls(in_view);
-    const std::scoped_lock lock(mutex_);
-    picture_.stalls.insert(picture_.stalls.end(), in_view.begin(), in_view.end());
+  }
+
+  void choose_rings() {
+    std::vector<analysis::Spell>& rings = picture_.stalls;
+    for (const analysis::Spell& stall : subject_.stalls) {
+      if (rings.size() == kRingedStalls ||
+          (!rings.empty() && stall.excess_ns() < rings[0].excess_ns() / kRingedShareOfWorst))
+        break;
+      if (is_pictured(stall) && across_.steps().contains(stall.steps.first)) rings.push_back(stall);
+    }
   }
 
   const query::Trace& trace_;
@@ -134,7 +131,6 @@ class Painter {
   const LaneBins& down_;
   Canvas canvas_;
   Attempts attempts_;
-  std::mutex mutex_;
   Picture picture_;
 };
 
@@ -173,7 +169,8 @@ Picture paint_picture(const query::Trace& trace, Library& library, Subject subje
 std::optional<Picture> paint_glance(const query::Trace& trace, Library& library, Subject subject,
                                     const StepBins& across, const LaneBins& down) {
   const std::vector<size_t> blocks = blocks_in(trace, across.steps());
-  if (subject.scope || blocks.size() < kGlanceFactor * across.count() ||
+  if (subject.scope || subject.measure == Measure::kStalls ||
+      blocks.size() < kGlanceFactor * across.count() ||
       library.sketching_cost(trace, blocks, subject.series) < kGlanceFactor * quick_cost()) {
     return std::nullopt;
   }

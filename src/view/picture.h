@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -25,17 +26,20 @@ struct Subject {
   Series series = kTotalWork;
   Measure measure = Measure::kTime;
   Scope scope = kAllRanks;  // Whose mean it is. The lanes say who is shown.
+  // As the search judged them, the worst first. A block's own index holds only candidates, such as
+  // every step of a host that became slow in that block.
+  std::span<const analysis::Spell> stalls{};
 };
 
 struct Picture {
   uint32_t step_bins = 0;
   std::vector<Cell> cells;  // Bin of steps by bin of steps.
   Backdrop source = Backdrop::kTiles;
-  std::optional<Backdrop> next;  // A better one that is worth waiting for.
-  size_t undecoded = 0;          // Tiles between it and every value.
-  std::vector<float> errors_ns;  // As in Canvas.
-  std::vector<Stall> stalls;     // The worst in view, worst first. None in ticks.
-  std::string problem;           // Why some of it is blank.
+  std::optional<Backdrop> next;         // A better one that is worth waiting for.
+  size_t undecoded = 0;                 // Tiles between it and every value.
+  std::vector<float> errors_ns;         // As in Canvas.
+  std::vector<analysis::Spell> stalls;  // The worst that begin in view, worst first.
+  std::string problem;                  // Why some of it is blank.
 };
 
 // With no source, it takes the best that is quick for all bins.

@@ -109,13 +109,20 @@ Profile sum_windows(const query::Trace& trace, const query::BlockReader& reader,
   }
   part.estimated = depth == Depth::kLevels && !cast.everyone;
   const std::vector<uint32_t>& columns = reader.block().columns;
+  // An absent rank has no time, whatever it decodes as.
+  const auto present = [&](const query::Selection& who) {
+    return query::Selection{.ranks = trace.presence().among(who.ranks, windows[0].steps.first),
+                            .columns = {}};
+  };
+  const query::Selection own = present(cast.own);
+  const query::Selection peers = present(cast.peers);
   std::mutex mutex;
   query::parallel_for(cast.tiles.size(), [&](size_t i) {
     RankRange ranks = trace.tiling().ranks_of({0, cast.tiles[i]});
     if (cast.peers.ranks.empty()) ranks = cast.own.span_in(ranks);
     const auto add_line = [&](size_t column, std::span<const int64_t> ns, double times) {
-      const double own_ns = time_of(cast.own, ranks, ns);
-      const double peers_ns = time_of(cast.peers, ranks, ns);
+      const double own_ns = time_of(own, ranks, ns);
+      const double peers_ns = time_of(peers, ranks, ns);
       const std::scoped_lock lock(mutex);
       part.regions[column].ns += times * own_ns;
       part.regions[column].peers_ns += times * peers_ns;
@@ -171,6 +178,21 @@ std::vector<RankRange> peers_of(const query::Trace& trace, const std::vector<Ran
     if (!own[rank]) (in_group[trace.group_of(rank)] ? peers : others).push_back(rank);
   }
   return query::ranges_of(peers.empty() ? others : peers);
+}
+
+StepRange comparable_steps(const query::Trace& trace, const std::vector<RankRange>& ranks,
+                           StepRange steps) {
+  const query::Presence& presence = trace.presence();
+  if (presence.all_stay()) return steps;
+  uint64_t end = std::min(steps.end(), presence.end_of(ranks));
+  const std::vector<RankRange> peers = presence.among(peers_of(trace, ranks), steps.first);
+  if (!peers.empty()) end = std::min(end, presence.end_of(peers));
+  if (end < std::min(steps.end(), trace.steps())) {
+    // Nor does that side fill a widened window in which it ends.
+    const uint64_t filled = trace.whole_windows({end, 1}).first;
+    if (filled > steps.first) end = filled;
+  }
+  return {steps.first, std::max(end, steps.first) - steps.first};
 }
 
 // One question to the cache of blocks' shares.

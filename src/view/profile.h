@@ -34,6 +34,11 @@ struct Profile {
 // The other ranks of the same groups, or all other ranks if the groups have no others.
 std::vector<RankRange> peers_of(const query::Trace& trace, const std::vector<RankRange>& ranks);
 
+// The first of `steps`, as long as both some of `ranks` and, if any begins them, some of their
+// peers are present. Past that, one side's sum would cover more steps than the other's.
+StepRange comparable_steps(const query::Trace& trace, const std::vector<RankRange>& ranks,
+                           StepRange steps);
+
 // Each block's share is kept, so a pan repeats little. The ranks must rise, and not be empty.
 class Profiles {
  public:

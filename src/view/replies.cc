@@ -74,12 +74,15 @@ Response timeline_reply(const BinnedTimeline& timeline, Series series) {
 Response picture_reply(const Picture& picture) {
   static_assert(std::endian::native == std::endian::little);
   json stalls = json::array();
-  for (const Stall& stall : picture.stalls) {
-    stalls.push_back({{"step", stall.step},
+  for (const analysis::Spell& stall : picture.stalls) {
+    stalls.push_back({{"step", stall.steps.first},
+                      {"steps", stall.steps.count},
                       {"rank", stall.rank},
-                      {"region", stall.region},
+                      {"region", stall.column},
                       {"ns", stall.ns},
-                      {"usual_ns", stall.usual_ns}});
+                      {"usual_ns", stall.usual_ns},
+                      {"elsewhere_ns", stall.elsewhere_ns},
+                      {"exact", stall.exact}});
   }
   const std::string head = json{{"columns", picture.step_bins},
                                 {"source", name_of(picture.source)},
@@ -98,7 +101,8 @@ Response picture_reply(const Picture& picture) {
   return {.type = "application/octet-stream", .body = std::move(body)};
 }
 
-Response profile_reply(const Profile& profile, std::string_view who, std::string_view peers) {
+Response profile_reply(const Profile& profile, std::string_view who, std::string_view peers,
+                       std::string_view ended) {
   json regions = json::array();
   for (size_t column = 0; profile.saved_steps > 0 && column < profile.regions.size(); ++column) {
     const RegionShare& share = profile.regions[column];
@@ -111,6 +115,7 @@ Response profile_reply(const Profile& profile, std::string_view who, std::string
   }
   return json_reply({{"who", valid_utf8(who)},
                      {"peers", valid_utf8(peers)},
+                     {"ended", ended},
                      {"first_step", profile.steps.first},
                      {"steps", profile.steps.count},
                      {"saved_steps", profile.saved_steps},

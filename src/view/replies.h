@@ -15,6 +15,7 @@ Response timeline_reply(const BinnedTimeline& timeline, Series series);
 // The length of a JSON head, the head, and the cells.
 Response picture_reply(const Picture& picture);
 // `who` and `peers` are in words.
-Response profile_reply(const Profile& profile, std::string_view who, std::string_view peers);
+Response profile_reply(const Profile& profile, std::string_view who, std::string_view peers,
+                       std::string_view ended);
 
 }  // namespace laggard::view

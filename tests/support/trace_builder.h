@@ -48,7 +48,7 @@ class TraceBuilder {
 
   // These two are stored with the next block. The groups must cover all ranks.
   TraceBuilder& set_groups(const std::vector<Group>& groups, uint32_t threads = 1);
-  TraceBuilder& depart(const Departure& departure);
+  TraceBuilder& depart(const Departure& departure, const Endings& endings = {});
 
   // `steps` has a plane for each step, all ranks, and `regions`. It is cut into blocks of 64, or
   // of one window if windows are wider; those cannot have step lists.

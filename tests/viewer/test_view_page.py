@@ -315,3 +315,48 @@ def test_a_crashed_run_says_where_its_processes_were(laggard, page, samples):
         assert "rank 2 died in dynamics" in page.open(viewer.url).text("#whereabouts .entry")
         assert page.click("#whereabouts .entry").link()["rank"] == "2"
         assert "Slowest in tick" in page.text("#step")
+
+
+def test_a_links_region_stays_in_sight_when_the_list_is_sorted(laggard, page):
+    laggard("simulate", "--ranks", 16, "--steps", 4, "--out", "t.lag")
+    with serving(laggard, "view", laggard.folder / "t.lag") as viewer:
+        for region in (0, 10, 20, 30):
+            assert page.open(f"{viewer.url}#region={region}").is_whole("#regions [aria-pressed=true]")
+
+
+def test_a_name_that_opens_a_finding_keeps_its_case(page, coupled):
+    styles = page.open(coupled).each(".finding .below", "getComputedStyle(node, '::first-letter').textTransform")
+    assert set(styles) == {"none"}
+
+
+@pytest.mark.parametrize("typed, offered", [
+    ("step 1e2", ["step 100"]), ("steps 1e2 to 2.5e2", ["steps 100–250"]), ("step 12.", ["step 12"]),
+    ("step 1e9", []), ("step 1.5", []), ("step 12k", []), ("rank 3, step 1x", []),
+])
+def test_a_typed_number_is_read_whole_or_not_at_all(page, coupled, typed, offered):
+    page.open(coupled).find("#goto").send_keys(typed)
+    assert page.texts("#destinations [role=option]") == offered
+
+
+def test_a_command_in_a_note_is_shown_as_one(laggard, page, samples):
+    with serving(laggard, "view", samples / "ending.lag") as viewer:
+        assert "`" not in page.open(viewer.url).text("#answer") and "laggard info" in page.texts("#answer code")
+
+
+def test_a_narrow_window_cuts_no_caption(page, url):
+    with page.sized(1024, 768):
+        page.open(url + "#region=0&step=300&rank=1500")
+        for part in ("series-name", "lengths-title", "timeline-title", "heat-title", "process-title", "scale",
+                     "balance", "selected", "fidelity"):
+            assert page.is_whole(f"#{part}"), part
+
+
+def test_two_traces_say_all_that_the_budget_and_the_gaps_took(laggard, page, samples):
+    traces = samples / "rungs.lag", samples / "eventful.lag"
+    printed = " ".join(laggard("diff", *traces).stdout.split())
+    with serving(laggard, "view", *traces) as viewer, page.sized(1024, 768):
+        notes = page.open(viewer.url).texts("#verdict .dim")
+        assert any("in a gap" in note for note in notes) and all(note in printed for note in notes)
+        assert "The budget kept" in page.text("#fidelity-a") and page.is_whole("#fidelity-a")
+        assert page.each(".fidelity", "node.scrollHeight - node.clientHeight") == [0, 0]
+        assert "Stall of +" in page.hover((STALL_STEP + 0.5) / STEPS, (STALL_RANK + 0.5) / RANKS, "#heatmap-b")

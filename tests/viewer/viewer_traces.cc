@@ -220,6 +220,27 @@ void write_stopped(const std::filesystem::path& path) {
   query::TraceBuilder({.ranks = 4}).add_steps(names, grid, options).end().write(path);
 }
 
+// 24 even ranks, in a region that is timed and one that is sampled. The last 12 finish after step
+// 99, and rank 3 dies in step 150.
+void write_ending(const std::filesystem::path& path) {
+  const std::vector<Region> names = {{"solve"}, {.name = "pair", .sampling_error_ns = 1'000'000}};
+  std::mt19937 random(6);
+  Grid grid(200, names.size(), {0, 24});
+  for (size_t step = 0; step < grid.windows(); ++step) {
+    for (uint32_t rank = 0; rank < (step < 100 ? 24 : 12); ++rank) {
+      for (size_t region = 0; region < names.size() && (rank != 3 || step < 150); ++region)
+        grid.line(step, region)[rank] = static_cast<int64_t>(10'000'000 + random() % 200'000);
+    }
+  }
+  const Death death{{{3, 1}}, 150'500'000'000, 150'500'000'000, "solve"};
+  query::TraceBuilder({.ranks = 24})
+      .depart({{{12, 12}}, 100})
+      .depart({{{3, 1}}, 151, true}, {.deaths = {death}})
+      .add_steps(names, grid, {.gaps = {{150, 1}}})
+      .end()
+      .write(path);
+}
+
 void write_samples(const std::filesystem::path& folder) {
   write_eventful(folder / "eventful.lag");
   build_coupled(2).write(folder / "coupled.lag");
@@ -229,6 +250,7 @@ void write_samples(const std::filesystem::path& folder) {
   write_rungs(folder / "rungs.lag", 200, false);
   write_rungs(folder / "rungs_in_ticks.lag", 200, true);
   write_rungs(folder / "rungs_of_few.lag", 8, false);
+  write_ending(folder / "ending.lag");
   write_stopped(folder / "stopped.lag");
   write_moving(folder / "moving.lag", false);
   write_moving(folder / "stalling.lag", true);

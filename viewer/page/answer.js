@@ -121,10 +121,12 @@ function reportList(model) {
   ];
 }
 
-/** Where the processes are now, or were when the run broke off. @param {Model} model */
+/** Who died, and where the processes are now, or were when the run broke off.
+ * @param {Model} model */
 function whereabouts(model) {
-  const { whereabouts, live, state } = model.run;
-  if (whereabouts.length === 0) return [];
+  const { whereabouts, deaths, live, state } = model.run;
+  const died = deaths ? [heading("Deaths"), element("p", "", deaths)] : [];
+  if (whereabouts.length === 0) return died;
   const lines = whereabouts.map(({ text, rank }) =>
     entry({
       key: String(rank),
@@ -136,7 +138,7 @@ function whereabouts(model) {
     }),
   );
   const when = state === "held up" ? "Held up now" : live ? "When last seen" : "At the end";
-  return [heading(when), ...lines];
+  return [...died, heading(when), ...lines];
 }
 
 /** @param {Model} model */

@@ -6,11 +6,12 @@
  *            sampling_error_ns: number, partly_folded: boolean}} Region
  * @typedef {{name: string, ranks: RankSet}} Group
  * @typedef {{text: string, rank: number}} Whereabouts
+ * @typedef {{text: string, rank: number, step: number}} Departure
  * @typedef {{step: number, ns: number, tick_ns: number}} Stretch
  * @typedef {{name: string, ranks: number, steps: number, gap_steps: number, clock_steps: number,
  *            elapsed_ms: ?number, ends_in_gap: boolean, live: boolean, state: string, advice: string, damage: string[],
  *            regions: Region[], groups: Group[], hosts: number, whereabouts: Whereabouts[],
- *            stretches: Stretch[]}} Run
+ *            deaths: string, departures: Departure[], ended_ranks: number, stretches: Stretch[]}} Run
  * @typedef {{names: string[], hosts: number[], counts: number[]}} Placement
  * @typedef {{edges: number[]}} Columns
  * @typedef {{first_lane: number, rows: number, row_lanes: number, within: string}} Rows
@@ -24,7 +25,7 @@
  *            mean_ns: number[], load_balance: number, exact: boolean, decoded: boolean,
  *            among_workers: ({ranks: number, imbalance_ns: number} | null)[], problem: string}} Timeline
  * @typedef {{step: number, rank: number, region: number, ns: number, usual_ns: number,
- *            steps?: number, exact?: boolean}} Stall
+ *            elsewhere_ns: number, steps: number, exact: boolean}} Stall
  * @typedef {{columns: number, source: string, next: string, undecoded: number,
  *            errors_ns: number[], stalls: Stall[], problem: string}} PictureHead
  * @typedef {Steps & {state: "gap", reason: string, missing: string}} Gap
@@ -32,10 +33,10 @@
  *            mean_ns: number, of_ranks: number, exact: boolean, ranks: number[],
  *            ns: number[]}} SavedStep
  * @typedef {{region: number, ns: number, peers_ns: number, error_ns: ?number}} Share
- * @typedef {Steps & {saved_steps: number, who: string, peers: string,
+ * @typedef {Steps & {saved_steps: number, who: string, peers: string, ended: string,
  *            regions: Share[], problem: string}} Profile
  * @typedef {Steps & {rank: number, other_ranks: number, region: number, excess_ns: number,
- *            ns: number, usual_ns: number, exact: boolean}} Episode
+ *            ns: number, usual_ns: number, elsewhere_ns: number, exact: boolean}} Episode
  * @typedef {{part: string, label: string, ns: number, least_ns: number, most_ns: number}} Part
  * @typedef {Steps & {ranks: string, ns: number, mean_ns: number}} Moment
  * @typedef {Steps & {kind: string, title: string, text: string, ranks: number[], region: ?string,
@@ -47,7 +48,7 @@
  * @typedef {{name: string, kind: string, total_ns: number[], doubtful: boolean,
  *            includes: string[]}} RegionChange
  * @typedef {{verdict: string, text: string, total_ns: number[], same_steps: boolean,
- *            regions: RegionChange[]}} Diff
+ *            regions: RegionChange[], notes: string[]}} Diff
  * @typedef {Record<string, string | number | null>} Query
  */
 

@@ -3,7 +3,7 @@
 import { inTicks } from "./charts.js";
 import { bound, byId, counted, duration, element, percent, setTexts, whole } from "./format.js";
 import { MEASURES, possible } from "./link.js";
-import { fill } from "./lists.js";
+import { fill, withCode } from "./lists.js";
 import { describeCell } from "./probe.js";
 
 /** @import {Run, Timeline, TimelineColumn} from "./api.js" */
@@ -45,24 +45,25 @@ function cellSentence({ query: { edges, row_lanes, lanes: kind }, ...picture }) 
   return `A cell is the worst known value of ${lanes} × ${byTime && !one ? "up to " : ""}${steps}.`;
 }
 
-/** It counts the cells themselves, so it can claim nothing that they do not. @param {Picture} picture */
-function surenessSentence(picture) {
+/** It counts the cells themselves, so it can claim nothing that they do not.
+ * @param {Model} model @param {Picture} picture */
+function surenessSentence(model, picture) {
   const { query, head, refining, refinedColumns, columns } = picture;
   if (query.show === "stalls") {
-    return "Only the stalls that the trace indexed are drawn, which may be a small part of them.";
+    return "Only the stalls that the search found are drawn, which may be a small part of them.";
   }
   if (refining) {
     const what = refining === "tiles" ? "every value" : "every rank's level";
     return `Decoding ${what}: ${percent(refinedColumns / columns)}.`;
   }
-  const { exact, bounded, widened, means, error_ns } = picture.sureness();
-  const all = exact + bounded + widened + means;
+  const { exact, bounded, shared, means, error_ns } = picture.sureness();
+  const all = exact + bounded + shared + means;
   const zoom = head.source === "tiles" ? "" : " Zoom in for every value.";
   /** @type {[number, string][]} */
   const kinds = [
     [exact, "exact"],
     [bounded, `within ${bounded && bound(error_ns)}`],
-    [widened, "estimates from widened windows"],
+    [shared, `estimates from ${model.isSampled(query.region) ? "samples" : "widened windows"}`],
     [means, "means over blocks of steps"],
   ];
   const present = kinds.filter(([count]) => count > 0);
@@ -71,6 +72,13 @@ function surenessSentence(picture) {
     ([count, kind]) => `${percent(Math.min(count / all, 0.99))} are ${kind}`,
   );
   return all ? `${parts.join(", ")}.${zoom}` : "";
+}
+
+/** @param {Model} model */
+function orderSentence({ view: { ordered, group } }) {
+  if (!ordered) return "";
+  const listed = ordered.count === 1 && group === null;
+  return `The order of rows is an estimate${listed ? ", after the step's ten slowest" : ""}.`;
 }
 
 /** What the budget gave up in the steps in view. @param {Timeline} timeline */
@@ -101,7 +109,8 @@ export function fidelity(model) {
   if (timeline.saved_steps === 0) return "These steps have no values.";
   return [
     cellSentence(picture),
-    surenessSentence(picture),
+    surenessSentence(model, picture),
+    orderSentence(model),
     budgetSentence(timeline),
     picture.problem && "Grey checks are damaged.",
   ]
@@ -179,12 +188,21 @@ export function showChartCaptions(models) {
   for (const measure of MEASURES) press(`show-${measure}`, show === measure);
   byId("key-ring").hidden = models.every((m) => m.ringed.length === 0);
   byId("key-gap").hidden = none("gap_steps");
+  byId("key-ended").hidden = models.every(({ run }) => run.ended_ranks === 0);
   byId("key-widened").hidden = none("widened_steps");
 }
 
-/** What stands between backticks is a command, which one click selects. @param {string} text */
-const withCode = (text) =>
-  text.split("`").map((part, i) => (i % 2 ? element("code", "", part) : part));
+/** Captions wrap, and keep the height that they have needed until the window is resized. If they
+ * shrank, the heat map would grow, get other captions, and might never come to rest. */
+export function holdCaptionHeights() {
+  const captions = /** @type {NodeListOf<HTMLElement>} */ (document.querySelectorAll(".caption"));
+  const hold = new ResizeObserver(() => {
+    for (const caption of captions)
+      caption.style.minHeight = `${caption.getBoundingClientRect().height}px`;
+  });
+  for (const caption of captions) hold.observe(caption);
+  addEventListener("resize", () => captions.forEach(({ style }) => (style.minHeight = "")));
+}
 
 /** @param {string[]} problems @param {string[]} notices */
 export function showBanners(problems, notices) {
@@ -216,8 +234,7 @@ export function showCaptions(model) {
     selected: selectedValue(model),
   });
   byId("run-state").dataset.state = run.state;
-  for (const id of ["run-facts", "series-name", "fidelity"])
-    byId(id).title = byId(id).textContent ?? "";
+  for (const id of ["run-facts", "series-name"]) byId(id).title = byId(id).textContent ?? "";
   byId("fidelity").classList.toggle("stale", model.feeds.heat.stale);
   document.title = run.name ? `${run.name} · Laggard` : "Laggard";
   showChartCaptions([model]);

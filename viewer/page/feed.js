@@ -5,6 +5,8 @@
 // another subject is never handed out. One about another extent is, marked as stale: it is drawn
 // dimmed, at its own coordinates or under its own title, until the right one comes.
 
+/** @template Query @typedef {{query: Query, version: unknown, subject: string, key: string}} Question */
+
 /** @template Query, Value */
 export class Feed {
   /** Why the latest query has no answer, or nothing. */
@@ -12,9 +14,9 @@ export class Feed {
   busy = false;
   /** The share of a long job that is done, while one is under way. @type {?number} */
   progress = null;
-  /** @type {?{query: Query, subject: string, key: string}} */
+  /** @type {?Question<Query>} */
   #wanted = null;
-  /** @type {?{query: Query, value: Value, subject: string, key: string}} */
+  /** @type {?(Question<Query> & {value: Value})} */
   #answer = null;
   /** The key of the last query that was sent. */
   #asked = "";
@@ -31,7 +33,7 @@ export class Feed {
     this.#changed = changed;
   }
 
-  /** The latest answer about the wanted subject. @returns {?{query: Query, value: Value}} */
+  /** The latest answer about the wanted subject. @returns {?{query: Query, version: unknown, value: Value}} */
   get shown() {
     return this.#answer?.subject === this.#wanted?.subject ? this.#answer : null;
   }
@@ -54,7 +56,7 @@ export class Feed {
     const query = /** @type {Query} */ ({ ...subject, ...extent });
     const key = JSON.stringify([query, version]);
     if (key !== this.#wanted?.key) this.problem = "";
-    this.#wanted = subject && { query, subject: JSON.stringify(subject), key };
+    this.#wanted = subject && { query, version, subject: JSON.stringify(subject), key };
     if (!subject) this.#asked = "";
     else if (!this.busy && key !== this.#asked) this.#catchUp();
   }
@@ -80,7 +82,7 @@ export class Feed {
     this.#changed();
   }
 
-  /** @param {{query: Query, subject: string, key: string}} asked */
+  /** @param {Question<Query>} asked */
   async #follow(asked) {
     const answers = this.#load(asked.query);
     for await (const value of answers instanceof Promise ? [answers] : answers) {

@@ -11,6 +11,9 @@ import { parseSpans, spansText } from "./span.js";
 
 const MOST_NAMED = 5; // Of each kind.
 const NUMBERS = /\d(?:[\d,–-]|(?:,? and |(?<=,) )(?=\d))*/.source;
+// With whatever is joined to them, so that "step 1x" is not taken for step 1.
+const WHOLE_WORD = `${NUMBERS}(?:\\.?\\w[\\d,–-]*)*`;
+const WITH_EXPONENT = /\b\d+(?:\.\d+)?e\+?\d+\b/g;
 const RANGE_IN_WORDS = /(?<=\d)\s*(?:[–—-]|\.\.\.?|to|through|until)\s*(?=\d)/g;
 const MS_OF_UNIT = { ms: 1, s: 1e3, m: 6e4, min: 6e4, h: 3.6e6 };
 
@@ -71,12 +74,12 @@ function toTime(model, ms) {
 /** For "12", or for ranks, steps and a time as the page words them: "rank 1,500 on n4, step 300".
  * @param {Model} model @param {string} typed @returns {Destination[]} */
 function numbered(model, typed) {
-  const text = typed.replace(RANGE_IN_WORDS, "-");
+  const text = typed.replace(RANGE_IN_WORDS, "-").replace(WITH_EXPONENT, (n) => String(Number(n)));
   if (new RegExp(`^${NUMBERS}$`).test(text)) {
     return [...toRanks(model, text), ...toSteps(model, text)];
   }
   const [ranks, steps] = ["rank", "(?:step|tick)"].map(
-    (noun) => new RegExp(`\\b${noun}s? ?${NUMBERS}`).exec(text)?.[0],
+    (noun) => new RegExp(`\\b${noun}s? ?${WHOLE_WORD}`).exec(text)?.[0],
   );
   const ms = parseTime(text.replace(/^.*\b(time|at) /, ""));
   const whos = ranks ? toRanks(model, ranks) : null;

@@ -10,7 +10,7 @@ import {
   signedDuration,
   whole,
 } from "./format.js";
-import { DAMAGE_PIXELS, levelOf, RAMP, scaleFor } from "./palette.js";
+import { DAMAGE_PIXELS, ENDED_PIXEL, levelOf, RAMP, scaleFor } from "./palette.js";
 import { colour, penOf, ticks } from "./plot.js";
 import { clamp, holds, spanOf } from "./span.js";
 
@@ -62,6 +62,7 @@ function paint(picture, scale) {
     const [column, row] = [Math.floor(i / rows), i % rows];
     const at = row * columns + column;
     if (picture.damaged(i)) pixels[at] = DAMAGE_PIXELS[(row + column) % DAMAGE_PIXELS.length];
+    else if (picture.absent(i)) pixels[at] = ENDED_PIXEL;
     else if (scale && !Number.isNaN(value))
       pixels[at] = RAMP[Math.round(levelOf(scale, value) * (RAMP.length - 1))];
   });

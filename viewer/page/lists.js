@@ -33,15 +33,26 @@ export const row = (name, detail, value) =>
 /** @param {string} title @param {string} tag */
 export const heading = (title, tag = "") => element("h2", "", title, element("span", "tag", tag));
 
+/** What stands between two backticks is a command, which one click selects. @param {string} text */
+export const withCode = (text) =>
+  text.split(/`([^`]+)`/).map((part, i) => (i % 2 ? element("code", "", part) : part));
+
 /** @param {string} text */
-export const note = (text) => element("p", "dim", text);
+export const note = (text) => element("p", "dim", ...withCode(text));
+
+/** Whether some of it shows in the part of a panel that scrolls. @param {HTMLElement} line */
+function isInSight(line) {
+  const own = line.getBoundingClientRect();
+  const frame = line.closest(":is(nav, aside) > *")?.getBoundingClientRect() ?? own;
+  return own.bottom > frame.top && own.top < frame.bottom;
+}
 
 /** What each list was last built from. @type {Map<string, unknown[]>} */
 const sources = new Map();
 
 /**
  * Rebuilds a list only when its inputs change. The same entry keeps the focus, wherever it has
- * moved, and one that has just been chosen is scrolled into view.
+ * moved. The chosen one is scrolled into view if it is new, or was in view before.
  * @param {string} id @param {unknown[]} inputs @param {() => Node[]} build @param {boolean} stale
  */
 export function fill(id, inputs, build, stale = false) {
@@ -51,9 +62,12 @@ export function fill(id, inputs, build, stale = false) {
   sources.set(id, inputs);
   /** @param {string} state */
   const find = (state) => /** @type {?HTMLElement} */ (list.querySelector(`.entry${state}`));
-  const [focused, chosen] = [":focus", "[aria-pressed=true]"].map((s) => find(s)?.dataset.key);
+  const focused = find(":focus")?.dataset.key;
+  const chosen = find("[aria-pressed=true]");
+  const wasInSight = chosen && isInSight(chosen);
   list.replaceChildren(...build());
   if (focused) find(`[data-key="${CSS.escape(focused)}"]`)?.focus({ preventScroll: true });
   const now = find("[aria-pressed=true]");
-  if (now?.dataset.key !== chosen) now?.scrollIntoView({ block: "nearest" });
+  if (wasInSight || now?.dataset.key !== chosen?.dataset.key)
+    now?.scrollIntoView({ block: "nearest" });
 }

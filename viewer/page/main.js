@@ -2,7 +2,7 @@
 
 import { Address } from "./address.js";
 import { showAnswer } from "./answer.js";
-import { showCaptions } from "./captions.js";
+import { holdCaptionHeights, showCaptions } from "./captions.js";
 import { drawImbalance, drawLengths, drawMinimap, drawProcess } from "./charts.js";
 import { listenToCommands } from "./commands.js";
 import { listenToGoto } from "./goto.js";
@@ -53,6 +53,7 @@ function openAddress() {
   address.opened(model.link);
 }
 
+holdCaptionHeights();
 listenToMinimap(minimap, model);
 listenToCommands(model);
 listenToGoto(model);

@@ -34,6 +34,9 @@ const NO_RUN = {
     regions: [],
     groups: [],
     whereabouts: [],
+    deaths: "",
+    departures: [],
+    ended_ranks: 0,
     stretches: [],
   },
 };
@@ -213,16 +216,15 @@ export class Model {
   /** The steps of the episode or stall that begins at the selected cell. */
   get selectedStall() {
     const { episodes, heat } = this.feeds;
-    const stalls = heat.value?.head.stalls.map((it) => ({ ...it, first_step: it.step, steps: 1 }));
+    const stalls = heat.value?.head.stalls.map((it) => ({ ...it, first_step: it.step }));
     return [...(episodes.value ?? []), ...(stalls ?? [])].find(
       ({ first_step, rank }) => first_step === this.view.step && rank === this.view.rank,
     );
   }
-  /** The listed episodes in view, and the index's worst stalls there. The index holds candidates,
-   * which the search may all take for noise. @returns {Stall[]} */
+  /** The listed episodes in view, and the worst of all stalls there. @returns {Stall[]} */
   get ringed() {
     const { heat, episodes, lanes } = this.feeds;
-    if (!heat.value || episodes.value?.length === 0) return [];
+    if (!heat.value) return [];
     const listed = (episodes.value ?? [])
       .map((episode) => ({ ...episode, step: episode.first_step }))
       .filter(({ region }) => (this.view.region ?? region) === region)
@@ -282,6 +284,17 @@ export class Model {
   /** @param {?number} region */
   regionName(region) {
     return region === null ? "Total work" : (this.run.regions[region]?.name ?? "");
+  }
+
+  /** A lag in several regions is named after the one in which it stands out most.
+   * @param {{region: number, elsewhere_ns: number}} stall */
+  stalledIn({ region, elsewhere_ns }) {
+    return this.regionName(region) + (elsewhere_ns > 0 ? " and others" : "");
+  }
+
+  /** Whether its times are from samples. @param {?number} region */
+  isSampled(region) {
+    return Boolean(this.run.regions[region ?? -1]?.sampling_error_ns);
   }
 
   /** Null for total work, and for a name that the run lacks. @param {?string} name */

@@ -3,7 +3,8 @@
 
 import { Address } from "./address.js";
 import { getJson } from "./api.js";
-import { fidelity, runFacts, showBanners, showChartCaptions } from "./captions.js";
+import { fidelity, holdCaptionHeights, runFacts } from "./captions.js";
+import { showBanners, showChartCaptions } from "./captions.js";
 import { drawImbalance, drawLengths } from "./charts.js";
 import { Feed } from "./feed.js";
 import { byId, duration, element, setTexts, signedDuration } from "./format.js";
@@ -85,6 +86,9 @@ class Side {
       region: model.regionNamed(chosen.region),
       show: chosen.show,
     };
+    // The search gives the rings. It would keep the verdict waiting.
+    const isItsTurn = model.run.steps > 0 && (diff.shown || diff.problem);
+    if (isItsTurn) model.feeds.episodes.want({}, {}, model.run.steps);
     loadCharts(model, this.heatmap.measure(), !this.lacksRegion);
   }
 
@@ -146,6 +150,7 @@ function verdict() {
     title,
     element("p", "total", `${duration(a)} → ${duration(b)}`),
     element("p", "", diff.value.text),
+    ...diff.value.notes.map(note),
   ];
 }
 
@@ -213,5 +218,6 @@ function draw() {
 for (const show of MEASURES) byId(`show-${show}`).onclick = () => choose({ show });
 byId("whole-run").onclick = () =>
   sides.forEach(({ model }) => model.change({ steps: null, lanes: null }));
+holdCaptionHeights();
 addEventListener("hashchange", openAddress);
 openAddress();

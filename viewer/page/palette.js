@@ -22,6 +22,9 @@ export const RAMP = Uint32Array.from({ length: 256 }, (_, level) => {
 /** Cells whose values cannot be read take these in turn. Neither is on the scale. */
 export const DAMAGE_PIXELS = [0xff98877d, 0xff352822];
 
+/** For cells whose ranks have ended: the style sheet's --ended, which is not on the scale. */
+export const ENDED_PIXEL = 0xff4a4a33;
+
 const USUAL_QUANTILE = 0.99; // Cells beyond it are the extremes.
 const SAMPLE_CELLS = 4096; // Sorting all of them would be a sixth of a drawing.
 const GOLDEN = (Math.sqrt(5) - 1) / 2;

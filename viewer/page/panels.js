@@ -1,11 +1,12 @@
 // The right-hand panels: the step at the cursor, the selected processes against their peers, the
-// worst episodes and the gaps.
+// worst episodes, the ranks that ended early and the gaps.
 
 import { coverage } from "./answer.js";
 import { clock, counted, duration, element, figure, less, percent } from "./format.js";
 import { range, signedDuration, whole } from "./format.js";
 import { entry, fill, heading, note, row } from "./lists.js";
-import { select, showEpisode, showSteps } from "./moves.js";
+import { select, showEpisode, showRanks, showSteps } from "./moves.js";
+import { describeStall } from "./probe.js";
 
 /** @import {Episode, Gap, SavedStep} from "./api.js" */
 /** @import {Model} from "./model.js" */
@@ -69,7 +70,9 @@ function profileList(model) {
   if (progress !== null) return [note(`Summing: ${percent(progress)}`)];
   if (!profile && (model.view.rank !== null || model.finding)) return [note("Summing…")];
   if (!profile) return [note("Choose a cell or a finding to set its regions against its peers.")];
-  const { who, peers, first_step, steps, saved_steps } = profile;
+  const { who, peers, ended, first_step, steps, saved_steps } = profile;
+  const ends = ended ? [element("p", "", `Ended early: ${ended}.`)] : [];
+  if (steps === 0) return [heading(who), ...ends];
   const title = heading(
     `${who} in ${model.stepsText(first_step, steps)}`,
     less(steps, saved_steps),
@@ -101,6 +104,7 @@ function profileList(model) {
   });
   return [
     title,
+    ...ends,
     note(`Time for each rank, ${peers ? `against ${peers}` : "on average"}`),
     ...lines,
   ];
@@ -131,14 +135,34 @@ function episodeList(model) {
     return entry({
       key: [first_step, rank, region].join(),
       name: `rank ${whole(rank)}${others}`,
-      below: `${model.stepsText(first_step, steps)} · ${model.regionName(region)}${ofRun(excess_ns)}`,
+      below: `${model.stepsText(first_step, steps)} · ${model.stalledIn(episode)}${ofRun(excess_ns)}`,
       value: signedDuration(excess_ns),
       share: excess_ns / episodes[0].excess_ns,
-      title: `${model.regionName(region)}\n${model.places.hostName(rank)}`,
+      title: [...describeStall(model, episode), model.places.hostName(rank)].join("\n"),
       chosen: isSelected(model, episode),
       choose: () => showEpisode(model, episode),
     });
   });
+}
+
+/** @param {Model} model */
+function departureList(model) {
+  const { departures, ended_ranks } = model.run;
+  if (ended_ranks === 0) return [];
+  const lines = departures.map(({ text, rank, step }) =>
+    entry({
+      key: String(rank),
+      name: "",
+      below: text,
+      value: "",
+      share: 0,
+      choose: () => {
+        showRanks(model, rank, "rank");
+        showSteps(model, { first_step: Math.max(0, step - 1), steps: 1 });
+      },
+    }),
+  );
+  return [heading("Ended early", counted(ended_ranks, "rank")), ...lines];
 }
 
 /** @param {Model} model */
@@ -170,6 +194,9 @@ export function showPanels(model) {
     [profile.shown, profile.progress, rank, region, model.finding],
     () => profileList(model),
     profile.stale && profile.progress === null,
+  );
+  fill("departures", [JSON.stringify([run.ended_ranks, run.departures])], () =>
+    departureList(model),
   );
   fill("gaps", [feeds.gaps.shown], () => gapList(model));
   const searched = [episodes.shown, episodes.problem, feeds.report.shown, run.steps];

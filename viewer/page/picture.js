@@ -10,9 +10,9 @@ import { between, holds, parseSpan } from "./span.js";
  * `all` asks for every value, however long it takes.
  * @typedef {Columns & Rows & {region: ?number, show: string, lanes?: string, order?: string,
  *                             ordered?: string, group?: ?number, all: boolean}} PictureQuery
- * `ns` is NaN if nothing can be read, and `error_ns` is null for an estimate.
+ * `ns` is NaN if nothing can be read or its ranks have `ended`, and `error_ns` is null for an estimate.
  * @typedef {{ns: number, error_ns: ?number, step: number, rank: number, averaged: boolean,
- *            level: boolean, damaged: boolean, shared: boolean}} Cell
+ *            level: boolean, damaged: boolean, shared: boolean, ended: "" | "Finished" | "Died"}} Cell
  */
 
 /** What a cell's value rests on. */
@@ -22,6 +22,7 @@ const CELL_WORDS = 3;
 const RANK_MASK = 0xffffff;
 const BASIS_SHIFT = 24;
 const [AVERAGED, LEVEL, DAMAGED, SHARED] = [1 << 26, 1 << 27, 1 << 28, 1 << 29];
+const [ABSENT, DIED] = [1 << 30, 1 << 31];
 
 /** @param {string} path @param {PictureQuery} query @param {Query} more */
 const ask = (path, { edges, ...query }, more = {}) =>
@@ -75,18 +76,23 @@ export class Picture {
   sureness() {
     const { words } = this;
     const counts = [0, 0, 0, 0];
-    let widened = 0;
+    let shared = 0;
     for (let at = 2; at < words.length; at += CELL_WORDS) {
       counts[basisOf(words[at])]++;
-      if (words[at] & SHARED) widened++;
+      if (words[at] & SHARED) shared++;
     }
-    const [exact, bounded, means] = [counts[EXACT], counts[BOUNDED], counts[ESTIMATE] - widened];
-    return { exact, bounded, widened, means, error_ns: Math.max(...this.head.errors_ns) };
+    const [exact, bounded, means] = [counts[EXACT], counts[BOUNDED], counts[ESTIMATE] - shared];
+    return { exact, bounded, shared, means, error_ns: Math.max(...this.head.errors_ns) };
   }
 
   /** Whether some of a cell's values cannot be read. @param {number} index As in values(). */
   damaged(index) {
     return (this.words[index * CELL_WORDS + 2] & DAMAGED) !== 0;
+  }
+
+  /** Whether all of a cell's ranks have ended. @param {number} index As in values(). */
+  absent(index) {
+    return (this.words[index * CELL_WORDS + 2] & ABSENT) !== 0;
   }
 
   /** @param {number} step @param {number} lane @returns {?Cell} */
@@ -107,6 +113,7 @@ export class Picture {
       level: (source & LEVEL) !== 0,
       damaged: (source & DAMAGED) !== 0,
       shared: (source & SHARED) !== 0,
+      ended: source & DIED ? "Died" : source & ABSENT ? "Finished" : "",
     };
   }
 

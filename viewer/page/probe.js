@@ -5,7 +5,7 @@ import { counted, duration, figure, percent, signedDuration, whole } from "./for
 import { RING_PIXELS, rings } from "./heatmap.js";
 import { holds } from "./span.js";
 
-/** @import {Timeline, TimelineColumn} from "./api.js" */
+/** @import {Stall, Timeline, TimelineColumn} from "./api.js" */
 /** @import {Model} from "./model.js" */
 /** @import {Cell, Picture} from "./picture.js" */
 /** @import {Plot} from "./plot.js" */
@@ -27,11 +27,13 @@ const overMean = (ns, digits) => `mean ${signedDuration(ns, digits)}`;
  * @param {Model} model @param {Picture} picture @param {Cell} cell */
 export function describeCell(model, picture, { ns, error_ns, rank, step, ...kind }) {
   const place = who(model, rank, step);
-  const { show } = picture.query;
+  const { show, region } = picture.query;
+  if (kind.ended && !kind.damaged) return [kind.ended, place];
   if (Number.isNaN(ns)) return ["Damaged", "These values cannot be read"];
   if (show === "stalls") return [`${figure(ns, error_ns, signedDuration)} over its usual`, place];
   const value = show === "time" ? figure(ns, error_ns) : figure(ns, error_ns, overMean);
   const ofNeighbours = error_ns === null && !kind.shared && !kind.level;
+  const sampled = model.isSampled(region);
   const tick_ns = model.axis.tickAt(step);
   return [
     value,
@@ -39,9 +41,10 @@ export function describeCell(model, picture, { ns, error_ns, rank, step, ...kind
     tick_ns && `${percent(Math.abs(ns) / tick_ns)} of a tick of ${duration(tick_ns)}`,
     ofNeighbours && "A mean of neighbouring ranks",
     kind.level && "Its mean over the block of steps around it",
+    sampled && "An estimate from samples",
     kind.averaged
       ? "The mean step of a widened window"
-      : kind.shared && "Its share of a widened window",
+      : kind.shared && !sampled && "Its share of a widened window",
     kind.damaged && "Damaged: other values here cannot be read",
   ].flatMap((line) => line || []);
 }
@@ -105,23 +108,36 @@ export const probeImbalance = columnProbe(
   },
 );
 
+/** Its whole excess, then its own region's times, and the rest if other regions stalled too.
+ * @param {Model} model @param {Omit<Stall, "step">} stall */
+export function describeStall(model, stall) {
+  const { region, ns, usual_ns, elsewhere_ns, steps, exact } = stall;
+  const took = figure(ns, exact && !model.isSampled(region) ? 0 : null);
+  const span = steps > 1 ? `, in ${counted(steps, "step")}` : "";
+  const what = elsewhere_ns > 0 ? `${model.regionName(region)} took` : "Took";
+  return [
+    `Stall of ${signedDuration(ns - usual_ns + elsewhere_ns)} in ${model.stalledIn(stall)}`,
+    `${what} ${took}${span}; usually about ${duration(usual_ns)}`,
+    ...(elsewhere_ns > 0
+      ? [`The others took about ${duration(elsewhere_ns)} more than usual`]
+      : []),
+  ];
+}
+
 /** @type {Probe} */
 export function probeHeatmap(plot, model, x, y) {
   const ringed = rings(plot, model).find(
     (ring) => Math.hypot(ring.x - x, ring.y - y) <= RING_PIXELS,
   );
   if (ringed) {
-    const { step, rank, region, ns, usual_ns, steps = 1, exact = true } = ringed.stall;
-    const title = `Stall of ${signedDuration(ns - usual_ns)} in ${model.regionName(region)}`;
-    const took = figure(ns, exact && !model.run.regions[region].sampling_error_ns ? 0 : null);
-    const span = steps > 1 ? ` in ${counted(steps, "step")}` : "";
-    const times = `Took ${took}${span && `,${span}`}; usually about ${duration(usual_ns)}`;
-    return { step, rank, lines: [title, who(model, rank, step), times] };
+    const { step, rank } = ringed.stall;
+    const [title, ...times] = describeStall(model, ringed.stall);
+    return { step, rank, lines: [title, who(model, rank, step), ...times] };
   }
   const picture = model.feeds.heat.value;
   const cell = picture?.cellAt(plot.stepAt(x), plot.laneAt(y));
   if (!picture || !cell) return probeImbalance(plot, model, x, y);
   const lines = describeCell(model, picture, cell);
-  if (Number.isNaN(cell.ns)) return { step: Math.floor(plot.stepAt(x)), lines };
+  if (Number.isNaN(cell.ns) && !cell.ended) return { step: Math.floor(plot.stepAt(x)), lines };
   return { step: cell.step, rank: cell.rank, lines };
 }

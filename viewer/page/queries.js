@@ -48,7 +48,9 @@ export function loadCharts(model, { width, height }, pictured = true) {
   const lacksMeans = group !== null && show === "over-mean" && model.timeline.stale;
   if (!pictured || lacksMeans || model.aiming) return feeds.heat.want(null);
   const extent = { ...across, ...rowsOf(model.lanes, height), all: model.decodeAll };
-  feeds.heat.want({ region, show, ...lanes }, extent, [placed, model.analysing]);
+  // Its rings come from the last search for stalls.
+  const searched = feeds.episodes.shown?.version;
+  feeds.heat.want({ region, show, ...lanes }, extent, [placed, model.analysing, searched]);
 }
 
 /** Asks for what the rest of the page needs.

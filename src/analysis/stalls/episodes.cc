@@ -217,12 +217,16 @@ void mark_periods(std::vector<Draft>& drafts, StepRange searched) {
   for (auto& [ranks, series] : by_ranks) mark_period({series.data(), series.size()}, searched);
 }
 
+bool is_selected(const Spell& spell, const query::Selection& selection) {
+  return selection.has_rank(spell.rank) && selection.steps.overlaps(spell.steps);
+}
+
 // Without ranks if none is selected.
 Episode episode_of(const Draft& draft, const query::Selection& selection) {
   Episode episode;
   episode.period = draft.period;
   for (const Spell* spell : draft.members) {
-    if (!selection.has_rank(spell->rank) || !selection.steps.overlaps(spell->steps)) continue;
+    if (!is_selected(*spell, selection)) continue;
     if (episode.ranks.empty() || spell->excess_ns() > episode.excess_ns())
       static_cast<Spell&>(episode) = *spell;
     episode.ranks.push_back(spell->rank);
@@ -246,9 +250,12 @@ void list_episodes(const query::Trace& trace, const std::vector<Spell>& spells, 
     for (const Draft& draft : drafts) {
       Episode episode = episode_of(draft, selection);
       episode.exact &= !trace.regions()[episode.column].is_sampled();
-      if (!episode.ranks.empty())
-        (draft.period != 0 && draft.writes() ? some.periodic : some.episodes)
-            .push_back(std::move(episode));
+      if (episode.ranks.empty()) continue;
+      const bool is_output = draft.period != 0 && draft.writes();
+      (is_output ? some.periodic : some.episodes).push_back(std::move(episode));
+      for (const Spell* spell : draft.members) {
+        if (!is_output && is_selected(*spell, selection)) some.spells.push_back(*spell);
+      }
     }
     return some;
   };
@@ -256,6 +263,7 @@ void list_episodes(const query::Trace& trace, const std::vector<Spell>& spells, 
   query::parallel_in_order(selection.columns.size(), list, [&](size_t, const Stragglers& some) {
     append(found.episodes, some.episodes);
     append(found.periodic, some.periodic);
+    append(found.spells, some.spells);
   });
   for (std::vector<Episode>* episodes : {&found.episodes, &found.periodic}) {
     std::ranges::sort(*episodes, {}, [](const Episode& of) {

@@ -35,6 +35,7 @@ struct Stragglers {
   std::vector<Episode> episodes;
   // Rank 0 or evenly spaced ranks at even intervals, as writers of output are.
   std::vector<Episode> periodic;
+  std::vector<Spell> spells;  // Each rank's part in `episodes`. These alone are in no order.
   std::vector<Unreadable> unreadable;
   // Of the selected blocks' steps: those whose values were not searched, and those in which the
   // writer had more stalls than room.
