@@ -226,3 +226,18 @@ def test_a_stopped_rank_is_named_and_the_run_is_seen_to_finish(laggard, page, st
     assert steps_saved(page.open(url)) == laggard.json("info", "t.lag")[0]["steps"]
     assert "rank" in page.hover(0.01, 0.9)
     assert not page.shown_text("#problem, #notice, #whereabouts")
+
+
+def test_a_run_that_outlives_a_rank_is_not_held_up(laggard, page, wait_until):
+    ranks = f"for rank in 0 1; do PMI_SIZE=2 PMI_RANK=$rank '{BUILD}/stepper' 99999 20 & echo $! >pid.$rank; done; wait"
+    run = laggard.start("run", "--out", "t.lag", "--work-dir", "work", "--", "sh", "-c", ranks)
+    wait_until(lambda: steps_done(laggard.folder, 2) > 0)
+    os.kill(int((laggard.folder / "pid.1").read_text()), signal.SIGKILL)
+    cluster = ["--cluster", laggard.folder / "work" / "cluster.json"]
+    wait_until(lambda: "Left early" in laggard("info", *cluster, status=None).stdout)
+    with serving(laggard, "view", *cluster) as viewer:
+        # By then the root has been asked where the processes are.
+        seen = steps_saved(page.open(viewer.url))
+        page.wait_for(lambda: steps_saved(page) > seen + 300 and page.text("#run-state") == "live")
+        assert "rank 1 died" in page.text("#whereabouts")
+    kill_all_of(run)

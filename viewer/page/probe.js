@@ -119,7 +119,7 @@ export function describeStall(model, stall) {
     `Stall of ${signedDuration(ns - usual_ns + elsewhere_ns)} in ${model.stalledIn(stall)}`,
     `${what} ${took}${span}; usually about ${duration(usual_ns)}`,
     ...(elsewhere_ns > 0
-      ? [`The others took about ${duration(elsewhere_ns)} more than usual`]
+      ? [`Other regions took about ${duration(elsewhere_ns)} more than usual`]
       : []),
   ];
 }
