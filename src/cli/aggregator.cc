@@ -16,14 +16,14 @@ struct Flags {
   tree::RunSettings settings;
   uint32_t index = 0;
   std::string listen;
-  std::vector<std::pair<uint32_t, uint32_t>> ranks_beside;  // The first, and how many.
+  std::vector<uint32_t> ranks_beside;  // In pairs: the first, and how many.
   unsigned threads = std::min(4U, launch::usable_cores());
 };
 
 int run_aggregator(const Flags& flags) {
   net::Cluster cluster = flags.cluster.cluster_with_run();
-  for (const auto& [first, count] : flags.ranks_beside)
-    cluster.ranks_beside.push_back({first, count});
+  for (size_t at = 0; at + 1 < flags.ranks_beside.size(); at += 2)
+    cluster.ranks_beside.push_back({flags.ranks_beside[at], flags.ranks_beside[at + 1]});
   if (flags.index >= cluster.aggregators.size()) {
     throw Error("--index is {}, but the cluster has {} aggregators, numbered from 0", flags.index,
                 cluster.aggregators.size());

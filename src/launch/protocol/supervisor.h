@@ -30,7 +30,7 @@ struct Identity {
 // What a host knows by itself.
 struct Circumstances {
   std::optional<uint32_t> ring_set;
-  wire::RankSpan ranks;
+  wire::RankSpan ranks = {};
   wire::Sign processes = wire::NONE;       // Or RUNNING or ENDED.
   std::optional<net::Time> terminated_at;  // When it got SIGTERM.
   net::Time welcomed_at{};                 // When it last knew the coordinator to be there.
