@@ -25,7 +25,9 @@ the recorder within a host and for the coordinator among hosts: a process is of 
 had ended before it was started. The start is that of the furthest ancestor that has torchrun's variables, so a
 wrapper that delays a rank splits nothing.
 
-With the real agents, the two attempts now have 60 and 100 saved steps of four ranks, and no gap. The simulation runs
+With the real agents, the two attempts now have 60 and 100 saved steps of four ranks, and no gap. Three real agents on three hosts, whose
+counts were 1, 0, 0 and then 1, 0, 1, gave three traces: 60 saved steps, only gaps where one host's ranks failed before they recorded, and 100.
+That run also showed that the short answer chose the attempt with the most steps, gaps included. It now counts saved ones. The simulation runs
 240 attempts on changing hosts, 0.1 to 3 s apart, in about half of which a rank never records.
 
 **Limit.** If one worker ends before another of its attempt has been started, the attempt is taken for two. It then had

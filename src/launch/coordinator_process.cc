@@ -22,6 +22,7 @@
 #include "launch/site/site.h"
 #include "launch/successor.h"
 #include "model/text.h"
+#include "query/describe.h"
 #include "query/trace.h"
 
 namespace laggard::launch {
@@ -263,10 +264,12 @@ class CoordinatorProcess {
     }
   }
 
-  // For the launch with the most to say, which in a script is seldom its set-up tool.
+  // For the launch with the most to say, which is seldom a set-up tool or an attempt that failed.
   void answer(const std::vector<wire::Launch>& launches) const {
     std::optional<query::Trace> largest;
-    const auto size = [](const query::Trace& trace) { return trace.ranks() * trace.steps(); };
+    const auto size = [](const query::Trace& trace) {
+      return trace.ranks() * (trace.steps() - query::count_steps(trace).gap);
+    };
     for (const wire::Launch& launch : launches) {
       const wire::Outcome& outcome = launch.assignment().outcome();
       if (outcome.trace().empty() || !format::has_appeared(outcome.trace())) continue;

@@ -13,7 +13,7 @@ from lib.launcher import CONTROL, main
 # Each attempt's workers, by rank: the host, its count of restarts, and the command.
 ATTEMPTS = [
     [("n0", 0, "./stepper 20 10")] * 2 + [("n1", 0, "./stepper 20 10"), ("n2", 0, "./stepper 20 10")],
-    [("n0", 1, "./stepper 25 10"), ("n0", 1, "false"), ("n1", 0, "./stepper 25 10"), ("n2", 0, "false")],
+    [("n0", 1, "./stepper 40 10"), ("n0", 1, "false"), ("n1", 0, "./stepper 40 10"), ("n2", 0, "false")],
     [("n2", 1, "./stepper 30 10"), ("n0", 1, "sh late"), ("n1", 0, "./stepper 30 10"), ("n0", 1, "./stepper 30 10")],
 ]
 
@@ -29,10 +29,11 @@ def scenario(site):
                 f"TORCHELASTIC_RESTART_COUNT={count} sh worker {command} &\n"
                 for rank, (host, count, command) in enumerate(workers)) + "wait\n"
         for workers in ATTEMPTS[:1 if CONTROL else None]))
-    print(site.must(f"$L run --out t.lag {site.reach_hosts()} -- bash job"))
+    print(said := site.must(f"$L run --out t.lag {site.reach_hosts()} -- bash job"))
     came = {trace.name: site.saved(trace) for trace in Path().glob("*.lag")}
     expected = {"t.lag": 20} | ({} if CONTROL else {"t.launch2.lag": 0, "t.launch3.lag": 30})
-    return came == expected, f"expected the saved steps {expected}; came {came}"
+    has_answer = "The run took" in said  # Not about the longest attempt, which has only gaps.
+    return came == expected and has_answer, f"expected the saved steps {expected} and an answer; came {came}"
 
 
 main(scenario, hosts=3)
