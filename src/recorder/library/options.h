@@ -32,8 +32,8 @@ struct Options {
   bool avoids_cycle_counter = false;
   char group[RingState::kNameBytes] = {};
   char executable[RingState::kNameBytes] = {};
-  char launch[320] = {};  // Empty unless each launch is to have a folder of its own.
-  bool has_twin = false;  // See kTwinsName.
+  char launch[320] = {};          // Empty unless each launch is to have a folder of its own.
+  bool has_twin = false;          // See kTwinsName.
   int64_t worker_started_ns = 0;  // See kWorkerName.
 };
 
