@@ -14,6 +14,9 @@ under `FillPatcherFill`, and `FluxRegister::Reflux` had 1.6% where AMReX's own p
 | The agent tells the process which paths to keep apart | Rejected. What comes before its word is lost, such as a single long wait |
 | A shared meter, and one for each path that has waited enough | Chosen. A path's meter is never free, and calls such as `MPI_Isend` get none |
 
+In four alternated runs of `bench_mpi_calls` on a busy machine, the least time of a call rose from 53.7 to 55.8 ns on one path, and from 56.6 to 58.6 on 64 paths. A poll in
+vain stayed at 19.1 ns, and no change showed with cold caches.
+
 ## Naming it
 
 A region has one parent and its name must be the same on all hosts, so one function of the path has to stand for the phase. Hosts wait in different places, which is

@@ -36,6 +36,10 @@ quiet machine.
 A [stale share of queueing](blocked_rank_is_placed_in_main.md) has been mended since, and may have been the cause of those sleeps. After that, 23 of 24
 programs were right (`--seed 4001 --longest 5`, at a load of about 15). In the other, waiting was 2.4% off.
 
+Once errors took in [the lag of a division](brief_functions_pass_their_error.md), 100 more programs (`--seed 5001 --longest 5`) ran at idle priority under a load of over 100.
+None had a function outside its error, or a wrong finding. Five had waiting 2.2 to 8.4% too low, and all five were among the 14 that start a thread for each collective. That
+time lies in no MPI call, so it is work by definition. In a second run of the worst, 0.23 s of the missing 0.63 s lay under the function that starts the thread. We did not establish where the rest lay.
+
 **Test** `bench/books/audit.py build/laggard --seed 3001 --runs 100`, which depends on timing, so CI does not run it.
 `Claims.ASampledFunctionIsNamedOnlyBeyondItsError` and `UncertaintyTest.TimeThatWasUnexplainedCountsForNamesThatComeLater` test
 two of the causes.
