@@ -179,7 +179,11 @@ function changes() {
     entry({ ...totalWork, key: "total", choose: () => choose({ region: null }) }),
     ...lines,
     ...(regions.some(({ doubtful }) => doubtful)
-      ? [note("?: It may be the same time, which the other run calls otherwise.")]
+      ? [
+          note(
+            "?: The change is not sure, since the two runs may give the same time to different regions.",
+          ),
+        ]
       : []),
   ];
 }
