@@ -39,6 +39,8 @@ To draw on the reserve at any death was rejected. A task farm would then be in d
 - The simulation found ranks that were present for several ticks after their last work. I took that for an end that falls exactly on a tick's edge, and then for a piece that reaches over one. In the seeds that I
   replayed the run's clock had been put forward, so that the rank's last call did lie later. The checker now allows it only then.
 - A death in the one window that leads back from ticks to steps was a gap, which the simulation refused: that window holds whole steps of the dead rank. It is now saved, as a tick is.
+- Readers were thought to give zero for a finished rank. They gave whatever the codec decoded, within the bound. To zero it in the exports alone made the viewer's sums differ from
+  Python's, so the block's reader does it for all.
 
 ## Room in format 4
 

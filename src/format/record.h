@@ -12,6 +12,8 @@ namespace laggard::format {
 inline constexpr std::string_view kRecordMagic = "LAGREC";
 // The version that is written. Every earlier one is read.
 inline constexpr uint8_t kFormatVersion = 4;
+// From this one on, a block says who lived in it: see roll.h.
+inline constexpr uint8_t kFirstVersionWithRoll = 4;
 
 inline bool is_known_version(uint8_t version) { return version >= 1 && version <= kFormatVersion; }
 

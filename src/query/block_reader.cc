@@ -164,6 +164,17 @@ void BlockReader::with_section(uint32_t tile, Layer layer, const Decode& decode)
                    [&] { decode(tiles, has_shifts ? StepShifts::past(stored) : stored); });
 }
 
+// An absent rank is exactly zero, whatever it decodes as. Earlier formats go on reading as they
+// did.
+std::vector<uint32_t> BlockReader::leavers_among(RankRange ranks) const {
+  if (block_.format_version < format::kFirstVersionWithRoll) return {};
+  std::vector<uint32_t> leavers = rank_list(overlap(trace_.presence().gone(), {ranks}));
+  std::erase_if(leavers, [&](uint32_t rank) {
+    return trace_.presence().has(rank, block_.times.back().step);
+  });
+  return leavers;
+}
+
 void BlockReader::decode_lines(uint32_t tile, const TileSelection& part,
                                const codec::TakeLine& take, Layer layer) const {
   codec::TilePart own{.windows = part.planes, .regions = {}, .ranks = part.ranks};
@@ -175,14 +186,23 @@ void BlockReader::decode_lines(uint32_t tile, const TileSelection& part,
       absent.insert(column);
     }
   }
+  const RankRange ranks = part.ranks.within(block_.shape.tiling.ranks_of({0, tile}));
+  const std::vector<uint32_t> leavers = leavers_among(ranks);
+  std::vector<int64_t> masked_ns;
   with_section(tile, layer, [&](const codec::BlockDecoder& tiles, std::string_view stored) {
-    tiles.decode_lines(tile, stored, own,
-                       [&](size_t plane, size_t region, std::span<const int64_t> ns) {
-                         take(plane, block_.columns[region], ns);
-                       });
+    tiles.decode_lines(
+        tile, stored, own, [&](size_t plane, size_t region, std::span<const int64_t> ns) {
+          if (leavers.empty()) return take(plane, block_.columns[region], ns);
+          const uint64_t step = layer == Layer::kWindows ? block_.shape.windows[plane].first
+                                                         : block_.times[plane].step;
+          masked_ns.assign(ns.begin(), ns.end());
+          for (const uint32_t rank : leavers) {
+            if (!trace_.presence().has(rank, step)) masked_ns[rank - ranks.first] = 0;
+          }
+          take(plane, block_.columns[region], masked_ns);
+        });
   });
-  const std::vector<int64_t> zeros(
-      part.ranks.within(block_.shape.tiling.ranks_of({0, tile})).count);
+  const std::vector<int64_t> zeros(ranks.count);
   const size_t planes = (layer == Layer::kWindows ? summary_.windows : summary_.steps).planes();
   for (const size_t column : absent) {
     for (size_t plane = 0; plane < planes; ++plane) {
@@ -193,7 +213,8 @@ void BlockReader::decode_lines(uint32_t tile, const TileSelection& part,
 
 void BlockReader::decode_tile(uint32_t tile, Grid& windows) const {
   const TileSelection all{Selection::all(trace_).columns};
-  if (has_every_column_in_order(block_, all.columns.size())) {
+  if (has_every_column_in_order(block_, all.columns.size()) &&
+      leavers_among(block_.shape.tiling.ranks_of({0, tile})).empty()) {
     return with_section(tile, Layer::kWindows, [&](const auto& tiles, std::string_view stored) {
       tiles.decode_tile(tile, stored, windows);
     });
@@ -217,6 +238,11 @@ void BlockReader::decode_levels(uint32_t tile, Grid& levels) const {
   with_section(tile, Layer::kWindows, [&](const auto& tiles, std::string_view stored) {
     tiles.decode_levels(tile, stored, levels);
   });
+  for (const uint32_t rank : leavers_among(levels.ranks())) {
+    if (trace_.presence().has(rank, block_.times.front().step)) continue;
+    for (size_t region = 0; region < levels.regions(); ++region)
+      levels.line(0, region)[rank - levels.ranks().first] = 0;
+  }
   if (has_every_column_in_order(block_, trace_.regions().size())) return;
   const Grid own = std::exchange(levels, Grid(1, trace_.regions().size(), levels.ranks()));
   for (size_t region = 0; region < own.regions(); ++region) {

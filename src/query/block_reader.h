@@ -79,6 +79,8 @@ class BlockReader {
  private:
   using Decode = std::function<void(const codec::BlockDecoder&, std::string_view stored)>;
 
+  // Those that are absent from the block's last step.
+  std::vector<uint32_t> leavers_among(RankRange ranks) const;
   int64_t most_folded_ns(const Tallies& tallies, size_t plane) const;
   const codec::BlockDecoder& decoder(Layer layer) const;
   void with_section(uint32_t tile, Layer layer, const Decode& decode) const;

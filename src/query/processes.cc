@@ -5,13 +5,12 @@
 
 #include "format/manifest.h"
 #include "format/process_facts.h"
+#include "format/record.h"
 #include "format/roll.h"
 #include "model/sequences.h"
 
 namespace laggard::query {
 namespace {
-
-constexpr uint32_t kFirstVersionWithRoll = 4;
 
 Hosts hosts_of(const format::Placement& placement) {
   Hosts hosts;
@@ -43,7 +42,7 @@ void Processes::take(const format::Manifest& manifest, uint32_t version, double 
   if (manifest.has_block() && block.first_step() > next_step_) recall_departures(manifest, version);
   next_step_ = manifest.ledger().next_step();
   for (Departure& departure : std::exchange(at_next_step_, {})) {
-    if (departure.step < next_step_ || version < kFirstVersionWithRoll) {
+    if (departure.step < next_step_ || version < format::kFirstVersionWithRoll) {
       presence_.add(std::move(departure));
     } else {
       at_next_step_.push_back(std::move(departure));
@@ -53,8 +52,9 @@ void Processes::take(const format::Manifest& manifest, uint32_t version, double 
     take_endings(block.has_endings() ? block.endings() : end.endings());
   // Earlier versions' groups go on saying where the absent ranks belong.
   if (saved_ns > 0)
-    groupings_.take(manifest, saved_ns,
-                    version < kFirstVersionWithRoll ? std::vector<RankRange>() : presence_.gone());
+    groupings_.take(
+        manifest, saved_ns,
+        version < format::kFirstVersionWithRoll ? std::vector<RankRange>() : presence_.gone());
 
   if (manifest.has_block()) at_last_block_ = read_whereabouts(block.whereabouts(), ranks_);
   if (!manifest.has_end()) return;
@@ -94,7 +94,7 @@ void Processes::take_departures(const format::Manifest& manifest) {
 void Processes::recall_departures(const format::Manifest& manifest, uint32_t version) {
   format::Ledger ledger = manifest.ledger();
   const StepRange lost = {next_step_, manifest.block().first_step() - next_step_};
-  if (version < kFirstVersionWithRoll) {
+  if (version < format::kFirstVersionWithRoll) {
     // Ledgers before release 1.3 have no list, and those of 1.3 may have left ranks out.
     if ((!ledger.has_last_opened_ms() && ledger.departed().empty()) || ledger.listed_only() != 0)
       forgotten_.push_back(lost);

@@ -191,6 +191,7 @@ void Trace::take_block(const format::RecordHead& head, const format::Manifest& r
   require(!saved.empty() || head.header.body_bytes == 0, head);
   if (!saved.empty()) {
     block->record = head.header.index;
+    block->format_version = head.header.version;
     block->times = read_times(record, block->shape);
     block->sections = sections_of(head, manifest, block->shape);
     block->columns = alike ? alike->columns : add_columns(block->shape.regions);

@@ -57,6 +57,7 @@ struct Block {
   };
 
   uint64_t record = 0;
+  uint32_t format_version = 0;
   BlockShape shape;               // With the block's own region table.
   std::vector<uint32_t> columns;  // The trace's column for each of shape.regions.
   std::vector<StepTime> times;    // For each saved step.

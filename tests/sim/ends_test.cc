@@ -2,6 +2,7 @@
 // was.
 #include <gmock/gmock.h>
 
+#include "query/endings.h"
 #include "sim/named_run.h"
 
 namespace laggard::sim {
@@ -122,6 +123,33 @@ TEST(Death, OfAWorkerCostsOnlyTheStepThatItCutsShort) {
     }
   };
   EXPECT_EQ(NamedRun(0, scenario).finish().saved_steps, 198);
+}
+
+// The pace allows only windows of hundreds of steps. Host 1's ranks die 2 s before the others.
+TEST(Death, OfAWholeJobKeepsItsLastStepsSinglyAndSaysWhoDiedFirst) {
+  Scenario scenario = plain_scenario(16, 4);
+  scenario.steps = 1500;
+  scenario.step_time = 100ms;
+  scenario.short_of_budget = true;
+  scenario.settings.budget_bytes = 35'000'000;
+  scenario.settings.expected_steps = 17'000'000;
+  scenario.adapt = [](Program& program) {
+    for (Part& part : program.parts) {
+      part.fate = Fate::kDies;
+      if (part.host == 1) part.steps = 1480;
+    }
+  };
+  NamedRun run(0, scenario);
+  run.world.run_until(147s);
+  const uint64_t saved = run.trace().steps();
+  ASSERT_LT(saved, 1400);
+  ASSERT_GT(run.trace().windows().back().steps.count, 2 * kBlockSteps);
+  EXPECT_EQ(run.finish().gap_steps, 1);
+
+  const query::Trace trace = run.trace();
+  EXPECT_EQ(trace.windows({saved, 1500 - saved}).size(), 1500 - saved);
+  EXPECT_THAT(query::deaths_text(trace),
+              testing::MatchesRegex("ranks 4-7 died first, .*; ranks 0-3,8-15 died later, .*"));
 }
 
 // An outage of the only aggregator has made the ticks long.
