@@ -33,7 +33,8 @@ def require_true_values(run, trace):
     for each_step, true in [(False, np.array([truth[of].sum(axis=0) for of in spans(windows)])), (True, truth)]:
         values, errors = (ask(regions=named, each_step=each_step) for ask in (trace.values, trace.errors))
         assert not (np.abs(values - true) > errors).any()
-    is_absent = windows["first_step"].to_numpy()[:, None] >= np.asarray(run.ends)
+    assert trace.ends.tolist() == np.minimum(run.ends, trace.steps).tolist()
+    is_absent = windows["first_step"].to_numpy()[:, None] >= trace.ends
     assert not np.nan_to_num(trace.values())[is_absent].any()
     summary = trace.summary(regions=named).dropna()
     for of, row in zip(spans(summary), summary.itertuples()):

@@ -1,5 +1,7 @@
 #include "agent/ends.h"
 
+#include <algorithm>
+
 #include "agent/own_pace.h"
 #include "format/process_facts.h"
 #include "tree/wire/plan.h"
@@ -30,10 +32,10 @@ void describe_end(const RingStatus& status, const Schedule& schedule, uint64_t r
   if (schedule != Schedule{}) forget_count(pace);
 }
 
-// An end is saved with the step after the process's last or, if the budget is spent, with the
-// run's.
-bool is_end_saved(const RingStatus& status, uint64_t released) {
-  return released > status.steps && released != kNever;
+// That the steps after its last are settled proves nothing: they may have been given up unheard.
+bool is_done_with(const wire::Credit& credit, int batch, uint64_t released) {
+  const bool is_stranger = credit.next_steps(batch) == kNever && released != kNever;
+  return is_stranger || std::ranges::binary_search(credit.gone(), static_cast<uint32_t>(batch));
 }
 
 }  // namespace laggard::tree

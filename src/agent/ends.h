@@ -13,8 +13,8 @@ void describe_life(const RingStatus& status, bool in_full, wire::Rows::Batch& ba
 void describe_end(const RingStatus& status, const Schedule& schedule, uint64_t released,
                   int64_t now_ns, wire::Pace& pace);
 
-// Whether nothing needs an ended process's ring or segment any more, once the steps below
-// `released` are settled.
-bool is_end_saved(const RingStatus& status, uint64_t released);
+// Whether nothing needs that batch's ring or segment any more: the log has its rows and its end, or
+// it is of another launch. The steps below `released` are settled.
+bool is_done_with(const wire::Credit& credit, int batch, uint64_t released);
 
 }  // namespace laggard::tree

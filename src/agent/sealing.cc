@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "agent/ends.h"
 #include "store/segment_names.h"
 #include "tree/timing.h"
 
@@ -29,13 +28,6 @@ segment::Origin origin_of(const net::Cluster& cluster, const std::string& host) 
 }
 
 bool runs(const Source* source) { return source->ring->status().state == ProcessState::kRunning; }
-
-// A leaf wants nothing of a stranger.
-bool is_settled(const Source& source) {
-  const uint64_t released = source.ring->released();
-  return (source.next_step == kNever && released != kNever) ||
-         is_end_saved(source.ring->status(), released);
-}
 
 }  // namespace
 
@@ -66,7 +58,7 @@ void Sealing::tend(std::span<Source> newcomers, Streams& streams,
   }
   for (Source& source : newcomers) sources.push_back(&source);
   const bool is_time = is_time_to_seal(sources, exit_at);
-  std::erase_if(sources, [](const Source* source) { return runs(source) || is_settled(*source); });
+  std::erase_if(sources, [](const Source* source) { return runs(source) || source->is_done; });
   std::set<uint32_t> unsettled;
   for (const Source* source : sources) unsettled.insert(source->ring->status().rank);
   std::erase_if(parcels_, [&](const Parcel& parcel) {

@@ -24,6 +24,7 @@ struct Source {
   ProcessState told_state = ProcessState::kRunning;
   ProcessWatch watch{};
   bool is_sealed = false;
+  bool is_done = false;  // As in is_done_with().
 };
 
 struct Stream {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <tuple>
 #include <utility>
 
 #include "model/error.h"
@@ -176,11 +177,11 @@ void HostList::add(const std::string& name, uint32_t ranks) {
 
 Profiles to_profiles(const std::map<uint32_t, ProfileRun>& runs, uint32_t ranks) {
   Profiles profiles;
-  std::map<ProfileRun, uint32_t> places;
+  std::map<std::tuple<std::string, uint32_t, uint32_t>, uint32_t> places;
   uint32_t rank = 0;
   for (auto next = runs.begin(); next != runs.end();) {
     const ProfileRun& run = next++->second;
-    const auto [place, is_new] = places.emplace(run, places.size());
+    const auto [place, is_new] = places.emplace(std::tuple(run.group, run.threads, run.cores), places.size());
     if (is_new) {
       Profiles::Profile& profile = *profiles.add_profiles();
       profile.set_group(run.group);

@@ -48,8 +48,6 @@ struct ProfileRun {
   std::string group;
   uint32_t threads = 1;
   uint32_t cores = 0;
-
-  auto operator<=>(const ProfileRun&) const = default;
 };
 // `runs` are by their first ranks, and there must be some. Each reaches to the next, and the first
 // begins at rank 0, so that ranks which none is about cost no bytes.

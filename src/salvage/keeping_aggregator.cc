@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "agent/ends.h"
 #include "model/error.h"
 #include "salvage/sealed_rows.h"
 
@@ -171,25 +172,29 @@ bool KeepingAggregator::open_rings(const std::string& name, Kept& kept) {
 // A segment whose tile has moved stays until the stores can give it to the new owner.
 bool KeepingAggregator::serve(const std::string& name, Kept& kept) {
   if (kept.rings.empty() && !open_rings(name, kept)) return true;
-  const auto has_settled = [&](const auto& ring) { return is_settled(*ring, plan()); };
-  if (std::ranges::all_of(kept.rings, has_settled)) {
-    spdlog::info("segment {} is settled", name);
-    // If `close` has ended the run, the stores keep it. They see to ended runs themselves.
-    if (!plan().ended())
-      tell_stores(store::segment_message(SegmentMessage::DROP, cluster().run, name));
-    return false;
-  }
+  // If `close` has ended the run, the stores keep it. They see to ended runs themselves.
+  if (plan().ended()) return false;
   std::map<uint32_t, std::vector<segment::SegmentRing*>> tiles;
   for (const auto& ring : kept.rings) {
     if (ring->ranks() != plan().tiling().ranks) continue;
     const uint32_t tile = plan().tiling().tile_of(ring->rank());
     if (plan().owner({0, tile}) == index_) tiles[tile].push_back(ring.get());
   }
+  size_t done = 0;
   for (const auto& [tile, rings] : tiles) {
     tree::wire::Rows rows = name_ranks(rings, plan(), plan().clock().ns_at(io_.now()));
-    if (add_rows(rings, plan(), nodes().take_rows(rows), rows)) nodes().take_rows(std::move(rows));
+    const tree::wire::Credit credit = nodes().take_rows(rows);
+    for (int batch = 0; batch < credit.next_steps_size(); ++batch)
+      done += tree::is_done_with(credit, batch, plan().released());
+    if (add_rows(rings, plan(), credit, rows)) nodes().take_rows(std::move(rows));
+  }
+  const bool is_settled = done == kept.rings.size();
+  if (is_settled) {
+    spdlog::info("segment {} is settled", name);
+    tell_stores(store::segment_message(SegmentMessage::DROP, cluster().run, name));
   }
   if (!tiles.empty()) settle();
+  if (is_settled) return false;
   return !tiles.empty() || !kept.stores.are_two(directory_);
 }
 

@@ -76,8 +76,4 @@ bool add_rows(TileRings rings, const tree::Plan& plan, const wire::Credit& credi
   return has_rows;
 }
 
-bool is_settled(segment::SegmentRing& ring, const tree::Plan& plan) {
-  return plan.ended() || tree::is_end_saved(status_under(plan, ring), plan.released());
-}
-
 }  // namespace laggard::salvage

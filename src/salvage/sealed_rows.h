@@ -19,7 +19,4 @@ tree::wire::Rows name_ranks(TileRings rings, const tree::Plan& plan, int64_t now
 bool add_rows(TileRings rings, const tree::Plan& plan, const tree::wire::Credit& credit,
               tree::wire::Rows& rows);
 
-// Whether its rows and its end are all saved, or marked as gaps.
-bool is_settled(segment::SegmentRing& ring, const tree::Plan& plan);
-
 }  // namespace laggard::salvage

@@ -138,6 +138,15 @@ class Trace:
         return {name: ranks.copy() for name, ranks in self._snapshot.groups.items()}
 
     @property
+    def ends(self) -> NDArray[np.int64]:
+        """For each rank, the first step in which it is absent, or `steps` if there is none."""
+        ends = np.full(self.ranks, self.steps, np.int64)
+        for departure in self._snapshot.info["departures"]:
+            for ranks in departure["ranks"]:
+                ends[ranks["first"]:ranks["first"] + ranks["count"]] = departure["step"]
+        return ends
+
+    @property
     def ended(self) -> bool:
         return bool(self._snapshot.info["state"] != "unfinished")
 

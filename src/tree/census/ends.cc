@@ -69,11 +69,10 @@ class AheadNotes {
   std::map<std::tuple<uint64_t, bool, bool, bool>, std::pair<format::Roll::Ahead, Ranks>> notes_;
 };
 
-void write(Departures departures, wire::Ends& ends) {
+void write(const Departures& departures, wire::Ends& ends) {
   ends.clear_departures();
-  for (auto& [when, ranks] : departures) {
-    *ends.add_departures() =
-        format::to_message(Departure{merged(std::move(ranks)), when.first, when.second});
+  for (const auto& [when, ranks] : departures) {
+    *ends.add_departures() = format::to_message(Departure{merged(ranks), when.first, when.second});
   }
 }
 
@@ -108,7 +107,7 @@ wire::Ends list_ends(const wire::Task& task, const TileView& tile) {
     if (died)
       (process.end->has_ns() ? endings : by_calendar).deaths.push_back(death_of(own, process));
   }
-  write(std::move(departures), ends);
+  write(departures, ends);
   ahead.write(ends);
   if (!endings.empty()) add_endings(*ends.mutable_endings(), endings, tile.ranks.end());
   if (!by_calendar.empty()) add_endings(*ends.mutable_by_calendar(), by_calendar, tile.ranks.end());
@@ -122,7 +121,7 @@ void join_ends(wire::Ends& into, const wire::Ends& higher, uint32_t ranks) {
     for (const format::Departure& some : part->departures())
       append(departures[{some.step(), some.died()}], format::from_runs(some.ranks(), ranks));
   }
-  write(std::move(departures), into);
+  write(departures, into);
   into.mutable_ahead()->MergeFrom(higher.ahead());
   add_endings(*into.mutable_endings(), format::from_message(higher.endings(), ranks), ranks);
   add_endings(*into.mutable_by_calendar(), format::from_message(higher.by_calendar(), ranks),

@@ -52,7 +52,8 @@ void keep_most_telling(std::vector<Whereabouts> places, wire::Progress& progress
 void locate(const HeardProcess& process, Whereabouts& place) {
   const bool finished = process.state == wire::Rows::FINISHED;
   static const Region kNone;
-  const Region& open = !finished && process.open() ? *process.open() : kNone;
+  const Region* const inside = finished ? nullptr : process.open();
+  const Region& open = inside ? *inside : kNone;
   const bool finalizes = finished && process.end && process.end->in_mpi_finalize();
   place.region = finalizes ? "MPI_Finalize" : open.whole();
   place.wait = finalizes || open.kind == RegionKind::kWait;

@@ -40,8 +40,11 @@ void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
   drop_voided_rows();
   if (!senders) return;
   take_rows(rows, *senders);
-  for (const HeardProcess* process : *senders)
+  for (const HeardProcess* process : *senders) {
+    if (process && process->listed == HeardProcess::Listed::kGone)
+      credit.add_gone(credit.next_steps_size());
     credit.add_next_steps(process ? process->next_step : kNever);
+  }
 }
 
 void TileBuffer::take_roll(const format::Roll& roll) {
