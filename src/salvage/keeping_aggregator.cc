@@ -120,6 +120,8 @@ void KeepingAggregator::tend() {
       entry = serve(entry->first, entry->second) ? std::next(entry) : kept_.erase(entry);
     // A leaf takes ranks for silent unless it hears of them again.
     serve_at_ = kept_.empty() ? net::kNoDeadline : plan().clock().next_beat(now);
+    // Only now is the next deadline known. Else the sleep until then would count as a pause.
+    settle();
   }
   const bool has_moved = before.epoch != occasion.epoch || before.version != occasion.version;
   if (!plan().ended() && (has_moved || now >= ask_at_)) ask_stores();
@@ -188,13 +190,11 @@ bool KeepingAggregator::serve(const std::string& name, Kept& kept) {
       done += tree::is_done_with(credit, batch, plan().released());
     if (add_rows(rings, plan(), credit, rows)) nodes().take_rows(std::move(rows));
   }
-  const bool is_settled = done == kept.rings.size();
-  if (is_settled) {
+  if (done == kept.rings.size()) {
     spdlog::info("segment {} is settled", name);
     tell_stores(store::segment_message(SegmentMessage::DROP, cluster().run, name));
+    return false;
   }
-  if (!tiles.empty()) settle();
-  if (is_settled) return false;
   return !tiles.empty() || !kept.stores.are_two(directory_);
 }
 

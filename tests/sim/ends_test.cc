@@ -56,6 +56,21 @@ TEST(GivenBackHost, KeepsItsRowsThoughNoAggregatorRunsWhenItGoes) {
   EXPECT_EQ(run.finish().saved_steps, run.scenario.steps);
 }
 
+// Serving a segment on each beat once looked like a pause of the root, which then never gave up.
+TEST(GivenBackHost, KeepsNoRootFromGivingUpOnALostOne) {
+  Scenario scenario = plain_scenario(4, 2);
+  scenario.steps = 50;
+  scenario.aggregators = 1;
+  scenario.settings.deadline_seconds = 5;
+  scenario.adapt = [](Program& program) {
+    program.stays[0] = {Stay::End::kGivenBack, 1s};
+    program.stays[1] = {Stay::End::kLost, 8s};
+  };
+  NamedRun run(0, scenario);
+  run.world.run_until(30s);
+  EXPECT_TRUE(run.trace().ended());
+}
+
 // The checker fails a run of equal steps that has ticks.
 TEST(GivenBackHost, LeavesEqualStepsAloneThoughAnAggregatorFailsAsItGoes) {
   for (Time after = 0ms; after < 2s; after += 250ms) {
