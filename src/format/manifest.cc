@@ -181,7 +181,8 @@ Profiles to_profiles(const std::map<uint32_t, ProfileRun>& runs, uint32_t ranks)
   uint32_t rank = 0;
   for (auto next = runs.begin(); next != runs.end();) {
     const ProfileRun& run = next++->second;
-    const auto [place, is_new] = places.emplace(std::tuple(run.group, run.threads, run.cores), places.size());
+    const auto [place, is_new] =
+        places.emplace(std::tuple(run.group, run.threads, run.cores), places.size());
     if (is_new) {
       Profiles::Profile& profile = *profiles.add_profiles();
       profile.set_group(run.group);

@@ -143,7 +143,7 @@ TEST(Death, OfAWorkerCostsOnlyTheStepThatItCutsShort) {
 // The pace allows only windows of hundreds of steps. Host 1's ranks die 2 s before the others.
 TEST(Death, OfAWholeJobKeepsItsLastStepsSinglyAndSaysWhoDiedFirst) {
   Scenario scenario = plain_scenario(16, 4);
-  scenario.steps = 1500;
+  scenario.steps = 1400;
   scenario.step_time = 100ms;
   scenario.short_of_budget = true;
   scenario.settings.budget_bytes = 35'000'000;
@@ -151,18 +151,18 @@ TEST(Death, OfAWholeJobKeepsItsLastStepsSinglyAndSaysWhoDiedFirst) {
   scenario.adapt = [](Program& program) {
     for (Part& part : program.parts) {
       part.fate = Fate::kDies;
-      if (part.host == 1) part.steps = 1480;
+      if (part.host == 1) part.steps = 1380;
     }
   };
   NamedRun run(0, scenario);
-  run.world.run_until(147s);
+  run.world.run_until(137s);
   const uint64_t saved = run.trace().steps();
-  ASSERT_LT(saved, 1400);
+  ASSERT_LT(saved, 1300);
   ASSERT_GT(run.trace().windows().back().steps.count, 2 * kBlockSteps);
   EXPECT_EQ(run.finish().gap_steps, 1);
 
   const query::Trace trace = run.trace();
-  EXPECT_EQ(trace.windows({saved, 1500 - saved}).size(), 1500 - saved);
+  EXPECT_EQ(trace.windows({saved, 1400 - saved}).size(), 1400 - saved);
   EXPECT_THAT(query::deaths_text(trace),
               testing::MatchesRegex("ranks 4-7 died first, .*; ranks 0-3,8-15 died later, .*"));
 }
