@@ -17,6 +17,15 @@ A rank departs once, in the first record after which it has no part in any step.
 nothing that it may have missed. The sum of incarnations covers only the ranks that the roll lacks: the root subtracts a rank when it lists it, and nobody needs its share again.
 Readers get one mask, `query::Presence`.
 
+The tree did not shrink: without tests it lost 1,119 lines and gained 1,127, which now also store deaths and tails and spend the reserve. All of `src` lost 1,271 and gained 2,066.
+
+| File | Before | After |
+|---|---|---|
+| `leaf/tile_buffer.cc`, now only the rows | 409 | 137, and 320 for the ranks' lives in two files |
+| `census/departed.cc` | 276 | Gone. `census/ends.cc`, `census/opening.cc` and `root/block_ends.cc` have 319 |
+| `census/census.cc` | 261 | 205 |
+| `census/grouping.cc` | 363 | 285 |
+
 | Choice | Other option | Why |
 |---|---|---|
 | The whole roll in each ledger, as runs or bits | "As in record N" | A new root reads only the first and the last record, and a damaged record N would cost all later ones their mask. The worst case is a bit a rank for each of the two sets: 12 kB at 98,304 ranks, or 1.8% of a block at 10,400 bytes a step. That is computed |
@@ -32,6 +41,15 @@ Readers get one mask, `query::Presence`.
 The steps that are unsaved at a crash are split into blocks of 64, which share what the pace has not reached. That needed no new reserve: the plan never spends its last tenth, and each
 doubling of the run takes only half of what is left. A part that does not fit its share is doubled, up to the last 64 steps.
 
+A job of 2,048 ranks on one machine took 10 steps a second in a budget of 35 MB, planned for 12.6 million steps. It ran once under each release. Ranks 384-511 were killed 2 s before the rest.
+
+| | Release 1.3 | Now |
+|---|---|---|
+| Earlier windows | 488 steps, and one of 244 | The same |
+| The last 296 steps | One window of 276, and a gap of 20 | 295 single steps, and a gap of 1 |
+| The trace | 7.8 kB | 112 kB |
+| Who died | Both lists with their regions, and no times | "ranks 384-511 died first, in solve, at 4:58.833; ranks 0-383,512-2047 died later, in halo, at 5:00.881" |
+
 To draw on the reserve at any death was rejected. A task farm would then be in debt to its pace for hours after each lost worker. So it takes a run that is over, or a death after which the steps halt.
 
 ## Wrong guesses
@@ -41,6 +59,7 @@ To draw on the reserve at any death was rejected. A task farm would then be in d
 - A death in the one window that leads back from ticks to steps was a gap, which the simulation refused: that window holds whole steps of the dead rank. It is now saved, as a tick is.
 - Readers were thought to give zero for a finished rank. They gave whatever the codec decoded, within the bound. To zero it in the exports alone made the viewer's sums differ from
   Python's, so the block's reader does it for all.
+- An agent took an end for saved once the steps after it were settled. The simulation showed that they may have been given up unheard. The leaf's credit now says which ranks the roll has.
 
 ## Room in format 4
 
