@@ -19,6 +19,8 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [recorder-rules](recorder-rules.md): What open regions, last steps and threads mean.
 - [clock-windows](clock-windows.md): The clock cuts windows where steps are absent or unequal.
 - [one-grid](one-grid.md): Ticks take their phase from the calendar, and one rule gives their length.
+- [steps-or-ticks](steps-or-ticks.md): The choice is a pure function of what the rings say, and a hang gets a note.
+- [ring-layout](ring-layout.md): All that a call touches lies in one page, and only one version is live.
 - [steady-time](steady-time.md): No duration comes from the calendar.
 - [groups](groups.md): Ranks are compared only with those that do the same job.
 - [mpi-wrappers](mpi-wrappers.md): One library wraps every MPI.

@@ -22,3 +22,16 @@ simulated runs with timed ranks, whose calendars are hours apart, and 2 of 300 w
 **What failed.** With right calendars, 2 simulated runs in 1,000 still had such a gap. An aggregator that had just started knew the run's clock only from a
 message that was 3 or 4 s late, and answered an agent's hello at once. To trust the calendar then would shift the ticks of a host whose calendar is really ahead.
 So the agent waits up to 15 s for the clock to catch up with a ring's calendar, if that ring's ticks would not fit otherwise.
+
+## The length
+
+Each change of length used to throw away all rows in the leaves. So the root put changes off while a host was silent or leaving, and a recorder whose ticks
+had doubled meanwhile got a `ring_full` gap.
+
+| Option | Verdict |
+|---|---|
+| Rows carry their own level, and a block's level is chosen when it closes | Not built. Credits, progress, flushes and ends all count the trace's steps, whose numbers would then be unknown until the block closes |
+| **The level stays in the schedule, as the longest that a recorder has cut or else the root's floor. Leaves add up their rows when it grows** | Chosen |
+
+The ends of longer ticks are ends of shorter ones, so the sums are exact. The root now follows at once, whoever is silent. Rows that were on their way at the change
+are sent again, which is one beat's at most. The budget still asks for longer ticks through the floor, since a block cannot be wider than half a ring.

@@ -12,6 +12,19 @@ before the crash that users want to see. A whole exchange on each beat had cost 
 
 That also removed three rules for large runs: skipping every other look, sending once more before a block's last row, and the size at which those began.
 
+## What it costs
+
+These are three alternating runs of `bench/stolen/one_leaf.sh`, each 41 s between two blocks, on a busy machine. Eight hosts of 128 or 129 ranks are played on one.
+
+| | One agent, ms/s | The leaf, ms/s | Both, with a barrier every 10 ms |
+|---|---|---|---|
+| Release 1.3 with 1,032 ranks: rows every 10 s | 0.32 to 0.35 | 0.41 to 0.61 | 0.06 to 0.08% |
+| Release 1.3 with 1,024 ranks: an exchange on each beat | 0.99 to 1.04 | 1.24 to 1.47 | 0.13 to 0.16% |
+| Now, with 1,032 ranks | 1.10 to 1.19 | 1.07 to 1.28 | 0.15 to 0.18% |
+
+**A wrong guess.** We expected rows alone to be much cheaper than an exchange. The agent is interrupted 1.0 times a second and not 1.6, but takes no less time. We have not profiled it.
+A run on many hosts pays for the slowest, and that has not been measured, so the 1% is shown only for one leaf and one agent.
+
 ## One slow send in 70
 
 In a prototype that sent 20 KB once a second, the slowest of each 80 sends took 1.1 to 1.7 ms from the program. We ran it again with a timer around each part.

@@ -114,7 +114,7 @@ CallTimer::CallTimer(const OwnPathFile& file, bool times_work)
 
 // A poll of a file's request is work, and only the long way can tell.
 void CallTimer::start_spin() {
-  auto* const piece = static_cast<OpenPiece*>(laggard_open_piece());
+  auto* const piece = static_cast<OpenPiece*>(laggard_live_piece());
   if (piece != nullptr && call_bid_->meter != kNoMeter && files_.is_empty() &&
       piece->last_ticks == changed_at_)
     spin_.start(repeated_, meters_.region(call_bid_->meter), *piece);

@@ -67,7 +67,7 @@ class OtherThread {
 
   // A recording thread that has regions of its own may never make a call, and so have no meter.
   void mark(const OwnPathFile& file, int64_t now, bool is_answered) {
-    const auto* const piece = static_cast<const volatile OpenPiece*>(laggard_open_piece());
+    const auto* const piece = static_cast<const volatile OpenPiece*>(laggard_live_piece());
     const uint16_t region = piece != nullptr
                                 ? piece->stack[piece->depth % std::size(piece->stack)].region
                                 : kMaxProcessRegions;

@@ -34,18 +34,12 @@ void* own_call() {
   return reinterpret_cast<void*>(call);
 }
 
-// The loader has given the tool the calls that such a copy has. Those that it lacks go to the
-// shared one and do nothing, except for these.
-void* stand_in_of(const LoadedObject& object, std::string_view name) {
-  if (name == "laggard_enter") return object.definition("laggard_begin_lasting");
-  if (name == "laggard_leave") return object.definition("laggard_end");
-  return name == "laggard_leave_outside" ? object.definition("laggard_finish") : nullptr;
-}
-
 ProgramsCopy reach_of(const LoadedObject& object) {
   if (void* const call = call_of(object, "laggard_init"))
     return call == own_call() ? ProgramsCopy::kReached : ProgramsCopy::kOutOfReach;
-  if (object.holds(reinterpret_cast<uintptr_t>(own_call()))) return ProgramsCopy::kReachedButOld;
+  // The loader has given the tool the calls of another release's copy, whose ring no agent
+  // reads.
+  if (object.holds(reinterpret_cast<uintptr_t>(own_call()))) return ProgramsCopy::kOutOfReach;
   // A library's own calls may go through the loader, and so to the same copy as the tool's.
   bool asks_loader = false;
   object.for_each_reference([&](const char* name, uintptr_t /*place*/, bool /*asks*/) {
@@ -54,13 +48,12 @@ ProgramsCopy reach_of(const LoadedObject& object) {
   return asks_loader ? ProgramsCopy::kReached : ProgramsCopy::kOutOfReach;
 }
 
-void follow(const LoadedObject& copy, bool is_old) {
+void follow(const LoadedObject& copy) {
   for_each_object([&](const LoadedObject& tool) {
     if (!tool.is_this_library()) return;
     tool.for_each_reference([&](const char* name, uintptr_t place, bool /*asks*/) {
       if (!std::string_view(name).starts_with("laggard_")) return;
-      if (void* call = is_old ? stand_in_of(copy, name) : call_of(copy, name))
-        tool.rebind(place, call);
+      if (void* call = call_of(copy, name)) tool.rebind(place, call);
     });
   });
 }
@@ -70,7 +63,7 @@ void follow(const LoadedObject& copy, bool is_old) {
   for_each_object([&](const LoadedObject& object) {
     if (!is_first || !has_static_copy(object)) return;
     is_first = false;
-    follow(object, reach_of(object) == ProgramsCopy::kReachedButOld);
+    follow(object);
   });
 }
 
@@ -86,8 +79,7 @@ ProgramsCopy programs_copy() {
 
 // Nothing shows which of its calls a program makes to a static copy.
 bool ends_own_steps() {
-  const ProgramsCopy copy = programs_copy();
-  bool ends_some = copy == ProgramsCopy::kReached || copy == ProgramsCopy::kReachedButOld;
+  bool ends_some = programs_copy() == ProgramsCopy::kReached;
   for_each_object([&](const LoadedObject& object) {
     const bool is_tool = std::string_view(object.name()).starts_with("liblaggard_");
     if (is_tool || !object.needs("liblaggard.so")) return;
@@ -101,7 +93,7 @@ bool ends_own_steps() {
 void say_that_copy_is_out_of_reach(const char* what) {
   std::fprintf(stderr,
                "laggard: %s get a trace apart from the program's own regions, since its static "
-               "recorder is in a plug-in or of an earlier release\n",
+               "recorder is in a plug-in or of another release\n",
                what);
 }
 

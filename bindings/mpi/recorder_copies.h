@@ -11,8 +11,7 @@ namespace laggard::mpi {
 enum class ProgramsCopy : uint8_t {
   kNone,
   kReached,
-  kReachedButOld,  // It lacks some of the tool's calls.
-  kOutOfReach,     // It records by itself, as if it were another launch.
+  kOutOfReach,  // It records by itself, as if it were another launch.
 };
 
 ProgramsCopy programs_copy();

@@ -48,7 +48,7 @@ typedef struct laggard_loan {
 LAGGARD_API void laggard_lend(laggard_loan* loan);
 
 /* Any thread: the ring's OpenPiece, or null before set-up. It stays in place. */
-LAGGARD_API void* laggard_open_piece(void);
+LAGGARD_API void* laggard_live_piece(void);
 
 /* Has the recording thread call `hook` whenever it is about to end a step. */
 LAGGARD_API void laggard_before_steps(void (*hook)(void));

@@ -9,7 +9,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
 - [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.
 - [hiccup_of_the_others_hides_a_stall](hiccup_of_the_others_hides_a_stall.md): Among few ranks, a long stall can go unlisted if most ranks are held up near its edge.
-- [hang_before_a_first_step_is_unsaved](hang_before_a_first_step_is_unsaved.md): A hang in one of the first two steps is saved late.
 - [hung_file_holds_up_the_command](hung_file_holds_up_the_command.md): Outside a batch job, the command waits for as long as a file of the tracer's hangs.
 - [hung_wrapper_for_other_hosts](hung_wrapper_for_other_hosts.md): A wrapper that hangs on `--version` holds back a command with other hosts for 30 s.
 - [two_disks_lost](two_disks_lost.md): Saved windows vanish when a second disk is lost before the first has recovered.
@@ -37,7 +36,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [script_cannot_signal_its_own_group](script_cannot_signal_its_own_group.md): Under `run`, a script's `kill -- -$$` finds no group.
 - [second_hang_waits_in_a_tight_budget](second_hang_waits_in_a_tight_budget.md): In a tight budget, a hang can be saved later than after 6 s.
 - [signal_for_run_alone_is_late_or_lost](signal_for_run_alone_is_late_or_lost.md): A signal for `run` alone comes 0.1 s late, and SIGKILL or SIGSTOP not at all.
-- [stopped_inside_an_add](stopped_inside_an_add.md): A stop of over 3 s inside `laggard_add` makes a gap of one tick.
 - [throughout_with_short_holes_in_ticks](throughout_with_short_holes_in_ticks.md): In ticks, a rank is slow "throughout" despite lulls of under half a second.
 - [tracer_uses_up_the_process_limit](tracer_uses_up_the_process_limit.md): The tracer's processes count towards the user's `ulimit -u`.
 - [turns_with_no_queue_go_unnamed](turns_with_no_queue_go_unnamed.md): Turns in every step get no finding if no wait shows their queue.
@@ -125,10 +123,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 ## The tree: agents, aggregators and the network
 
-- [deaths_apart_lose_a_long_tick](deaths_apart_lose_a_long_tick.md): Ranks that are killed seconds apart lose a tick that an outage has lengthened.
-- [finish_in_a_gap_lists_others_again](finish_in_a_gap_lists_others_again.md): In a small budget, a rank that ends unheard has earlier ones listed again.
-- [groups_stay_after_a_finish](groups_stay_after_a_finish.md): Groups that form after a rank has finished are not stored, if the run had several by then.
-- [short_tail_is_dropped](short_tail_is_dropped.md): A short piece of work between the last step and `MPI_Finalize` is in no step.
 - [added_time_over_39_hours_is_ring_full](added_time_over_39_hours_is_ring_full.md): An added time that took a step past 39 hours was accepted, and the gap blamed a full ring.
 - [bad_first_partition_unnamed](bad_first_partition_unnamed.md): Ranks that differed by degrees until a first rebalance got no finding.
 - [broken_link_never_reported](broken_link_never_reported.md): With two aggregators, a broken link from an agent was never reported.
@@ -139,6 +133,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [deaf_root_in_a_rest](deaf_root_in_a_rest.md): Saving paused for over 5 s when the root's host went deaf in a rest.
 - [deaf_root_keeps_the_lease](deaf_root_keeps_the_lease.md): A root that reached only the stores held the run for good.
 - [death_burns_budget](death_burns_budget.md): After a rank's death, records of gaps spent a small budget.
+- [deaths_apart_lose_a_long_tick](deaths_apart_lose_a_long_tick.md): Ranks that are killed seconds apart lose a tick that an outage has lengthened.
 - [diff_from_a_time_on_flips_verdict](diff_from_a_time_on_flips_verdict.md): Over budget, `diff --steps 7s-` calls a faster run slower.
 - [drained_host_is_waited_for](drained_host_is_waited_for.md): A drained host was waited for again, if no further step came soon.
 - [drained_host_keeps_ticks_too_short](drained_host_keeps_ticks_too_short.md): In ticks, giving back a host during another's outage made a gap.
@@ -152,6 +147,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [final_output_stretches_the_run](final_output_stretches_the_run.md): Steps that lay beside a finished rank's were added to the run's length.
 - [finish_before_a_change_is_unlisted](finish_before_a_change_is_unlisted.md): A rank that finished just before a change of schedule was never listed as finished.
 - [finish_in_a_gap_is_unlisted_in_a_small_budget](finish_in_a_gap_is_unlisted_in_a_small_budget.md): In a small budget, ranks that finished in a gap were never listed.
+- [finish_in_a_gap_lists_others_again](finish_in_a_gap_lists_others_again.md): In a small budget, a rank that ends unheard has earlier ones listed again.
 - [finish_in_the_first_gap_is_unlisted](finish_in_the_first_gap_is_unlisted.md): Ranks that finished in a gap at the run's start were never listed as finished.
 - [finish_told_late_ends_the_run](finish_told_late_ends_the_run.md): An outage past the deadline ended a live run, if an old finish was told late.
 - [finished_after_its_last_save](finished_after_its_last_save.md): Some finished ranks were still waited for after a failover.
@@ -167,6 +163,8 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [flush_mark_keeps_the_clock](flush_mark_keeps_the_clock.md): A flush that was asked for in steps was chased in ticks.
 - [full_tick_room_loses_time_unmarked](full_tick_room_loses_time_unmarked.md): With the smallest rings, part of a tick's time was missing, with no gap.
 - [gap_records_burn_budget](gap_records_burn_budget.md): An outage past the deadline wrote a record each second.
+- [groups_stay_after_a_finish](groups_stay_after_a_finish.md): Groups that form after a rank has finished are not stored, if the run had several by then.
+- [hang_before_a_first_step_is_unsaved](hang_before_a_first_step_is_unsaved.md): A hang in one of the first two steps is saved late.
 - [hang_unsaved_in_tight_budget](hang_unsaved_in_tight_budget.md): A hang was never saved where the budget asks for wide blocks.
 - [hanging_file_holds_up_the_job](hanging_file_holds_up_the_job.md): A file or name server that did not answer kept a batch job from starting.
 - [host_given_back_after_its_output](host_given_back_after_its_output.md): Giving back a host that had finished its output lost the rest of the run.
@@ -181,6 +179,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [last_open_region_lost_in_ticks](last_open_region_lost_in_ticks.md): A rank that stayed in an open region after its last step was saved as zero in ticks.
 - [late_agent_shifts_long_ticks](late_agent_shifts_long_ticks.md): Ticks that a rank cut before its agent's first look are shifted by up to their length.
 - [late_rank_still_shortens_the_run](late_rank_still_shortens_the_run.md): A run was still saved too short if one of two equal ranks began late.
+- [late_rank_that_catches_up_shifts_calendar_times](late_rank_that_catches_up_shifts_calendar_times.md): A late rank without ticks shifted the steps' calendar times.
 - [late_slow_rank_shortens_the_run](late_slow_rank_shortens_the_run.md): A run was saved too short if its slowest rank began late.
 - [leaf_fails_during_a_save_makes_the_job_a_stranger](leaf_fails_during_a_save_makes_the_job_a_stranger.md): If a drained host's leaf died during a save, the job never saved again.
 - [library_named_like_the_systems_has_no_functions](library_named_like_the_systems_has_no_functions.md): A library whose name begins like one of the system's has no functions.
@@ -210,6 +209,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [second_jobs_aggregator_takes_the_run](second_jobs_aggregator_takes_the_run.md): A second job under a live run's name took the run at its next change of root.
 - [second_sigterm_saves_nothing](second_sigterm_saves_nothing.md): A second SIGTERM with a lower mark saved nothing.
 - [short_memory_makes_uncodable_gaps](short_memory_makes_uncodable_gaps.md): An aggregator that was short of memory made sound steps gaps.
+- [short_tail_is_dropped](short_tail_is_dropped.md): A short piece of work between the last step and `MPI_Finalize` is in no step.
 - [sigterm_burns_budget](sigterm_burns_budget.md): One SIGTERM spent the budget on tiny blocks.
 - [sigterm_in_a_rest_saves_old_steps](sigterm_in_a_rest_saves_old_steps.md): SIGTERM to an aggregator in a rest left up to 10 s of whole steps unsaved.
 - [slow_calls_after_the_last_step_are_lost](slow_calls_after_the_last_step_are_lost.md): Long regions after the last step were lost with a kill.
@@ -361,6 +361,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [cancelled_progress_thread_hides_io](cancelled_progress_thread_hides_io.md): After a progress thread was cancelled in its nap, all blocking was `MPI on other threads`.
 - [clang_openmp_loops_share_one_name](clang_openmp_loops_share_one_name.md): Built with clang, all OpenMP loops of a program were one region.
 - [clang_programs_get_no_lines](clang_programs_get_no_lines.md): Programs that clang built had no source lines, and no inlined functions.
+- [clock_setting_loses_names](clock_setting_loses_names.md): After laggard_set("clock", "monotonic"), samples were not placed.
 - [computing_beside_a_communication_thread_loses_its_name](computing_beside_a_communication_thread_loses_its_name.md): Beside a communication thread, computing was saved as sleep.
 - [console_script_takes_all_time](console_script_takes_all_time.md): An installed Python program has all its time in the script that starts it.
 - [crash_in_container_invents_time](crash_in_container_invents_time.md): A crash of ranks in a container stretches the run.
@@ -383,9 +384,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [idle_threads_of_other_jobs_take_names](idle_threads_of_other_jobs_take_names.md): Idle threads of a user's other jobs took the locked memory for samples.
 - [kernel_time_loses_its_name_in_silence](kernel_time_loses_its_name_in_silence.md): For an ordinary user, time in the kernel lost its name, and nothing said why.
 - [killed_rank_died_in_main](killed_rank_died_in_main.md): A rank that was killed in a long function had sometimes "died in main".
-- [lost_core_mispriced](lost_core_mispriced.md): A lost core was priced too low, and stops were dated too early. It no longer shows.
-- [clock_setting_loses_names](clock_setting_loses_names.md): After laggard_set("clock", "monotonic"), samples were not placed.
-- [longjmp_turns_waits_into_work](longjmp_turns_waits_into_work.md): After a longjmp out of an MPI call, deeper calls went untimed.
 - [kokkos_before_mpi_gives_empty_trace](kokkos_before_mpi_gives_empty_trace.md): With `--kokkos`, starting Kokkos before MPI lost steps, waits and work.
 - [largest_wait_is_other_waits](largest_wait_is_other_waits.md): Beside 40 own regions, a wait that grew late got no name.
 - [last_seconds_on_a_shared_core_go_to_main](last_seconds_on_a_shared_core_go_to_main.md): On a shared core, part of a program's last function was saved as `main`.
@@ -398,7 +396,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [linked_program_loses_its_last_step_at_exit](linked_program_loses_its_last_step_at_exit.md): A program that links the MPI library and left by `_exit` in an exit handler lost its last step.
 - [long_function_partly_booked_to_main](long_function_partly_booked_to_main.md): Whole seconds of a long function were booked to main.
 - [long_poll_booked_as_work](long_poll_booked_as_work.md): Time inside MPI_Test was booked as the program's work.
+- [longjmp_turns_waits_into_work](longjmp_turns_waits_into_work.md): After a longjmp out of an MPI call, deeper calls went untimed.
 - [lost_core_between_polls_is_wait](lost_core_between_polls_is_wait.md): A rank that shared its core was shown as waiting, if it tested several requests as it computed.
+- [lost_core_mispriced](lost_core_mispriced.md): A lost core was priced too low, and stops were dated too early. It no longer shows.
 - [missed_ends_swallow_later_regions](missed_ends_swallow_later_regions.md): After 63 missed ends, later regions' time went to the wrong one.
 - [mpi_started_on_a_passing_thread_ends_trace](mpi_started_on_a_passing_thread_ends_trace.md): The trace ended in silence with the thread that had started MPI.
 - [mpi_step_in_omp_single_loses_steps](mpi_step_in_omp_single_loses_steps.md): With the step's collective in `omp single`, ranks ended different steps.
@@ -440,6 +440,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [stall_beside_a_communication_thread_is_a_wait](stall_beside_a_communication_thread_is_a_wait.md): Beside a communication thread, one rank's stall was saved mostly as a wait.
 - [static_recorder_in_library_takes_failure_for_finish](static_recorder_in_library_takes_failure_for_finish.md): `exit(1)` counted as a finish if a library's constructor had started the static recorder.
 - [status_of_nonblocking_output_is_a_wait](status_of_nonblocking_output_is_a_wait.md): Independent output was waiting if `MPI_Request_get_status` polled it.
+- [stopped_inside_an_add](stopped_inside_an_add.md): A stop of over 3 s inside `laggard_add` makes a gap of one tick.
 - [submodule_procedures_share_one_name](submodule_procedures_share_one_name.md): All procedures of a Fortran submodule are one region.
 - [sum_steps_starves_expected_steps](sum_steps_starves_expected_steps.md): With `--sum-steps`, a true `--expected-steps` left most of the budget unspent.
 - [time_outside_regions_is_other_work](time_outside_regions_is_other_work.md): With the MPI library linked, the time outside a program's regions was `other work`.

@@ -9,4 +9,4 @@ programs run unchanged. Excess regions were said to fold into one, into two, or 
 
 **Fix** Any later command traces a program, and the manual says so. The README names both limits.
 
-**Test** `earlier_recorders_are_traced.py` tries each release's libraries. It passed before too.
+**Since** Release 1.4 reads only its own rings. `earlier_recorders_run_unharmed.py` checks that such a program runs, and is told to relink.

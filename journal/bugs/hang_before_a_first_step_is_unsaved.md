@@ -6,7 +6,8 @@
 
 **Cause** With no step to go by, a hang looks like a long call in the first one.
 
-**Still open** To turn to the clock after 6 s cost sound programs their steps, which was worse. The time waits in the rings, and the ranks'
-death or the run's end saves it. It is lost only if the tracer dies too.
+**What failed** To turn to the clock after 6 s cost sound programs their steps, which was worse.
 
-**Test** `ticks/hang_before_a_first_step_is_unsaved`, which is expected to fail.
+**Fix** The root saves that time in a provisional note, which leaves the schedule alone. See [steps or ticks](../steps-or-ticks.md).
+
+**Test** `ticks/hang_before_a_first_step_is_unsaved`; `Hang.LeavesANoteAndKeepsTheSteps`.

@@ -9,4 +9,7 @@ had sent.
 
 **Fix** The wait counts from the last time that the kernel saw a part of the backlog acknowledged.
 
+**Again** With [segments](../segments.md), a host whose ranks had ended sent four copies of its rows over the same link, and 2 runs of 3 failed. It now seals
+only once its rows are no longer on their way.
+
 **Test** `failover/slow_uplink_moves_tiles_to_and_fro`.

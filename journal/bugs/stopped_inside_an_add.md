@@ -7,9 +7,10 @@
 **Cause** The call reads the clock and then adds its time. Stopped before the reading, it will add to a later tick. Stopped
 after it, it will add to this one. Its memory looks the same in both cases.
 
-**Still open** The tick cannot be known until the process goes on, and to wait for that leaves a hang unsaved. Adding first only
-moves the doubt to the other side of the reading. It would take an atomic exchange with the agent in each call, which the
-recorder avoids for its cost. Other calls, and a process that dies there, cost no tick.
-Not tried: the agent could close the tick without the time, and note in the ring that the recorder must move it to the next piece.
+**What failed** To wait until the process goes on leaves a hang unsaved. Adding first, or reading the clock twice, only moves the doubt: the two
+sides must agree, which plain stores cannot make them do.
 
-**Test** `ticks/stopped_inside_an_add`, which is expected to fail.
+**Fix** The call asks, reads the clock, and is granted its addition by one atomic exchange. An agent that takes the piece as ended first refuses it by another, and the
+call then reads the clock again. [The ring's third layout](../ring-layout.md) has the cost.
+
+**Test** `ticks/stopped_inside_an_add`; `Ticks.HaveNoGapWhereAProcessIsStoppedInsideAnAdd`; two of `TickTest`.

@@ -82,6 +82,7 @@ class Agent : public net::Node {
   std::vector<Source> newcomers_;  // Found before the tiles and the run's clock were known.
   Streams streams_;
   Streams spares_;
+  bool has_advised_relinking_ = false;
   uint32_t rings_ = 0;    // In all streams.
   net::Time found_at_{};  // When the latest ring was.
   std::optional<net::Time> spare_links_due_at_;

@@ -18,6 +18,9 @@ constexpr net::Time kStart = 3s;
 void Agent::find_rings() {
   for (auto& ring : finder_->find_new()) {
     if (newcomers_.empty()) contacts_.ask_soon();
+    if (ring->status().unreadable == Lack::kOtherVersion &&
+        !std::exchange(has_advised_relinking_, true))
+      spdlog::error(kRelinkAdvice);
     found_at_ = io_.now();
     newcomers_.push_back({std::move(ring)});
   }

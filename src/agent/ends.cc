@@ -18,9 +18,8 @@ std::optional<int64_t> finished_ns(const RingStatus& status) {
 
 void describe_life(const RingStatus& status, bool in_full, wire::Rows::Batch& batch) {
   batch.set_opened_unix_ns(status.opened_unix_ns);
-  if (in_full && status.pace.windows != Windows::kSteps) batch.set_opened_ns(status.pace.opened_ns);
+  if (in_full && status.opened_ns) batch.set_opened_ns(*status.opened_ns);
   batch.set_state(static_cast<wire::Rows::State>(status.state));
-  batch.set_has_tail(status.tail == RingStatus::Tail::kAfterRows);
   if (status.ending) *batch.mutable_ending() = format::to_message(*status.ending);
 }
 

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "agent/own_pace.h"
+#include "recorder/library/step_meter.h"
 #include "tree/schedule/pace.h"
 #include "tree/timing.h"
 
@@ -39,25 +40,29 @@ RingStatus status_at(const Rank& rank, net::Time now) {
   RingStatus status;
   status.state = known_ns == end_ns ? rank.end : ProcessState::kRunning;
   status.regions = "some";
-  status.pace = {
-      .windows = Windows::kAuto,
-      .first_step_patience_ns = 120s / 1ns,
-      .has_waits = rank.waits,
-      .entered = rank.entered,
-      .opened_ns = kOpenedNs,
-      .unreleased_ns = kOpenedNs,
-      .last_step_end_ns = step_end_ns,
-      .last_call_ns = known_ns,
-      .known_ns = known_ns,
-      .steps = steps,
-      .usual_step_ns = steps > 1 ? rank.step.count() : 0,
-      .longest_step_ns = steps > 1 ? rank.step.count() + stall_ns : 0,
-      .ticks_since_step = !rank.calls_in_tail
-                              ? 0
-                              : static_cast<uint64_t>((known_ns - step_end_ns) / kShortestTickNs)};
+  status.pace = {.windows = Windows::kAuto,
+                 .first_step_patience_ns = 120s / 1ns,
+                 .has_waits = rank.waits,
+                 .entered = rank.entered,
+                 .opened_ns = kOpenedNs,
+                 .unreleased_ns = kOpenedNs,
+                 .last_step_end_ns = step_end_ns,
+                 .last_call_ns = rank.calls_in_tail ? known_ns : step_end_ns,
+                 .longest_still_ns = rank.between_calls.count(),
+                 .known_ns = known_ns,
+                 .steps = steps,
+                 .lengths = {}};
+  // The real meter, over the latest steps and the stalled one.
+  StepMeter meter;
+  const auto step_ns = rank.step.count();
+  const uint64_t latest =
+      std::min<uint64_t>(steps - std::min<uint64_t>(steps, 1), 5s / rank.step + 20);
+  if (stall_ns > 0 && steps - latest > kStalledStep)
+    meter.add(1, step_ns + stall_ns, status.pace.lengths);
+  for (uint64_t step = steps - latest; step < steps; ++step)
+    meter.add(1, step_ns + (step == kStalledStep ? stall_ns : 0), status.pace.lengths);
   if (rank.between_calls > 0s || (stalled > 0s && stall_ns == 0)) {
     const int64_t calls = stalled > 0s ? 0 : (known_ns - step_end_ns) / rank.between_calls.count();
-    status.pace.ticks_since_step = calls;
     status.pace.last_call_ns = step_end_ns + calls * rank.between_calls.count();
   }
   return status;
@@ -66,11 +71,11 @@ RingStatus status_at(const Rank& rank, net::Time now) {
 // When the run turns to the clock, if it does within `length`. It saves all that it may.
 std::optional<net::Time> turns_to_clock(const std::vector<Rank>& ranks, net::Time length,
                                         net::Time first_heard = kHeartbeat) {
-  ScheduleChooser chooser;
   uint64_t settled = 0;
   for (net::Time now = first_heard; now <= length; now += kHeartbeat) {
     wire::Progress progress;
     progress.set_ring_rows(4096);
+    progress.mutable_pace()->set_sent_ns(kOpenedNs + now.count());
     uint64_t whole = UINT64_MAX;
     for (const Rank& rank : ranks) {
       const RingStatus status = status_at(rank, now);
@@ -78,10 +83,9 @@ std::optional<net::Time> turns_to_clock(const std::vector<Rank>& ranks, net::Tim
       if (status.state == ProcessState::kRunning) whole = std::min(whole, status.pace.steps);
     }
     const bool is_over = whole == UINT64_MAX;
-    const auto advice = chooser.advise(
-        {},
-        {.progress = progress, .settled = settled, .ranks = 2, .run_is_over = is_over, .now = now});
-    if (advice.change) return now;
+    const auto advice =
+        advise({}, {.progress = progress, .settled = settled, .ranks = 2, .run_is_over = is_over});
+    if (advice.change || advice.will_change) return now;
     if (is_over) break;
     // A rank that finishes makes one last step of its tail. Only the others' end would show that.
     const bool saves_tail = std::ranges::any_of(ranks, [&](const Rank& rank) {
@@ -146,45 +150,37 @@ TEST(ScheduleChooserTest, OneStallIsNoOtherComponentButHidesNone) {
   }
 }
 
-TEST(ScheduleChooserTest, SlowCallsAfterTheLastStepBecomeTicksOnceNoStepIsToBeExpected) {
-  Rank rank{.step = 125ms, .steps = 64, .tail = 40s, .between_calls = 7s};
-  EXPECT_FALSE(turns_to_clock({rank}, 1min));
-  rank.end = ProcessState::kDied;
-  EXPECT_EQ(turns_to_clock({rank}, 1min), 48s);
-  rank.tail = 1h;
-  EXPECT_LE(turns_to_clock({rank}, 1h).value_or(kNoStep), 130s);
+TEST(ScheduleChooserTest, CallsAfterTheLastStepBecomeTicksOnlyOnceNoStepIsToBeExpected) {
+  for (const net::Time between_calls : {0s, 7s}) {
+    Rank rank{.step = 125ms, .steps = 64, .tail = 40s, .between_calls = between_calls};
+    EXPECT_FALSE(turns_to_clock({rank}, 1min));
+    rank.end = ProcessState::kDied;
+    EXPECT_FALSE(turns_to_clock({rank}, 1min));
+    rank.tail = 1h;
+    EXPECT_LE(turns_to_clock({rank}, 1h).value_or(kNoStep), 8s + 120s + 2 * between_calls);
+    EXPECT_EQ(turns_to_clock({rank}, 2h, /*first_heard=*/2h), 2h);
+  }
 }
 
-TEST(ScheduleChooserTest, OneLongStepHidesNoTailFromAKill) {
-  RingStatus status = status_at({.step = 100ms, .steps = 100, .tail = 30s}, 39s);
-  status.pace.longest_step_ns = 1h / 1ns;
-  EXPECT_FALSE(has_tail(pace_of(status)));
-  status.state = ProcessState::kDied;
-  EXPECT_TRUE(pace_of(status).long_tail());
-
-  status = status_at({.step = 100ms, .steps = 100, .tail = 1h}, 130s);
-  status.pace.longest_step_ns = 20s / 1ns;
+TEST(ScheduleChooserTest, OneLongStepDoesNotKeepALongTailFromTicks) {
+  RingStatus status = status_at({.step = 100ms, .steps = 100, .tail = 1h}, 130s);
+  status.pace.lengths.longest_ns = 20s / 1ns;
   EXPECT_TRUE(pace_of(status).stepless());
 }
 
-TEST(ScheduleChooserTest, ALongCallLateInAnyStepIsNoTail) {
-  for (const net::Time begin : {0s, 10s, 100s}) {
-    RingStatus status = status_at({10s}, begin + 2s);
-    status.pace.known_ns += (begin < 100s ? 7s : 200s) / 1ns;
-    EXPECT_FALSE(has_tail(pace_of(status))) << begin / 1s;
+TEST(ScheduleChooserTest, AHangInAnyStepChangesNothing) {
+  for (const net::Time begin : {10s, 100s}) {
+    RingStatus status = status_at({10s}, begin + 8s);
+    status.pace.known_ns += 1h / 1ns;
+    EXPECT_FALSE(pace_of(status).stepless() || pace_of(status).most().is_off_steps());
   }
 }
 
 TEST(ScheduleChooserTest, TheRestOfAStepThatWasSuspendedIsNoTail) {
-  ScheduleChooser chooser;
   RingStatus status = status_at({10s}, 100s);
-  status.pace.ticks_since_step = 8;
-  for (net::Time now = 1h; now < 1h + 10s; now += kHeartbeat) {
-    status.pace.known_ns = status.pace.last_call_ns = kOpenedNs + now.count();
-    wire::Progress progress;
-    *progress.mutable_pace() = pace_of(status);
-    EXPECT_FALSE(chooser.advise({}, {.progress = progress, .settled = 10, .now = now}).change);
-  }
+  status.pace.longest_still_ns = 1h / 1ns;
+  status.pace.known_ns = status.pace.last_call_ns += (1h + 10s) / 1ns;
+  EXPECT_FALSE(pace_of(status).stepless() || pace_of(status).most().is_off_steps());
 }
 
 TEST(ScheduleChooserTest, StepsThatDifferALittleTurnToTheClockInTheEnd) {
@@ -194,7 +190,7 @@ TEST(ScheduleChooserTest, StepsThatDifferALittleTurnToTheClockInTheEnd) {
 }
 
 TEST(ScheduleChooserTest, NoStepsOrVeryShortOnesTurnToTheClock) {
-  EXPECT_EQ(turns_to_clock({{kNoStep}}, 1h), 121s);
+  EXPECT_EQ(turns_to_clock({{kNoStep}}, 1h), 120s);
   EXPECT_LE(turns_to_clock({{100us}}, 1min).value_or(kNoStep), 5s);
 }
 

@@ -90,7 +90,7 @@ bool ProcessWatch::finds_stop(const SchedulerCounts::Sample& sample, const RingS
   const double fading = std::pow(kFading, length / 1.0s);
   usual_sleep_share_ = std::max(sleep_share, usual_sleep_share_ * fading);
   // One that is longer than a step, or than a beat, is a wait for something amiss.
-  const net::Time step(status.pace.usual_step_ns), silence(status.open_for_ns);
+  const net::Time step(status.pace.lengths.usual_ns), silence(status.open_for_ns);
   usual_silence_ = std::chrono::round<net::Time>(usual_silence_ * fading);
   if (silence < (step > 0s ? std::min(step, kBeat) : kBeat))
     usual_silence_ = std::max(usual_silence_, silence);

@@ -99,7 +99,7 @@ TEST_F(Watched, ALossOrAnUnusualSilenceMakesASuspect) {
 }
 
 TEST_F(Watched, OneLongSleepHidesNoLaterStop) {
-  status_.pace.usual_step_ns = 100'000'000;
+  status_.pace.lengths.usual_ns = 100'000'000;
   for (const int64_t silence_ms : {900, 2600}) {
     now_ += 10s;
     status_.open_for_ns = silence_ms * 1'000'000;

@@ -57,6 +57,11 @@ void Sealing::tend(std::span<Source> newcomers, Streams& streams,
     for (Source& source : stream.sources) sources.push_back(&source);
   }
   for (Source& source : newcomers) sources.push_back(&source);
+  // On a slow link, the copies of a segment would crowd out the rows that are still on their way.
+  for (const auto& [tile, stream] : streams) {
+    if (all_ended_at_ && stream.leaf && stream.waiting_since)
+      all_ended_at_ = std::max(*all_ended_at_, io_.sending_at(cluster_.aggregators[*stream.leaf]));
+  }
   const bool is_time = is_time_to_seal(sources, exit_at);
   std::erase_if(sources, [](const Source* source) { return runs(source) || source->is_done; });
   std::set<uint32_t> unsettled;

@@ -8,6 +8,7 @@
 #include "agent/agent.h"
 #include "agent/ends.h"
 #include "agent/own_pace.h"
+#include "agent/unsettled_time.h"
 #include "tree/merge.h"
 #include "tree/wire/row_packing.h"
 #include "tree/wire/squeezed_slabs.h"
@@ -95,6 +96,7 @@ void Agent::poll(uint32_t tile, Stream& stream) {
   wire::Message message;
   *message.mutable_rows() = gather_rows(stream, statuses, sight);
   message.mutable_rows()->set_tile(tile);
+  tell_unsettled_time(stream, plan_, now, *message.mutable_rows()->mutable_pace());
   if (speech == Speech::kRowsOnly) {
     message.mutable_rows()->set_needs_no_credit(true);
     for (auto source = stream.sources.begin(); const auto& batch : message.rows().batches())
@@ -120,7 +122,9 @@ Sight Agent::sight_of(const Stream& stream, std::span<const RingStatus> statuses
     sight.has_backlog |= steps > 0 && source.next_step < source.told_steps;
     sight.has_ending |= status.state != source.told_state;
     sight.is_newly_pressed |=
-        status.pace.is_crowded && !stream.told_pressed && is_pressed(pace_of(status), schedule_);
+        (status.pace.is_crowded ||
+         (schedule_.by_clock() && status.pace.tick_level > schedule_.tick_level)) &&
+        !stream.told_pressed && is_pressed(pace_of(status), schedule_);
     sight.is_in_trouble |= status.patient || awaits_names || source.watch.is_stopped();
     if (!runs) continue;
     sight.ready = std::min({sight.ready, status.steps, status.ready_steps});
@@ -251,10 +255,12 @@ void Agent::take_credit(const wire::Credit& credit) {
       block_sent_at_ = io_.now();
     }
   }
-  // Only a backlog goes at once.
+  // Only a backlog goes at once, and what the root has asked for.
   const bool backlog = std::ranges::any_of(
       stream.sources, [](const Source& source) { return source.next_step < source.told_steps; });
-  if (backlog) poll(credit.tile(), stream);
+  const bool is_asked = owes_unsettled_time(stream, plan_, io_.now());
+  if (is_asked) stream.cadence.hurry();
+  if (backlog || is_asked) poll(credit.tile(), stream);
 }
 
 }  // namespace laggard::tree

@@ -46,6 +46,7 @@ struct Stream {
   std::optional<net::Time> waiting_since;
   net::Time sending_at = net::kAtOnce;                  // Its message was last seen on its way.
   uint32_t hellos_answered = 0;                         // By others, while it was waiting.
+  wire::Pace::Unsettled unsettled;                      // See unsettled_time.h.
   uint64_t row_bytes = kMaxRegions * sizeof(uint32_t);  // In the last message that had any.
 };
 

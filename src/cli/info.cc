@@ -123,7 +123,11 @@ std::string for_people(const query::Trace& trace, const nlohmann::ordered_json& 
   }
   if (!trace.departures().empty()) line("Left early", departures_text(trace));
   if (const std::string deaths = query::deaths_text(trace); !deaths.empty()) line("Deaths", deaths);
-  if (const std::string tails = query::tails_text(trace); !tails.empty()) line("Tails", tails);
+  if (const std::string tails = query::tails_text(trace.endings()); !tails.empty())
+    line("Tails", tails);
+  if (!trace.hang_note().empty())
+    line("In a hang",
+         "since the last saved step, " + query::tails_text({.tails = trace.hang_note()}));
   if (!trace.whereabouts().empty())
     line("At the end", query::whereabouts_text(trace.whereabouts(), trace.ranks()));
   line("Values", bounds_text(trace));

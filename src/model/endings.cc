@@ -60,6 +60,22 @@ std::vector<Death> shortened(std::vector<Death> deaths, size_t most) {
   return deaths;
 }
 
+// A function's parts under each caller are one region here.
+std::vector<Tail> tails_of(uint32_t rank, std::span<const Region> table,
+                           std::span<const int64_t> ns) {
+  std::map<std::pair<std::string_view, bool>, int64_t> own;
+  for (size_t place = 0; place < std::min(table.size(), ns.size()); ++place) {
+    const Region& region = table[place];
+    if (ns[place] > 0)
+      own[{region.whole(), region.kind == RegionKind::kWait}] += std::min(ns[place], kMaxStepNs);
+  }
+  std::vector<Tail> tails;
+  tails.reserve(own.size());
+  for (const auto& [region, sum_ns] : own)
+    tails.push_back({std::string(region.first), region.second, sum_ns, {{rank, sum_ns}}});
+  return tails;
+}
+
 std::vector<Tail> joined(std::vector<Tail> tails) {
   std::map<std::pair<std::string, bool>, Tail> by_region;
   for (Tail& more : tails) {

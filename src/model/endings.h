@@ -5,9 +5,11 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "model/block_shape.h"
 #include "model/range.h"
 
 namespace laggard {
@@ -53,6 +55,9 @@ struct Tail {
   bool operator==(const Tail&) const = default;
 };
 
+// One rank's, from its time by place in its table of regions.
+std::vector<Tail> tails_of(uint32_t rank, std::span<const Region> table,
+                           std::span<const int64_t> ns);
 // One for each region, largest first. No rank may be in two of one region.
 std::vector<Tail> joined(std::vector<Tail> tails);
 // A list that is largest first, with all but `most` summed into other work and other waits, and no

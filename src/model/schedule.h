@@ -29,6 +29,24 @@ constexpr int64_t tick_end(int64_t ns, uint32_t level) {
 // Which kind of window a process asks for.
 enum class Windows : uint8_t { kSteps, kAuto, kClock };
 
+// Shorter steps cost more to trace than 1% of the run, if they last.
+inline constexpr int64_t kShortestLastingStepNs = 500'000;
+// The way back from ticks asks for longer ones, so that a run cannot flap.
+inline constexpr int64_t kShortestSteadyStepNs = 2'000'000;
+// A stretch is no step at all if it is so many times as long as steps are, and at least so long.
+inline constexpr int64_t kStepsInATail = 10;
+inline constexpr int64_t kLeastTailNs = 5'000'000'000;
+
+// How long a process's steps take. Each is zero until it has been measured.
+struct StepLengths {
+  int64_t usual_ns = 0;     // The mean of the latest, without their longest.
+  int64_t quickest_ns = 0;  // The least mean that a few in a row have ever had.
+  int64_t longest_ns = 0;
+  // For how long the usual step has been at least kShortestSteadyStepNs, with no long pause.
+  int64_t steady_for_ns = 0;
+  int64_t hasty_for_ns = 0;  // For how long it has been under kShortestLastingStepNs.
+};
+
 // A place in a process's life: where it has ended so many of its own steps, and the run's clock has
 // reached `ns`.
 struct Mark {
@@ -54,6 +72,7 @@ struct Schedule {
   Mark first_end{1, 0};
   uint32_t tick_level = 0;
   uint32_t least_tick_level = 0;  // Recorders need not cut any finer.
+  uint32_t returns = 0;           // How often the run has gone back from ticks to steps.
 
   bool by_clock() const { return kind == Kind::kClock; }
   // Whether the trace's `step` is one of the program's.

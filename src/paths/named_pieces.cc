@@ -17,7 +17,7 @@ class PieceNamer {
       : translator_(translator), unix_ahead_ns_(unix_ahead_ns), base_ns_(base_ns) {}
 
   void name(LoosePiece piece, std::vector<LoosePiece>& named) const {
-    const uint16_t meter = std::exchange(piece.still_region, LoosePiece::kNoRegion);
+    const uint16_t meter = std::exchange(piece.still_region, kNoRegion);
     const int64_t still_from_ns = piece.end_ns - piece.still_ns;
     const bool has_still_part = meter < piece.ns.size() && piece.still_ns > 0;
     if (has_still_part) piece.ns[meter] = std::max<int64_t>(piece.ns[meter] - piece.still_ns, 0);

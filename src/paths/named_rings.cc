@@ -59,7 +59,8 @@ class NamedRing final : public Ring {
       status.has_final_names = named_->good_through_ns == INT64_MAX;
       if (status.open_region >= 0)
         status.open_region = named_->translator.open_region(status.open_region);
-      if (status.ending && !status.ending->tail_ns.empty()) name_tail(status);
+      if (std::optional<LifeEnd>& end = status.ending; end && !end->tail_ns.empty())
+        end->tail_ns = named_until(end->tail_ns, status.opened_unix_ns + end->lived_ns);
     }
     return status;
   }
@@ -95,6 +96,13 @@ class NamedRing final : public Ring {
 
   std::vector<RegionCalls> calls() override {
     return named_ ? named_->translator.calls() : std::vector<RegionCalls>{};
+  }
+
+  std::vector<int64_t> unreleased_time() override {
+    std::vector<int64_t> ns = ring_->unreleased_time();
+    if (!named_ || ns.empty()) return ns;
+    const RingStatus status = ring_->status();
+    return named_until(ns, status.opened_unix_ns + status.age_ns);
   }
 
   Unsaved unsaved() override {
@@ -169,10 +177,10 @@ class NamedRing final : public Ring {
     }
   }
 
-  void name_tail(RingStatus& status) const {
-    std::vector<int64_t>& ns = status.ending->tail_ns;
-    const int64_t end_ns = status.opened_unix_ns + status.ending->lived_ns - status.unix_ahead_ns;
-    ns = named_->translator.translate(ns, end_ns - std::reduce(ns.begin(), ns.end()), end_ns);
+  // `ns` is all of the process's time up to that moment, from some earlier one.
+  std::vector<int64_t> named_until(const std::vector<int64_t>& ns, int64_t unix_ns) const {
+    const int64_t end_ns = unix_ns - named_->unix_ahead_ns;
+    return named_->translator.translate(ns, end_ns - std::reduce(ns.begin(), ns.end()), end_ns);
   }
 
   void hold_back(RingStatus& status) {

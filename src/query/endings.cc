@@ -68,8 +68,7 @@ std::string deaths_text(const Trace& trace) {
   return fmt::format("{}", fmt::join(clauses, "; "));
 }
 
-std::string tails_text(const Trace& trace) {
-  const Endings& endings = trace.endings();
+std::string tails_text(const Endings& endings) {
   std::vector<std::string> clauses;
   for (const Tail& tail : first_of(endings.tails, kMostClauses)) {
     std::string& clause = clauses.emplace_back(fmt::format(
@@ -99,8 +98,8 @@ Json describe_deaths(const Trace& trace) {
   });
 }
 
-Json describe_tails(const Trace& trace) {
-  return mapped(trace.endings().tails, [](const Tail& tail) -> Json {
+Json describe_tails(const std::vector<Tail>& tails) {
+  return mapped(tails, [](const Tail& tail) -> Json {
     return {{"region", valid_utf8(tail.region)},
             {"kind", tail.wait ? "wait" : "work"},
             {"sum_ns", tail.sum_ns},

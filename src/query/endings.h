@@ -14,9 +14,9 @@ namespace laggard::query {
 // calls ranks the first only if the times prove that. Empty if the trace has no time of a death.
 std::string deaths_text(const Trace& trace);
 // "3.00 ms in output, of which rank 0 has 2.00 ms". Empty if no rank has a tail.
-std::string tails_text(const Trace& trace);
+std::string tails_text(const Endings& endings);
 
 nlohmann::ordered_json describe_deaths(const Trace& trace);
-nlohmann::ordered_json describe_tails(const Trace& trace);
+nlohmann::ordered_json describe_tails(const std::vector<Tail>& tails);
 
 }  // namespace laggard::query

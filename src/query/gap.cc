@@ -32,7 +32,7 @@ GapWords words_for(const Gap& gap) {
       // Programs that read release 1.0's reasons know this one, and the row did never arrive.
       {format::Gap::RING_DAMAGED, {"missing", "a recorder's ring was overwritten or unreadable"}},
       {format::Gap::RING_VERSION,
-       {"ring_version", "a process uses a recorder that this Laggard cannot read"}}};
+       {"ring_version", "a process has another release's recorder, and must be linked again"}}};
   const auto found = kWords.find(gap.cause);
   return found != kWords.end() ? found->second : GapWords{"unknown", "the cause is unknown"};
 }

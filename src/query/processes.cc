@@ -56,6 +56,10 @@ void Processes::take(const format::Manifest& manifest, uint32_t version, double 
         manifest, saved_ns,
         version < format::kFirstVersionWithRoll ? std::vector<RankRange>() : presence_.gone());
 
+  // Windows and tails are final, and have the same time.
+  if (saved_ns > 0 || (manifest.has_end() && end.how() == format::End::FINISHED))
+    hang_note_.clear();
+  if (block.has_note()) hang_note_ = format::from_message(block.note(), ranks_).tails;
   if (manifest.has_block()) at_last_block_ = read_whereabouts(block.whereabouts(), ranks_);
   if (!manifest.has_end()) return;
   whereabouts_ = end.how() == format::End::CLOSED ? at_last_block_

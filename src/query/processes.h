@@ -41,6 +41,8 @@ class Processes {
   const std::vector<StepRange>& forgotten() const { return forgotten_; }
   const std::vector<Whereabouts>& whereabouts() const { return whereabouts_; }
   const std::vector<Whereabouts>& at_last_block() const { return at_last_block_; }
+  // Running ranks' time since the last saved step, as noted during a hang. It is in no window.
+  const std::vector<Tail>& hang_note() const { return hang_note_; }
 
  private:
   void take_hosts(const std::string& placement);
@@ -57,6 +59,7 @@ class Processes {
   std::vector<Departure> at_next_step_;  // They count once the trace has a step without them.
   std::shared_ptr<const Endings> endings_ = std::make_shared<Endings>();
   std::vector<StepRange> forgotten_;
+  std::vector<Tail> hang_note_;
   std::vector<Whereabouts> at_last_block_;
   std::vector<Whereabouts> whereabouts_;
 };

@@ -164,6 +164,7 @@ class Trace {
   // When and where ranks died, in order of time, and their time after their last steps. Empty
   // before format 4.
   const Endings& endings() const { return processes_.endings(); }
+  const std::vector<Tail>& hang_note() const { return processes_.hang_note(); }
   // How many of a group's ranks, or of all, had not left before that step. At least one.
   uint32_t running_ranks(uint64_t step, std::optional<size_t> group = {}) const;
   // The same for any ranks, which may all have left.

@@ -107,13 +107,12 @@ int64_t monotonic_offset_ns(const std::string& process) {
 
 bool has_our_clock(RingHeader* ring, const RingShape& shape) {
   static const uint64_t own_identity = monotonic_clock_identity();
-  return shape.magic == kRingMagic &&
-         part_of<RingState>(ring, sizeof(RingHeader))->clock_identity == own_identity;
+  return labels_of(ring, shape).clock_identity == own_identity;
 }
 
 // Only the calendar relates our clock to that of a process that we cannot see, as on another host.
 int64_t clock_ahead_ns(RingHeader* ring, const RingShape& shape) {
-  if (shape.magic != kRingMagic || has_our_clock(ring, shape)) return 0;
+  if (has_our_clock(ring, shape)) return 0;
   if (shape.process.pid_namespace == this_process().pid_namespace && !has_ended(shape.process)) {
     return monotonic_offset_ns(std::to_string(shape.process.pid)) - monotonic_offset_ns("self");
   }
@@ -126,20 +125,16 @@ int64_t clock_ahead_ns(RingHeader* ring, const RingShape& shape) {
 
 Lack check_shape(const RingShape& shape, const IndexEntry& entry, size_t file_bytes) {
   constexpr uint64_t kAllButTheVersion = UINT64_MAX >> 8;
-  const bool is_version_1 = shape.magic == kVersion1Magic;
-  if (!is_version_1 && shape.magic != kRingMagic) {
+  if (shape.magic != kRingMagic) {
     const bool is_ring = ((shape.magic ^ kRingMagic) & kAllButTheVersion) == 0;
     return is_ring ? Lack::kOtherVersion : Lack::kDamaged;
   }
-  const size_t saving = is_version_1 ? sizeof(PieceHeader) - kVersion1HeaderBytes : 0;
-  const size_t least_table_offset =
-      is_version_1 ? sizeof(RingHeader) : RingOffsets(shape.max_regions).recorder;
   const bool is_sound = shape.rank == entry.rank && shape.ranks == entry.ranks &&
                         shape.max_regions <= kMaxProcessRegions &&
-                        shape.table_offset >= least_table_offset &&
+                        shape.table_offset >= RingOffsets(shape.max_regions).table &&
                         shape.table_offset <= shape.pieces_offset &&
-                        shape.ring_bytes >= piece_bytes(shape.max_regions, true) - saving &&
-                        ring_file_bytes(shape) - saving == file_bytes;
+                        shape.ring_bytes >= piece_bytes(shape.max_regions, true) &&
+                        ring_file_bytes(shape) == file_bytes;
   return is_sound ? Lack::kNone : Lack::kDamaged;
 }
 
@@ -166,18 +161,16 @@ std::unique_ptr<Ring> map_ring(const std::filesystem::path& folder, const IndexE
   std::shared_ptr<RingHeader> ring(static_cast<RingHeader*>(memory),
                                    [bytes](RingHeader* mapped) { munmap(mapped, bytes); });
   const auto [pid_namespace, start_ticks, pid] = shape.process;
-  const RingState* const state =
-      shape.magic == kRingMagic ? part_of<RingState>(ring.get(), sizeof(RingHeader)) : nullptr;
   // A lock speaks for its own ring alone.
   std::shared_ptr<ProcessProbe> own;
   std::shared_ptr<ProcessProbe>& probe =
-      state && !state->is_handle ? own : probes.by_process[{pid_namespace, start_ticks, pid}];
+      ring->is_handle == 0 ? own : probes.by_process[{pid_namespace, start_ticks, pid}];
   if (!probes.handles) probes.handles = std::make_shared<ProcessHandles>();
   if (!probe) {
     std::function<bool()> has_left = [] { return false; };
     if (&probe == &own) {
-      has_left = [ring, state, path] {
-        return state->is_locked && lock_of_ring(AT_FDCWD, path.c_str()) == RingLock::kFree;
+      has_left = [ring, path] {
+        return ring->is_locked && lock_of_ring(AT_FDCWD, path.c_str()) == RingLock::kFree;
       };
     }
     const ProcessId process = as_seen_here(shape.process, has_our_clock(ring.get(), shape));

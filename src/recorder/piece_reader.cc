@@ -24,17 +24,6 @@ struct alignas(64) Copy {
 };
 thread_local Copy copied;
 
-// Each piece of version 1 is a whole step, with this header and no checksum.
-struct Version1Row {
-  uint64_t step;
-  int64_t label;
-  int64_t end_unix_ns;
-  uint16_t regions;
-  uint16_t value_bytes;
-  uint32_t unbalanced;
-};
-static_assert(sizeof(Version1Row) == kVersion1HeaderBytes);
-
 template <typename Value>
 Value value_at(const char* values, size_t index) {
   Value value;
@@ -75,14 +64,14 @@ PieceReader::PieceReader(RingHeader* ring, const RingShape& shape)
   const uint64_t head = ring->head.load();
   if (head - tail_ > shape.ring_bytes || tail_ % kAlignment != 0) {
     // One of the two was hit. A search finds the oldest piece.
-    const uint64_t known_head = is_version_1() ? head : sound_start().value_or(start_).position;
+    const uint64_t known_head = sound_start().value_or(start_).position;
     tail_ = known_head - std::min<uint64_t>(known_head, shape.ring_bytes);
     head_ = tail_ = tail_ / kAlignment * kAlignment;
   }
 }
 
 std::optional<PieceStart> PieceReader::sound_start() const {
-  const PieceStart& live = part_of<RingState>(ring_, sizeof(RingHeader))->open.start;
+  const PieceStart& live = ring_->open.start;
   if (live.checksum == start_.checksum) return start_;
   const PieceStart start = live;
   std::atomic_thread_fence(std::memory_order_acquire);
@@ -92,12 +81,9 @@ std::optional<PieceStart> PieceReader::sound_start() const {
 // Reads in the reverse of the order of writing, so that each figure covers the one before.
 void PieceReader::refresh() {
   const uint32_t finished = ring_->finished.load(std::memory_order_acquire);
-  const std::optional<PieceStart> start = is_version_1() ? std::nullopt : sound_start();
+  const std::optional<PieceStart> start = sound_start();
   if (start && start->ns != start_.ns) open_.reset();
-  if (start) {
-    start_ = *start;
-    start_.unix_ns = without_jump(start_.unix_ns, start_.ns);
-  }
+  if (start) start_ = *start;
   const uint64_t steps = ring_->steps.load(std::memory_order_acquire);
   uint64_t head = ring_->head.load(std::memory_order_acquire);
 
@@ -112,14 +98,14 @@ void PieceReader::refresh() {
     open_.reset();
   }
   const uint64_t count = steps & kStepBits;
-  const bool is_sound = steps == (is_version_1() ? count : seal_steps(count));
+  const bool is_sound = steps == seal_steps(count);
   steps_ = std::max({steps_, start_.step, is_sound ? count : 0});
   // The count is newer than the start, so they compare only if no other piece has started since.
   const std::optional<PieceStart> start_now = start ? sound_start() : std::nullopt;
   const bool compares = start_now && start_now->checksum == start_.checksum;
   open_steps_ = compares ? steps_ - start_.step : 0;
   // Only a sound record of where it finished lets all after that count as zero.
-  finished_ = is_version_1() ? finished == 1 : finished == RingHeader::kFinished && start;
+  finished_ = finished == RingHeader::kFinished && start;
 }
 
 // An agent beside this reader may free pieces, as does the successor of one that was paused. Unlike
@@ -128,14 +114,13 @@ void PieceReader::follow_other_reader(uint64_t head) {
   const uint64_t tail = seen_tail_ = ring_->tail.load();
   if (tail <= tail_ || tail > head) return;
   const uint64_t own_head = std::exchange(head_, head);
-  const bool is_true = !frees_ || tail == head || copy_of(tail) != nullptr ||
-                       (is_version_1() && head - tail_ > shape_.ring_bytes);
+  const bool is_true = !frees_ || tail == head || copy_of(tail) != nullptr;
   head_ = own_head;
   if (is_true) head_ = std::max(head_, tail_ = tail);
 }
 
 int64_t PieceReader::last_call_ns() const {
-  const int64_t last_ticks = part_of<RingState>(ring_, sizeof(RingHeader))->open.last_ticks;
+  const int64_t last_ticks = ring_->open.last_ticks;
   return start_.ns + to_ns(ticks_since(start_, last_ticks), start_);
 }
 
@@ -151,13 +136,16 @@ void PieceReader::close_open_piece(int64_t ns) {
   }
   const bool is_over = ns > known_ns() && ns >= deadline_ns();
   if (!is_over && !(has_died_ && (!open_ || ns > known_ns()))) return;
+  // Before the piece is read, so that no call can add to it afterwards.
+  if (auto asking = OpenPiece::kAsking; !has_died_ && ring_->open.adding == asking)
+    std::atomic_ref(ring_->open.adding).compare_exchange_strong(asking, OpenPiece::kRefused);
   if (start_.position == head_ && close_sound_piece(ns, has_died_)) return half_written_.reset();
   if (is_over) close_around_call(ns);
 }
 
 // What is known stays, and from the call on the process is in the region that was open.
 void PieceReader::close_around_call(int64_t ns) {
-  const OpenPiece open = part_of<RingState>(ring_, sizeof(RingHeader))->open;
+  const OpenPiece open = ring_->open;
   if (!half_written_ || half_written_->head != head_ ||
       half_written_->last_ticks != open.last_ticks) {
     half_written_ = {head_, open.last_ticks, ns};
@@ -178,94 +166,102 @@ void PieceReader::close_around_call(int64_t ns) {
       piece.end_ns = last->header.end_ns;
     }
     piece.begin_ns = piece.end_ns;
-    piece.still_region = std::min(open.stack[open.depth].region, shape_.max_regions);
+    piece.still_region = open.stack[open.depth].region;
     piece.coding = PieceHeader::kWide;
-    open_ = piece;
-    open_ns_.assign(shape_.max_regions, 0);
+    open_ = {piece, std::vector<int64_t>(shape_.max_regions)};
     unknown_ = {};
   }
+  PieceHeader& piece = open_->header;
   // A piece that has been published left nothing behind.
-  const bool is_empty = start_.position < head_ && called_ns <= open_->begin_ns + kSameCallNs &&
-                        (open.is_adding == 0 || has_died_);
+  const bool is_empty = start_.position < head_ && called_ns <= piece.begin_ns + kSameCallNs;
   if (unknown_.first_ns == INT64_MAX && !is_empty) {
-    const int64_t from_ns = open_->end_ns;
-    unknown_ = {from_ns, called_ns >= from_ns || has_died_ || open_->still_ns == 0
+    const int64_t from_ns = piece.end_ns;
+    unknown_ = {from_ns, called_ns >= from_ns || has_died_ || piece.still_ns == 0
                              ? std::max(called_ns, from_ns)
                              : half_written_->since_ns};
   }
-  const int64_t more_ns = ns - open_->end_ns;
-  if (more_ns <= 0 || open_->still_ns + more_ns > kMaxStepNs) return;
-  open_->end_ns = ns;
-  open_->still_ns += more_ns;
-  if (open_->still_region == shape_.max_regions) return;
-  open_ns_[open_->still_region] += more_ns;
-  open_->count = std::max<uint16_t>(open_->count, open_->still_region + 1);
+  const int64_t more_ns = ns - piece.end_ns;
+  if (more_ns <= 0 || piece.still_ns + more_ns > kMaxStepNs) return;
+  piece.end_ns = ns;
+  piece.still_ns += more_ns;
+  if (piece.still_region >= shape_.max_regions) return;
+  open_->ns[piece.still_region] += more_ns;
+  piece.count = std::max<uint16_t>(piece.count, piece.still_region + 1);
 }
 
-// A call that was cut short may have given a region its time before the total, or begun to convert
-// ticks. A time that it was adding counts if it got there, unless the call may yet go on.
-bool PieceReader::close_sound_piece(int64_t ns, bool is_in_call) {
-  const RingOffsets offsets(shape_.max_regions);
-  const OpenPiece& live = part_of<RingState>(ring_, offsets.state)->open;
-  const OpenPiece open = live;
-  const int64_t* live_ticks = part_of<int64_t>(ring_, offsets.ticks);
-  const int64_t* live_ns = part_of<int64_t>(ring_, offsets.ns);
-  std::vector<int64_t> ticks(live_ticks, live_ticks + shape_.max_regions + 1);
-  std::vector<int64_t> values(live_ns, live_ns + shape_.max_regions);
+// A call that was cut short may have given a region its time before the total.
+std::optional<PieceReader::Ended> PieceReader::copy_open_piece(int64_t ns, bool is_in_call) const {
+  OpenPiece open = ring_->open;
+  const Account* const live = part_of<Account>(ring_, RingOffsets::kAccounts);
+  std::vector<Account> accounts(live, live + shape_.max_regions + 1);
   std::atomic_thread_fence(std::memory_order_acquire);
-  if (open.depth > OpenPiece::kMaxDepth || open.stack[open.depth].region > shape_.max_regions)
-    return false;
+  if (open.depth > OpenPiece::kMaxDepth) return std::nullopt;
+  const uint16_t region = open.stack[open.depth].region;
+  if (account_of(region) >= accounts.size()) return std::nullopt;
 
   const int64_t busy_ticks = ticks_since(start_, open.last_ticks);
-  const auto unbooked = static_cast<int64_t>(static_cast<uint64_t>(sum_of(ticks)) - busy_ticks);
-  int64_t& open_ticks = ticks[open.stack[open.depth].region];
+  const auto unbooked =
+      static_cast<int64_t>(static_cast<uint64_t>(sum_of(accounts, &Account::ticks)) - busy_ticks);
+  int64_t& open_ticks = accounts[account_of(region)].ticks;
   if (is_in_call && unbooked > 0 && unbooked <= open_ticks &&
       to_ns(unbooked, start_) <= ns - last_call_ns() + kDiedInCallNs)
     open_ticks -= unbooked;
-  for (size_t region = 0; is_in_call && open.added_ns == 0 && region < values.size(); ++region) {
-    const int64_t timed_ns = to_ns(ticks[region], start_);
-    if (open.is_adding == 0 && values[region] > timed_ns - kSameCallNs &&
-        values[region] < timed_ns + kSameCallNs)
-      values[region] = 0;
-  }
-  const bool adds_up = open.is_adding == 0 ? sum_of(values) == open.added_ns
-                                           : has_died_ && sum_of(values) >= open.added_ns;
-  const bool is_sound = live.start.checksum == start_.checksum && ring_->head.load() == head_ &&
-                        sum_of(ticks) == busy_ticks && adds_up;
-  // The last look at one that has died may have been long before its last call.
-  if (has_died_) ns = std::max(ns, start_.ns + to_ns(busy_ticks, start_));
-  const int64_t still_ns = ns - start_.ns - to_ns(busy_ticks, start_);
-  if (!is_sound || still_ns < 0 || still_ns > kMaxStepNs) return is_sound;
+  if (open.adding == OpenPiece::kGranted) complete_addition(open, accounts);
+  if (ring_->open.start.checksum != start_.checksum || ring_->head.load() != head_ ||
+      sum_of(accounts, &Account::ticks) != busy_ticks ||
+      sum_of(accounts, &Account::added_ns) != open.added_ns)
+    return std::nullopt;
 
-  PieceHeader piece{};
+  Ended ended{.header = {}, .ns = std::vector<int64_t>(shape_.max_regions)};
+  PieceHeader& piece = ended.header;
+  const int64_t called_ns = start_.ns + to_ns(busy_ticks, start_);
   piece.step = start_.step;
   piece.begin_ns = start_.ns;
-  piece.end_ns = ns;
-  piece.still_ns = still_ns;
-  piece.still_region = open.stack[open.depth].region;
+  piece.end_ns = std::clamp(ns, called_ns, called_ns + kMaxStepNs);
+  piece.still_ns = piece.end_ns - called_ns;
+  piece.still_region = region;
+  piece.is_overdue = open.is_overdue != 0;
   piece.coding = PieceHeader::kWide;
-  piece.begins_step = start_.pieces_since_step == 0;
-  for (uint16_t region = 0; region < shape_.max_regions; ++region) {
-    values[region] += to_ns(ticks[region], start_) + (region == piece.still_region ? still_ns : 0);
-    if (values[region] != 0) piece.count = region + 1;
+  piece.begins_step = start_.begins_step != 0;
+  for (uint16_t each = 0; each < shape_.max_regions; ++each) {
+    const Account& account = accounts[account_of(each)];
+    ended.ns[each] =
+        account.added_ns + to_ns(account.ticks, start_) + (each == region ? piece.still_ns : 0);
+    if (ended.ns[each] != 0) piece.count = each + 1;
   }
-  open_ = piece;
-  open_ns_ = std::move(values);
+  // The first call after the tick's end has booked the still part, and is yet to publish it.
+  const int64_t late_ticks = busy_ticks - ticks_since(start_, start_.deadline_ticks);
+  if (!piece.is_overdue && late_ticks > 0 && late_ticks <= open_ticks)
+    piece.still_ns += to_ns(late_ticks, start_);
+  return ended;
+}
+
+// Returns whether it is sound. One that has had a call since `ns` stays open while its process
+// runs.
+bool PieceReader::close_sound_piece(int64_t ns, bool is_in_call) {
+  std::optional<Ended> ended = copy_open_piece(ns, is_in_call);
+  if (!ended) return false;
+  if (ended->header.end_ns > ns && !has_died_) return true;
+  open_ = std::move(ended);
   unknown_ = {};
   return true;
 }
 
+std::vector<int64_t> PieceReader::peek_at_open_piece(int64_t ns) const {
+  if (start_.position != head_) return {};
+  return copy_open_piece(ns, /*is_in_call=*/true).value_or(Ended{}).ns;
+}
+
 std::optional<Piece> PieceReader::at(uint64_t position) {
   uint64_t place = position == damage_begin_ ? std::max(position, damage_end_) : position;
-  std::optional<Piece> piece(std::in_place);
-  while (place < head_ && !(is_version_1() ? read_version_1(place, *piece) : read(place, *piece))) {
-    // Without a checksum, nothing tells where the next row begins.
-    place = is_version_1() ? head_ : place + kAlignment;
-  }
+  const PieceHeader* header = nullptr;
+  while (place < head_ && (header = copy_of(place)) == nullptr) place += kAlignment;
   if (place != position) std::tie(damage_begin_, damage_end_) = std::pair(position, place);
-  if (place >= head_) piece.reset();
-  if (!piece && open_) {
-    piece = Piece{*open_, reinterpret_cast<const char*>(open_ns_.data()), UINT64_MAX};
+  std::optional<Piece> piece;
+  if (header != nullptr) {
+    piece = Piece{*header, copied.values, place + header->bytes()};
+  } else if (open_) {
+    piece = Piece{open_->header, reinterpret_cast<const char*>(open_->ns.data()), UINT64_MAX};
     piece->unknown = unknown_;
   }
   if (piece) piece->after_damage = place != position;
@@ -278,60 +274,19 @@ void PieceReader::prefetch(uint64_t position, uint64_t bytes) const {
     warm_up(place_of(position), std::min(bytes, head_ - position) + kRestOfLine);
 }
 
-// A recorder of release 1.1 reads the calendar anew each time, and that may have been set since.
-int64_t PieceReader::without_jump(int64_t unix_ns, int64_t ring_ns) const {
-  constexpr int64_t kLeastJumpNs = 1'000'000'000;
-  const auto steady_ns = static_cast<int64_t>(static_cast<uint64_t>(shape_.opened_unix_ns) +
-                                              ring_ns - start_.drift_ns - start_.opened_ns);
-  const bool is_known = shape_.opened_unix_ns != 0 && start_.opened_ns != 0;
-  const uint64_t jump_ns =
-      static_cast<uint64_t>(std::max(unix_ns, steady_ns)) - std::min(unix_ns, steady_ns);
-  return is_known && jump_ns > static_cast<uint64_t>(start_.drift_ns) + kLeastJumpNs ? steady_ns
-                                                                                     : unix_ns;
-}
-
 const char* PieceReader::place_of(uint64_t position) const {
   return part_of<char>(ring_, shape_.pieces_offset + position % shape_.ring_bytes);
 }
 
 const PieceHeader* PieceReader::copy_of(uint64_t position) const {
-  if (position >= head_ || is_version_1()) return nullptr;
+  if (position >= head_) return nullptr;
   const char* const place = place_of(position);
   PieceHeader& header = copied.header;
   std::memcpy(&header, place, sizeof header);
   const size_t bytes = header.bytes();
   if (header.count > shape_.max_regions || bytes > head_ - position) return nullptr;
   std::memcpy(copied.values, place + sizeof header, bytes - sizeof header);
-  if (header.checksum != seal_of(&copied, bytes, position)) return nullptr;
-  if (header.end_ns != 0) header.end_unix_ns = without_jump(header.end_unix_ns, header.end_ns);
-  return &header;
-}
-
-bool PieceReader::read(uint64_t position, Piece& piece) const {
-  const PieceHeader* const header = copy_of(position);
-  if (header != nullptr) piece = {*header, copied.values, position + header->bytes()};
-  return header != nullptr;
-}
-
-bool PieceReader::read_version_1(uint64_t position, Piece& piece) const {
-  Version1Row row{};
-  std::memcpy(&row, place_of(position), sizeof row);
-  piece.header.unbalanced = row.unbalanced;
-  piece.header.step = row.step;
-  piece.header.label = row.label;
-  piece.header.end_unix_ns = row.end_unix_ns;
-  piece.header.count = row.regions;
-  piece.header.coding = row.value_bytes == 4 ? PieceHeader::kNarrow : PieceHeader::kWide;
-  piece.header.begins_step = piece.header.ends_step = 1;
-  const size_t value_bytes = piece.header.bytes() - sizeof piece.header;
-  piece.end_position = position + sizeof row + value_bytes;
-  if (row.step > ring_->steps.load() || row.regions > shape_.max_regions ||
-      (row.value_bytes != 4 && row.value_bytes != 8) || piece.end_position > head_) {
-    return false;
-  }
-  std::memcpy(copied.values, place_of(position) + sizeof row, value_bytes);
-  piece.values = copied.values;
-  return true;
+  return header.checksum == seal_of(&copied, bytes, position) ? &header : nullptr;
 }
 
 void PieceReader::free_up_to(uint64_t position) {

@@ -11,9 +11,6 @@
 
 namespace laggard {
 
-inline constexpr uint64_t kVersion1Magic = 0x31474e495247414c;  // "LAGRING1"
-inline constexpr size_t kVersion1HeaderBytes = 32;
-
 class PieceReader final : public PieceSource {
  public:
   // `shape` is a checked copy.
@@ -29,7 +26,7 @@ class PieceReader final : public PieceSource {
   uint64_t open_steps() const { return open_steps_; }
   uint64_t tail() const override { return tail_; }
   uint64_t used_bytes() const { return head_ - tail_; }
-  // The last sound one that was seen. All zero in version 1.
+  // The last sound one that was seen.
   const PieceStart& start() const override { return start_; }
   int64_t last_call_ns() const;
   // Whether a call has come after the open piece's deadline, and not published it.
@@ -40,13 +37,15 @@ class PieceReader final : public PieceSource {
   // process has left half written for long, or by its death, goes on too. Only if that call cannot
   // be accounted for is its time unknown. That of a finished process ends with its last call.
   void close_open_piece(int64_t ns);
+  // Each region's time in the open piece up to `ns`, which binds nobody. Empty in mid-call.
+  std::vector<int64_t> peek_at_open_piece(int64_t ns) const;
   // The pieces reach up to here.
-  int64_t known_ns() const { return open_ ? open_->end_ns : start_.ns; }
+  int64_t known_ns() const { return open_ ? open_->header.end_ns : start_.ns; }
 
   // The first sound piece from `position` on. After the last comes the open one, if it was closed.
   std::optional<Piece> at(uint64_t position) override;
   // The sound piece right at `position`, followed by its values, until this thread reads another.
-  // Null if there is none, and in version 1.
+  // Null if there is none.
   const PieceHeader* copy_of(uint64_t position) const override;
   // Starts to fetch pieces, which are in the recorder's cache or in none.
   void prefetch(uint64_t position, uint64_t bytes) const override;
@@ -56,17 +55,20 @@ class PieceReader final : public PieceSource {
   void free_up_to(uint64_t position) override;
 
  private:
-  bool is_version_1() const { return shape_.magic == kVersion1Magic; }
+  // The open piece, as if it ended now.
+  struct Ended {
+    PieceHeader header{};
+    std::vector<int64_t> ns{};
+  };
+
   int64_t deadline_ns() const;
   std::optional<PieceStart> sound_start() const;
+  // Empty if its sums do not add up.
+  std::optional<Ended> copy_open_piece(int64_t ns, bool is_in_call) const;
   bool close_sound_piece(int64_t ns, bool is_in_call);
   void close_around_call(int64_t ns);
   void follow_other_reader(uint64_t head);
-  int64_t without_jump(int64_t unix_ns, int64_t ring_ns) const;
   const char* place_of(uint64_t position) const;
-  // These two return whether a sound piece begins right there.
-  bool read(uint64_t position, Piece& piece) const;
-  bool read_version_1(uint64_t position, Piece& piece) const;
 
   RingHeader* ring_;
   RingShape shape_;
@@ -79,8 +81,7 @@ class PieceReader final : public PieceSource {
   uint64_t head_;
   uint64_t seen_tail_;  // In the ring, whether or not it made sense.
   PieceStart start_{};
-  std::optional<PieceHeader> open_;
-  std::vector<int64_t> open_ns_;
+  std::optional<Ended> open_;
   Piece::Moments unknown_;  // Of the open piece.
   // The open piece has been unsound, with no sign of another call, since that time.
   struct HalfWritten {

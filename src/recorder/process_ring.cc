@@ -17,8 +17,6 @@ constexpr int64_t kUsualWatchNs = 1'000'000'000;
 constexpr int64_t kCloseWatchNs = 90'000'000;
 // A call that read the clock before a tick's end has so long to book its time.
 constexpr int64_t kCallMarginNs = 5'000'000;
-// Less in an open region, from a process's last step to its finish, is only its way out.
-constexpr int64_t kLeastTailNs = 100'000'000;
 // A recorder that has no room for a tick's piece tries again after so long.
 constexpr int64_t kRetryNs = kShortestTickNs;
 
@@ -42,26 +40,22 @@ class ProcessRing final : public Ring {
               std::shared_ptr<ProcessProbe> process)
       : ring_(std::move(ring)),
         shape_(shape),
-        state_(shape.magic == kRingMagic ? part_of<RingState>(ring_.get(), sizeof(RingHeader))
-                                         : nullptr),
         process_(std::move(process)),
-        names_(ring_.get(), shape, state_),
+        names_(ring_.get(), shape),
         pieces_(ring_.get(), shape),
-        windows_(state_ == nullptr || state_->windows == Windows::kSteps ? Windows::kSteps
-                 : state_->windows == Windows::kClock                    ? Windows::kClock
-                                                                         : Windows::kAuto),
+        windows_(ring_->windows == Windows::kSteps   ? Windows::kSteps
+                 : ring_->windows == Windows::kClock ? Windows::kClock
+                                                     : Windows::kAuto),
         rows_(pieces_, has_clock()),
         step_bytes_(shape.ring_bytes) {
     pid_ = process_->pid();
-    if (state_ == nullptr) return;
-    if (state_->is_handle != 0) pid_ = 0;
+    if (ring_->is_handle != 0) pid_ = 0;
     if (!has_clock()) return;
-    step_bytes_ = std::min(state_->step_bytes, shape.ring_bytes);
-    if (const int64_t base_ns = state_->base_ns;
-        state_->base_checksum == checksum_of_base(base_ns)) {
+    step_bytes_ = std::min(ring_->step_bytes, shape.ring_bytes);
+    if (const int64_t base_ns = ring_->base_ns; ring_->base_checksum == checksum_of_base(base_ns)) {
       base_ns_ = base_ns;
       // A stray write could have left anything here, but hardly a time of this ring's life.
-      if (state_->alive_ns <= process_->now_ns()) alive_ns_ = state_->alive_ns;
+      if (ring_->alive_ns <= process_->now_ns()) alive_ns_ = ring_->alive_ns;
     }
   }
 
@@ -77,19 +71,18 @@ class ProcessRing final : public Ring {
     status.patient = shape_.patient != 0;
     status.regions = names_.packed_regions();
     status.opened_unix_ns = shape_.opened_unix_ns;
+    if (const auto ahead_ns = has_clock() ? base_ns_ : told_ahead_ns_)
+      status.opened_ns = pieces_.start().opened_ns + *ahead_ns;
     status.unix_ahead_ns = pieces_.unix_ahead_ns();
-    if (state_ != nullptr) {
-      status.age_ns = process_->now_ns() - pieces_.start().opened_ns;
-      status.lived_ns = lived_ns();
-    }
+    status.age_ns = process_->now_ns() - pieces_.start().opened_ns;
+    status.lived_ns = lived_ns();
     status.pid = pid_;
     status.executable = names_.executable();
     status.group = names_.group();
     // Rows that were handed in say nothing of where a process is, or of when it last made a call.
     const bool hands_in = !has_clock() && pieces_.steps() > pieces_.start().step;
-    if (state_ != nullptr && !hands_in && !pieces_.finished()) locate(status);
+    if (!hands_in && !pieces_.finished()) locate(status);
     if (has_clock()) status.pace = pace();
-    if (has_clock() && pieces_.finished() && !schedule().by_clock()) status.tail = tail();
     if (process_state_ != ProcessState::kRunning) status.ending = ending(status.steps);
     status.awaits_run_clock = has_clock() && !base_ns_;
     if (status.awaits_run_clock && tick_ns_at(longest_level()) > 2 * kTicksAgreeNs)
@@ -102,17 +95,20 @@ class ProcessRing final : public Ring {
     if (schedule.by_clock() && schedule.first_step == released_ &&
         schedule.begin.ns > this->schedule().mark_of(released_).ns)
       may_return_to_ = released_;
-    const int64_t offset_ns = has_clock() ? run_clock_ns - process_->now_ns() : 0;
+    const int64_t offset_ns = run_clock_ns - process_->now_ns();
     if (has_clock() && !base_ns_) base_ns_ = base_near(offset_ns);
     rows_.follow(schedule, base_ns_.value_or(0));
-    if (!has_clock()) return;
+    if (!has_clock()) {
+      told_ahead_ns_ = offset_ns;
+      return;
+    }
     // The run's clock is the fastest of all hosts', so this one can only fall behind.
     const int64_t behind_ns = offset_ns - *base_ns_;
     drift_ns_ = std::max(drift_ns_, behind_ns / kShortestTickNs * kShortestTickNs);
-    keep(state_->base_ns, *base_ns_);
-    keep(state_->base_checksum, checksum_of_base(*base_ns_));
-    keep(state_->drift_ns, drift_ns_);
-    keep(state_->asked_level, schedule.by_clock() ? schedule.least_tick_level + 1 : 0);
+    keep(ring_->base_ns, *base_ns_);
+    keep(ring_->base_checksum, checksum_of_base(*base_ns_));
+    keep(ring_->drift_ns, drift_ns_);
+    keep(ring_->asked_level, schedule.by_clock() ? schedule.least_tick_level + 1 : 0);
     is_ours_ = true;
   }
 
@@ -125,10 +121,8 @@ class ProcessRing final : public Ring {
   void expect_status() override {
     warm_up(this, sizeof *this);
     warm_up(process_.get(), 1);
-    warm_up(ring_.get(), sizeof(RingHeader));
-    if (state_ == nullptr) return;
-    warm_up(&state_->changes, 1);
-    warm_up(&state_->open, offsetof(OpenPiece, stack));
+    warm_up(ring_.get(), offsetof(RingHeader, level_heads));
+    warm_up(&ring_->open, offsetof(OpenPiece, stack));
   }
   void expect_read(uint64_t rows) override { rows_.cutter().prefetch(rows); }
 
@@ -137,6 +131,18 @@ class ProcessRing final : public Ring {
     is_ours_ = true;
     owes_room_ = true;
     refresh();
+  }
+
+  std::vector<int64_t> unreleased_time() override {
+    refresh();
+    if (process_state_ != ProcessState::kRunning) return {};
+    std::vector<int64_t> ns = rows_.cutter().time_after(rows_.mark_of(released_));
+    ns.resize(names_.regions());
+    if (pieces_.known_ns() > pieces_.start().ns) return ns;  // The open piece is in there.
+    const std::vector<int64_t> open = pieces_.peek_at_open_piece(seen_ns());
+    for (size_t region = 0; region < std::min(ns.size(), open.size()); ++region)
+      ns[region] += open[region];
+    return ns;
   }
 
   Unsaved unsaved() override {
@@ -175,8 +181,9 @@ class ProcessRing final : public Ring {
         .still_ns = header.still_ns,
         .still_region = header.still_region,
         .lack = header.lack,
-        .begins_step = header.begins_step != 0,
-        .ends_step = header.ends_step != 0,
+        .begins_step = header.begins_step,
+        .ends_step = header.ends_step,
+        .is_overdue = header.is_overdue,
         .after_damage = piece.after_damage,
         .unbalanced = header.unbalanced,
         .unknown_first_ns = piece.unknown.first_ns,
@@ -194,7 +201,7 @@ class ProcessRing final : public Ring {
   uint32_t level_from(uint64_t position) const {
     uint32_t highest = 0;
     for (uint32_t level = 0; level < kTickLevels; ++level) {
-      const uint64_t head = state_->level_heads[level].load(std::memory_order_relaxed);
+      const uint64_t head = ring_->level_heads[level].load(std::memory_order_relaxed);
       if (head > position && head - position <= shape_.ring_bytes) highest = level;
     }
     return highest;
@@ -218,7 +225,7 @@ class ProcessRing final : public Ring {
   // ticks, and go on fitting if those are nearly the run's. Drift then makes up the difference.
   int64_t base_near(int64_t offset_ns) {
     pieces_.refresh();
-    const int64_t apart_ns = offset_ns - state_->base_ns % tick_ns_at(kTickLevels - 1);
+    const int64_t apart_ns = offset_ns - ring_->base_ns % tick_ns_at(kTickLevels - 1);
     const int64_t beside_ns = beside_ticks(apart_ns, longest_level());
     return offset_ns -
            (std::abs(beside_ns) <= kTicksAgreeNs ? beside_ns : beside_ticks(apart_ns, 0));
@@ -242,12 +249,11 @@ class ProcessRing final : public Ring {
       alive_ns_ = std::max({alive_ns_, process_->alive_ns(), start.ns - start.drift_ns});
       if (process_state_ == ProcessState::kDied) note_death();
     }
-    if (state_ != nullptr && process_state_ != ProcessState::kRunning)
-      pieces_.close_open_piece(last_known_ns());
+    if (process_state_ != ProcessState::kRunning) pieces_.close_open_piece(last_known_ns());
     if (!is_ours_) return;
     free_settled_pieces();
     if (!has_clock()) return;
-    keep(state_->alive_ns, alive_ns_);
+    keep(ring_->alive_ns, alive_ns_);
     if (schedule().by_clock() && process_state_ == ProcessState::kRunning &&
         next_call_publishes(last_known_ns()))
       pieces_.close_open_piece(last_known_ns());
@@ -257,10 +263,8 @@ class ProcessRing final : public Ring {
   void note_death() {
     pieces_.note_death();
     const int64_t now_ns = process_->now_ns();
-    if (state_ != nullptr) {
-      const int64_t called_ns = pieces_.last_call_ns() - pieces_.start().drift_ns;
-      if (called_ns <= now_ns) alive_ns_ = std::max(alive_ns_, called_ns);
-    }
+    const int64_t called_ns = pieces_.last_call_ns() - pieces_.start().drift_ns;
+    if (called_ns <= now_ns) alive_ns_ = std::max(alive_ns_, called_ns);
     doubt_ns_ = process_->has_timed_its_end() ? 0 : std::max<int64_t>(now_ns - alive_ns_, 1);
   }
 
@@ -279,7 +283,7 @@ class ProcessRing final : public Ring {
   uint32_t roomy_level() const {
     const PieceStart& start = pieces_.start();
     return std::min(start.tick_level,
-                    std::max(roomy_tick_level(start.ns - start.opened_ns, state_->asked_level),
+                    std::max(roomy_tick_level(start.ns - start.opened_ns, ring_->asked_level),
                              small_ring_level(shape_.ring_bytes - step_bytes_,
                                               piece_bytes(names_.regions(), false))));
   }
@@ -303,34 +307,24 @@ class ProcessRing final : public Ring {
   LifeEnd ending(uint64_t steps) {
     return {.own_steps = known().own_steps,
             .ns = has_clock() ? std::optional(known().ns) : std::nullopt,
-            .lived_ns = state_ != nullptr ? lived_ns() : 0,
+            .lived_ns = lived_ns(),
             .doubt_ns = doubt_ns_,
             .tail_ns = rows_.tail(steps)};
-  }
-
-  RingStatus::Tail tail() {
-    using enum RingStatus::Tail;
-    const PieceStart& start = pieces_.start();
-    if (pieces_.steps() > start.marked_steps) return kInLastRow;
-    if (start.ns - start.last_step_end_ns < kLeastTailNs) return kNone;
-    if (!tail_ns_) tail_ns_ = rows_.cutter().booked_after(pieces_.steps());
-    return *tail_ns_ >= kLeastTailNs ? kAfterRows : kNone;
   }
 
   // The inverse of laggard_ring_bytes. With wide rows in the ring, it goes by the mean of those
   // there.
   uint32_t capacity_rows() const {
     const auto regions = static_cast<uint32_t>(names_.regions());
-    const size_t saving = state_ == nullptr ? sizeof(PieceHeader) - kVersion1HeaderBytes : 0;
     const bool wide = !schedule().by_clock() && ring_->wide_end.load() > pieces_.tail();
     // Ticks get longer once they have filled half of their room.
     const size_t room = schedule().by_clock() ? (shape_.ring_bytes - step_bytes_) / 2 : step_bytes_;
-    const size_t last_row = std::min(room, piece_bytes(regions, true) - saving);
+    const size_t last_row = std::min(room, piece_bytes(regions, true));
     const uint64_t held =
         pieces_.steps() - std::min(pieces_.steps(), rows_.mark_of(released_).own_steps);
-    const size_t row_bytes = std::clamp<size_t>(pieces_.used_bytes() / std::max<uint64_t>(held, 1),
-                                                piece_bytes(regions, false) - saving,
-                                                piece_bytes(regions, wide) - saving);
+    const size_t row_bytes =
+        std::clamp<size_t>(pieces_.used_bytes() / std::max<uint64_t>(held, 1),
+                           piece_bytes(regions, false), piece_bytes(regions, wide));
     return (room - last_row) / row_bytes + 1;
   }
 
@@ -345,7 +339,7 @@ class ProcessRing final : public Ring {
   }
 
   void locate(RingStatus& status) const {
-    const OpenPiece& open = state_->open;
+    const OpenPiece& open = ring_->open;
     const uint16_t region = open.stack[std::min(open.depth, OpenPiece::kMaxDepth)].region;
     if (region < names_.regions()) status.open_region = region;
     status.open_for_ns = std::max<int64_t>(seen_ns() - pieces_.last_call_ns(), 0);
@@ -380,8 +374,8 @@ class ProcessRing final : public Ring {
     const bool merges_now =
         pieces_.open_steps() > (process_state_ == ProcessState::kRunning ? 1 : 0);
     Pace pace{
-        .windows = has_clock() && state_->windows == Windows::kClock ? Windows::kClock : windows_,
-        .first_step_patience_ns = state_->first_step_seconds * int64_t{1'000'000'000},
+        .windows = has_clock() && ring_->windows == Windows::kClock ? Windows::kClock : windows_,
+        .first_step_patience_ns = ring_->first_step_seconds * int64_t{1'000'000'000},
         .has_waits = names_.has_waits(),
         .entered = names_.entered(),
         .opened_ns = start.opened_ns + base_ns,
@@ -389,11 +383,10 @@ class ProcessRing final : public Ring {
         .unreleased_ns = rows_.cutter().unreleased_ns() + base_ns,
         .last_step_end_ns = start.last_step_end_ns + base_ns,
         .last_call_ns = std::min(pieces_.last_call_ns(), seen_ns()) + base_ns,
+        .longest_still_ns = start.longest_still_ns,
         .known_ns = seen_ns() + base_ns,
         .steps = pieces_.finished() ? start.marked_steps : pieces_.steps(),
-        .usual_step_ns = start.usual_step_ns,
-        .longest_step_ns = start.longest_step_ns,
-        .ticks_since_step = start.pieces_since_step,
+        .lengths = start.lengths,
         .too_fast = start.hasty_head > pieces_.tail() || (start.in_haste != 0 && merges_now),
         .tick_level = 0};
     const uint64_t first = first_busy_position();
@@ -412,7 +405,6 @@ class ProcessRing final : public Ring {
 
   const std::shared_ptr<RingHeader> ring_;
   const RingShape shape_;
-  RingState* const state_;  // Null in version 1.
   const std::shared_ptr<ProcessProbe> process_;
   RingNames names_;
   PieceReader pieces_;
@@ -427,8 +419,8 @@ class ProcessRing final : public Ring {
 
   bool is_ours_ = false;  // To write to.
   std::optional<int64_t> base_ns_;
+  std::optional<int64_t> told_ahead_ns_;  // In its place without ticks, only to date the opening.
   int64_t drift_ns_ = 0;
-  std::optional<int64_t> tail_ns_;
   uint64_t released_ = 0;
   // Ticks after a gap pass over some time, which a new root wants until one of them is saved.
   std::optional<uint64_t> may_return_to_;

@@ -31,15 +31,14 @@ struct Pace {
   int64_t unreleased_ns = 0;     // Where its unreleased time begins.
   int64_t last_step_end_ns = 0;  // Or `opened_ns`.
   int64_t last_call_ns = 0;
-  int64_t known_ns = 0;  // All this held until then: now, or the process's end.
+  int64_t longest_still_ns = 0;  // Between two calls since then.
+  int64_t known_ns = 0;          // All this held until then: now, or the process's end.
 
   uint64_t steps = 0;
-  int64_t usual_step_ns = 0;  // These two leave out the first step, which holds the set-up.
-  int64_t longest_step_ns = 0;
-  uint64_t ticks_since_step = 0;  // Those with a call in them.
-  bool too_fast = false;          // Unreleased steps were merged, which only ticks can make use of.
-  uint32_t tick_level = 0;        // The shortest ticks that its unreleased time can be cut into.
-  bool is_crowded = false;        // Its ticks get longer for lack of room.
+  StepLengths lengths{};
+  bool too_fast = false;    // Unreleased steps were merged, which only ticks can make use of.
+  uint32_t tick_level = 0;  // The shortest ticks that its unreleased time can be cut into.
+  bool is_crowded = false;  // Its ticks get longer for lack of room.
   uint32_t latest_tick_level = 0;  // Of the one in progress.
 };
 
@@ -52,9 +51,10 @@ struct RingStatus {
   uint64_t steps = 0;          // The trace's steps that have ended here, under the schedule.
   std::string_view regions;    // See model/packed_regions.h. Covers every row below `steps`.
   int64_t opened_unix_ns = 0;  // Tells this ring from one of the same rank in another launch.
-  int64_t unix_ahead_ns = 0;   // Its rows' Unix times less the process's monotonic clock.
-  int64_t age_ns = 0;          // From its opening until now, by the process's monotonic clock.
-  int64_t lived_ns = 0;        // From its opening until it was last known for certain to be alive.
+  std::optional<int64_t> opened_ns{};  // On the run's clock, once it has been told that.
+  int64_t unix_ahead_ns = 0;           // Its rows' Unix times less the process's monotonic clock.
+  int64_t age_ns = 0;    // From its opening until now, by the process's monotonic clock.
+  int64_t lived_ns = 0;  // From its opening until it was last known for certain to be alive.
 
   uint64_t dropped_until = 0;  // If not zero, all rows from released() up to here were dropped.
   uint64_t ready_steps = UINT64_MAX;  // Rows from here on will soon have better names.
@@ -70,13 +70,15 @@ struct RingStatus {
   std::optional<int64_t> run_clock_ns{};
   // What it has taken that clock to show so far, if its ticks are too long to fit just any other.
   std::optional<int64_t> clock_by_calendar_ns{};
-  // It has finished, and after the last step that it marked came time that ticks would hold. That
-  // may be in a last row, or in none.
-  enum class Tail : uint8_t { kNone, kInLastRow, kAfterRows } tail = Tail::kNone;
   bool awaits_run_clock = false;  // The first follow() will fix where its time lies on that clock.
   std::optional<LifeEnd> ending{};
   bool has_final_names = true;  // Or else an ended process's code is still being named.
 };
+
+// For a ring that is unreadable as Lack::kOtherVersion.
+inline constexpr char kRelinkAdvice[] =
+    "the program has the recorder of another release of Laggard, and is not traced; link it again "
+    "with this release's";
 
 class Ring {
  public:
@@ -101,6 +103,9 @@ class Ring {
   virtual void release(uint64_t step) = 0;
   // Since the process began, by place in RingStatus::regions. Empty if it does not count them.
   virtual std::vector<RegionCalls> calls() { return {}; }
+  // Each region's time since the released steps, up to now, by place in RingStatus::regions. It
+  // reads all that the ring holds. Empty for a process that has ended.
+  virtual std::vector<int64_t> unreleased_time() { return {}; }
   // For a segment, once the process has ended and has its final names. It frees nothing.
   virtual Unsaved unsaved() { return {}; }
 };

@@ -9,21 +9,20 @@
 namespace laggard {
 namespace {
 
-std::string text_of(const char (&name)[RingState::kNameBytes]) {
+std::string text_of(const char (&name)[RingLabels::kNameBytes]) {
   return {name, strnlen(name, sizeof name - 1)};
 }
 
 }  // namespace
 
-RingNames::RingNames(RingHeader* ring, const RingShape& shape, const RingState* state)
-    : ring_(ring), shape_(shape), state_(state) {
-  if (state_ == nullptr) return;
-  executable_ = text_of(state_->executable);
-  group_ = text_of(state_->group);
-}
+RingNames::RingNames(RingHeader* ring, const RingShape& shape)
+    : ring_(ring),
+      shape_(shape),
+      executable_(text_of(labels_of(ring, shape).executable)),
+      group_(text_of(labels_of(ring, shape).group)) {}
 
 void RingNames::refresh() {
-  const uint32_t changes = state_ != nullptr ? state_->changes.load(std::memory_order_acquire) : 0;
+  const uint32_t changes = ring_->changes.load(std::memory_order_acquire);
   const uint32_t table_bytes = ring_->table_bytes.load(std::memory_order_acquire);
   if (table_bytes == seen_table_bytes_ && changes == seen_changes_) return;
   seen_table_bytes_ = table_bytes;
@@ -42,26 +41,24 @@ void RingNames::refresh() {
       break;
     }
     std::string name(table + name_at, header.name_bytes);
-    if (state_ != nullptr &&
-        hash_of_name(name) != part_of<RegionEntry>(ring_, offsets.entries)[regions.size()].hash) {
+    if (hash_of_name(name) != part_of<RegionEntry>(ring_, offsets.entries)[regions.size()].hash) {
       break;
     }
     regions.push_back({std::move(name), header.kind});
     has_waits_ |= header.kind == RegionKind::kWait;
     known_table_bytes_ = name_at + header.name_bytes;
   }
-  if (state_ != nullptr) {
-    group_ = text_of(state_->group);
-    for (size_t region = 0; region < regions.size(); ++region) {
-      const uint16_t noted = part_of<uint16_t>(ring_, offsets.parents)[region];
-      const std::string& name = regions[region].name;
-      if (noted != RingState::kNotEntered) {
-        entered_ |= uint64_t{1} << checksum_of(name.data(), name.size(), 0) % 64;
-      }
-      const size_t parent = noted - size_t{RingState::kFirstParent};
-      regions[region].parent = parent < regions.size() ? regions[parent].name : "";
-      regions[region].at_top = noted == RingState::kNoOneParent;
+  group_ = text_of(labels_of(ring_, shape_).group);
+  for (size_t region = 0; region < regions.size(); ++region) {
+    const uint16_t noted =
+        part_of<Account>(ring_, RingOffsets::kAccounts)[account_of(region)].parent;
+    const std::string& name = regions[region].name;
+    if (noted != Account::kNotEntered) {
+      entered_ |= uint64_t{1} << checksum_of(name.data(), name.size(), 0) % 64;
     }
+    const size_t parent = noted - size_t{Account::kFirstParent};
+    regions[region].parent = parent < regions.size() ? regions[parent].name : "";
+    regions[region].at_top = noted == Account::kNoOneParent;
   }
   regions_ = regions.size();
   packed_regions_ = pack_regions(regions);

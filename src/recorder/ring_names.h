@@ -10,8 +10,7 @@ namespace laggard {
 
 class RingNames {
  public:
-  // `state` is null in version 1.
-  RingNames(RingHeader* ring, const RingShape& shape, const RingState* state);
+  RingNames(RingHeader* ring, const RingShape& shape);
 
   // Cheap unless something has changed. Regions after a damaged one stay unknown.
   void refresh();
@@ -26,7 +25,6 @@ class RingNames {
  private:
   RingHeader* ring_;
   RingShape shape_;
-  const RingState* state_;
   uint32_t seen_table_bytes_ = 0;
   uint32_t seen_changes_ = 0;
 

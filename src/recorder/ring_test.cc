@@ -233,10 +233,12 @@ TEST_F(RingTest, CutOffOrMissingFileIsUnreadable) {
   EXPECT_EQ(only_ring()->status().state, ProcessState::kDied);
 }
 
-TEST_F(RingTest, RingOfALaterReleaseIsNamedAsSuch) {
+TEST_F(RingTest, RingOfAnotherReleaseIsNamedAsSuch) {
   open_handle(1);
-  std::fstream(folder_ / "0.ring", std::ios::in | std::ios::out) << "LAGRING3";
-  EXPECT_EQ(only_ring()->status().unreadable, Lack::kOtherVersion);
+  for (const char* magic : {"LAGRING1", "LAGRING2", "LAGRING4"}) {
+    std::fstream(folder_ / "0.ring", std::ios::in | std::ios::out) << magic;
+    EXPECT_EQ(only_ring()->status().unreadable, Lack::kOtherVersion);
+  }
 }
 
 TEST_F(RingTest, AStrayByteAnywhereGivesNoWrongValueAndInARowCostsOnlyThatRow) {

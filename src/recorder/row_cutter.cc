@@ -12,15 +12,15 @@ bool lies_before(const PieceHeader& piece, Mark mark) {
   return piece.step < mark.own_steps || (piece.end_ns <= mark.ns && piece.begin_ns < mark.ns);
 }
 
-// Why a piece that was busy from `begin_ns` to `end_ns` spoils the ticks on both sides of a mark,
-// if it does. It counts in the first of them, so that tick ends late for this process.
-Lack lack_at(int64_t mark_ns, int64_t begin_ns, int64_t end_ns, int64_t tick_ns) {
+// Why a piece that was busy across a mark spoils the ticks on both sides, if it does. It counts in
+// the first of them, so that tick ends late for this process.
+Lack lack_at(int64_t mark_ns, const PieceHeader& piece, int64_t tick_ns) {
   // A value may be 2% off, and a tick has two ends.
   const int64_t tolerance_ns = std::max(kTicksAgreeNs, tick_ns / 100);
-  if (begin_ns >= mark_ns || end_ns <= mark_ns || end_ns - mark_ns <= tolerance_ns)
-    return Lack::kNone;
-  // Only a ring without room makes a piece longer than its ticks.
-  return end_ns - begin_ns > tick_ns + tolerance_ns ? Lack::kDropped : Lack::kClocksApart;
+  const int64_t busy_until_ns = piece.end_ns - piece.still_ns;
+  if (piece.begin_ns >= mark_ns || busy_until_ns - tolerance_ns <= mark_ns) return Lack::kNone;
+  const bool is_too_long = busy_until_ns - piece.begin_ns > tick_ns + tolerance_ns;
+  return piece.is_overdue || is_too_long ? Lack::kDropped : Lack::kClocksApart;
 }
 
 void append_row(const RowHeader& row, const void* values, std::string& rows) {
@@ -103,7 +103,7 @@ bool RowCutter::was_freed(Mark begin) {
   if (!oldest) return is_timed && pieces_.finished() && pieces_.start().ns > begin.ns;
   const PieceHeader& header = oldest->header;
   const bool follows_saved_steps =
-      header.step < begin.own_steps || (header.step == begin.own_steps && header.begins_step != 0);
+      header.step < begin.own_steps || (header.step == begin.own_steps && header.begins_step);
   return header.begin_ns > begin.ns && !follows_saved_steps && !oldest->after_damage;
 }
 
@@ -122,9 +122,9 @@ void RowCutter::cut_step(uint64_t step, uint64_t own_step, size_t regions, std::
 
 bool RowCutter::pass_on_whole_step(uint64_t step, size_t regions, std::string& rows) {
   const PieceHeader* const piece = pieces_.copy_of(position_);
-  if (piece == nullptr || piece->step != passed_.own_steps || piece->begins_step == 0 ||
-      piece->ends_step == 0 || piece->coding != PieceHeader::kNarrow ||
-      piece->lack != Lack::kNone || piece->count > regions) {
+  if (piece == nullptr || piece->step != passed_.own_steps || !piece->begins_step ||
+      !piece->ends_step || piece->coding != PieceHeader::kNarrow || piece->lack != Lack::kNone ||
+      piece->count > regions) {
     return false;
   }
   pass_step(position_ + piece->bytes());
@@ -154,7 +154,7 @@ void RowCutter::add_up_step(uint64_t step, size_t regions, std::string& rows) {
     const PieceHeader& header = piece->header;
     position = piece->end_position;
     if (header.step < own_step) continue;
-    if (header.begins_step == 0 && (!begun || piece->after_damage)) {
+    if (!header.begins_step && (!begun || piece->after_damage)) {
       sum.lacks(piece->after_damage ? Lack::kDamaged : Lack::kDropped);
     }
     begun = true;
@@ -162,7 +162,7 @@ void RowCutter::add_up_step(uint64_t step, size_t regions, std::string& rows) {
     sum.row.label = header.label;
     sum.row.end_unix_ns = header.end_unix_ns;
     sum.row.wall_ns += header.end_ns - header.begin_ns;
-    if (header.ends_step == 0) {
+    if (!header.ends_step) {
       sum.add(*piece);
       continue;
     }
@@ -193,14 +193,13 @@ void RowCutter::cut_span(uint64_t step, Mark begin, Mark end, int64_t tick_ns, s
     position = piece->end_position;
     if (lies_before(header, begin)) continue;
     const bool is_first = header.begin_ns <= std::max(begin.ns, start.opened_ns) ||
-                          (header.step == begin.own_steps && header.begins_step != 0);
+                          (header.step == begin.own_steps && header.begins_step);
     if (piece->after_damage && !is_first && end.ns > start.opened_ns) sum.lacks(Lack::kDamaged);
     goes_on = true;
     if (header.begin_ns >= end.ns || header.step >= end.own_steps) break;
 
     const int64_t still_from_ns = header.end_ns - header.still_ns;
-    for (const int64_t mark_ns : {begin.ns, end.ns})
-      sum.lacks(lack_at(mark_ns, header.begin_ns, still_from_ns, tick_ns));
+    for (const int64_t mark_ns : {begin.ns, end.ns}) sum.lacks(lack_at(mark_ns, header, tick_ns));
     sum.lacks(header.lack);
     if (piece->unknown.overlaps(begin.ns, end.ns)) sum.lacks(Lack::kUnfinished);
     if (header.begin_ns >= begin.ns) {
@@ -242,10 +241,6 @@ std::vector<int64_t> RowCutter::time_after(Mark begin) {
   std::tie(position_, passed_) = reading;
   while (!ns.empty() && ns.back() == 0) ns.pop_back();
   return ns;
-}
-
-int64_t RowCutter::booked_after(uint64_t own_steps) {
-  return sum_of(time_after({own_steps, INT64_MIN}));
 }
 
 void RowCutter::release(Mark mark) {

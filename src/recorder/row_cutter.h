@@ -25,8 +25,6 @@ class RowCutter {
 
   // Each region's time from `begin` on, as far as it can be read. The last is not zero.
   std::vector<int64_t> time_after(Mark begin);
-  // The time in any region since the process ended so many steps.
-  int64_t booked_after(uint64_t own_steps);
 
   // Starts to fetch so many steps after the last one that was cut, if they are like it.
   void prefetch(uint64_t steps) const { pieces_.prefetch(position_, steps * last_step_bytes_); }

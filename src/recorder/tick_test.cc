@@ -1,8 +1,9 @@
 // The clock's windows, from a real recorder on a clock that the test moves.
 #include <gmock/gmock.h>
 
-#include <fstream>
+#include <functional>
 #include <random>
+#include <utility>
 
 #include "model/packed_regions.h"
 #include "recorder/library/recorder.h"
@@ -24,8 +25,12 @@ std::optional<int64_t> last_seen_ns;  // Once the process has died.
 
 int64_t calendar_ahead_ns = 0;
 
+std::function<void()> after_next_reading;
+
 int64_t read_clock(clockid_t clock) {
-  return now_ns + (clock == CLOCK_REALTIME ? calendar_ahead_ns : 0);
+  const int64_t ns = now_ns + (clock == CLOCK_REALTIME ? calendar_ahead_ns : 0);
+  if (after_next_reading) std::exchange(after_next_reading, nullptr)();
+  return ns;
 }
 
 class Probe : public ProcessProbe {
@@ -58,6 +63,10 @@ class TickTest : public testing::Test {
     recorder_->begin(region, /*lasting=*/false);
     now_ns += ms * kMs;
     recorder_->end(region);
+  }
+
+  Account& account(uint16_t region) {
+    return part_of<Account>(memory_.data(), RingOffsets::kAccounts)[account_of(region)];
   }
 
   // As an agent that has just started sees it.
@@ -226,7 +235,7 @@ TEST_F(TickTest, StrayBytesAmongThePiecesCostOnlyTheTicksThatTheyHit) {
 
 TEST_F(TickTest, AStrayWriteToTheOpenPieceCostsItsStepAlone) {
   spend(0, 2);
-  ++part_of<int64_t>(memory_.data(), RingOffsets(2).ticks)[1];
+  ++account(1).ticks;
   recorder_->step(false);
   spend(0, 3);
   recorder_->step(false);
@@ -245,33 +254,6 @@ TEST_F(TickTest, ARegionHasAParentWhileItIsEnteredInOnlyOnePlace) {
   EXPECT_EQ(unpack_regions(ring->status().regions).at(1).parent, "a");
   spend(1, 1);
   EXPECT_EQ(unpack_regions(ring->status().regions).at(1).parent, "");
-}
-
-// Laid out by hand, as a program that has release 1.0 linked into it does.
-TEST_F(RingFolderTest, ReadsARingOfVersion1) {
-  constexpr uint32_t kTable = 1024, kRows = 1088, kRingBytes = 400, kWidestRow = 32 + 8 * 2;
-  std::string file(kRows + kRingBytes + kWidestRow, '\0');
-  const auto put = [&](size_t place, auto... fields) {
-    ((std::memcpy(&file[place], &fields, sizeof fields), place += sizeof fields), ...);
-  };
-  put(0, kVersion1Magic, 0U, 1U, kTable, kRows, kRingBytes, uint16_t{2}, uint16_t{0});
-  put(64, uint64_t{3}, uint64_t{88}, uint64_t{88}, 6U, 1U);
-  file.replace(kTable, 6, std::string("\0\1a\1\1b", 6));
-  put(kRows, uint64_t{0}, int64_t{70}, int64_t{0}, uint16_t{2}, uint16_t{4}, 0U, 5U, 6U);
-  put(kRows + 40, uint64_t{2}, int64_t{72}, int64_t{0}, uint16_t{2}, uint16_t{8}, 0U, kMaxStepNs,
-      int64_t{7});
-  create_directories(folder_);
-  std::ofstream(folder_ / "0.ring") << file;
-  std::ofstream(folder_ / kIndexName) << std::string("\0\0\0\0\1\0\0\0", 8);
-
-  const auto ring = only_ring();
-  EXPECT_EQ(ring->status().state, ProcessState::kFinished);
-  EXPECT_EQ(unpack_regions(ring->status().regions).at(1), (Region{"b", RegionKind::kWait}));
-  const std::vector<TestRow> rows = read_rows(*ring);
-  ASSERT_THAT(steps_of(rows), ElementsAre(0, 2));
-  EXPECT_THAT(rows[0].ns, ElementsAre(5, 6));
-  EXPECT_THAT(rows[1].ns, ElementsAre(kMaxStepNs, 7));
-  EXPECT_EQ(rows[1].header.label, 72);
 }
 
 TEST_F(TickTest, TimeInStepsThatWereGivenUpIsKeptForTicks) {
@@ -319,17 +301,51 @@ TEST_F(TickTest, ATickWhoseTimeWasFreedHasNoRow) {
   EXPECT_THAT(steps_of(read_rows(*ring, 2, 4)), ElementsAre(3));
 }
 
-TEST_F(TickTest, AProcessThatIsStoppedInACallLacksOnlyThatTick) {
+TEST_F(TickTest, ATimeThatAStoppedProcessWasAddingGoesToTheTickInWhichItGoesOn) {
   const auto ring = ring_cut_by(ticks(7));
   spend(0, 1300);
   recorder_->begin(1, /*lasting=*/false);
-  part_of<RingState>(memory_.data(), sizeof(RingHeader))->open.is_adding = 1;
-  now_ns += 2000 * kMs;
-  EXPECT_EQ(ring->status().steps, 1);
-  now_ns += 3000 * kMs;
-  ASSERT_EQ(ring->status().steps, 4);
-  EXPECT_EQ(read_rows(*ring, 1, 2).at(0).header.lack, Lack::kUnfinished);
-  EXPECT_THAT(values(*ring, 2, 4), ElementsAre(Pair(0, 1280), Pair(0, 1280)));
+  after_next_reading = [&] {
+    now_ns += 5000 * kMs;
+    EXPECT_THAT(values(*ring, 1, 4), ElementsAre(Pair(20, 1260), Pair(0, 1280), Pair(0, 1280)));
+  };
+  recorder_->add(0, 7 * kMs);
+  recorder_->finish();
+  EXPECT_THAT(values(*ring_cut_by(ticks(7)), 1, 5),
+              ElementsAre(Pair(20, 1260), Pair(0, 1280), Pair(0, 1280), Pair(7, 1180)));
+}
+
+TEST_F(TickTest, ATimeThatWasGrantedCountsOnceHoweverFarItsCallGot) {
+  for (const int stores : {0, 1, 2}) {
+    make_ring(30'000);
+    const auto ring = ring_cut_by(ticks(7));
+    spend(0, 1300);
+    OpenPiece& open = memory_[0].open;
+    open.granted_ns = 7 * kMs;
+    open.granted_region = 1;
+    open.adding = OpenPiece::kGranted;
+    if (stores > 0) account(1).added_ns = 7 * kMs;
+    if (stores > 1) open.added_ns = 7 * kMs;
+    now_ns += 2000 * kMs;
+    EXPECT_THAT(values(*ring, 1, 2), ElementsAre(Pair(20, 7))) << stores;
+  }
+}
+
+TEST_F(TickTest, ARunningProcessShowsAllItsTimeSinceTheReleasedSteps) {
+  for (const Windows windows : {Windows::kAuto, Windows::kSteps}) {
+    options_.windows = windows;
+    make_ring(30'000);
+    const auto ring = ring_cut_by({});
+    for (int step = 0; step < 2; ++step) {
+      spend(0, 25);
+      recorder_->step(false);
+    }
+    spend(0, 33);
+    recorder_->begin(1, /*lasting=*/false);
+    now_ns += 9000 * kMs;
+    ring->release(1);
+    EXPECT_THAT(ring->unreleased_time(), ElementsAre(58 * kMs, 9000 * kMs));
+  }
 }
 
 TEST_F(TickTest, AProcessThatIsStoppedWhileItBooksItsTimeLacksNoTick) {
@@ -337,7 +353,7 @@ TEST_F(TickTest, AProcessThatIsStoppedWhileItBooksItsTimeLacksNoTick) {
   spend(0, 1300);
   recorder_->begin(1, /*lasting=*/false);
   now_ns += 2 * kMs;
-  part_of<int64_t>(memory_.data(), RingOffsets(2).ticks)[1] += 2 * kMs;
+  account(1).ticks += 2 * kMs;
   now_ns += 2000 * kMs;
   ring->status();
   now_ns += 3000 * kMs;
@@ -346,7 +362,7 @@ TEST_F(TickTest, AProcessThatIsStoppedWhileItBooksItsTimeLacksNoTick) {
 
 TEST_F(TickTest, AProcessThatIsStoppedAfterPublishingLacksNoTick) {
   ring_cut_by(ticks(7));
-  PieceStart& start = part_of<RingState>(memory_.data(), sizeof(RingHeader))->open.start;
+  PieceStart& start = memory_[0].open.start;
   recorder_->begin(0, /*lasting=*/false);
   const PieceStart before = start;
   spend(0, 1300);
@@ -367,7 +383,7 @@ TEST_F(TickTest, ADeathKeepsALongTickInProgressEvenUnseenAndInsideACall) {
   EXPECT_THAT(values(*ring_cut_by(long_ticks), 0, 1), ElementsAre(Pair(1000, 0)));
 
   for (int turn = 0; turn < 400; ++turn) spend(1, 10);
-  part_of<RingState>(memory_.data(), sizeof(RingHeader))->open.is_adding = 1;
+  memory_[0].open.adding = OpenPiece::kAsking;
   now_ns += kHourMs * kMs;
   const auto ring = ring_cut_by(long_ticks);
   ASSERT_EQ(ring->status().steps, 1);
@@ -381,7 +397,7 @@ TEST_F(TickTest, TimeInAnOpenRegionAfterTheLastStepIsATail) {
   now_ns += 4000 * kMs;
   recorder_->finish();
   EXPECT_EQ(ring_cut_by({})->status().steps, 1);
-  EXPECT_EQ(ring_cut_by({})->status().tail, RingStatus::Tail::kAfterRows);
+  EXPECT_THAT(ring_cut_by({})->status().ending.value().tail_ns, ElementsAre(4000 * kMs));
 }
 
 TEST_F(TickTest, AllTimeAfterTheLastRowIsInTheTailWhetherItFinishesOrDies) {

@@ -7,13 +7,12 @@
 #include <vector>
 
 #include "model/row.h"
+#include "recorder/library/layout.h"
 
 namespace laggard {
 
 // The fields without a comment are those of PieceHeader and Piece.
 struct LoosePiece {
-  static constexpr uint16_t kNoRegion = UINT16_MAX;
-
   uint64_t step = 0;
   int64_t label = 0;
   int64_t end_unix_ns = 0;
@@ -24,6 +23,7 @@ struct LoosePiece {
   Lack lack = Lack::kNone;
   bool begins_step = false;
   bool ends_step = false;
+  bool is_overdue = false;
   bool after_damage = false;
   uint32_t unbalanced = 0;
   int64_t unknown_first_ns = INT64_MAX;

@@ -22,10 +22,11 @@ stored::Piece to_stored(const LoosePiece& loose) {
   piece.set_begin_ns(loose.begin_ns);
   piece.set_length_ns(loose.end_ns - loose.begin_ns);
   piece.set_still_ns(loose.still_ns);
-  if (loose.still_region != LoosePiece::kNoRegion) piece.set_still_region(loose.still_region);
+  if (loose.still_region != kNoRegion) piece.set_still_region(loose.still_region);
   piece.set_lack(static_cast<uint32_t>(loose.lack));
   piece.set_begins_step(loose.begins_step);
   piece.set_ends_step(loose.ends_step);
+  piece.set_is_overdue(loose.is_overdue);
   piece.set_tick_level(loose.tick_level);
   piece.mutable_ns()->Add(loose.ns.begin(), loose.ns.end());
   piece.set_unbalanced(loose.unbalanced);
@@ -50,9 +51,10 @@ stored::Pace to_stored(const Pace& own, int64_t base_ns) {
   pace.set_last_call_ns(own.last_call_ns - base_ns);
   pace.set_known_ns(own.known_ns - base_ns);
   pace.set_steps(own.steps);
-  pace.set_usual_step_ns(own.usual_step_ns);
-  pace.set_longest_step_ns(own.longest_step_ns);
-  pace.set_ticks_since_step(own.ticks_since_step);
+  pace.set_usual_step_ns(own.lengths.usual_ns);
+  pace.set_longest_step_ns(own.lengths.longest_ns);
+  pace.set_quickest_step_ns(own.lengths.quickest_ns);
+  pace.set_longest_still_ns(own.longest_still_ns);
   return pace;
 }
 

@@ -25,12 +25,13 @@ Piece to_piece(const stored::Piece& stored) {
   piece.header.begin_ns = stored.begin_ns();
   piece.header.end_ns = stored.begin_ns() + stored.length_ns();
   piece.header.still_ns = stored.still_ns();
-  piece.header.still_region = stored.has_still_region() ? stored.still_region() : UINT16_MAX;
+  piece.header.still_region = stored.has_still_region() ? stored.still_region() : kNoRegion;
   piece.header.count = static_cast<uint16_t>(stored.ns_size());
   piece.header.coding = PieceHeader::kWide;
   piece.header.lack = static_cast<Lack>(stored.lack());
   piece.header.begins_step = stored.begins_step();
   piece.header.ends_step = stored.ends_step();
+  piece.header.is_overdue = stored.is_overdue();
   piece.values = reinterpret_cast<const char*>(stored.ns().data());
   piece.after_damage = stored.after_damage();
   if (stored.has_unknown_first_ns())

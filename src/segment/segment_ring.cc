@@ -8,9 +8,6 @@
 namespace laggard::segment {
 namespace {
 
-// Less in an open region, from a process's last step to its finish, is only its way out.
-constexpr int64_t kLeastTailNs = 100'000'000;
-
 // A recorder cuts its ticks by the calendar, so its pieces fit a base that is nearly the
 // calendar's.
 int64_t base_by_calendar(const stored::Process& process, int64_t run_clock_ahead_ns) {
@@ -65,7 +62,7 @@ RingStatus SegmentRing::status() {
   if (life.has_region()) status.open_region = static_cast<int32_t>(life.region());
   status.open_for_ns = process_.open_for_ns();
   if (has_clock()) status.pace = pace();
-  if (has_clock() && pieces_.finished() && !schedule().by_clock()) status.tail = tail();
+  if (has_clock()) status.opened_ns = status.pace.opened_ns;
   if (!life.has_end()) return status;
   status.ending = format::from_message(life.end());
   status.ending->own_steps = known().own_steps;
@@ -137,21 +134,14 @@ Pace SegmentRing::pace() {
           .unreleased_ns = rest.begin_ns + base_ns_,
           .last_step_end_ns = sealed.last_step_end_ns() + base_ns_,
           .last_call_ns = sealed.last_call_ns() + base_ns_,
+          .longest_still_ns = sealed.longest_still_ns(),
           .known_ns = sealed.known_ns() + base_ns_,
           .steps = sealed.steps(),
-          .usual_step_ns = sealed.usual_step_ns(),
-          .longest_step_ns = sealed.longest_step_ns(),
-          .ticks_since_step = sealed.ticks_since_step(),
+          .lengths = {.usual_ns = sealed.usual_step_ns(),
+                      .quickest_ns = sealed.quickest_step_ns(),
+                      .longest_ns = sealed.longest_step_ns()},
           .too_fast = rest.is_too_fast,
           .tick_level = rest.tick_level};
-}
-
-RingStatus::Tail SegmentRing::tail() {
-  using enum RingStatus::Tail;
-  if (process_.own_steps() > process_.pace().steps()) return kInLastRow;
-  if (process_.end_ns() - process_.pace().last_step_end_ns() < kLeastTailNs) return kNone;
-  if (!tail_ns_) tail_ns_ = rows_->cutter().booked_after(process_.own_steps());
-  return *tail_ns_ >= kLeastTailNs ? kAfterRows : kNone;
 }
 
 }  // namespace laggard::segment

@@ -49,7 +49,6 @@ class SegmentRing final : public Ring {
   Mark known() const { return {process_.own_steps(), process_.end_ns() + base_ns_}; }
   const Unreleased& unreleased();
   Pace pace();
-  RingStatus::Tail tail();
 
   SegmentPieces pieces_;
   const stored::Process& process_;
@@ -59,7 +58,6 @@ class SegmentRing final : public Ring {
   std::optional<ScheduledRows> rows_;
   uint64_t released_ = 0;
   std::optional<Unreleased> unreleased_;
-  std::optional<int64_t> tail_ns_;
 };
 
 }  // namespace laggard::segment

@@ -96,7 +96,8 @@ class SegmentTest : public testing::Test {
       const Pace& pace = status.pace;
       return std::tuple(status.state, status.steps, status.regions, status.opened_unix_ns,
                         status.open_region, pace.opened_ns, pace.unreleased_ns, pace.known_ns,
-                        pace.last_step_end_ns, pace.steps, pace.usual_step_ns, pace.entered);
+                        pace.last_step_end_ns, pace.steps, pace.lengths.usual_ns,
+                        pace.lengths.quickest_ns, pace.longest_still_ns, pace.entered);
     };
     EXPECT_EQ(facts(got), facts(wanted));
     EXPECT_TRUE(got.ending == wanted.ending);

@@ -30,7 +30,7 @@ void OwnedNodes::follow_plan(Plan::Change change) {
   }
 }
 
-// Tiles that stay keep their rows and answers, unless the rows are now cut otherwise. Everything
+// Tiles that stay keep their rows and answers, unless the rows must be cut anew. Everything
 // else belongs to the old plan, and is forgotten.
 void OwnedNodes::reassign() {
   auto old = std::exchange(nodes_, {});
@@ -57,7 +57,8 @@ void OwnedNodes::reassign() {
         owned.tile->widen_credit(plan_.credit_steps());
         owned.answers = std::move(old[node].answers);
       } else if (level == 0) {
-        owned.tile.emplace(spares_.take_over(index, plan_));
+        if (same_tiles && old.contains(node)) owned.tile = old[node].tile->with_longer_ticks(plan_);
+        if (!owned.tile) owned.tile.emplace(spares_.take_over(index, plan_));
       }
     }
   }

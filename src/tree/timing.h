@@ -79,6 +79,8 @@ inline constexpr net::Time kExclusion = 30s;
 inline constexpr net::Time kHang = 6s;
 // While a process goes on making calls, its next step may still come for so long.
 inline constexpr net::Time kPatienceWithNextStep = 120s;
+// Agents answer the root's question for a note of a hang for so long, and then it asks again.
+inline constexpr net::Time kNotePatience = 8s;
 // A rank counts as silent.
 inline constexpr net::Time kSilence = 3500ms;
 // Rows are not given up until nothing has moved for this long, which outlasts a failover, a
@@ -93,7 +95,6 @@ inline constexpr net::Time kStopPatience = 8s;
 inline constexpr net::Time kTimeToNoticeDeath = 2s;
 inline constexpr net::Time kLinger = 3s;
 // After so long without a step, a process that makes calls seems to end none.
-inline constexpr net::Time kPatienceWithTail = 2s;
 // A stopping agent leaves itself so long to write a segment that the stores have not taken.
 inline constexpr net::Time kTimeForDisk = 2s;
 // An agent whose processes have all ended waits so long for their rows to be saved, and then seals.

@@ -50,6 +50,7 @@ class Application::WatchedRing : public Ring {
   }
 
   Unsaved unsaved() override { return ring().unsaved(); }
+  std::vector<int64_t> unreleased_time() override { return ring().unreleased_time(); }
 
  private:
   Ring& ring() const {

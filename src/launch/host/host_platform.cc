@@ -170,6 +170,7 @@ std::vector<wire::RingSet> HostPlatform::look_at_rings() {
 
 void HostPlatform::add_ring(RingSet& set, std::unique_ptr<Ring> ring) {
   const RingStatus status = ring->status();
+  if (status.unreadable == Lack::kOtherVersion) complain(kRelinkAdvice);
   const net::Time opened_at = loop_.now() - net::Time(status.age_ns);
   wire::RingSet& seen = set.seen;
   seen.set_grew_ns(opened_at.count());

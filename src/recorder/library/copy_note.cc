@@ -48,7 +48,7 @@ extern "C" [[gnu::visibility("hidden"), gnu::used]] void* laggard_find_call(cons
     CALL(make_room),
     CALL(try_region),
     CALL(lend),
-    CALL(open_piece)
+    CALL(live_piece)
   };
   for (const Call& call : calls) {
     if (std::strcmp(wanted, call.name) == 0)

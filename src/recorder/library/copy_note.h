@@ -12,10 +12,10 @@ namespace laggard {
 // does not know, and for all if it may be unloaded.
 using FindCall = void*(const char* name);
 
-// Before release 1.3 the note had only the name. Now an int32_t follows this: the distance from
-// itself to the copy's FindCall.
+// An int32_t follows this: the distance from itself to the copy's FindCall. The type is the version
+// of the copy's ring, since a tool reads the open piece there.
 struct CopyNote {
-  Elf64_Nhdr header = {.n_namesz = 8, .n_descsz = sizeof(int32_t), .n_type = 2};
+  Elf64_Nhdr header = {.n_namesz = 8, .n_descsz = sizeof(int32_t), .n_type = 3};
   char name[8] = "laggard";
 };
 

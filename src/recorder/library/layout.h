@@ -3,6 +3,10 @@
 // The folder holds one file "RANK.ring" for each process, and the file "index", to which each
 // recorder appends an entry once its ring is ready. RingOffsets lists the parts of a ring file.
 //
+// All that a recording call reads or writes lies in the file's first page, for up to 100 regions:
+// the RingHeader, the recorder's own state and an Account for each region. A step also writes where
+// the ring's head is. Only the regions that a process has named cost it time or room in a piece.
+//
 // The ring itself holds pieces. A piece is the process's values from one moment to another, and
 // ends with a step or at the first call after a tick. Pieces follow each other without a break, so
 // the agent can add them up into steps or into ticks, whichever the run asks for later.
@@ -25,7 +29,7 @@
 
 namespace laggard {
 
-inline constexpr uint64_t kRingMagic = 0x32474e495247414c;  // "LAGRING2"
+inline constexpr uint64_t kRingMagic = 0x33474e495247414c;  // "LAGRING3"
 inline constexpr uint64_t kMaxRingBytes = uint64_t{1} << 30;
 inline constexpr char kIndexName[] = "index";
 // A symbolic link whose text, "RANKS:PORT:DEPTH-NAME", tells the folder's launch from others of the
@@ -53,7 +57,7 @@ struct IndexEntry {
   uint32_t ranks;
 };
 
-// Never changes after set-up.
+// Never changes after set-up. It is the same in all versions, so that any can tell whose a ring is.
 struct RingShape {
   uint64_t magic;
   uint32_t rank;
@@ -67,25 +71,8 @@ struct RingShape {
   int64_t opened_unix_ns;
 };
 
-// The same in version 1, whose rings statically linked programs still make.
-struct RingHeader {
-  // Not 1, as in version 1, because a stray write could well be.
-  static constexpr uint32_t kFinished = 0xf1415ed0;
-
-  RingShape shape;
-
-  // The recorder writes what a counter covers first, and `finished` last of all.
-  alignas(64) std::atomic<uint64_t> steps;  // See seal_steps.
-  std::atomic<uint64_t> head;               // The position after the last piece.
-  std::atomic<uint64_t> wide_end;  // The position after the last piece with a value past 2^32.
-  std::atomic<uint32_t> table_bytes;
-  std::atomic<uint32_t> finished;
-
-  // The agent writes these, once a block: too seldom to deserve a cache line of their own.
-  std::atomic<uint64_t> released;  // The process's steps below this are of no more use.
-  std::atomic<uint64_t> tail;      // The position of the oldest piece.
-};
-static_assert(sizeof(RingHeader) == 128 && std::atomic<uint64_t>::is_always_lock_free);
+// In place of a region, for the time outside all.
+inline constexpr uint16_t kNoRegion = UINT16_MAX;
 
 // Followed by `count` little-endian values, and padding to a multiple of eight bytes.
 struct PieceHeader {
@@ -111,8 +98,10 @@ struct PieceHeader {
   uint16_t count;
   Coding coding;
   Lack lack;
-  uint8_t begins_step;
-  uint8_t ends_step;  // The step in which it began.
+  bool begins_step : 1;
+  bool ends_step : 1;   // The step in which it began.
+  bool is_overdue : 1;  // The ring had no room when its tick ended, so it went on.
+  uint16_t unused : 13;
 
   size_t bytes() const {
     return sizeof(PieceHeader) + (size_t{count} * (coding == kNarrow ? 4 : 8) + 7) / 8 * 8;
@@ -136,63 +125,106 @@ struct PieceStart {
   // The pace of the steps that the program marked.
   int64_t opened_ns;
   uint64_t marked_steps;
-  int64_t last_step_end_ns;    // Or `opened_ns`.
-  int64_t usual_step_ns;       // The mean of the latest steps.
-  int64_t longest_step_ns;     // Not counting the first, which holds the program's set-up.
-  uint64_t pieces_since_step;  // So many ticks have had a call.
+  int64_t last_step_end_ns;  // Or `opened_ns`.
+  int64_t longest_still_ns;  // Of the pieces since then.
+  StepLengths lengths;
+
+  uint32_t begins_step;
   // Steps are merged for haste if they are too fast, or if the clock cuts. Others become gaps.
-  uint64_t in_haste;
+  uint32_t in_haste;
   uint64_t hasty_head;  // The position after the last piece that merged steps for haste.
 };
 
 // The piece in progress, from which the agent knows a process that makes no call for a long time.
-// Its values follow in the file. Only the recorder writes here.
+// Its values are in the accounts.
 struct OpenPiece {
   static constexpr uint32_t kMaxDepth = 63;
   struct Open {
     uint16_t region;
     bool lasting;
   };
+  // An added time belongs to the piece that is open when it is granted. A process may be stopped
+  // between reading the clock and that, so the agent refuses the addition before it takes the piece
+  // as ended, and the call then reads the clock again. No stray write is likely to leave these.
+  enum Adding : uint32_t {
+    kIdle = 0,
+    kAsking = 0xadd1a5c1,
+    kRefused = 0xadd2f05e,
+    kGranted = 0xadd36a27,
+  };
 
   PieceStart start;
-  // The ticks of all regions add up to the time from the start to `last_ticks`, and their added
+  // The ticks of all accounts add up to the time from the start to `last_ticks`, and their added
   // times to `added_ns`, unless a stray write has hit one.
   int64_t last_ticks;
   int64_t added_ns;
+  // While an addition is granted: `added_ns` with it, and its region.
+  int64_t granted_ns;
+  uint16_t granted_region;
+  uint16_t is_overdue;  // As in PieceHeader.
+  Adding adding;        // The only field here that the agent writes.
   uint32_t depth;
-  uint32_t is_adding;         // A call may have read the clock, and not yet added its time.
   Open stack[kMaxDepth + 1];  // The first takes the time outside every region.
 };
 
-struct RingState {  // NOLINT(clang-analyzer-optin.performance.Padding): by who writes what.
-  static constexpr size_t kNameBytes = 64;
-  // In `parents`, followed by one number for each region.
-  enum Parent : uint16_t { kNotEntered, kNoOneParent, kFirstParent };
+struct RingHeader {  // NOLINT(clang-analyzer-optin.performance.Padding): by who writes what.
+  // No stray write is likely to leave this.
+  static constexpr uint32_t kFinished = 0xf1415ed0;
 
+  RingShape shape;
+
+  // The recorder writes what a counter covers first, and `finished` last of all.
+  alignas(64) std::atomic<uint64_t> steps;  // See seal_steps.
+  std::atomic<uint64_t> head;               // The position after the last piece.
+  std::atomic<uint64_t> wide_end;  // The position after the last piece with a value past 2^32.
+  std::atomic<uint32_t> table_bytes;
+  std::atomic<uint32_t> changes;  // Rises after the group or a region's parent has changed.
+  std::atomic<uint32_t> finished;
   // Set once, but `windows` may turn from kAuto to kClock.
+  uint32_t step_bytes;  // The part of the ring that pieces cut by the clock leave alone.
+  uint32_t first_step_seconds;
   Windows windows;
   uint8_t is_handle;
-  std::atomic<uint8_t> is_locked;  // Since release 1.3. See ring_lock.h.
-  uint32_t step_bytes;             // The part of the ring that pieces cut by the clock leave alone.
-  uint32_t first_step_seconds;
-  uint64_t clock_identity;
-  char executable[kNameBytes];
+  std::atomic<uint8_t> is_locked;  // See ring_lock.h.
 
-  char group[kNameBytes];
-  std::atomic<uint32_t> changes;  // Rises after the group or a region's parent has changed.
-  // For each level, the position after the last piece that was cut at it.
-  std::atomic<uint64_t> level_heads[kTickLevels];
-
-  // The agent writes these. The run's clock is the ring's and `base_ns`. Until that has a checksum,
-  // it is what the calendar said when the ring opened. Then it never changes, so that every agent
-  // puts a piece in the same tick.
+  // The agent writes these. The process's steps below `released` are of no more use.
+  alignas(64) std::atomic<uint64_t> released;
+  std::atomic<uint64_t> tail;  // The position of the oldest piece.
+  // The run's clock is the ring's and `base_ns`. Until that has a checksum, it is what the calendar
+  // said when the ring opened. Then it never changes, so every agent puts a piece in the same tick.
   std::atomic<int64_t> base_ns;
   std::atomic<uint32_t> base_checksum;
   std::atomic<uint32_t> asked_level;  // One more than the least level, while the clock cuts.
   std::atomic<int64_t> drift_ns;      // To be taken into the ring's clock with the next piece.
   std::atomic<int64_t> alive_ns;      // When the process was last seen to run.
 
+  // For each level, the position after the last piece that was cut at it.
+  alignas(64) std::atomic<uint64_t> level_heads[kTickLevels];
   alignas(64) OpenPiece open;
+};
+static_assert(std::atomic<uint64_t>::is_always_lock_free);
+
+// One region's part of the open piece.
+struct Account {
+  // Followed by one number for each region.
+  enum Parent : uint16_t { kNotEntered, kNoOneParent, kFirstParent };
+
+  int64_t ticks;
+  int64_t added_ns;
+  uint16_t parent;
+  bool was_begun_too_deep;  // Only for the recorder.
+};
+
+// The time outside all regions comes first, so that it lies in the first page too.
+inline size_t account_of(uint16_t region) { return static_cast<uint16_t>(region + 1); }
+
+// What no recording call needs.
+struct RingLabels {
+  static constexpr size_t kNameBytes = 64;
+
+  uint64_t clock_identity;
+  char executable[kNameBytes];
+  char group[kNameBytes];
 };
 
 // A process's region table only grows. It is a run of these, each followed by its name.
@@ -208,23 +240,27 @@ struct RegionEntry {
 
 // A ring file is a RingHeader, these, the region table and the pieces.
 struct RingOffsets {
-  explicit RingOffsets(size_t regions)
-      : ns(ticks + (regions + 1) * sizeof(int64_t)),
-        entries(ns + regions * sizeof(int64_t)),
-        parents(entries + regions * sizeof(RegionEntry)),
-        recorder((parents + regions * sizeof(uint16_t) + 63) / 64 * 64) {}
+  static constexpr size_t kRecorder = sizeof(RingHeader);  // Its own state.
+  static constexpr size_t kAccounts = kRecorder + 704;
 
-  size_t state = sizeof(RingHeader);
-  size_t ticks = state + sizeof(RingState);  // Has one more place, for time in no region.
-  size_t ns;
+  explicit constexpr RingOffsets(size_t regions)
+      : labels(kAccounts + (regions + 1) * sizeof(Account)),
+        entries(labels + sizeof(RingLabels)),
+        table(entries + regions * sizeof(RegionEntry)) {}
+
+  size_t labels;
   size_t entries;
-  size_t parents;
-  size_t recorder;  // Its private state.
+  size_t table;
 };
+static_assert(RingOffsets(100).labels <= 4096);
 
 template <typename Part>
 Part* part_of(RingHeader* ring, size_t offset) {
   return reinterpret_cast<Part*>(reinterpret_cast<char*>(ring) + offset);
+}
+
+inline RingLabels& labels_of(RingHeader* ring, const RingShape& shape) {
+  return *part_of<RingLabels>(ring, RingOffsets(shape.max_regions).labels);
 }
 
 // Multiplying by this spreads a number over the high bits.
@@ -233,10 +269,21 @@ inline constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
 uint32_t checksum_of(const void* bytes, size_t size, uint64_t seed);
 
 // Wraps around, since a stray write may have left any values.
-inline int64_t sum_of(std::span<const int64_t> values) {
+inline int64_t sum_of(std::span<const Account> accounts, int64_t Account::*field) {
   uint64_t sum = 0;
-  for (const int64_t value : values) sum += static_cast<uint64_t>(value);
+  for (const Account& account : accounts) sum += static_cast<uint64_t>(account.*field);
   return static_cast<int64_t>(sum);
+}
+
+// For a call that was cut short after its addition was granted. Anything else is a stray write.
+inline void complete_addition(OpenPiece& open, std::span<Account> accounts) {
+  const int64_t sum_ns = sum_of(accounts, &Account::added_ns);
+  const size_t place = account_of(open.granted_region);
+  if (place >= accounts.size() || open.granted_ns < sum_ns ||
+      (sum_ns != open.added_ns && sum_ns != open.granted_ns))
+    return;
+  accounts[place].added_ns += open.granted_ns - sum_ns;
+  open.added_ns = open.granted_ns;
 }
 
 // Of a record that begins with its own checksum. The record has mostly just been written, and words
@@ -248,7 +295,7 @@ inline uint32_t seal_of(const void* record, size_t size, uint64_t seed = 0) {
                      seed ^ (first_word >> 32 << 32));
 }
 
-// Since version 2, the top of the count of steps tells it from what a stray write leaves.
+// The top of the count of steps tells it from what a stray write leaves.
 inline constexpr uint64_t kStepBits = (uint64_t{1} << 48) - 1;
 inline uint64_t seal_steps(uint64_t steps) { return steps | (steps * kGoldenRatio & ~kStepBits); }
 

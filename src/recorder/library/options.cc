@@ -84,7 +84,7 @@ constexpr Setting kSettings[] = {
 };
 
 // What laggard_set was given, for each setting.
-char chosen[std::size(kSettings)][RingState::kNameBytes];
+char chosen[std::size(kSettings)][RingLabels::kNameBytes];
 
 bool read_settings(Options& options) {
   for (size_t i = 0; i < std::size(kSettings); ++i) {
@@ -186,7 +186,7 @@ int launched_size() {
   return read_rank_and_size(rank, size) ? size : 0;
 }
 
-bool copy_name(std::string_view name, char (&place)[RingState::kNameBytes]) {
+bool copy_name(std::string_view name, char (&place)[RingLabels::kNameBytes]) {
   if (name.size() >= sizeof place) return false;
   std::fill(std::ranges::copy(name, place).out, std::end(place), '\0');
   return true;

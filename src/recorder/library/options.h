@@ -30,15 +30,15 @@ struct Options {
   // For a host whose counter is unsteady though its kernel trusts it. A pair of calls then takes
   // 83 ns, not 29. See journal/recorder-clock.md.
   bool avoids_cycle_counter = false;
-  char group[RingState::kNameBytes] = {};
-  char executable[RingState::kNameBytes] = {};
+  char group[RingLabels::kNameBytes] = {};
+  char executable[RingLabels::kNameBytes] = {};
   char launch[320] = {};          // Empty unless each launch is to have a folder of its own.
   bool has_twin = false;          // See kTwinsName.
   int64_t worker_started_ns = 0;  // See kWorkerName.
 };
 
 // False, with `place` unchanged, if the name is too long.
-bool copy_name(std::string_view name, char (&place)[RingState::kNameBytes]);
+bool copy_name(std::string_view name, char (&place)[RingLabels::kNameBytes]);
 
 // What a tool has said before set-up.
 struct ToolsWord {

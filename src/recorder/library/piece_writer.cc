@@ -9,8 +9,6 @@
 namespace laggard {
 namespace {
 
-// The usual step follows about so many of the latest.
-constexpr uint64_t kUsualOfSteps = 64;
 // Steps that fill the ring sooner than this are too fast for it even when nothing fails.
 constexpr int64_t kLeastRingNs = 2'000'000'000;
 // So many such steps in a row are a burst. If slower ones then fill the ring, it is still to blame.
@@ -27,17 +25,15 @@ constexpr int64_t kMostDriftAtOnceNs = 3'600'000'000'000;
 
 PieceWriter::PieceWriter(RingHeader* ring, const RegionTable& regions, const Clock& clock,
                          const int64_t& label)
-    : ring_(ring, part_of<RingState>(ring, sizeof(RingHeader))->step_bytes),
-      state_(*part_of<RingState>(ring, sizeof(RingHeader))),
-      open_(state_.open),
+    : ring_(ring),
+      open_(ring->open),
       regions_(regions),
       label_(label),
-      ticks_(part_of<int64_t>(ring, RingOffsets(ring->shape.max_regions).ticks)),
-      ns_(part_of<int64_t>(ring, RingOffsets(ring->shape.max_regions).ns)),
-      no_region_(ring->shape.max_regions),
+      accounts_(part_of<Account>(ring, RingOffsets::kAccounts)),
       clock_(clock) {
   const Clock::Reading now = clock_.read_both();
   open_.last_ticks = now.ticks;
+  start_.begins_step = 1;
   start_.opened_ns = start_.last_step_end_ns = now.ns;
   start_piece(now.ns, clock_.unix_ns(), now);
 }
@@ -51,25 +47,40 @@ bool PieceWriter::hand_in(std::span<const int64_t> ns) {
     handed_in_ = {now, clock_.unix_ns()};
   }
   piece.end_unix_ns = handed_in_.ns;
-  piece.begins_step = piece.ends_step = 1;
+  piece.begins_step = piece.ends_step = true;
   const auto in_range = [](int64_t value) { return value >= 0 && value <= kMaxStepNs; };
-  const bool valid = ring_.is_wanted() ? ring_.append(piece, ns, /*for_tick=*/false)
-                                       : std::ranges::all_of(ns, in_range);
+  const auto value_of = [ns](size_t region) { return ns[region]; };
+  const bool valid = ring_.is_wanted()
+                         ? ring_.append(piece, ns.size(), value_of, /*for_tick=*/false)
+                         : std::ranges::all_of(ns, in_range);
   if (!valid) return false;
   ring_.count_step();
   start_.step = ring_.steps();
   return true;
 }
 
+// See OpenPiece::Adding.
+void PieceWriter::add_now(uint16_t region, int64_t ns, uint16_t current) {
+  const std::atomic_ref adding(open_.adding);
+  for (OpenPiece::Adding asked = OpenPiece::kIdle; asked != OpenPiece::kAsking;) {
+    adding.store(asked = OpenPiece::kAsking, std::memory_order_relaxed);
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    if (follows_ticks()) charge(current, ticks());
+    open_.granted_ns = open_.added_ns + ns;
+    open_.granted_region = region;
+    // Without ticks the agent never refuses, and the exchange would be most of the call.
+    follows_ticks() ? void(adding.compare_exchange_strong(asked, OpenPiece::kGranted))
+                    : adding.store(OpenPiece::kGranted, std::memory_order_release);
+  }
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  add(region, ns);
+  adding.store(OpenPiece::kIdle, std::memory_order_release);
+}
+
 LAGGARD_PUBLISHES void PieceWriter::warm_up_publishing() const {
-  const size_t value_bytes = regions_.size() * sizeof(int64_t);
-  warm_up(ring_.header(), sizeof(RingHeader) + sizeof(RingState));
-  warm_up(ring_.next_place(), sizeof(PieceHeader) + value_bytes / 2);
+  warm_up(ring_.header(), RingOffsets::kAccounts + accounts().size_bytes());
+  warm_up(ring_.next_place(), piece_bytes(regions_.size(), false));
   warm_up_publishing_code();
-  warm_up(this, sizeof *this);
-  warm_up(ticks_, value_bytes);
-  warm_up(ticks_ + no_region_, 1);
-  warm_up(ns_, value_bytes);
 }
 
 LAGGARD_PUBLISHES void PieceWriter::end_tick(Still still) {
@@ -77,6 +88,7 @@ LAGGARD_PUBLISHES void PieceWriter::end_tick(Still still) {
   if (ring_.has_room_for_tick(largest_piece_bytes())) {
     return publish(Reason::kTick, still, Lack::kNone);
   }
+  open_.is_overdue = 1;
   deadline_ticks_ = open_.last_ticks + usual_rate_.to_ticks(kShortestTickNs);
 }
 
@@ -115,18 +127,21 @@ LAGGARD_PUBLISHES void PieceWriter::mend_start() {
 }
 
 LAGGARD_PUBLISHES int64_t PieceWriter::timed_until() const {
-  return sum_of(std::array{sum_of({ticks_, regions_.size()}), ticks_[no_region_], start_.ticks});
+  return static_cast<int64_t>(static_cast<uint64_t>(sum_of(accounts(), &Account::ticks)) +
+                              start_.ticks);
 }
 
 LAGGARD_PUBLISHES bool PieceWriter::is_intact() const {
-  return timed_until() == open_.last_ticks && sum_of({ns_, regions_.size()}) == open_.added_ns;
+  return timed_until() == open_.last_ticks &&
+         sum_of(accounts(), &Account::added_ns) == open_.added_ns;
 }
 
 // A region has had its time, and the total has not. Anything else is a stray write.
 void PieceWriter::complete_booking() {
   if (const int64_t until = timed_until(); until > open_.last_ticks && until <= clock_.ticks())
     open_.last_ticks = until;
-  if (std::exchange(open_.is_adding, 0) != 0) open_.added_ns = sum_of({ns_, regions_.size()});
+  if (std::exchange(open_.adding, OpenPiece::kIdle) == OpenPiece::kGranted)
+    complete_addition(open_, accounts());
 }
 
 bool PieceWriter::complete_last_call(uint16_t region) {
@@ -139,22 +154,12 @@ bool PieceWriter::complete_last_call(uint16_t region) {
   const bool ends_step = underway_.ends_step;
   if (stage == Stage::kAppended || ring_.head() != underway_.head) {
     if (ends_step && ring_.steps() == underway_.steps) ring_.count_step();
-    begins_step_ = ends_step;
+    start_.begins_step = ends_step;
     start_piece(underway_.end_ns + start_.drift_ns, clock_.unix_ns(), clock_.read_both());
-    return ends_step;
+  } else if (ends_step) {
+    end_step(region, Lack::kNone);
   }
-  // The sum tells how many regions' ticks have been converted.
-  for (size_t next = 0; next < regions_.size() && sum_of({ns_, regions_.size()}) != open_.added_ns;
-       ++next)
-    ns_[next] -= underway_.rate.to_ns(ticks_[next]);
-  if (ends_step) end_step(region, Lack::kNone);
   return ends_step;
-}
-
-LAGGARD_PUBLISHES void PieceWriter::convert_ticks(TickRate rate) {
-  for (size_t region = 0, end = regions_.size(); region < end; ++region) {
-    ns_[region] += rate.to_ns(ticks_[region]);
-  }
 }
 
 LAGGARD_PUBLISHES void PieceWriter::publish(Reason reason, Still still, Lack lack) {
@@ -176,83 +181,80 @@ LAGGARD_PUBLISHES void PieceWriter::publish(Reason reason, Still still, Lack lac
   piece.still_ns = std::min(rate.to_ns(still.ticks), end_ns - begin_ns);
   piece.still_region = still.region;
   piece.lack = is_intact() ? lack : Lack::kDamaged;
-  piece.begins_step = begins_step_;
+  piece.begins_step = start_.begins_step != 0;
+  piece.is_overdue = open_.is_overdue != 0;
   piece.ends_step = ends_step && !merged;
 
   underway_.ends_step = ends_step;
   underway_.head = ring_.head();
   underway_.steps = ring_.steps();
   underway_.end_ns = end_ns;
-  underway_.rate = rate;
   reach(Stage::kAppending);
   const bool for_tick = reason == Reason::kTick;
   if (ring_.is_wanted()) {
-    if (piece.lack == Lack::kNone) {
-      convert_ticks(rate);
-      if (!ring_.append(piece, {ns_, regions_.size()}, for_tick)) piece.lack = Lack::kDropped;
-    }
-    if (piece.lack != Lack::kNone) (void)ring_.append(piece, {}, for_tick);
-    state_.level_heads[start_.tick_level].store(ring_.head(), std::memory_order_relaxed);
+    const auto value_of = [accounts = accounts_ + account_of(0), rate](size_t region) {
+      return accounts[region].added_ns + rate.to_ns(accounts[region].ticks);
+    };
+    if (piece.lack == Lack::kNone && !ring_.append(piece, regions_.size(), value_of, for_tick))
+      piece.lack = Lack::kDropped;
+    if (piece.lack != Lack::kNone) (void)ring_.append(piece, 0, value_of, for_tick);
+    header().level_heads[start_.tick_level].store(ring_.head(), std::memory_order_relaxed);
   }
   reach(Stage::kAppended);
   if (ends_step) ring_.count_step();
   const bool was_in_haste = start_.in_haste != 0;
-  note_pace(reason, piece.end_ns);
+  note_pace(reason, piece);
   if (merged && (was_in_haste || start_.in_haste != 0)) start_.hasty_head = ring_.head();
-  begins_step_ = ends_step;
+  start_.begins_step = ends_step;
   start_piece(piece.end_ns + take_drift(), piece.end_unix_ns, now);
   reach(Stage::kNone);
 }
 
 // Between two pieces, since the agent may already have read the open one.
 LAGGARD_PUBLISHES int64_t PieceWriter::take_drift() {
-  const int64_t drift_ns = state_.drift_ns.load(std::memory_order_relaxed);
+  const int64_t drift_ns = header().drift_ns.load(std::memory_order_relaxed);
   if (drift_ns <= start_.drift_ns || drift_ns - start_.drift_ns > kMostDriftAtOnceNs) return 0;
   return drift_ns - std::exchange(start_.drift_ns, drift_ns);
 }
 
 LAGGARD_PUBLISHES bool PieceWriter::is_too_fast(int64_t step_ns) const {
-  const auto rows = static_cast<int64_t>(state_.step_bytes / piece_bytes(regions_.size(), false));
+  const auto rows = static_cast<int64_t>(header().step_bytes / piece_bytes(regions_.size(), false));
   return step_ns < std::max(kShortestTickNs, kLeastRingNs / std::max<int64_t>(rows, 1));
 }
 
-LAGGARD_PUBLISHES void PieceWriter::note_pace(Reason reason, int64_t end_ns) {
+LAGGARD_PUBLISHES void PieceWriter::note_pace(Reason reason, const PieceHeader& piece) {
   const uint64_t marked_steps = ring_.steps() - (reason == Reason::kLastStep ? 1 : 0);
   if (marked_steps == start_.marked_steps) {
-    ++start_.pieces_since_step;
+    start_.longest_still_ns = std::max(start_.longest_still_ns, piece.still_ns);
     return;
   }
-  const int64_t step_ns =
-      (end_ns - start_.last_step_end_ns) / static_cast<int64_t>(marked_steps - start_.marked_steps);
   if (start_.marked_steps > 0) {
-    const auto weight = static_cast<int64_t>(std::min(start_.marked_steps, kUsualOfSteps));
-    start_.usual_step_ns += (step_ns - start_.usual_step_ns) / weight;
-    fast_steps_ = is_too_fast(step_ns) ? fast_steps_ + 1 : 0;
+    const auto steps = static_cast<int64_t>(marked_steps - start_.marked_steps);
+    const int64_t ns = piece.end_ns - start_.last_step_end_ns;
+    meter_.add(steps, ns, start_.lengths);
+    fast_steps_ = is_too_fast(ns / steps) ? fast_steps_ + 1 : 0;
     if (fast_steps_ >= kBurstSteps) burst_end_ = ring_.head();
     start_.in_haste = fast_steps_ > 0 || clock_cuts() || ring_.holds_any_before(burst_end_);
-    start_.longest_step_ns = std::max(start_.longest_step_ns, step_ns);
   }
   start_.marked_steps = marked_steps;
-  start_.last_step_end_ns = end_ns;
-  start_.pieces_since_step = 0;
+  start_.last_step_end_ns = piece.end_ns;
+  start_.longest_still_ns = 0;
 }
 
 LAGGARD_PUBLISHES uint32_t PieceWriter::next_tick_level(int64_t now_ns) const {
   const uint32_t level = roomy_tick_level(now_ns - start_.opened_ns,
-                                          state_.asked_level.load(std::memory_order_relaxed));
+                                          header().asked_level.load(std::memory_order_relaxed));
   const uint32_t least = small_ring_level(ring_.tick_room(), piece_bytes(regions_.size(), false));
   return std::min(std::max(level, least) + ring_.tick_doublings(largest_piece_bytes()),
                   kTickLevels - 1);
 }
 
 LAGGARD_PUBLISHES void PieceWriter::start_piece(int64_t ns, int64_t unix_ns, Clock::Reading now) {
-  for (size_t region = 0, end = regions_.size(); region < end; ++region) {
-    store_in_loop(ticks_[region], 0);
-    store_in_loop(ns_[region], 0);
-  }
-  ticks_[no_region_] = open_.added_ns = 0;
+  for (Account& account : accounts()) account.ticks = account.added_ns = 0;
+  open_.added_ns = open_.is_overdue = 0;
   unbalanced_ = 0;
-  added_before_ns_ = begins_step_ || clock_cuts() ? 0 : added_before_ns_ + most_added_ns_;
+  added_before_ns_ =
+      start_.begins_step != 0 || clock_cuts() ? 0 : added_before_ns_ + most_added_ns_;
   most_added_ns_ = 0;
 
   start_.position = ring_.head();
@@ -266,7 +268,7 @@ LAGGARD_PUBLISHES void PieceWriter::start_piece(int64_t ns, int64_t unix_ns, Clo
     start_.tick_level = next_tick_level(ns);
     // Only the phase matters, and any base leaves that in range.
     const int64_t phase_ns =
-        state_.base_ns.load(std::memory_order_relaxed) % tick_ns_at(kTickLevels - 1);
+        header().base_ns.load(std::memory_order_relaxed) % tick_ns_at(kTickLevels - 1);
     const int64_t run_ns = ns + phase_ns + tick_ns_at(kTickLevels - 1);
     const int64_t left_ns = tick_end(run_ns, start_.tick_level) - run_ns + kLateByNs;
     deadline_ticks_ = start_.ticks + usual_rate_.to_ticks(left_ns);

@@ -11,12 +11,13 @@
 #include "recorder/library/clock.h"
 #include "recorder/library/region_table.h"
 #include "recorder/library/ring_writer.h"
+#include "recorder/library/step_meter.h"
 
 namespace laggard {
 
 class PieceWriter {
  public:
-  // The ring's state must be set up. `label` is that of the step in progress, at any time.
+  // The ring's header must be set up. `label` is that of the step in progress, at any time.
   PieceWriter(RingHeader* ring, const RegionTable& regions, const Clock& clock,
               const int64_t& label);
 
@@ -40,14 +41,20 @@ class PieceWriter {
     if (old->until_ticks > open_.last_ticks) book_own(old->region, old->until_ticks);
   }
 
-  bool can_add(uint32_t region, int64_t ns) const {
+  Account& account(uint16_t region) const { return accounts_[account_of(region)]; }
+
+  bool can_add(uint16_t region, int64_t ns) const {
     const int64_t before_ns = added_before_ns_ <= kMaxStepNs ? added_before_ns_ : 0;  // Or stray.
-    return ns >= 0 && ns <= kMaxStepNs - before_ns - ns_[region];
+    return ns >= 0 && ns <= kMaxStepNs - before_ns - account(region).added_ns;
   }
-  void add(uint32_t region, int64_t ns) {
-    ns_[region] += ns;
+  // To the tick of this moment. The process is in the region `current`.
+  void add_now(uint16_t region, int64_t ns, uint16_t current);
+  // To the open piece, for a caller that ends it at once.
+  void add(uint16_t region, int64_t ns) {
+    const int64_t sum_ns = account(region).added_ns += ns;
+    std::atomic_signal_fence(std::memory_order_seq_cst);
     open_.added_ns += ns;
-    most_added_ns_ = std::max<uint64_t>(most_added_ns_, ns_[region]);
+    most_added_ns_ = std::max<uint64_t>(most_added_ns_, sum_ns);
   }
   void count_unbalanced(uint32_t calls) { unbalanced_ += calls; }
   bool has_unbalanced() const { return unbalanced_ != 0; }
@@ -81,7 +88,6 @@ class PieceWriter {
     uint64_t head = 0;
     uint64_t steps = 0;
     int64_t end_ns = 0;
-    TickRate rate;
   };
 
   void reach(Stage stage) {
@@ -96,14 +102,16 @@ class PieceWriter {
   }
   int64_t book_own(int region, int64_t now_ticks) {
     const int64_t ticks = now_ticks - open_.last_ticks;
-    ticks_[region] += ticks;
+    account(static_cast<uint16_t>(region)).ticks += ticks;
     std::atomic_signal_fence(std::memory_order_seq_cst);
     open_.last_ticks = now_ticks;
     return ticks;
   }
 
-  bool follows_ticks() const { return state_.windows != Windows::kSteps; }
-  bool clock_cuts() const { return state_.asked_level.load(std::memory_order_relaxed) != 0; }
+  RingHeader& header() const { return *ring_.header(); }
+  std::span<Account> accounts() const { return {accounts_, regions_.size() + size_t{1}}; }
+  bool follows_ticks() const { return header().windows != Windows::kSteps; }
+  bool clock_cuts() const { return header().asked_level.load(std::memory_order_relaxed) != 0; }
   size_t largest_piece_bytes() const { return piece_bytes(regions_.size(), true); }
   void warm_up_publishing() const;
   void end_tick(Still still);
@@ -113,20 +121,16 @@ class PieceWriter {
   int64_t timed_until() const;
   bool is_intact() const;
   void complete_booking();
-  void convert_ticks(TickRate rate);
   bool is_too_fast(int64_t step_ns) const;
-  void note_pace(Reason reason, int64_t end_ns);
+  void note_pace(Reason reason, const PieceHeader& piece);
   uint32_t next_tick_level(int64_t now_ns) const;
   void start_piece(int64_t ns, int64_t unix_ns, Clock::Reading now);
 
   RingWriter ring_;
-  RingState& state_;
   OpenPiece& open_;
   const RegionTable& regions_;
   const int64_t& label_;
-  int64_t* ticks_;
-  int64_t* ns_;
-  uint16_t no_region_;
+  Account* accounts_;
   int64_t deadline_ticks_ = INT64_MAX;
   // No region has had more added: in the open piece, and in the earlier ones of its step.
   uint64_t most_added_ns_ = 0;
@@ -138,10 +142,10 @@ class PieceWriter {
   PieceStart start_{};  // The agent reads a copy.
   // On the wall clock. At first it lies far from any count of ticks.
   Clock::Reading handed_in_{INT64_MIN / 2, 0};
+  StepMeter meter_;
   uint64_t burst_end_ = 0;   // The position after the latest burst.
   uint64_t fast_steps_ = 0;  // In a row.
   uint32_t unbalanced_ = 0;
-  bool begins_step_ = true;
   Underway underway_;
 };
 

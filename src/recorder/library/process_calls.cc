@@ -20,7 +20,7 @@ namespace {
 asm(R"(
   .pushsection .note.laggard, "a", %note
   .balign 4
-  .long 8, 4, 2
+  .long 8, 4, 3
   .asciz "laggard"
   .long laggard_find_call - .
   .popsection
@@ -288,7 +288,7 @@ void laggard_lend(laggard_loan* loan) {
   if (recording != nullptr) recording->lend(loan);
 }
 
-void* laggard_open_piece(void) { return laggard::open_piece; }
+void* laggard_live_piece(void) { return laggard::open_piece; }
 
 void laggard_before_steps(void (*hook)(void)) { laggard::before_step = hook; }
 
@@ -315,8 +315,7 @@ void laggard_expect_steps(void) {
   Recorder* const recording = own_recorder();
   if (recording == nullptr) return;
   const ChangeLock lock;
-  part_of<RingState>(recording->ring(), sizeof(RingHeader))->first_step_seconds =
-      first_step_seconds();
+  recording->ring()->first_step_seconds = first_step_seconds();
 }
 
 void laggard_join_world(void) {

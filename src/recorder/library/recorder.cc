@@ -39,7 +39,7 @@ RingShape shape_for(const Options& options, uint64_t room_bytes) {
   // The program holds these names' numbers already, so none can be refused.
   if (options.early_name_bytes > name_bytes) name_bytes += options.early_name_bytes;
   name_bytes = std::min(name_bytes, uint64_t{options.max_regions} * kMaxRegionNameBytes);
-  const size_t table = RingOffsets(options.max_regions).recorder + sizeof(Recorder);
+  const size_t table = RingOffsets(options.max_regions).table;
   const size_t pieces =
       round_up(table + options.max_regions * sizeof(RegionHeader) + name_bytes, 64);
 
@@ -82,24 +82,22 @@ Recorder* Recorder::create(void* memory, const RingShape& shape, const Options& 
   auto* ring = new (memory) RingHeader();
   ring->shape = shape;
   ring->shape.opened_unix_ns = clock.unix_ns();
-  const RingOffsets offsets(shape.max_regions);
-  auto* state = new (part_of<void>(ring, offsets.state)) RingState();
-  state->windows = options.windows;
-  state->is_handle = options.is_handle;
-  state->step_bytes = step_bytes_of(shape, options);
-  state->first_step_seconds = options.first_step_seconds;
-  state->clock_identity = clock_identity;
-  state->base_ns = kRunClockOriginNs + clock.unix_ahead_ns();
-  copy_name(options.executable, state->executable);
-  copy_name(options.group, state->group);
-  state->open.stack[0] = {shape.max_regions, true};
-  return new (part_of<void>(ring, offsets.recorder)) Recorder(ring, options, clock);
+  ring->windows = options.windows;
+  ring->is_handle = options.is_handle;
+  ring->step_bytes = step_bytes_of(shape, options);
+  ring->first_step_seconds = options.first_step_seconds;
+  ring->base_ns = kRunClockOriginNs + clock.unix_ahead_ns();
+  ring->open.stack[0] = {kNoRegion, true};
+  RingLabels& labels = labels_of(ring, shape);
+  labels.clock_identity = clock_identity;
+  copy_name(options.executable, labels.executable);
+  copy_name(options.group, labels.group);
+  static_assert(RingOffsets::kRecorder + sizeof(Recorder) <= RingOffsets::kAccounts);
+  return new (part_of<void>(ring, RingOffsets::kRecorder)) Recorder(ring, options, clock);
 }
 
 Recorder::Recorder(RingHeader* ring, const Options& options, const Clock& clock)
-    : state_(*part_of<RingState>(ring, sizeof(RingHeader))),
-      open_(state_.open),
-      parents_(part_of<uint16_t>(ring, RingOffsets(options.max_regions).parents)),
+    : open_(ring->open),
       regions_({part_of<RegionEntry>(ring, RingOffsets(options.max_regions).entries),
                 options.max_regions},
                {part_of<char>(ring, ring->shape.table_offset),
@@ -111,24 +109,24 @@ Recorder::Recorder(RingHeader* ring, const Options& options, const Clock& clock)
 
 int Recorder::set(const char* name, const char* value) {
   if (name == nullptr || value == nullptr || std::strcmp(name, "group") != 0 ||
-      !copy_name(value, state_.group)) {
+      !copy_name(value, labels_of(ring(), ring()->shape).group)) {
     return LAGGARD_INVALID;
   }
-  ++state_.changes;
+  ++ring()->changes;
   return LAGGARD_OK;
 }
 
 // A region that is entered in several places lies in none of them. Recursion is no other place.
 void Recorder::note_parent(int region, int parent) {
-  uint16_t& known = parents_[region];
-  if (known == RingState::kNoOneParent || parent == RingState::kFirstParent + region) return;
-  known = static_cast<uint16_t>(known == RingState::kNotEntered ? parent : RingState::kNoOneParent);
-  ++state_.changes;
+  uint16_t& known = account(region).parent;
+  if (known == Account::kNoOneParent || parent == Account::kFirstParent + region) return;
+  known = static_cast<uint16_t>(known == Account::kNotEntered ? parent : Account::kNoOneParent);
+  ++ring()->changes;
 }
 
 void Recorder::end_other_than_innermost(int region) {
   if (!regions_.has(region)) return;
-  if (too_deep_ > 0 && begun_too_deep_[region]) {
+  if (too_deep_ > 0 && account(region).was_begun_too_deep) {
     if (--too_deep_ == 0) forget_too_deep();
     return;
   }
@@ -142,21 +140,13 @@ void Recorder::end_other_than_innermost(int region) {
 }
 
 void Recorder::forget_too_deep() {
-  pieces_.count_unbalanced(too_deep_);
-  too_deep_ = 0;
-  begun_too_deep_.reset();
+  pieces_.count_unbalanced(std::exchange(too_deep_, 0));
+  for (int region = 0; regions_.has(region); ++region) account(region).was_begun_too_deep = false;
 }
 
-// The added time belongs to the tick in which it is added. However long the process is stopped
-// in here, the agent must not close that tick without it.
 int Recorder::add(int region, int64_t ns) {
   if (!regions_.has(region) || !pieces_.can_add(region, ns)) return LAGGARD_INVALID;
-  open_.is_adding = 1;
-  std::atomic_signal_fence(std::memory_order_seq_cst);
-  if (state_.windows != Windows::kSteps) pieces_.charge(current(), ticks());
-  pieces_.add(region, ns);
-  std::atomic_thread_fence(std::memory_order_release);
-  open_.is_adding = 0;
+  pieces_.add_now(region, ns, current());
   fresh_ = true;
   return LAGGARD_OK;
 }
@@ -182,7 +172,7 @@ void Recorder::begin_step() {
   set_label(static_cast<int64_t>(static_cast<uint64_t>(label_) + 1));
   if (summed_steps_ > 0) return;
   fresh_ = false;
-  carried_ = current() != ring()->shape.max_regions;
+  carried_ = current() != kNoRegion;
 }
 
 void Recorder::step(bool within) {

@@ -5,7 +5,6 @@
 #pragma once
 
 #include <algorithm>
-#include <bitset>
 #include <cstdint>
 #include <span>
 
@@ -37,7 +36,7 @@ class Recorder {
   RegionTable& regions() { return regions_; }
   int set(const char* name, const char* value);
   void turn_to_clock() {
-    if (state_.windows == Windows::kAuto) state_.windows = Windows::kClock;
+    if (ring()->windows == Windows::kAuto) ring()->windows = Windows::kClock;
   }
 
   void begin(int region, bool lasting) {
@@ -62,11 +61,11 @@ class Recorder {
     const uint32_t depth = open_.depth;
     if (depth == OpenPiece::kMaxDepth) [[unlikely]] {
       ++too_deep_;
-      begun_too_deep_[region] = true;
+      account(region).was_begun_too_deep = true;
       return;
     }
-    const int parent = depth == 0 ? RingState::kNoOneParent : RingState::kFirstParent + current();
-    if (parents_[region] != parent) [[unlikely]]
+    const int parent = depth == 0 ? Account::kNoOneParent : Account::kFirstParent + current();
+    if (account(region).parent != parent) [[unlikely]]
       note_parent(region, parent);
     open_.stack[depth + 1] = {static_cast<uint16_t>(region), lasting};
     open_.depth = depth + 1;
@@ -100,7 +99,7 @@ class Recorder {
   }
   void leave_outside() {
     pieces_.charge(current(), ticks());
-    if (!has_own_outside_) open_.stack[0].region = ring()->shape.max_regions;
+    if (!has_own_outside_) open_.stack[0].region = kNoRegion;
   }
   void lend(laggard_loan* loan) { pieces_.lend(loan); }
   void hold(int64_t ticks) {
@@ -125,7 +124,7 @@ class Recorder {
   // Each of these three reads only what the one before has fetched.
   void warm_up_self() const { warm_up(this, sizeof *this); }
   void warm_up_counters() const {
-    warm_up(ring(), sizeof(RingHeader));
+    warm_up(ring(), offsetof(RingHeader, level_heads));
     warm_up(&open_.depth, 1);
   }
   void warm_up_row(size_t rows_before) const {
@@ -136,6 +135,7 @@ class Recorder {
  private:
   Recorder(RingHeader* ring, const Options& options, const Clock& clock);
 
+  Account& account(int region) const { return pieces_.account(static_cast<uint16_t>(region)); }
   uint16_t current() const { return open_.stack[open_.depth].region; }
   void charge_until_now() {
     const int64_t now_ticks = ticks();
@@ -153,9 +153,7 @@ class Recorder {
 
   static inline uint32_t forks_ = 0;
 
-  RingState& state_;
   OpenPiece& open_;
-  uint16_t* parents_;
   RegionTable regions_;
   uint32_t forks_at_open_ = forks_;
   uint32_t too_deep_ = 0;  // Open regions past kMaxDepth. They count as their parent.
@@ -169,7 +167,6 @@ class Recorder {
   uint32_t summed_steps_ = 0;
   int64_t label_ = 0;
   int64_t row_label_ = 0;  // That of the first of the summed steps.
-  std::bitset<kMaxProcessRegions> begun_too_deep_;
   PieceWriter pieces_;
 };
 

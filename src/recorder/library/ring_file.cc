@@ -178,7 +178,7 @@ bool ended_before(const Descriptor& folder, uint32_t rank, int64_t ns) {
   if (!process) return true;  // Its ring has been freed.
   const Descriptor ring(openat(folder.get(), ring_file_name(rank).data(), O_RDONLY | O_CLOEXEC));
   PieceStart last{};
-  constexpr off_t kLastStart = sizeof(RingHeader) + offsetof(RingState, open.start);
+  constexpr off_t kLastStart = offsetof(RingHeader, open.start);
   return pread(ring.get(), &last, sizeof last, kLastStart) == sizeof last &&
          last.ns - last.drift_ns < ns && has_ended(*process);
 }
@@ -315,8 +315,7 @@ int create_in(const char* folder_path, const Options& options, Recorder** record
   const int result = create_ring(folder, name.data(), options, recorder);
   // On some file systems the lock has gone with the descriptor.
   if (result == LAGGARD_OK && !options.is_handle) {
-    part_of<RingState>((*recorder)->ring(), sizeof(RingHeader))->is_locked =
-        lock_of_ring(folder.get(), name.data()) == RingLock::kHeld;
+    (*recorder)->ring()->is_locked = lock_of_ring(folder.get(), name.data()) == RingLock::kHeld;
   }
   return result;
 }

@@ -2,20 +2,22 @@
 // and those that the clock ends. One thread at a time.
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <cstdint>
-#include <span>
 
 #include "recorder/library/layout.h"
+#include "recorder/library/warm_up.h"
 
 namespace laggard {
 
 class RingWriter {
  public:
-  RingWriter(RingHeader* header, uint32_t step_bytes)
+  explicit RingWriter(RingHeader* header)
       : header_(header),
         pieces_(part_of<char>(header, header->shape.pieces_offset)),
         ring_bytes_(header->shape.ring_bytes),
-        step_bytes_(step_bytes) {}
+        step_bytes_(header->step_bytes) {}
 
   RingHeader* header() const { return header_; }
   uint64_t head() const { return head_; }
@@ -38,9 +40,11 @@ class RingWriter {
   uint32_t tick_doublings(size_t bytes) const;
   uint64_t tick_room() const { return ring_bytes_ - step_bytes_; }
 
-  // Fills in how `ns` is coded and appends the piece, unless the ring is full. Returns false, and
-  // does nothing, if a value is negative or past kMaxStepNs.
-  [[nodiscard]] bool append(PieceHeader piece, std::span<const int64_t> ns, bool for_tick);
+  // Fills in how the values of so many regions are coded, and appends the piece unless the ring is
+  // full. Returns false, and does nothing, if a value is negative or past kMaxStepNs.
+  template <typename ValueOf>
+  [[nodiscard, gnu::always_inline]] bool append(PieceHeader piece, size_t regions, ValueOf value_of,
+                                                bool for_tick);
   void count_step() { header_->steps.store(seal_steps(++steps_), std::memory_order_release); }
   // After either of those two was cut short. A piece counts if the agent can see it.
   void mend() {
@@ -52,6 +56,8 @@ class RingWriter {
  private:
   uint64_t used() const { return head_ - header_->tail.load(std::memory_order_acquire); }
   uint64_t used_by_ticks() const;
+  // Its values are in their place already.
+  void commit(const PieceHeader& piece, bool is_wide, bool for_tick);
 
   RingHeader* header_;
   char* pieces_;
@@ -63,5 +69,46 @@ class RingWriter {
   uint64_t used_ = 0;
   uint64_t used_by_ticks_ = 0;
 };
+
+template <typename ValueOf>
+inline bool RingWriter::append(PieceHeader piece, size_t regions, ValueOf value_of, bool for_tick) {
+  static_assert(std::endian::native == std::endian::little, "pieces are little-endian");
+  static_assert(std::has_single_bit(uint64_t{kMaxStepNs} + 1), "values are checked by their bits");
+  static_assert(kMaxStepNs >> PieceHeader::kSparseShift == 0);
+  uint64_t bits = 0;
+  size_t entered = 0;
+  for (size_t region = 0; region < regions; ++region) {
+    const int64_t value = value_of(region);
+    bits |= static_cast<uint64_t>(value);
+    entered += value != 0 ? 1 : 0;
+  }
+  if (bits > uint64_t{kMaxStepNs}) return false;
+
+  const bool is_wide = bits > UINT32_MAX;
+  const bool is_whole_step = piece.begins_step && piece.ends_step;  // Sent as it lies.
+  const bool is_sparse = !is_whole_step && (is_wide || 2 * entered < regions);
+  piece.count = static_cast<uint16_t>(is_sparse ? entered : regions);
+  piece.coding = is_sparse ? PieceHeader::kSparse
+                 : is_wide ? PieceHeader::kWide
+                           : PieceHeader::kNarrow;
+  if (!has_room(piece.bytes())) return true;
+
+  char* const place = next_place() + sizeof piece;
+  if (piece.coding == PieceHeader::kNarrow) {
+    auto* const values = reinterpret_cast<uint32_t*>(place);
+    for (size_t region = 0; region < regions; ++region)
+      values[region] = static_cast<uint32_t>(value_of(region));
+    if (regions % 2 == 1) values[regions] = 0;
+  } else {
+    auto* const values = reinterpret_cast<int64_t*>(place);
+    for (size_t region = 0, written = 0; region < regions && written < piece.count; ++region) {
+      const int64_t value = value_of(region);
+      const auto mark = static_cast<int64_t>(is_sparse ? region << PieceHeader::kSparseShift : 0);
+      if (!is_sparse || value != 0) store_in_loop(values[written++], mark | value);
+    }
+  }
+  commit(piece, is_wide, for_tick);
+  return true;
+}
 
 }  // namespace laggard

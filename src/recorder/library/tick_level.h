@@ -25,7 +25,7 @@ inline constexpr uint64_t kTickDoublings = 16;
   return std::min<uint32_t>(std::bit_width(ticks) - 1, kUsualTickLevel);
 }
 
-// `asked_level` is as in RingState.
+// `asked_level` is as in RingHeader.
 [[gnu::always_inline]] inline uint32_t roomy_tick_level(int64_t age_ns, uint32_t asked_level) {
   const uint32_t asked = asked_level - 1;
   return std::max({level_within(age_ns / kTicksOfAge),

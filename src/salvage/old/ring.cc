@@ -347,9 +347,8 @@ class Reader {
     pace.last_call_ns = std::min(last_call_ns(), seen_ns) + base_ns;
     pace.known_ns = seen_ns + base_ns;
     pace.steps = finished_ ? start_.marked_steps : steps_;
-    pace.usual_step_ns = start_.usual_step_ns;
-    pace.longest_step_ns = start_.longest_step_ns;
-    pace.ticks_since_step = start_.pieces_since_step;
+    pace.lengths.usual_ns = start_.usual_step_ns;
+    pace.lengths.longest_ns = start_.longest_step_ns;
   }
 
   State state_{};  // All zero in version 1, like the next.

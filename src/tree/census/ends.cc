@@ -29,21 +29,6 @@ Death death_of(RankRange own, const HeardProcess& process) {
           .region = std::string(process.open() ? process.open()->whole() : "")};
 }
 
-void add_tails(uint32_t rank, const HeardProcess& process, std::vector<Tail>& tails) {
-  const auto& tail_ns = process.end->tail_ns();
-  const int regions = std::min<int>(tail_ns.size(), process.table ? process.table->size() : 0);
-  // A function's parts under each caller are one region here.
-  std::map<std::pair<std::string_view, bool>, int64_t> own;
-  for (int place = 0; place < regions; ++place) {
-    const Region& region = (*process.table)[place];
-    if (tail_ns[place] > 0)
-      own[{region.whole(), region.kind == RegionKind::kWait}] +=
-          std::min(tail_ns[place], kMaxStepNs);
-  }
-  for (const auto& [region, ns] : own)
-    tails.push_back({std::string(region.first), region.second, ns, {{rank, ns}}});
-}
-
 // Ranks that reach equally far share one note, with the latest of their marks.
 class AheadNotes {
  public:
@@ -95,7 +80,10 @@ wire::Ends list_ends(const wire::Task& task, const TileView& tile) {
     const bool died = process.state == wire::Rows::DIED;
     if (task.census().is_last() || process.is_over_by(tile.steps.end())) {
       departures[{std::max(process.recorded, tile.steps.first), died}].push_back(own);
-      if (process.end) add_tails(own.first, process, endings.tails);
+      if (process.end && process.table)
+        append(endings.tails, tails_of(own.first, *process.table,
+                                       {process.end->tail_ns().data(),
+                                        static_cast<size_t>(process.end->tail_ns_size())}));
       if (!process.end && process.has_long_tail) endings.lost_tails.push_back(own);
     } else if (tile.steps.count == 0 && process.listed == Listed::kNot) {
       ahead.add(own, process);

@@ -40,6 +40,8 @@ class TileBuffer {
 
   // Whether its rows are of any use under `plan`.
   bool suits(const Plan& plan) const { return lives_.schedule() == plan.schedule(); }
+  // Its rows added up to the ticks of `plan`. Empty unless those are made of whole ones of its own.
+  std::optional<TileBuffer> with_longer_ticks(const Plan& plan) const;
   // It never narrows, so that no row has to be asked for again.
   void widen_credit(uint64_t steps);
 
@@ -69,6 +71,8 @@ class TileBuffer {
   // `senders` has each batch's process, or null.
   void take_rows(wire::Rows& rows, std::span<HeardProcess* const> senders);
   void drop_voided_rows();
+  // Makes the rows of `step` from those of shorter ticks. Returns whether any rank got one.
+  bool add_up(uint64_t step, const TileBuffer& shorter, StepRange short_steps);
   size_t slot_of(uint64_t step) const { return step % credit_steps_ * ranks().count; }
 
   TileRanks lives_;

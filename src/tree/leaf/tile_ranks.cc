@@ -119,7 +119,7 @@ void TileRanks::hear_life(const wire::Rows::Batch& batch, HeardProcess& process)
     const bool has_last_tick = !schedule_.is_own(process.recorded - 1) && end.has_ns() &&
                                process.recorded > schedule_.steps_at({end.own_steps(), end.ns()});
     process.cuts_step = batch.state() == wire::Rows::DIED && !has_last_tick;
-    process.has_long_tail = batch.has_tail() || has_long_tail(end);
+    process.has_long_tail = has_long_tail(end);
   }
   if (batch.state() != process.state) return;
   // Its tail may get better names for a while, and the agent learns of MPI_Finalize with those.

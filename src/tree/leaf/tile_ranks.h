@@ -27,6 +27,9 @@ class TileRanks {
   // From now on, rings that were opened at other times have no rank here.
   void admit_only(const wire::Opening& opening) { opening_ = opening; }
   void release(uint64_t step);
+  // The same lives under the longer ticks of `plan`, with no rows yet. See longer_ticks.cc.
+  TileRanks with_longer_ticks(const Plan& plan) const;
+  void note_row(uint32_t place) { ++processes_[place].next_step; }
   // The places whose rows are void since the last call: their rank has gone to another ring, or is
   // listed as gone.
   std::vector<uint32_t> take_voided() { return std::exchange(voided_, {}); }

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "model/check.h"
 #include "tree/timing.h"
 
 namespace laggard::tree {
@@ -48,41 +47,34 @@ void BlockClock::settle(uint64_t steps) {
 }
 
 void BlockClock::note_ledger(const format::Ledger& ledger, bool is_in_debt) {
-  wire::Schedule saved;
-  LAGGARD_CHECK(saved.ParseFromString(ledger.cut()));
-  saved_schedule_ = schedule_of(saved);
+  keeper_.note_ledger(ledger);
+  hangs_.note_record();
   at_.saved_through = ledger.saved_through();
-  elapsed_ns_ = static_cast<int64_t>(ledger.elapsed_us()) * 1000;
-  hangs_.note_record(is_in_debt);
+  at_.is_in_debt = is_in_debt;
   settle(ledger.next_step());
 }
 
 void BlockClock::review_schedule(uint32_t ranks, net::Time now) {
   at_.ranks = ranks;
   const bool is_over = is_time_for_last_cut(now);
-  const ScheduleChooser::Advice advice =
-      chooser_.advise(schedule_, {.progress = at_.progress,
-                                  .settled = at_.settled,
-                                  .saved_through = at_.saved_through,
-                                  .elapsed_ns = elapsed_ns_,
-                                  .saved_schedule = saved_schedule_,
-                                  .ranks = ranks,
-                                  .run_is_over = is_over,
-                                  .gives_up_on_rows = is_over || overdue_end(now) > at_.settled,
-                                  .is_hurrying = is_hurrying(),
-                                  .now = now});
-  save_below_ = advice.save_below;
-  will_change_ = advice.will_change;
-  if (advice.hurry) flush_wishes_.insist_on(std::min(at_.whole_end(), save_below_));
+  const bool was_by_clock = schedule().by_clock();
+  const Advice& advice =
+      keeper_.review({.progress = at_.progress,
+                      .settled = at_.settled,
+                      .saved_through = at_.saved_through,
+                      .ranks = ranks,
+                      .run_is_over = is_over,
+                      .gives_up_on_rows = is_over || overdue_end(now) > at_.settled,
+                      .is_in_debt = at_.is_in_debt,
+                      .is_hurrying = is_hurrying()});
+  if (advice.hurry) flush_wishes_.insist_on(std::min(at_.whole_end(), advice.save_below));
   if (!advice.change) {
-    if (schedule_.by_clock() && at_.progress.silent() == 0 && !is_over)
+    if (schedule().by_clock() && at_.progress.silent() == 0 && !is_over)
       hangs_.watch_calls(at_, now);
     return;
   }
 
-  LAGGARD_CHECK(advice.change->first_step == at_.settled || advice.change == saved_schedule_);
-  if (!advice.change->by_clock() || !schedule_.by_clock()) least_block_steps_ = 0;
-  schedule_ = *advice.change;
+  if (!was_by_clock || !schedule().by_clock()) least_block_steps_ = 0;
   at_.progress = no_progress({0, ranks});
   at_.most_whole = held_up_end_ = 0;
   at_.sightings = {};
@@ -92,9 +84,9 @@ void BlockClock::review_schedule(uint32_t ranks, net::Time now) {
 }
 
 void BlockClock::widen_to(uint64_t steps) {
-  if (schedule_.by_clock() && steps > most_block_steps() &&
+  if (schedule().by_clock() && steps > most_block_steps() &&
       least_block_steps_ >= most_block_steps()) {
-    chooser_.lengthen_ticks(schedule_.tick_level);
+    keeper_.lengthen_ticks();
   }
   least_block_steps_ = std::min(steps, most_block_steps());
   if (least_block_steps_ > std::max(widest_block_steps_, kBlockSteps)) {
@@ -103,8 +95,7 @@ void BlockClock::widen_to(uint64_t steps) {
 }
 
 void BlockClock::allow_shorter_ticks() {
-  if (schedule_.by_clock() && least_block_steps_ == 0)
-    chooser_.shorten_ticks(schedule_.least_tick_level);
+  if (schedule().by_clock() && least_block_steps_ == 0) keeper_.shorten_ticks();
 }
 
 // A ring must be able to hold one block while the next is recorded.
@@ -125,17 +116,18 @@ uint64_t BlockClock::full_block_steps() const {
 std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
   const uint64_t settled = at_.settled, recorded = at_.progress.recorded();
   // The step that leads back from the clock is of neither kind, so it is a block of its own.
-  const bool leads_back = !schedule_.by_clock() && !schedule_.is_own(settled);
+  const bool leads_back = !schedule().by_clock() && !schedule().is_own(settled);
   const uint64_t most_steps = leads_back ? 1 : most_block_steps();
   const uint64_t least_end = settled + std::min(least_block_steps_, most_steps);
   const uint64_t full_end = settled + std::min(most_steps, full_block_steps());
   const uint64_t whole_end = at_.whole_end();
   const uint64_t overdue = overdue_end(now);
-  const uint64_t end = std::min(
-      {std::max(whole_end, overdue), leads_back ? full_end : backlog_end(now), save_below_});
+  const uint64_t end =
+      std::min({std::max(whole_end, overdue), leads_back ? full_end : backlog_end(now),
+                keeper_.advice().save_below});
   if (end <= settled) return std::nullopt;
 
-  const bool is_last = run_is_over(now) && end == recorded && !will_change_;
+  const bool is_last = run_is_over(now) && end == recorded && !keeper_.advice().will_change;
   // After an outage every step is old, and waiting for the backlog makes whole blocks of it.
   const bool catching_up = recorded >= full_end && now - patience_.moved_at() < kStall;
   const bool is_old =
@@ -152,14 +144,12 @@ std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
   BlockOrder order{{settled, end - settled}, end > whole_end, is_last};
   const bool takes_all = cannot_wait || (!is_due && hangs_.wants_ticks(at_));
   const bool has_more = !is_last && end >= least_end && (!takes_all || end < whole_end);
-  // The schedule stays while a stopping agent's rows are unsaved.
-  const bool ticks_can_grow = schedule_.by_clock() && schedule_.tick_level + 1 < kTickLevels &&
-                              at_.progress.pace().leaving_rows_end() <= settled;
+  const bool ticks_can_grow = schedule().by_clock() && schedule().tick_level + 1 < kTickLevels;
   order.can_widen = has_more && (order.steps.count < most_steps || ticks_can_grow);
   order.can_wait = !is_due && !is_last && !cannot_wait;
-  if (!schedule_.is_own(settled)) order.tick_us = tick_ns_at(schedule_.tick_level) / 1000;
-  order.cut = cut_for_ledger();
-  order.program_steps = schedule_.mark_of(end).own_steps;
+  if (!schedule().is_own(settled)) order.tick_us = tick_ns_at(schedule().tick_level) / 1000;
+  order.cut = keeper_.cut_for_ledger();
+  order.program_steps = schedule().mark_of(end).own_steps;
   return order;
 }
 
@@ -177,7 +167,7 @@ uint64_t BlockClock::backlog_end(net::Time now) const {
 // A change to ticks asks for all rows again, which is best done while silent ranks are waited for.
 bool BlockClock::is_time_for_last_cut(net::Time now) const {
   const wire::Progress& progress = at_.progress;
-  const bool has_no_steps = !schedule_.by_clock() && progress.active() == 0 &&
+  const bool has_no_steps = !schedule().by_clock() && progress.active() == 0 &&
                             progress.pace().has_most() && progress.pace().most().steps() == 0;
   return run_is_over(now) || (has_no_steps && patience_.was_told_to_end_by(now - kLastRows));
 }

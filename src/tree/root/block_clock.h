@@ -8,8 +8,7 @@
 #include "tree/root/flush_wishes.h"
 #include "tree/root/hang_watch.h"
 #include "tree/root/patience.h"
-#include "tree/schedule/pace.h"
-#include "tree/schedule/schedule_chooser.h"
+#include "tree/root/schedule_keeper.h"
 
 namespace laggard::tree {
 
@@ -24,6 +23,8 @@ class BlockClock {
   const Patience& patience() const { return patience_; }
   HangWatch& hangs() { return hangs_; }
   const HangWatch& hangs() const { return hangs_; }
+  ScheduleKeeper& keeper() { return keeper_; }
+  const ScheduleKeeper& keeper() const { return keeper_; }
   FlushWishes& flush_wishes() { return flush_wishes_; }
 
   void observe(const wire::Progress& progress, net::Time now);
@@ -33,18 +34,9 @@ class BlockClock {
   // With each record. `is_in_debt` if the budget's pace has no room to spare for another like it.
   void note_ledger(const format::Ledger& ledger, bool is_in_debt);
 
-  // For a new root: the schedule that the last saved record was cut by.
-  void resume() { schedule_ = saved_schedule_; }
-  // If the record that had it is lost.
-  void resume_with(const Schedule& schedule) { schedule_ = schedule; }
   // Only between blocks. After a change of schedule, all progress is forgotten.
   void review_schedule(uint32_t ranks, net::Time now);
-  const Schedule& schedule() const { return schedule_; }
-  std::string cut_for_ledger() const { return to_wire(schedule_).SerializeAsString(); }
-  // Whether some steps may yet be cut in another way, and are not saved until that is known.
-  bool awaits_schedule() const { return save_below_ != UINT64_MAX; }
-  // Whether the steps after the settled ones are about to be cut in another way.
-  bool schedule_will_change() const { return will_change_; }
+  const Schedule& schedule() const { return keeper_.schedule(); }
 
   // The budget has room for the next block only if it has so many steps, or any number if zero.
   void widen_to(uint64_t steps);
@@ -70,7 +62,7 @@ class BlockClock {
   // Of a full block, or of several if they are long overdue.
   uint64_t backlog_end(net::Time now) const;
   uint64_t overdue_end(net::Time now) const {
-    return patience_.overdue_end(at_, schedule_.by_clock(), full_block_steps(), now);
+    return patience_.overdue_end(at_, schedule().by_clock(), full_block_steps(), now);
   }
 
   const RunSettings settings_;
@@ -78,13 +70,7 @@ class BlockClock {
   Patience patience_;
   HangWatch hangs_;
   FlushWishes flush_wishes_;
-
-  ScheduleChooser chooser_;
-  Schedule schedule_;
-  Schedule saved_schedule_;
-  int64_t elapsed_ns_ = 0;
-  uint64_t save_below_ = UINT64_MAX;
-  bool will_change_ = false;
+  ScheduleKeeper keeper_;
 
   uint64_t least_block_steps_ = 0;
   uint32_t widest_block_steps_ = 0;

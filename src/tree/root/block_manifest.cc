@@ -164,7 +164,7 @@ std::vector<format::StepTime> time_steps(const wire::Census& census, const forma
     const int64_t latest_ns = latest_end_ns(census, found, ledger);
     const int64_t age_ns = age_at(census, found, latest_ns);
     // No rank measures the wait for one that began late, which is part of the first step.
-    const bool began_late = step == 0 && tick_ns == 0 &&
+    const bool began_late = step == 0 && tick_ns == 0 && found.longest_ns() > 0 &&
                             age_ns - kLateStartNs > std::max<int64_t>(found.since_open_ns(), 0);
     const int64_t measured_ns =
         began_late

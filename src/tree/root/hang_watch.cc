@@ -33,7 +33,7 @@ void HangWatch::watch_calls(const Standing& at, net::Time now) {
     return;
   }
   if (!quiet_since_) quiet_since_ = now - kHang;
-  if (can_afford(now - *quiet_since_) && !std::exchange(has_asked_for_ticks_, true))
+  if (can_afford(at, now - *quiet_since_) && !std::exchange(has_asked_for_ticks_, true))
     hung_through_ = at.whole_end();
 }
 
@@ -43,25 +43,20 @@ void HangWatch::forget_steps(net::Time now) {
   has_asked_for_ticks_ = false;
 }
 
-void HangWatch::note_record(bool is_in_debt) {
-  is_in_debt_ = is_in_debt;
-  is_put_off_ = false;
-}
-
 bool HangWatch::has_stalled(const Standing& at, net::Time now) const {
   return !at.is_resting && now - stepped_at_ >= kHang;
 }
 
 // In a tight budget, the short block of a hang borrows. Until that is paid back, a stall must be
 // unusual to count, or a program with long steps or regions would spend all on them.
-bool HangWatch::can_afford(net::Time stall) const {
-  return !is_in_debt_ || stall >= 2 * longest_stall_;
+bool HangWatch::can_afford(const Standing& at, net::Time stall) const {
+  return !at.is_in_debt || stall >= 2 * longest_stall_;
 }
 
 bool HangWatch::wants_steps(const Standing& at, net::Time moved_at, net::Time now) const {
   const bool has_all_again = at.progress.complete() >= at.most_whole || now - moved_at >= kHang;
   return !is_put_off_ && at.progress.may_drop() && has_stalled(at, now) &&
-         can_afford(now - stepped_at_) && has_all_again;
+         can_afford(at, now - stepped_at_) && has_all_again;
 }
 
 }  // namespace laggard::tree

@@ -21,12 +21,12 @@ class HangWatch {
   void restart(net::Time now) { stepped_at_ = now; }
   // The steps have been numbered anew.
   void forget_steps(net::Time now);
-  // With each record. `is_in_debt` if the budget's pace has no room to spare for another like it.
-  void note_record(bool is_in_debt);
+  void note_record() { is_put_off_ = false; }
   // The budget has no room for a block that a hang closes, until another has been saved.
   void put_off() { is_put_off_ = true; }
 
   net::Time stepped_at() const { return stepped_at_; }
+  net::Time longest_stall() const { return longest_stall_; }
   bool has_stalled(const Standing& at, net::Time now) const;
   // Whether the whole steps should be saved now. Rows last came at `moved_at`.
   bool wants_steps(const Standing& at, net::Time moved_at, net::Time now) const;
@@ -34,7 +34,7 @@ class HangWatch {
   bool wants_ticks(const Standing& at) const { return !is_put_off_ && hung_through_ > at.settled; }
 
  private:
-  bool can_afford(net::Time stall) const;
+  bool can_afford(const Standing& at, net::Time stall) const;
 
   net::Time stepped_at_;  // When the last whole step ended.
   bool has_stepped_ = false;
@@ -42,7 +42,6 @@ class HangWatch {
   bool has_asked_for_ticks_ = false;      // In that time.
   uint64_t hung_through_ = 0;
   net::Time longest_stall_{};  // Of either kind, that has ended.
-  bool is_in_debt_ = false;
   bool is_put_off_ = false;
 };
 

@@ -32,7 +32,7 @@ TEST_F(HangWatchTest, SavesTheTicksBeforeAHangOnce) {
 
 TEST_F(HangWatchTest, LongRegionsAreNoHangsWhileTheLastOneIsOwedFor) {
   EXPECT_TRUE(saves_ticks_at(100s, /*is_busy=*/false));
-  watch_.note_record(/*is_in_debt=*/true);
+  at_.is_in_debt = true;
   EXPECT_FALSE(saves_ticks_at(102s, true));
   EXPECT_FALSE(saves_ticks_at(108s, false));
   EXPECT_TRUE(saves_ticks_at(118s, false));

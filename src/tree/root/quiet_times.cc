@@ -28,8 +28,8 @@ bool is_calm(const BlockClock& clock, net::Time now) {
 }
 
 bool may_go_on_resting(const BlockClock& clock) {
-  return !is_needed_soon(clock) && clock.progress().may_drop() && !clock.awaits_schedule() &&
-         steps_left(clock) > 0;
+  return !is_needed_soon(clock) && clock.progress().may_drop() &&
+         clock.keeper().advice().save_below == UINT64_MAX && steps_left(clock) > 0;
 }
 
 // After kSilence without a step, or in ticks without a call, an agent would end the rest.

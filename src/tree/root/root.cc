@@ -62,10 +62,10 @@ Root::Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& t
       liveness_.expect_failure(index);
   }
   read_log();
-  clock_.resume();
+  clock_.keeper().resume();
   if (header_ && ledger_.saved_through() == ledger_.next_step())
     clock_.patience().resume_running(ranks_not_gone() + ledger_.gone_at_next_step());
-  if (log_has_lost_steps()) clock_.resume_with(schedule_of(known.wire().schedule()));
+  if (log_has_lost_steps()) clock_.keeper().resume_with(schedule_of(known.wire().schedule()));
   *plan_.mutable_schedule() = to_wire(clock_.schedule());
   update_owners(false);
 }
@@ -194,7 +194,6 @@ void Root::update_owners(bool just_settled) {
   announce_new_plan();
 }
 
-// A schedule needs no record of its own: it counts once a block that was cut by it is saved.
 void Root::update_schedule() {
   const bool had_given_up = misses_ranks() && clock_.is_time_for_last_cut(io_.now());
   clock_.review_schedule(plan_.ranks(), io_.now());
@@ -244,11 +243,26 @@ void Root::start_next() {
     start_block(*order);
   } else if (clock_.run_is_over(now) || header_->ranks() == 0) {
     if (exhausted_ ||
-        (ledger_.next_step() >= progress.recorded() && !clock_.schedule_will_change()))
+        (ledger_.next_step() >= progress.recorded() && !clock_.keeper().advice().will_change))
       end_run();
   } else if (owes_ends()) {
     start_job({.steps = {ledger_.next_step(), 0}, .cut = ledger_.cut()});
+  } else if (!exhausted_ && !clock_.schedule().by_clock()) {
+    note_any_hang();
   }
+}
+
+// A note never borrows from the budget, nor takes more than half of what the next block could have.
+void Root::note_any_hang() {
+  std::optional<format::Block> note = hang_note_.review(clock_.standing(), clock_.hangs(),
+                                                        io_.now(), known_.clock().ns_at(io_.now()));
+  plan_.set_note_asked_ns(hang_note_.asked_ns());
+  if (!note) return;
+  BlockJob::Record record{.manifest = {}, .body = {}};
+  *record.manifest.mutable_ledger() = ledger_;
+  *record.manifest.mutable_block() = *std::move(note);
+  if (2 * record.bytes() <= format::room_for(*header_, ledger_, false).paced_bytes)
+    append(record.manifest);
 }
 
 uint32_t Root::ranks_not_gone() const {
@@ -258,7 +272,7 @@ uint32_t Root::ranks_not_gone() const {
 // No next step may come before a leaf moves, and the new one would wait for those ranks.
 bool Root::owes_ends() const {
   return clock_.progress().has_only_word_of_end() && leaves_know_roll() && !exhausted_ &&
-         clock_.cut_for_ledger() == ledger_.cut();
+         clock_.keeper().cut_for_ledger() == ledger_.cut();
 }
 
 // The run is over and did not finish, or a death has brought it to a halt. A job that carries on
@@ -427,7 +441,7 @@ format::Manifest Root::manifest_at(uint64_t next_step) const {
   format::Manifest manifest;
   *manifest.mutable_ledger() = ledger_;
   manifest.mutable_ledger()->set_next_step(next_step);
-  manifest.mutable_ledger()->set_cut(clock_.cut_for_ledger());
+  manifest.mutable_ledger()->set_cut(clock_.keeper().cut_for_ledger());
   return manifest;
 }
 

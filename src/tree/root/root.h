@@ -11,6 +11,7 @@
 #include "tree/root/block_clock.h"
 #include "tree/root/block_job.h"
 #include "tree/root/failure_timeout.h"
+#include "tree/root/hang_note.h"
 #include "tree/root/liveness.h"
 
 namespace laggard::tree {
@@ -76,6 +77,7 @@ class Root : public std::enable_shared_from_this<Root> {
   void note_own_time();
   void append_gap(uint64_t end_step, format::Gap::Cause cause, const wire::Ranks& lacking);
   void follow(BlockJob::Next next);
+  void note_any_hang();
   void append_exhausted();
   void append_header();
   void end_run();
@@ -100,6 +102,7 @@ class Root : public std::enable_shared_from_this<Root> {
   net::Time guest_waits_until_;
   Liveness liveness_;
   BlockClock clock_;
+  HangNote hang_note_;
   uint32_t ranks_heard_ = 0;
   bool has_suspects_ = false;  // Since the last review.
 

@@ -40,6 +40,7 @@ struct Standing {
   // The most that whole_end() has been. It falls back while a leaf that has moved gets its rows.
   uint64_t most_whole = 0;
   Sightings sightings;
+  bool is_in_debt = false;  // The budget's pace has no room for another record like the last.
   bool is_resting = false;  // Or has just rested, so that `progress` may be a long beat old.
 
   // `complete` alone also rises when a gap is marked.

@@ -2,7 +2,26 @@
 
 #include <algorithm>
 
+#include "format/process_facts.h"
+#include "model/limits.h"
+
 namespace laggard::tree {
+namespace {
+
+// Only answers to the latest question count.
+void join_unsettled(wire::Pace::Unsettled& into, const wire::Pace::Unsettled& other) {
+  if (other.asked_ns() != into.asked_ns()) {
+    if (other.asked_ns() > into.asked_ns()) into = other;
+    return;
+  }
+  into.set_first_step(std::min(into.first_step(), other.first_step()));
+  into.set_ranks(into.ranks() + other.ranks());
+  Endings times = format::from_message(into.times(), kMaxRanks);
+  times.add(format::from_message(other.times(), kMaxRanks));
+  *into.mutable_times() = format::to_message(times);
+}
+
+}  // namespace
 
 wire::Schedule to_wire(const Schedule& schedule) {
   wire::Schedule message;
@@ -15,6 +34,7 @@ wire::Schedule to_wire(const Schedule& schedule) {
   message.set_first_end_ns(schedule.first_end.ns);
   message.set_tick_level(schedule.tick_level);
   message.set_least_tick_level(schedule.least_tick_level);
+  message.set_returns(schedule.returns);
   return message;
 }
 
@@ -26,7 +46,8 @@ Schedule schedule_of(const wire::Schedule& message) {
           .begin = {message.begin_steps(), message.begin_ns()},
           .first_end = {message.first_end_steps(), std::max<int64_t>(message.first_end_ns(), 0)},
           .tick_level = std::min(message.tick_level(), kTickLevels - 1),
-          .least_tick_level = std::min(message.least_tick_level(), kTickLevels - 1)};
+          .least_tick_level = std::min(message.least_tick_level(), kTickLevels - 1),
+          .returns = message.returns()};
 }
 
 void join_pace(wire::Pace& into, const wire::Pace& other) {
@@ -37,6 +58,7 @@ void join_pace(wire::Pace& into, const wire::Pace& other) {
     into.set_stepped_ns(other.stepped_ns());
   if (other.has_released() && (!into.has_released() || other.released() < into.released()))
     into.set_released(other.released());
+  if (other.has_unsettled()) join_unsettled(*into.mutable_unsettled(), other.unsettled());
   if (!other.has_most()) return;
 
   // Among equal counts, those that show the widest difference in pace.
@@ -48,6 +70,9 @@ void join_pace(wire::Pace& into, const wire::Pace& other) {
   if (!into.has_most() || order(other.most()) > order(into.most())) {
     *into.mutable_most() = other.most();
   }
+  if (other.has_fewest_running() &&
+      (!into.has_fewest_running() || other.steady_for_ns() < into.steady_for_ns()))
+    into.set_steady_for_ns(other.steady_for_ns());
   if (other.has_fewest_running() &&
       (!into.has_fewest_running() ||
        order(other.fewest_running()) < order(into.fewest_running()))) {
@@ -62,23 +87,17 @@ void join_pace(wire::Pace& into, const wire::Pace& other) {
     into.set_last_step_end_ns(other.last_step_end_ns());
   }
 
-  if (has_tail(other) &&
-      (!has_tail(into) || other.steps_before_tail() < into.steps_before_tail())) {
-    into.set_steps_before_tail(other.steps_before_tail());
-  }
+  if (other.stepless() &&
+      (!into.stepless() || other.steps_of_stepless() < into.steps_of_stepless()))
+    into.set_steps_of_stepless(other.steps_of_stepless());
   into.set_wants_clock(into.wants_clock() || other.wants_clock());
   into.set_too_fast(into.too_fast() || other.too_fast());
-  into.set_takes_tail_away(into.takes_tail_away() || other.takes_tail_away());
-  into.set_off_steps(into.off_steps() || other.off_steps());
-  into.set_cannot_resend(into.cannot_resend() || other.cannot_resend());
-  into.set_leaving_rows_end(std::max(into.leaving_rows_end(), other.leaving_rows_end()));
+  into.set_lasts_too_fast(into.lasts_too_fast() || other.lasts_too_fast());
   into.set_crowded(into.crowded() || other.crowded());
   into.set_latest_tick_level(std::max(into.latest_tick_level(), other.latest_tick_level()));
   into.set_never_waits(into.never_waits() || other.never_waits());
   into.set_has_regions(into.has_regions() || other.has_regions());
   into.set_busy(into.busy() || other.busy());
-  into.set_long_tail(into.long_tail() || other.long_tail());
-  into.set_slow_tail(into.slow_tail() || other.slow_tail());
   into.set_stepless(into.stepless() || other.stepless());
   into.set_tick_level(std::max(into.tick_level(), other.tick_level()));
   into.set_unreleased_ns(std::max(into.unreleased_ns(), other.unreleased_ns()));

@@ -10,12 +10,13 @@ namespace laggard::tree {
 wire::Schedule to_wire(const Schedule& schedule);
 Schedule schedule_of(const wire::Schedule& message);
 
-// Whether some ring's ticks double until the root turns to the clock, or saves those so far.
+// Whether some ring's ticks double until the root turns to the clock or saves those so far, or have
+// outgrown the schedule's, so that its rows are of no use until the root follows.
 inline bool is_pressed(const wire::Pace& pace, const Schedule& schedule) {
-  return pace.crowded() && (schedule.by_clock() || pace.stepless());
+  if (!schedule.by_clock()) return pace.crowded() && pace.stepless();
+  return pace.crowded() || pace.tick_level() > schedule.tick_level;
 }
 
 void join_pace(wire::Pace& into, const wire::Pace& other);
-inline bool has_tail(const wire::Pace& pace) { return pace.long_tail() || pace.slow_tail(); }
 
 }  // namespace laggard::tree

@@ -28,15 +28,11 @@ class ScheduleChooserTest : public testing::Test {
     return count;
   }
 
-  ScheduleChooser::Advice advise(const Schedule& schedule = {}) {
-    return chooser_.advise(schedule, at_);
-  }
+  Advice advise(const Schedule& schedule = {}) { return tree::advise(schedule, at_); }
 
   wire::Progress progress_;
   wire::Pace& pace_ = *progress_.mutable_pace();
-  ScheduleChooser::Situation at_{
-      .progress = progress_, .settled = 60, .saved_through = 60, .ranks = 4, .now = 0s};
-  ScheduleChooser chooser_;
+  Situation at_{.progress = progress_, .settled = 60, .saved_through = 60, .ranks = 4};
 };
 
 TEST_F(ScheduleChooserTest, TicksWaitToHearWhereTheSettledStepsEnd) {
@@ -45,7 +41,6 @@ TEST_F(ScheduleChooserTest, TicksWaitToHearWhereTheSettledStepsEnd) {
   pace_.set_unreleased_ns(kStart / 1ns);
   EXPECT_FALSE(advise().change);
   EXPECT_TRUE(advise().will_change);
-  pace_.set_too_fast(false);
   pace_.set_released(60);
   pace_.set_unreleased_ns((kStart + 12s) / 1ns);
   const Schedule ticks = advise().change.value();
@@ -53,10 +48,10 @@ TEST_F(ScheduleChooserTest, TicksWaitToHearWhereTheSettledStepsEnd) {
   EXPECT_EQ(ticks.first_end.ns, (kStart + 12010ms) / 1ns);
 }
 
-TEST_F(ScheduleChooserTest, TicksAfterAGapBeginByTimeIfARankHasNotReachedItsEnd) {
+TEST_F(ScheduleChooserTest, TicksAfterAGapBeginAtOneMomentForAll) {
   pace_.set_too_fast(true);
   at_.saved_through = 5;
-  EXPECT_EQ(advise().change.value().begin, (Mark{60, 0}));
+  EXPECT_EQ(advise().change.value().begin, (Mark{5, (kStart + 12010ms) / 1ns}));
   *pace_.mutable_fewest_running() = count(5, 12s);
   EXPECT_EQ(advise().change.value().begin, (Mark{5, (kStart + 12010ms) / 1ns}));
 }
@@ -84,8 +79,10 @@ TEST_F(ScheduleChooserTest, ARankThatKeepsItsStepsTakesTheRunBackFromTheClock) {
 TEST_F(ScheduleChooserTest, OneLongStepDoesNotMakeAnEarlyFinishAnotherComponent) {
   *pace_.mutable_fewest_ended() = count(62, 20s);
   for (uint64_t steps = 65; steps < 200; steps += 13) {
-    at_.now = 20s + (steps - 62) * 100ms;
-    *pace_.mutable_most() = *pace_.mutable_fewest_running() = count(steps, at_.now, 400ms);
+    const net::Time now = 20s + (steps - 62) * 100ms;
+    pace_.set_sent_ns((kStart + now) / 1ns);
+    *pace_.mutable_most() = *pace_.mutable_fewest_running() = count(steps, now, 400ms);
+    pace_.mutable_most()->set_quickest_step_ns(100ms / 1ns);
     EXPECT_FALSE(advise().change) << steps;
   }
 }
@@ -94,51 +91,46 @@ TEST_F(ScheduleChooserTest, TicksThatTheBudgetLengthenedShortenOnceRecordersCutT
   pace_.set_wants_clock(true);
   pace_.set_busy(true);
   Schedule ticks = advise().change.value();
-  chooser_.lengthen_ticks(4);
+  at_.budget_level = 5;
   ticks = advise(ticks).change.value();
   pace_.set_tick_level(5);
   pace_.set_latest_tick_level(5);
-  chooser_.shorten_ticks(5);
+  at_.budget_level = 4;
   ticks = advise(ticks).change.value();
   EXPECT_EQ(std::pair(ticks.tick_level, ticks.least_tick_level), std::pair(5U, 4U));
   pace_.set_tick_level(4);
   EXPECT_EQ(advise(ticks).change.value().tick_level, 4);
 }
 
-TEST_F(ScheduleChooserTest, DropsNoRowsThatAStoppedAgentHasLeftInALeaf) {
-  pace_.set_takes_tail_away(true);
-  pace_.set_leaving_rows_end(70);
-  EXPECT_FALSE(advise().change);
-  pace_.set_leaving_rows_end(60);
-  const Schedule ticks = advise().change.value();
-  pace_.set_leaving_rows_end(70);
-  pace_.set_tick_level(3);
-  EXPECT_FALSE(advise(ticks).change);
-  EXPECT_EQ(advise(ticks).save_below, 70);
-  at_.settled = 70;
-  EXPECT_TRUE(advise(ticks).change);
-}
-
-TEST_F(ScheduleChooserTest, TicksSaveALeavingHostsLeadOnlyIfOthersEndNoStepsAndItCanResend) {
-  pace_.mutable_most()->set_steps(at_.settled + 1);
-  pace_.mutable_fewest_running()->set_steps(at_.settled);
-  pace_.set_leaving_rows_end(at_.settled + 1);
-  EXPECT_FALSE(advise().change);
-  pace_.set_off_steps(true);
-  pace_.set_cannot_resend(true);
-  EXPECT_FALSE(advise().change);
-  pace_.set_cannot_resend(false);
-  EXPECT_TRUE(advise().change);
-}
-
-TEST_F(ScheduleChooserTest, LongerTicksWaitForASilentHostUnlessAStoppingOneNeedsThem) {
+TEST_F(ScheduleChooserTest, LongerTicksWaitForNobodyAndEndWhereShorterOnesDid) {
   pace_.set_wants_clock(true);
+  pace_.set_unreleased_ns((kStart + 12075ms) / 1ns);
   const Schedule ticks = advise().change.value();
-  pace_.set_tick_level(3);
+  pace_.set_tick_level(2);
+  pace_.set_unreleased_ns((kStart + 12s) / 1ns);  // The rank that ended its step last is silent.
   progress_.set_silent(1);
+  EXPECT_EQ(advise(ticks).change.value().first_end.ns, ticks.first_end.ns);
+}
+
+TEST_F(ScheduleChooserTest, StepsReturnOnceSteadyAndCommonAndLaterEachTime) {
+  pace_.set_too_fast(true);
+  Schedule ticks = advise().change.value();
+  pace_.set_too_fast(false);
+  *pace_.mutable_most() = *pace_.mutable_fewest_running() = count(90, 18s);
+  pace_.set_last_step_end_ns((kStart + 18s) / 1ns);
+  pace_.set_steady_for_ns(2s / 1ns);
   EXPECT_FALSE(advise(ticks).change);
-  pace_.set_takes_tail_away(true);
-  EXPECT_TRUE(advise(ticks).change);
+  pace_.set_steady_for_ns(4s / 1ns);
+  EXPECT_EQ(advise(ticks).change.value().returns, 1);
+  progress_.set_complete(660);
+  progress_.set_recorded(660);
+  EXPECT_TRUE(advise(ticks).hurry && !advise(ticks).change);
+  progress_.set_complete(60);
+  pace_.mutable_fewest_running()->set_usual_step_ns(400ms / 1ns);
+  EXPECT_FALSE(advise(ticks).change);
+  *pace_.mutable_fewest_running() = pace_.most();
+  ticks.returns = 1;
+  EXPECT_FALSE(advise(ticks).change);
 }
 
 TEST_F(ScheduleChooserTest, CrowdedRingsHaveTheirTicksSavedAtOnce) {

@@ -27,6 +27,7 @@ Plan::Change Plan::learn(const wire::Plan& other) {
                       .addresses = learn_moves(other)};
   const uint64_t released = std::max(plan_.released(), other.released());
   const uint64_t saved_through = std::max(plan_.saved_through(), other.saved_through());
+  const int64_t note_asked_ns = std::max(plan_.note_asked_ns(), other.note_asked_ns());
   const bool ended = plan_.ended() || other.ended();
   if (!plan_.has_opening() && other.has_opening()) *plan_.mutable_opening() = other.opening();
   if (change.owners) {
@@ -47,6 +48,7 @@ Plan::Change Plan::learn(const wire::Plan& other) {
   if (change.settled) plan_.set_block_steps(other.block_steps());
   plan_.set_released(released);
   plan_.set_saved_through(saved_through);
+  plan_.set_note_asked_ns(note_asked_ns);
   plan_.set_ended(ended);
   return change;
 }

@@ -1,8 +1,9 @@
 #!/usr/bin/python3
 """With NO fault, a run of 19 s is saved as one of 25 s. After a gap (GAP=1) it is saved as one of 50 years.
 
-Trigger: ranks end 30 steps, one of them 6 s ahead. One finishes then, and the others write output without steps, so
-that the run turns to ticks. With GAP=1 nobody is ahead, and the last steps are a gap, by an agent's outage.
+Trigger: ranks end 30 steps, one of them 6 s ahead. One finishes then, and the others write output without steps. They
+end with a burst of steps, so that the run turns to ticks.
+With GAP=1 nobody is ahead, and the last steps are a gap, by an agent's outage.
 CONTROL=1 has that rank write output too.
 """
 import os
@@ -17,8 +18,8 @@ def test(lab):
     lab.cluster(flags=["--deadline-seconds", 4, "--block-steps", 16] if GAP else [])
     lab.roles_for("h0", "h1")
     steps, output = ("s:100:30", "n:100:200") if GAP else ("s:300:30", "n:100:100")
-    both = f"{steps} {output}"
-    ranks = [("h0", both if GAP else "s:100:30 n:100:160"), ("h1", both), ("h1", both if CONTROL else steps)]
+    both = f"{steps} {output} s:0:20000"
+    ranks = [("h0", both if GAP else "s:100:30 n:100:160 s:0:20000"), ("h1", both), ("h1", both if CONTROL else steps)]
     lab.launch(ranks, env={"NO_WAIT_REGION": "1"}, delay=1.5)
     if GAP:
         lab.at(2.2)

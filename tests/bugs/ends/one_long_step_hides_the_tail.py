@@ -1,13 +1,10 @@
 #!/usr/bin/python3
 """After one long step, however long ago, a program that stops marking steps and is killed loses all that time.
 
-Promise: docs/windows.md: a program that "stops marking steps but goes on making calls" turns to the clock "after 120 s,
-or after 5 s if it then hangs or ends", and a kill then loses at most 2.6 s.
+Promise: the time after the last step is in ticks or in the tail, and a kill loses at most 2.6 s of it.
 Trigger: steps of 0.1 s, of which one takes 4 s, as with a checkpoint. STOP=1 suspends the ranks for 4 s instead. After
 the last step come 12 s of short calls, and a kill. LONG=1 has a step of 20 s, and 140 s of calls.
 CONTROL=1 has no long step.
-Cause: describe_tail() asks for ten times `longest_step_ns`, which never fades, and has no upper limit. So a job that
-was once suspended for an hour saves nothing of ten hours after its last step, and marks no gap.
 """
 import os
 import signal
@@ -33,8 +30,9 @@ def test(lab):
         rank.kill()
         rank.wait()
     lab.await_end()
-    seconds = lab.lines("info", lab.run)[0]["elapsed_ns"] / 1e9
-    return seconds > lived - 2.7, f"expected {lived} s less 2.6 at most; got {seconds:.1f} s and {len(lab.gaps())} gaps"
+    info = lab.lines("info", lab.run)[0]
+    seconds = (info["elapsed_ns"] + sum(min(tail["ns"]) for tail in info["tails"] if tail["region"] == "work")) / 1e9
+    return lived - 2.7 < seconds < lived + 1, f"expected {lived} s less 2.6 at most; got {seconds:.1f} s"
 
 
 main(test)

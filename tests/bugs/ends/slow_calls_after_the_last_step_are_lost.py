@@ -1,11 +1,9 @@
 #!/usr/bin/python3
 """A program that stops marking steps, goes on making calls and is then killed loses all that time, with no gap.
 
-Promise: docs/windows.md, "Stops marking steps but goes on making calls: after 120 s, or after 5 s if it then hangs or
-ends", and "a kill loses at most 2.6 s".
+Promise: the time after the last step is in ticks or in the tail, and a kill loses at most 2.6 s of it.
 Trigger: after 30 steps of 0.1 s, both ranks write output in timed regions of 1.5 s each, with no further step. They are
 killed after 40 s of that. CONTROL=1 has regions of 0.1 s.
-Cause: pace_of() sees a long tail only after calls in 32 ticks (kBusyTicks), however long ago the last step was.
 """
 from lib.cluster import CONTROL, main
 
@@ -20,7 +18,9 @@ def test(lab):
         process.wait()
     lab.await_end()
     saved = sum(line["of"].get(0, 0) for line in lab.exact("work")) / 1e9
-    return saved >= 43 - 2.7, f"expected over 40 s of rank 0's 43 s; got {saved:.1f} s, and {len(lab.gaps())} gaps"
+    for tail in lab.lines("info", lab.run)[0]["tails"]:
+        saved += dict(zip(tail["ranks"], tail["ns"])).get(0, 0) / 1e9 if tail["region"] == "work" else 0
+    return 43 - 2.7 <= saved < 44, f"expected over 40 s of rank 0's 43 s; got {saved:.1f} s, and {len(lab.gaps())} gaps"
 
 
 main(test)

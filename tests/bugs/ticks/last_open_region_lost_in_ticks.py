@@ -2,7 +2,8 @@
 """With NO fault, ticks are saved as zero for a rank that was still in a region, and it is said to have finished.
 
 Trigger: all ranks end 30 steps inside a region that stays open (LAGGARD_SCOPE, laggard_begin_lasting or
-laggard_outside). Two stay in it for 4 s more and finish. The others go on without steps, so the run turns to ticks.
+laggard_outside). Two stay in it for 4 s more and finish. The others go on without steps, and then end
+thousands at once, so the run turns to ticks.
 CONTROL=1 has the two add a time after their last step, which keeps them off that list.
 """
 import os
@@ -22,7 +23,8 @@ lib.cluster.APP = lib.cluster.APP.replace(
 def test(lab):
     lab.cluster()
     lab.roles_for("h0", "h1")
-    lab.launch([("h0", "s:100:30 n:100:150")] * 2 + [("h1", f"s:100:30 {'n' if CONTROL else 'h'}:4000:1")] * 2)
+    ends_early = ("h1", f"s:100:30 {'n' if CONTROL else 'h'}:4000:1")
+    lab.launch([("h0", "s:100:30 n:100:150 s:0:20000")] * 2 + [ends_early] * 2)
     if os.environ.get("PAUSE"):
         lab.at(14)
         lab.signal("agent-h1", signal.SIGSTOP)

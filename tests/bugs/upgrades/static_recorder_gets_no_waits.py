@@ -1,9 +1,8 @@
 #!/usr/bin/python3
 """With the static recorder, the MPI and Kokkos libraries record nothing.
 
-Trigger: a program links liblaggard.a, as docs/install.md advises for subprojects. It is this release's, with
-`run` as it is and with --mpi and --kokkos, or that of 1.3 (beside LAGGARD_1_3), with --mpi. The last was traced by
-release 1.3 if it exported its symbols, or if it left the set-up to --mpi.
+Trigger: a program links liblaggard.a, as docs/install.md advises for subprojects.
+It is run as it is, and with --mpi and --kokkos.
 CONTROL=1 links the shared recorder.
 """
 import os
@@ -28,17 +27,14 @@ int main(int c, char** v) {
   Kokkos::finalize();
   MPI_Finalize();
 }"""
-NEW, OLD = f"{BUILD}/liblaggard.a", os.path.dirname(os.environ["LAGGARD_1_3"]) + "/liblaggard.a"
-for name, linking in {"new": [NEW], "old": [OLD], "old_exported": [OLD, "-rdynamic"]}.items():
-    build(PROGRAM, "-fopenmp", "-I/usr/include/trilinos", "-ltrilinos_kokkoscore",
-          *(RECORDER if CONTROL else [RECORDER[0], *linking]), out=name, compiler=tool("mpicxx"), suffix=".cc")
+build(PROGRAM, "-fopenmp", "-I/usr/include/trilinos", "-ltrilinos_kokkoscore",
+      *(RECORDER if CONTROL else [RECORDER[0], f"{BUILD}/liblaggard.a"]), out="new", compiler=tool("mpicxx"),
+      suffix=".cc")
 lacking = []
 for number, (program, sets_up, flags, regions) in enumerate([
     ("new", 1, [], ["solve"]),
     ("new", 0, ["--mpi"], ["solve"]),
     ("new", 1, ["--kokkos"], ["solve", "kernel"]),
-    ("old_exported", 1, ["--mpi", "--kokkos"], ["solve", "kernel"]),
-    ("old", 0, ["--mpi"], []),
 ]):
     trace = f"t{number}.lag"
     print(run([*mpirun(2), f"./{program}", str(sets_up)], *flags, out=trace, must_succeed=False,
