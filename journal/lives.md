@@ -41,14 +41,17 @@ The tree did not shrink: without tests it lost 1,119 lines and gained 1,127, whi
 The steps that are unsaved at a crash are split into blocks of 64, which share what the pace has not reached. That needed no new reserve: the plan never spends its last tenth, and each
 doubling of the run takes only half of what is left. A part that does not fit its share is doubled, up to the last 64 steps.
 
-A job of 2,048 ranks on one machine took 10 steps a second in a budget of 35 MB, planned for 12.6 million steps. It ran once under each release. Ranks 384-511 were killed 2 s before the rest.
+A job of 2,048 ranks in tiles of 512, on one machine, took 10 steps a second in a budget of 35 MB that was planned for 17.4 million steps. It ran once under each release.
+Ranks 384-511 were killed 2 s before the rest.
 
 | | Release 1.3 | Now |
 |---|---|---|
-| Earlier windows | 488 steps, and one of 244 | The same |
-| The last 296 steps | One window of 276, and a gap of 20 | 295 single steps, and a gap of 1 |
-| The trace | 7.8 kB | 112 kB |
-| Who died | Both lists with their regions, and no times | "ranks 384-511 died first, in solve, at 4:58.833; ranks 0-383,512-2047 died later, in halo, at 5:00.881" |
+| Earlier windows | One of 976 steps, or 98 s, and one of 488 | The same |
+| The last 436 steps | One window of 416, and a gap of 20 | 435 single steps, and a gap of 1 |
+| The trace | 3.9 kB | 158 kB |
+| Who died | No times, and no word of an order | "ranks 384-511 died first, in solve, at 3:10.611; ranks 0-383,512-2047 died later, in halo, at 3:12.651" |
+
+Two earlier runs with windows of 488 steps kept their last 295 and 409 steps singly.
 
 To draw on the reserve at any death was rejected. A task farm would then be in debt to its pace for hours after each lost worker. So it takes a run that is over, or a death after which the steps halt.
 
