@@ -44,6 +44,32 @@ The files without tests grew from 3,888 lines to about 4,700. 600 mixed seeds to
 Faults that the product could not yet survive went behind switches, so that the simulation could gate the redesign that
 was to mend them. Thirteen scenarios were written out for the known bugs, and all thirteen failed before any mending.
 
+## What it found in the redesign
+
+Custody is checked at the moment when a host goes, from the bytes on the disks: each of its ranks must have its end in the committed
+log, or be in a synced segment. Checking only the final trace passed 800 seeds with hosts given back, since a leaf nearly always
+outlives the loss. The direct check found three of the faults below.
+
+| Found | Seeds | Cause |
+|---|---|---|
+| Gaps of `clocks_apart` though all calendars agree | 2 in 1,000 rough | A restarted aggregator's stale clock was trusted, and a full ring's late piece got that cause |
+| A rank that hangs has zeros in saved ticks | 1 in 800 rough | Its steps had been merged for lack of room, so its open piece counted as lying before the ticks |
+| Salvage makes 22 days of a run of 13 s | 2 in 1,600 | Rings that never heard the run's clock were placed by calendars that were far apart |
+| A segment "on two stores" has one copy | 2 in 1,000 | A store that had been replaced still answered |
+| An agent exits with its segment nowhere | 3 in 3,200 | A pause or a slow disk carried it past its patience. It now waits for the disk |
+| An end and its tail are only in a leaf | By reading | The agent inferred that an end was saved from the steps that were settled, which fails if steps were given up. Six seeds led us there, but may all have been false alarms: the check then asked the mask of presence, which omits an end at the trace's last step. It now reads the roll |
+| A segment is lost, and the run never ends | 5 in 3,200 | Disks were lost in turn, and a store that is refilled got its logs but not its segments |
+
+With `--give-back`, one seed in 3,200 still never ends. Stores were replaced four times in it, and the cause is not known.
+
+Two rules were taken out of the code in turn (`experiments/simulation-mutants`), with `--give-back` on the first 400 seeds.
+
+| Taken out | Seeds that fail | With |
+|---|---|---|
+| Nothing | 0 | |
+| Sealing | 33 | Rows leave with their host |
+| The mask of presence | 152 | A rank is present after its end, in 133 of them |
+
 ## Wrong guesses
 
 - **That a ring remembers which step was released.** The fake one did, so it forbade reading below that step. A real ring

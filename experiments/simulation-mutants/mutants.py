@@ -10,34 +10,37 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parents[2]
 BATCHES = (100, 900, 5000)
 
-# The file under src/store, a piece of it, and what takes its place.
+# The file under src, a piece of it, and what takes its place.
 MUTANTS = {
-    "fencing": ("replica.cc", "if (ask.epoch() < promise_) return;", ""),
-    "adoption": ("proposer.cc", "!= chosen.records() + 1) continue;", "+ 1 > 0) continue;"),
-    "highest-vote": ("proposer.cc", "vote().epoch() > voter", "vote().epoch() < voter"),
-    "two-votes": ("proposer.cc", "!quorum.two(voted)", "!any_status(voted)"),
-    "two-commits": ("proposer.cc", "quorum.two(holds).has_value()", "any_status(holds)"),
-    "chain-check": ("replica.cc", "state_.vote().mark() == chosen_",
+    "fencing": ("store/replica.cc", "if (ask.epoch() < promise_) return;", ""),
+    "adoption": ("store/proposer.cc", "!= chosen.records() + 1) continue;", "+ 1 > 0) continue;"),
+    "highest-vote": ("store/proposer.cc", "vote().epoch() > voter", "vote().epoch() < voter"),
+    "two-votes": ("store/proposer.cc", "!quorum.two(voted)", "!any_status(voted)"),
+    "two-commits": ("store/proposer.cc", "quorum.two(holds).has_value()", "any_status(holds)"),
+    "chain-check": ("store/replica.cc", "state_.vote().mark() == chosen_",
                     "state_.vote().mark().records() == chosen_.records()"),
-    "write-back": ("log_reader.cc", "leads_to(*candidate_, status.state().committed())", "status.ready()"),
-    "incarnations": ("quorum.cc", "agree(*a, *b) && ", ""),
-    "recovery": ("store.cc", "(replica == nullptr || replica->recovered())", "true"),
-    "both-peers": ("membership.cc", "confirmed(others_[0]) && confirmed", "confirmed(others_[0]) || confirmed"),
-    "merged-promises": ("replica.cc",
+    "write-back": ("store/log_reader.cc", "leads_to(*candidate_, status.state().committed())", "status.ready()"),
+    "incarnations": ("store/quorum.cc", "agree(*a, *b) && ", ""),
+    "recovery": ("store/store.cc", "(replica == nullptr || replica->recovered())", "true"),
+    "both-peers": ("store/membership.cc", "confirmed(others_[0]) && confirmed", "confirmed(others_[0]) || confirmed"),
+    "merged-promises": ("store/replica.cc",
                         "promise_ = std::max(promise_, state.promised());\n  must_match_.at(peer) = state;",
                         "must_match_.at(peer).emplace(state).clear_promised();"),
-    "merged-votes": ("replica.cc", "must_match_.at(peer) = state;",
+    "merged-votes": ("store/replica.cc", "must_match_.at(peer) = state;",
                      "must_match_.at(peer).emplace(state).clear_vote();"),
-    "log-sync": ("run_files.cc", "    disk_.sync(log_);\n    if", "    if"),
-    "folder-sync": ("run_files.cc", "    if (offset == 0) disk_.sync(kRunsFolder);\n  }", "  }"),
-    "state-sync": ("slot_file.cc", "  disk_.sync(path_);", ""),
+    "log-sync": ("store/run_files.cc", "    disk_.sync(log_);\n    if", "    if"),
+    "folder-sync": ("store/run_files.cc", "    if (offset == 0) disk_.sync(kRunsFolder);\n  }", "  }"),
+    "state-sync": ("store/slot_file.cc", "  disk_.sync(path_);", ""),
+    "sealing": ("agent/sealing.cc", "has_unsealed_ = !sources.empty();", "sources.clear();"),
+    "mask": ("query/presence.cc", "ends_[rank] = departure.step;", "ends_[rank] = kNoEnd;"),
 }
 
 
 def try_seeds(program: Path, jobs: str) -> str:
     tried = 0
     for count in BATCHES:
-        result = subprocess.run([program, "--seed", str(tried), "--count", str(count), "--jobs", jobs],
+        result = subprocess.run([program, "--seed", str(tried), "--count", str(count), "--jobs", jobs,
+                                 "--give-back"],
                                 text=True, capture_output=True)
         seeds, failed = map(int, re.findall(r"\d+", result.stdout)[:2])
         tried += seeds
@@ -52,7 +55,7 @@ def main(folder: str, jobs: str = "8", *names: str) -> None:
     subprocess.run(["cmake", "-S", copy, "-B", copy / "build", "-G", "Ninja"], check=True, capture_output=True)
     for name in names or MUTANTS:
         file, rule, replacement = MUTANTS[name]
-        source = copy / "src" / "store" / file
+        source = copy / "src" / file
         original = source.read_text()
         assert rule in original, f"{name} no longer matches {file}"
         source.write_text(original.replace(rule, replacement, 1))

@@ -77,7 +77,9 @@ void Agent::on_stop_request() {
   leaving_.flush_all_steps(newcomers_, streams_);
 }
 
-bool Agent::done() const { return plan_.ended() || leaving_.is_done(sealing_.has_handed_over()); }
+bool Agent::done() const {
+  return plan_.ended() || (leaving_.is_done(sealing_.has_handed_over()) && !sealing_.awaits_disk());
+}
 
 bool Agent::has_running_ranks() const {
   return std::ranges::any_of(streams_, [](const auto& entry) {

@@ -101,6 +101,11 @@ bool Sealing::is_time_to_seal(std::span<Source* const> sources, std::optional<ne
          (all_ended_at_ && io_.now() >= *all_ended_at_ + kSealPatience);
 }
 
+bool Sealing::awaits_disk() const {
+  return keep_on_disk_ &&
+         (has_unsealed_ || !std::ranges::all_of(parcels_, &Parcel::has_tried_disk));
+}
+
 net::Time Sealing::idle_until() const {
   net::Time until =
       has_unsealed_ && all_ended_at_ ? *all_ended_at_ + kSealPatience : net::kNoDeadline;
@@ -189,7 +194,9 @@ void Sealing::write_to_disk(Parcel& parcel) {
       io_, [keep = keep_on_disk_, name = parcel.name, bytes = parcel.bytes] { keep(name, *bytes); },
       [this, name = parcel.name](const std::string& failure) {
         const auto written = std::ranges::find(parcels_, name, &Parcel::name);
-        if (written == parcels_.end() || failure.empty()) return;
+        if (written == parcels_.end()) return;
+        written->has_tried_disk = true;
+        if (failure.empty()) return;
         spdlog::error("segment {} is neither on two stores nor on disk: {}", name, failure);
         written->disk_due_at = io_.now() + kHeartbeat;
       });

@@ -32,6 +32,10 @@ class Sealing {
   // As of the last tend(): whether every ended process is settled, or sealed on two stores.
   bool has_handed_over() const { return !has_unsealed_ && parcels_.empty(); }
 
+  // Whether an exit now would lose rows that the disk may yet take. A pause or a slow disk can
+  // carry an agent past the end of its patience.
+  bool awaits_disk() const;
+
  private:
   // A segment that is not on two stores yet.
   struct Parcel {
@@ -43,6 +47,7 @@ class Sealing {
     net::Time sent_at = net::kAtOnce;
     net::Time due_at{};
     net::Time pause{};
+    bool has_tried_disk = false;
     std::optional<net::Time> disk_due_at{};  // Empty once it is there, or on its way.
   };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "agent/agent.h"
 #include "sim/violation.h"
 
 namespace laggard::sim {
@@ -73,7 +74,7 @@ class Application::Finder : public RingFinder {
     std::vector<std::unique_ptr<Ring>> rings;
     std::erase_if(unfound_, [&](uint32_t rank) {
       const Process& process = application_.processes_[rank];
-      if (process.state == State::kUnstarted) return false;
+      if (!process.has_ring()) return false;
       rings.push_back(std::make_unique<WatchedRing>(application_, process));
       return true;
     });
@@ -145,8 +146,10 @@ void Application::hand_in_row(Process& process) {
     if (is_entered && !process.has_region(region)) process.name_region(region);
     if (is_entered && !process.part.values) ns[region] = draw_value(region);
   }
-  if (random.one_in(2'000))
+  if (random.one_in(2'000)) {
     hosts_[process.host].clock.calendar_ahead += random.between(0h, 2h) - 1h;
+    hosts_[process.host].calendar_was_set = true;
+  }
   process.hand_in(ns);
   const uint64_t released = strides_[process.rank].released;
   deepest_backlog_ = std::max(deepest_backlog_, step + 1 - std::min(step, released));
@@ -208,8 +211,22 @@ void Application::remove_host(uint32_t host) {
   for (const uint32_t rank : hosts_[host].ranks) processes_[rank].vanish();
 }
 
-std::unique_ptr<RingFinder> Application::rings_of(uint32_t host) {
-  return std::make_unique<Finder>(*this, host);
+void Application::kill() {
+  world_.label_log("application");
+  spdlog::info("is killed");
+  for (Process& process : processes_) {
+    if (process.runs() || process.state == State::kHung) process.meet(Fate::kDies);
+    process.vanish();
+  }
+}
+
+std::unique_ptr<net::Node> Application::make_agent(net::Io& io, const net::Cluster& cluster,
+                                                   uint32_t host) {
+  const auto keep_on_disk = [this, host](const std::string& /*name*/, const std::string& segment) {
+    hosts_[host].segments.push_back(segment);
+  };
+  return std::make_unique<tree::Agent>(io, cluster, host_name(host),
+                                       std::make_unique<Finder>(*this, host), keep_on_disk);
 }
 
 bool Application::stopped() const {
@@ -220,7 +237,8 @@ bool Application::stopped() const {
 
 bool Application::has_open_ends() const {
   return std::ranges::any_of(processes_, [&](const Process& process) {
-    return process.state == State::kHung || hosts_[process.host].is_lost();
+    return process.state == State::kHung || process.state == State::kLost ||
+           hosts_[process.host].is_lost();
   });
 }
 

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "net/cluster.h"
 #include "sim/process.h"
 
 namespace laggard::sim {
@@ -17,8 +18,12 @@ struct Host {
   HostClock clock;
   std::vector<uint32_t> ranks;
   Stay stay;
-  std::optional<Time> asked_at;  // To go, if it is given back.
-  std::optional<Time> left_at;   // From then on its rings are gone.
+  std::optional<Time> asked_at;       // To go, if it is given back.
+  std::optional<Time> left_at;        // From then on its rings are gone.
+  std::vector<std::string> segments;  // That its agent wrote to a disk which outlasts the host.
+  bool left_rows_on_disk = false;     // The live run may never get those.
+
+  bool calendar_was_set = false;
 
   bool is_lost() const { return left_at && stay.end == Stay::End::kLost; }
 };
@@ -27,12 +32,16 @@ class Application {
  public:
   Application(World& world, const Scenario& scenario);
 
-  std::unique_ptr<RingFinder> rings_of(uint32_t host);
+  std::unique_ptr<net::Node> make_agent(net::Io& io, const net::Cluster& cluster, uint32_t host);
   const std::deque<Process>& processes() const { return processes_; }
   std::deque<Process>& processes() { return processes_; }
   const std::deque<Host>& hosts() const { return hosts_; }
+  std::deque<Host>& hosts() { return hosts_; }
   // Takes the host's rings away, and any process that still runs there.
   void remove_host(uint32_t host);
+  // Every process dies now, as at a time limit.
+  void kill();
+  bool has_rows_on_disk() const { return std::ranges::any_of(hosts_, &Host::left_rows_on_disk); }
 
   // Whether every process has recorded all that it ever will.
   bool stopped() const;

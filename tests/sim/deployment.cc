@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "agent/agent.h"
 #include "salvage/keeping_aggregator.h"
 #include "sim/clients.h"
+#include "sim/remains.h"
 #include "sim/violation.h"
 #include "tree/aggregator.h"
 
@@ -34,14 +34,10 @@ Deployment::Deployment(World& world, const Scenario& scenario)
                                                               this->scenario.settings);
         }));
   }
-  const auto keep_on_disk = [this](const std::string&, const std::string& segment) {
-    kept_on_disk.push_back(segment);
-  };
   for (uint32_t host = 0; host < scenario.hosts; ++host) {
-    agents.push_back(&world.add(fmt::format("agent{}", host), 100ms, [=, this](Machine& machine) {
-      return std::make_unique<tree::Agent>(machine, cluster, Application::host_name(host),
-                                           application.rings_of(host), keep_on_disk);
-    }));
+    agents.push_back(&world.add(
+        fmt::format("agent{}", host), 100ms,
+        [this, host](Machine& machine) { return application.make_agent(machine, cluster, host); }));
   }
   for (const int number : {0, 1}) {
     for (History* history : {&run_history, &rival_history}) {
@@ -74,7 +70,11 @@ void Deployment::ask_to_stop(uint32_t host, uint64_t asked_life) {
   Machine& agent = *agents[host];
   if (agent.node() && agent.life() != asked_life) {
     asked_life = agent.life();
-    agent.after_exit = [this, host] { remove_host(host); };
+    agent.after_exit = [this, host] {
+      application.hosts()[host].left_rows_on_disk =
+          !require_custody(application, host, run_history, sound_disks());
+      remove_host(host);
+    };
     world.label_log(agent.address());
     spdlog::info("is asked to stop, since its host is given back");
     agent.request_stop();
@@ -82,11 +82,22 @@ void Deployment::ask_to_stop(uint32_t host, uint64_t asked_life) {
   world.after(100ms, [=, this] { ask_to_stop(host, asked_life); });
 }
 
-void Deployment::finish_run() {
+std::string Deployment::salvage() const {
+  return salvage_remains(application, run_history, sound_disks(), scenario.settings);
+}
+
+std::string Deployment::finish_run() {
   const Time began_at = world.now();
   require(world.run_until(began_at + kTimeToFinish + 2 * scenario.length(),
                           [&] { return application.stopped() || run_history.ended(); }),
           "the application still waits for room after healing");
+  const auto is_leaving = [](const Host& host) {
+    return host.stay.end == Stay::End::kGivenBack && !host.left_at;
+  };
+  world.run_until(world.now() + kTimeToFinish, [&] {
+    return run_history.ended() || std::ranges::none_of(application.hosts(), is_leaving);
+  });
+  if (application.has_rows_on_disk()) return salvage();
   if (application.has_open_ends()) {
     world.run_until(began_at + 5s);
     tree::wire::Ask ask;
@@ -95,6 +106,7 @@ void Deployment::finish_run() {
   }
   require(world.run_until(world.now() + kTimeToFinish, [&] { return run_history.ended(); }),
           "the run does not end after healing");
+  return run_history.log();
 }
 
 void Deployment::overhear(const store::Ask& ask) {

@@ -23,8 +23,11 @@ struct Deployment {
   void replace_store(uint32_t index);
   void start_asking(const tree::wire::Ask& ask);
   // Waits for the application and then for the run's end, which it asks for if a user would have
-  // to. Throws Violation if either does not come.
-  void finish_run();
+  // to. Throws Violation if either does not come. Returns the trace, which is salvaged if a host
+  // has left rows that only a disk holds.
+  std::string finish_run();
+  // The trace that salvage would make now.
+  std::string salvage() const;
   store::Store* store(uint32_t index) const;
   Machine* root() const;
   // Whether the store serves, and its disk holds all that it should, undamaged.
@@ -40,8 +43,8 @@ struct Deployment {
 
   std::array<Machine*, store::kStores> stores{};
   std::vector<Machine*> aggregators;
-  std::vector<Machine*> agents;           // By host.
-  std::vector<std::string> kept_on_disk;  // The segments that agents could not give to two stores.
+  std::vector<Machine*> agents;  // By host.
+
   // The one store whose disk has lost something and is not yet whole again.
   std::optional<uint32_t> wounded;
 

@@ -71,6 +71,20 @@ TEST(GivenBackHost, KeepsNoRootFromGivingUpOnALostOne) {
   EXPECT_TRUE(run.trace().ended());
 }
 
+// The deployment checks the rule of custody when the agent exits.
+TEST(GivenBackHost, KeepsItsRowsThoughItsAgentIsPausedOrItsDiskSlowWhileTheStoresAreOut) {
+  for (const bool is_paused : {false, true}) {
+    NamedRun run(0, host_far_ahead());
+    run.world.run_until(4s);
+    for (Machine* store : run.deployment.stores) store->crash(40s);
+    run.world.run_until(7s);
+    Machine& agent = *run.deployment.agents[1];
+    is_paused ? agent.pause(10s) : void(agent.work_takes = 10s);
+    ASSERT_TRUE(run.run_until_gone(1));
+    EXPECT_EQ(run.finish().saved_steps, run.scenario.steps) << is_paused;
+  }
+}
+
 // The checker fails a run of equal steps that has ticks.
 TEST(GivenBackHost, LeavesEqualStepsAloneThoughAnAggregatorFailsAsItGoes) {
   for (Time after = 0ms; after < 2s; after += 250ms) {
@@ -181,6 +195,41 @@ TEST(Death, OfRanksSecondsApartLosesNoTick) {
   run.deployment.aggregators[0]->crash(14s);
   EXPECT_EQ(run.finish().gap_steps, 0);
   EXPECT_GT(Time(run.trace().elapsed_ns()), 15s);
+}
+
+// The budget's pace allows only windows of 98 s or more. One rank dies 2 s before the others.
+TEST(Death, OfAJobWithWideWindowsKeepsItsLastStepsSinglyAndSaysWhoWentFirst) {
+  constexpr uint32_t kFirst = 777;
+  Scenario scenario = plain_scenario(2048, 8);
+  scenario.step_time = 1s;
+  scenario.steps = 600;
+  scenario.ring_rows = 1024;
+  scenario.noisy_waits = scenario.short_of_budget = true;
+  scenario.settings.budget_bytes = 500'000;
+  scenario.settings.expected_steps = 43'200;
+  scenario.adapt = [](Program& program) {
+    for (Part& part : program.parts) {
+      part.first_entered = {};
+      part.starts_at = 0s;
+      part.fate = Fate::kDies;
+    }
+    program.parts[kFirst].steps -= 2;
+  };
+  NamedRun run(0, scenario);
+  run.world.run_until(597s);
+  const uint64_t saved = run.trace().steps();
+  ASSERT_GT(saved, 0);
+  EXPECT_GE(run.trace().windows().back().steps.count, 98);
+  ASSERT_LT(saved, 590);
+  EXPECT_EQ(run.finish().gap_steps, 1);
+
+  const query::Trace trace = run.trace();
+  for (const query::Window& window : trace.windows({saved, trace.steps() - saved}))
+    EXPECT_EQ(window.steps.count, 1) << window.steps.first;
+  const std::vector<Death>& deaths = trace.endings().deaths;
+  ASSERT_EQ(deaths.size(), 2);
+  EXPECT_THAT(deaths[0].ranks, testing::ElementsAre(RankRange{kFirst, 1}));
+  EXPECT_LT(deaths[0].latest_ns.value_or(INT64_MAX), deaths[1].earliest_ns);
 }
 
 // Above 1,024 ranks, agents once sent rows only every 10 s. The checker allows 3 s.

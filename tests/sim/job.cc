@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "agent/agent.h"
 #include "launch/protocol/host_node.h"
 #include "salvage/keeping_aggregator.h"
 #include "sim/clients.h"
@@ -100,8 +99,7 @@ void JobHost::run_roles(const launch::wire::Launch& launch, const std::vector<Du
 std::unique_ptr<net::Node> JobHost::start_role(Machine& machine, const Duty& duty) {
   ++job_.starts[machine.address()];
   if (duty.role == Duty::Role::kAgent) {
-    return std::make_unique<tree::Agent>(machine, cluster_, name,
-                                         job_.application.rings_of(*ring_host));
+    return job_.application.make_agent(machine, cluster_, *ring_host);
   }
   if (duty.role == Duty::Role::kAggregator) {
     return std::make_unique<salvage::KeepingAggregator>(machine, cluster_, duty.index,
@@ -236,11 +234,18 @@ std::optional<launch::wire::Assignment> Job::assignment() const {
   return all;
 }
 
+std::vector<const MemoryDisk*> Job::living_disks() const {
+  std::vector<const MemoryDisk*> living;
+  for (const Machine& machine : world.machines()) {
+    if (machine.disk && !host_of.at(&machine)->destroyed) living.push_back(machine.disk.get());
+  }
+  return living;
+}
+
 std::string Job::longest_log() const {
   std::string longest;
-  for (const auto& [machine, host] : host_of) {
-    if (host->destroyed || !machine->disk) continue;
-    const std::string_view log = machine->disk->durable(history.path());
+  for (const MemoryDisk* disk : living_disks()) {
+    const std::string_view log = disk->durable(history.path());
     if (log.size() > longest.size() && log.starts_with(history.log())) longest = log;
   }
   return longest;

@@ -88,6 +88,7 @@ class Job {
   std::optional<launch::wire::Assignment> assignment() const;
   // Whether each place is on a living host, and each store has all that was saved some time ago.
   bool is_repaired() const;
+  std::vector<const MemoryDisk*> living_disks() const;
   // Of those on the disks of living hosts.
   std::string longest_log() const;
   void publish(const net::Cluster& cluster);

@@ -5,6 +5,7 @@
 #include "launch/protocol/layout.h"
 #include "sim/fault_watch.h"
 #include "sim/job.h"
+#include "sim/remains.h"
 #include "sim/simulation.h"
 #include "sim/violation.h"
 
@@ -53,15 +54,19 @@ class JobTrial {
     Outcome outcome;
     if (job_.abandoned) {
       // The hosts cannot tell a lost host from one that may yet bring its rows.
-      require(outage || ended_amid_faults_ || has_lost_ranks(), "the run was abandoned needlessly");
+      require(
+          outage || ended_amid_faults_ || has_lost_ranks() || job_.application.has_rows_on_disk(),
+          "the run was abandoned needlessly");
       check_kept_rows();
     }
     // A coordinator that is cut off may abandon a run that the hosts have ended.
-    if (!job_.abandoned || job_.assignment()->ended()) {
-      world_.label_log("trace");
-      outcome.counts = check_trace(job_.longest_log(), scenario_, job_.application,
-                                   watch_.faults(world_.now(), /*held_messages=*/true));
-    }
+    world_.label_log("trace");
+    const std::string trace = !job_.abandoned || job_.assignment()->ended()
+                                  ? job_.longest_log()
+                                  : salvage_remains(job_.application, job_.history,
+                                                    job_.living_disks(), scenario_.settings);
+    outcome.counts = check_trace(trace, scenario_, job_.application,
+                                 watch_.faults(world_.now(), /*held_messages=*/true));
     check_that_hosts_leave();
     outcome.digest = world_.digest();
     return outcome;
@@ -112,6 +117,8 @@ class JobTrial {
       note(fmt::format("{} is given back", host.name));
       for (Machine* process : host.processes()) process->request_stop();
       world_.run_until(world_.now() + kKillWait, [&] { return host.has_left(); });
+      job_.application.hosts()[*host.ring_host].left_rows_on_disk =
+          !require_custody(job_.application, *host.ring_host, job_.history, job_.living_disks());
     }
     note(fmt::format("{} is gone", host.name));
     host.destroy();

@@ -22,6 +22,11 @@ bool Evidence::may_be_cut_short() const {
          std::ranges::any_of(application.hosts(), has_ended);
 }
 
+bool Evidence::has_true_times() const {
+  return std::ranges::all_of(
+      processes(), [](const Process& each) { return each.part.starts_at <= kAllStarted; });
+}
+
 bool Evidence::is_overdue(Time recorded_at) const {
   const bool has_deadline =
       !scenario.settings.waits_while_rings_last || scenario.patient || may_be_cut_short();

@@ -10,6 +10,9 @@
 
 namespace laggard::sim {
 
+// Ranks start apart, and hosts' clocks drift.
+inline constexpr Time kTimesAgreeWithin = 400ms;
+
 using ValuesByRank = std::vector<Values>;
 
 // A trace, and all that it is judged by.
@@ -23,6 +26,8 @@ struct Evidence {
   const Host& host_of(const Process& process) const { return application.hosts()[process.host]; }
   // A run ends when all that can be heard have ended, and the rest stay silent past the deadline.
   bool may_be_cut_short() const;
+  // The trace's clock is the age of the oldest rank that still runs, so late ranks can set it back.
+  bool has_true_times() const;
   // Whether the faults lasted until the deadline for a row of that time had passed.
   bool is_overdue(Time recorded_at) const;
   // Whether a lost host may have taken along what the process recorded at that time.

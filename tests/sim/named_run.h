@@ -24,7 +24,6 @@ inline Scenario plain_scenario(uint32_t ranks, uint32_t hosts) {
   scenario.step_time = 200ms;
   scenario.tick = 50ms;
   scenario.piece_bytes = 1'000'000;
-  scenario.with = {true, true, true};
   return scenario;
 }
 
@@ -63,11 +62,11 @@ struct NamedRun {
   }
 
   // Lets the run end, and checks its trace. No fault excuses a gap.
-  TraceCounts finish() {
-    deployment.finish_run();
+  TraceCounts finish() { return check(deployment.finish_run()); }
+
+  TraceCounts check(const std::string& bytes) const {
     world.label_log("trace");
-    return check_trace(deployment.run_history.log(), scenario, deployment.application,
-                       {.ended_at = -kRecoveryTime});
+    return check_trace(bytes, scenario, deployment.application, {.ended_at = -kRecoveryTime});
   }
 
   World world;

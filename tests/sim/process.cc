@@ -165,7 +165,7 @@ void Process::meet(Fate fate) {
 }
 
 void Process::vanish() {
-  if (has_known_end()) return;
+  if (has_known_end() || state == State::kLost) return;
   end_ns = now_ns();
   if (state == State::kUnstarted) {
     start_ns = last_call_ns = end_ns;

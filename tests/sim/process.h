@@ -75,6 +75,7 @@ class Process : public Truth {
   void vanish();
 
   bool runs() const { return state == State::kRunning; }
+  bool has_ring() const { return ring_ != nullptr; }
   bool has_room() const { return recorder_->has_room(); }
   bool has_region(size_t region) const { return std::ranges::count(regions_, region) > 0; }
   // As an agent would find it. The process must have started.

@@ -14,7 +14,7 @@ Part draw_part(const Scenario& scenario, uint32_t rank, Random& random) {
   if (scenario.is_timed()) {
     part.ends_at = scenario.length();
     part.adds = random.one_in(4);
-    part.ends_with_a_call = !random.one_in(2) || !scenario.with.lives;
+    part.ends_with_a_call = random.one_in(2);
   } else {
     part.steps = scenario.steps;
     for (uint64_t& step : part.first_entered)

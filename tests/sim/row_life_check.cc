@@ -63,8 +63,7 @@ class RowLifeCheck final : public LifeCheck {
     const uint64_t steps = process.steps.size();
     if (step < steps) return process.steps[step].dropped ? Cause::RING_FULL : Cause::UNKNOWN;
     if (!process.has_known_end()) return Cause::MISSING;
-    const bool is_cut_short = step == steps || !evidence_.scenario.with.lives;
-    return process.state == State::kDied && is_cut_short ? Cause::PROCESS_DIED : Cause::UNKNOWN;
+    return process.state == State::kDied && step == steps ? Cause::PROCESS_DIED : Cause::UNKNOWN;
   }
 
   // The step's row, or the word that the process has ended before it.

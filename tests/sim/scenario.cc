@@ -166,10 +166,9 @@ Scenario draw_timed(Random& random, const Choices& chosen) {
 // A run of rows with one fault keeps all its ranks, since it times the pause in saving.
 void add_ends(Scenario& s, const Choices& chosen, Random& random) {
   using enum Scenario::Ending;
-  s.with = chosen.with;
   if (s.kind == Scenario::Kind::kOneFault && !s.is_timed()) return;
   if (s.ending != kOneHangs && random.one_in(5)) s.ending = random.pick({kSomeDie, kAllDie});
-  s.gives_back_host = s.hosts > 1 && random.one_in(3) && s.with.segments;
+  s.gives_back_host = s.hosts > 1 && random.one_in(3) && chosen.gives_back;
   s.loses_host = s.hosts > 1 && random.one_in(8) && !s.patient;
 }
 
@@ -183,6 +182,7 @@ Scenario Scenario::draw(Random& random, const Choices& chosen) {
     scenario.settings.waits_while_rings_last = true;
   }
   add_ends(scenario, chosen, random);
+  scenario.is_killed = scenario.kind != Kind::kOneFault && random.one_in(5);
   return scenario;
 }
 
@@ -232,14 +232,14 @@ std::string Scenario::describe() const {
                            phase.until / 1ms);
   }
   return fmt::format(
-      "{}{}, {}{}{}: {} ranks in tiles of {} on {} hosts, {} aggregators, {}steps of {} ms in "
+      "{}{}, {}{}{}{}: {} ranks in tiles of {} on {} hosts, {} aggregators, {}steps of {} ms in "
       "blocks of {}, {}rings of {}, deadline {} s{}, budget {}, faults for {} ms",
       kKinds.at(static_cast<size_t>(kind)), rough ? " and rough" : "",
       kEndings.at(static_cast<size_t>(ending)), gives_back_host ? ", a host is given back" : "",
-      loses_host ? ", a host is lost" : "", ranks, settings.tile_ranks, hosts, aggregators, program,
-      step_time / 1ms, settings.block_steps, patient ? "patient " : "", ring_rows,
-      settings.deadline_seconds, settings.waits_while_rings_last ? " at the end" : "",
-      settings.budget_bytes, storm / 1ms);
+      loses_host ? ", a host is lost" : "", is_killed ? ", the job is killed" : "", ranks,
+      settings.tile_ranks, hosts, aggregators, program, step_time / 1ms, settings.block_steps,
+      patient ? "patient " : "", ring_rows, settings.deadline_seconds,
+      settings.waits_while_rings_last ? " at the end" : "", settings.budget_bytes, storm / 1ms);
 }
 
 }  // namespace laggard::sim

@@ -20,20 +20,16 @@ struct Phase {
   Time until{};
 };
 
-// Faults and checks whose mechanisms the product does not have yet.
-struct Awaited {
-  bool lives = true;      // A known death makes no later gap, and every tail is kept.
-  bool segments = false;  // Hosts are given back amid other faults.
-  bool grid = false;      // A late agent or a leaving host costs no tick.
-};
-
 // What the user of the simulation chooses. The seed draws all the rest.
 struct Choices {
   bool verbose = false;  // Logs every fault, and what the nodes log.
   bool timed = false;
   bool rough = false;        // Implies `timed`.
   bool no_deadline = false;  // Silent hosts are waited for while the rings last.
-  Awaited with{};
+  // Hosts are given back amid the faults. It is off because about one seed in 3,000 then never
+  // ends,
+  // for a cause that is not known yet. See journal/one-simulated-application.md.
+  bool gives_back = false;
 };
 
 struct Scenario {
@@ -49,6 +45,8 @@ struct Scenario {
   Ending ending = Ending::kAllFinish;
   bool gives_back_host = false;  // One whose ranks have ended early. Its rings go with it.
   bool loses_host = false;       // With its ranks and rings, and without a word.
+  bool is_killed =
+      false;  // With all its roles, when the faults would end. Salvage then ends the trace.
   uint32_t ranks = 1;
   uint32_t hosts = 1;
   uint32_t aggregators = 1;
@@ -75,7 +73,6 @@ struct Scenario {
   uint64_t piece_bytes = 0;
   Time storm{};  // How long faults go on.
   Time between_faults{};
-  Awaited with;
 
   // For roles that stay where they were started, and for a whole job.
   static Scenario draw(Random& random, const Choices& chosen);

@@ -1,9 +1,6 @@
 // The life of a segment on the stores, and salvage from any moment of any scenario.
 #include <gmock/gmock.h>
 
-#include "launch/work_folder.h"
-#include "salvage/salvage.h"
-#include "segment/seal.h"
 #include "sim/job.h"
 #include "sim/named_run.h"
 #include "store/segment_shelf.h"
@@ -99,7 +96,7 @@ TEST(Segment, GoesToTheSuccessorsOfReplacedStores) {
   }
   ASSERT_TRUE(run.run_until_gone(1));
   EXPECT_GE(stores_with_segments(run.deployment), 2);
-  EXPECT_TRUE(run.deployment.kept_on_disk.empty());
+  EXPECT_TRUE(run.deployment.application.hosts()[1].segments.empty());
   restart_aggregators(run.deployment);
   EXPECT_EQ(run.finish().saved_steps, run.scenario.steps);
 }
@@ -120,7 +117,7 @@ TEST(Segment, GoesToDiskWhileTheStoresAreOutAndReachesThemFromItsLeaf) {
   run.world.run_until(4s);
   for (Machine* store : run.deployment.stores) store->crash(20s);
   ASSERT_TRUE(run.run_until_gone(1));
-  EXPECT_EQ(run.deployment.kept_on_disk.size(), 1);
+  EXPECT_EQ(run.deployment.application.hosts()[1].segments.size(), 1);
   EXPECT_EQ(stores_with_segments(run.deployment), 0);
   run.world.run_until(35s);
   restart_aggregators(run.deployment);
@@ -190,42 +187,11 @@ TEST(Segment, IsOnDiskBeforeAJobsHostIsTakenBack) {
   EXPECT_TRUE(world.run_until(60s, [&] { return host->has_kept_rows; }));
 }
 
-// All that can be had once the tracer has gone for good.
-struct Remains {
-  explicit Remains(Deployment& deployment) : segments(deployment.kept_on_disk) {
-    for (Machine* store : deployment.stores) {
-      MemoryDisk& disk = *store->disk;
-      const std::string& path = deployment.run_history.path();
-      const std::string own = disk.size(path) > 0 ? disk.read(path, 0, disk.size(path)) : "";
-      const uint64_t committed = store::RunFiles(disk, "tide").load().state.committed().bytes();
-      if (committed > log.size()) log = own.substr(0, committed);
-      for (const std::string& file : disk.list(store::kSegmentsFolder)) {
-        if (file.starts_with("tide"))
-          segments.push_back(disk.read("segments/" + file, 0, SIZE_MAX));
-      }
-    }
-    for (uint32_t host = 0; host < deployment.scenario.hosts; ++host) {
-      if (deployment.application.hosts()[host].left_at) continue;
-      segment::Origin origin;
-      origin.set_host(Application::host_name(host));
-      for (const std::string& flag : launch::flags_of(deployment.scenario.settings))
-        origin.add_settings(flag);
-      segment::Sealer sealer(origin);
-      for (const auto& ring : deployment.application.rings_of(host)->find_new()) sealer.add(*ring);
-      segments.push_back(sealer.seal());
-    }
-  }
-
-  std::string log;
-  std::vector<std::string> segments;
-};
-
 // The aggregators are killed for good at some moment, and the program goes on to its
 // end. The trace must be as true as any other, and the same each time.
 void salvage_seed(uint64_t seed, bool timed, uint64_t& salvaged_steps) {
   World world(seed, NamedRun::logs());
-  const Scenario scenario =
-      Scenario::draw(world.random, {.timed = timed, .with = {.segments = true}});
+  const Scenario scenario = Scenario::draw(world.random, {.timed = timed, .gives_back = true});
   if (scenario.patient || scenario.loses_host) return;
   SCOPED_TRACE(fmt::format("seed {}: {}", seed, scenario.describe()));
   Deployment deployment(world, scenario);
@@ -239,11 +205,9 @@ void salvage_seed(uint64_t seed, bool timed, uint64_t& salvaged_steps) {
                   [&] { return deployment.application.stopped(); });
   world.run_until(world.now() + 10s);
 
-  const Remains remains(deployment);
-  if (store::extend({}, remains.log).ended()) return;
-  const std::string log = salvage::complete_log(remains.log, remains.segments);
-  EXPECT_TRUE(log.starts_with(remains.log));
-  EXPECT_TRUE(log == salvage::complete_log(remains.log, remains.segments));
+  if (deployment.run_history.ended()) return;
+  const std::string log = deployment.salvage();
+  EXPECT_TRUE(log == deployment.salvage());
   try {
     salvaged_steps +=
         check_trace(log, scenario, deployment.application, {.ended_at = world.now()}).saved_steps;
@@ -258,9 +222,8 @@ TEST(Salvage, GivesTheRunItsTrueLengthThoughNoHostHeardItsClockAndCalendarsAreHo
   NamedRun run(0, scenario);
   for (Machine* aggregator : run.deployment.aggregators) aggregator->remove();
   run.world.run_until(20s);
-  const Remains remains(run.deployment);
-  const query::Trace trace(format::open_memory_log(
-      std::make_shared<std::string>(salvage::complete_log(remains.log, remains.segments))));
+  const query::Trace trace(
+      format::open_memory_log(std::make_shared<std::string>(run.deployment.salvage())));
   EXPECT_NEAR(Time(trace.elapsed_ns()) / 1.0s, 13, 1);
 }
 

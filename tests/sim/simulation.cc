@@ -90,9 +90,26 @@ Time endure_faults(Deployment& deployment, Nemesis& nemesis) {
     outage = endure_one_fault(deployment, nemesis);
   }
   world.run_until(scenario.storm);
+  return outage;
+}
+
+// Returns the trace.
+std::string recover(Deployment& deployment, Nemesis& nemesis) {
+  World& world = deployment.world;
+  const Scenario& scenario = deployment.scenario;
+  if (scenario.is_killed) {
+    deployment.application.kill();
+    return deployment.salvage();
+  }
   nemesis.heal();
   for (Machine& machine : world.machines()) machine.work_takes = {};
-  return outage;
+  if (deployment.rivals_active) await_rival(deployment);
+  std::string trace = deployment.finish_run();
+  await_three_copies(deployment);
+  // The checker needs whole lives, even of ranks that the run has ended without.
+  if (scenario.is_timed())
+    world.run_until(2 * scenario.length(), [&] { return deployment.application.stopped(); });
+  return trace;
 }
 
 }  // namespace
@@ -112,18 +129,16 @@ Outcome simulate(uint64_t seed, const Choices& chosen, const Sabotage& sabotage)
   Outcome outcome;
   Nemesis nemesis(deployment);
   outcome.longest_outage = endure_faults(deployment, nemesis);
-  if (deployment.rivals_active) await_rival(deployment);
-  deployment.finish_run();
-  await_three_copies(deployment);
-  // The checker needs whole lives, even of ranks that the run has ended without.
-  if (scenario.is_timed())
-    world.run_until(2 * scenario.length(), [&] { return deployment.application.stopped(); });
+  const std::string trace = recover(deployment, nemesis);
 
   if (sabotage.before_checks) sabotage.before_checks(deployment);
   const bool held_messages = scenario.kind != Scenario::Kind::kOneFault || scenario.rough;
   world.label_log("trace");
-  outcome.counts = check_trace(deployment.run_history.log(), scenario, deployment.application,
-                               watch.faults(scenario.storm, held_messages));
+  // A host whose rows are only on a disk holds the run up to its end.
+  const Time faults_ended_at =
+      deployment.application.has_rows_on_disk() ? world.now() : scenario.storm;
+  outcome.counts = check_trace(trace, scenario, deployment.application,
+                               watch.faults(faults_ended_at, held_messages));
   outcome.digest = world.digest();
   return outcome;
 }

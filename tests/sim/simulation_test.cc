@@ -73,7 +73,9 @@ TEST(Simulation, NoticesAPartialWindow) {
 }
 
 TEST(Simulation, NoticesTimeInAWrongRegion) {
-  const auto change = [](Process& process) { process.calls.front().region = kWaitRegion; };
+  const auto change = [](Process& process) {
+    if (process.calls.size() > 1) process.calls.front().region = kWaitRegion;
+  };
   EXPECT_THAT(first_violation(change_lives(change), {.timed = true}),
               HasSubstr("is no part of the life"));
 }

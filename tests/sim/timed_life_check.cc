@@ -15,8 +15,6 @@ using State = Truth::State;
 
 // Half a tick of rounding on each of two hosts, a tick of drift, and a message's way.
 constexpr Time kTicksAgreeWithin = 50ms;
-// Ranks start apart, and hosts' clocks drift.
-constexpr Time kTimesAgreeWithin = 400ms;
 // Rows are not given up for the sake of a ring that is emptier than this.
 constexpr double kPressedRing = 0.25;
 // Until then a ring's ticks are too short to lie across the run's by much.
@@ -49,12 +47,9 @@ class TimedLifeCheck final : public LifeCheck {
     check_cause(window);
     end_stretch();
     follows_gap_ = has_gap_ = true;
-    has_death_gap_ |= window.gap->cause == Cause::PROCESS_DIED;
   }
 
   void take_saved(const query::Window& window, const query::BlockReader& reader) override {
-    require(!has_death_gap_ || evidence_.scenario.rough || evidence_.scenario.with.lives,
-            "step {} is saved after a death", window.steps.first);
     read_values(window, reader);
     const bool by_clock = reader.block().cut() == query::Cut::kClock;
     (by_clock ? has_ticks_ : has_own_steps_) = true;
@@ -124,12 +119,6 @@ class TimedLifeCheck final : public LifeCheck {
            std::ranges::all_of(processes_, leaves_the_choice);
   }
 
-  // The trace's clock is the age of the oldest rank that still runs.
-  bool has_true_times() const {
-    return std::ranges::all_of(
-        processes_, [](const Process& each) { return each.part.starts_at <= kAllStarted; });
-  }
-
   // With so few ranks, the lists of the slowest hold every value.
   void read_values(const query::Window& window, const query::BlockReader& reader) {
     values_.assign(processes_.size(), {});
@@ -147,7 +136,7 @@ class TimedLifeCheck final : public LifeCheck {
       if (!trace_.presence().has(process.rank, step)) {
         require(process.has_known_end() && values_[process.rank] == Values{},
                 "rank {} is absent from step {}, in which it lived", process.rank, step);
-      } else if (evidence_.scenario.with.lives && !follows_gap_) {
+      } else if (!follows_gap_) {
         // If the run's clock was put forward, a rank's last call may lie ticks after its last work.
         require(!process.has_known_end() || places_[process.rank].ns < process.end_ns ||
                     evidence_.faults.moved_clocks || process.end_ns == process.start_ns,
@@ -193,8 +182,7 @@ class TimedLifeCheck final : public LifeCheck {
     // One that was ahead of the others may have died in the ticks before their steps.
     const bool has_ended = own_step >= process.steps.size() ||
                            (process.state == State::kDied && from_ns >= process.last_call_ns);
-    const bool is_absent = has_ended && process.has_known_end() && place.ns == from_ns &&
-                           evidence_.scenario.with.lives;
+    const bool is_absent = has_ended && process.has_known_end() && place.ns == from_ns;
     require(is_absent ||
                 (own_step < process.steps.size() && place.ns == process.steps[own_step].end_ns &&
                  place.added_ns == added_until(process, place.ns)),
@@ -235,10 +223,10 @@ class TimedLifeCheck final : public LifeCheck {
       const Time spent = stretch->spent[process.rank];
       // Whatever the trace's clock, a rank that lived throughout the run spent all of the time.
       const bool is_known =
-          has_true_times() || (began < start + kTimesAgreeWithin && ended >= end - 100ms);
+          evidence_.has_true_times() || (began < start + kTimesAgreeWithin && ended >= end - 100ms);
       require(!is_known || std::chrono::abs(spent - lived) <= 2 * kTimesAgreeWithin + longest_tick_,
-              "rank {} spent {} ms in the ticks after a gap, which hold {} ms of it", process.rank,
-              lived / 1ms, spent / 1ms);
+              "the ticks after a gap give rank {} {} ms, and it lived for {} ms of them",
+              process.rank, spent / 1ms, lived / 1ms);
     }
   }
 
@@ -252,7 +240,7 @@ class TimedLifeCheck final : public LifeCheck {
     Time longest_tail{};
     for (const Process& process : processes_)
       longest_tail = std::max(longest_tail, Time(tail_of(process).ns));
-    const bool is_whole = trace_.state() == "finished" && has_true_times() &&
+    const bool is_whole = trace_.state() == "finished" && evidence_.has_true_times() &&
                           !trace_.windows().empty() && trace_.windows().back().saved();
     require(elapsed <= ended - began + kTimesAgreeWithin &&
                 (!is_whole || elapsed + longest_tail >= ended - began - kTimesAgreeWithin),
@@ -280,10 +268,8 @@ class TimedLifeCheck final : public LifeCheck {
     }
     require(place.ns <= process.end_ns, "the tail of rank {} is counted twice", process.rank);
     const bool is_finished = process.state == State::kFinished;
-    const int64_t owed_ns = is_finished ? process.end_ns : last_step_end_ns(process);
-    if (evidence_.application.has_open_ends() || (!is_finished && !evidence_.scenario.with.lives) ||
-        (trace_.state() != "finished" && !evidence_.scenario.with.lives))
-      return;
+    const int64_t owed_ns = is_finished ? process.end_ns : process.last_call_ns;
+    if (evidence_.application.has_open_ends()) return;
     require(
         place.ns >= owed_ns && (!is_finished || place.added_ns == added_until(process, owed_ns)),
         "the last {} ns of rank {} are lost", owed_ns - place.ns, process.rank);
@@ -301,13 +287,11 @@ class TimedLifeCheck final : public LifeCheck {
     switch (cause) {
       case Cause::PROCESS_DIED:
         return process.state == State::kDied &&
-               (follows_gap_ || places_[process.rank].ns >= last_step_end_ns(process) ||
-                !evidence_.scenario.with.lives);
+               (follows_gap_ || places_[process.rank].ns >= last_step_end_ns(process));
       case Cause::RING_FULL:
-        return process.fullest >= kPressedRing ||
-               (!evidence_.scenario.with.grid && evidence_.application.has_open_ends());
+        return process.fullest >= kPressedRing;
       case Cause::MISSING:
-        return process.state == State::kHung || evidence_.host_of(process).is_lost();
+        return !process.has_known_end() || evidence_.host_of(process).is_lost();
       case Cause::CLOCKS_APART:
         return evidence_.faults.moved_clocks ||
                (!evidence_.scenario.calendars_agree &&
@@ -324,16 +308,16 @@ class TimedLifeCheck final : public LifeCheck {
       return (gap.more_missing || names(gap, process.rank)) && is_true_of(process, gap.cause);
     });
     // Only a rough run, or one that waits for a rank in vain, has rings that can fill.
-    const bool may_fill = evidence_.scenario.rough || evidence_.application.has_open_ends();
+    const bool may_fill = evidence_.scenario.rough || evidence_.application.has_open_ends() ||
+                          evidence_.application.has_rows_on_disk();
     if (is_true && (gap.cause != Cause::RING_FULL || may_fill)) return;
     require(gap.cause == Cause::MISSING, "step {} is a gap for a false reason: {}",
             window.steps.first, gap.reason());
     const bool rings_filled = std::ranges::any_of(
         processes_, [](const Process& each) { return each.fullest >= kPressedRing; });
-    const bool has_late_ranks = !has_true_times();
-    require(evidence_.scenario.rough &&
-                (rings_filled || evidence_.is_overdue(reached()) ||
-                 (has_late_ranks && evidence_.scenario.settings.deadline_seconds < 900)),
+    const bool has_late_ranks = !evidence_.has_true_times();
+    require(may_fill && (rings_filled || evidence_.is_overdue(reached()) ||
+                         (has_late_ranks && evidence_.scenario.settings.deadline_seconds < 900)),
             "step {} was given up although its rows could have waited", window.steps.first);
   }
 
@@ -346,7 +330,6 @@ class TimedLifeCheck final : public LifeCheck {
   Time longest_tick_{};
   bool follows_gap_ = false;
   bool has_gap_ = false;
-  bool has_death_gap_ = false;
   bool has_ticks_ = false;
   bool has_own_steps_ = false;
 };

@@ -8,6 +8,7 @@
 
 #include "format/file_log.h"
 #include "format/process_facts.h"
+#include "sim/end_check.h"
 #include "sim/value_check.h"
 #include "sim/violation.h"
 
@@ -90,6 +91,7 @@ TraceCounts check_trace(const std::string& bytes, const Scenario& scenario,
   const Evidence evidence{trace, scenario, application, faults};
   check_outline(evidence);
   check_departures(trace);
+  check_ends(evidence);
 
   const auto lives = (scenario.is_timed() ? check_timed_lives : check_lives_in_rows)(evidence);
   std::optional<query::BlockReader> reader;

@@ -1,0 +1,70 @@
+#include "sim/end_check.h"
+
+#include <algorithm>
+#include <set>
+
+#include "sim/violation.h"
+
+namespace laggard::sim {
+namespace {
+
+using State = Truth::State;
+
+std::vector<uint32_t> ranks_in(const std::vector<RankRange>& ranges) {
+  std::vector<uint32_t> ranks;
+  for (const RankRange range : ranges) {
+    for (uint32_t rank = range.first; rank < range.end(); ++rank) ranks.push_back(rank);
+  }
+  return ranks;
+}
+
+void check_departures(const Evidence& evidence) {
+  for (const Departure& departure : evidence.trace.presence().departures()) {
+    for (const uint32_t rank : ranks_in(departure.ranks)) {
+      require(
+          evidence.processes()[rank].state == (departure.died ? State::kDied : State::kFinished),
+          "rank {} is wrongly said to have {}", rank, departure.died ? "died" : "finished");
+    }
+  }
+}
+
+void check_death(const Evidence& evidence, const Death& death, const Process& process) {
+  require(process.state == State::kDied, "rank {} is among the dead", process.rank);
+  const std::string region = process.calls.empty() ? "" : kRegionNames[process.calls.back().region];
+  require(death.region.value_or(region) == region, "rank {} died in '{}', not in '{}'",
+          process.rank, region, death.region.value_or(""));
+  const Faults& faults = evidence.faults;
+  if (!evidence.has_true_times() || faults.moved_clocks || faults.reset_run_clock ||
+      !evidence.scenario.calendars_agree ||
+      std::ranges::any_of(evidence.application.hosts(), &Host::calendar_was_set))
+    return;
+  const Time at = process.clock.time_at(process.end_ns);
+  // Rows that are handed in say only when they end, so such a run starts with its first step's end.
+  const Time slack =
+      kTimesAgreeWithin + (evidence.scenario.is_timed() ? 0s : evidence.scenario.step_time);
+  require(Time(death.earliest_ns) <= at + slack &&
+              Time(death.latest_ns.value_or(INT64_MAX)) >= at - slack,
+          "rank {} died at {} ms, not between {} and {} ms", process.rank, at / 1ms,
+          death.earliest_ns / 1'000'000, death.latest_ns.value_or(0) / 1'000'000);
+}
+
+}  // namespace
+
+void check_ends(const Evidence& evidence) {
+  check_departures(evidence);
+  std::set<uint32_t> dead;
+  for (const Death& death : evidence.trace.endings().deaths) {
+    for (const uint32_t rank : ranks_in(death.ranks)) {
+      require(dead.insert(rank).second, "rank {} dies twice", rank);
+      check_death(evidence, death, evidence.processes()[rank]);
+    }
+  }
+  if (evidence.scenario.short_of_budget || evidence.may_be_cut_short()) return;
+  for (const Process& process : evidence.processes()) {
+    require(process.state != State::kDied || dead.contains(process.rank) ||
+                evidence.host_of(process).is_lost(),
+            "the death of rank {} is not told", process.rank);
+  }
+}
+
+}  // namespace laggard::sim
