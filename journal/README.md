@@ -110,6 +110,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [diagnosis](diagnosis.md): The first search for causes.
 - [fitting-causes](fitting-causes.md): Causes are fitted together.
 - [true-answers](true-answers.md): Parts, couplings, fields, remedies and checked claims.
+- [who-waits-for-whom](who-waits-for-whom.md): Models of the waits, slow transfers, and savings as their bounds.
 - [pricing](pricing.md): The coupling, fixes by their words, and when a saving is a range.
 - [second-generator](second-generator.md): Simulated programs, and an oracle for sentences.
 - [one-gate](one-gate.md): Measuring every claim before it is printed, and which rules buy nothing.

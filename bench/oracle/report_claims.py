@@ -55,7 +55,7 @@ def left_out(read: Reading) -> None:
     read.check("others that are slow", (read.values[:, slow].mean(1) > 1.02 * read.values[:, peers].mean(1)).any())
 
 
-@says(r"(?<!not at all times) throughout", clause=True)
+@says(r"(?<!not at all times) (?:throughout|over the whole run)", clause=True)
 def throughout(read: Reading) -> None:
     if read.finding["ranks"] and read.finding["kind"] != "drift":
         excess = read.excess()[read.truth.saved]
@@ -106,6 +106,7 @@ def steadily(read: Reading) -> None:
                and rises.max() < 0.85 * rises.sum(), f"quarters {parts / 1e6}")
 
 
+@says(r"^Times alone cannot tell a slower machine from more work")
 @says(r"^Slow (?:or overloaded )?host", clause=True)
 def slow_host(read: Reading) -> None:
     ranks, size = read.finding["ranks"], read.program.host_ranks
@@ -172,8 +173,13 @@ def in_turn(read: Reading, region: str) -> None:
                               for phase in read.program.phases))
 
 
+@says(r"^A transfer that takes just as long would look the same")
+def turns_in_doubt(read: Reading) -> None:
+    in_turn(read, read.finding["region"])
+
+
 @says(r"work one after another, each while|^Slow group|^Core taken away|^Stopped|^Uneven threads"
-      r"|^Processes wait for each other inside")
+      r"|^Processes wait for each other inside|^Mark that wait as a region")
 def never(read: Reading) -> None:
     """These programs have no groups, no threads, no scheduler and no waiting inside work."""
     read.check("a cause that cannot be", False)

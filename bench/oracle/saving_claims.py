@@ -42,6 +42,16 @@ def balance(read: Reading, at_most: str, told: str, verdict: str, least: str, mo
         read.check("range of imbalance", number(most) > (1 - ROUNDING) * min(summed, read.uneven, read.waited))
 
 
+@says(r"^Load balance is (at most )?{N}(, which is \w+)?, and imbalance cost at most {D}")
+def balance_without_a_least_cost(read: Reading, at_most: str, told: str, verdict: str, most: str) -> None:
+    balance(read, at_most, told, verdict, "0 ns", most)
+
+
+@says(r"^The trace has ticks of the clock and not|^To narrow the savings, mark the steps")
+def ticks_hide_steps(read: Reading) -> None:
+    read.check("ticks", read.truth.by_ticks)
+
+
 @says(r"^Processes waited for {P} of the run: (.*)")
 def waiting(read: Reading, told: str, places: str) -> None:
     read.near("share of waiting", told, read.waited / read.wall)
@@ -90,6 +100,17 @@ def saving(read: Reading, *words: str) -> None:
     saves(read, read.finding["title"], read.saving.dealt_out if dealt else read.saving.removed, *words[:5])
     if words[6]:
         saves(read, "dealt out", read.saving.dealt_out, *words[5:])
+
+
+@says(r"^Dealing that work out among the others would save next to nothing")
+def dealt_out_saves_nothing(read: Reading) -> None:
+    read.check("saving: dealt out", read.saving.dealt_out < 0.03 * read.wall, f"{read.saving.dealt_out / 1e9:.3g} s")
+
+
+@says(r"^That is once the findings above are fixed")
+def after_others(read: Reading) -> None:
+    """The saving before it is tested in just that way."""
+    read.check("findings above", read.finding is not read.report["findings"][0])
 
 
 @says(r"^Removing work can save more than the imbalance cost")

@@ -8,7 +8,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
 - [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.
-- [hiccup_of_the_others_hides_a_stall](hiccup_of_the_others_hides_a_stall.md): Among few ranks, a long stall can go unlisted if most ranks are held up near its edge.
 - [hung_file_holds_up_the_command](hung_file_holds_up_the_command.md): Outside a batch job, the command waits for as long as a file of the tracer's hangs.
 - [hung_wrapper_for_other_hosts](hung_wrapper_for_other_hosts.md): A wrapper that hangs on `--version` holds back a command with other hosts for 30 s.
 - [two_disks_lost](two_disks_lost.md): Saved windows vanish when a second disk is lost before the first has recovered.
@@ -25,18 +24,15 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
 - [losing_a_tenth_of_10000_hosts](losing_a_tenth_of_10000_hosts.md): Losing a tenth of 10,000 hosts does not finish in the simulation.
-- [own_lost_core_hides_a_spell](own_lost_core_hides_a_spell.md): A rank's spell of overload is missed if it loses its core at about that time.
 - [own_sanitizer_defaults_abort_program](own_sanitizer_defaults_abort_program.md): A sanitized program with its own default options aborts if its script replaces `ASAN_OPTIONS`.
 - [own_stores_share_one_disk](own_stores_share_one_disk.md): A job's own stores and its trace file are only as safe as one file system.
 - [programs_with_their_own_books](programs_with_their_own_books.md): Some seeded programs' traces still differ from their own books.
-- [quick_team_is_called_overloaded](quick_team_is_called_overloaded.md): In ticks, a team that never waits and finishes first is called overloaded.
 - [rings_fill_while_links_reopen](rings_fill_while_links_reopen.md): An outage that ends a second before the rings are full can still overflow them.
 - [run_stays_open_after_its_last_hosts](run_stays_open_after_its_last_hosts.md): A run that was started by hand stays open once its last hosts are lost.
 - [same_nameless_launches_on_hosts_are_refused](same_nameless_launches_on_hosts_are_refused.md): Two nameless launches of one command that overlap on several hosts are refused.
 - [script_cannot_signal_its_own_group](script_cannot_signal_its_own_group.md): Under `run`, a script's `kill -- -$$` finds no group.
 - [second_hang_waits_in_a_tight_budget](second_hang_waits_in_a_tight_budget.md): In a tight budget, a hang can be saved later than after 6 s.
 - [signal_for_run_alone_is_late_or_lost](signal_for_run_alone_is_late_or_lost.md): A signal for `run` alone comes 0.1 s late, and SIGKILL or SIGSTOP not at all.
-- [throughout_with_short_holes_in_ticks](throughout_with_short_holes_in_ticks.md): In ticks, a rank is slow "throughout" despite lulls of under half a second.
 - [tracer_uses_up_the_process_limit](tracer_uses_up_the_process_limit.md): The tracer's processes count towards the user's `ulimit -u`.
 - [turns_with_no_queue_go_unnamed](turns_with_no_queue_go_unnamed.md): Turns in every step get no finding if no wait shows their queue.
 - [unmodified_lammps_loses_over_1_percent](unmodified_lammps_loses_over_1_percent.md): An unmodified LAMMPS loses a little over 1%.
@@ -458,8 +454,10 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 ## The answer: `report`, `stragglers` and `diff`
 
+- [all_clear_for_what_was_not_seen](all_clear_for_what_was_not_seen.md): A trace that cannot show a loss gets an all-clear.
 - [analysis_crash_ends_its_host](analysis_crash_ends_its_host.md): A crash of the analysis ended the viewer, or the Python program that asked for it.
 - [async_checkpoint](async_checkpoint.md): An uneven checkpoint that cost 5.3% had "no pattern".
+- [bad_link_beside_other_causes](bad_link_beside_other_causes.md): A bad link is not named beside other causes, and over budget takes in their victims.
 - [barrier_is_taken_for_the_gpus_wait](barrier_is_taken_for_the_gpus_wait.md): With a GPU's times added, the barrier was left out instead of the GPU's wait.
 - [break_even_counts_gap](break_even_counts_gap.md): A gap lowered what one rebalance may cost.
 - [change_at_halfway_is_missed](change_at_halfway_is_missed.md): An overload that began exactly halfway was missed or misdated.
@@ -470,6 +468,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [checkpoints_in_ticks_fall_apart](checkpoints_in_ticks_fall_apart.md): In ticks, one rank's regular checkpoint was five or six findings.
 - [commented_out_region_is_counted](commented_out_region_is_counted.md): A region whose rows are all commented out is counted in silence.
 - [coupled_regions_balance](coupled_regions_balance.md): In a coupled run, `diff` and the report's JSON compared a region's ranks with those that never enter it.
+- [data_stalls_waited_for_in_step_time](data_stalls_waited_for_in_step_time.md): Rare long stalls get an all-clear if the others wait inside their work.
 - [day_and_night_priced_at_nothing](day_and_night_priced_at_nothing.md): Of two sets that are heavy in turn, fixing one saved next to nothing.
 - [diff_averages_a_first_gap](diff_averages_a_first_gap.md): `diff` prices a first gap at the average, though the clock knows its length.
 - [diff_by_time_is_always_same](diff_by_time_is_always_same.md): `diff` gave verdicts on totals that were only the length of what was read.
@@ -485,14 +484,14 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [drift_blamed_twice](drift_blamed_twice.md): Drifting ranks were named again as "the heaviest of the rest".
 - [early_finisher_freezes_groups](early_finisher_freezes_groups.md): One rank's finish freezes the groups, and stops their copies.
 - [early_finisher_is_the_worst_straggler](early_finisher_is_the_worst_straggler.md): A rank that finishes early is listed as the worst straggler.
-- [even_load_is_told_as_growing](even_load_is_told_as_growing.md): A rank that was evenly slow was told as imbalance that grows and falls back.
 - [early_teams_are_outside_any_region](early_teams_are_outside_any_region.md): Teams that were done earlier than the slowest were "outside any region".
+- [even_load_is_told_as_growing](even_load_is_told_as_growing.md): A rank that was evenly slow was told as imbalance that grows and falls back.
 - [export_of_many_regions_does_not_replay](export_of_many_regions_does_not_replay.md): The CSV export of a trace with over 256 regions does not replay.
 - [exported_csv_with_na_replays_as_zeros](exported_csv_with_na_replays_as_zeros.md): An export whose empty cells became NA replays as all zeros.
 - [false_all_clear_on_stalls](false_all_clear_on_stalls.md): Where the budget ended the search for stalls, `stragglers` and the viewer said that there were none.
 - [few_ranks_at_a_lock_get_an_all_clear](few_ranks_at_a_lock_get_an_all_clear.md): Few ranks that write under a lock in every step got no finding.
-- [finish_leaves_half_heavy](finish_leaves_half_heavy.md): Light ranks were named in an overload because they completed a pattern.
 - [final_output_counts_as_work_of_all](final_output_counts_as_work_of_all.md): One rank's output after the others had finished was booked as the work of all.
+- [finish_leaves_half_heavy](finish_leaves_half_heavy.md): Light ranks were named in an overload because they completed a pattern.
 - [finish_makes_stalls_of_the_rest_in_ticks](finish_makes_stalls_of_the_rest_in_ticks.md): In ticks, steady ranks were listed as stalled once another had finished.
 - [finished_group_has_a_slowdown](finished_group_has_a_slowdown.md): `report --group` called the life of a group that ends early a slowdown.
 - [finished_group_makes_the_other_slow](finished_group_makes_the_other_slow.md): After one group had finished, the other was a "slow group".
@@ -509,14 +508,15 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [growing_group_figure_of_its_end](growing_group_figure_of_its_end.md): A group that slows steadily was given the figure of its end for the whole span.
 - [halves_that_swap_have_no_pattern](halves_that_swap_have_no_pattern.md): Two halves that are heavy in turn lost 30% of the run to "no pattern".
 - [heavy_ranks_finish_invents_an_overload](heavy_ranks_finish_invents_an_overload.md): When heavy ranks finished, all others were called overloaded from then on.
+- [hiccup_of_the_others_hides_a_stall](hiccup_of_the_others_hides_a_stall.md): Among few ranks, a long stall can go unlisted if most ranks are held up near its edge.
 - [identical_ranks_blamed](identical_ranks_blamed.md): Sixteen ranks with identical times had ten "overloaded" ones.
 - [idle_rank_counted_twice](idle_rank_counted_twice.md): With an idle rank, the same waiting was both a finding and "a further" loss.
 - [imbalance_may_cost_nothing_beside_a_sure_saving](imbalance_may_cost_nothing_beside_a_sure_saving.md): The imbalance might have cost nothing, above a finding that surely saved 12%.
 - [joint_lag_vanishes_from_its_regions](joint_lag_vanishes_from_its_regions.md): `stragglers --regions` misses a stall that is part of a lag in several regions.
-- [lasting_differences_at_scale](lasting_differences_at_scale.md): At 32,768 ranks, lasting differences of 6% were "no pattern".
-- [saving_passes_cost](saving_passes_cost.md): Dealing work out was said to save more than the imbalance cost.
 - [land_tiles](land_tiles.md): An ocean with land lost 34% to imbalance that never changes, and got "No process or host stands out".
 - [larger_periodic_output_called_stragglers](larger_periodic_output_called_stragglers.md): Regular checkpoints were listed as stalls beside smaller output.
+- [last_stage_is_worth_its_whole_head](last_stage_is_worth_its_whole_head.md): A balanced pipeline's last stage is worth all the time of its extra region.
+- [lasting_differences_at_scale](lasting_differences_at_scale.md): At 32,768 ranks, lasting differences of 6% were "no pattern".
 - [late_output_dated_from_step_0](late_output_dated_from_step_0.md): Periodic work that begins late or stops early was told as lasting the whole run.
 - [late_spell](late_spell.md): Two causes at one time were joined into one false claim.
 - [long_regrids_hide_the_growth_in_ticks](long_regrids_hide_the_growth_in_ticks.md): In ticks, growth until a long regrid was only uneven steps.
@@ -525,12 +525,16 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [long_stalls_in_ticks_name_no_rank](long_stalls_in_ticks_name_no_rank.md): In ticks, two long stalls of one rank were uneven steps of all.
 - [lost_block_misdates_a_finish](lost_block_misdates_a_finish.md): A finish in a damaged block is dated at the block's end.
 - [lost_cores_hide_a_spell](lost_cores_hide_a_spell.md): On a busy host, a rank's spell of fourfold work got no finding.
+- [more_cells_called_slow_host](more_cells_called_slow_host.md): A host whose ranks have more cells is called a slow host.
 - [one_of_two_ranks_is_slow_in_the_wrong_region](one_of_two_ranks_is_slow_in_the_wrong_region.md): Of two ranks, the slow one was blamed in the wrong region, or not at all.
 - [one_stop_hides_untimed_work](one_stop_hides_untimed_work.md): Any stop or lost core hid untimed work.
 - [outage_is_told_as_damage](outage_is_told_as_damage.md): Stores that fell silent during an analysis were told as damage.
 - [output_in_three_regions_called_stragglers](output_in_three_regions_called_stragglers.md): Regular output that runs through three regions fills the list of stragglers.
+- [own_lost_core_hides_a_spell](own_lost_core_hides_a_spell.md): A rank's spell of overload is missed if it loses its core at about that time.
 - [own_stop_hides_untimed_work](own_stop_hides_untimed_work.md): A rank's stop inside a region hid its own untimed work.
+- [parallel_pack_called_taking_turns](parallel_pack_called_taking_turns.md): A routine that all ranks run at once is said to run one after another.
 - [pipeline_in_ticks_is_slow_communication](pipeline_in_ticks_is_slow_communication.md): In ticks, a sweep from rank to rank was slow communication, or no finding.
+- [quick_team_is_called_overloaded](quick_team_is_called_overloaded.md): In ticks, a team that never waits and finishes first is called overloaded.
 - [rebalancing_interval_goes_by_the_last_tick](rebalancing_interval_goes_by_the_last_tick.md): In ticks, the advised interval of rebalancing was a random part of the one that was priced.
 - [region_every_few_steps_is_a_stall](region_every_few_steps_is_a_stall.md): In widened windows, a region that runs every few steps was listed as a stall.
 - [region_table_wrong_after_a_group_ends](region_table_wrong_after_a_group_ends.md): After a group had finished, the table of regions gave no imbalance to one that lost 15 s.
@@ -538,12 +542,15 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [report_crashes_on_empty_steps](report_crashes_on_empty_steps.md): `report` died of SIGSEGV if half of the steps recorded no time.
 - [report_crashes_on_two_components](report_crashes_on_two_components.md): `report` died of SIGSEGV on some runs whose halves have regions of their own.
 - [report_samples_miss_who_is_slow](report_samples_miss_who_is_slow.md): At 32,768 ranks the report misstated who was slow, and for how long.
+- [saving_hides_what_it_needs](saving_hides_what_it_needs.md): A saving does not say that it needs other fixes first.
 - [saving_over_the_run](saving_over_the_run.md): Where the recorded times exceed the clock's, the report saved several times the run.
+- [saving_passes_cost](saving_passes_cost.md): Dealing work out was said to save more than the imbalance cost.
 - [second_phase_in_ticks_saves_nothing](second_phase_in_ticks_saves_nothing.md): In ticks, a rank that cost a fifth of the run would save at most 1%.
 - [short_tick_inflates_an_averaged_share](short_tick_inflates_an_averaged_share.md): In averaged ticks, a share of the time could be far too high.
 - [slow_checkpoint_hidden_as_periodic](slow_checkpoint_hidden_as_periodic.md): A stall of 3 s was left out as output, because it hit an output step.
 - [slow_group_met_seldom_is_mispriced](slow_group_met_seldom_is_mispriced.md): A slow group that the others meet only now and then, or its heavy ranks, were priced wrongly.
 - [slow_link_among_three_is_turns](slow_link_among_three_is_turns.md): Among three ranks, one's slow messages were turns.
+- [slow_step_lists_single_stalls](slow_step_lists_single_stalls.md): `stragglers` lists a step that is slow on all ranks as stalls of single ranks.
 - [slow_writer_of_a_second_group_vanishes](slow_writer_of_a_second_group_vanishes.md): A checkpoint's slow writer was named only in the first group.
 - [slow_writer_vanishes_in_a_slowdown](slow_writer_vanishes_in_a_slowdown.md): A rank that was far slower in a checkpoint of all was in no finding.
 - [slowdown_of_all_that_were_quicker](slowdown_of_all_that_were_quicker.md): "All processes took longer" was said of steps in which a quarter were quicker.
@@ -566,6 +573,8 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [swinging_load_underpriced](swinging_load_underpriced.md): A load that moves quickly was priced at a quarter of its cost.
 - [three_random_stalls_make_a_period](three_random_stalls_make_a_period.md): Three random stalls at even distances became periodic work.
 - [throughout_with_holes_in_ticks](throughout_with_holes_in_ticks.md): In ticks, a rank that was slow half of the time was slow "throughout".
+- [throughout_with_short_holes_in_ticks](throughout_with_short_holes_in_ticks.md): In ticks, a rank is slow "throughout" despite lulls of under half a second.
+- [totals_said_to_change_within_steps](totals_said_to_change_within_steps.md): The imbalance in a trace of one step is said to change within a few steps.
 - [turns_of_a_few_writers_counted_twice](turns_of_a_few_writers_counted_twice.md): Output in turn was also a slowdown in the barrier.
 - [uneven_checkpoint_is_called_noise](uneven_checkpoint_is_called_noise.md): A checkpoint whose size grows with the rank was told as noise.
 - [untimed_invented](untimed_invented.md): At the fifth rung, the report invented time outside any region.

@@ -6,9 +6,11 @@
 The values were right, and `report` named the rank.
 
 **Cause** A rank is measured against what all do in a step. With four ranks, a delay of two or three moves that, so the stall seems to
-have a dip or a slope there. Which rule then turns it away was not traced.
+have a dip or a slope there.
 
-**Still open** [Allowing an edge inside a step](stall_that_begins_inside_a_step_unlisted.md) mended five other runs, but not these.
+**Fix** What all ranks share was summed from step to step. A hiccup of three ranks in four counted as shared, and its end did not, because the stall began just then.
+Every later step was off by that much. Among fewer than eight ranks, what they share is now how far all of them lie from their own usual levels.
+Of 120 drawn runs with up to six hiccups near the stall, 12 missed it before, and 2 do now.
 
-**Test** `tests/bugs/report/hiccup_of_the_others_hides_a_stall.py`, which is expected to fail. The test on the real clock
+**Test** `tests/bugs/report/hiccup_of_the_others_hides_a_stall.py`. The test on the real clock
 is excused only if its exact values show such a delay near the stall.

@@ -6,7 +6,9 @@
 
 **Cause** That team fills each tick just as the slow rank does. Until it finishes, the values are those of five slow ranks under a barrier.
 
-**Still open** Ranks were left out of a finding if the rest waited as much after their end. That cleared the team among 8 ranks but not among 16, and took the slow rank's saving
-further from the truth, so it was undone. The replay would have to leave such a team out of the pace and of the peers.
+**Fix** In ticks, a set that finishes before its peers is overloaded only if it has more work in all. The values that stood in for finished ranks had hidden that
+it has not. Savings are now played without absent ranks, and a slow rank is levelled to the peers that stay as long as it does. The slow rank's range is 11% to 36%.
 
-**Test** `tests/bugs/report/quick_team_is_called_overloaded.py`, which is expected to fail.
+Before that, ranks were left out of a finding if the rest waited as much after their end. That cleared the team among 8 ranks but not among 16, and was undone.
+
+**Test** `tests/bugs/report/quick_team_is_called_overloaded.py`.

@@ -6,7 +6,7 @@
 
 **Cause** A lull counts only from half a second on.
 
-**Still open** The trace does not show where a step ends. A short lull with a dozen waits is just as well the solver within one step, in which case the word is true.
-No fix was built.
+**Fix** The trace does not show where a step ends, so a short lull with a dozen waits is just as well the solver within one step. Ticks therefore never get the word,
+but "on average over the whole run". The share of the ticks in which the rank was ahead is not told, since ticks that are shorter than a step make it low for any rank.
 
-**Test** `tests/bugs/report/throughout_with_short_holes_in_ticks.py`, which is expected to fail.
+**Test** `tests/bugs/report/throughout_with_short_holes_in_ticks.py`.

@@ -153,6 +153,7 @@ void ExcursionFinder::examine(uint32_t region, std::span<const Level> levels) {
     add(region, levels, series, *stretch);
   }
   add_lone_spikes(region, levels, first_found);
+  drop_those_of_slow_steps(levels, first_found);
 }
 
 // Most outliers are small delays, which this turns away before their series is gathered.

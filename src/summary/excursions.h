@@ -109,6 +109,8 @@ class ExcursionFinder {
                                 size_t outside_plane) const;
   void add_lone_spikes(uint32_t region, std::span<const Level> levels, size_t first_found);
   std::optional<int> spike_height(std::span<const Level> levels, size_t rank, size_t plane) const;
+  bool is_slow_on_all(std::span<const Level> levels, uint32_t plane) const;
+  void drop_those_of_slow_steps(std::span<const Level> levels, size_t first_found);
   void join_regions(std::vector<Excursion>& own) const;
   bool matters(const Excursion& excursion) const;
   using Side = boost::container::small_vector<Level, kSidePlanes>;

@@ -100,7 +100,8 @@ TraceBuilder::TraceBuilder(Tiling tiling, uint32_t ranks_per_host, RunOptions op
   append(manifest);
 }
 
-TraceBuilder& TraceBuilder::set_groups(const std::vector<Group>& groups, uint32_t threads) {
+TraceBuilder& TraceBuilder::set_groups(const std::vector<Group>& groups, uint32_t threads,
+                                       uint32_t cores) {
   format::Profiles profiles;
   std::map<uint32_t, std::pair<uint32_t, uint32_t>> runs;
   for (const Group& group : groups) {
@@ -110,6 +111,7 @@ TraceBuilder& TraceBuilder::set_groups(const std::vector<Group>& groups, uint32_
     format::Profiles::Profile& profile = *profiles.add_profiles();
     profile.set_group(group.name);
     profile.set_threads(threads);
+    if (cores > 0) profile.set_cores(cores);
   }
   for (const auto& [first, run] : runs) {
     profiles.add_places(run.first);

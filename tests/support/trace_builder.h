@@ -47,7 +47,8 @@ class TraceBuilder {
   explicit TraceBuilder(Tiling tiling, uint32_t ranks_per_host = 32, RunOptions options = {});
 
   // These two are stored with the next block. The groups must cover all ranks.
-  TraceBuilder& set_groups(const std::vector<Group>& groups, uint32_t threads = 1);
+  TraceBuilder& set_groups(const std::vector<Group>& groups, uint32_t threads = 1,
+                           uint32_t cores = 0);
   TraceBuilder& depart(const Departure& departure, const Endings& endings = {});
 
   // `steps` has a plane for each step, all ranks, and `regions`. It is cut into blocks of 64, or

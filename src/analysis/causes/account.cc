@@ -12,14 +12,15 @@ constexpr std::array kFigures = {
     &Account::work_ns,          &Account::imbalance_ns, &Account::turns_ns,
     &Account::communication_ns, &Account::held_ns,      &Account::untimed_ns,
     &Account::finished_ns,      &Account::doubtful_ns,  &Account::unlisted_ns,
-    &Account::harmless_ns,      &Account::hidden_ns};
+    &Account::harmless_ns,      &Account::hidden_ns,    &Account::hung_ns,
+    &Account::uneven_ns};
 
 // By how much the rank that recorded least of a step was longer outside any region than the mean.
 double untimed_lead_ns(const Replay& replay, size_t plane) {
   if (!replay.has_untimed_code()) return 0;
   const std::vector<size_t> columns = mapped(indexes(replay.sample.columns()), std::identity());
   const std::vector<float> sums =
-      replay.sample.totals(plane, columns, flattened(mapped(replay.groups, &Peers::ranks)));
+      replay.recorded.totals(plane, columns, flattened(mapped(replay.groups, &Peers::ranks)));
   return mean(sums) - std::ranges::min(sums);
 }
 
@@ -46,7 +47,7 @@ double least_turns_ns(const Replay& replay, size_t plane) {
   const std::vector<uint32_t> ranks = all_but({}, replay.sample.ranks());
   const Moment& moment = replay.moment(plane);
   const double waited_ns = (moment.recorded_ns - moment.work.max_ns) / moment.steps.count;
-  double most_transfer_ns = least_slack_ns(replay.sample, plane, replay.groups, replay.phases);
+  double most_transfer_ns = least_slack_ns(replay.recorded, plane, replay.groups, replay.phases);
   for (const size_t column : replay.phases.pace_columns())
     most_transfer_ns +=
         is_wait(replay.trace, column) ? largest(replay.sample.line(plane, column)) : 0;
@@ -106,20 +107,18 @@ Account take_account(const Replay& replay) {
   account.imbalance_ns -= overlap_ns;
   account.communication_ns += overlap_ns;
   account.doubtful_ns += overlap_ns;
-  Saving all = replay.saving_of_all();
-  if (replay.series.in_ticks() || replay.is_summed()) all = replay.rough(all);
-  all.least_ns = std::clamp(replay.play_ns() - replay.floor_ns(), 0.0, all.least_ns);
-  // A slow transfer that sets the pace hides any imbalance beneath it.
-  const bool hidden = replay.waits_set_pace();
-  if (hidden || 4 * all.least_ns < 3 * all.ns)
-    account.harmless_ns = account.imbalance_ns * (hidden ? 1 : 1 - all.least_ns / all.ns);
+  const Saving all = replay.saving_of_all();
+  account.uneven_ns = std::min(all.ns, replay.waited_ns());
+  // Only what even work is sure to save was a cost for certain.
+  if (all.least_ns < kNotablyLess * account.imbalance_ns)
+    account.harmless_ns = account.imbalance_ns - all.least_ns;
   const auto turns_ns = [&](size_t plane) { return least_turns_ns(replay, plane); };
   account.turns_ns = std::clamp(replay.has_barriers() ? replay.over_run(turns_ns) : beyond_ns, 0.0,
                                 account.doubtful_ns);
   account.communication_ns -= account.turns_ns;
   account.doubtful_ns -= account.turns_ns;
   // Teams that never wait for the slowest are done earlier, and the clock goes on without them.
-  if (replay.pull() == 0 && !replay.series.in_ticks()) {
+  if (replay.may_end_apart() && !replay.series.in_ticks()) {
     const double ahead_ns = std::clamp(beyond_ns - account.turns_ns - account.communication_ns, 0.0,
                                        account.untimed_ns);
     account.untimed_ns -= ahead_ns;

@@ -6,13 +6,14 @@
 
 namespace laggard::analysis {
 
-// The seven times add up to the wall time.
+// The eight times add up to the wall time.
 struct Account {
   double work_ns = 0;
   double imbalance_ns = 0;      // Waiting for the processes with the most work.
   double turns_ns = 0;          // Waiting because processes take turns, or their phases cancel.
   double communication_ns = 0;  // The rest of the waiting.
   double held_ns = 0;           // Waiting for a process that could not run.
+  double hung_ns = 0;           // Waiting while the whole run stood still.
   double untimed_ns = 0;        // In no region.
   double finished_ns = 0;       // After a process's own end.
   // So much of the communication may be turns that the trace cannot see.
@@ -23,6 +24,9 @@ struct Account {
   double harmless_ns = 0;
   // So much of the work is waiting for heavier processes.
   double hidden_ns = 0;
+  // What even work would save. Teams that run ahead may do their waiting in a later part of the
+  // run.
+  double uneven_ns = 0;
 
   Account& operator+=(const Account& other);
   Account& operator*=(double factor);

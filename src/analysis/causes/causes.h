@@ -53,7 +53,7 @@ bool find_turns_of_groups(const Replay& replay, std::vector<Cause>& causes);
 void take_slow_group(Replay& replay, std::vector<Cause>& causes);
 
 // Joins those that a reader would take for one, such as two fits of the same ranks.
-void join_causes(const Series& series, std::vector<Cause>& causes);
+void join_causes(const Replay& replay, std::vector<Cause>& causes);
 
 // Several wide sets that last in one region are the grades of one load, and several spells of
 // neighbouring ranks are load that spreads or moves. Sets that lead while a delay passes are its
@@ -80,8 +80,8 @@ void drop_slight_causes(Replay& replay, std::vector<Cause>& causes);
 void take_as_told(Replay& replay, Cause& cause);
 
 // Gives each its saving, and puts them in the order in which to fix them. All must have been put
-// back, and the replay is then spent. Returns the imbalance that is in none of them.
-Leftover price(Replay& replay, std::vector<Cause>& causes);
+// back. Returns the imbalance that is in none of them.
+Leftover price(const Replay& all, std::vector<Cause>& causes);
 
 // In ticks, ranks that run ahead or stall for long look like load that moves without a direction.
 bool may_be_rhythm(const Replay& replay, const Finding& finding);

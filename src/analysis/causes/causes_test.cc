@@ -101,7 +101,7 @@ TEST(Causes, WaitingHiddenInWorkDoesNotHideTheSlowRank) {
                           .trace());
   ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kOverloaded));
   EXPECT_THAT(answer.report.findings[0].ranks, ElementsAre(11));
-  EXPECT_THAT(notes(answer.report), ::testing::Contains(HasSubstr("inside backward")));
+  EXPECT_THAT(caveats(answer.report), ::testing::Contains(HasSubstr("inside backward")));
 }
 
 TEST(Causes, ASlowdownOfAllRanksAndASlowFirstStepAreFound) {
@@ -195,8 +195,8 @@ TEST(Causes, ARankThatFinishedMakesNoOtherOverloaded) {
   const Answer answer(program.trace(program.builder().depart({{{0, 2}}, 40})));
   EXPECT_THAT(answer.kinds(), ElementsAre(Kind::kRunsOn));
   EXPECT_GT(answer.report.series.work.balance(), 0.95);
-  EXPECT_THAT(notes(answer.report), ElementsAre(HasSubstr("finished after step 39"),
-                                                HasSubstr("communication was not seen")));
+  EXPECT_THAT(notes(answer.report), ElementsAre(HasSubstr("finished after step 39")));
+  EXPECT_THAT(caveats(answer.report), ElementsAre(HasSubstr("communication was not seen")));
   EXPECT_THAT(headline(answer.report), Not(HasSubstr("good")));
 }
 
@@ -289,7 +289,7 @@ TEST(Causes, AStopInsideAWaitIsNoTurnAndLeavesAnOverloadWhole) {
   const Answer answer(
       program.trace(program.builder({}), {.tick_ns = 10'000'000, .interference = stop}));
   ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kStopped, Kind::kOverloaded));
-  EXPECT_THAT(answer.text(1), HasSubstr("throughout"));
+  EXPECT_THAT(answer.text(1), HasSubstr("over the whole run"));
   EXPECT_NEAR(answer.report.findings[1].lost_ns, 0.7e9, 0.07e9);
   EXPECT_NEAR(answer.report.account.held_ns, 1.85e9, 0.1e9);
   EXPECT_THAT(headline(answer.report), Not(HasSubstr("turns")));

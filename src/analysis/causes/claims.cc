@@ -74,14 +74,14 @@ Readings read(const Replay& replay, const Claim& claim, std::span<const size_t> 
               Readings readings) {
   for_each_plane(readings.size(), [&](size_t i) {
     Reading& of = readings[i];
-    // What stands in for finished ranks is no evidence, while there is any other.
+    // Absent ranks are no evidence, while there is any other.
     const auto witnesses = [&](const std::vector<uint32_t>& ranks) {
-      auto running = replay.ends.running(replay.moment(of.plane).steps.first, ranks);
+      auto running = present(replay.trace, replay.moment(of.plane).steps.first, ranks);
       return running.empty() ? ranks : running;
     };
     const std::vector<uint32_t> peers = witnesses(claim.peers);
-    of.ns = mean(replay.sample.totals(of.plane, columns, witnesses(claim.ranks)));
-    of.peers_ns = mean(replay.sample.totals(of.plane, columns, peers));
+    of.ns = mean(replay.seen().totals(of.plane, columns, witnesses(claim.ranks)));
+    of.peers_ns = mean(replay.seen().totals(of.plane, columns, peers));
     if (replay.blurred_reach() > 0 || (columns.size() > 1 && claim.column)) return;
     // Decoding may miss a small region's level, but its longest time and its mean are exact. The
     // peers have at least what is left if all others took the longest.
@@ -222,13 +222,39 @@ Kind kind_of_set(const Replay& replay, const Finding& finding, const Readings& p
              : Kind::kOverloaded;
 }
 
+uint64_t end_of(const Replay& replay, std::span<const uint32_t> ranks) {
+  return ranks.empty() ? 0 : replay.trace.presence().end_of(query::ranges_of(ranks));
+}
+
+// Ranks that wait for nobody fill each tick just as a slow one does. They are merely ahead if they
+// finish first with no more work in all than their peers.
+bool is_only_ahead(const Replay& replay, const Cause& cause) {
+  const std::vector<uint32_t>& ranks = cause.finding.ranks;
+  const std::vector<uint32_t> others = others_than(*cause.peers, ranks);
+  if (end_of(replay, ranks) >= std::min(end_of(replay, others), replay.series.steps.end()))
+    return false;
+  const std::vector<size_t> columns = columns_in(replay.trace, cause.finding.column);
+  const auto totals_ns = [&](std::span<const uint32_t> some) {
+    std::vector<double> ns(some.size());
+    for (const uint32_t plane : replay.all_planes()) {
+      const std::vector<float> line = replay.recorded.totals(plane, columns, some);
+      for (size_t i = 0; i < some.size(); ++i) {
+        if (replay.trace.presence().has(some[i], replay.steps()[plane]))
+          ns[i] += replay.recorded.weight(plane) * line[i];
+      }
+    }
+    return ns;
+  };
+  return median(totals_ns(ranks)) < (1 + kLeastExcess) * median(totals_ns(others));
+}
+
 // A finding names no rank that had finished before it, and ends with the last of its ranks or of
 // their peers. Fails if that leaves nothing.
 bool keep_to_running_ranks(const Replay& replay, Cause& cause) {
   Finding& finding = cause.finding;
-  finding.ranks = replay.ends.running(finding.steps.first, finding.ranks);
-  const uint64_t end = std::min(replay.ends.last(finding.ranks),
-                                replay.ends.last(others_than(*cause.peers, finding.ranks)));
+  finding.ranks = present(replay.trace, finding.steps.first, finding.ranks);
+  const uint64_t end = std::min(end_of(replay, finding.ranks),
+                                end_of(replay, others_than(*cause.peers, finding.ranks)));
   if (end <= finding.steps.first) return false;
   if (end >= finding.steps.end()) return true;
   const uint64_t steps = end - finding.steps.first;
@@ -248,12 +274,12 @@ void drop_ordinary_ranks(const Replay& replay, const Readings& planes, Cause& ca
   const std::vector<size_t> columns = columns_in(replay.trace, finding.column);
   Readings few = thinned<Reading>(planes, 4 * kFewPlanes);
   for (Reading& of : few)
-    of.peers_ns = quantile(replay.sample.totals(of.plane, columns, peers), kYardstickQuantile);
+    of.peers_ns = quantile(replay.seen().totals(of.plane, columns, peers), kYardstickQuantile);
   const auto excess_ns = [&](uint32_t rank) {
     Readings own = filtered(few, [&](const Reading& of) {
-      return replay.moment(of.plane).steps.first < replay.ends.last({&rank, 1});
+      return replay.trace.presence().has(rank, replay.moment(of.plane).steps.first);
     });
-    for (Reading& of : own) of.ns = replay.sample.totals(of.plane, columns, {&rank, 1})[0];
+    for (Reading& of : own) of.ns = replay.seen().totals(of.plane, columns, {&rank, 1})[0];
     return excess_of(own);
   };
   const double least_ns = kLargeLoss * median(mapped(finding.ranks, excess_ns));
@@ -387,7 +413,7 @@ bool are_all_slower(const Replay& replay, const Finding& finding, const Readings
   const auto ranks = thinned<uint32_t>(flattened(mapped(replay.groups, &Peers::ranks)), kFewRanks);
   const auto lines = [&, columns = columns_in(replay.trace, finding.column)](const auto& planes) {
     return mapped(thinned<uint32_t>(planes, kFewPlanes), [&](size_t of) {
-      std::vector<float> line = replay.sample.totals(of, columns, ranks);
+      std::vector<float> line = replay.seen().totals(of, columns, ranks);
       for (float& ns : line) ns /= static_cast<float>(unit_of(replay.series, replay.moment(of)));
       return line;
     });
@@ -425,9 +451,11 @@ bool is_made_up(const Replay& replay, const Cause& cause) {
 bool is_borne_out(const Replay& replay, const Finding& finding, const Readings& readings) {
   // Those that wait for a slower rank's work are not slow themselves.
   const auto late_ns = [&](const Reading& of) { return replay.load(of.plane, {}).imbalance_ns(); };
+  // The model has ruled that out if it told their transfers from the rest of the wait.
   if (finding.kind == Kind::kSlowCommunication)
-    return quantile(mapped(readings, late_ns), kYardstickQuantile) <
-           kNearlyAlways * finding.excess_ns;
+    return std::ranges::count(replay.phases.slack, finding.column) > 0 ||
+           quantile(mapped(readings, late_ns), kYardstickQuantile) <
+               kNearlyAlways * finding.excess_ns;
   // A region that fills most of the run, and hardly runs otherwise, is the program itself.
   return finding.kind != Kind::kSlowdown ||
          ((finding.steady || finding.shape == Shape::kDrift ||
@@ -516,7 +544,8 @@ bool keep_heavy_ranks(const Replay& replay, Cause& cause) {
   std::erase_if(finding.ranks, [&](uint32_t rank) { return by_rank[rank] <= even_ns; });
   if (!replay.series.in_ticks() || (finding.column && is_wait(replay.trace, *finding.column)))
     return true;
-  if (finding.shape == Shape::kSpell && is_made_up(replay, cause)) return false;
+  if (is_only_ahead(replay, cause) || (finding.shape == Shape::kSpell && is_made_up(replay, cause)))
+    return false;
   const Readings all =
       read(replay, {{}, finding.ranks, cause.peers->ranks}, planes_of(replay, cause));
   return excess_of(all) > (finding.shape == Shape::kAlways ? -kLeastExcess : kLeastExcess) *
@@ -544,7 +573,6 @@ bool measure_claim(const Replay& replay, const std::vector<bool>& named, Cause& 
       (finding.period == 0 || !recurs(replay, finding, readings)))
     std::tie(finding.shape, finding.period) = std::pair(Shape::kScattered, 0);
   if (claim && !compare(replay, *claim, readings, finding)) return false;
-  if (finding.kind == Kind::kSlowHost && !cause.must_be_shared) finding.shared_ns.reset();
   check_regions(replay, thinned<Reading>(readings, 2 * kFewPlanes), cause);
   return true;
 }

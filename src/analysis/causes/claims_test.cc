@@ -168,7 +168,7 @@ TEST(Claims, TicksThatGrowMakeNoDriftAndNoSlowdown) {
   }
   const Answer answer(builder.end().open());
   ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kOverloaded)) << answer.page();
-  EXPECT_THAT(answer.text(), HasSubstr("throughout"));
+  EXPECT_THAT(answer.text(), HasSubstr("over the whole run"));
 }
 
 TEST(Claims, TheTailOfRandomWorkIsNoStallAndNoTurn) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analysis/causes/causes.h"
+#include "analysis/causes/hang.h"
 #include "analysis/causes/outside.h"
 #include "analysis/sample/ticks.h"
 #include "analysis/series/parts.h"
@@ -10,15 +11,6 @@
 
 namespace laggard::analysis {
 namespace {
-
-std::optional<size_t> largest_column(const query::Trace& trace, const Series& series, bool wait) {
-  const auto ran = [&](size_t of) {
-    return is_wait(trace, of) == wait && series.regions[of].mean_ns > 0;
-  };
-  const std::vector<size_t> columns = filtered(indexes(series.regions.size()), ran);
-  if (columns.empty()) return std::nullopt;
-  return std::ranges::max(columns, {}, [&](size_t of) { return series.regions[of].mean_ns; });
-}
 
 Finding standstill(const query::Trace& trace, const Series& series) {
   return {.kind = Kind::kStandstill,
@@ -67,7 +59,7 @@ void find_causes(Replay& replay, Explanation& found) {
   take_plain_spells(replay, causes);
   take_slow_ranks(replay, causes);
   if (!find_turns_of_groups(replay, causes)) take_slow_group(replay, causes);
-  join_causes(series, causes);
+  join_causes(replay, causes);
   put_back_slices(replay, causes);
   take_slowdowns(replay, false, causes);
   if (fields.empty() && !series.in_ticks()) fields = take_fields(replay, regrids, true);
@@ -102,6 +94,15 @@ void find_causes(Replay& replay, Explanation& found) {
 
 }  // namespace
 
+std::optional<size_t> largest_column(const query::Trace& trace, const Series& series, bool wait) {
+  const auto ran = [&](size_t of) {
+    return is_wait(trace, of) == wait && series.regions[of].mean_ns > 0;
+  };
+  const std::vector<size_t> columns = filtered(indexes(series.regions.size()), ran);
+  if (columns.empty()) return std::nullopt;
+  return std::ranges::max(columns, {}, [&](size_t of) { return series.regions[of].mean_ns; });
+}
+
 void merge_findings(std::span<const Finding> more, std::vector<Finding>& findings) {
   auto place = findings.begin();
   for (const Finding& finding : more) {
@@ -111,8 +112,8 @@ void merge_findings(std::span<const Finding> more, std::vector<Finding>& finding
   }
 }
 
-Explanation explain(const query::Trace& trace, const Series& series, Sample& sample,
-                    const std::vector<Peers>& groups) {
+Explanation explain(const Input& input) {
+  const auto& [trace, series, sample, groups] = input;
   Explanation found = {
       {series.steps, series.wall_ns, largest_column(trace, series, false)},
       take_account(trace, series, flattened(mapped(groups, &Peers::ranks)).size())};
@@ -123,19 +124,19 @@ Explanation explain(const query::Trace& trace, const Series& series, Sample& sam
       series.steps.count < trace.steps() && !one_works_at_a_time) {
     found.findings = {find_untimed_pause(trace, series, sample, ranks_of(groups), found.account)
                           .value_or(standstill(trace, series))};
+    if (found.findings[0].kind == Kind::kStandstill && series.steps.end() == trace.steps() &&
+        trace.state() != "finished")
+      book_hang(found.account);
     return found;
   }
   if (sample.planes() == 0 || series.work.max_ns == 0) return found;
-  const Peers& largest_group =
-      *std::ranges::max_element(groups, {}, [](const Peers& of) { return of.ranks.size(); });
-  Phases phases = find_roles(trace, series, sample, largest_group);
-  split_phases(series, sample, phases);
-  found.hiding_columns = filtered(phases.slack, [&](size_t of) { return !is_wait(trace, of); });
-  const bool shows_waits = sample.whole() && !series.in_ticks() &&
-                           series.source != WallSource::kSupposed && !phases.slack.empty();
-  Coupling coupling = shows_waits ? fit_coupling(series, sample, groups, phases) : Coupling();
-  Replay replay(trace, series, sample, groups, phases, std::move(coupling));
-  found.part.phases = replay.phase_count();
+  const Waits waits = learn_waits(input);
+  for (const size_t column : waits.phases.slack) {
+    if (!is_wait(trace, column)) found.hiding_columns.push_back(column);
+  }
+  Replay replay(input, waits);
+  found.part.phases = std::ranges::count(replay.model().meetings, false,
+                                         [](const Meeting& of) { return of.work.empty(); });
   if (!replay.has_barriers())
     found.part.horizon_steps = replay.horizon() * series.saved_steps / replay.planes();
   found.account = take_account(replay);

@@ -26,11 +26,12 @@ struct Explanation {
   std::vector<size_t> hiding_columns = {};  // Work regions in which ranks wait for each other.
 };
 
+// The wait, or the work region, with the most time. Empty if none has any.
+std::optional<size_t> largest_column(const query::Trace& trace, const Series& series, bool wait);
+
 // For findings that cannot hide each other. They are merged by cost, each list in its own order.
 void merge_findings(std::span<const Finding> more, std::vector<Finding>& findings);
 
-// It may change the sample's values.
-Explanation explain(const query::Trace& trace, const Series& series, Sample& sample,
-                    const std::vector<Peers>& groups);
+Explanation explain(const Input& input);
 
 }  // namespace laggard::analysis

@@ -29,8 +29,6 @@ inline constexpr size_t kMostCauses = 4;
 
 // Two savings are told apart if the lesser is under this share of the greater.
 inline constexpr double kNotablyLess = 0.85;
-// Where the replay is not the program's very steps, a saving may be so many times more or less.
-inline constexpr double kRoughly = 1.4;
 
 // Wall time that something would save, and the least and the most that it might be.
 struct Saving {
@@ -103,6 +101,7 @@ struct Finding {
   bool beneath = false;         // It shows only apart from the other findings.
   bool staggered = false;       // Some of its ranks begin later, or of kRunsOn end earlier.
   bool at_least = false;        // Its figures may be far too low.
+  bool is_doubtful = false;     // Another cause would give the same values.
   bool masked = false;          // It saves far more once later findings are fixed too.
   StepRange steps = {};         // From the first that it touched to the last.
   uint64_t climbing_steps = 0;  // Those before a spell in which it was already growing.
@@ -124,9 +123,8 @@ struct Finding {
   double less_ns = 0;
   double more_ns = 0;
   // The same if the extra work cannot go, but is dealt out among the peers.
-  std::optional<double> shared_ns = {};
-  double most_shared_ns = INFINITY;  // The imbalance that the findings before it leave.
-  bool passes_imbalance = false;     // With it, the savings come to more than that cost.
+  std::optional<Saving> dealt_out = {};
+  std::optional<Saving> alone = {};  // If no other finding is fixed. Empty if that is not known.
 
   Saving saving() const { return {lost_ns, lost_ns - less_ns, lost_ns + more_ns}; }
   void set_saving(const Saving& saving) {
@@ -135,7 +133,8 @@ struct Finding {
     more_ns = saving.most_ns - saving.ns;
   }
   // Whether its saving is that of moving work, and not of doing without it.
-  bool keeps_the_work() const { return kind >= Kind::kGrowsToRegrid || shared_ns == lost_ns; }
+  bool is_dealt_out() const { return dealt_out && dealt_out->ns == lost_ns; }
+  bool keeps_the_work() const { return kind >= Kind::kGrowsToRegrid || is_dealt_out(); }
   uint64_t periods() const { return (steps.count - 1) / period + 1; }
   uint64_t steps_a_period() const {
     return std::max<uint64_t>((2 * touched_steps + periods()) / (2 * periods()), 1);

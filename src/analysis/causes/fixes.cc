@@ -12,6 +12,9 @@ namespace {
 
 using Kind = Finding::Kind;
 
+// Noise seldom lifts a value by more than so many deviations.
+constexpr double kDeviationsOfNoise = 3;
+
 // Each of the ranks' time in a column, summed over some planes, after a fix if one is given.
 std::vector<double> totals(const Replay& replay, size_t column, std::span<const uint32_t> ranks,
                            std::span<const uint32_t> planes, const Replay::Scale& fix = {}) {
@@ -29,7 +32,10 @@ std::vector<double> totals(const Replay& replay, size_t column, std::span<const 
 // only the totals of the run count.
 Replay::Scale level(const Replay& replay, const Removal& removal, size_t column,
                     const Cause& cause) {
-  const std::vector<uint32_t> peers = others_than(*cause.peers, removal.ranks);
+  std::vector<uint32_t> peers = others_than(*cause.peers, removal.ranks);
+  // Those that ended earlier are no yardstick for a total.
+  if (auto staying = present(replay.trace, cause.finding.steps.end() - 1, peers); !staying.empty())
+    peers = std::move(staying);
   const bool ticks = replay.series.in_ticks();
   const std::vector<double> usual_ns = replay.by_plane(
       [&](size_t plane) { return ticks ? 0 : median(replay.read(plane, column, peers)); });
@@ -65,11 +71,16 @@ Replay::Scale even_out(const Replay& replay, const Removal& removal, size_t colu
   };
 }
 
+// No sharp line parts stalls or load from noise. Their words may mean just what the search saw, or
+// all that stands clear of the noise.
+enum class Reach : bool { kAsSeen, kOther };
+
 // How the finding would change one column.
 Replay::Scale fix_in(const Replay& replay, const Cause& cause, const Removal& removal,
-                     size_t column) {
+                     size_t column, Reach reach) {
   const Finding& finding = cause.finding;
-  if (finding.kind == Kind::kGrowsToRegrid ||
+  // Load that climbs and falls is evened out with its noise, or else without.
+  if ((finding.kind == Kind::kGrowsToRegrid && reach == Reach::kAsSeen) ||
       (!finding.claim && finding.kind != Kind::kStalls &&
        (replay.series.in_ticks() || !replay.sample.whole())))
     return [](size_t, size_t, std::span<float> ns) {
@@ -78,24 +89,33 @@ Replay::Scale fix_in(const Replay& replay, const Cause& cause, const Removal& re
   if (finding.kind == Kind::kLastingDifferences) return even_out(replay, removal, column);
   if (finding.claim) return level(replay, removal, column, cause);
   // Stalls are what stands above the low band. Load is all that the search for it takes.
-  return [&finding, band = Band(replay, *cause.peers, column)](size_t plane, size_t,
-                                                               std::span<float> ns) {
+  // A stall may last longer than the search allowed, or several may follow each other.
+  const size_t steps =
+      finding.kind == Kind::kStalls && reach == Reach::kOther ? 2 * kStallSteps : kStallSteps;
+  return [&finding, reach, column, band = Band(replay, *cause.peers, column, steps)](
+             size_t plane, size_t, std::span<float> ns) {
     const auto found = std::ranges::lower_bound(band.planes(), plane);
     if (found == band.planes().end() || *found != plane) return;
     const size_t place = found - band.planes().begin();
     const std::span<const float> excess = band.excess(place);
     const std::vector<float> low =
         finding.kind == Kind::kStalls ? band.low(place) : band.load(place);
-    const auto mean_ns = static_cast<float>(mean(low));
+    std::vector<float> brief(low.size());
+    std::ranges::transform(excess, low, brief.begin(), std::minus{});
+    double least_ns = finding.kind == Kind::kStalls ? finding.excess_ns / 3 : INFINITY;
+    if (reach == Reach::kOther)
+      least_ns =
+          std::min(least_ns, kDeviationsOfNoise *
+                                 std::max<double>(spread(thinned<float>(brief, kFewRanks)),
+                                                  band.replay.sample.error_ns(plane, column)));
+    std::vector<float> taken(low.size());
     for (size_t i = 0; i < ns.size(); ++i) {
-      if (finding.kind != Kind::kStalls) {
-        ns[i] -= low[i] - mean_ns;
-      } else if (3 * (excess[i] - low[i]) > finding.excess_ns &&
-                 (finding.ranks.empty() ||
-                  std::ranges::binary_search(finding.ranks, band.peers.ranks[i]))) {
-        ns[i] -= excess[i] - low[i];
-      }
+      if (finding.kind != Kind::kStalls) taken[i] = low[i];
+      if (brief[i] > least_ns && (finding.ranks.empty() || finding.names(band.peers.ranks[i])))
+        taken[i] += brief[i];
     }
+    const auto kept_ns = static_cast<float>(finding.kind == Kind::kStalls ? 0 : mean(taken));
+    for (size_t i = 0; i < ns.size(); ++i) ns[i] -= taken[i] - kept_ns;
   };
 }
 
@@ -126,8 +146,7 @@ void take_as_told(Replay& replay, Cause& cause) {
   for (const uint32_t plane : replay.all_planes()) {
     if (fills_span && replay.moment(plane).steps.overlaps(finding.steps)) planes.insert(plane);
   }
-  if (finding.kind < Kind::kGrowsToRegrid && !replay.series.in_ticks())
-    cause.other = std::move(cause.removals);
+  if (!of_all && !replay.series.in_ticks()) cause.other = std::move(cause.removals);
   cause.removals = {
       {of_all ? std::vector<uint32_t>() : finding.ranks, {}, replay.phases.pace_columns()}};
   Removal& removal = cause.removals[0];
@@ -138,8 +157,16 @@ void take_as_told(Replay& replay, Cause& cause) {
     return finding.column && !holds_it(*finding.column) &&
            std::ranges::none_of(finding.other_columns, holds_it);
   });
-  replay.take_away(removal, true,
-                   [&](size_t column) { return fix_in(replay, cause, removal, column); });
+  const auto take = [&](Replay& from, Removal& own, Reach reach) {
+    from.take_away(own, true,
+                   [&](size_t column) { return fix_in(from, cause, own, column, reach); });
+  };
+  if (of_all && finding.kind != Kind::kLastingDifferences && replay.sample.whole() &&
+      !replay.series.in_ticks()) {
+    Replay copy = replay;
+    take(copy, cause.other.emplace_back(removal), Reach::kOther);
+  }
+  take(replay, removal, Reach::kAsSeen);
 }
 
 }  // namespace laggard::analysis

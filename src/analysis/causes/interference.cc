@@ -108,7 +108,7 @@ void set_standstill_aside(Replay& replay, Removal& removal, Finding& finding) {
 // Takes the `shares` of each moment that the `worst` rank lost from all of the cause's ranks.
 void take_away(Replay& replay, uint32_t worst, std::span<const double> shares,
                std::span<const uint32_t> spared, Cause& cause) {
-  const Sample& sample = replay.sample;
+  const Sample& sample = replay.recorded;
   Finding& finding = cause.finding;
   Removal& removal = cause.removals[0];
   const auto steps =

@@ -38,7 +38,8 @@ bool flanks(const Finding& side, const Finding& middle) {
 
 // Whether a smaller term is part of the same cause: what one shape left of the same ranks, or other
 // ranks or regions in the very same stall.
-bool are_one(const Cause& first, const Cause& second, const Series& series) {
+bool are_one(const Cause& first, const Cause& second, const query::Trace& trace,
+             const Series& series) {
   const Finding& a = first.finding;
   const Finding& b = second.finding;
   if (b.kind != Kind::kOverloaded && b.kind != Kind::kSlowGroup) return false;
@@ -51,6 +52,10 @@ bool are_one(const Cause& first, const Cause& second, const Series& series) {
                a.excess_ns *
                    (second.plain ? std::min(a.touched_steps, b.touched_steps) : a.touched_steps);
   if (first.peers != second.peers || a.kind != b.kind) return false;
+  // Those who wait for a slow link seem to have one too.
+  if (a.column && a.column == b.column && is_wait(trace, *a.column) &&
+      (during || is_during(first, second)))
+    return true;
   // Other ranks in another region are another cause, even at the very same time.
   if (a.column != b.column && a.column && b.column && !within && !have_same_ranks(a, b))
     return false;
@@ -162,11 +167,12 @@ void join_scraps(Cause& field, std::vector<Cause>& causes) {
   });
 }
 
-void join_causes(const Series& series, std::vector<Cause>& causes) {
+void join_causes(const Replay& replay, std::vector<Cause>& causes) {
   for (size_t second = 0; second < causes.size();) {
     const auto end = causes.begin() + second;
-    const auto first = std::find_if(causes.begin(), end,
-                                    [&](const Cause& of) { return are_one(of, *end, series); });
+    const auto first = std::find_if(causes.begin(), end, [&](const Cause& of) {
+      return are_one(of, *end, replay.trace, replay.series);
+    });
     if (first == end) {
       ++second;
       continue;

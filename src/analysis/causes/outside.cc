@@ -30,7 +30,7 @@ bool run_ahead(const Replay& replay, std::span<const uint32_t> ranks) {
   double longest_ns = 0;
   for (size_t plane = 0; plane < replay.planes(); ++plane) {
     const Moment& moment = replay.moment(plane);
-    const std::vector<float> sums = replay.sample.totals(plane, columns, ranks);
+    const std::vector<float> sums = replay.recorded.totals(plane, columns, ranks);
     for (size_t i = 0; i < ranks.size(); ++i) {
       const double over_ns = sums[i] * replay.weights()[plane] - (1 + kLargeLoss) * moment.wall_ns;
       made_up_ns[i] = std::max(made_up_ns[i] + over_ns, 0.0);
@@ -55,7 +55,7 @@ Finding book_untimed_work(const Series& series, std::vector<uint32_t> ranks, dou
           .touched_steps = series.saved_steps,
           .excess_ns = lead_ns / series.saved_steps,
           .work_ns = series.work.mean_ns / series.saved_steps,
-          .shared_ns = waited_ns};
+          .dealt_out = Saving{waited_ns}};
 }
 
 }  // namespace
@@ -87,10 +87,10 @@ std::optional<Finding> find_untimed_work(const Replay& replay, Account& account)
   const Series& series = replay.series;
   if (!replay.has_untimed_code()) return std::nullopt;
   const std::vector<uint32_t> ranks = ranks_of(replay.groups);
-  const std::vector<double> waits_ns = replay.sample.over_run(replay.phases.slack, ranks);
-  std::vector<double> untimed_ns = replay.sample.over_run(replay.phases.pace_columns(), ranks);
-  for (size_t i = 0; i < ranks.size(); ++i)
-    untimed_ns[i] = series.wall_ns - untimed_ns[i] - waits_ns[i];
+  const std::vector<size_t> columns = mapped(indexes(replay.sample.columns()), std::identity());
+  const std::vector<double> waits_ns = replay.recorded.over_run(replay.phases.slack, ranks);
+  std::vector<double> untimed_ns = replay.recorded.over_run(columns, ranks);
+  for (double& ns : untimed_ns) ns = series.wall_ns - ns;
   const double split = best_split(untimed_ns);
   const std::vector<uint32_t> slow =
       filtered(all_but({}, ranks.size()), [&](size_t i) { return untimed_ns[i] > split; });
@@ -106,9 +106,8 @@ std::optional<Finding> find_untimed_work(const Replay& replay, Account& account)
   if (share < kBorneOut || share * others_share * lead_ns < kLeastExcess * series.wall_ns)
     return std::nullopt;
   // They may be slow together, or in turn.
-  const std::vector<size_t> columns = mapped(indexes(replay.sample.columns()), std::identity());
   const double steps_lead_ns = replay.over_run([&](size_t plane) {
-    const std::vector<float> sums = replay.sample.totals(plane, columns, ranks);
+    const std::vector<float> sums = replay.recorded.totals(plane, columns, ranks);
     return mean(gather(sums, others)) - std::ranges::min(gather(sums, slow));
   });
   const double own_ns = share * (1 - others_share) * lead_ns;  // As a part of the mean rank's time.
@@ -124,6 +123,7 @@ std::optional<Finding> find_untimed_work(const Replay& replay, Account& account)
   // Uneven work in the regions may take its place.
   const double ns = waited_ns + own_ns;
   finding.set_saving({ns, std::max(ns - replay.uneven_ns(), ns / 2), ns});
+  finding.dealt_out = {waited_ns, std::max(waited_ns - finding.less_ns, 0.0), waited_ns};
   return finding;
 }
 
@@ -177,7 +177,7 @@ std::optional<Finding> find_running_on(const query::Trace& trace, const Series& 
   finding.other_columns.clear();
   finding.excess_ns = walls_ns[first] / finding.touched_steps;
   finding.staggered = all_idle_ns > (1 + kLeastExcess) * idle_ns;
-  finding.shared_ns = all_idle_ns;
+  finding.dealt_out = Saving{all_idle_ns};
   // The work of many cannot vanish.
   finding.lost_ns =
       std::max(all_idle_ns, 4 * finding.ranks.size() > ranks.size() ? 0 : walls_ns[first]);

@@ -21,52 +21,77 @@ constexpr double kStallsHideMore = 3;
 
 bool is_of_load(const Finding& finding) { return finding.kind >= Kind::kGrowsToRegrid; }
 
-// What it costs that each of the sharers takes on as much more. One group among several may have
-// time to spare for that.
-double sharing_ns(const Replay& replay, const Cause& cause, bool taken) {
-  if (cause.sharers >= replay.rank_count())
-    return sum(cause.by_rank(replay.sample.ranks())) / cause.sharers;
-  const Replay::Change own = replay.shifted(cause, 1);
-  const auto with_share = [&](float share) {
-    return replay.play_ns([&](size_t plane, size_t phase, std::span<float> ns) {
-      std::vector<float> extra(ns.size());
-      own(plane, phase, extra);
-      const auto each_ns = share * static_cast<float>(sum(extra) / cause.sharers);
-      for (const uint32_t rank : cause.peers->ranks)
-        ns[rank] += each_ns - (taken ? 0 : extra[rank]);
-    });
+bool comes_and_goes(const Finding& finding) {
+  return finding.kind == Kind::kStalls || finding.at_least ||
+         (is_of_load(finding) && finding.kind != Kind::kLastingDifferences);
+}
+
+// Whether it is a set, whose other reading is its fit.
+bool has_fit(const Cause& cause) { return !cause.other.empty() && cause.finding.claim; }
+
+// The steps that each plane stands for in a cause. They may be fewer than it stands for in the run.
+std::vector<double> touched_steps(const Replay& replay, const Cause& cause) {
+  std::vector<double> weights(replay.planes());
+  for (const Removal& removal : cause.removals) {
+    for (size_t k = 0; k < removal.planes.size(); ++k)
+      weights[removal.planes[k]] = std::max(weights[removal.planes[k]], removal.weights[k]);
+  }
+  return weights;
+}
+
+enum class Fix : bool { kRemove, kDealOut };
+
+Fix fix_of(const Cause& cause) { return cause.must_be_shared ? Fix::kDealOut : Fix::kRemove; }
+
+// The replay with the cause fixed, and with the cause. It may have been `taken` away already.
+std::array<Replay::Change, 2> with_fix_and_without(const Replay& replay, const Cause& cause,
+                                                   Fix fix, bool taken) {
+  const Replay::Change back = taken ? replay.shifted(cause, 1) : Replay::Change();
+  if (fix == Fix::kRemove) return {taken ? Replay::Change() : replay.shifted(cause, -1), back};
+  const std::vector<uint32_t> sharers =
+      cause.sharers >= replay.rank_count() ? ranks_of(replay.groups) : cause.peers->ranks;
+  const auto deal_out = [=, varies = cause.varies, own = replay.shifted(cause, 1)](
+                            size_t plane, size_t phase, std::span<float> ns) {
+    std::vector<float> extra(ns.size());
+    own(plane, phase, extra);
+    const auto each_ns = static_cast<float>(sum(extra) / sharers.size());
+    if (!taken) std::ranges::transform(ns, extra, ns.begin(), std::minus{});
+    const auto mean_ns = static_cast<float>(varies ? mean(gather(ns, sharers)) : 0);
+    for (const uint32_t rank : sharers)
+      ns[rank] += each_ns * (varies ? ns[rank] / (mean_ns + 1) : 1);
   };
-  return with_share(1) - with_share(0);
+  return {deal_out, back};
 }
 
-// No more can be saved than they waited. Where work varies at random, the slowest takes `over_mean`
-// times as long for its part.
-double shared_ns(const Replay& replay, const Cause& cause, bool taken, double saved_ns,
-                 double over_mean = 1) {
-  return std::clamp(saved_ns - over_mean * sharing_ns(replay, cause, taken), 0.0,
-                    replay.waited_ns());
-}
-
-// What each would save by itself. They are all in the replay, or all taken away, and are left so.
+// What each would save by itself, under the likeliest model. They are all in the replay, or all
+// taken away.
 std::vector<double> net_savings_ns(const Replay& replay, std::span<const Cause> causes,
                                    bool taken) {
-  const double loose_ns = replay.has_barriers() || causes.empty() ? 0 : replay.play_ns();
   return query::parallel_map(causes.size(), [&](size_t i) {
     const Cause& cause = causes[i];
-    // Only the steps that it touched count, unless ranks can run ahead.
-    std::vector<double> weights(replay.planes());
-    for (const Removal& removal : cause.removals) {
-      for (size_t k = 0; k < removal.planes.size(); ++k)
-        weights[removal.planes[k]] = std::max(weights[removal.planes[k]], removal.weights[k]);
-    }
-    const float sign = taken ? 1 : -1;
-    const Replay::Change change = replay.shifted(cause, sign);
-    const double more_ns = replay.has_barriers()
-                               ? replay.play_ns(1, weights, change) - replay.play_ns(1, weights)
-                               : replay.play_ns(change) - loose_ns;
-    const double ns = std::max(sign * more_ns, 0.0) + cause.unplayed_ns;
-    return cause.must_be_shared ? shared_ns(replay, cause, taken, ns) : ns;
+    const std::vector<double> touched = touched_steps(replay, cause);
+    const auto ns =
+        mapped(with_fix_and_without(replay, cause, fix_of(cause), taken), [&](auto& of) {
+          return replay.has_barriers() ? replay.play_ns(replay.model(), touched, of)
+                                       : replay.play_ns(of);
+        });
+    return std::max(ns[1] - ns[0], 0.0) + cause.unplayed_ns;
   });
+}
+
+// What one that is in the replay would save, under all the models.
+Saving saving_of(const Replay& replay, const Cause& cause, Fix fix) {
+  const std::vector<double> touched = touched_steps(replay, cause);
+  const Saving played =
+      replay.saving(replay.play({}, touched),
+                    replay.play(with_fix_and_without(replay, cause, fix, false)[0], touched));
+  const double ns = played.ns + cause.unplayed_ns;
+  // What all ranks lose does not depend on who waits for whom.
+  // But what they all lose in a wait may be one rank's slow transfer.
+  const bool in_a_wait = cause.finding.column && is_wait(replay.trace, *cause.finding.column);
+  if (cause.kind() == Kind::kTurns || cause.kind() == Kind::kSlowdown)
+    return {ns, in_a_wait && !replay.follows_work() ? 0 : ns, ns + cause.finding.more_ns};
+  return {ns, played.least_ns + cause.unplayed_ns, played.most_ns + cause.unplayed_ns};
 }
 
 bool is_worth_telling(const Replay& replay, const Cause& cause, double rest_ns) {
@@ -110,10 +135,8 @@ bool overlap(const Finding& a, const Finding& b) {
 
 // Notes what each saves when all the others are fixed.
 void price_alone(const Replay& replay, std::span<Cause> causes) {
-  for (size_t i = 0; const double ns : net_savings_ns(replay, causes, true)) {
-    if (causes[i].sharers > 0) causes[i].finding.shared_ns = ns;
+  for (size_t i = 0; const double ns : net_savings_ns(replay, causes, true))
     causes[i++].finding.lost_ns = ns;
-  }
 }
 
 // Puts back those that are dropped. Each may hide some of the others, so those are judged again.
@@ -128,96 +151,139 @@ void drop_unless(Replay& replay, std::vector<Cause>& causes, Replay::Depth depth
   while (std::erase_if(causes, drop) > 0);
 }
 
-// Takes away the one that saves most, and moves it to the front. Each one's `lost_ns` must be what
-// it saves when all the others are fixed.
-Saving take_best(Replay& replay, std::span<Cause> causes) {
-  const std::vector<double> savings = causes.size() == 1 ? std::vector{causes[0].finding.lost_ns}
-                                                         : net_savings_ns(replay, causes, false);
-  // Named ranks are the surer finding and the easier fix, so load in general counts half.
-  const size_t best = std::ranges::max(indexes(causes.size()), {}, [&](size_t i) {
-    const Finding& of = causes[i].finding;
-    return (savings[i] + kTieBreak * of.lost_ns) / (is_of_load(of) ? 2 : 1);
-  });
-  std::swap(causes[0], causes[best]);
-  Finding& finding = causes[0].finding;
-  const double ns = savings[best];
-  finding.masked = finding.lost_ns > 2 * ns;
-  const Replay::Times before = replay.play();
-  replay.take_again(causes[0], kSums);
-  // What all ranks lose does not depend on who waits for whom.
-  if (finding.kind == Kind::kTurns || finding.kind == Kind::kSlowdown)
-    return {ns, ns, ns + finding.more_ns};
-  if (finding.kind == Kind::kStalls && replay.is_summed()) return {ns};  // See add_hidden().
-  const Saving played = replay.saving(before, replay.play());
-  const Saving saving = {ns, std::max(ns + played.least_ns - played.ns, 0.0),
-                         ns + played.most_ns - played.ns};
-  // Ticks need not show that ranks meet between two causes. Then neither hides the other, and the
-  // waiting for that is what the replay lacks.
-  if (!replay.series.in_ticks() || !finding.masked) return saving;
-  return saving.holding({std::min(finding.lost_ns, ns + replay.unplayed_ns())});
+// Puts those first that save most at each turn. Each one's `lost_ns` must be what it saves when all
+// the others are fixed.
+void put_in_order(const Replay& all, std::span<Cause> causes) {
+  Replay replay = all;
+  for (; !causes.empty(); causes = causes.subspan(1)) {
+    const std::vector<double> savings = causes.size() == 1 ? std::vector{causes[0].finding.lost_ns}
+                                                           : net_savings_ns(replay, causes, false);
+    // Named ranks are the surer finding and the easier fix, so load in general counts half.
+    const size_t best = std::ranges::max(indexes(causes.size()), {}, [&](size_t i) {
+      const Finding& of = causes[i].finding;
+      return (savings[i] + kTieBreak * of.lost_ns) / (is_of_load(of) ? 2 : 1);
+    });
+    std::swap(causes[0], causes[best]);
+    causes[0].finding.masked = causes[0].finding.lost_ns > 2 * savings[best];
+    replay.take_again(causes[0], kSums);
+  }
 }
 
-// Widened windows hide part of the stalls and the noise, but not the waiting for them. Far more
-// waiting than they show may be for something else, such as a delay inside a wait, so it only
-// raises the range's top. They do not show how far a stall spreads among neighbours either.
-void add_hidden(const Replay& replay, std::span<const Cause> causes, std::span<Saving> savings,
-                Saving& left) {
+// What a finding would save once those before it are fixed, the same if its work is dealt out, and
+// what it would if it were the only one to be fixed.
+struct Price {
+  Saving in_turn;
+  Saving dealt_out = in_turn;
+  Saving alone = in_turn;
+
+  Price holding(const Price& other) const {
+    return {in_turn.holding(other.in_turn), dealt_out.holding(other.dealt_out),
+            alone.holding(other.alone)};
+  }
+};
+
+// Takes them away in their order. The last price is that of the imbalance that they leave.
+std::vector<Price> take_in_turn(Replay& replay, std::span<const Cause> causes) {
+  std::vector<Price> prices =
+      mapped(causes, [&](const Cause& of) { return Price{saving_of(replay, of, fix_of(of))}; });
+  for (size_t i = 0; const Cause& cause : causes) {
+    Price& price = prices[i];
+    if (i++ > 0) price.dealt_out = price.in_turn = saving_of(replay, cause, fix_of(cause));
+    if (cause.sharers > 0 && !cause.must_be_shared)
+      price.dealt_out = saving_of(replay, cause, Fix::kDealOut);
+    replay.take_again(cause, kSums);
+  }
+  prices.push_back({replay.saving_of_all()});
+  return prices;
+}
+
+// Widened windows hide part of whatever comes and goes, but not the waiting for it. That waiting
+// may be all one cause's, or none's. The figures take it for the stalls' and the noise's, unless it
+// is far more than those show.
+void add_hidden(const Replay& replay, std::span<const Cause> causes, std::span<Price> prices) {
   auto stalls =
       filtered(indexes(causes.size()), [&](size_t i) { return causes[i].kind() == Kind::kStalls; });
   // Most is hidden of those that fall on any rank.
   const auto is_of_set = [&](size_t i) { return causes[i].finding.claim.has_value(); };
   if (!std::ranges::all_of(stalls, is_of_set)) std::erase_if(stalls, is_of_set);
-  const double stalls_ns = sum_of(stalls, [&](size_t i) { return savings[i].ns; });
-  const double noise_ns = replay.series.is_unlisted() ? left.ns : 0;
+  const double stalls_ns = sum_of(stalls, [&](size_t i) { return prices[i].in_turn.ns; });
+  const double noise_ns = replay.series.is_unlisted() ? prices.back().in_turn.ns : 0;
   const double hidden_ns = replay.unplayed_ns();
-  if (hidden_ns > kMostHidden * (stalls_ns + noise_ns)) {
-    const double times = replay.has_barriers() ? 1 : std::max(hidden_ns / (stalls_ns + 1), 1.0);
-    for (const size_t i : stalls) savings[i].most_ns += times * savings[i].ns;
-    if (stalls.empty() && noise_ns > 0) left.most_ns += hidden_ns;
-    return;
+  const double share = hidden_ns > kMostHidden * (stalls_ns + noise_ns)
+                           ? 0
+                           : hidden_ns / (kStallsHideMore * stalls_ns + noise_ns + 1);
+  // The slowest of each step can have taken no longer than the slowest of their window.
+  const auto widest = static_cast<double>(std::ranges::max(
+      mapped(replay.trace.windows(replay.series.steps),
+             [](const query::Window& of) { return of.saved() ? of.steps.count : 1; })));
+  for (size_t i = 0; i < prices.size(); ++i) {
+    const bool is_rest = i == causes.size();
+    if (!is_rest && !comes_and_goes(causes[i].finding)) continue;
+    const double ns =
+        std::ranges::count(stalls, i) > 0 ? kStallsHideMore * share * prices[i].in_turn.ns
+        : is_rest && noise_ns >= kLargeLoss * replay.series.recorded_ns ? share * noise_ns
+                                                                        : 0;
+    for (Saving* of : {&prices[i].in_turn, &prices[i].dealt_out, &prices[i].alone})
+      *of = {of->ns + ns, of->least_ns,
+             of->most_ns + std::max(ns, std::min(hidden_ns, (widest - 1) * of->most_ns))};
   }
-  const auto add = [&](double weight_ns, Saving& to) {
-    const double ns = hidden_ns * weight_ns / (kStallsHideMore * stalls_ns + noise_ns + 1);
-    to = {to.ns + ns, to.least_ns + ns / 2, to.most_ns + ns};
-  };
-  for (const size_t i : stalls) add(kStallsHideMore * savings[i].ns, savings[i]);
-  if (noise_ns >= kLargeLoss * replay.series.recorded_ns) add(noise_ns, left);
-  // What seems to be left may be no more than the stalls' thin ends.
-  if (stalls_ns > 2 * noise_ns && noise_ns > 0) left.least_ns = 0;
 }
 
-// Load that climbs and falls is evened out with its noise. Its calmest steps bound that.
-double uneven_at_rest_ns(const Replay& replay, const Finding& finding) {
-  const auto uneven_ns = [&](size_t of) { return replay.load(of, finding.column).imbalance_ns(); };
-  return quantile(replay.by_plane(uneven_ns), kRestQuantile) * replay.counted_steps();
+// Ticks need not show that ranks meet between two causes. Then neither hides the other, and the
+// waiting for that is what the replay lacks.
+void allow_for_hidden_meetings(const Replay& replay, std::span<const Cause> causes,
+                               std::span<Price> prices) {
+  for (size_t i = 0; i < causes.size(); ++i) {
+    const double unmasked_ns = causes[i].finding.lost_ns;
+    for (Saving* of : {&prices[i].in_turn, &prices[i].dealt_out, &prices[i].alone}) {
+      if (causes[i].finding.masked)
+        *of = of->holding({std::min(unmasked_ns, of->ns + replay.unplayed_ns())});
+    }
+  }
 }
 
 // The words give all of a shared rank to one set, and name only some of the ranks whose work must
 // be dealt out. The fit knows better.
 bool needs_fit(std::span<const Cause> all) {
   return std::ranges::any_of(all, [&](const Cause& one) {
-    return !one.other.empty() &&
-           (one.must_be_shared || std::ranges::any_of(all, [&](const Cause& of) {
-              return !of.other.empty() && overlap(one.finding, of.finding);
-            }));
+    return has_fit(one) && (one.must_be_shared || std::ranges::any_of(all, [&](const Cause& of) {
+                              return has_fit(of) && overlap(one.finding, of.finding);
+                            }));
   });
 }
 
-// Widens each set's range by its other reading. The words also take a set's own noise, so the
-// figure is the fit's, as far as a range of twofold can hold both.
-void hold_other_readings(Replay& replay, std::span<Cause> causes, bool by_fit,
-                         std::span<Saving> savings) {
+// The selector: it gives each value's excess to one cause at most, and drops those that get too
+// little. Their removals are then those of their words.
+void share_out(const Replay& all, std::vector<Cause>& causes) {
+  Replay left = all;
+  std::ranges::stable_sort(causes, {}, generality);
+  for (Cause& cause : causes) take_as_told(left, cause);
+  const bool by_fit = needs_fit(causes);
+  for (Cause& cause : causes) {
+    if (!by_fit || !has_fit(cause)) continue;
+    left.put_back(cause, kSums);
+    cause.removals.swap(cause.other);
+    left.take_again(cause, kSums);
+  }
+  drop_unless(left, causes, kSums, [&](const Cause& of) {
+    return of.plain || of.finding.is_interference() ||
+           2 * of.finding.lost_ns >= kLeastSaving * all.series.recorded_ns;
+  });
+}
+
+// Widens each range by the causes' other readings.
+void hold_other_readings(const Replay& all, std::span<Cause> causes, std::span<Price> prices) {
   if (std::ranges::all_of(causes, [](const Cause& of) { return of.other.empty(); })) return;
-  for (const Cause& cause : causes) replay.put_back(cause, kSums);
-  for (size_t i = 0; i < causes.size(); ++i) {
-    if (const double ns = savings[i].ns; !causes[i].other.empty()) {
-      causes[i].removals.swap(causes[i].other);
-      const double other_ns = net_savings_ns(replay, causes.subspan(i, 1), false)[0];
-      savings[i] =
-          by_fit ? savings[i].holding({other_ns})
-                 : Saving{std::clamp(other_ns, ns / kRoughly, ns * kRoughly)}.holding(savings[i]);
-    }
-    replay.take_again(causes[i], kSums);
+  const bool by_fit = needs_fit(causes);
+  for (Cause& cause : causes) {
+    if (!cause.other.empty()) cause.removals.swap(cause.other);
+  }
+  Replay replay = all;
+  for (size_t i = 0; const Price& other : take_in_turn(replay, causes)) {
+    // A set's words also take its own noise, so the figure is that of its fit.
+    const bool is_fit = !by_fit && i < causes.size() && has_fit(causes[i]);
+    prices[i] = is_fit ? other.holding(prices[i]) : prices[i].holding(other);
+    ++i;
   }
 }
 
@@ -235,76 +301,47 @@ void drop_slight_causes(Replay& replay, std::vector<Cause>& causes) {
               [&](const Cause& of) { return is_worth_telling(replay, of, rest_ns); });
 }
 
-Leftover price(Replay& replay, std::vector<Cause>& causes) {
+Leftover price(const Replay& all, std::vector<Cause>& causes) {
   const auto is_rest = [](const Cause& of) { return of.finding.kind >= Kind::kLingering; };
   std::vector<Cause> rest = filtered(causes, is_rest);
   std::erase_if(causes, is_rest);
-  std::ranges::stable_sort(causes, {}, generality);
-  const double all_ns = replay.play_ns();
-  for (Cause& cause : causes) take_as_told(replay, cause);
-  const bool by_fit = needs_fit(causes);
-  for (Cause& cause : causes) {
-    if (!by_fit || cause.other.empty()) continue;
-    replay.put_back(cause, kSums);
-    cause.removals.swap(cause.other);
-    replay.take_again(cause, kSums);
-  }
-  drop_unless(replay, causes, kSums, [&](const Cause& of) {
-    return of.plain || of.finding.is_interference() ||
-           2 * of.finding.lost_ns >= kLeastSaving * replay.series.recorded_ns;
-  });
-  for (const Cause& cause : causes) replay.put_back(cause, kSums);
-  std::vector<Saving> savings;
-  while (savings.size() < causes.size())
-    savings.push_back(take_best(replay, std::span(causes).subspan(savings.size())));
-  // No sharp line parts the noise from stalls, from load that moves, or from what all ranks have in
-  // long steps.
-  const bool borders_noise = std::ranges::any_of(causes, [](const Cause& of) {
-    return of.finding.ranks.empty() &&
-           (of.kind() == Kind::kStalls || of.kind() == Kind::kSlowdown || is_of_load(of.finding));
-  });
-  Saving left = replay.saving_of_all();
-  if (replay.is_summed()) add_hidden(replay, causes, savings, left);
-  left = replay.rough(left, !replay.is_summed() && !borders_noise).at_most(replay.waited_ns());
-  const double left_ns = replay.uneven_ns();
-  const bool is_noisy = !rest.empty() && rest.back().kind() == Kind::kNoise;
-  const double over_mean = is_noisy ? 1 + left_ns / (replay.play_ns() - left_ns + 1) : 1;
-  Leftover leftover = examine_leftover(replay);
-  hold_other_readings(replay, causes, by_fit, savings);
-  for (size_t i = 0; i < causes.size(); ++i) {
-    Cause& cause = causes[i];
+  for (Cause& cause : causes)
+    cause.varies = !rest.empty() && rest.back().kind() == Kind::kNoise && !cause.must_be_shared;
+  share_out(all, causes);
+  put_in_order(all, causes);
+  Replay left = all;
+  std::vector<Price> prices = take_in_turn(left, causes);
+  hold_other_readings(all, causes, prices);
+  if (all.series.in_ticks()) allow_for_hidden_meetings(all, causes, prices);
+  if (all.is_summed()) add_hidden(all, causes, prices);
+
+  for (size_t i = 0; Cause & cause : causes) {
     Finding& finding = cause.finding;
-    // Load that moves takes some of the noise with it, and noise that cannot be seen hides a set.
-    const double noise_ns =
-        finding.kind == Kind::kGrowsToRegrid ? uneven_at_rest_ns(replay, finding) : 0;
-    const bool is_in_noise =
-        finding.ranks.empty()
-            ? is_of_load(finding) && left.ns + noise_ns > kYardstickQuantile * savings[i].ns
-            : replay.series.is_unlisted() && left.ns > 2 * savings[i].ns;
-    const bool is_rough =
-        is_in_noise ||
-        (replay.is_summed() &&
-         (finding.kind == Kind::kStalls || is_of_load(finding) || !finding.claim)) ||
-        std::ranges::any_of(causes, [&](const Cause& of) { return overlap(finding, of.finding); });
-    Saving saving = replay.rough(savings[i], !is_rough);
-    if (may_be_rhythm(replay, finding)) saving.least_ns = 0;
+    Price& price = prices[i++];
+    if (may_be_rhythm(all, finding)) price.in_turn.least_ns = 0;
     // Whatever was joined to it, its steps cannot take less than none.
-    if (finding.is_interference()) saving = saving.at_most(finding.work_ns * finding.touched_steps);
-    const bool keeps_the_work = cause.must_be_shared || is_of_load(finding);
-    finding.set_saving(
-        saving.at_most(keeps_the_work ? replay.waited_ns() : all_ns + cause.unplayed_ns));
-    if (finding.shared_ns)
-      finding.shared_ns = cause.must_be_shared
-                              ? finding.lost_ns
-                              : shared_ns(replay, cause, true, finding.lost_ns, over_mean);
+    const double most_ns = finding.is_interference() ? finding.work_ns * finding.touched_steps
+                           : cause.must_be_shared || is_of_load(finding)
+                               ? all.waited_ns()
+                               : all.play_ns() + cause.unplayed_ns + all.unplayed_ns();
+    finding.set_saving(price.in_turn.at_most(most_ns));
+    finding.alone = price.alone.at_most(most_ns);
+    if (cause.must_be_shared) {
+      finding.dealt_out = finding.saving();
+    } else if (cause.sharers > 0) {
+      finding.dealt_out = price.dealt_out.at_most(all.waited_ns());
+    }
   }
+  const Saving uneven = prices.back().in_turn.at_most(all.waited_ns());
   // Causes that were dropped may have left a large loss behind.
-  if (rest.empty() && left.ns >= kLargeLoss * replay.series.recorded_ns &&
-      (causes.empty() || !replay.series.in_ticks()))
-    rest.push_back(new_cause(replay, {Kind::kLingering}, replay.groups.data()));
+  if (rest.empty() && uneven.ns >= kLargeLoss * all.series.recorded_ns &&
+      (causes.empty() || !all.series.in_ticks()))
+    rest.push_back(new_cause(all, {Kind::kLingering}, all.groups.data()));
   // The other fixes may have taken most of the rest.
-  if (rest.empty() || 2 * left.ns < kLargeLoss * replay.series.recorded_ns) return leftover;
-  causes.emplace_back(std::move(rest.back())).finding.set_saving(left);
+  if (rest.empty() || 2 * uneven.ns < kLargeLoss * all.series.recorded_ns)
+    return examine_leftover(left);
+  Finding& last = causes.emplace_back(std::move(rest.back())).finding;
+  last.set_saving(uneven);
   return {};
 }
 

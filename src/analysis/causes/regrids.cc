@@ -128,7 +128,9 @@ double growth_ns(const Series& series, const Regrids& regrids) {
 
 // What those steps take beyond the others, apart from the load's own imbalance.
 std::optional<double> cost_ns(const Series& series, const Regrids& regrids) {
+  // A tick also holds the steps around it, and their waiting.
   if (series.in_ticks() && !regrids.column) return std::nullopt;
+  if (series.in_ticks()) return series.regions[*regrids.column].mean_ns / regrids.moments.size();
   std::array<std::vector<double>, 2> times;
   for (size_t i = 0; i < series.moments.size(); ++i) {
     const Moment& moment = series.moments[i];

@@ -22,9 +22,9 @@ constexpr uint64_t kFurthest = 4;
 // What dealing the work out by the weights of each plane's source saves, where `uneven_ns` is all.
 double saving_ns(const Replay& replay, std::span<const size_t> sources,
                  std::span<const double> weights, double uneven_ns, Weights kind) {
-  const double before_ns = replay.play_ns(replay.pull(), weights);
+  const double before_ns = replay.play_ns(replay.model(), weights);
   const double after_ns =
-      replay.play_ns(replay.pull(), weights,
+      replay.play_ns(replay.model(), weights,
                      replay.of_work([&](size_t plane, size_t phase, std::span<float> sums) {
                        std::vector<float> load(sums.size());
                        for (size_t other = 0; other < replay.phase_count(); ++other) {
@@ -119,20 +119,25 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
   Remedies remedies = {replay.series.steps, replay.series.saved_steps, replay.uneven_ns()};
   const double least_ns = kLeastSaving * replay.series.recorded_ns;
   remedies.unsavable_ns = remedies.uneven_ns;
-  if (remedies.uneven_ns < least_ns || replay.planes() <= 2 * kStallSteps) return remedies;
+  if (remedies.uneven_ns < least_ns) return remedies;
   const Levels levels(replay);
   const auto any = [&](const auto& is) { return std::ranges::any_of(causes, is, &Cause::finding); };
   const bool moves =
       any([](const Finding& of) { return !of.path.empty() || of.kind == Finding::Kind::kDrift; });
-  const bool stalls = any([](const Finding& of) { return of.kind == Finding::Kind::kStalls; });
   const Saving weights = levels.saving(Weights::kOneForEachRank);
-  remedies.weights =
-      replay.rough(weights, !stalls && !replay.is_summed()).at_most(replay.waited_ns());
+  remedies.weights = weights.at_most(replay.waited_ns());
+  // A rank that gives up cells does not stall any less.
+  if (any([](const Finding& of) { return of.kind == Finding::Kind::kStalls; }))
+    remedies.weights = remedies.weights.holding(
+        levels.saving(Weights::kOneForEachRank, true).at_most(replay.waited_ns()));
   // Only single steps show every phase.
   if (replay.series.in_ticks() || replay.is_summed()) {
     const double share = share_left_by_phases(replay);
     if (2 * share < 1) remedies.weights = remedies.weights.holding({share * weights.ns});
   }
+  // So few steps do not show what changes.
+  remedies.unsavable_ns = 0;
+  if (replay.planes() <= 2 * kStallSteps) return remedies;
   // A fall that costs nothing, or that leaves the same ranks heavy, is the load's own.
   const bool rebalances =
       regrids.growth_ns > 0 &&
@@ -141,10 +146,10 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
         regrids.cost_ns > kLargeLoss * replay.series.recorded_ns / replay.series.saved_steps));
   if (rebalances) remedies.rebalances = regrids;
   // Ranks that ran ahead wait there for delays that would have reached them anyway.
-  if (rebalances && (!replay.has_barriers() || (regrids.column && !replay.series.in_ticks()))) {
+  if (rebalances && regrids.column && !replay.series.in_ticks()) {
     remedies.rebalances.cost_ns = replay.over_run([&](size_t plane) {
       const double ns = replay.load(plane, regrids.column).max_ns;
-      return ns > 0 ? ns + least_slack_ns(replay.sample, plane, replay.groups, replay.phases) : 0;
+      return ns > 0 ? ns + least_slack_ns(replay.recorded, plane, replay.groups, replay.phases) : 0;
     }) / regrids.moments.size();
   }
   remedies.intervals = rebalances ? extrapolate_intervals(replay.series, remedies.rebalances)
@@ -158,10 +163,8 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
   savable_ns = std::max({savable_ns, levels.saving(Weights::kOneForEachPhase).ns,
                          saving_ns(replay, 0, 2, remedies.uneven_ns, Weights::kOneForEachPhase),
                          quickest_saving_ns(replay, remedies.uneven_ns)});
-  remedies.unsavable_ns =
-      std::max(std::min({all.least_ns, remedies.uneven_ns, replay.play_ns() - replay.floor_ns()}) -
-                   std::max(savable_ns, weights.most_ns),
-               0.0);
+  remedies.unsavable_ns = std::max(
+      std::min(all.least_ns, remedies.uneven_ns) - std::max(savable_ns, weights.most_ns), 0.0);
   // A window does not show how quickly load changes, nor loose ranks what each change cost.
   const bool is_noise = any([](const Finding& of) { return of.kind == Finding::Kind::kNoise; });
   if (replay.is_summed() || !(replay.has_barriers() || is_noise)) remedies.unsavable_ns = 0;
@@ -172,8 +175,7 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
                                : std::max(kLargeLoss * replay.series.recorded_ns, left_ns * 2 / 3);
   const bool pays =
       rebalances ? 2 * most_ns >= least_ns : most_ns - remedies.weights.ns >= needed_ns;
-  if (moves || pays)
-    remedies.spot = replay.rough(levels.saving(Weights::kOneForEachRank, true), false);
+  if (moves || pays) remedies.spot = levels.saving(Weights::kOneForEachRank, true);
   if (!pays) return remedies;
   for (const Interval& interval : remedies.intervals) {
     if (interval.saved_ns >= (remedies.rebalances.cost_ns ? 1 : kGoodEnough) * most_ns)

@@ -23,8 +23,10 @@ struct Race {
 
 Race race_of(const Replay& replay, const Peers& slow, std::span<const uint32_t> planes) {
   const auto typical = [&](std::span<const size_t> columns, const Peers& peers) {
-    return mean(mapped(
-        planes, [&](size_t of) { return middle(replay.sample.totals(of, columns, peers.few)); }));
+    const Sample& values =
+        columns.data() == replay.phases.slack.data() ? replay.seen() : replay.sample;
+    return mean(
+        mapped(planes, [&](size_t of) { return middle(values.totals(of, columns, peers.few)); }));
   };
   const auto next = [&](std::span<const size_t> columns) {
     return std::ranges::max(mapped(

@@ -28,7 +28,7 @@ std::vector<double> common_ns(const Replay& replay, bool in_waits,
     // A group that is seen alone may be waiting for another, and loose ranks for an earlier delay.
     if (replay.rank_count() < replay.sample.ranks() || replay.horizon() >= 2) return 0.0;
     return std::clamp(replay.unpaced_ns(plane), 0.0,
-                      least_slack_ns(replay.sample, plane, replay.groups, replay.phases)) /
+                      least_slack_ns(replay.recorded, plane, replay.groups, replay.phases)) /
            unit_of(replay.series, replay.moment(plane));
   });
 }
@@ -68,8 +68,10 @@ std::optional<Cause> slowdown(const Replay& replay, const When& when, bool in_wa
   const auto ranks = thinned<uint32_t>(flattened(mapped(replay.groups, &Peers::ranks)), kFewRanks);
   const auto least_rise_ns = [&](Where where) {
     const auto level = [&](std::span<const uint32_t> planes) {
-      auto lines = mapped(thinned(planes, kFewestPlanes),
-                          [&](size_t of) { return replay.read(of, where, ranks); });
+      auto lines = mapped(thinned(planes, kFewestPlanes), [&](size_t of) {
+        return in_waits ? gather(replay.seen().line(of, *where), ranks)
+                        : replay.read(of, where, ranks);
+      });
       return medians_across(lines);
     };
     std::vector<float> rises = level(std::span(when.members).subspan(when.members.size() / 2));

@@ -109,6 +109,61 @@ void take_spells(Replay& replay, const Peers& peers, size_t column, std::vector<
   }
 }
 
+// A lost core stretches all of a rank's regions alike. So whatever one region has beyond its share
+// of the rank's work, as the peers divide theirs, is more work.
+void take_spell_by_shares(Replay& replay, const Peers& peers, uint32_t rank, size_t column,
+                          std::vector<Cause>& causes) {
+  const std::vector<uint32_t> others = others_than(peers, {&rank, 1});
+  const auto line = [&](Where where, std::span<const uint32_t> ranks) {
+    return replay.by_plane([&](size_t of) { return mean(replay.read(of, where, ranks)); });
+  };
+  const double theirs_ns = sum(line(column, others));
+  const double their_rest_ns = sum(line({}, others)) - theirs_ns;
+  if (their_rest_ns < kLargeLoss * theirs_ns) return;
+  const std::vector<double> own = line(column, {&rank, 1});
+  std::vector<double> due = line({}, {&rank, 1});
+  std::vector<double> evidence(own.size());
+  for (size_t i = 0; i < own.size(); ++i) {
+    due[i] = (due[i] - own[i]) * theirs_ns / (their_rest_ns + 1);
+    evidence[i] = std::clamp((own[i] - due[i]) / (due[i] / 2 + 1) - 1, -1.0, 1.0);
+  }
+  const std::vector<uint32_t> planes = best_range(evidence).members;
+  const double own_ns = sum(pick(own, planes));
+  const double excess_ns = own_ns - sum(pick(due, planes));
+  if (2 * excess_ns < own_ns ||
+      excess_ns < std::max(kLeastSpellNs, kLargeLoss * replay.series.wall_ns))
+    return;
+  Cause cause =
+      new_cause(replay, {.ranks = {rank}, .column = column, .excess_ns = excess_ns / planes.size()},
+                &peers, {{rank}, {}, {column}}, When{Shape::kSpell, planes});
+  cause.plain = true;
+  cause.finding.work_ns = replay.series.work.mean_ns / replay.series.saved_steps;
+  cause.excess_ns = excess_ns;
+  replay.take_away(cause.removals[0], [&](size_t plane, size_t, std::span<float> values) {
+    values[0] = std::min<float>(values[0], due[plane]);
+  });
+  causes.push_back(std::move(cause));
+}
+
+// Of the ranks that lost their cores.
+void take_spells_by_shares(Replay& replay, std::vector<Cause>& causes) {
+  std::vector<uint32_t> hit;
+  for (const Cause& of : causes) {
+    if (of.kind() == Kind::kCoreTaken) append(hit, first_of(of.finding.ranks, kMostCauses));
+  }
+  for (const Peers& peers : replay.groups) {
+    for (const uint32_t rank : hit) {
+      const auto has_a_spell = [&](const Cause& of) { return of.plain && of.finding.names(rank); };
+      if (peers.ranks.size() == 1 || !std::ranges::binary_search(peers.ranks, rank)) continue;
+      for (const size_t column : replay.phases.pace_columns()) {
+        if (std::ranges::none_of(causes, has_a_spell) && !is_wait(replay.trace, column) &&
+            replay.series.regions[column].imbalance_ns() > kLargeLoss * replay.series.wall_ns)
+          take_spell_by_shares(replay, peers, rank, column, causes);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 bool take_passed_delays(Replay& replay, std::vector<Cause>& causes) {
@@ -146,6 +201,7 @@ void take_plain_spells(Replay& replay, std::vector<Cause>& causes) {
       if (peers.ranks.size() > 1) take_spells(replay, peers, column, causes);
     }
   }
+  take_spells_by_shares(replay, causes);
 }
 
 }  // namespace laggard::analysis

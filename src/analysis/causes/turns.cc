@@ -9,6 +9,9 @@
 namespace laggard::analysis {
 namespace {
 
+// Among fewer ranks, some wait is as long as all their parts by chance.
+constexpr uint32_t kFewInTurn = 8;
+
 // A cause that is all of a region's time in these planes.
 Cause take_region(Replay& replay, Kind kind, size_t column, const std::optional<When>& when = {}) {
   Cause cause = new_cause(replay, {.kind = kind, .column = column}, &replay.groups[0],
@@ -38,7 +41,8 @@ bool is_a_ladder(const Replay& replay, size_t wait, size_t column) {
   if (replay.series.in_ticks() || replay.is_summed()) return false;
   const auto planes = thinned<uint32_t>(replay.planes_with(column), kFewPlanes);
   const auto fits = [&](uint32_t plane) {
-    std::vector<float> ns = replay.read(plane, wait, all_but({}, replay.sample.ranks()));
+    std::vector<float> ns =
+        gather(replay.recorded.line(plane, wait), all_but({}, replay.sample.ranks()));
     std::ranges::sort(ns);
     const double part_ns = replay.load(plane, column).mean_ns;
     return std::ranges::all_of(indexes(ns.size()), [&](size_t i) {
@@ -48,25 +52,30 @@ bool is_a_ladder(const Replay& replay, size_t wait, size_t column) {
   return filtered(planes, fits).size() > kNearlyAlways * planes.size();
 }
 
-// Waiting in every step could be for anything, unless it rises and falls with the region's time, a
-// wait grows from rank to rank, or the steps hold nothing else.
+// Whether a wait shows the ranks' queue for a region, which no transfer can imitate.
+bool shows_a_queue(const Replay& replay, size_t column) {
+  const bool are_few = replay.sample.ranks() < kFewInTurn;
+  return std::ranges::any_of(replay.phases.slack, [&](size_t wait) {
+    if (is_a_ladder(replay, wait, column)) return true;
+    const double ns = growth_by_rank_ns(replay.recorded, wait);
+    // Among few ranks any wait may grow, but hardly by just what each takes in the region.
+    return are_few ? std::abs(ns / replay.series.regions[column].mean_ns - 1) < kLargeLoss : ns > 0;
+  });
+}
+
+// Waiting in every step could be for anything, unless the steps hold nothing else, or it rises and
+// falls with the region's share of the work. All times grow together when a mesh does.
 bool is_waited_for(const Replay& replay, size_t column) {
   const Series& series = replay.series;
-  const bool are_few = replay.sample.ranks() < 2 * kMostCauses;
-  const auto is_a_queue = [&](size_t wait) {
-    if (is_a_ladder(replay, wait, column)) return true;
-    const double ns = growth_by_rank_ns(replay.sample, wait);
-    // Among few ranks any wait may grow, but hardly by just what each takes in the region.
-    return are_few ? std::abs(ns / series.regions[column].mean_ns - 1) < kLargeLoss : ns > 0;
-  };
-  if (std::ranges::any_of(replay.phases.slack, is_a_queue)) return true;
-  if (are_few) return false;
-  const auto own = mapped(indexes(series.moments.size()),
-                          [&](size_t i) { return series.load_of(i, column).mean_ns; });
-  const auto waits =
-      mapped(series.moments, [](const Moment& of) { return of.recorded_ns - of.work.max_ns; });
-  return sum(own) >= kNearlyWhole * series.work.mean_ns ||
-         (!series.in_ticks() && !replay.is_summed() && correlation(own, waits) > 0.5);
+  if (replay.sample.ranks() < kFewInTurn) return false;
+  if (series.regions[column].mean_ns >= kNearlyWhole * series.work.mean_ns) return true;
+  const auto own = mapped(indexes(series.moments.size()), [&](size_t i) {
+    return series.load_of(i, column).mean_ns / (series.moments[i].work.mean_ns + 1);
+  });
+  const auto waits = mapped(series.moments, [](const Moment& of) {
+    return (of.recorded_ns - of.work.max_ns) / (of.work.mean_ns + 1);
+  });
+  return !series.in_ticks() && !replay.is_summed() && correlation(own, waits) > 0.5;
 }
 
 // Each rank's part in the region's first step, or nothing unless all wait for those of the others.
@@ -82,7 +91,7 @@ std::vector<float> parts_in(const Replay& replay, size_t column, std::span<const
   for (size_t i = 0; i < planes.size(); ++i) {
     const bool ends = i + 1 == planes.size() || planes[i + 1] > planes[i] + 1;
     add(own, replay.sample.line(planes[i], column));
-    add(waits, replay.sample.totals(planes[i], replay.phases.slack, ranks, ends ? 2 : 1));
+    add(waits, replay.recorded.totals(planes[i], replay.phases.slack, ranks, ends ? 2 : 1));
   }
   return 2 * std::ranges::min(waits) > sum(own) - largest(own) ? own : std::vector<float>();
 }
@@ -99,14 +108,17 @@ void take_turns(Replay& replay, std::vector<Cause>& causes, Account& account) {
     return sum_of(columns, [&](size_t of) { return series.load_of(i, of).max_ns; });
   });
   for (const size_t column : columns) {
+    if (is_wait(replay.trace, column)) continue;
     const double own_ns = series.regions[column].mean_ns;
     if ((1 - kLargeLoss) * own_ns * ranks > series.recorded_ns) continue;  // No span is so long.
     const std::vector<uint32_t> planes = replay.planes_with(column);
     const double all_ns = own_ns * ranks;
     const double misfit_ns = std::abs(span_ns(series, paced_ns, column) - all_ns);
     if (ranks == 1 || planes.empty() || all_ns < kLeastExcess * series.recorded_ns ||
-        misfit_ns > kLargeLoss * (all_ns - own_ns) ||
-        (4 * planes.size() > 3 * replay.planes() && !is_waited_for(replay, column)))
+        misfit_ns > kLargeLoss * (all_ns - own_ns))
+      continue;
+    const bool queues = shows_a_queue(replay, column);
+    if (!queues && 4 * planes.size() > 3 * replay.planes() && !is_waited_for(replay, column))
       continue;
     const std::vector<float> parts = parts_in(replay, column, planes);
     if (sum(parts) == 0) continue;
@@ -122,6 +134,7 @@ void take_turns(Replay& replay, std::vector<Cause>& causes, Account& account) {
                          ? take_region(replay, Kind::kTurns, column, when)
                          : new_cause(replay, {.kind = Kind::kTurns, .column = column},
                                      replay.groups.data(), {}, when));
+    causes.back().finding.is_doubtful = !queues;
     // Pricing adds what the replay shows of it.
     causes.back().finding.lost_ns = all_ns - longest_ns - (before_ns - replay.play_ns());
     // Evening out what runs in turn saves nothing.

@@ -150,7 +150,8 @@ TEST(Diff, AChangeWithinTheErrorOfTheSamplesIsMarked) {
                                      trace_of(after, {}, format::End::FINISHED, regions));
   for (const RegionChange& change : changed.regions)
     EXPECT_EQ(change.doubtful, change.region.name == "work1") << change.region.name;
-  EXPECT_THAT(to_terminal(to_document(changed, 20), nullptr), HasSubstr("?: It may be"));
+  EXPECT_THAT(to_terminal(to_document(changed, 20), nullptr),
+              HasSubstr("?: The change is not sure"));
 }
 
 TEST(Diff, TheWallClockCountsTimeThatNoRegionRecorded) {
@@ -176,7 +177,7 @@ TEST(Diff, SaysWhenCoresWereTakenAway) {
   };
   EXPECT_THAT(
       describe_verdict(compare(run(1'000'000'000, 2'000'000), run(1'100'000'000, 20'000'000'000))),
-      HasSubstr("off its core for 10.0 s against 1.00 ms"));
+      HasSubstr("off its core for 20.0 s against 2.00 ms"));
 }
 
 TEST(Diff, SaysWhenRegionsHoldMoreThanTheClock) {
@@ -230,7 +231,7 @@ TEST(Diff, TimeThatOnlyChangedItsNameIsNoChange) {
     EXPECT_EQ(same.verdict(), "same");
     const std::string text = to_terminal(to_document(same, 20), nullptr);
     EXPECT_THAT(text, ::testing::Not(HasSubstr("+900%")));
-    EXPECT_THAT(text, HasSubstr(parent.empty() ? "calls otherwise" : "work1 and 1 inside"));
+    EXPECT_THAT(text, HasSubstr(parent.empty() ? "to different regions" : "work1 and 1 inside"));
   }
 }
 

@@ -13,8 +13,8 @@ namespace {
 using Json = nlohmann::ordered_json;
 using Pair = std::array<double, 2>;
 
-// Time off the core is mentioned from this share of the change. It costs more than its mean, since
-// the others wait for each process that loses its core.
+// Time off the core is mentioned from this share of the change. The others wait for whichever
+// process loses its core, so it is that of the process with the most.
 constexpr double kTellingOffCoreShare = 0.1;
 // Regions overlap if they hold this share more than the total.
 constexpr double kTellingOverlap = 0.1;
@@ -116,7 +116,9 @@ Section region_section(const Comparison& comparison, size_t rows) {
                                         comparison.regions.size() - rows, difference_text(rest)));
   }
   if (doubts)
-    section.lines.emplace_back("?: It may be the same time, which the other run calls otherwise.");
+    section.lines.emplace_back(
+        "?: The change is not sure, since the two runs may give the same time to different "
+        "regions.");
   return section;
 }
 
@@ -202,12 +204,12 @@ std::string describe_verdict(const Comparison& comparison) {
   }
   if (comparison.is_blind)
     text += " That is only the busiest process's work, which is all that one trace can tell.";
-  const double off_core_ns = b.off_core_ns - a.off_core_ns;
+  const double off_core_ns = b.most_off_core_ns - a.most_off_core_ns;
   if (comparison.verdict() != "same" && comparison.verdict() != "unknown" &&
       off_core_ns / comparison.total.change_ns() >= kTellingOffCoreShare) {
     text += fmt::format(
         " The machine has a part in that: a process was kept off its core for {} against {}.",
-        duration_text(b.off_core_ns), duration_text(a.off_core_ns));
+        duration_text(b.most_off_core_ns), duration_text(a.most_off_core_ns));
   }
   if (a.ranks != b.ranks) {
     text +=
@@ -246,6 +248,7 @@ Json to_json(const Comparison& comparison) {
                           {"total_ns", comparison.total.ns[side]},
                           {"outside_ns", comparison.outside.ns[side]},
                           {"off_core_ns", run.off_core_ns},
+                          {"most_off_core_ns", run.most_off_core_ns},
                           {"step_ns", comparison.total.ns[side] / run.steps()}};
     const Load& work = run.work.among_running;
     json[kSides[side]].update(

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "analysis/patterns/statistics.h"
 #include "analysis/sample/workers.h"
 #include "model/error.h"
 #include "model/text.h"
@@ -86,6 +87,7 @@ RunProfile::RunProfile(const query::Trace& trace, const query::Selection& select
       trace.state() != "finished" && !group_finished && selection.steps.count > selected.count;
   const Range<size_t> blocks = trace.blocks(selected);
   std::vector<RunProfile::Sums> by_column(trace.regions().size());
+  std::vector<double> off_cores_ns(trace.ranks());
   query::parallel_in_order(
       blocks.count, [&](size_t i) { return read_piece(trace, blocks.first + i, selected, only); },
       [&](size_t i, const Piece& piece) {
@@ -93,9 +95,9 @@ RunProfile::RunProfile(const query::Trace& trace, const query::Selection& select
         if (!piece.complaint.empty()) return unreadable.push_back({block.steps(), piece.complaint});
         counts_steps &= block.cut() == query::Cut::kSteps;
         for (const Interference& spell : block.interference) {
-          if (selected.overlaps(spell.steps))
-            off_core_ns += static_cast<double>(spell.off_core_ns + spell.stopped_ns) *
-                           count_of(overlap(spell.ranks, peers)) / ranks;
+          if (!selected.overlaps(spell.steps)) continue;
+          for (const uint32_t rank : rank_list(overlap(spell.ranks, peers)))
+            off_cores_ns[rank] += static_cast<double>(spell.off_core_ns + spell.stopped_ns);
         }
         for (size_t region = 0; region < piece.regions.size(); ++region)
           by_column[block.columns[region]] += piece.regions[region];
@@ -104,6 +106,9 @@ RunProfile::RunProfile(const query::Trace& trace, const query::Selection& select
   if (rows.empty() && !unreadable.empty())
     throw Error("{}: {}", printable(this->name), unreadable[0].complaint);
   if (rows.empty()) throw Error("{} has no saved step to compare", printable(this->name));
+
+  off_core_ns = sum(off_cores_ns) / ranks;
+  most_off_core_ns = std::ranges::max(off_cores_ns);
 
   covered.first = std::min(selected.first, rows.front().steps.first);
   covered.count = std::max(selected.end(), rows.back().steps.end()) - covered.first;

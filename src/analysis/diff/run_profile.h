@@ -69,7 +69,8 @@ struct RunProfile {
   std::vector<std::pair<Region, Sums>> regions;  // The selected ones that ran.
   std::set<std::string> folded;                  // Those whose times here are only lower bounds.
   double all_regions_ns = 0;                     // The mean of all work and waits.
-  double off_core_ns = 0;  // The mean time without a core or stopped, as far as it is known.
+  double off_core_ns = 0;       // The mean time without a core or stopped, as far as it is known.
+  double most_off_core_ns = 0;  // The same of the process that had most.
   std::vector<Row> rows;
   // The gaps whose length the wall clock knows.
   uint64_t timed_gap_steps = 0;

@@ -5,6 +5,7 @@
 
 #include "analysis/patterns/statistics.h"
 #include "analysis/report/sums.h"
+#include "analysis/report/unseen.h"
 #include "analysis/report/wording.h"
 #include "analysis/wording/figures.h"
 #include "query/endings.h"
@@ -33,6 +34,7 @@ bool have_ranks_left(const Report& report) {
 std::string cost_text(const Report& report) {
   const auto [least_ns, most_ns, besides] = imbalance_cost(report);
   std::string text = duration_text(least_ns);
+  if (besides.empty() && least_ns == 0 && most_ns > 0) return "at most " + duration_text(most_ns);
   if (besides.empty() && most_ns > least_ns) return text + " to " + duration_text(most_ns);
   if (const double core_hours = least_ns * report.cores / 3.6e12; core_hours >= kLeastCoreHours)
     text += fmt::format(" ({} core-hours)", number_text(core_hours));
@@ -61,7 +63,7 @@ std::string balance_text(const Report& report) {
     return of.lost_ns < (1 - kGoodBalance) * report.series.wall_ns;
   };
   const bool is_exact = report.series.moments.size() == report.series.saved_steps;
-  const bool good = work.balance() >= kGoodBalance && is_exact && report.series.has_waits &&
+  const bool good = work.balance() >= kGoodBalance && is_exact && sees_all_work(report) &&
                     std::ranges::all_of(report.findings, small) &&
                     report.account.turns_ns < (1 - kGoodBalance) * report.series.wall_ns &&
                     report.account.work_ns >= kPoorBalance * report.series.wall_ns;
@@ -136,6 +138,7 @@ std::vector<AccountPart> parts_of(const Report& report) {
                : "communication or turns too short to see",
            of.communication_ns, of.communication_ns - of.doubtful_ns, of.communication_ns},
           {"held", "waiting for a process that could not run", of.held_ns, of.held_ns, of.held_ns},
+          {"hung", "waiting in a hang", of.hung_ns, of.hung_ns, of.hung_ns},
           {"untimed", "outside any region", of.untimed_ns, of.untimed_ns, of.untimed_ns},
           {"finished", "idle after finishing", of.finished_ns, decoded ? 0 : of.finished_ns,
            of.finished_ns}};
@@ -182,21 +185,8 @@ std::vector<std::string> notes(const Report& report) {
     found.push_back(fmt::format("Before the end, {}. The rest are compared among themselves.",
                                 fmt::join(departures, "; ")));
 
-  if (!report.doubled_waits.empty())
-    found.push_back(fmt::format(
-        "The regions hold more time than passed on the clock, by about that in {}. It is taken for "
-        "work that was added as well, and counts once.",
-        names_text(trace, report.doubled_waits)));
-  if (report.clock_share < 1)
-    found.push_back(fmt::format(
-        "The regions hold {} times as much time as passed on the clock, so the shares above and "
-        "the savings are scaled down to it.",
-        number_text(1 / report.clock_share)));
-  if (report.series.work.max_ns > 0 && trace.ranks() > 1 && !report.series.has_waits) {
-    found.emplace_back(
-        "No wait was recorded, so the run's communication was not seen. If processes waited inside "
-        "their work regions, the imbalance is greater than it looks.");
-  } else if (account.turns_ns + account.communication_ns > kLargeLoss * wall_ns) {
+  if (report.series.has_waits &&
+      account.turns_ns + account.communication_ns > kLargeLoss * wall_ns) {
     std::string& text = found.emplace_back(waiting_text(report));
     const double least_ns = account.communication_ns - account.doubtful_ns;
     if (account.doubtful_ns >= kLeastExcess * wall_ns && least_ns >= kLeastPart * wall_ns)
@@ -211,14 +201,26 @@ std::vector<std::string> notes(const Report& report) {
       2 * (wall_ns - account.work_ns) > kLargeLoss * wall_ns)
     found.emplace_back(
         "Processes do not all wait for each other in every step, so their delays overlap.");
+  return found;
+}
+
+std::vector<std::string> caveats(const Report& report) {
+  const query::Trace& trace = report.trace;
+  std::vector<std::string> found = mapped(find_unseen(report), &Unseen::text);
+  if (!report.doubled_waits.empty())
+    found.push_back(fmt::format(
+        "The regions hold more time than passed on the clock, by about that in {}. It is taken for "
+        "work that was added as well, and counts once.",
+        names_text(trace, report.doubled_waits)));
+  if (report.clock_share < 1)
+    found.push_back(fmt::format(
+        "The regions hold {} times as much time as passed on the clock, so the shares above and "
+        "the savings are scaled down to it.",
+        number_text(1 / report.clock_share)));
   if (trace.tracer_ns() > kLeastSaving / 2 * trace.elapsed_ns())
     found.push_back(
         fmt::format("The tracer itself took up to {} of a core, for which no process is blamed.",
                     percent_text(std::min(1.0 * trace.tracer_ns() / trace.elapsed_ns(), 1.0))));
-  if (!report.hiding_columns.empty())
-    found.push_back(
-        fmt::format("Processes wait for each other inside {}, which counts as work above.",
-                    names_text(trace, report.hiding_columns)));
   const auto disputed = filtered(indexes(trace.regions().size()),
                                  [&](size_t of) { return trace.regions()[of].kind_disputed; });
   if (!disputed.empty())

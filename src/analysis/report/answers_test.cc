@@ -107,8 +107,8 @@ TEST(Answers, WorkThatIsDealtOutVariesAsTheRestDoes) {
   };
   const Answer answer(with(400, 600).trace());
   const double dealt_ns = with(400, 600).wall_ns() - with(500, 500).wall_ns();
-  EXPECT_NEAR(answer.finding().shared_ns.value() / dealt_ns, 1, 0.1) << answer.page();
-  EXPECT_THAT(answer.text(), HasSubstr("Removing work can save more than the imbalance cost."));
+  EXPECT_NEAR(answer.finding().dealt_out.value().ns / dealt_ns, 1, 0.1) << answer.page();
+  EXPECT_THAT(answer.text(), HasSubstr("if that work must be dealt out"));
 }
 
 TEST(Answers, ARankThatRunsOnAloneIsTheFinding) {
@@ -137,7 +137,7 @@ TEST(Answers, RanksThatFinishJustWhereAPartBeginsAreIdleInIt) {
   ASSERT_EQ(answer.report.parts.size(), 2);
   EXPECT_NEAR(answer.report.account.finished_ns, 2400 * kMs, kMs);
   EXPECT_NEAR(answer.report.account.work_ns, 4000 * kMs, 20 * kMs);
-  EXPECT_NEAR(answer.finding().shared_ns.value(), 2400 * kMs, 100 * kMs) << answer.page();
+  EXPECT_NEAR(answer.finding().dealt_out.value().ns, 2400 * kMs, 100 * kMs) << answer.page();
 }
 
 Program sweep(uint32_t ranks, double each_ms) {
@@ -166,8 +166,8 @@ TEST(Answers, InTicksARankThatIsSlowInSpellsIsNotSoThroughout) {
     };
     return Answer(Program(16, 300).add({"advect"}, load).barrier().trace_in_ticks(80)).text();
   };
-  EXPECT_THAT(text(30), Not(HasSubstr("throughout")));
-  EXPECT_THAT(text(300), HasSubstr("throughout"));
+  EXPECT_THAT(text(30), Not(HasSubstr("over the whole run")));
+  EXPECT_THAT(text(300), HasSubstr("over the whole run"));
 }
 
 TEST(Answers, InTicksCheckpointsAreOneFinding) {
@@ -278,7 +278,7 @@ TEST(Answers, RegionsThatOverlapAreScaledToTheClock) {
           .open());
   EXPECT_NEAR(answer.saved_ms_a_step(), 10, 0.5) << answer.page();
   EXPECT_NEAR(answer.report.account.imbalance_ns, kSteps * 7.5 * kMs, kMs);
-  EXPECT_THAT(notes(answer.report), Contains(HasSubstr("scaled down")));
+  EXPECT_THAT(caveats(answer.report), Contains(HasSubstr("scaled down")));
 }
 
 TEST(Answers, AWaitForWorkThatIsAddedTooCountsOnce) {
@@ -297,7 +297,7 @@ TEST(Answers, AWaitForWorkThatIsAddedTooCountsOnce) {
           .open());
   EXPECT_NEAR(answer.saved_ms_a_step(), 20, 1) << answer.page();
   EXPECT_NEAR(answer.report.account.communication_ns, kSteps * kMs, kSteps * 0.2 * kMs);
-  EXPECT_THAT(notes(answer.report), ElementsAre(HasSubstr("that in sync")));
+  EXPECT_THAT(caveats(answer.report), ElementsAre(HasSubstr("that in sync")));
 }
 
 TEST(Answers, AClimbIsDatedFromWhereItBegins) {

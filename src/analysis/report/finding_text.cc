@@ -8,6 +8,7 @@
 
 #include "analysis/patterns/structure.h"
 #include "analysis/report/wording.h"
+#include "analysis/sample/peers.h"
 #include "analysis/wording/figures.h"
 #include "model/sequences.h"
 
@@ -20,7 +21,7 @@ using Shape = When::Shape;
 // The name in JSON and the title, in the order of the kinds.
 constexpr std::pair<std::string_view, std::string_view> kNames[] = {
     {"overloaded", "Overloaded"},
-    {"slow_host", "Slow host"},
+    {"slow_host", "Slow or overloaded host"},
     {"drift", "Drift"},
     {"periodic_work", "Periodic work"},
     {"stalls", "Stalls"},
@@ -59,6 +60,13 @@ bool is_tick(const query::Trace& trace, uint64_t step) {
          query::Cut::kClock;
 }
 
+// Whether ranks that had no core have more threads than cores.
+bool is_crowded(const query::Trace& trace, const Finding& finding) {
+  return finding.kind == Kind::kCoreTaken && std::ranges::all_of(finding.ranks, [&](uint32_t rank) {
+           return trace.cores_of(rank) > 0;
+         });
+}
+
 struct Writer {
   const Report& report;
   const Finding& finding;
@@ -89,9 +97,11 @@ struct Writer {
     const bool whole =
         steps.count >= all * (finding.shape == Shape::kAlways ? 1 - kLeastExcess : 1);
     const bool steady = (finding.steady && !finding.has_holes) || finding.shape == Shape::kDrift;
-    if (whole && steady && finding.shape == Shape::kAlways &&
+    if (whole && steady && !by_clock && finding.shape == Shape::kAlways &&
         moments.size() < report.series.saved_steps)
       return "throughout, as far as whole windows show";
+    // A tick may lie anywhere in a step, so ticks cannot show that every step has it.
+    if (whole && steady && by_clock) return "on average over the whole run";
     if (whole) return steady ? "throughout" : "on average, though not at all times";
     if (steps.count == 1) return "at " + first;
     return (to_the_end ? fmt::format("from {} on", first) : (by_clock ? "from " : "in ") + span) +
@@ -123,14 +133,15 @@ struct Writer {
             "{} {}. Their messages are slow, or those of a rank that they wait for.", who,
             finding.shape == Shape::kDrift ? got_slower(place) : took() + place + " " + when());
       case Kind::kCoreTaken:
-        return fmt::format("{} {} ready to run but had no core for {}, {} of the time {}.", who,
-                           was, lost, over, when());
+        return fmt::format("{} {} ready to run but had no core for {}, {} of the time {}.{}", who,
+                           was, lost, over, when(), crowding());
       case Kind::kStopped:
         return fmt::format("{} {} stopped by a signal or a debugger for {}{}, {}.", who, was, lost,
                            place, when());
       case Kind::kSlowdown:
         return slowdown(place);
       case Kind::kStandstill:
+        if (!who.empty()) return hang(who);
         return fmt::format("no process worked {}. They waited{}.", when(),
                            place.empty() ? "" : ", most of all" + place);
       case Kind::kIdleThreads:
@@ -143,6 +154,11 @@ struct Writer {
           return fmt::format(
               "the groups {} and {} work one after another, each while the other waits.",
               printable(finding.group), printable(finding.next_group));
+        if (finding.is_doubtful)
+          return fmt::format(
+              "processes may run {} one after another, since each waits for as long as all the "
+              "others take there. A transfer that takes just as long would look the same.",
+              region_text(trace, finding.column));
         return fmt::format("processes run {} one after another, while the rest wait.",
                            region_text(trace, finding.column));
       case Kind::kUntimedWork:
@@ -201,7 +217,34 @@ struct Writer {
             ? ""
             : fmt::format(" It began to grow around {}.",
                           span_text(trace, {finding.steps.first - finding.climbing_steps, 1}));
-    return fmt::format("{} {}{} {}{}.{}{}", who, took(), place, when(), most, start, why());
+    return fmt::format("{} {}{} {}{}.{}{}{}", who, took(), place, when(), most, start, why(),
+                       finding.kind != Kind::kSlowHost
+                           ? ""
+                           : " Times alone cannot tell a slower machine from more work, so see "
+                             "whether it follows the host or the ranks in another placement.");
+  }
+
+  // Empty unless their own threads took the cores.
+  std::string crowding() const {
+    if (!is_crowded(trace, finding)) return "";
+    const uint32_t rank = finding.ranks[0];
+    return fmt::format(" A process has {} but is bound to {}, so give it more cores.",
+                       count_text(trace.threads_of(rank), "thread"),
+                       count_text(trace.cores_of(rank), "core"));
+  }
+
+  // If they work, the column is theirs, and the top one that in which the others wait.
+  std::string hang(const std::string& who) const {
+    if (finding.column && !is_wait(trace, *finding.column))
+      return fmt::format(
+          "{} did not come out of {} {}, while the others waited{}. Look there for a "
+          "loop that does not end, or a call that blocks.",
+          who, in(finding.column).substr(std::size(" in")), when(), in(finding.top_column));
+    const bool left = present(trace, finding.steps.end() - 1, finding.ranks).empty();
+    return fmt::format(
+        "the others waited{} {}, but {} {}. {}", in(finding.column), when(), who,
+        left ? "had already ended" : "did not join them",
+        left ? "Look for an error or an early exit there." : "Look at what it was doing.");
   }
 
   std::string elsewhere() const {
@@ -347,8 +390,8 @@ FindingText describe(const Report& report, const Finding& finding) {
   const Writer writer = {report, finding};
   FindingText text;
   std::tie(text.kind, text.title) = kNames[static_cast<size_t>(finding.kind)];
-  // In one region alone, a slow machine looks like more work.
-  if (finding.kind == Kind::kSlowHost && finding.column) text.title = "Slow or overloaded host";
+  if (is_crowded(report.trace, finding)) text.title = "Too few cores";
+  if (finding.kind == Kind::kStandstill && !finding.ranks.empty()) text.title = "Hang";
   if (finding.kind == Kind::kGrowsToRegrid && !finding.regrid_column)
     text.title = "Grows and falls back";
   if (!finding.ranks.empty()) {

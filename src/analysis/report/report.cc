@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <future>
 
+#include "analysis/causes/hang.h"
 #include "analysis/causes/outside.h"
 #include "analysis/fit/noise.h"
 #include "analysis/patterns/statistics.h"
@@ -117,11 +118,16 @@ void add_part(Explanation found, Report& report) {
 // Time in which some ranks ran on alone may be another finding's already.
 void add_running_on(Finding finding, Report& report) {
   double taken_ns = 0;
-  for (const Finding& of : report.findings)
-    taken_ns += of.lost_ns * of.steps.within(finding.steps).count / of.steps.count;
+  for (const Finding& of : report.findings) {
+    // Whenever those that ran on were slow, that is what they made up at the end.
+    const bool is_theirs = !of.ranks.empty() && std::ranges::includes(finding.ranks, of.ranks);
+    taken_ns += of.lost_ns * (is_theirs && report.series.in_ticks()
+                                  ? 1
+                                  : 1.0 * of.steps.within(finding.steps).count / of.steps.count);
+  }
   const double share = report.clock_share - taken_ns / (finding.excess_ns * finding.touched_steps);
   finding.lost_ns *= share;
-  finding.shared_ns = finding.shared_ns.value_or(0) * share;
+  finding.dealt_out = finding.dealt_out.value_or(Saving{}).times(share);
   if (finding.lost_ns >= kLeastSaving * report.series.wall_ns)
     merge_findings({&finding, 1}, report.findings);
 }
@@ -137,19 +143,28 @@ void explain_run(const Series& series, Sample& sample, Report& report) {
     report.account = take_account(trace, report.series, report.rank_count);
     return;
   }
-  const std::vector<Peers> groups = find_peers(trace, series, sample, report.group);
-  const std::optional<Finding> running_on = find_running_on(trace, series, sample, groups);
-  stand_in_for_finished(trace, series, groups, sample);
+  // A rank that is stuck in one region has no job of its own for that.
+  const size_t hang = find_hang(trace, series).value_or(series.moments.size());
+  const bool hangs_later = hang > 0 && hang < series.moments.size();
+  const std::optional<Series> before =
+      hangs_later ? std::optional(series.slice({0, hang})) : std::nullopt;
+  const std::vector<Peers> groups =
+      before ? find_peers(trace, *before, Sample(sample, series, {0, hang}), report.group)
+             : find_peers(trace, series, sample, report.group);
+  const std::optional<Finding> running_on =
+      hang < series.moments.size() ? std::nullopt : find_running_on(trace, series, sample, groups);
+  level_absent(trace, series, groups, sample);
   if (groups.size() > 1) note_groups(sample, groups, report);
-  const std::vector<Range<size_t>> parts = find_parts(trace, series);
-  if (parts.size() == 1) {
-    add_part(explain(trace, series, sample, groups), report);
+  const std::vector<Range<size_t>> parts =
+      hang == 0 ? std::vector<Range<size_t>>() : find_parts(trace, before ? *before : series);
+  if (parts.size() == 1 && !before) {
+    add_part(explain({trace, series, sample, groups}), report);
   } else {
     for (const Range<size_t> moments : parts) {
       const Series own = series.slice(moments);
-      Sample values(sample, series, moments);
+      const Sample values(sample, series, moments);
       const std::vector<Peers> running = find_peers(trace, own, values, report.group);
-      Explanation found = explain(trace, own, values, running);
+      Explanation found = explain({trace, own, values, running});
       // The account is of the run's ranks, also of those that had finished before this part.
       const double share = std::min(1.0 * ranks_of(running).size() / ranks_of(groups).size(), 1.0);
       found.account *= share;
@@ -157,6 +172,10 @@ void explain_run(const Series& series, Sample& sample, Report& report) {
       add_part(std::move(found), report);
     }
   }
+  if (hang < series.moments.size())
+    add_part(
+        explain_hang(trace, series.slice({hang, series.moments.size() - hang}), report.rank_count),
+        report);
   // The advice is for the main loop, and no part is that if another is longer in every way.
   const auto own = std::ranges::find_if(report.parts, [&](const Part& of) {
     return report.remedies && of.steps == report.remedies->steps;

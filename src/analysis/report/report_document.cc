@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "analysis/report/unseen.h"
 #include "analysis/report/wording.h"
 #include "analysis/series/lost_detail.h"
 #include "analysis/wording/figures.h"
@@ -72,6 +73,8 @@ std::string patterns_text(const Report& report) {
                 {left.periodic_ns, "comes at even intervals"},
                 {left.moving_ns, "lingers on some ranks for a while"}});
   if (most_ns > 0) return fmt::format("is in no finding, though some of it {}", pattern);
+  // What a finding leaves of its own cause, or what lasts through one short part, is not tested.
+  if (!report.findings.empty() || report.parts.size() > 1) return "is in no finding";
   return fmt::format(
       "has no pattern that {}",
       report.decoded_moments < report.series.moments.size()    ? "the decoded steps show"
@@ -84,10 +87,11 @@ Section rest(const Report& report) {
   const double share = report.leftover.ns / report.series.wall_ns;
   std::vector<std::string> sentences;
   if (report.findings.empty() && report.rank_count > 1) {
-    sentences.emplace_back(does_any_stand_out(report) ? "No cause is large or clear enough to name."
-                           : report.series.is_unlisted()
-                               ? "No process or host stands out over whole windows."
-                               : "No process or host stands out.");
+    sentences.emplace_back(
+        does_any_stand_out(report) ? "No cause is large or clear enough to name."
+        : !sees_all_work(report)   ? "The recorded work shows no cause, but that is no all-clear."
+        : report.series.is_unlisted() ? "No process or host stands out over whole windows."
+                                      : "No process or host stands out.");
   }
   if (share >= kLeastMentioned) {
     sentences.push_back(fmt::format("{} {} ({}) of waiting for slower processes {}.",
@@ -259,12 +263,6 @@ Section coverage(const Report& report) {
   if (series.is_unlisted())
     section.lines.emplace_back(
         "Where steps lost their lists, the true imbalance is at least what is shown.");
-  if (trace.steps() == 1 && trace.ended() && trace.end()->how() == format::End::FINISHED &&
-      !series.moments.empty() && !series.moments[0].by_clock) {
-    section.lines.emplace_back(
-        "The whole run is one step, which hides when anything happened: end steps with "
-        "laggard_step, or with a collective that `run --mpi-step` names.");
-  }
   if (report.unbalanced_calls > 0) {
     section.lines.push_back(
         fmt::format("Unbalanced calls: {} (a begin without an end, or the reverse), so some time "
@@ -278,16 +276,20 @@ Section coverage(const Report& report) {
 std::string title(const Report& report, std::string_view name) {
   const query::Trace& trace = report.trace;
   const StepRange steps = report.series.steps;
+  const std::vector<Moment>& moments = report.series.moments;
+  const bool in_ticks = !moments.empty() && std::ranges::all_of(moments, &Moment::by_clock);
   std::string processes = count_text(report.rank_count, "process");
   if (report.group) {
     processes += " in group " + printable(trace.groups()[*report.group].name);
   } else if (!trace.hosts().names.empty()) {
     processes += " on " + count_text(trace.hosts().names.size(), "host");
   }
-  return fmt::format(
-      "{}: {}, {}, {}", printable(name), processes, count_text(trace.regions().size(), "region"),
-      steps.count == trace.steps() || steps.count == 0 ? count_text(steps.count, "step")
-                                                       : steps_text(steps));
+  return fmt::format("{}: {}, {}, {}", printable(name), processes,
+                     count_text(trace.regions().size(), "region"),
+                     steps.count == trace.steps() || steps.count == 0
+                         ? count_text(steps.count, in_ticks ? "tick" : "step")
+                     : in_ticks ? "ticks " + to_text(steps)
+                                : steps_text(steps));
 }
 
 }  // namespace
@@ -295,20 +297,25 @@ std::string title(const Report& report, std::string_view name) {
 std::string short_answer(const query::Trace& trace) {
   const Report report(trace, query::Selection::all(trace));
   std::string text = to_terminal(opening(report));
-  if (report.series.work.max_ns == 0 || report.rank_count == 1) return text;
+  const std::string last = to_terminal(Section{"", caveats(report)});
+  if (report.series.work.max_ns == 0 || report.rank_count == 1) return text + last;
   Section first = causes(report, kMostListed);
   first.title.clear();
-  return text + to_terminal(first) + (report.findings.empty() ? to_terminal(rest(report)) : "");
+  return text + to_terminal(first) + (report.findings.empty() ? to_terminal(rest(report)) : "") +
+         last;
 }
 
 Document to_document(const Report& report, std::string_view name, size_t rows) {
   Document document = {title(report, name), {opening(report)}};
   if (report.series.work.max_ns > 0) {
-    append(document.sections, std::array{causes(report, rows), rest(report), regions(report, rows),
-                                         tree(report, 2 * rows), timeline(report),
-                                         culprits(report, rows), stalls(report, rows)});
+    append(document.sections,
+           std::array{causes(report, rows), rest(report), Section{"", caveats(report)},
+                      regions(report, rows), tree(report, 2 * rows), timeline(report),
+                      culprits(report, rows), stalls(report, rows)});
     std::erase_if(document.sections,
                   [](auto& of) { return of.lines.empty() && of.table.rows.empty(); });
+  } else if (std::vector<std::string> lines = caveats(report); !lines.empty()) {
+    document.sections.push_back({"", std::move(lines)});
   }
   document.sections.push_back(coverage(report));
   return document;

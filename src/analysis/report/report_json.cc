@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "analysis/report/unseen.h"
 #include "analysis/report/wording.h"
 #include "analysis/series/lost_detail.h"
 #include "analysis/wording/figures.h"
@@ -100,7 +101,9 @@ Json finding_json(const Report& report, const Finding& finding) {
           {"lost_ns", std::round(finding.lost_ns)},
           {"least_ns", std::round(finding.lost_ns - finding.less_ns)},
           {"most_ns", std::round(finding.lost_ns + finding.more_ns)},
-          {"dealt_out_ns", finding.shared_ns ? Json(std::round(*finding.shared_ns)) : Json()},
+          {"dealt_out_ns", finding.dealt_out ? Json(std::round(finding.dealt_out->ns)) : Json()},
+          {"alone_ns", finding.alone ? Json(std::round(finding.alone->ns)) : Json()},
+          {"nature", nullptr},
           {"claim", claim_json(report.trace, finding.claim)},
           {"path", array_of(finding.path, stop_json)},
           {"stay_steps", or_null(finding.stay_steps > 0, std::round(finding.stay_steps))},
@@ -158,7 +161,8 @@ void add_answer(const Report& report, Json& json) {
       array_of(report.findings, [&](const Finding& of) { return finding_json(report, of); });
   json["unexplained_ns"] = std::round(report.leftover.ns);
   json["remedies"] = remedies_json(report);
-  json["notes"] = notes(report);
+  json["notes"] = flattened<std::string>({notes(report), caveats(report)});
+  json["unseen"] = mapped(find_unseen(report), &Unseen::name);
   json["groups"] = array_of(report.groups, [](const GroupLoad& of) {
     return with_load({{"name", valid_utf8(of.name)},
                       {"ranks", query::describe_ranks(query::ranges_of(of.ranks))}},

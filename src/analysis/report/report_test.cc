@@ -144,7 +144,7 @@ TEST(Report, NamesALongSlowdown) {
   slow_down(grid, {700, 60}, {0, 32}, kAllWork, 3);
   const std::string text = Case(grid).text();
   EXPECT_THAT(text, ::testing::ContainsRegex("rank 70 on host2 took .* in steps[ \n]+300-399"));
-  EXPECT_THAT(text, ::testing::ContainsRegex("Slow host: host0 .*700-759"));
+  EXPECT_THAT(text, ::testing::ContainsRegex("Slow or overloaded host: host0 .*700-759"));
 }
 
 TEST(Report, DatesACauseThatBeginsSoonAfterTheStart) {

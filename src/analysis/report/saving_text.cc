@@ -12,6 +12,11 @@ namespace {
 
 using Kind = Finding::Kind;
 
+// Work can seldom vanish, so the saving for dealing it out is told unless it is all but the same.
+constexpr double kDealtOutLess = 0.95;
+// Less than this share of the run is no saving, and no difference between two.
+constexpr double kLeastTold = 0.005;
+
 std::string share_text(const Report& report, double ns) {
   return fmt::format("{} ({})", duration_text(ns), percent_text(ns / report.series.wall_ns));
 }
@@ -19,8 +24,7 @@ std::string share_text(const Report& report, double ns) {
 // One figure if the range is narrow, and only its top if it starts at next to nothing.
 std::string saving_text(const Report& report, const Saving& saving) {
   const auto [ns, least_ns, most_ns] = saving;
-  if (least_ns >= kNotablyLess * most_ns ||
-      most_ns - least_ns < kLeastSaving / 4 * report.series.wall_ns)
+  if (least_ns >= kNotablyLess * most_ns || most_ns - least_ns < kLeastTold * report.series.wall_ns)
     return share_text(report, ns);
   if (least_ns < kLargeLoss * most_ns) return "at most " + share_text(report, most_ns);
   return fmt::format("{} to {}", share_text(report, least_ns), share_text(report, most_ns));
@@ -29,24 +33,27 @@ std::string saving_text(const Report& report, const Saving& saving) {
 }  // namespace
 
 std::string saving_sentence(const Report& report, const Finding& finding) {
-  const auto around = [&](double ns) {
-    return Saving{ns, ns - finding.less_ns, ns + finding.more_ns}.at_most(finding.most_shared_ns);
+  std::string text = fmt::format("{} would save {}",
+                                 finding.kind == Kind::kTurns ? "Running it on all at once"
+                                 : finding.is_dealt_out()     ? "Dealing that work out evenly"
+                                 : finding.kind >= Kind::kGrowsToRegrid ? "Evening it out"
+                                                                        : "Fixing it",
+                                 saving_text(report, finding.saving()));
+  const auto is_less = [&](const std::optional<Saving>& of, double share) {
+    return of && of->ns < share * finding.lost_ns &&
+           finding.lost_ns - of->ns >= kLeastTold * report.series.wall_ns;
   };
-  std::string text =
-      fmt::format("{} would save {}",
-                  finding.kind == Kind::kTurns           ? "Running it on all at once"
-                  : finding.shared_ns == finding.lost_ns ? "Dealing that work out evenly"
-                  : finding.kind >= Kind::kGrowsToRegrid ? "Evening it out"
-                                                         : "Fixing it",
-                  saving_text(report, finding.saving()));
-  const double shared_ns = finding.shared_ns.value_or(0);
-  if (shared_ns > 0 && shared_ns < kNotablyLess * finding.lost_ns && !finding.masked) {
-    const bool is_vague = 2 * (shared_ns - finding.less_ns) < shared_ns + finding.more_ns;
+  const auto is_nothing = [&](const Saving& of) {
+    return of.most_ns < kLeastTold * report.series.wall_ns;
+  };
+  const bool dealt_less = is_less(finding.dealt_out, kDealtOutLess) && !finding.masked;
+  if (dealt_less && !is_nothing(*finding.dealt_out))
     text += fmt::format(", or {} if that work must be dealt out",
-                        is_vague ? "less" : saving_text(report, around(shared_ns)));
-  }
+                        saving_text(report, *finding.dealt_out));
   text += finding.masked ? ", and clears the way for what follows." : ".";
-  if (finding.passes_imbalance) text += " Removing work can save more than the imbalance cost.";
+  if (dealt_less && is_nothing(*finding.dealt_out))
+    text += " Dealing that work out among the others would save next to nothing.";
+  if (is_less(finding.alone, kNotablyLess)) text += " That is once the findings above are fixed.";
   return text;
 }
 

@@ -5,8 +5,6 @@
 namespace laggard::analysis {
 namespace {
 
-using Kind = Finding::Kind;
-
 // Time that findings share out in their order. One's range may reach into what an earlier one
 // need not have taken.
 class Allowance {
@@ -14,7 +12,6 @@ class Allowance {
   explicit Allowance(double ns) : left_ns_(ns), most_left_ns_(ns) {}
 
   double left_ns() const { return left_ns_; }
-  double most_left_ns() const { return most_left_ns_; }
   Saving fitted(const Saving& saving) const {
     const Saving own = saving.at_most(left_ns_);
     return {own.ns, own.least_ns, std::min(saving.most_ns, most_left_ns_)};
@@ -29,27 +26,16 @@ class Allowance {
   double most_left_ns_;
 };
 
-// Whether some ranks have more to do than others, rather than all being held up.
-bool is_of_imbalance(const Finding& finding) {
-  constexpr std::array kOthers = {
-      Kind::kSlowCommunication, Kind::kCoreTaken,   Kind::kStopped, Kind::kSlowdown,
-      Kind::kStandstill,        Kind::kIdleThreads, Kind::kTurns};
-  return std::ranges::count(kOthers, finding.kind) == 0;
-}
-
 void settle_finding(Allowance& run, Allowance& imbalance, Finding& finding) {
   Saving saving = run.fitted(finding.saving());
   // If so little of the run is left, removing the work saves no more than moving it.
-  const bool keeps_the_work = finding.keeps_the_work() || finding.shared_ns >= saving.ns;
+  std::optional<Saving>& dealt = finding.dealt_out;
+  const bool keeps_the_work = finding.keeps_the_work() || (dealt && dealt->ns >= saving.ns);
   if (keeps_the_work) saving = imbalance.fitted(saving);
   finding.set_saving(saving);
   run.spend(saving);
-  finding.most_shared_ns = imbalance.most_left_ns();
-  if (finding.shared_ns)
-    finding.shared_ns =
-        keeps_the_work ? saving.ns : std::min({*finding.shared_ns, saving.ns, imbalance.left_ns()});
-  const double moved_ns = keeps_the_work ? saving.ns : finding.shared_ns.value_or(0);
-  imbalance.spend({moved_ns, std::max(moved_ns - finding.less_ns, 0.0)});
+  if (dealt) dealt = keeps_the_work ? saving : imbalance.fitted(*dealt);
+  imbalance.spend(keeps_the_work ? saving : dealt.value_or(Saving{}));
 }
 
 void settle_remedies(double most_ns, double wall_ns, Remedies& remedies) {
@@ -75,16 +61,18 @@ ImbalanceCost imbalance_cost(const Report& report) {
   const Account& account = report.account;
   const Series& series = report.series;
   const double notable_ns = kLeastSaving * series.wall_ns;
+  const double seen_ns =
+      account.imbalance_ns + account.turns_ns + account.hidden_ns + account.finished_ns;
   const bool is_range =
       series.is_unlisted() || account.harmless_ns > notable_ns ||
+      account.uneven_ns > seen_ns + notable_ns ||
       (series.saved_steps > 0 && series.in_ticks() && account.doubtful_ns > notable_ns);
   if (is_range) {
     const double least_ns = account.imbalance_ns - account.harmless_ns;
-    return {least_ns < kLargeLoss * account.imbalance_ns + kLargeLoss * account.doubtful_ns
-                ? 0
-                : least_ns,
-            account.imbalance_ns + account.turns_ns + account.hidden_ns + account.finished_ns +
-                std::max(account.doubtful_ns, account.unlisted_ns)};
+    return {
+        least_ns < kLargeLoss * account.imbalance_ns + kLargeLoss * account.doubtful_ns ? 0
+                                                                                        : least_ns,
+        std::max(seen_ns + std::max(account.doubtful_ns, account.unlisted_ns), account.uneven_ns)};
   }
   ImbalanceCost cost = {account.imbalance_ns, account.imbalance_ns};
   for (const auto& [ns, name] : {std::pair(account.turns_ns, "the turns"),
@@ -103,7 +91,9 @@ void scale_to_clock(double factor, Explanation& found) {
   found.leftover = found.leftover.at_most(factor * found.leftover.ns);
   for (Finding& finding : found.findings) {
     finding.set_saving(finding.saving().times(factor));
-    if (finding.shared_ns) *finding.shared_ns *= factor;
+    for (std::optional<Saving>* of : {&finding.dealt_out, &finding.alone}) {
+      if (*of) *of = (*of)->times(factor);
+    }
   }
   if (!found.remedies) return;
   Remedies& remedies = *found.remedies;
@@ -126,18 +116,6 @@ void settle_sums(Report& report) {
   });
   report.leftover = report.leftover.at_most(std::min(run.left_ns(), imbalance.left_ns()));
   if (report.remedies) settle_remedies(most_ns, report.series.wall_ns, *report.remedies);
-
-  double told_ns = report.leftover.ns;
-  bool passes = false;
-  for (const Finding& finding : filtered(report.findings, is_of_imbalance)) {
-    passes |= finding.saving().most_ns > (1 + kLeastSaving) * most_ns;
-    told_ns += finding.lost_ns;
-  }
-  const auto removal = std::ranges::find_if(report.findings, [](const Finding& of) {
-    return is_of_imbalance(of) && !of.keeps_the_work();
-  });
-  if (removal != report.findings.end())
-    removal->passes_imbalance = passes || told_ns > (1 + kLeastSaving) * most_ns;
 }
 
 }  // namespace laggard::analysis

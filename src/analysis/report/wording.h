@@ -43,9 +43,10 @@ std::vector<AccountPart> parts_of(const Report& report);
 // The wall time and where it went, then the load balance.
 std::string headline(const Report& report);
 
-// What else a reader must know to take the figures rightly: how the run ended, who left early, and
-// what was not seen.
+// What else was seen: how the run ended, who left early, and where processes waited.
 std::vector<std::string> notes(const Report& report);
+// What a reader must know to take the figures rightly, above all what was not seen.
+std::vector<std::string> caveats(const Report& report);
 void note_missing_names(const Report& report, std::vector<std::string>& notes);
 
 // "step 7", "steps 7-26 (0:07.000 to 0:27.000)", or for ticks of the clock their times alone.

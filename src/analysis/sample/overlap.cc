@@ -57,7 +57,7 @@ Series without_waits(Series series, std::span<const size_t> waits, Sample& sampl
     }
     series.regions[column] = {};
     for (size_t plane = 0; plane < sample.planes(); ++plane)
-      std::ranges::fill(sample.line(plane, column), 0.0F);
+      std::ranges::fill(sample.edit(plane, column), 0.0F);
   }
   series.add_up();
   return series;

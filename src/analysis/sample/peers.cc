@@ -4,7 +4,6 @@
 
 #include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
-#include "analysis/sample/ends.h"
 
 namespace laggard::analysis {
 namespace {
@@ -116,6 +115,41 @@ std::vector<uint32_t> ranks_of(std::span<const Peers> groups) {
   return ranks;
 }
 
+std::vector<uint32_t> present(const query::Trace& trace, uint64_t step,
+                              std::span<const uint32_t> ranks) {
+  return filtered(ranks, [&](uint32_t rank) { return trace.presence().has(rank, step); });
+}
+
+bool fills(const query::Trace& trace, const Moment& moment, uint32_t rank) {
+  return trace.presence().has(rank, moment.steps.end() - (moment.by_clock ? 0 : 1));
+}
+
+void level_absent(const query::Trace& trace, const Series& series, const std::vector<Peers>& groups,
+                  Sample& sample) {
+  if (trace.presence().all_stay()) return;
+  for_each_plane(sample.columns(), [&](size_t column) {
+    // Each rank's time so far, and the middle one's.
+    std::vector<float> own_ns(sample.ranks(), 1);
+    std::vector<float> usual_ns(sample.ranks(), 1);
+    for (size_t plane = 0; plane < sample.planes(); ++plane) {
+      const Moment& moment = series.moments[sample.moment_of(plane)];
+      const auto is_there = [&](uint32_t rank) { return fills(trace, moment, rank); };
+      const std::span<float> line = sample.edit(plane, column);
+      for (const Peers& peers : groups) {
+        const auto there = thinned<uint32_t>(filtered(peers.ranks, is_there), kFewRanks);
+        if (there.empty()) continue;
+        const auto middle_ns = static_cast<float>(median(gather(line, there)));
+        for (const uint32_t rank : peers.ranks) {
+          if (!is_there(rank))
+            line[rank] = middle_ns * std::min(own_ns[rank] / usual_ns[rank], 1.0F);
+          own_ns[rank] += line[rank];
+          usual_ns[rank] += middle_ns;
+        }
+      }
+    }
+  });
+}
+
 std::vector<uint32_t> others_than(const Peers& peers, std::span<const uint32_t> ranks) {
   std::vector<uint32_t> others;
   std::ranges::set_difference(peers.ranks, ranks, std::back_inserter(others));
@@ -131,8 +165,7 @@ std::vector<Peers> find_peers(const query::Trace& trace, const Series& series, c
       append(all, split_by_regions(trace, habits, trace.groups()[group]));
   }
   std::vector<Peers> running = all;
-  const Ends ends(trace);
-  for (Peers& peers : running) peers.ranks = ends.running(series.steps.first, peers.ranks);
+  for (Peers& peers : running) peers.ranks = present(trace, series.steps.first, peers.ranks);
   std::erase_if(running, [](const Peers& peers) { return peers.ranks.empty(); });
   if (!running.empty()) all = std::move(running);
   for (Peers& peers : all) peers.few = thinned<uint32_t>(peers.ranks, kFewRanks);
@@ -150,7 +183,7 @@ void narrow_to(const query::Trace& trace, size_t group, Sample& sample, Series& 
     const double running = running_in(series.moments[sample.moment_of(plane)]);
     double furthest_ns = 0;
     for (size_t column = 0; column < sample.columns(); ++column) {
-      const std::span<float> line = sample.line(plane, column);
+      const std::span<float> line = sample.edit(plane, column);
       const std::vector<float> own = gather(line, ranks);
       std::ranges::fill(line, 0.0F);
       for (size_t i = 0; i < ranks.size(); ++i) line[ranks[i]] = own[i];

@@ -35,10 +35,17 @@ std::vector<Peers> find_peers(const query::Trace& trace, const Series& series, c
 // longer exact.
 void narrow_to(const query::Trace& trace, size_t group, Sample& sample, Series& series);
 
-// Gives ranks that had finished the values of peers that still run, so that they are neither a
-// yardstick nor a cause.
-void stand_in_for_finished(const query::Trace& trace, const Series& series,
-                           const std::vector<Peers>& groups, Sample& sample);
+// Those that are present in a step.
+std::vector<uint32_t> present(const query::Trace& trace, uint64_t step,
+                              std::span<const uint32_t> ranks);
+// Whether a rank is there for all of a moment. It fills only part of the tick in which it ends.
+bool fills(const query::Trace& trace, const Moment& moment, uint32_t rank);
+
+// The searches compare whole lines, in which an absent rank's zero would be the yardstick. This
+// puts it level with the middle of its peers, or as far below as it was, so that it has no excess.
+// Claims and savings leave it out.
+void level_absent(const query::Trace& trace, const Series& series, const std::vector<Peers>& groups,
+                  Sample& sample);
 
 // Those of all groups, rising.
 std::vector<uint32_t> ranks_of(std::span<const Peers> groups);

@@ -12,8 +12,8 @@
 #include "analysis/causes/finding.h"
 #include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
-#include "analysis/sample/coupling.h"
-#include "analysis/sample/ends.h"
+#include "analysis/waits/bounds.h"
+#include "analysis/waits/waits.h"
 
 namespace laggard::analysis {
 
@@ -47,6 +47,7 @@ struct Cause {
   const Peers* peers = nullptr;  // Those among which it was found.
   size_t sharers = 0;            // How many ranks could share the extra work. Zero if it is none.
   bool must_be_shared = false;   // That work cannot vanish.
+  bool varies = false;           // All work varies at random, and so would what is dealt out.
   double excess_ns = 0;          // Of one of its ranks, over the whole run.
   bool sure = true;              // Far beyond any noise.
   bool plain = false;            // So clear that it is told however little it cost.
@@ -56,7 +57,8 @@ struct Cause {
   double held_ns = 0;
   double held_as_turns_ns = 0;
   double unplayed_ns = 0;  // What fixing it saves besides what its removals do.
-  // A set can be read by its words or by its fit. This is the reading that `removals` is not.
+  // Its words can mean more or less than its search took. This is the reading that `removals` is
+  // not.
   std::vector<Removal> other = {};
 
   Finding::Kind kind() const { return finding.kind; }
@@ -68,16 +70,18 @@ struct Cause {
 
 class Replay {
  public:
-  // They must all outlive it. Taking away changes the sample's values.
-  Replay(const query::Trace& trace, const Series& series, Sample& sample,
-         const std::vector<Peers>& groups, const Phases& phases, Coupling coupling);
+  // They must outlive it.
+  Replay(const Input& input, const Waits& waits);
+  // It must not be changed while the copy lives.
+  Replay(const Replay& original);
+  Replay& operator=(const Replay&) = delete;
 
   const query::Trace& trace;
   const Series& series;
-  const Sample& sample;
+  const Sample& recorded;
+  const Sample& sample = values_;  // What is left of that. A wait may have only its slow transfers.
   const std::vector<Peers>& groups;
   const Phases& phases;
-  const Ends ends{trace};
 
   size_t planes() const { return sample.planes(); }
   size_t rank_count() const {
@@ -106,14 +110,15 @@ class Replay {
   // These leave out what has been taken away.
   std::span<const float> sums(size_t plane, size_t phase) const { return own_sums(plane, phase); }
   std::vector<float> read(size_t plane, Where where, std::span<const uint32_t> ranks) const;
-  // With barriers, and if it is given with other `work`, by phase and rank.
-  double paced_ns(size_t plane, std::span<const float> work = {}) const;
+  // From one barrier to the next.
+  double paced_ns(size_t plane) const { return paced_ns(model(), plane, all_sums(plane)); }
   double yardstick_ns(size_t plane, Where where, const Peers& peers) const;
 
   // Changes a copy of a phase's sums in one plane.
   using Change = std::function<void(size_t plane, size_t phase, std::span<float> sums)>;
   // How long the run would take, but for its communication, if each plane stood for so many steps.
-  double play_ns(double pull, std::span<const double> weights, const Change& change = {}) const;
+  double play_ns(const WaitModel& model, std::span<const double> weights,
+                 const Change& change = {}) const;
   double play_ns(const Change& change = {}) const;
   double even_ns(std::span<const double> weights) const;  // If each group's ranks were even.
   double uneven_ns() const { return std::max(play_ns() - even_ns(weights_), 0.0); }
@@ -127,30 +132,30 @@ class Replay {
   // As if so many times the cause were added. The cause must outlive it.
   Change shifted(const Cause& cause, float times) const;
 
-  // With the coupling that fits, and with a looser one that cannot be ruled out.
-  using Times = std::array<double, 2>;
-  Times play(const Change& change = {}) const;
-  // Its range holds both, and allows for slow transfers that may hide the gain.
-  Saving saving(Times before, Times after) const;
+  // The likeliest of the models that the trace does not rule out.
+  const WaitModel& model() const { return bounds_.models[0]; }
+  // The run's time under each of them.
+  using Times = std::vector<double>;
+  // Where barriers keep the steps apart, only those that are `touched` count, if that is given.
+  Times play(const Change& change = {}, std::span<const double> touched = {}) const;
+  // Its range holds what each of them makes of it, and allows for slow transfers that may hide it.
+  Saving saving(const Times& before, const Times& after) const;
   // Of making all ranks even, which also saves the imbalance that no plane shows.
   Saving saving_of_all() const;
-  // Widens it to twofold, unless the fix is plain and the replay is the program's very steps.
-  Saving rough(const Saving& saving, bool is_plain = true) const;
   // Whether widened windows show single steps only roughly.
   bool is_summed() const { return is_summed_; }
   // Whether the mean rank, or any one, spent a notable time outside the regions.
   bool has_untimed_code() const { return has_untimed_code_; }
-  // By the mean rank, which is the most that dealing work out can save.
-  double waited_ns() const { return waited_ns_; }
-  // The waiting that neither the replay nor a steady transfer explains.
-  double unplayed_ns() const { return unplayed_ns_; }
-  // A slow transfer may keep the replay from becoming shorter than this. Zero if none shows.
-  double floor_ns() const { return floor_ns_; }
-  // The one with which the recorded work gives the recorded time. See Partners::wait().
-  double pull() const { return pull_; }
-  bool has_barriers() const { return pull_ == 1; }
-  // In how many planes all ranks meet once.
-  double horizon() const { return horizon_; }
+  // See Bounds.
+  double waited_ns() const { return bounds_.waited_ns; }
+  double unplayed_ns() const { return bounds_.unplayed_ns; }
+  bool follows_work() const { return bounds_.follows_work; }
+  bool has_barriers() const { return bounds_.has_barriers; }
+  double horizon() const { return bounds_.horizon; }
+  // Whether the ranks need never all meet.
+  bool may_end_apart() const {
+    return !has_barriers() && (!model().met.empty() || model().pull == 0);
+  }
 
   // What the phases did not explain of a step, before any work was taken away.
   double unpaced_ns(size_t plane) const { return unpaced_ns_[plane]; }
@@ -169,6 +174,8 @@ class Replay {
   // Averages each tick with those within `reach` of it.
   void blur_ticks(size_t reach);
   size_t blurred_reach() const { return reach_; }
+  // The recorded values, averaged in the same way. Claims are measured on these.
+  const Sample& seen() const { return blurred_ ? *blurred_ : recorded; }
 
   // Changing only the sums is quicker, and enough for playing. It must be undone in the same way.
   enum class Depth : bool { kSums, kValues };
@@ -186,29 +193,27 @@ class Replay {
   }
 
  private:
-  void calibrate();
-  void find_floor();
+  double paced_ns(const WaitModel& model, size_t plane, std::span<const float> work) const;
+  std::span<const float> all_sums(size_t plane) const {
+    return {sums(plane, 0).data(), phase_count() * sample.ranks()};
+  }
+  Change evened() const;
   void add_up(size_t plane);
   std::span<float> own_sums(size_t plane, size_t phase) const;
   void shift(const Cause& cause, float sign, Depth depth);
 
-  Sample& values_;
+  Sample values_;
   bool is_summed_ = has_widened_windows(trace, series.steps);
   bool has_untimed_code_ = false;
   std::vector<uint64_t> steps_;
   std::vector<double> weights_;
   std::unique_ptr<float[]> sums_;
   std::vector<double> unpaced_ns_;
-  Coupling coupling_;
+  Bounds bounds_;
   mutable std::atomic<double> played_ns_ = -1;  // As it stands. Negative once that has changed.
-  double pull_ = 1;
-  double looser_pull_ = 1;
-  double horizon_ = 1;
-  double waited_ns_ = 0;
-  double unplayed_ns_ = 0;
-  double floor_ns_ = 0;
-  double blurred_ns_ = 0;  // The imbalance that blurring hid.
+  double blurred_ns_ = 0;                       // The imbalance that blurring hid.
   size_t reach_ = 0;
+  std::shared_ptr<const Sample> blurred_;
 };
 
 }  // namespace laggard::analysis

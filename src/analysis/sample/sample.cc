@@ -39,10 +39,11 @@ void refine(const query::Trace& trace, const Moment& moment, size_t plane, Sampl
     factors[entry.rank] = entry.ns / std::max(totals[entry.rank], 1.0F);
   const auto off = filtered(indexes(factors.size()), [&](size_t of) { return factors[of] != 1; });
   for (const size_t column : work) {
-    for (const size_t rank : off) sample.line(plane, column)[rank] *= factors[rank];
+    const std::span<float> line = sample.edit(plane, column);
+    for (const size_t rank : off) line[rank] *= factors[rank];
   }
   for (size_t column = 0; moment.steps.count > 1 && column < sample.columns(); ++column) {
-    for (float& ns : sample.line(plane, column)) ns /= moment.steps.count;
+    for (float& ns : sample.edit(plane, column)) ns /= moment.steps.count;
   }
 }
 
@@ -52,13 +53,25 @@ Sample::Sample(const query::Trace& trace, Series& series, const Effort& effort)
     : ranks_(trace.ranks()), columns_(series.regions.size()) {
   for (;;) {
     choice_ = choose_moments(trace, series, effort);
-    values_.reset();
-    values_ = std::make_unique_for_overwrite<float[]>(planes() * columns_ * ranks_);
+    lines_.clear();
+    // Not a vector: the workers are the first to touch its pages.
+    const std::shared_ptr values =
+        std::make_unique_for_overwrite<float[]>(planes() * columns_ * ranks_);
+    for (size_t line = 0; line < planes() * columns_; ++line)
+      lines_.push_back({.values = {values, &values[line * ranks_]}, .is_own = true});
     if (decode(trace, series)) break;
     series = read_series(
         trace, series.steps, [](size_t, const Summary&) {}, series.unreadable);
   }
   weigh(series.moments);
+}
+
+Sample::Sample(const Sample& original)
+    : ranks_(original.ranks_),
+      columns_(original.columns_),
+      choice_(original.choice_),
+      weights_(original.weights_) {
+  share(original, {0, planes()});
 }
 
 Sample::Sample(const Sample& whole, const Series& series, Range<size_t> moments)
@@ -71,8 +84,24 @@ Sample::Sample(const Sample& whole, const Series& series, Range<size_t> moments)
     choice_.moments.push_back(all[plane] - moments.first);
   for (size_t moment = moments.first; moment < moments.end(); ++moment)
     choice_.stand_ins.push_back(std::clamp(whole.plane_for(moment), first, end - 1) - first);
-  values_ = {whole.values_, &whole.values_[first * columns_ * ranks_]};
+  share(whole, {first, end - first});
   weigh(std::span(series.moments).subspan(moments.first, moments.count));
+}
+
+void Sample::share(const Sample& original, Range<size_t> planes) {
+  lines_ = mapped(indexes(planes.first * columns_, planes.end() * columns_), [&](size_t line) {
+    return Line{original.lines_[line].values, original.lines_[line].error_ns};
+  });
+}
+
+std::span<float> Sample::edit(size_t plane, size_t column) {
+  Line& line = lines_[plane * columns_ + column];
+  if (!std::exchange(line.is_own, true)) {
+    std::shared_ptr own = std::make_unique_for_overwrite<float[]>(ranks_);
+    std::copy_n(line.values.get(), ranks_, own.get());
+    line.values = std::move(own);
+  }
+  return {line.values.get(), ranks_};
 }
 
 void Sample::weigh(std::span<const Moment> moments) {
@@ -97,12 +126,17 @@ bool Sample::decode(const query::Trace& trace, Series& series) {
     for (size_t plane = own.first; plane < own.end(); ++plane) {
       part.planes.set(moment(plane).tally_row);
       plane_of_row.at(moment(plane).tally_row) = plane;
+      const size_t window = moment(plane).window_row;
+      for (size_t column = 0; column < columns_; ++column)
+        lines_[plane * columns_ + column].error_ns =
+            static_cast<float>(reader.tolerance_ns(window, column)) /
+            static_cast<float>(reader.block().shape.windows[window].count);
     }
     query::parallel_for(trace.tiling().tiles(), [&](size_t tile) {
       const size_t first_rank = tile * trace.tiling().tile_ranks;
       query::decode_finest(reader, tile, part,
                            [&](size_t row, size_t column, std::span<const int64_t> ns) {
-                             convert(ns, &line(plane_of_row[row], column)[first_rank]);
+                             convert(ns, &edit(plane_of_row[row], column)[first_rank]);
                            });
     });
     query::parallel_for(

@@ -1,6 +1,7 @@
 // The decoded values that a report works from: a plane of all ranks and columns for each chosen
-// moment. Values are those of one step, however many the moment has. Threads may use different
-// planes at once; decoding uses all workers.
+// moment. Values are those of one step, however many the moment has. A copy shares each line with
+// the original until it edits that line, and the original must not be edited while it has copies.
+// Threads may use different lines at once; decoding uses all workers.
 #pragma once
 
 #include <cstdint>
@@ -24,7 +25,9 @@ class Sample {
  public:
   // Tiles that cannot be read are added to the series' `unreadable`, and their blocks left out.
   Sample(const query::Trace& trace, Series& series, const Effort& effort);
-  // The planes of some of its moments, which may be none. The two share their values.
+  Sample(const Sample& original);
+  Sample& operator=(const Sample&) = delete;
+  // A copy of the planes of some of its moments, which may be none.
   Sample(const Sample& whole, const Series& series, Range<size_t> moments);
 
   size_t planes() const { return choice_.moments.size(); }
@@ -39,11 +42,13 @@ class Sample {
   double weight(size_t plane) const { return weights_[plane]; }
 
   // One value for each rank.
-  std::span<float> line(size_t plane, size_t column) {
-    return {&values_[(plane * columns_ + column) * ranks_], ranks_};
-  }
   std::span<const float> line(size_t plane, size_t column) const {
-    return {&values_[(plane * columns_ + column) * ranks_], ranks_};
+    return {lines_[plane * columns_ + column].values.get(), ranks_};
+  }
+  std::span<float> edit(size_t plane, size_t column);
+  // The most by which decoding can have changed a value of that line, on average over its window.
+  float error_ns(size_t plane, size_t column) const {
+    return lines_[plane * columns_ + column].error_ns;
   }
   void add_up(size_t plane, std::span<const size_t> columns, std::span<float> sums) const;
   // The same for some ranks, and over so many planes from that one on.
@@ -54,6 +59,13 @@ class Sample {
                                std::span<const uint32_t> ranks) const;
 
  private:
+  struct Line {
+    std::shared_ptr<float[]> values;
+    float error_ns = 0;
+    bool is_own = false;  // No other sample has these values.
+  };
+
+  void share(const Sample& original, Range<size_t> planes);
   // Returns whether it could read all.
   bool decode(const query::Trace& trace, Series& series);
   void weigh(std::span<const Moment> moments);
@@ -62,7 +74,7 @@ class Sample {
   size_t columns_;
   Choice choice_;
   std::vector<double> weights_;
-  std::shared_ptr<float[]> values_;  // Not a vector: the workers are the first to touch its pages.
+  std::vector<Line> lines_;  // By plane and column.
 };
 
 // Whether each is one more than the last, so that a loop over them can use vectors.

@@ -40,6 +40,27 @@ size_t reach_of_steps(const Series& series, std::span<const double> weights) {
   return reach;
 }
 
+void average_ticks(const Series& series, size_t reach, Sample& sample) {
+  const size_t planes = sample.planes();
+  const auto is_tick = [&](size_t plane) {
+    return series.moments[sample.moment_of(plane)].by_clock;
+  };
+  for_each_plane(sample.columns(), [&](size_t column) {
+    const auto lines = mapped(indexes(planes), [&](size_t of) {
+      return std::vector(sample.line(of, column).begin(), sample.line(of, column).end());
+    });
+    for (const size_t plane : filtered(indexes(planes), is_tick)) {
+      const auto near = filtered(
+          indexes(plane - std::min(plane, reach), std::min(plane + reach + 1, planes)), is_tick);
+      const std::span<float> line = sample.edit(plane, column);
+      std::ranges::fill(line, 0.0F);
+      for (const size_t of : near)
+        std::ranges::transform(line, lines[of], line.begin(), std::plus{});
+      for (float& ns : line) ns /= near.size();
+    }
+  });
+}
+
 double waits_a_tick(const query::Trace& trace, const Moment& moment) {
   const query::Block& block = trace.block(moment.block);
   uint64_t waits = 0;

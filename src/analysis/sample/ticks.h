@@ -4,13 +4,16 @@
 
 #include <cstddef>
 
-#include "analysis/series/series.h"
+#include "analysis/sample/sample.h"
 
 namespace laggard::analysis {
 
 // Over how many ticks on each side values must be averaged to hold whole steps of the program. Zero
 // if the clock cut nothing, or its ticks are long enough. Moments without a weight are left out.
 size_t reach_of_steps(const Series& series, std::span<const double> weights);
+
+// Averages each tick with those within `reach` of it.
+void average_ticks(const Series& series, size_t reach, Sample& sample);
 
 // How often all ranks entered their commonest wait, in the moment's block.
 double waits_a_tick(const query::Trace& trace, const Moment& moment);

@@ -95,7 +95,10 @@ std::optional<int64_t> Plane::exact_ns(size_t column, uint32_t rank) const {
 }
 
 double Plane::error_ns(size_t column, uint32_t rank) const {
-  if (exact_ns(column, rank)) return 0;
+  return exact_ns(column, rank) ? 0 : tolerance_ns(column);
+}
+
+double Plane::tolerance_ns(size_t column) const {
   if (reader->block().shape.work_steps) return reader->step_tolerance_ns(row, column).value_or(0);
   return static_cast<double>(reader->tolerance_ns(row, column)) / static_cast<double>(steps.count);
 }

@@ -28,6 +28,8 @@ struct Plane {
   std::optional<int64_t> exact_ns(size_t column, uint32_t rank) const;
   // The most by which a rank's decoded mean step can be wrong.
   double error_ns(size_t column, uint32_t rank) const;
+  // The same for any rank that is not listed.
+  double tolerance_ns(size_t column) const;
 };
 
 // Of those blocks that can be read.

@@ -141,7 +141,7 @@ class GroupSearch {
   // usual time to what its rank took on the slower side of it. Gaps may have cut it out of a
   // `whole`.
   bool is_stall(Spell& spell, StepRange whole) {
-    if (ran_more_often(spell)) return false;
+    if (ran_more_often(spell) || may_be_like_the_rest(spell)) return false;
     const size_t first = plane_of(spell.steps.first);
     const auto planes = planes_.subspan(first, plane_of(spell.steps.end() - 1) + 1 - first);
     const auto steps = static_cast<double>(spell.steps.count);
@@ -166,6 +166,18 @@ class GroupSearch {
            2 * (error_ns + side_error_ns) <= spell.ns - spell.usual_ns &&
            (spell.steps.count <= kLongestStallSteps || planes.size() <= kBriefSteps) &&
            (brief || spell.per_step(spell.ns - spell.usual_ns) >= kLikeness * swell_ns);
+  }
+
+  // Beside one huge value, all but the listed ones may decode as zero. Their exact sum then shows
+  // whether they took about as long.
+  bool may_be_like_the_rest(const Spell& spell) const {
+    const Plane& plane = planes_[plane_of(spell.steps.first)];
+    const size_t ranks = plane.reader->block().shape.tiling.ranks;
+    if (spell.stored || spell.steps != plane.steps || ranks <= kSlowest || levels_.grouped)
+      return false;
+    const double mean_ns = rest_ns(plane, spell.column) / static_cast<double>(ranks - kSlowest);
+    return spell.ns < kSevereRatio * mean_ns &&
+           plane.tolerance_ns(spell.column) * plane.steps.count > mean_ns;
   }
 
   // Whether a region has begun anew more than once, after planes in which no rank ran it.

@@ -58,6 +58,14 @@ def replay(ms, names, *flags, waits=("barrier",)):
     return path + ".lag"
 
 
+def hosts_of(ranks, each):
+    """The flags that put so many consecutive ranks on each host."""
+    path = os.path.join(FOLDER, "hosts")
+    with open(path, "w") as out:
+        out.writelines(f"n{rank // each}\n" for rank in range(ranks))
+    return "--host-file", path
+
+
 def report(trace, *flags):
     return json.loads(laggard("report", trace, "--json", *flags).stdout)
 

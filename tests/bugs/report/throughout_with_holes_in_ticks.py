@@ -14,4 +14,4 @@ from lib.sleepers import findings, traces
 whens = [finding["when"] for finding in findings(out) if finding["ranks"] == [2]]
 if not whens:
     give_up("rank 2 is not named")
-verdict(not any("throughout" in when for when in whens), 'spells, and not "throughout"', whens)
+verdict(not any("throughout" in when or "whole run" in when for when in whens), 'spells, and not "throughout"', whens)

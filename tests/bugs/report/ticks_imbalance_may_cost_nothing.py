@@ -44,7 +44,7 @@ def check():
     laggard("run", "--out", "t.lag", "--", "./app", 0 if CONTROL else 15000)
     found = report("t.lag")
     heavy = found["findings"][0]
-    wrong = "cost 0 ns" in found["headline"] and heavy["least_ns"] > 0.05 * found["wall_ns"]
+    wrong = "cost at most" in found["headline"] and heavy["least_ns"] > 0.05 * found["wall_ns"]
     return not wrong, "a least cost that agrees with the least saving", f"{found['headline']} {heavy['text']}"
 
 

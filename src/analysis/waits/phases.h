@@ -1,6 +1,4 @@
-// Learns from the waits how a program synchronises. A phase is a set of regions after which all
-// ranks wait for the slowest, so that a step takes the sum of its phases' slowest times, and some
-// communication. Uses all workers.
+// Sorts a program's regions into phases. A phase is work that no wait interrupts. Uses all workers.
 #pragma once
 
 #include <vector>
@@ -15,7 +13,8 @@ struct Phases {
   // The columns of each phase. They are those that set the pace: work as a rule, but also a wait in
   // which some ranks are slow for no other's sake.
   std::vector<std::vector<size_t>> columns;
-  // Those that take up the slack: waits as a rule, but also work with waiting hidden in it.
+  // Those that take up the slack: waits as a rule, but also work with waiting hidden in it. A wait
+  // is in both if its slow transfers were told from the rest of it.
   std::vector<size_t> slack;
 
   std::vector<size_t> pace_columns() const { return flattened(columns); }
@@ -26,8 +25,10 @@ struct Phases {
 Phases find_roles(const query::Trace& trace, const Series& series, const Sample& sample,
                   const Peers& largest_group);
 
-// Splits that phase in the way that best explains how long each step took.
-void split_phases(const Series& series, const Sample& sample, Phases& phases);
+// The split of some columns that best explains how long each step took, if a barrier ends each
+// part.
+std::vector<std::vector<size_t>> split_at_barriers(const Series& series, const Sample& sample,
+                                                   const std::vector<size_t>& columns);
 
 // The sum of each slack column's shortest time. No more than this can be communication.
 double least_slack_ns(const Sample& sample, size_t plane, const std::vector<Peers>& groups,

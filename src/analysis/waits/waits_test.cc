@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "analysis/sample/coupling.h"
 #include "support/program.h"
 
 namespace laggard::analysis {
@@ -19,7 +18,7 @@ Program delayed(double delay_ms) {
   return Program(64, 400).add({"solve"}, solve);
 }
 
-TEST(Coupling, DelaysThatOverlapRaiseNeitherTheWallTimeNorTheSaving) {
+TEST(Waits, DelaysThatOverlapRaiseNeitherTheWallTimeNorTheSaving) {
   const Program program = delayed(60).halo();
   const double truth_ns = program.wall_ns() - delayed(0).halo().wall_ns();
   for (const bool has_clock : {false, true}) {
@@ -43,14 +42,16 @@ bool are_in_a_team_or_meet(size_t step, uint32_t a, uint32_t b) {
   return a / 16 == b / 16 || step % 20 == 19;
 }
 
-TEST(Coupling, GridsAndTeamsAreFoundSoThatASavingIsOneTrueFigure) {
+TEST(Waits, GridsAndTeamsAreFoundSoThatASavingIsOneTrueFigure) {
   for (const auto partners : {are_neighbours, are_in_a_team_or_meet}) {
     const Program program = delayed(60).wait_for(partners);
     const double truth_ns = program.wall_ns() - delayed(0).wait_for(partners).wall_ns();
     const Answer answer(program.trace());
     ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kStalls)) << answer.page();
     EXPECT_NEAR(answer.finding().lost_ns / truth_ns, 1, 0.07);
-    EXPECT_EQ(answer.finding().less_ns + answer.finding().more_ns, 0);
+    EXPECT_THAT(answer.text(), ::testing::Not(::testing::HasSubstr(") to ")));
+    EXPECT_LE(answer.finding().saving().least_ns, truth_ns);
+    EXPECT_GE(answer.finding().saving().most_ns, truth_ns);
   }
   const Answer teams(delayed(60).wait_for(are_in_a_team_or_meet).trace());
   // A step in which no team is ahead looks like a meeting.
@@ -58,7 +59,7 @@ TEST(Coupling, GridsAndTeamsAreFoundSoThatASavingIsOneTrueFigure) {
   EXPECT_LE(teams.report.parts[0].horizon_steps, 20);
 }
 
-TEST(Coupling, InTicksASavingIsARangeThatHoldsTheTruth) {
+TEST(Waits, InTicksASavingIsARangeThatHoldsTheTruth) {
   const auto heavy = [](double ms) {
     return Program(64, 400).add({"solve"}, some({20, 2}, ms, 40)).halo();
   };
@@ -71,7 +72,7 @@ TEST(Coupling, InTicksASavingIsARangeThatHoldsTheTruth) {
   EXPECT_THAT(answer.text(), ::testing::HasSubstr(") to "));
 }
 
-TEST(Coupling, ASlowTransferThatSetsThePaceLeavesNoPromiseStanding) {
+TEST(Waits, ASlowTransferThatSetsThePaceLeavesNoPromiseStanding) {
   const auto heavy = [](double ms) {
     const auto link = [](size_t step, uint32_t rank) { return rank == 40 ? 0.5 * step : 0; };
     const Region barrier = {"barrier", RegionKind::kWait};
@@ -86,11 +87,11 @@ TEST(Coupling, ASlowTransferThatSetsThePaceLeavesNoPromiseStanding) {
   EXPECT_GT(found->lost_ns + found->more_ns, truth_ns);
 }
 
-TEST(Coupling, ABarrierIsRecognised) {
+TEST(Waits, ABarrierIsRecognised) {
   EXPECT_EQ(Answer(delayed(60).halo().barrier().trace()).report.parts[0].horizon_steps, 1);
 }
 
-TEST(Coupling, WithoutAClockMissingWaitsAreSupposed) {
+TEST(Waits, WithoutAClockMissingWaitsAreSupposed) {
   const Answer answer(Program(8)
                           .add({"solve"}, some({2, 1}, 200, 100))
                           .add({"send", RegionKind::kWait}, all(1))

@@ -6,7 +6,7 @@
 #include "analysis/causes/finding.h"
 #include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
-#include "analysis/sample/phases.h"
+#include "analysis/waits/phases.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {
@@ -94,7 +94,12 @@ struct Judge {
       return sum_over(others.size(),
                       [&](size_t k) { return series.load_of(i, others[k]).imbalance_ns(); });
     });
-    return moves_with(own, lateness) > kMatch && jitter(own) > kMatch * jitter(lateness) &&
+    // Rare stalls are no ordinary changes, but then the two are all but the same.
+    const bool follows = moves_with(own, lateness) > kMatch ||
+                         std::abs(covariation(own, lateness) / (covariation(own, own) + 1) - 1) +
+                                 std::abs(correlation(own, lateness) - 1) <
+                             kMatch;
+    return follows && jitter(own) > kMatch * jitter(lateness) &&
            matters(over_run(column, [&](size_t plane, std::span<const float> totals) {
              const Lie lie = lie_of(sample.line(plane, column));
              const double uneven_ns = totals[lie.lowest] - lie_of(totals).usual_ns;

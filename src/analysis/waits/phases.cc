@@ -1,4 +1,4 @@
-#include "analysis/sample/phases.h"
+#include "analysis/waits/phases.h"
 
 #include <algorithm>
 #include <cmath>
@@ -126,9 +126,9 @@ double growth_by_rank_ns(const Sample& sample, size_t wait) {
              : 0;
 }
 
-void split_phases(const Series& series, const Sample& sample, Phases& phases) {
-  const std::vector<size_t> columns = phases.columns[0];
-  if (columns.size() < 2 || phases.slack.empty()) return;
+std::vector<std::vector<size_t>> split_at_barriers(const Series& series, const Sample& sample,
+                                                   const std::vector<size_t>& columns) {
+  if (columns.size() < 2) return {columns};
   const auto planes = thinned<uint32_t>(all_but({}, sample.planes()), 2 * kFewPlanes);
   const std::vector<Contest> contests = query::parallel_map(planes.size(), [&](size_t i) {
     return contest_in(sample, planes[i], series.moments[sample.moment_of(planes[i])], columns);
@@ -146,8 +146,9 @@ void split_phases(const Series& series, const Sample& sample, Phases& phases) {
     if (!(found < least - kLeastGain)) break;
     std::tie(least, best) = std::tie(found, tried[place]);
   }
-  phases.columns.assign(std::ranges::max(best) + 1, {});
-  for (size_t i = 0; i < columns.size(); ++i) phases.columns[best[i]].push_back(columns[i]);
+  std::vector<std::vector<size_t>> parts(std::ranges::max(best) + 1);
+  for (size_t i = 0; i < columns.size(); ++i) parts[best[i]].push_back(columns[i]);
+  return parts;
 }
 
 }  // namespace laggard::analysis

@@ -1,0 +1,92 @@
+// Runs whose values alone would give a false cause or a false all-clear.
+#include "analysis/report/unseen.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "support/program.h"
+
+namespace laggard::analysis {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using namespace laggard::testing;  // NOLINT(google-build-using-namespace)
+using Kind = Finding::Kind;
+using State = Whereabouts::State;
+
+constexpr int64_t kTickNs = 40'000'000;
+constexpr size_t kTicks = 256;
+constexpr size_t kHealthyTicks = 56;
+constexpr int64_t kHangMs = (kTicks - kHealthyTicks) * kTickNs / 1'000'000;
+
+// Four even ranks, until all but rank 3 wait to the end. That one stays in `relax`, or has left.
+query::Trace hung(bool has_left) {
+  const std::vector<Region> regions = {{"fluxes"}, {"relax"}, {"allreduce", RegionKind::kWait}};
+  Grid grid(kTicks, regions.size(), {0, 4});
+  for (size_t tick = 0; tick < kTicks; ++tick) {
+    for (uint32_t rank = 0; rank < 4; ++rank) {
+      if (tick < kHealthyTicks) {
+        grid.line(tick, 0)[rank] = kTickNs * 9 / 10;
+        grid.line(tick, 2)[rank] = kTickNs / 10;
+      } else if (rank < 3 || !has_left) {
+        grid.line(tick, rank < 3 ? 2 : 1)[rank] = kTickNs;
+      }
+    }
+  }
+  query::TraceBuilder builder({.ranks = 4});
+  if (has_left) builder.depart({{{3, 1}}, kHealthyTicks});
+  const Whereabouts stuck = {{{3, 1}}, 1, State::kDead, "relax", false, kHangMs, kHangMs};
+  const Whereabouts left = {{{3, 1}}, 1, State::kFinished, "", false, kHangMs, kHangMs};
+  const Whereabouts waiting = {{{0, 3}}, 3, State::kDead, "allreduce", true, kHangMs, kHangMs};
+  return builder.add_steps(regions, grid, {.tick_ns = kTickNs})
+      .end(format::End::INTERRUPTED, {waiting, has_left ? left : stuck})
+      .open();
+}
+
+TEST(Unseen, AnEndlessLoopIsAHangAndNoWorkToDealOut) {
+  const Answer answer(hung(false));
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kStandstill)) << answer.page();
+  EXPECT_THAT(answer.text(), HasSubstr("Hang: rank 3 did not come out of relax"));
+  EXPECT_THAT(answer.text(), HasSubstr("the others waited in allreduce"));
+  EXPECT_FALSE(answer.finding().dealt_out);
+  EXPECT_TRUE(answer.report.groups.empty());
+  EXPECT_NEAR(answer.finding().lost_ns, kHangMs * kMs, kTickNs);
+}
+
+TEST(Unseen, WaitingForARankThatHasLeftIsAHangAndNoCommunication) {
+  const Answer answer(hung(true));
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kStandstill)) << answer.page();
+  EXPECT_THAT(answer.text(), HasSubstr("but rank 3 had already ended"));
+  EXPECT_NEAR(answer.report.account.hung_ns, 0.75 * kHangMs * kMs, kTickNs);
+  EXPECT_LT(answer.report.account.communication_ns, 0.05 * answer.report.series.wall_ns);
+}
+
+TEST(Unseen, EvenTimeInAGpusDriverGetsNoAllClear) {
+  for (const Nature nature : {Nature::kPlain, Nature::kInGpuLibrary, Nature::kBesideGpu}) {
+    Region region = {"advance"};
+    region.nature = nature;
+    const Answer answer(Program(8).add(region, all(100)).barrier().trace());
+    const bool is_seen = nature == Nature::kPlain;
+    EXPECT_EQ(sees_all_work(answer.report), is_seen);
+    EXPECT_EQ(headline(answer.report).find("which is good") != std::string::npos, is_seen);
+    EXPECT_EQ(answer.page().find("stands out") != std::string::npos, is_seen);
+    EXPECT_EQ(answer.page().find("does not see the GPU") == std::string::npos, is_seen);
+  }
+}
+
+TEST(Unseen, ThreadsThatOutnumberTheirCoresTakeThemFromEachOther) {
+  const auto text = [](uint32_t cores) {
+    const Program program = Program(2, 64).add({"transport"}, all(100)).barrier();
+    query::TraceBuilder builder = program.builder({});
+    builder.set_groups({{"all", {{0, 2}}}}, 2, cores);
+    const Interference crowded = {{{0, 2}}, {0, 64}, 3'200'000'000};
+    return Answer(program.trace(builder, {.interference = {crowded}})).text();
+  };
+  EXPECT_THAT(text(1), HasSubstr("Too few cores"));
+  EXPECT_THAT(text(1), HasSubstr("has 2 threads but is bound to 1 core,"));
+  EXPECT_THAT(text(0), HasSubstr("Core taken away"));
+}
+
+}  // namespace
+}  // namespace laggard::analysis

@@ -1,0 +1,43 @@
+// Holds the models of who waits for whom against the time that the run took, and so finds between
+// which bounds a saving lies. Uses all workers.
+#pragma once
+
+#include <vector>
+
+#include "analysis/causes/finding.h"
+#include "analysis/waits/waits.h"
+
+namespace laggard::analysis {
+
+class Replay;
+
+struct Bounds {
+  std::vector<WaitModel> models;  // The likeliest first.
+  // These are of the likeliest.
+  bool has_barriers = true;
+  double horizon = 1;  // In how many planes all ranks meet once.
+  // By the mean rank, which is the most that dealing work out can save.
+  double waited_ns = 0;
+  // The waiting that neither the model nor a steady transfer explains.
+  double unplayed_ns = 0;
+  // How far off it is, as a share of the waiting, and so of any saving.
+  double doubt = 0;
+  // One rank's slow transfer can look like a transfer that all have. It then sets the pace, and
+  // less work saves nothing. This share of a saving is safe from that, and all but so many
+  // nanoseconds of it.
+  double safe_share = 1;
+  double unsafe_ns = 0;
+  bool follows_work = true;  // Unless the steps show that the waiting does not.
+
+  double safe_ns(double ns) const { return std::max(safe_share * ns, ns - unsafe_ns); }
+  // What the models make of a saving, with room for these.
+  Saving widened(const Saving& played) const {
+    const double least_ns = (1 - doubt) * played.least_ns;
+    return {played.ns, safe_ns(least_ns), played.most_ns / (1 - doubt)};
+  }
+};
+
+// Nothing may have been taken out of the replay.
+Bounds find_bounds(const Replay& replay, const Waits& waits);
+
+}  // namespace laggard::analysis

@@ -1,0 +1,280 @@
+#include "analysis/waits/waits.h"
+
+#include <algorithm>
+#include <map>
+
+#include "analysis/causes/finding.h"
+#include "analysis/patterns/pattern.h"
+#include "analysis/patterns/statistics.h"
+#include "analysis/waits/order.h"
+#include "query/parallel.h"
+
+namespace laggard::analysis {
+namespace {
+
+// Decoded values are rough, so a model must leave less than this share of another's misfit.
+constexpr double kClearlyLess = 0.92;
+// Decoding alone leaves this share of a step.
+constexpr double kLeastMisfit = 0.012;
+// It also makes models that are equally true differ by this share of that.
+constexpr double kChanceMisfit = 0.4;
+// A model reproduces the waits if it is off by no more than decoding, or by this share of them.
+constexpr double kMostMisfit = 0.15;
+// A model that turns all but this share of another's common waiting into waiting for partners is
+// not right by chance.
+constexpr double kLeftUnexplained = 0.25;
+// Nor is one that leaves under this share of its ups and downs.
+constexpr double kSteadier = 0.7;
+// Each set of partners is tried on so many values.
+constexpr size_t kTriedValues = 2'000'000;
+
+bool has(std::span<const size_t> columns, size_t column) {
+  return std::ranges::count(columns, column) > 0;
+}
+
+// The steps' lengths may show barriers that have no wait of their own.
+WaitModel barriers_by_lengths(const Input& input, const Phases& roles) {
+  if (roles.slack.empty()) return {{{roles.columns[0]}}};
+  WaitModel model = {mapped(split_at_barriers(input.series, input.sample, roles.columns[0]),
+                            [](const auto& columns) { return Meeting{columns}; })};
+  model.meetings.back().waits = roles.slack;
+  return model;
+}
+
+bool meets_everyone(const WaitModel& model) {
+  return std::ranges::count(model.met, WaitModel::kEveryone) == std::ssize(model.met);
+}
+
+bool is_one_barrier(const Fit& fit) {
+  return fit.model.meetings.size() == 1 && meets_everyone(fit.model);
+}
+
+class Learner {
+ public:
+  Learner(const Input& input, const Phases& roles)
+      : input_(input), roles_(roles), floor_ns_(kLeastMisfit * input.series.step_ns()) {
+    const Sample& sample = input.sample;
+    const size_t count =
+        std::max(kTriedValues / (sample.ranks() * sample.columns()), kFewestPlanes / 2);
+    planes_ = sample.whole() ? all_but({}, std::min(count, sample.planes()))
+                             : thinned<uint32_t>(all_but({}, sample.planes()), count);
+  }
+
+  // Those that no other refutes, the plainest first.
+  std::vector<Fit> unrefuted() const {
+    const std::vector<Fit> all = candidates();
+    const auto left_by = [](const std::vector<Fit>& fits, const auto& refutes) {
+      return filtered(fits, [&](const Fit& fit) {
+        return std::ranges::none_of(fits, [&](const Fit& of) { return refutes(of, fit); });
+      });
+    };
+    const std::vector<Fit> left = left_by(all, [&](const Fit& a, const Fit& b) {
+      // The errors of several waits add up, so one that gives each of them may seem the worse.
+      const bool gives_each = waits_in(b) > 1 && reproduces(b);
+      return (is_clearly_less(a.pooled_ns, b.pooled_ns) && !gives_each) ||
+             (!is_clearly_less(b.pooled_ns, a.pooled_ns) && explains_more(a, b));
+    });
+    return left_by(left.empty() ? all : left, [&](const Fit& a, const Fit& b) {
+      return waits_in(a) > waits_in(b) ? reproduces(a) && a.common_ns < b.common_ns + floor_ns_
+                                       : waits_in(a) == waits_in(b) && waits_in(a) > 1 &&
+                                             is_clearly_less(a.misfit_ns, b.misfit_ns);
+    });
+  }
+
+  bool reproduces(const Fit& fit) const {
+    const Series& series = input_.series;
+    return fit.misfit_ns <
+           std::max(3 * floor_ns_,
+                    kMostMisfit * (series.recorded_ns - series.work.mean_ns) / series.saved_steps);
+  }
+
+ private:
+  static size_t waits_in(const Fit& fit) {
+    return std::ranges::count(fit.model.meetings, false,
+                              [](const Meeting& of) { return of.waits.empty(); });
+  }
+
+  double slow_ns(const Fit& fit) const {
+    return sum_of(fit.transfers, [&](const SlowTransfers& of) {
+      return input_.sample.weight(of.plane) * largest(of.ns) / input_.series.saved_steps;
+    });
+  }
+
+  bool is_clearly_less(double misfit_ns, double other_ns) const {
+    return misfit_ns <= std::min(kClearlyLess * other_ns, other_ns - kChanceMisfit * floor_ns_);
+  }
+
+  // What all ranks wait alike is a transfer, which should be small and steady.
+  // Slow transfers are the last resort, since they can explain any wait.
+  bool explains_more(const Fit& fit, const Fit& other) const {
+    if (waits_in(fit) == waits_in(other) && slow_ns(other) > floor_ns_ && reproduces(fit) &&
+        slow_ns(fit) < kLeftUnexplained * slow_ns(other) &&
+        fit.common_ns < other.common_ns + floor_ns_)
+      return true;
+    return other.common_ns - fit.common_ns > floor_ns_ &&
+           (fit.unsteady_ns < kSteadier * other.unsteady_ns ||
+            (fit.common_ns < kLeftUnexplained * other.common_ns &&
+             kSteadier * fit.unsteady_ns <
+                 other.unsteady_ns + kChanceMisfit * kChanceMisfit * floor_ns_));
+  }
+
+  std::vector<Fit> candidates() const {
+    std::vector<std::vector<Meeting>> orders = {in_column_order(input_.series, roles_)};
+    for (const std::vector<Meeting>& order :
+         {evenest_order(input_, orders[0], planes_),
+          std::vector<Meeting>{{roles_.columns[0], roles_.slack}}}) {
+      if (std::ranges::count(orders, order) == 0) orders.push_back(order);
+    }
+    std::vector<Fit> fits = query::parallel_map(
+        orders.size(), [&](size_t i) { return follow_waits(input_, search(orders[i])); });
+    // Without a barrier in each step, a plane cannot be followed unless the one before it is known.
+    std::erase_if(
+        fits, [&](const Fit& of) { return !input_.sample.whole() && !of.model.has_barriers(); });
+    WaitModel barriers = barriers_by_lengths(input_, roles_);
+    if (barriers.meetings.size() > 1 || std::ranges::none_of(fits, is_one_barrier))
+      fits.push_back(try_barriers(input_, std::move(barriers)));
+    return fits;
+  }
+
+  // A program may have both teams and neighbours, so the best of each kind is kept.
+  WaitModel search(const std::vector<Meeting>& meetings) const {
+    Fit best = try_partners(input_, {meetings}, planes_);
+    if (best.misfit_ns < floor_ns_) return best.model;
+    const uint32_t ranks = input_.sample.ranks();
+    const std::array kinds = {all_teams(input_.groups, ranks), all_grids(ranks)};
+    const auto keep = [&](const Fit& found) {
+      if (!is_clearly_less(found.misfit_ns, best.misfit_ns)) return false;
+      best = found;
+      // A grid may wrap around in one wait and not in another.
+      if (Partners other = best.model.partners.back(); !other.strides.empty()) {
+        other.wraps = !other.wraps;
+        best.model.partners.push_back(other);
+        best = try_partners(input_, best.model, planes_);
+      }
+      return true;
+    };
+    const std::array alone = {best_with(best.model, kinds[0]), best_with(best.model, kinds[1])};
+    const size_t first = alone[1].misfit_ns < alone[0].misfit_ns ? 1 : 0;
+    // The best of the other kind by itself may only have stood in for this one.
+    if (keep(alone.at(first)) && best.misfit_ns > floor_ns_)
+      keep(best_with(best.model, kinds.at(1 - first)));
+    return best.model;
+  }
+
+  // Each round gives a third of the partners three times as many planes.
+  Fit best_with(const WaitModel& kept, std::vector<Partners> all) const {
+    const size_t least = input_.sample.whole() ? kFewestPlanes : 1;
+    for (size_t count = std::max(3 * planes_.size() / all.size(), least);; count *= 3) {
+      const auto fit_of = [&](size_t i) {
+        WaitModel model = {kept.meetings, kept.partners};
+        model.partners.push_back(all[i]);
+        return try_partners(input_, std::move(model), first_of(planes_, count));
+      };
+      auto misfits = query::parallel_map(
+          all.size(), [&](size_t i) { return std::pair(fit_of(i).misfit_ns, i); });
+      std::ranges::sort(misfits);
+      if (count >= planes_.size()) return fit_of(misfits[0].second);
+      all = mapped(indexes(all.size() / 3 + 1), [&](size_t i) { return all[misfits[i].second]; });
+    }
+  }
+
+  const Input& input_;
+  const Phases& roles_;
+  double floor_ns_;
+  std::vector<uint32_t> planes_;  // Those on which partners are tried.
+};
+
+// A slow transfer holds up whoever waits for that rank next.
+void let_set_pace(size_t wait, WaitModel& model) {
+  const auto own =
+      std::ranges::find_if(model.meetings, [&](const Meeting& of) { return has(of.waits, wait); });
+  model.meetings[(own - model.meetings.begin() + 1) % model.meetings.size()].work.push_back(wait);
+}
+
+// Keeps the slow transfers of those waits in which they come to something.
+void keep_transfers(const Input& input, std::vector<SlowTransfers> all, Waits& waits) {
+  std::map<size_t, double> totals_ns;
+  for (const SlowTransfers& of : all)
+    totals_ns[of.column] += input.sample.weight(of.plane) * largest(of.ns);
+  std::erase_if(totals_ns, [&](const auto& of) {
+    return of.second < kLeastSaving * input.series.recorded_ns;
+  });
+  std::erase_if(all, [&](const SlowTransfers& of) { return !totals_ns.contains(of.column); });
+  waits.transfers = std::move(all);
+  for (WaitModel& model : waits.models) {
+    for (const auto& [column, ns] : totals_ns) let_set_pace(column, model);
+  }
+}
+
+// Columns are of one phase if they are of one meeting in every model.
+void cut_phases(Waits& waits) {
+  std::map<size_t, std::vector<size_t>> places;  // By column and model.
+  for (const WaitModel& model : waits.models) {
+    for (size_t place = 0; place < model.meetings.size(); ++place) {
+      for (const size_t column : model.meetings[place].work) places[column].push_back(place);
+    }
+  }
+  std::map<std::vector<size_t>, std::vector<size_t>> phases;
+  for (const auto& [column, own] : places) phases[own].push_back(column);
+  waits.phases.columns.clear();
+  for (const auto& [own, columns] : phases) {
+    for (size_t i = 0; i < own.size(); ++i)
+      waits.models[i].meetings[own[i]].phases.push_back(waits.phases.columns.size());
+    waits.phases.columns.push_back(columns);
+  }
+}
+
+// A model that found no partners but everyone needs no table of them.
+WaitModel plainest(const WaitModel& model) {
+  return meets_everyone(model) ? model.pulled(1) : model;
+}
+
+// About what decoding leaves of a step under the true model.
+double decoding_misfit_ns(const Input& input) {
+  const Sample& sample = input.sample;
+  const double errors_ns = sum_over(sample.planes(), [&](size_t plane) {
+    const auto square = [&](size_t of) { return std::pow(sample.error_ns(plane, of), 2); };
+    return sample.weight(plane) * std::sqrt(sum_over(sample.columns(), square));
+  });
+  return std::max(kLeastMisfit * input.series.step_ns(), errors_ns / 2 / input.series.saved_steps);
+}
+
+Waits follow(const Input& input, const Phases& roles) {
+  const Learner learner(input, roles);
+  const std::vector<Fit> fits = learner.unrefuted();
+  Waits waits = {roles, mapped(fits, [](const Fit& of) { return plainest(of.model); })};
+  waits.are_reproduced = learner.reproduces(fits[0]);
+  waits.misfit_ns = std::max(fits[0].pooled_ns - decoding_misfit_ns(input), 0.0);
+  if (waits.are_reproduced) keep_transfers(input, fits[0].transfers, waits);
+  return waits;
+}
+
+Waits learn(const Input& input) {
+  const auto& trace = input.trace;
+  const Series& series = input.series;
+  const Peers& largest_group =
+      *std::ranges::max_element(input.groups, {}, [](const Peers& of) { return of.ranks.size(); });
+  const Phases roles = find_roles(trace, series, input.sample, largest_group);
+  if (series.in_ticks() || series.source == WallSource::kSupposed || roles.slack.empty())
+    return {roles, {barriers_by_lengths(input, roles)}};
+  // The roles' word on waits that set the pace counts only where the waits cannot be followed.
+  Phases marked = {{filtered(roles.columns[0], [&](size_t of) { return !is_wait(trace, of); })},
+                   roles.slack};
+  append(marked.slack, filtered(roles.columns[0], [&](size_t of) { return is_wait(trace, of); }));
+  Waits waits = follow(input, marked);
+  const bool is_settled =
+      marked.columns == roles.columns || !waits.transfers.empty() ||
+      (waits.are_reproduced && waits.models[0].meetings[0].waits.size() < marked.slack.size() &&
+       !waits.models[0].meetings[0].waits.empty() && !has_widened_windows(trace, series.steps));
+  return is_settled ? waits : follow(input, roles);
+}
+
+}  // namespace
+
+Waits learn_waits(const Input& input) {
+  Waits waits = learn(input);
+  cut_phases(waits);
+  return waits;
+}
+
+}  // namespace laggard::analysis
