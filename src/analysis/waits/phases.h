@@ -21,6 +21,9 @@ struct Phases {
   size_t phase_of(size_t column) const;
 };
 
+// Whether signals or debuggers stopped processes for long enough to matter.
+bool was_any_stopped(const query::Trace& trace, const Series& series);
+
 // With all the pace-setting columns in one phase.
 Phases find_roles(const query::Trace& trace, const Series& series, const Sample& sample,
                   const Peers& largest_group);

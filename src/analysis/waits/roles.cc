@@ -140,6 +140,8 @@ struct Judge {
   }
 };
 
+}  // namespace
+
 bool was_any_stopped(const query::Trace& trace, const Series& series) {
   const Range<size_t> blocks = trace.blocks(series.steps);
   double stopped_ns = 0;
@@ -149,8 +151,6 @@ bool was_any_stopped(const query::Trace& trace, const Series& series) {
   }
   return stopped_ns > kLeastSaving * series.recorded_ns;
 }
-
-}  // namespace
 
 Phases find_roles(const query::Trace& trace, const Series& series, const Sample& sample,
                   const Peers& largest_group) {

@@ -255,7 +255,9 @@ Waits learn(const Input& input) {
   const Peers& largest_group =
       *std::ranges::max_element(input.groups, {}, [](const Peers& of) { return of.ranks.size(); });
   const Phases roles = find_roles(trace, series, input.sample, largest_group);
-  if (series.in_ticks() || series.source == WallSource::kSupposed || roles.slack.empty())
+  // A stop inside a wait would be learned as a slow transfer, or as a meeting that never was.
+  if (series.in_ticks() || series.source == WallSource::kSupposed || roles.slack.empty() ||
+      was_any_stopped(trace, series))
     return {roles, {barriers_by_lengths(input, roles)}};
   // The roles' word on waits that set the pace counts only where the waits cannot be followed.
   Phases marked = {{filtered(roles.columns[0], [&](size_t of) { return !is_wait(trace, of); })},
