@@ -44,17 +44,17 @@ class Tree final : tree::Outbox {
  public:
   Tree(const KeptRows& rows, store::LogWriter& log)
       : log_(log), ranks_(rows.ranks()), rings_(open_rings(rows)) {
-    net::Cluster cluster;
-    cluster.aggregators = {"here"};
-    cluster.run = rows.run();
-    cluster.run_identity = rows.identity();
+    cluster_.aggregators = {"here"};
+    cluster_.run = rows.run();
+    cluster_.run_identity = rows.identity();
     if (log.last_saved() && !log.first_saved()) throw Stuck("the run's first record is lost");
-    if (cluster.run_identity.empty() && log.first_saved())
-      cluster.run_identity = store::manifest_of(*log.first_saved(), rows.run()).header().identity();
+    if (cluster_.run_identity.empty() && log.first_saved())
+      cluster_.run_identity =
+          store::manifest_of(*log.first_saved(), rows.run()).header().identity();
     tree::RunSettings settings = settings_of(rows.settings());
     settings.least_resting_ranks = UINT32_MAX;
-    root_ = std::make_shared<tree::Root>(time_, static_cast<Outbox&>(*this), log, timeout_, cluster,
-                                         settings, 0, plan_, /*follows_rival=*/false);
+    root_ = std::make_shared<tree::Root>(time_, static_cast<Outbox&>(*this), log, timeout_,
+                                         cluster_, settings, 0, plan_, /*follows_rival=*/false);
     plan_.clock().hear(kRunClockOriginNs, time_.now());
     for (const segment::SegmentRing& ring : rings_) plan_.clock().hear(ring.last_ns(), time_.now());
     wire::HeartbeatReply reply;
@@ -185,6 +185,7 @@ class Tree final : tree::Outbox {
   store::LogWriter& log_;
   const uint32_t ranks_;
   std::deque<segment::SegmentRing> rings_;
+  net::Cluster cluster_;  // The root keeps a reference to it.
   StillTime time_;
   tree::Plan plan_{1};
   tree::FailureTimeout timeout_;
