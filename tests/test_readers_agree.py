@@ -69,10 +69,26 @@ def require_same_in_viewer(ask, trace, random):
         assert (step["first_step"], step["steps"], step["exact"]) == (row.first_step, row.steps, True)
         assert (step["ranks"][0], step["ns"][0]) == (row.slowest_rank, row.max_ns)
         assert step["mean_ns"] == pytest.approx(row.mean_ns)
-    rank = int(random.integers(trace.ranks))
-    values, errors = (np.nansum(of(ranks=rank), axis=0) for of in (trace.values, trace.errors))
-    for region in ask(f"process?rank={rank}")["regions"]:
-        assert (region["ns"], region["error_ns"]) == pytest.approx((values[region["region"]], errors[region["region"]]))
+    for rank in {int(random.integers(trace.ranks)), int(trace.ends.argmin()), int(trace.ends.argmax())}:
+        require_same_profile(ask, trace, rank)
+
+
+def require_same_profile(ask, trace, rank):
+    """A profile stops where the rank or its peers end, so several may be needed to cover the rank's life."""
+    group = next((ranks for ranks in trace.groups.values() if rank in ranks and len(ranks) > 1), range(trace.ranks))
+    ends = trace.ends[rank], max(trace.ends[peer] for peer in group if peer != rank)
+    edges, first = np.append(trace.windows()["first_step"], trace.steps), 0
+    while first < ends[0]:
+        profile = ask(f"process?rank={rank}&steps={first}-{trace.steps - 1}")
+        end = min(end for end in ends if end > first)
+        steps = slice(first, int(max(edges[edges <= end].max(), edges[edges > first].min())))
+        assert (profile["first_step"], profile["steps"]) == (first, steps.stop - first)
+        values, errors = (np.nansum(of(steps, rank), axis=0) for of in (trace.values, trace.errors))
+        for region in profile["regions"]:
+            column = region["region"]
+            assert (region["ns"], region["error_ns"]) == pytest.approx((values[column], errors[column]))
+        first = steps.stop
+    assert np.nansum(trace.values(ranks=rank)) == pytest.approx(np.nansum(trace.values(slice(0, first), rank)))
 
 
 @pytest.mark.parametrize("seed", SEEDS)
