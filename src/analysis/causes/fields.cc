@@ -203,8 +203,11 @@ bool take_field(Replay& replay, const Band& band, const Regrids& regrids, Search
   for_each_plane(removal.planes.size(), [&](size_t place) {
     std::ranges::copy(band.field(place), &removal.ns[place * removal.ranks.size()]);
   });
-  Cause& cause = causes.emplace_back(
-      Cause{finding, {}, &band.peers, band.peers.ranks.size(), true, excess_ns});
+  Cause& cause = causes.emplace_back(Cause{.finding = finding,
+                                           .peers = &band.peers,
+                                           .sharers = band.peers.ranks.size(),
+                                           .must_be_shared = true,
+                                           .excess_ns = excess_ns});
   cause.sure = search != Search::kAfterSets;
   cause.removals.push_back(std::move(removal));
   replay.take_again(cause);
