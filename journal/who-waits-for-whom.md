@@ -91,3 +91,7 @@ These are the 1,500 runs from seed 1,000,001, by which the changes were made, so
 Ranges are narrower and hold the truth a little more often, and slow transfers are named in 32 runs of 65, where 9 were. The price is that more savings read "at most":
 8% in summed steps, up from 1%, and 22% in ticks, up from 13%. Fewer are close, too. Healthy runs with a finding stayed at 24 of 182.
 The aim of 3 false runs in 1,000 is far off.
+
+On the manual's 1,000 runs from seed 9,600,001, with measured noise, which no change was tuned to, the runs with a false statement fell from 26 to 20. The savings that are close
+fell from 89% of 1,767 to 78% of 2,010. So the models are not yet better all round. A new member of `Cause` had also shifted a positional initializer, which put a field's excess into a flag.
+Only clang refused that, and mending it took one false statement away from 30.
