@@ -40,9 +40,21 @@ def run_without_first_host(trial):
     return run
 
 
-def lose_host(trial, returns):
+def run_whose_first_host_dies_and_goes(trial):
+    """The agent outlives the processes, so its word of their deaths may arrive although their last rows are lost."""
+    run = trial.start_run(deadline_seconds=5)
+    run.excuse(["missing", "process_died"], run.host_ranks[0])
+    with cut_off(trial, run.agents[0]):
+        run.producers[0].kill()
+        run.agents[0].kill()
+        shutil.rmtree(run.rings / "host0")
+        trial.sleep(2)
+    return run
+
+
+def lose_host(trial, returns, start=run_without_first_host):
     """The other hosts finish, and the run must end by itself."""
-    run = run_without_first_host(trial)
+    run = start(trial)
     if returns:
         run.agents[0].start()
     else:
@@ -53,6 +65,9 @@ def lose_host(trial, returns):
 
 
 SCENARIOS.update({"host_lost": partial(lose_host, returns=False), "host_rebooted": partial(lose_host, returns=True)})
+SCENARIOS.update({
+    "host_lost_after_deaths": partial(lose_host, returns=False, start=run_whose_first_host_dies_and_goes),
+    "host_rebooted_after_deaths": partial(lose_host, returns=True, start=run_whose_first_host_dies_and_goes)})
 
 
 def too_many_regions(trial, offset):
