@@ -4,6 +4,7 @@
 
 #include "query/endings.h"
 #include "sim/named_run.h"
+#include "sim/violation.h"
 
 namespace laggard::sim {
 namespace {
@@ -155,6 +156,25 @@ TEST(Death, OfAWorkerCostsOnlyTheStepThatItCutsShort) {
 }
 
 // The pace allows only windows of hundreds of steps. Host 1's ranks die 2 s before the others.
+TEST(Death, ExcusesNoStepButTheOneThatItCutsShort) {
+  Scenario scenario = plain_scenario(3, 1);
+  scenario.phases = {{Gait::kEqual, 10s}};
+  scenario.adapt = [](Program& program) {
+    for (const uint32_t rank : {1, 2}) {
+      program.parts[rank].steps = 9 + rank;
+      program.parts[rank].fate = Fate::kDies;
+    }
+  };
+  NamedRun run(0, scenario);
+  const std::string trace = run.deployment.finish_run();
+  EXPECT_EQ(run.check(trace).gap_steps, 2);
+  // Had both died in step 10, the gap would be a step too long.
+  run.deployment.application.processes()[2].steps.pop_back();
+  EXPECT_THAT([&] { (void)run.check(trace); },
+              testing::ThrowsMessage<Violation>(
+                  testing::HasSubstr("step 11 is lost to a death that did not cut it short")));
+}
+
 TEST(Death, OfAWholeJobKeepsItsLastStepsSinglyAndSaysWhoDiedFirst) {
   Scenario scenario = plain_scenario(16, 4);
   scenario.steps = 1400;

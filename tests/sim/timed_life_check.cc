@@ -1,7 +1,9 @@
 // The lives of timed processes. Whatever schedules the roots chose, each process's windows and gaps
 // must be its life, cut into parts: exactly, in order, and with nothing left out or twice.
 #include <algorithm>
+#include <map>
 #include <numeric>
+#include <set>
 #include <utility>
 
 #include "sim/life_check.h"
@@ -45,6 +47,11 @@ class TimedLifeCheck final : public LifeCheck {
 
   void take_gap(const query::Window& window) override {
     check_cause(window);
+    const bool is_of_deaths = window.gap->cause == Cause::PROCESS_DIED;
+    if (is_of_deaths) charge_to_deaths(window);
+    if (!is_of_deaths) next_own_step_.reset();
+    follows_death_in_ticks_ = is_of_deaths && follows_tick_;
+    follows_tick_ = false;
     end_stretch();
     follows_gap_ = has_gap_ = true;
   }
@@ -55,8 +62,14 @@ class TimedLifeCheck final : public LifeCheck {
     (by_clock ? has_ticks_ : has_own_steps_) = true;
     if (by_clock) longest_tick_ = std::max(longest_tick_, Time(reader.block().tick_ns));
     check_presence(window.steps.first);
+    require(!by_clock || !follows_death_in_ticks_, "a death cost the tick before step {}",
+            window.steps.first);
+    follows_tick_ = by_clock;
+    follows_death_in_ticks_ = false;
+    next_own_step_.reset();
     if (follows_gap_ && by_clock) return add_to_stretch(window);
     const auto own_step = static_cast<size_t>(trace_.times(window)[0].label);
+    if (!by_clock) next_own_step_ = own_step + 1;
     if (follows_gap_) find_places(own_step);
     move_on(window.steps.first, by_clock ? std::nullopt : std::optional(own_step));
   }
@@ -67,8 +80,9 @@ class TimedLifeCheck final : public LifeCheck {
   void take_end() override {
     end_stretch();
     check_length();
-    if (!follows_gap_ && !(trace_.state() == "interrupted" && evidence_.may_be_cut_short())) {
-      for (const Process& process : processes_) check_tail(process);
+    if (!(trace_.state() == "interrupted" && evidence_.may_be_cut_short())) {
+      for (const Process& process : processes_)
+        follows_gap_ ? check_last_steps(process) : check_tail(process);
     }
     const bool has_steps =
         std::ranges::any_of(processes_, [](const Process& each) { return !each.steps.empty(); });
@@ -275,6 +289,13 @@ class TimedLifeCheck final : public LifeCheck {
         "the last {} ns of rank {} are lost", owed_ns - place.ns, process.rank);
   }
 
+  // The trace ends in a gap. If deaths alone made that, no step lies beyond those that they cut.
+  void check_last_steps(const Process& process) const {
+    if (!next_own_step_ || evidence_.application.has_open_ends()) return;
+    require(process.steps.size() <= *next_own_step_, "rank {} lost its steps from {} on to a death",
+            process.rank, *next_own_step_);
+  }
+
   // When the windows so far end, as far as that is known.
   Time reached() const {
     Time latest{};
@@ -321,13 +342,34 @@ class TimedLifeCheck final : public LifeCheck {
             "step {} was given up although its rows could have waited", window.steps.first);
   }
 
+  // A death costs the one step that it cuts short, so each step of the gap needs one of its own.
+  void charge_to_deaths(const query::Window& window) {
+    const query::Gap& gap = *window.gap;
+    std::multimap<size_t, uint32_t> deaths;  // Ranks, by the steps that they had ended.
+    for (const Process& process : processes_) {
+      if (process.state == State::kDied && (gap.more_missing || names(gap, process.rank)) &&
+          !charged_.contains(process.rank))
+        deaths.emplace(process.steps.size(), process.rank);
+    }
+    for (uint64_t step = window.steps.first; step < window.steps.end(); ++step) {
+      const auto death = next_own_step_ ? deaths.find((*next_own_step_)++) : deaths.begin();
+      require(death != deaths.end(), "step {} is lost to a death that did not cut it short", step);
+      charged_.insert(deaths.extract(death).mapped());
+    }
+  }
+
   const Evidence& evidence_;
   const query::Trace& trace_;
   const std::deque<Process>& processes_;
   std::vector<Place> places_;  // By rank. While `follows_gap_`, those before that gap.
   ValuesByRank values_;
   std::optional<Stretch> stretch_;
+  std::set<uint32_t> charged_;  // The ranks whose deaths have cost a step.
+  // The program's number for the next step. Empty in ticks, and after any gap but that of a death.
+  std::optional<size_t> next_own_step_;
   Time longest_tick_{};
+  bool follows_tick_ = false;
+  bool follows_death_in_ticks_ = false;
   bool follows_gap_ = false;
   bool has_gap_ = false;
   bool has_ticks_ = false;
