@@ -137,8 +137,12 @@ Outcome simulate(uint64_t seed, const Choices& chosen, const Sabotage& sabotage)
   // A host whose rows are only on a disk holds the run up to its end.
   const Time faults_ended_at =
       deployment.application.has_rows_on_disk() ? world.now() : scenario.storm;
-  outcome.counts = check_trace(trace, scenario, deployment.application,
-                               watch.faults(faults_ended_at, held_messages));
+  Faults faults = watch.faults(faults_ended_at, held_messages);
+  for (const auto& keepers : {deployment.agents, deployment.aggregators}) {
+    for (const Machine* keeper : keepers)
+      faults.run_clock_jumped_at = std::min(faults.run_clock_jumped_at, keeper->first_jump_at());
+  }
+  outcome.counts = check_trace(trace, scenario, deployment.application, faults);
   outcome.digest = world.digest();
   return outcome;
 }

@@ -47,6 +47,8 @@ class TimedLifeCheck final : public LifeCheck {
 
   void take_gap(const query::Window& window) override {
     check_cause(window);
+    apart_ =
+        window.gap->cause == Cause::CLOCKS_APART ? std::optional(apart_of(window)) : std::nullopt;
     const bool is_of_deaths = window.gap->cause == Cause::PROCESS_DIED;
     if (is_of_deaths) charge_to_deaths(window);
     if (!is_of_deaths) next_own_step_.reset();
@@ -58,6 +60,9 @@ class TimedLifeCheck final : public LifeCheck {
 
   void take_saved(const query::Window& window, const query::BlockReader& reader) override {
     read_values(window, reader);
+    const auto times = trace_.times(window)[0];
+    check_end_of_apart(Time(times.end_ns - times.wall_ns));
+    saved_until_ = Time(times.end_ns);
     const bool by_clock = reader.block().cut() == query::Cut::kClock;
     (by_clock ? has_ticks_ : has_own_steps_) = true;
     if (by_clock) longest_tick_ = std::max(longest_tick_, Time(reader.block().tick_ns));
@@ -80,6 +85,8 @@ class TimedLifeCheck final : public LifeCheck {
   void take_end() override {
     end_stretch();
     check_length();
+    if (!evidence_.application.has_open_ends())
+      check_end_of_apart(life_of_run().second - life_of_run().first);
     if (!(trace_.state() == "interrupted" && evidence_.may_be_cut_short())) {
       for (const Process& process : processes_)
         follows_gap_ ? check_last_steps(process) : check_tail(process);
@@ -104,6 +111,12 @@ class TimedLifeCheck final : public LifeCheck {
   struct Stretch {
     Time begin{}, end{};
     std::vector<Time> spent;  // By rank.
+  };
+
+  // A gap of ticks that lie across the run's.
+  struct Apart {
+    StepRange steps;
+    Time followed_at{};  // When the agent came to the last of the ranks that can have caused it.
   };
 
   static std::pair<Time, Time> life_of(const Process& process) {
@@ -314,10 +327,11 @@ class TimedLifeCheck final : public LifeCheck {
       case Cause::MISSING:
         return !process.has_known_end() || evidence_.host_of(process).is_lost();
       case Cause::CLOCKS_APART:
-        return evidence_.faults.moved_clocks ||
-               (!evidence_.scenario.calendars_agree &&
-                process.followed_at > life_of(process).first + kLateAgent &&
-                reached() <= process.followed_at);
+        // Until its agent came, it cut its ticks by a calendar that is not the run's clock.
+        return (!evidence_.scenario.calendars_agree ||
+                evidence_.faults.run_clock_jumped_at <= process.followed_at) &&
+               process.followed_at > life_of(process).first + kLateAgent &&
+               process.clock.time_at(places_[process.rank].ns) <= process.followed_at;
       default:
         return false;
     }
@@ -342,6 +356,28 @@ class TimedLifeCheck final : public LifeCheck {
             "step {} was given up although its rows could have waited", window.steps.first);
   }
 
+  Apart apart_of(const query::Window& window) const {
+    const query::Gap& gap = *window.gap;
+    Apart apart{window.steps};
+    for (const Process& process : processes_) {
+      if ((gap.more_missing || names(gap, process.rank)) && is_true_of(process, gap.cause))
+        apart.followed_at = std::max(apart.followed_at, process.followed_at);
+    }
+    return apart;
+  }
+
+  // The tick that is open when the agent comes spoils the two of the run's that it lies across, and
+  // no later one. `end` is on the trace's clock.
+  void check_end_of_apart(Time end) {
+    const std::optional<Apart> apart = std::exchange(apart_, std::nullopt);
+    if (!apart || evidence_.faults.reset_run_clock) return;
+    const Time tick = (end - saved_until_) / static_cast<int64_t>(apart->steps.count);
+    const Time overrun = life_of_run().first + end - apart->followed_at;
+    require(overrun <= 2 * tick + kTimesAgreeWithin,
+            "the ticks from step {} on lie apart for {} ms after their agent came",
+            apart->steps.first, overrun / 1ms);
+  }
+
   // A death costs the one step that it cuts short, so each step of the gap needs one of its own.
   void charge_to_deaths(const query::Window& window) {
     const query::Gap& gap = *window.gap;
@@ -364,6 +400,8 @@ class TimedLifeCheck final : public LifeCheck {
   std::vector<Place> places_;  // By rank. While `follows_gap_`, those before that gap.
   ValuesByRank values_;
   std::optional<Stretch> stretch_;
+  std::optional<Apart> apart_;  // If the latest window is such a gap.
+  Time saved_until_{};          // On the trace's clock.
   std::set<uint32_t> charged_;  // The ranks whose deaths have cost a step.
   // The program's number for the next step. Empty in ticks, and after any gap but that of a death.
   std::optional<size_t> next_own_step_;

@@ -26,6 +26,8 @@ struct Faults {
   bool held_messages = false;
   // The run's clock starts anew if all who knew it are gone.
   bool reset_run_clock = false;
+  // Only agents and aggregators keep the run's clock. A jump of theirs parts it from the calendars.
+  Time run_clock_jumped_at = Time::max();
 };
 
 // Throws Violation if a promise is broken.

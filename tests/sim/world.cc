@@ -35,6 +35,11 @@ Machine::Machine(World& world, size_t id, net::Address address, Time tick, Progr
 
 Time Machine::now() { return world_.now() + clock_offset_ + jumped_; }
 
+void Machine::jump_clock(Time by) {
+  jumped_ += by;
+  first_jump_at_ = std::min(first_jump_at_, world_.now());
+}
+
 Time Machine::calendar() { return world_.now() + 1'800'000'000s; }
 
 uint64_t Machine::random() { return random_.next(); }

@@ -44,8 +44,9 @@ class Machine final : public net::Io {
   void crash(Time downtime);
   void request_stop();
   void pause(Time duration);
-  void jump_clock(Time by) { jumped_ += by; }
+  void jump_clock(Time by);
   bool has_clock_jumped() const { return jumped_ != 0s; }
+  Time first_jump_at() const { return first_jump_at_; }
   // Kills the process for good, and nobody is told.
   void remove();
   // Ends any pause or downtime now.
@@ -89,6 +90,7 @@ class Machine final : public net::Io {
   uint64_t life_ = 0;
   const Time clock_offset_;
   Time jumped_{};
+  Time first_jump_at_ = Time::max();
   bool is_removed_ = false;
   Time paused_until_{};
   std::deque<std::function<void()>> held_;  // What happened during a pause.
