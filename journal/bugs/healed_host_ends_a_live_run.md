@@ -9,4 +9,4 @@ ranks that had finished early.
 
 **Fix** A host that has not heard two of the stores' hosts gives the others 8 s to reconnect, once it does. Such a run can end that much later.
 
-**Test** `simulation.seed_880011700`.
+**Test** `JobEnd.WaitsForTheLastHostOfAHealedCut`.

@@ -15,10 +15,12 @@ Mark mark_of(uint64_t records, bool ended) {
 
 class Finding : public testing::Test, public net::Io {
  protected:
-  net::Time now() override { return {}; }
+  net::Time now() override { return now_; }
   uint64_t random() override { return 0; }
   void send(const net::Address&, net::Service, net::Bytes message) override {
-    serial_ = parse(*message).value().ask().serial();
+    const Ask ask = parse(*message).value().ask();
+    serial_ = ask.serial();
+    has_passed_on_end_ |= ask.chosen().ended();
   }
   void offload(std::function<void()>, std::function<void()>) override {}
 
@@ -35,6 +37,8 @@ class Finding : public testing::Test, public net::Io {
     reader_.on_message("", net::Service::kStore, message.SerializeAsString());
   }
 
+  net::Time now_{};
+  bool has_passed_on_end_ = false;
   uint64_t serial_ = 0;
   uint64_t sequence_ = 0;
   LogReader reader_{*this, Directory({"a", "b", "c"}), "tide"};
@@ -48,6 +52,21 @@ TEST_F(Finding, TakesAnEndThatOnlyTheThirdAnswerHasCommitted) {
   answer(2, end);
   EXPECT_TRUE(reader_.busy());
   answer(1, end);
+  EXPECT_FALSE(reader_.busy());
+  EXPECT_TRUE(reader_.saved().ended());
+}
+
+// A later reader, which hears only the other two, would not find that end.
+TEST_F(Finding, PassesOnAnEndForSecondsBeforeItTrustsOneStoreWithIt) {
+  using namespace std::chrono_literals;
+  reader_.find_saved();
+  answer(0, mark_of(2, true));
+  for (; now_ < 4s; now_ += 50ms) {
+    reader_.on_tick();
+    ASSERT_TRUE(reader_.busy()) << now_ / 1ms;
+  }
+  EXPECT_TRUE(has_passed_on_end_);
+  reader_.on_tick();
   EXPECT_FALSE(reader_.busy());
   EXPECT_TRUE(reader_.saved().ended());
 }

@@ -10,7 +10,7 @@ laggard_test(simulation_test
              SOURCES busy_hosts_test.cc crowded_stores_test.cc
                      failover_test.cc launches_test.cc log_test.cc simulation_test.cc
                      lost_hosts_test.cc many_hosts_test.cc own_leaf_test.cc prober_test.cc replacements_test.cc
-                     ends_test.cc ticks_test.cc segments_test.cc uncodable_test.cc
+                     ends_test.cc job_ends_test.cc ticks_test.cc segments_test.cc uncodable_test.cc
              LIBRARIES laggard_sim)
 
 # Sanitizers make a seed some twenty times slower.
@@ -31,7 +31,7 @@ endforeach()
 add_test(NAME simulation.no_deadline COMMAND simulation --no-deadline --count ${seeds_per_test})
 add_test(NAME simulation.rough_no_deadline
          COMMAND simulation --rough --no-deadline --count ${seeds_per_test})
-# Each found a fault that fewer than one seed in 10,000 finds.
+# Each once found a rare fault. A seed's run changes with the simulation, so named tests guard those faults.
 foreach(seed 51316 3001836 3014792 78000449 700079599 700084320 700094897 880011700 910046128)
   add_test(NAME simulation.seed_${seed} COMMAND simulation --seed ${seed})
 endforeach()

@@ -233,6 +233,26 @@ TEST_F(Log, ScrubbingIsNotHeldToOneReadATick) {
   EXPECT_TRUE(disk.durable("runs/run.log") == log);
 }
 
+// A write that fails part of the way may leave the right bytes in the cache alone.
+TEST_F(Log, ARepairThatFailedIsMadeAgainThoughTheRecordReadsWell) {
+  Machine& leader = add_writer();
+  wait(1s);
+  leader.crash(1000h);
+  wait(2s);
+  MemoryDisk& disk = *store(0).disk;
+  const std::string log(disk.durable("runs/run.log"));
+  ASSERT_GT(log.size(), kRecordBytes);
+  const Time pass = store::StoreOptions{}.scrub_pause + 10s;
+  for (int round = 0; round < 20; ++round) {
+    disk.flip_bit("runs/run.log", kRecordBytes / 100);
+    disk.health = MemoryDisk::Health::kFailingWrites;
+    wait(pass);
+    disk.health = MemoryDisk::Health::kGood;
+    wait(pass);
+    ASSERT_TRUE(disk.durable("runs/run.log") == log) << round;
+  }
+}
+
 // Stores 0 and 1 come back with the disks of their first second, in either order.
 class LostDisks : public Log, public testing::WithParamInterface<Time> {
  protected:

@@ -82,6 +82,20 @@ TEST(Ticks, ThatLengthenAreNotSentAgain) {
   EXPECT_GE(levels.size(), 3);
 }
 
+// The burst is too short to turn the run to ticks, and slow steps take the last of the room.
+TEST(Ticks, SaveTheStepsThatFillARingAfterABurstInAnOutage) {
+  for (const Time burst : {100ms, 200ms, 300ms}) {
+    Scenario scenario = plain_scenario(2, 1);
+    scenario.ring_rows = 400;
+    scenario.step_time = 50ms;
+    scenario.phases = {{Gait::kEqual, 3s}, {Gait::kTooFast, 3s + burst}, {Gait::kEqual, 70s}};
+    NamedRun run(0, scenario);
+    run.world.run_until(2s);
+    run.deployment.agents[0]->pause(60s);
+    EXPECT_EQ(run.finish().gap_steps, 0) << burst / 1ms;
+  }
+}
+
 TEST(Hang, LeavesANoteAndKeepsTheSteps) {
   for (const Time steps_for : {0s, 4s}) {
     Scenario scenario = plain_scenario(4, 2);
