@@ -4,6 +4,8 @@
 Trigger: rank 5 is 60% heavier in one region, and the barrier's transfer takes 0 to 30 ms, alike for all ranks.
 CONTROL=1 makes the transfer a steady 15 ms.
 """
+import re
+
 import numpy as np
 
 from lib.answers import CONTROL, even_work, replay, report, verdict, with_barrier
@@ -16,7 +18,7 @@ ms[:, :, -1] += 15 if CONTROL else 30 * rng.random((400, 1))
 found = report(replay(ms, ["r0", "r1", "r2", "barrier"]))
 heavy = found["findings"][0]
 verdict(
-    "cost at most" in found["headline"] and heavy["least_ns"] > 0.05 * found["wall_ns"],
+    bool(re.search("cost (0 ns|at most)", found["headline"])) and heavy["least_ns"] > 0.05 * found["wall_ns"],
     "a least cost that agrees with the finding's least saving",
     f"'{found['headline']}' and '{heavy['text']}'",
 )

@@ -5,6 +5,8 @@ Trigger: rank 4 of 12 is twice as heavy in one region, and each barrier takes a 
 CONTROL=1 leaves out the 15 ms.
 """
 # cores: own
+import re
+
 from lib.views import CONTROL, compile_c, laggard, main, report
 
 APP = r"""
@@ -44,7 +46,7 @@ def check():
     laggard("run", "--out", "t.lag", "--", "./app", 0 if CONTROL else 15000)
     found = report("t.lag")
     heavy = found["findings"][0]
-    wrong = "cost at most" in found["headline"] and heavy["least_ns"] > 0.05 * found["wall_ns"]
+    wrong = re.search("cost (0 ns|at most)", found["headline"]) and heavy["least_ns"] > 0.05 * found["wall_ns"]
     return not wrong, "a least cost that agrees with the least saving", f"{found['headline']} {heavy['text']}"
 
 
