@@ -52,6 +52,8 @@ TEST(Waits, GridsAndTeamsAreFoundSoThatASavingIsOneTrueFigure) {
     EXPECT_THAT(answer.text(), ::testing::Not(::testing::HasSubstr(") to ")));
     EXPECT_LE(answer.finding().saving().least_ns, truth_ns);
     EXPECT_GE(answer.finding().saving().most_ns, truth_ns);
+    EXPECT_LE(answer.finding().saving().most_ns - answer.finding().saving().least_ns,
+              0.07 * truth_ns);
   }
   const Answer teams(delayed(60).wait_for(are_in_a_team_or_meet).trace());
   // A step in which no team is ahead looks like a meeting.
