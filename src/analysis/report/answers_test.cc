@@ -298,6 +298,7 @@ TEST(Answers, AWaitForWorkThatIsAddedTooCountsOnce) {
   EXPECT_NEAR(answer.saved_ms_a_step(), 20, 1) << answer.page();
   EXPECT_NEAR(answer.report.account.communication_ns, kSteps * kMs, kSteps * 0.2 * kMs);
   EXPECT_THAT(caveats(answer.report), ElementsAre(HasSubstr("that in sync")));
+  EXPECT_THAT(notes(answer.report), ::testing::IsEmpty());
 }
 
 TEST(Answers, AClimbIsDatedFromWhereItBegins) {
