@@ -102,8 +102,9 @@ TEST(Site, NoticesHostsThatASettingNames) {
 TEST(Site, CountsHostsAndRanksForPals) {
   Arguments command = words("mpiexec --hosts b,a,b --envnone -n 2 ./ocean -n 9 : -n 3 ./ice");
   EXPECT_THAT(line_of(once_on_each_host(Launcher::kPals, command)),
-              testing::AllOf(testing::HasSubstr(" mpiexec -n 2 --hostfile [a b] --ppn 1"),
-                             testing::EndsWith("env LAGGARD_HOST_COUNT=2")));
+              testing::AllOf(
+                  testing::StartsWith("env -u PALS_HOSTLIST mpiexec -n 2 --hostfile [a b] --ppn 1"),
+                  testing::EndsWith("env LAGGARD_HOST_COUNT=2")));
   Variables variables;
   pass_to_ranks(Launcher::kPals, command, variables, {});
   EXPECT_THAT(shell_line(command), testing::StartsWith("mpiexec --env LAGGARD_RANKS=5 --hosts"));
