@@ -116,17 +116,20 @@ TEST(Heartbeats, BringTheBusiestProcessFewMoreMessagesInAFarLargerRun) {
 
 TEST(Rest, LeavesOneExchangeOnEachLongBeat) {
   Watched run(1, resting(many_tiles(8, 0)));
-  int rows = 0, credits = 0;
+  int rows = 0, unasked = 0, credits = 0;
   run.world.run_until(70s);
   run.heartbeats = 0;
   run.on_message = [&](const tree::wire::Message& message) {
     rows += message.has_rows() && !message.rows().needs_no_credit();
+    unasked += message.has_rows() && message.rows().needs_no_credit();
     credits += message.has_credit();
   };
   run.world.run_until(70s + 5 * tree::kLongBeat);
   EXPECT_EQ(run.heartbeats, 5 * (run.scenario.aggregators - 1));
   EXPECT_LE(rows, 5 * run.scenario.ranks);
   EXPECT_EQ(credits, rows);
+  // Rows that need no credit go on every short beat, so that a lost host takes few along.
+  EXPECT_LE(unasked, 5 * (tree::kLongBeat / tree::kBeat) * run.scenario.ranks);
   ASSERT_TRUE(run.ends());
   EXPECT_EQ(run.failovers, 0);
 }
