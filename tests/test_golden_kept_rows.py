@@ -197,6 +197,23 @@ def test_notes_on_names_that_are_cut_short_are_taken_from_their_second_copy(lagg
     assert all(abs(now[region] - then[region]) < 0.03 for region in {*now, *then}), (now, then)
 
 
+def test_notes_on_names_with_other_and_longer_content_are_taken_from_their_second_copy(laggard):
+    def replace(host):
+        notes = [*host.glob("paths-*regions"), *host.glob("paths-*.history")]
+        assert notes
+        for note in notes:
+            note.write_bytes(b"something else, and longer" * (1 + note.stat().st_size))
+
+    close(laggard, "1.3-sampled", replace)
+    now, then = (shares(laggard, trace, 1) for trace in ("t.lag", EARLIER))
+    assert all(abs(now[region] - then[region]) < 0.03 for region in {*now, *then}), (now, then)
+
+
+def test_second_copies_that_are_cut_short_cost_nothing(laggard):
+    close(laggard, "1.3-steps", lambda host: os.truncate(host / "heads", 20))
+    assert exact_values(laggard, EARLIER).items() <= exact_values(laggard, "t.lag").items()
+
+
 def test_a_partial_copy_beside_a_whole_one_costs_nothing(laggard):
     def copy_in_part(host):
         part = shutil.copytree(host, host.with_name("a-part"), symlinks=True)
