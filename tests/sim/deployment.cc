@@ -86,9 +86,8 @@ std::string Deployment::salvage() const {
   return salvage_remains(application, run_history, sound_disks(), scenario.settings);
 }
 
-std::string Deployment::finish_run() {
-  const Time began_at = world.now();
-  require(world.run_until(began_at + kTimeToFinish + 2 * scenario.length(),
+std::string Deployment::finish_run(Time healed_at) {
+  require(world.run_until(healed_at + kTimeToFinish + 2 * scenario.length(),
                           [&] { return application.stopped() || run_history.ended(); }),
           "the application still waits for room after healing");
   const auto is_leaving = [](const Host& host) {
@@ -99,7 +98,7 @@ std::string Deployment::finish_run() {
   });
   if (application.has_rows_on_disk()) return salvage();
   if (application.has_open_ends()) {
-    world.run_until(began_at + 5s);
+    world.run_until(healed_at + 5s);
     tree::wire::Ask ask;
     ask.set_end_run(true);
     start_asking(ask);

@@ -25,7 +25,9 @@ struct Deployment {
   // Waits for the application and then for the run's end, which it asks for if a user would have
   // to. Throws Violation if either does not come. Returns the trace, which is salvaged if a host
   // has left rows that only a disk holds.
-  std::string finish_run();
+  std::string finish_run() { return finish_run(world.now()); }
+  // The same, with deadlines that count from an earlier moment.
+  std::string finish_run(Time healed_at);
   // The trace that salvage would make now.
   std::string salvage() const;
   store::Store* store(uint32_t index) const;

@@ -102,9 +102,10 @@ std::string recover(Deployment& deployment, Nemesis& nemesis) {
     return deployment.salvage();
   }
   nemesis.heal();
+  const Time healed_at = world.now();
   for (Machine& machine : world.machines()) machine.work_takes = {};
   if (deployment.rivals_active) await_rival(deployment);
-  std::string trace = deployment.finish_run();
+  std::string trace = deployment.finish_run(healed_at);
   await_three_copies(deployment);
   // The checker needs whole lives, even of ranks that the run has ended without.
   if (scenario.is_timed())
