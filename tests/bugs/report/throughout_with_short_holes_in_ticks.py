@@ -7,4 +7,4 @@ from lib.answers import CONTROL, findings_of_kept
 from lib.case import verdict
 
 came = [of["when"] for of in findings_of_kept("spell_on_an_idle_host" if CONTROL else "short_lulls_in_ticks")]
-verdict("throughout" not in came, 'no "throughout"', came)
+verdict(not any("throughout" in when or "whole run" in when for when in came), 'no "throughout" or "whole run"', came)
