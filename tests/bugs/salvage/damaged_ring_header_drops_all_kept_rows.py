@@ -52,10 +52,12 @@ def case(laggard):
                "first": zero(0, head), "last": zero(-head, None)}
     wrong = [name for name, damage in damages.items() if close(name, damage).stderr or not is_whole(name)]
 
-    done = close("piece", flip(len(sound) // 2))
+    # Amid the second rank's pieces. The file's middle can lie in that rank's last piece, which belongs to no step.
+    in_a_step = head + (len(sound) - 2 * head) * 3 // 8
+    done = close("piece", flip(in_a_step))
     if not CONTROL and (len(laggard.saved_steps("piece.lag")) != STEPS - 1 or "is damaged" not in done.stderr):
         wrong.append("piece")
-    if close("twice", flip(len(sound) // 2), "--rows", rows).stderr or not is_whole("twice"):
+    if close("twice", flip(in_a_step), "--rows", rows).stderr or not is_whole("twice"):
         wrong.append("twice")
     return not wrong, f"expected all {STEPS} steps after each damage; wrong: {wrong or 'none'}"
 
