@@ -125,6 +125,9 @@ BlockShape shape_of(const Header& header, const Block& block, uint64_t next_step
   require(shape.step_ppm <= 1'000'000);
   shape.folded = block.folded();
   require(!shape.folded || shape.regions.size() > 2);
+  shape.counts = {block.counts().begin(), block.counts().end()};
+  require(shape.counts.size() <= kMaxCounts);
+  for (const std::string& name : shape.counts) require(std::ranges::count(shape.counts, name) == 1);
   const uint64_t most_steps =
       shape.step_lists || shape.step_shifts ? kBlockSteps : kMaxWideBlockSteps;
 
@@ -161,8 +164,12 @@ size_t section_of(const Tiling& tiling, TreeNode node, Layer layer) {
   return section + node.index;
 }
 
+size_t section_of_counts(const BlockShape& shape, uint32_t tile) {
+  return section_of(shape.tiling, shape.tiling.top(), shape.layers().back()) + 1 + tile;
+}
+
 size_t section_count(const BlockShape& shape) {
-  return section_of(shape.tiling, shape.tiling.top(), shape.layers().back()) + 1;
+  return section_of_counts(shape, shape.counts.empty() ? 0 : shape.tiling.tiles());
 }
 
 void HostList::add(const std::string& name, uint32_t ranks) {

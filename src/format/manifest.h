@@ -34,6 +34,8 @@ BlockShape shape_of(const Header& header, const Block& block, uint64_t next_step
 
 // Where a node's section lies among a block's sections. The summary is section 0.
 size_t section_of(const Tiling& tiling, TreeNode node, Layer layer = Layer::kWindows);
+// Those of counts come last, and only tiles have one.
+size_t section_of_counts(const BlockShape& shape, uint32_t tile);
 size_t section_count(const BlockShape& shape);
 
 // Takes the hosts of ranks in rank order.

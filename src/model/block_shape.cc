@@ -22,6 +22,10 @@ int64_t ErrorBounds::tolerance(size_t region, int64_t window_max, int64_t region
   return ppm ? std::min(by_window, share(region_max, *ppm)) : by_window;
 }
 
+int64_t ErrorBounds::count_tolerance(int64_t count_max) const {
+  return share(count_max, window_ppm);
+}
+
 std::vector<Layer> BlockShape::layers() const {
   if (work_steps) return {Layer::kWindows, Layer::kWorkSteps};
   return {Layer::kWindows};

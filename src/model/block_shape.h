@@ -119,6 +119,8 @@ struct ErrorBounds {
   }
   // The largest error that both bounds allow.
   int64_t tolerance(size_t region, int64_t window_max, int64_t region_max) const;
+  // A count has the window's bound, but of its own maximum in that window.
+  int64_t count_tolerance(int64_t count_max) const;
   bool operator==(const ErrorBounds&) const = default;
 };
 
@@ -137,6 +139,7 @@ struct BlockShape {
   uint32_t step_ppm = 0;     // Their bound in place of `window_ppm`, if it is looser.
   bool folded = false;       // Whether the last two regions are sums of those past kMaxRegions.
   uint32_t codec_version = kCodecVersion;
+  std::vector<std::string> counts{};  // Their names. A count is no region, and may share its name.
 
   std::vector<Layer> layers() const;  // In the order of their sections.
   ErrorBounds step_bounds() const;    // Of the work steps.

@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "codec/counts.h"
 #include "format/manifest.h"
 #include "model/error.h"
 #include "model/sequences.h"
@@ -23,8 +24,11 @@ auto naming_the_place(const Block& block, size_t section, Read read) {
   const auto placed = [&](const Error& error) {
     const Tiling& tiling = block.shape.tiling;
     RankRange ranks = {0, tiling.ranks};
-    for (const Layer layer : block.shape.layers()) {
-      const size_t tile = section - format::section_of(tiling, {0, 0}, layer);
+    std::vector<size_t> first_tiles = {format::section_of_counts(block.shape, 0)};
+    for (const Layer layer : block.shape.layers())
+      first_tiles.push_back(format::section_of(tiling, {0, 0}, layer));
+    for (const size_t first : first_tiles) {
+      const size_t tile = section - first;
       if (tile < tiling.tiles()) ranks = tiling.ranks_of({0, static_cast<uint32_t>(tile)});
     }
     return fmt::format("cannot read steps {} of ranks {}: {}", to_text(block.steps()),
@@ -226,7 +230,41 @@ void BlockReader::decode_tile(uint32_t tile, Grid& windows) const {
   });
 }
 
+const Tally& BlockReader::count_tally(const Tallies& tallies, size_t plane, size_t count) const {
+  const std::optional<size_t> own = block_.count_of(count);
+  return own ? tallies.at(plane, *own) : all_zero_;
+}
+
+int64_t BlockReader::count_tolerance(size_t plane, size_t count) const {
+  return block_.shape.bounds.count_tolerance(
+      count_tally(summary_.counts.windows, plane, count).max_ns());
+}
+
+Grid BlockReader::decode_counts(uint32_t tile) const {
+  const BlockShape& shape = block_.shape;
+  Grid counts(shape.windows.size(), trace_.counts().size(), shape.tiling.ranks_of({0, tile}));
+  if (shape.counts.empty()) return counts;
+  const size_t section = format::section_of_counts(shape, tile);
+  const std::string stored = read_section(trace_, block_, section);
+  const Grid own = naming_the_place(block_, section, [&] {
+    return codec::decode_counts(shape, summary_.counts.windows, tile, stored);
+  });
+  const std::vector<uint32_t> leavers = leavers_among(own.ranks());
+  for (size_t plane = 0; plane < own.windows(); ++plane) {
+    for (size_t count = 0; count < own.regions(); ++count) {
+      const std::span<int64_t> line = counts.line(plane, block_.counts[count]);
+      std::ranges::copy(own.line(plane, count), line.begin());
+      for (const uint32_t rank : leavers) {
+        if (!trace_.presence().has(rank, shape.windows[plane].first))
+          line[rank - own.ranks().first] = 0;
+      }
+    }
+  }
+  return counts;
+}
+
 void BlockReader::check_tile(uint32_t tile) const {
+  decode_counts(tile);
   for (const Layer layer : block_.shape.layers()) {
     with_section(tile, layer, [&](const codec::BlockDecoder& tiles, std::string_view stored) {
       tiles.decode_lines(tile, stored, {}, [](size_t, size_t, std::span<const int64_t>) {});

@@ -76,6 +76,15 @@ class BlockReader {
   codec::Overview overview(size_t column) const;
   codec::Overview total_work_overview() const;
 
+  // A `count` is a place in Trace::counts(). Like a time, its value in a window is the sum over the
+  // window's steps, and is zero for a rank that is absent or never stated it.
+  // The exact sum and ten largest, in a plane of summary().counts.windows or .steps.
+  const Tally& count_tally(const Tallies& tallies, size_t plane, size_t count) const;
+  // The most by which a decoded count of that window can differ from the true one.
+  int64_t count_tolerance(size_t plane, size_t count) const;
+  // By the block's window, the trace's count and the tile's rank.
+  Grid decode_counts(uint32_t tile) const;
+
  private:
   using Decode = std::function<void(const codec::BlockDecoder&, std::string_view stored)>;
 

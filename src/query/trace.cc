@@ -87,6 +87,12 @@ std::optional<size_t> Block::region_of(size_t column) const {
   return found - columns.begin();
 }
 
+std::optional<size_t> Block::count_of(size_t count) const {
+  const auto found = std::ranges::find(counts, count);
+  if (found == counts.end()) return std::nullopt;
+  return found - counts.begin();
+}
+
 // Format 2 has no mark for it.
 bool Block::folds() const {
   const SharedRegions& regions = shape.regions;
@@ -195,6 +201,7 @@ void Trace::take_block(const format::RecordHead& head, const format::Manifest& r
     block->times = read_times(record, block->shape);
     block->sections = sections_of(head, manifest, block->shape);
     block->columns = alike ? alike->columns : add_columns(block->shape.regions);
+    for (const std::string& name : block->shape.counts) block->counts.push_back(add_count(name));
     last_table_ = std::move(table);
     block->unbalanced_calls = manifest.unbalanced_calls();
     block->stored_bytes = head.header.record_bytes();
@@ -320,6 +327,13 @@ std::vector<uint32_t> Trace::add_columns(const SharedRegions& regions) {
     known.at_top = both.at_top;
   }
   return columns;
+}
+
+uint32_t Trace::add_count(const std::string& name) {
+  const size_t count = std::ranges::find(counts_, name) - counts_.begin();
+  if (count == kMostCounts) throw Error("the trace has more than {} counts", kMostCounts);
+  if (count == counts_.size()) counts_.push_back(name);
+  return count;
 }
 
 Tiling Trace::tiling() const { return format::tiling_of(header_); }

@@ -25,6 +25,7 @@ namespace laggard::query {
 
 // Blocks may name different regions, so a trace can have more than any one of them.
 inline constexpr size_t kMostColumns = 32 * kMaxRegions;
+inline constexpr size_t kMostCounts = 32 * kMaxCounts;
 
 // A saved window or a gap. Together they cover every step once, in order.
 struct Window {
@@ -60,6 +61,7 @@ struct Block {
   uint32_t format_version = 0;
   BlockShape shape;               // With the block's own region table.
   std::vector<uint32_t> columns;  // The trace's column for each of shape.regions.
+  std::vector<uint32_t> counts;   // The place in Trace::counts() of each of shape.counts.
   std::vector<StepTime> times;    // For each saved step.
   uint64_t unbalanced_calls = 0;
   uint64_t stored_bytes = 0;
@@ -89,6 +91,8 @@ struct Block {
   Window whole(const Window& window) const;
   // The place in shape.regions of one of the trace's columns. Empty if that reads as zero here.
   std::optional<size_t> region_of(size_t column) const;
+  // The same in shape.counts, for one of the trace's counts.
+  std::optional<size_t> count_of(size_t count) const;
   // Whether its last two regions are sums of all that it does not name.
   bool folds() const;
   // Whether that column's time, if it has any, is part of those sums.
@@ -137,6 +141,8 @@ class Trace {
   const std::vector<Region>& regions() const { return regions_; }
   std::vector<size_t> columns_of_kind(RegionKind kind) const;
   std::optional<size_t> column_of(std::string_view name) const;
+  // The names of all blocks' counts, in order of first appearance.
+  const std::vector<std::string>& counts() const { return counts_; }
   // Whether a block with some of these steps may have summed that column with others.
   bool may_have_folded(size_t column, StepRange steps) const;
   // Whether a region's kind was settled otherwise after that block, whose stored total work is then
@@ -217,6 +223,7 @@ class Trace {
   void bound_errors(const Block& latest);
   void add_gap(uint64_t end_step, Gap gap);
   std::vector<uint32_t> add_columns(const SharedRegions& regions);
+  uint32_t add_count(const std::string& name);
 
   std::shared_ptr<format::LogSource> source_;
   std::vector<std::shared_ptr<const format::RecordHead>> heads_;
@@ -227,6 +234,7 @@ class Trace {
   std::optional<format::End> end_;
   bool exhausted_ = false;
   std::vector<Region> regions_;
+  std::vector<std::string> counts_;
   std::string last_table_;  // The stored regions of the last block, which the next usually shares.
   std::vector<uint64_t> calls_so_far_;  // For each column.
   Processes processes_;

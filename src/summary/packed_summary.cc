@@ -39,8 +39,9 @@ void put_tallies(std::string& bytes, const Tallies& tallies) {
   }
 }
 
-Tallies take_tallies(std::string_view& bytes, const BlockShape& shape, size_t planes) {
-  Tallies tallies(planes, shape.regions.size());
+Tallies take_tallies(std::string_view& bytes, const BlockShape& shape, size_t planes,
+                     size_t columns) {
+  Tallies tallies(planes, columns);
   for (size_t plane = 0; plane < planes; ++plane) {
     for (size_t column = 0; column <= tallies.regions(); ++column) {
       Tally& tally = tallies.at(plane, column);
@@ -64,6 +65,8 @@ std::string pack_summary(const Summary& summary) {
   put_tallies(bytes, summary.windows);
   put(bytes, summary.steps.planes() > 0);
   put_tallies(bytes, summary.steps);
+  put_tallies(bytes, summary.counts.windows);
+  put_tallies(bytes, summary.counts.steps);
   put(bytes, summary.stalls_dropped);
   for (const Stall& stall : summary.stalls) {
     for (const uint64_t number : {stall.step, uint64_t{stall.rank}, uint64_t{stall.region}})
@@ -76,8 +79,14 @@ std::string pack_summary(const Summary& summary) {
 
 Summary unpack_summary(const BlockShape& shape, std::string_view bytes) {
   Summary summary;
-  summary.windows = take_tallies(bytes, shape, shape.windows.size());
-  if (take(bytes, 1) != 0) summary.steps = take_tallies(bytes, shape, shape.saved_steps());
+  summary.windows = take_tallies(bytes, shape, shape.windows.size(), shape.regions.size());
+  if (take(bytes, 1) != 0)
+    summary.steps = take_tallies(bytes, shape, shape.saved_steps(), shape.regions.size());
+  if (const size_t counts = shape.counts.size(); counts > 0) {
+    summary.counts.windows = take_tallies(bytes, shape, shape.windows.size(), counts);
+    if (summary.steps.planes() > 0)
+      summary.counts.steps = take_tallies(bytes, shape, shape.saved_steps(), counts);
+  }
   summary.stalls_dropped = take(bytes, 1) != 0;
   summary.most_stalls = stall_limit(shape);
   while (!bytes.empty()) {

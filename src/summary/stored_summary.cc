@@ -18,6 +18,19 @@ __int128 listed_sum(const Tally& tally) {
   return sum;
 }
 
+// What a tally of some steps would be over `next_steps` if all steps were alike. Empty if they
+// cannot have been.
+std::optional<Tally> continued(Tally tally, uint64_t steps, uint64_t next_steps) {
+  if (tally.sum_ns % steps != 0) return std::nullopt;
+  tally.sum_ns = tally.sum_ns / steps * next_steps;
+  for (RankValue& entry : tally.entries) {
+    const __int128 next = __int128{entry.ns} / steps * next_steps;
+    if (entry.ns % steps != 0 || next > kMaxTallyNs) return std::nullopt;
+    entry.ns = static_cast<int64_t>(next);
+  }
+  return tally;
+}
+
 // One region's tallies, or those of total work.
 struct Column {
   int64_t unit_ns = 1;  // Divides all its values, as a coarse timer's tick does.
@@ -49,6 +62,8 @@ class SummaryCoder {
     summary.stalls_dropped = shape_.codec_version == 1
                                  ? summary.stalls.size() >= summary.most_stalls
                                  : coder_.bits(summary.stalls_dropped, 1) != 0;
+    if (summary.counts.steps.planes() > 0) code_counts(summary.counts.steps, shape_.single_steps());
+    code_counts(summary.counts.windows, shape_.windows);
   }
 
  private:
@@ -79,6 +94,26 @@ class SummaryCoder {
         add_up_work(tallies, plane);
       } else {
         code_tally(columns.back(), tallies.total_work(plane), true);
+      }
+    }
+  }
+
+  // Between regrids each tally follows from the one before, even in windows of different widths.
+  void code_counts(Tallies& tallies, std::span<const StepRange> planes) {
+    for (size_t count = 0; count < tallies.regions(); ++count) {
+      Column column;
+      code_column_head(tallies, count, column);
+      BitModel goes_on;
+      code_tally(column, tallies.at(0, count), false);
+      for (size_t plane = 1; plane < tallies.planes(); ++plane) {
+        Tally& tally = tallies.at(plane, count);
+        const std::optional<Tally> steady =
+            continued(tallies.at(plane - 1, count), planes[plane - 1].count, planes[plane].count);
+        if (steady && coder_.bit(goes_on, tally == *steady)) {
+          tally = *steady;
+        } else {
+          code_tally(column, tally, false);
+        }
       }
     }
   }
@@ -268,11 +303,16 @@ Summary decode_summary(const BlockShape& shape, std::string_view bytes) {
   if (shape.widened() && shape.step_lists) {
     summary.steps = Tallies(shape.saved_steps(), shape.regions.size());
   }
+  if (const size_t counts = shape.counts.size(); counts > 0) {
+    summary.counts.windows = Tallies(shape.windows.size(), counts);
+    if (summary.steps.planes() > 0) summary.counts.steps = Tallies(shape.saved_steps(), counts);
+  }
   summary.most_stalls = stall_limit(shape);
   SummaryCoder(shape, reader).code(summary);
   require_sound(reader.finished());
-  require_sums_fit_lists(summary.windows, shape.tiling.ranks);
-  require_sums_fit_lists(summary.steps, shape.tiling.ranks);
+  for (const Tallies* tallies :
+       {&summary.windows, &summary.steps, &summary.counts.windows, &summary.counts.steps})
+    require_sums_fit_lists(*tallies, shape.tiling.ranks);
   return summary;
 }
 

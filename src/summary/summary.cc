@@ -82,9 +82,25 @@ Summary summarize_tile(const BlockShape& shape, const GridSource& windows) {
   return summary;
 }
 
+Tallies tally_counts(const GridSource& counts) {
+  Tallies tallies(counts.windows(), counts.regions());
+  LineTallier tallier(counts.ranks());
+  std::vector<int64_t> line(counts.ranks().count);
+  for (size_t plane = 0; plane < counts.windows(); ++plane) {
+    for (size_t count = 0; count < counts.regions(); ++count) {
+      counts.read(plane, count, 0, line);
+      tallies.at(plane, count) = tallier.tally(line);
+    }
+  }
+  return tallies;
+}
+
 void add_steps(const BlockShape& shape, const Summary& full_detail, Summary& widened) {
   LAGGARD_CHECK(shape.widened() && full_detail.windows.planes() == shape.saved_steps());
-  if (shape.step_lists) widened.steps = full_detail.windows;
+  if (shape.step_lists) {
+    widened.steps = full_detail.windows;
+    widened.counts.steps = full_detail.counts.windows;
+  }
   widened.stalls = full_detail.stalls;
   widened.stalls_dropped = full_detail.stalls_dropped;
   if (!shape.step_lists) keep_worst_stalls(shape, widened);
@@ -92,6 +108,7 @@ void add_steps(const BlockShape& shape, const Summary& full_detail, Summary& wid
 
 void add_summary(Summary& into, const Summary& other) {
   merge_tallies(into.windows, other.windows);
+  merge_tallies(into.counts.windows, other.counts.windows);
   into.stalls.insert(into.stalls.end(), other.stalls.begin(), other.stalls.end());
   into.stalls_dropped |= other.stalls_dropped;
 }

@@ -96,6 +96,16 @@ struct Stall {
 // The most stalls that a block keeps. The mildest make way.
 uint32_t stall_limit(const BlockShape& shape);
 
+// A block's counts take the place of regions here, and their numbers that of nanoseconds. Total
+// work is unused. Neither has planes if the block has no counts.
+struct CountTallies {
+  Tallies windows;
+  Tallies steps;  // As in Summary.
+
+  const Tallies& finest() const { return steps.planes() > 0 ? steps : windows; }
+  bool operator==(const CountTallies&) const = default;
+};
+
 struct Summary {
   Tallies windows;
   Tallies steps;  // Has planes only if the block is widened and keeps its step lists.
@@ -103,6 +113,7 @@ struct Summary {
   std::vector<Stall> stalls;
   bool stalls_dropped = false;  // There were more than it has room for.
   uint32_t most_stalls = 0;     // stall_limit() of the block.
+  CountTallies counts{};
 
   // Those of the steps if the block has them, and else those of its windows.
   const Tallies& finest() const { return steps.planes() > 0 ? steps : windows; }
@@ -112,6 +123,8 @@ struct Summary {
 // `windows` has a plane for each window. If they are widened, that leaves out all about their
 // steps.
 Summary summarize_tile(const BlockShape& shape, const GridSource& windows);
+// The same for a grid of counts.
+Tallies tally_counts(const GridSource& counts);
 // Adds what a widened block keeps of its steps, from the same ranks' summary at full detail.
 void add_steps(const BlockShape& shape, const Summary& full_detail, Summary& widened);
 // The two must cover different ranks.

@@ -5,6 +5,7 @@
 #include <map>
 #include <utility>
 
+#include "codec/counts.h"
 #include "format/file_log.h"
 #include "format/first_record.h"
 #include "format/manifest.h"
@@ -31,6 +32,7 @@ Grid tile_of(const Grid& steps, const std::vector<size_t>& planes, RankRange ran
 }
 
 std::vector<std::string> encode_sections(const BlockShape& shape, const Grid& steps,
+                                         const Grid& step_counts,
                                          const std::vector<size_t>& planes) {
   const Tiling& tiling = shape.tiling;
   std::vector<Grid> windows(tiling.tiles()), singles;
@@ -38,11 +40,22 @@ std::vector<std::string> encode_sections(const BlockShape& shape, const Grid& st
     singles.push_back(tile_of(steps, planes, tiling.ranks_of({0, tile})));
     testing::sum_into_windows(singles.back(), shape, windows[tile]);
   }
-  Summary summary = codec::summarize_block(shape, windows);
+  const auto counts_of = [&](const BlockShape& cut, RankRange ranks) {
+    Grid sums;
+    testing::sum_into_windows(tile_of(step_counts, planes, ranks), cut, sums);
+    return sums;
+  };
+  const auto summarize = [&](const BlockShape& cut, const std::vector<Grid>& tiles) {
+    Summary summary = codec::summarize_block(cut, tiles);
+    if (!cut.counts.empty())
+      summary.counts.windows = tally_counts(counts_of(cut, {0, tiling.ranks}));
+    return summary;
+  };
+  Summary summary = summarize(shape, windows);
   if (shape.widened() && !shape.wide()) {
     BlockShape full_detail = shape;
     full_detail.windows = shape.single_steps();
-    add_steps(shape, codec::summarize_block(full_detail, singles), summary);
+    add_steps(shape, summarize(full_detail, singles), summary);
   }
 
   std::vector<std::string> sections = {encode_summary(shape, summary)};
@@ -52,6 +65,10 @@ std::vector<std::string> encode_sections(const BlockShape& shape, const Grid& st
                                                       layer == Layer::kWindows ? windows : singles);
     sections.insert(sections.end(), coded.tiles.begin(), coded.tiles.end());
     sections.insert(sections.end(), coded.inner.begin(), coded.inner.end());
+  }
+  for (uint32_t tile = 0; !shape.counts.empty() && tile < tiling.tiles(); ++tile) {
+    sections.push_back(codec::encode_counts(shape, summary.counts.windows,
+                                            counts_of(shape, tiling.ranks_of({0, tile}))));
   }
   return sections;
 }
@@ -69,6 +86,7 @@ void describe_block(format::Block& block, StepRange span, const BlockOptions& op
   block.set_region_error_ppm(options.region_error_ppm);
   block.set_step_lists(options.step_lists);
   block.set_work_steps(options.work_steps && span.count > 1);
+  block.mutable_counts()->Assign(options.count_names.begin(), options.count_names.end());
   block.set_tick_us(options.tick_ns / 1000);
   for (const StepRange& gap : options.gaps) {
     if (gap.overlaps(span)) describe_gap(*block.add_gaps(), gap.within(span), format::Gap::MISSING);
@@ -176,7 +194,7 @@ void TraceBuilder::add_block(const std::vector<Region>& regions, const Grid& ste
     ledger_.set_start_unix_ms(kStartUnixMs - 1000);
   }
   std::string body;
-  for (const std::string& section : encode_sections(shape, steps, saved_planes)) {
+  for (const std::string& section : encode_sections(shape, steps, options.counts, saved_planes)) {
     block.add_section_bytes(section.size());
     block.add_section_checksums(format::checksum(section));
     body += section;

@@ -30,6 +30,8 @@ struct BlockOptions {
   bool scheduler_read = false;               // Implied by `interference`.
   std::vector<Interference> interference{};  // In the run's step numbers, each inside one block.
   uint32_t tracer_burst_us = 0;
+  std::vector<std::string> count_names{};
+  Grid counts{};  // By step, count and rank, with the same planes as the times.
 };
 
 struct RunOptions {
