@@ -14,6 +14,8 @@ int run(int argc, char** argv) {
   std::string timings;
   std::string out;
   uint32_t host_ranks = 0;
+  std::vector<std::string> group_names;
+  std::vector<uint32_t> group_sizes;
   importer::ReplayOptions columns;
   query::BlockOptions blocks;
   app.add_option("IN", timings, "As for `laggard replay`")->required();
@@ -21,6 +23,8 @@ int run(int argc, char** argv) {
   app.add_option("--region-names", columns.region_names)->delimiter(',');
   app.add_option("--wait-regions", columns.wait_regions)->delimiter(',');
   app.add_option("--host-ranks", host_ranks, "Ranks on each host; by default hosts are unknown");
+  app.add_option("--group-names", group_names, "In the order of their ranks")->delimiter(',');
+  app.add_option("--group-sizes", group_sizes)->delimiter(',');
   app.add_option("--wall-ns", blocks.wall_ns, "Each step's length")->delimiter(',');
   app.add_option("--tick-ns", blocks.tick_ns, "The clock cut the steps");
   app.add_option("--window-steps", blocks.window_steps);
@@ -33,11 +37,16 @@ int run(int argc, char** argv) {
       std::ranges::copy(line, grid.line(step, region).begin());
     });
   }
-  query::TraceBuilder({.ranks = source->ranks()}, std::max(host_ranks, 1U),
-                      {.has_hosts = host_ranks > 0})
-      .add_steps(source->regions(), grid, blocks)
-      .end()
-      .write(out);
+  query::TraceBuilder builder({.ranks = source->ranks()}, std::max(host_ranks, 1U),
+                              {.has_hosts = host_ranks > 0});
+  std::vector<Group> groups;
+  uint32_t first = 0;
+  for (const uint32_t ranks : group_sizes) {
+    groups.push_back({group_names.at(groups.size()), {{first, ranks}}});
+    first += ranks;
+  }
+  if (groups.size() > 1) builder.set_groups(groups);
+  builder.add_steps(source->regions(), grid, blocks).end().write(out);
   return 0;
 }
 

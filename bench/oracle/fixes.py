@@ -1,6 +1,8 @@
 """Does to a program what the report's findings say, and runs it again to see what each fix saves."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, replace
+from functools import partial
 
 import numpy as np
 from program import Array
@@ -12,6 +14,7 @@ from words import first_duration
 class Saving:
     removed: float
     dealt_out: float  # If the work that is taken away is dealt out among all ranks.
+    alone: Callable[[], float] = float  # Plays the run with this fix and no other.
 
 
 class Fixes:
@@ -36,12 +39,29 @@ class Fixes:
             values = np.maximum(values - taken[index], 0)
             removed = self.program.run(values, phases).wall
             dealt = removed if finding["dealt_out_ns"] is None else self.program.run(
-                values + taken[index].mean(1, keepdims=True), phases).wall
-            savings.append(Saving(self.final_wall - removed, self.final_wall - dealt))
+                values + self.shared(finding, taken[index]), phases).wall
+            savings.append(Saving(self.final_wall - removed, self.final_wall - dealt,
+                                  partial(self.alone, finding, taken[index])))
             if finding["dealt_out_ns"] == finding["lost_ns"]:
-                values, removed = np.maximum(values + taken[index].mean(1, keepdims=True), 0), dealt
+                values, removed = np.maximum(values + self.shared(finding, taken[index]), 0), dealt
             self.final_wall = removed
         return savings
+
+    def alone(self, finding: Record, taken: Array) -> float:
+        values = self.truth.run.given - taken
+        if finding["dealt_out_ns"] == finding["lost_ns"]:
+            values += self.shared(finding, taken)
+        phases = [replace(of, in_turn=of.in_turn and finding["kind"] != "turns") for of in self.program.phases]
+        return self.truth.run.wall - self.program.run(np.maximum(values, 0), phases).wall
+
+    def shared(self, finding: Record, taken: Array) -> Array:
+        """What each rank gets of the work that was taken away. A slow group gets ranks from the others, so there all
+        have more of their own work."""
+        if finding["kind"] != "slow_group":
+            return self.program.evened(taken)
+        own = self.program.even.copy()
+        own[:, :, self.program.waits] = 0
+        return np.asarray(own / own.sum(2, keepdims=True) * taken.sum(2).mean(1)[:, None, None])
 
     def fix(self, finding: Record) -> None:
         program, truth = self.program, self.truth
@@ -50,32 +70,58 @@ class Fixes:
             steps = np.array(numbers_in(finding["claim"]["steps"]))
         named = [finding["region"], *finding["other_regions"]]
         columns = [truth.column(region) for region in named] if finding["region"] else program.work
+        if finding["kind"] == "slow_group" and len(program.groups) > 1:
+            return self.fix_group(finding, steps)
         for column in program.work if finding["title"] == "Uneven steps" else columns:
-            load, noise = self.load[steps, :, column], self.noise[steps, :, column]
-            if finding["title"] == "Lasting differences":
-                levels = (load * noise).mean(0) + 1
-                load = load * levels.mean() / levels
-            elif finding["ranks"] and (finding["claim"] or finding["kind"] != "stalls"):
-                ranks, peers = finding["ranks"], np.setdiff1d(np.arange(program.ranks), finding["ranks"])
-                load[:, ranks] = np.minimum(load[:, ranks], np.median(load[:, peers], 1, keepdims=True)
-                                            * truth.lingering[steps, :, column][:, np.resize(peers, len(ranks))])
+            self.fix_region(finding, steps, column)
+
+    def fix_group(self, finding: Record, steps: Array) -> None:
+        """The group's usual rank becomes as quick as that of the slowest other group."""
+        totals = (self.load * self.noise)[steps][:, :, self.program.work].sum((0, 2))
+        others = max(np.median(totals[ranks]) for ranks in self.program.groups.values()
+                     if finding["ranks"][0] not in ranks)
+        own = np.median(totals[finding["ranks"]])
+        self.load[np.ix_(steps, finding["ranks"], np.array(self.program.work))] *= min(others / own, 1)
+
+    def fix_region(self, finding: Record, steps: Array, column: int) -> None:
+        """Ranks are compared among those that run the region, each as if it had an equal share of it."""
+        program = self.program
+        members = np.flatnonzero(program.shares[:, column])
+        shares = program.shares[members, column] / program.shares[members, column].mean()
+        cells = (steps[:, None], members, column)
+        load, noise, lingering = self.load[cells] / shares, self.noise[cells], self.truth.lingering[cells]
+        named = np.isin(members, finding["ranks"])
+        ranks, peers = np.flatnonzero(named), np.flatnonzero(~named)
+        if finding["ranks"] and not named.any():
+            return
+        if finding["title"] == "Lasting differences":
+            levels = (load * noise).mean(0) + 1
+            load = load * levels.mean() / levels
+        elif finding["ranks"] and (finding["claim"] or finding["kind"] != "stalls"):
+            if len(peers):
+                # Ranks that are blamed for having a larger share than their peers lose that too.
+                level = np.median(load[:, peers], 1)[:, None] * np.minimum(np.median(shares[peers]) / shares[ranks], 1)
+                load[:, ranks] = np.minimum(load[:, ranks], level * lingering[:, np.resize(peers, len(ranks))])
                 noise[:, ranks] = np.roll(noise[:, np.resize(peers, len(ranks))], 1, 0)
-            elif finding["kind"] == "stalls":
-                ranks = finding["ranks"] or slice(None)
-                load[:, ranks] = (without_spikes(load * noise, first_duration(finding["text"])) / noise)[:, ranks]
-            elif finding["kind"] == "slowdown":
-                load = load * np.minimum(self.usual(finding, steps, column) / (load.mean(1) + 1), 1)[:, None]
-            elif finding["title"] == "Uneven steps":
-                load, noise = (load * noise).mean(1, keepdims=True), np.ones_like(noise)
-            elif finding["kind"] != "turns":
-                taken = (program.load * truth.lingering)[steps, :, column] - load
-                delays = np.clip((program.delays * truth.lingering)[steps, :, column] - np.maximum(taken, 0), 0, load)
-                load = (load - delays).mean(1, keepdims=True) + delays
-            self.load[steps, :, column], self.noise[steps, :, column] = load, noise
+            else:
+                # Nobody else runs the region. If it is what the finding blames, all of it is excess.
+                load = np.minimum(load, 0 if finding["region"] else program.even[cells] * lingering / shares)
+        elif finding["kind"] == "stalls":
+            whose = ranks if finding["ranks"] else peers
+            load[:, whose] = (without_spikes(load * noise, first_duration(finding["text"])) / noise)[:, whose]
+        elif finding["kind"] == "slowdown":
+            load = load * np.minimum(self.usual(finding, steps, column) / (load.mean(1) + 1), 1)[:, None]
+        elif finding["title"] == "Uneven steps":
+            load, noise = (load * noise).mean(1, keepdims=True), np.ones_like(noise)
+        elif finding["kind"] != "turns":
+            taken = program.load[cells] * lingering / shares - load
+            delays = np.clip(program.delays[cells] * lingering / shares - np.maximum(taken, 0), 0, load)
+            load = (load - delays).mean(1, keepdims=True) + delays
+        self.load[cells], self.noise[cells] = load * shares, noise
 
     def usual(self, finding: Record, steps: Array, column: int) -> float:
         """What the mean rank takes without a slowdown."""
-        level = self.load[:, :, column].mean(1)
+        level = self.load[:, self.program.shares[:, column] > 0, column].mean(1)
         others = level[steps[:max(len(steps) // 20, 1)]] if " at first" in finding["text"] else np.delete(level, steps)
         return float(np.median(others if len(others) else level))
 

@@ -1,16 +1,19 @@
 """Reads a report sentence by sentence, and hands each to the rules that test it. One that none reads is false."""
 
 from collections.abc import Callable
+from functools import cached_property
 from typing import Any
 
 import numpy as np
 from fixes import Fixes, Saving, generality
 from program import Array
-from truth import Marks, Record, Truth, numbers_in
+from truth import FULL_DETAIL, Marks, Record, Truth, numbers_in
 from words import number, pattern, sentences
 
 ROUNDING = 0.012  # Of a figure with three digits, and of a share in whole percents.
 ESTIMATE = 0.2  # How far an estimate may be off.
+ONE_FIGURE = 0.1  # A saving that is one figure counts as a range of this much either way.
+NEGLIGIBLE = 0.005  # Of the run. A saving that is off by less is right.
 
 
 class Reading:
@@ -18,15 +21,13 @@ class Reading:
 
     def __init__(self, truth: Truth, marks: Marks) -> None:
         self.truth, self.marks, self.program = truth, marks, truth.program
-        self.report = truth.ask("report")[0]
+        self.report = truth.report
         self.page = " ".join(truth.text("report").split())
         self.values = truth.values * truth.saved[:, None, None]
         self.work = self.values[:, :, self.program.work].sum(2)
         self.waited = float(self.values[:, :, self.program.waits].sum(2).mean(1).sum())
         self.wall = self.report["wall_ns"]
-        even = self.program.load * self.program.noise
-        even[:, :, self.program.work] = even[:, :, self.program.work].mean(1, keepdims=True)
-        self.uneven = truth.run.wall - self.program.run(even).wall
+        self.uneven = truth.run.wall - self.program.run(self.program.balanced(truth.run.given)).wall
         self.finding: Record = {}
         self.saving = Saving(0, 0)
         self.sentence = ""
@@ -47,7 +48,13 @@ class Reading:
         close = least <= true <= most <= 2 * least or most <= 2 * least and any(
             abs(end - true) <= ESTIMATE * true for end in ([least] if least == most else [(least + most) / 2]))
         detail = f"{true / 1e9:.3g} s of {self.wall / 1e9:.3g} in: {self.finding.get('text', self.sentence)}"
-        self.marks.aim(f"saving: {kind}", close or max(abs(end - true) for end in ends) < 0.005 * self.wall, detail)
+        negligible = NEGLIGIBLE * self.wall
+        self.marks.aim(f"saving: {kind}", close or max(abs(end - true) for end in ends) < negligible, detail)
+        self.marks.notes.append(f"It saves {true / self.wall:.1%} ({kind}): {self.sentence}")
+        if self.truth.kind in FULL_DETAIL.values():
+            foot, top = (least, most) if len(ends) > 1 else ((1 - ONE_FIGURE) * least, (1 + ONE_FIGURE) * most)
+            self.marks.widths.append(top / foot if foot else np.inf)
+            self.marks.aim("range holds the truth", foot - negligible <= true <= top + negligible, detail)
         slack = 0.03 * self.wall
         likely = min(least / 2, least - slack) <= true <= max(2 * most, most + slack)
         self.marks.check(f"saving: {kind}", likely, detail)
@@ -61,9 +68,15 @@ class Reading:
     def columns(self) -> list[int]:
         return [self.truth.column(self.finding["region"])] if self.finding["region"] else self.program.work
 
+    def among(self) -> Array:
+        """The ranks of the components that the finding is about."""
+        about = np.array(self.finding["ranks"] or np.flatnonzero(self.program.shares[:, self.columns()].any(1)))
+        return np.concatenate([ranks for ranks in self.program.groups.values()
+                               if ((about >= ranks.start) & (about < ranks.stop)).any()])
+
     def span(self) -> Array:
-        """The finding's region and steps."""
-        return np.asarray(self.line(self.finding["region"])[self.steps()])
+        """The finding's region and steps, in the components that it is about."""
+        return np.asarray(self.line(self.finding["region"])[self.steps()][:, self.among()])
 
     def rest(self) -> Array:
         """The program's load in the finding's steps, by step, rank and region, once the other findings are fixed."""
@@ -74,6 +87,7 @@ class Reading:
         steps = self.truth.program_steps(self.finding["first_step"], self.finding["steps"])
         return np.asarray(fixes.load * fixes.noise)[steps]
 
+    @cached_property
     def lasting(self) -> float:
         """What it would save, once the findings are fixed, to give all ranks the same total in each region."""
         fixes = Fixes(self.truth)
@@ -82,7 +96,7 @@ class Reading:
         values = fixes.load * fixes.noise
         before = self.program.run(values).wall
         levels = values[:, :, self.program.work].mean(0) + 1
-        values[:, :, self.program.work] *= levels.mean(0) / levels
+        values[:, :, self.program.work] *= levels.mean(0) * self.program.shares[:, self.program.work] / levels
         return before - self.program.run(values).wall
 
     def compared(self) -> tuple[Array, Array]:
@@ -93,9 +107,10 @@ class Reading:
 
     def others(self) -> Array:
         """Those that the finding's ranks are compared with."""
-        if "the others that are not slow" in self.finding["text"]:
+        if "the others that are not slow" in self.finding["text"] or self.finding["kind"] == "slow_group":
             return np.array(numbers_in(self.finding["claim"]["peers"]))
-        return np.setdiff1d(np.arange(self.program.ranks), self.finding["ranks"])
+        others = np.setdiff1d(self.among(), self.finding["ranks"])
+        return others if len(others) else np.setdiff1d(np.arange(self.program.ranks), self.finding["ranks"])
 
     def excess(self) -> Array:
         """Of the finding's ranks over the others, in each step of the run."""

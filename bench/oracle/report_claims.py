@@ -1,5 +1,6 @@
 """Tests what the findings of `laggard report` say against the exact values."""
 
+import group_claims  # noqa: F401  It adds its rules.
 import numpy as np
 import saving_claims  # noqa: F401  It adds its rules.
 from fixes import Fixes
@@ -17,7 +18,7 @@ def nobody(read: Reading) -> None:
     sums = read.work.sum(0)
     read.check("nobody stands out", sums.max() < 1.25 * np.quantile(sums, 0.75) or read.uneven < 0.05 * read.wall)
     if read.truth.saved.all() and not read.truth.by_ticks:
-        read.check("nobody stands out", read.lasting() < 0.05 * read.wall, f"{read.lasting() / read.wall:.0%} lasts")
+        read.check("nobody stands out", read.lasting < 0.05 * read.wall, f"{read.lasting / read.wall:.0%} lasts")
 
 
 @says(r"^No cause is large or clear enough to name")
@@ -113,8 +114,11 @@ def slow_host(read: Reading) -> None:
     hosts = np.arange(read.program.ranks) // max(size, 1)
     read.check("whole hosts", size and ranks == np.flatnonzero(np.isin(hosts, hosts[ranks])).tolist())
     values = read.values[read.steps(), :, read.program.work].sum(0)
-    large = values.mean(0) >= 0.15 * values.mean(0).sum()
-    read.check("slow in all regions", (values[ranks].mean(0) > 1.01 * np.median(values, 0))[large].all())
+    shares, means = read.program.shares, values[read.among()].mean(0)
+    for column in np.flatnonzero(means >= 0.15 * means.sum()):
+        share = shares[:, read.program.work[column]]
+        usual = np.median(values[share > 0, column] / share[share > 0]) * share[ranks].mean()
+        read.check("slow in all regions", values[ranks, column].mean() > 1.01 * usual)
 
 
 @says(r"^Their messages are slow, or those of a rank that they wait for")
@@ -123,10 +127,10 @@ def slow_transfer(read: Reading) -> None:
     transfers = (program.load * program.noise)[read.truth.program_steps(finding["first_step"], finding["steps"])]
     own = transfers[:, :, read.columns() if finding["region"] else program.waits].sum((0, 2))
     slow = transfers[:, :, program.waits].sum((0, 2))
-    slow = (slow - np.median(slow) > 0.5 * read.excess()[read.steps()].sum()).astype(float)
+    slow = (slow - np.median(slow[read.among()]) > 0.5 * read.excess()[read.steps()].sum()).astype(float)
     wait = next(phase for phase in program.phases if phase.wait == read.columns()[0])
     behind_one = wait.coupling(slow, 0)[ranks].mean() > 0.7
-    read.check("slow communication", own[ranks].mean() > 1.2 * np.median(own) or behind_one)
+    read.check("slow communication", own[ranks].mean() > 1.2 * np.median(own[read.among()]) or behind_one)
 
 
 def excess_by_region(read: Reading) -> Array:
@@ -135,8 +139,9 @@ def excess_by_region(read: Reading) -> Array:
     now_and_then = finding["claim"] and finding["touched_steps"] < finding["steps"]
     steps = numbers_in(finding["claim"]["steps"]) if now_and_then else read.steps()
     values = read.rest() if "apart from the other" in finding["text"] else read.values[steps]
-    excess = values[:, ranks].mean(1) - values[:, read.others()].mean(1) if ranks else values.max(1) - values.mean(1)
-    return np.asarray(excess.sum(0))
+    if not ranks:
+        return np.asarray((values - read.program.evened(values)).max(1).sum(0))
+    return np.asarray((values[:, ranks].mean(1) - values[:, read.others()].mean(1)).sum(0))
 
 
 @says(r"most of all in {R}", clause=True)
@@ -149,7 +154,7 @@ def most_of_all(read: Reading, region: str) -> None:
 @says(r"all processes (?:took longer|got (?:steadily )?slower).*: (?:{D}(?: a step)?|{P} of the time) on average"
       r"( at last)?, against (?:{D}|{P}|none)( on average)? at (?:first|other times)")
 def slowdown(read: Reading, own: str, own_share: str, drift: str, usual: str, usual_share: str, mean: str) -> None:
-    finding, line = read.finding, read.line(read.finding["region"])
+    finding, line = read.finding, read.line(read.finding["region"])[:, read.among()]
     steps = numbers_in(finding["claim"]["steps"])
     part = next(of for of in reversed(read.report["parts"]) if of["first_step"] <= steps[0])
     others = (np.arange(finding["steps"] // 8 + 1) + finding["first_step"] if drift
@@ -178,10 +183,10 @@ def turns_in_doubt(read: Reading) -> None:
     in_turn(read, read.finding["region"])
 
 
-@says(r"work one after another, each while|^Slow group|^Core taken away|^Stopped|^Uneven threads"
+@says(r"work one after another, each while|^Core taken away|^Stopped|^Uneven threads"
       r"|^Processes wait for each other inside|^Mark that wait as a region")
 def never(read: Reading) -> None:
-    """These programs have no groups, no threads, no scheduler and no waiting inside work."""
+    """These programs have no groups that take turns, no threads, no scheduler and no waiting inside work."""
     read.check("a cause that cannot be", False)
 
 
@@ -243,7 +248,7 @@ def by_ticks(read: Reading) -> None:
 
 @says(r"^Some of them began later")
 def staggered(read: Reading) -> None:
-    early = np.array_split(read.span(), 3)[0].mean(0)
+    early = np.array_split(read.line(read.finding["region"])[read.steps()], 3)[0].mean(0)
     excess = early[read.finding["ranks"]] - early[read.others()].mean()
     read.check("began later", excess.min() < 0.5 * excess.mean())
 
@@ -265,8 +270,8 @@ def by_degrees(read: Reading) -> None:
 @says(r"lost (about|at least) {D} at a time")
 def spikes(read: Reading, bound: str, told: str) -> None:
     values = (read.program.load * read.program.noise)[:, :, read.columns()].sum(2)
-    over = values - np.median(values, 1, keepdims=True)
-    over = (over - np.median(over, 0))[:, read.finding["ranks"] or slice(None)]
+    over = values - np.median(values[:, read.among()], 1, keepdims=True)
+    over = (over - np.median(over, 0))[:, read.finding["ranks"] or read.among()]
     least, most = (1 / 2.5, 2.5) if bound == "about" else (1 - ESTIMATE, np.inf)
     read.check("size of stalls", ((over > least * number(told)) & (over < most * number(told))).any())
 
@@ -309,6 +314,7 @@ def check_report(truth: Truth, marks: Marks) -> None:
     read_aloud(read, (report["remedies"] or {}).get("text", ""))
     fixes = Fixes(truth)
     for read.finding, read.saving in zip(report["findings"], fixes.savings(report["findings"])):
+        marks.notes.append(read.finding["text"])
         read_aloud(read, read.finding["text"])
     possible = truth.run.wall - truth.program.run(truth.program.even * truth.program.noise).wall
     if possible > 0.1 * truth.run.wall:

@@ -27,6 +27,9 @@ def share_of_communication(read: Reading, told: str) -> None:
     left = (read.truth.run.wall - read.uneven - read.truth.values[:, :, read.program.work].sum(2).mean(1).sum())
     read.check("imbalance called communication", number(told) < 1.5 * left / read.truth.run.wall + 0.05,
                f"{left / read.truth.run.wall:.0%} would be left with even work")
+    if bubble := read.program.bubble():
+        read.check("bubble called communication", number(told) < 1.5 * (left - bubble) / read.truth.run.wall + 0.05,
+                   f"the pipeline's bubble is {bubble / read.truth.run.wall:.0%}")
 
 
 @says(r"^Load balance is (at most )?{N}(, which is \w+)?, and imbalance cost {D}(?: to {D})?")
@@ -78,7 +81,7 @@ def loosely_coupled(read: Reading) -> None:
 def unexplained(read: Reading, told: str, share: str, verdict: str) -> None:
     read.check("unexplained waiting", number(told) <= (1 + ROUNDING) * read.waited, f"{read.waited:.3g}")
     if "pattern" in verdict and read.truth.saved.all() and not read.truth.by_ticks:
-        lasting = read.lasting()
+        lasting = read.lasting
         read.check("no pattern", lasting < max(number(told) / 2, 0.03 * read.wall), f"{lasting / 1e9:.3g} s lasts")
 
 

@@ -1,9 +1,12 @@
 #!/usr/bin/python3
 """Simulates programs, and tests what `report`, `stragglers` and `diff` say of them against the exact values.
 
-    bench/oracle/score.py build/laggard [--seed 1] [--runs 100] [--noise TIMINGS.npy...] [--show 3]
+    bench/oracle/score.py build/laggard [--seed 100000001] [--runs 100] [--noise TIMINGS.npy...] [--show 3]
+    bench/oracle/score.py build/laggard --keep FOLDER --explain --seeds 100000007 100000019
 
-A true saving is what the program gains when it runs again with the fix. It exits with 1 if any statement is false.
+Seeds under 100,000,000 draw programs of no particular field. From there on, the odd ones draw programs that are
+modelled on real ones. A true saving is what the program gains when it runs again with the fix. It exits with 1 if any
+statement is false.
 """
 
 import argparse
@@ -19,34 +22,48 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
+from free_form import FreeForm
+from naming import LEAST_COST, check_blame, check_causes
 from program import Array, Program, noise_in
 from report_claims import check_report
+from simulations import Climate, Coupled, Solver
 from stall_claims import check_diff, check_stragglers
-from truth import Marks, Tracing, Truth
+from training import Training
+from truth import FULL_DETAIL, Marks, Tracing, Truth
 
 COMMANDS = ("report", "stragglers", "diff")
+FIRST_MIXED_SEED = 100_000_000
+# By a seed's last digit.
+APPLICATIONS = {1: Solver, 3: Climate, 5: Coupled, 7: Training, 9: Training}
+
+
+def draw(seed: int, measured: Sequence[Array] = (), long: bool = False, ranks: int = 0) -> Program:
+    if seed >= FIRST_MIXED_SEED and seed % 10 in APPLICATIONS:
+        return APPLICATIONS[seed % 10](seed, measured, ranks)
+    return FreeForm(seed, measured, long)
 
 
 def mark(seed: int, laggard: Path, writer: Path, measured: Sequence[Array] = (), commands: Sequence[str] = COMMANDS,
-         keep: Path | None = None, long: bool = False) -> Marks:
-    program = Program(seed, measured, long)
+         keep: Path | None = None, long: bool = False, ranks: int = 0) -> Marks:
+    program = draw(seed, measured, long, ranks)
     run = program.run()
     tracing = Tracing(program, run.wall, laggard, writer)
-    marks = Marks()
+    marks = Marks(notes=[f"Seed {seed}, {tracing.kind}, {run.wall / 1e9:.3g} s:", *program.story])
     with tempfile.TemporaryDirectory() as scratch:
         folder = keep or Path(scratch)
-        truth = Truth(tracing, run, folder / f"{seed}.lag")
-        if keep:
-            print(f"Seed {seed}, {tracing.kind}, {run.wall / 1e9:.3g} s:", *program.story, sep="\n  ")
         try:
+            truth = Truth(tracing, run, folder / f"{seed}.lag")
             if "report" in commands:
+                check_causes(truth, marks)
+                if truth.kind in FULL_DETAIL:
+                    check_blame(truth, Truth(tracing, run, folder / f"{seed}-full.lag", FULL_DETAIL[truth.kind]), marks)
                 check_report(truth, marks)
             if "stragglers" in commands:
                 check_stragglers(truth, marks)
             if "diff" in commands:
                 again = program.run(program.even * np.roll(program.noise, program.steps // 2, 0))
                 check_diff(truth, Truth(tracing, again, folder / f"{seed}-even.lag"), marks)
-        except (RuntimeError, ValueError, IndexError, KeyError) as error:
+        except Exception as error:
             marks.check("no answer that could be read", False, traceback.format_exception(error)[-2] + str(error))
     return marks
 
@@ -70,36 +87,56 @@ def print_score(marks: dict[int, Marks], show: int) -> None:
         missed = {seed: detail for met, seed, detail in tries if not met}
         hits = sum(met for met, _, _ in tries)
         print(f"{kind}: {hits} of {len(tries)} ({hits / len(tries):.1%})", *examples(missed, show))
-    savings = [met for kind, tries in aims.items() if kind.startswith("saving") for met, _, _ in tries]
-    print(f"{len(marks)} runs, {sum(bool(of.false) for of in marks.values())} with a false statement. "
-          f"{sum(len(of.false) for of in marks.values())} statements are false and "
-          f"{sum(of.true for of in marks.values())} true. {sum(savings)} of {len(savings)} savings are close.")
+
+    def share(prefix: str) -> str:
+        met = [met for kind, tries in aims.items() if kind.startswith(prefix) for met, _, _ in tries]
+        return f"{sum(met)} of {len(met)} ({sum(met) / max(len(met), 1):.1%})"
+
+    runs = marks.values()
+    widths = sorted(width for of in runs for width in of.widths) or [np.nan]
+    print(f"\n{len(marks)} runs, {sum(bool(of.false) for of in runs)} with a false statement. "
+          f"{sum(len(of.false) for of in runs)} statements are false and {sum(of.true for of in runs)} true.",
+          f"Causes that cost {LEAST_COST:.0%} or more, named with ranks, region and steps: {share('named')}.",
+          f"Savings that are close: {share('saving')}.",
+          f"In single steps at full detail, a range's top is {widths[len(widths) // 2]:.2f} times its foot in the "
+          f"median, and {share('range holds')} hold the truth.",
+          f"Runs over budget that blame nobody else than at full detail: {share('nobody else')}. "
+          f"The others blame {sum(of.blamed_over_budget for of in runs)} more ranks.", sep="\n")
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("laggard", type=Path)
     parser.add_argument("--writer", type=Path, help="clocked_trace, if it is not beside laggard")
-    parser.add_argument("--seed", type=int, default=1, help="the first run's")
+    parser.add_argument("--seed", type=int, default=FIRST_MIXED_SEED + 1, help="the first run's")
     parser.add_argument("--runs", type=int, default=100)
+    parser.add_argument("--every", type=int, default=1, help="the step between seeds: 2 keeps to one family")
+    parser.add_argument("--seeds", type=int, nargs="+", help="just these runs")
+    parser.add_argument("--ranks", type=int, default=0, help="about this many in each program that models a real one")
     parser.add_argument("--noise", type=Path, nargs="+", default=[],
                         help="measured timings, each with a .json file that gives its wait_regions")
     parser.add_argument("--commands", nargs="+", choices=COMMANDS, default=COMMANDS)
     parser.add_argument("--long", action="store_true", help="runs so long that some steps stand for the others")
     parser.add_argument("--show", type=int, default=1, help="examples of each kind of failure")
-    parser.add_argument("--keep", type=Path, help="a folder for the traces; also says what each program is")
+    parser.add_argument("--keep", type=Path, help="a folder for the traces. Those that it has are used again, so "
+                        "empty it when the writing of traces has changed")
+    parser.add_argument("--explain", action="store_true", help="say what each program is, and what is true of it")
     args = parser.parse_args()
     measured = []
     for path in args.noise:
         notes = json.loads(path.with_suffix(".json").read_text())
         waits = [notes["regions"].index(wait) if isinstance(wait, str) else wait for wait in notes["wait_regions"]]
         measured.append(noise_in(np.load(path).astype(float), waits))
-    seeds = range(args.seed, args.seed + args.runs)
+    seeds = args.seeds or range(args.seed, args.seed + args.runs * args.every, args.every)
+    if args.keep:
+        args.keep.mkdir(parents=True, exist_ok=True)
     writer = args.writer or args.laggard.with_name("clocked_trace")
     each = partial(mark, laggard=args.laggard.resolve(), writer=writer.resolve(),
-                   measured=measured, commands=args.commands, keep=args.keep, long=args.long)
+                   measured=measured, commands=args.commands, keep=args.keep, long=args.long, ranks=args.ranks)
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         marks = dict(zip(seeds, pool.map(each, seeds)))
+    for of in marks.values() if args.explain else []:
+        print(*of.notes, sep="\n  ")
     print_score(marks, args.show)
     return any(of.false for of in marks.values())
 

@@ -54,6 +54,12 @@ def check_episode(truth: Truth, episode: Record, marks: Marks) -> None:
     usual = min(*levels, np.median(around[around > 0]) * np.count_nonzero(series[first:end]), np.inf)
     marks.check("stall: no rise", took - usual > 0.5 * excess,
                 f"{excess:.3g} told, {took:.3g} beside {levels} {where}")
+    for cause in truth.program.causes:
+        if cause.kind == "daylight" and column in cause.regions:
+            # Without the sun, there must still be a rise.
+            at_night = series - cause.extra[:, rank, 0] * truth.program.noise[:, rank, column]
+            rise = (at_night[first:end] - np.median(at_night[series > 0]))[series[first:end] > 0].sum()
+            marks.check("stall: daylight", rise > 0.25 * excess, where)
     if steps > BRIEF_STEPS:
         marks.check("stall: does not fall back", all(level < took - 0.25 * excess for level in levels), where)
         marks.check("stall: load that moves",

@@ -2,6 +2,8 @@
 
 import json
 import subprocess
+import tempfile
+import zlib
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
@@ -11,6 +13,8 @@ import numpy as np
 from program import Array, Program, Run
 
 Record = dict[str, Any]
+# For each way of tracing that gives detail up, the one that does not.
+FULL_DETAIL = {"budget": "replay", "windows": "clock"}
 
 
 @dataclass
@@ -19,6 +23,10 @@ class Marks:
     false: list[tuple[str, str]] = field(default_factory=list)  # Each one's kind, and what is wrong.
     # Things that may miss now and then, such as savings: the kind, whether it was met, and the figures.
     aims: list[tuple[str, bool, str]] = field(default_factory=list)
+    # Of savings in single steps at full detail: a range's top over its foot.
+    widths: list[float] = field(default_factory=list)
+    blamed_over_budget: int = 0  # The ranks that are not blamed at full detail.
+    notes: list[str] = field(default_factory=list)  # What the program is, and what is true of it.
 
     def check(self, kind: str, holds: Any, detail: str = "") -> None:
         if holds:
@@ -39,49 +47,73 @@ class Tracing:
     def __init__(self, program: Program, wall: float, laggard: Path, writer: Path) -> None:
         self.program, self.laggard, self.writer = program, laggard, writer
         random = program.random
-        self.kind = str(random.choice(["replay", "clock", "ticks", "budget", "windows"], p=[.3, .3, .15, .15, .1]))
+        self.kind = str(random.choice(list(program.tracings), p=list(program.tracings.values())))
         if program.long:
             self.kind = "replay"
         self.tick: float = 1e7 * 2.0 ** np.ceil(np.log2(max(wall / random.uniform(150, 900) / 1e7, 1)))
         self.window_steps = int(random.choice([2, 4, 8, 16]))
-        self.budget_share = random.uniform(0.25, 0.8)
+        self.budget_share = random.uniform(*program.budget_shares)
 
-    def write(self, run: Run, path: Path) -> Array:
-        """Returns the exact values of the trace."""
+    def trace(self, run: Run, kind: str, path: Path) -> Array:
+        """Returns the exact values of the trace. One that is at `path` already is kept if it has the same values."""
+        values = np.rint(self.program.in_ticks(run, self.tick) if kind == "ticks" else run.values)
+        key = " ".join([kind, *(str(zlib.crc32(of.tobytes())) for of in [values, *self.program.counts.values()])])
+        key_path = path.with_suffix(".key")
+        if not (path.exists() and key_path.exists() and key_path.read_text() == key):
+            with tempfile.TemporaryDirectory(dir=path.parent) as scratch:
+                self._write(run, values, kind, Path(scratch) / path.name)
+                (Path(scratch) / path.name).replace(path)
+            key_path.write_text(key)
+        return np.asarray(values)
+
+    def _write(self, run: Run, values: Array, kind: str, path: Path) -> None:
         program = self.program
-        values: Array = np.rint(program.in_ticks(run, self.tick) if self.kind == "ticks" else run.values)
         np.save(path.with_suffix(".npy"), values.astype(np.int64))
         words: list[object] = [path.with_suffix(".npy"), "--out", path, "--region-names", ",".join(program.names),
                                "--wait-regions", ",".join(program.names[region] for region in program.waits)]
-        if self.kind in ("replay", "budget"):
+        if kind in ("replay", "budget"):
             if program.host_ranks:
                 hosts = path.with_suffix(".hosts")
                 hosts.write_text("".join(f"host{rank // program.host_ranks}\n" for rank in range(program.ranks)))
                 words += ["--host-file", hosts]
+            for name, counts in program.counts.items():
+                np.save(path.with_name(f"{name}.npy"), counts)
+                words += ["--counts", f"{name}={path.with_name(name)}.npy"]
             call(self.laggard, "replay", *words)
-            if self.kind == "budget":
-                budget = max(int(path.stat().st_size * self.budget_share), 20_000)
+            if kind == "budget":
+                budget = max(int(path.stat().st_size * self.budget_share), 20_000, 5000 + program.ranks)
                 path.unlink()
                 call(self.laggard, "replay", *words, "--budget", budget)
-        elif self.kind == "ticks":
-            call(self.writer, *words, "--host-ranks", program.host_ranks, "--tick-ns", int(self.tick))
+            return
+        words += ["--host-ranks", program.host_ranks]
+        if len(program.groups) > 1:
+            words += ["--group-names", ",".join(program.groups),
+                      "--group-sizes", ",".join(str(len(ranks)) for ranks in program.groups.values())]
+        if kind == "ticks":
+            call(self.writer, *words, "--tick-ns", int(self.tick))
         else:
             lengths = np.diff(np.rint(run.ends.max(1)), prepend=0).astype(int)
-            call(self.writer, *words, "--host-ranks", program.host_ranks, "--wall-ns", ",".join(map(str, lengths)),
-                 "--window-steps", self.window_steps if self.kind == "windows" else 1)
-        return values
+            call(self.writer, *words, "--wall-ns", ",".join(map(str, lengths)),
+                 "--window-steps", self.window_steps if kind == "windows" else 1)
 
 
 class Truth:
-    def __init__(self, tracing: Tracing, run: Run, path: Path) -> None:
+    def __init__(self, tracing: Tracing, run: Run, path: Path, kind: str = "") -> None:
+        """`kind` is another way of tracing than the one that was drawn."""
         self.tracing, self.program, self.run, self.path = tracing, tracing.program, run, path
-        self.values = tracing.write(run, path)
-        self.by_ticks = tracing.kind == "ticks"
+        self.kind = kind or tracing.kind
+        self.values = tracing.trace(run, self.kind, path)
+        self.by_ticks = self.kind == "ticks"
         self.saved = np.zeros(len(self.values), bool)
-        self.summed = False  # Whether some steps are only known together.
+        self.widest = 1  # The most steps that are only known together.
         for window in self.ask("windows"):
             self.saved[window["first_step"]:][:window["steps"]] = window["state"] == "saved"
-            self.summed |= window["state"] == "saved" and window["steps"] > 1
+            self.widest = max(self.widest, window["steps"] * (window["state"] == "saved"))
+        self.summed = self.widest > 1
+
+    @cached_property
+    def report(self) -> Record:
+        return self.ask("report")[0]
 
     @cached_property
     def lingering(self) -> Array:
@@ -106,7 +138,7 @@ class Truth:
 
 
 def call(*words: object) -> str:
-    done = subprocess.run(list(map(str, words)), capture_output=True, text=True, timeout=120)
+    done = subprocess.run(list(map(str, words)), capture_output=True, text=True, timeout=600)
     if done.returncode != 0:
         raise RuntimeError(f"{words[:2]} failed: {done.stderr.strip()[-300:]}")
     return done.stdout
