@@ -10,7 +10,8 @@ from lib.cluster import CONTROL, SetUp, gap_text, main
 def test(lab):
     lab.cluster(aggregators=["a0"], flags=["--budget", "300kB", "--expected-steps", 10000])
     lab.roles_for("h0")
-    phases = "s:1:5000 s:10:5000" if CONTROL else "s:1:1 n:10:1500 s:1:5000 s:10:4000"
+    # Ticks grow once two full blocks have passed the pace. With ticks of 80 ms, that takes up to 17 s.
+    phases = "s:1:5000 s:10:5000" if CONTROL else "s:1:1 n:10:2000 s:1:5000 s:10:4000"
     lab.launch([("h0", phases)] * 4, {"LAGGARD_WINDOWS": "clock", "LAGGARD_RING_BYTES": "65536"})
     lab.books()
     lab.await_end()
