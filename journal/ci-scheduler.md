@@ -43,10 +43,15 @@ With stand-ins for its 1,388 jobs, the scheduler and its wrappers used 140 s of 
 | Building only release 1.3 for the tests of upgrades | The three older ones took 26, 29 and 38 minutes of compilers' time | Yes |
 | A precompiled header of the standard library | On 16 files: 3.0 s a file with it and without, and 4.3 against 4.6 s with sanitizers. We did not check that g++ accepted it | No |
 | `-O1` for the old release | 2.9 against 3.0 s a file | No |
+| A program of the golden tests alone, for the four builds with other compilers | 86 files a build, not 234. The four had taken 33 core-minutes | Yes |
+| clang-tidy 22 for Debian's 14, since it skips the system's headers | 122 s against 205 s on four large files. Three quarters of what is left is the path analyzer | Not yet. It leaves the analyzer's default checks out unless they are named, and found a dozen new things in its first files |
 
 We had guessed that the builds were the largest part. On the same 16 files clang-tidy took 18.7 s a file, and 9.6 s
 without its path analyzer. For 620 files that would be about 190 core-minutes, twice what the old `.ci/run` allowed for.
-All these figures are from a busy machine. The whole run has not been timed yet.
+All these figures are from a busy machine.
+
+The first two whole runs each took 31.8 minutes: one with a compiler cache beside other work, and one from a fresh clone.
+In the first, clang-tidy used 242 core-minutes, and the sanitized, tarball, aarch64 and golden builds 186.
 
 ## Tests that failed now and then
 
@@ -55,6 +60,7 @@ All these figures are from a busy machine. The whole run has not been timed yet.
 | `kernel_time_loses_its_name_in_silence` | It failed 5 runs of 8 beside two busy loops on two cores, and [the answer was indeed wrong](bugs/kernel_time_loses_its_name_in_silence.md) |
 | The viewer's tests of a killed run | They passed 24 times of 24 under that load. But they listed the run's processes once, so one that started or ended meanwhile would survive or raise an error. They now stop processes until none is new |
 | `checkpoints_in_ticks_fall_apart`, `background_thread_invents_idle_threads`, `salvage_blames_the_wrong_function`, `agent_keeps_soft_file_limit` | No failure in 7, 6, 6 and 3 runs on two cores beside one to four busy loops. No cause was found. Each has a lane |
+| `budgets_ticks_never_shorten` | Its set-up failed in 4 runs of 46. Ticks grow once two full blocks have passed the pace. On the one grid, a small ring's ticks can be 80 ms from the start, and two such blocks end after 16.2 s, but the trigger lasted 15. With 20 s it passed 40 of 40, and the ticks have further to shorten |
 | Scripts that use mpi4py | They failed on a fresh machine, since no list had that package |
 
 Of the open scripts, those that depend on timing are marked `sometimes`, and only they may pass. To repeat each of

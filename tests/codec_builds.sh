@@ -8,7 +8,7 @@ for compilers in gcc:g++ clang:clang++; do
     build=build/golden/${compilers%:*}${flags%% *}
     cmake -S . -B "$build" -G Ninja -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS="$flags" \
       -DCMAKE_C_COMPILER="${compilers%:*}" -DCMAKE_CXX_COMPILER="${compilers#*:}" > /dev/null
-    cmake --build "$build" --target codec_test
-    "$build/codec_test" --gtest_filter='Golden.*' --gtest_brief=1
+    cmake --build "$build" --target golden_blocks
+    "$build/golden_blocks" --gtest_brief=1
   done
 done

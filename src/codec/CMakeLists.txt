@@ -18,3 +18,11 @@ if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
     target_sources(laggard_codec PRIVATE $<TARGET_OBJECTS:laggard_packed_${floats}>)
   endforeach()
 endif()
+
+# The golden tests alone, for the builds with other compilers and flags. codec_test needs most of the product.
+if(LAGGARD_TESTS)
+  add_executable(golden_blocks EXCLUDE_FROM_ALL golden_test.cc ${PROJECT_SOURCE_DIR}/tests/support/whole_block.cc)
+  target_link_libraries(golden_blocks PRIVATE laggard_codec GTest::gtest_main)
+  target_include_directories(golden_blocks PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_compile_definitions(golden_blocks PRIVATE LAGGARD_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+endif()
