@@ -30,17 +30,20 @@ class Application(Program):
         self._lay_out(ranks or (MOST_RANKS if chance < 0.004 else int(drawn)))
         self._end_phases()
         self.step_ns = float(self.even.sum(2).mean())
-        draws = self._draws()
-        for _ in range(self._pick([0, 1, 2, 2, 3, 3, 4, 4])):
-            draw = self._pick(draws)
-            draws = [other for other in draws if other != draw]
-            self._plant(draw())
+        self._plant_causes()
         self._end_causes(measured)
         if self.ranks > MOST_RANKS_IN_TICKS and "ticks" in self.tracings:
             self.tracings = {"replay": .35, "clock": .35, "budget": .2, "windows": .1}
 
     def _lay_out(self, ranks: int) -> None:
         raise NotImplementedError
+
+    def _plant_causes(self) -> None:
+        draws = self._draws()
+        for _ in range(self._pick([0, 1, 2, 2, 3, 3, 4, 4])):
+            draw = self._pick(draws)
+            draws = [other for other in draws if other != draw]
+            self._plant(draw())
 
     def _draws(self) -> list[Draw]:
         """One that is listed twice is twice as likely."""
@@ -72,15 +75,19 @@ class Application(Program):
         factor = share * self.step_ns / base[:, shape.max(0) > 0].sum(2).mean()
         return factor, base * factor * shape[:, :, None]
 
-    def _on_ranks(self, kind: str, regions: list[int], ranks: Mask, share: float, always: bool = False) -> Cause:
-        """A cause that adds `share` of a step to the same ranks: always, from some step on, or for a spell."""
+    def _during(self, always: bool = False) -> Mask:
+        """All steps, those from some step on, or a spell."""
         step = np.arange(self.steps)
         first, length = (int(self.random.uniform(0.15, 0.5) * self.steps) for _ in range(2))
         first, end = self._pick([(0, self.steps)] * 3 + [(first, self.steps), (first, first + length)] * (not always))
-        during = (step >= first) & (step < end)
+        return np.asarray((step >= first) & (step < end))
+
+    def _on_ranks(self, kind: str, regions: list[int], ranks: Mask, share: float, always: bool = False) -> Cause:
+        """A cause that adds `share` of a step to the same ranks, or more if it does not last."""
+        during = self._during(always)
         factor, extra = self._added(regions, np.outer(during, ranks), share / np.sqrt(during.mean()))
         return Cause(kind, f"{kind}: +{factor:.0%} in {self._where(regions)} on {ranks.sum()} from rank "
-                     f"{ranks.argmax()}, steps {first}-{end - 1}", regions, extra)
+                     f"{ranks.argmax()}, {during.sum()} steps from {during.argmax()}", regions, extra)
 
     def _where(self, regions: list[int]) -> str:
         return "+".join(self.names[region] for region in regions)
@@ -98,10 +105,11 @@ class Application(Program):
         """One host's messages are slow. In half of the draws, the ranks at their other ends get them late too."""
         wait = self._pick(self.links)
         ranks = self._some_host(wait)
-        if self.random.random() < 0.5:
+        ends = next(phase.coupling for phase in self.phases if phase.wait == wait)(ranks * 1.0, 0) > 0
+        # If those are all ranks, no trace could tell the link from a slow network.
+        if self.random.random() < 0.5 or ends[self._members(wait)].all():
             return self._on_ranks("bad link", [wait], ranks, self._between(0.08, 0.5))
-        coupling = next(phase.coupling for phase in self.phases if phase.wait == wait)
-        cause = self._on_ranks("bad link, both ends", [wait], coupling(ranks * 1.0, 0) > 0, self._between(0.08, 0.5))
+        cause = self._on_ranks("bad link, both ends", [wait], ends, self._between(0.08, 0.5))
         cause.source = ranks
         return cause
 

@@ -55,10 +55,11 @@ class Fixes:
         return self.truth.run.wall - self.program.run(np.maximum(values, 0), phases).wall
 
     def shared(self, finding: Record, taken: Array) -> Array:
-        """What each rank gets of the work that was taken away. A slow group gets ranks from the others, so there all
-        have more of their own work."""
+        """What each rank gets of the work that was taken from its component. A slow group gets ranks from the
+        others, so there all have more of their own work."""
         if finding["kind"] != "slow_group":
-            return self.program.evened(taken)
+            return np.concatenate([np.repeat(taken[:, ranks.start:ranks.stop].mean(1, keepdims=True), len(ranks), 1)
+                                   for ranks in self.program.groups.values()], 1)
         own = self.program.even.copy()
         own[:, :, self.program.waits] = 0
         return np.asarray(own / own.sum(2, keepdims=True) * taken.sum(2).mean(1)[:, None, None])

@@ -55,6 +55,7 @@ class Cause:
     extra: Array  # The time that it adds, by step, rank and each of its regions.
     is_delay: bool = False  # It is no work, so no partitioner can move it.
     source: Mask | None = None  # The ranks at fault, if others suffer from it too.
+    nature: str = ""  # "more_work" or "slower", if the program has counts that tell.
 
 
 class Program:

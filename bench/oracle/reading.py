@@ -122,6 +122,7 @@ class Reading:
         return number(length) / (1 if "step" in length else self.truth.tracing.tick)
 
 
+FIGURE = pattern("{D}|{P}|{N} times")
 Rule = Callable[..., None]
 RULES: list[tuple[Any, Rule, bool]] = []
 
@@ -135,10 +136,14 @@ def says(text: str, clause: bool = False) -> Callable[[Rule], Rule]:
 
 
 def read_aloud(read: Reading, text: str) -> None:
+    """A time or a share that no rule reads is false too, so no figure can be added to a known sentence unseen."""
     for read.sentence in sentences(text):
-        understood = False
+        understood, unread = False, read.sentence
         for form, rule, clause in RULES:
             if found := form.search(read.sentence):
                 rule(read, *found.groups())
                 understood |= not clause
+                unread = unread[:found.start()] + " " * len(found[0]) + unread[found.end():]
         read.check("sentence without a rule", understood)
+        if understood and (figure := FIGURE.search(unread)):
+            read.check("figure without a rule", False, figure[0])

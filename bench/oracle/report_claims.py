@@ -3,6 +3,7 @@
 import group_claims  # noqa: F401  It adds its rules.
 import numpy as np
 import saving_claims  # noqa: F401  It adds its rules.
+from count_claims import check_nature, check_natures_of_causes
 from fixes import Fixes
 from program import Array
 from reading import ESTIMATE, Reading, read_aloud, says
@@ -21,7 +22,7 @@ def nobody(read: Reading) -> None:
         read.check("nobody stands out", read.lasting < 0.05 * read.wall, f"{read.lasting / read.wall:.0%} lasts")
 
 
-@says(r"^No cause is large or clear enough to name")
+@says(r"^No cause is large or clear enough to name|^The recorded work shows no cause, but that is no all-clear")
 def no_cause(read: Reading) -> None:
     read.check("no cause", not read.report["findings"])
 
@@ -114,6 +115,8 @@ def slow_host(read: Reading) -> None:
     hosts = np.arange(read.program.ranks) // max(size, 1)
     read.check("whole hosts", size and ranks == np.flatnonzero(np.isin(hosts, hosts[ranks])).tolist())
     values = read.values[read.steps(), :, read.program.work].sum(0)
+    if any(of.kind == "slow host" and of.extra[:, ranks].any((0, 2)).all() for of in read.program.causes):
+        return  # It is one, even if other causes make it look quick in some region.
     shares, means = read.program.shares, values[read.among()].mean(0)
     for column in np.flatnonzero(means >= 0.15 * means.sum()):
         share = shares[:, read.program.work[column]]
@@ -305,8 +308,10 @@ def check_report(truth: Truth, marks: Marks) -> None:
     read = Reading(truth, marks)
     report = read.report
     check_tables(read)
+    check_natures_of_causes(read)
     read_aloud(read, " ".join([report["headline"], *report["notes"]]))
-    rest = pattern(r"No (?:process or host|cause is) .*?\.|(?:The|A further) [^%]*%\) of waiting.*?\.")
+    rest = pattern(r"(?:No process or host|No cause is|The recorded work shows) .*?\."
+                   r"|(?:The|A further) [^%]*%\) of waiting.*?\.")
     for found in rest.findall(read.page):
         read_aloud(read, found)
     if not truth.saved.all():
@@ -316,6 +321,7 @@ def check_report(truth: Truth, marks: Marks) -> None:
     for read.finding, read.saving in zip(report["findings"], fixes.savings(report["findings"])):
         marks.notes.append(read.finding["text"])
         read_aloud(read, read.finding["text"])
+        check_nature(read)
     possible = truth.run.wall - truth.program.run(truth.program.even * truth.program.noise).wall
     if possible > 0.1 * truth.run.wall:
         saved = truth.run.wall - fixes.final_wall

@@ -32,6 +32,36 @@ def share_of_communication(read: Reading, told: str) -> None:
                    f"the pipeline's bubble is {bubble / read.truth.run.wall:.0%}")
 
 
+@says(r"{P} communication or ", clause=True)
+def share_of_other_waiting(read: Reading, told: str) -> None:
+    read.check("share of other waiting", number(told) < read.waited / read.wall + ROUNDING)
+
+
+@says(r"{P} waiting for heavier processes(?:, {P} waiting as they take turns)?", clause=True)
+@says(r"{P} waiting as they take turns", clause=True)
+def share_of_waiting_for_others(read: Reading, *told: str) -> None:
+    waited_for_others(read, sum(map(number, filter(None, told))) * read.wall)
+
+
+@says(r", or {D} with (?:the turns|the time after processes had finished)", clause=True)
+def cost_with_turns(read: Reading, told: str) -> None:
+    waited_for_others(read, number(told))
+
+
+def waited_for_others(read: Reading, ns: float) -> None:
+    """Whatever is neither work nor a rank's own transfer is spent on other ranks."""
+    true = read.truth.run.wall - read.truth.run.given.sum((0, 2)).mean()
+    read.check("waiting for others", ns < 1.5 * true + 0.03 * read.wall, f"{true / read.truth.run.wall:.0%}")
+
+
+@says(r"{P} outside any region", clause=True)
+@says(r"{P} idle after finishing", clause=True)
+def share_outside(read: Reading, told: str) -> None:
+    """These programs time all that they do, so a rank is in no region only once it has ended."""
+    true = 1 - read.truth.run.ends[-1].mean() / read.truth.run.wall
+    read.check("time in no region", number(told) < 1.5 * true + 0.03, f"{true:.1%}")
+
+
 @says(r"^Load balance is (at most )?{N}(, which is \w+)?, and imbalance cost {D}(?: to {D})?")
 def balance(read: Reading, at_most: str, told: str, verdict: str, least: str, most: str) -> None:
     true = read.work.mean(1).sum() / read.work.max(1).sum()
@@ -87,6 +117,7 @@ def unexplained(read: Reading, told: str, share: str, verdict: str) -> None:
 
 # Findings.
 
+AFTER_OTHERS = pattern("once the (?:findings above are|above is) fixed")
 SAVING = r"(at most )?{D} \({P}\)(?: to {D} \({P}\))?"
 
 
@@ -101,6 +132,10 @@ def saves(read: Reading, kind: str, true: float, *words: str) -> None:
 def saving(read: Reading, *words: str) -> None:
     dealt = read.sentence.startswith("Dealing")
     saves(read, read.finding["title"], read.saving.dealt_out if dealt else read.saving.removed, *words[:5])
+    if read.finding is not read.report["findings"][0] and not AFTER_OTHERS.search(read.finding["text"]):
+        least, alone = 0 if words[0] else number(words[1]), read.saving.alone()
+        read.check("saving that needs another fix", alone >= min(least / 2, least - 0.03 * read.wall),
+                   f"{alone / 1e9:.3g} s by itself")
     if words[6]:
         saves(read, "dealt out", read.saving.dealt_out, *words[5:])
 
@@ -172,6 +207,18 @@ def interval(read: Reading, period: str, *words: str) -> None:
     if words[-1] and program.interval:
         load[:, :, :2], phases = program.load[:, :, :2], program.phases
     saves(read, "rebalancing", saved_by(read, load, phases), *words[:-1])
+
+
+@says(r"^Rebalancing every {L} .* less its own cost, and pays if one rebalance takes under {D}", clause=True)
+def break_even(read: Reading, period: str, told: str) -> None:
+    """At half that cost, it must not lose much."""
+    program = read.program
+    steps = number(period) / (1 if "step" in period else read.truth.run.wall / program.steps)
+    load = rebalanced(read, steps)[0]
+    load[:, :, :2 * bool(program.interval)] = program.load[:, :, :2 * bool(program.interval)]
+    added = program.solving.sum() * (1 / steps - (1 / program.interval if program.interval else 0))
+    left = saved_by(read, load) - added * number(told) / 2
+    read.check("rebalancing pays", left > -0.03 * read.wall, f"{left / 1e9:.3g} s")
 
 
 @says(r"^About {D} \({P}\) changes within a few steps")

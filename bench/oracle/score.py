@@ -22,6 +22,7 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
+from counted import Counted
 from free_form import FreeForm
 from naming import LEAST_COST, check_blame, check_causes
 from program import Array, Program, noise_in
@@ -37,15 +38,18 @@ FIRST_MIXED_SEED = 100_000_000
 APPLICATIONS = {1: Solver, 3: Climate, 5: Coupled, 7: Training, 9: Training}
 
 
-def draw(seed: int, measured: Sequence[Array] = (), long: bool = False, ranks: int = 0) -> Program:
+def draw(seed: int, measured: Sequence[Array] = (), long: bool = False, ranks: int = 0,
+         counts: bool = False) -> Program:
+    if counts:
+        return Counted(seed, measured, ranks)
     if seed >= FIRST_MIXED_SEED and seed % 10 in APPLICATIONS:
         return APPLICATIONS[seed % 10](seed, measured, ranks)
     return FreeForm(seed, measured, long)
 
 
 def mark(seed: int, laggard: Path, writer: Path, measured: Sequence[Array] = (), commands: Sequence[str] = COMMANDS,
-         keep: Path | None = None, long: bool = False, ranks: int = 0) -> Marks:
-    program = draw(seed, measured, long, ranks)
+         keep: Path | None = None, long: bool = False, ranks: int = 0, counts: bool = False) -> Marks:
+    program = draw(seed, measured, long, ranks, counts)
     run = program.run()
     tracing = Tracing(program, run.wall, laggard, writer)
     marks = Marks(notes=[f"Seed {seed}, {tracing.kind}, {run.wall / 1e9:.3g} s:", *program.story])
@@ -102,6 +106,9 @@ def print_score(marks: dict[int, Marks], show: int) -> None:
           f"median, and {share('range holds')} hold the truth.",
           f"Runs over budget that blame nobody else than at full detail: {share('nobody else')}. "
           f"The others blame {sum(of.blamed_over_budget for of in runs)} more ranks.", sep="\n")
+    if any(kind.startswith("nature") for kind in aims):
+        print(f"Causes with the right nature: {share('nature')}. "
+              f"Sound hardware is blamed in {len(false['sound hardware blamed'])} runs.")
 
 
 def main() -> int:
@@ -116,6 +123,7 @@ def main() -> int:
     parser.add_argument("--noise", type=Path, nargs="+", default=[],
                         help="measured timings, each with a .json file that gives its wait_regions")
     parser.add_argument("--commands", nargs="+", choices=COMMANDS, default=COMMANDS)
+    parser.add_argument("--counts", action="store_true", help="solvers that count their cells and bytes")
     parser.add_argument("--long", action="store_true", help="runs so long that some steps stand for the others")
     parser.add_argument("--show", type=int, default=1, help="examples of each kind of failure")
     parser.add_argument("--keep", type=Path, help="a folder for the traces. Those that it has are used again, so "
@@ -132,7 +140,8 @@ def main() -> int:
         args.keep.mkdir(parents=True, exist_ok=True)
     writer = args.writer or args.laggard.with_name("clocked_trace")
     each = partial(mark, laggard=args.laggard.resolve(), writer=writer.resolve(),
-                   measured=measured, commands=args.commands, keep=args.keep, long=args.long, ranks=args.ranks)
+                   measured=measured, commands=args.commands, keep=args.keep, long=args.long, ranks=args.ranks,
+                   counts=args.counts)
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         marks = dict(zip(seeds, pool.map(each, seeds)))
     for of in marks.values() if args.explain else []:

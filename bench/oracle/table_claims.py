@@ -11,8 +11,13 @@ def no_change(read: Reading, told: str) -> None:
     read.near("timeline", told, read.work.max(1).sum() / read.work.mean(1).sum() - 1)
 
 
-@says(r"^It (?:got \w+ around|was worse in) ")
-def change(read: Reading) -> None:
+@says(r"^It was worse in .*: {P} then, and {P} otherwise")
+def spell(read: Reading, then: str, otherwise: str) -> None:
+    change(read, otherwise, then)
+
+
+@says(r"^It got \w+ around .*: {P} before, {P} after")
+def change(read: Reading, before: str, after: str) -> None:
     told, inside = read.report["change"], np.zeros(len(read.work), bool)
     inside[told["step"]:told["until_step"]] = True
     counted = np.ones(len(read.work), bool)
@@ -24,8 +29,10 @@ def change(read: Reading) -> None:
         lasting = np.median(np.lib.stride_tricks.sliding_window_view(over, 3), 1).max()
         read.check("steps left out", (over[~counted[read.truth.saved]] > 1.99 * lasting).all())
         read.check("steps left out", f"leaves out {(~counted).sum():,} step" in read.page)
-    for key, work in (("after", read.work[inside & counted]), ("before", read.work[~inside & counted])):
-        read.near("timeline", told[f"percent_imbalance_{key}"] / 100, work.max(1).sum() / work.mean(1).sum() - 1)
+    for key, printed, steps in (("after", after, inside & counted), ("before", before, ~inside & counted)):
+        true = read.work[steps].max(1).sum() / read.work[steps].mean(1).sum() - 1
+        read.near("timeline", told[f"percent_imbalance_{key}"] / 100, true)
+        read.near("timeline", printed, true)
 
 
 def check_tables(read: Reading) -> None:
