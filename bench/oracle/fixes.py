@@ -9,6 +9,8 @@ from program import Array
 from truth import Record, Truth, numbers_in
 from words import first_duration
 
+UNEVEN = ("Uneven steps", "Uneven work")
+
 
 @dataclass
 class Saving:
@@ -73,7 +75,7 @@ class Fixes:
         columns = [truth.column(region) for region in named] if finding["region"] else program.work
         if finding["kind"] == "slow_group" and len(program.groups) > 1:
             return self.fix_group(finding, steps)
-        for column in program.work if finding["title"] == "Uneven steps" else columns:
+        for column in program.work if finding["title"] in UNEVEN else columns:
             self.fix_region(finding, steps, column)
 
     def fix_group(self, finding: Record, steps: Array) -> None:
@@ -112,7 +114,7 @@ class Fixes:
             load[:, whose] = (without_spikes(load * noise, first_duration(finding["text"])) / noise)[:, whose]
         elif finding["kind"] == "slowdown":
             load = load * np.minimum(self.usual(finding, steps, column) / (load.mean(1) + 1), 1)[:, None]
-        elif finding["title"] == "Uneven steps":
+        elif finding["title"] in UNEVEN:
             load, noise = (load * noise).mean(1, keepdims=True), np.ones_like(noise)
         elif finding["kind"] != "turns":
             taken = program.load[cells] * lingering / shares - load
@@ -128,7 +130,7 @@ class Fixes:
 
 
 def generality(finding: Record) -> tuple[int, int]:
-    order = ["named", "Stalls", "lasting", "Slowdown", "Lasting differences", "field", "Uneven steps"]
+    order = ["named", "Stalls", "lasting", "Slowdown", "Lasting differences", "field", *UNEVEN]
     named = finding["ranks"] and finding["kind"] != "uneven_load"
     lasts = finding["kind"] != "stalls" and not finding["period"] and 2 * finding["touched_steps"] >= finding["steps"]
     title = ("lasting" if lasts else "named") if named else finding["title"] if finding["title"] in order else "field"

@@ -69,6 +69,7 @@ class Program:
     mesh: list[int]  # The regions whose work a partitioner deals out.
     noise: Array
     interval = 0  # The program rebalances every so many steps.
+    stages = 1  # Of its pipelines.
     long = False
     budget_shares = (0.25, 0.8)  # A short budget lies between these shares of what full detail takes.
     tracings = {"replay": .3, "clock": .3, "ticks": .15, "budget": .15, "windows": .1}  # How often each is drawn.

@@ -3,7 +3,7 @@
 import group_claims  # noqa: F401  It adds its rules.
 import numpy as np
 import saving_claims  # noqa: F401  It adds its rules.
-from count_claims import check_nature, check_natures_of_causes
+from count_claims import check_nature, check_natures_of_causes, hardware_is_slow
 from fixes import Fixes
 from program import Array
 from reading import ESTIMATE, Reading, read_aloud, says
@@ -12,6 +12,7 @@ from truth import Marks, Truth, numbers_in
 from words import number, pattern
 
 LITTLE = 0.1  # Of the time of the ranks that are named.
+HARDWARE = pattern(r"\b(?:hardware|machine|network|link|cooling|clock|replace|exclude)")
 
 
 @says(r"^No process or host stands out")
@@ -296,6 +297,14 @@ def elsewhere(read: Reading, regions: str) -> None:
 @says(r"^(?:Savings suppose that they meet about every|It sets the pace once)")
 def supposition(read: Reading) -> None:
     """These say how the saving beside them is meant, and are tested with it."""
+
+
+@says(r"^Next, \D*\.$")
+def advice(read: Reading) -> None:
+    """It claims nothing, unless it sends the user to the hardware though counts show that to be sound."""
+    read.check("advice without a finding", read.finding)
+    if read.program.counts and HARDWARE.search(read.sentence):
+        hardware_is_slow(read)
 
 
 @says(r"^They waited(?:, most of all in {R})?")

@@ -43,7 +43,21 @@ def share_of_waiting_for_others(read: Reading, *told: str) -> None:
     waited_for_others(read, sum(map(number, filter(None, told))) * read.wall)
 
 
-@says(r", or {D} with (?:the turns|the time after processes had finished)", clause=True)
+@says(r"{P} waiting for pipelines to fill and drain", clause=True)
+def share_of_bubble(read: Reading, told: str) -> None:
+    """A pipeline whose stages are slower takes longer to fill, so the truth lies between two shares."""
+    program, wall = read.program, read.truth.run.wall
+    least, most = program.bubble() / wall, program.bubble() / program.run(program.even).wall
+    read.check("share of the bubble", most > 0 and least / 1.5 - 0.03 < number(told) < 1.5 * most + 0.03,
+               f"{least:.0%} to {most:.0%}")
+
+
+@says(r"^The processes form pipelines of {N} stages, which are idle while they fill and drain")
+def pipelines(read: Reading, told: str) -> None:
+    read.check("pipelines", 1 < read.program.stages == number(told), f"{read.program.stages} stages")
+
+
+@says(r", or {D} with (?:the turns|the filling and draining|the time after processes had finished)", clause=True)
 def cost_with_turns(read: Reading, told: str) -> None:
     waited_for_others(read, number(told))
 

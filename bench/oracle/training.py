@@ -35,7 +35,7 @@ def schedule(stages: int, batches: int) -> Iterator[tuple[Turn, Turn | None]]:
 
 class Training(Application):
     def _lay_out(self, ranks: int) -> None:
-        stages = self._pick([size for size in (2, 4, 4, 8) if 8 * size <= ranks])
+        self.stages = stages = self._pick([size for size in (2, 4, 4, 8) if 8 * size <= ranks])
         tensor = self._pick([size for size in (2, 4, 8) if 2 * size * stages <= ranks])
         replicas = ranks // (stages * tensor)
         self.batches = stages * self._pick([1, 2, 4])
