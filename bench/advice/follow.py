@@ -1,11 +1,12 @@
 #!/usr/bin/python3
-"""Follows the report's advice on two adaptive programs, and compares what it saves with what was promised.
+"""Follows the report's advice on real programs, and compares what it saves with what was promised.
 
-    bench/advice/follow.py build [--ranks 4] [--rounds 3] [--programs eddy lammps]
+    bench/advice/follow.py build [--ranks 4] [--rounds 3] [--programs eddy lammps_drift lammps_slab gromacs meep]
 
-Each program runs without balancing, with the exported weights, with the advised interval and with a range of others.
-The advice is then taken once more from the run that followed it, which shows what a rebalance costs. The settings
-take turns, and each one's time is its shortest. It needs Open MPI, p4est, LAMMPS and a core for each rank.
+Each program runs without balancing, with the exported weights and, if it can rebalance, with the advised interval and
+a range of others. The advice is then taken once more from the run that followed it, which shows what a rebalance costs.
+The settings take turns, and each one's time is its shortest. It needs Open MPI, p4est, LAMMPS, GROMACS, Meep for Python
+and a core for each rank.
 """
 
 import argparse
@@ -15,7 +16,7 @@ import subprocess
 import sys
 import tempfile
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -38,6 +39,7 @@ class Program:
     intervals: list[int]
     every: Callable[[int], list[object]]  # The arguments that rebalance so often.
     weighted: Callable[[Path], list[object]]  # Those that partition by a file of weights.
+    plain: list[object] = field(default_factory=list)  # Those for no balancing.
 
 
 def eddy(build: Path, folder: Path) -> Program:
@@ -48,15 +50,41 @@ def eddy(build: Path, folder: Path) -> Program:
                    lambda steps: [f"--repartition={steps}"], lambda path: [f"--weights={path}"])
 
 
-def lammps(build: Path, folder: Path) -> Program:
-    def cuts(path: Path) -> list[object]:
-        """Each rank's weight is spread evenly over its slice, and the slices are cut anew into equal weights."""
-        sums = np.append(0, np.loadtxt(path).cumsum())
-        shares = np.linspace(0, 1, len(sums))
-        return ["-var", "cuts", " ".join(f"{cut:.4f}" for cut in np.interp(shares, sums / sums[-1], shares)[1:-1])]
+def cuts(path: Path) -> list[float]:
+    """Each rank's weight is spread evenly over its slice, and the slices are cut anew into equal weights."""
+    sums = np.append(0, np.loadtxt(path).cumsum())
+    shares = np.linspace(0, 1, len(sums))
+    return [round(cut, 4) for cut in np.interp(shares, sums / sums[-1], shares)[1:-1]]
 
-    return Program(["lmp", "-in", HERE / "drift.lammps", "-log", "none"], 1000, [5, 20, 50, 200],
-                   lambda steps: ["-var", "every", steps], cuts)
+
+def lammps(script: str, steps: int, intervals: list[int]) -> Program:
+    return Program(["lmp", "-in", HERE / script, "-log", "none"], steps, intervals,
+                   lambda steps: ["-var", "every", steps],
+                   lambda path: ["-var", "cuts", " ".join(map(str, cuts(path)))])
+
+
+def gromacs(folder: Path, ranks: int) -> Program:
+    """Solid argon fills five eighths of a long box."""
+    side, cells, steps = 0.53, (50, 10, 10), 4000
+    corners = np.indices(cells).reshape(3, -1).T[:, None]
+    places = ((corners + np.array([[0, 0, 0], [0, 1, 1], [1, 0, 1], [1, 1, 0]]) / 2 + 0.25) * side).reshape(-1, 3)
+    atoms = "".join(f"{n:5}AR      AR{n:5}{x:8.3f}{y:8.3f}{z:8.3f}\n" for n, (x, y, z) in enumerate(places, 1))
+    box = np.array(cells) * side * [8 / 5, 1, 1]
+    (folder / "argon.gro").write_text(f"argon\n{len(places)}\n{atoms}{box[0]} {box[1]} {box[2]}\n")
+    (folder / "argon.top").write_text(
+        "[defaults]\n1 2\n[atomtypes]\nAR 39.948 0 A 0.3405 0.996\n[moleculetype]\nAR 0\n[atoms]\n1 AR 1 AR AR 1 0\n"
+        f"[system]\nargon\n[molecules]\nAR {len(places)}\n")
+    (folder / "argon.mdp").write_text(f"nsteps={steps}\ndt=0.005\ngen-vel=yes\ngen-temp=60\ngen-seed=1\n")
+    call("gmx", "grompp", "-f", folder / "argon.mdp", "-c", folder / "argon.gro", "-p", folder / "argon.top",
+         "-o", folder / "argon.tpr", "-po", folder / "used.mdp")
+    return Program(["gmx_mpi", "-nobackup", "mdrun", "-deffnm", folder / "argon", "-ntomp", 1, "-pin", "off",
+                    "-noconfout", "-dd", ranks, 1, 1, "-dlb", "no"], steps, [], lambda steps: [],
+                   lambda path: ["-ddcsx", " ".join(map(str, np.diff([0, *cuts(path), 1])))])
+
+
+def meep(ranks: int) -> Program:
+    return Program(["/usr/bin/python3", HERE / "metal_strip.py"], 15_000, [], lambda steps: [],
+                   lambda path: [*cuts(path)], [cut / ranks for cut in range(1, ranks)])
 
 
 class Trial:
@@ -93,29 +121,40 @@ class Trial:
 
     def follow(self) -> None:
         program, weights = self.program, self.folder / "ranks.weights"
-        self.run_rounds({"none": []})
-        first, promise = self.advice("none")
-        remedies = self.fastest("none")["remedies"]
-        ends = [f"{remedies[end] / 1e9:.2f}" for end in ("spot_weights_ns", "weights_ns") if remedies[end] is not None]
-        promises = {"weights": " to ".join(ends), f"every {first}": f"{promise:.2f}"}
-        call(self.args.build / "laggard", "export", self.fastest("none")["trace"], "--out", weights)
-        self.run_rounds({"weights": program.weighted(weights),
-                         **{f"every {steps}": program.every(steps) for steps in sorted({first, *program.intervals})}})
-        second = self.advice(f"every {first}")[0] or first
-        if f"every {second}" not in self.reports:
+        self.run_rounds({"first": program.plain})
+        report = self.fastest("first")
+        print("", report["headline"], *(finding["text"] for finding in report["findings"]), sep="\n  ")
+        first, promise = self.advice("first")
+        remedies = report["remedies"] or {}
+        ends = [f"{remedies[end] / report['wall_ns']:.0%}" for end in ("spot_weights_ns", "weights_ns")
+                if remedies.get(end) is not None]
+        promises = {"weights": " to ".join(ends), f"every {first}": f"{promise / self.seconds('first'):.0%}"}
+        call(self.args.build / "laggard", "export", report["trace"], "--out", weights)
+        intervals = sorted({first, *program.intervals} - {0}) if program.intervals else []
+        self.run_rounds({"none": program.plain, "weights": program.weighted(weights),
+                         **{f"every {steps}": program.every(steps) for steps in intervals}})
+        second = (self.advice(f"every {first}")[0] or first) if first in intervals else 0
+        if second and second not in intervals:
             self.run_rounds({f"every {second}": program.every(second)})
-        saved = {name: self.seconds("none") - self.seconds(name) for name in self.reports}
-        for name, seconds in saved.items():
-            walls = [report["wall_ns"] / 1e9 for report in self.reports[name]]
-            told = f", promised {promises[name]} s" if name in promises else ""
-            print(f"  {name:10} took {min(walls):.2f} to {max(walls):.2f} s and saved {seconds:.2f} s{told}")
-        best = max(seconds for name, seconds in saved.items() if name.startswith("every"))
-        print(f"  Of the best interval's saving, the first advice ({first}) gave {saved[f'every {first}'] / best:.0%}, "
-              f"and the second ({second}) {saved[f'every {second}'] / best:.0%}.")
+        saved = {name: 1 - self.seconds(name) / self.seconds("none") for name in self.reports}
+        for name, share in saved.items():
+            walls = ", ".join(f"{report['wall_ns'] / 1e9:.2f}" for report in self.reports[name])
+            told = f", promised {promises[name]}" if name in promises else ""
+            print(f"  {name:10} took {walls} s and saved {share:.0%}{told}")
+        if second:
+            best = max(share for name, share in saved.items() if name.startswith("every"))
+            print(f"  Of the best interval's saving, the first advice ({first}) gave "
+                  f"{saved[f'every {first}'] / best:.0%}, and the second ({second}) "
+                  f"{saved[f'every {second}'] / best:.0%}.")
 
 
 def main() -> None:
-    programs = {"eddy": eddy, "lammps": lammps}
+    programs: dict[str, Callable[[Path], Program]] = {
+        "eddy": lambda folder: eddy(args.build, folder),
+        "lammps_drift": lambda folder: lammps("drift.lammps", 1000, [5, 20, 50, 200]),
+        "lammps_slab": lambda folder: lammps("slab.lammps", 1000, []),
+        "gromacs": lambda folder: gromacs(folder, args.ranks),
+        "meep": lambda folder: meep(args.ranks)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("build", type=lambda path: Path(path).resolve())
     parser.add_argument("--reader", type=Path, help="another build's laggard, to give the advice")
@@ -129,7 +168,7 @@ def main() -> None:
             folder = (args.keep or Path(scratch)).resolve() / name
             folder.mkdir()
             print(f"{name} on {args.ranks} ranks", flush=True)
-            Trial(programs[name](args.build, folder), args, folder).follow()
+            Trial(programs[name](folder), args, folder).follow()
 
 
 if __name__ == "__main__":
