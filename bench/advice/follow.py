@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Follows the report's advice on real programs, and compares what it saves with what was promised.
 
-    bench/advice/follow.py build [--ranks 4] [--rounds 3] [--programs eddy lammps_drift lammps_slab gromacs meep]
+    bench/advice/follow.py build [--ranks 4] [--rounds 3] [--programs eddy lammps_slab gromacs ...]
 
 Each program runs without balancing, with the exported weights and, if it can rebalance, with the advised interval and
 a range of others. The advice is then taken once more from the run that followed it, which shows what a rebalance costs.
@@ -82,8 +82,8 @@ def gromacs(folder: Path, ranks: int) -> Program:
                    lambda path: ["-ddcsx", " ".join(map(str, np.diff([0, *cuts(path), 1])))])
 
 
-def meep(ranks: int) -> Program:
-    return Program(["/usr/bin/python3", HERE / "metal_strip.py"], 15_000, [], lambda steps: [],
+def meep(what: str, ranks: int) -> Program:
+    return Program(["/usr/bin/python3", HERE / "strip.py", what], 15_000, [], lambda steps: [],
                    lambda path: [*cuts(path)], [cut / ranks for cut in range(1, ranks)])
 
 
@@ -154,7 +154,8 @@ def main() -> None:
         "lammps_drift": lambda folder: lammps("drift.lammps", 1000, [5, 20, 50, 200]),
         "lammps_slab": lambda folder: lammps("slab.lammps", 1000, []),
         "gromacs": lambda folder: gromacs(folder, args.ranks),
-        "meep": lambda folder: meep(args.ranks)}
+        "meep_monitor": lambda folder: meep("monitor", args.ranks),
+        "meep_metal": lambda folder: meep("metal", args.ranks)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("build", type=lambda path: Path(path).resolve())
     parser.add_argument("--reader", type=Path, help="another build's laggard, to give the advice")

@@ -1,7 +1,13 @@
 """Tests what the report makes of counts: whether a cause is more work, or slower for each unit."""
 
 import numpy as np
+from counted import Counted
+from program import Array
 from reading import Reading, says
+from words import number
+
+COUNT_ERROR = 0.05  # Of a ratio of counts, each of which is stored within 2% of the largest.
+COST_ERROR = 0.1  # Of a cost for each unit.
 
 
 def share_with(read: Reading, nature: str) -> float:
@@ -16,6 +22,57 @@ def share_with(read: Reading, nature: str) -> float:
 @says(r"^Slow host", clause=True)
 def hardware_is_slow(read: Reading) -> None:
     read.check("sound hardware blamed", share_with(read, "slower") == 1)
+
+
+def check_cost(read: Reading, told: str, count: str, ranks: Array) -> None:
+    """The count must be what the finding's regions cost by. A unit's cost may include a fixed part or not."""
+    program, steps = read.program, read.steps()
+    assert isinstance(program, Counted)
+    driven = [region for region, name in program.count_of.items() if name == count]
+    choices = [read.columns()] if read.finding["region"] else []
+    if not driven or any(regions[0] not in driven for regions in choices):
+        return read.check("a count that costs nothing there", False)
+    # Without the fixed part, a rank's time would be this share of what it is.
+    units = program.counts[count][steps][:, ranks]
+    varying = 1 - program.fixed / (program.fixed + (1 - program.fixed) * units.mean() / program.usual[count])
+    if read.finding["other_regions"] or not choices:
+        choices.append(driven)
+    costs = [read.truth.run.given[steps][:, ranks][:, :, regions].sum() / units.sum() for regions in choices]
+    read.check("cost for each unit", any((1 - COST_ERROR) * varying * cost <= number(told) <= (1 + COST_ERROR) * cost
+                                         for cost in costs), f"{costs[0]:.4g} ns")
+
+
+def check_units(read: Reading, told: str, count: str) -> None:
+    counts = read.program.counts[count][read.steps()]
+    read.near("ratio of counts", told, counts[:, read.finding["ranks"]].mean() / counts[:, sound(read)].mean(),
+              COUNT_ERROR, 0.005)
+
+
+def sound(read: Reading) -> Array:
+    """The other ranks that have no cause."""
+    assert isinstance(read.program, Counted)
+    return np.setdiff1d(np.flatnonzero(~read.program.troubled), read.finding["ranks"])
+
+
+@says(r"^(?:They|It) had {N} times the ([a-z_ ]+), at the same {D} each\.$")
+def more_units(read: Reading, times: str, count: str, cost: str) -> None:
+    check_units(read, times, count)
+    check_cost(read, cost, count, sound(read))
+    read.check("the same cost", read.finding["nature"] == "more_work" and share_with(read, "slower") == 0)
+
+
+@says(r"^(?:They|It|Slow host with less work: .*) had {N} times the ([a-z_ ]+), and took {D} for each against {D}\.$")
+def slower_units(read: Reading, times: str, count: str, cost: str, usual_cost: str) -> None:
+    check_units(read, times, count)
+    check_cost(read, cost, count, read.finding["ranks"])
+    check_cost(read, usual_cost, count, sound(read))
+    hardware_is_slow(read)
+    read.check("less work", "with less work" not in read.sentence or number(times) < 1)
+
+
+@says(r"^Its time follows the ([a-z_ ]+), at {D} each\.$")
+def follows(read: Reading, count: str, cost: str) -> None:
+    check_cost(read, cost, count, sound(read))
 
 
 def check_nature(read: Reading) -> None:
