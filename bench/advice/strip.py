@@ -23,7 +23,7 @@ simulation = meep.Simulation(meep.Vector3(LENGTH, WIDTH), PIXELS_A_UNIT, metal, 
                              sources=[meep.Source(meep.ContinuousSource(1), meep.Ez, meep.Vector3())],
                              chunk_layout=meep.BinaryPartition(data=slices))
 if not metal:
-    simulation.add_dft_fields([meep.Ez], 1, 1, 16, center=centre, size=size, decimation_factor=1)
-simulation.init_sim()
+    simulation.add_dft_fields([meep.Ez], 1, 1, 4, center=centre, size=size, decimation_factor=1)
+simulation.run(until=0)
 for _ in range(STEPS):
     simulation.fields.step()

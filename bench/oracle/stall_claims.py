@@ -51,7 +51,10 @@ def check_episode(truth: Truth, episode: Record, marks: Marks) -> None:
         return
     levels = [np.median(side) * np.count_nonzero(series[first:end]) for side in sides(series, first, end)]
     around = series[max(first - LONGEST_STEPS, 0):end + LONGEST_STEPS]
-    usual = min(*levels, np.median(around[around > 0]) * np.count_nonzero(series[first:end]), np.inf)
+    # At the foot of a sawtooth, the steps on both sides have more load than those of the stall.
+    load = (truth.program.load[first:end, rank, column] - truth.program.delays[first:end, rank, column]).sum()
+    noise = min((np.median(side) for side in sides(truth.program.noise[:, rank, column], first, end)), default=np.inf)
+    usual = min(*levels, np.median(around[around > 0]) * np.count_nonzero(series[first:end]), load * noise)
     marks.check("stall: no rise", took - usual > 0.5 * excess,
                 f"{excess:.3g} told, {took:.3g} beside {levels} {where}")
     for cause in truth.program.causes:
