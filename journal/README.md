@@ -113,6 +113,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [who-waits-for-whom](who-waits-for-whom.md): Models of the waits, slow transfers, and savings as their bounds.
 - [pricing](pricing.md): The coupling, fixes by their words, and when a saving is a range.
 - [second-generator](second-generator.md): Simulated programs, and an oracle for sentences.
+- [oracle-of-real-programs](oracle-of-real-programs.md): The oracle draws pipelines, climates and coupled models, and scores the naming of causes.
 - [one-gate](one-gate.md): Measuring every claim before it is printed, and which rules buy nothing.
 - [plainer-claims](plainer-claims.md): Kinds of false sentence that were mended, and what is said where the data cannot decide.
 - [stalls-in-the-reader](stalls-in-the-reader.md): One finder of stalls serves writer and reader.

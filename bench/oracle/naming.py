@@ -2,7 +2,7 @@
 
 import numpy as np
 from program import Array, Cause
-from truth import Marks, Record, Truth, numbers_in
+from truth import FULL_DETAIL, Marks, Record, Truth, numbers_in
 
 LEAST_COST = 0.04  # Of the run. A cause that costs less need not be named.
 MOST = 0.75  # This much of what is named must be right, and this much of the cause must be named.
@@ -42,8 +42,9 @@ class Planted:
     def has_ranks(self, finding: Record) -> bool:
         """A cause that does not stay has no one set of ranks. Its finding must then say how it moves, or that it
         strikes one rank or another."""
-        if finding["ranks"]:
-            return bool((self.weights[finding["ranks"]] > (0 if self.cause.is_delay else TOUCHED)).mean() >= MOST)
+        if finding["ranks"] or finding["kind"] == "slowdown" and not self.cause.is_delay:
+            ranks = finding["ranks"] or slice(None)  # A slowdown names all.
+            return bool((self.weights[ranks] > (0 if self.cause.is_delay else TOUCHED)).mean() >= MOST)
         if self.cause.is_delay:
             return bool(finding["kind"] == "stalls" and not self.stays)
         if self.cause.kind == "sequence lengths":
@@ -78,6 +79,8 @@ def check_causes(truth: Truth, marks: Marks) -> None:
         if cost >= LEAST_COST:
             missed = Planted(truth, cause).what_is_missed(truth.report["findings"])
             marks.aim(f"named: {cause.kind}", not missed, f"{missed} ({truth.kind}, {cost:.0%}): {cause.story}")
+            if truth.kind in FULL_DETAIL.values():
+                marks.aim("in single steps, named", not missed, cause.story)
 
 
 def check_blame(short: Truth, full: Truth, marks: Marks) -> None:

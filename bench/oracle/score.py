@@ -100,7 +100,8 @@ def print_score(marks: dict[int, Marks], show: int) -> None:
     widths = sorted(width for of in runs for width in of.widths) or [np.nan]
     print(f"\n{len(marks)} runs, {sum(bool(of.false) for of in runs)} with a false statement. "
           f"{sum(len(of.false) for of in runs)} statements are false and {sum(of.true for of in runs)} true.",
-          f"Causes that cost {LEAST_COST:.0%} or more, named with ranks, region and steps: {share('named')}.",
+          f"Causes that cost {LEAST_COST:.0%} or more, named with ranks, region and steps: {share('named')}. "
+          f"In single steps at full detail: {share('in single steps, named')}.",
           f"Savings that are close: {share('saving')}.",
           f"In single steps at full detail, a range's top is {widths[len(widths) // 2]:.2f} times its foot in the "
           f"median, and {share('range holds')} hold the truth.",
