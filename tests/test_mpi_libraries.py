@@ -20,14 +20,27 @@ def gpu_regions(trace):
     return {region["name"]: region.get("parent") for region in trace.read("info")[0]["regions"] if region.get("gpu")}
 
 
-@sampled
-@pytest.mark.parametrize("words", [[], ["sleep"]], ids=["spinning", "asleep"])
-def test_time_in_a_gpus_driver_is_a_marked_part_of_its_caller(tmp_path, words):
-    trace = Trace(tmp_path / "t.lag", [*ONE_RANK, gpu_program(tmp_path, "libunheard_of.so"), *words])
+def check_parts_of_callers(trace):
     assert gpu_regions(trace).items() >= {("advect (GPU)", "advect"), ("diffuse (GPU)", "diffuse")}
     totals = trace.totals_ns()
     assert totals["diffuse (GPU)"][0] > totals["advect (GPU)"][0] > 0
     assert totals["diffuse (GPU)"][0] + totals["advect (GPU)"][0] > 0.5 * trace.work_ns()[0]
+
+
+@sampled
+@pytest.mark.parametrize("words", [[], ["sleep"]], ids=["spinning", "asleep"])
+def test_time_in_a_gpus_driver_is_a_marked_part_of_its_caller(tmp_path, words):
+    check_parts_of_callers(Trace(tmp_path / "t.lag", [*ONE_RANK, gpu_program(tmp_path, "libunheard_of.so"), *words]))
+
+
+@sampled
+@pytest.mark.parametrize("how", ["-shared", "-c"], ids=["shared", "static"])
+def test_time_in_a_gpus_routines_is_a_marked_part_of_their_caller(tmp_path, how):
+    routines = tmp_path / "routines"
+    call("cc", "-O1", how, "-fPIC", PROGRAMS / "gpu_routines.c", "-o", routines)
+    program = gpu_program(tmp_path, "libunheard_of.so", "-DUSE_GPU=cublasSdot_v2", routines,
+                          tmp_path / "libunheard_of.so")
+    check_parts_of_callers(Trace(tmp_path / "t.lag", [*ONE_RANK, program]))
 
 
 @pytest.mark.parametrize("driver, is_marked", [("libcuda.so.1", True), ("libunheard_of.so", False)])

@@ -92,10 +92,14 @@ CallPaths::Stack CallPaths::stack_from(uint64_t address, uint64_t sp,
     stack.push_back(
         {call, sp + caller.words_above_sp * sizeof(uint64_t), &program().function_at(map_, call)});
   }
-  const auto python = std::ranges::find(stack, FunctionKind::kInterpreter,
-                                        [](const Frame& frame) { return frame.function->kind; });
+  const auto kind = [](const Frame& frame) { return frame.function->kind; };
+  const auto python = std::ranges::find(stack, FunctionKind::kInterpreter, kind);
   code_.has_seen_python |= python != stack.end();
   stack.erase(python, stack.end());
+  // Its engines, its compilers and the inner functions of a static copy have names of any kind.
+  const auto routine =
+      std::ranges::find(stack.rbegin(), stack.rend(), FunctionKind::kGpuRoutines, kind);
+  for (auto inner = routine; inner != stack.rend(); ++inner) inner->function = routine->function;
   return stack;
 }
 
@@ -306,8 +310,7 @@ void CallPaths::learn(Code::Known& known, const Stack& stack, Name* python) {
   known.sighted.is_in_mpi = std::ranges::any_of(std::span(stack).first(known.frame),
                                                 &Function::is_wrapper, &Frame::function);
   known.sighted.is_in_gpu_library = std::ranges::any_of(
-      std::span(stack).first(first_with_own_time(stack)),
-      [](const Frame& frame) { return frame.function->kind == FunctionKind::kGpu; });
+      std::span(stack).first(first_with_own_time(stack)), &Function::is_of_gpu, &Frame::function);
   known.sighted.name = python;
   if (known.frame == stack.size()) return;
 

@@ -33,6 +33,19 @@ struct Family {
   Patterns sonames;
 };
 
+// Each anchor is a function that no user of the library can do without, so static linking keeps it.
+const std::vector<Interface>& interfaces_of_gpu_routines() {
+  static const std::vector<Interface> all = {{"cublasCreate_v2", {"cublas[A-Z]*"}},
+                                             {"cublasLtMatmul", {"cublasLt*"}},
+                                             {"cudnnCreate", {"cudnn[A-Z]*"}},
+                                             {"cufftDestroy", {"cufft[A-Z]*"}},
+                                             {"curandCreateGenerator", {"curand[A-Z]*"}},
+                                             {"cusolverDnCreate", {"cusolver[A-Z]*"}},
+                                             {"cusolverMgCreate", {"cusolver[A-Z]*"}},
+                                             {"cusparseCreate", {"cusparse[A-Z]*"}}};
+  return all;
+}
+
 const std::vector<Family>& families() {
   static const std::vector<Family> all = {
       {kThreads,
@@ -51,6 +64,14 @@ const std::vector<Family>& families() {
        {"libcuda[.-]*", "libcudart[.-]*", "libamdhip64*", "libhsa-runtime64*", "libze_*",
         "libnccl[.-]*", "librccl[.-]*", "libsycl[.-]*", "libur_*", "libomptarget*", "libcrayacc*",
         "libacchost[.-]*", "libaccdevice[.-]*", "libacccuda*"}},
+      {kGpuRoutines,
+       // The parts of cuDNN export C++ or next to nothing, and name a version after themselves.
+       {"libcudnn_*"},
+       interfaces_of_gpu_routines(),
+       {"libcublas[.-]*", "libcublasLt[.-]*", "libcudnn[._-]*", "libcufft[.-]*", "libcurand[.-]*",
+        "libcusolver[.-]*", "libcusparse[.-]*", "libMIOpen[.-]*", "libhipblas[.-]*",
+        "libhipblaslt[.-]*", "libhipfft[.-]*", "librocblas[.-]*", "librocfft[.-]*",
+        "librocrand[.-]*", "librocsolver[.-]*", "librocsparse[.-]*"}},
       {kRuntime,
        {"GLIBC_*", "GLIBCXX_*", "GCC_*", "GFORTRAN_*", "LIBFFI_*", "FABRIC_*", "IBVERBS_*"},
        {{"PMPI_Comm_rank", {"MPI*", "PMPI*", "mpi_*", "pmpi_*", "ompi_*", "mca_*"}},
@@ -85,8 +106,8 @@ constexpr const char* kFoldersOfPython[] = {"*/lib-dynload/*", "*/mpi4py/*"};
 constexpr const char* kSystemHeaders[] = {"*/usr/include/*", "*/include/c++/*", "*/lib/gcc/*",
                                           "*/lib/clang/*", "*/sysroot/*"};
 // The functions of CUDA's runtime, which nvcc links statically by default.
-constexpr const char* kStaticGpuRuntime[] = {"cuda[A-Z]*", "__cudart*", "cudart::*",
-                                             "libcudart_static_*"};
+constexpr const char* kStaticGpuRuntime[] = {"cuda[A-Z]*", "__cuda[A-Z]*", "__cudart*",
+                                             "_ZN6cudart*", "libcudart_static_*"};
 
 bool matches(const std::string& text, std::span<const char* const> patterns) {
   return std::ranges::any_of(
@@ -124,9 +145,14 @@ FunctionKind kind_of(const CodeFile& file) {
 }
 
 // Another tool's wrappers of MPI may stand between the program and ours.
-FunctionKind kind_of_linked_function(const std::string& name) {
-  if (name == "_start" || name.starts_with("MPI_")) return kRuntime;
-  return matches(name, kStaticGpuRuntime) ? kGpu : kProgram;
+FunctionKind kind_of_linked_function(const std::string& symbol,
+                                     const std::function<bool(std::string_view)>& defines) {
+  if (symbol == "_start" || symbol.starts_with("MPI_")) return kRuntime;
+  if (matches(symbol, kStaticGpuRuntime)) return kGpu;
+  const auto has_it = [&](const Interface& interface) {
+    return matches(symbol, interface.functions) && defines(interface.anchor);
+  };
+  return std::ranges::any_of(interfaces_of_gpu_routines(), has_it) ? kGpuRoutines : kProgram;
 }
 
 bool is_file_of_wrappers(const CodeFile& file) {

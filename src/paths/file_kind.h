@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,6 +15,7 @@ enum class FunctionKind : uint8_t {
   kRuntime,      // The C library and the like. Its time counts for its caller.
   kThreads,      // The same, but a thread that is in it waits for others: OpenMP's library.
   kGpu,          // A GPU's driver or runtime. Its time is a part of its caller's.
+  kGpuRoutines,  // The same, and so is all that it calls: cuBLAS and the like.
   kInterpreter,  // Python's. Its time counts for the Python function that it runs.
   kMathematics,  // BLAS and the like. Its time counts for the routine that the program called.
 };
@@ -29,7 +31,9 @@ struct CodeFile {
 // That of the functions in a program or a library.
 FunctionKind kind_of(const CodeFile& file);
 // That of one function of the program's file, which may have come from a static library.
-FunctionKind kind_of_linked_function(const std::string& name);
+// `defines` says whether that file has some other symbol.
+FunctionKind kind_of_linked_function(const std::string& symbol,
+                                     const std::function<bool(std::string_view)>& defines);
 bool is_file_of_wrappers(const CodeFile& file);
 bool is_system_header(const std::string& path);
 

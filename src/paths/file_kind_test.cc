@@ -48,6 +48,25 @@ TEST(FileKind, AStubOrAStaticLibraryLeavesALibraryThePrograms) {
   }
 }
 
+TEST(FileKind, KnowsAGpusRoutinesUnderAnyName) {
+  EXPECT_EQ(kind_of({"/x/a.so", "a.so", {}, {"cublasCreate_v2", "cublasSgemm_v2"}}),
+            FunctionKind::kGpuRoutines);
+  EXPECT_EQ(kind_of({"/x/a.so", "a.so", {}, {"cufftDestroy", "cufftExecZ2Z"}}),
+            FunctionKind::kGpuRoutines);
+  EXPECT_EQ(kind_of({"/x/a.so", "a.so", {"libcudnn_heuristic.so.9"}, {"dummy"}}),
+            FunctionKind::kGpuRoutines);
+}
+
+TEST(FileKind, TellsAGpusStaticLibrariesFromTheProgramAroundThem) {
+  const auto has_cublas = [](std::string_view symbol) { return symbol == "cublasCreate_v2"; };
+  for (const char* symbol : {"cudaMemcpy", "__cudaLaunchKernel", "__cudaPushCallConfiguration"})
+    EXPECT_EQ(kind_of_linked_function(symbol, has_cublas), FunctionKind::kGpu) << symbol;
+  EXPECT_EQ(kind_of_linked_function("cublasSgemm_v2", has_cublas), FunctionKind::kGpuRoutines);
+  // The first is C++'s cudaAdvect().
+  for (const char* symbol : {"_Z10cudaAdvectv", "cufftOfTracers"})
+    EXPECT_EQ(kind_of_linked_function(symbol, has_cublas), FunctionKind::kProgram) << symbol;
+}
+
 TEST(FileKind, SpindlesCopyHasTheOriginalsName) {
   EXPECT_EQ(file_name_of("/tmp/spindle/lib/1a-spindlens-dso-libm-2.28.so"), "libm-2.28.so");
   EXPECT_EQ(file_name_of("/a-spindlens-b-c/my-model"), "my-model");

@@ -331,7 +331,10 @@ const Function& Program::function_at(const MemoryMap& map, uint64_t address) {
   if (symbol != nullptr) {
     function.name = name_of(module, *symbol);
     function.is_part = is_part_of_function(symbol->name);
-    if (const FunctionKind kind = kind_of_linked_function(function.name);
+    const auto defines = [&](std::string_view name) {
+      return std::ranges::find(symbols, name, &Symbol::name) != symbols.end();
+    };
+    if (const FunctionKind kind = kind_of_linked_function(symbol->name, defines);
         kind != FunctionKind::kProgram)
       function.kind = kind;
     start = symbol->start;

@@ -34,6 +34,9 @@ struct Function {
   bool is_wrapper = false;  // Part of our MPI library.
 
   bool has_symbol() const { return nature == Nature::kPlain; }
+  bool is_of_gpu() const {
+    return kind == FunctionKind::kGpu || kind == FunctionKind::kGpuRoutines;
+  }
   bool has_own_time() const {
     return kind == FunctionKind::kProgram || kind == FunctionKind::kMathematics;
   }

@@ -4,12 +4,15 @@
 #include <laggard/laggard.h>
 #endif
 
-int cuStreamSynchronize(int ms, int sleeps);
+#ifndef USE_GPU
+#define USE_GPU cuStreamSynchronize
+#endif
+int USE_GPU(int ms, int sleeps);
 
 static volatile int results;
 
-__attribute__((noinline)) void advect(int sleeps) { results += cuStreamSynchronize(15, sleeps); }
-__attribute__((noinline)) void diffuse(int sleeps) { results += cuStreamSynchronize(45, sleeps); }
+__attribute__((noinline)) void advect(int sleeps) { results += USE_GPU(15, sleeps); }
+__attribute__((noinline)) void diffuse(int sleeps) { results += USE_GPU(45, sleeps); }
 
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
