@@ -6,7 +6,7 @@
 #include "cli/recording_flags.h"
 #include "launch/application.h"
 #include "launch/process/console.h"
-#include "launch/site/site.h"
+#include "launch/site/assignments.h"
 #include "model/error.h"
 #include "model/text.h"
 
@@ -15,6 +15,8 @@ namespace {
 
 constexpr char kMpiLibrary[] = "liblaggard_mpi.so";
 constexpr char kRecorderLibrary[] = "liblaggard.so.1";
+constexpr char kKokkosTools[] = "KOKKOS_TOOLS_LIBS";
+constexpr char kOldKokkosTools[] = "KOKKOS_PROFILE_LIBRARY";
 
 struct Flags {
   const CLI::Option* command = nullptr;
@@ -59,66 +61,60 @@ std::string beginning_with(const std::string& ours, const char* list_name) {
   return list.empty() ? ours : ours + ':' + list;
 }
 
-// As in `-genv NAME VALUE`.
-bool is_value_for_hydra(const launch::Arguments& command, size_t word) {
-  return word > 1 && (command[word - 2] == "-genv" || command[word - 2] == "-env");
-}
-
 // Ours come first, so that they see the program's own calls, and pass them on to a site's tools.
 // A command that sets the variable itself, as `-genv LD_PRELOAD` does, gets them there too.
-void preload(launch::Arguments& command, launch::Variables& variables) {
+void preload(launch::Launcher launcher, launch::Arguments& command, launch::Variables& variables) {
   // Without ours it would get the recorder that the program was linked with, which may be too old.
   const std::string ours = own_library(kMpiLibrary) + ':' + own_library(kRecorderLibrary);
   variables["LD_PRELOAD"] = beginning_with(ours, "LD_PRELOAD");
-  for (size_t i = 1; i < command.size(); ++i) {
-    // An empty assignment counts only after an option or `env`, and may be any argument elsewhere.
-    if (command[i] != "LD_PRELOAD=" || command[i - 1].starts_with('-') || command[i - 1] == "env")
-      command[i] = launch::also_preloading(command[i], ours);
-    if (is_value_for_hydra(command, i) && command[i - 1] == "LD_PRELOAD")
-      command[i].insert(0, ours + ':');
-  }
+  launch::keep_preloads(launcher, command, ours);
 }
 
 // Debian 12's Kokkos knows only the second variable. Later ones refuse to run unless both agree, so
 // what a launcher's option or `env` assigns to either counts as if it had been set here.
-void add_kokkos_tool(launch::Arguments& command, launch::Variables& variables) {
-  static const std::regex name("KOKKOS_TOOLS_LIBS|KOKKOS_PROFILE_LIBRARY");
+void add_kokkos_tool(launch::Launcher launcher, launch::Arguments& command,
+                     launch::Variables& variables) {
   static const std::regex assignment(
       R"(((?:\S*[=,])?(?:KOKKOS_TOOLS_LIBS|KOKKOS_PROFILE_LIBRARY)=)([^\s,]*)(\S*))");
   const std::string ours = own_library("liblaggard_kokkos.so");
   const auto with_ours = [&](const std::string& others) {
     return others.ends_with(ours) ? others : others + (others.empty() ? "" : ";") + ours;
   };
-  std::string tools = with_ours(launch::variable(
-      launch::is_set("KOKKOS_TOOLS_LIBS") ? "KOKKOS_TOOLS_LIBS" : "KOKKOS_PROFILE_LIBRARY"));
-  for (size_t i = 1; i < command.size(); ++i) {
+  const auto changed = [&](const std::string& word) {
     std::smatch parts;
-    if (is_value_for_hydra(command, i) && std::regex_match(command[i - 1], name)) {
-      tools = command[i] = with_ours(command[i]);
-    } else if (command[i - 1] != "mca_base_env_list" && command[i].size() < PATH_MAX &&
-               std::regex_match(command[i], parts, assignment)) {
-      tools = with_ours(parts[2]);
-      command[i] = parts.str(1) + tools + parts.str(3);
-    }
+    if (word.size() >= PATH_MAX || !std::regex_match(word, parts, assignment)) return word;
+    // In Open MPI's list of variables, a semicolon would end this one.
+    if (std::ranges::search(command, launch::Arguments{"mca_base_env_list", word})) return word;
+    return parts.str(1) + with_ours(parts[2]) + parts.str(3);
+  };
+  const launch::Reassigned words = launch::change_assignments(launcher, command, changed);
+  std::string tools =
+      with_ours(launch::variable(launch::is_set(kKokkosTools) ? kKokkosTools : kOldKokkosTools));
+  for (const std::string& word : words.made) tools = std::regex_replace(word, assignment, "$2");
+  variables[kKokkosTools] = variables[kOldKokkosTools] = tools;
+  // If such a word does set one of the two, the other must not contradict it.
+  if (!words.withheld.empty()) {
+    const bool sets_new = words.withheld.back().find(kKokkosTools) != std::string::npos;
+    variables.erase(sets_new ? kOldKokkosTools : kKokkosTools);
   }
-  variables["KOKKOS_TOOLS_LIBS"] = variables["KOKKOS_PROFILE_LIBRARY"] = tools;
   if (!tools.starts_with(ours)) {
     launch::say("Kokkos loads only its first tool, so regions are timed only if {} passes them on",
                 printable(tools.substr(0, tools.find(';'))));
   }
 }
 
-launch::Variables variables_for(const Flags& flags, launch::Arguments& command) {
+launch::Variables variables_for(const Flags& flags, launch::Launcher launcher,
+                                launch::Arguments& command) {
   launch::Variables variables;
   const bool asked_for_mpi = flags.mpi || !flags.mpi_step.empty();
   // A sanitized library works in no ordinary program.
   if ((asked_for_mpi || (!flags.no_mpi && !LAGGARD_SANITIZED)) && can_preload()) {
-    preload(command, variables);
+    preload(launcher, command, variables);
     variables["LAGGARD_MPI"] = asked_for_mpi ? "on" : "auto";
     // The address sanitizer otherwise refuses to run after any preloaded library.
     variables["ASAN_OPTIONS"] = beginning_with("verify_asan_link_order=0", "ASAN_OPTIONS");
   }
-  if (flags.kokkos) add_kokkos_tool(command, variables);
+  if (flags.kokkos) add_kokkos_tool(launcher, command, variables);
   if (!flags.mpi_step.empty()) variables["LAGGARD_MPI_STEP"] = flags.mpi_step;
   if (flags.sum_steps != 0) variables["LAGGARD_SUM_STEPS"] = std::to_string(flags.sum_steps);
   return variables;

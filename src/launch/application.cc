@@ -122,7 +122,8 @@ class Application {
       if (!options.has_host_launcher) copy_piped_hosts(launcher, untraced, host_files_);
     });
     Arguments command = untraced;
-    Variables variables = options.instrument(command);
+    Variables variables;
+    with_usual_signals([&] { variables = options.instrument(launcher, command); });
     variables["LAGGARD_RINGS"] = rings;
     variables["LAGGARD_LAUNCHES"] = std::string("1");
     add_users_settings(variables);

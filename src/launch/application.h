@@ -13,7 +13,7 @@ struct ApplicationOptions {
   Arguments command;
   // Makes the command record, and gives its ranks' variables, beside LAGGARD_RINGS and the user's
   // own LAGGARD_ ones.
-  std::function<Variables(Arguments& command)> instrument;
+  std::function<Variables(Launcher launcher, Arguments& command)> instrument;
   // On another thread. What the user has not given of `host` and its launcher is chosen later.
   std::function<TracerOptions()> tracer;
   std::filesystem::path witness_program;

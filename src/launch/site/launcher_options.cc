@@ -8,17 +8,30 @@
 namespace laggard::launch {
 namespace {
 
-size_t count_values(const std::string& name, const std::string& next_word,
-                    const OptionSyntax& syntax) {
-  if (std::ranges::count(syntax.with_two_values, name) > 0)
-    return next_word.find('=') != std::string::npos ? 1 : 2;
-  const bool is_value = !next_word.starts_with('-') && next_word != ":";
-  return is_value && std::ranges::count(syntax.switches, name) == 0 ? 1 : 0;
+bool may_be_program(const std::string& word) {
+  const size_t sign = word.find('=');
+  const bool is_assignment = sign != std::string::npos && sign < word.find('/');
+  return !is_assignment && word.find_first_not_of("0123456789") != std::string::npos;
 }
 
-bool may_be_program(const LauncherOption& option, const OptionSyntax& syntax) {
-  return option.words.size() == 2 && !option.is_one_of(syntax.with_any_value) &&
-         !option.is_one_of(syntax.with_two_values) && is_program(find_program(option.value));
+// A path that this host lacks is more often a program of the other hosts than a value.
+bool is_likely_program(const std::string& word) {
+  if (!may_be_program(word)) return false;
+  const std::filesystem::path file = find_program(word);
+  return file.empty() ? word.find('/') != std::string::npos : is_program(file);
+}
+
+size_t count_values(const LauncherOption& option, const std::string& next_word,
+                    const OptionSyntax& syntax) {
+  if (option.is_one_of(syntax.with_two_values))
+    return next_word.find('=') != std::string::npos ? 1 : 2;
+  if (next_word.starts_with('-') || next_word == ":") return 0;
+  return option.is_one_of(syntax.with_one_value) || !is_likely_program(next_word) ? 1 : 0;
+}
+
+bool may_have_taken_program(const LauncherOption& option, const OptionSyntax& syntax) {
+  return option.words.size() == 2 && !option.is_one_of(syntax.with_one_value) &&
+         !option.is_one_of(syntax.with_two_values) && may_be_program(option.value);
 }
 
 }  // namespace
@@ -33,7 +46,7 @@ std::vector<LauncherOption> launcher_options(const Arguments& command, const Opt
   size_t program = 0;
   bool is_in_doubt = false;
   for (auto word = command.begin() + 1; word < command.end();) {
-    if (!word->starts_with('-')) {
+    if (!word->starts_with('-') || *word == "--") {
       word = std::find(word, command.end(), ":");
       if (word != command.end()) ++word;
       ++program;
@@ -52,15 +65,25 @@ std::vector<LauncherOption> launcher_options(const Arguments& command, const Opt
     if (name_end < spelled.size()) {
       option.value = spelled.substr(name_end + 1);
     } else if (next < command.end()) {
-      next +=
-          std::min<std::ptrdiff_t>(count_values(option.name, *next, syntax), command.end() - next);
+      next += std::min<std::ptrdiff_t>(count_values(option, *next, syntax), command.end() - next);
       if (next > word + 1) option.value = word[1];
     }
     option.words.assign(word, next);
-    is_in_doubt = is_in_doubt || may_be_program(option, syntax);
+    is_in_doubt = is_in_doubt || may_have_taken_program(option, syntax);
     word = next;
   }
   return options;
+}
+
+std::vector<bool> launchers_words(const Arguments& command, const OptionSyntax& syntax) {
+  std::vector<bool> own(command.size());
+  for (size_t word = 0; word < command.size(); ++word)
+    own[word] = word == 0 || command[word] == ":";
+  for (const LauncherOption& option : launcher_options(command, syntax)) {
+    for (size_t word = 0; word < option.words.size(); ++word)
+      own[option.first_word + word] = !option.is_in_doubt;
+  }
+  return own;
 }
 
 }  // namespace laggard::launch

@@ -1,5 +1,6 @@
 // Finds a launcher's own options in `LAUNCHER OPTION... PROGRAM ARGUMENT... [: OPTION... PROGRAM
-// ...]`, and never a program's, which may have a -f or -H of its own. Any thread.
+// ...]`, and never a program's, which may have a -f or -H of its own. See
+// journal/launchers-words.md. Any thread.
 #pragma once
 
 #include <algorithm>
@@ -10,11 +11,11 @@
 
 namespace laggard::launch {
 
-// Names are without dashes. Any other option has one value.
+// The options that are known to take values, without dashes. Any other may be a switch, so the word
+// after it may be the program, unless that is a number or an assignment.
 struct OptionSyntax {
-  Arguments switches;
-  Arguments with_two_values;  // Or with one, as in NAME=VALUE.
-  Arguments with_any_value;   // Those whose value may well be the name of some program.
+  Arguments with_one_value = {};
+  Arguments with_two_values = {};  // Or with one, as in NAME=VALUE.
 };
 
 struct LauncherOption {
@@ -23,8 +24,8 @@ struct LauncherOption {
   size_t first_word = 0;
   size_t program = 0;  // How many colons come before it.
   Arguments words = {};
-  // An earlier option's value is a program, so that option may be a switch that is not listed, and
-  // this one that program's. Nothing in doubt may be changed.
+  // An unknown option came first, and the word after that may be a program which only other hosts
+  // have. Nothing in doubt may be changed.
   bool is_in_doubt = false;
 
   bool is_one_of(const Arguments& names) const { return std::ranges::count(names, name) > 0; }
@@ -33,5 +34,8 @@ struct LauncherOption {
 };
 
 std::vector<LauncherOption> launcher_options(const Arguments& command, const OptionSyntax& syntax);
+
+// For each word, whether it is certain to be the launcher's and no program's.
+std::vector<bool> launchers_words(const Arguments& command, const OptionSyntax& syntax);
 
 }  // namespace laggard::launch

@@ -13,7 +13,6 @@
 #include <sstream>
 
 #include "launch/process/question.h"
-#include "launch/site/launcher_options.h"
 #include "launch/site/open_mpi.h"
 
 namespace laggard::launch {
@@ -45,26 +44,27 @@ Dialect open_mpi(const Arguments& recovery) {
 }
 
 Dialect hydra() {
-  return {
-      .syntax = {.switches = {"disable-auto-cleanup", "envall", "envnone", "genvall", "genvnone",
-                              "l", "prepend-rank", "print-all-exitcodes", "v", "verbose"},
-                 .with_two_values = {"env", "genv"},
-                 .with_any_value = {"bootstrap", "bootstrap-exec", "host", "hosts", "launcher",
-                                    "launcher-exec", "map-by", "rmk"}},
-      .naming_hosts = {"f", "host", "hostfile", "hostlist", "hosts", "machine", "machinefile"},
-      .reaching_hosts = {"bootstrap", "bootstrap-exec", "iface", "launcher", "launcher-exec",
-                         "localhost", "rmk"},
-      .once_a_host = {"-ppn", "1", "-disable-auto-cleanup"}};
+  return {.syntax =
+              {.with_one_value = split_at(
+                   "bind-to binding bootstrap bootstrap-exec bootstrap-exec-args configfile demux "
+                   "envlist errfile-pattern f genvexcl genvlist gpus-per-proc gtool gtoolfile "
+                   "gwdir host hostfile hostlist hosts hosts-group iface launcher launcher-exec "
+                   "localhost machine machinefile map-by membind nameserver order-nodes "
+                   "outfile-pattern path prepend-pattern rmk topolib usize wdir",
+                   ' '),
+               .with_two_values = {"env", "genv"}},
+          .naming_hosts = {"f", "host", "hostfile", "hostlist", "hosts", "machine", "machinefile"},
+          .reaching_hosts = {"bootstrap", "bootstrap-exec", "iface", "launcher", "launcher-exec",
+                             "localhost", "rmk"},
+          .once_a_host = {"-ppn", "1", "-disable-auto-cleanup"}};
 }
 
 Dialect pals() {
   return {
-      .syntax = {.switches = {"abort-on-failure", "envall", "envnone", "exclusive", "genvall",
-                              "genvnone", "l", "label", "line-buffer", "no-abort-on-failure",
-                              "no-transfer", "no-vni", "shared", "single-node-vni", "transfer", "v",
-                              "verbose"},
-                 .with_two_values = {},
-                 .with_any_value = {}},
+      .syntax = {.with_one_value = split_at(
+                     "configfile cpu-bind env envlist f genv genvlist gpu-bind host hostfile "
+                     "hostlist hosts mem-bind path pmi rankfile rlimits wdir",
+                     ' ')},
       .naming_hosts = {},
       .reaching_hosts = {},
       // Slingshot has only a few virtual networks for a node's applications, and TCP needs none.
@@ -188,6 +188,8 @@ Launcher kind_of_file(const std::filesystem::path& path) {
 }
 
 }  // namespace
+
+OptionSyntax syntax_of_mpirun(Launcher launcher) { return dialect_of(launcher).syntax; }
 
 Launcher kind_of_mpirun(const Arguments& command, bool has_hosts) {
   Launcher by_file = Launcher::kUnsupported;

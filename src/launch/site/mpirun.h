@@ -5,9 +5,12 @@
 #include <string>
 
 #include "launch/process/memory_file.h"
+#include "launch/site/launcher_options.h"
 #include "launch/site/site.h"
 
 namespace laggard::launch {
+
+OptionSyntax syntax_of_mpirun(Launcher launcher);
 
 // kUnsupported if it is none that Laggard knows. One that is slow to say is known by its file, or
 // else is kOther if it has no other hosts.

@@ -15,6 +15,7 @@
 #include <sstream>
 
 #include "launch/process/question.h"
+#include "launch/site/assignments.h"
 #include "launch/site/site.h"
 #include "model/error.h"
 #include "model/sequences.h"
@@ -41,8 +42,7 @@ std::vector<Arguments> lines_of(const std::string& path) {
   return lines;
 }
 
-// A switch that is not known takes the program for its value, and the program may have an --app
-// too.
+// The program may have an --app too.
 std::vector<LauncherOption>::const_iterator application_in(
     const std::vector<LauncherOption>& options) {
   const auto application = std::ranges::find(options, "app", &LauncherOption::name);
@@ -165,8 +165,10 @@ void change_application_file(const LauncherOption& option, const Arguments& expo
   const std::vector<Arguments> programs = lines_of(option.value);
   if (programs.empty()) return;
   std::ofstream file(copy);
-  for (Arguments words : programs) {
-    for (std::string& word : words) word = also_preloading(word, preloads);
+  for (const Arguments& line : programs) {
+    Arguments words = join({command.front()}, line);
+    keep_preloads(Launcher::kOpenMpi, words, preloads);
+    words.erase(words.begin());
     file << fmt::format("{}\n", fmt::join(join(exports, words), " "));
   }
   file.close();
@@ -178,13 +180,14 @@ void change_application_file(const LauncherOption& option, const Arguments& expo
 
 const OptionSyntax& open_mpi_syntax() {
   static const OptionSyntax syntax = {
-      .switches = {"allow-run-as-root", "display-allocation", "display-map", "enable-recovery",
-                   "merge-stderr-to-stdout", "nolocal", "noprefix", "novm", "oversubscribe",
-                   "pernode", "q", "quiet", "report-bindings", "tag-output", "timestamp-output",
-                   "use-hwthread-cpus", "v", "verbose"},
-      .with_two_values = {"gmca", "gpmixmca", "mca", "pmixmca", "prtemca"},
-      .with_any_value = {"H", "default-hostfile", "host", "hostfile", "launch-agent", "machinefile",
-                         "map-by", "rank-by"}};
+      .with_one_value = split_at(
+          "H add-host add-hostfile am app bind-to cartofile cf cpu-list cpu-set debugger "
+          "default-hostfile display forward-signals hnp host hostfile launch-agent machinefile "
+          "map-by ompi-server output output-filename path personality ppr prefix preload-files "
+          "rank-by rankfile report-events report-pid report-uri rf runtime-options stdin tune wd "
+          "wdir with-ft x xml-file xterm",
+          ' '),
+      .with_two_values = {"gmca", "gomca", "gpmixmca", "mca", "omca", "pmixmca", "prtemca"}};
   return syntax;
 }
 
@@ -315,8 +318,13 @@ void pass_through_open_mpi(Arguments& command, Variables& variables, const fs::p
   const std::string ours = fmt::format(
       "{}{}", fmt::join(boost::adaptors::keys(variables), passed.separator), passed.separator);
   Arguments exports;
-  if (const auto list = std::ranges::find(command, kList); command.end() - list > 1) {
-    list[1] = ours + list[1] + (list[1].ends_with("LD_PRELOAD=") ? preloads : "");
+  const auto option = std::ranges::find_if(options, [](const LauncherOption& some) {
+    return some.value == kList && some.words.size() == 3;
+  });
+  if (option != options.end()) {
+    if (option->is_in_doubt) return;  // An -x beside that list would keep the job from starting.
+    std::string& list = command[option->first_word + 2];
+    list = ours + list + (list.ends_with("LD_PRELOAD=") ? preloads : "");
   } else if (!passed.list.empty()) {
     variables["OMPI_MCA_mca_base_env_list"] =
         ours + also_preloading(passed.list, preloads) +

@@ -4,7 +4,6 @@
 #include <array>
 #include <cstdlib>
 #include <limits>
-#include <regex>
 
 #include "launch/process/console.h"
 #include "launch/process/question.h"
@@ -29,11 +28,6 @@ bool in_flux_instance() { return is_set("FLUX_URI") && !is_set("FLUX_JOB_ID"); }
 
 bool in_other_job() { return std::ranges::any_of(kOtherJobVariables, is_set); }
 
-bool is_mpirun(Launcher launcher) {
-  return launcher == Launcher::kOpenMpi || launcher == Launcher::kPrte ||
-         launcher == Launcher::kHydra || launcher == Launcher::kPals;
-}
-
 // It goes around flux's scheduler, so it takes no core from the application.
 Arguments flux_exec() {
   const int hosts = std::atoi(output_of({"flux", "getattr", "size"}).c_str());
@@ -50,6 +44,11 @@ HostLauncher scripts_mpiexec() {
 }
 
 }  // namespace
+
+bool is_mpirun(Launcher launcher) {
+  return launcher == Launcher::kOpenMpi || launcher == Launcher::kPrte ||
+         launcher == Launcher::kHydra || launcher == Launcher::kPals;
+}
 
 bool in_slurm_job() { return is_set("SLURM_JOB_ID"); }
 
@@ -118,18 +117,6 @@ std::vector<HostLauncher> once_on_parts_of_hosts(Launcher launcher, const Argume
 uint32_t launched_count() {
   const auto name = std::ranges::find_if(kCountVariables, is_set);
   return name == kCountVariables.end() ? 0 : std::atoi(variable(*name).c_str());
-}
-
-std::string own_preloads(const Variables& variables) {
-  const auto all = variables.find("LD_PRELOAD");
-  if (all == variables.end()) return {};
-  // The MPI library and the recorder.
-  return all->second.substr(0, all->second.find(':', all->second.find(':') + 1));
-}
-
-std::string also_preloading(const std::string& word, const std::string& libraries) {
-  static const std::regex assignment(R"(\bLD_PRELOAD=(?=\S)|^LD_PRELOAD=$)");
-  return libraries.empty() ? word : std::regex_replace(word, assignment, "$&" + libraries + ':');
 }
 
 void pass_to_ranks(Launcher launcher, Arguments& command, Variables& variables,

@@ -23,6 +23,8 @@ enum class Launcher {
   kUnsupported,
 };
 
+bool is_mpirun(Launcher launcher);
+
 // The words that start what follows them once on each of some hosts. Linux limits a word to 128 KB,
 // which a few thousand names fill, so hosts that Laggard lists itself go in a file.
 struct HostLauncher {
@@ -68,11 +70,6 @@ uint32_t launched_count();
 inline Arguments with_host_count(size_t hosts) {
   return {"env", "LAGGARD_HOST_COUNT=" + std::to_string(hosts)};
 }
-
-// The libraries that `variables` put in front of the user's LD_PRELOAD, if any.
-std::string own_preloads(const Variables& variables);
-// `word` with `libraries` in front of whatever it assigns to LD_PRELOAD.
-std::string also_preloading(const std::string& word, const std::string& libraries);
 
 // Changes either so that `variables` reach the ranks on other hosts. It may write to `file`, which
 // the launcher must then be able to read.

@@ -8,9 +8,11 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <fstream>
 #include <iterator>
+#include <regex>
 #include <sstream>
 
 #include "launch/process/memory_file.h"
+#include "launch/site/assignments.h"
 #include "launch/site/mpirun.h"
 #include "launch/site/slurm.h"
 
@@ -155,6 +157,76 @@ TEST(Site, LeavesTheProgramsPipeAloneAfterAnUnknownSwitch) {
     EXPECT_EQ(shell_line(command), line);
     EXPECT_EQ(each_host(launcher, line), "");
   }
+}
+
+// A capital P stands for LD_PRELOAD, and `ours` for our libraries.
+std::string preloading(Launcher launcher, const std::string& line) {
+  const StandInForSrun srun;
+  Arguments command = words(boost::replace_all_copy(line, "P", "LD_PRELOAD"));
+  const std::string first = command[0];
+  if (launcher == Launcher::kSrun) command[0] = srun.path;
+  keep_preloads(launcher, command, "ours");
+  command[0] = first;
+  return boost::replace_all_copy(shell_line(command), "LD_PRELOAD", "P");
+}
+
+TEST(Site, PutsOurLibrariesInTheAssignmentsOfLaunchersAndEnvOnly) {
+  using enum Launcher;
+  const std::vector<std::pair<Launcher, std::string>> results = {
+      {kOpenMpi, "mpirun --bind-to core -x P=ours:a app -x P=b : --new 4 -x P=ours:c ice P=d"},
+      {kOpenMpi, "mpirun --oversubscribe env -u A B=1 P=ours:a app env P=b"},
+      {kHydra, "mpiexec -wdir sh -genv P ours:a -env P=ours:b app -genv P c"},
+      {kPals, "mpiexec --cpu-bind depth --env P=ours:a app --env P=b"},
+      {kSrun, "srun -J env --export=P=ours:a env P=ours:b app --export=P=c"},
+      {kSrun, "srun -J env --exact app P=a"},
+      {kFlux, "flux run -n 4 --env=P=ours:a app --env=P=b"},
+      {kUnsupported, "jsrun -n 4 -E P=ours:a app -E P=b"},
+      {kOther, "/usr/bin/env P=ours:a env P=ours:b make P=c"},
+      {kOther, "env -Smake P=a"},
+      {kOther, "grep env P=a"}};
+  for (const auto& [launcher, result] : results)
+    EXPECT_EQ(preloading(launcher, boost::replace_all_copy(result, "ours:", "")), result);
+}
+
+TEST(Site, NoUnknownSwitchChangesAProgramsArgumentsWhereverTheProgramIs) {
+  const MemoryFile file("-n 1 ice\n"), copy;
+  const std::string path = file.path();
+  for (const Launcher launcher : {Launcher::kOpenMpi, Launcher::kHydra, Launcher::kPals}) {
+    for (const std::string program : {"sh", "/only/on/other/hosts", "on_their_path"}) {
+      for (const Arguments& arguments : {Arguments{"--app", path, "-f", path, "-x", "LD_PRELOAD=a"},
+                                         Arguments{"--mca", "mca_base_env_list", "A"}}) {
+        const Arguments own = join({program}, arguments);
+        Arguments command = join({"mpiexec", "--new-switch"}, own);
+        Variables variables = {{"LD_PRELOAD", "ours"}};
+        std::list<MemoryFile> copies;
+        copy_piped_hosts(launcher, command, copies);
+        keep_preloads(launcher, command, "ours");
+        pass_to_ranks(launcher, command, variables, copy.path());
+        EXPECT_THAT(shell_line(command), testing::EndsWith(" --new-switch " + shell_line(own)));
+      }
+    }
+  }
+}
+
+TEST(Site, ReadsHostsAfterAnUnknownOptionWithAValue) {
+  EXPECT_THAT(each_host(Launcher::kOpenMpi, "mpirun --new-option some:value --newer / -H a ./app"),
+              testing::StartsWith("mpirun -H a --map-by"));
+}
+
+TEST(Site, NoOptionThatOpenMpiCallsASwitchIsListedWithAValue) {
+  std::istringstream help(output_of({"mpirun.openmpi", "--allow-run-as-root", "--help", "all"}));
+  const std::regex form(R"( {0,3}(-\S+)( <arg0>)?.*)");
+  int switches = 0;
+  for (std::string line; std::getline(help, line);) {
+    std::smatch parts;
+    if (!std::regex_match(line, parts, form) || parts[2].matched) continue;
+    for (const std::string& name : split_at(parts.str(1), '|')) {
+      EXPECT_FALSE(launchers_words({"", name, "app"}, syntax_of_mpirun(Launcher::kOpenMpi))[2])
+          << name;
+      ++switches;
+    }
+  }
+  if (switches == 0) GTEST_SKIP() << "this needs Open MPI 4";
 }
 
 TEST(Site, NoWordGrowsWithTheHosts) {

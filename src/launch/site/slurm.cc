@@ -9,6 +9,7 @@
 #include <regex>
 
 #include "launch/process/question.h"
+#include "launch/site/assignments.h"
 #include "launch/site/launcher_options.h"
 #include "launch/site/site.h"
 #include "launch/site/srun_words.h"
