@@ -14,7 +14,6 @@ naps           An unmodified program whose rank 0 waits for three quarters of ea
 """
 
 import csv
-import hashlib
 import os
 import re
 import shutil
@@ -24,15 +23,18 @@ from itertools import takewhile
 from pathlib import Path
 
 import pytest
-from under_test import SANITIZED
 
 GOLDEN = Path(__file__).with_name("golden") / "kept-rows"
 EARLIER = "closed-by-1.3.lag"
 CLOSE = "close", "tide", "--data", "store0", "--data", "store1", "--rows", "rows"
 SAMPLED = ["1.1-sampled", "1.2-sampled", "1.2-queued", "1.2-naps", "1.3-sampled"]
 
-LIBC = Path("/usr/lib/x86_64-linux-gnu/libc.so.6")
-LIBC_DIGEST = "6b4a45352fd0c540"  # How the SHA-256 of the one that those jobs had begins.
+# Those jobs' stacks ended in two functions of their C library, which are known only by where they begin in its file.
+LIBC = """
+.org 0x271d0 - 0x1000; .cfi_startproc
+.org 0x27280 - 0x1000; .cfi_endproc; .cfi_startproc
+.org 0x273d0 - 0x1000; .cfi_endproc
+"""
 INODE = """
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -49,12 +51,10 @@ int fstat(int file, struct stat* facts) {
 def put_program_back(folder):
     """Before release 1.3, rows had no names without their program and its C library, known by path and inode.
 
-    Copies of those two stand in, and no other library is found."""
-    if SANITIZED:
-        pytest.skip("no library can be loaded ahead of the sanitizers'")
-    if not LIBC.exists() or not hashlib.sha256(LIBC.read_bytes()).hexdigest().startswith(LIBC_DIGEST):
-        pytest.skip("those rows' samples are filed under the frames of another build of the C library")
-    files, inodes = {"PROGRAM": folder / "model", "LIBC": Path(shutil.copy(LIBC, folder))}, {}
+    A copy of the program and an empty library with the same two functions stand in, and no other library is found."""
+    subprocess.run(["cc", "-shared", "-nostdlib", "-Wl,--eh-frame-hdr,-Ttext=0x1000", "-xassembler", "-", "-o",
+                    "libc.so.6"], input=LIBC, text=True, cwd=folder, check=True)
+    files, inodes = {"PROGRAM": folder / "model", "LIBC": folder / "libc.so.6"}, {}
     for maps in folder.glob("rows/*/*.maps"):
         text = maps.read_text().replace(" /", " /absent/")
         for name, file in files.items():
@@ -64,7 +64,8 @@ def put_program_back(folder):
         maps.write_text(text)
     subprocess.run(["cc", "-shared", "-fPIC", *(f"-D{name}={inode}" for name, inode in inodes.items()), "-xc", "-",
                     "-o", "inode.so"], input=INODE, text=True, cwd=folder, check=True)
-    return {**os.environ, "LD_PRELOAD": str(folder / "inode.so")}
+    return {**os.environ, "LD_PRELOAD": str(folder / "inode.so"),
+            "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
 
 
 def unpack(laggard, name):
