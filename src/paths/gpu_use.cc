@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <sstream>
+#include <utility>
 
 #include "model/packed_regions.h"
 #include "paths/note.h"
@@ -15,6 +17,17 @@ constexpr std::string_view kSignsOfGpu[] = {" /dev/nvidia", " /dev/kfd", " /dev/
                                             "libcuda.so"};
 // A young process is looked at no more often than this.
 constexpr int64_t kShortestPauseNs = 500'000'000;
+// A GPU goes unmarked only if it is first used in the last ninth of a run, and in its last minute.
+constexpr int64_t kLooksInAnAge = 8;
+constexpr int64_t kLongestPauseNs = 60'000'000'000;
+
+// A library or a device changes this, and a growing heap does not. See proc_pid_statm(5).
+int64_t pages_other_than_data(int64_t pid) {
+  std::istringstream text(read_note(fmt::format("/proc/{}/statm", pid)));
+  int64_t all = 0, other = 0, data = 0;
+  text >> all >> other >> other >> other >> other >> data;
+  return all - data;
+}
 
 }  // namespace
 
@@ -25,7 +38,9 @@ bool maps_gpu(std::string_view maps) {
 
 bool GpuUse::is_found(int64_t pid, int64_t age_ns) {
   if (is_found_ || pid == 0 || age_ns < next_age_ns_) return is_found_;
-  next_age_ns_ = std::max(2 * age_ns, age_ns + kShortestPauseNs);
+  next_age_ns_ = age_ns + std::clamp(age_ns / kLooksInAnAge, kShortestPauseNs, kLongestPauseNs);
+  const int64_t pages = pages_other_than_data(pid);
+  if (std::exchange(pages_, pages) == pages) return false;
   return is_found_ = maps_gpu(read_note(fmt::format("/proc/{}/maps", pid)));
 }
 

@@ -9,8 +9,8 @@ namespace laggard::paths {
 
 class GpuUse {
  public:
-  // Reading a process's map holds up its own changes to it. So that is done only each time that
-  // the process's age has doubled. A `pid` of zero is out of reach.
+  // Reading a process's map holds up its own changes to it. So that is done only now and then, and
+  // only if the map's size has changed. A `pid` of zero is out of reach.
   bool is_found(int64_t pid, int64_t age_ns);
 
   // Those packed regions, in which the program's own of work are marked as Nature::kBesideGpu if
@@ -20,6 +20,7 @@ class GpuUse {
  private:
   bool is_found_ = false;
   int64_t next_age_ns_ = 0;
+  int64_t pages_ = 0;
   std::string unmarked_;
   std::string marked_;
 };
