@@ -39,9 +39,8 @@ std::vector<Wave> waves_of(const std::vector<Death>& deaths) {
 
 std::string who_of(const Death& death) { return ranks_text(death.ranks, count_of(death.ranks)); }
 
-std::string place_of(const Death& death) {
-  if (!death.region) return "in several regions";
-  return death.region->empty() ? "outside every region" : "in " + printable(*death.region);
+std::string place_of(const Death& death, const Trace& trace) {
+  return death.region ? place_text(*death.region, trace.regions()) : "in several regions";
 }
 
 std::string time_of(const Death& death) {
@@ -60,10 +59,10 @@ std::string deaths_text(const Trace& trace) {
     const bool is_first = clauses.empty();
     const char* const order = waves.size() == 1 ? "" : is_first ? " first," : " later,";
     std::string& clause = clauses.emplace_back(fmt::format(
-        "{} died{} {}, {}", who_of(wave.all), order, place_of(wave.all), time_of(wave.all)));
+        "{} died{} {}, {}", who_of(wave.all), order, place_of(wave.all, trace), time_of(wave.all)));
     if (is_first && !wave.all.region && wave.earliest.region && wave.earliest.latest_ns)
       clause += fmt::format(" (the first to be seen: {}, {})", who_of(wave.earliest),
-                            place_of(wave.earliest));
+                            place_of(wave.earliest, trace));
   }
   return fmt::format("{}", fmt::join(clauses, "; "));
 }

@@ -19,12 +19,12 @@ constexpr size_t kMostRangesNamed = 4;
 // A shorter stay is ordinary, and says nothing.
 constexpr int64_t kNotableMs = 1000;
 
-std::string clause(const Whereabouts& some) {
+std::string clause(const Whereabouts& some, std::span<const Region> regions) {
   const auto verb = [&](const char* one, const char* many) { return some.count == 1 ? one : many; };
   const std::string ranks = ranks_text(some.ranks, some.count);
-  const std::string place =
-      some.region.empty() ? "outside every region" : "in " + printable(some.region);
   const bool notable = some.shortest_ms >= kNotableMs;
+  // A rank that has stayed so long is placed by its own samples.
+  const std::string place = place_text(some.region, regions.first(notable ? 0 : regions.size()));
   const std::string time = duration_text(static_cast<double>(some.shortest_ms) * 1e6);
   const std::string after = notable ? ", after " + time + " there" : "";
   switch (some.state) {
@@ -54,7 +54,15 @@ std::string ranks_text(const std::vector<RankRange>& ranks, uint32_t count) {
   return all_named ? "ranks " + to_text(ranks) : count_text(count, "rank");
 }
 
-std::string whereabouts_text(std::vector<Whereabouts> all) {
+std::string place_text(const std::string& region, std::span<const Region> regions) {
+  if (region.empty()) return "outside every region";
+  const bool is_guess = std::ranges::any_of(regions, [&](const Region& some) {
+    return some.name == region && some.kind == RegionKind::kWork && some.is_sampled();
+  });
+  return "in " + printable(region) + (is_guess ? " (a guess from earlier samples)" : "");
+}
+
+std::string whereabouts_text(std::vector<Whereabouts> all, std::span<const Region> regions) {
   std::ranges::stable_sort(all, {}, [](const Whereabouts& some) {
     return std::tuple(some.state == State::kFinished, some.count, some.wait);
   });
@@ -62,7 +70,7 @@ std::string whereabouts_text(std::vector<Whereabouts> all) {
   uint32_t elsewhere = 0;
   for (const Whereabouts& some : all) {
     if (clauses.size() + 1 < kMostClauses || &some == &all.back()) {
-      clauses.push_back(clause(some));
+      clauses.push_back(clause(some, regions));
     } else {
       elsewhere += some.count;
     }
@@ -71,9 +79,10 @@ std::string whereabouts_text(std::vector<Whereabouts> all) {
   return fmt::format("{}", fmt::join(clauses, "; "));
 }
 
-std::string whereabouts_text(const std::vector<Whereabouts>& some, uint32_t ranks) {
+std::string whereabouts_text(const std::vector<Whereabouts>& some, uint32_t ranks,
+                             std::span<const Region> regions) {
   const uint32_t listed = sum_of(some, &Whereabouts::count);
-  if (listed >= ranks) return whereabouts_text(some);
+  if (listed >= ranks) return whereabouts_text(some, regions);
   std::vector<RankRange> named;
   for (const Whereabouts& place : some) append(named, place.ranks);
   std::vector<RankRange> others;
@@ -87,7 +96,7 @@ std::string whereabouts_text(const std::vector<Whereabouts>& some, uint32_t rank
   const std::string unknown = count_of(others) == ranks - listed
                                   ? ranks_text(others, ranks - listed)
                                   : count_text(ranks - listed, "rank");
-  return fmt::format("{}; nothing is known of {}", whereabouts_text(some), unknown);
+  return fmt::format("{}; nothing is known of {}", whereabouts_text(some, regions), unknown);
 }
 
 bool says_anything(const std::vector<Whereabouts>& all) {

@@ -169,8 +169,9 @@ std::vector<std::string> notes(const Report& report) {
   if (trace.endings().deaths.size() > 1)
     found.push_back(fmt::format("By the run's clock, {}.", query::deaths_text(trace)));
   if (!trace.whereabouts().empty())
-    found.push_back(fmt::format("At the end, {}.",
-                                query::whereabouts_text(trace.whereabouts(), trace.ranks())));
+    found.push_back(
+        fmt::format("At the end, {}.",
+                    query::whereabouts_text(trace.whereabouts(), trace.ranks(), trace.regions())));
   std::vector<std::string> departures;
   for (const Departure& departure : trace.departures()) {
     const StepRange steps = report.series.steps;
