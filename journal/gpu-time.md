@@ -1,6 +1,6 @@
 # Where a GPU's time should come from
 
-**This is not decided, because nothing here has run on a GPU.** We asked for an H200 five times, and none was to be had. The measurement is ready in
+**This is not decided, because nothing here has run on a GPU.** We asked for an H200 seven times, and none was to be had. The measurement is ready in
 [experiments/gpu](../experiments/gpu/README.md), and this page fixes beforehand which figures will decide.
 
 ## The problem
@@ -47,5 +47,6 @@ CUDA 13.0's own files bear out most of the rule by which `src/paths/file_kind.cc
 | The linker's stub of the driver, with the soname `libcuda.so.1` | 637 | All. The real driver may export more |
 | `libcudart_static.a`, with its local functions | 1,703 | 407 by `cuda[A-Z]*`, and 1,281 by `libcudart_static_*` |
 
-Two guesses of ours were wrong. The static runtime has 15 functions that no pattern matches, and one is `__cudaLaunchKernel`. All 15 match `__cuda[A-Z]*`. And the patterns
-`__cudart*` and `cudart::*` match nothing in this release. Besides, cuBLAS, cuDNN and cuFFT define none of the rule's anchors, so they count as the program's own code.
+Two guesses of ours were wrong. The static runtime has 15 functions that no pattern matched, and one is `__cudaLaunchKernel`. All 15 match `__cuda[A-Z]*`. And the patterns
+`__cudart*` and `cudart::*` match nothing in this release. Besides, cuBLAS, cuDNN and cuFFT defined none of the rule's anchors, so they counted as the program's own code.
+[Both are mended](knowing-libraries.md#a-vendors-routines).

@@ -26,13 +26,32 @@ Worse, a rank that spun in a GPU's driver was at work. Four ranks, of which thre
 Executables are never judged by their symbols. Everything is read through the segments, since Spindle's copies have no sections. Spindle's prefix is still
 taken off a file's name, because a stripped function is named after its file and each host numbers its copies by itself.
 
+## A vendor's routines
+
+We had left out cuBLAS, cuDNN and cuFFT, so they counted as the program and took its functions' time. CUDA 13.0's own files showed that the rule above would not be enough:
+
+| Files | What they export |
+|---|---|
+| cuBLAS, cuBLASLt, cuFFT, cuRAND, cuSOLVER, cuSPARSE and `libcudnn.so.9` | Nearly only their own interface |
+| `libcudnn_graph`, `libcudnn_adv` | Mostly C++ |
+| cuDNN's engines and heuristics | One or two functions each |
+
+So these libraries are a kind of their own, which calls no code of the program's: **every frame inside such a routine is the routine's.** That covers the engines, the run-time
+compilers and the inner functions of a static copy, with no list of them. It cannot hold for all of a GPU's libraries, since SYCL and OpenMP's offloading do call the program.
+The parts of cuDNN also have a version of symbols that is named after them, which serves when a stack is cut short. ROCm's routines are known only by their sonames, as we had none of their files.
+
+In the program's own file, `cublasSgemm_v2` is the library's only if `cublasCreate_v2` is there too. That keeps a user's `cufftOfTracers` the program's. The static runtime's
+patterns now include `__cuda[A-Z]*`, which 15 of its functions need. They are matched against the symbol and not the demangled name, which had taken C++'s `cudaAdvect()` for the runtime's.
+
 ## Where a GPU's time is
 
 Giving the driver's time to its caller, as for the C library, would restore the names and hide the GPU. So it is a part of the caller with a nature of its own, and the
 report can withhold its all-clear. Spinning and sleeping in the driver are one region, because a setting of the driver chooses between them. A part that is too
 small for a region goes to `other work (GPU)` and not to its caller, or a program of 300 small kernels would have no mark.
 
-Programs with their own regions are not sampled, and most Kokkos programs are among them. For those the agent reads the process's map each time that its age has doubled.
+Programs with their own regions are not sampled, and most Kokkos programs are among them. For those the agent reads the process's map. At first it did so each time that the process's
+age had doubled, and an independent check loaded the driver at 70% of a run, unmarked. It now looks when the age has grown by an eighth or a minute, and reads the map only if `statm` shows
+that more than the heap has changed.
 A loaded runtime would be a poor sign, since builds of MPI and hwloc load HIP or OpenCL on hosts with no GPU. So it takes a mapped device, or NVIDIA's driver.
 
 Nothing here has run on a GPU, on a Cray or under the real Spindle.

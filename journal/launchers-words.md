@@ -21,12 +21,30 @@ asked only on the way to an `--export` that would have to change, and only about
 Most commands ask nothing. The test gives Slurm 22.05 a plug-in with a new switch and a new option.
 
 The preloaded library had a second fault of this kind: it put our libraries into any `--export=ALL,LD_PRELOAD=...`, also
-among the program's arguments. Both now use one function. `run` itself still puts them before any library that a word of
-its command assigns to `LD_PRELOAD`, wherever that word stands, since the program may be a wrapper such as `env`.
+among the program's arguments. Both now use one function.
 
-Other launchers have no common answer to ask for. Two of their words are ever replaced: Open MPI's `--app`, and a host
-file that is a pipe. Neither is touched after an option whose value is a program on this host, since that option may be an
-unlisted switch. Only `--app` had that rule before. It misses a program that this host cannot find.
+## The other launchers
+
+**Problem.** Open MPI, Hydra and PALS had tables of switches too. After an unlisted one, a program that this host could not find had its `--app FILE` or `-f PIPE`
+replaced. Two edits looked at no table at all: any word that assigned `LD_PRELOAD` or a Kokkos variable, and any word after `mca_base_env_list`. So
+`laggard run -- make LD_PRELOAD=x` changed the argument of `make`.
+
+| Option | Verdict |
+|---|---|
+| Ask the launcher, as with srun | Not built. Each has a parser of its own, and we could try only two of the five |
+| The switches, and a look for the program on this host | What we had. It harms a program that only the compute nodes have |
+| The options that take values (chosen) | When stale, it can only keep a later word from being changed |
+
+We had rejected that last table for srun, because a stale one loses the trace. Two rules make that rare here. A number or an assignment is never a program, so `-n 4`
+and `-E NAME=VALUE` need no entry. And reading is kept apart from changing: after an unknown option whose next word does not look like a program, later options are
+still read for their hosts, but never changed. The variables of `run` go before the launcher's first option, which is safe after any switch.
+
+The tables hold what `--help` of Open MPI 4.1 and MPICH 4.0 lists, and a test checks that none of Open MPI's switches is in them. The entries for Open MPI 5, Intel MPI and PALS
+are from memory, and were not checked against those launchers.
+
+**What it costs.** An assignment is changed only among the launcher's words, or those of an `env` that starts the program. In `timeout 60 env LD_PRELOAD=x ./app`
+or `sh -c 'LD_PRELOAD=x ./app'` it used to get our libraries too. Nothing tells those from a program's own arguments, so they now stay, as they always did inside a
+script, and `run` says what to do. If such a word assigns one of Kokkos's two variables, `run` leaves the other unset, since Kokkos stops when they differ.
 
 ## Hosts
 

@@ -391,6 +391,14 @@ def test_a_batch_job_runs_its_own_command_whatever_the_tracer_lacks(laggard, fla
     assert done.stdout == "libm.so.6\n" and "running without a trace" in done.stderr
 
 
+@unsanitized
+def test_a_programs_arguments_that_assign_our_variables_stay_as_they_are(laggard):
+    words = ["LD_PRELOAD=a.so", "KOKKOS_TOOLS_LIBS=b.so"]
+    done = laggard("run", "--kokkos", "--", "sh", "-c", 'echo "$@" $KOKKOS_PROFILE_LIBRARY; exit 3', "sh", *words,
+                   status=3)
+    assert done.stdout.split() == words and "set that variable before" in done.stderr
+
+
 def test_a_file_that_never_answers_holds_up_neither_a_batch_job_nor_a_signal(laggard, tmp_path, wait_until):
     os.mkfifo(tmp_path / "stores.json")
     words = ["run", "--cluster", "stores.json", "--", "echo", "ran"]

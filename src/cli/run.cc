@@ -84,7 +84,8 @@ void add_kokkos_tool(launch::Launcher launcher, launch::Arguments& command,
     std::smatch parts;
     if (word.size() >= PATH_MAX || !std::regex_match(word, parts, assignment)) return word;
     // In Open MPI's list of variables, a semicolon would end this one.
-    if (std::ranges::search(command, launch::Arguments{"mca_base_env_list", word})) return word;
+    const auto list = std::ranges::find(command, "mca_base_env_list");
+    if (command.end() - list > 1 && list[1] == word) return word;
     return parts.str(1) + with_ours(parts[2]) + parts.str(3);
   };
   const launch::Reassigned words = launch::change_assignments(launcher, command, changed);

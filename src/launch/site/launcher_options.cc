@@ -80,8 +80,8 @@ std::vector<bool> launchers_words(const Arguments& command, const OptionSyntax& 
   for (size_t word = 0; word < command.size(); ++word)
     own[word] = word == 0 || command[word] == ":";
   for (const LauncherOption& option : launcher_options(command, syntax)) {
-    for (size_t word = 0; word < option.words.size(); ++word)
-      own[option.first_word + word] = !option.is_in_doubt;
+    const size_t sure = may_have_taken_program(option, syntax) ? 1 : option.words.size();
+    for (size_t word = 0; word < sure; ++word) own[option.first_word + word] = !option.is_in_doubt;
   }
   return own;
 }

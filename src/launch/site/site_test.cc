@@ -167,7 +167,7 @@ std::string preloading(Launcher launcher, const std::string& line) {
   if (launcher == Launcher::kSrun) command[0] = srun.path;
   keep_preloads(launcher, command, "ours");
   command[0] = first;
-  return boost::replace_all_copy(shell_line(command), "LD_PRELOAD", "P");
+  return std::regex_replace(shell_line(command), std::regex("LD_PRELOAD"), "P");
 }
 
 TEST(Site, PutsOurLibrariesInTheAssignmentsOfLaunchersAndEnvOnly) {
