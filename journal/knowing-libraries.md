@@ -40,6 +40,8 @@ So these libraries are a kind of their own, which calls no code of the program's
 compilers and the inner functions of a static copy, with no list of them. It cannot hold for all of a GPU's libraries, since SYCL and OpenMP's offloading do call the program.
 The parts of cuDNN also have a version of symbols that is named after them, which serves when a stack is cut short. ROCm's routines are known only by their sonames, as we had none of their files.
 
+Read under a false file name, all 15 of those libraries in CUDA 13.0 get that kind. None has been run.
+
 In the program's own file, `cublasSgemm_v2` is the library's only if `cublasCreate_v2` is there too. That keeps a user's `cufftOfTracers` the program's. The static runtime's
 patterns now include `__cuda[A-Z]*`, which 15 of its functions need. They are matched against the symbol and not the demangled name, which had taken C++'s `cudaAdvect()` for the runtime's.
 

@@ -43,7 +43,7 @@ def build() -> None:
 
 def workload(names: list[str], blocks: int, seconds: float) -> list[str]:
     is_native = names[0] in [*NATIVE, "calls", "fork", "exit", "_exit"]
-    program = ["./workloads"] if is_native else [sys.executable, f"{HERE}/training.py"]
+    program = ["./workloads"] if is_native else [sys.executable, f"{HERE}/torch_workloads.py"]
     return [*program, str(blocks), str(seconds), *names]
 
 
