@@ -3,13 +3,12 @@
 import collections
 import io
 import re
-import struct
 import types
 
 import numpy as np
 import pytest
 
-from test_summary_format import field, require, varint
+from test_summary_format import first_sections, require
 from under_test import SOURCE
 
 GOLDEN = SOURCE / "tests/traces/golden"
@@ -21,20 +20,6 @@ def floats_stay_floats():
     np._set_promotion_state("weak")
     yield
     np._set_promotion_state("legacy")
-
-
-def first_sections(trace):
-    while True:
-        manifest_bytes, body_bytes = struct.unpack_from("<II", trace, 16)
-        manifest, trace = trace[56:56 + manifest_bytes], trace[56 + manifest_bytes:]
-        if body_bytes:
-            break
-    sizes, sections = field(field(manifest, 3), 12), []
-    while sizes:
-        size, sizes = varint(sizes)
-        sections.append(trace[:size])
-        trace = trace[size:]
-    return sections
 
 
 def share(ns, ppm):

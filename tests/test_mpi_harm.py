@@ -121,7 +121,7 @@ def test_a_program_of_musl_starts(tmp_path):
 def test_waits_take_none_of_a_programs_regions(tmp_path):
     program = build(tmp_path, "mpicc.openmpi", PROGRAMS / "many_regions.c", *RECORDER)
     totals = Trace(tmp_path / "t.lag", [*TWO_RANKS, program]).totals_ns()
-    assert totals["phase255"][1] >= 500e6
+    assert totals["phase1023"][1] >= 500e6
 
 
 def test_a_list_of_variables_that_empties_ld_preload_leaves_ours(tmp_path):

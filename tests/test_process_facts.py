@@ -89,9 +89,9 @@ def test_a_disputed_kind_is_named_and_the_overload_kept(laggard, program):
 def test_regions_past_the_limit_in_the_middle_of_a_block_cost_no_window(laggard, program):
     info = info_of(laggard, as_ranks(program, 4), "regions")
     names = [region["name"] for region in info["regions"]]
-    assert (info["saved_steps"], len(names)) == (40, 256)
-    assert {"solve", "other work", "part 99 of rank 3"} <= set(names) and "part 0 of rank 0" not in names
-    assert laggard.json("slowest", "t.lag", "--total", "--steps", 39)[0]["ns"] == [5_100_000_000] * 4
+    assert (info["saved_steps"], len(names)) == (40, 1024)
+    assert {"solve", "other work", "part 399 of rank 3"} <= set(names) and "part 0 of rank 0" not in names
+    assert laggard.json("slowest", "t.lag", "--total", "--steps", 39)[0]["ns"] == [20_250_000_000] * 4
 
 
 def test_the_trace_of_a_crash_says_where_the_rank_died(laggard, program):

@@ -31,7 +31,7 @@ def require_faithful(laggard, trace, original):
         assert (entry["ranks"], entry["ns"]) == (slowest.tolist(), column[slowest].tolist())
 
 
-@pytest.mark.parametrize("shape", [(1, 1, 1), (70, 7, 3), (200, 100, 5), (5, 2051, 4), (3, 12, 256)])
+@pytest.mark.parametrize("shape", [(1, 1, 1), (70, 7, 3), (200, 100, 5), (5, 2051, 4), (3, 12, 1024)])
 def test_values_come_back(laggard, tmp_path, shape):
     original = timings(*shape)
     np.save(tmp_path / "in.npy", original)
@@ -165,7 +165,7 @@ def with_value(value, dtype, order="C"):
     (with_value(5e6 + 0.5, np.float64), "--time-unit"),
     (np.ones((3, 4)), "shape (3, 4)"),
     (np.ones((3, 0, 5)), "holds no values"),
-    (np.ones((1, 1, 257)), "256 regions"),
+    (np.ones((1, 1, 1025)), "1024 regions"),
     (np.ones((1, 1, 1), complex), "type c16"),
     (np.ones((1, 1, 1), [("a", "i4")]), "no plain numbers"),
 ])

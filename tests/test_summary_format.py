@@ -49,6 +49,20 @@ def decode(section, ranks, waits, windows, step_lists, read=lambda page: page["s
     return result
 
 
+def first_sections(trace):
+    while True:
+        manifest_bytes, body_bytes = struct.unpack_from("<II", trace, 16)
+        manifest, trace = trace[56:56 + manifest_bytes], trace[56 + manifest_bytes:]
+        if body_bytes:
+            break
+    sizes, sections = field(field(manifest, 3), 12), []
+    while sizes:
+        size, sizes = varint(sizes)
+        sections.append(trace[:size])
+        trace = trace[size:]
+    return sections
+
+
 def first_summary(trace):
     """The second record's body, cut where the manifest's first section size says, and the rest."""
     manifest_bytes, body_bytes = struct.unpack_from("<II", trace, 16)
@@ -125,3 +139,37 @@ def test_the_page_decodes_step_shifts(laggard, tmp_path):
     unlisted = written.sum(axis=1) - 10 * 50_000_000
     expected = written - np.outer(unlisted / unlisted.sum(), written.sum(axis=0))
     assert np.abs([shifts[1, step] for step in range(first, first + count)] - expected[:, ::32]).max() < 2e6
+
+
+@pytest.mark.parametrize("budget", ["1GB", "9kB"])
+def test_the_pages_decode_real_counts(laggard, tmp_path, budget):
+    random = np.random.default_rng(5)
+    cells = np.repeat(random.integers(5000, 9000, (3, 300)), 20, axis=0)
+    drifting = 40_000 + random.integers(-150, 150, cells.shape).cumsum(axis=0)
+    values = (cells[:, :, None] * [190, 35] * random.normal(1, 0.03, (60, 300, 2))).astype(np.int64)
+    for name, array in ("in", values), ("a", cells), ("b", drifting):
+        np.save(tmp_path / f"{name}.npy", array)
+    laggard("replay", "in.npy", "--counts", "a=a.npy", "--counts", "b=b.npy", "--budget", budget, "--out", "t.lag")
+    laggard("export", "t.lag", "--out", "times.npy")
+    laggard("export", "t.lag", "--counts", "--out", "counts.npy")
+    listed = laggard.json("windows", "t.lag")
+    assert (len(listed) < 60) == (budget != "1GB")
+    block = 300, [False, False], [(window["first_step"], window["steps"]) for window in listed], listed[0]["step_lists"]
+    sections = first_sections((tmp_path / "t.lag").read_bytes())
+    times = np.load(tmp_path / "times.npy")
+    given = dict(counts="ab", first=0, n=300, tolerance=lambda most: most // 50, times=lambda w, r: times[w, :, r])
+
+    def read_tallies(page):
+        page.update(given)
+        given.update(time_tally=page["summary"]()[1], count_tally=page["count_tables"]()[1])
+
+    def read_counts(page):
+        page.update(given)
+        for listing in re.findall(r"```python\n(.*?)```", (SOURCE / "docs/spec/codec-counts.md").read_text(), re.S):
+            exec(listing, page)
+        lines = page["tile_counts"]()
+        assert {"guide", "anew", "mended"} <= {name[1] for name in page["models"]}
+        return np.transpose(lines, (1, 2, 0))
+
+    decode(sections[0], *block, read_tallies)
+    assert np.array_equal(decode(sections[-1], *block, read_counts), np.load(tmp_path / "counts.npy"))

@@ -9,7 +9,7 @@
 !     call laggard_finish()
 !
 ! A region is given by its name, or faster by the number that laggard_region returns. Blanks at the
-! end of a name do not count.
+! end of a name do not count. So it is with a count and laggard_count.
 module laggard
   use, intrinsic :: iso_c_binding
   implicit none
@@ -18,6 +18,7 @@ module laggard
   public :: laggard_init, laggard_rank, laggard_region, laggard_begin, laggard_begin_lasting
   public :: laggard_end, laggard_outside, laggard_add, laggard_label, laggard_step
   public :: laggard_step_within, laggard_finish, laggard_set, laggard_size
+  public :: laggard_count, laggard_count_set, laggard_count_add
 
   integer, parameter, public :: LAGGARD_WORK = 0, LAGGARD_WAIT = 1
   integer, parameter, public :: LAGGARD_OK = 0, LAGGARD_OFF = -1, LAGGARD_INVALID = -2, &
@@ -67,6 +68,15 @@ module laggard
   ! Takes 64-bit integer nanoseconds, or double precision seconds.
   interface laggard_add
     module procedure add_ns, add_seconds, add_ns_to_name, add_seconds_to_name
+  end interface
+
+  ! Both take a 32-bit or a 64-bit integer.
+  interface laggard_count_set
+    module procedure count_set_int64, count_set_int32, count_set_name_int64, count_set_name_int32
+  end interface
+
+  interface laggard_count_add
+    module procedure count_add_int64, count_add_int32, count_add_name_int64, count_add_name_int32
   end interface
 
   interface laggard_label
@@ -119,6 +129,23 @@ module laggard
       integer(c_int), value :: region
       integer(c_int64_t), value :: ns
     end function
+
+    integer(c_int) function c_count(name) bind(C, name="laggard_count")
+      import
+      character(kind=c_char), intent(in) :: name(*)
+    end function
+
+    integer(c_int) function c_count_set(count, n) bind(C, name="laggard_count_set")
+      import
+      integer(c_int), value :: count
+      integer(c_int64_t), value :: n
+    end function
+
+    integer(c_int) function c_count_add(count, n) bind(C, name="laggard_count_add")
+      import
+      integer(c_int), value :: count
+      integer(c_int64_t), value :: n
+    end function
   end interface
 
 contains
@@ -146,19 +173,27 @@ contains
     if (present(status)) status = outcome
   end subroutine
 
-  ! Copies the name by hand, because trim() would allocate. `recursive` keeps the copy on the stack
-  ! of each thread.
-  recursive integer function laggard_region(name, kind) result(region)
+  ! Copies the name by hand, because trim() would allocate.
+  recursive subroutine terminate(name, terminated)
     character(*), intent(in) :: name
-    integer, intent(in), optional :: kind
-    character(kind=c_char) :: terminated(max_name_bytes + 2)
-    integer :: i, length, chosen_kind
+    character(kind=c_char), intent(out) :: terminated(max_name_bytes + 2)
+    integer :: i, length
 
     length = min(len_trim(name), max_name_bytes + 1)  ! One byte too many gets it refused.
     do i = 1, length
       terminated(i) = name(i:i)
     end do
     terminated(length + 1) = c_null_char
+  end subroutine
+
+  ! `recursive` keeps the copy of the name on the stack of each thread.
+  recursive integer function laggard_region(name, kind) result(region)
+    character(*), intent(in) :: name
+    integer, intent(in), optional :: kind
+    character(kind=c_char) :: terminated(max_name_bytes + 2)
+    integer :: chosen_kind
+
+    call terminate(name, terminated)
     chosen_kind = LAGGARD_WORK
     if (present(kind)) chosen_kind = kind
     region = c_region(terminated, int(chosen_kind, c_int))
@@ -220,6 +255,76 @@ contains
     real(c_double), intent(in) :: seconds
     integer, intent(out), optional :: status
     call add_seconds(laggard_region(name), seconds, status)
+  end subroutine
+
+  recursive integer function laggard_count(name) result(count)
+    character(*), intent(in) :: name
+    character(kind=c_char) :: terminated(max_name_bytes + 2)
+
+    call terminate(name, terminated)
+    count = c_count(terminated)
+  end function
+
+  subroutine count_set_int64(count, n, status)
+    integer, intent(in) :: count
+    integer(c_int64_t), intent(in) :: n
+    integer, intent(out), optional :: status
+    integer :: outcome
+
+    outcome = c_count_set(int(count, c_int), n)
+    if (present(status)) status = outcome
+  end subroutine
+
+  subroutine count_set_int32(count, n, status)
+    integer, intent(in) :: count
+    integer(c_int32_t), intent(in) :: n
+    integer, intent(out), optional :: status
+    call count_set_int64(count, int(n, c_int64_t), status)
+  end subroutine
+
+  subroutine count_set_name_int64(name, n, status)
+    character(*), intent(in) :: name
+    integer(c_int64_t), intent(in) :: n
+    integer, intent(out), optional :: status
+    call count_set_int64(laggard_count(name), n, status)
+  end subroutine
+
+  subroutine count_set_name_int32(name, n, status)
+    character(*), intent(in) :: name
+    integer(c_int32_t), intent(in) :: n
+    integer, intent(out), optional :: status
+    call count_set_int32(laggard_count(name), n, status)
+  end subroutine
+
+  subroutine count_add_int64(count, n, status)
+    integer, intent(in) :: count
+    integer(c_int64_t), intent(in) :: n
+    integer, intent(out), optional :: status
+    integer :: outcome
+
+    outcome = c_count_add(int(count, c_int), n)
+    if (present(status)) status = outcome
+  end subroutine
+
+  subroutine count_add_int32(count, n, status)
+    integer, intent(in) :: count
+    integer(c_int32_t), intent(in) :: n
+    integer, intent(out), optional :: status
+    call count_add_int64(count, int(n, c_int64_t), status)
+  end subroutine
+
+  subroutine count_add_name_int64(name, n, status)
+    character(*), intent(in) :: name
+    integer(c_int64_t), intent(in) :: n
+    integer, intent(out), optional :: status
+    call count_add_int64(laggard_count(name), n, status)
+  end subroutine
+
+  subroutine count_add_name_int32(name, n, status)
+    character(*), intent(in) :: name
+    integer(c_int32_t), intent(in) :: n
+    integer, intent(out), optional :: status
+    call count_add_int32(laggard_count(name), n, status)
   end subroutine
 
   subroutine label_int32(label)

@@ -106,7 +106,7 @@ class MeterTable {
   int64_t first_price_ticks_;
   int64_t price_ticks_ = 0;
   int16_t shared_meters_[3] = {kNoMeter, kNoMeter, kNoMeter};
-  int16_t regions_[kMaxRegions] = {};
+  int16_t regions_[kMaxMeters] = {};
   Bid bids_[kBidsOfSite * paths::kMaxSites];
 };
 

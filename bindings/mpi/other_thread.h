@@ -70,7 +70,7 @@ class OtherThread {
     const auto* const piece = static_cast<const volatile OpenPiece*>(laggard_live_piece());
     const uint16_t region = piece != nullptr
                                 ? piece->stack[piece->depth % std::size(piece->stack)].region
-                                : kMaxProcessRegions;
+                                : kMaxRowValues;
     paths::PathFile& contents = file.contents();
     if (!has_signpost_)
       has_signpost_ = contents.meters_used > 0 || file.try_region(paths::kSignpost, true) >= 0;

@@ -8,8 +8,9 @@
  *     }
  *     laggard_finish();
  *
- * After set-up no call waits, allocates or enters the kernel. Every call is harmless before set-up,
- * after the finish, in a forked child and when no tracer is running.
+ * After set-up no call waits, allocates or enters the kernel, except to name a region past the
+ * 128th. Every call is harmless before set-up, after the finish, in a forked child and when no
+ * tracer is running.
  *
  * Threads: the time of the thread that called laggard_init counts. Any thread may name regions; all
  * other calls do nothing on other threads. A handle belongs to one thread at a time.
@@ -45,7 +46,7 @@ enum {
   LAGGARD_OK = 0,
   LAGGARD_OFF = -1,     /* Nothing is being recorded here. */
   LAGGARD_INVALID = -2, /* An argument is out of range. The call changed nothing. */
-  LAGGARD_FULL = -3,    /* There is no room for another region. */
+  LAGGARD_FULL = -3,    /* There is no room for another region or count. */
   LAGGARD_TAKEN = -4,   /* Another process or launch has already recorded in this place. */
   LAGGARD_SYSTEM = -5   /* The ring could not be made; errno says why. */
 };
@@ -57,8 +58,8 @@ typedef struct laggard_options {
   int32_t size;         /* Processes in the run. Default: rank and size come from the launcher. */
   uint64_t ring_bytes;  /* Room for unsaved rows. Default: $LAGGARD_RING_BYTES, or 896 KiB. */
   uint32_t sum_steps;   /* Steps summed into one. Default: $LAGGARD_SUM_STEPS, or 1. */
-  uint32_t max_regions; /* Default and limit: 256. */
-  uint32_t name_bytes;  /* Room for all region names together. Default: 255 for each region. */
+  uint32_t max_regions; /* Regions and counts together. Default and limit: 1,024 and 16. */
+  uint32_t name_bytes;  /* Room for all their names together. Default: 255 for each. */
   uint32_t patient;     /* Not zero: the caller ends no step until laggard_recorder_has_room. */
 } laggard_options;
 
@@ -102,6 +103,18 @@ LAGGARD_API void laggard_outside(int region);
  * take the region past 2^47 - 1 ns (39 hours) in this step. */
 LAGGARD_API int laggard_add(int region, int64_t ns);
 
+/* Returns the number of the count called `name`, such as "cells", or a failure. Names are as for
+ * regions, and a process may have 16 counts. */
+LAGGARD_API int laggard_count(const char* name);
+
+/* For what the process has, such as cells: this step and each later one count `n`, until the next
+ * call. A step counts the last number that was set before its end. */
+LAGGARD_API int laggard_count_set(int count, int64_t n);
+
+/* For what it does, such as iterations or bytes written: adds `n` to this step alone. Both calls
+ * refuse a negative number, and one past 2^47 - 1 in this step. */
+LAGGARD_API int laggard_count_add(int count, int64_t n);
+
 /* Gives the current step the application's own number. Later steps count on from it. */
 LAGGARD_API void laggard_label(int64_t label);
 
@@ -130,11 +143,14 @@ LAGGARD_API int laggard_recorder_region(laggard_recorder* recorder, const char* 
 LAGGARD_API void laggard_recorder_begin(laggard_recorder* recorder, int region);
 LAGGARD_API void laggard_recorder_end(laggard_recorder* recorder, int region);
 LAGGARD_API int laggard_recorder_add(laggard_recorder* recorder, int region, int64_t ns);
+LAGGARD_API int laggard_recorder_count(laggard_recorder* recorder, const char* name);
+LAGGARD_API int laggard_recorder_count_set(laggard_recorder* recorder, int count, int64_t n);
+LAGGARD_API int laggard_recorder_count_add(laggard_recorder* recorder, int count, int64_t n);
 LAGGARD_API void laggard_recorder_label(laggard_recorder* recorder, int64_t label);
 LAGGARD_API void laggard_recorder_step(laggard_recorder* recorder);
 
-/* Adds ns[i] to region i for each i below `count`, and ends the step. If one value is refused, it
- * does neither. */
+/* Adds ns[i] to the region or count with the number i, for each i below `count`, and ends the step.
+ * If one value is refused, it does neither. */
 LAGGARD_API int laggard_recorder_row(laggard_recorder* recorder, const int64_t* ns, size_t count);
 
 /* Ends the step and says that its values are not known, which makes it a gap. */

@@ -44,10 +44,10 @@ struct Stream {
   net::Time told_all_at{};
   Cadence cadence;
   std::optional<net::Time> waiting_since;
-  net::Time sending_at = net::kAtOnce;                  // Its message was last seen on its way.
-  uint32_t hellos_answered = 0;                         // By others, while it was waiting.
-  wire::Pace::Unsettled unsettled;                      // See unsettled_time.h.
-  uint64_t row_bytes = kMaxRegions * sizeof(uint32_t);  // In the last message that had any.
+  net::Time sending_at = net::kAtOnce;  // Its message was last seen on its way.
+  uint32_t hellos_answered = 0;         // By others, while it was waiting.
+  wire::Pace::Unsettled unsettled;      // See unsettled_time.h.
+  uint64_t row_bytes = 1024;  // In the last message that had any. At first, an ample guess.
 };
 
 using Streams = std::map<uint32_t, Stream>;  // By tile.

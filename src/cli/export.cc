@@ -32,6 +32,7 @@ struct Flags {
   std::filesystem::path out = "-";
   bool times = false;
   bool each_step = false;
+  bool counts = false;
 };
 
 std::string choose_format(const Flags& flags) {
@@ -46,6 +47,11 @@ std::string choose_format(const Flags& flags) {
 void write(const Flags& flags, const query::Trace& trace, const query::Selection& selection,
            const query::Output& output) {
   const std::string format = choose_format(flags);
+  if (flags.counts) {
+    if (format == "npy") return query::export_counts_npy(trace, selection, output);
+    const auto lines = format == "csv" ? query::export_counts_csv : query::export_counts_json_lines;
+    return lines(trace, selection, output, flags.times);
+  }
   if (format == "csv") return query::export_csv(trace, selection, output, flags.times);
   if (format == "jsonl") return query::export_json_lines(trace, selection, output, flags.times);
   if (format == "npy") return query::export_npy(trace, selection, output);
@@ -60,6 +66,15 @@ void tell_what_was_written(const Flags& flags, const query::Trace& trace,
     return fmt::print(stderr, "Wrote {}: a weight for each of {}. Their mean is 1000.\n",
                       printable(flags.out.string()), count_text(selection.rank_count(), "rank"));
   const auto windows = trace.windows(selection.steps);
+  if (flags.counts) {
+    return fmt::print(
+        stderr,
+        "Wrote {}: {} x {} x {}, each summed over its window's steps.\n"
+        "The ten largest are exact; the rest are within {:g}% of their count's maximum.\n",
+        printable(flags.out.string()), count_text(windows.size(), "window"),
+        count_text(selection.rank_count(), "rank"), count_text(trace.counts().size(), "count"),
+        trace.header().window_error_ppm() / 1e4);
+  }
   const auto saved = static_cast<size_t>(std::ranges::count_if(windows, &query::Window::saved));
   fmt::print(
       stderr,
@@ -107,6 +122,9 @@ int run(const Flags& flags) {
   const query::Selection selection = flags.trace.selection(trace);
   if (format == "weights" && (flags.times || flags.each_step))
     throw Error("weights are sums over the steps: leave out --times and --each-step");
+  if (flags.counts && (format == "weights" || format == "perfetto"))
+    throw Error("counts are written as csv, jsonl or npy");
+  if (flags.counts && trace.counts().empty()) throw Error("the trace has no counts");
   if (flags.each_step) trace = trace.by_step(selection.steps);
   if (goes_to_stdout(flags.out)) {
     if (format == "npy" && isatty(STDOUT_FILENO) != 0) throw Error("npy is binary: give --out");
@@ -116,7 +134,7 @@ int run(const Flags& flags) {
   }
   format::NewFile::remove_drafts_on_signal();
   format::NewFile file(flags.out);
-  if (format == "npy") {
+  if (format == "npy" && !flags.counts) {
     query::export_npy_file(trace, selection, file);
   } else {
     write(flags, trace, selection, [&](std::string_view bytes) { file.append(bytes); });
@@ -138,6 +156,9 @@ void define(CLI::App& app, Flags& flags) {
   // bounds. Use it where a tool needs even steps. See journal/budget-ladder.md.
   app.add_flag("--each-step", flags.each_step,
                "Give single steps, as estimates where the budget summed them into windows");
+  app.add_flag("--counts", flags.counts, "Write the counts, such as cells, instead of the times")
+      ->excludes("--regions")
+      ->excludes("--each-step");
   app.footer(
       "Examples:\n"
       "  laggard export run.lag --ranks 17 --out rank17.csv\n"

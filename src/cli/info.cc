@@ -4,6 +4,7 @@
 #include "cli/command.h"
 #include "cli/output.h"
 #include "cli/trace_flags.h"
+#include "model/sequences.h"
 #include "model/text.h"
 #include "query/describe.h"
 #include "query/endings.h"
@@ -144,6 +145,12 @@ std::string for_people(const query::Trace& trace, const nlohmann::ordered_json& 
     line("Selected", fmt::format("{} x {} x {}", count_text(selected["windows"], "window"),
                                  count_text(selected["ranks"], "rank"),
                                  count_text(selected["regions"], "region")));
+  }
+  if (!trace.counts().empty()) {
+    line("Counts",
+         fmt::format(
+             "{}{}", fmt::join(mapped(trace.counts(), printable), ", "),
+             trace.lacks_counts() ? "; the ranks named too many, and others were left out" : ""));
   }
   line("Regions", trace.regions().size());
   for (size_t column = 0; column < trace.regions().size(); ++column) {

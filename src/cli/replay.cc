@@ -42,6 +42,10 @@ void define(CLI::App& app, Flags& flags) {
            "The CSV columns that each hold one region's times");
   add_list(app, "--ignore-columns", "A,B", flags.options.ignored_columns,
            "CSV columns to leave out");
+  add_list(app, "--count-columns", "A,B", flags.options.count_columns,
+           "The CSV columns that each hold a count, such as cells");
+  add_value(app, "--counts", "NAME=FILE", flags.options.counts,
+            "A count, such as cells, from a .npy array (steps, ranks); repeatable");
   flags.playback.add_to(app);
   add_value(app, "--host-file", "FILE", flags.options.host_file,
             "Each rank's host: a Slurm node list, an MPI host file, or a line for each")
@@ -51,6 +55,7 @@ void define(CLI::App& app, Flags& flags) {
   app.footer(
       "Examples:\n"
       "  laggard replay timings.npy --wait-regions 7,32-36 --out t.lag\n"
+      "  laggard replay timings.npy --counts cells=cells.npy --out t.lag\n"
       "  laggard replay timings.csv --time-unit ms --wait-regions halo --out t.lag\n"
       "  laggard replay timings.npy --wait-regions 7,32-36 --check t.lag");
 }

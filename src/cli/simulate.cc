@@ -16,6 +16,7 @@ struct Flags {
   uint32_t ranks = 1024;
   uint64_t steps = 300;
   uint64_t seed = 1;
+  bool no_counts = false;
   std::filesystem::path planted;
   Playback playback{Playback::Origin::kSimulated};
 };
@@ -51,6 +52,7 @@ void write_planted(const simulate::Pattern& pattern, const std::filesystem::path
 int perform(const Flags& flags) {
   const auto pattern = simulate::make_pattern(flags.pattern, flags.playback.hosts(flags.ranks),
                                               flags.steps, flags.seed);
+  if (flags.no_counts) pattern->counts.clear();
   if (flags.planted.empty()) return flags.playback.perform(*pattern);
   format::NewFile::check(flags.planted);  // Refuses a bad path now rather than after the run.
   const int status = flags.playback.wanted() ? flags.playback.perform(*pattern) : 0;
@@ -66,6 +68,7 @@ void define(CLI::App& app, Flags& flags) {
   add_number(app, "--seed", 0, UINT64_MAX, flags.seed, "Chooses among the pattern's runs [1]");
   add_value(app, "--planted", "FILE", flags.planted,
             "Write the planted events here, as JSON lines");
+  app.add_flag("--no-counts", flags.no_counts, "Record only times, and not the cells of each rank");
   flags.playback.add_to(app);
   app.footer(footer());
 }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "cli/command.h"
+#include "cli/largest_counts.h"
 #include "cli/window_printer.h"
 #include "model/text.h"
 #include "query/describe.h"
@@ -90,9 +91,16 @@ std::string lists_of(const Batch& batch, query::ListKind kind, bool json) {
 struct Flags {
   WindowPrinter printer;
   bool total = false;
+  bool counts = false;
 };
 
 int run(Flags& flags) {
+  if (flags.counts) {
+    flags.printer.print(heading_of_counts(), [&](const Batch& batch) {
+      return lists_of_counts(batch, flags.printer.json());
+    });
+    return 0;
+  }
   const auto kind = flags.total ? query::ListKind::kTotalWork : query::ListKind::kRegions;
   flags.printer.print(
       fmt::format(kColumns, "Steps", "Elapsed", "Region", "Mean", "Slowest (rank: time)"),
@@ -104,6 +112,10 @@ void define(CLI::App& app, Flags& flags) {
   flags.printer.add_to(app);
   app.add_flag("--total", flags.total, "List the ranks with the most total work instead")
       ->excludes("--regions");
+  app.add_flag("--counts", flags.counts, "List the ranks with the most of each count instead")
+      ->excludes("--regions")
+      ->excludes("--total")
+      ->excludes("--group");
   app.footer(
       "The lists are exact, and are over all ranks: --ranks keeps only those ranks' entries.\n"
       "With --group they are over that group. Those, and lists of functions whose time was\n"

@@ -148,9 +148,11 @@ INSTANTIATE_TEST_SUITE_P(Codec, AwkwardGrids, testing::ValuesIn(kAwkward),
                          [](const auto& info) { return info.param.name; });
 
 TEST(Codec, TakesNoRegionsAndTheMostRegions) {
-  for (const size_t regions : {size_t{0}, size_t{kMaxRegions}}) {
-    const auto value = [](size_t window, size_t region, uint32_t rank) {
-      return kLargestNs - draw(kLargestNs, window / 2, region, rank);
+  for (const size_t regions : {size_t{0}, size_t{256}, size_t{kMaxRegions}}) {
+    const int64_t most_ns =
+        std::min<int64_t>(kLargestNs, kMaxTallyNs / std::max<size_t>(regions, 1));
+    const auto value = [most_ns](size_t window, size_t region, uint32_t rank) {
+      return most_ns - draw(most_ns, window / 2, region, rank);
     };
     for (const Mode mode : kModes) {
       expect_promises(TestBlock(shape_of({50, 32, 2}, 5, regions, regions / 8), value, mode));

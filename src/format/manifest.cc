@@ -126,7 +126,7 @@ BlockShape shape_of(const Header& header, const Block& block, uint64_t next_step
   shape.folded = block.folded();
   require(!shape.folded || shape.regions.size() > 2);
   shape.counts = {block.counts().begin(), block.counts().end()};
-  require(shape.counts.size() <= kMaxCounts);
+  require(shape.counts.size() <= kMaxBlockCounts);
   for (const std::string& name : shape.counts) require(std::ranges::count(shape.counts, name) == 1);
   const uint64_t most_steps =
       shape.step_lists || shape.step_shifts ? kBlockSteps : kMaxWideBlockSteps;

@@ -21,7 +21,8 @@ constexpr size_t kMainRoles = kKind;
 // The names that each role goes by, in lower case and without spaces or punctuation. Its own name
 // comes first. names_the_time() knows the time's other names.
 const std::array<std::vector<std::string_view>, kRoles> kNames = {{
-    {"step", "firststep", "timestep", "stepid", "stepnumber", "iteration", "iter", "cycle"},
+    {"step", "firststep", "timestep", "stepid", "stepnumber", "globalstep", "iteration", "iter",
+     "cycle"},
     {"rank", "mpirank", "rankid", "process", "proc", "pe"},
     {"region", "regionname", "timer", "timername", "section", "phase", "function", "name"},
     {"time"},
@@ -34,12 +35,13 @@ const std::array<std::vector<std::string_view>, kRoles> kNames = {{
 
 // The columns that the user named. An empty name says that there is none.
 struct Choices : std::array<std::optional<std::string>, kRoles> {
-  std::vector<std::string> without_role;  // The timers, and those to ignore.
+  std::vector<std::string> without_role;  // The timers, the counts, and those to ignore.
 };
 
 Choices parse_choices(const ReplayOptions& options) {
   Choices choices;
-  choices.without_role = flattened<std::string>({options.timer_columns, options.ignored_columns});
+  choices.without_role = flattened<std::string>(
+      {options.timer_columns, options.ignored_columns, options.count_columns});
   if (!options.timer_columns.empty()) choices[kRegion] = choices[kTime] = "";
   for (const std::string& choice : options.columns) {
     const size_t sign = choice.find('=');
@@ -181,6 +183,7 @@ void find_exported_columns(CsvHeader& header) {
   if (header.places[kStep] && called("firststep") == header.places[kStep])
     header.steps = called("steps");
   if (header.exported()) header.finished = called("finished");
+  if (header.exported()) header.died = called("died");
 }
 
 // A second name of a role is spare too, but pandas' nameless index is not.
@@ -189,7 +192,7 @@ std::vector<size_t> find_spare_places(const CsvHeader& header, const ReplayOptio
     const std::string& cell = header.cells[place];
     return !plain_name(cell).empty() && !cell.starts_with("Unnamed: ") &&
            std::ranges::count(header.places, place) == 0 &&
-           !is_among(cell, options.ignored_columns);
+           !is_among(cell, options.ignored_columns) && !is_among(cell, options.count_columns);
   });
 }
 
@@ -225,6 +228,9 @@ CsvHeader find_csv_header(std::string_view text, const ReplayOptions& options) {
     if (role != kTime || !header.has_timer_columns())
       header.places[role] = choose(best, Role(role), choices, options);
   }
+  header.count_places = filtered(indexes(header.cells.size()), [&](size_t place) {
+    return is_among(header.cells[place], options.count_columns);
+  });
   header.spare_places = find_spare_places(header, options);
   if (header.has_timer_columns()) {
     if (!choices[kTime].value_or("").empty())

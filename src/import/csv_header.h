@@ -32,10 +32,12 @@ struct CsvHeader {
   std::array<bool, kRoles> is_chosen{};  // The user named that column, or said that there is none.
   std::vector<size_t> spare_places;      // Of the columns that have a name but no role.
   std::vector<size_t> text_places;  // Those of them that hold text, in a file of timers' columns.
+  std::vector<size_t> count_places;
   // Only in an exported trace: the steps that a row covers, and why it holds no value.
   std::optional<size_t> steps;
   std::optional<size_t> gap;
   std::optional<size_t> finished;  // And whether its rank had finished.
+  std::optional<size_t> died;      // Or died.
 
   std::vector<CsvColumnOfTimes> times;  // That of the role kTime, or else one for each timer.
 

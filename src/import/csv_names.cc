@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <regex>
 #include <vector>
 
 #include "import/csv_number.h"
@@ -20,6 +21,13 @@ constexpr std::array<std::string_view, 7> kStatistics = {"min",     "max",    "a
                                                          "average", "median", "sum"};
 // With "time" or a unit after them, these name the time of a whole row.
 constexpr std::array<std::string_view, 5> kWholes = {"step", "iter", "iteration", "cycle", "batch"};
+// As the last word of a name, these say that a column holds no region's time.
+constexpr std::string_view kOtherMeasures[] = {
+    "bytes", "kb",     "mb",    "gb",        "tb",     "kib",    "mib",         "gib",
+    "mem",   "memory", "rss",   "percent",   "pct",    "util",   "utilization", "hz",
+    "mhz",   "ghz",    "watts", "flops",     "gflops", "tflops", "rate",        "throughput",
+    "loss",  "lr",     "acc",   "accuracy",  "pid",    "id",     "index",       "rank",
+    "size",  "count",  "calls", "timestamp", "std",    "stddev", "stdev",       "total"};
 constexpr std::array<std::string_view, 3> kNoBreakSpaces = {"\u00a0", "\u2007", "\u202f"};
 constexpr double kNsPerSecond = 1e9;
 
@@ -40,10 +48,27 @@ std::optional<std::string> ending_of_time(const std::string& cell) {
 
 std::vector<std::string> words_of(const std::string& name) {
   std::vector<std::string> words;
-  boost::split(words, name, boost::is_any_of(" _-./()[]"));
+  // In "kernelTimeMs" each capital begins a word.
+  static const std::regex hump("([a-z0-9])([A-Z])");
+  boost::split(words, std::regex_replace(name, hump, "$1 $2"), boost::is_any_of(" _-./()[]"));
   std::ranges::transform(words, words.begin(), plain_name);
   std::erase(words, "");
   return words;
+}
+
+// Finds a unit such as "ms" or "minutes" anywhere in the name. There is none in "flux_min",
+// "second_order", "ns_solve" or "samples per sec".
+std::optional<double> unit_spelled_out(const std::string& name) {
+  const std::vector<std::string> words = words_of(name);
+  for (const std::string& word : words) {
+    if (word == "per") break;
+    const bool is_plain =
+        word.size() > 1 && word != "min" &&
+        (&word == &words.back() || word.ends_with('s') || word.ends_with("sec")) &&
+        (&word != words.data() || word != "ns");
+    if (const std::optional<double> unit = ns_per_unit(word); unit && is_plain) return unit;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -81,17 +106,35 @@ bool names_a_total(const std::string& name) {
          (names_a_timer(name) && std::ranges::count(kWholes, words[0]) > 0);
 }
 
+bool names_another_measure(const std::string& name) {
+  const std::vector<std::string> words = words_of(name);
+  const bool is_rate =
+      words.size() > 1 && words[words.size() - 2] == "per" && ns_per_unit(words.back());
+  return is_rate || name.find('%') != name.npos ||
+         (!words.empty() && !boost::istarts_with(name, "MPI_") &&
+          std::ranges::count(kOtherMeasures, words.back()) > 0);
+}
+
+std::string without_statistic(const std::string& name) {
+  std::vector<std::string> words = words_of(name);
+  std::erase_if(words,
+                [](const std::string& word) { return std::ranges::count(kStatistics, word) > 0; });
+  return boost::join(words, "");
+}
+
 std::optional<double> unit_in_name(const std::string& name) {
   if (const auto ending = ending_of_time(name)) return ns_per_unit(*ending);
   const std::string open = boost::trim_right_copy_if(name, boost::is_any_of(")]"));
   const size_t last_word = open.find_last_of(" _([/");
-  if (last_word == std::string::npos) return std::nullopt;
-  return ns_per_unit(plain_name(open.substr(last_word)));
+  const std::optional<double> last = last_word == std::string::npos
+                                         ? std::nullopt
+                                         : ns_per_unit(plain_name(open.substr(last_word)));
+  return last ? last : unit_spelled_out(name);
 }
 
 std::optional<double> unit_of_timer(const std::string& name) {
   const std::optional<double> unit = unit_in_name(name);
-  return unit > kNsPerSecond ? std::nullopt : unit;
+  return unit > kNsPerSecond ? unit_spelled_out(name) : unit;
 }
 
 }  // namespace laggard::importer

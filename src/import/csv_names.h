@@ -21,8 +21,12 @@ bool names_a_statistic(const std::string& name);
 bool names_a_timer(const std::string& name);
 // Such as "Total (s)", "step_time" or "mean", which is made from the other columns.
 bool names_a_total(const std::string& name);
+// Such as "mem (MB)", "loss", "pid" or "forward_std", which holds numbers but is no region's time.
+bool names_another_measure(const std::string& name);
+// The plain name of what "forward_max" is a figure of.
+std::string without_statistic(const std::string& name);
 
-// The nanoseconds in the unit of "time_ms" or "kernel (ms)".
+// The nanoseconds in the unit of "time_ms", "kernel (ms/step)" or "kernelTimeMs".
 std::optional<double> unit_in_name(const std::string& name);
 // The same for one timer among many, where "mix_h" and "flux_min" are hardly hours and minutes.
 std::optional<double> unit_of_timer(const std::string& name);

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <tuple>
 
+#include "import/csv_counts.h"
 #include "import/csv_restarts.h"
 #include "import/csv_table.h"
 #include "model/error.h"
@@ -103,6 +105,7 @@ class CsvSource final : public Source {
     take_hosts(table, options);
     lay_out_windows(table.windows, options);
     note_finishes(table.finishing_labels);
+    note_deaths(table.dead_ranks, options);
     tell_of_absent_rows(options);
     tell_of_rising_times(options);
   }
@@ -283,6 +286,25 @@ class CsvSource final : public Source {
     std::ranges::replace(steps_of_rank_, std::ranges::max(steps_of_rank_), steps_);
   }
 
+  // A death cuts its step short, so that step is a gap. A tick is whole, and then the next is lost.
+  void note_deaths(const std::unordered_set<uint32_t>& in_file, const ReplayOptions& options) {
+    if (in_file.empty() || steps_of_rank_.empty()) return;
+    std::set<uint64_t> lost;
+    dies_.resize(ranks_);
+    for (uint32_t rank = 0; rank < ranks_; ++rank) {
+      uint64_t& steps = steps_of_rank_[rank];
+      // One that was dead before the export's first step has no step to die in.
+      dies_[rank] = in_file.contains(ranks_in_file[rank]) && steps > 0 && steps < steps_;
+      if (!dies_[rank]) continue;
+      if (has_step(steps - 1)) lost.insert(steps);
+      while (steps > 0 && !has_step(steps - 1)) steps = window_of(steps - 1).steps.first;
+    }
+    if (lost.empty()) return;
+    options.tell(fmt::format(
+        "a replayed rank can only die in a step, so the deaths make gaps of {}, from step {}",
+        count_text(lost.size(), "step"), *lost.begin()));
+  }
+
   // That is normal, but it is also how a cut-off file or a misspelt region shows.
   void tell_of_absent_rows(const ReplayOptions& options) const {
     const size_t saved =
@@ -322,7 +344,11 @@ class CsvSource final : public Source {
 std::unique_ptr<Source> open_csv(std::string_view text, const ReplayOptions& options) {
   if (!options.region_names.empty())
     throw Error("a CSV file names its regions: leave out --region-names");
-  return std::make_unique<CsvSource>(text, read_csv_table(text, options), options);
+  CsvTable table = read_csv_table(text, options);
+  std::vector<CsvCount> counts = take_counts(table);
+  auto source = std::make_unique<CsvSource>(text, std::move(table), options);
+  for (CsvCount& count : counts) source->counts.push_back(to_source(std::move(count), *source));
+  return source;
 }
 
 }  // namespace laggard::importer

@@ -35,6 +35,57 @@ TEST(Csv, StepsBecomeLabelsAndAbsentRowsAreZero) {
   EXPECT_THAT(all_values(*source), ElementsAre(0, 1, 2, 0, 0, 0, 4, 0));
 }
 
+std::vector<int64_t> all_counts(const Source& source) {
+  std::vector<int64_t> all, line(source.ranks());
+  for (size_t count = 0; count < source.counts.size(); ++count) {
+    for (uint64_t step = 0; step < source.steps(); ++step) {
+      source.read_count(count, step, {0, source.ranks()}, line);
+      append(all, line);
+    }
+  }
+  return all;
+}
+
+TEST(Csv, CountsComeFromColumnsOrFromRowsOfThatKind) {
+  const ReplayOptions column = {.count_columns = {"cells"}};
+  for (const auto& source :
+       {open_csv("step,rank,cells,a,b\n5,4,70,.5,0\n5,8,,0,0\n6,8,90,0,.5\n", column),
+        open_csv("epoch,step,rank,region,time,cells\n0,0,4,a,.5,70\n0,0,4,b,0,70\n1,0,8,b,.5,90\n",
+                 column),
+        open_csv("step,rank,region,kind,value\n5,4,cells,count,30\n5,4,a,,.5\n6,8,b,,.5\n"
+                 "6,8,cells,count,90\n5,4,cells,count,40\n",
+                 {})}) {
+    EXPECT_THAT(source->regions(), ElementsAre(Region{"a"}, Region{"b"}));
+    EXPECT_THAT(all_values(*source), ElementsAre(5e8, 0, 0, 0, 0, 0, 0, 5e8));
+    EXPECT_THAT(all_counts(*source), ElementsAre(70, 0, 0, 90));
+  }
+  for (const auto& [rows, flaw] : {std::pair("0,0,a,.5,7\n0,0,b,.5,8\n", "lines 2 and 3"),
+                                   {"0,0,a,.5,7.5\n", "not a whole number"},
+                                   {"0,0,a,.5,-1\n", "not a whole number"}}) {
+    const std::string text = std::string("step,rank,region,time,cells\n") + rows;
+    EXPECT_THAT([&] { open_csv(text, column); }, ThrowsMessage<Error>(HasSubstr(flaw)));
+  }
+}
+
+TEST(Csv, ATimersUnitMayStandAnywhereInItsName) {
+  for (const auto& [name, ns] : {std::pair("forward (minutes)", 30e9),
+                                 {"forward (ms/step)", 5e5},
+                                 {"forwardTimeMs", 5e5},
+                                 {"ms_forward", 5e5},
+                                 {"second_order", 5e8},
+                                 {"ns_solve", 5e8},
+                                 {"mix_h", 5e8}})
+    EXPECT_THAT(values_of(fmt::format("step,rank,{}\n0,0,0.5\n", name)), ElementsAre(ns)) << name;
+}
+
+TEST(Csv, OtherMeasuresAreNotTakenForTimers) {
+  for (const char* name : {"mem (MB)", "gpu %", "loss", "lr", "pid", "local_rank", "forward_std",
+                           "forward_max", "iter_total", "samples_per_s"}) {
+    EXPECT_THAT([&] { open_csv(fmt::format("step,rank,forward,{}\n0,0,0.5,1.5\n", name), {}); },
+                ThrowsMessage<Error>(HasSubstr(fmt::format("'{}' may not be a timer", name))));
+  }
+}
+
 TEST(Csv, FilesAsPeopleSaveThemGiveTheSameValues) {
   for (const char* text : {
            "step,rank,region,time\n1000,0,a,0.25\n1000,1,a,1234.5",

@@ -51,6 +51,7 @@ class Reading {
             if (line_ % kLinesBetweenReleases == 0) options.release_pages();
             if (row.line < header.line) check_title(row.cells);
             if (row.line == header.line && header.has_timer_columns()) name_timers();
+            if (row.line == header.line) name_counts();
             if (row.line > header.line) take(row.cells);
             return true;
           },
@@ -76,6 +77,7 @@ class Reading {
       table_.epochs_counted_on = epochs_.size();
     const double scale = bare_line_ == 0 ? 1 : assume_unit();
     for (CsvTiming& timing : table_.timings) {
+      if (table_.regions[timing.region].is_count()) continue;
       timing.ns = std::nearbyint(timing.ns * scale);
       if (timing.ns <= kMaxStepNs) continue;
       throw Error(
@@ -182,6 +184,8 @@ class Reading {
     } else {
       take_region(cells, label, rank);
     }
+    for (size_t count = 0; const size_t place : header_.count_places)
+      take_count(cells, cell(cells, place), {label, count_columns_[count++], 0, rank, line_});
     if (header_.places[kHost]) take_host(rank, cell(cells, kHost));
     if (!header_.places[kThread]) return;
     if (!first_thread_) first_thread_ = cell(cells, kThread);
@@ -195,12 +199,43 @@ class Reading {
   }
 
   void take_region(Cells cells, int64_t label, uint32_t rank) {
+    if (boost::iequals(cell(cells, kKind), "count", std::locale::classic()))
+      return take_count(cells, cell(cells, kTime),
+                        {label, find_count(cell(cells, kRegion)), 0, rank, line_});
+    if (is_marked(cell(cells, header_.died))) table_.dead_ranks.insert(rank);
     const uint32_t column = region(cell(cells, kRegion), cell(cells, kKind));
     add(cells, {label, column, time(cells, header_.times[0]).ns, rank, line_});
     if (!is_marked(cell(cells, header_.finished))) return;
     table_.timings.back().ns = 0;  // Whatever it was decoded as.
     int64_t& first = table_.finishing_labels.try_emplace(rank, label).first->second;
     first = std::min(first, label);
+  }
+
+  void take_count(Cells cells, std::string_view text, CsvTiming row) {
+    if (text.empty() || is_word_for_no(text)) return;
+    row.ns = static_cast<double>(whole(text, "count", 0, kMaxStepNs));
+    add(cells, row);
+  }
+
+  void name_counts() {
+    for (const size_t place : header_.count_places) {
+      const std::string& name = header_.cells[place];
+      if (counts_.contains(name_of(name))) fail("two columns are called '{}'", printable(name));
+      count_columns_.push_back(find_count(name));
+    }
+  }
+
+  uint32_t find_count(std::string_view text) {
+    const auto [found, added] = counts_.try_emplace(name_of(text), table_.regions.size());
+    if (counts_.size() > kMaxCounts) fail("there are more than {} counts", kMaxCounts);
+    if (added) add_column({found->first, RegionKind::kCount}, std::nullopt);
+    return found->second;
+  }
+
+  void add_column(Region region, std::optional<std::string> spelling) {
+    table_.regions.push_back(std::move(region));
+    has_stated_kind_.push_back(false);
+    spellings_.push_back(std::move(spelling));
   }
 
   void name_timers() {
@@ -232,7 +267,7 @@ class Reading {
     if (read && (read->value == 0 || read->value == 1)) return read->value == 1;
     const bool is_true = boost::iequals(text, "true", std::locale::classic());
     if (!is_true && !is_word_for_no(text))
-      fail("'{}' under finished is neither 1 nor empty", printable(text.substr(0, 60)));
+      fail("'{}' under finished or died is neither 1 nor empty", printable(text.substr(0, 60)));
     return is_true;
   }
 
@@ -332,11 +367,9 @@ class Reading {
       if (name.empty()) fail("the region is missing");
       if (!header_.exported() && !is_utf8(name))
         fail("the region '{}' is not UTF-8; save the file as UTF-8", printable(name));
-      const size_t most = header_.exported() ? query::kMostColumns : kMaxRegions;
-      if (table_.regions.size() == most) fail("there are more than {} regions", most);
-      table_.regions.push_back({name, kind_by_name(name)});
-      has_stated_kind_.push_back(false);
-      spellings_.emplace_back(text);
+      const size_t most = header_.exported() ? query::kMostColumns - kMaxCounts : kMaxRegions;
+      if (columns_.size() > most) fail("there are more than {} regions", most);
+      add_column({name, kind_by_name(name)}, std::string(text));
     }
     return found->second;
   }
@@ -362,7 +395,9 @@ class Reading {
   Epochs epochs_;
   std::vector<bool> has_stated_kind_;  // For each region.
   std::unordered_map<std::string, uint32_t> columns_;
-  std::vector<std::string> spellings_;  // Of each region, in its first cell.
+  std::unordered_map<std::string, uint32_t> counts_;
+  std::vector<uint32_t> count_columns_;                // For each of the header's count_places.
+  std::vector<std::optional<std::string>> spellings_;  // Of each region, in its first cell.
   // What the row before had, which saves looking it up.
   uint32_t last_region_ = 0;
   const std::pair<const int64_t, CsvWindow>* last_window_ = nullptr;

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 #include <unordered_map>
+#include <unordered_set>
 #include <vector>
 
 #include "import/csv_header.h"
@@ -38,14 +39,16 @@ struct CsvWindow {
 
 struct CsvTable {
   CsvHeader header;
-  std::vector<Region> regions;     // In order of first appearance. An export may have too many.
+  // With the counts, in order of first appearance. An export may have too many.
+  std::vector<Region> regions;
   std::vector<CsvTiming> timings;  // In the file's order, and never empty.
   std::string assumed_unit;        // If neither the file nor the options name one.
   std::string several_threads;     // The name of the column of threads or trials, if it varies.
   size_t epochs_counted_on = 0;    // Their number, if the labels are not the file's own steps.
   std::map<int64_t, CsvWindow> windows;  // By label.
   std::unordered_map<uint32_t, int64_t>
-      finishing_labels;  // By rank: the first that it did not run.
+      finishing_labels;                     // By rank: the first that it did not run.
+  std::unordered_set<uint32_t> dead_ranks;  // Among those.
 
   HostNames hosts;
   std::unordered_map<uint32_t, uint32_t> host_of_rank;

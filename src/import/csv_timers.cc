@@ -22,7 +22,8 @@ constexpr uint64_t kRowsThatShowText = 100;
 
 [[noreturn]] void doubt_timer(const std::string& name, std::string_view why) {
   throw Error(
-      "the column '{}' may not be a timer: {}; leave it out with --ignore-columns, or name all "
+      "the column '{}' may not be a timer: {}; leave it out with --ignore-columns, keep it as a "
+      "count with --count-columns, or name all "
       "timers with --timer-columns",
       printable(name), why);
 }
@@ -52,6 +53,14 @@ void check_names(const std::vector<std::string>& names) {
     doubt_timer(*the_time,
                 "it could be a total, a timestamp, or the time of a region that another column "
                 "names, which takes --column region=NAME");
+  }
+  const auto measure = std::ranges::find_if(names, names_another_measure);
+  if (measure != names.end() && names.size() > 1)
+    doubt_timer(*measure, "its name is that of another measure");
+  const std::vector<std::string> stems = mapped(names, without_statistic);
+  for (const size_t place : indexes(names.size())) {
+    if (stems[place] != plain_name(names[place]) && std::ranges::count(stems, stems[place]) > 1)
+      doubt_timer(names[place], "it is one of several figures of the same timer");
   }
   const auto timer = std::ranges::find_if(names, names_a_timer);
   const auto other = std::ranges::find_if_not(names, names_a_timer);

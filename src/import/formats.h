@@ -18,5 +18,7 @@ bool is_npy(std::string_view file);
 // An array of shape (steps, ranks, regions), in any order of bytes or memory. It stays mapped.
 std::unique_ptr<Source> open_npy(boost::interprocess::mapped_region file,
                                  const ReplayOptions& options);
+// An array of whole numbers, with the steps and ranks of `timings`. It has no name yet.
+CountSource open_npy_count(boost::interprocess::mapped_region file, const Source& timings);
 
 }  // namespace laggard::importer

@@ -28,6 +28,8 @@ struct Array {
   std::string type;  // Such as "u4", without the byte order.
   bool big_endian = false;
   bool fortran_order = false;
+  std::string shape;      // As Python writes it.
+  bool is_count = false;  // Then it has one "region", and whole numbers in place of times.
   uint64_t steps = 0;
   uint64_t ranks = 0;
   uint64_t regions = 0;
@@ -51,12 +53,10 @@ std::string take_header(std::string_view& file) {
   return header;
 }
 
-void read_shape(const std::string& header, Array& array) {
-  static const std::regex any(R"(['"]shape['"] *: *(\([\d, L]*\)))");
+void read_shape(Array& array) {
   static const std::regex three(R"(\( *(\d{1,18})L?, *(\d{1,18})L?, *(\d{1,18})L?,? *\))");
   std::smatch parts;
-  if (!std::regex_search(header, parts, any)) throw Error("the header gives no shape");
-  const std::string shape = parts[1];
+  const std::string& shape = array.shape;
   if (!std::regex_match(shape, parts, three)) {
     throw Error("the array has shape {}, but it must be (steps, ranks, regions)", shape);
   }
@@ -72,9 +72,22 @@ void read_shape(const std::string& header, Array& array) {
   }
 }
 
+void read_shape_of_count(Array& array, const Source& timings) {
+  const std::string wanted = fmt::format("({}, {})", timings.steps(), timings.ranks());
+  const std::regex two(fmt::format(R"(\( *{}L?, *{}L?,? *\))", timings.steps(), timings.ranks()));
+  if (!std::regex_match(array.shape, two))
+    throw Error("the array has shape {}, but it must be {}: the timings' steps and ranks",
+                array.shape, wanted);
+  array.is_count = true;
+  array.steps = timings.steps();
+  array.ranks = timings.ranks();
+  array.regions = 1;
+}
+
 Array parse(std::string_view file) {
   static const std::regex type(R"(['"]descr['"] *: *['"]([<>|=]?)([\w\[\]]{1,16})['"])");
   static const std::regex order(R"(['"]fortran_order['"] *: *(True|False))");
+  static const std::regex shape(R"(['"]shape['"] *: *(\([\d, L]*\)))");
   const std::string header = take_header(file);
   Array array;
   std::smatch parts;
@@ -83,7 +96,8 @@ Array parse(std::string_view file) {
   if (!std::regex_search(header, parts, type)) throw Error("the array holds no plain numbers");
   array.big_endian = parts[1] == ">";
   array.type = parts[2];
-  read_shape(header, array);
+  if (!std::regex_search(header, parts, shape)) throw Error("the header gives no shape");
+  array.shape = parts[1];
   array.data = file;
   return array;
 }
@@ -101,7 +115,11 @@ class NpySource : public Source {
     // Then every value is in range.
     if (std::is_unsigned_v<Value> && sizeof(Value) <= 4 && unit_ns_ == 1) return;
     const Extent extent = check_values();
-    if (kFloating && options.time_unit.empty()) assume_unit(extent, options);
+    if (kFloating && options.time_unit.empty() && !array_.is_count) assume_unit(extent, options);
+    if (array_.is_count && extent.largest > kMaxStepNs) {
+      throw Error("the value at {} is {}, but the limit is {}", place_of(extent.largest_at),
+                  +at(extent.largest_at), kMaxStepNs);
+    }
     if (extent.largest * unit_ns_ > kMaxStepNs) {
       throw Error(
           "the value at {} passes the limit of 39 hours: {} is {:g} seconds; give the unit with "
@@ -151,8 +169,10 @@ class NpySource : public Source {
 
   std::string place_of(size_t index) const {
     const auto [step_stride, rank_stride, region_stride] = strides();
-    return fmt::format("step {}, rank {}, region {}", index / step_stride % array_.steps,
-                       index / rank_stride % array_.ranks, index / region_stride % array_.regions);
+    return fmt::format(
+        "step {}, rank {}{}", index / step_stride % array_.steps,
+        index / rank_stride % array_.ranks,
+        array_.is_count ? "" : fmt::format(", region {}", index / region_stride % array_.regions));
   }
 
   void check_length() const {
@@ -181,6 +201,8 @@ class NpySource : public Source {
         }
         if (value < 0) throw Error("the value at {} is negative: {}", place_of(index), +at(index));
         if (kFloating) extent.all_whole &= value == std::floor(value);
+        if (array_.is_count && !extent.all_whole)
+          throw Error("the value at {} is no whole number: {}", place_of(index), +at(index));
         if (value <= extent.largest) continue;
         extent.largest = value;
         extent.largest_at = index;
@@ -217,22 +239,11 @@ std::vector<Region> regions_of(const Array& array, const std::vector<std::string
   return regions;
 }
 
-}  // namespace
-
-bool is_npy(std::string_view file) { return file.starts_with(kMagic); }
-
-std::unique_ptr<Source> open_npy(ipc::mapped_region file, const ReplayOptions& given) {
-  const Array array = parse({static_cast<const char*>(file.get_address()), file.get_size()});
-  // A timedelta64 has its own unit.
-  ReplayOptions options = given;
-  static const std::regex timedelta(R"(m8\[(ns|us|ms|s|m|h)\])");
-  std::smatch unit;
-  if (std::regex_match(array.type, unit, timedelta) && given.time_unit.empty())
-    options.time_unit = unit[1] == "m" ? "min" : unit.str(1);
+std::unique_ptr<Source> open_array(ipc::mapped_region file, const Array& array,
+                                   std::vector<Region> regions, const ReplayOptions& options) {
   const auto open_as = [&](auto value) -> std::unique_ptr<Source> {
-    return std::make_unique<NpySource<decltype(value)>>(
-        std::move(file), array, with_chosen_waits(regions_of(array, options.region_names), options),
-        options);
+    return std::make_unique<NpySource<decltype(value)>>(std::move(file), array, std::move(regions),
+                                                        options);
   };
   if (array.type == "u1") return open_as(uint8_t{});
   if (array.type == "u2") return open_as(uint16_t{});
@@ -241,10 +252,41 @@ std::unique_ptr<Source> open_npy(ipc::mapped_region file, const ReplayOptions& g
   if (array.type == "i1") return open_as(int8_t{});
   if (array.type == "i2") return open_as(int16_t{});
   if (array.type == "i4") return open_as(int32_t{});
-  if (array.type == "i8" || !unit.empty()) return open_as(int64_t{});
+  if (array.type == "i8") return open_as(int64_t{});
   if (array.type == "f4") return open_as(float{});
   if (array.type == "f8") return open_as(double{});
   throw Error("the values have type {}, not integers, float32 or float64", array.type);
+}
+
+}  // namespace
+
+bool is_npy(std::string_view file) { return file.starts_with(kMagic); }
+
+std::unique_ptr<Source> open_npy(ipc::mapped_region file, const ReplayOptions& given) {
+  Array array = parse({static_cast<const char*>(file.get_address()), file.get_size()});
+  read_shape(array);
+  // A timedelta64 has its own unit.
+  ReplayOptions options = given;
+  static const std::regex timedelta(R"(m8\[(ns|us|ms|s|m|h)\])");
+  std::smatch unit;
+  if (std::regex_match(array.type, unit, timedelta) && given.time_unit.empty())
+    options.time_unit = unit[1] == "m" ? "min" : unit.str(1);
+  if (!unit.empty()) array.type = "i8";
+  return open_array(std::move(file), array,
+                    with_chosen_waits(regions_of(array, options.region_names), options), options);
+}
+
+CountSource open_npy_count(ipc::mapped_region file, const Source& timings) {
+  Array array = parse({static_cast<const char*>(file.get_address()), file.get_size()});
+  read_shape_of_count(array, timings);
+  const std::shared_ptr<const Source> numbers = open_array(std::move(file), array, {Region{}}, {});
+  for (uint64_t step = 0; step < timings.steps(); ++step) {
+    if (timings.has_step(step) && !numbers->has_step(step))
+      throw Error("step {} is all NaN, but it is no gap in the timings", step);
+  }
+  return {.name = {},
+          .largest = numbers->largest_ns(),
+          .read = std::bind_front(&Source::read, numbers)};
 }
 
 }  // namespace laggard::importer

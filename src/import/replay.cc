@@ -16,6 +16,8 @@
 namespace laggard::importer {
 namespace {
 
+namespace ipc = boost::interprocess;
+
 Range<size_t> find_columns(const std::vector<Region>& regions, const std::string& choice,
                            std::string_view flag) {
   if (const auto named = std::ranges::find(regions, choice, &Region::name);
@@ -32,6 +34,50 @@ Range<size_t> find_columns(const std::vector<Region>& regions, const std::string
               in_quotes(choice), regions.size() - 1);
 }
 
+// Puts the file's name before any complaint.
+template <typename Open>
+auto open_mapped(const std::filesystem::path& path, Open open) {
+  try {
+    const ipc::file_mapping file(path.c_str(), ipc::read_only);
+    if (!std::filesystem::is_regular_file(path)) throw Error("this is not a regular file");
+    if (std::filesystem::is_empty(path)) throw Error("the file is empty");
+    return open(ipc::mapped_region(file, ipc::read_only));
+  } catch (const std::exception& error) {
+    throw Error("{}: {}", path.string(), error.what());
+  }
+}
+
+CountSource open_count(const std::string& choice, const Source& timings) {
+  const size_t mark = choice.find('=');
+  if (mark == choice.npos)
+    throw Error("--counts takes NAME=FILE.npy, such as cells=cells.npy, not {}", in_quotes(choice));
+  CountSource count = open_mapped(choice.substr(mark + 1), [&](ipc::mapped_region mapped) {
+    return open_npy_count(std::move(mapped), timings);
+  });
+  count.name = choice.substr(0, mark);
+  return count;
+}
+
+// `what` is "region" or "count".
+template <typename Named>
+void check_names(const std::vector<Named>& all, std::string_view what) {
+  for (const Named& named : all) {
+    const std::string& name = named.name;
+    if (name.empty() || name.size() > kMaxRegionNameBytes) {
+      throw Error("the {} name {} must have 1 to {} bytes", what, in_quotes(name),
+                  kMaxRegionNameBytes);
+    }
+    if (std::ranges::count(all, name, &Named::name) > 1)
+      throw Error("two {}s are called {}", what, in_quotes(name));
+  }
+}
+
+void check_counts(const std::vector<CountSource>& counts) {
+  if (counts.size() > kMaxCounts)
+    throw Error("there are {} counts, but the limit is {}", counts.size(), kMaxCounts);
+  check_names(counts, "count");
+}
+
 }  // namespace
 
 RegionKind kind_by_name(std::string_view name) {
@@ -41,15 +87,7 @@ RegionKind kind_by_name(std::string_view name) {
 }
 
 std::vector<Region> with_chosen_waits(std::vector<Region> regions, const ReplayOptions& options) {
-  for (const Region& region : regions) {
-    const std::string& name = region.name;
-    if (name.empty() || name.size() > kMaxRegionNameBytes) {
-      throw Error("the region name {} must have 1 to {} bytes", in_quotes(name),
-                  kMaxRegionNameBytes);
-    }
-    if (std::ranges::count(regions, name, &Region::name) > 1)
-      throw Error("two regions are called {}", in_quotes(name));
-  }
+  check_names(regions, "region");
   std::vector<std::optional<RegionKind>> chosen(regions.size());
   const auto choose = [&](const auto& choices, std::string_view flag, RegionKind kind) {
     for (const std::string& choice : choices) {
@@ -78,13 +116,7 @@ std::vector<Region> with_chosen_waits(std::vector<Region> regions, const ReplayO
 
 std::unique_ptr<Source> open_timings(const std::filesystem::path& path,
                                      const ReplayOptions& options) {
-  namespace ipc = boost::interprocess;
-  std::unique_ptr<Source> source;
-  try {
-    const ipc::file_mapping file(path.c_str(), ipc::read_only);
-    if (!std::filesystem::is_regular_file(path)) throw Error("this is not a regular file");
-    if (std::filesystem::is_empty(path)) throw Error("the file is empty");
-    ipc::mapped_region mapped(file, ipc::read_only);
+  std::unique_ptr<Source> source = open_mapped(path, [&](ipc::mapped_region mapped) {
     const std::string_view bytes(static_cast<const char*>(mapped.get_address()), mapped.get_size());
     const bool npy = is_npy(bytes) || path.extension() == ".npy";
     if (npy && !options.columns.empty()) throw Error("--column is only for CSV files");
@@ -92,10 +124,11 @@ std::unique_ptr<Source> open_timings(const std::filesystem::path& path,
       throw Error("--timer-columns and --ignore-columns are only for CSV files");
     ReplayOptions of_text = options;
     of_text.release_pages = [&] { madvise(mapped.get_address(), bytes.size(), MADV_DONTNEED); };
-    source = npy ? open_npy(std::move(mapped), options) : open_csv(bytes, of_text);
-  } catch (const std::exception& error) {
-    throw Error("{}: {}", path.string(), error.what());
-  }
+    return npy ? open_npy(std::move(mapped), options) : open_csv(bytes, of_text);
+  });
+  for (const std::string& choice : options.counts)
+    source->counts.push_back(open_count(choice, *source));
+  check_counts(source->counts);
   if (!options.host_file.empty())
     source->hosts = read_host_file(options.host_file, *source, options.tell);
   return source;

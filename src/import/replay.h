@@ -21,7 +21,9 @@ struct ReplayOptions {
   std::vector<std::string> columns = {};        // Such as "time=duration_ms", or "host=" for none.
   std::vector<std::string> timer_columns = {};  // Each holds the times of one region.
   std::vector<std::string> ignored_columns = {};
+  std::vector<std::string> count_columns = {};
   std::filesystem::path host_file = {};  // A line for each rank.
+  std::vector<std::string> counts = {};  // Each is "NAME=FILE.npy".
 
   // Hears of everything that was assumed, added up or renumbered, a sentence at a time.
   std::function<void(const std::string&)> tell = [](const std::string&) {};

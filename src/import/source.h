@@ -14,6 +14,13 @@
 
 namespace laggard {
 
+struct CountSource {
+  std::string name;
+  int64_t largest = 0;
+  // Writes a number from 0 to `largest` for each of `ranks`. It cannot fail.
+  std::function<void(uint64_t step, RankRange ranks, std::span<int64_t> line)> read;
+};
+
 class Source {
  public:
   virtual ~Source() = default;
@@ -29,8 +36,12 @@ class Source {
   uint64_t steps_of(uint32_t rank) const {
     return steps_of_rank_.empty() ? steps_ : steps_of_rank_[rank];
   }
-  // No value is larger. It sizes the rings.
+  // Whether it then dies in the next step instead.
+  bool dies(uint32_t rank) const { return !dies_.empty() && dies_[rank]; }
   int64_t largest_ns() const { return largest_ns_; }
+  // These two size the rings, whose rows have the regions and then the counts.
+  size_t row_values() const { return regions_.size() + counts.size(); }
+  int64_t largest_value() const;
   // Writes a row of regions().size() values, each from 0 to kMaxStepNs, for each of `ranks`.
   // It cannot fail: a source checks its whole input when it is opened.
   virtual void read(uint64_t step, RankRange ranks, std::span<int64_t> rows) const = 0;
@@ -38,6 +49,10 @@ class Source {
   using TakeLine = std::function<void(size_t region, std::span<const int64_t> line)>;
   virtual void read_lines(uint64_t step, RankRange ranks, const TakeLine& take) const;
 
+  // A count's line, with zeros for the ranks that have finished.
+  void read_count(size_t count, uint64_t step, RankRange ranks, std::span<int64_t> line) const;
+
+  std::vector<CountSource> counts;
   // Each rank's number in the user's file. Empty if they are the same.
   std::vector<uint32_t> ranks_in_file;
   query::Hosts hosts;  // Empty unless the user's files name them.
@@ -48,6 +63,7 @@ class Source {
 
   uint64_t steps_;
   std::vector<uint64_t> steps_of_rank_;  // Empty if all run to the end. At least one does.
+  std::vector<bool> dies_;               // Empty if none does.
   uint32_t ranks_;
   std::vector<Region> regions_;
   int64_t largest_ns_ = UINT32_MAX;

@@ -32,7 +32,7 @@ inline constexpr std::string_view kOtherWork = "other work";
 inline constexpr std::string_view kOtherWaits = "other waits";
 
 // What the agent has found out about a region's time, mostly in an unmodified program. These
-// numbers are stored, and a packed region has room for 16.
+// numbers are stored, and a packed region has room for 15.
 enum class Nature : uint8_t {
   kPlain,
   kOffProcessor,  // Its parent was blocked, in I/O or asleep.
@@ -71,6 +71,7 @@ struct Region {
   // be off, over any steps so far: three standard errors, and what no sample explained.
   int64_t sampling_error_ns = 0;
 
+  bool is_count() const { return kind == RegionKind::kCount; }
   bool is_of_caller() const {
     return nature == Nature::kOfCaller || nature == Nature::kOfWantedCaller;
   }

@@ -66,7 +66,7 @@ std::vector<Tail> tails_of(uint32_t rank, std::span<const Region> table,
   std::map<std::pair<std::string_view, bool>, int64_t> own;
   for (size_t place = 0; place < std::min(table.size(), ns.size()); ++place) {
     const Region& region = table[place];
-    if (ns[place] > 0)
+    if (ns[place] > 0 && !region.is_count())
       own[{region.whole(), region.kind == RegionKind::kWait}] += std::min(ns[place], kMaxStepNs);
   }
   std::vector<Tail> tails;

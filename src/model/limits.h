@@ -7,12 +7,19 @@
 namespace laggard {
 
 inline constexpr uint32_t kMaxRanks = 1U << 22;
-inline constexpr uint32_t kMaxRegions = 256;
+inline constexpr uint32_t kMaxRegions = 1024;
 // A program may name kMaxRegions, and the MPI library adds its own. A block keeps the largest.
-inline constexpr uint32_t kMaxProcessRegions = 2 * kMaxRegions;
+inline constexpr uint32_t kMaxMeters = 256;
+inline constexpr uint32_t kMaxProcessRegions = kMaxRegions + kMaxMeters;
 inline constexpr uint32_t kMaxRegionNameBytes = 255;
-// Of things such as cells or bytes, in a process or a block. In a step each is at most kMaxStepNs.
+// A program may count so many kinds of things, and the MPI library adds its bytes sent. In a step,
+// each is at most kMaxStepNs.
 inline constexpr uint32_t kMaxCounts = 16;
+inline constexpr uint32_t kMaxProcessCounts = kMaxCounts + 1;
+inline constexpr char kBytesSent[] = "bytes sent";
+// The components of a coupled model each have their own. A block keeps those of the lowest ranks.
+inline constexpr uint32_t kMaxBlockCounts = 4 * kMaxCounts;
+inline constexpr uint32_t kMaxRowValues = kMaxProcessRegions + kMaxProcessCounts;
 // 39 hours in one region of one step. A block's worth of such values is still exact in a double.
 inline constexpr int64_t kMaxStepNs = (int64_t{1} << 47) - 1;
 

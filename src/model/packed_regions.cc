@@ -13,6 +13,7 @@ constexpr uint8_t kHasPlace = 2;
 constexpr int kNatureShift = 2;
 constexpr uint8_t kIsSampled = 64;
 constexpr uint8_t kAtTop = 128;
+constexpr uint8_t kCount = 15 << kNatureShift;  // In place of all those. No nature has that number.
 
 void put_text(std::string& bytes, std::string_view text) {
   text = text.substr(0, kMaxRegionNameBytes);
@@ -32,6 +33,11 @@ bool take_text(std::string_view& bytes, std::string& text) {
 std::string pack_regions(std::span<const Region> regions) {
   std::string bytes;
   for (const Region& region : regions) {
+    if (region.is_count()) {
+      bytes += static_cast<char>(kCount);
+      put_text(bytes, region.name);
+      continue;
+    }
     const bool has_place = !region.parent.empty() || !region.source.empty();
     bytes += static_cast<char>((region.kind == RegionKind::kWait ? kIsWait : 0) |
                                (has_place ? kHasPlace : 0) | (region.at_top ? kAtTop : 0) |
@@ -50,11 +56,12 @@ std::string pack_regions(std::span<const Region> regions) {
 
 std::vector<Region> unpack_regions(std::string_view bytes) {
   std::vector<Region> regions;
-  while (!bytes.empty() && regions.size() < kMaxProcessRegions) {
+  while (!bytes.empty() && regions.size() < kMaxRowValues) {
     const auto flags = static_cast<uint8_t>(bytes[0]);
     bytes.remove_prefix(1);
     Region region;
     region.kind = (flags & kIsWait) != 0 ? RegionKind::kWait : RegionKind::kWork;
+    if (flags == kCount) region.kind = RegionKind::kCount;
     region.nature = nature_numbered((flags & ~(kAtTop | kIsSampled)) >> kNatureShift);
     region.at_top = (flags & kAtTop) != 0;
     if (!take_text(bytes, region.name)) break;

@@ -13,7 +13,7 @@ namespace laggard {
 
 // Names, parents and sources are cut to kMaxRegionNameBytes.
 std::string pack_regions(std::span<const Region> regions);
-// As many as are whole, up to kMaxProcessRegions.
+// As many as are whole, up to kMaxRowValues.
 std::vector<Region> unpack_regions(std::string_view bytes);
 
 }  // namespace laggard

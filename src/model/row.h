@@ -8,7 +8,9 @@
 namespace laggard {
 
 // Blame comes from work only: the longest waits belong to the processes that arrived first.
-enum class RegionKind : uint8_t { kWork = 0, kWait = 1 };
+// A count is no time. It shares a process's table and rows with the regions as far as the leaf, and
+// is never among a block's regions.
+enum class RegionKind : uint8_t { kWork = 0, kWait = 1, kCount = 2 };
 
 // Why a row has no values. Where several hold, the last counts.
 enum class Lack : uint8_t {

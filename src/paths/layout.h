@@ -25,7 +25,7 @@ inline constexpr uint64_t kPathFileMagic = 0x314854415047414c;  // "LAGPATH1"
 inline constexpr char kMeterMark = '\x01';
 inline constexpr char kPathFileTemplate[] = "paths-XXXXXX";
 // The number of a meter that takes no time. It only leads the agent to the path file.
-inline constexpr uint32_t kSignpost = kMaxRegions - 1;
+inline constexpr uint32_t kSignpost = kMaxMeters - 1;
 inline constexpr uint32_t kPathFileNameBytes = sizeof kPathFileTemplate - 1;
 // Beside the path file are the process's copies of /proc/PID/maps, for when it has gone, and what
 // an agent leaves for the next: the regions that it has sent, and how it named the process's time.
@@ -139,7 +139,7 @@ struct Visit {
   uint64_t ticks : 56;
   uint64_t meter : 8;
 };
-static_assert(kMaxRegions <= 1 << 8);
+static_assert(kMaxMeters <= 1 << 8);
 
 // What the process is doing.
 struct Present {
@@ -234,7 +234,7 @@ struct PathFile {  // NOLINT(clang-analyzer-optin.performance.Padding): by who w
   alignas(64) std::atomic<uint32_t> stacks_unwound;
   uint32_t return_addresses_used;
 
-  Meter meters[kMaxRegions];
+  Meter meters[kMaxMeters];
   Site sites[kMaxSites];
   ReturnAddress return_addresses[kMaxReturnAddresses];
   std::atomic<Mark> marks[Mark::kSlots];  // The other threads write these.

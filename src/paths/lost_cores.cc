@@ -27,7 +27,7 @@ constexpr bool kIsPoll[] = {
 int64_t polls_in(const PathFile& file) {
   int64_t polls = 0;
   for (const Meter& meter :
-       std::span(file.meters).first(std::min(file.meters_used.load(), kMaxRegions))) {
+       std::span(file.meters).first(std::min(file.meters_used.load(), kMaxMeters))) {
     if (meter.purpose.call < std::size(kIsPoll) && kIsPoll[meter.purpose.call])
       polls += meter.visits & INT32_MAX;  // Whatever the file holds, the sum must not overflow.
   }

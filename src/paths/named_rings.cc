@@ -36,7 +36,8 @@ void fetch_from_first_launch(const fs::path& path_file) {
 
 SharedList without_names_of_meters(std::vector<Region> regions) {
   for (Region& region : regions) {
-    if (meter_named(region)) region.name.clear();
+    // A program that only counts is still sampled.
+    if (meter_named(region) || region.is_count()) region.name.clear();
   }
   while (!regions.empty() && regions.back().name.empty()) regions.pop_back();
   return std::make_shared<std::vector<Region>>(std::move(regions));

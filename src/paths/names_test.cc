@@ -100,7 +100,7 @@ TEST(Names, ThereIsRoomForALargeNameThatComesLast) {
   Name* late = names.intern({{"late"}});
   names.offer(*late, 0.5);
   EXPECT_TRUE(late->number);
-  EXPECT_LT(described(names).regions->size(), kMaxRegions);
+  EXPECT_LT(described(names).regions->size(), kMaxMeters);
 }
 
 }  // namespace

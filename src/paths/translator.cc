@@ -55,7 +55,8 @@ Translator::Translator(std::vector<Region> regions) : regions_(std::move(regions
 uint16_t Translator::place(const Region& region) {
   const std::pair key(region.name, region.kind);
   const bool is_full = regions_.size() >= kMaxProcessRegions - 2 && !places_.contains(key);
-  if (is_full && region != other_region(region.kind)) return place(other_region(region.kind));
+  if (is_full && !region.is_count() && region != other_region(region.kind))
+    return place(other_region(region.kind));
   const uint16_t place = places_.try_emplace(key, regions_.size()).first->second;
   (place < regions_.size() ? regions_[place] : regions_.emplace_back()) = region;
   return place;

@@ -68,7 +68,7 @@ void Uncertainty::add(uint16_t meter, const Split& split, double ns, double samp
   if (!(ns > 0)) return;
   const bool is_sampled = samples > kLeastRate * ns / 1e9;
   const double period_ns = is_sampled ? ns / samples : 0;
-  const size_t number = std::min<size_t>(meter, kMaxRegions);
+  const size_t number = std::min<size_t>(meter, kMaxMeters);
   unexplained_ns_[number] += (is_sampled ? unexplained : 1) * ns;
   ByName parts;
   for (const auto& [id, part] : split) {

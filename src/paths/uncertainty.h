@@ -60,7 +60,7 @@ class Uncertainty {
     double variance = 0;
     double range_ns = 0;
     SampledTime::Bounds booked{};
-    std::bitset<kMaxRegions + 1> meters;
+    std::bitset<kMaxMeters + 1> meters;
   };
 
   std::unordered_map<Name*, Tally> tallies_;

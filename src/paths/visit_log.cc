@@ -32,7 +32,7 @@ void VisitLog::refresh() {
     ns_a_tick_ = clock_.rate(rate_from_, now_).ns_a_tick();
     rate_from_ = now_;
   }
-  present_ = {static_cast<uint16_t>(file_.now.meter % kMaxRegions), ns_at(since_ticks), now_.ns};
+  present_ = {static_cast<uint16_t>(file_.now.meter % kMaxMeters), ns_at(since_ticks), now_.ns};
 }
 
 // Whatever the file holds, the time lies between the process's start and now.
@@ -59,7 +59,7 @@ std::optional<Span> VisitLog::visit_at(int64_t at_ns) const {
 }
 
 std::vector<Span> VisitLog::visits_from(uint64_t first,
-                                        const std::bitset<kMaxRegions>& meters) const {
+                                        const std::bitset<kMaxMeters>& meters) const {
   std::vector<Span> visits;
   for (uint64_t number = std::max(first, oldest()); meters.any() && number < count_; ++number) {
     if (meters[leader_of(file_.visits[number % kVisits].meter)]) visits.push_back(visit(number));
@@ -68,7 +68,7 @@ std::vector<Span> VisitLog::visits_from(uint64_t first,
 }
 
 std::vector<Pause> VisitLog::pauses_from(uint64_t first,
-                                         const std::bitset<kMaxRegions>& call_meters) const {
+                                         const std::bitset<kMaxMeters>& call_meters) const {
   std::vector<Pause> pauses;
   for (uint64_t number = std::max(first, oldest()); number < count_; ++number) {
     if (!call_meters[file_.visits[number % kVisits].meter]) continue;

@@ -42,7 +42,7 @@ class VisitLog {
 
   // Several meters can time one stretch. The log then tells of the first of them alone.
   void set_leader(uint16_t meter, uint16_t leader) { leaders_[meter] = leader; }
-  uint16_t leader_of(uint64_t meter) const { return leaders_[meter % kMaxRegions]; }
+  uint16_t leader_of(uint64_t meter) const { return leaders_[meter % kMaxMeters]; }
 
   // The work or call that is under way. For work, the meter is the process's guess.
   Span present() const { return {leader_of(present_.meter), present_.begin_ns, present_.end_ns}; }
@@ -50,8 +50,8 @@ class VisitLog {
   // The logged visit that holds the moment. There is none in calls, or in the shortest work.
   std::optional<Span> visit_at(int64_t at_ns) const;
   // Those of some meters, from number `first` on, that are still there.
-  std::vector<Span> visits_from(uint64_t first, const std::bitset<kMaxRegions>& meters) const;
-  std::vector<Pause> pauses_from(uint64_t first, const std::bitset<kMaxRegions>& call_meters) const;
+  std::vector<Span> visits_from(uint64_t first, const std::bitset<kMaxMeters>& meters) const;
+  std::vector<Pause> pauses_from(uint64_t first, const std::bitset<kMaxMeters>& call_meters) const;
   // The time from which they are all there.
   int64_t whole_since_ns(uint64_t first) const;
 
@@ -67,7 +67,7 @@ class VisitLog {
   double ns_a_tick_;
   uint64_t count_ = 0;
   Span present_{};
-  std::array<uint16_t, kMaxRegions> leaders_{};
+  std::array<uint16_t, kMaxMeters> leaders_{};
   Purpose purpose_;
 };
 

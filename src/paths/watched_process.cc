@@ -325,7 +325,7 @@ void WatchedProcess::note_lost_cores() {
   const uint64_t first = std::exchange(next_pause_, log_.count());
   has_lost_cores_ = false;
   if (!lost_cores_.is_watching()) return;
-  std::bitset<kMaxRegions> calls;
+  std::bitset<kMaxMeters> calls;
   for (size_t meter = 0; meter < named_.size(); ++meter)
     calls[meter] = profile_.uses()[meter].is_call();
   for (const Pause& pause : lost_cores_.find(log_.pauses_from(first, calls))) {

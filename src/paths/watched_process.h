@@ -121,8 +121,8 @@ class WatchedProcess {
   uint64_t phases_version_ = 0;
   // How far inform_phases() has got, in time and in each meter.
   int64_t informed_ns_ = file_->opened_ns;
-  std::vector<double> informed_;        // The time of work, and the visits of a call.
-  std::bitset<kMaxRegions> is_placed_;  // The meters for which place_undivided() has done so.
+  std::vector<double> informed_;       // The time of work, and the visits of a call.
+  std::bitset<kMaxMeters> is_placed_;  // The meters for which place_undivided() has done so.
   int64_t looked_ns_;
   double period_ns_ = 0;  // Since the look before, like the next.
   double samples_a_ns_ = 0;

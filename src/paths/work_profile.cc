@@ -37,13 +37,13 @@ WorkProfile::WorkProfile(const PathFile& file, const VisitLog& log, SampleCollec
       next_visit_(inherited.visits_logged),
       credited_ns_(std::max(file.opened_ns, inherited.credited_ns)) {
   for (const History::Progress::Meter& meter : inherited.meters) {
-    if (uses_.size() < kMaxRegions)
+    if (uses_.size() < kMaxMeters)
       uses_.push_back({file.meters[uses_.size()].purpose, meter.ns, meter.visits});
   }
 }
 
 void WorkProfile::find_meters() {
-  const size_t used = std::min(file_.meters_used.load(std::memory_order_acquire), kMaxRegions);
+  const size_t used = std::min(file_.meters_used.load(std::memory_order_acquire), kMaxMeters);
   while (uses_.size() < used) uses_.push_back({file_.meters[uses_.size()].purpose});
   read_.clear();
   for (const Meter& meter : std::span(file_.meters).first(uses_.size())) {

@@ -89,7 +89,7 @@ class WorkProfile {
   int64_t credited_ns_;
   int64_t credited_before_ns_ = 0;
   // These are of the present look.
-  std::bitset<kMaxRegions> changed_;  // The meters whose visits are worth reading.
+  std::bitset<kMaxMeters> changed_;  // The meters whose visits are worth reading.
   std::optional<uint16_t> meter_of_ended_;
   bool was_no_visit_ = false;
   double least_ns_ = 0;

@@ -246,12 +246,17 @@ Grid BlockReader::decode_counts(uint32_t tile) const {
   if (shape.counts.empty()) return counts;
   const size_t section = format::section_of_counts(shape, tile);
   const std::string stored = read_section(trace_, block_, section);
-  const Grid own = naming_the_place(block_, section, [&] {
-    return codec::decode_counts(shape, summary_.counts.windows, tile, stored);
-  });
+  Grid own;
+  with_section(tile, Layer::kWindows,
+               [&](const codec::BlockDecoder& tiles, std::string_view times) {
+                 own = codec::decode_counts(
+                     shape, summary_, tile, stored,
+                     std::bind_front(&codec::BlockDecoder::decode_lines, &tiles, tile, times));
+               });
   const std::vector<uint32_t> leavers = leavers_among(own.ranks());
   for (size_t plane = 0; plane < own.windows(); ++plane) {
     for (size_t count = 0; count < own.regions(); ++count) {
+      if (block_.counts[count] == kMostCounts) continue;
       const std::span<int64_t> line = counts.line(plane, block_.counts[count]);
       std::ranges::copy(own.line(plane, count), line.begin());
       for (const uint32_t rank : leavers) {

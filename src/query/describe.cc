@@ -158,6 +158,8 @@ Json describe_trace(const Trace& trace) {
       {"ranks", trace.ranks()},
       {"hosts", trace.hosts().names.size()},
       {"regions", describe_regions(trace)},
+      {"counts", mapped(trace.counts(), valid_utf8)},
+      {"lacks_counts", trace.lacks_counts()},
       {"unstated_sampling_errors", trace.has_unstated_errors()},
       {"groups", describe_groups(trace)},
       {"steps", trace.steps()},

@@ -22,6 +22,12 @@ void export_csv(const Trace& trace, const Selection& selection, const Output& ou
                 bool with_times = false);
 void export_json_lines(const Trace& trace, const Selection& selection, const Output& output,
                        bool with_times = false);
+// These three have each of the trace's counts in place of the selected regions.
+void export_counts_npy(const Trace& trace, const Selection& selection, const Output& output);
+void export_counts_csv(const Trace& trace, const Selection& selection, const Output& output,
+                       bool with_times);
+void export_counts_json_lines(const Trace& trace, const Selection& selection, const Output& output,
+                              bool with_times);
 // Throws Error, before any output, if the selection is more than Perfetto can load.
 void export_perfetto(const Trace& trace, const Selection& selection, const Output& output);
 

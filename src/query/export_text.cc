@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <charconv>
 
+#include "model/sequences.h"
 #include "model/text.h"
+#include "query/counts.h"
 #include "query/describe.h"
 #include "query/export.h"
 #include "query/parallel.h"
@@ -19,10 +21,17 @@ constexpr size_t kMostDigits = 20;  // With a sign, of 64 bits.
 // Besides its column's text. Texts that grew by doubling would scatter the workers' heaps.
 constexpr size_t kAmpleLineBytes = 200;
 
+// Whether a rank is absent from a window, or any rank from any of an export's.
+struct Absences {
+  bool any = false;
+  bool by_death = false;
+};
+
 // A value's line is its window's text, its rank, its host's and its column's text, the value,
 // `between`, its error and its end.
 struct Dialect {
   std::string (*quote)(std::string_view name);
+  std::string (*marks)(Absences in_line, Absences in_all);
   std::string_view window;  // First step, steps. The rank follows.
   std::string_view host;
   std::string_view column;  // Region, kind.
@@ -39,7 +48,19 @@ std::string csv_cell(std::string_view name) {
   return '"' + boost::replace_all_copy(cell, "\"", "\"\"") + '"';
 }
 
+std::string csv_marks(Absences in_line, Absences in_all) {
+  const auto cell = [](bool has_column, bool holds) {
+    return !has_column ? "" : holds ? ",1" : ",";
+  };
+  return std::string(cell(in_all.by_death, in_line.by_death)) + cell(in_all.any, in_line.any);
+}
+
+std::string json_marks(Absences in_line, Absences /*in_all*/) {
+  return !in_line.any ? "" : in_line.by_death ? R"(,"absent":"died")" : R"(,"absent":"finished")";
+}
+
 constexpr Dialect kCsv = {.quote = csv_cell,
+                          .marks = csv_marks,
                           .window = "{},{},",
                           .host = ",{},",
                           .column = "{},{},",
@@ -50,6 +71,7 @@ constexpr Dialect kCsv = {.quote = csv_cell,
                           .gap = "{},{},,,,,,,{}{}\n"};
 
 constexpr Dialect kJsonLines = {.quote = json_string,
+                                .marks = json_marks,
                                 .window = R"({{"first_step":{},"steps":{},"rank":)",
                                 .host = R"(,"host":{},)",
                                 .column = R"("region":{},"kind":"{}","ns":)",
@@ -61,33 +83,36 @@ constexpr Dialect kJsonLines = {.quote = json_string,
 
 // Whether a selected rank is absent from some of the selected steps, so that an export of saved
 // steps never changes as the run goes on. Before format 4, all steps after a death are gaps.
-bool has_absent_ranks(const Trace& trace, const Selection& selection) {
+Absences absences_in(const Trace& trace, const Selection& selection) {
   const uint64_t end = trace.whole_windows(selection.steps).end();
-  return std::ranges::any_of(trace.departures(), [&](const Departure& left) {
-    return left.step < end && !overlap(left.ranks, selection.ranks).empty() &&
-           (!left.died || trace.blocks({left.step, end - left.step}).count > 0);
-  });
+  Absences absences;
+  for (const Departure& left : trace.departures()) {
+    if (left.step < end && !overlap(left.ranks, selection.ranks).empty() &&
+        (!left.died || trace.blocks({left.step, end - left.step}).count > 0))
+      absences = {.any = true, .by_death = absences.by_death || left.died};
+  }
+  return absences;
 }
 
 class LineWriter {
  public:
   LineWriter(const Trace& trace, const Selection& selection, const Dialect& dialect,
-             bool with_times, bool marks_absent)
+             std::vector<std::string> columns, bool with_times)
       : trace_(trace),
         dialect_(dialect),
         with_times_(with_times),
         first_rank_(selection.ranks.at(0).first),
-        marks_absent_(marks_absent) {
+        absences_(absences_in(trace, selection)),
+        dies_(trace.ranks()),
+        columns_(std::move(columns)) {
     const auto add_host = [&](std::string_view name) {
       hosts_.push_back(fmt::format(fmt::runtime(dialect.host), dialect.quote(name)));
     };
     std::ranges::for_each(trace.hosts().names, add_host);
     if (hosts_.empty()) add_host("");
-    for (const size_t column : selection.columns) {
-      const Region& region = trace.regions()[column];
-      columns_.push_back(fmt::format(fmt::runtime(dialect.column), dialect.quote(region.name),
-                                     kind_name(region.kind)));
-      column_bytes_ += columns_.back().size();
+    for (const std::string& column : columns_) column_bytes_ += column.size();
+    for (const Departure& left : trace.departures()) {
+      for (const uint32_t rank : rank_list(left.ranks)) dies_[rank] = left.died;
     }
   }
 
@@ -115,8 +140,8 @@ class LineWriter {
   }
 
   // The cells at the end of a line.
-  std::string last_cells(const Window& window, bool finished = false) const {
-    return times_of(window) + (!marks_absent_ ? "" : finished ? ",1" : ",");
+  std::string last_cells(const Window& window, Absences absence = {}) const {
+    return times_of(window) + dialect_.marks(absence, absences_);
   }
 
   std::string text_of(const Portion& portion, Range<size_t> rows) const {
@@ -142,12 +167,15 @@ class LineWriter {
     const std::string start =
         fmt::format(fmt::runtime(dialect_.window), window.steps.first, window.steps.count);
     const std::string running = fmt::format(fmt::runtime(dialect_.end), last_cells(window));
-    const std::string finished = fmt::format(fmt::runtime(dialect_.end), last_cells(window, true));
+    const std::string finished =
+        fmt::format(fmt::runtime(dialect_.end), last_cells(window, {true, false}));
+    const std::string dead =
+        fmt::format(fmt::runtime(dialect_.end), last_cells(window, {true, true}));
     std::string row_start;
     for (size_t row = rows.first; row < rows.end(); ++row) {
       const uint32_t rank = portion.ranks[row % portion.ranks.size()];
       const bool runs = trace_.presence().has(rank, window.steps.first);
-      const std::string& end = runs ? running : finished;
+      const std::string& end = runs ? running : dies_[rank] ? dead : finished;
       const std::vector<uint32_t>& host_of = trace_.hosts().of_rank;
       row_start.assign(start)
           .append(std::to_string(rank))
@@ -179,33 +207,72 @@ class LineWriter {
   const Dialect& dialect_;
   bool with_times_;
   uint32_t first_rank_;
-  bool marks_absent_;  // In a column of its own.
+  Absences absences_;
+  std::vector<bool> dies_;  // By rank.
   std::vector<std::string> hosts_;
   std::vector<std::string> columns_;
   size_t column_bytes_ = 0;  // Of all of them.
 };
 
 void export_lines(const Trace& trace, const Selection& selection, const Dialect& dialect,
-                  bool with_times, bool marks_absent, const Output& output) {
-  const LineWriter writer(trace, selection, dialect, with_times, marks_absent);
+                  bool with_times, const Output& output) {
+  const auto text_of = [&](size_t column) {
+    const Region& region = trace.regions()[column];
+    return fmt::format(fmt::runtime(dialect.column), dialect.quote(region.name),
+                       kind_name(region.kind));
+  };
+  const LineWriter writer(trace, selection, dialect, mapped(selection.columns, text_of),
+                          with_times);
   for_each_portion(trace, selection, /*with_errors=*/true,
                    [&](const Portion& portion) { writer.write(portion, output); });
+}
+
+void export_lines_of_counts(const Trace& trace, const Selection& selection, const Dialect& dialect,
+                            bool with_times, const Output& output) {
+  const auto text_of = [&](const std::string& name) {
+    return fmt::format(fmt::runtime(dialect.column), dialect.quote(name));
+  };
+  const LineWriter writer(trace, selection, dialect, mapped(trace.counts(), text_of), with_times);
+  for_each_portion_of_counts(trace, selection,
+                             [&](const Portion& portion) { writer.write(portion, output); });
+}
+
+std::string csv_header(const Trace& trace, const Selection& selection, std::string_view value,
+                       bool with_times) {
+  const Absences absences = absences_in(trace, selection);
+  return fmt::format("first_step,steps,rank,host,{},gap{}{}{}\n", value,
+                     with_times ? ",cut,begin_ns,wall_ns" : "", absences.by_death ? ",died" : "",
+                     absences.any ? ",finished" : "");
 }
 
 }  // namespace
 
 void export_csv(const Trace& trace, const Selection& selection, const Output& output,
                 bool with_times) {
-  output("first_step,steps,rank,host,region,kind,ns,error_ns,gap");
-  if (with_times) output(",cut,begin_ns,wall_ns");
-  const bool marks_absent = has_absent_ranks(trace, selection);
-  output(marks_absent ? ",finished\n" : "\n");
-  export_lines(trace, selection, kCsv, with_times, marks_absent, output);
+  output(csv_header(trace, selection, "region,kind,ns,error_ns", with_times));
+  export_lines(trace, selection, kCsv, with_times, output);
 }
 
 void export_json_lines(const Trace& trace, const Selection& selection, const Output& output,
                        bool with_times) {
-  export_lines(trace, selection, kJsonLines, with_times, /*marks_absent=*/false, output);
+  export_lines(trace, selection, kJsonLines, with_times, output);
+}
+
+void export_counts_csv(const Trace& trace, const Selection& selection, const Output& output,
+                       bool with_times) {
+  output(csv_header(trace, selection, "count,n,error", with_times));
+  Dialect dialect = kCsv;
+  dialect.column = "{},";
+  dialect.gap = "{},{},,,,,,{}{}\n";
+  export_lines_of_counts(trace, selection, dialect, with_times, output);
+}
+
+void export_counts_json_lines(const Trace& trace, const Selection& selection, const Output& output,
+                              bool with_times) {
+  Dialect dialect = kJsonLines;
+  dialect.column = R"("count":{},"n":)";
+  dialect.between = R"(,"error":)";
+  export_lines_of_counts(trace, selection, dialect, with_times, output);
 }
 
 }  // namespace laggard::query

@@ -29,6 +29,23 @@ std::vector<double> sum_tile(const Trace& trace, const Selection& selection,
   return sums_ns;
 }
 
+// A rank that left early had no less work for that, so it goes by the steps in which it ran.
+void make_up_for_absence(const Trace& trace, const Selection& selection,
+                         std::span<double> sums_ns) {
+  if (trace.departures().empty()) return;
+  const std::span<const Window> windows = trace.windows(selection.steps);
+  std::vector<double> saved_before = {0};
+  for (const Window& window : windows)
+    saved_before.push_back(saved_before.back() +
+                           (window.saved() ? static_cast<double>(window.steps.count) : 0));
+  for (size_t place = 0; const uint32_t rank : selection.rank_list()) {
+    const auto end = std::ranges::partition_point(windows, [&](const Window& window) {
+      return trace.presence().has(rank, window.steps.first);
+    });
+    sums_ns[place++] *= saved_before.back() / std::max(saved_before[end - windows.begin()], 1.0);
+  }
+}
+
 }  // namespace
 
 std::vector<double> sum_by_rank(const Trace& trace, const Selection& selection) {
@@ -51,7 +68,8 @@ std::vector<double> sum_by_rank(const Trace& trace, const Selection& selection) 
 std::vector<int64_t> weights_of(const Trace& trace, Selection selection) {
   std::erase_if(selection.columns,
                 [&](size_t of) { return trace.regions()[of].kind == RegionKind::kWait; });
-  const std::vector<double> sums_ns = sum_by_rank(trace, selection);
+  std::vector<double> sums_ns = sum_by_rank(trace, selection);
+  make_up_for_absence(trace, selection, sums_ns);
   const double all_ns = std::reduce(sums_ns.begin(), sums_ns.end());
   if (all_ns == 0) throw Error("there are no weights: those steps and regions hold no work");
   return mapped(sums_ns, [&](double ns) {

@@ -20,6 +20,9 @@ namespace {
 constexpr uint64_t kMostSteps = uint64_t{1} << 62;
 constexpr uint64_t kMostSingleSteps = 50'000'000;  // Their windows take 2.4 GB.
 
+// Up to that format, a block folded at so many.
+constexpr size_t kRegionsOfFormat3 = 256;
+
 void require(bool holds, const format::RecordHead& head) {
   if (!holds) throw Error("the manifest of record {} is invalid", head.header.index);
 }
@@ -97,8 +100,9 @@ std::optional<size_t> Block::count_of(size_t count) const {
 bool Block::folds() const {
   const SharedRegions& regions = shape.regions;
   return shape.folded ||
-         (regions.size() == kMaxRegions && regions[kMaxRegions - 2].name == kOtherWork &&
-          regions[kMaxRegions - 1].name == kOtherWaits);
+         (format_version < format::kFirstVersionWithRoll && regions.size() == kRegionsOfFormat3 &&
+          regions[kRegionsOfFormat3 - 2].name == kOtherWork &&
+          regions[kRegionsOfFormat3 - 1].name == kOtherWaits);
 }
 
 Trace::Trace(std::shared_ptr<format::LogSource> source) : source_(std::move(source)) {
@@ -202,6 +206,7 @@ void Trace::take_block(const format::RecordHead& head, const format::Manifest& r
     block->sections = sections_of(head, manifest, block->shape);
     block->columns = alike ? alike->columns : add_columns(block->shape.regions);
     for (const std::string& name : block->shape.counts) block->counts.push_back(add_count(name));
+    lacks_counts_ |= manifest.more_counts();
     last_table_ = std::move(table);
     block->unbalanced_calls = manifest.unbalanced_calls();
     block->stored_bytes = head.header.record_bytes();
@@ -331,8 +336,8 @@ std::vector<uint32_t> Trace::add_columns(const SharedRegions& regions) {
 
 uint32_t Trace::add_count(const std::string& name) {
   const size_t count = std::ranges::find(counts_, name) - counts_.begin();
-  if (count == kMostCounts) throw Error("the trace has more than {} counts", kMostCounts);
-  if (count == counts_.size()) counts_.push_back(name);
+  lacks_counts_ |= count == kMostCounts;
+  if (count == counts_.size() && count < kMostCounts) counts_.push_back(name);
   return count;
 }
 
@@ -366,7 +371,7 @@ std::optional<size_t> Trace::column_of(std::string_view name) const {
 
 bool Trace::may_have_folded(size_t column, StepRange steps) const {
   const Range<size_t> some = blocks(steps);
-  return regions_.size() >= kMaxRegions &&
+  return regions_.size() >= kRegionsOfFormat3 &&
          std::ranges::any_of(std::span(blocks_).subspan(some.first, some.count),
                              [&](const auto& block) { return block->may_have_folded(column); });
 }

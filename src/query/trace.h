@@ -24,8 +24,8 @@
 namespace laggard::query {
 
 // Blocks may name different regions, so a trace can have more than any one of them.
-inline constexpr size_t kMostColumns = 32 * kMaxRegions;
-inline constexpr size_t kMostCounts = 32 * kMaxCounts;
+inline constexpr size_t kMostColumns = 8 * kMaxRegions;
+inline constexpr size_t kMostCounts = 4 * kMaxBlockCounts;
 
 // A saved window or a gap. Together they cover every step once, in order.
 struct Window {
@@ -143,6 +143,8 @@ class Trace {
   std::optional<size_t> column_of(std::string_view name) const;
   // The names of all blocks' counts, in order of first appearance.
   const std::vector<std::string>& counts() const { return counts_; }
+  // Whether the ranks named too many, so that some are missing, or read as zero in some blocks.
+  bool lacks_counts() const { return lacks_counts_; }
   // Whether a block with some of these steps may have summed that column with others.
   bool may_have_folded(size_t column, StepRange steps) const;
   // Whether a region's kind was settled otherwise after that block, whose stored total work is then
@@ -223,6 +225,7 @@ class Trace {
   void bound_errors(const Block& latest);
   void add_gap(uint64_t end_step, Gap gap);
   std::vector<uint32_t> add_columns(const SharedRegions& regions);
+  // Past kMostCounts, a count gets that number, which no reader asks for.
   uint32_t add_count(const std::string& name);
 
   std::shared_ptr<format::LogSource> source_;
@@ -235,6 +238,7 @@ class Trace {
   bool exhausted_ = false;
   std::vector<Region> regions_;
   std::vector<std::string> counts_;
+  bool lacks_counts_ = false;
   std::string last_table_;  // The stored regions of the last block, which the next usually shares.
   std::vector<uint64_t> calls_so_far_;  // For each column.
   Processes processes_;

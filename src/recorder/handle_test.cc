@@ -121,10 +121,10 @@ TEST_F(HandleTest, NamesAreKeptWholeOrRefused) {
   EXPECT_EQ(laggard_recorder_region(handle_, "kind", 2), LAGGARD_INVALID);
   EXPECT_EQ(only_ring()->status().regions, std::string("\0\xff", 2) + longest);
 
-  for (int region = 1; region <= 256; ++region) {
+  for (int region = 1; region <= 1024; ++region) {
     const std::string name = (std::to_string(region) + "-" + longest).substr(0, longest.size());
     EXPECT_EQ(laggard_recorder_region(handle_, name.c_str(), LAGGARD_WORK),
-              region < 256 ? region : LAGGARD_FULL);
+              region < 1024 ? region : LAGGARD_FULL);
   }
 }
 

@@ -130,10 +130,10 @@ Lack check_shape(const RingShape& shape, const IndexEntry& entry, size_t file_by
     return is_ring ? Lack::kOtherVersion : Lack::kDamaged;
   }
   const bool is_sound = shape.rank == entry.rank && shape.ranks == entry.ranks &&
-                        shape.max_regions <= kMaxProcessRegions &&
+                        shape.max_regions <= kMaxRowValues &&
                         shape.table_offset >= RingOffsets(shape.max_regions).table &&
                         shape.table_offset <= shape.pieces_offset &&
-                        shape.ring_bytes >= piece_bytes(shape.max_regions, true) &&
+                        shape.ring_bytes >= sizeof(PieceHeader) &&
                         ring_file_bytes(shape) == file_bytes;
   return is_sound ? Lack::kNone : Lack::kDamaged;
 }

@@ -20,7 +20,7 @@ constexpr int64_t kSameCallNs = 1'000'000;
 
 struct alignas(64) Copy {
   PieceHeader header;
-  char values[kMaxProcessRegions * sizeof(int64_t)];
+  char values[kMaxRowValues * sizeof(int64_t)];
 };
 thread_local Copy copied;
 
@@ -62,10 +62,11 @@ void Piece::add_to(std::span<int64_t> ns) const {
 PieceReader::PieceReader(RingHeader* ring, const RingShape& shape)
     : ring_(ring), shape_(shape), tail_(ring->tail.load()), head_(tail_), seen_tail_(tail_) {
   const uint64_t head = ring->head.load();
-  if (head - tail_ > shape.ring_bytes || tail_ % kAlignment != 0) {
+  follow_growth();
+  if (head - tail_ > ring_bytes() || tail_ % kAlignment != 0) {
     // One of the two was hit. A search finds the oldest piece.
     const uint64_t known_head = sound_start().value_or(start_).position;
-    tail_ = known_head - std::min<uint64_t>(known_head, shape.ring_bytes);
+    tail_ = known_head - std::min<uint64_t>(known_head, ring_bytes());
     head_ = tail_ = tail_ / kAlignment * kAlignment;
   }
 }
@@ -87,10 +88,11 @@ void PieceReader::refresh() {
   const uint64_t steps = ring_->steps.load(std::memory_order_acquire);
   uint64_t head = ring_->head.load(std::memory_order_acquire);
 
+  follow_growth();
   follow_other_reader(head);
 
   const auto is_sane = [&] {
-    return head >= head_ && head - tail_ <= shape_.ring_bytes && head % kAlignment == 0;
+    return head >= head_ && head - tail_ <= ring_bytes() && head % kAlignment == 0;
   };
   if (!is_sane()) head = start_.position;
   if (is_sane() && head != head_) {
@@ -106,6 +108,20 @@ void PieceReader::refresh() {
   open_steps_ = compares ? steps_ - start_.step : 0;
   // Only a sound record of where it finished lets all after that count as zero.
   finished_ = finished == RingHeader::kFinished && start;
+}
+
+void PieceReader::follow_growth() {
+  const uint64_t word = ring_->growth.load(std::memory_order_acquire);
+  const RingGrowth growth = RingGrowth::from(word);
+  if (growth.bytes > growth_.bytes && growth.sealed() == word &&
+      growth.bytes <= most_growth(shape_))
+    growth_ = growth;
+}
+
+// The process may have named a few more since. With still more, its sums are wrong until the next
+// look.
+void PieceReader::expect_regions(size_t named) {
+  regions_ = std::min<size_t>(named + kNearRegions, shape_.max_regions);
 }
 
 // An agent beside this reader may free pieces, as does the successor of one that was paused. Unlike
@@ -185,6 +201,7 @@ void PieceReader::close_around_call(int64_t ns) {
   piece.end_ns = ns;
   piece.still_ns += more_ns;
   if (piece.still_region >= shape_.max_regions) return;
+  open_->ns.resize(shape_.max_regions);
   open_->ns[piece.still_region] += more_ns;
   piece.count = std::max<uint16_t>(piece.count, piece.still_region + 1);
 }
@@ -193,7 +210,7 @@ void PieceReader::close_around_call(int64_t ns) {
 std::optional<PieceReader::Ended> PieceReader::copy_open_piece(int64_t ns, bool is_in_call) const {
   OpenPiece open = ring_->open;
   const Account* const live = part_of<Account>(ring_, RingOffsets::kAccounts);
-  std::vector<Account> accounts(live, live + shape_.max_regions + 1);
+  std::vector<Account> accounts(live, live + regions_ + 1);
   std::atomic_thread_fence(std::memory_order_acquire);
   if (open.depth > OpenPiece::kMaxDepth) return std::nullopt;
   const uint16_t region = open.stack[open.depth].region;
@@ -212,7 +229,7 @@ std::optional<PieceReader::Ended> PieceReader::copy_open_piece(int64_t ns, bool 
       sum_of(accounts, &Account::added_ns) != open.added_ns)
     return std::nullopt;
 
-  Ended ended{.header = {}, .ns = std::vector<int64_t>(shape_.max_regions)};
+  Ended ended{.header = {}, .ns = std::vector<int64_t>(regions_)};
   PieceHeader& piece = ended.header;
   const int64_t called_ns = start_.ns + to_ns(busy_ticks, start_);
   piece.step = start_.step;
@@ -223,7 +240,7 @@ std::optional<PieceReader::Ended> PieceReader::copy_open_piece(int64_t ns, bool 
   piece.is_overdue = open.is_overdue != 0;
   piece.coding = PieceHeader::kWide;
   piece.begins_step = start_.begins_step != 0;
-  for (uint16_t each = 0; each < shape_.max_regions; ++each) {
+  for (uint16_t each = 0; each < regions_; ++each) {
     const Account& account = accounts[account_of(each)];
     ended.ns[each] =
         account.added_ns + to_ns(account.ticks, start_) + (each == region ? piece.still_ns : 0);
@@ -275,7 +292,7 @@ void PieceReader::prefetch(uint64_t position, uint64_t bytes) const {
 }
 
 const char* PieceReader::place_of(uint64_t position) const {
-  return part_of<char>(ring_, shape_.pieces_offset + position % shape_.ring_bytes);
+  return part_of<char>(ring_, shape_.pieces_offset + (position + growth_.shift) % ring_bytes());
 }
 
 const PieceHeader* PieceReader::copy_of(uint64_t position) const {

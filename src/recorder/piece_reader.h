@@ -26,6 +26,10 @@ class PieceReader final : public PieceSource {
   uint64_t open_steps() const { return open_steps_; }
   uint64_t tail() const override { return tail_; }
   uint64_t used_bytes() const { return head_ - tail_; }
+  const RingGrowth& growth() const { return growth_; }
+  uint64_t ring_bytes() const { return uint64_t{shape_.ring_bytes} + growth_.bytes; }
+  // Spares it the accounts of regions that the process has not named.
+  void expect_regions(size_t named);
   // The last sound one that was seen.
   const PieceStart& start() const override { return start_; }
   int64_t last_call_ns() const;
@@ -67,11 +71,15 @@ class PieceReader final : public PieceSource {
   std::optional<Ended> copy_open_piece(int64_t ns, bool is_in_call) const;
   bool close_sound_piece(int64_t ns, bool is_in_call);
   void close_around_call(int64_t ns);
+  // After the head has been read, so that it holds for all pieces up to there.
+  void follow_growth();
   void follow_other_reader(uint64_t head);
   const char* place_of(uint64_t position) const;
 
   RingHeader* ring_;
   RingShape shape_;
+  RingGrowth growth_;
+  size_t regions_ = shape_.max_regions;
   bool frees_ = false;
   bool finished_ = false;
   bool has_died_ = false;

@@ -47,11 +47,11 @@ class ProcessRing final : public Ring {
                  : ring_->windows == Windows::kClock ? Windows::kClock
                                                      : Windows::kAuto),
         rows_(pieces_, has_clock()),
-        step_bytes_(shape.ring_bytes) {
+        first_step_bytes_(shape.ring_bytes) {
     pid_ = process_->pid();
     if (ring_->is_handle != 0) pid_ = 0;
     if (!has_clock()) return;
-    step_bytes_ = std::min(ring_->step_bytes, shape.ring_bytes);
+    first_step_bytes_ = std::min(ring_->step_bytes, shape.ring_bytes);
     if (const int64_t base_ns = ring_->base_ns; ring_->base_checksum == checksum_of_base(base_ns)) {
       base_ns_ = base_ns;
       // A stray write could have left anything here, but hardly a time of this ring's life.
@@ -202,7 +202,7 @@ class ProcessRing final : public Ring {
     uint32_t highest = 0;
     for (uint32_t level = 0; level < kTickLevels; ++level) {
       const uint64_t head = ring_->level_heads[level].load(std::memory_order_relaxed);
-      if (head > position && head - position <= shape_.ring_bytes) highest = level;
+      if (head > position && head - position <= pieces_.ring_bytes()) highest = level;
     }
     return highest;
   }
@@ -218,6 +218,10 @@ class ProcessRing final : public Ring {
   }
 
   bool has_clock() const { return windows_ != Windows::kSteps; }
+  uint64_t step_bytes() const {
+    return first_step_bytes_ + pieces_.growth().step_bytes(has_clock());
+  }
+  uint64_t tick_bytes() const { return pieces_.ring_bytes() - step_bytes(); }
 
   const Schedule& schedule() const { return rows_.schedule(); }
 
@@ -240,9 +244,11 @@ class ProcessRing final : public Ring {
           process_->now_ns() -
                   std::max(alive_ns_, pieces_.last_call_ns() - pieces_.start().drift_ns) >=
               kCloseWatchNs;
-      const bool ended = process_->has_ended(watch_closely ? kCloseWatchNs : kUsualWatchNs);
+      const bool ended = ring_->finished == RingHeader::kPlayedDeath ||
+                         process_->has_ended(watch_closely ? kCloseWatchNs : kUsualWatchNs);
       pieces_.refresh();
       names_.refresh();
+      pieces_.expect_regions(names_.regions());
       if (ended) process_state_ = ProcessState::kDied;
       if (pieces_.finished()) process_state_ = ProcessState::kFinished;
       const PieceStart& start = pieces_.start();
@@ -272,10 +278,10 @@ class ProcessRing final : public Ring {
   // its ticks have taken, but before they run out they have doubled many times.
   bool next_call_publishes(int64_t ns) const {
     const size_t largest = piece_bytes(names_.regions(), true);
-    if (pieces_.used_bytes() + 2 * largest > shape_.ring_bytes) return false;
+    if (pieces_.used_bytes() + 2 * largest > pieces_.ring_bytes()) return false;
     const bool has_failed = pieces_.was_called_when_due();
     if (!has_failed && pieces_.start().tick_level <= kTickDoublings) return true;
-    return pieces_.used_bytes() <= usable_tick_bytes(shape_.ring_bytes - step_bytes_, largest) &&
+    return pieces_.used_bytes() <= usable_tick_bytes(tick_bytes(), largest) &&
            ns > pieces_.last_call_ns() + kRetryNs;
   }
 
@@ -284,8 +290,7 @@ class ProcessRing final : public Ring {
     const PieceStart& start = pieces_.start();
     return std::min(start.tick_level,
                     std::max(roomy_tick_level(start.ns - start.opened_ns, ring_->asked_level),
-                             small_ring_level(shape_.ring_bytes - step_bytes_,
-                                              piece_bytes(names_.regions(), false))));
+                             small_ring_level(tick_bytes(), piece_bytes(names_.regions(), false))));
   }
 
   // Steps that were given up before the process got to them may yet be wanted as ticks. So one with
@@ -296,7 +301,7 @@ class ProcessRing final : public Ring {
     keep(ring_->released, is_behind ? pieces_.steps() : mark.own_steps);
     pieces_.free_up_to(pieces_.tail());
     if (schedule().by_clock() && may_return_to_ == released_) return;
-    if (!owes_room_ || (is_behind && pieces_.used_bytes() < step_bytes_ / 4)) return;
+    if (!owes_room_ || (is_behind && pieces_.used_bytes() < step_bytes() / 4)) return;
     rows_.cutter().release(mark);
     owes_room_ = is_behind;
   }
@@ -318,7 +323,7 @@ class ProcessRing final : public Ring {
     const auto regions = static_cast<uint32_t>(names_.regions());
     const bool wide = !schedule().by_clock() && ring_->wide_end.load() > pieces_.tail();
     // Ticks get longer once they have filled half of their room.
-    const size_t room = schedule().by_clock() ? (shape_.ring_bytes - step_bytes_) / 2 : step_bytes_;
+    const size_t room = schedule().by_clock() ? tick_bytes() / 2 : step_bytes();
     const size_t last_row = std::min(room, piece_bytes(regions, true));
     const uint64_t held =
         pieces_.steps() - std::min(pieces_.steps(), rows_.mark_of(released_).own_steps);
@@ -397,8 +402,7 @@ class ProcessRing final : public Ring {
       pace.tick_level =
           std::max(pace.tick_level, first == UINT64_MAX ? roomy_level() : start.tick_level);
     }
-    const size_t room =
-        usable_tick_bytes(shape_.ring_bytes - step_bytes_, piece_bytes(names_.regions(), true));
+    const size_t room = usable_tick_bytes(tick_bytes(), piece_bytes(names_.regions(), true));
     pace.is_crowded = pieces_.used_bytes() >= room / 2 && start.tick_level > roomy_level();
     return pace;
   }
@@ -411,7 +415,7 @@ class ProcessRing final : public Ring {
   const Windows windows_;
   ScheduledRows rows_;
 
-  uint32_t step_bytes_;
+  uint32_t first_step_bytes_;
   int64_t pid_ = 0;
   ProcessState process_state_ = ProcessState::kRunning;
   int64_t alive_ns_ = 0;  // On the process's monotonic clock.

@@ -37,7 +37,7 @@ void RingNames::refresh() {
     std::memcpy(&header, table + known_table_bytes_, sizeof header);
     const size_t name_at = known_table_bytes_ + sizeof header;
     if (name_at + header.name_bytes > end || header.name_bytes == 0 ||
-        header.kind > RegionKind::kWait) {
+        header.kind > RegionKind::kCount) {
       break;
     }
     std::string name(table + name_at, header.name_bytes);

@@ -58,7 +58,7 @@ class Sum {
     }
     row.value_bytes = bits > UINT32_MAX ? sizeof(int64_t) : sizeof(uint32_t);
     if (bits > UINT32_MAX) return append_row(row, ns.data(), rows);
-    std::array<uint32_t, kMaxProcessRegions + 1>
+    std::array<uint32_t, kMaxRowValues + 1>
         narrow;  // NOLINT(*-member-init): filled as far as used.
     *std::ranges::copy(ns, narrow.begin()).out = 0;
     append_row(row, narrow.data(), rows);
@@ -77,7 +77,7 @@ class Sum {
   }
 
   size_t regions_;
-  std::array<int64_t, kMaxProcessRegions> ns_;
+  std::array<int64_t, kMaxRowValues> ns_;
 };
 
 }  // namespace

@@ -12,7 +12,7 @@ namespace {
 // A block's pieces of a hundred regions.
 constexpr uint64_t kWindowBytes = 32 << 10;
 // A value takes ten bytes at the most, and all other fields less than the rest.
-constexpr uint64_t kMostPieceBytes = uint64_t{10} * kMaxProcessRegions + 256;
+constexpr uint64_t kMostPieceBytes = uint64_t{10} * kMaxRowValues + 256;
 
 thread_local stored::Piece parsed;
 
@@ -99,7 +99,7 @@ uint64_t SegmentPieces::read(uint64_t offset) {
   piece.remove_prefix(sizeof frame);
   const bool is_sound = frame.checksum == checksum_of_piece(piece, offset) &&
                         parsed.ParseFromArray(piece.data(), static_cast<int>(piece.size())) &&
-                        std::cmp_less_equal(parsed.ns_size(), kMaxProcessRegions);
+                        std::cmp_less_equal(parsed.ns_size(), kMaxRowValues);
   return is_sound ? bytes : 0;
 }
 

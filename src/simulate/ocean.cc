@@ -121,7 +121,9 @@ class Ocean : public Pattern {
   Ocean(const OceanModel& model, const HostLayout& hosts, uint64_t steps, uint64_t seed)
       : Pattern(steps, hosts.ranks(), ocean_regions()),
         draws_(seed),
-        work_(model, hosts, draws_.branch(Stream::kWork)) {}
+        work_(model, hosts, draws_.branch(Stream::kWork)) {
+    counts.push_back({"cells", UINT32_MAX, std::bind_front(&OceanWork::count_cells, &work_)});
+  }
 
   void list_planted(const std::function<void(const PlantedEvent&)>& take) const override {
     work_.list_planted(steps_, take);

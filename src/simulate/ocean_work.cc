@@ -26,6 +26,7 @@ enum class Stream {
 };
 
 constexpr double kWorkNs = 0.62e9;
+constexpr float kUsualCells = 200'000;
 constexpr uint32_t kFirstRegridStep = 7;
 constexpr uint32_t kRanksOfEqualPace = 32;
 constexpr uint32_t kWanderSteps = 64;
@@ -230,6 +231,16 @@ void OceanWork::compute(uint64_t step, Work& work) const {
   for (size_t i = 0; slow && i < work.ranks.size(); ++i) {
     if (work.ranks[i] != slow->rank) continue;
     work.of(i)[slow->region] += straggler_excess_ns(work.of(i)[slow->region]);
+  }
+}
+
+void OceanWork::count_cells(uint64_t step, RankRange ranks, std::span<int64_t> cells) const {
+  const std::shared_ptr<const Mesh> mesh = mesh_at(step);
+  const bool adds_cells = model_.burden == Burden::kHotspots || model_.burden == Burden::kFront;
+  for (uint32_t rank = ranks.first; rank < ranks.end(); ++rank) {
+    const float load = portable_exp(model_.spread * mesh->fields[0][rank]);
+    cells[rank - ranks.first] =
+        static_cast<int64_t>(kUsualCells * load * (1 + (adds_cells ? burden(step, rank) : 0)));
   }
 }
 

@@ -37,6 +37,8 @@ class OceanWork {
   bool regrids_at(uint64_t step) const;
   // Fills in the rest of `work` for its ranks.
   void compute(uint64_t step, Work& work) const;
+  // How many cells each rank has. They change only at regrids, unless a front moves over them.
+  void count_cells(uint64_t step, RankRange ranks, std::span<int64_t> cells) const;
   // A few hundred ranks, among which the one with the most work almost always is.
   std::vector<uint32_t> likely_slowest(uint64_t step) const;
   void list_planted(uint64_t steps, const std::function<void(const PlantedEvent&)>& take) const;

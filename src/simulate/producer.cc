@@ -9,7 +9,7 @@
 
 #include "laggard/laggard.h"
 #include "model/error.h"
-#include "recorder/library/recorder.h"
+#include "recorder/library/ring_file.h"
 
 namespace laggard::simulate {
 namespace {
@@ -30,8 +30,9 @@ laggard_recorder* open_recorder(const Source& source, uint32_t rank, const Produ
   options.size = static_cast<int32_t>(source.ranks());
   options.ring_bytes = production.ring_bytes;
   options.sum_steps = 1;
-  options.max_regions = source.regions().size();
+  options.max_regions = source.row_values();
   for (const Region& region : source.regions()) options.name_bytes += region.name.size();
+  for (const CountSource& count : source.counts) options.name_bytes += count.name.size();
   options.patient = production.patient();
 
   laggard_recorder* recorder = nullptr;
@@ -40,6 +41,9 @@ laggard_recorder* open_recorder(const Source& source, uint32_t rank, const Produ
     if (result < 0) break;
     const int kind = region.kind == RegionKind::kWait ? LAGGARD_WAIT : LAGGARD_WORK;
     result = laggard_recorder_region(recorder, region.name.c_str(), kind);
+  }
+  for (const CountSource& count : source.counts) {
+    if (result >= 0) result = laggard_recorder_count(recorder, count.name.c_str());
   }
   if (result < 0) {
     throw Error("rank {} cannot record in {}: {}", rank, folder.string(),
@@ -78,19 +82,18 @@ class Producer {
   // steps. A rank that waits for room holds up the others, so that is a small part of a ring.
   uint64_t steps_at_once() const {
     if (!production_.patient()) return 1;
-    const uint64_t row_bytes =
-        laggard_ring_bytes(1, source_.regions().size(), source_.largest_ns());
+    const uint64_t row_bytes = laggard_ring_bytes(1, source_.row_values(), source_.largest_value());
     return std::clamp<uint64_t>(production_.ring_bytes / row_bytes / kTurnsInARing, 1,
                                 kMostStepsAtOnce);
   }
 
   void play_slice(StepRange steps, RankRange slice) {
-    const size_t regions = source_.regions().size();
-    const size_t plane = slice.count * regions;
+    const size_t values = source_.row_values();
+    const size_t plane = slice.count * values;
     rows_.resize(steps.count * plane);
     for (uint64_t i = 0; i < steps.count; ++i) {
       if (!source_.has_step(steps.first + i)) continue;
-      source_.read(steps.first + i, slice, std::span(rows_).subspan(i * plane, plane));
+      read_rows(steps.first + i, slice, std::span(rows_).subspan(i * plane, plane));
     }
     if (!production_.patient()) wait_for_turn(steps.first, slice);
     // Each rank's turn would begin with a chain of cache misses, so earlier turns start them.
@@ -99,11 +102,25 @@ class Producer {
       if (const Recorder* later = recorder_near(rank + 3)) later->warm_up_self();
       if (const Recorder* later = recorder_near(rank + 2)) later->warm_up_counters();
       for (uint64_t i = 0; i < steps.count; ++i) {
-        const std::span row(&rows_[i * plane + place * regions], regions);
+        const std::span row(&rows_[i * plane + place * values], values);
         if (const Recorder* next = recorder_near(rank + 1)) next->warm_up_row(i);
-        if (place + 1 < slice.count) warm_up(row.data() + regions, row.size_bytes());
+        if (place + 1 < slice.count) warm_up(row.data() + values, row.size_bytes());
         record(rank, steps.first + i, row);
       }
+    }
+  }
+
+  // Each has the regions, and then the counts.
+  void read_rows(uint64_t step, RankRange slice, std::span<int64_t> rows) {
+    if (source_.counts.empty()) return source_.read(step, slice, rows);
+    const size_t regions = source_.regions().size(), values = source_.row_values();
+    part_.resize(slice.count * regions);
+    source_.read(step, slice, part_);
+    for (size_t i = 0; i < slice.count; ++i)
+      std::copy_n(&part_[i * regions], regions, &rows[i * values]);
+    for (size_t count = 0; count < source_.counts.size(); ++count) {
+      source_.read_count(count, step, slice, std::span(part_).first(slice.count));
+      for (size_t i = 0; i < slice.count; ++i) rows[i * values + regions + count] = part_[i];
     }
   }
 
@@ -115,8 +132,13 @@ class Producer {
 
   void record(uint32_t rank, uint64_t step, std::span<const int64_t> row) {
     laggard_recorder*& recorder = recorders_[rank - ranks_.first];
-    if (step >= source_.steps_of(rank))
-      return laggard_recorder_close(std::exchange(recorder, nullptr));
+    if (step >= source_.steps_of(rank)) {
+      if (recorder == nullptr || !source_.dies(rank))
+        return laggard_recorder_close(std::exchange(recorder, nullptr));
+      auto* const dying = reinterpret_cast<Recorder*>(std::exchange(recorder, nullptr));
+      dying->ring()->finished = RingHeader::kPlayedDeath;
+      return close_recorder(dying);
+    }
     while (production_.patient() && laggard_recorder_has_room(recorder) == 0) {
       std::this_thread::sleep_for(kRoomPoll);
     }
@@ -143,6 +165,7 @@ class Producer {
   Clock::time_point start_;
   std::vector<laggard_recorder*> recorders_;
   std::vector<int64_t> rows_;
+  std::vector<int64_t> part_;  // The times, or one count, on their way into those.
   std::chrono::nanoseconds worst_lateness_{};
 };
 

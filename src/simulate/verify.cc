@@ -87,10 +87,32 @@ class TileCheck {
                    reader_.summary().windows.at(plane, region), window_max, region);
       });
     }
+    const Grid counts = reader_.decode_counts(tile_);
+    for (size_t count = 0; count < shape_.counts.size(); ++count) check_count(count, counts);
     return std::move(findings_);
   }
 
  private:
+  // A count's number as a "region" comes after that of total work.
+  void check_count(size_t count, const Grid& decoded) {
+    const CountTallies& tallies = reader_.summary().counts;
+    const size_t region = regions_ + 1 + count;
+    std::vector<int64_t> line(ranks_.count);
+    for (size_t plane = 0, step_plane = 0; const StepRange window : shape_.windows) {
+      std::vector<int64_t> sums(ranks_.count);
+      for (uint64_t step = window.first; step < window.end(); ++step) {
+        steps_ = {step, 1};
+        source_.read_count(count, step, ranks_, line);
+        add_line(line, sums.data());
+        if (shape_.widened() && shape_.step_lists)
+          check_line(line, {}, tallies.steps.at(step_plane++, count), 0, region);
+      }
+      steps_ = window;
+      const Tally& tally = tallies.windows.at(plane, count);
+      check_line(sums, decoded.line(plane++, count), tally, tally.max_ns(), region);
+    }
+  }
+
   void decode_work_steps() {
     query::TileSelection work;
     for (size_t region = 0; region < regions_; ++region) {
@@ -189,7 +211,8 @@ class TileCheck {
     const auto within = [error](int64_t max, uint32_t ppm) {
       return __int128{error} * 1'000'000 <= __int128{max} * ppm;
     };
-    const std::optional<uint32_t> region_ppm = shape_.bounds.ppm_of(region);
+    const std::optional<uint32_t> region_ppm =
+        region < regions_ ? shape_.bounds.ppm_of(region) : std::nullopt;
     if (!within(window_max, std::max(looser_ppm, std::min(shape_.bounds.window_ppm,
                                                           ErrorBounds{}.window_ppm))) ||
         (region_ppm && !within(tally.max_ns(), *region_ppm))) {
@@ -205,9 +228,11 @@ class TileCheck {
   }
 
   std::string where(size_t region) const {
-    return fmt::format(
-        "{} step(s) from {}, {}", steps_.count, steps_.first,
-        region < regions_ ? "region " + in_quotes(shape_.regions[region].name) : "total work");
+    return fmt::format("{} step(s) from {}, {}", steps_.count, steps_.first,
+                       region < regions_ ? "region " + in_quotes(shape_.regions[region].name)
+                       : region == regions_
+                           ? "total work"
+                           : "count " + in_quotes(shape_.counts[region - regions_ - 1]));
   }
 
   const Source& source_;
@@ -238,6 +263,8 @@ void check_manifests(const Source& source, const query::Trace& trace, size_t fir
     if (block.shape.regions != source.regions()) {
       throw Error("the regions at step {} differ in name, kind or order", block.steps().first);
     }
+    if (!std::ranges::equal(block.shape.counts, source.counts, {}, {}, &CountSource::name))
+      throw Error("the counts at step {} differ in name or order", block.steps().first);
     for (const query::StepTime& time : block.times) {
       if (time.label == source.label(time.step)) continue;
       throw Error("step {} has the label {}, not {}", time.step, time.label,

@@ -28,8 +28,8 @@ inline bool slower(const RankValue& a, const RankValue& b) {
   return a.ns != b.ns ? a.ns > b.ns : a.rank < b.rank;
 }
 
-// The most work that one rank can have in one window.
-inline constexpr int64_t kMaxTallyNs = kMaxStepNs * kBlockSteps * kMaxRegions;
+// The most work that one rank can have in one window: 73 years. Stored lists depend on it.
+inline constexpr int64_t kMaxTallyNs = kMaxStepNs * kMaxWideBlockSteps;
 
 // One region in one window or step, over all ranks.
 struct Tally {

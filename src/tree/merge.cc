@@ -111,11 +111,16 @@ void merge_progress(wire::Progress& into, const wire::Progress& higher) {
 
 void add_coding(wire::Coded& coded, const wire::Task& task, Layer layer, codec::Coded own) {
   coded.add_coarse(std::move(own.coarse));
-  coded.set_bytes(coded.bytes() + own.stored.size());
+  add_section(coded, task,
+              format::section_of(format::tiling_of(task.header()), node_of(task.node()), layer),
+              std::move(own.stored));
+}
+
+void add_section(wire::Coded& coded, const wire::Task& task, size_t place, std::string stored) {
+  coded.set_bytes(coded.bytes() + stored.size());
   wire::Coded::Section& section = *coded.add_sections();
-  section.set_place(
-      format::section_of(format::tiling_of(task.header()), node_of(task.node()), layer));
-  section.set_stored(std::move(own.stored));
+  section.set_place(place);
+  section.set_stored(std::move(stored));
   if (coded.bytes() > task.encode().byte_limit()) coded.clear_sections();
 }
 

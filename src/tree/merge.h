@@ -44,6 +44,8 @@ void merge_progress(wire::Progress& into, const wire::Progress& higher);
 
 // Adds the section of the task's own node, and keeps only the size once it passes the limit.
 void add_coding(wire::Coded& coded, const wire::Task& task, Layer layer, codec::Coded own);
+// The same for a section on which no parent continues.
+void add_section(wire::Coded& coded, const wire::Task& task, size_t place, std::string stored);
 
 // Answers an inner node's task from its children's results. Throws Error if they do not fit it.
 wire::Result join_results(const wire::Task& task, std::span<wire::Result> children);

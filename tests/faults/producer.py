@@ -20,7 +20,7 @@ WAIT_REGIONS = ["halo"]
 LATE_STEP = 90
 LARGEST_NS = 4_000_000_000
 FIRST_LABEL = 7000
-CROWD = 130
+CROWD = 514
 
 
 class Options(ctypes.Structure):

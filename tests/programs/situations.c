@@ -23,10 +23,10 @@ static void stay_in(const char* name, int kind) {
 }
 
 static void add_regions_of_its_own(int rank) {
-  for (int i = 0; i < 100; ++i) {
+  for (int i = 0; i < 400; ++i) {
     char name[32];
     snprintf(name, sizeof name, "part %d of rank %d", i, rank);
-    add(name, LAGGARD_WORK, i + 1);
+    add(name, LAGGARD_WORK, i / 4 + 1);
   }
 }
 

@@ -66,9 +66,15 @@ std::vector<std::string> encode_sections(const BlockShape& shape, const Grid& st
     sections.insert(sections.end(), coded.tiles.begin(), coded.tiles.end());
     sections.insert(sections.end(), coded.inner.begin(), coded.inner.end());
   }
-  for (uint32_t tile = 0; !shape.counts.empty() && tile < tiling.tiles(); ++tile) {
-    sections.push_back(codec::encode_counts(shape, summary.counts.windows,
-                                            counts_of(shape, tiling.ranks_of({0, tile}))));
+  if (shape.counts.empty()) return sections;
+  const codec::BlockDecoder times(shape, summary.windows,
+                                  std::span(sections)
+                                      .first(format::section_of(tiling, tiling.top()) + 1)
+                                      .subspan(1 + tiling.tiles()));
+  for (uint32_t tile = 0; tile < tiling.tiles(); ++tile) {
+    sections.push_back(codec::encode_counts(
+        shape, summary, counts_of(shape, tiling.ranks_of({0, tile})), windows[tile],
+        std::bind_front(&codec::BlockDecoder::decode_lines, &times, tile, sections[1 + tile])));
   }
   return sections;
 }

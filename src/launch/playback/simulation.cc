@@ -47,7 +47,7 @@ constexpr auto kNoticeableLateness = 100ms;
 
 uint64_t choose_ring_bytes(const Source& source, const SimulationOptions& options) {
   const auto bytes_for = [&](uint64_t rows) {
-    return laggard_ring_bytes(rows, source.regions().size(), source.largest_ns());
+    return laggard_ring_bytes(rows, source.row_values(), source.largest_value());
   };
   if (options.ring_rows != 0) return bytes_for(options.ring_rows);
   const uint64_t affordable = kUsualRingMemory / options.ranks.count / bytes_for(1);
@@ -55,7 +55,7 @@ uint64_t choose_ring_bytes(const Source& source, const SimulationOptions& option
                       ? kPatientRingRows
                       : std::clamp(affordable, kPatientRingRows, kPacedRingRows);
   // A window lies in the rings until it is saved, and one takes about this much at the worst.
-  const uint64_t window_bytes = 512 + source.regions().size() * (64 + source.ranks());
+  const uint64_t window_bytes = 512 + source.row_values() * (64 + source.ranks());
   const uint64_t window_steps =
       source.steps() / (options.recording.settings.budget_bytes / window_bytes + 1);
   rows = std::max(rows,

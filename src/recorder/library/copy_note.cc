@@ -26,6 +26,9 @@ extern "C" [[gnu::visibility("hidden"), gnu::used]] void* laggard_find_call(cons
     CALL(begin_lasting),
     CALL(outside),
     CALL(add),
+    CALL(count),
+    CALL(count_set),
+    CALL(count_add),
     CALL(label),
     CALL(step),
     CALL(step_within),
@@ -47,6 +50,7 @@ extern "C" [[gnu::visibility("hidden"), gnu::used]] void* laggard_find_call(cons
     CALL(region_kind),
     CALL(make_room),
     CALL(try_region),
+    CALL(tools_count),
     CALL(lend),
     CALL(live_piece)
   };

@@ -21,7 +21,7 @@ int laggard_recorder_open(const laggard_options* options, laggard_recorder** han
   Recorder* recorder = nullptr;
   const int result = laggard::open_recorder(options != nullptr ? *options : laggard_options{},
                                             /*is_handle=*/true, /*tools_regions=*/0,
-                                            /*early_name_bytes=*/0, &recorder);
+                                            /*early=*/{}, &recorder);
   *handle = reinterpret_cast<laggard_recorder*>(recorder);
   return result;
 }
@@ -33,7 +33,9 @@ int laggard_recorder_set(laggard_recorder* handle, const char* name, const char*
 
 int laggard_recorder_region(laggard_recorder* handle, const char* name, int kind) {
   Recorder* recorder = usable(handle);
-  return recorder != nullptr ? recorder->regions().find_or_add(name, kind) : LAGGARD_OFF;
+  if (recorder == nullptr) return LAGGARD_OFF;
+  recorder->make_room();
+  return recorder->regions().find_or_add(name, kind);
 }
 
 void laggard_recorder_begin(laggard_recorder* handle, int region) {
@@ -47,6 +49,23 @@ void laggard_recorder_end(laggard_recorder* handle, int region) {
 int laggard_recorder_add(laggard_recorder* handle, int region, int64_t ns) {
   Recorder* recorder = usable(handle);
   return recorder != nullptr ? recorder->add(region, ns) : LAGGARD_OFF;
+}
+
+int laggard_recorder_count(laggard_recorder* handle, const char* name) {
+  Recorder* recorder = usable(handle);
+  if (recorder == nullptr) return LAGGARD_OFF;
+  recorder->make_room();
+  return recorder->regions().find_or_add_count(name);
+}
+
+int laggard_recorder_count_set(laggard_recorder* handle, int count, int64_t n) {
+  Recorder* recorder = usable(handle);
+  return recorder != nullptr ? recorder->set_count(count, n) : LAGGARD_OFF;
+}
+
+int laggard_recorder_count_add(laggard_recorder* handle, int count, int64_t n) {
+  Recorder* recorder = usable(handle);
+  return recorder != nullptr ? recorder->add_count(count, n) : LAGGARD_OFF;
 }
 
 void laggard_recorder_label(laggard_recorder* handle, int64_t label) {
@@ -70,7 +89,7 @@ int laggard_recorder_row(laggard_recorder* handle, const int64_t* ns, size_t cou
 
 // A handle that records nothing always has room, so that no caller waits for ever.
 int laggard_recorder_has_room(const laggard_recorder* handle) {
-  const Recorder* recorder = usable(handle);
+  Recorder* recorder = usable(handle);
   return recorder == nullptr || recorder->has_room();
 }
 
@@ -82,7 +101,7 @@ void laggard_recorder_close(laggard_recorder* handle) {
 }
 
 uint64_t laggard_ring_bytes(uint32_t rows, uint32_t regions, int64_t largest_ns) {
-  regions = std::min(regions, laggard::kMaxRegions);
+  regions = std::min(regions, laggard::kMaxRegions + laggard::kMaxCounts);
   const uint64_t row_bytes = laggard::piece_bytes(regions, largest_ns > int64_t{UINT32_MAX});
   // laggard_recorder_has_room cannot know the last row's values, so it asks for a wide one.
   return (std::max(rows, 1U) - 1) * row_bytes + laggard::piece_bytes(regions, true);
@@ -95,7 +114,7 @@ const char* laggard_result_text(int result) {
     case LAGGARD_INVALID:
       return "an argument or a LAGGARD_ variable is out of range";
     case LAGGARD_FULL:
-      return "there is no room for another region";
+      return "there is no room for another region or count";
     case LAGGARD_TAKEN:
       return "an earlier launch or another process has taken this rank's place in the run";
     case LAGGARD_SYSTEM:

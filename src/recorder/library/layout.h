@@ -12,7 +12,8 @@
 // the agent can add them up into steps or into ticks, whichever the run asks for later.
 //
 // Pieces are addressed by position: the bytes written before them. A piece starts at its position
-// modulo `ring_bytes` and is never split: one that passes the end spills into spare room there.
+// modulo `ring_bytes` and is never split: one that passes the end spills into spare room there. See
+// RingGrowth for a process with many regions.
 #pragma once
 
 #include <array>
@@ -25,6 +26,7 @@
 #include "model/limits.h"
 #include "model/row.h"
 #include "model/schedule.h"
+#include "recorder/library/count_level.h"
 #include "recorder/library/process.h"
 
 namespace laggard {
@@ -50,6 +52,17 @@ inline constexpr char kOtherCommandsName[] = "other-commands";
 // Under torchrun, one has the first process's worker_started_ns.
 inline constexpr char kWorkerName[] = "worker";
 inline constexpr uint32_t kMaxLaunches = 10'000;
+
+// Ticks get a third as much room as steps, so a quarter of the ring.
+inline constexpr uint64_t kRingParts = 4;
+// Two minutes at ten steps a second, and the three blocks that may be unsaved when an outage
+// begins.
+inline constexpr uint64_t kOutageSteps = 1200 + 3 * kBlockSteps;
+// So many regions have their memory from the start, and a piece visits them all. A further one
+// takes memory when it is named, and time only in the pieces in which it is entered.
+inline constexpr uint32_t kNearRegions = 128;
+// Memory stays so far ahead of the names, since the tool names its regions without taking any.
+inline constexpr uint32_t kSpareTableBytes = 32 * kMaxMeters;
 
 // The first entry fixes `ranks` for the folder. Entries that differ are from another launch.
 struct IndexEntry {
@@ -168,8 +181,9 @@ struct OpenPiece {
 };
 
 struct RingHeader {  // NOLINT(clang-analyzer-optin.performance.Padding): by who writes what.
-  // No stray write is likely to leave this.
+  // No stray write is likely to leave these. The second is for a replay of a rank that died.
   static constexpr uint32_t kFinished = 0xf1415ed0;
+  static constexpr uint32_t kPlayedDeath = 0xdead9a7e;
 
   RingShape shape;
 
@@ -177,6 +191,7 @@ struct RingHeader {  // NOLINT(clang-analyzer-optin.performance.Padding): by who
   alignas(64) std::atomic<uint64_t> steps;  // See seal_steps.
   std::atomic<uint64_t> head;               // The position after the last piece.
   std::atomic<uint64_t> wide_end;  // The position after the last piece with a value past 2^32.
+  std::atomic<uint64_t> growth;    // See RingGrowth.
   std::atomic<uint32_t> table_bytes;
   std::atomic<uint32_t> changes;  // Rises after the group or a region's parent has changed.
   std::atomic<uint32_t> finished;
@@ -204,15 +219,22 @@ struct RingHeader {  // NOLINT(clang-analyzer-optin.performance.Padding): by who
 };
 static_assert(std::atomic<uint64_t>::is_always_lock_free);
 
-// One region's part of the open piece.
+// One region's or count's part of the open piece. A count has only `added_ns`, which is its number.
 struct Account {
   // Followed by one number for each region.
   enum Parent : uint16_t { kNotEntered, kNoOneParent, kFirstParent };
+  // Followed by one number for each count. No stray write is likely to leave these.
+  static constexpr uint32_t kFirstCountMark = 0xc0a27500;
+
+  // Its place among the process's counts.
+  uint32_t count_place() const { return count_mark - kFirstCountMark; }
+  bool is_count() const { return count_place() < kMaxProcessCounts; }
 
   int64_t ticks;
   int64_t added_ns;
   uint16_t parent;
-  bool was_begun_too_deep;  // Only for the recorder.
+  bool was_begun_too_deep;  // Only for the recorder, as is the next.
+  uint32_t count_mark;
 };
 
 // The time outside all regions comes first, so that it lies in the first page too.
@@ -227,7 +249,8 @@ struct RingLabels {
   char group[kNameBytes];
 };
 
-// A process's region table only grows. It is a run of these, each followed by its name.
+// A process's region table only grows, and has its counts too. It is a run of these, each followed
+// by its name.
 struct RegionHeader {
   RegionKind kind;
   uint8_t name_bytes;
@@ -245,10 +268,14 @@ struct RingOffsets {
 
   explicit constexpr RingOffsets(size_t regions)
       : labels(kAccounts + (regions + 1) * sizeof(Account)),
-        entries(labels + sizeof(RingLabels)),
+        far_marks(labels + sizeof(RingLabels)),
+        levels(far_marks + (regions + 63) / 64 * sizeof(uint64_t)),
+        entries(levels + kMaxProcessCounts * sizeof(CountLevel)),
         table(entries + regions * sizeof(RegionEntry)) {}
 
   size_t labels;
+  size_t far_marks;  // A bit for each region past kNearRegions that has a part in the open piece.
+  size_t levels;
   size_t entries;
   size_t table;
 };
@@ -306,8 +333,36 @@ inline size_t piece_bytes(uint32_t regions, bool wide) {
   return piece.bytes();
 }
 
-inline size_t ring_file_bytes(const RingShape& shape) {
+// A ring gets longer as its process names regions, so that it still holds kOutageSteps. That
+// happens at a moment when its pieces do not wrap around, so they stay where they are.
+struct RingGrowth {
+  static constexpr uint32_t kUnit = 256;
+
+  uint32_t bytes = 0;  // A multiple of that.
+  uint32_t shift = 0;  // Is added to a position before the remainder is taken.
+
+  uint32_t step_bytes(bool has_ticks) const {
+    return has_ticks ? bytes / kRingParts * (kRingParts - 1) : bytes;
+  }
+  uint64_t sealed() const { return seal_steps(uint64_t{bytes / kUnit} << 32 | shift); }
+  // It is sound if it seals to `word` again.
+  static RingGrowth from(uint64_t word) {
+    return {static_cast<uint16_t>(word >> 32) * kUnit, static_cast<uint32_t>(word)};
+  }
+};
+
+inline size_t most_growth(const RingShape& shape) {
+  if (shape.max_regions <= kMaxRegions) return 0;
+  return kOutageSteps * piece_bytes(shape.max_regions, false) / (kRingParts - 1) * kRingParts;
+}
+
+// Up to the hole for its growth.
+inline size_t first_file_bytes(const RingShape& shape) {
   return size_t{shape.pieces_offset} + shape.ring_bytes + piece_bytes(shape.max_regions, true);
+}
+
+inline size_t ring_file_bytes(const RingShape& shape) {
+  return first_file_bytes(shape) + most_growth(shape);
 }
 
 inline std::array<char, 16> ring_file_name(uint32_t rank) {

@@ -173,7 +173,7 @@ void name_launch(Options& options) {
 bool in_range(const Options& options) {
   return options.rank >= 0 && options.rank < options.size &&
          static_cast<uint32_t>(options.size) <= kMaxRanks && options.ring_bytes <= kMaxRingBytes &&
-         options.max_regions <= kMaxRegions;
+         options.max_regions <= kMaxRegions + kMaxCounts;
 }
 
 }  // namespace

@@ -9,17 +9,27 @@
 
 namespace laggard {
 
+// The regions and counts that were named before set-up.
+struct EarlyNames {
+  uint32_t entries = 0;
+  uint32_t bytes = 0;
+};
+
 struct Options {
   const char* folder = nullptr;
   int32_t rank = 0;
   int32_t size = 1;
   uint64_t ring_bytes = 0;  // Zero for as much as suits the host, like `name_bytes`.
   uint32_t name_bytes = 0;
-  uint32_t early_name_bytes = 0;  // Of the regions that were named before set-up.
+  EarlyNames early{};
+  // Whether the ring takes memory as regions are named, and not all at set-up, and how much.
+  bool grows = false;
+  uint64_t most_growth = 0;
   // Sums save bytes, but hide imbalance that moves from step to step. Raise it where each time step
   // is marked several times. See journal/recorder-rules.md.
   uint32_t sum_steps = 1;
-  uint32_t max_regions = kMaxRegions;
+  uint32_t max_regions = kMaxRegions + kMaxCounts;  // With the counts.
+  uint32_t tools_regions = 0;                       // Set-up adds them to those.
   // Long enough for most programs' set-up. A block of steps may stay open as long.
   uint32_t first_step_seconds = 120;
   Windows windows = Windows::kAuto;

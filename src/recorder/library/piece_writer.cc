@@ -30,6 +30,7 @@ PieceWriter::PieceWriter(RingHeader* ring, const RegionTable& regions, const Clo
       regions_(regions),
       label_(label),
       accounts_(part_of<Account>(ring, RingOffsets::kAccounts)),
+      far_marks_(part_of<uint64_t>(ring, RingOffsets(ring->shape.max_regions).far_marks)),
       clock_(clock) {
   const Clock::Reading now = clock_.read_both();
   open_.last_ticks = now.ticks;
@@ -39,6 +40,7 @@ PieceWriter::PieceWriter(RingHeader* ring, const RegionTable& regions, const Clo
 }
 
 bool PieceWriter::hand_in(std::span<const int64_t> ns) {
+  ring_.grow_if_allowed();
   PieceHeader piece{};
   piece.step = ring_.steps();
   piece.label = label_;
@@ -49,10 +51,11 @@ bool PieceWriter::hand_in(std::span<const int64_t> ns) {
   piece.end_unix_ns = handed_in_.ns;
   piece.begins_step = piece.ends_step = true;
   const auto in_range = [](int64_t value) { return value >= 0 && value <= kMaxStepNs; };
-  const auto value_of = [ns](size_t region) { return ns[region]; };
-  const bool valid = ring_.is_wanted()
-                         ? ring_.append(piece, ns.size(), value_of, /*for_tick=*/false)
-                         : std::ranges::all_of(ns, in_range);
+  const auto values = [ns](auto take) {
+    for (size_t region = 0; region < ns.size(); ++region) take(region, ns[region]);
+  };
+  const bool valid = ring_.is_wanted() ? ring_.append(piece, ns.size(), values, /*for_tick=*/false)
+                                       : std::ranges::all_of(ns, in_range);
   if (!valid) return false;
   ring_.count_step();
   start_.step = ring_.steps();
@@ -78,13 +81,15 @@ void PieceWriter::add_now(uint16_t region, int64_t ns, uint16_t current) {
 }
 
 LAGGARD_PUBLISHES void PieceWriter::warm_up_publishing() const {
-  warm_up(ring_.header(), RingOffsets::kAccounts + accounts().size_bytes());
-  warm_up(ring_.next_place(), piece_bytes(regions_.size(), false));
+  const uint32_t near = std::min(regions_.size(), kNearRegions);
+  warm_up(ring_.header(), RingOffsets(near).labels);
+  warm_up(ring_.next_place(), piece_bytes(near, false));
   warm_up_publishing_code();
 }
 
 LAGGARD_PUBLISHES void PieceWriter::end_tick(Still still) {
   warm_up_publishing();
+  ring_.grow_if_allowed();
   if (ring_.has_room_for_tick(largest_piece_bytes())) {
     return publish(Reason::kTick, still, Lack::kNone);
   }
@@ -96,6 +101,7 @@ LAGGARD_PUBLISHES void PieceWriter::end_tick(Still still) {
 LAGGARD_PUBLISHES void PieceWriter::end_step(uint16_t region, Lack lack) {
   const Still still{region, book(region, clock_.ticks())};
   if (open_.last_ticks >= deadline_ticks_) warm_up_publishing();
+  ring_.grow_if_allowed();
   if (!follows_ticks() || !ring_.is_wanted() ||
       ring_.has_room_for_step(largest_piece_bytes(), clock_cuts())) {
     return publish(Reason::kStep, still, lack);
@@ -104,10 +110,10 @@ LAGGARD_PUBLISHES void PieceWriter::end_step(uint16_t region, Lack lack) {
   if (open_.last_ticks >= deadline_ticks_) end_tick(still);
 }
 
-void PieceWriter::finish(uint16_t region, bool ends_step) {
+void PieceWriter::finish(uint16_t region, bool ends_step, Lack lack) {
   if (ends_step || follows_ticks()) {
     publish(ends_step ? Reason::kLastStep : Reason::kFinish, {region, book(region, clock_.ticks())},
-            Lack::kNone);
+            lack);
   } else if (open_.start.step == ring_.steps()) {
     book(region, clock_.ticks());  // The ring has no room set aside, so the tail stays open.
   } else {
@@ -126,25 +132,34 @@ LAGGARD_PUBLISHES void PieceWriter::mend_start() {
   start_.drift_ns = copy.drift_ns;
 }
 
+LAGGARD_PUBLISHES int64_t PieceWriter::open_sum(int64_t Account::*field) const {
+  auto sum = static_cast<uint64_t>(account(kNoRegion).*field);
+  for_each_open(regions_.size(),
+                [&](size_t, const Account& open) { sum += static_cast<uint64_t>(open.*field); });
+  return static_cast<int64_t>(sum);
+}
+
 LAGGARD_PUBLISHES int64_t PieceWriter::timed_until() const {
-  return static_cast<int64_t>(static_cast<uint64_t>(sum_of(accounts(), &Account::ticks)) +
-                              start_.ticks);
+  return static_cast<int64_t>(static_cast<uint64_t>(open_sum(&Account::ticks)) + start_.ticks);
 }
 
 LAGGARD_PUBLISHES bool PieceWriter::is_intact() const {
-  return timed_until() == open_.last_ticks &&
-         sum_of(accounts(), &Account::added_ns) == open_.added_ns;
+  return timed_until() == open_.last_ticks && open_sum(&Account::added_ns) == open_.added_ns;
 }
 
 // A region has had its time, and the total has not. Anything else is a stray write.
 void PieceWriter::complete_booking() {
   if (const int64_t until = timed_until(); until > open_.last_ticks && until <= clock_.ticks())
     open_.last_ticks = until;
-  if (std::exchange(open_.adding, OpenPiece::kIdle) == OpenPiece::kGranted)
-    complete_addition(open_, accounts());
+  if (std::exchange(open_.adding, OpenPiece::kIdle) != OpenPiece::kGranted ||
+      !regions_.has(open_.granted_region))
+    return;
+  open_account(open_.granted_region);
+  complete_addition(open_, accounts());
 }
 
 bool PieceWriter::complete_last_call(uint16_t region) {
+  ring_.complete_growth();
   const Stage stage = underway_.stage.exchange(Stage::kNone);
   if (stage != Stage::kAppending && stage != Stage::kAppended) {
     complete_booking();
@@ -192,12 +207,18 @@ LAGGARD_PUBLISHES void PieceWriter::publish(Reason reason, Still still, Lack lac
   reach(Stage::kAppending);
   const bool for_tick = reason == Reason::kTick;
   if (ring_.is_wanted()) {
-    const auto value_of = [accounts = accounts_ + account_of(0), rate](size_t region) {
-      return accounts[region].added_ns + rate.to_ns(accounts[region].ticks);
+    const uint32_t regions = regions_.size();
+    open_account(static_cast<uint16_t>(regions - 1));
+    const auto values = [&](auto take) __attribute__((always_inline)) {
+      for_each_open(regions, [&take, rate](size_t region, const Account& open) {
+        take(region, open.added_ns + rate.to_ns(open.ticks));
+      });
     };
-    if (piece.lack == Lack::kNone && !ring_.append(piece, regions_.size(), value_of, for_tick))
+    if (piece.lack == Lack::kNone && !ring_.append(piece, regions, values, for_tick))
       piece.lack = Lack::kDropped;
-    if (piece.lack != Lack::kNone) (void)ring_.append(piece, 0, value_of, for_tick);
+    if (piece.lack != Lack::kNone)
+      (void)ring_.append(
+          piece, 0, [](auto) {}, for_tick);
     header().level_heads[start_.tick_level].store(ring_.head(), std::memory_order_relaxed);
   }
   reach(Stage::kAppended);
@@ -250,7 +271,12 @@ LAGGARD_PUBLISHES uint32_t PieceWriter::next_tick_level(int64_t now_ns) const {
 }
 
 LAGGARD_PUBLISHES void PieceWriter::start_piece(int64_t ns, int64_t unix_ns, Clock::Reading now) {
-  for (Account& account : accounts()) account.ticks = account.added_ns = 0;
+  const auto clear = [](size_t, Account& open) { open.ticks = open.added_ns = 0; };
+  const uint32_t regions = regions_.size();
+  clear(0, account(kNoRegion));
+  for_each_open(regions, clear);
+  for (size_t first = kNearRegions; first < regions; first += 64)
+    store_in_loop(far_marks_[first / 64], uint64_t{0});
   open_.added_ns = open_.is_overdue = 0;
   unbalanced_ = 0;
   added_before_ns_ =

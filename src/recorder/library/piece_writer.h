@@ -22,6 +22,7 @@ class PieceWriter {
               const int64_t& label);
 
   const RingWriter& ring() const { return ring_; }
+  RingWriter& ring() { return ring_; }
   ClockSource clock_source() const { return clock_.source(); }
   int64_t ticks() const { return clock_.ticks(); }
 
@@ -51,7 +52,7 @@ class PieceWriter {
   void add_now(uint16_t region, int64_t ns, uint16_t current);
   // To the open piece, for a caller that ends it at once.
   void add(uint16_t region, int64_t ns) {
-    const int64_t sum_ns = account(region).added_ns += ns;
+    const int64_t sum_ns = open_account(region).added_ns += ns;
     std::atomic_signal_fence(std::memory_order_seq_cst);
     open_.added_ns += ns;
     most_added_ns_ = std::max<uint64_t>(most_added_ns_, sum_ns);
@@ -61,7 +62,7 @@ class PieceWriter {
 
   // These two first charge `region`.
   void end_step(uint16_t region, Lack lack);
-  void finish(uint16_t region, bool ends_step);
+  void finish(uint16_t region, bool ends_step, Lack lack);
   // Before the finish, which a signal's handler may bring in the middle of any call. Returns
   // whether that call has now ended a step.
   bool complete_last_call(uint16_t region);
@@ -95,6 +96,31 @@ class PieceWriter {
     std::atomic_signal_fence(std::memory_order_seq_cst);
   }
 
+  // For a change.
+  Account& open_account(uint16_t region) {
+    if (account_of(region) > kNearRegions) [[unlikely]] {
+      far_marks_[region / 64] |= uint64_t{1} << region % 64;
+      std::atomic_signal_fence(std::memory_order_seq_cst);
+    }
+    return account(region);
+  }
+  // Calls `visit(region, account)` in order, for those of the first `regions` that may have
+  // changed.
+  template <typename Visit>
+  [[gnu::always_inline]] void for_each_open(size_t regions, Visit visit) const {
+    Account* const accounts = accounts_ + account_of(0);
+    for (size_t region = 0; region < std::min<size_t>(regions, kNearRegions); ++region)
+      visit(region, accounts[region]);
+    for (size_t first = kNearRegions; first < regions; first += 64) {
+      for (uint64_t marks = far_marks_[first / 64]; marks != 0; marks &= marks - 1) {
+        if (const size_t region = first + std::countr_zero(marks); region < regions)
+          visit(region, accounts[region]);
+      }
+    }
+  }
+  // Wraps around, since a stray write may have left any values.
+  int64_t open_sum(int64_t Account::*field) const;
+
   int64_t book(uint16_t region, int64_t now_ticks) {
     if (loan_ != nullptr) [[unlikely]]
       lend(nullptr);
@@ -102,7 +128,7 @@ class PieceWriter {
   }
   int64_t book_own(int region, int64_t now_ticks) {
     const int64_t ticks = now_ticks - open_.last_ticks;
-    account(static_cast<uint16_t>(region)).ticks += ticks;
+    open_account(static_cast<uint16_t>(region)).ticks += ticks;
     std::atomic_signal_fence(std::memory_order_seq_cst);
     open_.last_ticks = now_ticks;
     return ticks;
@@ -131,6 +157,7 @@ class PieceWriter {
   const RegionTable& regions_;
   const int64_t& label_;
   Account* accounts_;
+  uint64_t* far_marks_;
   int64_t deadline_ticks_ = INT64_MAX;
   // No region has had more added: in the open piece, and in the earlier ones of its step.
   uint64_t most_added_ns_ = 0;

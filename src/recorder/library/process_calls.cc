@@ -35,17 +35,19 @@ std::atomic<std::atomic<Recorder*>*> recording_threads = nullptr;  // That one's
 Recorder* own_recorder() { return threads_recorder.load(std::memory_order_relaxed); }
 
 // Regions that are named before set-up keep their numbers after it.
-RegionEntry early_entries[kMaxRegions];
-char early_bytes[kMaxRegions * (sizeof(RegionHeader) + kMaxRegionNameBytes)];
+RegionEntry early_entries[kMaxRegions + kMaxCounts];
+char early_bytes[std::size(early_entries) * (sizeof(RegionHeader) + kMaxRegionNameBytes)];
 std::atomic<uint32_t> early_used_bytes;
-constinit RegionTable early_regions(early_entries, early_bytes, &early_used_bytes);
+constinit RegionTable early_regions(early_entries, early_bytes, &early_used_bytes, nullptr);
 
 std::atomic<RegionTable*> regions = &early_regions;  // Null in the child of a recording process.
 std::atomic<OpenPiece*> open_piece = nullptr;
+Recorder* started = nullptr;  // For any thread that names a region. Guarded by `changes`.
 
-// The tool's regions take none of the program's. Both are guarded by `changes`.
+// The tool's regions take none of the program's. All three are guarded by `changes`.
 uint32_t room_for_tool = 0;
 uint32_t most_regions = kMaxRegions;  // As many as the program may name, and the tool's so far.
+uint32_t most_counts = kMaxCounts;
 
 // The tool's, for the recording thread.
 void (*before_step)() = nullptr;
@@ -59,6 +61,12 @@ std::atomic<const char*> complaint = nullptr;
 
 void complain(const char* text) {
   if (complaint.load(std::memory_order_relaxed) == nullptr) complaint = text;
+}
+
+int counted(int result) {
+  if (result != LAGGARD_OK)
+    complain("ignored a number that was negative, over 2^47 in a step or for no known count");
+  return result;
 }
 
 // Taken for set-up and to add a new name, never to record.
@@ -108,6 +116,8 @@ void finish() {
   Recorder* const recorder = threads->exchange(nullptr);
   stage = Stage::kOver;
   if (threads != &threads_recorder) recorder->await_last_call();
+  if (recorder->has_levels_without_steps())
+    complain("a count that is set counts once a step, and no step ended; use laggard_count_add");
   recorder->finish();
   if (const char* text = complaint; text != nullptr && may_speak())
     std::fprintf(stderr, "laggard: %s\n", text);
@@ -123,14 +133,18 @@ void report_failure(int result) {
 
 int start(const laggard_options& options) {
   Recorder* recorder = nullptr;
-  const int result =
-      open_recorder(options, /*is_handle=*/false, room_for_tool, early_used_bytes, &recorder);
+  const int result = open_recorder(options, /*is_handle=*/false, room_for_tool,
+                                   {early_regions.size(), early_used_bytes}, &recorder);
   if (result != LAGGARD_OK) {
     if (result != LAGGARD_OFF && may_speak()) report_failure(result);
     if (result != LAGGARD_INVALID) stage = Stage::kOver;
     return result;
   }
   recorder->regions().copy_from(early_regions);
+  recorder->make_room();
+  if (const uint32_t room = recorder->ring()->shape.max_regions; options.max_regions == 0)
+    most_regions = room - room_for_tool - kMaxCounts;
+  started = recorder;
   regions = &recorder->regions();
   open_piece = &recorder->open_piece();
   threads_recorder = recorder;
@@ -193,11 +207,13 @@ int laggard_region(const char* name, int kind) {
   using namespace laggard;
   const RegionTable* table = regions;
   if (table == nullptr) return LAGGARD_OFF;
-  if (const int known = table->find(name); known >= 0) return known;
+  if (const int known = table->find(name, /*is_count=*/false); known >= 0) return known;
 
   const ChangeLock lock;
+  if (started != nullptr) started->make_room();
   const int region = regions.load()->find_or_add(name, kind, most_regions);
-  if (region == LAGGARD_FULL) complain("ignored regions past the limit of 256");
+  if (region == LAGGARD_FULL)
+    complain("ignored regions past the limit of 1,024, or fewer where shared memory is short");
   if (region == LAGGARD_INVALID) {
     complain("ignored a region: its name must have 1 to 255 bytes, and its kind be work or wait");
   }
@@ -234,6 +250,30 @@ int laggard_add(int region, int64_t ns) {
   return result;
 }
 
+int laggard_count(const char* name) {
+  using namespace laggard;
+  const RegionTable* table = regions;
+  if (table == nullptr) return LAGGARD_OFF;
+  if (const int known = table->find(name, /*is_count=*/true); known >= 0) return known;
+
+  const ChangeLock lock;
+  if (started != nullptr) started->make_room();
+  const int count = regions.load()->find_or_add_count(name, most_counts);
+  if (count == LAGGARD_FULL) complain("ignored counts past the limit of 16");
+  if (count == LAGGARD_INVALID) complain("ignored a count: its name must have 1 to 255 bytes");
+  return count;
+}
+
+int laggard_count_set(int count, int64_t n) {
+  auto* const recording = own_recorder();
+  return recording != nullptr ? laggard::counted(recording->set_count(count, n)) : LAGGARD_OFF;
+}
+
+int laggard_count_add(int count, int64_t n) {
+  auto* const recording = own_recorder();
+  return recording != nullptr ? laggard::counted(recording->add_count(count, n)) : LAGGARD_OFF;
+}
+
 void laggard_label(int64_t label) {
   auto* const recording = own_recorder();
   if (recording != nullptr) recording->set_label(label);
@@ -264,7 +304,7 @@ LAGGARD_PUBLISHES void laggard_switch(int past, int next, int64_t ticks) {
 
 LAGGARD_PUBLISHES void laggard_enter(int region) {
   auto* const recording = own_recorder();
-  if (recording != nullptr && recording->regions().has(region))
+  if (recording != nullptr && recording->is_region(region))
     recording->enter(region, /*lasting=*/true);
 }
 
@@ -339,16 +379,23 @@ int laggard_region_kind(int region) {
 void laggard_make_room(void) {
   using namespace laggard;
   const ChangeLock lock;
-  room_for_tool = kMaxProcessRegions - kMaxRegions;
+  room_for_tool = kMaxRowValues - kMaxRegions - kMaxCounts;
+}
+
+int laggard_tools_count(const char* name) {
+  using namespace laggard;
+  if (stage != Stage::kRecording) return LAGGARD_OFF;
+  const ChangeLock lock;
+  return regions.load()->find_or_add_count(name, most_counts = kMaxProcessCounts);
 }
 
 int laggard_try_region(const char* name, int kind) {
   using namespace laggard;
   if (stage != Stage::kRecording) return LAGGARD_OFF;
   RegionTable& table = *regions;
-  if (const int known = table.find(name); known >= 0) return known;
+  if (const int known = table.find(name, /*is_count=*/false); known >= 0) return known;
   if (pthread_mutex_trylock(&changes) != 0) return LAGGARD_FULL;
-  const int region = table.find_or_add(name, kind);
+  const int region = table.find_or_add(name, kind, kMaxProcessRegions);
   if (region >= 0) ++most_regions;
   pthread_mutex_unlock(&changes);
   return region;

@@ -1,5 +1,7 @@
 #include "recorder/library/recorder.h"
 
+#include <bit>
+#include <cerrno>
 #include <cstring>
 #include <new>
 #include <utility>
@@ -7,61 +9,6 @@
 #include "recorder/library/c_library.h"
 
 namespace laggard {
-namespace {
-
-// 4,096 rows of 40 regions, and over twelve minutes of one-second steps with the most regions.
-constexpr uint64_t kUsualStepBytes = uint64_t{896} << 10;
-// A host that is short of shared memory still gives each rank this much for rows, and for names.
-constexpr uint64_t kLeastStepBytes = uint64_t{6} << 10;
-constexpr uint64_t kLeastNameBytes = uint64_t{4} << 10;
-// Ticks get a third as much room as steps, so a quarter of the ring.
-constexpr uint64_t kRingParts = 4;
-
-uint64_t round_up(uint64_t bytes, uint64_t multiple) {
-  return (bytes + multiple - 1) / multiple * multiple;
-}
-
-// What the clock's pieces add to a ring, at the least: one of them and the process's last piece.
-uint64_t least_tick_bytes(const Options& options) {
-  return 2 * piece_bytes(options.max_regions, true);
-}
-
-uint32_t step_bytes_of(const RingShape& shape, const Options& options) {
-  if (options.windows == Windows::kSteps) return shape.ring_bytes;
-  return (shape.ring_bytes - least_tick_bytes(options)) / kRingParts * (kRingParts - 1);
-}
-
-}  // namespace
-
-RingShape shape_for(const Options& options, uint64_t room_bytes) {
-  uint64_t name_bytes =
-      options.name_bytes != 0 ? options.name_bytes : std::max(room_bytes / 8, kLeastNameBytes);
-  // The program holds these names' numbers already, so none can be refused.
-  if (options.early_name_bytes > name_bytes) name_bytes += options.early_name_bytes;
-  name_bytes = std::min(name_bytes, uint64_t{options.max_regions} * kMaxRegionNameBytes);
-  const size_t table = RingOffsets(options.max_regions).table;
-  const size_t pieces =
-      round_up(table + options.max_regions * sizeof(RegionHeader) + name_bytes, 64);
-
-  uint64_t ring_bytes = options.ring_bytes != 0
-                            ? options.ring_bytes
-                            : std::clamp(room_bytes / 2, kLeastStepBytes, kUsualStepBytes);
-  ring_bytes = std::max<uint64_t>(round_up(ring_bytes, 8), piece_bytes(options.max_regions, true));
-  if (options.windows != Windows::kSteps) {
-    ring_bytes =
-        round_up(ring_bytes / (kRingParts - 1) * kRingParts, 8) + least_tick_bytes(options);
-  }
-  return {.magic = kRingMagic,
-          .rank = static_cast<uint32_t>(options.rank),
-          .ranks = static_cast<uint32_t>(options.size),
-          .table_offset = static_cast<uint32_t>(table),
-          .pieces_offset = static_cast<uint32_t>(pieces),
-          .ring_bytes = static_cast<uint32_t>(ring_bytes),
-          .max_regions = static_cast<uint16_t>(options.max_regions),
-          .patient = options.patient,
-          .process = {},
-          .opened_unix_ns = 0};
-}
 
 // Code is mapped in on first use too, the C library's included. So record one step into scrap.
 void Recorder::prepare_process(ClockSource clock) {
@@ -72,7 +19,7 @@ void Recorder::prepare_process(ClockSource clock) {
   alignas(RingHeader) char scrap[4096] = {};
   Recorder* recorder = create(scrap, shape_for(options, 0), options, Clock(clock), 0);
   recorder->regions_.find_or_add("a", LAGGARD_WORK);
-  recorder->begin(recorder->regions_.find("a"), /*lasting=*/false);
+  recorder->begin(recorder->regions_.find("a", /*is_count=*/false), /*lasting=*/false);
   recorder->add(0, kMaxStepNs / 2);
   recorder->finish();
 }
@@ -98,14 +45,38 @@ Recorder* Recorder::create(void* memory, const RingShape& shape, const Options& 
 
 Recorder::Recorder(RingHeader* ring, const Options& options, const Clock& clock)
     : open_(ring->open),
-      regions_({part_of<RegionEntry>(ring, RingOffsets(options.max_regions).entries),
-                options.max_regions},
-               {part_of<char>(ring, ring->shape.table_offset),
-                ring->shape.pieces_offset - ring->shape.table_offset},
-               &ring->table_bytes),
+      regions_(
+          {part_of<RegionEntry>(ring, RingOffsets(options.max_regions).entries),
+           options.max_regions},
+          {part_of<char>(ring, ring->shape.table_offset), first_table_bytes(ring->shape, options)},
+          &ring->table_bytes, part_of<Account>(ring, RingOffsets::kAccounts)),
+      levels_(part_of<CountLevel>(ring, RingOffsets(options.max_regions).levels)),
+      first_step_bytes_(options.ring_bytes == 0 ? ring->step_bytes : 0),
+      most_growth_(std::min<uint64_t>(options.most_growth, most_growth(ring->shape)) /
+                   RingGrowth::kUnit * RingGrowth::kUnit),
       sum_steps_(options.sum_steps),
       // NOLINTNEXTLINE(clang-analyzer-optin.cplusplus.UninitializedObject): the ring is all zero.
       pieces_(ring, regions_, clock, row_label_) {}
+
+// Without the memory a name is refused, or the ring lasts through a shorter outage.
+void Recorder::make_room() {
+  if (regions_.size() < kNearRegions) return;
+  const int reason = errno;
+  const RingShape& shape = ring()->shape;
+  const std::span<char> table = regions_.room();
+  const size_t wanted = std::min<size_t>((ring()->table_bytes + kSpareTableBytes) / 8 * 8,
+                                         shape.pieces_offset - shape.table_offset);
+  if (wanted > table.size() && take_memory(table.data() + table.size(), wanted - table.size()))
+    regions_.widen_room(wanted);
+
+  const uint32_t allowed = pieces_.ring().allowed_growth();
+  const uint32_t growth =
+      std::min(growth_for(regions_.size() + 1, first_step_bytes_), most_growth_);
+  if (growth > allowed &&
+      take_memory(part_of<char>(ring(), first_file_bytes(shape) + allowed), growth - allowed))
+    pieces_.ring().allow_growth(growth);
+  errno = reason;
+}
 
 int Recorder::set(const char* name, const char* value) {
   if (name == nullptr || value == nullptr || std::strcmp(name, "group") != 0 ||
@@ -125,7 +96,7 @@ void Recorder::note_parent(int region, int parent) {
 }
 
 void Recorder::end_other_than_innermost(int region) {
-  if (!regions_.has(region)) return;
+  if (!is_region(region)) return;
   if (too_deep_ > 0 && account(region).was_begun_too_deep) {
     if (--too_deep_ == 0) forget_too_deep();
     return;
@@ -144,11 +115,37 @@ void Recorder::forget_too_deep() {
   for (int region = 0; regions_.has(region); ++region) account(region).was_begun_too_deep = false;
 }
 
-int Recorder::add(int region, int64_t ns) {
-  if (!regions_.has(region) || !pieces_.can_add(region, ns)) return LAGGARD_INVALID;
-  pieces_.add_now(region, ns, current());
+int Recorder::add_to(int number, int64_t value) {
+  if (!pieces_.can_add(number, value)) return LAGGARD_INVALID;
+  pieces_.add_now(number, value, current());
   fresh_ = true;
   return LAGGARD_OK;
+}
+
+int Recorder::set_count(int count, int64_t n) {
+  // Each of the steps that are summed into one counts it.
+  if (!is_count(count) || n < 0 || n > kMaxStepNs / sum_steps_) return LAGGARD_INVALID;
+  const uint32_t place = account(count).count_place();
+  // A finish from a signal's handler must not find it half written.
+  due_levels_ &= ~(1U << place);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  levels_[place].set(static_cast<uint16_t>(count), n);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  set_levels_ |= 1U << place;
+  due_levels_ |= 1U << place;
+  return LAGGARD_OK;
+}
+
+void Recorder::count_levels() {
+  while (due_levels_ != 0) {
+    const CountLevel& due = levels_[std::countr_zero(due_levels_) % kMaxProcessCounts];
+    due_levels_ &= due_levels_ - 1;
+    if (due.is_intact()) {
+      pieces_.add_now(due.count(), due.level(), current());
+    } else {
+      lack_ = Lack::kDamaged;
+    }
+  }
 }
 
 void Recorder::set_label(int64_t label) {
@@ -170,6 +167,7 @@ void Recorder::close_forgotten_regions() {
 
 void Recorder::begin_step() {
   set_label(static_cast<int64_t>(static_cast<uint64_t>(label_) + 1));
+  due_levels_ = set_levels_;
   if (summed_steps_ > 0) return;
   fresh_ = false;
   carried_ = current() != kNoRegion;
@@ -177,8 +175,9 @@ void Recorder::begin_step() {
 
 void Recorder::step(bool within) {
   if (!within) close_forgotten_regions();
+  count_levels();
   if (++summed_steps_ == sum_steps_) {
-    pieces_.end_step(current(), std::exchange(skipped_, false) ? Lack::kSkipped : Lack::kNone);
+    pieces_.end_step(current(), std::exchange(lack_, Lack::kNone));
     summed_steps_ = 0;
   }
   begin_step();
@@ -186,13 +185,14 @@ void Recorder::step(bool within) {
 
 // The whole sum that the step is part of is unknown, but still ends where other ranks' sums do.
 void Recorder::skip() {
-  skipped_ = true;
+  lack_ = Lack::kSkipped;
   step(/*within=*/true);
 }
 
 int Recorder::step_with(std::span<const int64_t> ns) {
   if (ns.size() > regions_.size()) return LAGGARD_INVALID;
-  const bool whole_row = !fresh_ && !carried_ && sum_steps_ == 1 && !pieces_.has_unbalanced();
+  const bool whole_row =
+      !fresh_ && !carried_ && set_levels_ == 0 && sum_steps_ == 1 && !pieces_.has_unbalanced();
   if (whole_row) [[likely]] {
     if (!pieces_.hand_in(ns)) return LAGGARD_INVALID;
     begin_step();
@@ -221,13 +221,16 @@ void Recorder::finish() {
     summed_steps_ = 0;
     begin_step();
   }
-  if (skipped_) {
+  if (lack_ != Lack::kNone) {
     summed_steps_ = sum_steps_ - 1;
     step(/*within=*/false);
   }
   const bool ends_step = fresh_ || summed_steps_ > 0;
-  if (ends_step) close_forgotten_regions();
-  pieces_.finish(current(), ends_step);
+  if (ends_step) {
+    close_forgotten_regions();
+    count_levels();
+  }
+  pieces_.finish(current(), ends_step, lack_);
 }
 
 }  // namespace laggard

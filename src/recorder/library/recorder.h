@@ -10,13 +10,10 @@
 
 #include "recorder/library/options.h"
 #include "recorder/library/piece_writer.h"
+#include "recorder/library/ring_room.h"
 #include "recorder/library/warm_up.h"
 
 namespace laggard {
-
-// The sizes that `options` leaves open are chosen so that the file takes about `room_bytes` at
-// most.
-RingShape shape_for(const Options& options, uint64_t room_bytes);
 
 class Recorder {
  public:
@@ -34,13 +31,17 @@ class Recorder {
   int size() const { return static_cast<int>(ring()->shape.ranks); }
   OpenPiece& open_piece() { return open_; }
   RegionTable& regions() { return regions_; }
+  // Before the program names another region or count, on the thread that does so.
+  void make_room();
+  bool is_region(int number) const { return regions_.has(number) && !account(number).is_count(); }
+  bool is_count(int number) const { return regions_.has(number) && account(number).is_count(); }
   int set(const char* name, const char* value);
   void turn_to_clock() {
     if (ring()->windows == Windows::kAuto) ring()->windows = Windows::kClock;
   }
 
   void begin(int region, bool lasting) {
-    if (!regions_.has(region)) [[unlikely]]
+    if (!is_region(region)) [[unlikely]]
       return;
     if (held_ticks_ != 0 && region != held_region_) [[unlikely]]
       held_ticks_ = 0;
@@ -84,16 +85,16 @@ class Recorder {
     return open_.depth > 0 || has_own_outside_ ? int{current()} : int{LAGGARD_OFF};
   }
   void set_outside(int region) {
-    if (!regions_.has(region)) return;
+    if (!is_region(region)) return;
     has_own_outside_ = false;
     switch_outside(LAGGARD_OFF, region, ticks());
     has_own_outside_ = true;
   }
   void switch_outside(int past, int next, int64_t now_ticks) {
-    pieces_.charge(regions_.has(past) ? static_cast<uint16_t>(past) : current(),
+    pieces_.charge(is_region(past) ? static_cast<uint16_t>(past) : current(),
                    std::max(now_ticks, open_.last_ticks));
     held_ticks_ = 0;
-    if (!regions_.has(next) || has_own_outside_) return;
+    if (!is_region(next) || has_own_outside_) return;
     open_.stack[0].region = static_cast<uint16_t>(next);
     fresh_ = true;
   }
@@ -107,7 +108,17 @@ class Recorder {
     held_ticks_ = static_cast<uint16_t>(std::clamp<int64_t>(ticks, 0, UINT16_MAX));
   }
 
-  int add(int region, int64_t ns);
+  int add(int region, int64_t ns) {
+    return is_region(region) ? add_to(region, ns) : LAGGARD_INVALID;
+  }
+  int add_count(int count, int64_t n) {
+    return is_count(count) ? add_to(count, n) : LAGGARD_INVALID;
+  }
+  int set_count(int count, int64_t n);
+  // Whether a count was set, which only the end of a step would have counted.
+  bool has_levels_without_steps() const {
+    return set_levels_ != 0 && pieces_.ring().steps() + summed_steps_ == 0;
+  }
   void set_label(int64_t label);
 
   // Unless it is `within` them, a step's end closes the regions that are not lasting.
@@ -118,7 +129,10 @@ class Recorder {
   // For another thread that is to finish, once this one can begin no further call.
   void await_last_call() const;
 
-  bool has_room() const { return pieces_.ring().has_room(piece_bytes(regions_.size(), true)); }
+  bool has_room() {
+    pieces_.ring().grow_if_allowed();
+    return pieces_.ring().has_room(piece_bytes(regions_.size(), true));
+  }
 
   // For a program that plays many processes, whose recorders have left the caches by their turns.
   // Each of these three reads only what the one before has fetched.
@@ -145,6 +159,8 @@ class Recorder {
     }
     pieces_.charge(current(), now_ticks);
   }
+  int add_to(int number, int64_t value);
+  void count_levels();
   void forget_too_deep();
   void note_parent(int region, int parent);
   void end_other_than_innermost(int region);
@@ -155,14 +171,19 @@ class Recorder {
 
   OpenPiece& open_;
   RegionTable regions_;
+  CountLevel* levels_;
   uint32_t forks_at_open_ = forks_;
-  uint32_t too_deep_ = 0;  // Open regions past kMaxDepth. They count as their parent.
-  bool fresh_ = false;     // A region was begun or a time added since the last row.
-  bool skipped_ = false;   // One of the steps that are being summed.
-  bool carried_ = false;   // A region was already running at the last row.
+  uint32_t too_deep_ = 0;    // Open regions past kMaxDepth. They count as their parent.
+  uint32_t set_levels_ = 0;  // A bit for each of `levels_` that is in use,
+  uint32_t due_levels_ = 0;  // and for each that this step has yet to count.
+  bool fresh_ = false;       // A region was begun or a time added since the last row.
+  Lack lack_ = Lack::kNone;  // Of one of the steps that are being summed.
+  bool carried_ = false;     // A region was already running at the last row.
   bool has_own_outside_ = false;
   uint16_t held_ticks_ = 0;
   uint16_t held_region_ = 0;
+  uint32_t first_step_bytes_;  // As growth_for() takes it.
+  uint32_t most_growth_;
   uint32_t sum_steps_;
   uint32_t summed_steps_ = 0;
   int64_t label_ = 0;

@@ -22,20 +22,29 @@ uint32_t hash_of_name(std::string_view name) {
   return hash;
 }
 
-int RegionTable::find(const char* name) const {
+int RegionTable::find(const char* name, bool is_count) const {
   const std::string_view wanted = checked(name);
   const uint32_t hash = hash_of_name(wanted);
   for (uint32_t region = 0, end = size(); region < end; ++region) {
-    if (entries_[region].hash == hash && name_of(region) == wanted) return static_cast<int>(region);
+    if (entries_[region].hash == hash && name_of(region) == wanted &&
+        (kind_of(region) == RegionKind::kCount) == is_count)
+      return static_cast<int>(region);
   }
   return LAGGARD_INVALID;
 }
 
 int RegionTable::find_or_add(const char* name, int kind, uint32_t most) {
-  if (const int known = find(name); known >= 0) return known;
+  if (const int known = find(name, /*is_count=*/false); known >= 0) return known;
   const std::string_view text = checked(name);
   if (text.empty() || (kind != LAGGARD_WORK && kind != LAGGARD_WAIT)) return LAGGARD_INVALID;
-  return size() < most ? append(text, static_cast<RegionKind>(kind)) : LAGGARD_FULL;
+  return size() - counts_ < most ? append(text, static_cast<RegionKind>(kind)) : LAGGARD_FULL;
+}
+
+int RegionTable::find_or_add_count(const char* name, uint32_t most) {
+  if (const int known = find(name, /*is_count=*/true); known >= 0) return known;
+  const std::string_view text = checked(name);
+  if (text.empty()) return LAGGARD_INVALID;
+  return counts_ < most ? append(text, RegionKind::kCount) : LAGGARD_FULL;
 }
 
 void RegionTable::copy_from(const RegionTable& other) {
@@ -59,11 +68,16 @@ int RegionTable::append(std::string_view name, RegionKind kind) {
   const uint32_t offset = used_bytes_->load(std::memory_order_relaxed);
   const RegionHeader header{kind, static_cast<uint8_t>(name.size())};
   const size_t end = offset + sizeof header + name.size();
-  if (region == entries_.size() || end > bytes_.size()) return LAGGARD_FULL;
+  if (region == entries_.size() || end > room_bytes_) return LAGGARD_FULL;
 
   std::memcpy(&bytes_[offset], &header, sizeof header);
   std::memcpy(&bytes_[offset + sizeof header], name.data(), name.size());
   entries_[region] = {hash_of_name(name), offset};
+  if (kind == RegionKind::kCount) {
+    if (accounts_ != nullptr)
+      accounts_[account_of(region)].count_mark = Account::kFirstCountMark + counts_;
+    ++counts_;
+  }
   // In this order, the agent knows a region before any row can hold it.
   used_bytes_->store(static_cast<uint32_t>(end), std::memory_order_release);
   size_.store(region + 1, std::memory_order_release);

@@ -85,15 +85,25 @@ bool is_private(const Descriptor& folder) {
 }
 
 // Takes the memory now: a full tmpfs would otherwise show as SIGBUS in the middle of the run.
-int reserve(const Descriptor& file, size_t bytes) {
-  rlimit limit{};  // Passing it would raise SIGXFSZ.
-  if (getrlimit(RLIMIT_FSIZE, &limit) == 0 && bytes > limit.rlim_cur) return fail(EFBIG);
+int reserve(const Descriptor& file, char* memory, size_t begin, size_t end) {
+  begin -= begin % static_cast<size_t>(getpagesize());
   constexpr int kTries = 100;  // A profiler's timer signal can interrupt it.
   int reason = EINTR;
   for (int i = 0; i < kTries && reason == EINTR; ++i) {
-    reason = posix_fallocate(file.get(), 0, static_cast<off_t>(bytes));
+    reason =
+        posix_fallocate(file.get(), static_cast<off_t>(begin), static_cast<off_t>(end - begin));
   }
-  return reason == 0 ? LAGGARD_OK : fail(reason);
+  if (reason != 0) return fail(reason);
+  const void* const mapped =
+      mmap(memory + begin, end - begin, PROT_READ | PROT_WRITE,
+           MAP_SHARED | MAP_FIXED | MAP_POPULATE, file.get(), static_cast<off_t>(begin));
+  return mapped != MAP_FAILED ? LAGGARD_OK : LAGGARD_SYSTEM;
+}
+
+// A longer file would raise SIGXFSZ.
+bool may_write(size_t file_bytes) {
+  rlimit limit{};
+  return getrlimit(RLIMIT_FSIZE, &limit) != 0 || file_bytes <= limit.rlim_cur;
 }
 
 // The first process to come makes the link. LAGGARD_TAKEN if its text is another.
@@ -255,24 +265,47 @@ int announce(const Descriptor& folder, const IndexEntry& entry) {
   return first.ranks == entry.ranks ? LAGGARD_OK : LAGGARD_TAKEN;
 }
 
-int fill(const Descriptor& folder, const Descriptor& file, const Options& options,
-         Recorder** recorder) {
+// Where memory is short, the tables for the most regions would take much of it, so there is room
+// for fewer.
+RingShape settle_shape(Options& options, uint64_t room_bytes) {
+  constexpr uint64_t kLeastRoomToGrow = uint64_t{2} << 20;
+  constexpr uint64_t kRoomForARegion = 512;
+  constexpr uint32_t kFewestRegions = 256;
+  options.max_regions += options.tools_regions;
+  const RingShape shape = shape_for(options, room_bytes);
+  if (!options.grows) return shape;
+  const bool may_be_long = may_write(ring_file_bytes(shape));
+  if (room_bytes >= kLeastRoomToGrow && may_be_long) {
+    options.most_growth = room_bytes - std::min<uint64_t>(room_bytes, first_file_bytes(shape));
+    return shape;
+  }
+  const uint64_t regions = std::clamp<uint64_t>(may_be_long ? room_bytes / kRoomForARegion : 0,
+                                                kFewestRegions, kMaxRegions);
+  options.grows = false;
+  options.max_regions =
+      std::max<uint32_t>(regions + kMaxCounts, options.early.entries) + options.tools_regions;
+  return shape_for(options, std::min(room_bytes, kLeastRoomToGrow));
+}
+
+int fill(const Descriptor& folder, const Descriptor& file, Options options, Recorder** recorder) {
   const Clock clock(options.avoids_cycle_counter ? ClockSource::kMonotonic : host().clock);
-  RingShape shape = shape_for(options, fair_share(folder, options));
+  RingShape shape = settle_shape(options, fair_share(folder, options));
   shape.process = host().process;
   const size_t bytes = ring_file_bytes(shape);
-  if (const int result = reserve(file, bytes); result != LAGGARD_OK) return result;
-  void* memory =
-      mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, file.get(), 0);
+  if (!may_write(bytes)) return fail(EFBIG);
+  if (ftruncate(file.get(), static_cast<off_t>(bytes)) != 0) return LAGGARD_SYSTEM;
+  auto* const memory =
+      static_cast<char*>(mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0));
   if (memory == MAP_FAILED) return LAGGARD_SYSTEM;
-  Recorder* made = Recorder::create(memory, shape, options, clock, host().clock_identity);
-
-  const int result = announce(folder, {shape.rank, shape.ranks});
+  int result = reserve(file, memory, 0, shape.table_offset + first_table_bytes(shape, options));
+  if (result == LAGGARD_OK)
+    result = reserve(file, memory, shape.pieces_offset, first_file_bytes(shape));
   if (result == LAGGARD_OK) {
-    *recorder = made;
-  } else {
-    munmap(memory, bytes);
+    Recorder* made = Recorder::create(memory, shape, options, clock, host().clock_identity);
+    result = announce(folder, {shape.rank, shape.ranks});
+    if (result == LAGGARD_OK) *recorder = made;
   }
+  if (result != LAGGARD_OK) munmap(memory, bytes);
   return result;
 }
 
@@ -323,13 +356,14 @@ int create_in(const char* folder_path, const Options& options, Recorder** record
 }  // namespace
 
 int open_recorder(const laggard_options& given, bool is_handle, uint32_t tools_regions,
-                  uint32_t early_name_bytes, Recorder** recorder) {
+                  EarlyNames early, Recorder** recorder) {
   if (!has_glibc()) return LAGGARD_OFF;
   Options options;
   if (const int result = complete_options(given, options); result != LAGGARD_OK) return result;
   options.is_handle = is_handle;
-  options.max_regions += tools_regions;
-  options.early_name_bytes = early_name_bytes;
+  options.tools_regions = tools_regions;
+  options.early = early;
+  options.grows = given.max_regions == 0;
   // The processes that one program plays have no time of their own.
   if (is_handle) options.windows = Windows::kSteps;
   std::snprintf(options.executable, sizeof options.executable, "%08x/%s", host().program,

@@ -9,10 +9,10 @@ namespace laggard {
 // The file of a host's supervisor in the first ring folder, which it keeps locked while it lives.
 inline constexpr const char* kSupervisorName = "supervisor";
 
-// Returns a result from laggard.h, and sets `recorder` if that is LAGGARD_OK. Every page is then in
-// place. It never opens a ring that exists, and leaves none behind when it fails.
+// Returns a result from laggard.h, and sets `recorder` if that is LAGGARD_OK. Every page in use is
+// then in place. It never opens a ring that exists, and leaves none behind when it fails.
 int open_recorder(const laggard_options& given, bool is_handle, uint32_t tools_regions,
-                  uint32_t early_name_bytes, Recorder** recorder);
+                  EarlyNames early, Recorder** recorder);
 
 // Unmaps the ring, and the recorder with it.
 void close_recorder(Recorder* recorder);

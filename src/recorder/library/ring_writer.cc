@@ -31,6 +31,30 @@ LAGGARD_PUBLISHES uint32_t RingWriter::tick_doublings(size_t bytes) const {
   return static_cast<uint32_t>(parts < kTickDoublings ? 0 : parts - kTickDoublings + 1);
 }
 
+void RingWriter::grow() {
+  const uint64_t offset = next_place() - pieces_;
+  const uint32_t bytes = allowed_growth();
+  // Only a stray write allows another amount.
+  if (used() > offset || bytes > most_growth(header_->shape) || bytes % RingGrowth::kUnit != 0)
+    return;
+  const uint64_t ring_bytes = uint64_t{header_->shape.ring_bytes} + bytes;
+  const auto shift = static_cast<uint32_t>((offset + ring_bytes - head_ % ring_bytes) % ring_bytes);
+  header_->growth.store(RingGrowth{bytes, shift}.sealed(), std::memory_order_release);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  complete_growth();
+}
+
+void RingWriter::complete_growth() {
+  const uint64_t word = header_->growth.load(std::memory_order_relaxed);
+  const RingGrowth growth = RingGrowth::from(word);
+  if (growth.sealed() != word || growth.bytes <= growth_.bytes) return;
+  ring_bytes_ = header_->shape.ring_bytes + growth.bytes;
+  step_bytes_ = header_->step_bytes + growth.step_bytes(header_->windows != Windows::kSteps);
+  growth_.shift = growth.shift;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  growth_.bytes = growth.bytes;
+}
+
 LAGGARD_PUBLISHES void RingWriter::commit(const PieceHeader& piece, bool is_wide, bool for_tick) {
   const size_t bytes = piece.bytes();
   char* const place = next_place();

@@ -21,11 +21,21 @@ class RingWriter {
 
   RingHeader* header() const { return header_; }
   uint64_t head() const { return head_; }
-  char* place_after(size_t bytes) const { return pieces_ + (head_ + bytes) % ring_bytes_; }
+  char* place_after(size_t bytes) const {
+    return pieces_ + (head_ + bytes + growth_.shift) % ring_bytes_;
+  }
   char* next_place() const { return place_after(0); }
   uint64_t steps() const { return steps_; }
   // Whether the agent has any use for the step in progress.
   bool is_wanted() const { return steps_ >= header_->released.load(std::memory_order_relaxed); }
+
+  // Any thread that names regions: the file has memory for so much growth.
+  uint32_t allowed_growth() const { return allowed_growth_.load(std::memory_order_acquire); }
+  void allow_growth(uint32_t bytes) { allowed_growth_.store(bytes, std::memory_order_release); }
+  void grow_if_allowed() {
+    if (allowed_growth() > growth_.bytes) [[unlikely]]
+      grow();
+  }
 
   // Whether any piece before `position` is unreleased.
   bool holds_any_before(uint64_t position) const { return head_ - position < used(); }
@@ -42,27 +52,34 @@ class RingWriter {
 
   // Fills in how the values of so many regions are coded, and appends the piece unless the ring is
   // full. Returns false, and does nothing, if a value is negative or past kMaxStepNs.
-  template <typename ValueOf>
-  [[nodiscard, gnu::always_inline]] bool append(PieceHeader piece, size_t regions, ValueOf value_of,
-                                                bool for_tick);
+  // `for_each_value(take)` calls `take(region, value)` in order. Past kNearRegions it may leave out
+  // zeros, but for the last region.
+  template <typename ForEachValue>
+  [[nodiscard, gnu::always_inline]] bool append(PieceHeader piece, size_t regions,
+                                                ForEachValue for_each_value, bool for_tick);
   void count_step() { header_->steps.store(seal_steps(++steps_), std::memory_order_release); }
   // After either of those two was cut short. A piece counts if the agent can see it.
   void mend() {
     head_ = header_->head.load(std::memory_order_relaxed);
     header_->steps.store(seal_steps(steps_), std::memory_order_release);
   }
+  // After grow() was cut short. The ring has grown if the agent can see that.
+  void complete_growth();
   void finish() { header_->finished.store(RingHeader::kFinished, std::memory_order_release); }
 
  private:
   uint64_t used() const { return head_ - header_->tail.load(std::memory_order_acquire); }
   uint64_t used_by_ticks() const;
+  void grow();
   // Its values are in their place already.
   void commit(const PieceHeader& piece, bool is_wide, bool for_tick);
 
   RingHeader* header_;
   char* pieces_;
-  uint64_t ring_bytes_;
-  uint64_t step_bytes_;
+  uint32_t ring_bytes_;  // With the growth, as is the next.
+  uint32_t step_bytes_;
+  RingGrowth growth_;
+  std::atomic<uint32_t> allowed_growth_ = 0;
   uint64_t head_ = 0;
   uint64_t steps_ = 0;
   // As of the last piece.
@@ -70,23 +87,26 @@ class RingWriter {
   uint64_t used_by_ticks_ = 0;
 };
 
-template <typename ValueOf>
-inline bool RingWriter::append(PieceHeader piece, size_t regions, ValueOf value_of, bool for_tick) {
+template <typename ForEachValue>
+inline bool RingWriter::append(PieceHeader piece, size_t regions, ForEachValue for_each_value,
+                               bool for_tick) {
   static_assert(std::endian::native == std::endian::little, "pieces are little-endian");
   static_assert(std::has_single_bit(uint64_t{kMaxStepNs} + 1), "values are checked by their bits");
   static_assert(kMaxStepNs >> PieceHeader::kSparseShift == 0);
   uint64_t bits = 0;
   size_t entered = 0;
-  for (size_t region = 0; region < regions; ++region) {
-    const int64_t value = value_of(region);
+  // A whole step keeps its last value, so that the regions before it are in the trace even if zero.
+  const bool is_whole_step = piece.begins_step && piece.ends_step;
+  const size_t kept = is_whole_step ? regions - 1 : regions;
+  for_each_value([&](size_t region, int64_t value) {
     bits |= static_cast<uint64_t>(value);
-    entered += value != 0 ? 1 : 0;
-  }
+    entered += value != 0 || region == kept ? 1 : 0;
+  });
   if (bits > uint64_t{kMaxStepNs}) return false;
 
   const bool is_wide = bits > UINT32_MAX;
-  const bool is_whole_step = piece.begins_step && piece.ends_step;  // Sent as it lies.
-  const bool is_sparse = !is_whole_step && (is_wide || 2 * entered < regions);
+  const bool is_sent_as_it_lies = is_whole_step && regions <= kNearRegions;
+  const bool is_sparse = !is_sent_as_it_lies && (is_wide || 2 * entered < regions);
   piece.count = static_cast<uint16_t>(is_sparse ? entered : regions);
   piece.coding = is_sparse ? PieceHeader::kSparse
                  : is_wide ? PieceHeader::kWide
@@ -96,16 +116,18 @@ inline bool RingWriter::append(PieceHeader piece, size_t regions, ValueOf value_
   char* const place = next_place() + sizeof piece;
   if (piece.coding == PieceHeader::kNarrow) {
     auto* const values = reinterpret_cast<uint32_t*>(place);
-    for (size_t region = 0; region < regions; ++region)
-      values[region] = static_cast<uint32_t>(value_of(region));
+    if (regions > kNearRegions) std::fill(values + kNearRegions, values + regions, 0);
+    for_each_value(
+        [values](size_t region, int64_t value) { values[region] = static_cast<uint32_t>(value); });
     if (regions % 2 == 1) values[regions] = 0;
   } else {
     auto* const values = reinterpret_cast<int64_t*>(place);
-    for (size_t region = 0, written = 0; region < regions && written < piece.count; ++region) {
-      const int64_t value = value_of(region);
+    size_t written = 0;
+    for_each_value([&](size_t region, int64_t value) {
       const auto mark = static_cast<int64_t>(is_sparse ? region << PieceHeader::kSparseShift : 0);
-      if (!is_sparse || value != 0) store_in_loop(values[written++], mark | value);
-    }
+      if ((!is_sparse || value != 0 || region == kept) && written < piece.count)
+        store_in_loop(values[written++], mark | value);
+    });
   }
   commit(piece, is_wide, for_tick);
   return true;

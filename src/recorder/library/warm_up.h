@@ -24,8 +24,9 @@ namespace laggard {
 }
 
 // A plain loop would become a call of memset or memcpy, whose cold code takes a microsecond each.
-[[gnu::always_inline]] inline void store_in_loop(int64_t& place, int64_t value) {
-  static_cast<volatile int64_t&>(place) = value;
+template <typename Word>
+[[gnu::always_inline]] inline void store_in_loop(Word& place, Word value) {
+  static_cast<volatile Word&>(place) = value;
 }
 
 [[gnu::always_inline]] inline void warm_up_publishing_code() {

@@ -98,7 +98,7 @@ std::string in_todays_layout(std::string bytes) {
   file->thread = old->thread;
   file->opened_ns = old->opened_ns;
   file->ns_per_tick = old->ns_per_tick;
-  file->now.meter = kMaxRegions - 1;
+  file->now.meter = kMaxMeters - 1;
   file->meters_used = old->meters_used;
   file->return_addresses_used = old->return_addresses_used;
   std::memcpy(static_cast<void*>(file->meters), old->meters, sizeof old->meters);

@@ -12,7 +12,7 @@ namespace laggard::tree {
 namespace {
 
 // Later parts stay in their functions.
-constexpr int kMostParts = kMaxRegions;
+constexpr int kMostParts = kMaxMeters;
 
 // Null if there is no room.
 format::Ledger::Part* part_named(const std::string& name, format::Ledger& ledger) {

@@ -50,7 +50,7 @@ TEST(Callers, APartThatWasLongInItsFunctionStaysThere) {
 
 TEST(Callers, TheLedgerIsBounded) {
   format::Ledger ledger;
-  for (uint32_t caller = 0; caller < kMaxRegions; ++caller)
+  for (uint32_t caller = 0; caller < kMaxMeters; ++caller)
     choose({{std::to_string(caller), 1}}, Nature::kOfCaller, ledger);
   EXPECT_EQ(choose({{"ice", 3}}, Nature::kOfWantedCaller, ledger), (Chosen{{"kernel", 0}}));
 }

@@ -5,6 +5,7 @@
 
 #include "format/manifest.h"
 #include "model/error.h"
+#include "tree/census/count_census.h"
 #include "tree/census/ends.h"
 #include "tree/census/grouping.h"
 #include "tree/census/interference.h"
@@ -152,7 +153,8 @@ wire::Census take_census(const wire::Task& task, const TileView& tile) {
   for (uint64_t step = tile.steps.first; step < tile.steps.end(); ++step) {
     count.count_step(step, *census.add_steps());
   }
-  const std::vector<RankTotals> totals = count.totals();
+  std::vector<RankTotals> totals = count.totals();
+  take_counts(tile, totals, census);
   list_regions(tile, totals, census);
   list_cohorts(tile, totals,
                task.block().tick_us() != 0 ? count.last_labels() : std::span<const int64_t>(),
@@ -183,6 +185,7 @@ wire::Census join_censuses(const wire::Task& task, std::span<const wire::Result>
                 part.steps(i));
     }
     join_regions(joined, part);
+    join_counts(joined, part);
     join_cohorts(joined, part, ranks);
     join_interference(joined, part, ranks);
     join_ends(*joined.mutable_ends(), part.ends(), ranks);

@@ -96,7 +96,9 @@ void list_regions(const TileView& tile, std::span<const RankTotals> totals, wire
     const HeardProcess& process = tile.processes[rank];
     std::vector<wire::Census::Region*>& regions = of_table[process.table.get()];
     for (size_t place = 0; place < totals[rank].size(); ++place) {
-      if (place == regions.size()) {
+      if ((*process.table)[place].is_count()) continue;
+      if (place >= regions.size()) {
+        regions.resize(place);
         regions.push_back(&in_order.emplace_back());
         *regions.back()->mutable_region() = format::to_message((*process.table)[place]);
       }

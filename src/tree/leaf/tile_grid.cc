@@ -14,18 +14,51 @@ constexpr size_t kNowhere = SIZE_MAX;
 constexpr size_t kLeastMeanRun = 8;
 constexpr size_t kRegionsAhead = 3;  // To prefetch.
 
+auto lines_of_regions(const SharedRegions& regions) {
+  std::unordered_map<std::string_view, size_t> named;
+  for (size_t place = 0; const Region& region : regions) named.emplace(region.name, place++);
+  return [named = std::move(named)](const Region& own) {
+    if (own.is_count()) return kNowhere;
+    auto found = named.find(own.name);
+    if (found == named.end()) found = named.find(own.whole());
+    if (found == named.end()) {
+      found = named.find(own.kind == RegionKind::kWait ? kOtherWaits : kOtherWork);
+    }
+    return found == named.end() ? kNowhere : found->second;
+  };
+}
+
+auto lines_of_counts(std::span<const std::string> counts) {
+  return [counts](const Region& own) -> size_t {
+    const auto found = own.is_count() ? std::ranges::find(counts, own.name) : counts.end();
+    return found == counts.end() ? kNowhere : found - counts.begin();
+  };
+}
+
 }  // namespace
 
 TileGrid::TileGrid(const TileView& tile, const SharedRegions& regions,
                    std::vector<StepRange> windows)
-    : GridSource(windows.size(), regions.size(), tile.ranks),
-      tile_(tile),
-      steps_(std::move(windows)) {
+    : TileGrid(tile, regions.size(), lines_of_regions(regions), std::move(windows)) {}
+
+TileGrid::TileGrid(const TileView& tile, std::span<const std::string> counts,
+                   std::vector<StepRange> windows)
+    : TileGrid(tile, counts.size(), lines_of_counts(counts), std::move(windows)) {}
+
+TileGrid::TileGrid(const TileView& tile, size_t lines,
+                   const std::function<size_t(const Region&)>& line_of,
+                   std::vector<StepRange> windows)
+    : GridSource(windows.size(), lines, tile.ranks), tile_(tile), steps_(std::move(windows)) {
   for (const StepRange window : steps_) {
     for (uint64_t step = window.first; step < window.end(); ++step) check_rows(step);
   }
-  map_regions(regions);
-  if (!lines_lie_together()) pack_again();
+  for (const HeardProcess& process : tile_.processes) {
+    const auto [entry, is_new] = by_table_.try_emplace(process.table.get());
+    if (is_new && process.table)
+      std::ranges::transform(*process.table, std::back_inserter(entry->second), line_of);
+    mappings_.push_back(&entry->second);
+  }
+  if (!lines_lie_together() || !find_shared_places()) pack_again();
 }
 
 void TileGrid::check_rows(uint64_t step) const {
@@ -37,35 +70,22 @@ void TileGrid::check_rows(uint64_t step) const {
   }
 }
 
-void TileGrid::map_regions(const SharedRegions& regions) {
-  std::unordered_map<std::string_view, size_t> named;
-  for (size_t place = 0; const Region& region : regions) named.emplace(region.name, place++);
-  const auto region_of = [&](const Region& own) {
-    auto found = named.find(own.name);
-    if (found == named.end()) found = named.find(own.whole());
-    if (found == named.end()) {
-      found = named.find(own.kind == RegionKind::kWait ? kOtherWaits : kOtherWork);
-    }
-    return found == named.end() ? kNowhere : found->second;
-  };
-  for (const HeardProcess& process : tile_.processes) {
-    const auto [entry, is_new] = by_table_.try_emplace(process.table.get());
-    if (is_new && process.table) {
-      std::ranges::transform(*process.table, std::back_inserter(entry->second), region_of);
-    }
-    mappings_.push_back(&entry->second);
+// False if ranks name their regions and counts in different orders.
+bool TileGrid::find_shared_places() {
+  places_.assign(regions(), kNowhere);
+  const Mapping& longest = **std::ranges::max_element(mappings_, {}, &Mapping::size);
+  for (size_t place = 0; place < longest.size(); ++place) {
+    if (longest[place] != kNowhere && std::exchange(places_[longest[place]], place) != kNowhere)
+      return false;
   }
+  return std::ranges::all_of(by_table_, [&](const auto& entry) {
+    return std::equal(entry.second.begin(), entry.second.end(), longest.begin());
+  });
 }
 
-// They do unless steps are summed, ranks name their regions in different orders, or neighbours are
-// on other hosts.
+// They do unless steps are summed, or neighbours are on other hosts.
 bool TileGrid::lines_lie_together() const {
   if (std::ranges::any_of(steps_, [](StepRange window) { return window.count > 1; })) return false;
-  for (const auto& [table, mapping] : by_table_) {
-    for (size_t place = 0; place < mapping.size(); ++place) {
-      if (mapping[place] != (place < regions() ? place : kNowhere)) return false;
-    }
-  }
   size_t runs = 0;
   for (const std::vector<RowRun>& of_step : tile_.runs) runs += of_step.size();
   return runs <= tile_.steps.count * (ranks().count / kLeastMeanRun + 2);
@@ -100,6 +120,7 @@ void TileGrid::add_run(const RowRun& run, int64_t most_ns, Grid& plane) const {
     const auto region_of = [&](size_t i) {
       return own < mappings[i]->size() ? (*mappings[i])[own] : kNowhere;
     };
+    if (alike && region_of(0) == kNowhere) continue;
     if (run.first_row == 0) run.values(own + kRegionsAhead).prefetch();
     // Narrow values cannot overflow.
     if (alike && column.is_narrow() && region_of(0) != kNowhere) {
@@ -124,8 +145,9 @@ void TileGrid::read(size_t window, size_t region, uint32_t first, std::span<int6
   for (auto run = std::ranges::partition_point(runs, lies_before);
        run != runs.end() && run->places.first < wanted.end(); ++run) {
     const RankRange part = run->places.within(wanted);
-    run->values(region).copy_to(values.subspan(part.first - first, part.count),
-                                run->first_row + part.first - run->places.first);
+    run->values(places_[region])
+        .copy_to(values.subspan(part.first - first, part.count),
+                 run->first_row + part.first - run->places.first);
   }
 }
 
@@ -136,7 +158,7 @@ bool TileGrid::read_narrow(size_t window, size_t region, std::span<uint32_t> val
   };
   if (!lines_.empty()) return copy(lines_[window * regions() + region], values, 0);
   return std::ranges::all_of(tile_.runs_of(steps_[window].first), [&](const RowRun& run) {
-    return copy(run.values(region), values.subspan(run.places.first, run.places.count),
+    return copy(run.values(places_[region]), values.subspan(run.places.first, run.places.count),
                 run.first_row);
   });
 }
@@ -145,7 +167,7 @@ void TileGrid::prefetch(size_t window, size_t region) const {
   if (!lines_.empty()) return lines_[window * regions() + region].prefetch();
   for (const RowRun& run : tile_.runs_of(steps_[window].first)) {
     // A slab may hold several steps, and then the first has fetched it.
-    if (run.first_row == 0) run.values(region).prefetch();
+    if (run.first_row == 0) run.values(places_[region]).prefetch();
   }
 }
 

@@ -3,6 +3,7 @@
 // than to unpack again. Any thread.
 #pragma once
 
+#include <functional>
 #include <unordered_map>
 #include <vector>
 
@@ -16,6 +17,9 @@ class TileGrid final : public GridSource {
   // Has a plane for each of `windows`. Throws Error if the tile lacks a row of them. The tile must
   // outlive it.
   TileGrid(const TileView& tile, const SharedRegions& regions, std::vector<StepRange> windows);
+  // The same with a line for each of these counts.
+  TileGrid(const TileView& tile, std::span<const std::string> counts,
+           std::vector<StepRange> windows);
   TileGrid(const TileGrid&) = delete;
   TileGrid& operator=(const TileGrid&) = delete;
 
@@ -27,8 +31,10 @@ class TileGrid final : public GridSource {
   // For each place in a process's table, the block's region that it adds to.
   using Mapping = std::vector<size_t>;
 
-  void map_regions(const SharedRegions& regions);
+  TileGrid(const TileView& tile, size_t lines, const std::function<size_t(const Region&)>& line_of,
+           std::vector<StepRange> windows);
   void check_rows(uint64_t step) const;
+  bool find_shared_places();
   bool lines_lie_together() const;
   void pack_again();
   void add_run(const RowRun& run, int64_t most_ns, Grid& plane) const;
@@ -37,6 +43,7 @@ class TileGrid final : public GridSource {
   std::vector<StepRange> steps_;  // Of each window.
   std::unordered_map<const RegionTable*, Mapping> by_table_;
   std::vector<const Mapping*> mappings_;  // For each rank.
+  std::vector<size_t> places_;            // Each line's in the tables, if all ranks agree on those.
   // For each window and region. Empty if the lines are read from the slabs.
   std::vector<Column> lines_;
   std::vector<std::vector<char>> line_bytes_;

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "codec/codec.h"
+#include "codec/counts.h"
 #include "format/manifest.h"
 #include "model/error.h"
 #include "summary/layers.h"
@@ -47,11 +48,25 @@ wire::Coded encode(const wire::Task& task, const BlockShape& shape, const TileVi
     const bool of_windows = layer == Layer::kWindows;
     codec::Coded coded = encode_layer(task, layer, facts_of(layer, shape, summary),
                                       of_windows ? windows : *steps, result);
+    if (of_windows && !shape.counts.empty()) {
+      const uint32_t index = task.node().index();
+      add_section(
+          result, task, format::section_of_counts(shape, index),
+          codec::encode_counts(shape, summary, TileGrid(tile, shape.counts, shape.windows), windows,
+                               codec::decoder_of_own(shape, summary.windows, index, coded)));
+    }
     if (of_windows && shape.step_shifts)
       coded.stored.insert(0, StepShifts(shape, summary, *steps).stored());
     add_coding(result, task, layer, std::move(coded));
   }
   return result;
+}
+
+Summary summarize(const BlockShape& shape, const TileView& tile, const TileGrid& windows) {
+  Summary summary = summarize_tile(shape, windows);
+  if (!shape.counts.empty())
+    summary.counts.windows = tally_counts(TileGrid(tile, shape.counts, shape.windows));
+  return summary;
 }
 
 }  // namespace
@@ -67,7 +82,7 @@ wire::Result do_tile_task(const wire::Task& task, const TileView& tile) {
   const BlockShape shape = format::shape_of(task.header(), task.block(), task.end_step());
   if (shape.windows.empty()) throw Error("a block without windows has nothing to code");
   const TileGrid windows(tile, shape.regions, shape.windows);
-  if (task.has_summarize()) result.set_summary(pack_summary(summarize_tile(shape, windows)));
+  if (task.has_summarize()) result.set_summary(pack_summary(summarize(shape, tile, windows)));
   if (task.has_measure_noise()) {
     const Summary summary = unpack_summary(shape, task.measure_noise().summary());
     *result.mutable_noise() = measure_noise(shape, summary.windows, windows);

@@ -28,14 +28,17 @@ constexpr double kManifestBytesPerSection = 11;
 constexpr double kShareOfLargestBlock = 0.8;
 
 // Whether a rank's sum over the block may be more than a window can hold.
-bool may_pass_widest_value(const wire::Census& census) {
+bool may_pass_widest_value(const wire::Census& census, bool is_wide) {
   double largest_ns = 0, all_ns = 0;
   for (const wire::Census::Region& region : census.regions()) {
     largest_ns = std::max(largest_ns, region.most_ns());
     all_ns += region.most_ns();
   }
   const bool folds = census.regions().size() > static_cast<int>(kMaxRegions);
-  return (folds ? all_ns : largest_ns) >= static_cast<double>(kMaxStepNs) * kBlockSteps;
+  double widest = folds ? all_ns : largest_ns;
+  for (const wire::Census::Count& count : census.counts()) widest = std::max(widest, count.most());
+  return (is_wide && widest >= static_cast<double>(kMaxStepNs) * kBlockSteps) ||
+         all_ns >= static_cast<double>(kMaxTallyNs);
 }
 
 }  // namespace
@@ -155,7 +158,7 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
   if (saved_runs == 0) return Record{manifest_, {}, next_steps(kBlockSteps), order_.trials};
   if (saved_runs > kBlockSteps) return start_shorter(kBlockSteps);
   choose_callers(census_, ledger);
-  if (is_wide() && may_pass_widest_value(census_)) return start_shorter(order_.steps.count / 2);
+  if (may_pass_widest_value(census_, is_wide())) return start_shorter(order_.steps.count / 2);
   // Every saved window comes from the very processes that the first one came from.
   if (ledger.placement_saved() && launch != ledger_before_.launch()) return Failure{};
   ledger.set_launch(launch - census_.ends().launch());

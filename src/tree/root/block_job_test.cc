@@ -308,6 +308,37 @@ TEST(BlockJob, FoldsTheSmallestRegionsAndLosesNoTime) {
     EXPECT_LE(reader.tolerance_ns(2, column), 199 * kMs / 50);
 }
 
+TEST(BlockJob, MatchesCountsByNameAndNeverTakesThemForTime) {
+  const Region cells = {"cells", RegionKind::kCount}, solves = {"solve", RegionKind::kCount};
+  auto ranks = ranks_of(9, steady({{cells, 9000}, {{"solve"}, 5}}));
+  ranks[2] = steady({{{"solve"}, 5}, {solves, 3}, {cells, 7000}});
+  ranks[8] = steady({{{"solve"}, 5}});
+  RowsToTrace run(ranks);
+  run.add_block(3);
+  const query::Trace trace = run.open();
+  EXPECT_THAT(trace.regions(), ElementsAre(Region{"solve"}));
+  ASSERT_THAT(trace.counts(), ElementsAre("cells", "solve"));
+  EXPECT_EQ(trace.groups().size(), 1);
+  const query::BlockReader reader(trace, 0);
+  EXPECT_EQ(reader.summary().windows.total_work(1).sum_ns, 45 * kMs);
+  EXPECT_THAT(reader.decode_counts(0).line(1, 0),
+              ElementsAre(9000 * kMs, 9000 * kMs, 7000 * kMs, 9000 * kMs));
+  EXPECT_THAT(reader.decode_counts(0).line(1, 1), ElementsAre(0, 0, 3 * kMs, 0));
+  EXPECT_THAT(reader.decode_counts(1).line(2, 0), ::testing::Each(9000 * kMs));
+  EXPECT_THAT(reader.decode_counts(2).line(1, 0), ElementsAre(0));
+  EXPECT_FALSE(trace.lacks_counts());
+}
+
+TEST(BlockJob, SaysSoIfTheRanksTogetherHaveTooManyCounts) {
+  std::vector<FakeProcess> ranks;
+  for (uint32_t rank = 0; rank <= kMaxBlockCounts; ++rank)
+    ranks.push_back(steady({{{"solve"}, 5}, {{std::to_string(rank), RegionKind::kCount}, 1}}));
+  RowsToTrace run(ranks);
+  run.add_block(3);
+  EXPECT_EQ(run.open().counts().size(), kMaxBlockCounts);
+  EXPECT_TRUE(run.open().lacks_counts());
+}
+
 TEST(BlockJob, TimesStepsByTheLastRankToEndThemThoughHostsClocksDisagree) {
   auto ranks = ranks_of(6, steady({{{"a"}, 5}}));
   ranks[5].clock_error_ns = 600'000 * kMs;

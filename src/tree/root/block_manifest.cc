@@ -4,6 +4,7 @@
 
 #include "format/manifest.h"
 #include "format/record.h"
+#include "tree/census/count_census.h"
 #include "tree/census/grouping.h"
 #include "tree/census/opening.h"
 #include "tree/census/region_census.h"
@@ -118,6 +119,7 @@ void describe_processes(const format::Header& header, const wire::Census& census
   format::Block& block = *manifest.mutable_block();
   format::Ledger& ledger = *manifest.mutable_ledger();
   describe_regions(census, block);
+  describe_counts(census, block);
   *block.mutable_interference() = census.interference();
   block.set_more_interference(census.more_interference());
   block.set_scheduler_read(!census.scheduler_unread());

@@ -169,7 +169,7 @@ class SlabWriter {
 
   void write() && {
     uint16_t regions = 0;
-    uint16_t narrow_regions = kMaxProcessRegions;  // All rows have so many values of four bytes.
+    uint16_t narrow_regions = kMaxRowValues;  // All rows have so many values of four bytes.
     for (size_t i = 0; i < starts_.size(); ++i) {
       const auto header = load<RowHeader>(rows_ + starts_[i]);
       const std::array<uint64_t, kFields> fields = fields_of(header);
@@ -285,7 +285,7 @@ void write_column(std::span<const uint64_t> values, uint32_t width, char* parts)
 std::optional<Slab> Slab::take(std::string_view& data) {
   if (data.size() < kBasesAt) return std::nullopt;
   const Slab slab(data.data());
-  if (slab.rows() == 0 || slab.rows() > kSlabRows || slab.regions() > kMaxProcessRegions ||
+  if (slab.rows() == 0 || slab.rows() > kSlabRows || slab.regions() > kMaxRowValues ||
       data.size() < head_bytes(slab.regions())) {
     return std::nullopt;
   }

@@ -1,13 +1,13 @@
 #!/usr/bin/python3
-"""The CSV export of a trace with over 256 regions in all is refused by `replay`.
+"""The CSV export of a trace with over 1,024 regions in all is refused by `replay`.
 
-Trigger: two ranks have 150 regions each, and other ones are the largest in the second block. CONTROL=1: 100 each.
+Trigger: two ranks have 600 regions each, and other ones are the largest in the second block. CONTROL=1: 400 each.
 """
 import numpy as np
 from lib.values import CONTROL, folder, laggard, must, package, record, verdict
 
 folder()
-each = 100 if CONTROL else 150
+each = 400 if CONTROL else 600
 ns = np.zeros((128, 2, 2 * each), np.int64)
 for rank in range(2):
     ns[:64, rank, rank * each:][:, :each] = 10**5 * np.arange(1, each + 1)

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Without a tracer, a forked child hangs in laggard_region if another thread was naming a region at the fork.
 
-Trigger: no tracer. A thread names regions by computed names, 300 of them, so that those past the limit take the
+Trigger: no tracer. A thread names regions by computed names, 1,200 of them, so that those past the limit take the
 lock each time (CONTROL=1: 200). The main thread forks children, each of which names one region.
 """
 from lib.programs import CONTROL, RECORDER, build, call, figures, give_up, verdict
@@ -29,5 +29,5 @@ int main(int c, char** v) {
     *RECORDER,
     compiler="cc",
 )
-own = figures(call(["./app", "200" if CONTROL else "300"]).stdout) or give_up("no output")
+own = figures(call(["./app", "200" if CONTROL else "1200"]).stdout) or give_up("no output")
 verdict(own["hung"] == 0, "no child to hang", f"{own['hung']:.0f} that hung for 5 s, in {own['forks']:.0f} forks")

@@ -1,16 +1,16 @@
 #!/usr/bin/python3
 """A region that is folded in one block and named in another reads as zero there, and is called exact.
 
-Trigger: over 256 regions across the ranks, whose sizes change, so that each block folds other ones. Folding itself
+Trigger: over 1,024 regions across the ranks, whose sizes change, so that each block folds other ones. Folding itself
 is documented. But the trace keeps a column for every region that any block names, and where it was folded `export`
 gives ns 0 with error_ns 0, and `slowest` an "exact" list of zeros, for a region in which a rank spent milliseconds.
-Neither `windows` nor `info` says which blocks folded. The control has 240 regions.
+Neither `windows` nor `info` says which blocks folded. The control has 960 regions.
 """
 import numpy as np
 from lib.values import CONTROL, folder, lines, must, record, verdict
 
 folder()
-each = 60 if CONTROL else 75
+each = 240 if CONTROL else 300
 random = np.random.default_rng(1)
 ns = np.zeros((192, 4, 4 * each))
 for rank in range(4):

@@ -1,14 +1,14 @@
 #!/usr/bin/python3
 """`report` and `diff` give the part of a folded region's time that kept its name as all of it.
 
-Trigger: 300 regions across four ranks, whose sizes change halfway, so that each half folds other ones.
-CONTROL=1: 240 regions, of which none may be marked.
+Trigger: 1,200 regions across four ranks, whose sizes change halfway, so that each half folds other ones.
+CONTROL=1: 960 regions, of which none may be marked.
 """
 import numpy as np
 from lib.values import CONTROL, folder, lines, must, record, verdict
 
 folder()
-each = 60 if CONTROL else 75
+each = 240 if CONTROL else 300
 random = np.random.default_rng(1)
 ns = np.zeros((192, 4, 4 * each))
 for rank in range(4):
@@ -27,7 +27,7 @@ short = {name for name, of in told.items() if of["mean_ns"] < 0.999 * ns[:, :, i
 marked = {name for name, of in told.items() if of.get("in_part")}
 doubted = {name for name, of in named(lines(must("diff", "t.lag", "t.lag", "--json"))[0]["regions"]).items()
            if of.get("doubtful")}
-in_words = must("report", "t.lag", "--top", "300").stdout.count("(in part)")
+in_words = must("report", "t.lag", "--top", "1200").stdout.count("(in part)")
 verdict(bool(short) != CONTROL and short <= marked == doubted and in_words == len(marked) < len(told) / 2,
         f"marks on the {len(short)} regions that lack time, and on few others",
         f"{len(marked)} in the report's JSON, {in_words} in its table and {len(doubted)} in diff")

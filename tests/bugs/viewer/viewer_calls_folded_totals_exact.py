@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """The viewer's timeline, and its "Imbalance time" list, call a partly folded region's totals exact. They are half.
 
-Trigger: two halves of 16 ranks have 150 regions each, and their sizes change at step 100, so others are folded.
-CONTROL=1: 100 regions each.
+Trigger: two halves of 16 ranks have 600 regions each, and their sizes change at step 100, so others are folded.
+CONTROL=1: 400 regions each.
 """
 import json
 import re
@@ -13,7 +13,7 @@ import numpy as np
 from lib.values import CONTROL, LAGGARD, folder, record, verdict
 
 folder()
-random, half = np.random.default_rng(1), 100 if CONTROL else 150
+random, half = np.random.default_rng(1), 400 if CONTROL else 600
 ns = np.zeros((200, 16, 2 * half))
 for side in 0, 1:
     ns[:, side::2, side * half:(side + 1) * half] = random.uniform(1e5, 1e6, half)

@@ -55,7 +55,7 @@ Frame::Frame(const BlockShape& shape, const Tallies& tallies)
           shape.bounds.tolerance(region, window_max, region_max), 0, window_max);
     }
     LineFacts& total = lines_[total_work() * windows_ + window];
-    total = read_tally(tallies.total_work(window), shape.tiling.ranks, kMaxWindowNs * kMaxRegions);
+    total = read_tally(tallies.total_work(window), shape.tiling.ranks, kMaxTallyNs);
     total.tolerance_ns = total.mean_ns / kTolerancePartOfTotalWork;
   }
   for (size_t region = 0; region <= regions(); ++region) {

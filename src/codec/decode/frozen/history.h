@@ -18,8 +18,8 @@ class History {
     weight_ = 1;
   }
 
-  // At most kMaxRegions times between clearings.
   void note(const Symbols& symbols) {
+    if (weight_ > kHeaviest) lighten();
     weight_ *= 1 + kFading;
     for (const auto [at, value] : symbols) {
       lines_[0][at] += std::abs(value) > 1 ? 2 * weight_ : weight_;
@@ -39,6 +39,16 @@ class History {
 
  private:
   static constexpr float kFading = 0.125F;  // So a mark counts for about eight lines.
+  // The weight passes this after 377 notes, and would overflow after 753.
+  static constexpr float kHeaviest = 0x1p64F;
+
+  // Marks that have long faded become zero, so that none gets subnormal.
+  void lighten() {
+    for (const size_t line : {0, 1}) {
+      for (float& mark : lines_[line]) mark = std::abs(mark) < 1 ? 0 : mark / kHeaviest;
+    }
+    weight_ /= kHeaviest;
+  }
 
   Lines lines_;
   float weight_ = 1;

@@ -1,0 +1,99 @@
+#include "recorder/library/ring_room.h"
+
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+namespace laggard {
+namespace {
+
+// 4,096 rows of 40 regions.
+constexpr uint64_t kUsualStepBytes = uint64_t{896} << 10;
+// A host that is short of shared memory still gives each rank this much for rows, and for names.
+constexpr uint64_t kLeastStepBytes = uint64_t{6} << 10;
+constexpr uint64_t kLeastNameBytes = uint64_t{4} << 10;
+constexpr size_t kSmallestPageBytes = 4096;
+
+uint64_t round_up(uint64_t bytes, uint64_t multiple) {
+  return (bytes + multiple - 1) / multiple * multiple;
+}
+
+// A ring that grows has room for the widest piece of so many of the program's regions at first.
+constexpr uint32_t kFirstWidestRegions = 2 * kNearRegions;
+
+uint64_t widest_piece_bytes(const Options& options) {
+  const uint32_t later = options.grows ? kMaxRegions + kMaxCounts - kFirstWidestRegions : 0;
+  return piece_bytes(options.max_regions - later, true);
+}
+
+// What the clock's pieces add to a ring, at the least: one of them and the process's last piece.
+uint64_t least_tick_bytes(const Options& options) { return 2 * widest_piece_bytes(options); }
+
+}  // namespace
+
+uint32_t step_bytes_of(const RingShape& shape, const Options& options) {
+  if (options.windows == Windows::kSteps) return shape.ring_bytes;
+  return (shape.ring_bytes - least_tick_bytes(options)) / kRingParts * (kRingParts - 1);
+}
+
+RingShape shape_for(const Options& options, uint64_t room_bytes) {
+  uint64_t name_bytes =
+      options.name_bytes != 0 ? options.name_bytes : std::max(room_bytes / 8, kLeastNameBytes);
+  // The program holds these names' numbers already, so none can be refused.
+  if (options.early.bytes > name_bytes) name_bytes += options.early.bytes;
+  name_bytes = std::min(name_bytes, uint64_t{options.max_regions} * kMaxRegionNameBytes);
+  const size_t table = RingOffsets(options.max_regions).table;
+  const size_t pieces =
+      round_up(table + options.max_regions * sizeof(RegionHeader) + name_bytes, 64);
+
+  const uint64_t usual_bytes = std::max(
+      kUsualStepBytes, options.grows ? 0 : kOutageSteps * piece_bytes(options.max_regions, false));
+  uint64_t ring_bytes = options.ring_bytes != 0
+                            ? options.ring_bytes
+                            : std::clamp(room_bytes / 2, kLeastStepBytes, usual_bytes);
+  ring_bytes = std::max(round_up(ring_bytes, 8), widest_piece_bytes(options));
+  if (options.windows != Windows::kSteps) {
+    ring_bytes =
+        round_up(ring_bytes / (kRingParts - 1) * kRingParts, 8) + least_tick_bytes(options);
+  }
+  return {.magic = kRingMagic,
+          .rank = static_cast<uint32_t>(options.rank),
+          .ranks = static_cast<uint32_t>(options.size),
+          .table_offset = static_cast<uint32_t>(table),
+          .pieces_offset = static_cast<uint32_t>(pieces),
+          .ring_bytes = static_cast<uint32_t>(ring_bytes),
+          .max_regions = static_cast<uint16_t>(options.max_regions),
+          .patient = options.patient,
+          .process = {},
+          .opened_unix_ns = 0};
+}
+
+uint32_t first_table_bytes(const RingShape& shape, const Options& options) {
+  const uint32_t all = shape.pieces_offset - shape.table_offset;
+  const uint64_t near = kNearRegions * (sizeof(RegionHeader) + kMaxRegionNameBytes);
+  if (!options.grows) return all;
+  return std::min<uint64_t>(
+      all, round_up(std::max<uint64_t>(near, options.early.bytes), 8) + kSpareTableBytes);
+}
+
+uint32_t growth_for(uint32_t entries, uint32_t step_bytes) {
+  const uint64_t outage_bytes = step_bytes != 0 ? kOutageSteps * piece_bytes(entries, false) : 0;
+  const uint64_t for_steps = outage_bytes - std::min<uint64_t>(outage_bytes, step_bytes);
+  const uint64_t for_ticks =
+      2 * sizeof(int64_t) * (entries - std::min(entries, kFirstWidestRegions));
+  return round_up(std::max(for_steps / (kRingParts - 1), for_ticks) * kRingParts,
+                  RingGrowth::kUnit);
+}
+
+// Where tmpfs is full, a write by this process would raise SIGBUS. The kernel's own just fails.
+// MADV_POPULATE_WRITE does the same, but many clusters run a kernel from before it.
+bool take_memory(char* begin, size_t bytes) {
+  for (char* place = begin; place < begin + bytes;
+       place += kSmallestPageBytes - reinterpret_cast<uintptr_t>(place) % kSmallestPageBytes) {
+    if (syscall(SYS_getcpu, place, nullptr, nullptr) != 0) return false;
+  }
+  return true;
+}
+
+}  // namespace laggard
