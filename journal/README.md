@@ -140,4 +140,5 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [fault-check-of-identities-and-beats](fault-check-of-identities-and-beats.md): One of identities, beats and harm to the program.
 - [fault-check-of-rests](fault-check-of-rests.md): One of rests, moves and late launches.
 - [fault-check-of-the-mending](fault-check-of-the-mending.md): One after the mending of 1.3, with the changed tests and the costs.
+- [fault-check-of-lives-and-segments](fault-check-of-lives-and-segments.md): One of lives, segments and salvage, and of what the answers say about deaths.
 - [less-than-the-brief](less-than-the-brief.md): What became of each place where the manual promised less than the brief.
