@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <regex>
 #include <vector>
 
 #include "import/csv_number.h"
@@ -29,6 +28,7 @@ constexpr std::string_view kOtherMeasures[] = {
     "loss",  "lr",     "acc",   "accuracy",  "pid",    "id",     "index",       "rank",
     "size",  "count",  "calls", "timestamp", "std",    "stddev", "stdev",       "total"};
 constexpr std::array<std::string_view, 3> kNoBreakSpaces = {"\u00a0", "\u2007", "\u202f"};
+constexpr std::string_view kBetweenWords = " _-./()[]";
 constexpr double kNsPerSecond = 1e9;
 
 // What follows a time column's base name: "ms" in "Time (ms)" and in "time in ms".
@@ -47,10 +47,13 @@ std::optional<std::string> ending_of_time(const std::string& cell) {
 }
 
 std::vector<std::string> words_of(const std::string& name) {
-  std::vector<std::string> words;
-  // In "kernelTimeMs" each capital begins a word.
-  static const std::regex hump("([a-z0-9])([A-Z])");
-  boost::split(words, std::regex_replace(name, hump, "$1 $2"), boost::is_any_of(" _-./()[]"));
+  std::vector<std::string> words(1);
+  for (char before = ' '; const char letter : name) {
+    // In "kernelTimeMs" each capital begins a word.
+    const bool is_hump = before >= 'a' && before <= 'z' && letter >= 'A' && letter <= 'Z';
+    if (is_hump || kBetweenWords.find(letter) != kBetweenWords.npos) words.emplace_back();
+    words.back() += before = letter;
+  }
   std::ranges::transform(words, words.begin(), plain_name);
   std::erase(words, "");
   return words;
