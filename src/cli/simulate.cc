@@ -17,6 +17,7 @@ struct Flags {
   uint64_t steps = 300;
   uint64_t seed = 1;
   bool no_counts = false;
+  uint32_t regions = 40;
   std::filesystem::path planted;
   Playback playback{Playback::Origin::kSimulated};
 };
@@ -51,7 +52,7 @@ void write_planted(const simulate::Pattern& pattern, const std::filesystem::path
 
 int perform(const Flags& flags) {
   const auto pattern = simulate::make_pattern(flags.pattern, flags.playback.hosts(flags.ranks),
-                                              flags.steps, flags.seed);
+                                              flags.steps, flags.seed, flags.regions);
   if (flags.no_counts) pattern->counts.clear();
   if (flags.planted.empty()) return flags.playback.perform(*pattern);
   format::NewFile::check(flags.planted);  // Refuses a bad path now rather than after the run.
@@ -65,6 +66,7 @@ void define(CLI::App& app, Flags& flags) {
   add_value(app, "--pattern", "NAME", flags.pattern, "One of the patterns below [tidewater]");
   add_number(app, "--ranks", 1, kMaxRanks, flags.ranks, "Simulated processes [1024]");
   add_number(app, "--steps", 1, uint64_t{1} << 40, flags.steps, "Steps [300]");
+  add_number(app, "--regions", 1, kMaxRegions, flags.regions, "Regions, from 40 up [40]");
   add_number(app, "--seed", 0, UINT64_MAX, flags.seed, "Chooses among the pattern's runs [1]");
   add_value(app, "--planted", "FILE", flags.planted,
             "Write the planted events here, as JSON lines");

@@ -5,6 +5,7 @@
 
 #include "model/error.h"
 #include "simulate/ocean.h"
+#include "simulate/ocean_work.h"
 #include "simulate/random.h"
 
 namespace laggard::simulate {
@@ -50,6 +51,60 @@ class Incompressible : public Pattern {
   Draws draws_;
 };
 
+class Layered : public Pattern {
+ public:
+  Layered(std::vector<std::unique_ptr<Pattern>> layers, size_t regions)
+      : Pattern(layers[0]->steps(), layers[0]->ranks(), layers[0]->regions()),
+        layers_(std::move(layers)) {
+    counts = layers_[0]->counts;
+    for (size_t added = 0; regions_.size() < regions; ++added) {
+      const std::string& name = regions_[added % kWorkRegions].name;
+      regions_.push_back({fmt::format("{}_{}", name, added / kWorkRegions + 2), RegionKind::kWork});
+    }
+  }
+
+  void list_planted(const std::function<void(const PlantedEvent&)>& take) const override {
+    for (size_t layer = 0; layer < layers_.size(); ++layer) {
+      layers_[layer]->list_planted([&](PlantedEvent event) {
+        if (event.region >= width_of(layer)) return;
+        if (event.region) *event.region += first_of(layer);
+        take(event);
+      });
+    }
+  }
+
+  void read(uint64_t step, RankRange ranks, std::span<int64_t> rows) const override {
+    thread_local std::vector<int64_t> own;
+    own.resize(ranks.count * width_of(0));
+    for (size_t layer = 0; layer < layers_.size(); ++layer) {
+      layers_[layer]->read(step, ranks, own);
+      for (size_t rank = 0; rank < ranks.count; ++rank) {
+        std::copy_n(&own[rank * width_of(0)], width_of(layer),
+                    &rows[rank * regions_.size() + first_of(layer)]);
+      }
+    }
+  }
+
+  void read_lines(uint64_t step, RankRange ranks, const TakeLine& take) const override {
+    for (size_t layer = 0; layer < layers_.size(); ++layer) {
+      layers_[layer]->read_lines(step, ranks, [&](size_t region, std::span<const int64_t> line) {
+        if (region < width_of(layer)) take(first_of(layer) + region, line);
+      });
+    }
+  }
+
+ private:
+  // Of the regions that a layer fills.
+  size_t first_of(size_t layer) const {
+    return layer == 0 ? 0 : layers_[0]->regions().size() + (layer - 1) * kWorkRegions;
+  }
+  size_t width_of(size_t layer) const {
+    return std::min(first_of(layer + 1), regions_.size()) - first_of(layer);
+  }
+
+  std::vector<std::unique_ptr<Pattern>> layers_;
+};
+
 }  // namespace
 
 std::span<const PatternKind> pattern_kinds() { return kKinds; }
@@ -60,6 +115,18 @@ std::unique_ptr<Pattern> make_pattern(std::string_view name, const HostLayout& h
   if (kind == kKinds.end()) throw Error("there is no pattern called '{}'; --help lists them", name);
   if (kind->model) return make_ocean(*kind->model, hosts, steps, seed);
   return std::make_unique<Incompressible>(hosts.ranks(), steps, seed);
+}
+
+std::unique_ptr<Pattern> make_pattern(std::string_view name, const HostLayout& hosts,
+                                      uint64_t steps, uint64_t seed, size_t regions) {
+  std::vector<std::unique_ptr<Pattern>> layers;
+  layers.push_back(make_pattern(name, hosts, steps, seed));
+  const size_t own = layers[0]->regions().size();
+  if (regions < own) throw Error("a pattern has at least {} regions, not {}", own, regions);
+  if (regions == own) return std::move(layers[0]);
+  for (size_t filled = own; filled < regions; filled += kWorkRegions)
+    layers.push_back(make_pattern(name, hosts, steps, seed + layers.size()));
+  return std::make_unique<Layered>(std::move(layers), regions);
 }
 
 }  // namespace laggard::simulate

@@ -45,4 +45,10 @@ std::span<const PatternKind> pattern_kinds();
 std::unique_ptr<Pattern> make_pattern(std::string_view name, const HostLayout& hosts,
                                       uint64_t steps, uint64_t seed);
 
+// The same run with so many regions, as if more of its code had timers. The added ones are work,
+// with the values that the work regions have under the following seeds. Throws Error for fewer
+// regions than the pattern's own.
+std::unique_ptr<Pattern> make_pattern(std::string_view name, const HostLayout& hosts,
+                                      uint64_t steps, uint64_t seed, size_t regions);
+
 }  // namespace laggard::simulate

@@ -156,6 +156,29 @@ TEST(Pattern, BurdenedRanksHaveTheMostWork) {
   }
 }
 
+TEST(Pattern, MoreRegionsAreTheWorkOfTheNextSeeds) {
+  const HostLayout hosts(70, HostLayout::usual_count(70), false);
+  const auto wide = make_pattern("tidewater", hosts, 200, 1, 100);
+  ASSERT_EQ(wide->regions().size(), 100U);
+  EXPECT_EQ(wide->regions()[72].name, "density_3");
+  const RankRange ranks = {5, 3};
+  std::vector<int64_t> rows(ranks.count * size_t{100}), expected;
+  wide->read(7, ranks, rows);
+  for (uint32_t rank = ranks.first; rank < ranks.end(); ++rank) {
+    for (const auto& [seed, regions] : {std::pair(1, 40), {2, 32}, {3, 28}}) {
+      const std::vector<int64_t> row = rows_of(*pattern("tidewater", 70, seed), 7, {rank, 1});
+      expected.insert(expected.end(), row.begin(), row.begin() + regions);
+    }
+  }
+  EXPECT_EQ(rows, expected);
+  std::ranges::fill(rows, -1);
+  wide->read_lines(7, ranks, [&](size_t region, std::span<const int64_t> line) {
+    for (size_t i = 0; i < line.size(); ++i) rows.at(i * 100 + region) = line[i];
+  });
+  EXPECT_EQ(rows, expected);
+  EXPECT_THROW(make_pattern("tidewater", hosts, 200, 1, 39), Error);
+}
+
 TEST(Pattern, RefusesAnUnknownName) { EXPECT_THROW(pattern("tide", 8), Error); }
 
 TEST(Hosts, EveryRankHasOneHostAndEveryHostARank) {
