@@ -158,3 +158,10 @@ this because their last fault ended in time, and the tests' hosts that end unsav
 
 Neither had a gap, and all 262 million values of the steps were within their bounds. The first block tries both modes of the codec, as one block in 32 does later.
 What is left is mostly the slowest leaf, at 1.6 ms a second in steps and 2.9 in ticks. `report` did not name these ranks' lasting differences of 6%, which it names at 2,048 ranks.
+
+## The check on 1,000 machines, again
+
+**The question.** Does a root hold, and is every step saved, when the root's host and three others are cut off in a job of 1,000 machines? The election was
+mended after the failure above, but one machine never showed that failure: its namespaces cannot give 1,000 hosts a core each, nor first packets that are
+late because hundreds of hosts send them at once. The load is now the target's, 98,304 ranks with 100 regions at 10 steps a second. That is 98 million
+values a second, which needs about 100 aggregators with a core each. No smaller cluster answers it, since 256 machines passed when 1,000 failed.

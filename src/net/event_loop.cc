@@ -221,6 +221,10 @@ void EventLoop::send(const Address& to, Service service, Bytes message) {
     found->second->send(service, std::move(message));
 }
 
+void EventLoop::hang_up(const Address& peer) {
+  if (const auto link = impl_->links_.extract(peer)) link.mapped()->close();
+}
+
 Time EventLoop::receiving_at(const Address& peer) {
   const auto found = impl_->links_.find(peer);
   return found == impl_->links_.end() ? kAtOnce : found->second->receiving_at();

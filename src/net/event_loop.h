@@ -48,6 +48,7 @@ class EventLoop : public Io {
   Time processor_time() override;
   uint64_t random() override;
   void send(const Address& to, Service service, Bytes message) override;
+  void hang_up(const Address& peer) override;
   Time receiving_at(const Address& peer) override;
   Time sending_at(const Address& peer) override;
   void offload(std::function<void()> work, std::function<void()> done) override;

@@ -72,6 +72,24 @@ TEST(EventLoop, CarriesEmptySmallAndLargeMessagesInOrder) {
   EXPECT_TRUE(inbox.messages == sent);
 }
 
+TEST(EventLoop, EndsAConnectionThatItsDiallerHangsUp) {
+  EventLoop server({.secret = "secret", .listen = "127.0.0.1:0"}), client({.secret = "secret"});
+  Inbox servers, clients;
+  const auto run_until = [&](const std::function<bool()>& holds) {
+    const Time deadline = server.now() + kPatience;
+    while (!server.run_until(servers, holds, 1ms) && server.now() < deadline)
+      client.run_until(clients, holds, 1ms);
+    return holds();
+  };
+  for (const size_t round : {1, 2}) {
+    say(client, server.listening_address(), "hello");
+    ASSERT_TRUE(run_until([&] { return servers.messages.size() == round; }));
+    client.hang_up(server.listening_address());
+    ASSERT_TRUE(run_until([&] { return servers.gone.size() == round; }));
+  }
+  EXPECT_TRUE(clients.gone.empty());
+}
+
 TEST(EventLoop, NoticesAServerThatHasGoneWithoutSendingToIt) {
   std::optional<EchoServer> server(std::in_place, "secret");
   const Address address = server->address();

@@ -245,11 +245,16 @@ void Link::encrypt_queue() {
   session_.write(small);
 }
 
-void Link::fail(const std::string& why) {
-  if (std::exchange(broken_, true)) return;
+void Link::close() {
+  broken_ = true;
   error_code ignored;
   socket_.close(ignored);
   timer_.cancel();
+}
+
+void Link::fail(const std::string& why) {
+  if (broken_) return;
+  close();
   const Ending unopened = refused_ ? Ending::kRefused : Ending::kNeverOpened;
   owner_.on_broken(peer_, open_ ? Ending::kWasOpen : unopened, why);
 }

@@ -37,6 +37,9 @@ class Link : public std::enable_shared_from_this<Link> {
   void dial(Names& names, Time delay);
   void accept();
 
+  // Ends it without a word to its owner.
+  void close();
+
   // Drops the message if the queue is full.
   void send(Service service, Bytes message);
   // As in Io, by the steady clock.

@@ -43,6 +43,8 @@ class Io {
   virtual uint64_t random() = 0;
   // Never blocks. The message may be lost, delayed, duplicated or overtaken, but not altered.
   virtual void send(const Address& to, Service service, Bytes message) = 0;
+  // Ends the connection to an address that this node has dialled, with whatever is on its way.
+  virtual void hang_up(const Address& /*peer*/) {}
   // When a part of a message last came from `peer`, ahead of the rest. Such a peer is not silent,
   // however long its link takes to carry the whole.
   virtual Time receiving_at(const Address& /*peer*/) { return kAtOnce; }

@@ -156,7 +156,7 @@ void JobHost::write_trace(const launch::wire::Launch& launch,
 
 void JobHost::say(const std::string& text) { spdlog::info("says: {}", text); }
 
-Job::Job(World& world, const Scenario& scenario, uint32_t spare_hosts, uint32_t fan_in)
+Job::Job(World& world, const Scenario& scenario, uint32_t spare_hosts, const JobShape& shape)
     : world(world),
       scenario(scenario),
       application(world, scenario),
@@ -179,20 +179,22 @@ Job::Job(World& world, const Scenario& scenario, uint32_t spare_hosts, uint32_t 
     JobHost& host =
         hosts.emplace_back(*this, Application::host_name(index),
                            index < scenario.hosts ? std::optional(index) : std::nullopt);
+    host.rack = index / shape.hosts_in_rack;
     host.supervisor = &world.add(host.name, launch::kHostTick, [&host, launched](Machine& machine) {
       return std::make_unique<launch::HostNode>(
-          machine, host, launch::Identity{host.name, host.name, kCoordinator}, launched,
-          host.memory);
+          machine, host, launch::Identity{host.name, host.name, kCoordinator, 0, host.rack},
+          launched, host.memory);
     });
     host.supervisor->restarts_after_exit = false;
     host.supervisor->crash(world.random.spread(10ms, 1s));
     host_of[host.supervisor] = &host;
   }
-  head.supervisor = &world.add(kCoordinator, launch::kHostTick, [this, fan_in](Machine& machine) {
+  head.supervisor = &world.add(kCoordinator, launch::kHostTick, [this, shape](Machine& machine) {
     launch::CoordinatorOptions options;
     options.address = kCoordinator;
     options.first.set_run(kRun);
-    options.fan_in = fan_in;
+    options.fan_in = shape.fan_in;
+    options.lone_hosts = shape.lone_hosts;
     options.least_resting_ranks = this->scenario.settings.least_resting_ranks;
     options.tile_ranks = this->scenario.settings.tile_ranks;
     options.aggregator_count = this->scenario.aggregators;

@@ -17,6 +17,13 @@ namespace laggard::sim {
 
 class Job;
 
+// Small numbers give a few hosts the trees and crews of a large job.
+struct JobShape {
+  uint32_t fan_in = launch::kHostFanIn;
+  uint32_t lone_hosts = launch::kLoneHosts;
+  uint32_t hosts_in_rack = UINT32_MAX;
+};
+
 // Its disks and its rings are its own, and are lost with it.
 class JobHost final : public launch::Platform {
  public:
@@ -52,6 +59,7 @@ class JobHost final : public launch::Platform {
 
   const std::string name;
   const std::optional<uint32_t> ring_host;
+  uint32_t rack = 0;
   Machine* supervisor = nullptr;
   launch::wire::Memory memory;
   Time cut_until{};
@@ -79,8 +87,7 @@ class JobHost final : public launch::Platform {
 
 class Job {
  public:
-  Job(World& world, const Scenario& scenario, uint32_t spare_hosts,
-      uint32_t fan_in = launch::kHostFanIn);
+  Job(World& world, const Scenario& scenario, uint32_t spare_hosts, const JobShape& shape = {});
 
   // Null while it is dead.
   launch::Coordinator* coordinator() const;

@@ -26,12 +26,13 @@ class JobTrial {
       : world_(world),
         random_(world.random),
         scenario_(Scenario::draw_job(random_, chosen)),
-        fan_in_(std::array{1U, 2U, launch::kHostFanIn}[scenario_.steps % 3]),
-        job_(world, scenario_, random_.between(0, 4), fan_in_),
+        shape_{.fan_in = std::array{1U, 2U, launch::kHostFanIn}[scenario_.steps % 3],
+               .lone_hosts = scenario_.ranks % 2 == 0 ? 1 : launch::kLoneHosts},
+        job_(world, scenario_, random_.between(0, 4), shape_),
         watch_(world, job_.history.run()) {
     job_.application.on_leaving = [this](uint32_t host) { leaving_.push_back(host); };
-    note(fmt::format("{} hosts, {} to a parent; {}", job_.hosts.size(), fan_in_,
-                     scenario_.describe()));
+    note(fmt::format("{} hosts, {} to a parent, {} alone; {}", job_.hosts.size(), shape_.fan_in,
+                     shape_.lone_hosts, scenario_.describe()));
   }
 
   Outcome run() {
@@ -271,7 +272,7 @@ class JobTrial {
   World& world_;
   Random& random_;
   const Scenario scenario_;
-  const uint32_t fan_in_;
+  const JobShape shape_;
   Job job_;
   FaultWatch watch_;
   std::vector<uint32_t> leaving_;  // Hosts with ranks whose stay is over.

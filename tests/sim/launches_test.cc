@@ -102,7 +102,7 @@ struct BareHost final : launch::Platform {
 
 class Script {
  public:
-  explicit Script(uint64_t seed, bool has_heir = false) : world(seed, false) {
+  Script(uint64_t seed, uint32_t lone_hosts, bool has_heir = false) : world(seed, false) {
     for (uint32_t index = 0; index < kHosts; ++index) {
       BareHost& host = hosts[index];
       host.name = host.called = fmt::format("host{}", index);
@@ -116,11 +116,12 @@ class Script {
       host.machine->restarts_after_exit = false;
       host.machine->crash(world.random.spread(10ms, 1s));
     }
-    coordinator = &world.add(kCoordinator, launch::kHostTick, [this, has_heir](Machine& machine) {
+    coordinator = &world.add(kCoordinator, launch::kHostTick, [=, this](Machine& machine) {
       launch::CoordinatorOptions options;
       options.address = kCoordinator;
       options.first.set_run("tide");
       options.tile_ranks = 1;
+      options.lone_hosts = lone_hosts;
       if (has_heir) *options.bequest.emplace().mutable_first() = options.first;
       options.remember = [this](const wire::LaunchNote& note) { notes_[note.number()] = note; };
       for (const auto& [number, note] : notes_) options.recalled.push_back(note);
@@ -200,10 +201,19 @@ class Script {
   std::map<uint32_t, wire::LaunchNote> notes_;
 };
 
-TEST(Coordinator, NumbersLaunchesAsTheyBegan) {
+// The parameter is how many hosts speak for themselves. With one, the others are crews of two and
+// one.
+using Coordinator = testing::TestWithParam<uint32_t>;
+using HostNode = Coordinator;
+using StandIn = Coordinator;
+INSTANTIATE_TEST_SUITE_P(Alone, Coordinator, testing::Values(kHosts, 1));
+INSTANTIATE_TEST_SUITE_P(Alone, HostNode, testing::Values(kHosts, 1));
+INSTANTIATE_TEST_SUITE_P(Alone, StandIn, testing::Values(kHosts, 1));
+
+TEST_P(Coordinator, NumbersLaunchesAsTheyBegan) {
   spdlog::set_level(spdlog::level::off);
   for (uint64_t seed = 0; seed < 40; ++seed) {
-    Script script(seed);
+    Script script(seed, GetParam());
     Random& random = script.world.random;
     std::map<uint32_t, std::multiset<uint32_t>> expected;
     for (uint32_t number = 1; number <= kLaunches; ++number) {
@@ -222,10 +232,10 @@ TEST(Coordinator, NumbersLaunchesAsTheyBegan) {
   }
 }
 
-TEST(Coordinator, TracesLaunchesWhoseRanksChangeHosts) {
+TEST_P(Coordinator, TracesLaunchesWhoseRanksChangeHosts) {
   spdlog::set_level(spdlog::level::off);
   for (uint64_t seed = 0; seed < 10; ++seed) {
-    Script script(seed);
+    Script script(seed, GetParam());
     Random& random = script.world.random;
     std::map<uint32_t, std::multiset<uint32_t>> expected;
     for (uint32_t number = 1; number <= kLaunches; ++number) {
@@ -238,11 +248,11 @@ TEST(Coordinator, TracesLaunchesWhoseRanksChangeHosts) {
   }
 }
 
-TEST(Coordinator, NeverTracesRanksOfTwoLaunchesAsOne) {
+TEST_P(Coordinator, NeverTracesRanksOfTwoLaunchesAsOne) {
   spdlog::set_level(spdlog::level::off);
   size_t traces = 0;
   for (uint64_t seed = 0; seed < 60; ++seed) {
-    Script script(seed);
+    Script script(seed, GetParam());
     Random& random = script.world.random;
     const uint32_t size = random.between(2, 6);
     std::set<uint32_t> failed;  // Some rank of theirs never started.
@@ -268,10 +278,10 @@ TEST(Coordinator, NeverTracesRanksOfTwoLaunchesAsOne) {
   EXPECT_GT(traces, 60U);
 }
 
-TEST(Coordinator, DoesNotFillALaunchThatIsOverWithTheNext) {
+TEST_P(Coordinator, DoesNotFillALaunchThatIsOverWithTheNext) {
   spdlog::set_level(spdlog::level::off);
   for (uint64_t seed = 0; seed < 10; ++seed) {
-    Script script(seed);
+    Script script(seed, GetParam());
     script.launch(2, 0, 0s, 1s, 1);
     script.wait(script.world.random.between(2s, 20s));
     script.launch(2, 0, 0s, 1s, 0);
@@ -280,7 +290,7 @@ TEST(Coordinator, DoesNotFillALaunchThatIsOverWithTheNext) {
   }
 }
 
-TEST(Coordinator, TellsNamelessLaunchesApartByTheirParents) {
+TEST_P(Coordinator, TellsNamelessLaunchesApartByTheirParents) {
   spdlog::set_level(spdlog::level::off);
   struct Case {
     const char* second_parent;
@@ -289,7 +299,7 @@ TEST(Coordinator, TellsNamelessLaunchesApartByTheirParents) {
   };
   for (const auto [second_parent, between_ranks, traces] :
        {Case{"7", 10ms, 2}, Case{"7", 600ms, 0}, Case{"8", 600ms, 2}, Case{"", 10ms, 0}}) {
-    Script script(0);
+    Script script(0, GetParam());
     BareHost& host = script.hosts[0];
     for (const uint32_t launch : {1, 2}) {
       host.start(2, launch, 0, 20s);
@@ -303,9 +313,9 @@ TEST(Coordinator, TellsNamelessLaunchesApartByTheirParents) {
   }
 }
 
-TEST(Coordinator, KeepsAWrappersToolOutOfTheLaunchThatFollowsIt) {
+TEST_P(Coordinator, KeepsAWrappersToolOutOfTheLaunchThatFollowsIt) {
   spdlog::set_level(spdlog::level::off);
-  Script script(0);
+  Script script(0, GetParam());
   script.wait(3s);
   script.hosts[0].start(2, 1, 0, 50ms);
   script.wait(200ms);
@@ -320,10 +330,10 @@ TEST(Coordinator, KeepsAWrappersToolOutOfTheLaunchThatFollowsIt) {
 
 // Attempts follow each other at once, on any hosts, and their ranks load for long or fail
 // meanwhile.
-TEST(Coordinator, MakesOneLaunchOfEachAttemptOfAnElasticJob) {
+TEST_P(Coordinator, MakesOneLaunchOfEachAttemptOfAnElasticJob) {
   spdlog::set_level(spdlog::level::off);
   for (uint64_t seed = 0; seed < 40; ++seed) {
-    Script script(seed);
+    Script script(seed, GetParam());
     Random& random = script.world.random;
     script.wait(3s);
     std::map<uint32_t, std::multiset<uint32_t>> expected;
@@ -347,10 +357,10 @@ TEST(Coordinator, MakesOneLaunchOfEachAttemptOfAnElasticJob) {
   }
 }
 
-TEST(Coordinator, TellsHostsOfOneNameApart) {
+TEST_P(Coordinator, TellsHostsOfOneNameApart) {
   spdlog::set_level(spdlog::level::off);
   for (uint64_t seed = 0; seed < 10; ++seed) {
-    Script script(seed);
+    Script script(seed, GetParam());
     for (BareHost& host : script.hosts) host.called = "node";
     script.launch(kHosts, 0, 0s, 30s);
     script.wait(5s);
@@ -364,9 +374,23 @@ TEST(Coordinator, TellsHostsOfOneNameApart) {
   }
 }
 
-TEST(HostNode, RescuesEachLaunchThatComesAfterTheCoordinator) {
+TEST_P(Coordinator, HearsOnceOfEachHostsSigterm) {
   spdlog::set_level(spdlog::level::off);
-  Script script(0);
+  Script script(0, GetParam());
+  auto* const coordinator = static_cast<launch::Coordinator*>(script.coordinator->node());
+  for (BareHost& host : script.hosts) {
+    script.wait(2 * launch::kSignalReachesAll);
+    EXPECT_FALSE(coordinator->take_warning());
+    host.machine->request_stop();
+    script.wait(1s);
+    EXPECT_TRUE(coordinator->take_warning());
+    coordinator->on_word_of_job(false);
+  }
+}
+
+TEST_P(HostNode, RescuesEachLaunchThatComesAfterTheCoordinator) {
+  spdlog::set_level(spdlog::level::off);
+  Script script(0, GetParam());
   script.wait(5s);
   script.coordinator->crash(1000h);
   script.launch(1, 0, 0s, 1s);
@@ -380,10 +404,10 @@ TEST(HostNode, RescuesEachLaunchThatComesAfterTheCoordinator) {
 }
 
 // Launches overlap, so that some hosts are calm when the coordinator dies.
-TEST(StandIn, GivesEachLaterLaunchItsRolesAndItsNumber) {
+TEST_P(StandIn, GivesEachLaterLaunchItsRolesAndItsNumber) {
   spdlog::set_level(spdlog::level::off);
   for (uint64_t seed = 0; seed < 20; ++seed) {
-    Script script(seed, /*has_heir=*/true);
+    Script script(seed, GetParam(), /*has_heir=*/true);
     Random& random = script.world.random;
     script.wait(5s);
     const uint32_t first_without = random.between(1, 3);
@@ -411,9 +435,9 @@ TEST(StandIn, GivesEachLaterLaunchItsRolesAndItsNumber) {
 }
 
 // It cannot tell when the application ends, so the hosts must go as they do without it.
-TEST(StandIn, KeepsNoLaunchOpenAndNoHostWaiting) {
+TEST_P(StandIn, KeepsNoLaunchOpenAndNoHostWaiting) {
   spdlog::set_level(spdlog::level::off);
-  Script script(0, /*has_heir=*/true);
+  Script script(0, GetParam(), /*has_heir=*/true);
   script.wait(5s);
   script.coordinator->crash(1000h);
   script.start_stand_in();
@@ -424,9 +448,9 @@ TEST(StandIn, KeepsNoLaunchOpenAndNoHostWaiting) {
   EXPECT_EQ(script.hosts_alive(), 0U);
 }
 
-TEST(Coordinator, HasTheRowsKeptOfALaunchThatNeverGotItsRoles) {
+TEST_P(Coordinator, HasTheRowsKeptOfALaunchThatNeverGotItsRoles) {
   spdlog::set_level(spdlog::level::off);
-  Script script(0);
+  Script script(0, GetParam());
   for (BareHost& host : script.hosts) host.most_ports = 1;
   script.launch(2, 0, 0s, 1s);
   script.wait(5s);
@@ -437,10 +461,10 @@ TEST(Coordinator, HasTheRowsKeptOfALaunchThatNeverGotItsRoles) {
 }
 
 // The ranks are on hosts 0 and 1, and the stores' places on hosts 1 to 3.
-TEST(HostNode, StaysWithoutTheCoordinatorForAsLongAsARankRuns) {
+TEST_P(HostNode, StaysWithoutTheCoordinatorForAsLongAsARankRuns) {
   spdlog::set_level(spdlog::level::off);
   for (const std::vector<uint32_t>& lost : {std::vector{0U, 1U}, {2U, 3U}}) {
-    Script script(0);
+    Script script(0, GetParam());
     script.hosts[0].start(2, 1, 0, 1s);
     script.hosts[1].start(2, 1, 1, launch::kLeaveAlone + 2min);
     script.wait(10s);

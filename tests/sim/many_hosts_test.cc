@@ -1,6 +1,5 @@
 // A job of many hosts, whose only ranks are at the bottom of the supervisors' tree. No supervisor
 // may hear more than in a small job, and the tree must outlast the loss of its hosts.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
@@ -71,8 +70,7 @@ TEST_P(ManyHosts, NoneHearsFromAllAndAnyMayBeLost) {
   }));
 }
 
-// A known issue: see journal/bugs/losing_a_tenth_of_10000_hosts.md.
-TEST(ManyHostsMoves, AreExpectedToCostEachHostMoreInALargerJob) {
+TEST(ManyHostsMoves, CostEachHostNoMoreInALargerJob) {
   spdlog::set_level(spdlog::level::off);
   const auto largest_message = [](uint32_t hosts) {
     World world(hosts, false);
@@ -92,7 +90,7 @@ TEST(ManyHostsMoves, AreExpectedToCostEachHostMoreInALargerJob) {
     return bytes;
   };
   const size_t small = largest_message(100), large = largest_message(400);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(large, small * 3 / 2), "large");
+  EXPECT_LT(large, small * 3 / 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(Job, ManyHosts, testing::Values(100, 300));

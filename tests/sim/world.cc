@@ -48,6 +48,8 @@ void Machine::send(const net::Address& to, net::Service service, net::Bytes mess
   world_.send(*this, to, service, std::move(message));
 }
 
+void Machine::hang_up(const net::Address& peer) { world_.hang_up(*this, peer); }
+
 void Machine::offload(std::function<void()> work, std::function<void()> done) {
   ++offloads;
   const auto later = [this](Time least, std::function<void()> event) {
@@ -199,7 +201,11 @@ void World::send(Machine& from, const net::Address& to, net::Service service, ne
   if (tamper) tamper(service, message);
   if (on_send) on_send(service, *message);
   Machine* receiver = find(to);
-  if (!receiver || random.percent(weather.loss_percent)) return;
+  if (!receiver) return;
+  const bool is_reply = to.starts_with('#');
+  if (!is_reply) hung_up_.erase({from.id(), receiver->id()});
+  if (is_reply && hung_up_.contains({receiver->id(), from.id()})) return;
+  if (random.percent(weather.loss_percent)) return;
   if (is_severed && is_severed(from, *receiver)) return;
   Time held{};
   const auto cut = cuts_.find({from.id(), receiver->id()});
@@ -221,7 +227,6 @@ void World::send(Machine& from, const net::Address& to, net::Service service, ne
     held += free_at - now_;
   }
   // A request may even reach a later life of its receiver, which is worse than sockets can do.
-  const bool is_reply = to.starts_with('#');
   const auto arrive = [this, receiver, service, message, is_reply, life = receiver->life(),
                        sender = is_reply ? from.address() : caller_name(from)] {
     if (!is_reply || life == receiver->life())
@@ -232,6 +237,13 @@ void World::send(Machine& from, const net::Address& to, net::Service service, ne
     after(held + (late ? random.spread(1ms, weather.latest) : random.between(100us, 500us)),
           arrive);
   }
+}
+
+void World::hang_up(const Machine& from, const net::Address& peer) {
+  const Machine* const receiver = find(peer);
+  if (!receiver) return;
+  hung_up_.emplace(from.id(), receiver->id());
+  if (on_hang_up) on_hang_up(caller_name(from), *receiver);
 }
 
 void World::deliver(const Delivery& delivery) {

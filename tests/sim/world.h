@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -37,6 +38,7 @@ class Machine final : public net::Io {
   Time calendar() override;
   uint64_t random() override;
   void send(const net::Address& to, net::Service service, net::Bytes message) override;
+  void hang_up(const net::Address& peer) override;
   void offload(std::function<void()> work, std::function<void()> done) override;
 
   void start();
@@ -118,6 +120,7 @@ class World {
   std::deque<Machine>& machines() { return machines_; }
 
   void send(Machine& from, const net::Address& to, net::Service service, net::Bytes message);
+  void hang_up(const Machine& from, const net::Address& peer);
   void deliver(const Delivery& delivery);
   // Messages one way are lost or, as TCP would have it, held until the cut ends.
   void cut(const Machine& from, const Machine& to, Time duration, bool holds);
@@ -133,6 +136,7 @@ class World {
   bool times_events = false;
   std::function<void(net::Service, const std::string& message)> on_send;
   std::function<void(const Delivery&)> on_delivery;
+  std::function<void(const net::Address& caller, const Machine& peer)> on_hang_up;
   std::function<void(net::Service, net::Bytes& message)> tamper;
   // For cuts between hosts, whose processes come and go.
   std::function<bool(const Machine& from, const Machine& to)> is_severed;
@@ -154,6 +158,8 @@ class World {
   std::map<std::string_view, Machine*> by_address_;
   std::map<std::pair<size_t, size_t>, Cut> cuts_;
   std::map<std::pair<size_t, size_t>, Time> last_through_;  // If ways are slow to open.
+  std::set<std::pair<size_t, size_t>>
+      hung_up_;  // No reply gets through until the first dials again.
   uint64_t digest_ = 0;
 };
 

@@ -9,6 +9,7 @@
 #include <thread>
 #include <utility>
 
+#include "format/record.h"
 #include "launch/host/coordinator_reviver.h"
 #include "launch/host/host_platform.h"
 #include "launch/host/stand_in_keeper.h"
@@ -17,6 +18,7 @@
 #include "launch/protocol/host_node.h"
 #include "launch/site/interface.h"
 #include "launch/site/site.h"
+#include "launch/site/slurm.h"
 #include "launch/successor.h"
 #include "model/error.h"
 
@@ -39,6 +41,11 @@ std::string read_secret(const std::filesystem::path& path) {
     }
     std::this_thread::sleep_for(kBetweenTries);
   }
+}
+
+uint32_t own_rack() {
+  const std::string name = slurm_rack();
+  return name.empty() ? 0 : static_cast<uint32_t>(format::checksum(name));
 }
 
 // A launcher that gives up sends SIGTERM to the process that it started, which passes it on as
@@ -70,7 +77,7 @@ constexpr int kLauncherStops = SIGQUIT;
   CoordinatorReviver reviver(options, log);
   StandInKeeper stand_in(options, log);
   HostNode node(loop, platform,
-                {name, loop.listening_address(), options.coordinator, rings.machine()},
+                {name, loop.listening_address(), options.coordinator, rings.machine(), own_rack()},
                 launched_count(), memory);
 
   std::optional<Process> new_guard;

@@ -6,7 +6,6 @@
 #include <filesystem>
 #include <tuple>
 
-#include "format/record.h"
 #include "model/check.h"
 
 namespace laggard::launch {
@@ -15,19 +14,8 @@ namespace {
 using Places = google::protobuf::RepeatedPtrField<wire::Place>;
 
 void merge_places(Places& places, const Places& others) {
-  const auto order = [](const wire::Place& place) {
-    return std::tuple(place.generation(), place.address(), place.supervisor());
-  };
   if (places.empty()) return places.CopyFrom(others);
-  for (int index = 0; index < others.size(); ++index) {
-    wire::Place& place = places[index];
-    const wire::Place& other = others[index];
-    const uint64_t withdrawn = std::max(place.withdrawn(), other.withdrawn());
-    const uint64_t cleared = std::max(place.cleared(), other.cleared());
-    if (order(other) > order(place)) place = other;
-    place.set_withdrawn(withdrawn);
-    place.set_cleared(cleared);
-  }
+  for (int index = 0; index < others.size(); ++index) merge(places[index], others[index]);
 }
 
 // The latest generation of a store that has taken its place, or never will.
@@ -70,11 +58,27 @@ bool fits(const wire::Assignment& assignment, const wire::Assignment& other) {
                                    other.aggregators_size() == assignment.aggregators_size());
 }
 
+void merge(wire::Place& place, const wire::Place& other) {
+  const auto order = [](const wire::Place& one) {
+    return std::tuple(one.generation(), std::string_view(one.address()),
+                      std::string_view(one.supervisor()));
+  };
+  const uint64_t withdrawn = std::max(place.withdrawn(), other.withdrawn());
+  const uint64_t cleared = std::max(place.cleared(), other.cleared());
+  if (order(other) > order(place)) place = other;
+  place.set_withdrawn(withdrawn);
+  place.set_cleared(cleared);
+}
+
 void merge(wire::Assignment& assignment, const wire::Assignment& other) {
   LAGGARD_CHECK(fits(assignment, other));
+  merge_outline(assignment, other);
+  merge_places(*assignment.mutable_aggregators(), other.aggregators());
+}
+
+void merge_outline(wire::Assignment& assignment, const wire::Assignment& other) {
   merge_places(*assignment.mutable_stores(), other.stores());
   merge_places(*assignment.mutable_replacements(), other.replacements());
-  merge_places(*assignment.mutable_aggregators(), other.aggregators());
   merge_places(*assignment.mutable_moved_stores(), other.moved_stores());
   assignment.set_lacks_ranks(assignment.lacks_ranks() || other.lacks_ranks());
   assignment.set_lost_its_log(assignment.lost_its_log() || other.lost_its_log());
@@ -87,10 +91,6 @@ void merge(wire::Assignment& assignment, const wire::Assignment& other) {
       (!assignment.has_outcome() || merit(other.outcome()) > merit(assignment.outcome()))) {
     *assignment.mutable_outcome() = other.outcome();
   }
-}
-
-uint64_t digest_of(const wire::Assignment& assignment) {
-  return format::checksum(assignment.SerializeAsString());
 }
 
 uint32_t place_count(const wire::Assignment& assignment) {

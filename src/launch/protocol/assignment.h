@@ -32,7 +32,9 @@ inline bool lacks_roles(const wire::Assignment& assignment) {
 bool fits(const wire::Assignment& assignment, const wire::Assignment& other);
 // Takes from `other`, which must fit, whatever is later.
 void merge(wire::Assignment& assignment, const wire::Assignment& other);
-uint64_t digest_of(const wire::Assignment& assignment);
+// The same for all but the aggregators, and for one place.
+void merge_outline(wire::Assignment& assignment, const wire::Assignment& other);
+void merge(wire::Place& place, const wire::Place& other);
 // Whether the rings hold nothing that is needed. If not, they may go only once they are kept.
 inline bool rows_are_safe(const wire::Assignment& assignment) {
   return assignment.ended() || assignment.outcome().verified();

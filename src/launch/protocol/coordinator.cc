@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <boost/range/adaptor/map.hpp>
 #include <boost/range/adaptor/reversed.hpp>
 #include <utility>
 
@@ -14,7 +13,6 @@ namespace {
 
 // A fault of the site is often the same on every host.
 constexpr size_t kMostComplaints = 8;
-constexpr int kClocksDriftOnePartIn = 1000;  // At most. Quartz is ten times as good.
 
 bool lists(const google::protobuf::RepeatedField<uint32_t>& numbers, uint32_t number) {
   return std::ranges::count(numbers, number) > 0;
@@ -26,7 +24,7 @@ Coordinator::Coordinator(net::Io& io, Platform& platform, CoordinatorOptions opt
     : io_(io),
       platform_(platform),
       options_(std::move(options)),
-      joined_at_(io.now()),
+      crews_(io, options_.lone_hosts),
       roll_called_at_(io.now()) {
   for (const wire::LaunchNote& note : options_.recalled) recall(note);
   call_roll_through_launches();
@@ -35,8 +33,9 @@ Coordinator::Coordinator(net::Io& io, Platform& platform, CoordinatorOptions opt
 void Coordinator::on_message(const net::Address& from, net::Service service,
                              std::string_view bytes) {
   std::optional<wire::Message> message = open_message(service, bytes);
-  if (message && message->has_hello())
-    return take_hello(from, std::move(*message->mutable_hello()));
+  if (message && message->has_arrival()) return take_arrival(from, message->arrival());
+  if (message && message->has_muster())
+    return take_muster(from, std::move(*message->mutable_muster()));
   for (Launch& launch : launches_) {
     if (!launch.supervisor) continue;
     if (!message) {
@@ -47,122 +46,104 @@ void Coordinator::on_message(const net::Address& from, net::Service service,
   }
 }
 
-// Places, rings and kept rows all go by a host's name, so the first to come keeps it.
-bool Coordinator::rename_namesake(const net::Address& from, const wire::Hello& hello) {
-  const auto holder = hosts_.find(hello.host());
-  if (holder == hosts_.end() || holder->second.reply_to.empty() ||
-      holder->second.hello.machine() == hello.machine()) {
-    return false;
-  }
-  wire::Message message;
-  message.mutable_welcome()->set_new_name(
-      fmt::format("{}-{:06x}", hello.host(), hello.machine() % 0x1000000));
-  post(io_, from, message);
-  return true;
+void Coordinator::take_arrival(const net::Address& from, const wire::Arrival& arrival) {
+  const wire::Seating seating = crews_.take_arrival(arrival);
+  tell_seating(from, seating);
+  // A foreman is not replaced on one host's word, since that host may be the one that was cut off.
+  if (arrival.seating().foreman() == seating.foreman() && !crews_.at(seating.crew()).asked_at)
+    give_orders(seating.crew(), true);
 }
 
-void Coordinator::take_hello(const net::Address& from, wire::Hello hello) {
-  if (rename_namesake(from, hello)) return;
-  const auto [entry, is_new] = hosts_.try_emplace(hello.host());
-  auto& [name, host] = *entry;
-  if (is_new) joined_at_ = io_.now();
-  launched_ = std::max(launched_, hello.launched());
-  if (!hello.complaint().empty() && complaints_.size() < kMostComplaints &&
-      complaints_.insert(hello.complaint()).second) {
-    platform_.say(printable(fmt::format("on {}, {}", name, hello.complaint())));
+void Coordinator::tell_seating(const net::Address& to, wire::Seating seating) {
+  wire::Message message;
+  seating.set_foreman(crews_.at(seating.crew()).foreman);
+  seating.set_is_of_stand_in(stands_in());
+  *message.mutable_seating() = std::move(seating);
+  post(io_, to, message);
+}
+
+void Coordinator::take_muster(const net::Address& from, wire::Muster muster) {
+  if (!crews_.hear_foreman(from, muster)) return tell_seating(from, muster.seating());
+  const std::string name = muster.seating().crew();
+  launched_ = std::max(launched_, muster.launched());
+  if (!muster.complaint().empty() && complaints_.size() < kMostComplaints &&
+      complaints_.insert(muster.complaint()).second) {
+    platform_.say(printable(fmt::format("on {}, {}", muster.complainer(), muster.complaint())));
   }
-  const net::Time behind = io_.now() - net::Time(hello.clock_ns());
-  const net::Time drift = (io_.now() - host.looked_at()) / kClocksDriftOnePartIn;
-  host.behind = host.reply_to.empty() ? behind : std::min(behind, host.behind + drift);
-  host.reply_to = from;
-  asked_at_.erase(name);
   has_news_ = true;
-  if (hello.terminated_ns() != 0 && hello.terminated_ns() != host.hello.terminated_ns()) {
-    host.warned_at = io_.now();
-    if (!warned_at_) warned_at_ = io_.now();
+  const net::Time warned_before = crews_.at(name).warned_at;
+  const bool counts = crews_.take_muster(std::move(muster));
+  if (!warned_at_ && crews_.at(name).warned_at != warned_before) warned_at_ = io_.now();
+  if (counts) {
+    count_rings(name);
+    hear_of_succession(crews_.at(name).muster);
   }
-  host.hello = std::move(hello);
-  host.owners.resize(std::max<size_t>(host.owners.size(), host.hello.ring_sets_size()));
-  for (int index = 0; index < host.hello.ring_sets_size(); ++index) {
-    if (host.owners[index] != 0) count_rings(name, index);
-  }
-  hear_of_succession(host.hello);
-  welcome(name);
+  give_orders(name, /*wants_hello=*/!counts);
 }
 
 bool Coordinator::is_traceable(uint32_t number) const {
   return !launches_[number - 1].is_foreign && (number == 1 || options_.aggregators.empty());
 }
 
-void Coordinator::welcome(const std::string& name, bool wants_hello) {
-  if (wants_hello) asked_at_.try_emplace(name, io_.now());
-  const Host& host = hosts_.at(name);
-  if (host.reply_to.empty()) return;  // It is only recalled.
+void Coordinator::give_orders(const std::string& name, bool wants_hello) {
+  Crew& crew = crews_.at(name);
+  if (wants_hello && !crew.asked_at) crew.asked_at = io_.now();
+  if (crew.reply_to.empty()) return;
   wire::Message message;
-  wire::Welcome& welcome = *message.mutable_welcome();
+  wire::Orders& orders = *message.mutable_orders();
   for (const Launch& launch : launches_) {
     if (!launch.supervisor) continue;
     const wire::Launch& assigned = launch.supervisor->launch();
-    if (lists(over_ ? host.hello.finished() : host.hello.known(), assigned.number())) continue;
-    // The others get the aggregators down their tree, or the bytes sent here would be quadratic.
-    const bool watches =
-        std::ranges::count(assigned.assignment().stores(), name, &wire::Place::host) > 0;
-    (*welcome.add_launches() = watches ? assigned : launch.outline).set_parent(parent_of(name));
+    if (lists(over_ ? crew.muster.finished() : crew.muster.known(), assigned.number())) continue;
+    const bool has_watcher = std::ranges::any_of(
+        assigned.assignment().stores(),
+        [&](const wire::Place& place) { return crews_.may_be_in(name, place.host()); });
+    *orders.add_launches() = has_watcher ? assigned : launch.outline;
   }
-  for (const uint32_t owner : host.owners) {
-    const Launch* launch = owner != 0 ? &launches_[owner - 1] : nullptr;
-    if (launch && launch->set.rings() >= launch->set.ranks())
-      welcome.add_whole(welcome.owners_size());
-    welcome.add_owners(launch && launch->supervisor ? owner : 0);
+  if (!orders.launches().empty()) {
+    for (net::Address& above : crews_.ancestors_of(name, options_.fan_in))
+      orders.add_ancestors(std::move(above));
   }
-  if (host.hello.known().empty()) *welcome.mutable_first() = options_.first;
-  welcome.set_clock_ns(host.hello.clock_ns());
+  for (const auto& [ring_set, owners] : crew.shares) {
+    for (const auto& [number, seats] : owners) {
+      const Launch& launch = launches_[number - 1];
+      wire::Share& share = *orders.add_shares() = share_of(ring_set, seats, number);
+      share.set_is_assigned(launch.supervisor.has_value());
+      share.set_is_whole(launch.set.rings() >= launch.set.ranks());
+    }
+  }
+  orders.set_fan_in(options_.fan_in);
+  orders.set_nominees(nominees_wanted_of(crew));
+  wire::Welcome& welcome = *orders.mutable_common();
+  if (crew.muster.known().empty()) *welcome.mutable_first() = options_.first;
+  welcome.set_clock_ns(crew.muster.clock_ns());
   welcome.set_process(options_.process);
   welcome.set_is_of_stand_in(stands_in());
   welcome.set_stand_in(stand_in_);
   if (options_.bequest && name == heir_ && stand_in_.empty())
     *welcome.mutable_bequest() = *options_.bequest;
-  welcome.set_hosts(hosts_.size());
+  welcome.set_crews(crews_.all().size());
   welcome.set_application_ended(application_ended_at_.has_value());
   welcome.set_over(over_);
   welcome.set_terminated(terminated_at_.has_value());
   welcome.set_wants_hello(wants_hello);
-  post(io_, host.reply_to, message);
-}
-
-// A parent's name is later than its child's, so there is no cycle whichever hosts have joined. The
-// last hosts, which are often the spare ones, are then those that the watchers can invite.
-net::Address Coordinator::parent_of(const std::string& name) {
-  if (names_.size() != hosts_.size()) {
-    const auto names = boost::adaptors::keys(hosts_);
-    names_.assign(names.begin(), names.end());
-    std::ranges::reverse(names_);
-  }
-  const size_t place = std::ranges::lower_bound(names_, name, std::greater{}) - names_.begin();
-  return place < options_.fan_in
-             ? ""
-             : hosts_.at(names_[place / options_.fan_in - 1]).hello.supervisor();
+  post(io_, crew.reply_to, message);
 }
 
 // Parents come first, so that they know a new launch by the time that their children ask.
 void Coordinator::call_roll() {
   roll_called_at_ = io_.now();
-  for (const auto& [name, host] : boost::adaptors::reverse(hosts_)) welcome(name, true);
+  for (const auto& [name, crew] : boost::adaptors::reverse(crews_.all())) give_orders(name, true);
 }
 
-// That reaches even a host that is at rest and has lost its connection to this process.
+// That reaches even a host that is at rest and has lost its foreman.
 void Coordinator::call_roll_through_launches() {
+  next_rousing_at_ = io_.now() + kMissed;
   for (Launch& launch : launches_) {
     if (!launch.supervisor || launch.supervisor->finished()) continue;
     launch.supervisor->announce(
         [&](wire::Assignment& news) { news.set_roll_call_ns(io_.now().count()); });
   }
-}
-
-net::Time Coordinator::silence_of(const std::string& name) const {
-  const auto asked = asked_at_.find(name);
-  return asked == asked_at_.end() ? 0s
-                                  : io_.now() - asked->second - std::ssize(hosts_) * kEachHello;
 }
 
 void Coordinator::on_stop_request() {
@@ -184,8 +165,10 @@ void Coordinator::on_word_of_job(bool is_ending) {
 }
 
 bool Coordinator::most_were_warned(net::Time since) const {
-  const auto was_warned = [&](const auto& entry) { return entry.second.warned_at >= since; };
-  return 2 * std::ranges::count_if(hosts_, was_warned) > std::ssize(hosts_);
+  const auto warned = [&](const auto& entry) -> size_t {
+    return entry.second.warned_at >= since ? entry.second.warned : 0;
+  };
+  return 2 * sum_of(crews_.all(), warned) > crews_.hosts();
 }
 
 void Coordinator::on_application_end() {
@@ -199,6 +182,7 @@ void Coordinator::on_tick() {
   if (doubted_since_ && io_.now() - *doubted_since_ >= kGraceAfterSigterm)
     on_word_of_job(most_were_warned(*doubted_since_));
   if (terminated_at_ && io_.now() - *terminated_at_ >= kGraceAfterSigterm) on_application_end();
+  if (io_.now() >= next_rousing_at_ && crews_.take_scattering()) call_roll_through_launches();
   appoint_heir();
   if (has_news_) {
     has_news_ = !place_strays();
@@ -256,7 +240,7 @@ void Coordinator::tend(uint32_t number) {
   const tree::wire::Status* root = supervisor.prober() ? supervisor.prober()->root() : nullptr;
   const bool hears_all = supervisor.finished() || (root && root->progress().silent() == 0);
   if ((!hears_all || application_ended_at_) &&
-      io_.now() - roll_called_at_ >= hello_interval(hosts_.size()))
+      io_.now() - roll_called_at_ >= roll_call_interval(crews_.hosts()))
     call_roll();
 }
 
@@ -275,9 +259,11 @@ net::Time Coordinator::idle_until() const {
 // Each host has looked at its rings since the application ended, or is not waited for.
 bool Coordinator::all_rings_are_known(bool even_of_silent_hosts) const {
   return hosts_have_joined() && strays().empty() &&
-         std::ranges::all_of(hosts_, [&](const auto& entry) {
-           return entry.second.hello.is_final() ||
-                  (!even_of_silent_hosts && silence_of(entry.first) >= kMissed);
+         std::ranges::all_of(crews_.all(), [&](const auto& entry) {
+           const Crew& crew = entry.second;
+           const Seats known = seats_of(crew.muster.final());
+           return includes(even_of_silent_hosts ? known : known | crews_.missed_of(crew),
+                           crew.seats);
          });
 }
 
@@ -292,28 +278,30 @@ void Coordinator::advance() {
 }
 
 bool Coordinator::hosts_have_joined() const {
-  const net::Time quiet = io_.now() - joined_at_;
-  if (hosts_.empty()) return quiet >= kFirstHostJoins;
+  const net::Time quiet = io_.now() - crews_.joined_at();
+  if (crews_.hosts() == 0) return quiet >= kFirstHostJoins;
   // A stand-in hears nothing from the hosts of a launch that is calm.
   if (stands_in())
-    return has_heard_heir_ && (quiet >= kUncountedHostsJoin || hosts_.size() == launched_);
+    return has_heard_heir_ && (quiet >= kUncountedHostsJoin || crews_.hosts() == launched_);
   if (launched_ == 0) return quiet >= kUncountedHostsJoin;
-  return hosts_.size() >= launched_ || quiet >= kCountedHostsJoin;
+  return crews_.hosts() >= launched_ || quiet >= kCountedHostsJoin;
 }
 
-bool Coordinator::has_unsaved_rows(const std::string& name) const {
-  const wire::Hello& hello = hosts_.at(name).hello;
-  return std::ranges::any_of(launches_, [&](const Launch& launch) {
-    if (!launch.supervisor || !launch.members.contains(name)) return false;
-    const wire::Launch& assigned = launch.supervisor->launch();
-    return !assigned.assignment().ended() && !assigned.assignment().outcome().verified() &&
-           !lists(hello.finished(), assigned.number()) && !lists(hello.kept(), assigned.number());
-  });
+Seats Coordinator::seats_with_unsaved_rows(const std::string& crew) const {
+  Seats seats;
+  for (const Launch& launch : launches_) {
+    const auto member = launch.members.find(crew);
+    if (launch.supervisor && member != launch.members.end() &&
+        !rows_are_safe(launch.supervisor->assignment())) {
+      seats |= member->second.seats & ~member->second.safe;
+    }
+  }
+  return seats;
 }
 
 std::vector<std::string> Coordinator::hosts_with_unsaved_rows() const {
-  return filtered(boost::adaptors::keys(hosts_),
-                  std::bind_front(&Coordinator::has_unsaved_rows, this));
+  return crews_.names_of(
+      [&](const std::string& name, const Crew&) { return seats_with_unsaved_rows(name); });
 }
 
 // A host that was lost before a launch began could not tell of its rings.
@@ -322,8 +310,9 @@ std::vector<std::string> Coordinator::missed_hosts() const {
     return launch.supervisor && !launch.supervisor->launch().assignment().ended() &&
            launch.set.rings() < launch.set.ranks();
   });
-  return filtered(boost::adaptors::keys(asked_at_), [&](const std::string& name) {
-    return silence_of(name) >= kMissed && (lacks_rings || has_unsaved_rows(name));
+  return crews_.names_of([&](const std::string& name, const Crew& crew) {
+    const Seats missed = crews_.missed_of(crew);
+    return lacks_rings || missed.none() ? missed : missed & seats_with_unsaved_rows(name);
   });
 }
 

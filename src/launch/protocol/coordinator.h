@@ -12,6 +12,7 @@
 #include <utility>
 #include <vector>
 
+#include "launch/protocol/crews.h"
 #include "launch/protocol/layout.h"
 #include "launch/protocol/supervisor.h"
 #include "launch/protocol/warnings.h"
@@ -30,6 +31,7 @@ struct CoordinatorOptions {
   uint32_t launched = 0;          // How many hosts there are, or zero if only they can tell.
   int64_t process = 0;            // Its own number.
   uint32_t fan_in = kHostFanIn;
+  uint32_t lone_hosts = kLoneHosts;
   uint32_t least_resting_ranks = tree::RunSettings{}.least_resting_ranks;
   std::string advice_on_unheard_ranks;
   // The checksum of each "VARIABLE=value" that the application's command starts with. None of them
@@ -60,7 +62,7 @@ class Coordinator final : public net::Node {
 
   // There will be no further launch, and each has its outcome. The hosts leave when they hear it.
   bool over() const { return over_; }
-  size_t host_count() const { return hosts_.size(); }
+  size_t host_count() const { return crews_.hosts(); }
   bool hosts_have_joined() const;  // Or the rest are no longer waited for.
   bool has_rings() const { return !launches_.empty() || !strays().empty(); }
   // Those that are out of touch, and whose rings may hold the only copy of some rows.
@@ -71,27 +73,32 @@ class Coordinator final : public net::Node {
   std::vector<wire::Launch> launches() const;
 
  private:
-  struct Host {
-    wire::Hello hello;
-    net::Address reply_to;
-    net::Time behind{};                      // Its clock, by the quickest of its recent hellos.
-    std::vector<uint32_t> owners;            // The launch of each ring set, or zero.
-    net::Time warned_at = net::Time::min();  // When it last told of a SIGTERM.
-
-    net::Time ours(int64_t its_ns) const { return net::Time(its_ns) + behind; }
-    net::Time looked_at() const { return ours(hello.clock_ns()); }
-  };
-
-  // A ring set that is in no launch yet.
+  // A crew's part that is in no launch yet.
   struct Stray {
     net::Time began_at;
-    std::string host;
-    uint32_t index;
+    std::string crew;
+    size_t part;
   };
 
+  // What one crew has of a launch.
+  struct Member {
+    Seats seats;
+    Seats safe;  // Those that have finished it, or kept their rows.
+    Seats told;  // Those that its latest muster tells of, in the next.
+    std::vector<wire::RingSet> sets;
+    uint32_t rings = 0;
+  };
+
+  // A host that could take roles, by its name. It lasts until the next muster.
+  struct Nominee {
+    const std::string* crew;
+    const wire::Muster::Nominee* host;
+  };
+  using Nominees = std::map<std::string, Nominee>;
+
   struct Launch {
-    wire::RingSet set;  // Its `rings` are those of all hosts.
-    std::map<std::string, wire::LaunchNote::Member> members;
+    wire::RingSet set;                      // Its `rings` are those of all hosts.
+    std::map<std::string, Member> members;  // By crew.
     net::Time grew_at{};
     net::Time assigned_at{};
     std::optional<Supervisor> supervisor;
@@ -120,14 +127,13 @@ class Coordinator final : public net::Node {
     std::vector<std::string> aggregators;
   };
 
-  bool rename_namesake(const net::Address& from, const wire::Hello& hello);
-  void take_hello(const net::Address& from, wire::Hello hello);
-  void welcome(const std::string& name, bool wants_hello = false);
-  net::Address parent_of(const std::string& name);
+  void take_arrival(const net::Address& from, const wire::Arrival& arrival);
+  void tell_seating(const net::Address& to, wire::Seating seating);
+  void take_muster(const net::Address& from, wire::Muster muster);
+  void give_orders(const std::string& name, bool wants_hello = false);
   void call_roll();
   void call_roll_through_launches();
-  net::Time silence_of(const std::string& name) const;
-  bool has_unsaved_rows(const std::string& name) const;
+  Seats seats_with_unsaved_rows(const std::string& crew) const;
   void tend(uint32_t number);
   bool all_rings_are_known(bool even_of_silent_hosts) const;
   bool is_traceable(uint32_t number) const;
@@ -136,27 +142,31 @@ class Coordinator final : public net::Node {
   bool most_were_warned(net::Time since) const;
 
   // In coordinator_places.cc.
-  std::vector<net::Address> free_offers(const std::string& name) const;
+  uint32_t tiles_of(const Launch& launch) const;
+  uint32_t nominees_wanted_of(const Crew& crew) const;
+  bool have_all_nominated();
+  Nominees nominees(bool even_of_silent_crews = false) const;
+  std::vector<net::Address> free_offers(const Nominee& nominee) const;
   bool has_turn(const Launch& launch) const;
-  Allocation hosts_in_touch(const Launch& launch) const;
-  std::optional<Placement> place_roles(const Launch& launch) const;
+  Allocation allocation_of(const Launch& launch, const Nominees& hosts) const;
+  std::optional<Placement> place_roles(const Launch& launch, const Nominees& all) const;
   std::optional<wire::Assignment> assignment_for(uint32_t number);  // It must then be started.
-  wire::Assignment without_roles(const Launch& launch) const;
+  std::optional<wire::Assignment> without_roles(uint32_t number) const;
   void start(uint32_t number, wire::Assignment assignment);
-  net::Address take_offer(const std::string& name, uint32_t number);
-  wire::Place place_on(const Launch& launch, const std::string& name,
-                       const net::Address& address) const;
+  net::Address take_offer(const Nominee& nominee, uint32_t number);
+  wire::Place place_on(uint32_t number, const Nominee& nominee, const net::Address& address) const;
 
   // In coordinator_heir.cc.
   bool stands_in() const { return options_.first.is_of_stand_in(); }
   void appoint_heir();
-  void hear_of_succession(const wire::Hello& hello);
+  void hear_of_succession(const wire::Muster& muster);
   void pass_over(uint32_t number);
 
   // In coordinator_launches.cc.
-  void count_rings(const std::string& name, uint32_t index);
+  void count_rings(const std::string& name);
   std::vector<Stray> strays() const;
   bool place_strays();  // Returns whether none is left.
+  const Crew::Part& part_of(const Stray& stray) const;
   uint32_t owner_for(const Stray& stray);
   bool is_other_attempt(const Launch& launch, const Stray& stray) const;
   bool is_named(const wire::RingSet& set) const;
@@ -171,15 +181,13 @@ class Coordinator final : public net::Node {
   net::Io& io_;
   Platform& platform_;
   const CoordinatorOptions options_;
-  std::map<std::string, Host> hosts_;  // By name.
-  std::vector<std::string> names_;     // Of those hosts, the last first. Made when it is needed.
-  std::map<std::string, net::Time> asked_at_;  // Those that owe a hello, and since when.
-  std::deque<Launch> launches_;                // Launch 1 comes first.
-  std::map<net::Address, uint32_t> taken_;     // Of the hosts' offers, with the latest taker.
+  Crews crews_;
+  std::deque<Launch> launches_;             // Launch 1 comes first.
+  std::map<net::Address, uint32_t> taken_;  // Of the hosts' offers, with the latest taker.
   std::set<std::string> complaints_;
   uint32_t launched_ = options_.launched;
-  net::Time joined_at_;  // When the last host did, or else when this began.
   net::Time roll_called_at_;
+  net::Time next_rousing_at_ = net::kAtOnce;
   net::Time ticked_at_{};
   std::optional<net::Time> terminated_at_;
   std::optional<net::Time> application_ended_at_;
@@ -188,7 +196,7 @@ class Coordinator final : public net::Node {
   std::optional<net::Time> warned_at_;
   std::optional<net::Time> doubted_since_;
   net::Time next_warning_at_ = net::Time::min();
-  std::string heir_;             // The host that it has asked to be that.
+  std::string heir_;             // The crew whose foreman it has asked to be that.
   net::Address stand_in_;        // As some host has said.
   bool has_heard_heir_ = false;  // Only then can a stand-in know which numbers have been given.
   bool over_ = false;

@@ -24,37 +24,58 @@ void keep_if_shared(std::optional<std::string>& shared, const std::string& own) 
 
 }  // namespace
 
-void Coordinator::count_rings(const std::string& name, uint32_t index) {
-  const Host& host = hosts_.at(name);
-  const uint32_t rings = host.hello.ring_sets(index).rings();
-  Launch& launch = launches_[host.owners[index] - 1];
-  wire::LaunchNote::Member& member = launch.members[name];
-  member.set_host(name);
-  member.set_ring_set(index);
-  if (host.hello.ring_sets(index).has_twins()) launch.set.set_has_twins(true);
-  if (rings <= member.rings()) return;
-  if (host.hello.ring_sets(index).is_of_world()) launch.set.set_is_of_world(true);
-  launch.set.set_rings(launch.set.rings() + rings - member.rings());
-  launch.grew_at = io_.now();
-  member.set_rings(rings);
-  if (launch.supervisor && launch.set.rings() == launch.set.ranks()) call_roll();  // It is whole.
+// A new foreman may tell of fewer hosts than the last, so a crew's count is the most that it has
+// had.
+void Coordinator::count_rings(const std::string& name) {
+  std::map<uint32_t, std::vector<const Crew::Part*>> by_launch;
+  for (const Crew::Part& part : crews_.at(name).parts) {
+    if (part.owner != 0) by_launch[part.owner].push_back(&part);
+  }
+  for (const auto& [number, parts] : by_launch) {
+    Launch& launch = launches_[number - 1];
+    Member& member = launch.members[name];
+    member.sets = mapped(parts, &Crew::Part::set);
+    member.told.reset();
+    for (const Crew::Part* part : parts) {
+      member.told |= part->seats;
+      member.safe |= part->safe;
+      if (part->set.has_twins()) launch.set.set_has_twins(true);
+    }
+    member.seats |= member.told;
+    const uint32_t rings = sum_of(member.sets, &wire::RingSet::rings);
+    if (rings <= member.rings) continue;
+    if (std::ranges::any_of(member.sets, &wire::RingSet::is_of_world))
+      launch.set.set_is_of_world(true);
+    launch.set.set_rings(launch.set.rings() + rings - std::exchange(member.rings, rings));
+    launch.grew_at = io_.now();
+    if (launch.supervisor && launch.set.rings() == launch.set.ranks()) call_roll();  // It is whole.
+  }
 }
 
 // The earliest comes first.
 std::vector<Coordinator::Stray> Coordinator::strays() const {
   std::vector<Stray> found;
-  for (const auto& [name, host] : hosts_) {
-    net::Time began_at = net::Time::min();  // A host's folders are in order, whatever its calendar.
-    for (int index = 0; index < host.hello.ring_sets_size(); ++index) {
-      const wire::RingSet& set = host.hello.ring_sets(index);
-      if (host.owners[index] != 0 || set.ranks() == 0 || set.ranks() > kMaxRanks) continue;
-      if (stands_in() && set.is_settled()) continue;
-      began_at = std::max(began_at, host.ours(set.began_ns()));
-      found.push_back({began_at, name, static_cast<uint32_t>(index)});
+  for (const auto& [name, crew] : crews_.all()) {
+    const size_t crews_first = found.size();
+    for (size_t index = 0; index < crew.parts.size(); ++index) {
+      const Crew::Part& part = crew.parts[index];
+      if (part.owner != 0 || part.set.ranks() == 0 || part.set.ranks() > kMaxRanks) continue;
+      if (stands_in() && part.set.is_settled()) continue;
+      net::Time began_at(part.set.began_ns());
+      // A host's folders are in order, whatever its calendar.
+      for (const Stray& earlier : std::span(found).subspan(crews_first)) {
+        if ((crew.parts[earlier.part].seats & part.seats).any())
+          began_at = std::max(began_at, earlier.began_at);
+      }
+      found.push_back({began_at, name, index});
     }
   }
   std::ranges::stable_sort(found, {}, &Stray::began_at);
   return found;
+}
+
+const Crew::Part& Coordinator::part_of(const Stray& stray) const {
+  return crews_.at(stray.crew).parts[stray.part];
 }
 
 // Ring sets are placed in the order of their starts, and not as they are heard of. So each waits
@@ -62,19 +83,25 @@ std::vector<Coordinator::Stray> Coordinator::strays() const {
 bool Coordinator::place_strays() {
   if (!hosts_have_joined()) return false;
   net::Time known_until = net::Time::max();
-  for (const auto& [name, host] : hosts_) {
-    if (silence_of(name) < kRollCall) known_until = std::min(known_until, host.looked_at());
+  for (const auto& [name, crew] : crews_.all()) {
+    if (crew.seats.any() && crews_.silence_of(crew) < kRollCall)
+      known_until =
+          std::min(known_until, crews_.is_gathering(crew) ? net::kAtOnce : crew.looked_at);
   }
   for (const Stray& stray : strays()) {
     if (stray.began_at > known_until) {
-      for (const auto& [name, host] : hosts_) {
-        if (host.looked_at() < stray.began_at && !asked_at_.contains(name)) welcome(name, true);
+      for (const auto& [name, crew] : crews_.all()) {
+        if (crew.looked_at < stray.began_at && !crew.asked_at) give_orders(name, true);
       }
       return false;
     }
-    hosts_.at(stray.host).owners[stray.index] = owner_for(stray);
-    count_rings(stray.host, stray.index);
-    welcome(stray.host);
+    Crew& crew = crews_.at(stray.crew);
+    Crew::Part& part = crew.parts[stray.part];
+    part.owner = owner_for(stray);
+    crew.shares[part.ring_set][part.owner] |= part.seats;
+    launches_[part.owner - 1].remembered.reset();
+    count_rings(stray.crew);
+    give_orders(stray.crew);
   }
   return true;
 }
@@ -86,13 +113,14 @@ bool Coordinator::is_named(const wire::RingSet& set) const {
 // Two launches may have the same name and size, but the first has all its rings before the second.
 // Without a name, one that lacks some is over once its processes are, as for a recorder.
 uint32_t Coordinator::owner_for(const Stray& stray) {
-  const wire::RingSet& set = hosts_.at(stray.host).hello.ring_sets(stray.index);
+  const wire::RingSet& set = part_of(stray).set;
   for (uint32_t index = 0; index < launches_.size(); ++index) {
     const Launch& launch = launches_[index];
-    if (kind_of(launch.set) != kind_of(set) || launch.set.rings() >= set.ranks() ||
-        launch.members.contains(stray.host) || is_other_attempt(launch, stray)) {
-      continue;
-    }
+    if (kind_of(launch.set) != kind_of(set) || launch.set.rings() >= set.ranks()) continue;
+    const auto member = launch.members.find(stray.crew);
+    const bool has_its_hosts =
+        member != launch.members.end() && (member->second.seats & part_of(stray).seats).any();
+    if (has_its_hosts || is_other_attempt(launch, stray)) continue;
     // All of an MPI's processes are alive when one begins, so those were a wrapper's tools.
     if (set.is_of_world() && !launch.set.is_of_world() && !runs(launch)) continue;
     if (is_named(set) || runs(launch)) return index + 1;
@@ -111,46 +139,40 @@ uint32_t Coordinator::owner_for(const Stray& stray) {
 // torchrun starts all workers of an attempt at once, when it has ended those of the last. So two
 // hosts' workers are of one attempt only if each host's were started before the other's ended.
 bool Coordinator::is_other_attempt(const Launch& launch, const Stray& stray) const {
-  const auto precedes = [](const Host& first, const wire::RingSet& earlier, const Host& second,
-                           const wire::RingSet& later) {
+  const auto precedes = [](const wire::RingSet& earlier, const wire::RingSet& later) {
     // A host that has fallen silent may have been lost, and replaced in the next attempt.
-    const net::Time last_alive = first.ours(std::max(earlier.alive_ns(), earlier.grew_ns())) +
+    const net::Time last_alive = net::Time(std::max(earlier.alive_ns(), earlier.grew_ns())) +
                                  (earlier.running() ? kRingsAppear : 0s);
-    return later.has_worker_started_ns() && last_alive < second.ours(later.worker_started_ns());
+    return later.has_worker_started_ns() && last_alive < net::Time(later.worker_started_ns());
   };
-  const Host& host = hosts_.at(stray.host);
-  const wire::RingSet& set = host.hello.ring_sets(stray.index);
+  const wire::RingSet& set = part_of(stray).set;
   return set.has_worker_started_ns() && std::ranges::any_of(launch.members, [&](const auto& entry) {
-           const Host& member = hosts_.at(entry.first);
-           const uint32_t index = entry.second.ring_set();
-           if (std::cmp_greater_equal(index, member.hello.ring_sets_size())) return false;
-           const wire::RingSet& its = member.hello.ring_sets(index);
-           return precedes(member, its, host, set) || precedes(host, set, member, its);
+           return std::ranges::any_of(entry.second.sets, [&](const wire::RingSet& its) {
+             return precedes(its, set) || precedes(set, its);
+           });
          });
 }
 
-// A host that is only recalled may have any process still running.
+// A host that no muster tells of may have any process still running.
 bool Coordinator::runs(const Launch& launch) const {
   return std::ranges::any_of(launch.members, [&](const auto& entry) {
-    const auto& sets = hosts_.at(entry.first).hello.ring_sets();
-    const uint32_t index = entry.second.ring_set();
-    return std::cmp_greater_equal(index, sets.size()) || sets[index].running();
+    const Member& member = entry.second;
+    return member.told != member.seats || std::ranges::any_of(member.sets, &wire::RingSet::running);
   });
 }
 
 Coordinator::Span Coordinator::span_of(const Launch& launch) const {
   Span span;
   for (const auto& [name, member] : launch.members) {
-    const Host& host = hosts_.at(name);
-    if (std::cmp_greater_equal(member.ring_set(), host.hello.ring_sets_size())) continue;
-    const wire::RingSet& set = host.hello.ring_sets(member.ring_set());
-    if (launch.members.size() == 1 && !set.parent().empty())
-      span.parent = name + ' ' + set.parent();
-    keep_if_shared(span.command, set.command());
-    keep_if_shared(span.program, set.program());
-    span.began_at = std::min(span.began_at, host.ours(set.began_ns()));
-    span.grew_at = std::max(span.grew_at, host.ours(set.grew_ns()));
-    span.alive_at = std::max(span.alive_at, host.ours(set.alive_ns()));
+    for (const wire::RingSet& set : member.sets) {
+      if (launch.members.size() == 1 && member.seats.count() == 1 && !set.parent().empty())
+        span.parent = fmt::format("{} {} {}", name, to_wire(member.seats), set.parent());
+      keep_if_shared(span.command, set.command());
+      keep_if_shared(span.program, set.program());
+      span.began_at = std::min(span.began_at, net::Time(set.began_ns()));
+      span.grew_at = std::max(span.grew_at, net::Time(set.grew_ns()));
+      span.alive_at = std::max(span.alive_at, net::Time(set.alive_ns()));
+    }
   }
   return span;
 }
@@ -197,7 +219,7 @@ bool Coordinator::find_mixed_launches() {
     Launch& launch = launches_[number - 1];
     if (!std::exchange(launch.may_be_mixed, true) && launch.supervisor) refuse(number);
   };
-  const net::Time leeway = hosts_.size() > 1 ? kClocksAgree : net::Time::zero();
+  const net::Time leeway = crews_.hosts() > 1 ? kClocksAgree : net::Time::zero();
   bool is_sure = true;
   // Of each kind, the launches whose starts are not over, and when they will be.
   std::map<Kind, std::map<uint32_t, net::Time>> starting;
@@ -244,11 +266,11 @@ void Coordinator::recall(const wire::LaunchNote& note) {
   launch.set = note.set();
   launch.grew_at = io_.now();
   for (const wire::LaunchNote::Member& member : note.members()) {
-    launch.members[member.host()] = member;
-    Host& host = hosts_[member.host()];
-    asked_at_[member.host()] = io_.now();
-    host.owners.resize(std::max<size_t>(host.owners.size(), member.ring_set() + 1));
-    host.owners[member.ring_set()] = launches_.size();
+    launch.members[member.crew()].rings = member.rings();
+    for (const wire::Share& share : member.shares()) {
+      launch.members[member.crew()].seats |= seats_of(share.seats());
+      crews_.recall(member.crew(), share);
+    }
   }
   if (!note.has_assigned()) return;
   launched_ = std::max(launched_, note.assigned().hosts());
@@ -268,7 +290,15 @@ void Coordinator::remember() {
     wire::LaunchNote note;
     note.set_number(number);
     *note.mutable_set() = launch.set;
-    for (const auto& [name, member] : launch.members) *note.add_members() = member;
+    for (const auto& [name, member] : launch.members) {
+      wire::LaunchNote::Member& noted = *note.add_members();
+      noted.set_crew(name);
+      noted.set_rings(member.rings);
+      for (const auto& [ring_set, owners] : crews_.at(name).shares) {
+        if (owners.contains(number))
+          *noted.add_shares() = share_of(ring_set, owners.at(number), number);
+      }
+    }
     if (launch.supervisor) {
       launch.outline = *note.mutable_assigned() = launch.supervisor->launch();
       launch.outline.mutable_assignment()->clear_aggregators();

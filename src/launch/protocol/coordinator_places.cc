@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "launch/protocol/coordinator.h"
+#include "launch/protocol/muster.h"
 #include "model/text.h"
 
 namespace laggard::launch {
@@ -14,14 +15,59 @@ namespace {
 // would use up a host's descriptors and memory.
 constexpr int kMostStartingAtOnce = 16;
 
+// Each crew nominates so many times its share of the roles, so that some may lack ports,
+constexpr size_t kNomineesForEachRole = 2;
+// and at least so many, which are enough for all stores if the spare hosts are in one crew.
+constexpr size_t kLeastNominees = kStores + 1;
+
 }  // namespace
 
+uint32_t Coordinator::tiles_of(const Launch& launch) const {
+  return choose_tiling(launch.set.ranks(), options_.tile_ranks, 0).weighted_tiles();
+}
+
+// Zero unless some launch awaits its roles.
+uint32_t Coordinator::nominees_wanted_of(const Crew& crew) const {
+  size_t wanted = 0;
+  const size_t seats = crew.seats.count();
+  for (uint32_t number = 1; number <= launches_.size() && seats > 1; ++number) {
+    const Launch& launch = launches_[number - 1];
+    if (launch.supervisor || !is_traceable(number)) continue;
+    const size_t roles = kStores + std::max(options_.aggregator_count, tiles_of(launch) + 1);
+    wanted = std::max(
+        {wanted, kLeastNominees, kNomineesForEachRole * roles * seats / crews_.hosts() + 1});
+  }
+  return std::min(wanted, seats);
+}
+
+// Asks those that have not.
+bool Coordinator::have_all_nominated() {
+  bool all_have = true;
+  for (const auto& [name, crew] : crews_.all()) {
+    const size_t awaited = (seats_of(crew.muster.heard()) & ~seats_of(crew.muster.late())).count();
+    const size_t wanted = std::min<size_t>(nominees_wanted_of(crew), awaited);
+    if (std::cmp_greater_equal(crew.muster.nominees_size(), wanted)) continue;
+    all_have = false;
+    give_orders(name);
+  }
+  return all_have;
+}
+
+Coordinator::Nominees Coordinator::nominees(bool even_of_silent_crews) const {
+  Nominees all;
+  for (const auto& [name, crew] : crews_.all()) {
+    if (crews_.silence_of(crew) >= kRollCall && !even_of_silent_crews) continue;
+    for (const wire::Muster::Nominee& host : crew.muster.nominees())
+      all[host.host()] = {&name, &host};
+  }
+  return all;
+}
+
 // A host offers an address again once the launch that had it is finished there.
-std::vector<net::Address> Coordinator::free_offers(const std::string& name) const {
-  const wire::Hello& hello = hosts_.at(name).hello;
-  return filtered(hello.offers(), [&](const net::Address& offer) {
+std::vector<net::Address> Coordinator::free_offers(const Nominee& nominee) const {
+  return filtered(addresses_of(nominee.host->offers()), [&](const net::Address& offer) {
     const auto taker = taken_.find(offer);
-    return taker == taken_.end() || std::ranges::count(hello.finished(), taker->second) > 0;
+    return taker == taken_.end() || std::ranges::count(nominee.host->finished(), taker->second) > 0;
   });
 }
 
@@ -33,27 +79,33 @@ bool Coordinator::has_turn(const Launch& launch) const {
   return runs(launch) || std::ranges::count_if(launches_, is_starting) < kMostStartingAtOnce;
 }
 
-Allocation Coordinator::hosts_in_touch(const Launch& launch) const {
+Allocation Coordinator::allocation_of(const Launch& launch, const Nominees& hosts) const {
   Allocation allocation;
-  for (const auto& [name, host] : hosts_) {
-    if (silence_of(name) < kRollCall && !host.reply_to.empty())
-      (launch.members.contains(name) ? allocation.busy : allocation.spare).push_back(name);
+  for (const auto& [name, nominee] : hosts) {
+    const auto member = launch.members.find(*nominee.crew);
+    const bool is_busy =
+        member != launch.members.end() && member->second.seats[nominee.host->seat() % kMostSeats];
+    (is_busy ? allocation.busy : allocation.spare).push_back(name);
+    allocation.racks[name] = nominee.host->rack();
   }
   return allocation;
 }
 
 // A host offers more once it has heard of the last launch. One that stays short gets no roles.
-std::optional<Coordinator::Placement> Coordinator::place_roles(const Launch& launch) const {
-  const uint32_t tiles = choose_tiling(launch.set.ranks(), options_.tile_ranks, 0).weighted_tiles();
-  for (Allocation hosts = hosts_in_touch(launch); !hosts.busy.empty() || !hosts.spare.empty();) {
+std::optional<Coordinator::Placement> Coordinator::place_roles(const Launch& launch,
+                                                               const Nominees& all) const {
+  const uint32_t tiles = tiles_of(launch);
+  for (Allocation hosts = allocation_of(launch, all);
+       !hosts.busy.empty() || !hosts.spare.empty();) {
     Placement placement = {place_stores(hosts), {}};
     if (options_.aggregators.empty())
       placement.aggregators = place_aggregators(hosts, tiles, options_.aggregator_count);
     std::map<std::string, size_t> lacking;
     for (const std::string& name : placement.stores) lacking[name] += options_.stores.empty();
     for (const std::string& name : placement.aggregators) ++lacking[name];
-    std::erase_if(lacking,
-                  [&](const auto& need) { return free_offers(need.first).size() >= need.second; });
+    std::erase_if(lacking, [&](const auto& need) {
+      return free_offers(all.at(need.first)).size() >= need.second;
+    });
     if (lacking.empty()) return placement;
     if (io_.now() - launch.grew_at < kRingsAppear) break;
     for (std::vector<std::string>* names : {&hosts.busy, &hosts.spare})
@@ -66,22 +118,26 @@ std::optional<wire::Assignment> Coordinator::assignment_for(uint32_t number) {
   const Launch& launch = launches_[number - 1];
   const bool is_late = application_ended_at_ && io_.now() - *application_ended_at_ >=
                                                     (terminated_at_ ? kRollCall : kLastRoles);
-  const std::optional<Placement> placement = has_turn(launch) ? place_roles(launch) : std::nullopt;
-  if (!placement) return is_late ? std::optional(without_roles(launch)) : std::nullopt;
+  if (io_.now() - launch.grew_at < kRingsAppear && !have_all_nominated()) return std::nullopt;
+  const Nominees all = nominees();
+  const std::optional<Placement> placement =
+      has_turn(launch) ? place_roles(launch, all) : std::nullopt;
+  if (!placement) return is_late ? without_roles(number) : std::nullopt;
 
   wire::Assignment assignment;
   for (uint32_t store = 0; store < kStores; ++store) {
-    const std::string& host = placement->stores[store];
+    const Nominee& host = all.at(placement->stores[store]);
     *assignment.add_stores() = place_on(
-        launch, host, options_.stores.empty() ? take_offer(host, number) : options_.stores[store]);
+        number, host, options_.stores.empty() ? take_offer(host, number) : options_.stores[store]);
   }
   for (const std::string& host : placement->aggregators)
-    *assignment.add_aggregators() = place_on(launch, host, take_offer(host, number));
-  if (number == 1 && hosts_.size() < launched_) {
-    platform_.say(fmt::format("only {} of {} hosts have reported", hosts_.size(), launched_));
+    *assignment.add_aggregators() =
+        place_on(number, all.at(host), take_offer(all.at(host), number));
+  if (number == 1 && crews_.hosts() < launched_) {
+    platform_.say(fmt::format("only {} of {} hosts have reported", crews_.hosts(), launched_));
   }
   // With only one host, there is nowhere else for them.
-  if (number == 1 && options_.stores.empty() && hosts_.size() == kStores - 1) {
+  if (number == 1 && options_.stores.empty() && crews_.hosts() == kStores - 1) {
     platform_.say(fmt::format(
         "two of the three stores share the host {}, so saving stops if it is lost; a third host in "
         "the job avoids that",
@@ -91,14 +147,16 @@ std::optional<wire::Assignment> Coordinator::assignment_for(uint32_t number) {
 }
 
 // It is abandoned from the start: its hosts keep their rows, and the trace is made of those.
-wire::Assignment Coordinator::without_roles(const Launch& launch) const {
-  Allocation hosts = hosts_in_touch(launch);
-  if (hosts.busy.empty() && hosts.spare.empty()) hosts.spare = {hosts_.begin()->first};
+std::optional<wire::Assignment> Coordinator::without_roles(uint32_t number) const {
+  Nominees all = nominees();
+  if (all.empty()) all = nominees(/*even_of_silent_crews=*/true);
+  if (all.empty()) return std::nullopt;
+  const Allocation hosts = allocation_of(launches_[number - 1], all);
   wire::Assignment assignment;
   for (const std::string& host : place_stores(hosts)) {
     const size_t store = assignment.stores_size();
     *assignment.add_stores() =
-        place_on(launch, host, options_.stores.empty() ? "" : options_.stores[store]);
+        place_on(number, all.at(host), options_.stores.empty() ? "" : options_.stores[store]);
   }
   if (options_.aggregators.empty()) assignment.add_aggregators();
   assignment.set_ending(true);
@@ -112,7 +170,7 @@ void Coordinator::start(uint32_t number, wire::Assignment assignment) {
   for (const net::Address& address : options_.aggregators)
     assignment.add_aggregators()->set_address(address);
   wire::Launch assigned = later_launch(options_.first, number);
-  assigned.set_hosts(std::max<size_t>(hosts_.size(), launched_));
+  assigned.set_hosts(std::max<size_t>(crews_.hosts(), launched_));
   assigned.set_has_long_beat(launch.set.ranks() >= options_.least_resting_ranks);
   assigned.set_lasting_stores(!options_.stores.empty());
   *assigned.mutable_assignment() = std::move(assignment);
@@ -124,22 +182,26 @@ void Coordinator::start(uint32_t number, wire::Assignment assignment) {
 
 // The host replaces an offer only once it finds it in an assignment, so each one taken must be
 // used.
-net::Address Coordinator::take_offer(const std::string& name, uint32_t number) {
-  net::Address offer = free_offers(name).front();
+net::Address Coordinator::take_offer(const Nominee& nominee, uint32_t number) {
+  net::Address offer = free_offers(nominee).front();
   taken_[offer] = number;
   return offer;
 }
 
-wire::Place Coordinator::place_on(const Launch& launch, const std::string& name,
+wire::Place Coordinator::place_on(uint32_t number, const Nominee& nominee,
                                   const net::Address& address) const {
+  const wire::Muster::Nominee& host = *nominee.host;
   wire::Place place;
-  place.set_supervisor(hosts_.at(name).hello.supervisor());
-  place.set_host(name);
+  place.set_supervisor(host.supervisor());
+  place.set_host(host.host());
+  place.set_rack(host.rack());
   place.set_address(address);
-  const auto member = launch.members.find(name);
-  const auto& sets = hosts_.at(name).hello.ring_sets();
-  if (member != launch.members.end() && std::cmp_less(member->second.ring_set(), sets.size()))
-    *place.mutable_ranks_beside() = sets[member->second.ring_set()].span();
+  for (const auto& [ring_set, owners] : crews_.at(*nominee.crew).shares) {
+    if (owners.contains(number) && owners.at(number)[host.seat() % kMostSeats] &&
+        std::cmp_less(ring_set, host.spans_size())) {
+      *place.mutable_ranks_beside() = host.spans(ring_set);
+    }
+  }
   return place;
 }
 

@@ -16,6 +16,7 @@ HostNode::HostNode(net::Io& io, Platform& platform, Identity self, uint32_t laun
       platform_(platform),
       self_(std::move(self)),
       launched_(launched),
+      crew_(io, self_.address, memory.seating()),
       owners_(memory.owners().begin(), memory.owners().end()),
       first_(memory.first()),
       welcomed_at_(io.now()),
@@ -32,24 +33,38 @@ void HostNode::on_message(const net::Address& from, net::Service service, std::s
   if (!message) {
     for (auto& [number, supervisor] : supervisors_)
       supervisor.on_role_message(from, service, bytes);
+  } else if (message->has_seating()) {
+    take_seating(message->seating());
+  } else if (message->has_receipt()) {
+    crew_.hear_foreman();
   } else if (message->has_welcome()) {
+    crew_.hear_foreman();
     take_welcome(message->welcome());
+  } else if (message->has_hello() && crew_.foreman()) {
+    crew_.foreman()->take_hello(from, message->hello());
+  } else if (message->has_orders() && crew_.foreman()) {
+    if (const auto own = crew_.foreman()->take_orders(message->orders())) take_welcome(*own);
   } else if (const auto found = supervisors_.find(message->launch()); found != supervisors_.end()) {
     found->second.on_message(from, *message);
   }
   remember();
+  tell_coordinator();
+}
+
+void HostNode::take_seating(const wire::Seating& seating) {
+  if (seating.is_of_stand_in() && !follows_stand_in()) follow_stand_in();
+  if (!crew_.take_seating(seating)) return;
+  self_.host = seating.host();
+  remembered_.clear();
+  last_hello_.clear();
+  on_tick();
 }
 
 void HostNode::take_welcome(const wire::Welcome& welcome) {
-  if (!welcome.new_name().empty()) {
-    self_.host = welcome.new_name();
-    remembered_.clear();
-    return on_tick();
-  }
   take_succession(welcome);
   welcomed_at_ = io_.now();
   if (!follows_stand_in()) needed_at_ = welcomed_at_;
-  hello_interval_ = hello_interval(welcome.hosts());
+  hello_interval_ = hello_interval(welcome.crews());
   hello_is_answered_ |= welcome.clock_ns() == hello_at_.count();
   bool news = !welcome.launches().empty() || (welcome.application_ended() && !application_ended_);
   application_ended_ |= welcome.application_ended();
@@ -102,7 +117,7 @@ void HostNode::join(const wire::Launch& launch) {
 void HostNode::on_tick() {
   if (hello_is_answered_) welcomed_at_ = io_.now();  // Its silence counts only from a question.
   if (!follows_stand_in()) needed_at_ = welcomed_at_;
-  const bool was_calm = idle_until() != net::kAtOnce;
+  const bool was_calm = calm_until() != net::kAtOnce;
   const std::vector<wire::RingSet> rings = platform_.look_at_rings();
   for (auto& [number, supervisor] : supervisors_) {
     Circumstances circumstances;
@@ -119,6 +134,37 @@ void HostNode::on_tick() {
   rescue_orphans(rings);
   remember();
   say_hello(rings, was_calm);
+  tell_coordinator();
+  drop_needless_links();
+}
+
+void HostNode::tell_coordinator() {
+  const std::optional<wire::Message> message = crew_.take_message();
+  if (!message) return;
+  post(io_, self_.coordinator, *message);
+  dialled_.insert(self_.coordinator);
+  // A stand-in answers only if the coordinator is dead for good.
+  const net::Time silence =
+      std::max(io_.now() - welcomed_at_, crew_.foreman() ? crew_.foreman()->unanswered_for() : 0s);
+  if (!follows_stand_in() && !succession_.stand_in().empty() && silence >= kUnanswered)
+    post(io_, succession_.stand_in(), *message);
+}
+
+// Otherwise the coordinator would keep a connection from each host that has ever arrived, and the
+// stores' hosts one from each that was ever cut off.
+void HostNode::drop_needless_links() {
+  for (const auto& [number, supervisor] : supervisors_)
+    dialled_.insert(supervisor.contacts().begin(), supervisor.contacts().end());
+  std::erase_if(dialled_, [&](const net::Address& peer) {
+    const auto reports_there = [&](const auto& entry) {
+      return entry.second.contacts().contains(peer);
+    };
+    const bool is_needed = peer == crew_.seating().foreman() ||
+                           (peer == self_.coordinator && crew_.needs_coordinator()) ||
+                           std::ranges::any_of(supervisors_, reports_there);
+    if (!is_needed) io_.hang_up(peer);
+    return !is_needed;
+  });
 }
 
 // A launch that comes when there is no coordinator any more gets no roles. Its hosts put their rows
@@ -159,7 +205,9 @@ void HostNode::rescue_orphans(const std::vector<wire::RingSet>& rings) {
   }
 }
 
-net::Time HostNode::idle_until() const {
+net::Time HostNode::idle_until() const { return std::min(calm_until(), crew_.idle_until()); }
+
+net::Time HostNode::calm_until() const {
   net::Time until = net::kNoDeadline;
   for (const auto& [number, supervisor] : supervisors_) {
     if (!supervisor.finished()) until = std::min(until, supervisor.idle_until());
@@ -189,8 +237,9 @@ void HostNode::say_hello(const std::vector<wire::RingSet>& rings, bool is_calm) 
   hello.set_supervisor(self_.address);
   hello.set_host(self_.host);
   hello.set_machine(self_.machine);
+  hello.set_rack(self_.rack);
   hello.set_launched(launched_);
-  hello.mutable_offers()->Assign(offers_.begin(), offers_.end());
+  *hello.mutable_offers() = offers_of(offers_);
   for (const wire::RingSet& set : rings) (*hello.add_ring_sets() = set).clear_alive_ns();
   for (const auto& [number, supervisor] : supervisors_) {
     hello.add_known(number);
@@ -219,11 +268,7 @@ void HostNode::say_hello(const std::vector<wire::RingSet>& rings, bool is_calm) 
     const bool has_owner = std::cmp_less(set, owners_.size()) && owners_[set] != 0;
     hello.mutable_ring_sets(set)->set_is_settled(has_owner || orphans_.contains(set));
   }
-  post(io_, self_.coordinator, message);
-  // A stand-in answers only if the coordinator is dead for good.
-  if (!follows_stand_in() && !succession_.stand_in().empty() &&
-      io_.now() - welcomed_at_ >= kUnanswered)
-    post(io_, succession_.stand_in(), message);
+  crew_.say(std::move(hello));
 }
 
 void HostNode::remember() {
@@ -238,6 +283,7 @@ void HostNode::remember() {
   memory.set_host(self_.host);
   *memory.mutable_first() = first_;
   *memory.mutable_succession() = succession_;
+  *memory.mutable_seating() = crew_.seating();
   memory.mutable_owners()->Assign(owners_.begin(), owners_.end());
   for (const auto& [number, supervisor] : supervisors_) {
     *memory.add_launches() = supervisor.launch();
@@ -259,7 +305,7 @@ bool HostNode::done() const {
   const auto is_finished = [](const auto& entry) { return entry.second.finished(); };
   if (!std::ranges::all_of(supervisors_, is_finished)) return false;
   const net::Time patience = terminated_at_ || launcher_stopped_at_ ? kMissed : kLeaveAlone;
-  return over_ || (!has_orphans_ && io_.now() - needed_at_ >= patience);
+  return (over_ && crew_.may_leave()) || (!has_orphans_ && io_.now() - needed_at_ >= patience);
 }
 
 }  // namespace laggard::launch

@@ -1,6 +1,6 @@
-// One host of a job: it tells the coordinator which launches have rings here, and has a supervisor
-// for each launch. Once it knows a launch it no longer needs the coordinator, and says nothing to
-// it while that is calm. A Node, so one thread.
+// One host of a job: it tells the coordinator, through its crew, which launches have rings here,
+// and has a supervisor for each launch. Once it knows a launch it no longer needs the coordinator,
+// and says nothing to it while that is calm. A Node, so one thread.
 #pragma once
 
 #include <map>
@@ -8,6 +8,7 @@
 #include <set>
 #include <vector>
 
+#include "launch/protocol/crew_link.h"
 #include "launch/protocol/supervisor.h"
 
 namespace laggard::launch {
@@ -44,18 +45,24 @@ class HostNode final : public net::Node {
   void follow_stand_in();
 
  private:
+  void take_seating(const wire::Seating& seating);
   void take_welcome(const wire::Welcome& welcome);
   void take_succession(const wire::Welcome& welcome);
   void join(const wire::Launch& launch);
   void rescue_orphans(const std::vector<wire::RingSet>& rings);
   void say_hello(const std::vector<wire::RingSet>& rings, bool is_calm);
+  void tell_coordinator();
+  void drop_needless_links();
   void remember();
+  net::Time calm_until() const;
   int64_t latest_roll_call_ns() const;
 
   net::Io& io_;
   Platform& platform_;
   Identity self_;
   const uint32_t launched_;
+  CrewLink crew_;
+  std::set<net::Address> dialled_;
   std::map<uint32_t, Supervisor> supervisors_;  // By launch.
   std::vector<uint32_t> owners_;                // The launch of each ring set, or zero.
   wire::Launch first_;                          // From which the others get their names.

@@ -11,18 +11,22 @@ namespace {
 
 constexpr uint32_t kMaxTilesEach = 8;
 
-// Up to `count` of them, as far apart as they can be, since neighbours share racks.
-std::vector<std::string> spread(const std::vector<std::string>& hosts, size_t count) {
-  count = std::min(count, hosts.size());
-  std::vector<std::string> chosen;
-  while (chosen.size() < count) chosen.push_back(hosts[chosen.size() * hosts.size() / count]);
-  return chosen;
+uint32_t rack_of(const std::string& host, const Racks& racks) {
+  const auto found = racks.find(host);
+  return found == racks.end() ? 0 : found->second;
+}
+
+// So many of them, as far apart as they can be.
+template <typename Item>
+std::vector<Item> evenly(const std::vector<Item>& items, size_t count) {
+  return mapped(indexes(count), [&](size_t turn) { return items[turn * items.size() / count]; });
 }
 
 // Up to `count` hosts, spare ones first. Rank 0 often has extra duties, so its host comes last.
 std::vector<std::string> by_preference(const Allocation& hosts, size_t count) {
-  std::vector<std::string> names = spread(hosts.spare, count);
-  append(names, spread({hosts.busy.rbegin(), hosts.busy.rend()}, count - names.size()));
+  std::vector<std::string> names = spread(hosts.spare, count, hosts.racks);
+  append(names,
+         spread({hosts.busy.rbegin(), hosts.busy.rend()}, count - names.size(), hosts.racks));
   return names;
 }
 
@@ -40,12 +44,34 @@ std::vector<std::string> around_one_spare(const Allocation& hosts, uint32_t tile
   const uint32_t on_spare = count != 0 ? count - 1 : std::min(tiles + 1, kMaxAggregatorsOnHost);
   std::vector<std::string> placed(on_spare, hosts.spare.front());
   for (std::string& host :
-       deal(by_preference({.spare = {}, .busy = hosts.busy}, standing_by), standing_by))
+       deal(by_preference({.spare = {}, .busy = hosts.busy, .racks = hosts.racks}, standing_by),
+            standing_by))
     placed.push_back(std::move(host));
   return placed;
 }
 
 }  // namespace
+
+std::vector<std::string> spread(const std::vector<std::string>& hosts, size_t count,
+                                const Racks& racks) {
+  count = std::min(count, hosts.size());
+  std::map<uint32_t, size_t> places;
+  std::vector<std::vector<std::string>> groups;  // By rack, in the order of their first hosts.
+  for (const std::string& host : hosts) {
+    const auto [place, is_new] = places.try_emplace(rack_of(host, racks), groups.size());
+    (is_new ? groups.emplace_back() : groups[place->second]).push_back(host);
+  }
+  if (count < groups.size()) groups = evenly(groups, count);
+  std::vector<std::pair<size_t, size_t>> turns;  // A rack, and how many it has had before.
+  std::vector<size_t> shares(groups.size());
+  for (size_t rack = 0; turns.size() < count; rack = (rack + 1) % groups.size()) {
+    if (shares[rack] < groups[rack].size()) turns.emplace_back(rack, shares[rack]++);
+  }
+  return mapped(turns, [&](const auto& turn) {
+    const auto [rack, before] = turn;
+    return groups[rack][before * groups[rack].size() / shares[rack]];
+  });
+}
 
 uint32_t aggregators_for(uint32_t tiles) { return (tiles + kMaxTilesEach - 1) / kMaxTilesEach + 1; }
 
@@ -55,6 +81,19 @@ bool can_lose(uint32_t lost, uint32_t aggregators) {
 
 std::vector<std::string> place_stores(const Allocation& hosts) {
   std::vector<std::string> names = by_preference(hosts, store::kStores);
+  // A rack with two stores would take saved steps along, which is worse than a store beside ranks.
+  for (auto name = names.begin(); name != names.end(); ++name) {
+    const auto has_store = [&](const std::string& host, auto end) {
+      return std::any_of(names.begin(), end, [&](const std::string& other) {
+        return rack_of(other, hosts.racks) == rack_of(host, hosts.racks);
+      });
+    };
+    if (!has_store(*name, name)) continue;
+    const auto is_apart = [&](const std::string& host) { return !has_store(host, names.end()); };
+    for (std::string& apart :
+         by_preference({filtered(hosts.spare, is_apart), filtered(hosts.busy, is_apart)}, 1))
+      *name = std::move(apart);
+  }
   const std::string shared = hosts.busy.empty() ? names.front() : hosts.busy.back();
   names.resize(store::kStores, shared);
   return names;
@@ -66,7 +105,7 @@ std::vector<std::string> place_aggregators(const Allocation& hosts, uint32_t til
   if (needed <= hosts.spare.size() * kMaxAggregatorsOnHost) {
     const bool one_basket = hosts.spare.size() == 1 && needed > 1 && !hosts.busy.empty();
     return one_basket ? around_one_spare(hosts, tiles, count)
-                      : deal(spread(hosts.spare, needed), needed);
+                      : deal(spread(hosts.spare, needed, hosts.racks), needed);
   }
   // Beside the application, a burst of coding delays every rank by as long as it lasts. One tile
   // for each aggregator makes the bursts short and simultaneous, and the root has none.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -15,15 +16,23 @@ uint32_t aggregators_for(uint32_t tiles);
 // Whether the rest of that many can hold the tiles of those that are `lost`.
 bool can_lose(uint32_t lost, uint32_t aggregators);
 
-// Each list is in the order of the hosts' names. Roles of one kind get hosts that are far apart in
-// it.
+// By host, a digest of its rack's name. Those that lack one count as one rack.
+using Racks = std::map<std::string, uint32_t>;
+
+// Up to `count` of `hosts`, from each rack in turn. Those of one rack are far apart in the list,
+// since neighbours share a rack even where nobody tells.
+std::vector<std::string> spread(const std::vector<std::string>& hosts, size_t count,
+                                const Racks& racks);
+
+// Each list is in the order of the hosts' names.
 struct Allocation {
   std::vector<std::string> spare;  // Hosts without a process of the application.
   std::vector<std::string> busy;
+  Racks racks = {};
 };
 
-// Three hosts, which differ if there are three. Spare ones come first, but none gets two while
-// there is a busy one: losing a spare host must cost nothing.
+// Three hosts, which differ if there are three, as do their racks. Spare ones come first, but none
+// gets two while there is a busy one: losing a spare host must cost nothing.
 std::vector<std::string> place_stores(const Allocation& hosts);
 
 // The host of each aggregator. `count` is the user's choice, or zero.

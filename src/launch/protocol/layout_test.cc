@@ -23,6 +23,19 @@ TEST(Layout, RolesOfOneKindLieFarApart) {
   EXPECT_THAT(place_aggregators({nine, {"z"}}, 16, 0), ElementsAre("a", "d", "g"));
 }
 
+TEST(Layout, RolesOfOneKindTakeEachRackInTurn) {
+  const std::vector<std::string> six = {"a", "b", "c", "d", "e", "f"};
+  const Racks racks = {{"a", 1}, {"b", 2}, {"c", 3}, {"d", 3}, {"e", 3}, {"f", 3}};
+  EXPECT_THAT(place_stores({{}, six, racks}), ElementsAre("f", "b", "a"));
+  EXPECT_THAT(place_aggregators({{}, six, racks}, 3, 0), ElementsAre("f", "b", "a", "d"));
+}
+
+TEST(Layout, StoresLeaveSpareHostsThatShareARack) {
+  const Racks racks = {{"s", 1}, {"t", 1}, {"u", 1}, {"a", 2}, {"b", 3}, {"c", 1}};
+  EXPECT_THAT(place_stores({{"s", "t", "u"}, {"a", "b", "c"}, racks}), ElementsAre("s", "b", "a"));
+  EXPECT_THAT(place_stores({{"s", "t", "u"}, {"c"}, racks}), ElementsAre("s", "t", "u"));
+}
+
 TEST(Layout, TheOnlySpareHostNeverGetsTwoStores) {
   EXPECT_THAT(place_stores({{"s"}, {"a"}}), ElementsAre("s", "a", "a"));
 }

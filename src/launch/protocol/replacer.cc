@@ -30,9 +30,9 @@ int64_t distance_to_others(const wire::Assignment& assignment, uint32_t place,
 
 }  // namespace
 
-Replacer::Replacer(net::Io& io, const wire::Launch& launch, const SupervisorReports& reports,
-                   net::Address self)
-    : io_(io), launch_(launch), reports_(reports), self_(std::move(self)) {}
+Replacer::Replacer(net::Io& io, const wire::Launch& launch, const Digests& digests,
+                   const SupervisorReports& reports, net::Address self)
+    : io_(io), launch_(launch), digests_(digests), reports_(reports), self_(std::move(self)) {}
 
 // A store's place needs its supervisor as well as its store, since that one helps to decide.
 std::vector<uint32_t> Replacer::missed(const Prober& prober) const {
@@ -52,7 +52,7 @@ std::vector<uint32_t> Replacer::missed(const Prober& prober) const {
 bool Replacer::decides_on(uint32_t place) const {
   const wire::Assignment& assignment = launch_.assignment();
   if (place < kStores && has_other_replacement(assignment, place)) return false;
-  const uint64_t digest = digest_of(assignment);
+  const uint64_t digest = digests_.of_all();
   std::vector<net::Address> agreeing;
   for (uint32_t store = 0; store < kStores; ++store) {
     const wire::Report* report = reports_.report_of(assignment.stores(store).supervisor());
@@ -72,8 +72,10 @@ const SupervisorReports::Sender* Replacer::choose_for(uint32_t place) const {
   const wire::Assignment& assignment = launch_.assignment();
   const bool is_store = place < kStores;
   std::map<net::Address, uint32_t> alike;  // How many such places each host has or is invited to.
+  std::map<uint32_t, uint32_t> in_rack;
   for (uint32_t other = 0; other < place_count(assignment); ++other) {
     if (other == place || (other < kStores) != is_store) continue;
+    ++in_rack[latest_in(assignment, other).rack()];
     const auto invited = invited_.find(other);
     ++alike[invited != invited_.end() ? invited->second.supervisor
                                       : latest_in(assignment, other).supervisor()];
@@ -90,8 +92,10 @@ const SupervisorReports::Sender* Replacer::choose_for(uint32_t place) const {
     const bool is_one_basket = !is_store && !can_lose(count + 1, assignment.aggregators_size());
     const bool has_rank_0 = ranks_of(report.own_ranks()).contains(0);  // It often has extra duties.
     return std::tuple((report.own_signs() & wire::UNWARNED) == 0, has_failed, is_one_basket,
-                      is_store ? count : count / kMaxAggregatorsOnHost, !is_spare(report), count,
-                      has_rank_0, -distance_to_others(assignment, place, report.own_ranks()));
+                      is_store ? count : count / kMaxAggregatorsOnHost,
+                      is_store ? in_rack[report.rack()] : 0, !is_spare(report), count, has_rank_0,
+                      in_rack[report.rack()],
+                      -distance_to_others(assignment, place, report.own_ranks()));
   };
   std::vector<const SupervisorReports::Sender*> hosts;
   for (const SupervisorReports::Sender& sender : reports_.senders()) {
@@ -119,6 +123,8 @@ void Replacer::invite() {
     message.set_launch(launch_.number());
     message.mutable_invitation()->set_place(place);
     message.mutable_invitation()->set_generation(next_generation(launch_.assignment(), place));
+    // Only a few hosts report here, which must not get the aggregators of a whole rack.
+    message.mutable_invitation()->set_may_pass_down(place >= kStores && !is_spare(host->report));
     post(io_, host->reply_to, message);
   }
 }
@@ -126,9 +132,11 @@ void Replacer::invite() {
 bool Replacer::may_accept(const wire::Invitation& invitation) const {
   const wire::Assignment& assignment = launch_.assignment();
   const uint32_t place = invitation.place();
-  return !is_outline(assignment) && place < place_count(assignment) &&
-         invitation.generation() == next_generation(assignment, place) &&
-         (place >= kStores || !has_other_replacement(assignment, place));
+  if (is_outline(assignment) || place >= place_count(assignment)) return false;
+  // An aggregator's earlier moves were no concern of this host's.
+  if (place >= kStores) return invitation.generation() >= next_generation(assignment, place);
+  return invitation.generation() == next_generation(assignment, place) &&
+         !has_other_replacement(assignment, place);
 }
 
 bool Replacer::replacement_is_confirmed(uint32_t store) const {
@@ -136,7 +144,7 @@ bool Replacer::replacement_is_confirmed(uint32_t store) const {
   const auto agrees = [&](uint32_t other) {
     const wire::Report* report =
         reports_.report_of(assignment.stores(other % kStores).supervisor());
-    return report && report->digest() == digest_of(assignment);
+    return report && report->digest() == digests_.of_all();
   };
   return !has_other_replacement(assignment, store) && agrees(store + 1) && agrees(store + 2);
 }

@@ -10,6 +10,7 @@
 #include <map>
 #include <vector>
 
+#include "launch/protocol/extract.h"
 #include "launch/protocol/prober.h"
 #include "launch/protocol/supervisor_reports.h"
 
@@ -18,8 +19,8 @@ namespace laggard::launch {
 class Replacer {
  public:
   // `self` is this supervisor's address.
-  Replacer(net::Io& io, const wire::Launch& launch, const SupervisorReports& reports,
-           net::Address self);
+  Replacer(net::Io& io, const wire::Launch& launch, const Digests& digests,
+           const SupervisorReports& reports, net::Address self);
 
   // The places that have been silent for too long.
   std::vector<uint32_t> missed(const Prober& prober) const;
@@ -41,6 +42,7 @@ class Replacer {
 
   net::Io& io_;
   const wire::Launch& launch_;
+  const Digests& digests_;
   const SupervisorReports& reports_;
   const net::Address self_;
   std::map<uint32_t, Invited> invited_;  // By place.

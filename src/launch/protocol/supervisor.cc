@@ -14,19 +14,22 @@ Supervisor::Supervisor(net::Io& io, Platform& platform, Identity self, wire::Lau
       platform_(platform),
       self_(std::move(self)),
       launch_(std::move(launch)),
-      digest_(digest_of(assignment())),
-      replacer_(io, launch_, reports_, self_.address),
+      digests_(assignment()),
+      replacer_(io, launch_, digests_, reports_, self_.address),
       awake_at_(io.now()),
       coordinator_heard_at_(io.now()),
       running_at_(io.now()),
       needed_at_(io.now()) {
   LAGGARD_CHECK(is_well_formed(assignment()));
+  note_own_aggregators();
 }
 
 void Supervisor::on_role_message(const net::Address& from, net::Service service,
                                  std::string_view bytes) {
   const auto message = tree::open_message(service, bytes, launch_.run());
   if (message && message->has_hello()) {  // The agent has lost every aggregator.
+    // It asks again, and by then this host has heard of all moves.
+    agent_is_lost_until_ = io_.now() + kMissed;
     tree::Plan plan(assignment().aggregators_size());
     plan.learn(plan_of(assignment()));
     return tree::post(io_, from, launch_.run(), plan, {});
@@ -62,7 +65,10 @@ void Supervisor::follow_stores() {
 // Only its first reading is worth a message.
 void Supervisor::hear_clock(int64_t ns) {
   const net::Time before = std::exchange(run_clock_ahead_, net::Time(ns) - io_.now());
-  if (std::chrono::abs(run_clock_ahead_ - before) > 1min) tell_below(false);
+  if (std::chrono::abs(run_clock_ahead_ - before) <= 1min) return;
+  for (const SupervisorReports::Sender& sender : reports_.senders()) {
+    if (sender.report.is_upward()) tell(sender.reply_to, answer_to(sender.report));
+  }
 }
 
 net::Time Supervisor::next_beat() const {
@@ -108,34 +114,63 @@ void Supervisor::notice_pause() {
   if (unanswered_since_) *unanswered_since_ += pause;
 }
 
-// Two supervisors whose digests differ send each other their assignments, and then agree.
+// Two supervisors whose digests differ send each other their extracts, and then agree on those.
 void Supervisor::take_report(const net::Address& from, const wire::Report& report) {
   if (report.supervisor() == self_.address) return;
-  if (report.has_assignment() && !fits(assignment(), report.assignment())) return;
+  if (report.has_extract() && !fits(assignment(), report.extract().assignment())) return;
   if (contacts_.contains(report.supervisor())) {
     unanswered_since_.reset();
     if (!watches()) hear_clock(report.run_clock_ns());
   }
-  if (report.supervisor() == launch_.parent()) parent_is_lost_ = false;
+  const auto& ancestors = launch_.ancestors();
+  if (const auto above = std::ranges::find(ancestors, report.supervisor());
+      above != ancestors.end())
+    reach_ = std::min<size_t>(reach_, above - ancestors.begin() + 1);
   if (report.coordinates()) coordinator_heard_at_ = io_.now();
   if (report.hears_running()) needed_at_ = io_.now();
   if (prober_) prober_->heard_from(report.supervisor());
   reports_.note(from, report, io_.now());
-  if (report.has_assignment()) learn(report.assignment());
+  if (report.has_extract()) {
+    merge(*launch_.mutable_assignment(), report.extract());
+    follow_assignment();
+  }
   follow_replacement();
-  const bool differs = report.digest() != digest_;
-  if (differs || !report.is_answer()) tell(from, differs, !report.is_answer());
+  const bool differs = report.digest() != digests_.of(report.concerns());
+  if (!differs && report.is_answer()) return;
+  wire::Report reply = report.is_answer() ? own_report() : answer_to(report);
+  if (differs) *reply.mutable_extract() = extract_for(report, reply.concerns());
+  tell(from, std::move(reply));
 }
 
 void Supervisor::learn(const wire::Assignment& news) {
   if (!fits(assignment(), news)) return;
   merge(*launch_.mutable_assignment(), news);
-  if (const uint64_t digest = digest_of(assignment()); std::exchange(digest_, digest) == digest)
-    return;
+  follow_assignment();
+}
+
+// A change goes down only to those that it concerns.
+void Supervisor::follow_assignment() {
+  const Digests before = std::exchange(digests_, Digests(assignment()));
+  if (before.of_all() == digests_.of_all()) return;
+  note_own_aggregators();
   missed_.clear();
-  tell_below(true);
-  report();
+  for (const SupervisorReports::Sender& sender : reports_.senders()) {
+    const wire::Report& theirs = sender.report;
+    if (!theirs.is_upward() || theirs.digest() == digests_.of(theirs.concerns())) continue;
+    wire::Report answer = answer_to(theirs);
+    *answer.mutable_extract() = extract_for(theirs, theirs.concerns(), &before);
+    tell(sender.reply_to, std::move(answer));
+  }
+  report(&before);
   advance();
+}
+
+void Supervisor::note_own_aggregators() {
+  own_aggregators_.clear();
+  for (int index = 0; index < assignment().aggregators_size(); ++index) {
+    if (assignment().aggregators(index).supervisor() == self_.address)
+      own_aggregators_.push_back(index);
+  }
 }
 
 void Supervisor::announce(const std::function<void(wire::Assignment&)>& change) {
@@ -146,6 +181,7 @@ void Supervisor::announce(const std::function<void(wire::Assignment&)>& change) 
 
 void Supervisor::accept(const wire::Invitation& invitation) {
   if (self_.coordinates() || closed_at_ || !replacer_.may_accept(invitation)) return;
+  if (invitation.may_pass_down() && !own_aggregators_.empty() && pass_down(invitation)) return;
   const uint32_t number = invitation.place();
   wire::Assignment news = assignment();
   wire::Place& place = number < kStores ? *news.mutable_replacements(number)
@@ -156,9 +192,24 @@ void Supervisor::accept(const wire::Invitation& invitation) {
   place.set_generation(invitation.generation());
   place.set_supervisor(self_.address);
   place.set_host(self_.host);
+  place.set_rack(self_.rack);
   *place.mutable_ranks_beside() = circumstances_.ranks;
   spdlog::info("takes place {} of {}, in generation {}", number, launch_.run(), place.generation());
   learn(news);
+}
+
+// By chance, since several invitations may pass before any child has reported again.
+bool Supervisor::pass_down(const wire::Invitation& invitation) {
+  const auto children = filtered(reports_.senders(), [](const SupervisorReports::Sender& sender) {
+    const wire::Report& report = sender.report;
+    return report.is_upward() && !report.watches() && (report.signs() & wire::UNBURDENED) != 0;
+  });
+  if (children.empty()) return false;
+  wire::Message message;
+  message.set_launch(launch_.number());
+  *message.mutable_invitation() = invitation;
+  post(io_, children[io_.random() % children.size()].reply_to, message);
+  return true;
 }
 
 void Supervisor::follow_replacement() {
@@ -229,7 +280,7 @@ void Supervisor::advance() {
 }
 
 void Supervisor::assign_duties() {
-  const std::tuple grounds(digest_, circumstances_.ring_set, replacement_may_start());
+  const std::tuple grounds(digest(), circumstances_.ring_set, replacement_may_start());
   if (is_outline(assignment()) || std::exchange(assigned_, grounds) == grounds) return;
   platform_.run_roles(
       launch_, duties_of(launch_, self_.address, circumstances_.ring_set, replacement_may_start()));
@@ -241,28 +292,34 @@ void Supervisor::assign_duties() {
   published_ = cluster;
 }
 
-// A host goes past a parent that does not answer, or that watches. So every living host is in touch
-// with the watchers, or below one that is and that could take a store's place.
+// A host goes past ancestors that do not answer, and past one that watches to all the watchers. So
+// every living host is in touch with those, or below one that is and that could take a store's
+// place.
 void Supervisor::choose_contacts() {
-  contacts_.clear();
+  std::set<net::Address> watchers;
   for (uint32_t store = 0; store < kStores; ++store) {
-    contacts_.insert(assignment().stores(store).supervisor());
-    contacts_.insert(latest_in(assignment(), store).supervisor());
+    watchers.insert(assignment().stores(store).supervisor());
+    watchers.insert(latest_in(assignment(), store).supervisor());
   }
-  parent_is_lost_ |= unanswered_since_ && io_.now() - *unanswered_since_ >= kUnanswered;
-  const bool has_parent =
-      !launch_.parent().empty() && !watches() && !contacts_.contains(launch_.parent());
-  if (has_parent && !parent_is_lost_) {
-    contacts_.clear();
-  } else if (watches() || assignment().abandoned() || alone_for() > kVacancy) {
+  const auto first = launch_.ancestors().begin();
+  const auto is_watcher = [&](const net::Address& above) { return watchers.contains(above); };
+  const size_t usable =
+      watches() ? 0 : std::ranges::find_if(launch_.ancestors(), is_watcher) - first;
+  if (unanswered_since_ && io_.now() - std::max(*unanswered_since_, reached_at_) >= kUnanswered) {
+    reach_ = std::min(kReachGrows * reach_, usable + 1);
+    reached_at_ = io_.now();
+  }
+  contacts_ = {first, first + static_cast<int>(std::min(reach_, usable))};
+  if (reach_ > usable) {
+    contacts_.merge(watchers);
     // It knows where the stores' places have gone, and waits for the kept rows.
-    contacts_.insert(self_.coordinator);
+    if (watches() || assignment().abandoned() || alone_for() > kVacancy)
+      contacts_.insert(self_.coordinator);
   }
-  if (has_parent) contacts_.insert(launch_.parent());
   contacts_.erase(self_.address);
 }
 
-void Supervisor::report() {
+void Supervisor::report(const Digests* before) {
   if (!watches()) prober_.reset();
   const bool is_watching = watches() && !is_outline(assignment()) && !assignment().has_outcome() &&
                            !lacks_roles(assignment());
@@ -271,7 +328,14 @@ void Supervisor::report() {
   choose_contacts();
   if (!unanswered_since_) unanswered_since_ = io_.now();
   if (is_watching) missed_ = prober_ ? replacer_.missed(*prober_) : std::vector<uint32_t>();
-  for (const net::Address& contact : contacts_) tell(contact, false, false);
+  const wire::Report own = own_report();
+  for (const net::Address& contact : contacts_) {
+    wire::Report told = own;
+    const wire::Report* theirs = reports_.report_of(contact);
+    if (before && theirs && theirs->digest() != own.digest())
+      *told.mutable_extract() = extract_for(*theirs, own.concerns(), before);
+    tell(contact, std::move(told));
+  }
   if (is_watching) watch();
 }
 
@@ -291,21 +355,44 @@ void Supervisor::watch() {
   notice_ending();
 }
 
-void Supervisor::tell(const net::Address& to, bool with_assignment, bool is_answer) {
-  wire::Message message;
-  message.set_launch(launch_.number());
-  wire::Report& report = *message.mutable_report() = own_report();
-  report.set_is_answer(is_answer);
+void Supervisor::tell(const net::Address& to, wire::Report report) {
   report.set_run_clock_ns((io_.now() + run_clock_ahead_).count());
   report.set_is_upward(contacts_.contains(to));
-  if (with_assignment) *report.mutable_assignment() = assignment();
+  wire::Message message;
+  message.set_launch(launch_.number());
+  *message.mutable_report() = std::move(report);
   post(io_, to, message);
 }
 
-void Supervisor::tell_below(bool with_assignment) {
+wire::Report Supervisor::answer_to(const wire::Report& question) const {
+  wire::Report answer = own_report();
+  answer.set_is_answer(true);
+  *answer.mutable_concerns() = question.concerns();
+  answer.set_digest(digests_.of(question.concerns()));
+  return answer;
+}
+
+wire::Extract Supervisor::extract_for(const wire::Report& report, const wire::Concerns& concerns,
+                                      const Digests* before) const {
+  if (!report.has_outline()) return extract_of(assignment(), digests_.moved(concerns, before));
+  wire::Extract whole;
+  *whole.mutable_assignment() = assignment();
+  return whole;
+}
+
+// The roles learn of moves from each other. A host needs only those that end its own aggregators.
+wire::Concerns Supervisor::concerns() const {
+  wire::Concerns concerns;
+  concerns.set_all(watches() || (signs() & wire::ASTRAY) != 0);
+  if (concerns.all()) return concerns;
+  std::set<uint32_t> some(own_aggregators_.begin(), own_aggregators_.end());
   for (const SupervisorReports::Sender& sender : reports_.senders()) {
-    if (sender.report.is_upward()) tell(sender.reply_to, with_assignment, true);
+    if (!sender.report.is_upward() || sender.report.watches()) continue;
+    const wire::Concerns& theirs = sender.report.concerns();
+    some.insert(theirs.aggregators().begin(), theirs.aggregators().end());
   }
+  concerns.mutable_aggregators()->Assign(some.begin(), some.end());
+  return concerns;
 }
 
 wire::Report Supervisor::own_report() const {
@@ -314,7 +401,10 @@ wire::Report Supervisor::own_report() const {
   report.set_host(self_.host);
   report.set_coordinates(self_.coordinates());
   report.set_watches(watches());
-  report.set_digest(digest_);
+  *report.mutable_concerns() = concerns();
+  report.set_digest(digests_.of(report.concerns()));
+  report.set_has_outline(is_outline(assignment()));
+  report.set_rack(self_.rack);
   report.mutable_missed()->Assign(missed_.begin(), missed_.end());
   report.set_own_signs(own_signs());
   *report.mutable_own_ranks() = circumstances_.ranks;
@@ -325,6 +415,9 @@ wire::Report Supervisor::own_report() const {
 
 uint32_t Supervisor::own_signs() const {
   return circumstances_.processes | (circumstances_.terminated_at ? wire::NONE : wire::UNWARNED) |
+         (own_aggregators_.empty() && !circumstances_.terminated_at ? wire::UNBURDENED
+                                                                    : wire::NONE) |
+         (awake_at_ < agent_is_lost_until_ ? wire::ASTRAY : wire::NONE) |
          (circumstances_.ring_set && rows_ != Work::kDone ? wire::UNKEPT : wire::NONE);
 }
 

@@ -23,6 +23,7 @@ struct Identity {
   net::Address address;
   net::Address coordinator;
   uint64_t machine = 0;
+  uint32_t rack = 0;
 
   bool coordinates() const { return address == coordinator; }
 };
@@ -53,7 +54,9 @@ class Supervisor {
 
   const wire::Launch& launch() const { return launch_; }
   const wire::Assignment& assignment() const { return launch_.assignment(); }
-  uint64_t digest() const { return digest_; }
+  uint64_t digest() const { return digests_.of_all(); }
+  // Those that it reports to.
+  const std::set<net::Address>& contacts() const { return contacts_; }
   bool has_kept_rows() const { return assignment().abandoned() && rows_ == Work::kDone; }
   // Null on a host that does not watch.
   const Prober* prober() const { return prober_.get(); }
@@ -68,16 +71,23 @@ class Supervisor {
   enum class Work { kNotBegun, kBegun, kDone };
 
   void take_report(const net::Address& from, const wire::Report& report);
+  void follow_assignment();
+  void note_own_aggregators();
   void accept(const wire::Invitation& invitation);
+  bool pass_down(const wire::Invitation& invitation);
   net::Time beat() const { return launch_.has_long_beat() ? tree::kLongBeat : kHostBeat; }
   net::Time next_beat() const;
   void hear_clock(int64_t ns);
   void advance();
   void notice_pause();
-  // Reports to its contacts, and watches if that is its part.
-  void report();
-  void tell(const net::Address& to, bool with_assignment, bool is_answer);
-  void tell_below(bool with_assignment);
+  // Reports to its contacts, with what has changed since `before`, and watches if that is its part.
+  void report(const Digests* before = nullptr);
+  void tell(const net::Address& to, wire::Report report);
+  wire::Report answer_to(const wire::Report& question) const;
+  // What the sender of `report` may lack: the changes since `before`, or else all its concerns.
+  wire::Extract extract_for(const wire::Report& report, const wire::Concerns& concerns,
+                            const Digests* before = nullptr) const;
+  wire::Concerns concerns() const;
   void choose_contacts();
   wire::Report own_report() const;
   uint32_t own_signs() const;
@@ -111,7 +121,8 @@ class Supervisor {
   Platform& platform_;
   const Identity self_;
   wire::Launch launch_;
-  uint64_t digest_;  // Of its assignment.
+  Digests digests_;  // Of its assignment.
+  std::vector<uint32_t> own_aggregators_;
   Circumstances circumstances_;
   SupervisorReports reports_;
   Replacer replacer_;
@@ -120,8 +131,10 @@ class Supervisor {
   std::pair<uint32_t, uint64_t> confirmed_;  // The store and generation of a replacement here.
   // What its duties last followed from.
   std::optional<std::tuple<uint64_t, std::optional<uint32_t>, bool>> assigned_;
-  std::set<net::Address> contacts_;  // Those that it reports to.
-  bool parent_is_lost_ = false;
+  std::set<net::Address> contacts_;
+  size_t reach_ = 1;  // How many of its ancestors are among those. The watchers follow the last.
+  net::Time reached_at_{};
+  net::Time agent_is_lost_until_ = net::kAtOnce;
   uint32_t reported_signs_ = 0;
   net::Cluster published_;
 

@@ -20,7 +20,7 @@ class SupervisorReports {
   };
 
   void note(const net::Address& from, wire::Report report, net::Time now) {
-    report.clear_assignment();
+    report.clear_extract();
     Sender& sender = senders_[report.supervisor()];
     sender = {std::move(report), from, now};
   }

@@ -27,13 +27,27 @@ inline constexpr net::Time kUnanswered = 3 * kProbe;
 inline net::Time in_touch_for(net::Time beat) { return beat * 5 / 4 + kUnanswered; }
 // How many hosts report to one.
 inline constexpr uint32_t kHostFanIn = 4;
-// Between a host's hellos, or the coordinator's roll calls, outside a calm launch. So the
-// coordinator gets 100 hellos a second at most.
-inline net::Time hello_interval(size_t hosts) { return std::max<net::Time>(hosts * 10ms, 1s); }
-// A host is out of touch once it has not answered the coordinator for so long.
+// One that gets no answer tries so many times as many of its ancestors, after each kUnanswered.
+inline constexpr size_t kReachGrows = 3;
+// So many hosts speak to the coordinator themselves, and later ones through the foreman of a crew.
+inline constexpr uint32_t kLoneHosts = 32;
+// Between a host's hellos outside a calm launch. A foreman has about as many hosts as there are
+// crews, so it gets 100 hellos a second at most.
+inline net::Time hello_interval(size_t crews) { return std::max<net::Time>(crews * 10ms, 1s); }
+// Between the coordinator's roll calls while ranks are silent. Each wakes every host.
+inline net::Time roll_call_interval(size_t hosts) {
+  return std::min<net::Time>(hello_interval(hosts), 1min);
+}
+// Between a foreman's musters, for each other host of its crew. The coordinator then gets a few
+// hundred a second at most.
+inline constexpr net::Time kMusterPauseForEach = 3ms;
+// A host is out of touch once it has not answered for so long.
 inline constexpr net::Time kMissed = 3s;
-// That and kRollCall are so much longer for each host, since all answer at once.
-inline constexpr net::Time kEachHello = 500us;
+// For the coordinator, that and kRollCall are so much longer for each crew: its musters pause, and
+// all answer at once.
+inline constexpr net::Time kEachMuster = kMusterPauseForEach + 500us;
+// A host misses its foreman, the coordinator does too, and the other hosts hear of the next.
+inline constexpr net::Time kFindingAForeman = 2 * kUnanswered + 2s;
 
 // While the application runs, a host without rings may only be late. Taken for a spare one, it
 // would get the heaviest roles beside its ranks.

@@ -147,6 +147,15 @@ Arguments slurm_side_step() {
   return words;
 }
 
+// The address is the switches from the top down and then the node, with periods between. A node's
+// name may have periods too, so the pattern tells how many of the parts are switches.
+std::string slurm_rack() {
+  Arguments parts;
+  boost::split(parts, variable("SLURM_TOPOLOGY_ADDR"), [](char one) { return one == '.'; });
+  const size_t switches = std::ranges::count(variable("SLURM_TOPOLOGY_ADDR_PATTERN"), '.');
+  return fmt::format("{}", fmt::join(first_of(parts, switches), "."));
+}
+
 void pass_through_srun(bool command_is_srun, Arguments& command, Variables& variables) {
   const Variables ours = variables;
   for (const char* name : {"SLURM_EXPORT_ENV", "SRUN_EXPORT_ENV"}) {

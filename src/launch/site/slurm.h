@@ -12,6 +12,9 @@ namespace laggard::launch {
 // A step with one task on every node of the job, beside the application's steps.
 Arguments slurm_side_step();
 
+// In a task of that step, the switches above this host. Empty unless Slurm knows the topology.
+std::string slurm_rack();
+
 // Adds `variables` to what srun exports, where the job or the command has restricted that.
 void pass_through_srun(bool command_is_srun, Arguments& command, Variables& variables);
 
