@@ -245,6 +245,13 @@ def uneven(read: Reading) -> None:
     read.check("uneven work", (work.max(1) - work.mean(1)).sum() > 0.02 * work.mean(1).sum())
 
 
+@says(r"^Uneven batches: the time(?: in {R})? varies from step to step, alike in all stages of a pipeline\.$")
+def uneven_batches(read: Reading, region: str) -> None:
+    """Nothing else in these programs is shared by a replica's stages and new in each step."""
+    causes = [cause for cause in read.program.causes if cause.kind == "sequence lengths"]
+    read.check("uneven batches", causes and (not region or read.truth.column(region) in causes[0].regions))
+
+
 @says(r"^That is tick by tick")
 def by_ticks(read: Reading) -> None:
     read.check("tick by tick", read.truth.by_ticks)
