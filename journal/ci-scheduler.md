@@ -61,6 +61,7 @@ In the first, clang-tidy used 242 core-minutes, and the sanitized, tarball, aarc
 | The viewer's tests of a killed run | They passed 24 times of 24 under that load. But they listed the run's processes once, so one that started or ended meanwhile would survive or raise an error. They now stop processes until none is new |
 | `checkpoints_in_ticks_fall_apart`, `background_thread_invents_idle_threads`, `salvage_blames_the_wrong_function`, `agent_keeps_soft_file_limit` | No failure in 7, 6, 6 and 3 runs on two cores beside one to four busy loops. No cause was found. Each has a lane |
 | `budgets_ticks_never_shorten` | Its set-up failed in 4 runs of 46. Ticks grow once two full blocks have passed the pace. On the one grid, a small ring's ticks can be 80 ms from the start, and two such blocks end after 16.2 s, but the trigger lasted 15. With 20 s it passed 40 of 40, and the ticks have further to shorten |
+| `storm_with_one_tile@298435` | A store never caught up, since its disk was still full. The harness had deleted its ballast, and a power cut 0.2 s later undid that: the file was in the disk's image. A revived disk now drops ballast that was deleted. The faults, their timing and the checks are the same, and the seed is a fixed case |
 | Scripts that use mpi4py | They failed on a fresh machine, since no list had that package |
 
 Of the open scripts, those that depend on timing are marked `sometimes`, and only they may pass. To repeat each of

@@ -102,6 +102,7 @@ class Disk:
 
     def __init__(self, folder):
         self.folder, self._image = folder, folder.with_suffix(".image")
+        self._is_full = False
         folder.mkdir()
         self._image.touch()
         os.truncate(self._image, DISK_BYTES)
@@ -118,6 +119,9 @@ class Disk:
         """Brings a failed disk back, with what had reached it."""
         system("umount", self.folder)
         system("mount", "-o", "loop", self._image, self.folder)
+        # The disk may have forgotten that it was given room. Syncing that would have saved the store's changes too.
+        if not self._is_full:
+            (self.folder / "ballast").unlink(missing_ok=True)
 
     @contextmanager
     def full(self):
@@ -126,5 +130,7 @@ class Disk:
                 with suppress(OSError):
                     for _ in range(DISK_BYTES // size):
                         os.posix_fallocate(ballast.fileno(), os.fstat(ballast.fileno()).st_size, size)
+        self._is_full = True
         yield
+        self._is_full = False
         (self.folder / "ballast").unlink()
