@@ -1,7 +1,7 @@
 """Tests what the report makes of counts: whether a cause is more work, or slower for each unit."""
 
 import numpy as np
-from counted import Counted
+from counted import BYTES, Counted
 from program import Array
 from reading import Reading, says
 from words import number
@@ -68,6 +68,11 @@ def slower_units(read: Reading, times: str, count: str, cost: str, usual_cost: s
     check_cost(read, usual_cost, count, sound(read))
     hardware_is_slow(read)
     read.check("less work", "with less work" not in read.sentence or number(times) < 1)
+
+
+@says(r"^(?:They|It) sent {N} times the bytes of the others\.$")
+def more_bytes(read: Reading, times: str) -> None:
+    check_units(read, times, BYTES)
 
 
 @says(r"^Its time follows the ([a-z_ ]+), at {D} each\.$")
