@@ -12,11 +12,28 @@ DIGESTS = json.loads((GOLDEN / "digests.json").read_text())
 PROCESSES = json.loads((GOLDEN / "processes.json").read_text())
 
 
+def as_stored(line, info, ranges):
+    """A list with the absent ranks of those ranges at zero, as the digests have it. `slowest` leaves them out."""
+    def ranks_in(some):
+        return {rank for of in some for rank in range(of["first"], of["first"] + of["count"])}
+
+    left = [of for some in info["departures"] if some["step"] <= line["first_step"] for of in some["ranks"]]
+    if not left:
+        return line
+    absent = ranks_in(left) & ranks_in(ranges)
+    assert absent.isdisjoint(line["ranks"]) and len(line["ranks"]) == min(10, len(ranks_in(ranges) - absent))
+    entries = sorted([*zip(line["ranks"], line["ns"]), *((rank, 0) for rank in absent)],
+                     key=lambda of: (-of[1], of[0]))[:10]
+    return {**line, "ranks": [rank for rank, _ in entries], "ns": [ns for _, ns in entries]}
+
+
 def digests_of(laggard, trace):
     def digest(objects, *fields):
         return hashlib.sha256(json.dumps([[o.get(field) for field in fields] for o in objects]).encode()).hexdigest()
 
-    lists = laggard.json("slowest", trace) + laggard.json("slowest", trace, "--total")
+    info = laggard.json("info", trace)[0]
+    lists = [as_stored(line, info, [{"first": 0, "count": info["ranks"]}])
+             for line in laggard.json("slowest", trace) + laggard.json("slowest", trace, "--total")]
     windows = laggard.json("windows", trace)
     digests = {
         "values": hashlib.sha256(laggard("export", trace, "--format", "npy", text=False).stdout).hexdigest(),
@@ -49,12 +66,13 @@ def processes_of(laggard, trace):
         return hashlib.sha256(text.encode()).hexdigest()
 
     def lists_of(group):
-        lists = map(json.loads, read("slowest", "--group", group, "--json").splitlines())
+        lists = [as_stored(json.loads(line), info, group["ranks"])
+                 for line in read("slowest", "--group", group["name"], "--json").splitlines()]
         return digest(json.dumps([[line["first_step"], line["region"], line["ns"], line["sum_ns"]] for line in lists]))
 
     info = json.loads(read("info", "--json"))
     return {
-        "groups": [[group["name"], group["ranks"], lists_of(group["name"])] for group in info["groups"]],
+        "groups": [[group["name"], group["ranks"], lists_of(group)] for group in info["groups"]],
         "departures": [[left.get(key) for key in ("ranks", "step", "how", "earliest_step")]
                        for left in info["departures"]],
         "whereabouts": [[some[key] for key in ("ranks", "state", "region")] for some in info["whereabouts"]],

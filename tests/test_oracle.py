@@ -71,6 +71,11 @@ MENDED = {
     "the rest beside stalls in most steps": (9400854, "saving: Uneven steps"),
     "a drift beneath other findings": (9500440, "saving: Drift"),
     "a drift in a wait": (9500453, "throughout"),
+    "a rhythm that ends, in widened windows": (9500330, "stall: does not fall back"),
+    "load that passes, in widened windows": (9500487, "stall: load that moves"),
+    "a rank that is later given less": (1000268, "stall: load that moves"),
+    "sunrise": (100000003, "stall: daylight"),
+    "a short polar day": (100000053, "stall: daylight"),
 }
 OPEN = {
     "an overload's saving": (7300327, "saving: Overloaded"),
@@ -92,8 +97,6 @@ OPEN = {
     "the peers of parts in turn": (9500838, "the others' time"),
     "a late start that is none": (9401106, "began later"),
     "a better interval in widened windows": (9500147, "no other interval"),
-    "a rhythm that ends, in widened windows": (9500330, "stall: does not fall back"),
-    "load that passes, in widened windows": (9500487, "stall: load that moves"),
 }
 
 

@@ -52,14 +52,8 @@ def test_the_example_names_the_rank_that_it_slows(laggard):
     assert len(lists) == 10
     assert all(entry["ns"][entry["ranks"].index(2)] >= 59_000_000 for entry in lists)
     # On the real clock a busy machine stalls other ranks too, so this asks only that it is among them.
-    is_listed = any(2 in it["ranks"] and it["region"] == "solve" and 0 <= 25 - it["first_step"] < it["steps"]
-                    for it in laggard.json("stragglers", "t.lag"))
-    was_held_up = any(ns > 1.25 * (60e6 if rank == 2 and 20 <= entry["first_step"] < 30 else 20e6)
-                      for entry in laggard.json("slowest", "t.lag", "--steps", "14-35", "--regions", "solve")
-                      for rank, ns in zip(entry["ranks"], entry["ns"]))
-    if was_held_up and not is_listed:
-        pytest.xfail("journal/bugs/hiccup_of_the_others_hides_a_stall.md")
-    assert is_listed
+    assert any(2 in it["ranks"] and it["region"] == "solve" and 0 <= 25 - it["first_step"] < it["steps"]
+               for it in laggard.json("stragglers", "t.lag"))
 
 
 @pytest.mark.parametrize("ending, status", [("exit 0", 0), ("exit 7", 7), ("kill -SEGV $$", 139)])

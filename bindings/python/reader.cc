@@ -218,7 +218,7 @@ TallyRecord tally_record(StepRange steps, std::optional<size_t> column, const Li
           .sum_ns = tally ? static_cast<double>(tally->sum_ns) : kNan,
           .mean_ns = tally ? static_cast<double>(tally->sum_ns) / list->running_ranks : kNan,
           .max_ns = tally ? static_cast<double>(tally->max_ns()) : kNan,
-          .slowest_rank = tally ? tally->entries[0].rank : kNan,
+          .slowest_rank = tally && tally->listed > 0 ? tally->entries[0].rank : kNan,
           .column = column_number(column)};
 }
 

@@ -8,9 +8,10 @@ The values were right, and `report` named the rank.
 **Cause** A rank is measured against what all do in a step. With four ranks, a delay of two or three moves that, so the stall seems to
 have a dip or a slope there.
 
-**Fix** What all ranks share was summed from step to step. A hiccup of three ranks in four counted as shared, and its end did not, because the stall began just then.
-Every later step was off by that much. Among fewer than eight ranks, what they share is now how far all of them lie from their own usual levels.
-Of 120 drawn runs with up to six hiccups near the stall, 12 missed it before, and 2 do now.
+A pause adds time, but what all ranks share is divided out. So a pause of 40 ms turns the others' 20 ms into 60 and the stalled rank's 60 into 100, which reads as a dip.
 
-**Test** `tests/bugs/report/hiccup_of_the_others_hides_a_stall.py`. The test on the real clock
-is excused only if its exact values show such a delay near the stall.
+**Fix** The reader also searches each rank's line without its rises of up to three steps, which leaves a long stall's edges where they are.
+Of 1,000 drawn runs of 2 to 16 ranks with up to eight hiccups, 103 missed the stall before, and none does now. An earlier fix measured what few ranks share in another way.
+It only made the miss rarer, and is gone.
+
+**Test** `tests/bugs/report/hiccup_of_the_others_hides_a_stall.py`, and `Stragglers.HiccupsHideNoLongStall`.

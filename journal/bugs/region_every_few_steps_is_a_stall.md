@@ -7,8 +7,6 @@
 **Cause** Such a region falls more often into one window than into the next, and a step in which it ran was compared with the means of those around
 it.
 
-**Fix** If the region pauses, a spell must rise by a fifth more than the exact sum of the unlisted ranks does. Asking that of every region lost true
-stalls that hit many ranks at once, in some runs all.
+**Fix** [Summed windows are judged as single steps](../load-goes-on-elsewhere.md), whose exact sums say in which of them a region ran. That replaced a rule for regions that pause.
 
-**Test** Seeds 9500070 and 9400348 in `tests/test_oracle.py`. Two other kinds of false stall, from load that comes and goes in widened windows, are
-`OPEN` there.
+**Test** Seeds 9500070 and 9400348 in `tests/test_oracle.py`. Seeds 9500330 and 9500487 are two other kinds of false stall there.

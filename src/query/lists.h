@@ -15,7 +15,7 @@ enum class ListKind { kRegions, kTotalWork };
 struct List {
   StepRange steps;               // A window, or one step inside a widened window.
   std::optional<size_t> column;  // Empty for total work.
-  const Tally& tally;            // Over the selection's peers, whichever of them are selected.
+  const Tally& tally;            // Over the selection's peers that had not left, selected or not.
   double running_ranks;          // The peers that had not left, over which means are taken.
   bool folded = false;           // The block may have folded the column, so its zeros say nothing.
   int64_t error_ns = 0;          // The most by which any one rank's value can be off.
@@ -33,6 +33,8 @@ class BlockLists {
                 const std::function<void(const List&)>& visit) const;
 
  private:
+  Tally without_absent(const Tally& stored, uint64_t step) const;
+
   const Trace& trace_;
   const Selection& selection_;
   const std::optional<size_t> group_;  // Empty if the run has only one.

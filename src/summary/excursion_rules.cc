@@ -125,9 +125,9 @@ bool ExcursionFinder::stands_out(const RankSeries& series, const Stretch& stretc
   if (stretch.height() < noise * std::max(deviations, kLastingDeviations)) return false;
 
   // A severe stall may fade out, if it is brief.
-  const RankSeries::Ends ends = series.ends_of(stretch, severe && stretch.length() > kBriefPoints);
-  if (ends.gentle > 0 && !(severe && sheet_.wide) &&
-      (!severe || stretch.length() > kBriefPoints || ends.gentle == ends.seen))
+  const RankSeries::Ends ends =
+      series.ends_of(stretch, severe && stretch.length() > kBriefPoints ? sheet_.edge_planes : 0);
+  if (ends.gentle > 0 && (!severe || stretch.length() > kBriefPoints || ends.gentle == ends.seen))
     return false;
   return series.is_unusual(stretch, severe);
 }

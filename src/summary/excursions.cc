@@ -154,6 +154,11 @@ void ExcursionFinder::examine(uint32_t region, std::span<const Level> levels) {
   }
   add_lone_spikes(region, levels, first_found);
   drop_those_of_slow_steps(levels, first_found);
+  // Load goes before finish() joins what overlaps, or it would take the stalls on top of it along.
+  MovingLoad load(levels, sheet_.ranks);
+  found_.erase(std::remove_if(found_.begin() + static_cast<ptrdiff_t>(first_found), found_.end(),
+                              [&](const Excursion& of) { return load.explains(of.rise()); }),
+               found_.end());
 }
 
 // Most outliers are small delays, which this turns away before their series is gathered.

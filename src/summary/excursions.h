@@ -15,6 +15,7 @@
 #include "model/grid.h"
 #include "model/range.h"
 #include "summary/jumps.h"
+#include "summary/moving_load.h"
 #include "summary/rank_series.h"
 
 namespace laggard {
@@ -27,7 +28,7 @@ inline constexpr uint32_t kReachOfShortSteps = 32;
 // noise cannot hide a threefold slowdown.
 inline constexpr double kSevereRatio = 2.3;
 
-// The values to search. A plane is a step, or a window's mean step. Ranks are numbered from 0.
+// The values to search. A plane is a step. Ranks are numbered from 0.
 struct Sheet {
   size_t planes = 0;
   size_t ranks = 0;
@@ -39,7 +40,7 @@ struct Sheet {
   size_t values_per_jump = 1;
   double severe_ratio = kSevereRatio;  // Lower where errors can flatten a stall.
   bool nested = false;  // Also give a brief excursion that stands on top of a longer one.
-  bool wide = false;    // Planes are windows, so that even a sharp edge lies within one.
+  int edge_planes = 1;  // A long severe excursion may take so many to begin, or to end.
 };
 
 struct Excursion {  // NOLINT(bugprone-exception-escape): moving a small_vector does not throw.
@@ -54,6 +55,7 @@ struct Excursion {  // NOLINT(bugprone-exception-escape): moving a small_vector 
   bool lone = false;  // It is brief, and far above all of its rank's other planes in the region.
 
   double excess_ns() const { return ns - usual_ns + elsewhere_ns; }
+  MovingLoad::Rise rise() const { return {rank, {planes.first, planes.count}, ns, usual_ns}; }
 };
 
 class ExcursionFinder {

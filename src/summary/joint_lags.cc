@@ -164,13 +164,15 @@ void add_joint_lags(const Sheet& sheet, std::span<const std::vector<Level>> leve
     regions.push_back(std::move(lines));
   }
 
+  auto loads = mapped(levels, [&](const auto& lines) { return MovingLoad(lines, sheet.ranks); });
   std::map<uint32_t, std::vector<std::vector<Excursion>>> lags_of_rank;
   for (size_t place = 0; place < evidence.size(); ++place) {
     if (evidence[place] < kLeastEvidence) continue;
     auto& lags = lags_of_rank[place % sheet.ranks];
     if (lags.size() > kMostLagsOfARank) continue;
     auto parts = parts_of_lag(sheet, regions, place / sheet.ranks, place % sheet.ranks);
-    if (!parts.empty()) lags.push_back(std::move(parts));
+    if (!parts.empty() && !loads[parts[0].region].explains(parts[0].rise()))
+      lags.push_back(std::move(parts));
   }
   std::map<uint32_t, std::vector<Excursion>> by_rank;
   for (Excursion& excursion : found) by_rank[excursion.rank].push_back(std::move(excursion));

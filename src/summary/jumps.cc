@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "model/quantile.h"
-#include "model/sequences.h"
 #include "model/vectorised.h"
 
 namespace laggard {
@@ -185,8 +184,6 @@ void Jumps::measure(std::span<const Level> levels, size_t ranks, bool peers) {
     take_jumps(&levels[step * ranks], ranks, latest_.data(), line(step).data());
   }
   find_bystanders(levels);
-  shared_.clear();
-  if (ranks < kLeastSample) find_shared_levels(levels);
   measure_scatter(levels, peers);
   find_partial_reshuffles();
 }
@@ -206,28 +203,6 @@ void Jumps::find_bystanders(std::span<const Level> levels) {
   }
 }
 
-// Among few ranks, a hiccup of most would pass for what all share, and its end need not. Each step
-// after it would then be off. So this goes by how far all of them lie from their own usual levels.
-void Jumps::find_shared_levels(std::span<const Level> levels) {
-  const auto level = [&](size_t step, size_t rank) -> int { return levels[step * ranks_ + rank]; };
-  const auto usual = mapped(indexes(ranks_), [&](size_t rank) {
-    const auto own = mapped(indexes(steps_.size()), [&](size_t of) { return level(of, rank); });
-    return quantile(filtered(own, std::identity()), 0.5);
-  });
-  for (size_t step = 0; step < steps_.size(); ++step) {
-    const auto voters = filtered(indexes(ranks_), [&](size_t rank) {
-      return level(step, rank) != 0 && std::ranges::count(bystanders_, rank) == 0;
-    });
-    if (voters.size() < 2) {
-      shared_.push_back(step == 0 ? 0 : shared_.back());
-      continue;
-    }
-    const auto [least, most] = std::ranges::minmax(
-        mapped(voters, [&](size_t rank) { return level(step, rank) - usual[rank]; }));
-    shared_.push_back(std::clamp(0, least, most));
-  }
-}
-
 // A step's jumps without those of bystanders.
 std::span<const Level> Jumps::votes(size_t step) {
   if (bystanders_.empty()) return line(step);
@@ -243,10 +218,7 @@ size_t Jumps::measure_step(size_t step, bool peers) {
   Step& own = steps_[step] = {.before = steps_[step].before, .sampled = count >= kLeastSample};
   const int shared = count < 2 ? 0 : shared_change(jumps, count);
   if (own.sampled) own.scatter = scatter_of(jumps, count, shared);
-  if (peers && !shared_.empty()) {
-    own.together = std::clamp(shared_[step] - shared_[own.before], -kLargestJump, kLargestJump);
-    shift(line(step), static_cast<Level>(own.together));
-  } else if (peers && shared != 0 && !some_were_spared(jumps, count, shared, own.scatter)) {
+  if (peers && shared != 0 && !some_were_spared(jumps, count, shared, own.scatter)) {
     own.together = centre_of(jumps, shared, own.scatter);
     shift(line(step), static_cast<Level>(own.together));
   }

@@ -55,7 +55,6 @@ class Jumps {
  private:
   std::span<Level> line(size_t step) { return {&jumps_[step * ranks_], ranks_}; }
   void find_bystanders(std::span<const Level> levels);
-  void find_shared_levels(std::span<const Level> levels);
   std::span<const Level> votes(size_t step);
   size_t measure_step(size_t step, bool peers);
   size_t measure_against_like_step(std::span<const Level> levels, size_t step, bool peers);
@@ -67,7 +66,6 @@ class Jumps {
   std::vector<Level> jumps_;
   std::vector<Level> latest_;
   std::vector<uint32_t> bystanders_;
-  std::vector<int> shared_;  // By step, among few ranks.
   std::vector<Level> votes_;
   std::vector<Level> lasting_;
   std::vector<Step> steps_;

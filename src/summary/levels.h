@@ -52,6 +52,10 @@ inline double ratio_of(int levels) { return std::exp2(levels / double{kLevelsPer
 // The value that a level stands for, to within 0.7%.
 inline double ns_of(Level level) { return (ratio_of(level) - 1) / 2; }
 
+// Each of `levels` becomes the lower, or the higher, of itself and the line's.
+void lower_to(const Level* line, std::span<Level> levels);
+void raise_to(const Level* line, std::span<Level> levels);
+
 // Calls `visit` with the place of each mark that is 1, in order. Quick when they are few.
 template <typename Visit>
 void for_each_marked(std::span<const uint8_t> marks, Visit visit) {

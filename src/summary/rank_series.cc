@@ -18,7 +18,7 @@ constexpr int kBaselinePoints = 5;
 constexpr int kEdgePoints = 3;
 constexpr double kSharpShare = 0.7;
 constexpr int kShortPoints = 8;
-// An edge lies within a step if those on its two sides differ by this share.
+// An edge lies within some points if those on their two sides differ by this share.
 constexpr double kWholeShare = 0.85;
 // What is usual for a rank is judged within this many points of a stretch.
 constexpr int kNearbyPoints = 64;
@@ -152,7 +152,7 @@ std::optional<Stretch> RankSeries::stretch_from(int edge, int direction) const {
   return stretch;
 }
 
-RankSeries::Ends RankSeries::ends_of(const Stretch& stretch, bool may_cut_steps) const {
+RankSeries::Ends RankSeries::ends_of(const Stretch& stretch, int cut_points) const {
   Ends ends;
   for (const int outwards : {-1, 1}) {
     const int edge = outwards < 0 ? stretch.first : stretch.last;
@@ -176,13 +176,13 @@ RankSeries::Ends RankSeries::ends_of(const Stretch& stretch, bool may_cut_steps)
     };
     const int slope = top - std::min(*outside, median_between(*this, beyond(kEdgePoints),
                                                               beyond(kEdgePoints + 2)));
-    const auto fall_across = [&](int point) {
-      return points[beyond(point - 1)].level - points[beyond(point + 1)].level;
-    };
-    const bool cuts_step = may_cut_steps && std::max(fall_across(0), fall_across(1)) >=
-                                                kWholeShare * std::max(slope, stretch.height());
-    if (inside - *outside + luck < kSharpShare * stretch.height() ||
-        (steepest + luck < kSharpShare * slope && !cuts_step))
+    bool cuts_step = false;
+    for (int last = 0; cut_points > 0 && last <= cut_points; ++last) {
+      cuts_step |= points[beyond(last - cut_points)].level - points[beyond(last + 1)].level >=
+                   kWholeShare * std::max(slope, stretch.height());
+    }
+    if (!cuts_step && (inside - *outside + luck < kSharpShare * stretch.height() ||
+                       steepest + luck < kSharpShare * slope))
       ++ends.gentle;
   }
   return ends;

@@ -59,8 +59,8 @@ struct RankSeries {
     int gentle = 0;
     int seen = 0;
   };
-  // With `may_cut_steps`, an edge that lies within one step is sharp too.
-  Ends ends_of(const Stretch& stretch, bool may_cut_steps) const;
+  // An edge that lies within `cut_points` points is sharp too.
+  Ends ends_of(const Stretch& stretch, int cut_points) const;
   // Whether its lowest point lies far above all others near it, whatever their noise.
   bool towers(const Stretch& stretch) const;
   // Whether the rank is seldom that high. The return from a dip is no excursion, and neither is

@@ -25,6 +25,7 @@ class Recorded:
     dead: np.ndarray  # By step and rank: the process had died, or died during this step.
     absent: np.ndarray  # By step and rank: its host was lost before this step, so that its end is unknown.
     cut: np.ndarray  # By step and rank: its death cut this step short, or else the other one that is marked.
+    ran: np.ndarray  # By step and rank: it recorded this step. Only such ranks are in the step's lists.
     slept_in: list  # The steps in which a recording call went to sleep.
     crowds: dict  # The step from which a rank has entered a crowd of regions, each as long as "mix".
 
@@ -43,11 +44,12 @@ def read_recordings(paths, lost=()):
     """The hosts of the `lost` ones took their rings along."""
     hosts = [[json.loads(line) for line in path.read_text().split("\n")[:-1]] for path in paths]
     shape = max(sum("rows" in line for line in lines) for lines in hosts), sum(len(it[0]["ranks"]) for it in hosts)
-    recorded = Recorded(np.zeros((*shape, len(REGIONS)), np.int64), *np.zeros((4, *shape), bool), [], {})
+    recorded = Recorded(np.zeros((*shape, len(REGIONS)), np.int64), *np.zeros((5, *shape), bool), [], {})
     for path, lines in zip(paths, hosts):
         ranks, steps = lines[0]["ranks"], [line for line in lines if "rows" in line]
         for step, line in enumerate(steps):
             recorded.values[step, ranks] = line["rows"]
+            recorded.ran[step, ranks] = True
             recorded.full[step, line["full"]] = True
         if "finished" not in lines[-1]:
             recorded.dead[max(0, len(steps) - 1):, ranks] = True
@@ -85,14 +87,15 @@ def slowest(column):
     return np.argsort(-column, kind="stable")[:SLOWEST]
 
 
-def check_lists(lists, regions, first, steps, grid):
+def check_lists(lists, regions, first, steps, grid, ran):
     work = grid[:, [name not in WAIT_REGIONS for name in regions]].sum(axis=1)
     for region, column in [*zip(regions, grid.T), (None, work)]:
         where = f"{region or 'total work'} in {steps} step(s) from {first}"
         got = lists.pop((first, steps, region), None)
+        ranks = np.flatnonzero(ran)[slowest(column[ran])]
         if got is None:
             yield f"list: none for {where}"
-        elif (got["ranks"], got["ns"]) != (slowest(column).tolist(), column[slowest(column)].tolist()):
+        elif (got["ranks"], got["ns"]) != (ranks.tolist(), column[ranks].tolist()):
             yield f"list: wrong for {where}: {got}"
         elif got["sum_ns"] != column.sum():
             yield f"sum: {got['sum_ns']} for {where}, where {column.sum()} was recorded"
@@ -118,10 +121,10 @@ def check_saved(window, plane, lists, regions, recorded):
         yield f"label: wrong in {window}"
     values = values_of(window, regions, lists, recorded)
     yield from check_plane(window, regions, values.sum(axis=0), plane)
-    yield from check_lists(lists, regions, first, steps, values.sum(axis=0))
+    yield from check_lists(lists, regions, first, steps, values.sum(axis=0), recorded.ran[first])
     if steps > 1 and window["step_lists"]:
         for step, grid in enumerate(values, first):
-            yield from check_lists(lists, regions, step, 1, grid)
+            yield from check_lists(lists, regions, step, 1, grid, recorded.ran[step])
 
 
 def check_gap(gap, plane, recorded):

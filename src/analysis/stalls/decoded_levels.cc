@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "analysis/stalls/spell.h"
 #include "model/quantile.h"
 #include "model/sequences.h"
 #include "model/vectorised.h"
 #include "query/parallel.h"
+#include "query/step_shares.h"
 #include "summary/jumps.h"
 
 namespace laggard::analysis {
@@ -40,14 +42,9 @@ std::vector<DecodedLevels> split_by_group(const query::Trace& trace,
 void decode_tile(const query::Trace& trace, std::span<const Plane> planes, size_t start,
                  uint32_t index, std::span<DecodedLevels> groups) {
   const RankRange tile = trace.tiling().ranks_of({0, index});
-  std::vector<int64_t> step_ns(tile.count);
   std::vector<Level> levels(tile.count);
   const auto copy_line = [&](size_t row, size_t column, std::span<const int64_t> line) {
     const size_t plane = start + row;
-    if (const auto steps = static_cast<int64_t>(planes[plane].steps.count); steps > 1) {
-      std::ranges::transform(line, step_ns.begin(), [=](int64_t ns) { return ns / steps; });
-      line = step_ns;
-    }
     take_levels(line, levels.data());
     for (DecodedLevels& group : groups) {
       const auto first = std::ranges::lower_bound(group.ranks, tile.first);
@@ -58,15 +55,22 @@ void decode_tile(const query::Trace& trace, std::span<const Plane> planes, size_
     }
   };
   const query::BlockReader& reader = *planes[start].reader;
-  reader.decode_lines(index, {trace.columns_of_kind(RegionKind::kWork)}, copy_line,
-                      reader.block().shape.layers().back());
+  const query::TileSelection work = {trace.columns_of_kind(RegionKind::kWork)};
+  if (!reader.block().shape.widened() || reader.block().shape.step_lists)
+    return query::decode_steps(reader, index, work, copy_line);
+  // Without the steps' lists nothing bounds a single step, so each gets its window's mean.
+  reader.decode_lines(index, work, [&](size_t plane, size_t column, std::span<const int64_t> line) {
+    const query::Window window = reader.block().window(plane);
+    const auto means =
+        mapped(line, [&](int64_t ns) { return ns / static_cast<int64_t>(window.steps.count); });
+    for (size_t i = 0; i < window.steps.count; ++i) copy_line(window.step_plane + i, column, means);
+  });
 }
 
 }  // namespace
 
-std::vector<StepRange> planes_in(const query::Block& block) {
-  if (block.cut() == query::Cut::kClock) return {};
-  return block.shape.work_steps ? block.shape.single_steps() : block.shape.windows;
+bool shows_steps(const query::Block& block) {
+  return block.cut() == query::Cut::kSteps && !block.shape.wide();
 }
 
 std::vector<Plane> open_planes(const query::Trace& trace, Range<size_t> blocks,
@@ -75,42 +79,69 @@ std::vector<Plane> open_planes(const query::Trace& trace, Range<size_t> blocks,
     std::vector<Plane> planes;
     const size_t block = blocks.first + i;
     std::shared_ptr<const query::BlockReader> reader;
-    if (!attempts.run([&] { reader = std::make_shared<query::BlockReader>(trace, block); }, block))
+    if (!shows_steps(trace.block(block)) ||
+        !attempts.run([&] { reader = std::make_shared<query::BlockReader>(trace, block); }, block))
       return planes;
-    for (const StepRange steps : planes_in(reader->block()))
-      planes.push_back({steps, reader, block, planes.size()});
+    for (const query::StepTime& time : reader->block().times)
+      planes.push_back(
+          {time.step, reader, block, planes.size(), reader->block().window_of_step(planes.size())});
     return planes;
   }));
 }
 
 const Tally& Plane::tally(size_t column) const {
-  const Summary& of = reader->summary();
-  return reader->tally(reader->block().shape.work_steps ? of.steps : of.windows, row, column);
+  return reader->tally(reader->summary().finest(),
+                       reader->summary().steps.planes() > 0 ? row : window.plane, column);
 }
 
 std::optional<int64_t> Plane::exact_ns(size_t column, uint32_t rank) const {
+  if (!has_lists()) return std::nullopt;
   const auto list = tally(column).slowest();
   const auto entry = std::ranges::find(list, rank, &RankValue::rank);
   return entry != list.end() ? std::optional(entry->ns) : std::nullopt;
 }
 
-double Plane::error_ns(size_t column, uint32_t rank) const {
-  return exact_ns(column, rank) ? 0 : tolerance_ns(column);
+std::optional<double> Plane::tolerance_ns(size_t column) const {
+  return reader->step_tolerance_ns(row, column);
 }
 
-double Plane::tolerance_ns(size_t column) const {
-  if (reader->block().shape.work_steps) return reader->step_tolerance_ns(row, column).value_or(0);
-  return static_cast<double>(reader->tolerance_ns(row, column)) / static_cast<double>(steps.count);
+double Plane::mean_tolerance_ns(size_t column) const {
+  return tolerance_ns(column).value_or(1.0 * reader->tolerance_ns(window.plane, column) /
+                                       window.steps.count);
 }
 
-std::vector<double> DecodedLevels::swells_ns(size_t column,
-                                             std::span<const size_t> stretches) const {
-  std::vector<double> most_ns(stretches.back() + 1);
+double Plane::most_ns(size_t column, uint32_t rank, double ns) const {
+  if (exact_ns(column, rank)) return ns;
+  const auto tenth_ns = per_step(tally(column).slowest().back().ns);
+  if (!has_lists()) return std::max(ns + mean_tolerance_ns(column), tenth_ns);
+  return std::max(ns, std::min(ns + tolerance_ns(column).value_or(INFINITY), tenth_ns));
+}
+
+// Each level becomes the highest that its rank keeps up for more than kBriefSteps around it.
+std::vector<Level> DecodedLevels::without_spikes(size_t column) const {
+  const std::span<const Level> all = columns[column];
+  const size_t width = ranks.size();
+  std::vector<Level> calm(all.size());
+  std::vector<Level> kept(width);
+  for (size_t first = 0; first + kBriefSteps * width < all.size(); first += width) {
+    std::ranges::fill(kept, INT16_MAX);
+    for (size_t i = 0; i <= kBriefSteps; ++i) lower_to(&all[first + i * width], kept);
+    for (size_t i = 0; i <= kBriefSteps; ++i)
+      raise_to(kept.data(), {&calm[first + i * width], width});
+  }
+  return calm;
+}
+
+std::vector<double> DecodedLevels::swells_ns(size_t column) const {
+  const size_t planes = columns[column].size() / ranks.size();
+  std::vector<double> most_ns((planes - 1) / kBriefSteps + 1);
   std::vector<double> least_ns(most_ns.size(), INFINITY);
   for (size_t place = 0; place < ranks.size(); ++place) {
     std::vector<Level> lows(most_ns.size(), INT16_MAX);
-    for (size_t plane = 0; const size_t own : stretches)
-      lows[own] = std::min(lows[own], columns[column][plane++ * ranks.size() + place]);
+    for (size_t plane = 0; plane < planes; ++plane) {
+      Level& low = lows[plane / kBriefSteps];
+      low = std::min(low, columns[column][plane * ranks.size() + place]);
+    }
     const double light_ns = ns_of(quantile(filtered(lows, std::identity()), kLightShare));
     for (size_t i = 0; i < lows.size(); ++i) {
       const double over_ns = std::max(ns_of(lows[i]) - light_ns, 0.0);

@@ -1,4 +1,4 @@
-// The decoded work of some ranks over consecutive blocks, as levels of each plane's mean step.
+// The decoded work of some ranks over consecutive blocks, as a level for each step.
 // Immutable once made, which uses all workers.
 #pragma once
 
@@ -13,23 +13,33 @@
 
 namespace laggard::analysis {
 
-// The shortest spans for which the block stores its work: steps, or else windows. Ticks have
-// none, because a rank's time in one of them says little.
-std::vector<StepRange> planes_in(const query::Block& block);
+// Whether stalls can be sought in the block's values. A rank's time in one tick says little, and
+// neither does one window for a whole block.
+bool shows_steps(const query::Block& block);
 
+// One step of such a block.
 struct Plane {
-  StepRange steps;
+  uint64_t step = 0;
   std::shared_ptr<const query::BlockReader> reader;
   size_t block = 0;
-  size_t row = 0;  // In its block.
+  size_t row = 0;  // Among its block's saved steps.
+  query::Window window;
 
+  // Whether the step has lists of its own. If not, tally() is that of its window.
+  bool has_lists() const { return reader->summary().steps.planes() > 0 || window.steps.count == 1; }
   const Tally& tally(size_t column) const;
-  // That of all its steps, if the rank is among its slowest.
+  double per_step(double tallied_ns) const {
+    return tallied_ns / (has_lists() ? 1 : window.steps.count);
+  }
+  // Empty unless the rank is among the slowest.
   std::optional<int64_t> exact_ns(size_t column, uint32_t rank) const;
-  // The most by which a rank's decoded mean step can be wrong.
-  double error_ns(size_t column, uint32_t rank) const;
-  // The same for any rank that is not listed.
-  double tolerance_ns(size_t column) const;
+  // The most by which any other decoded value can be wrong. Empty if only its window's is known.
+  std::optional<double> tolerance_ns(size_t column) const;
+  // The same for the mean step of its window, if it has no bound of its own.
+  double mean_tolerance_ns(size_t column) const;
+  // The most that a rank can have taken whose time decodes as `ns`. Without lists, its window's
+  // tenth place stands in for the step's.
+  double most_ns(size_t column, uint32_t rank, double ns) const;
 };
 
 // Of those blocks that can be read.
@@ -46,9 +56,14 @@ struct DecodedLevels {
   double ns(size_t column, size_t plane, size_t place) const {
     return columns[column].empty() ? 0 : ns_of(columns[column][plane * ranks.size() + place]);
   }
-  // The height of the load that moves, for each of the stretches that the planes lie in: the most
-  // by which any rank stays above its own light times throughout it, less what all ranks share.
-  std::vector<double> swells_ns(size_t column, std::span<const size_t> stretches) const;
+  size_t place_of(uint32_t rank) const {
+    return std::ranges::lower_bound(ranks, rank) - ranks.begin();
+  }
+  // The height of the load that moves, for each stretch of kBriefSteps planes: the most by which
+  // any rank stays above its own light times throughout it, less what all ranks share.
+  std::vector<double> swells_ns(size_t column) const;
+  // A column's lines without the rises of up to kBriefSteps. Longer ones keep their edges.
+  std::vector<Level> without_spikes(size_t column) const;
 };
 
 // One for each group that has enough ranks in `tiles`, which rise; the others join the largest.

@@ -15,8 +15,10 @@ namespace {
 
 double values_in(const query::Trace& trace, Range<size_t> blocks) {
   size_t cells = 0;
-  for (size_t block = blocks.first; block < blocks.end(); ++block)
-    cells += planes_in(trace.block(block)).size() * trace.block(block).columns.size();
+  for (size_t index = blocks.first; index < blocks.end(); ++index) {
+    const query::Block& block = trace.block(index);
+    if (shows_steps(block)) cells += block.times.size() * block.columns.size();
+  }
   return static_cast<double>(cells) * trace.ranks();
 }
 
@@ -140,8 +142,15 @@ Stragglers StragglerSearch::finish() {
                          chapters, [&](const Chapter& of) { return of.steps.overlaps(steps); });
   };
   std::vector<Spell> spells = digests_.spells();
-  const std::vector<Spell> shown = search_values(trace_, chapters, selection_, spells, attempts);
-  std::erase_if(spells, [&](const Spell& of) { return is_searched({of.steps.first, 1}); });
+  const auto is_shown = [&](const Spell& of) {
+    const Range<size_t> own = trace_.blocks(of.steps);
+    return is_searched({of.steps.first, 1}) &&
+           std::ranges::all_of(indexes(own.first, own.end()),
+                               [&](size_t block) { return shows_steps(trace_.block(block)); });
+  };
+  const std::vector<Spell> shown =
+      search_values(trace_, chapters, selection_, filtered(spells, is_shown), attempts);
+  std::erase_if(spells, is_shown);
   append(spells, shown);
   std::erase_if(spells, [&](const Spell& of) { return is_only_life(trace_, of); });
   append(spells, digests_.holdups());
@@ -155,7 +164,7 @@ Stragglers StragglerSearch::finish() {
     if (!block.steps().overlaps(selection_.steps)) continue;
     if (attempts.problems.contains(index))
       found.unreadable.push_back({block.steps(), attempts.problems[index]});
-    if (digests_.has(index) && !is_searched(block.steps()) && !planes_in(block).empty())
+    if (digests_.has(index) && !is_searched(block.steps()) && shows_steps(block))
       found.unsearched_steps += block.shape.saved_steps();
     if (digests_.is_overfull(index)) found.overfull_steps += block.shape.saved_steps();
     if (block.shape.wide()) {

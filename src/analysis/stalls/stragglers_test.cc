@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <numbers>
 #include <random>
 #include <set>
 
@@ -197,6 +198,68 @@ TEST(Stragglers, LoadThatMovesIsNoneButAStallAboveItIs) {
                   ElementsAre(is({270, 30}, {110, 1}), is({150, 1}, {100, 1})))
           << stay << most_values;
     }
+  }
+}
+
+// Requires just those threefold stalls, by step and rank, with and without widened windows and a
+// search.
+void expect_only(Grid grid, const std::set<std::pair<uint64_t, uint32_t>>& stalls) {
+  for (const auto& [step, rank] : stalls) slow_down(grid, {step, 1}, {rank, 1}, {1, 1}, 3);
+  for (const uint32_t window_steps : {1, 8}) {
+    const query::Trace trace = trace_of(grid, {.window_steps = window_steps});
+    for (const double most_values : {kUsualSearchValues, kStoredOnly}) {
+      std::set<std::pair<uint64_t, uint32_t>> listed;
+      for (const Spell& of : search(trace, most_values).spells)
+        listed.emplace(of.steps.first, of.rank);
+      EXPECT_EQ(listed, stalls) << window_steps << ' ' << most_values;
+    }
+  }
+}
+
+TEST(Stragglers, AQuickFrontIsNoneButStallsOnAndBesideItAre) {
+  for (const double half_width : {2.5, 5.0, 12.0}) {
+    Grid grid = Model{.ranks = 512, .steps = 160, .spread = 0.01}.grid();
+    for (size_t step = 0; step < 160; ++step) {
+      for (uint32_t rank = 0; rank < 512; ++rank) {
+        const double off = (rank - 3.0 * step) / half_width;
+        slow_down(grid, {step, 1}, {rank, 1}, kAllWork, std::max(2 - off * off, 1.0));
+      }
+    }
+    SCOPED_TRACE(half_width);
+    expect_only(grid, {{0, 300}, {30, 90}, {63, 400}, {100, 300}, {120, 20}, {159, 100}});
+  }
+}
+
+TEST(Stragglers, SunriseIsNoneButAStallByDayIs) {
+  for (const uint32_t stride : {1, 37}) {  // With the second, neighbours in rank lie far apart.
+    Grid grid = Model{.ranks = 512, .steps = 200, .spread = 0.01}.grid();
+    for (size_t step = 0; step < 200; ++step) {
+      for (uint32_t rank = 0; rank < 512; ++rank) {
+        const double sun = std::cos(2 * std::numbers::pi * (rank * stride + step) / 48);
+        slow_down(grid, {step, 1}, {rank, 1}, {1, 1}, std::clamp(0.5 + 4 * sun, 0.1, 1.0));
+      }
+    }
+    SCOPED_TRACE(stride);
+    expect_only(grid, {{50, 48}, {96, 240}, {140, 480}});
+  }
+}
+
+TEST(Stragglers, HiccupsHideNoLongStall) {
+  for (uint32_t seed = 0; seed < 300; ++seed) {
+    const uint32_t ranks = 3 + seed % 12;
+    Grid grid =
+        Model{.ranks = ranks, .steps = 50, .spread = 0, .noise = 0.005, .seed = seed}.grid();
+    slow_down(grid, {20, 10}, {2, 1}, {2, 1}, 3);
+    std::mt19937_64 random(seed);
+    for (int hiccup = 0; hiccup < 5; ++hiccup) {
+      const size_t step = 14 + random() % 22;
+      const auto pause_ns = static_cast<int64_t>(random() % 45'000'000);
+      for (int64_t& ns : grid.line(step, 2)) ns += random() % 4 > 0 ? pause_ns : 0;
+    }
+    uint64_t listed = 0;
+    for (const Spell& of : search(trace_of(grid)).spells)
+      listed += of.rank == 2 ? of.steps.within({20, 10}).count : 0;
+    EXPECT_GE(listed, 8U) << seed;
   }
 }
 

@@ -9,6 +9,7 @@
 #include "model/sequences.h"
 #include "query/parallel.h"
 #include "summary/excursions.h"
+#include "summary/moving_load.h"
 
 namespace laggard::analysis {
 namespace {
@@ -19,17 +20,13 @@ constexpr size_t kMostLevels = size_t{96} << 20;  // Held at once.
 constexpr size_t kValuesPerJump = 12;
 // A threefold stall may decode as little more than this.
 constexpr double kDecodedSevereRatio = 2;
+// In the noisiest timings that have been measured, a lesser brief rise is often its rank's noise.
+constexpr double kRatioBeyondNoise = 4;
 // A time that may be off by more than this share is not worth giving.
 constexpr double kMostErrorShare = 0.2;
 
 // So many ranks tell how long a step was for all.
 constexpr size_t kRanksOfCommon = 16;
-
-// What the ranks outside a plane's list took together. It is exact.
-double rest_ns(const Plane& plane, size_t column) {
-  const Tally& tally = plane.tally(column);
-  return static_cast<double>(tally.sum_ns) - sum_of(tally.slowest(), &RankValue::ns);
-}
 
 // One group's levels in one chapter.
 class GroupSearch {
@@ -39,15 +36,15 @@ class GroupSearch {
         levels_(levels),
         steps_(steps),
         swells_(levels.columns.size()),
-        pauses_(levels.columns.size()) {
-    for (uint64_t stretch = 0, length = 0; const Plane& plane : planes) {
-      stretches_.push_back(stretch);
-      if ((length += plane.steps.count) >= kBriefSteps) ++stretch, length = 0;
-    }
-  }
+        loads_(mapped(levels.columns,
+                      [&](const auto& lines) { return MovingLoad(lines, levels.ranks.size()); })) {}
 
   void find(std::span<const Spell> stored, std::vector<Spell>& spells) {
-    for (const Excursion& excursion : find_excursions()) add_spells(excursion, spells);
+    for (const Excursion& excursion : find_excursions(false)) add_spells(excursion, false, spells);
+    // Hiccups, of its own rank or of all, must not blur a long stall's edges or pass for its end.
+    for (const Excursion& excursion : find_excursions(true)) {
+      if (excursion.planes.count > kBriefSteps) add_spells(excursion, true, spells);
+    }
     for (Spell spell : stored) {
       if (steps_.contains(spell.steps.first) &&
           std::ranges::binary_search(levels_.ranks, spell.rank) && stands(spell))
@@ -56,115 +53,166 @@ class GroupSearch {
   }
 
  private:
-  // The median of what a rank took beside a spell, and the error bound of that.
+  // The median of what a rank took beside a spell, and its bounds.
   struct Side {
     double ns = 0;
-    double error_ns = 0;
+    double least_ns = 0;
+    double most_ns = 0;
     size_t farthest = 0;
-    uint64_t steps = 0;
   };
 
   size_t plane_of(uint64_t step) const {
-    const auto is_before = [&](const Plane& of) { return of.steps.end() <= step; };
-    return std::ranges::partition_point(planes_, is_before) - planes_.begin();
+    return std::ranges::lower_bound(planes_, step, {}, &Plane::step) - planes_.begin();
   }
 
-  std::vector<Excursion> find_excursions() const {
+  Range<size_t> planes_of(const Spell& spell) const {
+    return {plane_of(spell.steps.first), spell.steps.count};
+  }
+
+  std::vector<Excursion> find_excursions(bool without_spikes) const {
     const auto work_ns = std::bind_front(&DecodedLevels::ns, &levels_);
     const ExcursionFinder fresh({planes_.size(), levels_.ranks.size(), levels_.columns.size(),
                                  work_ns, true, kValuesPerJump, kDecodedSevereRatio, true,
-                                 !planes_.empty() && planes_[planes_.size() / 2].steps.count > 1});
+                                 without_spikes ? static_cast<int>(kBriefSteps) : 1});
     ExcursionFinder all = fresh;
     query::parallel_in_order(
         levels_.columns.size(),
         [&](size_t column) {
           ExcursionFinder finder = fresh;
-          if (!levels_.columns[column].empty()) finder.examine(column, levels_.columns[column]);
+          if (levels_.columns[column].empty()) return finder;
+          if (without_spikes) {
+            finder.examine(column, levels_.without_spikes(column));
+          } else {
+            finder.examine(column, levels_.columns[column]);
+          }
           return finder;
         },
         [&](size_t, const ExcursionFinder& finder) { all.take_from(finder); });
     return std::move(all).finish();
   }
 
-  // A spell seldom starts or ends with a widened window. The one beside it is a part of it, if it
-  // holds more of the excess than two steps do.
-  Range<size_t> planes_with_ends(const Excursion& of) const {
-    const auto is_part = [&](size_t plane) {
-      if (plane >= planes_.size() || planes_[plane].steps.count <= 2) return false;
-      const double over_ns = levels_.ns(of.region, plane, of.rank) - of.usual_ns / of.planes.count;
-      return over_ns * planes_[plane].steps.count > 2 * (of.ns - of.usual_ns) / of.planes.count;
-    };
-    const size_t first = of.planes.first - is_part(of.planes.first - 1UL);
-    return {first, of.planes.end() + is_part(of.planes.end()) - first};
-  }
-
   // One for each run of steps without a gap.
-  void add_spells(const Excursion& of, std::vector<Spell>& spells) {
-    if (!steps_.contains(planes_[of.planes.first].steps.first)) return;
-    const Range<size_t> planes = planes_with_ends(of);
+  void add_spells(const Excursion& of, bool without_spikes, std::vector<Spell>& spells) {
+    if (!steps_.contains(planes_[of.planes.first].step)) return;
     std::vector<Spell> parts;
-    for (size_t plane = planes.first; plane < planes.end(); ++plane) {
+    bool summed = false;
+    for (size_t plane = of.planes.first; plane < of.planes.end(); ++plane) {
+      summed |= !planes_[plane].reader->block().shape.has_work_steps();
       const auto exact_ns = planes_[plane].exact_ns(of.region, levels_.ranks[of.rank]);
-      const auto sum = [&](double ns) { return std::llround(ns * planes_[plane].steps.count); };
-      const size_t own = std::clamp<size_t>(plane, of.planes.first, of.planes.end() - 1);
-      parts.push_back({planes_[plane].steps, levels_.ranks[of.rank], of.region,
-                       exact_ns.value_or(sum(levels_.ns(of.region, plane, of.rank))),
-                       sum(of.usual_of_plane[own - of.planes.first]),
-                       sum(of.elsewhere_ns / planes.count), exact_ns.has_value()});
+      parts.push_back({{planes_[plane].step, 1},
+                       levels_.ranks[of.rank],
+                       of.region,
+                       exact_ns.value_or(std::llround(levels_.ns(of.region, plane, of.rank))),
+                       std::llround(of.usual_of_plane[plane - of.planes.first]),
+                       std::llround(of.elsewhere_ns / of.planes.count),
+                       exact_ns.has_value()});
     }
-    const StepRange whole = {parts[0].steps.first, parts.back().steps.end() - parts[0].steps.first};
+    const StepRange whole = spanning(parts[0].steps, parts.back().steps);
     for (Spell& spell : joined(std::move(parts))) {
-      if (is_stall(spell, whole)) spells.push_back(spell);
+      // Hiccups beside it would count towards the usual time that the proof gives it.
+      if (without_spikes && !is_beyond_noise(spell)) continue;
+      if (is_proved(spell, whole) && (!summed || is_beyond_noise(spell))) spells.push_back(spell);
     }
   }
 
-  // The writer's spell does, unless the rank surely took longer beside it than the writer thought.
-  // But it knows no moving load, no groups, and in format 1 no unequal steps. There the values
-  // decide if they can.
+  // Neither summed steps nor lines without their spikes show a rank's noise and rhythm. What is
+  // found in them must be far above both the rank's usual time and the others' exact mean.
+  bool is_beyond_noise(const Spell& spell) const {
+    const auto planes = planes_.subspan(planes_of(spell).first, spell.steps.count);
+    const double others_ns =
+        sum_of(planes,
+               [&](const Plane& of) { return of.per_step(of.tally(spell.column).sum_ns); }) -
+        spell.ns;
+    const double others = planes[0].reader->block().shape.tiling.ranks - 1;
+    const auto [less, more] = std::minmax({spell.ratio(), spell.ns * others / (others_ns + 1)});
+    return less >= kLikeness && more >= kSevereRatio &&
+           (planes.size() > kBriefSteps || spell.ratio() >= kRatioBeyondNoise);
+  }
+
+  bool is_load(const Spell& spell) {
+    return loads_[spell.column].explains({levels_.place_of(spell.rank), planes_of(spell),
+                                          static_cast<double>(spell.ns),
+                                          static_cast<double>(spell.usual_ns)});
+  }
+
+  // The writer had the exact values, so its word on a brief spell stands on any budget. But it saw
+  // one block of one tile, and knew no groups, nor in format 1 unequal steps.
   bool stands(Spell& spell) {
-    if (plane_of(spell.steps.end() - 1) == planes_.size() || ran_more_often(spell)) return false;
-    const BlockShape& shape = planes_[plane_of(spell.steps.first)].reader->block().shape;
+    const Range<size_t> planes = planes_of(spell);
+    if (plane_of(spell.steps.end()) != planes.end() || is_load(spell)) return false;
+    const query::Block& block = planes_[planes.first].reader->block();
     Spell decoded = spell;
     decoded.exact = false;
-    if ((levels_.grouped || shape.codec_version == 1) && shape.has_work_steps() &&
-        is_stall(decoded, spell.steps))
+    if ((levels_.grouped || block.shape.codec_version == 1) && block.shape.has_work_steps() &&
+        is_proved(decoded, spell.steps))
       return false;
+    const StepRange around = widened_by(spell.steps, kBriefSteps);
     const auto refutes = [&](int direction) {
       const std::optional<Side> side = side_of(spell, spell.steps, direction);
-      return side && side->ns - side->error_ns > kLeastRise * spell.per_step(spell.usual_ns);
+      return side && (side->least_ns > kLeastRise * spell.per_step(spell.usual_ns) ||
+                      2 * side->ns > spell.per_step(spell.ns + spell.usual_ns));
     };
-    const bool may_be_load = spell.steps.count > kBriefSteps && shape.has_work_steps();
-    return !(may_be_load || refutes(-1) || refutes(1)) || is_stall(spell, spell.steps);
+    const bool may_go_on = around.within(block.steps()) != around && (refutes(-1) || refutes(1));
+    return (spell.steps.count <= kBriefSteps && !may_go_on) || is_proved(spell, spell.steps);
   }
 
-  // Whether it holds, with half of its excess, even if each value is at its bound. Also raises its
-  // usual time to what its rank took on the slower side of it. Gaps may have cut it out of a
-  // `whole`.
-  bool is_stall(Spell& spell, StepRange whole) {
-    if (ran_more_often(spell) || may_be_like_the_rest(spell)) return false;
-    const size_t first = plane_of(spell.steps.first);
-    const auto planes = planes_.subspan(first, plane_of(spell.steps.end() - 1) + 1 - first);
+  // The most by which a spell's decoded time can be too high. In a window whose steps are summed,
+  // the steps outside the spell may have had as much of the sum as their lists allow.
+  double error_ns(const Spell& spell) const {
+    if (spell.exact) return 0;
+    const Range<size_t> own = planes_of(spell);
+    const size_t place = levels_.place_of(spell.rank);
+    double error_ns = 0;
+    for (size_t next = own.first; next < own.end();) {
+      const Plane& plane = planes_[next];
+      if (const std::optional<double> tolerance_ns = plane.tolerance_ns(spell.column)) {
+        error_ns += plane.exact_ns(spell.column, spell.rank) ? 0 : *tolerance_ns;
+        ++next;
+        continue;
+      }
+      const query::Window& window = plane.window;
+      const size_t first = plane_of(window.steps.first);
+      next = first + window.steps.count;
+      error_ns += plane.reader->tolerance_ns(window.plane, spell.column);
+      for (const size_t other : indexes(first, next)) {
+        const double ns = levels_.ns(spell.column, other, place);
+        if (!own.contains(other))
+          error_ns += planes_[other].most_ns(spell.column, spell.rank, ns) - ns;
+      }
+    }
+    return error_ns;
+  }
+
+  // Whether it holds, with half of its excess, even if each step is at its bound. So the less a
+  // budget keeps, the less is listed. Also raises its usual time to what its rank took on the
+  // slower side of it. Gaps may have cut it out of a `whole`.
+  bool is_proved(Spell& spell, StepRange whole) {
+    if (may_be_like_the_rest(spell)) return false;
     const auto steps = static_cast<double>(spell.steps.count);
     const bool brief = whole.count <= kBriefSteps;
     double side_error_ns = 0;
     double swell_ns = INFINITY;
     for (const int direction : {-1, 1}) {
       const std::optional<Side> side = side_of(spell, whole, direction);
-      if (!side && !brief && !is_start_up(whole, planes_.back().steps.end())) return false;
+      if (!side && !brief && !is_start_up(whole, planes_.back().step + 1)) return false;
+      // Its peers stand in for the steps before the first, or a rank that is later given less work
+      // would have stalled until then.
+      if (!side && !brief) {
+        const Range<size_t> own = planes_of(spell);
+        const double peers_ns = sum_of(indexes(own.first, own.end()),
+                                       [&](size_t of) { return common_ns(spell.column, of); });
+        if (levels_.ranks.size() > 2 && spell.ns < kLeastRise * peers_ns) return false;
+      }
       if (!side) continue;
       spell.usual_ns = std::max<int64_t>(spell.usual_ns, std::llround(side->ns * steps));
-      side_error_ns = std::max(side_error_ns, side->error_ns * steps);
+      side_error_ns = std::max(side_error_ns, (side->most_ns - side->ns) * steps);
       if (!brief) swell_ns = std::min(swell_ns, swell_at(spell.column, side->farthest));
     }
-    double error_ns = 0;
-    for (const Plane& plane : planes.first(spell.exact ? 0 : planes.size()))
-      error_ns += plane.error_ns(spell.column, spell.rank) * plane.steps.count;
-    // A window's mean hides how its steps wander.
-    const double least = planes[0].steps.count > 1 ? kLikeness : kLeastRise;
-    return spell.ns - error_ns - side_error_ns >= least * spell.usual_ns &&
-           error_ns <= kMostErrorShare * spell.ns &&
-           2 * (error_ns + side_error_ns) <= spell.ns - spell.usual_ns &&
-           (spell.steps.count <= kLongestStallSteps || planes.size() <= kBriefSteps) &&
+    const double own_error_ns = error_ns(spell);
+    return spell.ns - own_error_ns - side_error_ns >= kLeastRise * spell.usual_ns &&
+           own_error_ns <= kMostErrorShare * spell.ns &&
+           2 * (own_error_ns + side_error_ns) <= spell.ns - spell.usual_ns &&
+           spell.steps.count <= kLongestStallSteps &&
            (brief || spell.per_step(spell.ns - spell.usual_ns) >= kLikeness * swell_ns);
   }
 
@@ -173,45 +221,15 @@ class GroupSearch {
   bool may_be_like_the_rest(const Spell& spell) const {
     const Plane& plane = planes_[plane_of(spell.steps.first)];
     const size_t ranks = plane.reader->block().shape.tiling.ranks;
-    if (spell.stored || spell.steps != plane.steps || ranks <= kSlowest || levels_.grouped)
-      return false;
-    const double mean_ns = rest_ns(plane, spell.column) / static_cast<double>(ranks - kSlowest);
+    if (spell.stored || spell.steps.count > 1 || ranks <= kSlowest || levels_.grouped) return false;
+    const Tally& tally = plane.tally(spell.column);
+    const double mean_ns = plane.per_step(tally.sum_ns - sum_of(tally.slowest(), &RankValue::ns)) /
+                           static_cast<double>(ranks - kSlowest);
     return spell.ns < kSevereRatio * mean_ns &&
-           plane.tolerance_ns(spell.column) * plane.steps.count > mean_ns;
+           plane.tolerance_ns(spell.column).value_or(INFINITY) > mean_ns;
   }
 
-  // Whether a region has begun anew more than once, after planes in which no rank ran it.
-  bool pauses(size_t column) {
-    const auto runs = [&](size_t plane) { return planes_[plane].tally(column).sum_ns > 0; };
-    const auto begins = [&](size_t plane) { return runs(plane) && !runs(plane - 1); };
-    if (!pauses_[column])
-      pauses_[column] = std::ranges::count_if(indexes(1, planes_.size()), begins) > 1;
-    return pauses_[column].value_or(false);
-  }
-
-  // A region that runs every few steps falls more often into one widened window than into the
-  // next. Then the other ranks rise by as much, if its rank's values beside it are at their bound.
-  bool ran_more_often(const Spell& spell) {
-    if (!pauses(spell.column)) return false;
-    const size_t first = plane_of(spell.steps.first);
-    const size_t last = plane_of(spell.steps.end() - 1);
-    std::vector<size_t> near = planes_beside(spell.column, first, -1);
-    append(near, planes_beside(spell.column, last, 1));
-    const auto steps = [&](size_t plane) { return 1.0 * planes_[plane].steps.count; };
-    if (steps(first) == 1 && sum_of(near, steps) == static_cast<double>(near.size())) return false;
-    const auto rest = [&](size_t plane) { return rest_ns(planes_[plane], spell.column); };
-    const size_t place =
-        std::ranges::lower_bound(levels_.ranks, spell.rank) - levels_.ranks.begin();
-    const double own_ns = sum_of(near, [&](size_t of) {
-      return (levels_.ns(spell.column, of, place) +
-              planes_[of].error_ns(spell.column, spell.rank)) *
-             steps(of);
-    });
-    return spell.ns * sum_of(near, rest) <
-           kLeastRise * own_ns * sum_of(indexes(first, last + 1), rest);
-  }
-
-  // What the middle rank took in a step of a plane.
+  // What the middle rank took in a plane.
   double common_ns(size_t column, size_t plane) const {
     const size_t stride = levels_.ranks.size() / kRanksOfCommon + 1;
     return quantile(mapped(boost::irange<size_t>(0, levels_.ranks.size(), stride),
@@ -237,37 +255,38 @@ class GroupSearch {
   }
 
   std::optional<Side> side_of(const Spell& spell, StepRange whole, int direction) const {
-    const size_t place =
-        std::ranges::lower_bound(levels_.ranks, spell.rank) - levels_.ranks.begin();
-    std::vector<Side> near;
     const size_t from = plane_of(direction < 0 ? whole.first : whole.end() - 1);
-    for (const size_t plane : planes_beside(spell.column, from, direction)) {
-      near.push_back({levels_.ns(spell.column, plane, place),
-                      planes_[plane].error_ns(spell.column, spell.rank), plane,
-                      planes_[plane].steps.count});
-    }
-    // The run may end within a widened window.
-    if (near.empty() || (near.size() == 1 && near[0].steps > 1)) return std::nullopt;
-    for (Side& side : near) side.farthest = near.back().farthest;
-    // In wide windows, the far ones would miss a load that was already climbing.
-    while (near.size() > kBriefSteps &&
-           sum_of(near, &Side::steps) - near.back().steps >= kSideSteps)
-      near.pop_back();
-    std::ranges::sort(near, {}, &Side::ns);
-    return near[near.size() / 2];
+    const std::vector<size_t> near = planes_beside(spell.column, from, direction);
+    if (near.empty()) return std::nullopt;
+    const size_t place = levels_.place_of(spell.rank);
+    const auto middle = [&](const auto& figure) {
+      std::vector<double> all = mapped(near, [&](size_t plane) -> double {
+        return figure(planes_[plane], levels_.ns(spell.column, plane, place));
+      });
+      std::ranges::sort(all);
+      return all[all.size() / 2];
+    };
+    // Summed steps are right on average, to within their share of the window's error.
+    const auto least_ns = [&](const Plane& of, double ns) {
+      return of.exact_ns(spell.column, spell.rank) ? ns : ns - of.mean_tolerance_ns(spell.column);
+    };
+    const auto most_ns = [&](const Plane& of, double ns) {
+      return of.most_ns(spell.column, spell.rank, ns);
+    };
+    return Side{middle([](const Plane&, double ns) { return ns; }), middle(least_ns),
+                middle(most_ns), near.back()};
   }
 
   double swell_at(size_t column, size_t plane) {
-    if (swells_[column].empty()) swells_[column] = levels_.swells_ns(column, stretches_);
-    return swells_[column][stretches_[plane]];
+    if (swells_[column].empty()) swells_[column] = levels_.swells_ns(column);
+    return swells_[column][plane / kBriefSteps];
   }
 
   std::span<const Plane> planes_;
   const DecodedLevels& levels_;
   StepRange steps_;
-  std::vector<size_t> stretches_;  // For each plane. Each is as short as kBriefSteps allow.
   std::vector<std::vector<double>> swells_;  // By column. Each is worked out when first needed.
-  std::vector<std::optional<bool>> pauses_;  // Likewise.
+  std::vector<MovingLoad> loads_;            // By column.
 };
 
 // Ranks are compared across as many tiles as fit, taken from all over the run so that a stall on
@@ -290,8 +309,9 @@ std::vector<std::vector<uint32_t>> tile_sets(const query::Trace& trace, size_t p
 
 std::vector<Chapter> chapters_of(const query::Trace& trace, StepRange steps) {
   std::vector<StepRange> all;
-  for (size_t block = 0; block < trace.block_count(); ++block)
-    append(all, planes_in(trace.block(block)));
+  for (size_t block = 0; block < trace.block_count(); ++block) {
+    if (shows_steps(trace.block(block))) append(all, trace.block(block).shape.single_steps());
+  }
   const auto steps_between = [&](size_t first, size_t end) {
     return StepRange{all[first].first, all[std::min(end, all.size()) - 1].end() - all[first].first};
   };

@@ -31,7 +31,7 @@ def test(lab):
     lab.start("agent-h1")
     lab.books()
     lab.await_end()
-    ticks = [(line["first_step"], line["of"][0] / 1e9, line["of"][1] / 1e9) for line in lab.exact("work")]
+    ticks = [(line["first_step"], *(line["of"].get(rank, 0) / 1e9 for rank in (0, 1))) for line in lab.exact("work")]
     worst = max(ticks, key=lambda tick: abs(tick[1] - tick[2]))
     return abs(worst[1] - worst[2]) < 0.5, "expected equal work; tick %d has %.2f s and %.2f s" % worst
 

@@ -9,7 +9,8 @@ from lib.views import laggard, main, ns_in, run_with_early_finishers
 
 def check():
     line = laggard("slowest", run_with_early_finishers(), "--steps", 150, "--total").splitlines()[1]
-    return abs(ns_in(line) / 10e6 - 1) < 0.05, "a mean of 10 ms", repr(" ".join(line.split()))
+    is_right = abs(ns_in(line) / 10e6 - 1) < 0.05 and line.count(": ") == 2
+    return is_right, "a mean of 10 ms, and only the two running ranks", repr(" ".join(line.split()))
 
 
 main(check)
