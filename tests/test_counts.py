@@ -6,6 +6,8 @@ import json
 
 import numpy as np
 import pytest
+from applications import MPIRUN, PROGRAMS, RECORDER, Trace, build
+from under_test import BUILD, unsanitized
 
 
 def save_run(folder, steps=100, ranks=90):
@@ -76,6 +78,21 @@ def test_bad_counts_are_refused(laggard, tmp_path, cells, choices, complaint):
     np.save(tmp_path / "c.npy", cells)
     flags = [word for choice in choices for word in ("--counts", choice)]
     assert complaint in laggard("replay", "in.npy", *flags, "--out", "t.lag", status=1).stderr
+
+
+@unsanitized
+@pytest.mark.parametrize("language", ["C", "mpi", "mpi_f08"])
+@pytest.mark.parametrize("mpi", MPIRUN)
+def test_a_programs_cells_and_its_bytes_sent_are_exact(tmp_path, mpi, language):
+    module = BUILD / "bindings" / "fortran"
+    program = (build(tmp_path, f"mpicc.{mpi}", PROGRAMS / "sends.c", "-pthread", *RECORDER) if language == "C" else
+               build(tmp_path, f"mpif90.{mpi}", PROGRAMS / "sends.F90", f"-DUSE_{language.upper()}", f"-I{module}",
+                     module / "liblaggard_fortran.a", *RECORDER))
+    trace = Trace(tmp_path / "t.lag", [*MPIRUN[mpi], "-n", 2, program], ["--mpi", "--mpi-bytes"],
+                  LAGGARD_WINDOWS="steps")
+    lists = trace.read("slowest", "--counts", "--steps", "0-2")
+    assert [(line["count"], line["n"]) for line in lists] == [("bytes sent", [88888, 44444]), ("cells", [501, 500])] * 3
+    assert "work" in trace.kinds().values() and not {"cells", "bytes sent"} & set(trace.kinds())
 
 
 def test_an_export_replays_its_dead_ranks_as_dead(laggard, tmp_path):

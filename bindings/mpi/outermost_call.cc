@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "address.h"
+#include "bytes_sent.h"
 
 namespace laggard::mpi {
 
@@ -40,6 +41,7 @@ void give_up_call() {
 
 void before_step() {
   if (timer != nullptr) timer->before_step({CALLER_WORDS()});
+  if (counts_bytes) book_bytes();
 }
 
 bool begin_nap(paths::Nap nap, uint64_t pc) {

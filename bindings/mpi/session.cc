@@ -8,6 +8,7 @@
 #include <string_view>
 #include <utility>
 
+#include "bytes_sent.h"
 #include "choice.h"
 #include "laggard/tool.h"
 #include "next_symbol.h"
@@ -196,6 +197,7 @@ void before_finish() {
 }
 
 void stop_timing() {
+  counts_bytes = false;
   timer = nullptr;
   path_file = nullptr;
 }
@@ -213,6 +215,9 @@ void start_timing(const char* folder) {
     request_bytes = handle == kMpichWorld ? sizeof(int) : sizeof(Word);
   all_ranks = laggard_size();
   path_file = &own_file;
+  // It tells a heavy halo from a bad link. It is off because it can add far more than 5% to a
+  // trace. Turn it on if some ranks' transfers are slow. See journal/bytes-sent.md.
+  if (strcasecmp(variable("LAGGARD_MPI_BYTES", "no"), "yes") == 0) start_counting_bytes();
   laggard_before_steps(before_step);
   if (owns_recorder) laggard_before_finish(before_finish);  // It also puts off an exit's finish.
   in_forked_children(stop_timing);

@@ -6,7 +6,10 @@
 #include <boost/preprocessor/repetition/enum_params.hpp>
 #include <boost/preprocessor/repetition/enum_trailing_params.hpp>
 
+#include <array>
+
 #include "address.h"
+#include "bytes_sent.h"
 #include "next_symbol.h"
 #include "outermost_call.h"
 #include "session.h"
@@ -149,8 +152,54 @@ int as_start_of_io(Word request, const Registers& caller, Forward forward) {
   return result;
 }
 
+// Their first arguments are a buffer, a count, a type and a destination.
+constexpr bool sends(CallNumber number) {
+  constexpr std::array kSends = {kSend,       kBsend,
+                                 kRsend,      kSsend,
+                                 kIsend,      kIbsend,
+                                 kIrsend,     kIssend,
+                                 kSendrecv,   kSendrecv_replace,
+                                 kIsendrecv,  kIsendrecv_replace,
+                                 kPut,        kRput,
+                                 kAccumulate, kRaccumulate};
+  return std::ranges::count(kSends, number) > 0;
+}
+
+// Fortran has the result in its last argument, which may be left out.
+bool has_failed(Language language, int result, Word last) {
+  return language == Language::kC ? result != 0 : last != 0 && *pointer_at<const int>(last) != 0;
+}
+
+// These two take the result of a call that has returned, and its arguments.
+template <CallNumber kNumber, Binding kBinding, typename... Words>
+[[gnu::always_inline]] inline int with_bytes_counted(int result, const Registers& caller,
+                                                     Words... words) {
+  if constexpr (sends(kNumber) || kNumber == kStart || kNumber == kStartall) {
+    const std::array all = {words...};
+    if (!counts_bytes || is_nested(caller.sp) || has_failed(kBinding.language, result, all.back()))
+      return result;
+    if constexpr (sends(kNumber)) {
+      count_sending({kBinding, all[1], all[2], all[3]});
+    } else {
+      count_starts(requests_of(kNumber == kStart ? kWait : kWaitall,
+                               Arguments::of(kBinding.language, words..., 0)));
+    }
+  }
+  return result;
+}
+
+template <Binding kBinding, typename... Words>
+int with_persistent_send_noted(int result, Words... words) {
+  constexpr size_t kRequest = 6;
+  if (const std::array all = {words...};
+      counts_bytes && !has_failed(kBinding.language, result, all.back()))
+    note_persistent_send({kBinding, all[1], all[2], all[3]}, Requests{all[kRequest]}[0]);
+  return result;
+}
+
 template <typename Forward>
 int as_freeing(Word request, const Registers& caller, Forward forward) {
+  if (counts_bytes && request != 0) forget_request(Requests{request}[0]);
   if (is_nested(caller.sp) || timer == nullptr || timer->files().is_empty() || request == 0)
     return forward();
   timer->files().are_all_of({request, 1});
@@ -200,11 +249,12 @@ int as_pcontrol(int level, const Registers& caller, Forward forward) {
 #endif
 
 // Defines `symbol` with `count` arguments a0, a1, ... The rest is what it does, given `caller`,
-// `next`, `forward`, and its Arguments `in` a language.
+// `kBinding`, `next`, `forward`, and its Arguments `in` a language.
 #define WRAP(symbol, count, ...)                                                              \
   LAGGARD_NEXT_SYMBOL(next_##symbol, #symbol);                                                \
   extern "C" [[gnu::visibility("default")]] int symbol(BOOST_PP_ENUM_PARAMS(count, Word a)) { \
-    const Registers caller{CALLER_WORDS()};                                                   \
+    [[maybe_unused]] constexpr Binding kBinding = Binding::of(#symbol);                       \
+    [[maybe_unused]] const Registers caller{CALLER_WORDS()};                                  \
     [[maybe_unused]] NextSymbol& next = next_##symbol;                                        \
     [[maybe_unused]] const auto forward = [&] {                                               \
       return next_##symbol(BOOST_PP_ENUM_PARAMS(count, a));                                   \
@@ -254,10 +304,14 @@ constexpr int kNothing = 0;
   WRAP_FORTRAN(name, BOOST_PP_INC(arguments),                      \
                AS_POLL(Name, kFortran, BOOST_PP_INC(arguments), found))
 
-#define WAIT(Name, name, arguments, strings, forms)                                    \
-  WRAP_C_##forms(Name, arguments, as_wait(k##Name, in(Language::kC), caller, forward)) \
-      WRAP_FORTRAN_##forms(name, BOOST_PP_ADD(BOOST_PP_INC(arguments), strings),       \
-                           as_wait(k##Name, in(Language::kFortran), caller, forward))
+#define AS_WAIT(Name, language, count)                           \
+  (with_bytes_counted<k##Name, kBinding>(                        \
+      as_wait(k##Name, in(Language::language), caller, forward), \
+      caller BOOST_PP_ENUM_TRAILING_PARAMS(count, a)))
+#define WAIT(Name, name, arguments, strings, forms)                              \
+  WRAP_C_##forms(Name, arguments, AS_WAIT(Name, kC, arguments))                  \
+      WRAP_FORTRAN_##forms(name, BOOST_PP_ADD(BOOST_PP_INC(arguments), strings), \
+                           AS_WAIT(Name, kFortran, BOOST_PP_INC(arguments)))
 
 #include "paths/calls.inc"
 
@@ -270,6 +324,16 @@ STARTS_IO(File_iread_shared, file_iread_shared, 5)
 STARTS_IO(File_iwrite, file_iwrite, 5)
 STARTS_IO(File_iwrite_at, file_iwrite_at, 6)
 STARTS_IO(File_iwrite_shared, file_iwrite_shared, 5)
+
+#define AS_SEND_INIT(count) \
+  with_persistent_send_noted<kBinding>(forward(), BOOST_PP_ENUM_PARAMS(count, a))
+#define SEND_INIT(Name, name) \
+  WRAP_C_BOTH(Name, 7, AS_SEND_INIT(7)) WRAP_FORTRAN_BOTH(name, 8, AS_SEND_INIT(8))
+SEND_INIT(Send_init, send_init)
+SEND_INIT(Bsend_init, bsend_init)
+SEND_INIT(Rsend_init, rsend_init)
+SEND_INIT(Ssend_init, ssend_init)
+
 WRAP_C_ONE(Request_free, 1, as_freeing(a0, caller, forward))
 WRAP_FORTRAN(request_free, 2, as_freeing(a0, caller, forward))
 

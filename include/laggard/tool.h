@@ -86,7 +86,7 @@ LAGGARD_API void laggard_make_room(void);
  * that another thread is naming a region. */
 LAGGARD_API int laggard_try_region(const char* name, int kind);
 
-/* Like laggard_count after set-up, for the one count that laggard_make_room has room for. */
+/* Like laggard_count, for the one count that laggard_make_room has room for. */
 LAGGARD_API int laggard_tools_count(const char* name);
 
 #ifdef __cplusplus

@@ -22,6 +22,7 @@ struct Flags {
   const CLI::Option* command = nullptr;
   RecordingFlags recording;
   bool mpi = false;
+  bool mpi_bytes = false;
   bool no_mpi = false;
   std::string mpi_step;
   bool kokkos = false;
@@ -116,6 +117,7 @@ launch::Variables variables_for(const Flags& flags, launch::Launcher launcher,
     variables["ASAN_OPTIONS"] = beginning_with("verify_asan_link_order=0", "ASAN_OPTIONS");
   }
   if (flags.kokkos) add_kokkos_tool(launcher, command, variables);
+  if (flags.mpi_bytes) variables["LAGGARD_MPI_BYTES"] = "yes";
   if (!flags.mpi_step.empty()) variables["LAGGARD_MPI_STEP"] = flags.mpi_step;
   if (flags.sum_steps != 0) variables["LAGGARD_SUM_STEPS"] = std::to_string(flags.sum_steps);
   return variables;
@@ -174,9 +176,10 @@ void define(CLI::App& app, Flags& flags) {
                "Start recording in MPI_Init, even if the program has Laggard calls");
   add_value(app, "--mpi-step", "NAME", flags.mpi_step,
             "The call that ends a step, such as MPI_Allreduce; implies --mpi [MPI_Pcontrol]");
+  app.add_flag("--mpi-bytes", flags.mpi_bytes, "Count the bytes that each rank sends");
   app.add_flag("--no-mpi", flags.no_mpi,
                "Preload nothing, and leave the program's MPI calls untimed")
-      ->excludes("--mpi", "--mpi-step");
+      ->excludes("--mpi", "--mpi-step", "--mpi-bytes");
   app.add_flag("--kokkos", flags.kokkos, "Record the program's Kokkos regions");
   add_number(app, "--sum-steps", 1, 1'000'000'000, flags.sum_steps,
              "Record this many short steps as one")

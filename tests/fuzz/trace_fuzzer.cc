@@ -11,6 +11,7 @@
 #include "analysis/report/report.h"
 #include "format/file_log.h"
 #include "model/error.h"
+#include "query/counts.h"
 #include "query/describe.h"
 #include "query/export.h"
 #include "query/lists.h"
@@ -125,9 +126,11 @@ void read_block(const Trace& trace, size_t block) {
       }
     });
   }
-  for_each_portion(trace, selection, /*with_errors=*/true, [](const Portion& portion) {
+  const auto check = [](const Portion& portion) {
     for (const double ns : portion.ns) require(!(ns < 0));
-  });
+  };
+  for_each_portion(trace, selection, /*with_errors=*/true, check);
+  for_each_portion_of_counts(trace, selection, check);
 }
 
 void export_one_rank(const Trace& trace) {
@@ -157,7 +160,10 @@ void allowing_refusal(Read read) {
 void read_file(std::string file) {
   const Trace trace(format::open_memory_log(std::make_shared<std::string>(std::move(file))));
   read_manifests(trace);
-  if (trace.windows().size() * trace.ranks() * (trace.regions().size() + 1) > kMostValues) return;
+  if (trace.windows().size() * trace.ranks() *
+          (trace.regions().size() + trace.counts().size() + 1) >
+      kMostValues)
+    return;
   for (size_t block = 0; block < trace.block_count(); ++block) {
     allowing_refusal([&] { read_block(trace, block); });
   }

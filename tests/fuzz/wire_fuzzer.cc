@@ -104,6 +104,7 @@ Scenario small_scenario() {
   scenario.aggregators = 2;
   scenario.ring_rows = 16;
   scenario.steps = 4;
+  scenario.has_counts = true;
   scenario.step_time = 50ms;
   scenario.settings.tile_ranks = 2;
   scenario.settings.fan_in = 2;

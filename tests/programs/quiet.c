@@ -40,6 +40,8 @@ static void record_step(int step) {
     laggard_end(region);
   }
   laggard_add(laggard_region("region 7", LAGGARD_WORK), step % 2 == 0 ? 1 : 5000000000);
+  laggard_count_set(laggard_count("cells"), step);
+  laggard_count_add(laggard_count("splits"), 1);
   laggard_end(3);
   laggard_begin(4);
   laggard_step();

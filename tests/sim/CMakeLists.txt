@@ -28,6 +28,8 @@ foreach(part RANGE 0 3)
   add_test(NAME simulation.rough_from_seed_${first}
            COMMAND simulation --rough --seed ${first} --count ${seeds_per_test})
 endforeach()
+add_test(NAME simulation.counts COMMAND simulation --counts --count ${seeds_per_test})
+add_test(NAME simulation.rough_counts COMMAND simulation --rough --counts --count ${seeds_per_test})
 add_test(NAME simulation.no_deadline COMMAND simulation --no-deadline --count ${seeds_per_test})
 add_test(NAME simulation.rough_no_deadline
          COMMAND simulation --rough --no-deadline --count ${seeds_per_test})

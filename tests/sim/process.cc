@@ -69,7 +69,9 @@ class Process::Probe : public ProcessProbe {
 
 Process::Process(World& world, const Scenario& scenario, const HostClock& clock, uint32_t rank,
                  Part part)
-    : rank(rank), part(std::move(part)), clock(clock), world_(world), scenario_(scenario) {}
+    : rank(rank), part(std::move(part)), clock(clock), world_(world), scenario_(scenario) {
+  if (scenario.has_counts) cells_for_each_ns = (rank + 1) % 4;
+}
 
 bool Process::call(const std::function<void()>& record) {
   reading.ns = last_call_ns = now_ns();
@@ -85,8 +87,9 @@ void Process::start(int64_t largest_ns) {
   Options options;
   options.rank = static_cast<int32_t>(rank);
   options.size = static_cast<int32_t>(scenario_.ranks);
-  options.max_regions = kRegionNames.size();
-  options.ring_bytes = laggard_ring_bytes(part.ring_rows, kRegionNames.size(), largest_ns);
+  options.max_regions = kRegionNames.size() + (cells_for_each_ns != 0 ? 1 : 0);
+  options.ring_bytes = laggard_ring_bytes(part.ring_rows, options.max_regions,
+                                          largest_ns * std::max<int64_t>(cells_for_each_ns, 1));
   options.first_step_seconds = part.first_step_seconds;
   options.is_handle = !scenario_.is_timed();
   options.windows = options.is_handle ? Windows::kSteps : part.windows;
@@ -111,11 +114,15 @@ void Process::name_region(size_t region) {
   regions_.push_back(region);
   recorder_->regions().find_or_add(kRegionNames[region],
                                    region == kWaitRegion ? LAGGARD_WAIT : LAGGARD_WORK);
+  if (region != kAddedRegion || cells_for_each_ns == 0) return;
+  regions_.push_back(kRegionNames.size());
+  recorder_->regions().find_or_add_count(kCountName);
 }
 
 void Process::hand_in(const Values& ns) {
   std::vector<int64_t> row;
-  for (const size_t region : regions_) row.push_back(ns[region]);
+  for (const size_t region : regions_)
+    row.push_back(region < ns.size() ? ns[region] : ns[kAddedRegion] * cells_for_each_ns);
   const bool had_room = has_room();
   const bool is_in_ring = call([&] {
     recorder_->set_label(label_of(steps.size()));
@@ -144,9 +151,19 @@ void Process::add(int64_t ns, const std::function<void()>& meanwhile) {
     };
   }
   call([&] { recorder_->add(static_cast<int>(kAddedRegion), ns); });
+  if (cells_for_each_ns != 0) call([&] { recorder_->add_count(count(), ns * cells_for_each_ns); });
 }
 
 void Process::end_step() {
+  // The level is set only at regrids, but counts in each step, as does the time that mirrors it.
+  constexpr uint64_t kStepsBetweenRegrids = 5;
+  if (part.adds && cells_for_each_ns != 0) {
+    const auto ns = static_cast<int64_t>(1000 + rank + steps.size() / kStepsBetweenRegrids);
+    if (steps.size() % kStepsBetweenRegrids == 0)
+      recorder_->set_count(count(), ns * cells_for_each_ns);
+    additions.push_back({now_ns(), ns});
+    call([&] { recorder_->add(static_cast<int>(kAddedRegion), ns); });
+  }
   const bool is_in_ring = call([&] { recorder_->step(/*within=*/false); });
   steps.push_back({{}, last_call_ns, world_.now(), !is_in_ring});
 }
@@ -158,6 +175,7 @@ void Process::meet(Fate fate) {
   }
   if (fate == Fate::kFinishes) {
     if (scenario_.is_timed() && part.ends_with_a_call) enter(kWaitRegion);
+    if (scenario_.is_timed()) recorder_->set_count(count(), 0);
     call([&] { recorder_->finish(); });
   }
   state = fate == Fate::kFinishes ? State::kFinished : State::kDied;

@@ -45,6 +45,9 @@ struct Truth {
   };
 
   State state = State::kUnstarted;
+  // Unless zero, it counts so many cells for each nanosecond of kAddedRegion, and at the same
+  // moment. So all that is known of that region is known of the count.
+  int64_t cells_for_each_ns = 0;
   std::vector<Step> steps;
   std::vector<Call> calls;
   std::vector<Addition> additions;
@@ -92,6 +95,7 @@ class Process : public Truth {
   class Probe;
 
   int64_t now_ns() const { return clock.ns_at(world_.now()); }
+  int count() const { return recorder_->regions().find(kCountName, /*is_count=*/true); }
   // Every call of the recorder goes through here. Returns whether it added to the ring.
   bool call(const std::function<void()>& record);
 
@@ -99,7 +103,7 @@ class Process : public Truth {
   const Scenario& scenario_;
   std::shared_ptr<RingHeader> ring_;
   Recorder* recorder_ = nullptr;
-  std::vector<size_t> regions_;  // In the order of its table.
+  std::vector<size_t> regions_;  // In the order of its table. kRegionNames.size() is the count.
 };
 
 }  // namespace laggard::sim

@@ -15,6 +15,7 @@ inline constexpr std::array<const char*, 4> kRegionNames = {"flux", "halo", "ice
 inline constexpr size_t kWaitRegion = 1;
 // A timed process never enters this one. It only adds times to it, as for a GPU.
 inline constexpr size_t kAddedRegion = 3;
+inline constexpr char kCountName[] = "cells";
 using Values = std::array<int64_t, kRegionNames.size()>;
 
 enum class Fate { kFinishes, kDies, kHangs };

@@ -181,6 +181,7 @@ Scenario Scenario::draw(Random& random, const Choices& chosen) {
     while (scenario.kind != Kind::kTight) scenario = draw_with_rows(random);
     scenario.settings.waits_while_rings_last = true;
   }
+  scenario.has_counts = chosen.counts;
   add_ends(scenario, chosen, random);
   scenario.is_killed = scenario.kind != Kind::kOneFault && random.one_in(5);
   return scenario;
@@ -212,6 +213,7 @@ Scenario Scenario::draw_job(Random& random, const Choices& chosen) {
     s.ring_rows = 4 * kTimedRingRows;
     s.settings.block_steps = kBlockSteps;
   }
+  s.has_counts = chosen.counts;
   add_ends(s, chosen, random);
   return s;
 }

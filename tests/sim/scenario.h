@@ -24,6 +24,7 @@ struct Phase {
 struct Choices {
   bool verbose = false;  // Logs every fault, and what the nodes log.
   bool timed = false;
+  bool counts = false;
   bool rough = false;        // Implies `timed`.
   bool no_deadline = false;  // Silent hosts are waited for while the rings last.
   // Hosts are given back amid the faults. It is off because about one seed in 3,000 then never
@@ -53,6 +54,7 @@ struct Scenario {
   uint32_t ring_rows = 1;
   bool ranks_in_order = false;  // Or else each is on any host.
   bool patient = false;         // Processes wait for room in their rings.
+  bool has_counts = false;
   bool short_of_budget = false;
   bool noisy_waits = false;  // And nearly even work.
   Time step_time{};

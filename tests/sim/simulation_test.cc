@@ -67,6 +67,13 @@ TEST(Simulation, NoticesOneNanosecondInTheExactFigures) {
   EXPECT_THAT(first_violation(change_truth(change)), HasSubstr("is wrong"));
 }
 
+TEST(Simulation, NoticesWrongCounts) {
+  const auto change = [](Process& process) { process.cells_for_each_ns *= 2; };
+  for (const bool timed : {false, true})
+    EXPECT_THAT(first_violation(change_lives(change), {.timed = timed, .counts = true}),
+                HasSubstr("cells, not"));
+}
+
 TEST(Simulation, NoticesAPartialWindow) {
   const auto change = [](Process::Step& step) { step.dropped = true; };
   EXPECT_THAT(first_violation(change_truth(change)), HasSubstr("saved without the row"));

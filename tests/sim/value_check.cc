@@ -35,6 +35,8 @@ ValueCheck::ValueCheck(const Evidence& evidence, const query::BlockReader& reade
       reader_(reader),
       tiles_(trace_.tiling().tiles()) {
   for (uint32_t tile = 0; tile < tiles_.size(); ++tile) reader.decode_tile(tile, tiles_[tile]);
+  for (uint32_t tile = 0; tile < tiles_.size(); ++tile)
+    count_tiles_.push_back(reader.decode_counts(tile));
   if (reader.block().shape.work_steps) decode_work_steps();
 }
 
@@ -67,6 +69,35 @@ void ValueCheck::check(const query::Window& window, const LifeCheck& lives) cons
     if (shape.widened() && shape.step_lists)
       check_tallies(reader_.summary().steps, plane, step, lives.truth_of({step, 1}));
   }
+  check_counts(window, lives);
+}
+
+void ValueCheck::check_counts(const query::Window& window, const LifeCheck& lives) const {
+  const auto cells_in = [&](StepRange steps) {
+    std::vector<int64_t> cells = region_of(lives.truth_of(steps), kAddedRegion);
+    for (const Process& process : evidence_.processes())
+      cells[process.rank] *= process.cells_for_each_ns;
+    return cells;
+  };
+  const uint64_t first = window.steps.first;
+  const std::vector<int64_t> cells = cells_in(window.steps);
+  const int64_t most = std::ranges::max(cells);
+  if (trace_.counts().empty()) return require(most == 0, "the cells of step {} are missing", first);
+  require(trace_.counts() == std::vector<std::string>{kCountName},
+          "the trace has a count that no rank named");
+  for (const Grid& tile : count_tiles_) {
+    for (uint32_t rank = tile.ranks().first; const int64_t decoded : tile.line(window.plane, 0)) {
+      require(50 * std::abs(decoded - cells[rank]) <= most,
+              "rank {} at step {} has {} cells, not {}", rank, first, decoded, cells[rank]);
+      ++rank;
+    }
+  }
+  const CountTallies& tallies = reader_.summary().counts;
+  check_tally(reader_.count_tally(tallies.windows, window.plane, 0), cells, first);
+  const BlockShape& shape = reader_.block().shape;
+  for (uint64_t i = 0; shape.widened() && shape.step_lists && i < window.steps.count; ++i)
+    check_tally(reader_.count_tally(tallies.steps, window.step_plane + i, 0),
+                cells_in({first + i, 1}), first + i);
 }
 
 void ValueCheck::check_tallies(const Tallies& tallies, size_t row, uint64_t step,

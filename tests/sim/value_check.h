@@ -18,6 +18,7 @@ class ValueCheck {
   void decode_work_steps();
   void check_tallies(const Tallies& tallies, size_t row, uint64_t step,
                      const ValuesByRank& truth) const;
+  void check_counts(const query::Window& window, const LifeCheck& lives) const;
   void check_values(Layer layer, size_t plane, uint64_t step, const ValuesByRank& truth) const;
 
   const Evidence& evidence_;
@@ -25,6 +26,7 @@ class ValueCheck {
   const query::BlockReader& reader_;
   std::vector<Grid> tiles_;
   std::vector<Grid> work_tiles_;
+  std::vector<Grid> count_tiles_;
 };
 
 }  // namespace laggard::sim

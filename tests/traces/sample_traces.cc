@@ -106,6 +106,11 @@ void write_samples(const std::filesystem::path& folder) {
             {{{1, 1}}, 1, Whereabouts::State::kRunning, "solve", false, 90'000, 90'000}})
       .write(folder / "coupled.lag");
 
+  // Each count equals one region's time.
+  Sample counted(folder / "counted", {.ranks = 150, .tile_ranks = 128}, regions);
+  counted.add(6, 3, {.count_names = {"cells", "<b>", "ice"}, .counts = uneven_grid(6, 3, 150, 1)});
+  counted.finish();
+
   Sample empty(folder / "empty", {.ranks = 3}, {});
   empty.finish();
 }

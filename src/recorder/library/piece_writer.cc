@@ -53,9 +53,11 @@ bool PieceWriter::hand_in(std::span<const int64_t> ns) {
   const auto in_range = [](int64_t value) { return value >= 0 && value <= kMaxStepNs; };
   const auto values = [ns](auto take) {
     for (size_t region = 0; region < ns.size(); ++region) take(region, ns[region]);
+    return true;
   };
-  const bool valid = ring_.is_wanted() ? ring_.append(piece, ns.size(), values, /*for_tick=*/false)
-                                       : std::ranges::all_of(ns, in_range);
+  const bool valid = ring_.is_wanted()
+                         ? ring_.append(piece, ns.size(), ns.size(), values, /*for_tick=*/false)
+                         : std::ranges::all_of(ns, in_range);
   if (!valid) return false;
   ring_.count_step();
   start_.step = ring_.steps();
@@ -68,7 +70,12 @@ void PieceWriter::add_now(uint16_t region, int64_t ns, uint16_t current) {
   for (OpenPiece::Adding asked = OpenPiece::kIdle; asked != OpenPiece::kAsking;) {
     adding.store(asked = OpenPiece::kAsking, std::memory_order_relaxed);
     std::atomic_signal_fence(std::memory_order_seq_cst);
-    if (follows_ticks()) charge(current, ticks());
+    // A count books no time unless its tick has ended, because the MPI library names the time since
+    // its last call only at its next.
+    if (follows_ticks()) {
+      const int64_t now_ticks = ticks();
+      if (!account(region).is_count() || now_ticks >= deadline_ticks_) charge(current, now_ticks);
+    }
     open_.granted_ns = open_.added_ns + ns;
     open_.granted_region = region;
     // Without ticks the agent never refuses, and the exchange would be most of the call.
@@ -177,6 +184,30 @@ bool PieceWriter::complete_last_call(uint16_t region) {
   return ends_step;
 }
 
+LAGGARD_PUBLISHES bool PieceWriter::append_open(const PieceHeader& piece, TickRate rate,
+                                                bool for_tick) {
+  const uint32_t regions = regions_.size();
+  open_account(static_cast<uint16_t>(regions - 1));
+  size_t given = std::min(regions, kNearRegions);
+  for (size_t first = kNearRegions; first < regions; first += 64)
+    given += std::popcount(far_marks_[first / 64]);
+  // It makes the check of is_intact() on its way.
+  const auto values = [&](auto take) __attribute__((always_inline)) {
+    uint64_t until_ticks = static_cast<uint64_t>(start_.ticks) + account(kNoRegion).ticks;
+    uint64_t added_ns = account(kNoRegion).added_ns;
+    for_each_open(
+        regions, [&](size_t region, const Account& open) __attribute__((always_inline)) {
+          until_ticks += open.ticks;
+          added_ns += open.added_ns;
+          take(region,
+               static_cast<int64_t>(static_cast<uint64_t>(open.added_ns) + rate.to_ns(open.ticks)));
+        });
+    return static_cast<int64_t>(until_ticks) == open_.last_ticks &&
+           static_cast<int64_t>(added_ns) == open_.added_ns;
+  };
+  return ring_.append(piece, regions, given, values, for_tick);
+}
+
 LAGGARD_PUBLISHES void PieceWriter::publish(Reason reason, Still still, Lack lack) {
   mend_start();
   const Clock::Reading now = clock_.read_both();
@@ -195,7 +226,6 @@ LAGGARD_PUBLISHES void PieceWriter::publish(Reason reason, Still still, Lack lac
   piece.end_ns = end_ns + start_.drift_ns;
   piece.still_ns = std::min(rate.to_ns(still.ticks), end_ns - begin_ns);
   piece.still_region = still.region;
-  piece.lack = is_intact() ? lack : Lack::kDamaged;
   piece.begins_step = start_.begins_step != 0;
   piece.is_overdue = open_.is_overdue != 0;
   piece.ends_step = ends_step && !merged;
@@ -207,18 +237,11 @@ LAGGARD_PUBLISHES void PieceWriter::publish(Reason reason, Still still, Lack lac
   reach(Stage::kAppending);
   const bool for_tick = reason == Reason::kTick;
   if (ring_.is_wanted()) {
-    const uint32_t regions = regions_.size();
-    open_account(static_cast<uint16_t>(regions - 1));
-    const auto values = [&](auto take) __attribute__((always_inline)) {
-      for_each_open(regions, [&take, rate](size_t region, const Account& open) {
-        take(region, open.added_ns + rate.to_ns(open.ticks));
-      });
-    };
-    if (piece.lack == Lack::kNone && !ring_.append(piece, regions, values, for_tick))
-      piece.lack = Lack::kDropped;
-    if (piece.lack != Lack::kNone)
+    if (lack != Lack::kNone || !append_open(piece, rate, for_tick)) {
+      piece.lack = is_intact() ? std::max(lack, Lack::kDropped) : Lack::kDamaged;
       (void)ring_.append(
-          piece, 0, [](auto) {}, for_tick);
+          piece, 0, 0, [](auto) { return true; }, for_tick);
+    }
     header().level_heads[start_.tick_level].store(ring_.head(), std::memory_order_relaxed);
   }
   reach(Stage::kAppended);

@@ -142,6 +142,8 @@ class PieceWriter {
   void warm_up_publishing() const;
   void end_tick(Still still);
   void publish(Reason reason, Still still, Lack lack);
+  // False if a stray write has hit the accounts, or a value is out of range.
+  [[nodiscard]] bool append_open(const PieceHeader& piece, TickRate rate, bool for_tick);
   int64_t take_drift();
   void mend_start();
   int64_t timed_until() const;

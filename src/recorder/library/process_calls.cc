@@ -35,7 +35,7 @@ std::atomic<std::atomic<Recorder*>*> recording_threads = nullptr;  // That one's
 Recorder* own_recorder() { return threads_recorder.load(std::memory_order_relaxed); }
 
 // Regions that are named before set-up keep their numbers after it.
-RegionEntry early_entries[kMaxRegions + kMaxCounts];
+RegionEntry early_entries[kMaxRegions + kMaxProcessCounts];
 char early_bytes[std::size(early_entries) * (sizeof(RegionHeader) + kMaxRegionNameBytes)];
 std::atomic<uint32_t> early_used_bytes;
 constinit RegionTable early_regions(early_entries, early_bytes, &early_used_bytes, nullptr);
@@ -384,7 +384,7 @@ void laggard_make_room(void) {
 
 int laggard_tools_count(const char* name) {
   using namespace laggard;
-  if (stage != Stage::kRecording) return LAGGARD_OFF;
+  if (regions == nullptr) return LAGGARD_OFF;
   const ChangeLock lock;
   return regions.load()->find_or_add_count(name, most_counts = kMaxProcessCounts);
 }

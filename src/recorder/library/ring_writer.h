@@ -52,10 +52,10 @@ class RingWriter {
 
   // Fills in how the values of so many regions are coded, and appends the piece unless the ring is
   // full. Returns false, and does nothing, if a value is negative or past kMaxStepNs.
-  // `for_each_value(take)` calls `take(region, value)` in order. Past kNearRegions it may leave out
-  // zeros, but for the last region.
+  // `for_each_value(take)` calls `take(region, value)` in order for `given` of them, with the last.
+  // The others are zero. If it returns false, so does this.
   template <typename ForEachValue>
-  [[nodiscard, gnu::always_inline]] bool append(PieceHeader piece, size_t regions,
+  [[nodiscard, gnu::always_inline]] bool append(PieceHeader piece, size_t regions, size_t given,
                                                 ForEachValue for_each_value, bool for_tick);
   void count_step() { header_->steps.store(seal_steps(++steps_), std::memory_order_release); }
   // After either of those two was cut short. A piece counts if the agent can see it.
@@ -88,8 +88,8 @@ class RingWriter {
 };
 
 template <typename ForEachValue>
-inline bool RingWriter::append(PieceHeader piece, size_t regions, ForEachValue for_each_value,
-                               bool for_tick) {
+inline bool RingWriter::append(PieceHeader piece, size_t regions, size_t given,
+                               ForEachValue for_each_value, bool for_tick) {
   static_assert(std::endian::native == std::endian::little, "pieces are little-endian");
   static_assert(std::has_single_bit(uint64_t{kMaxStepNs} + 1), "values are checked by their bits");
   static_assert(kMaxStepNs >> PieceHeader::kSparseShift == 0);
@@ -98,11 +98,19 @@ inline bool RingWriter::append(PieceHeader piece, size_t regions, ForEachValue f
   // A whole step keeps its last value, so that the regions before it are in the trace even if zero.
   const bool is_whole_step = piece.begins_step && piece.ends_step;
   const size_t kept = is_whole_step ? regions - 1 : regions;
-  for_each_value([&](size_t region, int64_t value) {
+  // Most pieces are narrow, so the first pass writes one. With a second, a step of 1,024 regions
+  // would take over 10 microseconds.
+  char* const place = next_place() + sizeof piece;
+  auto* const narrow = reinterpret_cast<uint32_t*>(place);
+  const bool may_be_narrow = 2 * given >= regions && has_room(piece_bytes(regions, false));
+  if (may_be_narrow && regions > kNearRegions)
+    std::fill(narrow + kNearRegions, narrow + regions, 0);
+  const bool is_sound = for_each_value([&](size_t region, int64_t value) {
     bits |= static_cast<uint64_t>(value);
     entered += value != 0 || region == kept ? 1 : 0;
+    if (may_be_narrow) narrow[region] = static_cast<uint32_t>(value);
   });
-  if (bits > uint64_t{kMaxStepNs}) return false;
+  if (!is_sound || bits > uint64_t{kMaxStepNs}) return false;
 
   const bool is_wide = bits > UINT32_MAX;
   const bool is_sent_as_it_lies = is_whole_step && regions <= kNearRegions;
@@ -113,13 +121,9 @@ inline bool RingWriter::append(PieceHeader piece, size_t regions, ForEachValue f
                            : PieceHeader::kNarrow;
   if (!has_room(piece.bytes())) return true;
 
-  char* const place = next_place() + sizeof piece;
   if (piece.coding == PieceHeader::kNarrow) {
-    auto* const values = reinterpret_cast<uint32_t*>(place);
-    if (regions > kNearRegions) std::fill(values + kNearRegions, values + regions, 0);
-    for_each_value(
-        [values](size_t region, int64_t value) { values[region] = static_cast<uint32_t>(value); });
-    if (regions % 2 == 1) values[regions] = 0;
+    if (!may_be_narrow) return true;  // The room has only just been freed.
+    if (regions % 2 == 1) narrow[regions] = 0;
   } else {
     auto* const values = reinterpret_cast<int64_t*>(place);
     size_t written = 0;
