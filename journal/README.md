@@ -21,6 +21,9 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [one-grid](one-grid.md): Ticks take their phase from the calendar, and one rule gives their length.
 - [steps-or-ticks](steps-or-ticks.md): The choice is a pure function of what the rings say, and a hang gets a note.
 - [ring-layout](ring-layout.md): All that a call touches lies in one page, and only one version is live.
+- [many-regions](many-regions.md): A ring takes memory as regions are named, and a step visits only those that it entered.
+- [counts](counts.md): A count is summed like a time, and is predicted from the times.
+- [bytes-sent](bytes-sent.md): What the MPI library counts, and why that is off by default.
 - [steady-time](steady-time.md): No duration comes from the calendar.
 - [groups](groups.md): Ranks are compared only with those that do the same job.
 - [mpi-wrappers](mpi-wrappers.md): One library wraps every MPI.

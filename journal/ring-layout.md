@@ -15,15 +15,13 @@ A tool reads the open piece itself, so the call that gives it has a new name, an
 
 ## Room for what is planned
 
-None of these is built, and no field waits for them.
+[Counts](counts.md) and [1,024 regions](many-regions.md) have come since. These two are not built, and no field waits for them.
 
 | Feature | Where it goes |
 |---|---|
-| Counts | A further kind of region, whose byte has room. Its values are added like `laggard_add`'s, up to 2^47 |
-| 1,024 regions | Nothing in the first page depends on the limit, and a piece's size follows the regions that its process has named. The MPI library's marks have 11 bits for a region |
 | Times that arrive late | A piece with an earlier `step` and one of its 13 unused bits. The recorder's line of counters has room for how far the steps are final |
 | A recorder of two pages | The data's page is there. The code's is not |
 
 ## What it costs
 
-The exchange makes `laggard_add` dearer in a ring with ticks. Neither that nor what the one page gains in a cold call has been measured yet.
+The exchange makes `laggard_add` dearer in a ring with ticks: 15 to 22 ns against 10 to 15, in three alternating runs on a busy machine. What the one page gains in a cold call has not been measured yet.

@@ -215,8 +215,8 @@ void start_timing(const char* folder) {
     request_bytes = handle == kMpichWorld ? sizeof(int) : sizeof(Word);
   all_ranks = laggard_size();
   path_file = &own_file;
-  // It tells a heavy halo from a bad link. It is off because it can add far more than 5% to a
-  // trace. Turn it on if some ranks' transfers are slow. See journal/bytes-sent.md.
+  // It tells a heavy halo from a bad link. It is off because it adds just over 5% to a trace in
+  // ticks. Turn it on if some ranks' transfers are slow. See journal/bytes-sent.md.
   if (strcasecmp(variable("LAGGARD_MPI_BYTES", "no"), "yes") == 0) start_counting_bytes();
   laggard_before_steps(before_step);
   if (owns_recorder) laggard_before_finish(before_finish);  // It also puts off an exit's finish.

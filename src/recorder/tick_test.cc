@@ -51,7 +51,11 @@ class TickTest : public testing::Test {
     last_seen_ns.reset();
     options_.max_regions = 2;
     options_.ring_bytes = bytes;
-    shape_ = shape_for(options_, 0);
+    open_ring();
+  }
+
+  void open_ring(uint64_t room_bytes = 0) {
+    shape_ = shape_for(options_, room_bytes);
     memory_ = std::vector<RingHeader>(ring_file_bytes(shape_) / sizeof(RingHeader) + 1);
     recorder_ = Recorder::create(memory_.data(), shape_, options_,
                                  Clock(ClockSource::kMonotonic, read_clock), 0);
@@ -114,6 +118,62 @@ TEST_F(TickTest, TheSameTimeReadsAsStepsOrAsTicks) {
   EXPECT_THAT(values(*ring_cut_by(ticks(0)), 0, 4),
               ElementsAre(Pair(10, 0), Pair(6, 4), Pair(10, 0), Pair(3, 0)));
   EXPECT_THAT(values(*ring_cut_by(ticks(1)), 0, 2), ElementsAre(Pair(16, 4), Pair(13, 0)));
+}
+
+TEST_F(TickTest, AFlowBelongsToTheTickOfItsCallAndALevelToThatOfEachStepsEnd) {
+  options_.max_regions = 4;
+  options_.ring_bytes = 60'000;
+  open_ring();
+  const int cells = recorder_->regions().find_or_add_count("cells");
+  const int bytes = recorder_->regions().find_or_add_count("bytes");
+  recorder_->set_count(cells, 500);
+  recorder_->begin(0, /*lasting=*/true);
+  for (int ms = 1; ms < 30; ++ms) {
+    now_ns = kStartNs + ms * kMs + kMs / 2;
+    recorder_->add_count(bytes, ms == 3 || ms == 10 ? ms : 0);
+    if (ms == 5 || ms == 8 || ms == 25) recorder_->step(false);
+  }
+  recorder_->finish();
+  std::vector<std::pair<int64_t, int64_t>> counts;
+  for (TestRow& row : read_rows(*ring_cut_by(ticks(0)))) {
+    row.ns.resize(4);
+    counts.emplace_back(row.ns[cells], row.ns[bytes]);
+  }
+  EXPECT_THAT(counts, ElementsAre(Pair(1000, 3), Pair(0, 10), Pair(1000, 0)));
+  EXPECT_THAT(values(*ring_cut_by(ticks(0)), 0, 2), ElementsAre(Pair(10, 0), Pair(10, 0)));
+}
+
+TEST_F(TickTest, ACountLeavesTheTimeBeforeItForAToolToName) {
+  options_.max_regions = 3;
+  open_ring();
+  now_ns += 2 * kMs;
+  recorder_->add_count(recorder_->regions().find_or_add_count("cells"), 1);
+  now_ns += kMs;
+  recorder_->switch_outside(0, 1, now_ns);
+  recorder_->step(false);
+  EXPECT_THAT(values(*ring_cut_by({}), 0, 1), ElementsAre(Pair(3, 0)));
+}
+
+TEST_F(TickTest, TheMostRegionsLastThroughTwoMinutesOfTenStepsASecond) {
+  options_ = {.grows = true, .most_growth = UINT32_MAX};
+  open_ring(UINT32_MAX);
+  for (uint32_t region = 2; region < kMaxRegions; ++region) {
+    recorder_->make_room();
+    ASSERT_EQ(recorder_->regions().find_or_add(std::to_string(region).c_str(), LAGGARD_WORK),
+              region);
+  }
+  // Every tick has every region too.
+  constexpr int64_t kRounds = 10, kVisitNs = 100 * kMs / kRounds / kMaxRegions;
+  for (int step = 0; step < 1200 + 2 * int{kBlockSteps}; ++step) {
+    for (int visit = 0; visit < kRounds * kMaxRegions; ++visit) {
+      now_ns += kVisitNs;
+      recorder_->switch_outside(visit % int{kMaxRegions}, LAGGARD_OFF, now_ns);
+    }
+    recorder_->step(false);
+  }
+  const std::vector<TestRow> rows = read_rows(*ring_cut_by({}));
+  EXPECT_EQ(std::ranges::count(rows, std::vector(kMaxRegions, kRounds * kVisitNs), &TestRow::ns),
+            1200 + 2 * kBlockSteps);
 }
 
 TEST_F(TickTest, AnHourInOneRegionIsOnePieceAndReadsTheSameDuringItAndAfter) {
