@@ -55,6 +55,8 @@ int main(int argc, char** argv) {
     snprintf(name, sizeof name, "region %d", region);
     laggard_region(name, LAGGARD_WORK);
   }
+  laggard_count("cells");
+  laggard_count("splits");
   for (int i = 2; i < argc; ++i) {
     if (strcmp(argv[i], "pause") == 0) puts("ready"), fflush(stdout), getchar();
     if (strcmp(argv[i], "fork") == 0 && fork() == 0) _exit(0);
