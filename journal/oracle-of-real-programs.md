@@ -43,8 +43,10 @@ Now a time or a share that lies outside every rule's match is false, and those f
 - The first runs had up to 1,024 ranks and 60,000 values a region, and took 4.5 s of a core each. Three quarters of that was in `laggard` itself, so the runs were made smaller.
 - Lasting differences were evened out over all ranks, which gave one component's work to another and "saved" up to 66% of a sound run.
 - Work that was taken from a pipeline's last stage was dealt out only among the ranks that run that region, which were the same ranks.
-- A slow host had to be slower than the median in every large region. At night it is not, in radiation.
+- A slow host had to be slower than the median in every large region. At night it is not, in radiation, and nor is one that was given less work.
 - A stall had to rise above the steps on one side of it. At the foot of a sawtooth, a stall of 72% lay below both sides. The load of its own steps now counts too.
+
+One limit was questioned and kept. A ratio of counts must be within 5%, though beside a threefold patch the stored counts allow more. The truth was right there, and the report printed two decimals.
 
 ## The first score
 

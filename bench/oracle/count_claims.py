@@ -8,6 +8,7 @@ from words import number
 
 COUNT_ERROR = 0.05  # Of a ratio of counts, each of which is stored within 2% of the largest.
 COST_ERROR = 0.1  # Of a cost for each unit.
+THEY = r"^(?:They|It|(?:Slow host with less work|(?:More work|Slower) on some of them): .*)"
 
 
 def share_with(read: Reading, nature: str) -> float:
@@ -19,7 +20,12 @@ def share_with(read: Reading, nature: str) -> float:
     return float(has[read.finding["ranks"]].mean() if read.finding["ranks"] else has.any())
 
 
-@says(r"^Slow host", clause=True)
+@says(r"^More work on some of them", clause=True)
+def called_more_work(read: Reading) -> None:
+    read.check("more work", read.finding["nature"] == "more_work")
+
+
+@says(r"^Slow host|^Slower on some of them", clause=True)
 def hardware_is_slow(read: Reading) -> None:
     read.check("sound hardware blamed", share_with(read, "slower") == 1)
 
@@ -54,14 +60,14 @@ def sound(read: Reading) -> Array:
     return np.setdiff1d(np.flatnonzero(~read.program.troubled), read.finding["ranks"])
 
 
-@says(r"^(?:They|It) had {N} times the ([a-z_ ]+), at the same {D} each\.$")
+@says(THEY + r" had {N} times the ([a-z_ ]+), at the same {D} each\.$")
 def more_units(read: Reading, times: str, count: str, cost: str) -> None:
     check_units(read, times, count)
     check_cost(read, cost, count, sound(read))
     read.check("the same cost", read.finding["nature"] == "more_work" and share_with(read, "slower") == 0)
 
 
-@says(r"^(?:They|It|Slow host with less work: .*) had {N} times the ([a-z_ ]+), and took {D} for each against {D}\.$")
+@says(THEY + r" had {N} times the ([a-z_ ]+), and took {D} for each against {D}\.$")
 def slower_units(read: Reading, times: str, count: str, cost: str, usual_cost: str) -> None:
     check_units(read, times, count)
     check_cost(read, cost, count, read.finding["ranks"])
@@ -70,7 +76,7 @@ def slower_units(read: Reading, times: str, count: str, cost: str, usual_cost: s
     read.check("less work", "with less work" not in read.sentence or number(times) < 1)
 
 
-@says(r"^(?:They|It) sent {N} times the bytes of the others\.$")
+@says(THEY + r" sent {N} times the bytes of the others\.$")
 def more_bytes(read: Reading, times: str) -> None:
     check_units(read, times, BYTES)
 

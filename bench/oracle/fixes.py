@@ -67,6 +67,8 @@ class Fixes:
         return np.asarray(own / own.sum(2, keepdims=True) * taken.sum(2).mean(1)[:, None, None])
 
     def fix(self, finding: Record) -> None:
+        if not finding["lost_ns"] and "would save" not in finding["text"]:
+            return  # It only explains, so it takes no time from a finding that is priced.
         program, truth = self.program, self.truth
         steps = np.arange(program.steps)[truth.program_steps(finding["first_step"], finding["steps"])]
         if finding["claim"] and finding["touched_steps"] < finding["steps"] / 2 and not truth.by_ticks:

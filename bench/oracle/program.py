@@ -57,6 +57,9 @@ class Cause:
     source: Mask | None = None  # The ranks at fault, if others suffer from it too.
     nature: str = ""  # "more_work" or "slower", if the program has counts that tell.
 
+    def at_fault(self) -> Mask:
+        return np.asarray(self.extra.any((0, 2))) if self.source is None else self.source
+
 
 class Program:
     """`load` is by step, rank and region: the work, and in a wait the transfer. `noise` multiplies it. `even` is the

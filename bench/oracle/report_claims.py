@@ -116,8 +116,8 @@ def slow_host(read: Reading) -> None:
     hosts = np.arange(read.program.ranks) // max(size, 1)
     read.check("whole hosts", size and ranks == np.flatnonzero(np.isin(hosts, hosts[ranks])).tolist())
     values = read.values[read.steps(), :, read.program.work].sum(0)
-    if any(of.kind == "slow host" and of.extra[:, ranks].any((0, 2)).all() for of in read.program.causes):
-        return  # It is one, even if other causes make it look quick in some region.
+    if any("slow host" in of.kind and of.at_fault()[ranks].all() for of in read.program.causes):
+        return  # It is one, even if less work or other causes make it look quick in some region.
     shares, means = read.program.shares, values[read.among()].mean(0)
     for column in np.flatnonzero(means >= 0.15 * means.sum()):
         share = shares[:, read.program.work[column]]
