@@ -14,9 +14,11 @@ Cells are a level, which holds until the next regrid. Bytes are a flow, which is
 | One call, which adds | A program that states its cells only at regrids would get zeros between them |
 | One call, whose total repeats in steps that lack it | A flow would repeat too. Cells that are stated at set-up and again in the first regrid would count twice |
 | A level is stored as a level: the last or the mean of a window | Seven places add up rows: summed steps, pieces, ticks, longer ticks in a leaf, segments, widened windows and readers. Each would need a second rule, and a time divided by a level is no cost of one unit in a tick |
-| **Two calls, and only sums after them** | Chosen. The recorder adds a level once at each step's end. Nothing after it knows the two kinds apart, and time over count is the cost of a unit in any window |
+| **Two calls, and only sums after them** | Chosen. The recorder adds a level once at each step's end. Nothing after it knows the two kinds apart, and time over count is the cost of a unit over any whole steps |
 
-The price is that a level means nothing in a program without steps. The recorder says so at the finish.
+The price is that a level means nothing in a program without steps. The recorder says so at the finish. In ticks that are shorter than a step, it also comes in lumps.
+
+Trying the calls as a user would showed two wrong guesses. A level that was set before set-up was dropped in silence, like any other early call, so a fixed mesh had no cells for ever. And the step that the finish makes of a final output counted the cells once more.
 
 ## The way to the leaf
 

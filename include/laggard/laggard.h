@@ -108,7 +108,7 @@ LAGGARD_API int laggard_add(int region, int64_t ns);
 LAGGARD_API int laggard_count(const char* name);
 
 /* For what the process has, such as cells: this step and each later one count `n`, until the next
- * call. A step counts the last number that was set before its end. */
+ * call. A step counts the last number that was set before its end. It works before set-up too. */
 LAGGARD_API int laggard_count_set(int count, int64_t n);
 
 /* For what it does, such as iterations or bytes written: adds `n` to this step alone. Both calls

@@ -48,6 +48,16 @@ TEST_F(CountTest, ALevelCountsInEachOfTheSummedSteps) {
   EXPECT_THAT(rows().at(0).ns, ElementsAre(30));
 }
 
+TEST_F(CountTest, TheStepThatTheFinishMakesCountsOnlyWhatWasSetInIt) {
+  open_handle(1);
+  set(count("cells"), 70);
+  step();
+  set(count("files"), 2);
+  laggard_recorder_add(handle_, 0, 9);
+  laggard_recorder_close(std::exchange(handle_, nullptr));
+  EXPECT_THAT(rows().at(1).ns, ElementsAre(9, 0, 2));
+}
+
 TEST_F(CountTest, BadInputChangesNothing) {
   open_handle(1);
   const int cells = count("cells");

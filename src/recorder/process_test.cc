@@ -140,6 +140,24 @@ TEST_F(ApplicationTest, AFinishInTheMiddleOfAnyCallLosesNothing) {
   if (all_calls == 0) GTEST_SKIP() << "this process may not trace its children";
 }
 
+TEST_F(ApplicationTest, ACountThatIsSetBeforeSetUpHolds) {
+  run([] {
+    EXPECT_EQ(laggard_count_set(laggard_count("cells"), 500), LAGGARD_OK);
+    laggard_init(0, 1);
+    laggard_step();
+  });
+  EXPECT_THAT(rows().at(0).ns, ElementsAre(500));
+}
+
+TEST_F(ApplicationTest, ACountThatIsSetWithoutStepsGetsOneLine) {
+  run(
+      [] {
+        laggard_init(0, 1);
+        laggard_count_set(laggard_count("cells"), 500);
+      },
+      "^laggard: [^\n]+laggard_count_add\n$");
+}
+
 TEST_F(ApplicationTest, CallsOutOfOrderAreHarmlessAndEarlyNamesHold) {
   run([] {
     make_every_call();

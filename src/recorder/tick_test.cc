@@ -139,7 +139,7 @@ TEST_F(TickTest, AFlowBelongsToTheTickOfItsCallAndALevelToThatOfEachStepsEnd) {
     row.ns.resize(4);
     counts.emplace_back(row.ns[cells], row.ns[bytes]);
   }
-  EXPECT_THAT(counts, ElementsAre(Pair(1000, 3), Pair(0, 10), Pair(1000, 0)));
+  EXPECT_THAT(counts, ElementsAre(Pair(1000, 3), Pair(0, 10), Pair(500, 0)));
   EXPECT_THAT(values(*ring_cut_by(ticks(0)), 0, 2), ElementsAre(Pair(10, 0), Pair(10, 0)));
 }
 

@@ -263,7 +263,9 @@ void check_manifests(const Source& source, const query::Trace& trace, size_t fir
     if (block.shape.regions != source.regions()) {
       throw Error("the regions at step {} differ in name, kind or order", block.steps().first);
     }
-    if (!std::ranges::equal(block.shape.counts, source.counts, {}, {}, &CountSource::name))
+    // Releases before format 4 played only the times.
+    if (block.format_version >= format::kFirstVersionWithRoll &&
+        !std::ranges::equal(block.shape.counts, source.counts, {}, {}, &CountSource::name))
       throw Error("the counts at step {} differ in name or order", block.steps().first);
     for (const query::StepTime& time : block.times) {
       if (time.label == source.label(time.step)) continue;

@@ -175,7 +175,6 @@ void Process::meet(Fate fate) {
   }
   if (fate == Fate::kFinishes) {
     if (scenario_.is_timed() && part.ends_with_a_call) enter(kWaitRegion);
-    if (scenario_.is_timed()) recorder_->set_count(count(), 0);
     call([&] { recorder_->finish(); });
   }
   state = fate == Fate::kFinishes ? State::kFinished : State::kDied;

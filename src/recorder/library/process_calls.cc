@@ -40,6 +40,9 @@ char early_bytes[std::size(early_entries) * (sizeof(RegionHeader) + kMaxRegionNa
 std::atomic<uint32_t> early_used_bytes;
 constinit RegionTable early_regions(early_entries, early_bytes, &early_used_bytes, nullptr);
 
+// One more than what each count was set to by then, or zero. Guarded by `changes`.
+int64_t early_levels[std::size(early_entries)];
+
 std::atomic<RegionTable*> regions = &early_regions;  // Null in the child of a recording process.
 std::atomic<OpenPiece*> open_piece = nullptr;
 Recorder* started = nullptr;  // For any thread that names a region. Guarded by `changes`.
@@ -141,6 +144,9 @@ int start(const laggard_options& options) {
     return result;
   }
   recorder->regions().copy_from(early_regions);
+  for (int count = 0; early_regions.has(count); ++count) {
+    if (early_levels[count] != 0) counted(recorder->set_count(count, early_levels[count] - 1));
+  }
   recorder->make_room();
   if (const uint32_t room = recorder->ring()->shape.max_regions; options.max_regions == 0)
     most_regions = room - room_for_tool - kMaxCounts;
@@ -151,6 +157,18 @@ int start(const laggard_options& options) {
   recording_threads = &threads_recorder;
   stage = Stage::kRecording;
   watch_ends(leave_to_exit, finish, is_timed_by_tool);
+  return LAGGARD_OK;
+}
+
+// A fixed mesh may be made before MPI starts, and its cells never be stated again.
+int set_count_early(int count, int64_t n) {
+  if (stage != Stage::kBefore) return LAGGARD_OFF;
+  const ChangeLock lock;
+  if (stage != Stage::kBefore) return LAGGARD_OFF;
+  if (!early_regions.has(count) || early_regions.kind_of(count) != RegionKind::kCount || n < 0 ||
+      n > kMaxStepNs)
+    return counted(LAGGARD_INVALID);
+  early_levels[count] = n + 1;
   return LAGGARD_OK;
 }
 
@@ -266,7 +284,8 @@ int laggard_count(const char* name) {
 
 int laggard_count_set(int count, int64_t n) {
   auto* const recording = own_recorder();
-  return recording != nullptr ? laggard::counted(recording->set_count(count, n)) : LAGGARD_OFF;
+  return recording != nullptr ? laggard::counted(recording->set_count(count, n))
+                              : laggard::set_count_early(count, n);
 }
 
 int laggard_count_add(int count, int64_t n) {

@@ -133,6 +133,7 @@ int Recorder::set_count(int count, int64_t n) {
   std::atomic_signal_fence(std::memory_order_seq_cst);
   set_levels_ |= 1U << place;
   due_levels_ |= 1U << place;
+  new_levels_ |= 1U << place;
   return LAGGARD_OK;
 }
 
@@ -168,6 +169,7 @@ void Recorder::close_forgotten_regions() {
 void Recorder::begin_step() {
   set_label(static_cast<int64_t>(static_cast<uint64_t>(label_) + 1));
   due_levels_ = set_levels_;
+  new_levels_ = 0;
   if (summed_steps_ > 0) return;
   fresh_ = false;
   carried_ = current() != kNoRegion;
@@ -228,6 +230,9 @@ void Recorder::finish() {
   const bool ends_step = fresh_ || summed_steps_ > 0;
   if (ends_step) {
     close_forgotten_regions();
+    // What follows the last end of a step is mostly output, which is no further pass over the
+    // cells.
+    due_levels_ &= new_levels_;
     count_levels();
   }
   pieces_.finish(current(), ends_step, lack_);

@@ -15,6 +15,7 @@ must(
     "simulate",
     "--pattern",
     "noisy",
+    "--no-counts",
     "--ranks",
     32768,
     "--steps",
