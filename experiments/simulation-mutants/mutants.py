@@ -39,8 +39,7 @@ MUTANTS = {
 def try_seeds(program: Path, jobs: str) -> str:
     tried = 0
     for count in BATCHES:
-        result = subprocess.run([program, "--seed", str(tried), "--count", str(count), "--jobs", jobs,
-                                 "--give-back"],
+        result = subprocess.run([program, "--seed", str(tried), "--count", str(count), "--jobs", jobs],
                                 text=True, capture_output=True)
         seeds, failed = map(int, re.findall(r"\d+", result.stdout)[:2])
         tried += seeds

@@ -27,6 +27,10 @@ segment::Origin origin_of(const net::Cluster& cluster, const std::string& host) 
   return origin;
 }
 
+bool may_yet_be_placed(const RingStatus& status) {
+  return status.awaits_run_clock && !status.is_left_to_calendar;
+}
+
 bool runs(const Source* source) { return source->ring->status().state == ProcessState::kRunning; }
 
 }  // namespace
@@ -38,7 +42,7 @@ Sealing::Sealing(net::Io& io, const net::Cluster& cluster, const Plan& plan,
       plan_(plan),
       keep_on_disk_(std::move(keep_on_disk)),
       directory_(cluster.stores),
-      sealer_(origin_of(cluster, host)) {}
+      origin_(origin_of(cluster, host)) {}
 
 void Sealing::tend(std::span<Source> newcomers, Streams& streams,
                    std::optional<net::Time> exit_at) {
@@ -79,7 +83,7 @@ void Sealing::tend(std::span<Source> newcomers, Streams& streams,
   const bool is_last_chance = exit_at && io_.now() >= *exit_at - kTimeForDisk;
   const auto is_final = [](const Source* source) {
     const RingStatus status = source->ring->status();
-    return status.has_final_names && !status.awaits_run_clock;
+    return status.has_final_names && !may_yet_be_placed(status);
   };
   if (is_time && (is_last_chance || std::ranges::all_of(sources, is_final))) seal(sources);
   for (Parcel& parcel : parcels_) {
@@ -115,27 +119,29 @@ net::Time Sealing::idle_until() const {
 
 // A segment has the ranks of one tile, so that only that tile's owner needs it.
 void Sealing::seal(std::span<Source* const> sources) {
+  origin_.set_log(plan_.wire().log());
+  segment::Sealer sealer(origin_);
   std::set<uint32_t> ranks;
   for (Source* source : sources) {
     const uint32_t rank = source->ring->status().rank;
     const bool is_of_other_tile =
         !ranks.empty() && plan_.has_tree() &&
         plan_.tiling().tile_of(rank) != plan_.tiling().tile_of(*ranks.begin());
-    if (is_of_other_tile || sealer_.piece_bytes() >= kUsualSegmentBytes)
-      add_parcel(std::exchange(ranks, {}));
+    if (is_of_other_tile || sealer.piece_bytes() >= kUsualSegmentBytes)
+      add_parcel(std::exchange(ranks, {}), sealer.seal());
     // Even a reading of the run's clock that came late places a ring better than its calendar.
-    if (source->ring->status().awaits_run_clock && plan_.clock().is_started(io_.now()))
+    if (may_yet_be_placed(source->ring->status()) && plan_.clock().is_started(io_.now()))
       source->ring->follow(plan_.schedule(), plan_.clock().ns_at(io_.now()));
-    sealer_.add(*source->ring);
+    sealer.add(*source->ring);
     source->is_sealed = true;
     ranks.insert(rank);
   }
-  if (!ranks.empty()) add_parcel(std::move(ranks));
+  if (!ranks.empty()) add_parcel(std::move(ranks), sealer.seal());
   has_unsealed_ = false;
 }
 
-void Sealing::add_parcel(std::set<uint32_t> ranks) {
-  const auto bytes = std::make_shared<const std::string>(sealer_.seal());
+void Sealing::add_parcel(std::set<uint32_t> ranks, std::string segment) {
+  const auto bytes = std::make_shared<const std::string>(std::move(segment));
   const std::string name = store::SegmentName::of(*ranks.begin(), *ranks.rbegin(), *bytes).text();
   spdlog::info("sealed the unsaved rows of {} ranks in segment {}, of {} bytes", ranks.size(), name,
                bytes->size());
@@ -186,7 +192,7 @@ void Sealing::on_message(const net::Address& from, net::Service service, std::st
   }
 }
 
-// The agent goes on trying the stores until its exit, since a live run reads no disk.
+// The agent goes on trying the stores until its exit, since the aggregators may not see this disk.
 void Sealing::write_to_disk(Parcel& parcel) {
   if (!keep_on_disk_) return;
   parcel.disk_due_at.reset();

@@ -53,7 +53,7 @@ class Sealing {
 
   bool is_time_to_seal(std::span<Source* const> sources, std::optional<net::Time> exit_at);
   void seal(std::span<Source* const> sources);
-  void add_parcel(std::set<uint32_t> ranks);
+  void add_parcel(std::set<uint32_t> ranks, std::string segment);
   void send(Parcel& parcel);
   void write_to_disk(Parcel& parcel);
 
@@ -62,7 +62,7 @@ class Sealing {
   const Plan& plan_;
   const KeepOnDisk keep_on_disk_;
   store::Directory directory_;
-  segment::Sealer sealer_;
+  segment::Origin origin_;
   std::list<Parcel> parcels_;
   std::optional<net::Time> all_ended_at_;
   bool has_unsealed_ = false;

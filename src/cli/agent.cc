@@ -29,13 +29,13 @@ struct Flags {
 
 tree::KeepOnDisk keeper_for(const net::Cluster& cluster, const Flags& flags) {
   const std::filesystem::path folder = std::filesystem::absolute(
-      flags.rows.empty() ? cluster.file.parent_path() / (cluster.run + ".rows") : flags.rows);
+      flags.rows.empty() ? usual_rows_folder(cluster) : flags.rows);
   return [folder](const std::string& name, const std::string& segment) {
     std::filesystem::create_directories(folder);
     salvage::write_segment_file(folder, name, segment);
     spdlog::warn(
-        "two stores did not take the last rows, so they are in {}; give that folder to "
-        "`laggard close --rows` if the run lacks them",
+        "two stores did not take the last rows, so they are in {}; the aggregators read them "
+        "if that is their --rows too, and else give that folder to `laggard close --rows`",
         folder.string());
   };
 }

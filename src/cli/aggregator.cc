@@ -16,6 +16,7 @@ struct Flags {
   tree::RunSettings settings;
   uint32_t index = 0;
   std::string listen;
+  std::vector<std::filesystem::path> rows;
   std::vector<uint32_t> ranks_beside;  // In pairs: the first, and how many.
   unsigned threads = std::min(4U, launch::usable_cores());
 };
@@ -37,7 +38,9 @@ int run_aggregator(const Flags& flags) {
        .listen = flags.listen.empty() ? cluster.aggregators[flags.index] : flags.listen,
        .tick = tree::kAggregatorTick,
        .worker_threads = flags.threads});
-  salvage::KeepingAggregator aggregator(loop, cluster, flags.index, flags.settings, &guard);
+  const auto rows = flags.rows.empty() ? std::vector{usual_rows_folder(cluster)} : flags.rows;
+  salvage::KeepingAggregator aggregator(loop, cluster, flags.index, flags.settings,
+                                        salvage::find_in_folders(rows), &guard);
   loop.serve(aggregator);
   return 0;
 }
@@ -48,6 +51,8 @@ void define(CLI::App& app, Flags& flags) {
       ->required();
   add_value(app, "--listen", "HOST:PORT", flags.listen,
             "Listen here instead of on its address in the cluster");
+  add_value(app, "--rows", "DIR", flags.rows,
+            "Where agents leave rows that no store took [RUN.rows, by the cluster file]");
   add_number(app, "--threads", 0, 256, flags.threads, "Tiles to code at once [4, or the cores]");
   app.add_option("--ranks-beside", flags.ranks_beside)->delimiter(',')->group("");  // From `run`.
   flags.cluster.add_to(app);

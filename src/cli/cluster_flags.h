@@ -28,4 +28,9 @@ class ClusterFlags {
   net::Cluster flags_;
 };
 
+// Where agents leave the rows that no store took, and aggregators look for them.
+inline std::filesystem::path usual_rows_folder(const net::Cluster& cluster) {
+  return cluster.file.parent_path() / (cluster.run + ".rows");
+}
+
 }  // namespace laggard::cli

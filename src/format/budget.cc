@@ -50,6 +50,7 @@ uint64_t paced_bytes(const Header& header, const Ledger& ledger) {
 uint64_t reserved_bytes(const Ledger& ledger) {
   Ledger list;
   if (ledger.has_roll()) *list.mutable_roll() = ledger.roll();
+  if (ledger.has_footing()) *list.mutable_footing() = ledger.footing();
   return kReservedBytes + list.ByteSizeLong();
 }
 
@@ -69,6 +70,7 @@ Ledger ledger_when_spent(const Ledger& ledger) {
   Ledger spent = ledger_at_the_end(ledger);
   spent.set_cut(ledger.cut());
   if (ledger.has_roll()) *spent.mutable_roll() = ledger.roll();
+  if (ledger.has_footing()) *spent.mutable_footing() = ledger.footing();
   return spent;
 }
 

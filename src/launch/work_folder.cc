@@ -46,7 +46,7 @@ Role WorkFolder::store(const Arguments& cluster, uint32_t index, uint64_t genera
 
 Role WorkFolder::aggregator(const Arguments& cluster, uint32_t index) const {
   return {fmt::format("aggregator {}", index),
-          join({"aggregator", "--index", std::to_string(index)}, cluster),
+          join({"aggregator", "--index", std::to_string(index), "--rows", path / "rows"}, cluster),
           logs() / fmt::format("aggregator{}.log", index)};
 }
 

@@ -190,6 +190,7 @@ Json describe_trace(const Trace& trace) {
       {"hang_note", describe_tails(trace.hang_note())},
       {"lost_tails", describe_ranks(trace.endings().lost_tails)},
       {"whereabouts", describe_whereabouts(trace.whereabouts())},
+      {"rests_on_calendars", trace.rests_on_calendars()},
       {"may_lack_windows", trace.ended() && trace.end()->may_lack_windows()},
       {"may_lack_rows", trace.ended() && trace.end()->may_lack_rows()},
       {"damage", trace.damage()},

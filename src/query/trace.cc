@@ -170,6 +170,7 @@ void Trace::take(const format::RecordHead& head) {
     processes_ = Processes(ranks());
   } else if (manifest.has_block()) {
     require(!exhausted_, head);
+    rests_on_calendars_ |= manifest.ledger().has_footing() && manifest.block().tick_us() != 0;
     take_block(head, manifest, records_lost);
   } else {
     require(manifest.has_end() || manifest.has_exhausted(), head);

@@ -134,6 +134,8 @@ class Trace {
   std::string_view state() const;
   // Whether the budget is spent, so that all later steps are a gap.
   bool exhausted() const { return exhausted_; }
+  // Whether some ranks' ticks were cut by their hosts' calendars, and not by the run's clock.
+  bool rests_on_calendars() const { return rests_on_calendars_; }
   // One sentence for each flaw found outside the blocks' bodies.
   std::vector<std::string> damage() const;
 
@@ -236,6 +238,7 @@ class Trace {
   uint64_t stored_bytes_ = 0;
   std::optional<format::End> end_;
   bool exhausted_ = false;
+  bool rests_on_calendars_ = false;
   std::vector<Region> regions_;
   std::vector<std::string> counts_;
   bool lacks_counts_ = false;

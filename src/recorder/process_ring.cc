@@ -26,6 +26,9 @@ int64_t beside_ticks(int64_t ns, uint32_t level) {
   return (ns % tick_ns + tick_ns + tick_ns / 2) % tick_ns - tick_ns / 2;
 }
 
+// In place of the base's checksum, which is odd.
+constexpr uint32_t kLeftToCalendar = 0xCA1E'0DA2;
+
 uint32_t checksum_of_base(int64_t base_ns) { return checksum_of(&base_ns, sizeof base_ns, 0) | 1; }
 
 // Writes only what differs, since the recorder reads the same cache lines.
@@ -50,9 +53,12 @@ class ProcessRing final : public Ring {
         first_step_bytes_(shape.ring_bytes) {
     pid_ = process_->pid();
     if (ring_->is_handle != 0) pid_ = 0;
+    const int64_t base_ns = ring_->base_ns;
+    const bool has_base = ring_->base_checksum == checksum_of_base(base_ns);
+    if (has_base && !has_clock()) told_ahead_ns_ = base_ns;
     if (!has_clock()) return;
     first_step_bytes_ = std::min(ring_->step_bytes, shape.ring_bytes);
-    if (const int64_t base_ns = ring_->base_ns; ring_->base_checksum == checksum_of_base(base_ns)) {
+    if (has_base) {
       base_ns_ = base_ns;
       // A stray write could have left anything here, but hardly a time of this ring's life.
       if (ring_->alive_ns <= process_->now_ns()) alive_ns_ = ring_->alive_ns;
@@ -85,6 +91,7 @@ class ProcessRing final : public Ring {
     if (has_clock()) status.pace = pace();
     if (process_state_ != ProcessState::kRunning) status.ending = ending(status.steps);
     status.awaits_run_clock = has_clock() && !base_ns_;
+    status.is_left_to_calendar = status.awaits_run_clock && ring_->base_checksum == kLeftToCalendar;
     if (status.awaits_run_clock && tick_ns_at(longest_level()) > 2 * kTicksAgreeNs)
       status.clock_by_calendar_ns = process_->now_ns() + status.unix_ahead_ns + kRunClockOriginNs;
     if (base_ns_) status.run_clock_ns = process_->now_ns() + pieces_.start().drift_ns + *base_ns_;
@@ -99,14 +106,16 @@ class ProcessRing final : public Ring {
     if (has_clock() && !base_ns_) base_ns_ = base_near(offset_ns);
     rows_.follow(schedule, base_ns_.value_or(0));
     if (!has_clock()) {
+      // Whoever seals the ring needs this to date a death. Small changes are not worth a write.
+      if (!told_ahead_ns_ || *told_ahead_ns_ / kShortestTickNs != offset_ns / kShortestTickNs)
+        keep_base(offset_ns);
       told_ahead_ns_ = offset_ns;
       return;
     }
     // The run's clock is the fastest of all hosts', so this one can only fall behind.
     const int64_t behind_ns = offset_ns - *base_ns_;
     drift_ns_ = std::max(drift_ns_, behind_ns / kShortestTickNs * kShortestTickNs);
-    keep(ring_->base_ns, *base_ns_);
-    keep(ring_->base_checksum, checksum_of_base(*base_ns_));
+    keep_base(*base_ns_);
     keep(ring_->drift_ns, drift_ns_);
     keep(ring_->asked_level, schedule.by_clock() ? schedule.least_tick_level + 1 : 0);
     is_ours_ = true;
@@ -148,11 +157,15 @@ class ProcessRing final : public Ring {
   Unsaved unsaved() override {
     refresh();
     pieces_.close_open_piece(last_known_ns());
+    // A later agent would place it elsewhere on the run's clock than the segment's readers do.
+    if (has_clock() && !base_ns_ && process_state_ != ProcessState::kRunning &&
+        ring_->base_checksum != checksum_of_base(ring_->base_ns))
+      keep(ring_->base_checksum, kLeftToCalendar);
     const PieceStart& start = pieces_.start();
     Unsaved unsaved{.pieces = {},
                     .has_freed = pieces_.tail() > 0,
                     .released_steps = ring_->released,
-                    .base_ns = base_ns_,
+                    .base_ns = has_clock() ? base_ns_ : told_ahead_ns_,
                     .own_steps = pieces_.steps(),
                     .opened_ns = start.opened_ns,
                     .end_ns = pieces_.known_ns(),
@@ -168,6 +181,11 @@ class ProcessRing final : public Ring {
   }
 
  private:
+  void keep_base(int64_t base_ns) {
+    keep(ring_->base_ns, base_ns);
+    keep(ring_->base_checksum, checksum_of_base(base_ns));
+  }
+
   LoosePiece loosen(const Piece& piece, uint64_t position) const {
     const PieceHeader& header = piece.header;
     const PieceStart& start = pieces_.start();

@@ -71,6 +71,8 @@ struct RingStatus {
   // What it has taken that clock to show so far, if its ticks are too long to fit just any other.
   std::optional<int64_t> clock_by_calendar_ns{};
   bool awaits_run_clock = false;  // The first follow() will fix where its time lies on that clock.
+  // It was sealed before that, so the readers of its segment place it. It must not be followed.
+  bool is_left_to_calendar = false;
   std::optional<LifeEnd> ending{};
   bool has_final_names = true;  // Or else an ended process's code is still being named.
 };

@@ -243,6 +243,17 @@ std::vector<int64_t> RowCutter::time_after(Mark begin) {
   return ns;
 }
 
+bool RowCutter::ends_in_span_before(Mark begin, int64_t tick_ns) {
+  const auto reading = std::pair(position_, passed_);
+  seek(begin);
+  std::optional<Piece> piece = pieces_.at(position_);
+  std::tie(position_, passed_) = reading;
+  if (!piece || piece->header.begin_ns >= begin.ns || piece->header.still_ns > 0 ||
+      lack_at(begin.ns, piece->header, tick_ns) != Lack::kNone)
+    return false;
+  return piece->header.end_ns >= pieces_.start().ns && time_after(begin).empty();
+}
+
 void RowCutter::release(Mark mark) {
   const auto reading = std::pair(position_, passed_);
   seek(mark);

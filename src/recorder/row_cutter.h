@@ -26,6 +26,9 @@ class RowCutter {
   // Each region's time from `begin` on, as far as it can be read. The last is not zero.
   std::vector<int64_t> time_after(Mark begin);
 
+  // Whether the last piece reaches over `begin`, and counts wholly in the span before.
+  bool ends_in_span_before(Mark begin, int64_t tick_ns);
+
   // Starts to fetch so many steps after the last one that was cut, if they are like it.
   void prefetch(uint64_t steps) const { pieces_.prefetch(position_, steps * last_step_bytes_); }
 

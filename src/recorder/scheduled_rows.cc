@@ -5,7 +5,10 @@
 namespace laggard {
 
 void ScheduledRows::follow(const Schedule& schedule, int64_t base_ns) {
-  if (std::exchange(schedule_, schedule) != schedule) tail_.reset();
+  if (std::exchange(schedule_, schedule) != schedule) {
+    last_span_is_empty_.reset();
+    tail_.reset();
+  }
   base_ns_ = base_ns;
 }
 
@@ -18,10 +21,18 @@ Mark ScheduledRows::mark_of(uint64_t step) const {
 }
 
 // A tick that a death cuts short is whole, and a step is not.
-uint64_t ScheduledRows::steps(ProcessState state, Mark known) const {
+uint64_t ScheduledRows::steps(ProcessState state, Mark known) {
   if (state == ProcessState::kRunning) return schedule_.steps_at(known);
   const bool keeps_last_span = state == ProcessState::kFinished || has_clock_;
-  return schedule_.steps_of_ended(known, has_clock_, keeps_last_span);
+  const uint64_t steps = schedule_.steps_of_ended(known, has_clock_, keeps_last_span);
+  if (state != ProcessState::kFinished || !has_clock_ || steps <= schedule_.steps_at(known))
+    return steps;
+  // A process that finished just past a tick's end must not be present in the next with no time.
+  if (!last_span_is_empty_) {
+    last_span_is_empty_ =
+        cutter_.ends_in_span_before(mark_of(steps - 1), tick_ns_at(schedule_.tick_level));
+  }
+  return steps - (*last_span_is_empty_ ? 1 : 0);
 }
 
 void ScheduledRows::read(uint64_t first, uint64_t end, size_t regions, std::string& rows) {

@@ -24,7 +24,7 @@ class ScheduledRows {
   // does.
   Mark mark_of(uint64_t step) const;
   // How many steps have a row, if the pieces reach up to `known` on the run's clock.
-  uint64_t steps(ProcessState state, Mark known) const;
+  uint64_t steps(ProcessState state, Mark known);
   // As Ring::read(). A piece with more than `regions` regions counts as damaged.
   void read(uint64_t first, uint64_t end, size_t regions, std::string& rows);
   // For a process that has ended with so many rows: see LifeEnd::tail_ns.
@@ -35,6 +35,8 @@ class ScheduledRows {
   const bool has_clock_;
   Schedule schedule_;
   int64_t base_ns_ = 0;
+  // These two take a walk through the pieces, and hold until the schedule changes.
+  std::optional<bool> last_span_is_empty_;
   std::optional<std::vector<int64_t>> tail_;
 };
 

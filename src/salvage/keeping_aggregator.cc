@@ -24,10 +24,12 @@ constexpr size_t kMostUnderWay = 4;
 }  // namespace
 
 KeepingAggregator::KeepingAggregator(net::Io& io, net::Cluster cluster, uint32_t index,
-                                     const tree::RunSettings& settings, tree::CrashGuard* guard)
+                                     const tree::RunSettings& settings, FindOnDisk find_on_disk,
+ tree::CrashGuard* guard)
     : Aggregator(io, std::move(cluster), index, settings, guard),
       io_(io),
       index_(index),
+      find_on_disk_(std::move(find_on_disk)),
       directory_(this->cluster().stores) {}
 
 void KeepingAggregator::on_message(const net::Address& from, net::Service service,
@@ -76,6 +78,14 @@ void KeepingAggregator::keep(const std::string& name, std::string bytes) {
   }
 }
 
+// A folder may still hold what an earlier run of this name left there.
+void KeepingAggregator::take_from_disk(FoundSegment found) {
+  const uint32_t log = found.origin.log();
+  if (found.origin.run() == cluster().run && (log == 0 || log == plan().wire().log()) &&
+      !kept_.contains(found.name))
+    keep(found.name, std::move(found.bytes));
+}
+
 // A store that was out, has lost its disk or has been replaced gets its copy from here.
 void KeepingAggregator::take_listing(const net::Address& from, const SegmentMessage& listing) {
   const bool is_current = store::learn_roster(listing, directory_);
@@ -91,7 +101,9 @@ void KeepingAggregator::take_listing(const net::Address& from, const SegmentMess
     const store::SegmentName parts = store::SegmentName::parse(name).value();
     if (!parts.overlaps(listing.first_rank(), listing.last_rank())) continue;
     kept.stores.note(listing, listed.contains(name));
-    if (listed.contains(name) || !kept.segment || under_way++ >= kMostUnderWay) continue;
+    if (listed.contains(name) || !kept.segment || kept.bytes->size() > store::kMaxSegmentBytes ||
+        under_way++ >= kMostUnderWay)
+      continue;
     SegmentMessage put = store::segment_message(SegmentMessage::PUT, cluster().run, name);
     put.set_bytes(*kept.bytes);
     store::send(io_, from, put);
@@ -124,15 +136,18 @@ void KeepingAggregator::tend() {
     settle();
   }
   const bool has_moved = before.epoch != occasion.epoch || before.version != occasion.version;
-  if (!plan().ended() && (has_moved || now >= ask_at_)) ask_stores();
+  if (!plan().ended() && (has_moved || now >= ask_at_)) look_for_segments();
 }
 
-void KeepingAggregator::ask_stores() {
+void KeepingAggregator::look_for_segments() {
   const net::Time asked_at = ask_at_ == net::kAtOnce ? ask_at_ : ask_at_ - kAskingPause;
   ask_at_ = io_.now() + kAskingPause;
   std::set<uint32_t> ends;
-  for (const RankRange ranks : nodes().tiles_with_silent_ranks())
-    ends.insert({ranks.first, ranks.end() - 1});
+  const std::vector<RankRange> silent_tiles = nodes().tiles_with_silent_ranks();
+  if (find_on_disk_ && !silent_tiles.empty()) {
+    for (FoundSegment& found : find_on_disk_(silent_tiles)) take_from_disk(std::move(found));
+  }
+  for (const RankRange ranks : silent_tiles) ends.insert({ranks.first, ranks.end() - 1});
   for (const auto& [name, kept] : kept_) {
     const store::SegmentName parts = store::SegmentName::parse(name).value();
     if (kept.segment) ends.insert({parts.first_rank, parts.last_rank});
@@ -149,8 +164,16 @@ void KeepingAggregator::ask_stores() {
   tell_stores(question);
 }
 
-// A ring that never learnt the run's clock is placed by the calendar, which may be wrong. So its
-// agent first gets time to come back.
+void KeepingAggregator::ask_for_footing(const segment::Segment& segment) {
+  std::optional<format::Footing> footing;
+  for (const segment::stored::Process& process : segment.head().processes()) {
+    if (segment::awaits_run_clock(process)) segment::add_life(process, kRunClockOriginNs, footing);
+  }
+  if (footing) want_footing(*footing);
+}
+
+// A ring that never learnt the run's clock is placed beside the others. So their agents first get
+// time to be heard.
 bool KeepingAggregator::open_rings(const std::string& name, Kept& kept) {
   if (!kept.segment) return false;
   const auto& processes = kept.segment->head().processes();
@@ -162,11 +185,17 @@ bool KeepingAggregator::open_rings(const std::string& name, Kept& kept) {
     const bool is_missed = clock.is_started(io_.now()) &&
                            std::ranges::any_of(nodes().tiles_with_silent_ranks(), is_its_tile);
     kept.missed_since = is_missed ? std::min(kept.missed_since, io_.now()) : net::kNoDeadline;
-    if (kept.missed_since > io_.now() - tree::kSilence) return false;
+    if (!plan().wire().has_footing()) {
+      if (kept.missed_since <= io_.now() - tree::kSilence) ask_for_footing(*kept.segment);
+      return false;
+    }
   }
-  const int64_t ahead_ns = clock.ns_at(io_.now()) - io_.calendar().count();
-  for (int place = 0; place < processes.size(); ++place)
-    kept.rings.push_back(std::make_unique<segment::SegmentRing>(kept.segment, place, ahead_ns));
+  // A supervisor seals processes that still run too. Their agents speak for those.
+  for (int place = 0; place < processes.size(); ++place) {
+    if (processes[place].life().state() == static_cast<uint32_t>(ProcessState::kRunning)) continue;
+    kept.rings.push_back(
+        std::make_unique<segment::SegmentRing>(kept.segment, place, plan().wire().footing()));
+  }
   std::ranges::sort(kept.rings, {}, &segment::SegmentRing::rank);
   return !kept.rings.empty();
 }

@@ -1,4 +1,4 @@
-// An aggregator that also keeps the segments of its tiles. It finds them on the stores, gives their
+// An aggregator that also keeps the segments of its tiles. It finds them on the stores or on disk, gives their
 // rows to its leaves as an agent would, sees that every store has a copy, and has them dropped once
 // they are settled. So a leaf is only a cache, whichever hosts have gone. One thread.
 #pragma once
@@ -7,6 +7,7 @@
 #include <memory>
 #include <set>
 
+#include "salvage/segments_on_disk.h"
 #include "segment/segment_ring.h"
 #include "store/segment_holders.h"
 #include "store/segment_names.h"
@@ -17,7 +18,7 @@ namespace laggard::salvage {
 class KeepingAggregator final : public tree::Aggregator {
  public:
   KeepingAggregator(net::Io& io, net::Cluster cluster, uint32_t index,
-                    const tree::RunSettings& settings, tree::CrashGuard* guard = nullptr);
+                    const tree::RunSettings& settings, FindOnDisk find_on_disk = {}, tree::CrashGuard* guard = nullptr);
 
   void on_message(const net::Address& from, net::Service service, std::string_view bytes) override;
   void on_tick() override;
@@ -43,10 +44,12 @@ class KeepingAggregator final : public tree::Aggregator {
 
   void take(const net::Address& from, store::SegmentMessage message);
   void keep(const std::string& name, std::string bytes);
+  void take_from_disk(FoundSegment found);
   void take_listing(const net::Address& from, const store::SegmentMessage& listing);
   void fetch_more();
   void tend();
-  void ask_stores();
+  void look_for_segments();
+  void ask_for_footing(const segment::Segment& segment);
   bool open_rings(const std::string& name, Kept& kept);
   // Returns whether it is still needed here.
   bool serve(const std::string& name, Kept& kept);
@@ -55,6 +58,7 @@ class KeepingAggregator final : public tree::Aggregator {
 
   net::Io& io_;
   const uint32_t index_;
+  const FindOnDisk find_on_disk_;
   store::Directory directory_;
   std::map<std::string, Kept> kept_;                         // By name, like the next two.
   std::map<std::string, std::vector<net::Address>> wanted_;  // With the stores that listed it.

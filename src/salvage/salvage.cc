@@ -43,7 +43,7 @@ class StillTime final : public net::Io {
 class Tree final : tree::Outbox {
  public:
   Tree(const KeptRows& rows, store::LogWriter& log)
-      : log_(log), ranks_(rows.ranks()), rings_(open_rings(rows)) {
+      : log_(log), ranks_(rows.ranks()) {
     cluster_.aggregators = {"here"};
     cluster_.run = rows.run();
     cluster_.run_identity = rows.identity();
@@ -55,6 +55,8 @@ class Tree final : tree::Outbox {
     settings.least_resting_ranks = UINT32_MAX;
     root_ = std::make_shared<tree::Root>(time_, static_cast<Outbox&>(*this), log, timeout_,
                                          cluster_, settings, 0, plan_, /*follows_rival=*/false);
+    if (const auto footing = choose_footing(rows)) root_->propose_footing(*footing);
+    rings_ = open_rings(rows, root_->footing().value_or(segment::plain_calendars()));
     plan_.clock().hear(kRunClockOriginNs, time_.now());
     for (const segment::SegmentRing& ring : rings_) plan_.clock().hear(ring.last_ns(), time_.now());
     wire::HeartbeatReply reply;

@@ -13,7 +13,7 @@
 
 namespace laggard::salvage {
 
-// It changes nothing in the ring folder, and its processes may still be recording. Naming their
+// It frees nothing in the rings, and their processes may still be recording. Naming their
 // code takes room in `scratch`, a folder that it makes and removes.
 std::string seal_ring_folder(const std::filesystem::path& rings, segment::Origin origin,
                              const std::filesystem::path& scratch);

@@ -6,29 +6,13 @@
 #include "model/packed_regions.h"
 
 namespace laggard::segment {
-namespace {
 
-// A recorder cuts its ticks by the calendar, so its pieces fit a base that is nearly the
-// calendar's.
-int64_t base_by_calendar(const stored::Process& process, int64_t run_clock_ahead_ns) {
-  const int64_t apart_ns = run_clock_ahead_ns - kRunClockOriginNs;
-  return kRunClockOriginNs + process.end_unix_ns() - process.end_ns() +
-         (std::abs(apart_ns) <= kTicksAgreeNs ? 0 : apart_ns / kShortestTickNs * kShortestTickNs);
-}
-
-}  // namespace
-
-bool awaits_run_clock(const stored::Process& process) {
-  return !process.has_base_ns() &&
-         process.pace().windows() != static_cast<uint32_t>(Windows::kSteps);
-}
-
-SegmentRing::SegmentRing(Segment::Shared segment, size_t process, int64_t run_clock_ahead_ns)
+SegmentRing::SegmentRing(Segment::Shared segment, size_t process, const format::Footing& footing)
     : pieces_(std::move(segment), process),
       process_(pieces_.process()),
       table_(pieces_.segment().head().tables(static_cast<int>(process_.table()))),
       regions_(unpack_regions(table_).size()),
-      base_ns_(awaits_run_clock(process_) ? base_by_calendar(process_, run_clock_ahead_ns)
+      base_ns_(awaits_run_clock(process_) ? base_by_calendar(process_, footing)
                                           : process_.base_ns()),
       rows_(std::in_place, pieces_, has_clock()) {
   rows_->follow({}, base_ns_);
@@ -62,7 +46,7 @@ RingStatus SegmentRing::status() {
   if (life.has_region()) status.open_region = static_cast<int32_t>(life.region());
   status.open_for_ns = process_.open_for_ns();
   if (has_clock()) status.pace = pace();
-  if (has_clock()) status.opened_ns = status.pace.opened_ns;
+  if (process_.has_base_ns()) status.opened_ns = process_.opened_ns() + base_ns_;
   if (!life.has_end()) return status;
   status.ending = format::from_message(life.end());
   status.ending->own_steps = known().own_steps;

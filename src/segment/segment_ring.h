@@ -5,19 +5,16 @@
 
 #include "recorder/ring.h"
 #include "recorder/scheduled_rows.h"
+#include "segment/footing.h"
 #include "segment/segment_pieces.h"
 
 namespace laggard::segment {
 
-// Whether its ring has a clock, and never learnt the run's.
-bool awaits_run_clock(const stored::Process& process);
-
 class SegmentRing final : public Ring {
  public:
-  // A ring that never learnt the run's clock is placed on it by the calendar, which is
-  // `run_clock_ahead_ns` behind.
+  // `footing` places a ring that never learnt the run's clock.
   SegmentRing(Segment::Shared segment, size_t process,
-              int64_t run_clock_ahead_ns = kRunClockOriginNs);
+              const format::Footing& footing = plain_calendars());
 
   RingStatus status() override;
   void follow(const Schedule& schedule, int64_t run_clock_ns) override;

@@ -41,6 +41,8 @@ class Aggregator : public net::Node, private Outbox {
   const Plan& plan() const { return plan_; }
   OwnedNodes& nodes() { return nodes_; }
   void settle();
+  // Asks the root for a footing, until the plan has one.
+  void want_footing(const format::Footing& footing) { wanted_footing_ = footing; }
 
  private:
   void to_aggregator(uint32_t index, wire::Message message) override;
@@ -103,6 +105,7 @@ class Aggregator : public net::Node, private Outbox {
   uint32_t ranks_heard_ = 0;
   std::optional<uint32_t> suspect_;
   bool lacks_memory_ = false;
+  std::optional<format::Footing> wanted_footing_;
   uint64_t flush_through_ = 0;
   int64_t flush_asked_ns_ = 0;
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "agent/agent.h"
 #include "sim/violation.h"
@@ -146,10 +147,8 @@ void Application::hand_in_row(Process& process) {
     if (is_entered && !process.has_region(region)) process.name_region(region);
     if (is_entered && !process.part.values) ns[region] = draw_value(region);
   }
-  if (random.one_in(2'000)) {
+  if (random.one_in(2'000))
     hosts_[process.host].clock.calendar_ahead += random.between(0h, 2h) - 1h;
-    hosts_[process.host].calendar_was_set = true;
-  }
   process.hand_in(ns);
   const uint64_t released = strides_[process.rank].released;
   deepest_backlog_ = std::max(deepest_backlog_, step + 1 - std::min(step, released));
@@ -227,6 +226,32 @@ std::unique_ptr<net::Node> Application::make_agent(net::Io& io, const net::Clust
   };
   return std::make_unique<tree::Agent>(io, cluster, host_name(host),
                                        std::make_unique<Finder>(*this, host), keep_on_disk);
+}
+
+salvage::FindOnDisk Application::disk() const {
+  // As in a real folder, each is found once.
+  return [this, given = std::set<std::string>()](std::span<const RankRange> ranks) mutable {
+    std::vector<salvage::FoundSegment> found;
+    for (const Host& host : hosts_) {
+      for (const std::string& bytes : host.segments) {
+        const auto segment = segment::Segment::of_bytes(std::make_shared<std::string>(bytes));
+        if (salvage::has_any_rank(*segment, ranks) && given.insert(bytes).second)
+          found.push_back(salvage::FoundSegment::of(bytes));
+      }
+    }
+    return found;
+  };
+}
+
+std::string Application::seal_rings(uint32_t host, const segment::Origin& origin) const {
+  segment::Sealer sealer(origin);
+  bool has_rings = false;
+  for (const uint32_t rank : hosts_[host].ranks) {
+    if (hosts_[host].left_at || !processes_[rank].has_ring()) continue;
+    sealer.add(*processes_[rank].open_ring());
+    has_rings = true;
+  }
+  return has_rings ? sealer.seal() : "";
 }
 
 bool Application::stopped() const {

@@ -10,6 +10,8 @@
 #include <vector>
 
 #include "net/cluster.h"
+#include "salvage/segments_on_disk.h"
+#include "segment/seal.h"
 #include "sim/process.h"
 
 namespace laggard::sim {
@@ -20,10 +22,7 @@ struct Host {
   Stay stay;
   std::optional<Time> asked_at;       // To go, if it is given back.
   std::optional<Time> left_at;        // From then on its rings are gone.
-  std::vector<std::string> segments;  // That its agent wrote to a disk which outlasts the host.
-  bool left_rows_on_disk = false;     // The live run may never get those.
-
-  bool calendar_was_set = false;
+  std::vector<std::string> segments;  // On a disk that outlasts the host.
 
   bool is_lost() const { return left_at && stay.end == Stay::End::kLost; }
 };
@@ -33,6 +32,10 @@ class Application {
   Application(World& world, const Scenario& scenario);
 
   std::unique_ptr<net::Node> make_agent(net::Io& io, const net::Cluster& cluster, uint32_t host);
+  // For an aggregator, which sees the disk that outlasts the hosts.
+  salvage::FindOnDisk disk() const;
+  // All of a host's rings as one segment, as its supervisor makes it. Empty if it has none.
+  std::string seal_rings(uint32_t host, const segment::Origin& origin) const;
   const std::deque<Process>& processes() const { return processes_; }
   std::deque<Process>& processes() { return processes_; }
   const std::deque<Host>& hosts() const { return hosts_; }
@@ -41,7 +44,6 @@ class Application {
   void remove_host(uint32_t host);
   // Every process dies now, as at a time limit.
   void kill();
-  bool has_rows_on_disk() const { return std::ranges::any_of(hosts_, &Host::left_rows_on_disk); }
 
   // Whether every process has recorded all that it ever will.
   bool stopped() const;

@@ -31,7 +31,7 @@ Deployment::Deployment(World& world, const Scenario& scenario)
     aggregators.push_back(
         &world.add(cluster.aggregators.back(), scenario.tick, [this, index](Machine& machine) {
           return std::make_unique<salvage::KeepingAggregator>(machine, cluster, index,
-                                                              this->scenario.settings);
+                                                              this->scenario.settings, application.disk());
         }));
   }
   for (uint32_t host = 0; host < scenario.hosts; ++host) {
@@ -71,8 +71,7 @@ void Deployment::ask_to_stop(uint32_t host, uint64_t asked_life) {
   if (agent.node() && agent.life() != asked_life) {
     asked_life = agent.life();
     agent.after_exit = [this, host] {
-      application.hosts()[host].left_rows_on_disk =
-          !require_custody(application, host, run_history, sound_disks());
+      require_custody(application, host, run_history, sound_disks());
       remove_host(host);
     };
     world.label_log(agent.address());
@@ -96,7 +95,6 @@ std::string Deployment::finish_run(Time healed_at) {
   world.run_until(world.now() + kTimeToFinish, [&] {
     return run_history.ended() || std::ranges::none_of(application.hosts(), is_leaving);
   });
-  if (application.has_rows_on_disk()) return salvage();
   if (application.has_open_ends()) {
     world.run_until(healed_at + 5s);
     tree::wire::Ask ask;

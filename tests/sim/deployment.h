@@ -23,8 +23,7 @@ struct Deployment {
   void replace_store(uint32_t index);
   void start_asking(const tree::wire::Ask& ask);
   // Waits for the application and then for the run's end, which it asks for if a user would have
-  // to. Throws Violation if either does not come. Returns the trace, which is salvaged if a host
-  // has left rows that only a disk holds.
+  // to. Throws Violation if either does not come. Returns the trace.
   std::string finish_run() { return finish_run(world.now()); }
   // The same, with deadlines that count from an earlier moment.
   std::string finish_run(Time healed_at);

@@ -119,6 +119,53 @@ TEST(Tail, IsKeptHoweverShort) {
   }
 }
 
+// The ranks' steps of 1 ms lie across the ticks of a clock that they learn only after their ends.
+TEST(Finish, JustPastATicksEndLeavesNoEmptyRowInTheNext) {
+  for (Time first = 1500ms; first < 1660ms; first += 10ms) {
+    Scenario scenario = plain_scenario(10, 1);
+    scenario.phases = {{Gait::kTooFast, 2s}};
+    scenario.ring_rows = 400;
+    scenario.adapt = [first](Program& program) {
+      for (Time at = first; Part & part : program.parts) {
+        part.ends_at = std::exchange(at, at + 1ms);
+        part.windows = Windows::kClock;
+      }
+    };
+    NamedRun run(0, scenario);
+    run.deployment.application.hosts()[0].clock.calendar_ahead += 50ms;
+    run.deployment.agents[0]->crash(3s);
+    run.world.run_until(3s);
+    run.world.label_log("trace");
+    EXPECT_GT(check_trace(run.deployment.finish_run(), run.scenario, run.deployment.application,
+                          {.run_clock_jumped_at = 0s})
+                  .clock_steps,
+              0);
+  }
+}
+
+TEST(Death, IsDatedRightThoughAHostsCalendarIsWrong) {
+  for (const Time error : {-45min, 45min}) {
+    for (const bool is_salvaged : {false, true}) {
+      Scenario scenario = plain_scenario(2, 2);
+      scenario.steps = 100;
+      scenario.adapt = [](Program& program) {
+        program.parts[1].steps = 50;
+        program.parts[1].fate = Fate::kDies;
+        program.stays[1].end = Stay::End::kGivenBack;
+      };
+      NamedRun run(0, scenario);
+      run.deployment.application.hosts()[1].clock.calendar_ahead += error;
+      run.world.run_until(5s);
+      if (is_salvaged) std::ranges::for_each(run.deployment.aggregators, &Machine::remove);
+      run.world.run_until(25s);
+      const std::string log = is_salvaged ? run.deployment.salvage() : run.deployment.finish_run();
+      run.check(log);
+      const query::Trace trace(format::open_memory_log(std::make_shared<std::string>(log)));
+      EXPECT_THAT(query::deaths_text(trace), testing::HasSubstr(" at 0:10."));
+    }
+  }
+}
+
 // Beside four servers, 25 ranks set up for 100 steps, and one of them finishes after 50. Then half
 // of the others turn to other work.
 TEST(Groups, StillFormAfterARankHasFinished) {

@@ -103,7 +103,7 @@ std::unique_ptr<net::Node> JobHost::start_role(Machine& machine, const Duty& dut
   }
   if (duty.role == Duty::Role::kAggregator) {
     return std::make_unique<salvage::KeepingAggregator>(machine, cluster_, duty.index,
-                                                        job_.scenario.settings);
+                                                        job_.scenario.settings, job_.application.disk());
   }
   if (!machine.disk) {
     machine.disk = std::make_unique<MemoryDisk>(job_.world.random);
@@ -120,7 +120,16 @@ void JobHost::publish(const launch::wire::Launch& launch) {
 }
 
 void JobHost::keep_rows(const launch::wire::Launch&, uint32_t, std::function<void()> done) {
-  supervisor->offload([this] { has_kept_rows = true; }, std::move(done));
+  const auto keep = [this] {
+    has_kept_rows = true;
+    segment::Origin origin;
+    origin.set_run(kRun);
+    origin.set_identity(cluster_.run_identity);
+    origin.set_host(name);
+    std::string segment = job_.application.seal_rings(ring_host.value(), origin);
+    if (!segment.empty()) job_.application.hosts()[*ring_host].segments.push_back(std::move(segment));
+  };
+  supervisor->offload(keep, std::move(done));
 }
 
 // The reader stands in for the copying: it too has only the cluster file to go by. If two stores

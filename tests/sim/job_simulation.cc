@@ -56,7 +56,7 @@ class JobTrial {
     if (job_.abandoned) {
       // The hosts cannot tell a lost host from one that may yet bring its rows.
       require(
-          outage || ended_amid_faults_ || has_lost_ranks() || job_.application.has_rows_on_disk(),
+          outage || ended_amid_faults_ || has_lost_ranks(),
           "the run was abandoned needlessly");
       check_kept_rows();
     }
@@ -118,8 +118,7 @@ class JobTrial {
       note(fmt::format("{} is given back", host.name));
       for (Machine* process : host.processes()) process->request_stop();
       world_.run_until(world_.now() + kKillWait, [&] { return host.has_left(); });
-      job_.application.hosts()[*host.ring_host].left_rows_on_disk =
-          !require_custody(job_.application, *host.ring_host, job_.history, job_.living_disks());
+      require_custody(job_.application, *host.ring_host, job_.history, job_.living_disks());
     }
     note(fmt::format("{} is gone", host.name));
     host.destroy();

@@ -81,20 +81,17 @@ std::string committed_log(const History& history, const Disks& disks) {
 
 }  // namespace
 
-bool require_custody(const Application& application, uint32_t host, const History& history,
+void require_custody(const Application& application, uint32_t host, const History& history,
                      const Disks& disks) {
   const std::string log = committed_log(history, disks);
-  bool is_on_stores = true;
   for (const uint32_t rank : application.hosts()[host].ranks) {
     if (is_settled(log, rank)) continue;
     const auto copies = std::ranges::count_if(disks, [&](const MemoryDisk* disk) {
       return !disk || hold(segments_on(*disk, history.run()), rank);
     });
-    is_on_stores &= copies >= 2;
     require(copies >= 2 || hold(application.hosts()[host].segments, rank),
             "the unsaved rows of rank {} leave with its host, and are in no durable segment", rank);
   }
-  return is_on_stores;
 }
 
 std::string salvage_remains(const Application& application, const History& history,
@@ -108,16 +105,9 @@ std::string salvage_remains(const Application& application, const History& histo
   for (uint32_t index = 0; index < application.hosts().size(); ++index) {
     const Host& host = application.hosts()[index];
     segments.insert(host.segments.begin(), host.segments.end());
-    segment::Sealer sealer(origin_of(history.run(), index, settings));
-    bool has_rings = false;
-    for (const uint32_t rank : host.ranks) {
-      const Process& process = application.processes()[rank];
-      if (host.left_at || !process.has_ring()) continue;
-      sealer.add(*process.open_ring());
-      has_rings = true;
-    }
-    if (has_rings) segments.insert(sealer.seal());
+    segments.insert(application.seal_rings(index, origin_of(history.run(), index, settings)));
   }
+  segments.erase("");
   std::string log = committed_log(history, disks);
   if (!log.empty() && open(log).ended()) return log;
   spdlog::info("salvages {} segments, after {} bytes of log", segments.size(), log.size());

@@ -14,9 +14,8 @@ namespace laggard::sim {
 using Disks = std::vector<const MemoryDisk*>;
 
 // Before a host is given back. Throws Violation unless each of its ranks is settled, or in a
-// segment that is synced on two stores or on the host's own disk. Returns whether the stores have
-// them all.
-bool require_custody(const Application& application, uint32_t host, const History& history,
+// segment that is synced on two stores or on the host's own disk.
+void require_custody(const Application& application, uint32_t host, const History& history,
                      const Disks& disks);
 
 // The trace that salvage makes of the log so far, all segments, and the rings that are left.

@@ -164,11 +164,11 @@ Scenario draw_timed(Random& random, const Choices& chosen) {
 }
 
 // A run of rows with one fault keeps all its ranks, since it times the pause in saving.
-void add_ends(Scenario& s, const Choices& chosen, Random& random) {
+void add_ends(Scenario& s, Random& random) {
   using enum Scenario::Ending;
   if (s.kind == Scenario::Kind::kOneFault && !s.is_timed()) return;
   if (s.ending != kOneHangs && random.one_in(5)) s.ending = random.pick({kSomeDie, kAllDie});
-  s.gives_back_host = s.hosts > 1 && random.one_in(3) && chosen.gives_back;
+  s.gives_back_host = s.hosts > 1 && random.one_in(3);
   s.loses_host = s.hosts > 1 && random.one_in(8) && !s.patient;
 }
 
@@ -182,7 +182,7 @@ Scenario Scenario::draw(Random& random, const Choices& chosen) {
     scenario.settings.waits_while_rings_last = true;
   }
   scenario.has_counts = chosen.counts;
-  add_ends(scenario, chosen, random);
+  add_ends(scenario, random);
   scenario.is_killed = scenario.kind != Kind::kOneFault && random.one_in(5);
   return scenario;
 }
@@ -214,7 +214,7 @@ Scenario Scenario::draw_job(Random& random, const Choices& chosen) {
     s.settings.block_steps = kBlockSteps;
   }
   s.has_counts = chosen.counts;
-  add_ends(s, chosen, random);
+  add_ends(s, random);
   return s;
 }
 

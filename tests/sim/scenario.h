@@ -27,10 +27,6 @@ struct Choices {
   bool counts = false;
   bool rough = false;        // Implies `timed`.
   bool no_deadline = false;  // Silent hosts are waited for while the rings last.
-  // Hosts are given back amid the faults. It is off because about one seed in 3,000 then never
-  // ends,
-  // for a cause that is not known yet. See journal/one-simulated-application.md.
-  bool gives_back = false;
 };
 
 struct Scenario {

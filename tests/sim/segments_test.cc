@@ -124,6 +124,68 @@ TEST(Segment, GoesToDiskWhileTheStoresAreOutAndReachesThemFromItsLeaf) {
   EXPECT_EQ(run.finish().saved_steps, run.scenario.steps);
 }
 
+TEST(Segment, ThatOnlyTheDiskHasCompletesTheLiveRun) {
+  NamedRun run(0, host_far_ahead());
+  run.world.run_until(4s);
+  for (Machine* store : run.deployment.stores) store->crash(20s);
+  ASSERT_TRUE(run.run_until_gone(1));
+  restart_aggregators(run.deployment);
+  run.world.run_until(40s);
+  EXPECT_EQ(stores_with_segments(run.deployment), 3);
+  EXPECT_EQ(run.finish().saved_steps, run.scenario.steps);
+}
+
+// A leaf gives a rank to the older of two rings, until a step is saved.
+TEST(Segment, ThatAnEarlierRunOfTheSameNameLeftOnDiskIsNotRead) {
+  NamedRun earlier(1, host_far_ahead());
+  earlier.world.run_until(4s);
+  for (Machine* store : earlier.deployment.stores) store->crash(1h);
+  ASSERT_TRUE(earlier.run_until_gone(1));
+
+  NamedRun run(0, host_far_ahead());
+  for (Host& host : run.deployment.application.hosts()) host.clock.calendar_ahead += 24h;
+  run.deployment.application.hosts()[0].segments =
+      earlier.deployment.application.hosts()[1].segments;
+  run.deployment.agents[1]->crash(5s);
+  EXPECT_EQ(run.finish().saved_steps, run.scenario.steps);
+}
+
+// Host 1 is given back before any aggregator has started.
+TEST(Segment, WithoutTheRunsClockLiesBesideTheOthersWhateverItsCalendarSays) {
+  for (const Time error : {-5h, 0h, 5h}) {
+    NamedRun run(0, scenario_in_ticks(2, 2, 30s, [](Program& program) {
+                   program.parts[1].ends_at = 2s;
+                   program.stays[1].end = Stay::End::kGivenBack;
+                 }));
+    run.deployment.application.hosts()[1].clock.calendar_ahead += error;
+    for (Machine* aggregator : run.deployment.aggregators) aggregator->crash(12s);
+    EXPECT_EQ(run.finish().gap_steps, 0) << error / 1h;
+    EXPECT_TRUE(run.trace().rests_on_calendars());
+  }
+}
+
+TEST(Segment, WithoutTheRunsClockKeepsALaterAgentFromPlacingItsRingsElsewhere) {
+  NamedRun run(
+      0, scenario_in_ticks(2, 2, 40s, [](Program& program) { program.parts[1].ends_at = 3s; }));
+  run.deployment.application.hosts()[1].clock.calendar_ahead += 15360ms;
+  for (Machine* aggregator : run.deployment.aggregators) aggregator->crash(13s);
+  Machine& agent = *run.deployment.agents[1];
+  run.world.run_until(3500ms);
+  agent.request_stop();
+  run.world.run_until(12s);
+  agent.crash(1h);
+  ASSERT_TRUE(run.world.run_until(
+      1min, [&] { return run.deployment.run_history.owed().settled_steps > 0; }));
+  agent.revive();
+  restart_aggregators(run.deployment);
+  // The ticks are out of step, as the trace says. They must still add up to the rank's life.
+  const std::string log = run.deployment.finish_run();
+  EXPECT_TRUE(run.trace().rests_on_calendars());
+  EXPECT_EQ(
+      check_trace(log, run.scenario, run.deployment.application, {.held_messages = true}).gap_steps,
+      0);
+}
+
 TEST(Segment, ReachesStoresThatComeBackInItsAgentsLastSecond) {
   NamedRun run(0, host_far_ahead());
   run.world.run_until(4s);
@@ -191,7 +253,7 @@ TEST(Segment, IsOnDiskBeforeAJobsHostIsTakenBack) {
 // end. The trace must be as true as any other, and the same each time.
 void salvage_seed(uint64_t seed, bool timed, uint64_t& salvaged_steps) {
   World world(seed, NamedRun::logs());
-  const Scenario scenario = Scenario::draw(world.random, {.timed = timed, .gives_back = true});
+  const Scenario scenario = Scenario::draw(world.random, {.timed = timed});
   if (scenario.patient || scenario.loses_host) return;
   SCOPED_TRACE(fmt::format("seed {}: {}", seed, scenario.describe()));
   Deployment deployment(world, scenario);

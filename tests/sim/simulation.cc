@@ -135,10 +135,7 @@ Outcome simulate(uint64_t seed, const Choices& chosen, const Sabotage& sabotage)
   if (sabotage.before_checks) sabotage.before_checks(deployment);
   const bool held_messages = scenario.kind != Scenario::Kind::kOneFault || scenario.rough;
   world.label_log("trace");
-  // A host whose rows are only on a disk holds the run up to its end.
-  const Time faults_ended_at =
-      deployment.application.has_rows_on_disk() ? world.now() : scenario.storm;
-  Faults faults = watch.faults(faults_ended_at, held_messages);
+  Faults faults = watch.faults(scenario.storm, held_messages);
   for (const auto& keepers : {deployment.agents, deployment.aggregators}) {
     for (const Machine* keeper : keepers)
       faults.run_clock_jumped_at = std::min(faults.run_clock_jumped_at, keeper->first_jump_at());

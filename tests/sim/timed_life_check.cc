@@ -343,8 +343,7 @@ class TimedLifeCheck final : public LifeCheck {
       return (gap.more_missing || names(gap, process.rank)) && is_true_of(process, gap.cause);
     });
     // Only a rough run, or one that waits for a rank in vain, has rings that can fill.
-    const bool may_fill = evidence_.scenario.rough || evidence_.application.has_open_ends() ||
-                          evidence_.application.has_rows_on_disk();
+    const bool may_fill = evidence_.scenario.rough || evidence_.application.has_open_ends();
     if (is_true && (gap.cause != Cause::RING_FULL || may_fill)) return;
     require(gap.cause == Cause::MISSING, "step {} is a gap for a false reason: {}",
             window.steps.first, gap.reason());

@@ -41,6 +41,10 @@ std::vector<std::string> describe_gaps(const query::Trace& trace, StepRange sele
     sentences.emplace_back(
         "The trace was made without the word of two stores, so saved steps may be missing.");
   }
+  if (trace.rests_on_calendars()) {
+    sentences.emplace_back(
+        "Some hosts never heard the run's clock, so their ticks may be out of step.");
+  }
   for (const std::string& flaw : trace.damage()) sentences.push_back("Damage: " + flaw);
   return sentences;
 }

@@ -215,6 +215,7 @@ Role HostPlatform::role_for(const wire::Launch& launch, const Duty& duty) {
   } else if (duty.role == Duty::Role::kAggregator) {
     append(flags, launch.settings());
     flags.push_back(ranks_beside_flag(launch));
+    flags = join(flags, {"--rows", rows_folders_of(launch).front()});
     role = folder.aggregator(flags, duty.index);
   } else {
     flags.push_back("--supervisor=" + loop_.listening_address());

@@ -57,6 +57,14 @@ TileRanks TileRanks::with_longer_ticks(const Plan& plan) const {
     process.recorded =
         runs ? next.steps_at(schedule_.mark_of(before.recorded))
              : next.steps_of_ended({before.end->own_steps(), before.end->ns()}, true, true);
+    // The tick that has its end may hold none of its time, and then it has no row there.
+    if (!runs && before.recorded > schedule_.first_step) {
+      const uint64_t through_last_row =
+          before.recorded <= next.first_step
+              ? next.first_step
+              : next.steps_at(schedule_.mark_of(before.recorded - 1)) + 1;
+      process.recorded = std::min(process.recorded, through_last_row);
+    }
     process.lacks.clear();
     if (!before.observation) continue;
     auto observation = std::make_shared<wire::Observation>(*before.observation);

@@ -122,6 +122,8 @@ void TileRanks::hear_life(const wire::Rows::Batch& batch, HeardProcess& process)
     process.has_long_tail = has_long_tail(end);
   }
   if (batch.state() != process.state) return;
+  // After a change to longer ticks the count is this leaf's own, and the ring may have one fewer.
+  if (process.end) process.recorded = std::min(process.recorded, batch.recorded());
   // Its tail may get better names for a while, and the agent learns of MPI_Finalize with those.
   if (process.end && (!std::ranges::equal(process.end->tail_ns(), batch.ending().tail_ns()) ||
                       (batch.ending().in_mpi_finalize() && !process.end->in_mpi_finalize())))

@@ -24,22 +24,34 @@ constexpr uint64_t kLeastBytesForDetails = 96;
 // A field's number and length.
 constexpr uint64_t kFramingBytes = 8;
 
+// On the run's clock. The rank that began first may have gone, and a new leaf has never heard it.
+// That clock may have been reset since, or a calendar set, so both must say that it was earlier.
+int64_t start_of_run(const wire::Census& census, const format::Ledger& ledger) {
+  if (ledger.start_clock_ns() == 0) return census.first_start_ns();
+  const int64_t by_clock_ns = census.first_start_ns() - ledger.start_clock_ns();
+  const int64_t by_calendar_ns = ledger.has_last_opened_ms()
+                                     ? census.first_opened_ns() - first_opened_ns(census, ledger)
+                                     : INT64_MAX;
+  return census.first_start_ns() - std::clamp<int64_t>(by_clock_ns, 0, by_calendar_ns);
+}
+
 // With times since the run's start.
 Endings endings_of(const wire::Census& census, const format::Ledger& ledger, uint32_t ranks) {
-  const auto since = [&](const format::Endings& found, int64_t start_ns) {
-    Endings endings = format::from_message(found, ranks);
-    for (Death& death : endings.deaths) {
-      const auto shift = [&](int64_t& ns) { ns = std::max<int64_t>(ns - start_ns, 0); };
-      shift(death.earliest_ns);
-      if (death.latest_ns) shift(*death.latest_ns);
-    }
-    return endings;
-  };
-  // The rank that began first may have gone, and a new leaf has never heard it.
-  const int64_t start_unix_ns = first_opened_ns(census, ledger);
-  const int64_t unheard_ns = census.first_opened_ns() - start_unix_ns;
-  Endings endings = since(census.ends().endings(), census.first_start_ns() - unheard_ns);
-  endings.add(since(census.ends().by_calendar(), start_unix_ns));
+  Endings endings = format::from_message(census.ends().endings(), ranks);
+  const int64_t start_ns = start_of_run(census, ledger);
+  for (Death& death : endings.deaths) {
+    death.earliest_ns = std::max<int64_t>(death.earliest_ns - start_ns, 0);
+    if (death.latest_ns) death.latest_ns = std::max<int64_t>(*death.latest_ns - start_ns, 0);
+  }
+  Endings by_calendar = format::from_message(census.ends().by_calendar(), ranks);
+  // Nothing tells a rank that began late from one whose calendar is ahead, so the bounds allow
+  // both.
+  for (Death& death : by_calendar.deaths) {
+    death.earliest_ns = std::max<int64_t>(death.earliest_ns - census.last_opened_ns(), 0);
+    if (death.latest_ns)
+      death.latest_ns = std::max<int64_t>(*death.latest_ns - first_opened_ns(census, ledger), 0);
+  }
+  endings.add(by_calendar);
   return endings;
 }
 
@@ -115,6 +127,7 @@ void note_ends(const format::Header& header, const wire::Census& census, uint64_
     *block.mutable_endings() =
         fitted(std::move(endings), std::max(room_bytes / kRoomForDetails, kLeastBytesForDetails));
   }
+  if (ledger.start_clock_ns() == 0) ledger.set_start_clock_ns(census.first_start_ns());
   // By the first saved step their agents may have gone, and a new leaf would not know their hosts.
   if (!ledger.placement_saved() && !header.no_hosts())
     block.set_placement(format::compress_placement(hosts_of_ended(census, header.ranks())));

@@ -27,6 +27,8 @@ constexpr int kMostJobsUndone = 5;
 constexpr uint64_t kLongGapSteps = uint64_t{16} * kBlockSteps;
 // With room for so many more like the last, ticks that the budget has lengthened are halved.
 constexpr uint64_t kRecordsForShorterTicks = 8;
+// 10 s. A ring whose agent was never answered has seldom cut longer ticks.
+constexpr uint32_t kFootingLevel = kUsualTickLevel + 3;
 
 uint32_t digest_of(const std::vector<net::Address>& addresses) {
   return static_cast<uint32_t>(format::checksum(fmt::format("{}", fmt::join(addresses, " ")))) | 1;
@@ -82,6 +84,7 @@ void Root::read_log() {
   }
   const bool header_was_read = header_.has_value();
   header_ = first.header();
+  if (identity_.empty()) plan_.set_log(digest_of({header_->identity()}));
   ledger_ = last.ledger();
   format::upgrade(ledger_, header_->ranks());
   roll_digest_ = format::digest_of(ledger_.roll());
@@ -95,6 +98,7 @@ void Root::read_log() {
   if (spare_records >= kRecordsForShorterTicks && last.block().section_bytes_size() > 0)
     clock_.allow_shorter_ticks();
   if (const auto opening = opening_of(ledger_)) *plan_.mutable_opening() = *opening;
+  if (ledger_.has_footing()) footing_ = *plan_.mutable_footing() = ledger_.footing();
 
   const format::Block& block = last.block();
   if (last.has_block() && !header_was_read)
@@ -237,6 +241,8 @@ void Root::start_next() {
     spdlog::error("the stores have lost what was saved from step {} on", ledger_.next_step());
     known_.released() == kNever ? append_exhausted()
                                 : append_gap(known_.released(), format::Gap::OUT_OF_REACH, {});
+  } else if (footing_ && !plan_.has_footing()) {
+    append_footing(*footing_);
   } else if (!exhausted_ && progress.dropped_until() >= ledger_.next_step() + kLongGapSteps) {
     append_gap(progress.dropped_until(), format::Gap::RING_FULL, progress.dropping());
   } else if (const auto order = exhausted_ ? std::nullopt : clock_.due_block(now)) {
@@ -263,6 +269,38 @@ void Root::note_any_hang() {
   *record.manifest.mutable_block() = *std::move(note);
   if (2 * record.bytes() <= format::room_for(*header_, ledger_, false).paced_bytes)
     append(record.manifest);
+}
+
+void Root::propose_footing(const format::Footing& footing) {
+  if (!footing_) footing_ = footing;
+}
+
+// The ranks that are heard say when the run began. Without any, a calendar is believed unless it
+// puts the rows in the future, or further back than rows are waited for.
+format::Footing Root::footing_for(format::Footing wanted) const {
+  const int64_t now_ns = known_.clock().ns_at(io_.now());
+  const wire::Pace& pace = clock_.progress().pace();
+  const int64_t age_ns = now_ns - wanted.last_ns();
+  if (pace.has_most()) {
+    wanted.set_first_ns(pace.opened_ns());
+  } else if (age_ns < 0 || net::Time(age_ns) > std::chrono::seconds(settings_.deadline_seconds)) {
+    // The ticks that the recorders have cut still fit.
+    const int64_t shift_ns = age_ns / tick_ns_at(kFootingLevel) * tick_ns_at(kFootingLevel);
+    wanted.set_ahead_ns(wanted.ahead_ns() + shift_ns);
+    wanted.set_first_ns(wanted.first_ns() + shift_ns);
+  }
+  wanted.set_last_ns(now_ns);
+  return wanted;
+}
+
+// A spent budget saves no tick, so nothing there depends on where a ring lies.
+void Root::append_footing(const format::Footing& footing) {
+  if (exhausted_) return plan_.mutable_footing()->CopyFrom(footing);
+  BlockJob::Record record{.manifest = {}, .body = {}, .trials = trials_};
+  *record.manifest.mutable_ledger() = ledger_;
+  *record.manifest.mutable_ledger()->mutable_footing() = footing;
+  record.manifest.mutable_block()->set_first_step(ledger_.next_step());
+  follow(std::move(record));
 }
 
 uint32_t Root::ranks_not_gone() const {
@@ -461,6 +499,9 @@ void Root::take_reply(const wire::HeartbeatReply& reply) {
     short_of_memory_ = {short_of_memory_ ? short_of_memory_->first : io_.now(), io_.now()};
     has_suspects_ |= liveness_.suspect(reply.aggregator(), io_.now(), "is short of memory");
   }
+  // Every agent that runs has had the time to say when its ranks began.
+  if (reply.has_wanted_footing() && io_.now() - announced_at_ >= kWaking)
+    propose_footing(footing_for(reply.wanted_footing()));
   if (ranks_heard_ == 0 && reply.ranks() <= kMaxRanks) ranks_heard_ = reply.ranks();
   clock_.flush_wishes().ask(reply.flush_through(), reply.flush_asked_ns(), io_.now());
 }

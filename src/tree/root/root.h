@@ -44,6 +44,10 @@ class Root : public std::enable_shared_from_this<Root> {
   // Whether no other run's clock can exist, or one that may is no longer worth waiting for.
   bool may_start_clock() const;
 
+  // The first proposal counts, unless the log has a footing. It is saved before any further block.
+  void propose_footing(const format::Footing& footing);
+  const std::optional<format::Footing>& footing() const { return footing_; }
+
   void take_reply(const wire::HeartbeatReply& reply);
   void take_refusal(uint32_t aggregator);
   void take_progress(const wire::Progress& progress);
@@ -78,6 +82,8 @@ class Root : public std::enable_shared_from_this<Root> {
   void append_gap(uint64_t end_step, format::Gap::Cause cause, const wire::Ranks& lacking);
   void follow(BlockJob::Next next);
   void note_any_hang();
+  format::Footing footing_for(format::Footing wanted) const;
+  void append_footing(const format::Footing& footing);
   void append_exhausted();
   void append_header();
   void end_run();
@@ -111,6 +117,7 @@ class Root : public std::enable_shared_from_this<Root> {
   uint64_t roll_digest_ = 0;
   uint64_t leaves_roll_ = 0;                 // As in their latest progress.
   std::optional<wire::Census> last_census_;  // Once the run is over.
+  std::optional<format::Footing> footing_;
   bool exhausted_ = false;
   bool appending_ = false;
   bool told_of_other_launch_ = false;

@@ -30,11 +30,13 @@ Plan::Change Plan::learn(const wire::Plan& other) {
   const int64_t note_asked_ns = std::max(plan_.note_asked_ns(), other.note_asked_ns());
   const bool ended = plan_.ended() || other.ended();
   if (!plan_.has_opening() && other.has_opening()) *plan_.mutable_opening() = other.opening();
+  if (!plan_.has_footing() && other.has_footing()) *plan_.mutable_footing() = other.footing();
   if (change.owners) {
     const wire::Plan before = std::exchange(plan_, other);
     *plan_.mutable_moves() = before.moves();
     *plan_.mutable_rest() = before.rest();
     if (before.has_opening()) *plan_.mutable_opening() = before.opening();
+    if (before.has_footing()) *plan_.mutable_footing() = before.footing();
     present_.clear();
     for (uint32_t aggregator = 0; aggregator < aggregators_; ++aggregator) {
       if (!std::ranges::binary_search(plan_.absent(), aggregator)) present_.push_back(aggregator);

@@ -1,0 +1,98 @@
+#include "salvage/segments_on_disk.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <atomic>
+#include <map>
+#include <thread>
+#include <utility>
+
+#include <fcntl.h>
+
+#include "format/file.h"
+#include "model/error.h"
+#include "salvage/kept_rows.h"
+#include "store/segment_names.h"
+
+namespace laggard::salvage {
+namespace {
+
+namespace fs = std::filesystem;
+using segment::Segment;
+
+std::vector<RankRange> ranks_of(const Segment& segment) {
+  std::vector<RankRange> ranks;
+  for (const segment::stored::Process& process : segment.head().processes())
+    ranks.push_back({process.life().rank(), 1});
+  return merged(std::move(ranks));
+}
+
+// While `is_busy`, all else belongs to the thread that looks.
+class Search {
+ public:
+  explicit Search(std::vector<fs::path> folders) : folders_(std::move(folders)) {}
+
+  void look(const std::vector<RankRange>& wanted) try {
+    for (const fs::path& path : hosts_in(folders_)) look_at(path, wanted);
+  } catch (const std::exception& error) {
+    spdlog::warn("cannot look for rows on disk: {}", error.what());
+  }
+
+  std::atomic<bool> is_busy = false;
+  std::vector<FoundSegment> found;
+
+ private:
+  // A file that cannot be read is tried again, since someone may still be copying it here.
+  void look_at(const fs::path& path, const std::vector<RankRange>& wanted) try {
+    if (!ranks_to_give_.contains(path)) ranks_to_give_[path] = ranks_of(*Segment::of_file(path));
+    if (overlap(ranks_to_give_[path], wanted).empty()) return;
+    const format::File file(path, O_RDONLY);
+    found.push_back(FoundSegment::of(file.read(0, file.size())));
+    ranks_to_give_[path].clear();
+  } catch (const Error& error) {
+    spdlog::debug("cannot read {} yet: {}", path.string(), error.what());
+  }
+
+  const std::vector<fs::path> folders_;
+  std::map<fs::path, std::vector<RankRange>> ranks_to_give_;
+};
+
+}  // namespace
+
+FoundSegment FoundSegment::of(std::string bytes) {
+  const Segment segment(
+      [&](uint64_t offset, uint64_t count) {
+        return bytes.substr(std::min(offset, bytes.size()), count);
+      },
+      bytes.size());
+  for (int place = 0; place < segment.head().processes_size(); ++place) {
+    if (segment.check(place) != Segment::Soundness::kSound) throw Error("it is damaged");
+  }
+  const std::vector<RankRange> ranks = ranks_of(segment);
+  if (ranks.empty()) throw Error("it has no process");
+  return {store::SegmentName::of(ranks.front().first, ranks.back().end() - 1, bytes).text(),
+          segment.origin(), std::move(bytes)};
+}
+
+bool has_any_rank(const Segment& segment, std::span<const RankRange> ranks) {
+  return !overlap(ranks_of(segment), merged(std::vector(ranks.begin(), ranks.end()))).empty();
+}
+
+FindOnDisk find_in_folders(std::vector<fs::path> folders) {
+  return [search = std::make_shared<Search>(std::move(folders))](std::span<const RankRange> ranks) {
+    if (search->is_busy.exchange(true)) return std::vector<FoundSegment>();
+    std::vector<FoundSegment> found = std::exchange(search->found, {});
+    try {
+      std::thread([search, wanted = merged(std::vector(ranks.begin(), ranks.end()))] {
+        search->look(wanted);
+        search->is_busy = false;
+      }).detach();
+    } catch (const std::system_error&) {
+      search->is_busy = false;
+    }
+    return found;
+  };
+}
+
+}  // namespace laggard::salvage

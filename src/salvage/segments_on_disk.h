@@ -1,0 +1,34 @@
+// Finds the segments that hosts have left in folders, for a live run that misses those hosts.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "model/range.h"
+#include "segment/segment.h"
+
+namespace laggard::salvage {
+
+struct FoundSegment {
+  // Throws Error unless `bytes` are a whole and sound segment.
+  static FoundSegment of(std::string bytes);
+
+  std::string name;  // As on the stores.
+  segment::stored::Origin origin;
+  std::string bytes;
+};
+
+bool has_any_rank(const segment::Segment& segment, std::span<const RankRange> ranks);
+
+// Returns segments that have any of those ranks. It never blocks, so one may come only with a later
+// call.
+using FindOnDisk = std::function<std::vector<FoundSegment>(std::span<const RankRange> ranks)>;
+
+// It gives each file once. It reads on a thread of its own, so a folder that hangs holds nobody up.
+// Any of the folders may be absent.
+FindOnDisk find_in_folders(std::vector<std::filesystem::path> folders);
+
+}  // namespace laggard::salvage
