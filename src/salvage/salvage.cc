@@ -1,12 +1,15 @@
 #include "salvage/salvage.h"
 
-#include <tbb/parallel_for_each.h>
+#include <sched.h>
 
 #include <algorithm>
+#include <atomic>
 #include <deque>
+#include <future>
 #include <map>
 #include <utility>
 
+#include "salvage/in_child.h"
 #include "salvage/placing.h"
 #include "salvage/sealed_rows.h"
 #include "salvage/settings.h"
@@ -39,11 +42,28 @@ class StillTime final : public net::Io {
   net::Time now_ = 1h;
 };
 
+// With threads of its own, since a forked child has lost those of any pool.
+void on_all_cores(auto& items, const auto& work) {
+  std::vector<decltype(&*items.begin())> all;
+  for (auto& item : items) all.push_back(&item);
+  std::atomic<size_t> next = 0;
+  const auto take_turns = [&] {
+    for (size_t place = next++; place < all.size(); place = next++) work(*all[place]);
+  };
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof cores, &cores);
+  std::vector<std::future<void>> helpers;
+  while (helpers.size() + 1 < std::min<size_t>(all.size(), CPU_COUNT(&cores)))
+    helpers.push_back(std::async(take_turns));
+  take_turns();
+  for (std::future<void>& helper : helpers) helper.get();
+}
+
 // One aggregator that has every node of the tree, and is its root.
 class Tree final : tree::Outbox {
  public:
-  Tree(const KeptRows& rows, store::LogWriter& log)
-      : log_(log), ranks_(rows.ranks()) {
+  Tree(const KeptRows& rows, store::LogWriter& log, tree::CrashGuard* guard = nullptr)
+      : log_(log), guard_(guard), ranks_(rows.ranks()) {
     cluster_.aggregators = {"here"};
     cluster_.run = rows.run();
     cluster_.run_identity = rows.identity();
@@ -110,12 +130,12 @@ class Tree final : tree::Outbox {
     for (segment::SegmentRing& ring : rings_)
       tiles[plan_.tiling().tile_of(ring.rank())].rings.push_back(&ring);
     const int64_t now_ns = plan_.clock().ns_at(time_.now());
-    tbb::parallel_for_each(tiles, [&](auto& entry) {
+    on_all_cores(tiles, [&](auto& entry) {
       entry.second.rows = name_ranks(entry.second.rings, plan_, now_ns);
     });
     for (auto& [index, tile] : tiles) tile.credit = nodes_.take_rows(tile.rows);
     if (only_names) return;
-    tbb::parallel_for_each(tiles, [&](auto& entry) {
+    on_all_cores(tiles, [&](auto& entry) {
       Tile& tile = entry.second;
       tile.has_rows = add_rows(tile.rings, plan_, tile.credit, tile.rows);
     });
@@ -137,7 +157,8 @@ class Tree final : tree::Outbox {
     for (uint64_t before = UINT64_MAX;
          std::exchange(before, records()) != records() || !messages_.empty() || !jobs_.empty();) {
       std::vector<Job> jobs = std::exchange(jobs_, {});
-      tbb::parallel_for_each(jobs, [](const Job& job) { job.work(); });
+      on_all_cores(jobs, [](const Job& job) { job.work(); });
+      if (lacks_memory_) throw std::bad_alloc();
       for (const Job& job : jobs) job.done();
       deliver_messages();
       root_->advance();
@@ -172,19 +193,23 @@ class Tree final : tree::Outbox {
 
   // The root tries a task that fails again. A lack of memory says nothing against the rows.
   void offload(std::function<void()> work, std::function<void()> done) override {
-    const auto attempt = [work = std::move(work)] {
+    work = [this, work = std::move(work)] {
       try {
         work();
       } catch (const std::bad_alloc&) {
-        throw;
+        lacks_memory_ = true;
       } catch (const std::exception&) {
         return;
       }
     };
-    jobs_.push_back({attempt, std::move(done)});
+    if (guard_)
+      work = std::bind_front(&tree::CrashGuard::perform, guard_, std::move(work), plan_.released());
+    jobs_.push_back({std::move(work), std::move(done)});
   }
 
   store::LogWriter& log_;
+  tree::CrashGuard* const guard_;
+  std::atomic<bool> lacks_memory_ = false;
   const uint32_t ranks_;
   std::deque<segment::SegmentRing> rings_;
   net::Cluster cluster_;  // The root keeps a reference to it.
@@ -207,7 +232,10 @@ bool covers_all_lives(const KeptRows& rows, store::LogWriter& log) try {
   return false;
 }
 
-void salvage(const KeptRows& rows, store::LogWriter& log) { Tree(rows, log).run(); }
+void salvage(const KeptRows& rows, store::LogWriter& log) {
+  continue_in_child(
+      log, [&](store::LogWriter& own, tree::CrashGuard* guard) { Tree(rows, own, guard).run(); });
+}
 
 std::string complete_log(std::string log, std::span<const std::string> segments) {
   KeptRows rows;
@@ -219,7 +247,7 @@ std::string complete_log(std::string log, std::span<const std::string> segments)
     continued.note(store::take_head(bytes).value());
     rest.remove_prefix(continued.last_saved()->header.record_bytes());
   }
-  salvage(rows, continued);
+  Tree(rows, continued).run();
   return log;
 }
 

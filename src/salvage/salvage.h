@@ -1,5 +1,5 @@
 // Salvage: from a run's log and its hosts' segments to the rest of that log. It is the run's own
-// root and leaves, called one after another in this process. It has no socket and reads no clock,
+// root and leaves, called one after another in one process. It has no socket and reads no clock,
 // so the same input always gives the same records. It holds one block's rows at a time. Any thread.
 #pragma once
 
@@ -20,11 +20,12 @@ struct Stuck : Error {
 // Whether every rank has rows here, or has an end in the log. It appends nothing.
 bool covers_all_lives(const KeptRows& rows, store::LogWriter& log);
 
-// Appends records until the log has its end. The steps that lack a rank's rows are gaps. `rows`
-// must have some. Throws Stuck, or whatever reading a segment or appending throws.
+// Appends records until the log has its end. The steps that lack a rank's rows are gaps, and
+// so are those that crash the encoder. `rows` must have some. Throws Stuck, or whatever reading a
+// segment or appending throws.
 void salvage(const KeptRows& rows, store::LogWriter& log);
 
-// The same in memory. `log` is whole records, or empty.
+// The same in memory, and with no guard against a crash. `log` is whole records, or empty.
 std::string complete_log(std::string log, std::span<const std::string> segments);
 
 }  // namespace laggard::salvage

@@ -11,8 +11,8 @@ namespace laggard::store {
 class ContinuedLog final : public LogWriter {
  public:
   // `write` gets each record that is appended.
-  explicit ContinuedLog(std::function<void(std::string_view)> write = {})
-      : write_(std::move(write)) {}
+  explicit ContinuedLog(std::function<void(std::string_view)> write = {}, uint64_t epoch = 1)
+      : write_(std::move(write)), epoch_(epoch) {}
 
   // For each record that the log has already, or at least its first and its last.
   void note(format::RecordHead head) {
@@ -20,7 +20,7 @@ class ContinuedLog final : public LogWriter {
     last_ = std::move(head);
   }
 
-  uint64_t epoch() const override { return 1; }
+  uint64_t epoch() const override { return epoch_; }
   const std::optional<format::RecordHead>& first_saved() const override { return first_; }
   const std::optional<format::RecordHead>& last_saved() const override { return last_; }
   bool appending() const override { return false; }
@@ -33,6 +33,7 @@ class ContinuedLog final : public LogWriter {
 
  private:
   std::function<void(std::string_view)> write_;
+  uint64_t epoch_;
   std::optional<format::RecordHead> first_;
   std::optional<format::RecordHead> last_;
 };

@@ -87,6 +87,11 @@ CrashGuard::CrashGuard(std::string_view place, std::chrono::milliseconds longest
   if (rmdir(mark_.c_str()) != 0) wary_below_ = 0;
 }
 
+CrashGuard::CrashGuard(NoMark /*tag*/, bool follows_a_crash)
+    : longest_(kLongestTask), vmstat_(kVmstat) {
+  if (!follows_a_crash) wary_below_ = 0;
+}
+
 void CrashGuard::perform(const std::function<void()>& work, uint64_t next_step) {
   count_tasks(1);
   if (is_wary_of(next_step) && crashes(work)) {
@@ -95,7 +100,7 @@ void CrashGuard::perform(const std::function<void()>& work, uint64_t next_step) 
     wary_below_ = next_step + kStepsWaryAfterACrash;
   } else {
     const std::shared_lock lock(working_);
-    do_within(longest_, SIGKILL, work);
+    do_within(longest_, mark_.empty() ? SIGXCPU : SIGKILL, work);
   }
   count_tasks(-1);
 }
@@ -125,6 +130,7 @@ bool CrashGuard::crashes(const std::function<void()>& work) {
 }
 
 void CrashGuard::count_tasks(int change) {
+  if (mark_.empty()) return;
   const std::scoped_lock lock(mutex_);
   if (tasks_ == 0) mkdir(mark_.c_str(), S_IRWXU);
   tasks_ += change;

@@ -18,16 +18,25 @@ namespace laggard::tree {
 
 class CrashGuard {
  public:
+  static constexpr std::chrono::minutes kLongestTask{1};
+  static constexpr const char* kVmstat = "/proc/vmstat";
+
   // `place` is the same for an aggregator and its successors on this host, and for no other.
   // A task that takes `longest` of a core is taken never to end, and kills its process.
-  explicit CrashGuard(std::string_view place,
-                      std::chrono::milliseconds longest = std::chrono::minutes(1),
-                      std::filesystem::path vmstat = "/proc/vmstat");
+  explicit CrashGuard(std::string_view place, std::chrono::milliseconds longest = kLongestTask,
+                      std::filesystem::path vmstat = kVmstat);
+
+  // For a process whose parent knows of the deaths before it, so that it needs no mark. A task that
+  // never ends gets SIGXCPU.
+  static CrashGuard without_mark(bool follows_a_crash) { return {NoMark{}, follows_a_crash}; }
 
   // Does `work`, unless that would crash. `next_step` is the first that the run has yet to settle.
   void perform(const std::function<void()>& work, uint64_t next_step);
 
  private:
+  struct NoMark {};
+  CrashGuard(NoMark, bool follows_a_crash);
+
   bool is_wary_of(uint64_t next_step);
   bool crashes(const std::function<void()>& work);
   void count_tasks(int change);
