@@ -19,6 +19,11 @@ constexpr double kSecondsWithoutPlan = 12 * 3600;
 constexpr uint64_t kSmallBlockBytes = 1024;
 // After a crash, the record that ends the run says who died when and where.
 constexpr uint64_t kBytesForDeaths = 4096;
+// Steps that may be a run's last can take so much of the budget that the pace has not reached. If
+// the run goes on, each later block gives up about that share to pay for them.
+constexpr double kShareOfALoan = 1.0 / 16;
+// Each loan is smaller than the last, so that all of them cost later blocks no more than this.
+constexpr double kMostLentShare = 1.0 / 4;
 
 double plan_elapsed(const Header& header, uint64_t steps, int64_t elapsed_ms) {
   if (header.expected_steps() != 0) return static_cast<double>(steps) / header.expected_steps();
@@ -30,6 +35,8 @@ double plan_elapsed(const Header& header, uint64_t steps, int64_t elapsed_ms) {
 }
 
 uint64_t left_of(uint64_t limit, uint64_t used) { return limit - std::min(limit, used); }
+
+uint64_t planned_bytes(const Header& header) { return kPlannedShare * header.budget_bytes(); }
 
 }  // namespace
 
@@ -44,7 +51,9 @@ uint64_t paced_bytes(const Header& header, const Ledger& ledger) {
   const uint64_t steps = ledger.has_program_steps() ? ledger.program_steps() : ledger.next_step();
   Header plan = header;
   if (ledger.has_program_steps() && steps == 0) plan.clear_expected_steps();
-  return paced_bytes(plan, steps, elapsed_ms(ledger));
+  const uint64_t paced = paced_bytes(plan, steps, elapsed_ms(ledger));
+  const double lent = ledger.lent_share() > 0 ? std::min(ledger.lent_share(), 1.0F) : 0;
+  return paced + static_cast<uint64_t>(lent * left_of(planned_bytes(header), paced));
 }
 
 uint64_t reserved_bytes(const Ledger& ledger) {
@@ -80,7 +89,7 @@ BlockRoom room_for(const Header& header, const Ledger& ledger, bool is_last_bloc
   BlockRoom room;
   room.cap_bytes = left_of(header.budget_bytes(), taken);
   // The last block and the record that ends the run lie within the plan's share too.
-  const auto planned = static_cast<uint64_t>(kPlannedShare * header.budget_bytes());
+  const uint64_t planned = planned_bytes(header);
   // A block that is the whole plan is the last, though its ranks may not have finished yet.
   const bool is_whole_plan = paced == planned && ledger.next_step() <= kBlockSteps;
   const uint64_t for_last =
@@ -100,11 +109,24 @@ BlockRoom room_for(const Header& header, const Ledger& ledger, bool is_last_bloc
   return room;
 }
 
-uint64_t room_after_crash(const BlockRoom& room, uint64_t steps, uint64_t steps_left) {
-  const uint64_t bytes =
-      room.last_resort_bytes - std::min(room.last_resort_bytes / 4, kBytesForDeaths);
-  return static_cast<uint64_t>(static_cast<double>(bytes) * static_cast<double>(steps) /
-                               static_cast<double>(std::max(steps, steps_left)));
+uint64_t room_after_crash(const BlockRoom& room) {
+  return room.last_resort_bytes - std::min(room.last_resort_bytes / 4, kBytesForDeaths);
+}
+
+uint64_t room_with_loan(const Header& header, const Ledger& ledger, const BlockRoom& room) {
+  const uint64_t paced = paced_bytes(header, ledger);
+  const double share = kShareOfALoan * std::max(1 - ledger.lent_share() / kMostLentShare, 0.0);
+  const auto loan = static_cast<uint64_t>(share * left_of(header.budget_bytes(), paced));
+  return std::min(room.early_bytes, left_of(paced + loan, ledger.bytes_before()));
+}
+
+// Near the planned end too little is left to spread it over, and the rest is a debt like any other.
+void note_loan(const Header& header, uint64_t bytes, Ledger& ledger) {
+  const uint64_t rest = left_of(planned_bytes(header), paced_bytes(header, ledger));
+  if (bytes == 0 || rest == 0) return;
+  const double share = std::min(static_cast<double>(bytes) / rest, 2 * kShareOfALoan);
+  ledger.set_lent_share(static_cast<float>(
+      std::min(std::lerp(double{ledger.lent_share()}, 1.0, share), kMostLentShare)));
 }
 
 }  // namespace laggard::format

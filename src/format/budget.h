@@ -36,9 +36,12 @@ struct BlockRoom {
 
 // `ledger` counts the record in question. Nothing need be kept back after a run's last block.
 BlockRoom room_for(const Header& header, const Ledger& ledger, bool is_last_block);
-// What a block of `steps` may take of the `steps_left` before a crash. It draws on the reserve: the
-// part of the budget that the pace has not reached, which is never less than half of what a run of
-// half its length had. Blocks before the last may take half of that together.
-uint64_t room_after_crash(const BlockRoom& room, uint64_t steps, uint64_t steps_left);
+// What all the steps that are unsaved at a crash may take together. They draw on the reserve: the
+// part of the budget that the pace has not reached. Blocks before the last may take half of that.
+uint64_t room_after_crash(const BlockRoom& room);
+// The same for steps that may be the last, though the run may also go on.
+uint64_t room_with_loan(const Header& header, const Ledger& ledger, const BlockRoom& room);
+// Spreads so many bytes, which a block takes beyond the pace, over all the rest of the plan.
+void note_loan(const Header& header, uint64_t bytes, Ledger& ledger);
 
 }  // namespace laggard::format

@@ -27,6 +27,23 @@ TEST(Budget, SpendsNineTenthsOverThePlanAndHalfTheRestOnEachDoubling) {
   EXPECT_LE(paced_bytes(header, uint64_t{1} << 60, 0), header.budget_bytes());
 }
 
+TEST(Budget, SpreadsLoansOverTheRestOfThePlanAndLendsAQuarterAtMost) {
+  const Header header = header_of_plan(1000);
+  Ledger ledger;
+  ledger.set_placement_saved(true);
+  for (uint64_t step = 1; step < 500; ++step) {
+    ledger.set_next_step(step);
+    const BlockRoom room = room_for(header, ledger, false);
+    ASSERT_GE(room.paced_bytes, 0.74 * 900'000) << step;
+    const uint64_t bytes = room_with_loan(header, ledger, room);
+    EXPECT_TRUE(step > 1 || bytes > 60'000'000);
+    note_loan(header, bytes - room.paced_bytes, ledger);
+    ledger.set_bytes_before(ledger.bytes_before() + bytes);
+  }
+  ledger.set_next_step(1000);
+  EXPECT_NEAR(paced_bytes(header, ledger), 900e6, 1);
+}
+
 TEST(Budget, ATimedPlanGivesAShortRunRoomEvenIfTheClockJumpsBack) {
   const Header header = header_of_plan(0, 43'200);
   EXPECT_NEAR(paced_bytes(header, 5000, -3'600'000), 45e6, 1);

@@ -202,7 +202,6 @@ TEST(Death, OfAWorkerCostsOnlyTheStepThatItCutsShort) {
   EXPECT_EQ(NamedRun(0, scenario).finish().saved_steps, 198);
 }
 
-// The pace allows only windows of hundreds of steps. Host 1's ranks die 2 s before the others.
 TEST(Death, ExcusesNoStepButTheOneThatItCutsShort) {
   Scenario scenario = plain_scenario(3, 1);
   scenario.phases = {{Gait::kEqual, 10s}};
@@ -222,20 +221,38 @@ TEST(Death, ExcusesNoStepButTheOneThatItCutsShort) {
                   testing::HasSubstr("step 11 is lost to a death that did not cut it short")));
 }
 
-TEST(Death, OfAWholeJobKeepsItsLastStepsSinglyAndSaysWhoDiedFirst) {
+// The pace allows only windows of hundreds of steps.
+Scenario in_wide_windows(uint64_t steps, const std::function<void(Program&)>& adapt) {
   Scenario scenario = plain_scenario(16, 4);
-  scenario.steps = 1400;
+  scenario.steps = steps;
   scenario.step_time = 100ms;
   scenario.short_of_budget = true;
   scenario.settings.budget_bytes = 35'000'000;
   scenario.settings.expected_steps = 17'000'000;
-  scenario.adapt = [](Program& program) {
-    for (Part& part : program.parts) {
-      part.fate = Fate::kDies;
-      if (part.host == 1) part.steps = 1380;
-    }
-  };
-  NamedRun run(0, scenario);
+  scenario.adapt = adapt;
+  return scenario;
+}
+
+// Every step that is unsaved at that time, up to `end`, must be a window by itself.
+void expect_single_steps_from(Time time, uint64_t end, NamedRun& run) {
+  run.world.run_until(time);
+  const uint64_t saved = run.trace().steps();
+  ASSERT_LT(saved, end);
+  ASSERT_GT(run.trace().windows().back().steps.count, kBlockSteps);
+  run.world.run_until(time + 1min);
+  run.deployment.application.kill();
+  run.finish();
+  EXPECT_EQ(run.trace().windows({saved, end - saved}).size(), end - saved);
+}
+
+// Host 1's ranks die 2 s before the others.
+TEST(Death, OfAWholeJobKeepsItsLastStepsSinglyAndSaysWhoDiedFirst) {
+  NamedRun run(0, in_wide_windows(1400, [](Program& program) {
+                 for (Part& part : program.parts) {
+                   part.fate = Fate::kDies;
+                   if (part.host == 1) part.steps = 1380;
+                 }
+               }));
   run.world.run_until(137s);
   const uint64_t saved = run.trace().steps();
   ASSERT_LT(saved, 1300);
@@ -247,6 +264,22 @@ TEST(Death, OfAWholeJobKeepsItsLastStepsSinglyAndSaysWhoDiedFirst) {
   EXPECT_THAT(
       query::deaths_text(trace),
       testing::MatchesRegex("ranks? [-,4-7]+ died first, .*; ranks 0-3,8-15 died later, .*"));
+}
+
+TEST(LastMoments, BeforeAHangAreSavedSinglyThoughNobodyHasDied) {
+  NamedRun run(0, in_wide_windows(1400, [](Program& program) {
+                 for (Part& part : program.parts) part.fate = Fate::kHangs;
+               }));
+  expect_single_steps_from(139s, 1400, run);
+}
+
+TEST(LastMoments, BeforeADeathAreSavedSinglyThoughTheOthersFillTheirBlock) {
+  NamedRun run(0, in_wide_windows(5000, [](Program& program) {
+                 for (Part& part : program.parts) part.ring_rows = 1000;
+                 program.parts[5].steps = 1380;
+                 program.parts[5].fate = Fate::kDies;
+               }));
+  expect_single_steps_from(138s, 1380, run);
 }
 
 // An outage of the only aggregator has made the ticks long.

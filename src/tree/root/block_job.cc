@@ -55,14 +55,14 @@ BlockJob::BlockJob(const format::Header& header, const format::Ledger& ledger,
 }
 
 wire::Task BlockJob::start() {
-  return order_.crash_end != 0 && is_wide() ? start_part(kBlockSteps) : census_taking();
+  return order_.last_moments_end != 0 && is_wide() ? start_part(kBlockSteps) : census_taking();
 }
 
-// The last steps before a crash make a block of their own, unless the parts before them must be so
-// wide that they take those too.
+// The last steps before a crash or a hang make a block of their own, unless the parts before them
+// must be so wide that they take those too.
 wire::Task BlockJob::start_part(uint64_t steps) {
   const BlockOrder whole = whole_order_;
-  const uint64_t before_last = whole.crash_end - whole.steps.first - kBlockSteps;
+  const uint64_t before_last = whole.last_moments_end - whole.steps.first - kBlockSteps;
   if (order_.steps.count != before_last || !is_part()) steps = std::min(steps, before_last);
   BlockOrder part = whole;
   if (steps < whole.steps.count) {
@@ -151,7 +151,7 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
   if (order_.steps.count == 0 && order_.is_last) return LastCensus{std::move(census_)};
   format::Block& block = *manifest_.mutable_block();
   format::Ledger& ledger = *manifest_.mutable_ledger();
-  if (order_.crash_end != 0) find_room();
+  if (order_.last_moments_end != 0) find_room();
   const size_t saved_runs = note_gaps_and_ends(Gap::UNKNOWN);
   if (order_.steps.count == 0 && block.departures().empty() && census_.ends().ahead().empty())
     return Failure{};
@@ -184,10 +184,14 @@ size_t BlockJob::note_gaps_and_ends(Gap::Cause cause_of_whole_steps) {
 
 void BlockJob::find_room() {
   room_ = format::room_for(header_, manifest_.ledger(), order_.is_last);
-  if (order_.crash_end == 0) return;
-  room_.paced_bytes = std::max(
-      room_.paced_bytes,
-      format::room_after_crash(room_, order_.steps.count, order_.crash_end - order_.steps.first));
+  if (order_.last_moments_end == 0) return;
+  const uint64_t all_bytes = order_.has_crashed
+                                 ? format::room_after_crash(room_)
+                                 : format::room_with_loan(header_, manifest_.ledger(), room_);
+  const uint64_t all_steps =
+      std::max(order_.steps.count, order_.last_moments_end - order_.steps.first);
+  const double share = static_cast<double>(order_.steps.count) / static_cast<double>(all_steps);
+  room_.paced_bytes = std::max(room_.paced_bytes, static_cast<uint64_t>(share * all_bytes));
   room_.early_bytes = std::max(room_.early_bytes, room_.paced_bytes);
 }
 
@@ -223,8 +227,8 @@ BlockJob::Next BlockJob::take_summary(Summary summary) {
   summary.stalls.clear();  // Nodes need only the tallies.
   summary_ = {now, pack_summary(summary), std::move(stored)};
   if (!fit_) {
-    const bool misses =
-        first_miss_ || (order_.crash_end == 0 && expects_to_miss(ledger_before_, order_.steps));
+    const bool misses = first_miss_ || (order_.last_moments_end == 0 &&
+                                        expects_to_miss(ledger_before_, order_.steps));
     return misses && !is_wide() ? noise_measuring() : encoding();
   }
   // Only full detail goes on regardless, to measure what it would take.
@@ -295,6 +299,11 @@ BlockJob::Next BlockJob::take_coding(const wire::Coded& coded) {
   }
   note_cost(coded.bytes(), record.manifest);
   const uint64_t body_bytes = summary_->stored.size() + coded.bytes();
+  if (order_.last_moments_end != 0 && !order_.has_crashed) {
+    const uint64_t paced = format::room_for(header_, manifest_.ledger(), false).paced_bytes;
+    format::note_loan(header_, std::max(record.bytes() + body_bytes, paced) - paced,
+                      *record.manifest.mutable_ledger());
+  }
   if (is_coarsest()) {
     record.manifest.mutable_ledger()->set_coarsest_bytes(
         std::max(ledger_before_.coarsest_bytes(), record.bytes() + body_bytes));

@@ -33,8 +33,9 @@ struct BlockOrder {
   std::vector<Whereabouts> whereabouts{};  // To keep, in case this is the last block that is saved.
   Trials trials{};                         // As the last record left them.
   bool can_wait = false;                   // Only a hang closes it.
-  // Not zero if the job has crashed. The steps up to there are its last, and get the reserve.
-  uint64_t crash_end = 0;
+  // If not zero, the steps up to there may be the job's last, and are saved singly beyond the pace.
+  uint64_t last_moments_end = 0;
+  bool has_crashed = false;  // They get the whole reserve, and no mere loan.
 };
 
 class BlockJob {
@@ -104,7 +105,7 @@ class BlockJob {
   format::Header header_;
   format::Ledger ledger_before_;
   BlockOrder order_;
-  BlockOrder whole_order_;  // After a crash, a wide one is done in parts.
+  BlockOrder whole_order_;  // With last moments, a wide one is done in parts.
 
   wire::Census census_;
   uint64_t launch_ = 0;  // That the census was of.

@@ -235,7 +235,8 @@ query::Trace crash_in_wide_windows(uint64_t budget_bytes) {
   RowsToTrace run(ranks_of(8, process), budget_bytes, 2 * budget_bytes);
   run.add_block(kWide);
   for (uint64_t left = kWide; left > 0; left = 2 * kWide - run.open().steps())
-    run.add_block(left, {.steps = {}, .is_last = true, .crash_end = 2 * kWide});
+    run.add_block(
+        left, {.steps = {}, .is_last = true, .last_moments_end = 2 * kWide, .has_crashed = true});
   return run.open();
 }
 

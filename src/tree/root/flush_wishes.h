@@ -19,6 +19,10 @@ class FlushWishes {
   void forget_steps() { through_ = asked_through_ = 0; }
 
   bool is_pending(const Standing& at) const { return through_ > at.settled; }
+  // As opposed to one that the root insists on for its schedule.
+  bool is_for_a_stop(const Standing& at) const {
+    return is_pending(at) && asked_through_ > at.settled;
+  }
 
  private:
   uint64_t through_ = 0;

@@ -28,6 +28,10 @@ class HangWatch {
   net::Time stepped_at() const { return stepped_at_; }
   net::Time longest_stall() const { return longest_stall_; }
   bool has_stalled(const Standing& at, net::Time now) const;
+  // Whether this stall is far longer than any that the program has got over.
+  bool is_unusual(net::Time now) const {
+    return now - quiet_since_.value_or(stepped_at_) >= 2 * longest_stall_;
+  }
   // Whether the whole steps should be saved now. Rows last came at `moved_at`.
   bool wants_steps(const Standing& at, net::Time moved_at, net::Time now) const;
   // The same for the ticks before a hang.

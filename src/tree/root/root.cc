@@ -313,8 +313,7 @@ bool Root::owes_ends() const {
          clock_.keeper().cut_for_ledger() == ledger_.cut();
 }
 
-// The run is over and did not finish, or a death has brought it to a halt. A job that carries on
-// after a death keeps to its pace.
+// The run is over and did not finish, or a death has brought it to a halt.
 bool Root::has_crashed() const {
   const wire::Progress& progress = clock_.progress();
   if (clock_.run_is_over(io_.now())) return progress.died() || progress.running() > 0;
@@ -338,7 +337,9 @@ void Root::start_block(BlockOrder order) {
     order.steps.count = 1;
     order.is_last = order.can_widen = false;
   }
-  if (has_crashed()) order.crash_end = std::max(order.steps.end(), clock_.progress().recorded());
+  order.has_crashed = has_crashed();
+  if (order.has_crashed)
+    order.last_moments_end = std::max(order.steps.end(), clock_.progress().recorded());
   start_job(std::move(order));
 }
 
