@@ -10,6 +10,9 @@
 
 namespace laggard::format {
 
+// In whereabouts, the region of a death that only the roll tells of. An earlier record has more.
+inline constexpr char kUnknownRegion[] = "an unknown region";
+
 // In whichever form is smaller, which is at most a bit for each rank.
 RankSet to_set(const std::vector<laggard::RankRange>& ranges);
 std::vector<laggard::RankRange> from_set(const RankSet& set, uint32_t ranks);

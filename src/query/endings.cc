@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
+#include <map>
 
 #include "model/sequences.h"
 #include "model/text.h"
@@ -16,24 +17,29 @@ using Json = nlohmann::ordered_json;
 // Hosts' clocks differ by up to this much, so deaths that are closer have no known order.
 constexpr int64_t kProvenApartNs = 50'000'000;
 constexpr size_t kMostClauses = 3;
+constexpr size_t kMostWaves = 5;
 
 // Deaths of which no two can be told apart in time.
-struct Wave {
-  Death all;
-  Death earliest;
-};
+using Wave = std::vector<Death>;
 
+Death as_one(const Wave& wave) { return shortened(wave, 1).front(); }
+
+// Of many, the first is kept by itself, and so are the last, since one of those began the crash.
 std::vector<Wave> waves_of(const std::vector<Death>& deaths) {
   std::vector<Wave> waves;
+  std::optional<int64_t> until_ns;
   for (const Death& death : deaths) {
-    const std::optional<int64_t> until_ns = waves.empty() ? 0 : waves.back().all.latest_ns;
-    const bool is_later = until_ns && death.earliest_ns - *until_ns > kProvenApartNs;
-    if (waves.empty() || (is_later && waves.size() < kMostClauses)) {
-      waves.push_back({death, death});
-    } else {
-      waves.back().all = shortened({waves.back().all, death}, 1).front();
+    if (waves.empty() || (until_ns && death.earliest_ns - *until_ns > kProvenApartNs)) {
+      waves.emplace_back();
+      until_ns = death.latest_ns;
     }
+    waves.back().push_back(death);
+    until_ns = until_ns && death.latest_ns ? std::max(until_ns, death.latest_ns) : std::nullopt;
   }
+  if (waves.size() <= kMostWaves) return waves;
+  const auto last_ones = waves.end() - (kMostWaves - 2);
+  for (auto wave = waves.begin() + 2; wave != last_ones; ++wave) append(waves[1], *wave);
+  waves.erase(waves.begin() + 2, last_ones);
   return waves;
 }
 
@@ -50,6 +56,20 @@ std::string time_of(const Death& death) {
   return fmt::format("between {} and {}", earliest, elapsed_text(*death.latest_ns));
 }
 
+// The fewest ranks come first, since the others were probably waiting for those.
+std::string places_of(const Wave& wave, const Trace& trace) {
+  std::map<std::optional<std::string>, Wave> by_region;
+  for (const Death& death : wave) by_region[death.region].push_back(death);
+  if (by_region.size() < 2) return "";
+  auto places = mapped(by_region, [](const auto& entry) { return as_one(entry.second); });
+  std::ranges::stable_sort(places, {}, [](const Death& some) { return count_of(some.ranks); });
+  std::vector<std::string> parts;
+  for (const Death& some : first_of(places, kMostClauses))
+    parts.push_back(fmt::format("{} {}", who_of(some), place_of(some, trace)));
+  if (places.size() > kMostClauses) parts.emplace_back("others elsewhere");
+  return fmt::format(" ({})", fmt::join(parts, ", "));
+}
+
 }  // namespace
 
 std::string deaths_text(const Trace& trace) {
@@ -58,11 +78,9 @@ std::string deaths_text(const Trace& trace) {
   for (const Wave& wave : waves) {
     const bool is_first = clauses.empty();
     const char* const order = waves.size() == 1 ? "" : is_first ? " first," : " later,";
-    std::string& clause = clauses.emplace_back(fmt::format(
-        "{} died{} {}, {}", who_of(wave.all), order, place_of(wave.all, trace), time_of(wave.all)));
-    if (is_first && !wave.all.region && wave.earliest.region && wave.earliest.latest_ns)
-      clause += fmt::format(" (the first to be seen: {}, {})", who_of(wave.earliest),
-                            place_of(wave.earliest, trace));
+    const Death all = as_one(wave);
+    clauses.push_back(fmt::format("{} died{} {}, {}{}", who_of(all), order, place_of(all, trace),
+                                  time_of(all), places_of(wave, trace)));
   }
   return fmt::format("{}", fmt::join(clauses, "; "));
 }

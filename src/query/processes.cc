@@ -1,6 +1,7 @@
 #include "query/processes.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "format/manifest.h"
@@ -64,6 +65,37 @@ void Processes::take(const format::Manifest& manifest, uint32_t version, double 
   if (!manifest.has_end()) return;
   whereabouts_ = end.how() == format::End::CLOSED ? at_last_block_
                                                   : read_whereabouts(end.whereabouts(), ranks_);
+}
+
+void Processes::place_the_dead(std::span<const Region> regions) {
+  const auto is_dead = [](const Whereabouts& some) {
+    return some.state == Whereabouts::State::kDead;
+  };
+  uint64_t dead = 0;
+  for (const Whereabouts& some : whereabouts_) dead += is_dead(some) ? some.count : 0;
+  std::map<std::string, std::vector<RankRange>> by_region;
+  for (const Death& death : endings().deaths) {
+    append(by_region[death.region.value_or(format::kUnknownRegion)], death.ranks);
+    dead -= count_of(death.ranks);
+  }
+  if (dead != 0 ||
+      std::ranges::count(whereabouts_, format::kUnknownRegion, &Whereabouts::region) == 0)
+    return;
+  const std::vector<Whereabouts> told = whereabouts_;
+  std::erase_if(whereabouts_, is_dead);
+  for (const auto& [name, ranks] : by_region) {
+    const auto region = std::ranges::find(regions, name, &Region::name);
+    const Whereabouts place{.ranks = merged(ranks),
+                            .count = static_cast<uint32_t>(count_of(ranks)),
+                            .state = Whereabouts::State::kDead,
+                            .region = name,
+                            .wait = region != regions.end() && region->kind == RegionKind::kWait};
+    // Only a leaf that heard them all knows how long they had been there.
+    const auto heard = std::ranges::find_if(told, [&](const Whereabouts& some) {
+      return is_dead(some) && some.region == place.region && some.count == place.count;
+    });
+    whereabouts_.push_back(heard != told.end() ? *heard : place);
+  }
 }
 
 // A placement lacks the hosts of ranks whose agent had gone, which an earlier record then has.

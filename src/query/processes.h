@@ -31,6 +31,8 @@ class Processes {
   // Takes any record after the header. `saved_ns` is the length of the steps that it saves, if
   // any, and at least 1 for each. Throws Error if it does not fit the run.
   void take(const format::Manifest& manifest, uint32_t version, double saved_ns);
+  // After the end. The last leaves may never have heard where a rank died, which its death tells.
+  void place_the_dead(std::span<const Region> regions);
 
   const Hosts& hosts() const { return *hosts_; }
   const Groups& groups() const { return groupings_.chosen(); }

@@ -178,7 +178,10 @@ void Trace::take(const format::RecordHead& head) {
     add_gap(next_step,
             exhausted_ ? Gap{.cause = format::Gap::BUDGET, .missing = {}} : damaged_gap());
     processes_.take(manifest, head.header.version, 0);
-    if (manifest.has_end()) end_ = manifest.end();
+    if (manifest.has_end()) {
+      end_ = manifest.end();
+      processes_.place_the_dead(regions_);
+    }
     exhausted_ |= manifest.has_exhausted();
   }
   format_version_ = head.header.version;

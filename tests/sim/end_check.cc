@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "format/roll.h"
 #include "sim/violation.h"
 
 namespace laggard::sim {
@@ -24,18 +25,43 @@ void check_departures(const Evidence& evidence) {
       require(
           evidence.processes()[rank].state == (departure.died ? State::kDied : State::kFinished),
           "rank {} is wrongly said to have {}", rank, departure.died ? "died" : "finished");
+      const uint64_t steps = evidence.processes()[rank].steps.size();
+      require(evidence.scenario.is_timed() || departure.step == steps,
+              "rank {} ended after {} steps, not {}", rank, steps, departure.step);
+    }
+  }
+}
+
+std::string last_region_of(const Process& process) {
+  return process.calls.empty() ? "" : kRegionNames[process.calls.back().region];
+}
+
+void check_places_of_the_dead(const Evidence& evidence) {
+  for (const Whereabouts& some : evidence.trace.whereabouts()) {
+    if (some.state != Whereabouts::State::kDead ||
+        (evidence.scenario.short_of_budget && some.region == format::kUnknownRegion))
+      continue;
+    for (const uint32_t rank : ranks_in(some.ranks)) {
+      require(some.region == last_region_of(evidence.processes()[rank]),
+              "at the end, rank {} is said to have died in '{}'", rank, some.region);
+    }
+  }
+  for (const query::Window& window : evidence.trace.windows()) {
+    if (window.saved() || window.gap->cause != format::Gap::PROCESS_DIED) continue;
+    for (const uint32_t rank : ranks_in(window.gap->missing)) {
+      require(evidence.processes()[rank].state == State::kDied,
+              "the gap at step {} says that rank {} died", window.steps.first, rank);
     }
   }
 }
 
 void check_death(const Evidence& evidence, const Death& death, const Process& process) {
   require(process.state == State::kDied, "rank {} is among the dead", process.rank);
-  const std::string region = process.calls.empty() ? "" : kRegionNames[process.calls.back().region];
+  const std::string region = last_region_of(process);
   require(death.region.value_or(region) == region, "rank {} died in '{}', not in '{}'",
           process.rank, region, death.region.value_or(""));
   const Faults& faults = evidence.faults;
-  if (!evidence.has_true_times() || faults.moved_clocks || faults.reset_run_clock)
-    return;
+  if (!evidence.has_true_times() || faults.moved_clocks || faults.reset_run_clock) return;
   const Time at = process.clock.time_at(process.end_ns);
   // Rows that are handed in say only when they end, so such a run starts with its first step's end.
   const Time slack =
@@ -50,6 +76,7 @@ void check_death(const Evidence& evidence, const Death& death, const Process& pr
 
 void check_ends(const Evidence& evidence) {
   check_departures(evidence);
+  check_places_of_the_dead(evidence);
   std::set<uint32_t> dead;
   for (const Death& death : evidence.trace.endings().deaths) {
     for (const uint32_t rank : ranks_in(death.ranks)) {

@@ -166,7 +166,7 @@ std::vector<std::string> notes(const Report& report) {
   const Account& account = report.account;
   const double wall_ns = report.series.wall_ns;
   std::vector<std::string> found;
-  if (trace.endings().deaths.size() > 1)
+  if (!trace.endings().deaths.empty())
     found.push_back(fmt::format("By the run's clock, {}.", query::deaths_text(trace)));
   if (!trace.whereabouts().empty())
     found.push_back(

@@ -17,9 +17,14 @@ namespace laggard::tree {
 namespace {
 
 // Notes why a step lacks a row. A row that is lost for good outweighs one that may yet come.
-void add_lack(wire::Census::Step& step, format::Gap::Cause cause) {
-  if (cause == format::Gap::UNKNOWN) return;
-  if (step.lack() == format::Gap::UNKNOWN || cause < step.lack()) step.set_lack(cause);
+// Returns whether that is now the step's cause, whose ranks are the only ones that it names.
+bool add_lack(wire::Census::Step& step, format::Gap::Cause cause) {
+  if (cause == format::Gap::UNKNOWN) return false;
+  if (step.lack() == format::Gap::UNKNOWN || cause < step.lack()) {
+    step.set_lack(cause);
+    step.clear_lacking();
+  }
+  return step.lack() == cause;
 }
 
 void add_length(wire::Census::Step& step, int64_t wall_ns) {
@@ -33,9 +38,8 @@ void add_start(wire::Census& census, int64_t ns) {
 }
 
 void join_step(wire::Census::Step& into, const wire::Census::Step& higher) {
-  add_lack(into, higher.lack());
   into.set_is_awaited(into.is_awaited() || higher.is_awaited());
-  add_ranks(*into.mutable_lacking(), higher.lacking());
+  if (add_lack(into, higher.lack())) add_ranks(*into.mutable_lacking(), higher.lacking());
   if (!into.has_label() && higher.has_label()) into.set_label(higher.label());
   into.set_end_unix_ns(std::max(into.end_unix_ns(), higher.end_unix_ns()));
   into.set_end_ns(std::max(into.end_ns(), higher.end_ns()));
@@ -63,8 +67,8 @@ class RowCount {
         const format::Gap::Cause cause = process.why_no_row(step);
         if (cause == format::Gap::UNKNOWN) continue;
         if (cause == format::Gap::MISSING && step >= process.next_step) found.set_is_awaited(true);
-        add_lack(found, cause);
-        add_ranks(*found.mutable_lacking(), {tile_.ranks.first + place, 1});
+        if (add_lack(found, cause))
+          add_ranks(*found.mutable_lacking(), {tile_.ranks.first + place, 1});
       }
     }
   }

@@ -81,7 +81,10 @@ wire::Ends list_ends(const wire::Task& task, const TileView& tile) {
     if (!process.has_known_end() || process.listed == Listed::kGone) continue;
     const bool died = process.state == wire::Rows::DIED;
     if (task.census().is_last() || process.is_over_by(tile.steps.end())) {
-      departures[{std::max(process.recorded, tile.steps.first), died}].push_back(own);
+      // The steps since its end may have been given up before anyone heard of that.
+      const uint64_t step =
+          std::max(process.recorded, process.has_exact_end ? 0 : tile.steps.first);
+      departures[{step, died}].push_back(own);
       if (process.end && process.table)
         append(endings.tails, tails_of(own.first, *process.table,
                                        {process.end->tail_ns().data(),

@@ -5,6 +5,7 @@
 
 #include "format/process_facts.h"
 #include "format/record.h"
+#include "format/roll.h"
 #include "tree/timing.h"
 
 namespace laggard::tree {
@@ -52,16 +53,18 @@ void keep_most_telling(std::vector<Whereabouts> places, wire::Progress& progress
 void locate(const HeardProcess& process, Whereabouts& place) {
   const bool finished = process.state == wire::Rows::FINISHED;
   static const Region kNone;
-  const Region* const inside = finished ? nullptr : process.open();
+  const Region* const inside = finished || process.is_recalled ? nullptr : process.open();
   const Region& open = inside ? *inside : kNone;
   const bool finalizes = finished && process.end && process.end->in_mpi_finalize();
   place.region = finalizes ? "MPI_Finalize" : open.whole();
+  if (process.is_recalled && !finished) place.region = format::kUnknownRegion;
   place.wait = finalizes || open.kind == RegionKind::kWait;
   const State living = process.stopped ? State::kStopped : State::kRunning;
   place.state = finished                            ? State::kFinished
                 : process.state == wire::Rows::DIED ? State::kDead
                                                     : living;
-  place.shortest_ms = place.longest_ms = finished ? 0 : static_cast<int64_t>(process.open_for_ms);
+  place.shortest_ms = place.longest_ms =
+      finished || process.is_recalled ? 0 : static_cast<int64_t>(process.open_for_ms);
 }
 
 }  // namespace

@@ -37,6 +37,8 @@ struct HeardProcess {
   bool is_recalled = false;  // Only the roll says that it has ended.
   bool cuts_step = false;    // It died in step `recorded`, and has no row for it.
   bool has_long_tail = false;
+  bool has_exact_end =
+      false;  // Or else it ended under an earlier schedule, at `recorded` or before.
 
   // Where it is.
   bool stopped = false;

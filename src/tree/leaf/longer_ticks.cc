@@ -65,6 +65,7 @@ TileRanks TileRanks::with_longer_ticks(const Plan& plan) const {
               : next.steps_at(schedule_.mark_of(before.recorded - 1)) + 1;
       process.recorded = std::min(process.recorded, through_last_row);
     }
+    process.has_exact_end &= process.recorded >= next.first_step;
     process.lacks.clear();
     if (!before.observation) continue;
     auto observation = std::make_shared<wire::Observation>(*before.observation);

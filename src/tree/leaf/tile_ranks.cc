@@ -120,6 +120,7 @@ void TileRanks::hear_life(const wire::Rows::Batch& batch, HeardProcess& process)
                                process.recorded > schedule_.steps_at({end.own_steps(), end.ns()});
     process.cuts_step = batch.state() == wire::Rows::DIED && !has_last_tick;
     process.has_long_tail = has_long_tail(end);
+    process.has_exact_end = process.recorded >= schedule_.first_step;
   }
   if (batch.state() != process.state) return;
   // After a change to longer ticks the count is this leaf's own, and the ring may have one fewer.

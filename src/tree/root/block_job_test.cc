@@ -220,10 +220,27 @@ TEST(BlockJob, SaysWhoDiedFirstOnlyIfTheTimesProveIt) {
   EXPECT_EQ(deaths_after(2000 * kMs, 0),
             "ranks 4-5 died first, in a, at 0:10.000; ranks 0-3,6-11 died later, in halo, at "
             "0:12.000");
-  EXPECT_EQ(deaths_after(5 * kMs, 0),
-            "ranks 0-11 died in several regions, at 0:10.000 (the first to be seen: rank 4, in a)");
+  EXPECT_EQ(
+      deaths_after(5 * kMs, 0),
+      "ranks 0-11 died in several regions, at 0:10.000 (ranks 4-5 in a, ranks 0-3,6-11 in halo)");
   EXPECT_EQ(deaths_after(2000 * kMs, std::nullopt),
-            "ranks 0-11 died in several regions, after 0:10.000");
+            "ranks 0-11 died in several regions, after 0:10.000 (ranks 4-5 in a, ranks 0-3,6-11 in "
+            "halo)");
+}
+
+TEST(BlockJob, NamesTheRankThatBeganACrashAfterManyEarlierDeaths) {
+  auto ranks = ranks_of(12, steady({{{"a"}, 20}}));
+  for (int64_t rank = 0; rank < 12; ++rank) {
+    ranks[rank].finishes_after = 3;
+    ranks[rank].dies_in = 0;
+    ranks[rank].end = {.lived_ns = std::min<int64_t>(rank + 1, 9) * 1000 * kMs};
+  }
+  RowsToTrace run(ranks);
+  run.add_block(4);
+  EXPECT_THAT(
+      query::deaths_text(run.open()),
+      testing::EndsWith(
+          "rank 7 died later, in a, at 0:08.000; ranks 8-11 died later, in a, at 0:09.000"));
 }
 
 // Returns the trace of a run whose pace allows only wide windows, with 976 steps unsaved at a
