@@ -35,7 +35,9 @@ def require_true_values(run, trace):
         assert not (np.abs(values - true) > errors).any()
     assert trace.ends.tolist() == np.minimum(run.ends, trace.steps).tolist()
     is_absent = windows["first_step"].to_numpy()[:, None] >= trace.ends
-    assert not np.nan_to_num(trace.values())[is_absent].any()
+    for ask in (trace.values, trace.errors):
+        assert not np.nan_to_num(ask())[is_absent].any()
+        assert not np.nan_to_num(ask(each_step=True))[np.arange(trace.steps)[:, None] >= trace.ends].any()
     summary = trace.summary(regions=named).dropna()
     for of, row in zip(spans(summary), summary.itertuples()):
         line = run.ns[of, :, run.names.index(row.region)].sum(axis=0)

@@ -74,30 +74,6 @@ LifeEnd from_message(const Life::End& message) {
           .in_mpi_finalize = message.in_mpi_finalize()};
 }
 
-Life to_message(const laggard::Life& life) {
-  Life message;
-  message.set_rank(life.rank);
-  message.set_incarnation(life.incarnation);
-  if (life.first_ns) message.set_first_ns(*life.first_ns);
-  message.set_group(life.group);
-  message.set_state(static_cast<uint32_t>(life.state));
-  if (life.region) message.set_region(*life.region);
-  if (life.end) *message.mutable_end() = to_message(*life.end);
-  return message;
-}
-
-laggard::Life from_message(const Life& message, uint32_t ranks) {
-  if (message.rank() >= ranks || message.state() > static_cast<uint32_t>(ProcessState::kDied))
-    throw Error("the life of rank {} is invalid", message.rank());
-  return {.rank = message.rank(),
-          .incarnation = message.incarnation(),
-          .first_ns = given(message.has_first_ns(), message.first_ns()),
-          .group = message.group(),
-          .state = static_cast<ProcessState>(message.state()),
-          .region = given(message.has_region(), message.region()),
-          .end = given(message.has_end(), from_message(message.end()))};
-}
-
 Departure to_message(const laggard::Departure& departure) {
   Departure message;
   *message.mutable_ranks() = to_runs(departure.ranks);

@@ -22,8 +22,6 @@ void append_runs(RankRuns& runs, const RankRuns& higher, uint32_t ranks);
 
 Life::End to_message(const LifeEnd& end);
 LifeEnd from_message(const Life::End& message);
-Life to_message(const laggard::Life& life);
-laggard::Life from_message(const Life& message, uint32_t ranks);
 
 Departure to_message(const laggard::Departure& departure);
 laggard::Departure from_message(const Departure& message, uint32_t ranks);

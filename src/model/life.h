@@ -1,4 +1,4 @@
-// The life of one process: who it is, when it began, and how, when and where it ended. Its agent
+// How and when the life of one process ended. Its agent
 // reads this from the ring, and tells the tile's leaf. Needs no library, so the recorder can
 // include it. Plain data.
 #pragma once
@@ -29,20 +29,6 @@ struct LifeEnd {
   bool in_mpi_finalize = false;
 
   bool operator==(const LifeEnd&) const = default;
-};
-
-struct Life {
-  uint32_t rank = 0;
-  // The Unix time at which its ring was opened, which tells it from that rank of another launch.
-  int64_t incarnation = 0;
-  std::optional<int64_t> first_ns{};  // The same moment on the run's clock, if its ring has that.
-  std::string group{};                // The name that the program gave, if any.
-  ProcessState state = ProcessState::kRunning;
-  // The innermost open region, as a place in its table: where it is, or where it died.
-  std::optional<uint32_t> region{};
-  std::optional<LifeEnd> end{};  // Unless it runs.
-
-  bool operator==(const Life&) const = default;
 };
 
 }  // namespace laggard

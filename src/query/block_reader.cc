@@ -179,6 +179,11 @@ std::vector<uint32_t> BlockReader::leavers_among(RankRange ranks) const {
   return leavers;
 }
 
+bool BlockReader::is_masked(uint32_t rank, uint64_t step) const {
+  return block_.format_version >= format::kFirstVersionWithRoll &&
+         !trace_.presence().has(rank, step);
+}
+
 void BlockReader::decode_lines(uint32_t tile, const TileSelection& part,
                                const codec::TakeLine& take, Layer layer) const {
   codec::TilePart own{.windows = part.planes, .regions = {}, .ranks = part.ranks};

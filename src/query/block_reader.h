@@ -76,6 +76,11 @@ class BlockReader {
   codec::Overview overview(size_t column) const;
   codec::Overview total_work_overview() const;
 
+  // Whether the rank reads as exactly zero in that step, since it had ended.
+  bool is_masked(uint32_t rank, uint64_t step) const;
+  // Those that do in the block's last step.
+  std::vector<uint32_t> leavers_among(RankRange ranks) const;
+
   // A `count` is a place in Trace::counts(). Like a time, its value in a window is the sum over the
   // window's steps, and is zero for a rank that is absent or never stated it.
   // The exact sum and ten largest, in a plane of summary().counts.windows or .steps.
@@ -89,7 +94,6 @@ class BlockReader {
   using Decode = std::function<void(const codec::BlockDecoder&, std::string_view stored)>;
 
   // Those that are absent from the block's last step.
-  std::vector<uint32_t> leavers_among(RankRange ranks) const;
   int64_t most_folded_ns(const Tallies& tallies, size_t plane) const;
   const codec::BlockDecoder& decoder(Layer layer) const;
   void with_section(uint32_t tile, Layer layer, const Decode& decode) const;

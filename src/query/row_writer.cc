@@ -75,6 +75,10 @@ void ErrorWriter::write(const Window& window, std::span<const uint32_t> ranks, c
     for (size_t r = 0; sampled_ns > 0 && r < ranks.size(); ++r)
       error_ns[r * columns + c] += sampled_ns;
   }
+  for (size_t r = 0; r < ranks.size(); ++r) {
+    if (reader_.is_masked(ranks[r], window.steps.first))
+      std::fill_n(error_ns + r * columns, columns, 0);
+  }
 }
 
 }  // namespace laggard::query

@@ -220,6 +220,7 @@ void decode_steps(const BlockReader& reader, uint32_t tile, const TileSelection&
   const RankRange all = block.shape.tiling.ranks_of({0, tile}), ranks = part.ranks.within(all);
   if (ranks.count == 0) return;
   std::vector<int64_t> step_ns(all.count);
+  const std::vector<uint32_t> leavers = reader.leavers_among(all);
   reader.decode_lines(tile, summed, [&](size_t window, size_t column, std::span<const int64_t> ns) {
     const auto pass_on = [&](size_t plane, std::span<const int64_t> line) {
       take(plane, column, line.subspan(ranks.first - all.first, ranks.count));
@@ -227,7 +228,11 @@ void decode_steps(const BlockReader& reader, uint32_t tile, const TileSelection&
     if (block.shape.windows[window].count == 1) return pass_on(wanted[window][0], ns);
     const StepShares shares(reader, block.window(window), column);
     for (const size_t plane : wanted[window]) {
-      shares.share_out(block.times[first_step_plane + plane].step, all, ns, step_ns);
+      const uint64_t step = block.times[first_step_plane + plane].step;
+      shares.share_out(step, all, ns, step_ns);
+      for (const uint32_t rank : leavers) {
+        if (reader.is_masked(rank, step)) step_ns[rank - all.first] = 0;
+      }
       pass_on(plane, step_ns);
     }
   });

@@ -59,14 +59,19 @@ stored::Pace to_stored(const Pace& own, int64_t base_ns) {
 }
 
 // A reader works out the end's mark and the tail, which depend on the clock and the schedule.
-Life life_of(const RingStatus& status) {
-  Life life{.rank = status.rank,
-            .incarnation = status.opened_unix_ns,
-            .group = std::string(status.group),
-            .state = status.state};
-  if (status.open_region >= 0) life.region = status.open_region;
-  if (status.ending)
-    life.end = {.lived_ns = status.ending->lived_ns, .doubt_ns = status.ending->doubt_ns};
+format::Life life_of(const RingStatus& status) {
+  format::Life life;
+  life.set_rank(status.rank);
+  life.set_incarnation(status.opened_unix_ns);
+  life.set_group(std::string(status.group));
+  life.set_state(static_cast<uint32_t>(status.state));
+  if (status.open_region >= 0) life.set_region(status.open_region);
+  if (status.ending) {
+    *life.mutable_end() =
+        format::to_message(LifeEnd{.lived_ns = status.ending->lived_ns,
+                                   .doubt_ns = status.ending->doubt_ns,
+                                   .in_mpi_finalize = status.ending->in_mpi_finalize});
+  }
   return life;
 }
 
@@ -108,7 +113,7 @@ void Sealer::add(Ring& ring) {
   const RingStatus status = ring.status();
   head_.set_ranks(status.ranks);
   stored::Process& process = *head_.add_processes();
-  *process.mutable_life() = format::to_message(life_of(status));
+  *process.mutable_life() = life_of(status);
   const auto [table, is_new] = table_places_.emplace(status.regions, head_.tables_size());
   if (is_new) head_.add_tables(table->first);
   process.set_table(table->second);
