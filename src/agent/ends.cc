@@ -4,7 +4,7 @@
 
 #include "agent/own_pace.h"
 #include "format/process_facts.h"
-#include "tree/wire/plan.h"
+#include "model/invariant.h"
 
 namespace laggard::tree {
 namespace {
@@ -32,9 +32,18 @@ void describe_end(const RingStatus& status, const Schedule& schedule, uint64_t r
 }
 
 // That the steps after its last are settled proves nothing: they may have been given up unheard.
-bool is_done_with(const wire::Credit& credit, int batch, uint64_t released) {
+bool is_done_with(Ring& ring, const wire::Credit& credit, int batch, const Plan& plan) {
+  const uint64_t released = plan.released();
   const bool is_stranger = credit.next_steps(batch) == kNever && released != kNever;
-  return is_stranger || std::ranges::binary_search(credit.gone(), static_cast<uint32_t>(batch));
+  if (is_stranger || !std::ranges::binary_search(credit.gone(), static_cast<uint32_t>(batch)))
+    return is_stranger;
+  // From here on nobody seals this ring or keeps its segment, so it must have no unsaved row. But
+  // ticks that began after its last step may cut rows from the tail that the log already has.
+  const RingStatus status = ring.status();
+  const Schedule schedule = plan.schedule();
+  const bool has_only_tail = status.ending && schedule != Schedule{} &&
+                             status.ending->own_steps <= schedule.begin.own_steps;
+  return LAGGARD_EXPECT(status.steps <= released || has_only_tail);
 }
 
 }  // namespace laggard::tree

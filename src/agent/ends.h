@@ -2,7 +2,7 @@
 #pragma once
 
 #include "recorder/ring.h"
-#include "tree/wire/rows.pb.h"
+#include "tree/wire/plan.h"
 
 namespace laggard::tree {
 
@@ -15,6 +15,6 @@ void describe_end(const RingStatus& status, const Schedule& schedule, uint64_t r
 
 // Whether nothing needs that batch's ring or segment any more: the log has its rows and its end, or
 // it is of another launch. The steps below `released` are settled.
-bool is_done_with(const wire::Credit& credit, int batch, uint64_t released);
+bool is_done_with(Ring& ring, const wire::Credit& credit, int batch, const Plan& plan);
 
 }  // namespace laggard::tree

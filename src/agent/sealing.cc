@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "segment/audit.h"
 #include "store/segment_names.h"
 #include "tree/timing.h"
 
@@ -121,6 +122,7 @@ net::Time Sealing::idle_until() const {
 void Sealing::seal(std::span<Source* const> sources) {
   origin_.set_log(plan_.wire().log());
   segment::Sealer sealer(origin_);
+  const size_t parcels_before = parcels_.size();
   std::set<uint32_t> ranks;
   for (Source* source : sources) {
     const uint32_t rank = source->ring->status().rank;
@@ -138,6 +140,22 @@ void Sealing::seal(std::span<Source* const> sources) {
   }
   if (!ranks.empty()) add_parcel(std::move(ranks), sealer.seal());
   has_unsealed_ = false;
+  audit(sources, parcels_before);
+}
+
+// Those sources are in the parcels from `first_parcel` on, in order.
+void Sealing::audit(std::span<Source* const> sources, size_t first_parcel) const {
+  auto source = sources.begin();
+  for (auto parcel = std::next(parcels_.begin(), first_parcel); parcel != parcels_.end();
+       ++parcel) {
+    const auto segment = segment::Segment::of_bytes(parcel->bytes);
+    for (int place = 0; place < segment->head().processes_size(); ++place, ++source) {
+      // One that no leaf has been told of may follow no schedule yet.
+      if ((*source)->told_state == ProcessState::kRunning) continue;
+      segment::SegmentRing sealed(segment, place);
+      segment::audit(sealed, *(*source)->ring, plan_.schedule());
+    }
+  }
 }
 
 void Sealing::add_parcel(std::set<uint32_t> ranks, std::string segment) {

@@ -53,6 +53,7 @@ class Sealing {
 
   bool is_time_to_seal(std::span<Source* const> sources, std::optional<net::Time> exit_at);
   void seal(std::span<Source* const> sources);
+  void audit(std::span<Source* const> sources, size_t first_parcel) const;
   void add_parcel(std::set<uint32_t> ranks, std::string segment);
   void send(Parcel& parcel);
   void write_to_disk(Parcel& parcel);

@@ -250,7 +250,8 @@ void Agent::take_credit(const wire::Credit& credit) {
                     cluster_.run);
     }
     source.next_step = credit.next_steps(i);
-    source.is_done |= is_done_with(credit, static_cast<int>(i), plan_.released());
+    source.is_done =
+        source.is_done || is_done_with(*source.ring, credit, static_cast<int>(i), plan_);
     if (!block_sent_at_ && plan_.block_start(source.next_step) > plan_.released()) {
       block_sent_at_ = io_.now();
     }

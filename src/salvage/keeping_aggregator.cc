@@ -25,7 +25,7 @@ constexpr size_t kMostUnderWay = 4;
 
 KeepingAggregator::KeepingAggregator(net::Io& io, net::Cluster cluster, uint32_t index,
                                      const tree::RunSettings& settings, FindOnDisk find_on_disk,
- tree::CrashGuard* guard)
+                                     tree::CrashGuard* guard)
     : Aggregator(io, std::move(cluster), index, settings, guard),
       io_(io),
       index_(index),
@@ -216,7 +216,7 @@ bool KeepingAggregator::serve(const std::string& name, Kept& kept) {
     tree::wire::Rows rows = name_ranks(rings, plan(), plan().clock().ns_at(io_.now()));
     const tree::wire::Credit credit = nodes().take_rows(rows);
     for (int batch = 0; batch < credit.next_steps_size(); ++batch)
-      done += tree::is_done_with(credit, batch, plan().released());
+      done += tree::is_done_with(*rings[batch], credit, batch, plan());
     if (add_rows(rings, plan(), credit, rows)) nodes().take_rows(std::move(rows));
   }
   if (done == kept.rings.size()) {

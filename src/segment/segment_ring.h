@@ -28,6 +28,10 @@ class SegmentRing final : public Ring {
   const std::string& host() const { return pieces_.segment().origin().host(); }
   // The latest time in it, on the run's clock. Zero if it has no clock.
   int64_t last_ns() const;
+  // Each region's time after the released steps, straight from the pieces.
+  std::vector<int64_t> rest_of_life() {
+    return rows_->cutter().time_after(rows_->mark_of(released_));
+  }
   // Until the next read, it takes no memory for pieces.
   void rest() { pieces_.rest(); }
 

@@ -8,6 +8,7 @@
 
 #include "format/file_log.h"
 #include "format/process_facts.h"
+#include "model/invariant.h"
 #include "sim/end_check.h"
 #include "sim/value_check.h"
 #include "sim/violation.h"
@@ -84,6 +85,7 @@ TraceCounts& TraceCounts::operator+=(const TraceCounts& other) {
 
 TraceCounts check_trace(const std::string& bytes, const Scenario& scenario,
                         const Application& application, const Faults& faults) {
+  require(broken_invariants.exchange(0) == 0, "an assertion of the product has failed");
   require(bytes.size() <= scenario.settings.budget_bytes, "the trace has {} bytes, over its budget",
           bytes.size());
   const query::Trace trace(format::open_memory_log(std::make_shared<std::string>(bytes)));

@@ -7,6 +7,7 @@
 
 #include "format/process_facts.h"
 #include "model/endings.h"
+#include "model/invariant.h"
 #include "model/sequences.h"
 
 namespace laggard::tree {
@@ -69,6 +70,19 @@ void add_endings(format::Endings& into, const Endings& more, uint32_t ranks) {
   into = format::to_message(all);
 }
 
+// Each step of a rank's life has its row or is a gap, and no later step has a row of it.
+bool rows_fit_life(const TileView& tile, uint32_t place) {
+  const HeardProcess& process = tile.processes[place];
+  for (uint64_t step = tile.steps.first; step < tile.steps.end(); ++step) {
+    const auto run = std::ranges::upper_bound(tile.runs_of(step), place, {},
+                                              [](const RowRun& of) { return of.places.end(); });
+    const bool is_in_life = step < process.recorded;
+    if (run->slab ? !is_in_life : is_in_life && process.why_no_row(step) == format::Gap::UNKNOWN)
+      return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 wire::Ends list_ends(const wire::Task& task, const TileView& tile) {
@@ -81,6 +95,7 @@ wire::Ends list_ends(const wire::Task& task, const TileView& tile) {
     if (!process.has_known_end() || process.listed == Listed::kGone) continue;
     const bool died = process.state == wire::Rows::DIED;
     if (task.census().is_last() || process.is_over_by(tile.steps.end())) {
+      LAGGARD_EXPECT(rows_fit_life(tile, own.first - tile.ranks.first));
       // The steps since its end may have been given up before anyone heard of that.
       const uint64_t step =
           std::max(process.recorded, process.has_exact_end ? 0 : tile.steps.first);

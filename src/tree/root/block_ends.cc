@@ -8,6 +8,7 @@
 #include "format/record.h"
 #include "format/roll.h"
 #include "model/endings.h"
+#include "model/invariant.h"
 #include "model/limits.h"
 #include "model/sequences.h"
 #include "tree/census/opening.h"
@@ -71,10 +72,12 @@ void add_to_roll(const wire::Ends& ends, uint32_t ranks, format::Roll& roll) {
   Ranks died = format::from_set(roll.died(), ranks);
   for (const format::Departure& some : ends.departures())
     append(some.died() ? died : finished, format::from_runs(some.ranks(), ranks));
+  const uint64_t listings = count_of(finished) + count_of(died);
   if (!finished.empty()) *roll.mutable_finished() = format::to_set(merged(std::move(finished)));
   if (!died.empty()) *roll.mutable_died() = format::to_set(merged(std::move(died)));
 
   const Ranks gone = format::gone_ranks(roll, ranks);
+  LAGGARD_EXPECT(count_of(gone) == listings);  // No life ends twice.
   roll.mutable_ahead()->MergeFrom(ends.ahead());
   for (format::Roll::Ahead& some : std::exchange(*roll.mutable_ahead(), {})) {
     *some.mutable_ranks() = format::to_runs(without(format::from_runs(some.ranks(), ranks), gone));
@@ -119,6 +122,7 @@ void note_ends(const format::Header& header, const wire::Census& census, uint64_
   add_to_roll(ends, header.ranks(), *ledger.mutable_roll());
   ledger.set_launch(ledger.launch() - ends.launch());
   for (const format::Departure& some : ends.departures()) {
+    LAGGARD_EXPECT(some.step() <= ledger.next_step());  // Windows and gaps cover the whole life.
     if (some.step() < ledger.next_step()) continue;
     ledger.set_gone_at_next_step(ledger.gone_at_next_step() +
                                  count_of(format::from_runs(some.ranks(), header.ranks())));
