@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cstring>
 #include <set>
 
 #include "agent/agent.h"
@@ -41,7 +42,14 @@ class Application::WatchedRing : public Ring {
                              (application_.scenario_.is_timed() || end <= process_.steps.size())),
             "an agent read steps {} to {} of rank {}, which its ring does not hold", first, end,
             process_.rank);
+    // An agent that restarts under an old plan may ask for steps that an earlier one has freed.
+    const uint64_t freed = application_.strides_[process_.rank].released;
+    const size_t before = rows.size();
     ring().read(first, end, rows);
+    RowHeader row{};
+    std::memcpy(&row, &rows[before], std::min(sizeof row, rows.size() - before));
+    require(rows.size() == before || row.step >= freed || application_.scenario_.is_timed(),
+            "rank {} has a row for step {}, which was freed", process_.rank, row.step);
   }
 
   void release(uint64_t step) override {

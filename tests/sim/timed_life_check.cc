@@ -296,7 +296,7 @@ class TimedLifeCheck final : public LifeCheck {
     require(place.ns <= process.end_ns, "the tail of rank {} is counted twice", process.rank);
     const bool is_finished = process.state == State::kFinished;
     const int64_t owed_ns = is_finished ? process.end_ns : process.last_call_ns;
-    if (evidence_.application.has_open_ends()) return;
+    if (!process.has_known_end() || evidence_.host_of(process).is_lost()) return;
     require(
         place.ns >= owed_ns && (!is_finished || place.added_ns == added_until(process, owed_ns)),
         "the last {} ns of rank {} are lost", owed_ns - place.ns, process.rank);
