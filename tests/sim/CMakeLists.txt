@@ -17,7 +17,8 @@ laggard_test(simulation_test
 if(LAGGARD_SANITIZE)
   set(seeds_per_test 10)
 else()
-  set(seeds_per_test 200)
+  # Jobs, killed runs and timed runs each skip some checks, so only some of these have them all.
+  set(seeds_per_test 320)
 endif()
 foreach(part RANGE 0 15)
   math(EXPR first "${part} * ${seeds_per_test}")
