@@ -157,7 +157,7 @@ TEST(ScheduleChooserTest, CallsAfterTheLastStepBecomeTicksOnlyOnceNoStepIsToBeEx
     rank.end = ProcessState::kDied;
     EXPECT_FALSE(turns_to_clock({rank}, 1min));
     rank.tail = 1h;
-    EXPECT_LE(turns_to_clock({rank}, 1h).value_or(kNoStep), 8s + 120s + 2 * between_calls);
+    EXPECT_LE(turns_to_clock({rank}, 1h).value_or(kNoStep), between_calls == 0s ? 128s : 130s);
     EXPECT_EQ(turns_to_clock({rank}, 2h, /*first_heard=*/2h), 2h);
   }
 }
