@@ -11,9 +11,15 @@ namespace {
 // Steps that are too short to trace must last this long to count.
 constexpr net::Time kLastingHaste = 4s;
 
-// For how long it has made calls since its last step. A hang, or one suspension, adds nothing.
+// A pause is the usual way between two calls, and no suspension, if the rest is so many times it.
+constexpr int64_t kPausesInABusyTail = 10;
+
+// For how long it has made calls since its last step. A hang, or one long suspension, adds nothing.
 net::Time busy_since_step(const Pace& own) {
-  return net::Time(own.last_call_ns - own.last_step_end_ns - own.longest_still_ns);
+  const int64_t busy_ns = own.last_call_ns - own.last_step_end_ns - own.longest_still_ns;
+  if (busy_ns < kPausesInABusyTail * own.longest_still_ns) return net::Time(busy_ns);
+  return net::Time(std::min(own.known_ns, own.last_call_ns + own.longest_still_ns) -
+                   own.last_step_end_ns);
 }
 
 // A stretch of calls that is this long is no step. The longest step may come again, but is no
