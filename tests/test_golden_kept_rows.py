@@ -228,3 +228,17 @@ def test_a_partial_copy_beside_a_whole_one_costs_nothing(laggard):
 def test_an_identity_and_settings_that_were_never_synced_are_not_needed(laggard):
     close(laggard, "1.3-steps", lambda host: [(host / name).write_text("") for name in ("identity", "settings")])
     assert exact_values(laggard, EARLIER).items() <= exact_values(laggard, "t.lag").items()
+
+
+@pytest.mark.skipif(SANITIZED, reason="no library can be loaded ahead of the sanitizers'")
+def test_an_encoder_that_crashes_in_salvage_costs_only_the_steps_that_it_crashes_on(laggard):
+    close(laggard, "1.3-steps")
+    library = laggard.folder / "poison.so"
+    subprocess.run(["cc", "-shared", "-fPIC", GOLDEN.parents[1] / "stepper/poison.c", "-o", library], check=True)
+    (laggard.folder / "poison").touch()
+    laggard(*CLOSE, "--out", "poisoned.lag", env=os.environ | {"LD_PRELOAD": str(library)})
+    laggard("verify", "poisoned.lag", "--decode")
+    uncodable = {step for window in laggard.json("windows", "poisoned.lag") if window.get("reason") == "uncodable"
+                 for step in range(window["first_step"], window["first_step"] + window["steps"])}
+    saved = saved_steps(laggard, "poisoned.lag")
+    assert saved and uncodable and saved | uncodable == saved_steps(laggard, "t.lag")

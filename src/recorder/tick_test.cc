@@ -263,6 +263,21 @@ TEST_F(LateAgentTest, MarksTheTicksThatAWrongCalendarHasShifted) {
   EXPECT_GT(marked, 0);
 }
 
+// The root may have to wait for other agents before it can turn to ticks.
+TEST_F(TickTest, MergedStepsAreToldOfForAsLongAsTheyAreUnsaved) {
+  const auto ring = ring_cut_by({});
+  for (int step = 0; step < 100'000; ++step) {
+    now_ns += 1000;
+    recorder_->step(false);
+  }
+  ASSERT_TRUE(ring->status().pace.too_fast);
+  for (int step = 0; step < 30; ++step) {
+    spend(0, 1000);
+    recorder_->step(false);
+    EXPECT_TRUE(ring->status().pace.too_fast) << step;
+  }
+}
+
 TEST_F(TickTest, StrayBytesAmongThePiecesCostOnlyTheTicksThatTheyHit) {
   for (int turn = 0; turn < 20; ++turn) {
     spend(0, 7);

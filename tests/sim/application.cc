@@ -138,7 +138,7 @@ int64_t Application::largest_value() const {
 
 void Application::hand_in_row(Process& process) {
   const uint64_t step = process.steps.size();
-  if (process.state == State::kLost) return;
+  if (process.state == State::kLost || process.has_known_end()) return;
   if (process.runs() && (step == process.part.steps || world_.now() >= process.part.ends_at))
     return end(process);
   world_.after(process.part.step_time, [this, &process] { hand_in_row(process); });

@@ -93,7 +93,6 @@ TraceCounts check_trace(const std::string& bytes, const Scenario& scenario,
   const Evidence evidence{trace, scenario, application, faults};
   check_outline(evidence);
   check_departures(trace);
-  check_ends(evidence);
 
   const auto lives = (scenario.is_timed() ? check_timed_lives : check_lives_in_rows)(evidence);
   std::optional<query::BlockReader> reader;
@@ -118,6 +117,7 @@ TraceCounts check_trace(const std::string& bytes, const Scenario& scenario,
     count(window, block, counts);
   }
   lives->take_end();
+  check_ends(evidence);
   return counts;
 }
 

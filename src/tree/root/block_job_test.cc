@@ -239,7 +239,7 @@ TEST(BlockJob, NamesTheRankThatBeganACrashAfterManyEarlierDeaths) {
   run.add_block(4);
   EXPECT_THAT(
       query::deaths_text(run.open()),
-      testing::EndsWith(
+      ::testing::EndsWith(
           "rank 7 died later, in a, at 0:08.000; ranks 8-11 died later, in a, at 0:09.000"));
 }
 
