@@ -150,8 +150,11 @@ void Process::add(int64_t ns, const std::function<void()>& meanwhile) {
       reading.calendar_ahead_ns = clock.calendar_ahead.count();
     };
   }
+  const int64_t timed_ns = last_call_ns;
   call([&] { recorder_->add(static_cast<int>(kAddedRegion), ns); });
   if (cells_for_each_ns != 0) call([&] { recorder_->add_count(count(), ns * cells_for_each_ns); });
+  // Without ticks this call reads no clock, so it does not show how long the process lived.
+  if (part.windows == Windows::kSteps) last_call_ns = timed_ns;
 }
 
 void Process::end_step() {
