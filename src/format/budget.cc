@@ -113,9 +113,11 @@ uint64_t room_after_crash(const BlockRoom& room) {
   return room.last_resort_bytes - std::min(room.last_resort_bytes / 4, kBytesForDeaths);
 }
 
-uint64_t room_with_loan(const Header& header, const Ledger& ledger, const BlockRoom& room) {
+uint64_t room_with_loan(const Header& header, const Ledger& ledger, const BlockRoom& room,
+                        double share_of_loan) {
   const uint64_t paced = paced_bytes(header, ledger);
-  const double share = kShareOfALoan * std::max(1 - ledger.lent_share() / kMostLentShare, 0.0);
+  const double share =
+      share_of_loan * kShareOfALoan * std::max(1 - ledger.lent_share() / kMostLentShare, 0.0);
   const auto loan = static_cast<uint64_t>(share * left_of(header.budget_bytes(), paced));
   return std::min(room.early_bytes, left_of(paced + loan, ledger.bytes_before()));
 }

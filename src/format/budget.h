@@ -39,8 +39,9 @@ BlockRoom room_for(const Header& header, const Ledger& ledger, bool is_last_bloc
 // What all the steps that are unsaved at a crash may take together. They draw on the reserve: the
 // part of the budget that the pace has not reached. Blocks before the last may take half of that.
 uint64_t room_after_crash(const BlockRoom& room);
-// The same for steps that may be the last, though the run may also go on.
-uint64_t room_with_loan(const Header& header, const Ledger& ledger, const BlockRoom& room);
+// What a block may take whose steps may be the last, though the run may also go on.
+uint64_t room_with_loan(const Header& header, const Ledger& ledger, const BlockRoom& room,
+                        double share_of_loan);
 // Spreads so many bytes, which a block takes beyond the pace, over all the rest of the plan.
 void note_loan(const Header& header, uint64_t bytes, Ledger& ledger);
 

@@ -35,7 +35,7 @@ TEST(Budget, SpreadsLoansOverTheRestOfThePlanAndLendsAQuarterAtMost) {
     ledger.set_next_step(step);
     const BlockRoom room = room_for(header, ledger, false);
     ASSERT_GE(room.paced_bytes, 0.74 * 900'000) << step;
-    const uint64_t bytes = room_with_loan(header, ledger, room);
+    const uint64_t bytes = room_with_loan(header, ledger, room, 1);
     EXPECT_TRUE(step > 1 || bytes > 60'000'000);
     note_loan(header, bytes - room.paced_bytes, ledger);
     ledger.set_bytes_before(ledger.bytes_before() + bytes);

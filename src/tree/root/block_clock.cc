@@ -136,11 +136,7 @@ std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
   // The outage closed a block early, and the rest of its steps should not wait for a whole new one.
   const bool was_held_up = held_up_end_ > settled && end >= held_up_end_;
   const bool is_due = end >= full_end || ((is_old || was_held_up) && end >= least_end);
-  // A usual stall gets no loan. It must not sum its steps in one window, for it may yet be the
-  // last.
-  const bool hangs = (hangs_.wants_steps(at_, patience_.moved_at(), now) &&
-                      (least_block_steps_ == 0 || hangs_.is_unusual(now))) ||
-                     hangs_.wants_ticks(at_);
+  const bool hangs = hangs_.wants_steps(at_, patience_.moved_at(), now) || hangs_.wants_ticks(at_);
   const bool cannot_wait = overdue > settled || flush_wishes_.is_pending(at_) ||
                            patience_.was_told_to_end_by(now - kFailure);
   if (!is_due && !is_last && !cannot_wait && !hangs) return std::nullopt;
@@ -152,10 +148,13 @@ std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
   order.can_widen = has_more && (order.steps.count < most_steps || ticks_can_grow);
   order.can_wait = !is_due && !is_last && !cannot_wait;
   // Nobody knows yet whether the job will get over a death, a hang or the stopping of its roles.
-  if (!is_last && at_.progress.may_drop() &&
-      (at_.progress.has_fresh_death() || (hangs && hangs_.is_unusual(now)) ||
-       flush_wishes_.is_for_a_stop(at_) || patience_.was_told_to_end_by(now)))
+  const bool may_be_ending = at_.progress.has_fresh_death() || flush_wishes_.is_for_a_stop(at_) ||
+                             patience_.was_told_to_end_by(now);
+  if (!is_last && at_.progress.may_drop() && (may_be_ending || hangs)) {
     order.last_moments_end = std::max(end, whole_end);
+    // A program that stalls at every checkpoint must not use up the loans.
+    if (!may_be_ending) order.share_of_loan = 1.0 / (1 + hangs_.stalls_survived());
+  }
   if (!schedule().is_own(settled)) order.tick_us = tick_ns_at(schedule().tick_level) / 1000;
   order.cut = keeper_.cut_for_ledger();
   order.program_steps = schedule().mark_of(end).own_steps;

@@ -26,6 +26,8 @@ namespace {
 constexpr double kManifestBytesPerSection = 11;
 // A block that was too large is cut to this much of the limit, since its steps are not all alike.
 constexpr double kShareOfLargestBlock = 0.8;
+// Each part of the last moments borrows anew, and the last one matters most.
+constexpr double kLoanForEarlierParts = 0.25;
 
 // Whether a rank's sum over the block may be more than a window can hold.
 bool may_pass_widest_value(const wire::Census& census, bool is_wide) {
@@ -185,13 +187,17 @@ size_t BlockJob::note_gaps_and_ends(Gap::Cause cause_of_whole_steps) {
 void BlockJob::find_room() {
   room_ = format::room_for(header_, manifest_.ledger(), order_.is_last);
   if (order_.last_moments_end == 0) return;
-  const uint64_t all_bytes = order_.has_crashed
-                                 ? format::room_after_crash(room_)
-                                 : format::room_with_loan(header_, manifest_.ledger(), room_);
   const uint64_t all_steps =
       std::max(order_.steps.count, order_.last_moments_end - order_.steps.first);
   const double share = static_cast<double>(order_.steps.count) / static_cast<double>(all_steps);
-  room_.paced_bytes = std::max(room_.paced_bytes, static_cast<uint64_t>(share * all_bytes));
+  if (order_.has_crashed) {
+    room_.paced_bytes =
+        std::max(room_.paced_bytes, static_cast<uint64_t>(share * format::room_after_crash(room_)));
+  } else {
+    const double of_loan = order_.share_of_loan * (share < 1 ? share * kLoanForEarlierParts : 1);
+    room_.paced_bytes = std::max(
+        room_.paced_bytes, format::room_with_loan(header_, manifest_.ledger(), room_, of_loan));
+  }
   room_.early_bytes = std::max(room_.early_bytes, room_.paced_bytes);
 }
 

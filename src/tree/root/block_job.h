@@ -36,6 +36,7 @@ struct BlockOrder {
   // If not zero, the steps up to there may be the job's last, and are saved singly beyond the pace.
   uint64_t last_moments_end = 0;
   bool has_crashed = false;  // They get the whole reserve, and no mere loan.
+  double share_of_loan = 1;
 };
 
 class BlockJob {

@@ -164,7 +164,7 @@ TEST(BlockJob, ListsEachOfScatteredRanksOnceInASmallBudget) {
   EXPECT_EQ(listed_in_next_block(), 6);
   run.processes[63].finishes_after = 14;  // Unheard, as in a gap.
   EXPECT_EQ(listed_in_next_block(), 1);
-  EXPECT_EQ(run.open().departures().back(), (Departure{{{63, 1}}, 16, false}));
+  EXPECT_EQ(run.open().departures().back(), (Departure{{{63, 1}}, 14, false}));
 }
 
 TEST(BlockJob, GroupsGoOnChangingAfterAFinishAndTheRankKeepsItsOwn) {

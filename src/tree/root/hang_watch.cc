@@ -21,13 +21,18 @@ void HangWatch::note_step(const Standing& before, const wire::Progress& progress
   const net::Time longest = is_first ? kStall : before.is_resting ? kLongBeat : kBeat;
   const bool was_stall = !is_first && has_stalled(before, now) && before.progress.silent() == 0;
   const net::Time earlier = std::exchange(stepped_at_, now - held_for(progress.pace(), longest));
-  if (was_stall) longest_stall_ = std::max(longest_stall_, stepped_at_ - earlier);
+  if (was_stall) note_end_of_stall(stepped_at_ - earlier);
+}
+
+void HangWatch::note_end_of_stall(net::Time length) {
+  longest_stall_ = std::max(longest_stall_, length);
+  ++stalls_survived_;
 }
 
 // Ticks go on through a hang, so each hang asks for them only once.
 void HangWatch::watch_calls(const Standing& at, net::Time now) {
   if (at.progress.pace().busy()) {
-    if (quiet_since_) longest_stall_ = std::max(longest_stall_, now - *quiet_since_);
+    if (quiet_since_) note_end_of_stall(now - *quiet_since_);
     quiet_since_.reset();
     has_asked_for_ticks_ = false;
     return;

@@ -28,16 +28,14 @@ class HangWatch {
   net::Time stepped_at() const { return stepped_at_; }
   net::Time longest_stall() const { return longest_stall_; }
   bool has_stalled(const Standing& at, net::Time now) const;
-  // Whether this stall is far longer than any that the program has got over.
-  bool is_unusual(net::Time now) const {
-    return now - quiet_since_.value_or(stepped_at_) >= 2 * longest_stall_;
-  }
+  uint32_t stalls_survived() const { return stalls_survived_; }
   // Whether the whole steps should be saved now. Rows last came at `moved_at`.
   bool wants_steps(const Standing& at, net::Time moved_at, net::Time now) const;
   // The same for the ticks before a hang.
   bool wants_ticks(const Standing& at) const { return !is_put_off_ && hung_through_ > at.settled; }
 
  private:
+  void note_end_of_stall(net::Time length);
   bool can_afford(const Standing& at, net::Time stall) const;
 
   net::Time stepped_at_;  // When the last whole step ended.
@@ -46,6 +44,7 @@ class HangWatch {
   bool has_asked_for_ticks_ = false;      // In that time.
   uint64_t hung_through_ = 0;
   net::Time longest_stall_{};  // Of either kind, that has ended.
+  uint32_t stalls_survived_ = 0;
   bool is_put_off_ = false;
 };
 
