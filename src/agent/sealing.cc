@@ -120,7 +120,7 @@ net::Time Sealing::idle_until() const {
 
 // A segment has the ranks of one tile, so that only that tile's owner needs it.
 void Sealing::seal(std::span<Source* const> sources) {
-  origin_.set_log(plan_.wire().log());
+  if (cluster_.run_identity.empty()) origin_.set_identity(plan_.wire().identity());
   segment::Sealer sealer(origin_);
   const size_t parcels_before = parcels_.size();
   std::set<uint32_t> ranks;

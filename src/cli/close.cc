@@ -37,9 +37,13 @@ store::Closed close_on_stores(const Flags& flags) {
 
 void warn(const std::string& text) { fmt::print(stderr, "laggard: warning: {}\n", text); }
 
-int complete(const Flags& flags) {
+int complete(Flags flags) {
   using OnStores = salvage::Completed::OnStores;
+  salvage::KeptRows rows(flags.rows);
+  if (flags.run.empty()) flags.run = rows.run();
   if (flags.run.empty()) throw Error("name the run whose rows these are");
+  if (!rows.run().empty() && rows.run() != flags.run)
+    throw Error("these rows are of run {}, not of {}", printable(rows.run()), printable(flags.run));
   salvage::Completion completion;
   completion.run = flags.run;
   completion.folders = flags.folders;
@@ -52,7 +56,6 @@ int complete(const Flags& flags) {
   } else if (flags.out.empty()) {
     throw Error("give --out, the trace file to write");
   }
-  salvage::KeptRows rows(flags.rows);
   if (!flags.if_any && rows.rings() == 0) {
     throw Error("no rows are kept in {}; add --if-any for a trace of only what the stores hold",
                 printable(flags.rows.front().string()));

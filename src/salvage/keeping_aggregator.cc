@@ -63,27 +63,27 @@ void KeepingAggregator::take(const net::Address& from, SegmentMessage message) {
   if (fetching_.erase(name) > 0) fetch_more();
 }
 
+// A folder may still hold what an earlier run of this name left there. Roles that were started by
+// hand know the run's identity only once they have heard a plan.
+bool KeepingAggregator::is_of_this_run(const segment::stored::Origin& origin) const {
+  if (origin.run() != cluster().run) return false;
+  if (!cluster().run_identity.empty()) return origin.identity() == cluster().run_identity;
+  const std::string& heard = plan().wire().identity();
+  return heard.empty() || origin.identity().empty() || origin.identity() == heard;
+}
+
 // One that is of no use is kept unopened, so that it is not fetched again and again.
 void KeepingAggregator::keep(const std::string& name, std::string bytes) {
   Kept& kept = kept_[name] = {std::make_shared<const std::string>(std::move(bytes))};
   serve_at_ = net::kAtOnce;
   try {
     kept.segment = segment::Segment::of_bytes(kept.bytes);
-    if (kept.segment->origin().identity() != cluster().run_identity)
-      throw Error("it is of another run of this name");
+    if (!is_of_this_run(kept.segment->origin())) throw Error("it is of another run");
     spdlog::info("reads segment {} of host {}", name, kept.segment->origin().host());
   } catch (const Error& error) {
     kept.segment.reset();
     spdlog::warn("cannot use segment {}: {}", name, error.what());
   }
-}
-
-// A folder may still hold what an earlier run of this name left there.
-void KeepingAggregator::take_from_disk(FoundSegment found) {
-  const uint32_t log = found.origin.log();
-  if (found.origin.run() == cluster().run && (log == 0 || log == plan().wire().log()) &&
-      !kept_.contains(found.name))
-    keep(found.name, std::move(found.bytes));
 }
 
 // A store that was out, has lost its disk or has been replaced gets its copy from here.
@@ -145,7 +145,9 @@ void KeepingAggregator::look_for_segments() {
   std::set<uint32_t> ends;
   const std::vector<RankRange> silent_tiles = nodes().tiles_with_silent_ranks();
   if (find_on_disk_ && !silent_tiles.empty()) {
-    for (FoundSegment& found : find_on_disk_(silent_tiles)) take_from_disk(std::move(found));
+    for (FoundSegment& found : find_on_disk_(silent_tiles)) {
+      if (!kept_.contains(found.name)) keep(found.name, std::move(found.bytes));
+    }
   }
   for (const RankRange ranks : silent_tiles) ends.insert({ranks.first, ranks.end() - 1});
   for (const auto& [name, kept] : kept_) {

@@ -1,6 +1,6 @@
-// An aggregator that also keeps the segments of its tiles. It finds them on the stores or on disk, gives their
-// rows to its leaves as an agent would, sees that every store has a copy, and has them dropped once
-// they are settled. So a leaf is only a cache, whichever hosts have gone. One thread.
+// An aggregator that also keeps the segments of its tiles. It finds them on the stores or on disk,
+// gives their rows to its leaves as an agent would, sees that every store has a copy, and has them
+// dropped once they are settled. So a leaf is only a cache, whichever hosts have gone. One thread.
 #pragma once
 
 #include <map>
@@ -18,7 +18,8 @@ namespace laggard::salvage {
 class KeepingAggregator final : public tree::Aggregator {
  public:
   KeepingAggregator(net::Io& io, net::Cluster cluster, uint32_t index,
-                    const tree::RunSettings& settings, FindOnDisk find_on_disk = {}, tree::CrashGuard* guard = nullptr);
+                    const tree::RunSettings& settings, FindOnDisk find_on_disk = {},
+                    tree::CrashGuard* guard = nullptr);
 
   void on_message(const net::Address& from, net::Service service, std::string_view bytes) override;
   void on_tick() override;
@@ -44,7 +45,7 @@ class KeepingAggregator final : public tree::Aggregator {
 
   void take(const net::Address& from, store::SegmentMessage message);
   void keep(const std::string& name, std::string bytes);
-  void take_from_disk(FoundSegment found);
+  bool is_of_this_run(const segment::stored::Origin& origin) const;
   void take_listing(const net::Address& from, const store::SegmentMessage& listing);
   void fetch_more();
   void tend();

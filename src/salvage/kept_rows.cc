@@ -41,6 +41,7 @@ std::vector<fs::path> hosts_in(std::vector<fs::path> folders) {
   std::vector<fs::path> hosts;
   for (const fs::path& rows : folders) {
     std::error_code absent;
+    if (fs::is_regular_file(rows, absent)) hosts.push_back(rows);
     for (const fs::directory_entry& entry : fs::directory_iterator(rows, absent)) {
       if (!entry.path().filename().string().starts_with('.')) hosts.push_back(entry);
     }

@@ -12,6 +12,7 @@
 #include "paths/layout.h"
 #include "paths/note.h"
 #include "recorder/library/layout.h"
+#include "salvage/segments_on_disk.h"
 #include "segment/segment_ring.h"
 #include "support/rings.h"
 
@@ -47,6 +48,28 @@ class SealHost : public testing::Test {
   const fs::path rings_ = top_.path / "rings";
   laggard_recorder* recorder_ = nullptr;
 };
+
+TEST_F(SealHost, ALiveRunFindsItsFileOnceThatIsWholeAndOnlyOnce) {
+  const int64_t ns = 7;
+  laggard_recorder_row(recorder_, &ns, 1);
+  close();
+  const std::string bytes = seal();
+  const fs::path rows = top_.path / "rows";
+  const FindOnDisk find = find_in_folders({top_.path / "absent", rows});
+  const auto found_in = [&](int looks, RankRange ranks) {
+    std::vector<FoundSegment> found;
+    for (; looks > 0 && found.empty();
+         --looks, std::this_thread::sleep_for(std::chrono::milliseconds(1)))
+      found = find({&ranks, 1});
+    return found.empty() ? "" : found.front().bytes;
+  };
+  fs::create_directory(rows);
+  std::ofstream(rows / "n0") << bytes.substr(0, bytes.size() / 2);
+  EXPECT_EQ(found_in(20, {0, 1}), "");
+  std::ofstream(rows / "n0") << bytes;
+  EXPECT_EQ(found_in(60'000, {0, 1}), bytes);
+  EXPECT_EQ(found_in(20, {0, 1}), "");
+}
 
 // The ring has gone round several times, so no part of it is empty by itself.
 TEST_F(SealHost, KeepsEveryUnsavedRowAndLittleElse) {

@@ -72,7 +72,7 @@ FoundSegment FoundSegment::of(std::string bytes) {
   const std::vector<RankRange> ranks = ranks_of(segment);
   if (ranks.empty()) throw Error("it has no process");
   return {store::SegmentName::of(ranks.front().first, ranks.back().end() - 1, bytes).text(),
-          segment.origin(), std::move(bytes)};
+          std::move(bytes)};
 }
 
 bool has_any_rank(const Segment& segment, std::span<const RankRange> ranks) {

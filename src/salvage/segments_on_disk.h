@@ -17,7 +17,6 @@ struct FoundSegment {
   static FoundSegment of(std::string bytes);
 
   std::string name;  // As on the stores.
-  segment::stored::Origin origin;
   std::string bytes;
 };
 

@@ -8,6 +8,7 @@
 #include "model/error.h"
 #include "recorder/library/recorder.h"
 #include "recorder/process_ring.h"
+#include "segment/audit.h"
 #include "segment/layout.h"
 #include "segment/seal.h"
 #include "segment/segment_ring.h"
@@ -110,6 +111,19 @@ class SegmentTest : public testing::Test {
   RingShape shape_{};
   std::vector<RingHeader> memory_;
 };
+
+TEST_F(SegmentTest, AnAuditNoticesRowsThatOnlyTheRingHas) {
+  record(0, 120, /*dies=*/false);
+  const std::vector<char> before(reinterpret_cast<const char*>(memory_.data()),
+                                 reinterpret_cast<const char*>(memory_.data() + memory_.size()));
+  SegmentRing whole(opened(sealed(*live_ring())), 0);
+  const std::unique_ptr<Ring> freed = live_ring();
+  freed->release(5);
+  SegmentRing lacking(opened(sealed(*freed)), 0);
+  std::ranges::copy(before, reinterpret_cast<char*>(memory_.data()));
+  EXPECT_TRUE(audit(whole, *live_ring(), {}));
+  EXPECT_FALSE(audit(lacking, *live_ring(), {}));
+}
 
 TEST_F(SegmentTest, ReadsAsItsRingInStepsThenTicksThenSteps) {
   for (uint64_t seed = 0; seed < 40; ++seed) {

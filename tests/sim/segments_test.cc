@@ -1,6 +1,7 @@
 // The life of a segment on the stores, and salvage from any moment of any scenario.
 #include <gmock/gmock.h>
 
+#include "salvage/salvage.h"
 #include "sim/job.h"
 #include "sim/named_run.h"
 #include "store/segment_shelf.h"
@@ -148,6 +149,19 @@ TEST(Segment, ThatAnEarlierRunOfTheSameNameLeftOnDiskIsNotRead) {
       earlier.deployment.application.hosts()[1].segments;
   run.deployment.agents[1]->crash(5s);
   EXPECT_EQ(run.finish().saved_steps, run.scenario.steps);
+}
+
+TEST(Salvage, RefusesTheRowsOfTwoRunsThatWereStartedByHand) {
+  std::vector<std::string> segments;
+  for (const uint64_t seed : {0, 1}) {
+    NamedRun run(seed, host_far_ahead());
+    run.world.run_until(4s);
+    for (Machine* store : run.deployment.stores) store->crash(1h);
+    ASSERT_TRUE(run.run_until_gone(1));
+    segments.push_back(run.deployment.application.hosts()[1].segments.at(0));
+  }
+  EXPECT_THAT([&] { salvage::complete_log("", segments); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("different runs")));
 }
 
 // Host 1 is given back before any aggregator has started.

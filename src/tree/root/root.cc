@@ -84,7 +84,7 @@ void Root::read_log() {
   }
   const bool header_was_read = header_.has_value();
   header_ = first.header();
-  if (identity_.empty()) plan_.set_log(digest_of({header_->identity()}));
+  if (identity_.empty()) plan_.set_identity(header_->identity());
   ledger_ = last.ledger();
   format::upgrade(ledger_, header_->ranks());
   roll_digest_ = format::digest_of(ledger_.roll());
