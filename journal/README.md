@@ -64,6 +64,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [transport](transport.md): TLS with a shared key, and the libraries under it.
 - [tree-protocol](tree-protocol.md): The tree holds nothing that cannot be sent again.
 - [segments](segments.md): Unsaved rows are sealed on the stores or on disk, and salvage is one function.
+- [footing](footing.md): The log says where a ring without the run's clock lies.
 - [load-or-failure](load-or-failure.md): Timeouts tell load from failure.
 - [failover-limits](failover-limits.md): How much a survivor may take over.
 - [crashing-encoder](crashing-encoder.md): A block that crashes the encoder becomes a gap.

@@ -55,8 +55,29 @@ Two earlier runs with windows of 488 steps kept their last 295 and 409 steps sin
 
 To draw on the reserve at any death was rejected. A task farm would then be in debt to its pace for hours after each lost worker. So it takes a run that is over, or a death after which the steps halt.
 
+## What may be a crash
+
+That rule missed the usual end of a deadlock. The hang closes a block after 6 s, long before the time limit kills anything: an independent check found the last 231 steps in one window.
+It also missed a block that fills between the first death and the end, and one that SIGTERM closes before any death is seen.
+
+| Option | Verdict |
+|---|---|
+| Hold the last 64 steps back until the end is certain | SIGKILL would lose them, and a hang is to be saved within seconds |
+| Treat all of these as a crash | One checkpoint of 7 s could take half of the budget |
+| Borrow, and pay back at once | A run that is only a little over its budget would sum whole blocks after each stall |
+| Borrow a sixteenth of what is left, and slow all the rest of the pace by that share | Chosen. It is one number in the ledger, which never passes a quarter |
+
+Lending only for a stall that is twice as long as any before was built first. But a block that is not in debt closes after 6 s, so one slow start-up would have cost the real hang its loan.
+Now every stall gets one, which shrinks with the number that the program has got over.
+
+Steps that were saved before anyone could know of the trouble stay as they were saved. So a crash just after a wide block has few single steps.
+
 ## Wrong guesses
 
+- A rank that was present in a tick after its last work looked like a fault of salvage, where one seed in 5,000 showed it. Its last piece lay across a tick's end, and counts wholly
+  in the first tick, while its end lay in the second. The ring now has no row there. The first fix left runs open for ever, since a leaf that adds up longer ticks counted the rows by itself.
+- An independent check found three answers that the simulation had not asked for. A new leaf placed a death that it knew only from the roll "outside every region". A death inside a long gap
+  was dated at the gap's end. The gap of a death named ranks that had only dropped that row. Every seed now checks all three.
 - The simulation found ranks that were present for several ticks after their last work. I took that for an end that falls exactly on a tick's edge, and then for a piece that reaches over one. In the seeds that I
   replayed the run's clock had been put forward, so that the rank's last call did lie later. The checker now allows it only then.
 - A death in the one window that leads back from ticks to steps was a gap, which the simulation refused: that window holds whole steps of the dead rank. It is now saved, as a tick is.

@@ -60,7 +60,10 @@ outlives the loss. The direct check found three of the faults below.
 | An end and its tail are only in a leaf | By reading | The agent inferred that an end was saved from the steps that were settled, which fails if steps were given up. Six seeds led us there, but may all have been false alarms: the check then asked the mask of presence, which omits an end at the trace's last step. It now reads the roll |
 | A segment is lost, and the run never ends | 5 in 3,200 | Disks were lost in turn, and a store that is refilled got its logs but not its segments |
 
-With `--give-back`, one seed in 3,200 still never ends. Stores were replaced four times in it, and the cause is not known.
+Giving hosts back stayed behind a switch, `--give-back`, while one seed in 3,200 never ended. Its segment had [reached only the disk](segments.md#segments-that-only-a-disk-has). The switch is gone now.
+
+Twice in 3,000 rough seeds the checker was wrong. It wanted a dead rank's time up to a `laggard_add`, which reads no clock in a process without ticks.
+And it wanted a tail of a rank whose full ring had had no room to end its last step, so that both are in that step's gap.
 
 Two rules were taken out of the code in turn (`experiments/simulation-mutants`), with `--give-back` on the first 400 seeds.
 

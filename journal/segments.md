@@ -58,7 +58,44 @@ against the input. The old way was not run at this size, where it needs 12,288 a
 | 12,288 | 98,304 | 100 | 512 | 21 GB | 68 s | 3.1 GB |
 
 Memory is one block of all ranks, since the census, the summary and the coding each need all tiles. Reading each tile three times would lower it, and was not worth it.
-The price of one process is that a crash of the encoder now ends `close`, where it made a gap of one step.
+
+With one process, a crash of the encoder at first ended `close`, where release 1.3 made a gap of one step.
+
+| Option | Verdict |
+|---|---|
+| Rehearse every batch of tasks in a child | Not built. It codes everything twice, and the writer has 30 s before a batch system kills it |
+| Start the whole command again | Not built. The writer is a thread of a supervisor, whose roles would die with it |
+| A child makes the records and pipes them to the parent | Chosen. Only after a crash does the next child rehearse, with the aggregators' own guard. It needs threads of its own, since a forked child has lost TBB's workers |
+
+A child that gets SIGKILL is an error and no gap: a larger machine may save those rows whole.
+
+## Segments that only a disk has
+
+At first a live run read no disk, so it waited for `close --rows`. The simulation salvaged such runs, and so hid that. It also took a store that was being refilled for
+a holder, which is why one seed in 3,200 never ended: its segment was on the disk, and on no store that lasted.
+
+| Option | Verdict |
+|---|---|
+| The agent stays until two stores answer | The host is taken away regardless |
+| The stores read the folder | Long-lived stores are another user's, on hosts that need not see it |
+| The root reads it | It would have to carry the bytes to each owner |
+| The tile's owner reads it, while ranks are silent | Chosen. A file is then like an agent's message. It reads on a thread of its own, since a hung file system would else take a thread from coding |
+
+A folder can outlast its run, and a leaf gives a rank to the older ring. So the plan now tells hand-started agents the run's identity.
+No process can read a disk that only the departed host had. Then someone must copy the file.
+
+## Assertions
+
+A breach is logged and counted, and nothing aborts: a successor would abort on the same rows. The simulation fails any run that has one.
+
+| Where | Asserts |
+|---|---|
+| An agent or owner that lets go of an ended rank | Its ring has no unsaved row. If it has, they keep it |
+| An agent that has sealed | The segment reads back with the ring's rows, and those and the tail add up to the time in the pieces |
+| A leaf that lists a departure | Each step of the life has a row or a cause of its gap, and no later step has a row |
+| The root | No rank departs twice, or beyond the settled steps |
+
+A rank that is saved without sealing is checked by its steps, and not by its nanoseconds. That would take a sum over the whole run, which an agent that may restart does not have.
 
 ## Wrong guesses
 
@@ -66,6 +103,7 @@ The price of one process is that a crash of the encoder now ends `close`, where 
   a run of 15 s as one of 23 minutes or never ended: the agent later placed the same ring elsewhere. Now the agent uses any reading of the run's clock
   that it has, and the owner falls back on the calendar only for ranks that stay silent.
   Salvage had the same fault, and made 22 days of a run of 13 s. It now takes a host whose lives the calendar puts over a minute from all others to have begun with them.
+  That was not the end of it: see [the footing](footing.md).
 - **That a segment is settled once the plan has passed its last step.** A spent budget passes every step and saves no end, so the run was called
   interrupted. One of 1,200 seeds that salvage from a random moment showed it.
 - **That any two stores that answer are two stores.** One that had been replaced went on answering an agent that knew only its first cluster file. A check of custody

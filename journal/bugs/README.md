@@ -422,6 +422,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [reloaded_fortran_plugin_crashes](reloaded_fortran_plugin_crashes.md): A program that loaded a Fortran plug-in again crashed under `run`.
 - [rows_of_1_1_lose_their_names](rows_of_1_1_lose_their_names.md): Rows that release 1.1 kept lost all their names.
 - [salvage_blames_the_wrong_function](salvage_blames_the_wrong_function.md): Rows that were completed from kept rows had the wrong functions.
+- [salvages_root_reads_a_dead_cluster](salvages_root_reads_a_dead_cluster.md): `close` took 20 s, since its root read a local variable that had gone.
 - [sampled_times_called_exact](sampled_times_called_exact.md): The report blamed the wrong function, and sampled times were called exact.
 - [sampling_error_passes_the_run](sampling_error_passes_the_run.md): A sampling error was longer than the run.
 - [shared_core_inflates_sleep_past_stated_error](shared_core_inflates_sleep_past_stated_error.md): On a shared core, a function that sleeps got far more than its time and stated error.
