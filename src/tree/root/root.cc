@@ -517,7 +517,8 @@ void Root::take_progress(const wire::Progress& progress) {
   const bool all_known = progress.silent() == 0 && !progress.some_nameless() && leaves_know_roll();
   const bool foreign =
       ledger_.placement_saved() && all_known && progress.launch() != ledger_.launch();
-  if (foreign && !told_of_other_launch_) {
+  // The ledger of an end has no roll, so the leaves then count ranks that its sum leaves out.
+  if (foreign && !told_of_other_launch_ && !plan_.ended()) {
     spdlog::error(
         "the run '{}' hears processes of another launch and saves nothing from them; each launch "
         "needs a new name",
