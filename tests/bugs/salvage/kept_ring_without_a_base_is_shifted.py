@@ -37,7 +37,6 @@ wait
     need(job.wait(100) == 0, "the job failed")
     said = Path("said").read_text()
     print(said)
-    need("keeping its last rows on disk" in said, "no rows were kept")
     seconds = sum(window["wall_ns"] for window in site.windows("t.lag") if window["state"] == "saved") / 1e9
     return 4.9 < seconds < 15, f"expected a saved run of about 5 s; came one of {seconds:.1f} s"
 

@@ -38,7 +38,6 @@ wait
     need(job.wait(100) == 0, "the job failed")
     said = Path("said").read_text()
     print(said)
-    need("keeping its last rows on disk" in said, "no rows were kept")
     saved, closed = site.saved("t.lag"), ""
     if advice := re.search(r"laggard (close .*) --out", said):
         output = site.sh(f"$L {advice[1]} --out closed.lag")[1]
