@@ -123,8 +123,10 @@ void TileRanks::hear_life(const wire::Rows::Batch& batch, HeardProcess& process)
     process.has_exact_end = process.recorded >= schedule_.first_step;
   }
   if (batch.state() != process.state) return;
-  // After a change to longer ticks the count is this leaf's own, and the ring may have one fewer.
-  if (process.end) process.recorded = std::min(process.recorded, batch.recorded());
+  // The ring may have one row fewer than a change to longer ticks has counted, or than an earlier
+  // agent had that timed the death. A row that has come stays.
+  if (process.end)
+    process.recorded = std::min(process.recorded, std::max(batch.recorded(), process.next_step));
   // Its tail may get better names for a while, and the agent learns of MPI_Finalize with those.
   if (process.end && (!std::ranges::equal(process.end->tail_ns(), batch.ending().tail_ns()) ||
                       (batch.ending().in_mpi_finalize() && !process.end->in_mpi_finalize())))
