@@ -5,7 +5,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 ## Still open
 
-- [throughout_with_short_holes_in_ticks](throughout_with_short_holes_in_ticks.md): In ticks, a rank is slow "throughout" despite lulls of under half a second.
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
 - [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.
@@ -225,6 +224,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [store_outage_drops_a_drained_hosts_rows](store_outage_drops_a_drained_hosts_rows.md): An outage of two stores could drop the rows of a host that was given back.
 - [thin_link_loses_every_term](thin_link_loses_every_term.md): On a link of 2 Mbit/s no root lasted until a block was saved.
 - [throughout_with_holes](throughout_with_holes.md): A rank that was slow in three steps of four was slow "throughout".
+- [throughout_with_short_holes_in_ticks](throughout_with_short_holes_in_ticks.md): In ticks, a rank is slow "throughout" despite lulls of under half a second.
 - [ticks_run_away_after_an_outage](ticks_run_away_after_an_outage.md): Ticks doubled without end, and nothing was saved.
 - [ticks_stay_long_after_an_outage](ticks_stay_long_after_an_outage.md): After an outage, ticks stayed long if a rank idled or a finished host was given back.
 - [ticks_zero_after_gap](ticks_zero_after_gap.md): After a gap, working ranks were saved as zero.

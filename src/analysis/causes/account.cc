@@ -13,7 +13,7 @@ constexpr std::array kFigures = {
     &Account::communication_ns, &Account::held_ns,      &Account::untimed_ns,
     &Account::finished_ns,      &Account::doubtful_ns,  &Account::unlisted_ns,
     &Account::harmless_ns,      &Account::hidden_ns,    &Account::hung_ns,
-    &Account::uneven_ns};
+    &Account::uneven_ns,        &Account::dead_ns};
 
 // By how much the rank that recorded least of a step was longer outside any region than the mean.
 double untimed_lead_ns(const Replay& replay, size_t plane) {
@@ -117,6 +117,12 @@ Account take_account(const Replay& replay) {
                                 account.doubtful_ns);
   account.communication_ns -= account.turns_ns;
   account.doubtful_ns -= account.turns_ns;
+  // A tick that holds the filling or the draining of a pipeline shows it as imbalance.
+  if (const std::optional<Pipeline> pipeline = replay.model().pipeline();
+      pipeline && replay.series.in_ticks()) {
+    const double idle_ns = replay.series.work.mean_ns * (pipeline->stages - 1) / pipeline->batches;
+    book({.turns_ns = std::max(idle_ns - account.turns_ns, 0.0)}, replay.rank_count(), account);
+  }
   // Teams that never wait for the slowest are done earlier, and the clock goes on without them.
   if (replay.may_end_apart() && !replay.series.in_ticks()) {
     const double ahead_ns = std::clamp(beyond_ns - account.turns_ns - account.communication_ns, 0.0,
@@ -132,14 +138,12 @@ Account take_account(const Replay& replay) {
   return account;
 }
 
-void book_turns(double ns, Account& account) {
-  ns = std::min(ns, account.imbalance_ns);
+void book(const Cause& cause, size_t ranks, Account& account) {
+  const double ns = std::min(cause.turns_ns, account.imbalance_ns);
   account.imbalance_ns -= ns;
   account.turns_ns += ns;
   account.harmless_ns = std::min(account.harmless_ns, account.imbalance_ns);
-}
 
-void book_held(const Cause& cause, size_t ranks, Account& account) {
   const double turns_ns = std::min(cause.held_as_turns_ns, account.turns_ns);
   const double rest_ns = std::min(cause.held_ns - turns_ns, account.communication_ns);
   account.turns_ns -= turns_ns;

@@ -6,7 +6,7 @@
 
 namespace laggard::analysis {
 
-// The eight times add up to the wall time.
+// The nine times add up to the wall time.
 struct Account {
   double work_ns = 0;
   double imbalance_ns = 0;      // Waiting for the processes with the most work.
@@ -15,6 +15,7 @@ struct Account {
   double held_ns = 0;           // Waiting for a process that could not run.
   double hung_ns = 0;           // Waiting while the whole run stood still.
   double untimed_ns = 0;        // In no region.
+  double dead_ns = 0;           // After a process had died.
   double finished_ns = 0;       // After a process's own end.
   // So much of the communication may be turns that the trace cannot see.
   double doubtful_ns = 0;
@@ -41,10 +42,7 @@ Account take_account(const Replay& replay);
 // How much of one step's waiting counts as turns in that account.
 double least_turns_ns(const Replay& replay, size_t plane);
 
-// Moves up to so much from the imbalance to the turns.
-void book_turns(double ns, Account& account);
-
-// Moves what all ranks waited for one that could not run to a part of its own.
-void book_held(const Cause& cause, size_t ranks, Account& account);
+// Moves the waiting that a cause explains to the turns, or to that for ranks that could not run.
+void book(const Cause& cause, size_t ranks, Account& account);
 
 }  // namespace laggard::analysis

@@ -1,7 +1,8 @@
-// The searches for causes, in the order in which they run. Each takes what it finds out of the
-// replay, so that the next sees what is left. They use all workers.
+// The detectors of causes, and what they share. A detector changes nothing. It reads what earlier
+// causes have left, and returns candidates for the selector. They use all workers.
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "analysis/causes/account.h"
@@ -19,62 +20,62 @@ inline constexpr double kBorneOut = 0.35;
 // Nothing is said of "every" step unless this share shows it.
 inline constexpr double kNearlyAll = 0.8;
 
+using Causes = std::vector<Cause>;
+
+// For a detector that finds one candidate beneath another. The replay is copied only if it must be.
+class Candidates {
+ public:
+  explicit Candidates(const Replay& replay) : given_(replay) {}
+
+  Causes all;
+  // The replay without those.
+  const Replay& rest() {
+    if (!all.empty() && !rest_) rest_ = std::make_unique<Replay>(given_);
+    for (; taken_ < all.size(); ++taken_) rest_->take(all[taken_]);
+    return rest_ ? *rest_ : given_;
+  }
+
+ private:
+  const Replay& given_;
+  std::unique_ptr<Replay> rest_;
+  size_t taken_ = 0;
+};
+
 // Ranks that could not run, as the scheduler counted.
-void take_interference(Replay& replay, std::vector<Cause>& causes);
-
-// One or two steps that were long for all ranks. They are set aside.
-void take_long_steps(Replay& replay, std::vector<Cause>& causes);
-
-// Regions that the ranks run one after another. Ticks show that as imbalance, so the account
-// changes too.
-void take_turns(Replay& replay, std::vector<Cause>& causes, Account& account);
-
+Causes find_interference(const Replay& replay);
+// One or two steps that were long for all ranks, and in none of the `known` causes.
+Causes find_long_steps(const Replay& replay, std::span<const Cause> known, bool in_waits);
+// Regions that the ranks run one after another.
+Causes find_turns(const Replay& replay);
 // The time that the threads of a rank wait for each other.
-void take_idle_threads(Replay& replay, std::vector<Cause>& causes);
-
+Causes find_idle_threads(const Replay& replay);
 // Load that moves from rank to rank, where fixed sets would cut it into scraps, or have
 // failed to explain it.
-std::vector<Cause> take_fields(Replay& replay, const Regrids& regrids, bool after_sets);
-
+Causes find_fields(const Replay& replay, const Regrids& regrids, bool after_sets);
+// Batches whose cost varies, as with sequences of uneven length.
+Causes find_uneven_batches(const Replay& replay);
 // Sets of ranks that stand out from their peers in some regions at some times, the largest first.
-void take_slow_ranks(Replay& replay, std::vector<Cause>& causes);
-
+Causes find_slow_ranks(const Replay& replay);
 // Spells of one rank in a region where it and its peers otherwise take little.
-void take_plain_spells(Replay& replay, std::vector<Cause>& causes);
-
-// In ticks, the delays of one rank that pass from neighbour to neighbour. Returns whether there
-// were any, in which case the other ticks need no averaging.
-bool take_passed_delays(Replay& replay, std::vector<Cause>& causes);
-
+Causes find_plain_spells(const Replay& replay, std::span<const Cause> known);
+// In ticks, the delays of one rank that pass from neighbour to neighbour.
+Causes find_source_of_delays(const Replay& replay);
 // Two groups that work one after another.
-bool find_turns_of_groups(const Replay& replay, std::vector<Cause>& causes);
-
+Causes find_turns_of_groups(const Replay& replay);
 // A group that the others wait for.
-void take_slow_group(Replay& replay, std::vector<Cause>& causes);
-
-// Joins those that a reader would take for one, such as two fits of the same ranks.
-void join_causes(const Replay& replay, std::vector<Cause>& causes);
-
-// Several wide sets that last in one region are the grades of one load, and several spells of
-// neighbouring ranks are load that spreads or moves. Sets that lead while a delay passes are its
-// echoes.
-void put_back_slices(Replay& replay, std::vector<Cause>& causes);
-
-// Gives a field the causes that come and go in its region, and stand no higher. They are its
-// scraps.
-void join_scraps(Cause& field, std::vector<Cause>& causes);
-
+Causes find_slow_group(const Replay& replay);
 // Whatever stands briefly above its own rank's load, on whichever ranks.
 void take_stalls(Replay& replay, std::vector<Cause>& causes);
-
 // A spell or a drift, or else `recurring` steps, in which all ranks were slower.
-void take_slowdowns(Replay& replay, bool recurring, std::vector<Cause>& causes);
-
-// Scales each step of a slowdown's regions down to their usual mean. That prices it anew.
-void scale_down(Replay& replay, Cause& cause);
-
-// Those that would save too little are put back and dropped, and the rest stay taken away.
-void drop_slight_causes(Replay& replay, std::vector<Cause>& causes);
+Causes find_slowdowns(const Replay& replay, std::span<const Cause> known, bool recurring);
+// Gives a slowdown the removal that scales each step of its regions down to their usual mean.
+void scale_down(const Replay& replay, Cause& cause);
+// Ranks that differ by degrees, for the whole run or for a spell. One candidate at most.
+Causes find_differences(const Replay& replay);
+// Whether a set is only the top of such `differences`. The set must be in the replay.
+bool is_grade(const Replay& replay, const Cause& differences, const Cause& set);
+// The imbalance that is left beside the `known` causes, if that is large.
+Causes find_remainder(const Replay& replay, std::span<const Cause> known);
 
 // Takes it away anew, as its words say. After that only the replay's sums mean anything.
 void take_as_told(Replay& replay, Cause& cause);
@@ -85,12 +86,6 @@ Leftover price(const Replay& all, std::vector<Cause>& causes);
 
 // In ticks, ranks that run ahead or stall for long look like load that moves without a direction.
 bool may_be_rhythm(const Replay& replay, const Finding& finding);
-
-// Adds what can be said of the imbalance that is left, if that is large.
-void add_remainder(Replay& replay, std::vector<Cause>& causes);
-
-// Names the region of the last part of that, once the `others` are final.
-void place_remainder(const Replay& replay, std::span<const Cause> others, Finding& finding);
 
 // Leaves the causes that a reader gets: their ranks named, their figures measured, and their kinds
 // no more than those bear out. All must have been put back. The next three are its parts.

@@ -144,7 +144,8 @@ bool has_holes(const Replay& replay, const Claim& claim, const Readings& reading
     });
     const double others = 1 - 1.0 * claim.ranks.size() / replay.rank_count();
     const double lead = kBorneOut * others * excess_of(readings) / wall_ns;
-    return share_of_lulls(replay.trace, replay.series, claim.column, lead) > 1 - kNearlyWhole;
+    return share_of_lulls(replay.trace, replay.series, claim.column, lead, others) >
+           1 - kNearlyWhole;
   }
   const Readings ran =
       filtered(readings, [](const Reading& of) { return of.ns + of.peers_ns > 0; });
@@ -298,6 +299,11 @@ Claim claim_of(const Replay& replay, Cause& cause, const Readings& planes,
     });
     finding.next_group = next.name;
     return {std::nullopt, finding.ranks, next.ranks};
+  }
+  // A stage that has traded some of its layers can be compared only in all its work.
+  if (!replay.trades.empty() && !finding.other_columns.empty()) {
+    finding.top_column = std::exchange(finding.column, std::nullopt);
+    finding.other_columns.clear();
   }
   const Claim claim = {
       finding.column, finding.ranks,

@@ -5,7 +5,7 @@
 #include "analysis/causes/causes.h"
 #include "analysis/causes/hang.h"
 #include "analysis/causes/outside.h"
-#include "analysis/sample/ticks.h"
+#include "analysis/causes/selector.h"
 #include "analysis/series/parts.h"
 #include "model/sequences.h"
 
@@ -28,53 +28,19 @@ bool may_explain(std::span<const Cause> interference, const Finding& untimed) {
     const bool hit =
         std::ranges::any_of(untimed.ranks, [&](uint32_t rank) { return of.names(rank); });
     const bool in_a_region = of.kind == Kind::kStopped && of.column;
-    return hit && !in_a_region ? of.excess_ns * of.touched_steps : 0;
+    return of.is_interference() && hit && !in_a_region ? of.excess_ns * of.touched_steps : 0;
   });
   return lost_ns > kBorneOut * untimed.excess_ns * untimed.touched_steps;
 }
 
 void find_causes(Replay& replay, Explanation& found) {
   const Series& series = replay.series;
-  std::vector<Cause> causes;
   Account with_untimed = found.account;
   std::optional<Finding> untimed = find_untimed_work(replay, with_untimed);
-  take_interference(replay, causes);
-  if (untimed && may_explain(causes, *untimed)) untimed.reset();
+  auto [causes, booked, regrids] = select_causes(replay);
+  if (untimed && may_explain(booked, *untimed)) untimed.reset();
   if (untimed) found.account = with_untimed;
-  for (const Cause& cause : causes) book_held(cause, replay.rank_count(), found.account);
-  take_turns(replay, causes, found.account);
-  take_long_steps(replay, causes);
-  Regrids regrids = find_regrids(replay.trace, series);
-  // Cores that come and go make the imbalance climb and fall too.
-  const auto is_much_interference = [&](const Cause& of) {
-    return of.finding.is_interference() &&
-           of.finding.excess_ns * of.finding.touched_steps > kLargeLoss * series.wall_ns;
-  };
-  if (!regrids.column && std::ranges::any_of(causes, is_much_interference)) regrids = {};
-  take_idle_threads(replay, causes);
-  std::vector<Cause> fields = take_fields(replay, regrids, false);
-  const bool may_blur = !take_passed_delays(replay, causes) && replay.sample.whole();
-  const size_t reach = may_blur ? reach_of_steps(series, replay.weights()) : 0;
-  if (reach > 0) replay.blur_ticks(reach);
-  take_plain_spells(replay, causes);
-  take_slow_ranks(replay, causes);
-  if (!find_turns_of_groups(replay, causes)) take_slow_group(replay, causes);
-  join_causes(replay, causes);
-  put_back_slices(replay, causes);
-  take_slowdowns(replay, false, causes);
-  if (fields.empty() && !series.in_ticks()) fields = take_fields(replay, regrids, true);
-  // In ticks that short, a stall is the program's own rhythm.
-  if (reach == 0) take_stalls(replay, causes);
-  for (Cause& field : fields) {
-    join_scraps(field, causes);
-    causes.push_back(std::move(field));
-  }
-  take_slowdowns(replay, true, causes);
-
-  drop_slight_causes(replay, causes);
-  add_remainder(replay, causes);
-  for (const Cause& cause : causes) replay.put_back(cause);
-  confirm(replay, causes);
+  for (const Cause& cause : booked) book(cause, replay.rank_count(), found.account);
   // No weights shorten what runs in turn.
   const auto turns = filtered(causes, [](const Cause& of) { return of.kind() == Kind::kTurns; });
   for (const Cause& cause : turns) replay.take_again(cause);
@@ -86,8 +52,7 @@ void find_causes(Replay& replay, Explanation& found) {
                                           series.recorded_ns - series.work.mean_ns)
                                : account.imbalance_ns + account.turns_ns + account.communication_ns;
   found.leftover = price(replay, causes).at_most(waited_ns);
-  if (!causes.empty() && causes.back().kind() >= Kind::kLingering)
-    place_remainder(replay, first_of(causes, causes.size() - 1), causes.back().finding);
+
   for (Cause& cause : causes) found.findings.push_back(std::move(cause.finding));
   if (untimed) merge_findings({&*untimed, 1}, found.findings);
 }
@@ -139,6 +104,7 @@ Explanation explain(const Input& input) {
                                          [](const Meeting& of) { return of.work.empty(); });
   if (!replay.has_barriers())
     found.part.horizon_steps = replay.horizon() * series.saved_steps / replay.planes();
+  found.part.stages = replay.model().pipeline().value_or(Pipeline()).stages;
   found.account = take_account(replay);
   find_causes(replay, found);
   return found;

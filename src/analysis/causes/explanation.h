@@ -15,6 +15,7 @@ struct Part {
   std::optional<size_t> column = {};  // Its largest work region.
   double horizon_steps = 1;
   size_t phases = 1;
+  uint32_t stages = 1;  // Of its pipelines.
 };
 
 struct Explanation {

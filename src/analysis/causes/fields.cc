@@ -1,23 +1,29 @@
-// Takes load that moves out of the replay as one cause: a field, in place of many sets of ranks.
+// Finds load that moves as one cause: a field, in place of many sets of ranks.
 #include <algorithm>
 
 #include "analysis/causes/band.h"
 #include "analysis/causes/causes.h"
 #include "analysis/patterns/statistics.h"
+#include "analysis/sample/workers.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {
 namespace {
 
-// Load moves if so many fixed sets of ranks leave this share of its squares unexplained, and if
-// none of them explains the second share.
+// Load moves if so many fixed patterns of ranks leave a shape with this share of its squares, and
+// if none of them explains the second share.
 constexpr size_t kFewSets = 3;
 constexpr double kLeftBySets = 0.04;
-constexpr double kOneSet = 0.6;
+constexpr double kOneSet = 0.75;
 // The middle of a front's load is correlated so much with time.
 constexpr double kSteadyTravel = 0.8;
-// Load has a shape if neighbours in rank are correlated so much. Noise that lingers has none.
+// Load has a shape if neighbours are correlated so much. Noise that lingers has none.
 constexpr double kSmooth = 0.25;
+// A shape lingers if this share of it is there in the next step, and is quick if it then has the
+// second share left after as many steps as a stall may take.
+constexpr double kLingers = 0.3;
+constexpr double kQuick = 0.75;
+// Enough to show where load goes, and few enough to read.
 constexpr size_t kPathMoments = 8;
 
 // The moving part of a band in one plane.
@@ -33,7 +39,8 @@ Picture picture_at(const Band& band, size_t place) {
   Picture picture = {band.planes()[place], band.moving(place)};
   picture.lead_ns = largest(picture.ns);
   for (size_t i = 0; i < picture.ns.size(); ++i) {
-    if (2 * picture.ns[i] > picture.lead_ns) picture.heavy_ranks.push_back(band.peers.ranks[i]);
+    if (2 * std::min(picture.ns[i], band.excess(place)[i]) > picture.lead_ns)
+      picture.heavy_ranks.push_back(band.peers.ranks[i]);
   }
   return picture;
 }
@@ -42,36 +49,92 @@ double squares_of(const Pictures& pictures) {
   return sum(mapped(pictures, [](const Picture& of) { return dot(of.ns, of.ns); }));
 }
 
-// What a few fixed sets leave, each of them the picture that explains most of the rest. Empty if
-// that is next to nothing, or if one of them has most of the load.
-Pictures left_by_sets(Pictures left) {
-  for (Picture& picture : left) {
+// What a few fixed patterns leave, each of them the picture that explains most of the rest. A
+// picture is explained by one alone, since a few waves add up to any wave that travels. Empty if
+// one has most of the load.
+Pictures left_by_sets(Pictures pictures) {
+  for (Picture& picture : pictures) {
     // Less may be noise, of which many ranks together have much.
-    for (float& ns : picture.ns) ns = 4 * ns > picture.lead_ns ? ns : 0;
+    for (float& ns : picture.ns) ns = std::max(ns - picture.lead_ns / 4, 0.0F);
   }
-  const double all = squares_of(left);
+  const auto products = query::parallel_map(pictures.size(), [&](size_t i) {
+    return mapped(pictures, [&](const Picture& of) { return dot(pictures[i].ns, of.ns); });
+  });
+  const auto share = [&](size_t by, size_t i) { return products[by][i] / (products[by][by] + 1); };
+  std::vector<double> explained(pictures.size());
+  const auto gain = [&](size_t by, size_t i) {
+    return std::max(share(by, i) * products[by][i] - explained[i], 0.0);
+  };
+  Pictures left = pictures;
   for (size_t set = 0; set < std::min(kFewSets, left[0].ns.size() - 1); ++set) {
-    const std::vector<double> explained = query::parallel_map(left.size(), [&](size_t i) {
-      const auto shared = [&](const Picture& of) { return std::pow(dot(left[i].ns, of.ns), 2); };
-      return sum(mapped(left, shared)) / (dot(left[i].ns, left[i].ns) + 1);
+    const size_t best = std::ranges::max(indexes(left.size()), {}, [&](size_t by) {
+      return sum_over(left.size(), [&](size_t i) { return gain(by, i); });
     });
-    const auto most = std::ranges::max_element(explained);
-    if (*most > kOneSet * all) return {};
-    const std::vector<float> best = left[most - explained.begin()].ns;
-    for (Picture& picture : left) {
-      const auto share = static_cast<float>(dot(picture.ns, best) / (dot(best, best) + 1));
-      for (size_t i = 0; i < best.size(); ++i) picture.ns[i] -= share * best[i];
+    for (const size_t i :
+         filtered(indexes(left.size()), [&](size_t of) { return gain(best, of) > 0; })) {
+      explained[i] += gain(best, i);
+      std::ranges::transform(pictures[i].ns, pictures[best].ns, left[i].ns.begin(),
+                             [times = static_cast<float>(share(best, i))](float ns, float theirs) {
+                               return ns - times * theirs;
+                             });
     }
+    if (set == 0 && sum(explained) > kOneSet * squares_of(pictures)) return {};
   }
-  return squares_of(left) > kLeftBySets * all ? left : Pictures();
+  return squares_of(left) > kLeftBySets * squares_of(pictures) ? left : Pictures();
 }
 
-bool is_smooth(const Pictures& pictures) {
-  const auto beyond_smooth = [](const Picture& of) {
-    const std::span ns = of.ns;
-    return covariation(ns.first(ns.size() - 1), ns.subspan(1)) - kSmooth * covariation(ns, ns);
-  };
-  return sum(mapped(pictures, beyond_smooth)) > 0;
+// How one line varies with another, whose ranks lie so much further on.
+double covariation_at(std::span<const float> a, std::span<const float> b, size_t distance) {
+  return covariation(a.first(a.size() - distance), b.subspan(distance)) / (a.size() - distance);
+}
+
+double covariation_at(const Pictures& pictures, size_t distance) {
+  return sum_of(pictures,
+                [&](const Picture& of) { return covariation_at(of.ns, of.ns, distance); });
+}
+
+// How far apart in number the ranks are that are most alike. A front that is one column wide has
+// its shape only from row to row.
+size_t distance_of_neighbours(const Pictures& all) {
+  const size_t ranks = all[0].ns.size();
+  const Pictures few = thinned<Picture>(all, std::max<size_t>(kFewValues / ranks, 2));
+  if (2 * covariation_at(few, 1) > covariation_at(few, 0)) return 1;
+  const auto rows = filtered(indexes(1, ranks / 2 + 1), [&](size_t of) { return ranks % of == 0; });
+  return std::ranges::max(rows, {},
+                          [&](size_t of) { return covariation_at(few, of) * (ranks - of); });
+}
+
+bool is_smooth(const Pictures& pictures, size_t distance, double least = kSmooth) {
+  return covariation_at(pictures, distance) > least * covariation_at(pictures, 0);
+}
+
+// The share of a picture's shape that its ranks still have so many of the band's places later.
+// Neighbours are compared, so that no rank's own noise counts.
+double share_kept(const Band& band, const Pictures& pictures, size_t distance, size_t later) {
+  std::vector<float> usual(pictures[0].ns.size());
+  const auto places = thinned<uint32_t>(all_but({}, band.planes().size()), kFewPlanes);
+  for (const size_t place : places) {
+    for (size_t i = 0; i < usual.size(); ++i) usual[i] += band.excess(place)[i] / places.size();
+  }
+  return median(mapped(thinned<Picture>(pictures, kFewestPlanes), [&](const Picture& picture) {
+    const auto line = [&](size_t place) {
+      return mapped(indexes(usual.size()), [&](size_t i) {
+        return std::min(band.excess(place)[i] - usual[i], picture.lead_ns);
+      });
+    };
+    const size_t place =
+        std::ranges::lower_bound(band.planes(), picture.plane) - band.planes().begin();
+    const std::vector<float> now = line(place);
+    const std::vector<float> then =
+        line(place >= later ? place - later : std::min(place + later, band.planes().size() - 1));
+    return (covariation_at(now, then, distance) + covariation_at(then, now, distance)) /
+           (2 * std::abs(covariation_at(now, now, distance)) + 1);
+  }));
+}
+
+// Only then do the planes show how quickly a shape changes.
+bool shows_single_steps(const Replay& replay) {
+  return replay.sample.whole() && !replay.is_summed() && !replay.series.in_ticks();
 }
 
 bool travels(const Replay& replay, const Pictures& pictures) {
@@ -100,9 +163,13 @@ std::vector<double> rises_of(const Band& band, const Pictures& pictures) {
   const std::vector<size_t> columns = band.replay.phases.pace_columns();
   std::vector<double> rises(band.replay.sample.columns());
   for_each_plane(columns.size(), [&](size_t k) {
-    for (const Picture& of : pictures)
-      rises[columns[k]] +=
-          covariation(of.ns, band.replay.read(of.plane, columns[k], band.peers.ranks));
+    if (is_wait(band.replay.trace, columns[k])) return;
+    const auto each = mapped(pictures, [&](const Picture& of) {
+      return covariation(of.ns, band.replay.read(of.plane, columns[k], band.peers.ranks));
+    });
+    // Another load that crosses this one rises with it only for a while.
+    if (columns[k] == band.where || quantile(each, kYardstickQuantile) > 0)
+      rises[columns[k]] = sum(each);
   });
   const double least = kLeastExcess * std::ranges::max(rises);
   return mapped(rises, [&](double rise) { return rise > least ? rise : 0; });
@@ -145,14 +212,17 @@ bool is_sawtooth(const Series& series, uint64_t period, Where where) {
 // shape, and before the search for sets it must also beat those.
 enum class Search : uint8_t { kGrowth, kBeforeSets, kAfterSets };
 
-// Takes a band's moving part away, unless the values show no heavy ranks along its path.
-bool take_field(Replay& replay, const Band& band, const Regrids& regrids, Search search,
-                std::vector<Cause>& causes) {
+// Adds a band's moving part to the causes, unless the values show no heavy ranks along its path.
+bool add_field(const Band& band, const Regrids& regrids, Search search, Causes& causes,
+               bool is_quick = false) {
+  const Replay& replay = band.replay;
   const auto places = thinned<uint32_t>(all_but({}, band.planes().size()), kFewPlanes);
   Pictures pictures =
       query::parallel_map(places.size(), [&](size_t i) { return picture_at(band, places[i]); });
   const double lead_ns = mean(mapped(pictures, &Picture::lead_ns));
-  std::erase_if(pictures, [&](const Picture& of) { return of.lead_ns <= lead_ns / 2; });
+  std::erase_if(pictures, [&](const Picture& of) {
+    return of.lead_ns <= lead_ns / 2 || of.heavy_ranks.empty();
+  });
   Removal removal = {band.peers.ranks, {band.planes().begin(), band.planes().end()}};
   removal.weights = pick(replay.weights(), removal.planes);
   const double excess_ns = lead_ns * sum(removal.weights);
@@ -160,7 +230,14 @@ bool take_field(Replay& replay, const Band& band, const Regrids& regrids, Search
   const bool grows = search == Search::kGrowth;
   Finding finding = {.kind = Kind::kGrowsToRegrid, .regrid_column = regrids.column};
   if (!grows) {
-    if (2 * excess_ns < kLargeLoss * replay.series.recorded_ns || !band.lingers()) return false;
+    if (excess_ns < kLeastExcess * replay.series.recorded_ns) return false;
+    const size_t distance = distance_of_neighbours(pictures);
+    const bool shows_steps = shows_single_steps(replay) && is_smooth(pictures, distance);
+    const bool lingers = shows_steps && share_kept(band, pictures, distance, 1) > kLingers;
+    if (!lingers && !band.lingers()) return false;
+    // Unless the shape moves on too quickly for that, longer stalls are kept out of it too.
+    if (is_quick && (!lingers || share_kept(band, pictures, distance, kStallSteps) > kQuick))
+      return add_field(Band(replay, band.peers, band.where), regrids, search, causes, false);
     const Pictures left = left_by_sets(pictures);
     const bool goes = travels(replay, pictures);
     // A few ranks show no shape, but noise does not keep one or another of them so far ahead.
@@ -170,9 +247,10 @@ bool take_field(Replay& replay, const Band& band, const Regrids& regrids, Search
     const bool is_plain = band.peers.ranks.size() <= kFewestPlanes &&
                           pictures.size() > kNearlyAll * places.size() &&
                           lead_ns > 2 * mean(mapped(pictures, usual_ns));
-    const bool beats_sets = !left.empty() && (goes || is_smooth(left));
+    const bool beats_sets =
+        !left.empty() && (goes || is_smooth(left, distance_of_neighbours(left), kSmooth * 2 / 3));
     const bool is_left =
-        search == Search::kAfterSets && (goes || regrids.column || is_smooth(pictures));
+        search == Search::kAfterSets && (goes || regrids.column || is_smooth(pictures, distance));
     if (!beats_sets && !is_left && !(is_plain && habit_of(replay, band.peers, band.where).moves))
       return false;
     finding.kind = goes ? Kind::kFront : Kind::kMovingLoad;
@@ -180,6 +258,7 @@ bool take_field(Replay& replay, const Band& band, const Regrids& regrids, Search
   }
   replay.date({Shape::kAlways, removal.planes, regrids.period}, finding);
   const std::vector<double> rises = rises_of(band, thinned<Picture>(pictures, kFewestPlanes));
+  if (sum(rises) <= 0) return false;
   name_region(replay.trace, rises, finding);
   // In ticks, ranks that fall idle one by one before a barrier make teeth too, but on any ranks.
   if (grows && (replay.series.in_ticks()
@@ -210,18 +289,18 @@ bool take_field(Replay& replay, const Band& band, const Regrids& regrids, Search
                                            .excess_ns = excess_ns});
   cause.sure = search != Search::kAfterSets;
   cause.removals.push_back(std::move(removal));
-  replay.take_again(cause);
+  cause.is_quick = is_quick;
   return true;
 }
 
 }  // namespace
 
-std::vector<Cause> take_fields(Replay& replay, const Regrids& regrids, bool after_sets) {
+Causes find_fields(const Replay& replay, const Regrids& regrids, bool after_sets) {
   const Series& series = replay.series;
   const Search search = after_sets ? Search::kAfterSets : Search::kBeforeSets;
   const auto imbalance_ns = [&](size_t column) { return series.regions[column].imbalance_ns(); };
   std::vector<size_t> columns = filtered(replay.phases.pace_columns(), [&](size_t of) {
-    return !is_wait(replay.trace, of) && 2 * imbalance_ns(of) >= kLargeLoss * series.recorded_ns;
+    return !is_wait(replay.trace, of) && imbalance_ns(of) >= kLeastExcess * series.recorded_ns;
   });
   std::ranges::stable_sort(columns, std::greater{}, imbalance_ns);
 
@@ -229,19 +308,27 @@ std::vector<Cause> take_fields(Replay& replay, const Regrids& regrids, bool afte
   const std::vector<uint32_t> fresh = filtered(replay.all_planes(), [&](uint32_t of) {
     return regrids.age_of(replay.sample.moment_of(of)) <= 1;
   });
-  std::vector<Cause> causes;
+  Candidates found(replay);
   for (const Peers& peers : replay.groups) {
     if (peers.ranks.size() == 1 ||
-        (grows && take_field(replay, Band(replay, peers, std::nullopt, 0, fresh), regrids,
-                             Search::kGrowth, causes)))
+        (grows && add_field(Band(found.rest(), peers, std::nullopt, 0, fresh), regrids,
+                            Search::kGrowth, found.all)))
       continue;
-    bool found = false;
-    for (const size_t column : first_of(columns, after_sets ? 1 : columns.size()))
-      found |= take_field(replay, Band(replay, peers, column), regrids, search, causes);
-    if (!found && !after_sets && replay.phases.pace_columns().size() > 1)
-      take_field(replay, Band(replay, peers, std::nullopt), regrids, search, causes);
+    const auto search_in = [&](Where where) {
+      const bool quick = shows_single_steps(replay);
+      add_field(Band(found.rest(), peers, where, quick ? 1 : kStallSteps), regrids, search,
+                found.all, quick);
+    };
+    const size_t before = found.all.size();
+    const auto own = filtered(columns, [&](size_t of) {
+      return std::ranges::count(groups_in(replay.sample, replay.groups, of),
+                                &peers - replay.groups.data()) > 0;
+    });
+    for (const size_t column : first_of(own, after_sets ? 1 : own.size())) search_in(column);
+    if (found.all.size() == before && !after_sets && replay.phases.pace_columns().size() > 1)
+      search_in(std::nullopt);
   }
-  return causes;
+  return std::move(found.all);
 }
 
 }  // namespace laggard::analysis

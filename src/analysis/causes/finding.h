@@ -81,6 +81,7 @@ struct Finding {
     kFront,               // The heavy ranks move steadily through the rank order.
     kLastingDifferences,  // Ranks differ by degrees, with no set apart from the rest.
     kMovingLoad,          // They move in some other way.
+    kUnevenBatches,       // All stages of a pipeline have more in one step, and less in the next.
     kLingering,           // Some rank is always behind, and stays so for a while. It may be noise.
     kNoise,               // Some rank is always behind, and another in the next step.
   };

@@ -71,6 +71,44 @@ Replay::Scale even_out(const Replay& replay, const Removal& removal, size_t colu
   };
 }
 
+std::vector<size_t> work_in(const Replay& replay) {
+  return filtered(replay.phases.pace_columns(),
+                  [&](size_t of) { return !is_wait(replay.trace, of); });
+}
+
+// Makes a slow group's usual rank as quick as that of the slowest other group. Its search did not
+// see the load that moves through it, which is part of its work too.
+void keep_pace(const Replay& replay, Cause& cause) {
+  Removal& removal = cause.removals[0];
+  removal.columns = work_in(replay);
+  const auto work_ns = [&](const Peers& peers) {
+    const std::vector<double> totals_ns = replay.sample.over_run(removal.columns, peers.few);
+    const double low_ns = quantile(totals_ns, 1 - kNearlyAlways);
+    const double high_ns = quantile(totals_ns, kNearlyAlways);
+    std::vector<uint32_t> ranks;
+    for (size_t i = 0; i < totals_ns.size(); ++i) {
+      if (totals_ns[i] >= low_ns && totals_ns[i] <= high_ns) ranks.push_back(peers.few[i]);
+    }
+    return replay.by_plane([&](size_t plane) {
+      return std::ranges::binary_search(removal.planes, plane)
+                 ? mean(replay.sample.totals(plane, removal.columns, ranks))
+                 : 0;
+    });
+  };
+  const std::vector<double> own = work_ns(*cause.peers);
+  std::vector<double> next(own.size());
+  for (const Peers& peers : replay.groups) {
+    if (&peers != cause.peers)
+      next = std::ranges::max(next, work_ns(peers), {}, [](const auto& of) { return sum(of); });
+  }
+  replay.measure(removal, [&, in_all = sum(next) / (sum(own) + 1)](size_t plane, size_t,
+                                                                   std::span<float> values) {
+    const double share =
+        cause.finding.shape == Shape::kDrift ? next[plane] / (own[plane] + 1) : in_all;
+    for (float& ns : values) ns *= static_cast<float>(std::min(share, 1.0));
+  });
+}
+
 // No sharp line parts stalls or load from noise. Their words may mean just what the search saw, or
 // all that stands clear of the noise.
 enum class Reach : bool { kAsSeen, kOther };
@@ -90,8 +128,9 @@ Replay::Scale fix_in(const Replay& replay, const Cause& cause, const Removal& re
   if (finding.claim) return level(replay, removal, column, cause);
   // Stalls are what stands above the low band. Load is all that the search for it takes.
   // A stall may last longer than the search allowed, or several may follow each other.
-  const size_t steps =
-      finding.kind == Kind::kStalls && reach == Reach::kOther ? 2 * kStallSteps : kStallSteps;
+  const size_t steps = finding.kind == Kind::kStalls && reach == Reach::kOther ? 2 * kStallSteps
+                       : cause.is_quick                                        ? 1
+                                                                               : kStallSteps;
   return [&finding, reach, column, band = Band(replay, *cause.peers, column, steps)](
              size_t plane, size_t, std::span<float> ns) {
     const auto found = std::ranges::lower_bound(band.planes(), plane);
@@ -124,10 +163,20 @@ Replay::Scale fix_in(const Replay& replay, const Cause& cause, const Removal& re
 void take_as_told(Replay& replay, Cause& cause) {
   const Finding& finding = cause.finding;
   const bool of_all =
-      finding.kind >= Kind::kGrowsToRegrid || (finding.kind == Kind::kStalls && !finding.claim);
+      (finding.kind >= Kind::kGrowsToRegrid && finding.kind != Kind::kUnevenBatches) ||
+      (finding.kind == Kind::kStalls && !finding.claim);
   // Causes that were dropped since its search have left their time in its steps.
   if (finding.kind == Kind::kSlowdown && !cause.removals[0].ranks.empty())
-    return scale_down(replay, cause);
+    scale_down(replay, cause);
+  if (finding.kind == Kind::kSlowGroup && !replay.series.in_ticks()) keep_pace(replay, cause);
+  // No sharp line parts the batches' cost from the noise in their regions.
+  if (finding.kind == Kind::kUnevenBatches) {
+    cause.other = cause.removals;
+    if (replay.is_summed()) cause.other[0].columns = work_in(replay);
+    replay.measure(cause.other[0], [](size_t, size_t, std::span<float> ns) {
+      std::ranges::fill(ns, static_cast<float>(mean(ns)));
+    });
+  }
   // The other searches take no more and no less than their words say.
   if (!of_all &&
       (!finding.claim || finding.kind == Kind::kSlowGroup || finding.kind == Kind::kSlowdown))

@@ -75,9 +75,11 @@ void measure_path(const Replay& replay, const Peers& peers, Finding& finding) {
     stop.ns = mean(replay.sample.totals(plane, columns, stop.ranks));
     stop.peers_ns = mean(all);
     const double most_ns = mean(std::span(all).last(stop.ranks.size())) - stop.peers_ns;
-    const double exact_ns = replay.load(plane, finding.column).imbalance_ns();
-    return stop.excess_ns() <=
-           std::max({kNearlyAll * most_ns, 1.5 * kLargeLoss * stop.peers_ns, kBorneOut * exact_ns});
+    // A widened window may hide far heavier ranks, which its exact figures show.
+    const double exact_ns =
+        replay.is_summed() ? replay.load(plane, finding.column).max_ns - stop.peers_ns : 0;
+    return stop.excess_ns() <= std::max({kNearlyAlways * most_ns, 1.5 * kLargeLoss * stop.peers_ns,
+                                         kBorneOut * exact_ns});
   });
   // Where other load or noise is as high, it decides for how long a rank is heavy.
   const auto is_faint = [](const Claim& of) {

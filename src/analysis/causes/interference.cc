@@ -86,7 +86,10 @@ double most_share_of_work(const Replay& replay, uint32_t rank, std::span<const u
 
 // Ticks in which all waited for a stopped rank say nothing about the program, and would put a hole
 // in every lasting cause. What was taken from them is settled at once.
-void set_standstill_aside(Replay& replay, Removal& removal, Finding& finding) {
+void set_standstill_aside(Replay replay, Cause& cause) {
+  replay.take(cause);
+  Removal& removal = cause.removals[0];
+  Finding& finding = cause.finding;
   std::vector<uint32_t> idle;
   for (size_t place = 0; place < removal.planes.size(); ++place) {
     const Moment& moment = replay.moment(removal.planes[place]);
@@ -102,12 +105,12 @@ void set_standstill_aside(Replay& replay, Removal& removal, Finding& finding) {
   }
   const std::vector<uint32_t> others = all_but(idle, replay.planes());
   for (size_t i = 0; i < idle.size() && !others.empty(); ++i)
-    replay.set_aside(idle[i], others[others.size() - 1 - i % others.size()]);
+    cause.stand_ins[idle[i]] = others[others.size() - 1 - i % others.size()];
 }
 
-// Takes the `shares` of each moment that the `worst` rank lost from all of the cause's ranks.
-void take_away(Replay& replay, uint32_t worst, std::span<const double> shares,
-               std::span<const uint32_t> spared, Cause& cause) {
+// All of the cause's ranks lose the `shares` of each moment that the `worst` rank lost.
+void measure(const Replay& replay, uint32_t worst, std::span<const double> shares,
+             std::span<const uint32_t> spared, Cause& cause) {
   const Sample& sample = replay.recorded;
   Finding& finding = cause.finding;
   Removal& removal = cause.removals[0];
@@ -138,7 +141,8 @@ void take_away(Replay& replay, uint32_t worst, std::span<const double> shares,
     const bool carries = finding.kind == Kind::kStopped && sample.whole() &&
                          !replay.moment(plane).by_clock && plane + 1 < replay.planes();
     for (const size_t held : indexes(plane, plane + (carries ? 2 : 1))) {
-      const double ns = replay.take_unpaced(held, left_ns);
+      const double ns = std::clamp(replay.unpaced_ns(held) - cause.unpaced_ns[held], 0.0, left_ns);
+      cause.unpaced_ns[held] += ns;
       left_ns -= ns;
       cause.held_ns += removal.weights[place] * ns;
       cause.held_as_turns_ns += removal.weights[place] * std::min(ns, least_turns_ns(replay, held));
@@ -148,15 +152,15 @@ void take_away(Replay& replay, uint32_t worst, std::span<const double> shares,
   finding.lost_ns = steps.empty() ? finding.excess_ns * finding.touched_steps : cause.held_ns;
   finding.column = is_between_regions ? std::nullopt : main_column(by_column);
   const double most = most_share_of_work(replay, worst, spared, removal.planes);
-  replay.take_away(removal, [&](size_t plane, size_t, std::span<float> values) {
+  replay.measure(removal, [&](size_t plane, size_t, std::span<float> values) {
     for (float& ns : values)
       ns *= static_cast<float>(1 - std::min(shares[sample.moment_of(plane)], most));
   });
-  if (finding.kind == Kind::kStopped) set_standstill_aside(replay, removal, finding);
+  if (finding.kind == Kind::kStopped) set_standstill_aside(replay, cause);
 }
 
 // Takes the rank that lost most out of the `rest`, with those that lost alike at its times.
-bool take_worst(Replay& replay, Kind kind, std::span<const Interval> intervals,
+bool take_worst(const Replay& replay, Kind kind, std::span<const Interval> intervals,
                 std::vector<uint32_t>& rest, std::vector<Cause>& causes) {
   const std::vector<Moment>& moments = replay.series.moments;
   const auto lost_by_rank = [&](const std::vector<double>& walls_ns) {
@@ -193,20 +197,23 @@ bool take_worst(Replay& replay, Kind kind, std::span<const Interval> intervals,
   std::erase_if(rest, [&](uint32_t rank) { return finding.names(rank); });
   const auto is_hit = [&](uint32_t plane) { return walls_ns[replay.sample.moment_of(plane)] > 0; };
   causes.push_back({finding, {{finding.ranks, filtered(replay.all_planes(), is_hit)}}});
-  take_away(replay, worst, shares, thinned<uint32_t>(rest, kFewRanks), causes.back());
+  measure(replay, worst, shares, thinned<uint32_t>(rest, kFewRanks), causes.back());
   return true;
 }
 
 }  // namespace
 
-void take_interference(Replay& replay, std::vector<Cause>& causes) {
-  if (!replay.trace.has_clock()) return;  // Then the processes only played the values.
+Causes find_interference(const Replay& replay) {
+  if (!replay.trace.has_clock()) return {};  // Then the processes only played the values.
+  Candidates found(replay);
   for (const Kind kind : {Kind::kStopped, Kind::kCoreTaken}) {
-    const std::vector<Interval> intervals = intervals_of(replay, kind, causes);
+    const std::vector<Interval> intervals = intervals_of(replay, kind, found.all);
     std::vector<uint32_t> rest = ranks_of(replay.groups);
-    for (size_t sets = 0; sets < kMostCauses && take_worst(replay, kind, intervals, rest, causes);)
+    for (size_t sets = 0;
+         sets < kMostCauses && take_worst(found.rest(), kind, intervals, rest, found.all);)
       ++sets;
   }
+  return std::move(found.all);
 }
 
 }  // namespace laggard::analysis

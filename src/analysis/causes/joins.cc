@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "analysis/causes/causes.h"
+#include "analysis/causes/selector.h"
 #include "analysis/patterns/statistics.h"
 #include "analysis/patterns/structure.h"
 #include "query/selection.h"
@@ -96,6 +97,20 @@ bool are_one(const Cause& first, const Cause& second, const query::Trace& trace,
   return during || a.shape == b.shape || (meet && a.column == b.column);
 }
 
+// Whether a set that lasts is as high as the ranks that the field passes over, as in the polar
+// day. A load of its own would add to the field's.
+bool is_level_with_field(const Replay& replay, const Cause& set) {
+  const Finding& of = set.finding;
+  if (!of.column || of.ranks.empty()) return false;
+  const std::vector<uint32_t> others = others_than(*set.peers, of.ranks);
+  const auto ratios =
+      mapped(thinned<uint32_t>(replay.planes_with(of.column), kFewPlanes), [&](size_t plane) {
+        const std::span<const float> line = replay.seen().line(plane, *of.column);
+        return median(gather(line, of.ranks)) / (largest(gather(line, others)) + 1);
+      });
+  return quantile(ratios, kNearlyWhole) <= 1 && median(ratios) > kNearlyAll;
+}
+
 void join(Cause& first, Cause second) {
   const auto size = [](const Cause& of) { return of.excess_ns * of.finding.ranks.size(); };
   const bool shared = first.must_be_shared || second.must_be_shared;
@@ -153,14 +168,15 @@ void put_back_slices(Replay& replay, std::vector<Cause>& causes) {
   }
 }
 
-void join_scraps(Cause& field, std::vector<Cause>& causes) {
+void join_scraps(const Replay& replay, Cause& field, std::vector<Cause>& causes) {
   std::erase_if(causes, [&](Cause& cause) {
     const Finding& of = cause.finding;
     const bool is_scrap =
         (of.kind == Kind::kSlowdown ? of.touched_steps < of.steps.count
                                     : (of.kind == Kind::kOverloaded || of.kind == Kind::kStalls) &&
                                           cause.peers == field.peers) &&
-        of.shape != Shape::kAlways && of.column == field.finding.column &&
+        of.column == field.finding.column &&
+        (of.shape != Shape::kAlways || is_level_with_field(replay, cause)) &&
         of.excess_ns * field.finding.touched_steps < kScrap * field.excess_ns;
     if (is_scrap) std::ranges::move(cause.removals, std::back_inserter(field.removals));
     return is_scrap;

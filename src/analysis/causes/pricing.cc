@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "analysis/causes/causes.h"
+#include "analysis/causes/selector.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {
@@ -105,7 +106,8 @@ bool is_worth_telling(const Replay& replay, const Cause& cause, double rest_ns) 
   if (cause.plain) return alone_ns > 0;
   if (finding.kind == Kind::kStalls)
     return alone_ns >= std::max(kLeastSaving * run_ns, kLargeLoss * rest_ns);
-  if (cause.sure) return alone_ns >= kLeastSaving * run_ns;
+  // Dealing out a load that half of the ranks have saves only half of what it costs.
+  if (cause.sure) return alone_ns >= kLeastSaving * run_ns / (is_of_load(finding) ? 2 : 1);
   // Noise that lingers makes spells of its own.
   const bool passes = finding.steps.end() < replay.series.moments.back().steps.end();
   return alone_ns >= std::max(kLeastExcess * run_ns, passes ? 2 * kLargeLoss * rest_ns : 0);
@@ -239,6 +241,10 @@ void allow_for_hidden_meetings(const Replay& replay, std::span<const Cause> caus
       if (causes[i].finding.masked)
         *of = of->holding({std::min(unmasked_ns, of->ns + replay.unplayed_ns())});
     }
+    // What a cause may save beyond its figure is then missing from the rest.
+    const Saving& own = prices[i].dealt_out;
+    double& least_ns = prices.back().in_turn.least_ns;
+    least_ns = std::max(least_ns - own.most_ns + own.ns, 0.0);
   }
 }
 
@@ -252,7 +258,7 @@ bool needs_fit(std::span<const Cause> all) {
   });
 }
 
-// The selector: it gives each value's excess to one cause at most, and drops those that get too
+// Gives each value's excess to one cause at most, and drops those that get too
 // little. Their removals are then those of their words.
 void share_out(const Replay& all, std::vector<Cause>& causes) {
   Replay left = all;
@@ -338,7 +344,8 @@ Leftover price(const Replay& all, std::vector<Cause>& causes) {
       (causes.empty() || !all.series.in_ticks()))
     rest.push_back(new_cause(all, {Kind::kLingering}, all.groups.data()));
   // The other fixes may have taken most of the rest.
-  if (rest.empty() || 2 * uneven.ns < kLargeLoss * all.series.recorded_ns)
+  if (rest.empty() ||
+      uneven.ns < (rest.back().plain ? kLeastSaving : kLargeLoss / 2) * all.series.recorded_ns)
     return examine_leftover(left);
   Finding& last = causes.emplace_back(std::move(rest.back())).finding;
   last.set_saving(uneven);

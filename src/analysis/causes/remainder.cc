@@ -5,9 +5,14 @@
 #include "analysis/causes/causes.h"
 #include "analysis/causes/levels.h"
 #include "analysis/patterns/statistics.h"
+#include "analysis/sample/workers.h"
+#include "query/parallel.h"
 
 namespace laggard::analysis {
 namespace {
+
+// Noise of 5% puts the slowest of 100,000 ranks no further over the mean than this share.
+constexpr double kMostNoise = 0.22;
 
 // Where these ranks lie over the mean of their peers.
 std::vector<double> excess_by_column(const Replay& replay, const Peers& peers,
@@ -66,27 +71,23 @@ std::optional<Cause> spell_of_differences(const Replay& replay, const Peers& pee
   return cause;
 }
 
-// Where the `rest` differ by degrees, a set that lasts is only their top if it is still among the
-// heaviest, or if others come close to its lower ranks. Such a one is put back.
-bool put_back_if_grade(Replay& replay, const Cause& rest, const Cause& set) {
-  const Finding& of = set.finding;
-  if (of.kind != Kind::kOverloaded || of.period != 0 || of.shape == Shape::kDrift ||
-      set.peers != rest.peers || of.touched_steps < kNearlyAlways * replay.counted_steps() ||
-      of.ranks == rest.finding.ranks || of.ranks.size() == replay.sample.ranks() ||
-      (of.column && rest.finding.column && of.column != rest.finding.column))
-    return false;
-  replay.put_back(set);
-  const std::vector<double> excess = Levels(replay).excess_ns();
-  const double others_ns = std::ranges::max(pick(excess, all_but(of.ranks, excess.size())));
-  const std::vector<double> own = pick(excess, of.ranks);
-  const size_t heaviest =
-      std::ranges::count_if(of.ranks, [&](uint32_t rank) { return rest.finding.names(rank); });
-  const double lower_ns =
-      5 * own.size() >= set.peers->ranks.size() ? std::ranges::min(own) : median(own);
-  if (5 * heaviest >= own.size() || lower_ns - others_ns <= (1 - kNearlyAlways) * median(own))
-    return true;
-  replay.take_again(set);
-  return false;
+// How far the slowest rank lies over the mean of its peers in each work region, over the run.
+std::vector<double> uneven_by_column(const Replay& replay) {
+  const auto planes = thinned<uint32_t>(
+      replay.all_planes(),
+      std::max(kFewestPlanes, kFewestPlanes * kFewValues / replay.sample.ranks()));
+  const double scale = replay.counted_steps() / std::max(sum(pick(replay.weights(), planes)), 1.0);
+  return query::parallel_map(replay.sample.columns(), [&](size_t column) {
+    if (is_wait(replay.trace, column) || replay.phases.phase_of(column) == replay.phase_count())
+      return 0.0;
+    return sum_of(planes, [&](size_t plane) {
+      return scale * replay.weights()[plane] *
+             std::ranges::max(mapped(replay.groups, [&](const Peers& of) {
+               const std::vector<float> line = replay.read(plane, column, of.ranks);
+               return largest(line) - mean(line);
+             }));
+    });
+  });
 }
 
 bool changes_each_step(const Replay& replay, const Peers& peers) {
@@ -108,61 +109,66 @@ Cause new_cause(const Replay& replay, Finding finding, const Peers* peers, Remov
   return {std::move(finding), {std::move(removal)}, peers};
 }
 
-void add_remainder(Replay& replay, std::vector<Cause>& causes) {
-  double left_ns = replay.uneven_ns();
-  // Among many ranks the slowest is always some deviations over the mean.
-  const double large_ns = kLargeLoss * replay.series.recorded_ns;
+Causes find_differences(const Replay& replay) {
   const double least_ns = kLeastExcess * replay.series.recorded_ns;
-  if (left_ns < least_ns) return;
-  Cause lasting = lasting_differences(replay);
-  const Peers* peers = lasting.peers;
+  if (replay.uneven_ns() < least_ns) return {};
+  const Cause lasting = lasting_differences(replay);
   if (lasting.finding.lost_ns >= least_ns &&
-      habit_of(replay, *lasting.peers, lasting.finding.column).lasts) {
-    left_ns -= lasting.finding.lost_ns;
-    const auto is_grade = [&](const Cause& of) { return put_back_if_grade(replay, lasting, of); };
-    while (std::erase_if(causes, is_grade) > 0) lasting = lasting_differences(replay);
-    // What is left of an overloaded rank is the same overload.
-    const std::vector<uint32_t> heaviest = lasting.finding.ranks;
-    std::erase_if(lasting.finding.ranks, [&](uint32_t rank) {
-      return std::ranges::any_of(causes, [&](const Cause& cause) {
-        const Finding& of = cause.finding;
-        return of.names(rank) &&
-               (of.ranks == heaviest || (2 * of.touched_steps >= replay.counted_steps() &&
-                                         of.ranks.size() < cause.sharers));
-      });
-    });
-    if (!lasting.finding.ranks.empty()) causes.push_back(std::move(lasting));
-  } else if (std::optional<Cause> spell = spell_of_differences(replay, *peers);
-             spell && spell->finding.lost_ns >= least_ns) {
-    left_ns -= spell->finding.lost_ns;
-    causes.push_back(std::move(*spell));
-  }
-  if (left_ns < large_ns) return;
-  const bool is_noise = std::ranges::count(causes, Kind::kStalls, &Cause::kind) == 0 &&
-                        changes_each_step(replay, *peers);
-  causes.push_back(new_cause(replay,
-                             {.kind = is_noise ? Kind::kNoise : Kind::kLingering,
-                              .excess_ns = left_ns / replay.counted_steps(),
-                              .work_ns = replay.series.work.mean_ns / replay.series.saved_steps,
-                              .lost_ns = left_ns},
-                             peers));
+      habit_of(replay, *lasting.peers, lasting.finding.column).lasts)
+    return {lasting};
+  const std::optional<Cause> spell = spell_of_differences(replay, *lasting.peers);
+  return spell && spell->finding.lost_ns >= least_ns ? Causes{*spell} : Causes();
 }
 
-// Only the exact series of a region that no other cause touches can tell. In ticks not even that.
-void place_remainder(const Replay& replay, std::span<const Cause> others, Finding& finding) {
-  std::vector<double> uneven_ns(replay.sample.columns());
-  for (const size_t of : work_columns(replay.trace))
-    uneven_ns[of] = replay.series.regions[of].imbalance_ns();
-  const double most_ns = std::ranges::max(uneven_ns);
-  for (const Cause& cause : others) {
-    for (const size_t of :
-         columns_in(replay.trace, replay.series.in_ticks() ? Where() : cause.finding.column))
-      uneven_ns[of] = 0;
-    for (const size_t of : cause.finding.other_columns) uneven_ns[of] = 0;
-  }
-  if (std::ranges::max(uneven_ns) > kNearlyAlways * most_ns)
-    name_region(replay.trace, uneven_ns, finding);
-  finding.other_columns.clear();
+// It is if it is still among the heaviest, or if others come close to its lower ranks.
+bool is_grade(const Replay& replay, const Cause& differences, const Cause& set) {
+  const std::vector<uint32_t>& ranks = set.finding.ranks;
+  const std::vector<double> excess = Levels(replay).excess_ns();
+  const double others_ns = std::ranges::max(pick(excess, all_but(ranks, excess.size())));
+  const std::vector<double> own = pick(excess, ranks);
+  const size_t heaviest =
+      std::ranges::count_if(ranks, [&](uint32_t rank) { return differences.finding.names(rank); });
+  const double lower_ns = own.size() >= kYardstickQuantile * set.peers->ranks.size()
+                              ? std::ranges::min(own)
+                              : median(own);
+  return heaviest >= kYardstickQuantile * own.size() ||
+         lower_ns - others_ns <= (1 - kNearlyAlways) * median(own);
+}
+
+Causes find_remainder(const Replay& replay, std::span<const Cause> known) {
+  // Differences by degrees have no removal, so they are still in the replay.
+  const double left_ns = replay.uneven_ns() - sum_of(known, [](const Cause& of) {
+                           return of.kind() == Kind::kLastingDifferences ? of.finding.lost_ns : 0;
+                         });
+  if (left_ns < kLeastExcess * replay.series.recorded_ns) return {};
+  const std::vector<double> by_column = uneven_by_column(replay);
+  const size_t main = std::ranges::max_element(by_column) - by_column.begin();
+  const Peers& peers = replay.groups[groups_in(replay.sample, replay.groups, main)[0]];
+  // Among many ranks the slowest is always some deviations over the mean, so a small loss is told
+  // only if one region varies far more than noise does.
+  const bool is_plain = by_column[main] > kMostNoise * replay.series.regions[main].mean_ns &&
+                        by_column[main] > sum(by_column) / 2 && !replay.series.in_ticks() &&
+                        std::ranges::none_of(known, [&](const Cause& of) {
+                          return of.finding.ranks.empty() && of.finding.column == main;
+                        });
+  if (left_ns < kLargeLoss * replay.series.recorded_ns && !is_plain) return {};
+  const bool is_noise = std::ranges::count(known, Kind::kStalls, &Cause::kind) == 0 &&
+                        changes_each_step(replay, peers);
+  if (left_ns < kLargeLoss * replay.series.recorded_ns && Band(replay, peers, main).lingers())
+    return {};
+  Cause cause = new_cause(replay,
+                          {.kind = is_noise ? Kind::kNoise : Kind::kLingering,
+                           .excess_ns = left_ns / replay.counted_steps(),
+                           .work_ns = replay.series.work.mean_ns / replay.series.saved_steps,
+                           .lost_ns = left_ns},
+                          &peers);
+  cause.plain = is_plain;
+  // In ticks, ranks that another cause puts out of step differ in every region.
+  if (known.empty() ||
+      (!replay.series.in_ticks() && ranks_over(by_column, kNearlyAlways).size() == 1))
+    name_region(replay.trace, by_column, cause.finding);
+  cause.finding.other_columns.clear();
+  return {cause};
 }
 
 }  // namespace laggard::analysis

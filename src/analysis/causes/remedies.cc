@@ -186,7 +186,9 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
   // In ticks, any rhythm of the program's own seems to gain from it.
   const bool doubted = (replay.series.in_ticks() && !moves && !rebalances) ||
                        any([&](const Finding& of) { return may_be_rhythm(replay, of); });
-  remedies.advised = {ns, doubted ? 0 : ns * 3 / 5, std::clamp(replay.waited_ns(), ns, ns * 7 / 6)};
+  remedies.advised = {
+      ns, doubted ? 0 : ns * 3 / 5,
+      std::clamp(replay.waited_ns(), ns, std::max(ns * 7 / 6, doubted ? all.most_ns : 0))};
   return remedies;
 }
 

@@ -4,6 +4,7 @@
 #include "analysis/causes/causes.h"
 #include "analysis/fit/course.h"
 #include "analysis/patterns/statistics.h"
+#include "query/parallel.h"
 
 namespace laggard::analysis {
 namespace {
@@ -47,6 +48,20 @@ Race race_of(const Replay& replay, const Peers& slow, std::span<const uint32_t> 
   return race;
 }
 
+// Groups can be compared only from one meeting to the next, and over steps in which every large
+// region has run. Those that seldom meet, as servers and their clients, only over the whole run.
+size_t planes_of_race(const Replay& replay) {
+  double planes = replay.horizon();
+  for (const size_t column : replay.phases.pace_columns()) {
+    const double period =
+        1.0 * replay.planes() / std::max<size_t>(replay.planes_with(column).size(), 1);
+    if (period <= kMostCauses + 1 && !replay.series.in_ticks()) planes = std::max(planes, period);
+  }
+  const bool are_known = replay.horizon() < 2 || !replay.model().met.empty();
+  return are_known && kMostCauses * planes <= replay.planes() ? std::llround(planes)
+                                                              : replay.planes();
+}
+
 // By how much its time rose in each column when it fell behind. Empty if that cannot be told.
 std::vector<double> rises_of(const Replay& replay, const Peers& slow, const When& when) {
   std::vector<uint32_t> level = all_but(when.members, replay.planes());
@@ -61,7 +76,7 @@ std::vector<double> rises_of(const Replay& replay, const Peers& slow, const When
 
 }  // namespace
 
-void take_slow_group(Replay& replay, std::vector<Cause>& causes) {
+Causes find_slow_group(const Replay& replay) {
   const std::vector<uint32_t> planes = replay.all_planes();
   const double step_ns = replay.series.step_ns();
   const Peers* slow = nullptr;
@@ -70,29 +85,32 @@ void take_slow_group(Replay& replay, std::vector<Cause>& causes) {
   for (const Peers& peers : replay.groups) {
     const size_t waiting = replay.rank_count() - peers.ranks.size();
     if (waiting < kLeastShareWaiting * replay.rank_count()) continue;
-    // Groups that run ahead of each other, as servers and their clients do, can be compared only
-    // in all. A lone rank counts as waiting only if it has work of its own.
+    // A lone rank counts as waiting only if it has work of its own.
     std::vector own(planes.size(), race_of(replay, peers, planes));
-    const bool apart = replay.horizon() >= 2;
-    if ((apart || (waiting == 1 && peers.ranks.size() > 1)) &&
+    const size_t span = planes_of_race(replay);
+    if ((span == planes.size() || (waiting == 1 && peers.ranks.size() > 1)) &&
         (own[0].next_ns < kLeastBurst * own[0].own_ns || own[0].lead_ns == 0))
       continue;
     const std::vector<RankRange> ranges = query::ranges_of(peers.ranks);
+    const auto laps = query::parallel_map((planes.size() - 1) / span + 1, [&](size_t lap) {
+      return race_of(replay, peers,
+                     std::span(planes).subspan(std::min(lap * span, planes.size() - span), span));
+    });
     std::vector<double> own_leads = replay.by_plane([&](size_t plane) {
       // Groups that have finished do not wait.
       if (replay.trace.running_among(ranges, replay.steps()[plane]) >=
           replay.moment(plane).running_ranks)
         return 0.0;
-      if (!apart) own[plane] = race_of(replay, peers, {&planes[plane], 1});
+      own[plane] = laps[plane / span];
       return own[plane].lead_ns / step_ns;
     });
     if (sum(own_leads) > sum(leads))
       std::tie(slow, races, leads) = std::tuple(&peers, own, own_leads);
   }
-  if (slow == nullptr) return;
+  if (slow == nullptr) return {};
   const When when =
       fit_course(replay, leads, white_noise(planes.size(), kLeastSaving / 2), true).when;
-  if (when.level < (when.shape == Shape::kScattered ? kLeastBurst : kLeastExcess)) return;
+  if (when.level < (when.shape == Shape::kScattered ? kLeastBurst : kLeastExcess)) return {};
 
   Cause cause =
       new_cause(replay, {Kind::kSlowGroup, slow->ranks, slow->name}, slow, {slow->ranks}, when);
@@ -103,12 +121,14 @@ void take_slow_group(Replay& replay, std::vector<Cause>& causes) {
   cause.excess_ns = finding.excess_ns * finding.touched_steps;
   cause.sure = when.level > kDeviationsApart * jitter(leads);
   const std::vector<double> rises = rises_of(replay, *slow, when);
-  replay.take_away(cause.removals[0], [&](size_t plane, size_t column, std::span<float> values) {
+  replay.measure(cause.removals[0], [&](size_t plane, size_t column, std::span<float> values) {
     const auto share = static_cast<float>(races[plane].shares[replay.phases.phase_of(column)]);
     for (float& ns : values) ns -= share * ns;
   });
-  finding.column = main_column(rises.empty() ? cause.by_column(replay.sample.columns()) : rises);
-  causes.push_back(std::move(cause));
+  // In ticks the rises are unknown, and a group's largest region need not be what rose.
+  if (!rises.empty() || when.shape == Shape::kAlways)
+    finding.column = main_column(rises.empty() ? cause.by_column(replay.sample.columns()) : rises);
+  return {cause};
 }
 
 }  // namespace laggard::analysis

@@ -1,4 +1,4 @@
-// Turns the terms that explain each group's values into causes, and takes them out of the replay.
+// Turns the terms that explain each group's values into causes.
 #include <algorithm>
 
 #include "analysis/causes/causes.h"
@@ -39,8 +39,9 @@ void note_location(const Team& team, const Term& term, Finding& finding) {
   }
 }
 
-// Takes the last of a model's terms away. Scaling keeps each rank's own noise.
-Cause take_away(Replay& replay, const Team& team, const Model& model) {
+// That of the last of a model's terms. Scaling keeps each rank's own noise.
+Cause cause_of(const Team& team, const Model& model) {
+  const Replay& replay = team.replay;
   const Term& term = *model.terms.back();
   const std::vector<uint32_t>& ranks = term.who.ranks;
   Cause cause = new_cause(replay, {.ranks = ranks}, &team.peers, {ranks}, term.course.when);
@@ -59,7 +60,7 @@ Cause take_away(Replay& replay, const Team& team, const Model& model) {
   std::vector<std::pair<Residual, Residual>> residuals;
   for (size_t column = 0; column < team.columns(); ++column)
     residuals.emplace_back(Residual(team, model, column), Residual(team, rest, column));
-  replay.take_away(cause.removals[0], [&](size_t plane, size_t column, std::span<float> values) {
+  replay.measure(cause.removals[0], [&](size_t plane, size_t column, std::span<float> values) {
     const std::vector<float> with = residuals[column].first.factors(plane, ranks);
     const std::vector<float> without = residuals[column].second.factors(plane, ranks);
     const auto cushion_ns = static_cast<float>(team.cushion_ns(column));
@@ -106,15 +107,17 @@ void name_region(const query::Trace& trace, std::span<const double> ns_by_column
                     [&](size_t of) { return ns_by_column[of]; });
 }
 
-void take_slow_ranks(Replay& replay, std::vector<Cause>& causes) {
+Causes find_slow_ranks(const Replay& replay) {
+  Candidates found(replay);
   for (const Peers& peers : replay.groups) {
     const Team team(replay, peers);
     Model model = fit_model(team);
     // The largest is fixed first as a rule, and takes with it what it multiplied.
     std::ranges::stable_sort(model.terms, {}, [](const auto& term) { return term->excess_ns; });
     for (; !model.terms.empty(); model.terms.pop_back())
-      causes.push_back(take_away(replay, team, model));
+      found.all.push_back(cause_of(Team(found.rest(), peers), model));
   }
+  return std::move(found.all);
 }
 
 }  // namespace laggard::analysis

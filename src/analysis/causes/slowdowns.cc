@@ -65,6 +65,10 @@ std::optional<Cause> slowdown(const Replay& replay, const When& when, bool in_wa
                               std::span<const double> common) {
   const std::vector<uint32_t> usual = usual_planes(replay, when.shape, when.members);
   if (usual.empty() || when.members.empty()) return std::nullopt;
+  // A widened window hides one rank's delay, and leaves the waiting for it as long steps of all.
+  const bool lasts = (when.shape == Shape::kSpell || when.shape == Shape::kDrift) &&
+                     sum(pick(replay.weights(), when.members)) >= kFewestPlanes;
+  if (in_waits && replay.is_summed() && !lasts) return std::nullopt;
   const auto ranks = thinned<uint32_t>(flattened(mapped(replay.groups, &Peers::ranks)), kFewRanks);
   const auto least_rise_ns = [&](Where where) {
     const auto level = [&](std::span<const uint32_t> planes) {
@@ -125,13 +129,15 @@ void allow_for_uneven_waits(const Replay& replay, const When& when, Finding& fin
 
 // Spells or a drift, apart from the planes in which ranks could not run and those of known ones.
 std::optional<When> slow_time(const Replay& replay, std::vector<double> common,
-                              std::span<const Cause> known) {
+                              std::initializer_list<std::span<const Cause>> known) {
   const double noise = jitter(common) / replay.series.step_ns();
   const double lowest_ns = quantile(common, kRestQuantile);
   for (double& ns : common) ns = (ns - lowest_ns) / replay.series.step_ns();
-  for (const Cause& cause : known) {
-    if (!cause.finding.is_interference() && cause.kind() != Kind::kSlowdown) continue;
-    for (const size_t plane : cause.removals[0].planes) common[plane] = 0;
+  for (const std::span<const Cause> some : known) {
+    for (const Cause& cause : some) {
+      if (!cause.finding.is_interference() && cause.kind() != Kind::kSlowdown) continue;
+      for (const size_t plane : cause.removals[0].planes) common[plane] = 0;
+    }
   }
   const When when = fit_course(replay, despiked(common, kStallSteps),
                                white_noise(common.size(), std::max(noise, kLeastSaving / 2)), false)
@@ -149,7 +155,7 @@ std::optional<When> slow_time(const Replay& replay, std::vector<double> common,
 
 }  // namespace
 
-void scale_down(Replay& replay, Cause& cause) {
+void scale_down(const Replay& replay, Cause& cause) {
   Removal& removal = cause.removals[0];
   removal.ranks = all_but({}, replay.sample.ranks());
   if (cause.finding.column) removal.columns = {*cause.finding.column};
@@ -158,61 +164,66 @@ void scale_down(Replay& replay, Cause& cause) {
   const auto usual_ns = mapped(indexes(replay.sample.columns()), [&](size_t column) {
     return median(mapped(usual, [&](size_t of) { return mean(replay.sample.line(of, column)); }));
   });
-  replay.take_away(removal, [&](size_t, size_t column, std::span<float> values) {
+  replay.measure(removal, [&](size_t, size_t column, std::span<float> values) {
     const auto share = static_cast<float>(std::min(usual_ns[column] / (mean(values) + 1), 1.0));
     for (float& ns : values) ns *= share;
   });
   cause.finding.lost_ns = 0;
 }
 
-void take_long_steps(Replay& replay, std::vector<Cause>& causes) {
-  for (const bool in_waits : {false, true}) {
-    const std::vector<double> common = common_ns(replay, in_waits);
-    const std::vector<uint32_t> planes = long_planes(replay, common);
-    if (sum(pick(replay.weights(), planes)) > kMostLongSteps) continue;
-    const std::vector<uint32_t> usual = all_but(planes, replay.planes());
-    for (const uint32_t plane : planes) {
-      const auto touches = [&](const Cause& of) {
-        return of.finding.steps.overlaps(replay.moment(plane).steps);
-      };
-      std::optional<Cause> cause = slowdown(replay, {Shape::kSpell, {plane}}, in_waits, common);
-      if (!cause || std::ranges::any_of(causes, touches)) continue;
-      // Ranks that took far longer still are sought first, and what all took is found later.
-      const auto straggle = [&](const Peers& of) { return has_stragglers(replay, of, plane); };
-      if (!in_waits && std::ranges::any_of(replay.groups, straggle)) continue;
-      // Where only some ranks wait for long, they had run ahead.
-      double& lost_ns = cause->finding.lost_ns;
-      lost_ns = std::min(step_ns(replay, plane) - cause->finding.work_ns,
-                         in_waits ? lost_ns / kBorneOut : INFINITY);
-      replay.set_aside(plane, usual[usual.size() / 2]);
-      causes.push_back(std::move(*cause));
-    }
+Causes find_long_steps(const Replay& replay, std::span<const Cause> known, bool in_waits) {
+  const std::vector<double> common = common_ns(replay, in_waits);
+  const std::vector<uint32_t> planes = long_planes(replay, common);
+  if (sum(pick(replay.weights(), planes)) > kMostLongSteps) return {};
+  Causes causes;
+  const std::vector<uint32_t> usual = all_but(planes, replay.planes());
+  for (const uint32_t plane : planes) {
+    const auto touches = [&](const Cause& of) {
+      return of.finding.steps.overlaps(replay.moment(plane).steps);
+    };
+    std::optional<Cause> cause = slowdown(replay, {Shape::kSpell, {plane}}, in_waits, common);
+    if (!cause || std::ranges::any_of(known, touches)) continue;
+    // Ranks that took far longer still are sought first, and what all took is found later.
+    const auto straggle = [&](const Peers& of) { return has_stragglers(replay, of, plane); };
+    if (!in_waits && std::ranges::any_of(replay.groups, straggle)) continue;
+    // Where only some ranks wait for long, they had run ahead.
+    double& lost_ns = cause->finding.lost_ns;
+    lost_ns = std::min(step_ns(replay, plane) - cause->finding.work_ns,
+                       in_waits ? lost_ns / kBorneOut : INFINITY);
+    cause->stand_ins[plane] = usual[usual.size() / 2];
+    causes.push_back(std::move(*cause));
   }
+  return causes;
 }
 
-void take_slowdowns(Replay& replay, bool recurring, std::vector<Cause>& causes) {
+Causes find_slowdowns(const Replay& replay, std::span<const Cause> known, bool recurring) {
   const Series& series = replay.series;
   // Steps cannot be compared with ticks, and more work in a tick is no slowdown.
   if (replay.planes() <= 2 * kStallSteps + 1 || series.moments[0].by_clock != series.in_ticks())
-    return;
+    return {};
+  Candidates found(replay);
   for (const bool in_waits : {false, true}) {
     // Another spell counts if it is about as high, and no mere flank of the last.
     for (double least = 0; in_waits || !series.in_ticks();) {
+      const Replay& rest = found.rest();
       const std::vector<double> common =
-          common_ns(replay, in_waits, recurring ? 0.5 : kYardstickQuantile);
-      const std::vector<uint32_t> planes = long_planes(replay, common);
-      const std::optional<When> when = !recurring       ? slow_time(replay, common, causes)
+          common_ns(rest, in_waits, recurring ? 0.5 : kYardstickQuantile);
+      const std::vector<uint32_t> planes = long_planes(rest, common);
+      const std::optional<When> when = !recurring ? slow_time(rest, common, {known, found.all})
                                        : planes.empty() ? std::nullopt
-                                                        : std::optional(replay.pattern_of(planes));
+                                                        : std::optional(rest.pattern_of(planes));
       std::optional<Cause> cause =
-          when && when->level >= least ? slowdown(replay, *when, in_waits, common) : std::nullopt;
-      if (cause && !in_waits) scale_down(replay, *cause);
-      if (cause && in_waits) allow_for_uneven_waits(replay, *when, cause->finding);
-      if (cause) causes.push_back(std::move(*cause));
-      if (!cause || when->shape != Shape::kSpell || causes.size() > 3 * kMostCauses) break;
+          when && when->level >= least ? slowdown(rest, *when, in_waits, common) : std::nullopt;
+      if (cause && !in_waits) scale_down(rest, *cause);
+      if (cause && in_waits) allow_for_uneven_waits(rest, *when, cause->finding);
+      if (cause) found.all.push_back(std::move(*cause));
+      if (!cause || when->shape != Shape::kSpell ||
+          known.size() + found.all.size() > 3 * kMostCauses)
+        break;
       least = std::max(least, kNearlyAlways * when->level);
     }
   }
+  return std::move(found.all);
 }
 
 }  // namespace laggard::analysis

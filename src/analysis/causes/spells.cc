@@ -52,10 +52,10 @@ double pace_in(const Replay& replay, const std::vector<uint32_t>& spell,
   return is_full || growth(own) > 1 + 2 * kLargeLoss ? std::min(growth(theirs), 1.0) : 1;
 }
 
-// Takes a rank's time in these planes away, if it stands out plainly.
-void take_spell(Replay& replay, const Peers& peers, size_t column, uint32_t rank,
-                const std::vector<uint32_t>& spell, std::span<float> evidence,
-                std::vector<Cause>& causes) {
+// Adds a rank's time in these planes to the causes, if it stands out plainly.
+void add_spell(const Replay& replay, const Peers& peers, size_t column, uint32_t rank,
+               const std::vector<uint32_t>& spell, std::span<float> evidence,
+               std::vector<Cause>& causes) {
   const auto own = replay.by_plane([&](size_t of) { return replay.sample.line(of, column)[rank]; });
   const std::vector<uint32_t> others = others_than(peers, {&rank, 1});
   const auto theirs =
@@ -77,7 +77,7 @@ void take_spell(Replay& replay, const Peers& peers, size_t column, uint32_t rank
   cause.plain = true;
   cause.finding.work_ns = replay.series.work.mean_ns / replay.series.saved_steps;
   cause.excess_ns = cause.finding.excess_ns * cause.finding.touched_steps;
-  replay.take_away(cause.removals[0], [&](size_t plane, size_t, std::span<float> values) {
+  replay.measure(cause.removals[0], [&](size_t plane, size_t, std::span<float> values) {
     values[0] = std::min<float>(values[0], theirs[plane]);
   });
   causes.push_back(std::move(cause));
@@ -85,7 +85,8 @@ void take_spell(Replay& replay, const Peers& peers, size_t column, uint32_t rank
 
 // Tries the stretches in which one rank lies furthest over its peers, by a large share of each
 // step. One that is not plain, as in a program's set-up, must not hide the next.
-void take_spells(Replay& replay, const Peers& peers, size_t column, std::vector<Cause>& causes) {
+void add_spells(const Peers& peers, size_t column, Candidates& found) {
+  const Replay& replay = found.rest();
   std::vector evidence(peers.ranks.size(), std::vector<float>(replay.planes(), -1));
   for (const size_t plane : replay.planes_with(column)) {
     const Moment& moment = replay.moment(plane);
@@ -104,15 +105,16 @@ void take_spells(Replay& replay, const Peers& peers, size_t column, std::vector<
     const auto own = std::ranges::max_element(evidence, {}, in_favour);
     const auto planes = best_range(std::vector<double>(own->begin(), own->end())).members;
     if (planes.size() <= 2 * kStallSteps || 2 * planes.size() > replay.planes()) return;
-    take_spell(replay, peers, column, peers.ranks[own - evidence.begin()], planes, *own, causes);
+    add_spell(found.rest(), peers, column, peers.ranks[own - evidence.begin()], planes, *own,
+              found.all);
     for (const size_t plane : planes) (*own)[plane] = -1;
   }
 }
 
 // A lost core stretches all of a rank's regions alike. So whatever one region has beyond its share
 // of the rank's work, as the peers divide theirs, is more work.
-void take_spell_by_shares(Replay& replay, const Peers& peers, uint32_t rank, size_t column,
-                          std::vector<Cause>& causes) {
+void add_spell_by_shares(const Replay& replay, const Peers& peers, uint32_t rank, size_t column,
+                         std::vector<Cause>& causes) {
   const std::vector<uint32_t> others = others_than(peers, {&rank, 1});
   const auto line = [&](Where where, std::span<const uint32_t> ranks) {
     return replay.by_plane([&](size_t of) { return mean(replay.read(of, where, ranks)); });
@@ -139,16 +141,16 @@ void take_spell_by_shares(Replay& replay, const Peers& peers, uint32_t rank, siz
   cause.plain = true;
   cause.finding.work_ns = replay.series.work.mean_ns / replay.series.saved_steps;
   cause.excess_ns = excess_ns;
-  replay.take_away(cause.removals[0], [&](size_t plane, size_t, std::span<float> values) {
+  replay.measure(cause.removals[0], [&](size_t plane, size_t, std::span<float> values) {
     values[0] = std::min<float>(values[0], due[plane]);
   });
   causes.push_back(std::move(cause));
 }
 
 // Of the ranks that lost their cores.
-void take_spells_by_shares(Replay& replay, std::vector<Cause>& causes) {
+void add_spells_by_shares(const Replay& replay, std::span<const Cause> known, Candidates& found) {
   std::vector<uint32_t> hit;
-  for (const Cause& of : causes) {
+  for (const Cause& of : known) {
     if (of.kind() == Kind::kCoreTaken) append(hit, first_of(of.finding.ranks, kMostCauses));
   }
   for (const Peers& peers : replay.groups) {
@@ -156,9 +158,10 @@ void take_spells_by_shares(Replay& replay, std::vector<Cause>& causes) {
       const auto has_a_spell = [&](const Cause& of) { return of.plain && of.finding.names(rank); };
       if (peers.ranks.size() == 1 || !std::ranges::binary_search(peers.ranks, rank)) continue;
       for (const size_t column : replay.phases.pace_columns()) {
-        if (std::ranges::none_of(causes, has_a_spell) && !is_wait(replay.trace, column) &&
+        if (std::ranges::none_of(known, has_a_spell) &&
+            std::ranges::none_of(found.all, has_a_spell) && !is_wait(replay.trace, column) &&
             replay.series.regions[column].imbalance_ns() > kLargeLoss * replay.series.wall_ns)
-          take_spell_by_shares(replay, peers, rank, column, causes);
+          add_spell_by_shares(found.rest(), peers, rank, column, found.all);
       }
     }
   }
@@ -166,9 +169,9 @@ void take_spells_by_shares(Replay& replay, std::vector<Cause>& causes) {
 
 }  // namespace
 
-bool take_passed_delays(Replay& replay, std::vector<Cause>& causes) {
+Causes find_source_of_delays(const Replay& replay) {
   const std::optional<PassedDelays> found = find_passed_delays(replay);
-  if (!found) return false;
+  if (!found) return {};
   Cause cause = new_cause(replay, {.ranks = {found->rank}}, replay.groups.data(), {{found->rank}},
                           replay.pattern_of(found->planes));
   std::vector<double> by_column(replay.sample.columns());
@@ -179,17 +182,17 @@ bool take_passed_delays(Replay& replay, std::vector<Cause>& causes) {
   cause.excess_ns = found->lead_ns;
   cause.finding.excess_ns = found->lead_ns / cause.finding.touched_steps;
   cause.finding.work_ns = replay.series.work.mean_ns / replay.series.saved_steps;
-  replay.take_away(cause.removals[0], [&](size_t plane, size_t column, std::span<float> values) {
+  replay.measure(cause.removals[0], [&](size_t plane, size_t column, std::span<float> values) {
     values[0] = std::min<float>(values[0], mean(replay.read(plane, column, found->others)));
   });
-  causes.push_back(std::move(cause));
-  return true;
+  return {cause};
 }
 
-void take_plain_spells(Replay& replay, std::vector<Cause>& causes) {
+Causes find_plain_spells(const Replay& replay, std::span<const Cause> known) {
   const Series& series = replay.series;
   // A spell that fills so many planes of a sample is long enough for the search for slow ranks.
-  if (!replay.sample.whole()) return;
+  if (!replay.sample.whole()) return {};
+  Candidates found(replay);
   for (const size_t column : replay.phases.pace_columns()) {
     // The exact series rules most regions out.
     const auto shares = mapped(indexes(series.moments.size()), [&](size_t i) {
@@ -198,10 +201,11 @@ void take_plain_spells(Replay& replay, std::vector<Cause>& causes) {
     const double least = std::max(kLargeLoss / 2, 2 * median(shares));
     if (filtered(shares, [&](double of) { return of > least; }).size() <= 2 * kStallSteps) continue;
     for (const Peers& peers : replay.groups) {
-      if (peers.ranks.size() > 1) take_spells(replay, peers, column, causes);
+      if (peers.ranks.size() > 1) add_spells(peers, column, found);
     }
   }
-  take_spells_by_shares(replay, causes);
+  add_spells_by_shares(replay, known, found);
+  return std::move(found.all);
 }
 
 }  // namespace laggard::analysis

@@ -13,11 +13,12 @@ namespace {
 constexpr uint32_t kFewInTurn = 8;
 
 // A cause that is all of a region's time in these planes.
-Cause take_region(Replay& replay, Kind kind, size_t column, const std::optional<When>& when = {}) {
+Cause whole_region(const Replay& replay, Kind kind, size_t column,
+                   const std::optional<When>& when = {}) {
   Cause cause = new_cause(replay, {.kind = kind, .column = column}, &replay.groups[0],
                           {all_but({}, replay.sample.ranks()), {}, {column}}, when);
-  replay.take_away(cause.removals[0],
-                   [](size_t, size_t, std::span<float> ns) { std::ranges::fill(ns, 0.0F); });
+  replay.measure(cause.removals[0],
+                 [](size_t, size_t, std::span<float> ns) { std::ranges::fill(ns, 0.0F); });
   return cause;
 }
 
@@ -100,10 +101,15 @@ std::vector<float> parts_in(const Replay& replay, size_t column, std::span<const
 
 // The time that such a region fills is that of all ranks there, added up. Any other amount may be
 // communication, or ranks that ran ahead and now meet again.
-void take_turns(Replay& replay, std::vector<Cause>& causes, Account& account) {
+Causes find_turns(const Replay& replay) {
+  if (replay.model().pipeline()) return {};  // Its filling and draining explain the waiting.
+  Causes causes;
   const Series& series = replay.series;
   const uint32_t ranks = replay.sample.ranks();
-  const std::vector<size_t> columns = replay.phases.pace_columns();
+  // A wait that has slow transfers sets the pace only with those, and not with its whole time.
+  const std::vector<size_t> columns = filtered(replay.phases.pace_columns(), [&](size_t of) {
+    return std::ranges::count(replay.phases.slack, of) == 0;
+  });
   const auto paced_ns = mapped(indexes(series.moments.size()), [&](size_t i) {
     return sum_of(columns, [&](size_t of) { return series.load_of(i, of).max_ns; });
   });
@@ -128,47 +134,49 @@ void take_turns(Replay& replay, std::vector<Cause>& causes, Account& account) {
     if (!is_even && (longest_ns > kNearlyAlways * all_ns || misfit_ns > kLeastExcess * all_ns))
       continue;
     const When when = {Shape::kScattered, planes};
-    const double before_ns = replay.play_ns();
+
     // Steps show the heavy ranks as they would be if all ran at once, so the next search may too.
     causes.push_back(is_even || series.in_ticks()
-                         ? take_region(replay, Kind::kTurns, column, when)
+                         ? whole_region(replay, Kind::kTurns, column, when)
                          : new_cause(replay, {.kind = Kind::kTurns, .column = column},
                                      replay.groups.data(), {}, when));
-    causes.back().finding.is_doubtful = !queues;
+    Cause& cause = causes.back();
+    cause.finding.is_doubtful = !queues;
     // Pricing adds what the replay shows of it.
-    causes.back().finding.lost_ns = all_ns - longest_ns - (before_ns - replay.play_ns());
+    cause.finding.lost_ns =
+        all_ns - longest_ns - (replay.play_ns() - replay.play_ns(replay.shifted(cause, -1)));
     // Evening out what runs in turn saves nothing.
-    book_turns(series.in_ticks() ? all_ns - own_ns : series.regions[column].imbalance_ns(),
-               account);
+    cause.turns_ns = series.in_ticks() ? all_ns - own_ns : series.regions[column].imbalance_ns();
     // That waiting is explained now, and is no slowdown besides.
     for (const size_t plane : planes) {
       const Load load = replay.load(plane, column);
-      replay.take_unpaced(plane, std::max(load.mean_ns * ranks - load.max_ns, 0.0));
+      cause.unpaced_ns[plane] = std::max(load.mean_ns * ranks - load.max_ns, 0.0);
     }
   }
+  return causes;
 }
 
 // They do so if the waiting for that is the shorter one's work.
-bool find_turns_of_groups(const Replay& replay, std::vector<Cause>& causes) {
-  if (replay.groups.size() != 2 || replay.horizon() >= 2) return false;
+Causes find_turns_of_groups(const Replay& replay) {
+  if (replay.groups.size() != 2 || replay.horizon() >= 2) return {};
   const double shorter_ns = std::ranges::min(mapped(replay.groups, [&](const Peers& peers) {
     return replay.over_run([&](size_t of) { return middle(replay.read(of, {}, peers.few)); });
   }));
   const double turns_ns = replay.over_run([&](size_t of) { return least_turns_ns(replay, of); });
-  if (std::abs(turns_ns - shorter_ns) >= kLargeLoss * shorter_ns) return false;
-  causes.push_back(new_cause(replay,
-                             {.kind = Kind::kTurns,
-                              .group = replay.groups[0].name,
-                              .next_group = replay.groups[1].name,
-                              .lost_ns = shorter_ns},
-                             &replay.groups[0]));
-  return true;
+  if (std::abs(turns_ns - shorter_ns) >= kLargeLoss * shorter_ns) return {};
+  return {new_cause(replay,
+                    {.kind = Kind::kTurns,
+                     .group = replay.groups[0].name,
+                     .next_group = replay.groups[1].name,
+                     .lost_ns = shorter_ns},
+                    &replay.groups[0])};
 }
 
-void take_idle_threads(Replay& replay, std::vector<Cause>& causes) {
+Causes find_idle_threads(const Replay& replay) {
+  Causes causes;
   for (const size_t column : replay.phases.pace_columns()) {
     if (replay.trace.regions()[column].nature != Nature::kIdleThreads) continue;
-    Cause& cause = causes.emplace_back(take_region(replay, Kind::kIdleThreads, column));
+    Cause& cause = causes.emplace_back(whole_region(replay, Kind::kIdleThreads, column));
     const std::vector<double> by_rank = cause.by_rank(replay.sample.ranks());
     Finding& finding = cause.finding;
     finding.ranks = ranks_over(by_rank, 0.5);
@@ -176,6 +184,7 @@ void take_idle_threads(Replay& replay, std::vector<Cause>& causes) {
     cause.excess_ns = mean(pick(by_rank, finding.ranks));
     finding.excess_ns = cause.excess_ns / finding.touched_steps;
   }
+  return causes;
 }
 
 }  // namespace laggard::analysis

@@ -39,6 +39,22 @@ Grid scaled(Model model, size_t steps, double factor, uint64_t seed = 1) {
   return grid;
 }
 
+TEST(Diff, RanksThatDiedDoNotLowerTheMeanWork) {
+  Grid halved = kCalm.grid();
+  slow_down(halved, {64, 96}, {0, 16}, {0, halved.regions()}, 0);
+  const query::Trace whole = trace_of(kCalm.grid());
+  const query::Trace with_deaths =
+      query::TraceBuilder({.ranks = 32, .tile_ranks = 16}, 32, {.has_clock = false})
+          .depart({{{0, 16}}, 64, true})
+          .add_steps(Model::regions(), halved, {})
+          .end()
+          .open();
+  const auto work_ns = [](const query::Trace& of) {
+    return RunProfile(of, query::Selection::all(of), "t").work.mean_ns;
+  };
+  EXPECT_NEAR(work_ns(with_deaths) / work_ns(whole), 1, 0.02);
+}
+
 TEST(Diff, TheRegionsChangesAddUpToTheTotal) {
   Grid before = kCalm.grid();
   slow_down(before, {0, 160}, {0, 32}, {1, 1}, 3);

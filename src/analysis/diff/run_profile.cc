@@ -33,8 +33,14 @@ Piece read_piece(const query::Trace& trace, size_t index, StepRange selected,
     for (uint64_t i = 0; i < row.steps.count; ++i) row.clock_ns += (time++)->wall_ns;
     if (!selected.overlaps(row.steps)) continue;
     const double running = query::ranks_in_mean(trace, row.steps, group, tallies, index);
+    // A rank that has finished counts as idle. One that died has no time that could be compared.
+    const double dead = sum_of(trace.departures(), [&](const Departure& of) -> double {
+      if (!of.died || of.step > row.steps.first) return 0;
+      return count_of(group ? overlap(of.ranks, trace.groups()[*group].ranks) : of.ranks);
+    });
     const auto sums_of = [&](const Tally& of) {
-      return RunProfile::Sums{Load::of(of, figures.ranks()).mean_ns, Load::of(of, running)};
+      return RunProfile::Sums{Load::of(of, std::max(figures.ranks() - dead, running)).mean_ns,
+                              Load::of(of, running)};
     };
     for (size_t region = 0; region < tallies.regions(); ++region) {
       const RunProfile::Sums load = sums_of(tallies.at(index, region));

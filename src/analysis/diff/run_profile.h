@@ -15,7 +15,8 @@
 namespace laggard::analysis {
 
 struct RunProfile {
-  // Totals are over all ranks. The balance is among those that still ran, as in a report.
+  // Totals are over all ranks but the dead. The balance is among those that still ran, as in a
+  // report.
   struct Sums {
     double mean_ns = 0;
     Load among_running = {};

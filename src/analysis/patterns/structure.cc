@@ -82,4 +82,16 @@ Structure structure_of(const query::Trace& trace, std::span<const uint32_t> rank
   return {numbers};
 }
 
+std::vector<uint32_t> on_whole_hosts(const query::Trace& trace, std::span<const uint32_t> ranks) {
+  const std::vector<uint32_t>& hosts = trace.hosts().of_rank;
+  if (hosts.empty()) return {};
+  std::vector<size_t> all(trace.hosts().names.size());
+  std::vector<size_t> given = all;
+  for (const uint32_t host : hosts) ++all[host];
+  for (const uint32_t rank : ranks) ++given[hosts[rank]];
+  return filtered(ranks, [&](uint32_t of) {
+    return given[hosts[of]] >= std::max(all[hosts[of]], kLeastStructure);
+  });
+}
+
 }  // namespace laggard::analysis

@@ -30,4 +30,7 @@ Structure structure_of(const query::Trace& trace, std::span<const uint32_t> rank
 std::array<std::vector<uint32_t>, 2> placement_of(const query::Trace& trace,
                                                   std::span<const uint32_t> ranks);
 
+// Those of the ranks whose hosts have no other, and enough for that to be no accident.
+std::vector<uint32_t> on_whole_hosts(const query::Trace& trace, std::span<const uint32_t> ranks);
+
 }  // namespace laggard::analysis

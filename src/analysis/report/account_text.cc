@@ -28,7 +28,8 @@ std::string share_text(const Report& report, const AccountPart& part) {
 
 bool have_ranks_left(const Report& report) {
   return report.series.moments.back().running_ranks < report.rank_count &&
-         2 * report.account.finished_ns > kLeastSaving * report.series.wall_ns;
+         2 * (report.account.finished_ns + report.account.dead_ns) >
+             kLeastSaving * report.series.wall_ns;
 }
 
 std::string cost_text(const Report& report) {
@@ -54,8 +55,9 @@ std::string balance_text(const Report& report) {
                          : fmt::format("{:.2f} in {} (ranks {})", group.work.balance(),
                                        printable(group.name), ranks_text(group.ranks, 2)));
     }
-    return fmt::format(" There are {}. Load balance is {:.2f} over all; {}{}.",
-                       count_text(report.groups.size(), "group"), work.balance(),
+    return fmt::format(" There are {}. Load balance is {}{:.2f} over all; {}{}.",
+                       count_text(report.groups.size(), "group"),
+                       report.series.is_unlisted() ? "at most " : "", work.balance(),
                        fmt::join(each, "; "), each.size() < report.groups.size() ? "; ..." : "");
   }
   // A balance of total work is no all-clear while much else is lost, or cannot be seen.
@@ -128,18 +130,21 @@ std::vector<AccountPart> parts_of(const Report& report) {
   return {{"work", "work", of.work_ns, of.work_ns, of.work_ns},
           {"imbalance", "waiting for heavier processes", of.imbalance_ns,
            std::max(of.imbalance_ns - of.harmless_ns, 0.0), of.imbalance_ns + of.unlisted_ns},
-          {"turns", "waiting as they take turns", of.turns_ns, least_turns_ns,
-           of.turns_ns + of.doubtful_ns},
+          {"turns",
+           stages_of(report) > 1 ? "waiting for pipelines to fill and drain"
+                                 : "waiting as they take turns",
+           of.turns_ns, least_turns_ns, of.turns_ns + of.doubtful_ns},
           {"communication",
            unlisted    ? "communication or imbalance that the budget hid"
            : !doubtful ? "communication"
            : of.untimed_ns > of.doubtful_ns / 2 && report.series.has_waits
                ? "communication or waiting for code that is not timed"
-               : "communication or turns too short to see",
+               : "communication or other waiting",
            of.communication_ns, of.communication_ns - of.doubtful_ns, of.communication_ns},
           {"held", "waiting for a process that could not run", of.held_ns, of.held_ns, of.held_ns},
           {"hung", "waiting in a hang", of.hung_ns, of.hung_ns, of.hung_ns},
           {"untimed", "outside any region", of.untimed_ns, of.untimed_ns, of.untimed_ns},
+          {"dead", "lost with processes that died", of.dead_ns, of.dead_ns, of.dead_ns},
           {"finished", "idle after finishing", of.finished_ns, decoded ? 0 : of.finished_ns,
            of.finished_ns}};
 }
@@ -194,6 +199,10 @@ std::vector<std::string> notes(const Report& report) {
       text += fmt::format(" Communication itself took {} to {}.", percent_text(least_ns / wall_ns),
                           percent_text(account.communication_ns / wall_ns));
   }
+  if (stages_of(report) > 1)
+    found.push_back(fmt::format(
+        "The processes form pipelines of {} stages, which are idle while they fill and drain.",
+        stages_of(report)));
   // Short waits are lost in the error of decoding, and do not show whom they were for. Nor do the
   // sums of many steps.
   const auto longest = std::ranges::max_element(report.parts, {}, &Part::wall_ns);

@@ -39,8 +39,9 @@ constexpr std::pair<std::string_view, std::string_view> kNames[] = {
     {"front", "Moving front"},
     {"uneven_load", "Lasting differences"},
     {"uneven_load", "Moving load"},
-    {"uneven_load", "Uneven steps"},
-    {"uneven_load", "Uneven steps"}};
+    {"uneven_load", "Uneven batches"},
+    {"uneven_load", "Uneven work"},
+    {"uneven_load", "Uneven work"}};
 static_assert(std::size(kNames) == static_cast<size_t>(Kind::kNoise) + 1);
 
 // The step itself, or in a gap the nearest saved one: after it for choice, unless it is an `end`.
@@ -187,6 +188,9 @@ struct Writer {
             finding.kind == Kind::kFront ? "travels through the ranks" : "moves from rank to rank",
             finding.regrid_column ? fmt::format(" {}, about every {}", regrid, period()) : "",
             path(), stay());
+      case Kind::kUnevenBatches:
+        return fmt::format(
+            "the time{} varies from step to step, alike in all stages of a pipeline.", place);
       case Kind::kLingering:
       case Kind::kNoise:
         return fmt::format("{}the work is uneven among the processes{}.{}",
@@ -404,8 +408,9 @@ FindingText describe(const Report& report, const Finding& finding) {
     if (structure.hosts.size() == 1) text.host = structure.hosts[0];
   }
   text.when = writer.when();
-  text.sentences = fmt::format("{}: {}{} {}", text.title, writer.what(text.who), writer.elsewhere(),
-                               saving_sentence(report, finding));
+  text.sentences =
+      fmt::format("{}: {}{} {}{}", text.title, writer.what(text.who), writer.elsewhere(),
+                  saving_sentence(report, finding), advice_sentence(report, finding));
   return text;
 }
 

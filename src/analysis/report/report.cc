@@ -132,6 +132,21 @@ void add_running_on(Finding finding, Report& report) {
     merge_findings({&finding, 1}, report.findings);
 }
 
+// No balancing saves the time after a death, so it is kept apart from that after finishing.
+void book_deaths(Report& report) {
+  const Series& series = report.series;
+  const std::vector<RankRange> all = {{0, report.trace.ranks()}};
+  double ns = 0;
+  for (const Departure& departure : filtered(report.trace.departures(), &Departure::died)) {
+    const auto after = std::span(series.moments).subspan(series.moment_from(departure.step));
+    ns += sum_of(after, &Moment::wall_ns) *
+          count_of(overlap(departure.ranks,
+                           report.group ? report.trace.groups()[*report.group].ranks : all));
+  }
+  report.account.dead_ns = std::min(ns / report.rank_count, report.account.finished_ns);
+  report.account.finished_ns -= report.account.dead_ns;
+}
+
 void explain_run(const Series& series, Sample& sample, Report& report) {
   const query::Trace& trace = report.trace;
   report.decoded_moments = sample.planes();
@@ -185,6 +200,7 @@ void explain_run(const Series& series, Sample& sample, Report& report) {
       }))
     report.remedies.reset();
   if (running_on) add_running_on(*running_on, report);
+  book_deaths(report);
   settle_sums(report);
 }
 

@@ -43,8 +43,9 @@ Section causes(const Report& report, size_t rows) {
     }
   }
   if (const size_t hidden = report.findings.size() - section.lines.size(); hidden > 0) {
-    section.lines.push_back(fmt::format("{} would save {}.", count_text(hidden, "more finding"),
-                                        duration_text(rest_ns)));
+    section.lines.push_back(fmt::format(
+        "{} would save {}.", count_text(hidden, "more finding"),
+        rest_ns < kLeastMentioned / 2 * wall_ns ? "next to nothing" : duration_text(rest_ns)));
   }
   return section;
 }

@@ -30,9 +30,52 @@ std::string saving_text(const Report& report, const Saving& saving) {
   return fmt::format("{} to {}", share_text(report, least_ns), share_text(report, most_ns));
 }
 
+std::string_view advice(const Report& report, const Finding& finding) {
+  switch (finding.kind) {
+    case Kind::kOverloaded:
+    case Kind::kRunsOn:
+      return "move some of that work to other ranks";
+    case Kind::kDrift:
+      return "look for what piles up there, or rebalance";
+    case Kind::kPeriodicWork:
+      return "share that work out, or overlap it with the steps";
+    case Kind::kStalls:
+      return "look for input and output, garbage collection or a daemon at those times";
+    case Kind::kSlowGroup:
+      return "give that group more of the processes";
+    case Kind::kSlowCommunication:
+      return "check the network links of those hosts";
+    case Kind::kSlowdown:
+      return "look at what all share, such as the file system or the size of the problem";
+    case Kind::kGrowsToRegrid:
+    case Kind::kFront:
+    case Kind::kMovingLoad:
+      return "rebalance as the load changes, or give each rank pieces from all over";
+    case Kind::kLastingDifferences:
+      return "give the partitioner the weights that `laggard export` writes";
+    case Kind::kUnevenBatches:
+      return "pack the batches to equal cost, as by sorting the sequences by length";
+    case Kind::kLingering:
+    case Kind::kNoise:
+      return report.series.in_ticks() ? "mark the steps to see whether the work is truly uneven"
+
+                                      : "see whether the work varies, or the machine is noisy";
+    default:
+      return "";
+  }
+}
+
 }  // namespace
 
+std::string advice_sentence(const Report& report, const Finding& finding) {
+  const std::string_view text = advice(report, finding);
+  return text.empty() ? "" : fmt::format(" Next, {}.", text);
+}
+
 std::string saving_sentence(const Report& report, const Finding& finding) {
+  if (finding.is_interference() && !finding.masked &&
+      finding.saving().most_ns < kLeastTold * report.series.wall_ns)
+    return "That cost the run next to nothing.";
   std::string text = fmt::format("{} would save {}",
                                  finding.kind == Kind::kTurns ? "Running it on all at once"
                                  : finding.is_dealt_out()     ? "Dealing that work out evenly"
@@ -53,16 +96,22 @@ std::string saving_sentence(const Report& report, const Finding& finding) {
   text += finding.masked ? ", and clears the way for what follows." : ".";
   if (dealt_less && is_nothing(*finding.dealt_out))
     text += " Dealing that work out among the others would save next to nothing.";
-  if (is_less(finding.alone, kNotablyLess)) text += " That is once the findings above are fixed.";
+  const bool may_depend = finding.kind >= Kind::kLingering || is_less(finding.alone, kNotablyLess);
+  if (may_depend && &finding != report.findings.data())
+    text += " That is once the findings above are fixed.";
   return text;
 }
 
 std::string remedies_text(const Report& report) {
-  const auto is_of_load = [](const Finding& of) { return of.kind >= Kind::kGrowsToRegrid; };
-  if (!report.remedies ||
-      (!report.remedies->advice && std::ranges::none_of(report.findings, is_of_load)))
-    return "";
+  if (!report.remedies) return "";
   const Remedies& of = *report.remedies;
+  const auto is_of_load = [](const Finding& one) { return one.kind >= Kind::kGrowsToRegrid; };
+  // Weights fill the lightest ranks first, where a finding deals its work out to all alike.
+  const double dealt_ns = sum_of(report.findings, [](const Finding& one) {
+    return one.dealt_out.value_or(one.saving()).most_ns;
+  });
+  const bool saves_more = of.weights.least_ns > dealt_ns + kLargeLoss / 2 * report.series.wall_ns;
+  if (!of.advice && !saves_more && std::ranges::none_of(report.findings, is_of_load)) return "";
   const auto every = [&](double steps) { return length_text(report.trace, of.steps, steps); };
   const double least_ns = kLeastSaving * report.series.wall_ns;
   const auto weights_text = [&](const Saving& saving) {
@@ -88,8 +137,9 @@ std::string remedies_text(const Report& report) {
                         saving_text(report, of.advised));
     const double added =
         of.saved_steps * (1.0 / of.advice->steps - (own.period == 0 ? 0 : 1.0 / own.period));
-    text += own.cost_ns
-                ? "."
+    text += own.cost_ns ? "."
+            : of.advised.least_ns == 0
+                ? " less its own cost."
                 : fmt::format(" less its own cost, and pays if one rebalance takes under {}.",
                               duration_text(of.advice->saved_ns / added));
   }

@@ -57,6 +57,10 @@ void settle_remedies(double most_ns, double wall_ns, Remedies& remedies) {
 
 }  // namespace
 
+uint32_t stages_of(const Report& report) {
+  return report.parts.empty() ? 1 : std::ranges::max(report.parts, {}, &Part::wall_ns).stages;
+}
+
 ImbalanceCost imbalance_cost(const Report& report) {
   const Account& account = report.account;
   const Series& series = report.series;
@@ -75,9 +79,11 @@ ImbalanceCost imbalance_cost(const Report& report) {
         std::max(seen_ns + std::max(account.doubtful_ns, account.unlisted_ns), account.uneven_ns)};
   }
   ImbalanceCost cost = {account.imbalance_ns, account.imbalance_ns};
-  for (const auto& [ns, name] : {std::pair(account.turns_ns, "the turns"),
-                                 {account.hidden_ns, "the waiting inside work"},
-                                 {account.finished_ns, "the time after processes had finished"}}) {
+  for (const auto& [ns, name] :
+       {std::pair(account.turns_ns,
+                  stages_of(report) > 1 ? "the filling and draining" : "the turns"),
+        {account.hidden_ns, "the waiting inside work"},
+        {account.finished_ns, "the time after processes had finished"}}) {
     if (2 * ns <= notable_ns) continue;
     cost.most_ns += ns;
     cost.besides.emplace_back(name);

@@ -15,6 +15,9 @@ struct ImbalanceCost {
   std::vector<std::string_view> besides = {};
 };
 
+// Those of the longest part's pipelines, or one if it has none.
+uint32_t stages_of(const Report& report);
+
 ImbalanceCost imbalance_cost(const Report& report);
 
 // Turns recorded time into the clock's, where that is `factor` times as much.

@@ -27,6 +27,8 @@ FindingText describe(const Report& report, const Finding& finding);
 // What fixing it would save.
 std::string saving_sentence(const Report& report, const Finding& finding);
 
+// What to do next, after a space. Empty if the finding's own words say that.
+std::string advice_sentence(const Report& report, const Finding& finding);
 // What fixed weights and rebalancing would save. Empty if neither is worth a thought.
 std::string remedies_text(const Report& report);
 

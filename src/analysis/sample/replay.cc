@@ -47,6 +47,18 @@ void add_to(std::span<float> line, const Removal& removal, size_t place, size_t 
   });
 }
 
+void trade_back(const Trade& trade, size_t plane, Sample& values) {
+  std::vector<float> sums(values.ranks());
+  values.add_up(plane, trade.for_columns, sums);
+  const std::span<float> own = values.edit(plane, trade.column);
+  for (const size_t column : trade.for_columns) {
+    const std::span<float> line = values.edit(plane, column);
+    for (size_t i = 0; i < line.size(); ++i)
+      line[i] += std::min(own[i], trade.most_ns) * line[i] / (sums[i] + 1);
+  }
+  for (float& ns : own) ns = std::max(ns - trade.most_ns, 0.0F);
+}
+
 // One rank's share of the exact mean is small among many, but must bear its decoded values out.
 bool lacks_time(const Series& series, const Sample& sample, const std::vector<Peers>& groups) {
   if (series.source != WallSource::kClock || !series.has_waits) return false;
@@ -67,6 +79,7 @@ Replay::Replay(const Input& input, const Waits& waits)
       recorded(input.sample),
       groups(input.groups),
       phases(waits.phases),
+      trades(waits.trades),
       values_(input.sample),
       has_untimed_code_(lacks_time(series, recorded, groups)),
       sums_(std::make_unique_for_overwrite<float[]>(planes() * phase_count() * sample.ranks())),
@@ -82,6 +95,7 @@ Replay::Replay(const Input& input, const Waits& waits)
     for (size_t i = 0; i < slow.ranks.size(); ++i) line[slow.ranks[i]] = slow.ns[i];
   }
   unpaced_ns_ = by_plane([&](size_t plane) {
+    for (const Trade& of : trades) trade_back(of, plane, values_);
     add_up(plane);
     return moment(plane).recorded_ns / moment(plane).steps.count - paced_ns(plane);
   });
@@ -95,6 +109,7 @@ Replay::Replay(const Replay& original)
       recorded(original.recorded),
       groups(original.groups),
       phases(original.phases),
+      trades(original.trades),
       values_(original.values_),
       has_untimed_code_(original.has_untimed_code_),
       steps_(original.steps_),
@@ -135,10 +150,14 @@ Saving Replay::saving_of_all() const {
   after[0] -= blurred_ns_;
   const Saving all = saving(play(), after);
   if (!series.in_ticks()) return all;
-  // Ranks that are merely out of step differ from tick to tick too. Only their totals are sure to.
+  // Ranks that are merely out of step differ from tick to tick too, but their totals do not. And
+  // whoever waits for whom, even work saves all waiting that is not for a transfer.
   const WaitModel apart = model().pulled(0);
-  return all.holding(
-      {std::max(play_ns(apart, weights_) - play_ns(apart, weights_, evened()), 0.0)});
+  const double totals_ns =
+      std::max(play_ns(apart, weights_) - play_ns(apart, weights_, evened()), 0.0);
+  const double sure_ns = (1 - bounds_.doubt) * all.ns - bounds_.transfers_ns;
+  return {all.ns, std::max(std::min(all.least_ns, totals_ns), sure_ns),
+          std::max(all.most_ns, totals_ns)};
 }
 
 Replay::Change Replay::evened() const {
@@ -264,7 +283,9 @@ void Replay::take_away(Removal& removal, bool by_phase,
   LAGGARD_CHECK(removal.weights.size() == removal.planes.size());
   played_ns_ = -1;
   const std::vector<size_t> columns = std::exchange(removal.columns, {});
-  const auto key = [&](size_t column) { return by_phase ? phases.phase_of(column) : column; };
+  const auto key = [&](size_t column) {
+    return by_phase && !is_wait(trace, column) ? phases.phase_of(column) : phase_count() + column;
+  };
   const auto place_of = [&](size_t column) -> size_t {
     return std::ranges::find(removal.columns, key(column), key) - removal.columns.begin();
   };
@@ -290,18 +311,33 @@ void Replay::take_away(Removal& removal, bool by_phase,
   }
 }
 
-double Replay::take_unpaced(size_t plane, double most_ns) {
-  const double ns = std::clamp(unpaced_ns_[plane], 0.0, most_ns);
-  unpaced_ns_[plane] -= ns;
-  return ns;
+void Replay::measure(Removal& removal, const Scale& scale) const {
+  LAGGARD_CHECK(removal.weights.size() == removal.planes.size());
+  if (removal.columns.empty()) removal.columns = phases.pace_columns();
+  removal.ns.assign(removal.offset(removal.planes.size(), 0), 0);
+  for_each_plane(removal.planes.size(), [&](size_t place) {
+    for (size_t k = 0; k < removal.columns.size(); ++k) {
+      const std::vector<float> before =
+          read(removal.planes[place], removal.columns[k], removal.ranks);
+      std::vector<float> after = before;
+      scale(removal.planes[place], removal.columns[k], after);
+      std::ranges::transform(before, after, removal.ns.begin() + removal.offset(place, k),
+                             std::minus{});
+    }
+  });
 }
 
-void Replay::set_aside(size_t plane, size_t usual) {
-  for (size_t column = 0; column < sample.columns(); ++column)
-    std::ranges::copy(sample.line(usual, column), values_.edit(plane, column).begin());
-  add_up(plane);
-  unpaced_ns_[plane] = unpaced_ns_[usual];
-  weights_[plane] = 0;
+void Replay::take(const Cause& cause) {
+  take_again(cause);
+  for (const auto& [plane, ns] : cause.unpaced_ns)
+    unpaced_ns_[plane] -= std::clamp(unpaced_ns_[plane], 0.0, ns);
+  for (const auto& [plane, usual] : cause.stand_ins) {
+    for (size_t column = 0; column < sample.columns(); ++column)
+      std::ranges::copy(sample.line(usual, column), values_.edit(plane, column).begin());
+    add_up(plane);
+    unpaced_ns_[plane] = unpaced_ns_[usual];
+    weights_[plane] = 0;
+  }
 }
 
 void Replay::blur_ticks(size_t reach) {
@@ -337,7 +373,8 @@ void Replay::shift(const Cause& cause, float sign, Depth depth) {
       const size_t plane = removal.planes[place];
       for (size_t k = 0; k < removal.columns.size(); ++k) {
         add_to(own_sums(plane, phases.phase_of(removal.columns[k])), removal, place, k, sign);
-        if (depth == Depth::kValues)
+        // Work is told from slow transfers by the values of those, so they are always kept up.
+        if (depth == Depth::kValues || is_wait(trace, removal.columns[k]))
           add_to(values_.edit(plane, removal.columns[k]), removal, place, k, sign);
       }
     });

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -61,6 +62,13 @@ struct Cause {
   // not.
   std::vector<Removal> other = {};
 
+  // By plane: the waiting that it explains, of what the phases do not.
+  std::map<uint32_t, double> unpaced_ns = {};
+  // Planes that say nothing of the program, each with a usual one that stands in for it.
+  std::map<uint32_t, uint32_t> stand_ins = {};
+  double turns_ns = 0;    // What it shows to be turns, of what looks like imbalance.
+  bool is_quick = false;  // Load that moves on within the steps that a stall may take.
+
   Finding::Kind kind() const { return finding.kind; }
   // What was taken over the whole run: from each rank, and in each column from whoever gave most.
   std::vector<double> by_rank(size_t ranks) const { return add_up(ranks, true); }
@@ -82,6 +90,7 @@ class Replay {
   const Sample& sample = values_;  // What is left of that. A wait may have only its slow transfers.
   const std::vector<Peers>& groups;
   const Phases& phases;
+  const std::vector<Trade>& trades;
 
   size_t planes() const { return sample.planes(); }
   size_t rank_count() const {
@@ -159,17 +168,17 @@ class Replay {
 
   // What the phases did not explain of a step, before any work was taken away.
   double unpaced_ns(size_t plane) const { return unpaced_ns_[plane]; }
-  // Takes up to so much of that away, and returns how much.
-  double take_unpaced(size_t plane, double most_ns);
 
-  // Multiplies the values of the removal's ranks in its planes, and notes what that took.
+  // Notes what it would take to scale the values of the removal's ranks in its planes.
   using Scale = std::function<void(size_t plane, size_t column, std::span<float> values)>;
+  void measure(Removal& removal, const Scale& scale) const;
+  // Takes a candidate's removals away. The waiting that it explains and the planes that it sets
+  // aside stay so even if it is put back.
+  void take(const Cause& cause);
   void take_away(Removal& removal, const Scale& scale);
-  // The same, with a scale that is made for each column in turn. If it notes only what was lost
-  // `by_phase`, putting it back restores the sums but not the values.
+  // Measures and takes at once, with a scale that is made for each column in turn. If it notes only
+  // what was lost `by_phase`, putting it back restores the sums but not the values.
   void take_away(Removal& removal, bool by_phase, const std::function<Scale(size_t)>& scale_of);
-  // Gives a plane the values of a `usual` one, and no weight.
-  void set_aside(size_t plane, size_t usual);
 
   // Averages each tick with those within `reach` of it.
   void blur_ticks(size_t reach);

@@ -16,6 +16,42 @@ constexpr size_t kMostReach = 32;
 constexpr double kSupposedWaits = 0.5;
 // A stretch with fewer waits may be a part of one step.
 constexpr double kWaitsInLull = 4;
+// The two ends of one part of a step can make up a stretch of fewer ticks.
+constexpr double kTicksInLull = 3;
+
+// Consecutive ticks in which some rank is ahead in a region, or none is.
+struct Stretch {
+  bool is_calm = false;
+  double ticks = 0;
+  double wall_ns = 0;
+  double waits = 0;
+  double uneven_ns = 0;
+  double peers_ticks = 0;  // The time in the region of the ranks that are not slow.
+};
+
+std::vector<Stretch> stretches_of(const query::Trace& trace, const Series& series,
+                                  std::optional<size_t> column, double lead, double others) {
+  std::vector<Stretch> all(1);
+  for (size_t i = 0; i < series.moments.size(); ++i) {
+    const Moment& moment = series.moments[i];
+    if (!moment.by_clock || stands_still(moment.work, moment.recorded_ns, true)) continue;
+    const Load load = series.load_of(i, column);
+    // Noise does not end a lull, unless it is far above the lead.
+    const bool stays_calm = all.back().is_calm && all.back().uneven_ns + load.imbalance_ns() <
+                                                      lead * (all.back().wall_ns + moment.wall_ns);
+    const bool is_calm = load.imbalance_ns() < (stays_calm ? 2 : 1) * lead * moment.wall_ns;
+    if (is_calm != all.back().is_calm) all.push_back({is_calm});
+    Stretch& last = all.back();
+    last.ticks += moment.steps.count;
+    last.wall_ns += moment.wall_ns;
+    last.waits += waits_a_tick(trace, moment) * moment.steps.count;
+    last.uneven_ns += load.imbalance_ns();
+    last.peers_ticks += moment.steps.count *
+                        std::max(load.max_ns - load.imbalance_ns() / others, 0.0) /
+                        (moment.wall_ns + 1);
+  }
+  return all;
+}
 
 }  // namespace
 
@@ -46,17 +82,19 @@ void average_ticks(const Series& series, size_t reach, Sample& sample) {
     return series.moments[sample.moment_of(plane)].by_clock;
   };
   for_each_plane(sample.columns(), [&](size_t column) {
-    const auto lines = mapped(indexes(planes), [&](size_t of) {
+    const auto ticks = filtered(indexes(planes), is_tick);
+    const auto lines = mapped(ticks, [&](size_t of) {
       return std::vector(sample.line(of, column).begin(), sample.line(of, column).end());
     });
-    for (const size_t plane : filtered(indexes(planes), is_tick)) {
-      const auto near = filtered(
-          indexes(plane - std::min(plane, reach), std::min(plane + reach + 1, planes)), is_tick);
-      const std::span<float> line = sample.edit(plane, column);
-      std::ranges::fill(line, 0.0F);
-      for (const size_t of : near)
-        std::ranges::transform(line, lines[of], line.begin(), std::plus{});
-      for (float& ns : line) ns /= near.size();
+    std::vector<double> sums(sample.ranks());
+    for (size_t first = 0, end = 0; const size_t plane : ticks) {
+      for (; end < ticks.size() && ticks[end] <= plane + reach; ++end)
+        std::ranges::transform(sums, lines[end], sums.begin(), std::plus{});
+      for (; ticks[first] + reach < plane; ++first)
+        std::ranges::transform(sums, lines[first], sums.begin(), std::minus{});
+      std::ranges::transform(sums, sample.edit(plane, column).begin(), [&](double ns) {
+        return static_cast<float>(std::max(ns, 0.0) / (end - first));
+      });
     }
   });
 }
@@ -70,23 +108,22 @@ double waits_a_tick(const query::Trace& trace, const Moment& moment) {
 }
 
 double share_of_lulls(const query::Trace& trace, const Series& series, std::optional<size_t> column,
-                      double lead) {
-  double lulls_ns = 0;
-  double wall_ns = 0;
-  double waits = 0;
-  double uneven_ns = 0;
-  for (size_t i = 0; i < series.moments.size(); ++i) {
-    const Moment& moment = series.moments[i];
-    if (!moment.by_clock || stands_still(moment.work, moment.recorded_ns, true)) continue;
-    wall_ns += moment.wall_ns;
-    waits += waits_a_tick(trace, moment) * moment.steps.count;
-    uneven_ns += series.load_of(i, column).imbalance_ns();
-    const bool is_calm = uneven_ns < lead * wall_ns;
-    const bool is_long = wall_ns >= kLeastSpellNs && waits >= kWaitsInLull;
-    if (is_calm && is_long) lulls_ns += wall_ns;
-    if (!is_calm || is_long) wall_ns = waits = uneven_ns = 0;
-  }
-  return lulls_ns / series.wall_ns;
+                      double lead, double others) {
+  const std::vector<Stretch> all = stretches_of(trace, series, column, lead, others);
+  const double usual_share =
+      (column ? series.regions[*column] : series.work).mean_ns / series.wall_ns;
+  return sum_over(all.size(),
+                  [&](size_t i) {
+                    const Stretch& of = all[i];
+                    const bool is_long = of.wall_ns >= kLeastSpellNs && of.waits >= kWaitsInLull;
+                    // Within one step, the peers are done with the region when the slow ranks go on
+                    // alone.
+                    const bool follows_steps = i > 0 && all[i - 1].peers_ticks > kTicksInLull &&
+                                               of.ticks >= kTicksInLull &&
+                                               of.peers_ticks >= usual_share * of.ticks;
+                    return of.is_calm && (is_long || follows_steps) ? of.wall_ns : 0;
+                  }) /
+         series.wall_ns;
 }
 
 }  // namespace laggard::analysis

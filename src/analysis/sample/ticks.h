@@ -20,7 +20,8 @@ double waits_a_tick(const query::Trace& trace, const Moment& moment);
 
 // The share of the run in stretches of ticks, too long to be part of a step, in which ranks
 // worked, but none was over the mean there by `lead` of the time. Averaging does not change it.
+// `others` is the share of the ranks that are not slow.
 double share_of_lulls(const query::Trace& trace, const Series& series, std::optional<size_t> column,
-                      double lead);
+                      double lead, double others);
 
 }  // namespace laggard::analysis

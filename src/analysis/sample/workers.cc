@@ -20,13 +20,18 @@ double share_of(const Series& series, const Sample& sample, std::span<const uint
 
 }  // namespace
 
+std::vector<size_t> groups_in(const Sample& sample, const std::vector<Peers>& groups,
+                              size_t column) {
+  const auto means_ns = mapped(groups, [&](const Peers& of) {
+    return std::max(mean(sample.over_run({&column, 1}, of.few)), 0.0);
+  });
+  const std::vector<uint32_t> places = ranks_over(means_ns, kLeastShareOfRegion);
+  return {places.begin(), places.end()};
+}
+
 Workers workers_in(const query::Trace& trace, const Series& series, const Sample& sample,
                    const std::vector<Peers>& groups, size_t column) {
-  const auto means_ns = mapped(groups, [&](const Peers& of) {
-    return mean(sample.over_run({&column, 1}, of.few));
-  });
-  Workers workers;
-  append(workers.groups, ranks_over(means_ns, kLeastShareOfRegion));
+  Workers workers = {groups_in(sample, groups, column)};
   const std::vector<uint32_t> ranks =
       ranks_of(mapped(workers.groups, [&](size_t i) { return groups[i]; }));
   workers.ranks = ranks.size();

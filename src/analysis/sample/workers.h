@@ -20,6 +20,9 @@ struct Workers {
   }
 };
 
+// Their places in `groups`.
+std::vector<size_t> groups_in(const Sample& sample, const std::vector<Peers>& groups,
+                              size_t column);
 Workers workers_in(const query::Trace& trace, const Series& series, const Sample& sample,
                    const std::vector<Peers>& groups, size_t column);
 

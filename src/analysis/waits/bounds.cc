@@ -4,6 +4,8 @@
 
 #include "analysis/sample/passed_delays.h"
 #include "analysis/sample/replay.h"
+#include "analysis/sample/ticks.h"
+#include "query/parallel.h"
 
 namespace laggard::analysis {
 namespace {
@@ -15,6 +17,8 @@ constexpr double kDoubtOfSteps = 0.03;
 constexpr double kDoubtOfTicks = 0.1;
 // However badly a model fits, the ranks with most work are still waited for.
 constexpr double kMostDoubt = 0.4;
+// Widened windows smear work and waits differently, so only this share of a misfit is the model's.
+constexpr double kMisfitOfModel = 0.4;
 // A slow transfer hides up to so many times the part of it that shows.
 constexpr double kMostBeneath = 2;
 // The recorded waiting follows the played if it changes by this share as much, and no more than the
@@ -66,6 +70,7 @@ float fitted_pull(const Replay& replay, std::span<const double> slack_ns) {
 
 std::vector<WaitModel> models_of_ticks(const Replay& replay) {
   const WaitModel& barriers = replay.model();
+  if (barriers.pipeline()) return {barriers};
   if (is_paced_by_totals(replay) || find_passed_delays(replay))
     return {barriers.pulled(0), barriers.pulled(kLoosePull)};
   // Ticks of ranks that finish apart hold more work than the mean rank had time for.
@@ -107,6 +112,22 @@ std::array<double, 2> response(const Replay& replay, const WaitModel& model) {
   if (ratios.size() < kFewestPlanes) return {0, INFINITY};
   const double doubt = 1 / std::sqrt(ratios.size());
   return {quantile(ratios, 0.5 - doubt), quantile(ratios, 0.5 + doubt)};
+}
+
+// A transfer holds the run up only as far as all ranks wait for it, the busiest too.
+double most_transfers_ns(const Replay& replay) {
+  const std::vector<uint32_t> ranks = ranks_of(replay.groups);
+  const size_t span = replay.sample.whole()
+                          ? 2 * reach_of_steps(replay.series, replay.weights()) + 3
+                          : replay.planes();
+  const auto shares = query::parallel_map((replay.planes() - 1) / span + 1, [&](size_t i) {
+    const auto own = indexes(i * span, std::min((i + 1) * span, replay.planes()));
+    return std::ranges::min(replay.recorded.totals(i * span, replay.phases.slack, ranks, span)) /
+           sum_of(own, [&](size_t of) {
+             return replay.moment(of).recorded_ns / replay.moment(of).steps.count + 1;
+           });
+  });
+  return mean(shares) * replay.series.recorded_ns;
 }
 
 // `left_ns` is the time that the model does not play.
@@ -166,12 +187,15 @@ Bounds find_bounds(const Replay& replay, const Waits& waits) {
       apart ? (1 - kLeastSaving) * std::ranges::max(replay.recorded.over_run(columns, ranks)) : 0;
   const double left_ns = std::max(series.recorded_ns, longest_ns) - played_ns;
   bounds.unplayed_ns = std::max(left_ns - steady_ns, 0.0);
-  const double off_ns =
-      series.in_ticks() ? bounds.unplayed_ns / 2 : waits.misfit_ns * replay.counted_steps();
+  const double off_ns = series.in_ticks() ? bounds.unplayed_ns / 2
+                                          : waits.misfit_ns * replay.counted_steps() *
+                                                (replay.is_summed() ? kMisfitOfModel : 1);
   bounds.doubt = std::min(
       (series.in_ticks() ? kDoubtOfTicks : kDoubtOfSteps) + off_ns / (bounds.waited_ns + 1),
       kMostDoubt);
   allow_for_hidden_transfers(replay, left_ns, bounds);
+  if (series.in_ticks())
+    bounds.transfers_ns = std::max(most_transfers_ns(replay) - std::max(left_ns, 0.0), 0.0);
   return bounds;
 }
 

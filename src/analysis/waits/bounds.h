@@ -20,6 +20,8 @@ struct Bounds {
   double waited_ns = 0;
   // The waiting that neither the model nor a steady transfer explains.
   double unplayed_ns = 0;
+  // In ticks: the most of the played waiting that transfers can have caused.
+  double transfers_ns = 0;
   // How far off it is, as a share of the waiting, and so of any saving.
   double doubt = 0;
   // One rank's slow transfer can look like a transfer that all have. It then sets the pace, and

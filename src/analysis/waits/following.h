@@ -28,6 +28,7 @@ struct Fit {
   double common_ns = 0;    // What all ranks waited beyond that.
   double unsteady_ns = 0;  // How far that lay from its usual size.
   std::vector<SlowTransfers> transfers = {};
+  std::vector<double> misfits_ns = {};  // The first figure, by meeting.
 };
 
 // Gives `model` its `met` in these planes. Every slow transfer counts as misfit, since the wrong

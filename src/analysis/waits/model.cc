@@ -13,17 +13,46 @@ void add_work(const Meeting& meeting, std::span<const float> work, std::span<flo
                    std::plus{});
 }
 
-void wait_for(const Partners& partners, float pull, std::span<float> clocks) {
-  thread_local std::vector<float> arrivals;
-  arrivals.assign(clocks.begin(), clocks.end());
-  partners.wait(arrivals, pull, clocks);
-}
-
 }  // namespace
 
+std::optional<Pipeline> WaitModel::pipeline() const {
+  for (const Meeting& meeting : meetings) {
+    if (meeting.pipeline) return meeting.pipeline;
+  }
+  return std::nullopt;
+}
+
+WaitModel WaitModel::pulled(float share) const {
+  const auto is_of_all = [](const Meeting& of) { return !of.among && !of.pipeline; };
+  return std::ranges::all_of(meetings, is_of_all) ? WaitModel{.meetings = meetings, .pull = share}
+                                                  : *this;
+}
+
+void WaitModel::meet(size_t plane, size_t place, std::span<const float> work,
+                     std::span<float> clocks) const {
+  const Meeting& meeting = meetings[place];
+  thread_local std::vector<float> line;
+  if (meeting.pipeline) {
+    line.assign(clocks.size(), 0);
+    add_work(meeting, work, line);
+    return meeting.pipeline->pass(line, clocks);
+  }
+  add_work(meeting, work, clocks);
+  const float share = met.empty() ? pull : 0;
+  if (whom(plane, place) == kNobody && share == 0) return;
+  const std::span<float> own = all_meet(plane, place) ? clocks : meeting.own(clocks);
+  line.assign(own.begin(), own.end());
+  partners[whom(plane, place)].wait(line, share, own);
+  if (own.size() == clocks.size()) return;
+  // Played times leave out the mean rank's transfers.
+  const float mean_ns = meeting.transfer_ns * own.size() / clocks.size();
+  for (float& ns : own) ns += meeting.transfer_ns;
+  for (float& ns : clocks) ns -= mean_ns;
+}
+
 bool WaitModel::has_barriers() const {
-  if (met.empty()) return pull == 1;
-  return std::ranges::all_of(indexes(met.size() / meetings.size()), [&](size_t plane) {
+  const size_t planes = std::max<size_t>(met.size() / meetings.size(), 1);
+  return std::ranges::all_of(indexes(planes), [&](size_t plane) {
     return std::ranges::any_of(indexes(meetings.size()),
                                [&](size_t of) { return all_meet(plane, of); });
   });
@@ -31,23 +60,25 @@ bool WaitModel::has_barriers() const {
 
 double WaitModel::count_meetings(size_t planes, std::span<const uint32_t> ranks) const {
   if (met.empty()) return pull * static_cast<double>(planes);
-  const std::vector<int> joins =
-      mapped(partners, [&](const Partners& of) { return of.joins(ranks) ? 1 : 0; });
+  const auto joins = mapped(meetings, [&](const Meeting& meeting) {
+    const RankRange among = meeting.among.value_or(RankRange{0, UINT32_MAX});
+    const auto own = mapped(ranks, [&](uint32_t of) { return of - among.first; });
+    return mapped(partners, [&](const Partners& of) {
+      return among.contains(ranks.front()) && among.contains(ranks.back()) &&
+                     (of.ranks == 0 || own.back() < of.ranks) && of.joins(own)
+                 ? 1
+                 : 0;
+    });
+  });
   return sum_over(planes, [&](size_t plane) {
-    return std::ranges::any_of(std::span(met).subspan(plane * meetings.size(), meetings.size()),
-                               [&](uint8_t of) { return joins[of] != 0; });
+    return std::ranges::any_of(indexes(meetings.size()), [&](size_t of) {
+      return all_meet(plane, of) || joins[of][whom(plane, of)] != 0;
+    });
   });
 }
 
 float WaitModel::play(size_t plane, std::span<const float> work, std::span<float> clocks) const {
-  for (size_t i = 0; i < meetings.size(); ++i) {
-    add_work(meetings[i], work, clocks);
-    if (!met.empty()) {
-      wait_for(partners[met[plane * meetings.size() + i]], 0, clocks);
-    } else if (pull > 0) {
-      wait_for(partners[kNobody], pull, clocks);
-    }
-  }
+  for (size_t i = 0; i < meetings.size(); ++i) meet(plane, i, work, clocks);
   const float ns = largest(clocks);
   for (float& clock : clocks) clock -= ns;
   return ns;
@@ -69,12 +100,12 @@ float WaitModel::play_alone(size_t plane, std::span<const float> work, size_t ra
       continue;
     }
     clocks.resize(ranks);
-    add_work(meeting, work, clocks);
     if (is_barrier) {
+      add_work(meeting, work, clocks);
       ns += largest(clocks);
       clocks.clear();
-    } else if (const uint8_t whom = met[plane * meetings.size() + i]; whom != kNobody) {
-      wait_for(partners[whom], 0, clocks);
+    } else {
+      meet(plane, i, work, clocks);
     }
   }
   return ns;

@@ -2,10 +2,12 @@
 // so on. Playing work through it gives the time that the work would take. Any thread may read it.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "analysis/waits/partners.h"
+#include "analysis/waits/pipeline.h"
 
 namespace laggard::analysis {
 
@@ -15,6 +17,16 @@ struct Meeting {
   std::vector<size_t> waits = {};
   std::vector<size_t> phases = {};  // The same work, as places in Phases::columns.
 
+  // If only one group spends time in the wait: its ranks, among which any partners but everyone
+  // are, and the usual transfer, which then delays only them.
+  std::optional<RankRange> among = {};
+  float transfer_ns = 0;
+  std::optional<Pipeline> pipeline = {};  // If the work passes through one, and the waits are its.
+
+  // The part of a line over all ranks that is of those with the wait.
+  std::span<float> own(std::span<float> line) const {
+    return among ? line.subspan(among->first, among->count) : line;
+  }
   bool operator==(const Meeting&) const = default;
 };
 
@@ -29,9 +41,12 @@ struct WaitModel {
   // barrier, and with zero the ranks meet only at the end.
   float pull = 1;
 
-  bool all_meet(size_t plane, size_t meeting) const {
-    return met.empty() ? pull == 1 : met[plane * meetings.size() + meeting] == kEveryone;
+  uint8_t whom(size_t plane, size_t meeting) const {
+    if (met.empty()) return pull == 1 ? kEveryone : kNobody;
+    return met[plane * meetings.size() + meeting];
   }
+  bool all_meet(size_t plane, size_t meeting) const { return whom(plane, meeting) == kEveryone; }
+  std::optional<Pipeline> pipeline() const;
   // Whether all ranks meet in each plane, so that no plane's time depends on another's.
   bool has_barriers() const;
   // In how many of so many planes these ranks all meet.
@@ -44,8 +59,12 @@ struct WaitModel {
   // one.
   float play_alone(size_t plane, std::span<const float> work, size_t ranks) const;
 
-  // The same meetings with unknown partners.
-  WaitModel pulled(float share) const { return {.meetings = meetings, .pull = share}; }
+  // The same meetings with unknown partners. A model stays as it is if some of its meetings are a
+  // pipeline's or a group's, since those do not follow one another.
+  WaitModel pulled(float share) const;
+
+ private:
+  void meet(size_t plane, size_t place, std::span<const float> work, std::span<float> clocks) const;
 };
 
 }  // namespace laggard::analysis

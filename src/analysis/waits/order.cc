@@ -4,6 +4,7 @@
 
 #include "analysis/causes/finding.h"
 #include "analysis/patterns/statistics.h"
+#include "analysis/sample/workers.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {
@@ -13,6 +14,8 @@ namespace {
 constexpr double kLongWork = 0.05;
 // Only so many regions, those with the most imbalance, are moved.
 constexpr size_t kMostMoved = 16;
+// And so many where each move means following the waits again.
+constexpr size_t kMostTried = 2;
 // A move must leave less than this share of the unevenness, or it may be decoding's doing.
 constexpr double kLessUneven = 0.97;
 
@@ -72,9 +75,30 @@ void even_out(const Matrix& products, size_t movable, std::vector<size_t>& place
   }
 }
 
+std::vector<size_t> most_uneven(const Series& series, const std::vector<Meeting>& meetings,
+                                size_t most) {
+  std::vector<size_t> columns = flattened(mapped(meetings, &Meeting::work));
+  std::ranges::stable_sort(columns, std::greater{},
+                           [&](size_t of) { return series.regions[of].imbalance_ns(); });
+  columns.resize(std::min(columns.size(), most));
+  return columns;
+}
+
+// The consecutive ranks of the only group that spends time in a column, if there are several.
+std::optional<RankRange> owners_of(const Input& input, size_t column) {
+  if (input.groups.size() == 1) return std::nullopt;
+  const std::vector<size_t> groups = groups_in(input.sample, input.groups, column);
+  const std::vector<uint32_t>& ranks = input.groups[groups[0]].ranks;
+  if (groups.size() > 1 || ranks.size() == 1 || !are_consecutive(ranks)) return std::nullopt;
+  return query::ranges_of(ranks)[0];
+}
+
 }  // namespace
 
-std::vector<Meeting> in_column_order(const Series& series, const Phases& roles) {
+std::vector<Meeting> in_column_order(const Input& input, const Phases& roles) {
+  const Series& series = input.series;
+  const auto owners =
+      mapped(indexes(series.regions.size()), [&](size_t of) { return owners_of(input, of); });
   std::vector<Meeting> meetings(1);
   const auto time_of = [&](std::span<const size_t> columns, double Load::*figure) {
     return sum_of(columns, [&](size_t of) { return series.regions[of].*figure; }) /
@@ -85,22 +109,37 @@ std::vector<Meeting> in_column_order(const Series& series, const Phases& roles) 
     if (!is_slack && roles.phase_of(column) > 0) continue;
     const Meeting& last = meetings.back();
     const bool has_long_wait = 2 * time_of(last.waits, &Load::max_ns) > kLeastSaving;
-    if (is_slack ? has_long_wait && 2 * time_of({&column, 1}, &Load::max_ns) > kLeastSaving
-                 : has_long_wait ||
-                       (!last.waits.empty() && time_of(last.work, &Load::mean_ns) > kLongWork))
+    const std::optional<RankRange> among = owners[column];
+    // A group's work that follows its last wait in the columns is taken to come before that wait.
+    const auto own = std::find_if(meetings.rbegin(), meetings.rend(),
+                                  [&](const Meeting& of) { return of.among == among; });
+    const auto is_its_next = [&](size_t wait) { return wait > column && owners[wait] == among; };
+    if (among && !is_slack && own != meetings.rend() &&
+        std::ranges::none_of(roles.slack, is_its_next)) {
+      own->work.push_back(column);
+      continue;
+    }
+    const bool is_anothers = !last.waits.empty() && last.among && last.among != among;
+    if (is_anothers ||
+        (is_slack ? has_long_wait && 2 * time_of({&column, 1}, &Load::max_ns) > kLeastSaving
+                  : has_long_wait ||
+                        (!last.waits.empty() && time_of(last.work, &Load::mean_ns) > kLongWork)))
       meetings.emplace_back();
+    if (is_slack && meetings.back().waits.empty() && !meetings.back().work.empty())
+      meetings.back().among = among;
     (is_slack ? meetings.back().waits : meetings.back().work).push_back(column);
   }
+  // Groups meet somewhere. The slowest hardly waits there, so that wait seems to be another's own.
+  const auto waited = [&](const Meeting& of) { return time_of(of.waits, &Load::mean_ns); };
+  if (std::ranges::all_of(meetings, [](const Meeting& of) { return of.among || of.waits.empty(); }))
+    std::ranges::max_element(meetings, {}, waited)->among.reset();
   return meetings;
 }
 
 std::vector<Meeting> evenest_order(const Input& input, std::vector<Meeting> meetings,
                                    std::span<const uint32_t> planes) {
   if (meetings.size() == 1) return meetings;
-  std::vector<size_t> movable = flattened(mapped(meetings, &Meeting::work));
-  std::ranges::stable_sort(movable, std::greater{},
-                           [&](size_t of) { return input.series.regions[of].imbalance_ns(); });
-  movable.resize(std::min(movable.size(), kMostMoved));
+  const std::vector<size_t> movable = most_uneven(input.series, meetings, kMostMoved);
   // Each of those by itself, and then the rest of each meeting.
   std::vector<std::vector<size_t>> sums;
   std::vector<size_t> places;
@@ -118,6 +157,25 @@ std::vector<Meeting> evenest_order(const Input& input, std::vector<Meeting> meet
   for (size_t i = 0; i < movable.size(); ++i) meetings[places[i]].work.push_back(movable[i]);
   for (Meeting& meeting : meetings) std::ranges::sort(meeting.work);
   return meetings;
+}
+
+std::vector<std::vector<Meeting>> nearby_orders(const Series& series,
+                                                const std::vector<Meeting>& meetings) {
+  std::vector<size_t> columns = most_uneven(series, meetings, kMostTried);
+  // A region that first ran in a later step has the last column, wherever it lies in the program.
+  const std::vector<size_t> all = flattened(mapped(meetings, &Meeting::work));
+  if (!all.empty() && std::ranges::count(columns, std::ranges::max(all)) == 0)
+    columns.push_back(std::ranges::max(all));
+  std::vector<std::vector<Meeting>> orders;
+  for (const size_t column : columns) {
+    for (size_t place = 0; place < meetings.size(); ++place) {
+      if (std::ranges::count(meetings[place].work, column) > 0) continue;
+      std::vector<Meeting>& order = orders.emplace_back(meetings);
+      for (Meeting& meeting : order) std::erase(meeting.work, column);
+      order[place].work.push_back(column);
+    }
+  }
+  return orders;
 }
 
 }  // namespace laggard::analysis

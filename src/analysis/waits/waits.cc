@@ -6,7 +6,10 @@
 #include "analysis/causes/finding.h"
 #include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
+#include "analysis/patterns/structure.h"
+#include "analysis/sample/ticks.h"
 #include "analysis/waits/order.h"
+#include "analysis/waits/stages.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {
@@ -32,6 +35,11 @@ bool has(std::span<const size_t> columns, size_t column) {
   return std::ranges::count(columns, column) > 0;
 }
 
+size_t place_of(size_t wait, const std::vector<Meeting>& meetings) {
+  return std::ranges::find_if(meetings, [&](const Meeting& of) { return has(of.waits, wait); }) -
+         meetings.begin();
+}
+
 // The steps' lengths may show barriers that have no wait of their own.
 WaitModel barriers_by_lengths(const Input& input, const Phases& roles) {
   if (roles.slack.empty()) return {{{roles.columns[0]}}};
@@ -49,13 +57,32 @@ bool is_one_barrier(const Fit& fit) {
   return fit.model.meetings.size() == 1 && meets_everyone(fit.model);
 }
 
+// About what decoding leaves of a step under the true model.
+double decoding_misfit_ns(const Input& input) {
+  const Sample& sample = input.sample;
+  const double errors_ns = sum_over(sample.planes(), [&](size_t plane) {
+    const auto square = [&](size_t of) { return std::pow(sample.error_ns(plane, of), 2); };
+    return sample.weight(plane) * std::sqrt(sum_over(sample.columns(), square));
+  });
+  return std::max(kLeastMisfit * input.series.step_ns(), errors_ns / 2 / input.series.saved_steps);
+}
+
+using Among = std::optional<RankRange>;
+
+// In the waits of one group, or in those of all.
+double misfit_ns(const Fit& fit, Among among) {
+  return sum_over(fit.misfits_ns.size(), [&](size_t i) {
+    return fit.model.meetings[i].among == among ? fit.misfits_ns[i] : 0;
+  });
+}
+
 class Learner {
  public:
-  Learner(const Input& input, const Phases& roles)
+  Learner(const Input& input, const Phases& roles, size_t most_planes = SIZE_MAX)
       : input_(input), roles_(roles), floor_ns_(kLeastMisfit * input.series.step_ns()) {
     const Sample& sample = input.sample;
-    const size_t count =
-        std::max(kTriedValues / (sample.ranks() * sample.columns()), kFewestPlanes / 2);
+    const size_t count = std::clamp(kTriedValues / (sample.ranks() * sample.columns()),
+                                    kFewestPlanes / 2, most_planes);
     planes_ = sample.whole() ? all_but({}, std::min(count, sample.planes()))
                              : thinned<uint32_t>(all_but({}, sample.planes()), count);
   }
@@ -63,6 +90,7 @@ class Learner {
   // Those that no other refutes, the plainest first.
   std::vector<Fit> unrefuted() const {
     const std::vector<Fit> all = candidates();
+
     const auto left_by = [](const std::vector<Fit>& fits, const auto& refutes) {
       return filtered(fits, [&](const Fit& fit) {
         return std::ranges::none_of(fits, [&](const Fit& of) { return refutes(of, fit); });
@@ -81,10 +109,15 @@ class Learner {
     });
   }
 
+  // What the best partners leave of the waits, if no transfer is slow.
+  double plain_misfit_ns() const {
+    return search_orders(in_column_order(input_, roles_)).misfit_ns;
+  }
+
   bool reproduces(const Fit& fit) const {
     const Series& series = input_.series;
     return fit.misfit_ns <
-           std::max(3 * floor_ns_,
+           std::max(2 * floor_ns_ + decoding_misfit_ns(input_),
                     kMostMisfit * (series.recorded_ns - series.work.mean_ns) / series.saved_steps);
   }
 
@@ -100,8 +133,11 @@ class Learner {
     });
   }
 
-  bool is_clearly_less(double misfit_ns, double other_ns) const {
-    return misfit_ns <= std::min(kClearlyLess * other_ns, other_ns - kChanceMisfit * floor_ns_);
+  static bool is_clearly_less(double ns, double other_ns, double floor_ns) {
+    return ns <= std::min(kClearlyLess * other_ns, other_ns - kChanceMisfit * floor_ns);
+  }
+  bool is_clearly_less(double ns, double other_ns) const {
+    return is_clearly_less(ns, other_ns, floor_ns_);
   }
 
   // What all ranks wait alike is a transfer, which should be small and steady.
@@ -119,14 +155,11 @@ class Learner {
   }
 
   std::vector<Fit> candidates() const {
-    std::vector<std::vector<Meeting>> orders = {in_column_order(input_.series, roles_)};
-    for (const std::vector<Meeting>& order :
-         {evenest_order(input_, orders[0], planes_),
-          std::vector<Meeting>{{roles_.columns[0], roles_.slack}}}) {
-      if (std::ranges::count(orders, order) == 0) orders.push_back(order);
-    }
-    std::vector<Fit> fits = query::parallel_map(
-        orders.size(), [&](size_t i) { return follow_waits(input_, search(orders[i])); });
+    const std::vector<Meeting> listed = in_column_order(input_, roles_);
+    std::vector<Fit> fits = query::parallel_map(listed.size() == 1 ? 1 : 2, [&](size_t i) {
+      if (i > 0) return follow_waits(input_, search({{roles_.columns[0], roles_.slack}}).model);
+      return beneath_slow_link(listed, follow_waits(input_, search_orders(listed).model));
+    });
     // Without a barrier in each step, a plane cannot be followed unless the one before it is known.
     std::erase_if(
         fits, [&](const Fit& of) { return !input_.sample.whole() && !of.model.has_barriers(); });
@@ -136,14 +169,82 @@ class Learner {
     return fits;
   }
 
+  // A slow link's misfit dwarfs that of wrong partners. So those are sought again, in a copy of the
+  // run in which the slowest link's time is work.
+  Fit beneath_slow_link(const std::vector<Meeting>& listed, const Fit& fit) const {
+    if (slow_ns(fit) < 2 * floor_ns_ || listed.size() == 1) return fit;
+    std::vector<double> totals_ns(input_.sample.columns());
+    for (const SlowTransfers& of : fit.transfers) totals_ns[of.column] += largest(of.ns);
+    const size_t wait = std::ranges::max_element(totals_ns) - totals_ns.begin();
+    const std::vector<Meeting>& meetings = fit.model.meetings;
+    size_t next = place_of(wait, meetings) + 1;
+    while (next < 2 * meetings.size() && meetings[next % meetings.size()].work.empty()) ++next;
+    if (next == 2 * meetings.size()) return fit;
+    Sample values = input_.sample;
+    for (const SlowTransfers& of : fit.transfers) {
+      if (of.column != wait || !std::ranges::binary_search(planes_, of.plane)) continue;
+      const std::span<float> from = values.edit(of.plane, wait);
+      const std::span<float> to = values.edit(of.plane, meetings[next % meetings.size()].work[0]);
+      for (size_t i = 0; const uint32_t rank : of.ranks) {
+        const float ns = std::min(of.ns[i++], from[rank]);
+        from[rank] -= ns;
+        to[rank] += ns;
+      }
+    }
+    const Input without = {input_.trace, input_.series, values, input_.groups};
+    const Fit again = follow_waits(input_, Learner(without, roles_).search_orders(listed).model);
+    return std::ranges::min(fit, again, {}, [&](const Fit& of) {
+      return of.misfit_ns + kLeftUnexplained * slow_ns(of);
+    });
+  }
+
+  // Work after the last wait may be a region that first ran in a later step. And only barriers
+  // make a meeting's work and waits even, so the evenest order is a guess too.
+  Fit search_orders(const std::vector<Meeting>& listed) const {
+    std::vector<Meeting> first = listed;
+    if (listed.size() > 1 && listed.back().waits.empty()) {
+      append(first[first.size() - 2].work, std::exchange(first.back().work, {}));
+    }
+    Fit best = search(first);
+    const auto try_out = [&](const std::vector<Meeting>& order) {
+      if (Fit fit = search(order); is_clearly_less(fit.misfit_ns, best.misfit_ns))
+        best = std::move(fit);
+    };
+    if (listed.size() == 1 || best.misfit_ns < floor_ns_) return best;
+    if (const auto evenest = evenest_order(input_, first, planes_); evenest != first)
+      try_out(evenest);
+    std::vector<std::vector<Meeting>> orders = nearby_orders(input_.series, best.model.meetings);
+    orders.push_back(listed);
+    const std::vector<double> misfits_ns = query::parallel_map(orders.size(), [&](size_t i) {
+      return try_partners(input_, {orders[i], best.model.partners}, planes_).misfit_ns;
+    });
+    const auto least = std::ranges::min_element(misfits_ns);
+    if (is_clearly_less(*least, best.misfit_ns)) try_out(orders[least - misfits_ns.begin()]);
+    return best;
+  }
+
+  Fit search(const std::vector<Meeting>& meetings) const {
+    WaitModel model = {meetings};
+    std::vector<Among> all;
+    for (const Meeting& meeting : meetings) {
+      if (meeting.waits.empty() || std::ranges::count(all, meeting.among) > 0) continue;
+      all.push_back(meeting.among);
+      if (meeting.among)
+        model.partners.push_back({.everyone = true, .ranks = meeting.among->count});
+    }
+    Fit best = try_partners(input_, model, planes_);
+    for (const Among among : all) add_partners(among, best);
+    return best;
+  }
+
   // A program may have both teams and neighbours, so the best of each kind is kept.
-  WaitModel search(const std::vector<Meeting>& meetings) const {
-    Fit best = try_partners(input_, {meetings}, planes_);
-    if (best.misfit_ns < floor_ns_) return best.model;
-    const uint32_t ranks = input_.sample.ranks();
-    const std::array kinds = {all_teams(input_.groups, ranks), all_grids(ranks)};
+  void add_partners(Among among, Fit& best) const {
+    const RankRange ranks = among.value_or(RankRange{0, input_.sample.ranks()});
+    const double floor_ns = floor_ns_ * ranks.count / input_.sample.ranks();
+    if (misfit_ns(best, among) < floor_ns) return;
+    const std::array kinds = {all_teams(input_.groups, ranks), all_grids(ranks.count)};
     const auto keep = [&](const Fit& found) {
-      if (!is_clearly_less(found.misfit_ns, best.misfit_ns)) return false;
+      if (!is_clearly_less(misfit_ns(found, among), misfit_ns(best, among), floor_ns)) return false;
       best = found;
       // A grid may wrap around in one wait and not in another.
       if (Partners other = best.model.partners.back(); !other.strides.empty()) {
@@ -151,18 +252,21 @@ class Learner {
         best.model.partners.push_back(other);
         best = try_partners(input_, best.model, planes_);
       }
-      return true;
+      return misfit_ns(best, among) > floor_ns;
     };
-    const std::array alone = {best_with(best.model, kinds[0]), best_with(best.model, kinds[1])};
-    const size_t first = alone[1].misfit_ns < alone[0].misfit_ns ? 1 : 0;
+    const std::array alone = {best_with(best.model, among, kinds[0]),
+                              best_with(best.model, among, kinds[1])};
+    const size_t first = misfit_ns(alone[1], among) < misfit_ns(alone[0], among) ? 1 : 0;
+    if (!keep(alone.at(first))) return;
     // The best of the other kind by itself may only have stood in for this one.
-    if (keep(alone.at(first)) && best.misfit_ns > floor_ns_)
-      keep(best_with(best.model, kinds.at(1 - first)));
-    return best.model;
+    keep(best_with(best.model, among, kinds.at(1 - first)));
+    // Ranks that have teams along one axis often have others along the next.
+    for (bool goes_on = first == 0; goes_on;)
+      goes_on = keep(best_with(best.model, among, kinds[0]));
   }
 
   // Each round gives a third of the partners three times as many planes.
-  Fit best_with(const WaitModel& kept, std::vector<Partners> all) const {
+  Fit best_with(const WaitModel& kept, Among among, std::vector<Partners> all) const {
     const size_t least = input_.sample.whole() ? kFewestPlanes : 1;
     for (size_t count = std::max(3 * planes_.size() / all.size(), least);; count *= 3) {
       const auto fit_of = [&](size_t i) {
@@ -171,7 +275,7 @@ class Learner {
         return try_partners(input_, std::move(model), first_of(planes_, count));
       };
       auto misfits = query::parallel_map(
-          all.size(), [&](size_t i) { return std::pair(fit_of(i).misfit_ns, i); });
+          all.size(), [&](size_t i) { return std::pair(misfit_ns(fit_of(i), among), i); });
       std::ranges::sort(misfits);
       if (count >= planes_.size()) return fit_of(misfits[0].second);
       all = mapped(indexes(all.size() / 3 + 1), [&](size_t i) { return all[misfits[i].second]; });
@@ -186,9 +290,7 @@ class Learner {
 
 // A slow transfer holds up whoever waits for that rank next.
 void let_set_pace(size_t wait, WaitModel& model) {
-  const auto own =
-      std::ranges::find_if(model.meetings, [&](const Meeting& of) { return has(of.waits, wait); });
-  model.meetings[(own - model.meetings.begin() + 1) % model.meetings.size()].work.push_back(wait);
+  model.meetings[(place_of(wait, model.meetings) + 1) % model.meetings.size()].work.push_back(wait);
 }
 
 // Keeps the slow transfers of those waits in which they come to something.
@@ -198,6 +300,18 @@ void keep_transfers(const Input& input, std::vector<SlowTransfers> all, Waits& w
     totals_ns[of.column] += input.sample.weight(of.plane) * largest(of.ns);
   std::erase_if(totals_ns, [&](const auto& of) {
     return of.second < kLeastSaving * input.series.recorded_ns;
+  });
+  // Many ranks that are slow in a lesser wait only wait there for the slowest link.
+  const double most_ns =
+      totals_ns.empty()
+          ? 0
+          : std::ranges::max(mapped(totals_ns, [](const auto& of) { return of.second; }));
+  std::erase_if(totals_ns, [&](const auto& wait) {
+    const double of_all_ns = sum_of(all, [&](const SlowTransfers& of) {
+      return of.column == wait.first ? input.sample.weight(of.plane) * sum(of.ns) : 0;
+    });
+    return wait.second < most_ns &&
+           of_all_ns > std::max(kLargeLoss * input.sample.ranks(), 2.0) * wait.second;
   });
   std::erase_if(all, [&](const SlowTransfers& of) { return !totals_ns.contains(of.column); });
   waits.transfers = std::move(all);
@@ -229,16 +343,6 @@ WaitModel plainest(const WaitModel& model) {
   return meets_everyone(model) ? model.pulled(1) : model;
 }
 
-// About what decoding leaves of a step under the true model.
-double decoding_misfit_ns(const Input& input) {
-  const Sample& sample = input.sample;
-  const double errors_ns = sum_over(sample.planes(), [&](size_t plane) {
-    const auto square = [&](size_t of) { return std::pow(sample.error_ns(plane, of), 2); };
-    return sample.weight(plane) * std::sqrt(sum_over(sample.columns(), square));
-  });
-  return std::max(kLeastMisfit * input.series.step_ns(), errors_ns / 2 / input.series.saved_steps);
-}
-
 Waits follow(const Input& input, const Phases& roles) {
   const Learner learner(input, roles);
   const std::vector<Fit> fits = learner.unrefuted();
@@ -249,26 +353,61 @@ Waits follow(const Input& input, const Phases& roles) {
   return waits;
 }
 
-Waits learn(const Input& input) {
+Waits learn_from_steps(const Input& input, const Phases& roles) {
   const auto& trace = input.trace;
   const Series& series = input.series;
-  const Peers& largest_group =
-      *std::ranges::max_element(input.groups, {}, [](const Peers& of) { return of.ranks.size(); });
-  const Phases roles = find_roles(trace, series, input.sample, largest_group);
-  // A stop inside a wait would be learned as a slow transfer, or as a meeting that never was.
-  if (series.in_ticks() || series.source == WallSource::kSupposed || roles.slack.empty() ||
-      was_any_stopped(trace, series))
-    return {roles, {barriers_by_lengths(input, roles)}};
   // The roles' word on waits that set the pace counts only where the waits cannot be followed.
   Phases marked = {{filtered(roles.columns[0], [&](size_t of) { return !is_wait(trace, of); })},
                    roles.slack};
   append(marked.slack, filtered(roles.columns[0], [&](size_t of) { return is_wait(trace, of); }));
+  std::ranges::sort(marked.slack);
+  // Work that falls from rank to rank makes a ladder too, which plain partners then explain.
+  if (const auto stages = find_stages(input, marked);
+      stages && Learner(input, marked, kFewestPlanes).plain_misfit_ns() >
+                    kLeftUnexplained * stages->ladder_ns)
+    return stages->waits;
   Waits waits = follow(input, marked);
   const bool is_settled =
       marked.columns == roles.columns || !waits.transfers.empty() ||
       (waits.are_reproduced && waits.models[0].meetings[0].waits.size() < marked.slack.size() &&
        !waits.models[0].meetings[0].waits.empty() && !has_widened_windows(trace, series.steps));
   return is_settled ? waits : follow(input, roles);
+}
+
+// In ticks, waves of waiting that go out from a heavy rank look like slow transfers. Those of a
+// link are on a whole host and few others, and even the heaviest rank waits for them.
+bool shows_a_slow_host(const Input& input, const Sample& spans, const Waits& waits) {
+  const std::vector<uint32_t> ranks = ranks_of(input.groups);
+  std::vector<double> slow_ns(spans.ranks());
+  double waited_ns = 0;
+  for (const SlowTransfers& of : waits.transfers) {
+    for (size_t i = 0; i < of.ranks.size(); ++i) slow_ns[of.ranks[i]] += of.ns[i];
+    waited_ns += std::min(largest(of.ns),
+                          std::ranges::min(spans.totals(of.plane, waits.phases.slack, ranks)));
+  }
+  const std::vector<uint32_t> slow = ranks_over(slow_ns, 0.5);
+  return waited_ns > kLeastExcess * input.series.recorded_ns && 2 * slow.size() < ranks.size() &&
+         !on_whole_hosts(input.trace, slow).empty();
+}
+
+Waits learn(const Input& input) {
+  const Series& series = input.series;
+  const Peers& largest_group =
+      *std::ranges::max_element(input.groups, {}, [](const Peers& of) { return of.ranks.size(); });
+  const Phases roles = find_roles(input.trace, series, input.sample, largest_group);
+  // A stop inside a wait would be learned as a slow transfer, or as a meeting that never was.
+  const bool can_follow = series.source != WallSource::kSupposed && !roles.slack.empty() &&
+                          !was_any_stopped(input.trace, series);
+  if (can_follow && !series.in_ticks()) return learn_from_steps(input, roles);
+  if (can_follow && input.sample.whole() && input.sample.planes() >= kFewPlanes) {
+    // Many ticks together are like a widened window, and show what lasts. Partners that are waited
+    // for now and then do not show, so a model that has nothing else is not trusted.
+    Sample spans = input.sample;
+    average_ticks(series, spans.planes() / kFewestPlanes, spans);
+    Waits waits = learn_from_steps({input.trace, series, spans, input.groups}, roles);
+    if (waits.models[0].pipeline() || shows_a_slow_host(input, spans, waits)) return waits;
+  }
+  return {roles, {barriers_by_lengths(input, roles)}};
 }
 
 }  // namespace

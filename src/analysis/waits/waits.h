@@ -9,6 +9,14 @@
 
 namespace laggard::analysis {
 
+// A region that some ranks run in place of a part of other work. It is no excess, and is compared
+// as more of that work.
+struct Trade {
+  size_t column = 0;
+  std::vector<size_t> for_columns = {};
+  float most_ns = 0;  // More than this in a step is a stall of the region itself.
+};
+
 struct Waits {
   Phases phases;                  // No model has a wait inside one of them.
   std::vector<WaitModel> models;  // The likeliest first.
@@ -17,6 +25,7 @@ struct Waits {
   // Whether the first model gives each rank's recorded waits.
   bool are_reproduced = false;
   double misfit_ns = 0;  // By how much more than decoding explains it is off in a step.
+  std::vector<Trade> trades = {};
 };
 
 Waits learn_waits(const Input& input);

@@ -89,6 +89,40 @@ TEST(Waits, ASlowTransferThatSetsThePaceLeavesNoPromiseStanding) {
   EXPECT_GT(found->lost_ns + found->more_ns, truth_ns);
 }
 
+TEST(Waits, TeamsWhoseRanksLieApartAreFound) {
+  const auto in_a_column = [](size_t, uint32_t a, uint32_t b) { return a % 8 == b % 8; };
+  const Program program = delayed(60).wait_for(in_a_column);
+  const Answer answer(program.trace());
+  const double truth_ns = program.wall_ns() - delayed(0).wait_for(in_a_column).wall_ns();
+  EXPECT_NEAR(answer.finding().saving().least_ns / truth_ns, 1, 0.07);
+  EXPECT_NEAR(answer.finding().saving().most_ns / truth_ns, 1, 0.07);
+}
+
+TEST(Waits, ALinkThatServesNearlyHalfOfTheRanksIsNamedBesideAnOverload) {
+  const auto program = [](double link_ms) {
+    return Program(64)
+        .add({"solve"}, all(50))
+        .halo()
+        .add({"halo", RegionKind::kWait}, some({8, 24}, link_ms, 0))
+        .add({"mix"}, some({50, 2}, 110, 50))
+        .barrier();
+  };
+  const Answer answer(program(25).trace());
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kOverloaded, Kind::kSlowCommunication))
+      << answer.page();
+  EXPECT_EQ(answer.finding(1).ranks, query::rank_list(std::vector{RankRange{8, 24}}));
+  EXPECT_NEAR(answer.saved_ms_a_step(0), 35, 4);
+  EXPECT_NEAR(answer.saved_ms_a_step(1), 25, 3);
+}
+
+TEST(Waits, APipelineIsIdleWhileItFillsAndItsFirstStageEndsLast) {
+  const Pipeline pipeline = {.stages = 4, .batches = 8};
+  std::vector<float> clocks(4);
+  pipeline.pass(std::vector<float>(4, 24), clocks);
+  EXPECT_THAT(clocks,
+              ::testing::Pointwise(::testing::FloatNear(0.01F), {33.0F, 31.0F, 29.0F, 27.0F}));
+}
+
 TEST(Waits, ABarrierIsRecognised) {
   EXPECT_EQ(Answer(delayed(60).halo().barrier().trace()).report.parts[0].horizon_steps, 1);
 }

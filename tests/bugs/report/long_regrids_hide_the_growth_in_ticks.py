@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""In ticks, imbalance that climbs evenly until each regrid is only "Uneven steps", with no period or advice.
+"""In ticks, imbalance that climbs evenly until each regrid is only "Uneven work", with no period or advice.
 
 Promise: `grows_until_regrid` is imbalance that climbs, falls at once, and climbs again (reading.md).
 Trigger: plain use. The kept trace is of 8 real ranks, of which one after another climbs from 40 to 96 ms in 15 steps.

@@ -3,7 +3,7 @@
 
 Promise: the report names steps in which all processes took longer, and every claim is measured (A3, reading.md).
 Trigger: plain use. 16 ranks, 400 steps of 50 ms. In two of them all write, from 3 s on rank 0 to 12 s on rank 15. The
-only finding is "Uneven steps ... The slowest is another from one step to the next, as with noise", though rank 15 was
+only finding is "Uneven work ... The slowest is another from one step to the next, as with noise", though rank 15 was
 the slowest both times. Before a08bb065 both steps were named. CONTROL=1 lets them write for 3 to 4 s.
 Cause: take_long_steps() (slowdowns.cc) now skips a step in which some took far longer than the rest, since "what all
 took is found later". If the times are graded no rank stands out, and take_slowdowns() does not find it either.
