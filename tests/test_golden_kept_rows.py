@@ -23,6 +23,7 @@ from itertools import takewhile
 from pathlib import Path
 
 import pytest
+from under_test import SANITIZED
 
 GOLDEN = Path(__file__).with_name("golden") / "kept-rows"
 EARLIER = "closed-by-1.3.lag"

@@ -51,8 +51,7 @@ void Agent::adopt_rings() {
     Ring* ring = source.ring.get();
     // A reader of its segment has placed a sealed ring on the run's clock, perhaps elsewhere.
     if (const RingStatus first = ring->status();
-        first.is_left_to_calendar ||
-        !fresh_clock_.suits(first, plan_.clock(), io_.now())) {
+        first.is_left_to_calendar || !fresh_clock_.suits(first, plan_.clock(), io_.now())) {
       newcomers_.push_back(std::move(source));
       continue;
     }

@@ -28,8 +28,8 @@ struct Flags {
 };
 
 tree::KeepOnDisk keeper_for(const net::Cluster& cluster, const Flags& flags) {
-  const std::filesystem::path folder = std::filesystem::absolute(
-      flags.rows.empty() ? usual_rows_folder(cluster) : flags.rows);
+  const std::filesystem::path folder =
+      std::filesystem::absolute(flags.rows.empty() ? usual_rows_folder(cluster) : flags.rows);
   return [folder](const std::string& name, const std::string& segment) {
     std::filesystem::create_directories(folder);
     salvage::write_segment_file(folder, name, segment);

@@ -283,8 +283,8 @@ void Aggregator::reply_to_root(bool only_with_news) {
   }
   if (wanted_footing_ && !plan_.wire().has_footing())
     *reply.mutable_wanted_footing() = *wanted_footing_;
-  const bool has_news = !reply.suspects().empty() || flush_through_ > plan_.released() ||
-                        reply.has_wanted_footing();
+  const bool has_news =
+      !reply.suspects().empty() || flush_through_ > plan_.released() || reply.has_wanted_footing();
   if (has_news || !only_with_news) to_aggregator(plan_.wire().root(), std::move(message));
 }
 

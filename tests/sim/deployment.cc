@@ -30,8 +30,8 @@ Deployment::Deployment(World& world, const Scenario& scenario)
     cluster.aggregators.push_back(fmt::format("aggregator{}", index));
     aggregators.push_back(
         &world.add(cluster.aggregators.back(), scenario.tick, [this, index](Machine& machine) {
-          return std::make_unique<salvage::KeepingAggregator>(machine, cluster, index,
-                                                              this->scenario.settings, application.disk());
+          return std::make_unique<salvage::KeepingAggregator>(
+              machine, cluster, index, this->scenario.settings, application.disk());
         }));
   }
   for (uint32_t host = 0; host < scenario.hosts; ++host) {

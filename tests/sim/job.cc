@@ -102,8 +102,8 @@ std::unique_ptr<net::Node> JobHost::start_role(Machine& machine, const Duty& dut
     return job_.application.make_agent(machine, cluster_, *ring_host);
   }
   if (duty.role == Duty::Role::kAggregator) {
-    return std::make_unique<salvage::KeepingAggregator>(machine, cluster_, duty.index,
-                                                        job_.scenario.settings, job_.application.disk());
+    return std::make_unique<salvage::KeepingAggregator>(
+        machine, cluster_, duty.index, job_.scenario.settings, job_.application.disk());
   }
   if (!machine.disk) {
     machine.disk = std::make_unique<MemoryDisk>(job_.world.random);
@@ -127,7 +127,8 @@ void JobHost::keep_rows(const launch::wire::Launch&, uint32_t, std::function<voi
     origin.set_identity(cluster_.run_identity);
     origin.set_host(name);
     std::string segment = job_.application.seal_rings(ring_host.value(), origin);
-    if (!segment.empty()) job_.application.hosts()[*ring_host].segments.push_back(std::move(segment));
+    if (!segment.empty())
+      job_.application.hosts()[*ring_host].segments.push_back(std::move(segment));
   };
   supervisor->offload(keep, std::move(done));
 }

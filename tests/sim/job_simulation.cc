@@ -55,9 +55,7 @@ class JobTrial {
     Outcome outcome;
     if (job_.abandoned) {
       // The hosts cannot tell a lost host from one that may yet bring its rows.
-      require(
-          outage || ended_amid_faults_ || has_lost_ranks(),
-          "the run was abandoned needlessly");
+      require(outage || ended_amid_faults_ || has_lost_ranks(), "the run was abandoned needlessly");
       check_kept_rows();
     }
     // A coordinator that is cut off may abandon a run that the hosts have ended.
