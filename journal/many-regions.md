@@ -35,6 +35,17 @@ The first version broke the promise of 10 µs. It went over the accounts twice t
 
 Naming a region that takes two pages lasts about 24 µs at the 99th percentile on this virtual machine, which is more than a recording call may. A program that cannot afford that once for each region should name them before its steps.
 
+## The tree
+
+The run of 32,768 ranks with 700 regions at one step a second has not been made yet. One run of an eighth of that, unpaced and on a busy machine, saved its 192 steps without a gap, in 6.7 MB:
+`laggard simulate --ranks 4096 --regions 700 --steps 192`.
+
+| | Processor time | Peak memory |
+|---|---|---|
+| 4 aggregators | 23.6 s | 3.4 GB, and 870 MB in one |
+| 64 agents | 18.5 s | 0.8 GB, and 21 MB in one |
+| Rings of 192 steps | | 2.5 GB |
+
 ## What else depended on 256
 
 - The codec weighs recent lines by a float that grows by an eighth for each region. It would have overflowed at the 753rd. Only a comment said so. It is now scaled down after 377, which no older block reaches.
