@@ -47,3 +47,19 @@ one file and no other. A rule on values alone cannot work: a column that numbers
 rows does tell them apart. If a rank's steps mostly rise, and fall between two rows that would be added up, the file is refused, and the message names the
 column that changes least between those rows. That also catches a log that was continued from a checkpoint, which has no such column. A shuffled file with
 an unusual name for its epochs is still added up, and says so.
+
+**Columns that are no timers, again.** An independent check wrote 52 files as pandas and training scripts do, and ten were misread: `mem (MB)` made the total
+1,330 times too large, and `forwardTimeMs` 1,000 times. The first remedy was a list of 40 words such as `loss` and `pid`, and a search for units all through a name. It
+mended those ten, but no list holds `cfl`, `power [W]` or `solve_cycles`. We weighed three ways on:
+
+| Way | Against it |
+|---|---|
+| Read a column only if its name says that it is a time | Refuses `step,rank,forward,backward,data`, the plainest file of all |
+| A longer list | The next file has another word |
+| Ask what a clock cannot have written, whatever the words | Refuses made-up files in which one timer has no noise and another has |
+
+We took the last, and kept the list for what values cannot show. A measured time differs between the ranks of a step and between the steps of a rank, so a column that is a
+function of either alone is doubted. Brackets, or a last word that all timers share, are where a unit stands, so an unknown word there is asked about and not read as seconds. A noisy measure
+with a bare name that the list lacks, such as each rank's own `grad_norm`, still passes as a timer: nothing in the file tells it from one.
+
+The advice on a missing step or epoch named whichever column changed least, which could be a timer. It now names only one whose cell is no fraction and is shared by another rank.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "import/csv_number.h"
+#include "model/sequences.h"
 
 namespace laggard::importer {
 namespace {
@@ -118,6 +119,11 @@ bool names_another_measure(const std::string& name) {
           std::ranges::count(kOtherMeasures, words.back()) > 0);
 }
 
+std::string remark_in(const std::string& name) {
+  const size_t open = std::min(name.find(" ("), name.find(" ["));
+  return open == name.npos ? "" : plain_name(name.substr(open));
+}
+
 std::string without_statistic(const std::string& name) {
   std::vector<std::string> words = words_of(name);
   std::erase_if(words,
@@ -138,6 +144,22 @@ std::optional<double> unit_in_name(const std::string& name) {
 std::optional<double> unit_of_timer(const std::string& name) {
   const std::optional<double> unit = unit_in_name(name);
   return unit > kNsPerSecond ? unit_spelled_out(name) : unit;
+}
+
+std::string possible_unit(const std::vector<std::string>& names) {
+  if (std::string remark = remark_in(names[0]); !remark.empty()) return remark;
+  if (names.size() == 1) return "";
+  const std::vector<std::vector<std::string>> words = mapped(names, words_of);
+  if (std::ranges::any_of(words, [](const auto& of) { return of.size() < 2; })) return "";
+  for (const std::string& word : words[0]) {
+    const auto has_it = [&](const auto& of) { return std::ranges::count(of, word) > 0; };
+    const auto ends_in_it = [&](const auto& of) { return of.back() == word; };
+    if (ns_per_unit(word).value_or(kNsPerSecond) != kNsPerSecond &&
+        std::ranges::all_of(words, has_it))
+      return word;
+    if (!names_the_time(word) && std::ranges::all_of(words, ends_in_it)) return word;
+  }
+  return "";
 }
 
 }  // namespace laggard::importer

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace laggard::importer {
 
@@ -23,6 +24,8 @@ bool names_a_timer(const std::string& name);
 bool names_a_total(const std::string& name);
 // Such as "mem (MB)", "loss", "pid" or "forward_std", which holds numbers but is no region's time.
 bool names_another_measure(const std::string& name);
+// The "w" of "power [W]", or else "". A function's "solve(int)" has no such remark.
+std::string remark_in(const std::string& name);
 // The plain name of what "forward_max" is a figure of.
 std::string without_statistic(const std::string& name);
 
@@ -30,5 +33,8 @@ std::string without_statistic(const std::string& name);
 std::optional<double> unit_in_name(const std::string& name);
 // The same for one timer among many, where "mix_h" and "flux_min" are hardly hours and minutes.
 std::optional<double> unit_of_timer(const std::string& name);
+// What stands where these timers' unit would, or else "": the "cycles" of "solve (cycles)", or of
+// "solve_cycles" beside "halo_cycles".
+std::string possible_unit(const std::vector<std::string>& names);
 
 }  // namespace laggard::importer

@@ -1,7 +1,9 @@
 #include "import/csv_restarts.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
+#include <set>
 
 #include "import/csv_number.h"
 #include "import/csv_rows.h"
@@ -19,6 +21,24 @@ constexpr uint64_t kLeastRisesForEachRestart = 3;
 std::optional<double> number_in(std::string_view cell) {
   const std::optional<CsvNumber> read = parse_csv_number(cell, '.');
   return read ? std::optional(read->value) : std::nullopt;
+}
+
+// Whether that column could number steps or passes, by its cell in one row. Unlike a time, such a
+// cell is no fraction, and other ranks have it too.
+bool could_count(std::string_view text, const CsvHeader& header, size_t place,
+                 std::string_view cell) {
+  const std::optional<double> number = number_in(cell);
+  if (number ? *number != std::floor(*number) : is_csv_number(cell)) return false;
+  const size_t rank = *header.places[kRank];
+  std::set<std::string> ranks;
+  std::set<std::string> ranks_with_cell;
+  for_each_csv_row(text, header.delimiter, [&](const CsvRow& row) {
+    if (row.line <= header.line || row.cells.size() <= std::max(place, rank)) return true;
+    if (ranks.size() < 2) ranks.emplace(row.cells[rank]);
+    if (row.cells[place] == cell) ranks_with_cell.emplace(row.cells[rank]);
+    return ranks_with_cell.size() < 2;
+  });
+  return ranks_with_cell.size() == ranks.size();
 }
 
 }  // namespace
@@ -111,8 +131,8 @@ std::string column_of_passes(std::string_view text, const CsvHeader& header, uin
   const std::vector<size_t> differing =
       filtered(indexes(places.size()), [&](size_t at) { return first[at] != latest[at]; });
   if (differing.empty()) return "";
-  return header
-      .cells[places[std::ranges::min(differing, {}, [&](size_t at) { return changes[at]; })]];
+  const size_t best = std::ranges::min(differing, {}, [&](size_t at) { return changes[at]; });
+  return could_count(text, header, places[best], first[best]) ? header.cells[places[best]] : "";
 }
 
 }  // namespace laggard::importer

@@ -257,6 +257,56 @@ TEST(Csv, AColumnThatMayBeNoTimerIsNamed) {
   EXPECT_THROW(open_csv(text, {.timer_columns = {"absent"}}), Error);
 }
 
+// Four ranks in twelve steps, with two timers that vary as measured ones do, and a third column.
+std::string beside_timers(std::string_view header, double (*third)(int step, int rank),
+                          int steps_of_pass = 12) {
+  std::string text = fmt::format("{}\n", header);
+  for (int row = 0; row < 48; ++row) {
+    text += fmt::format("{},{},0.1{},0.2{},{}\n", row / 4 % steps_of_pass, row % 4, row * 7 % 53,
+                        row * 11 % 59, third(row / 4, row % 4));
+  }
+  return text;
+}
+
+double measured(int step, int rank) { return 0.5 + 0.01 * step + 0.001 * rank; }
+
+TEST(Csv, AColumnThatNoClockMeasuredIsNamedWhateverItIsCalled) {
+  const auto of_step = [](int step, int) { return 0.3 + step; };
+  const auto of_rank = [](int, int rank) { return 0.3 + rank; };
+  expect_refusals({
+      {beside_timers("step,rank,a,b,cfl", of_step), "'cfl' may not be a timer"},
+      {beside_timers("step,rank,a,b,latitude", of_rank), "'latitude' may not be a timer"},
+      {beside_timers("step,rank,a,b,dt", [](int, int) { return 0.25; }), "'dt' may not be a timer"},
+      {beside_timers("step,rank,a,b,sim_time", of_step), "'sim_time' may not be a timer"},
+      {beside_timers("step,rank,a,b,power [W]", measured), "'power [W]' may not be a timer"},
+  });
+  for (const std::string& text : {beside_timers("step,rank,a,b,c(int)", measured),
+                                  beside_timers("step,rank,a_s,b_s,c_s", of_step),
+                                  beside_timers("step,rank,a,b,c", [](int, int) { return 0.001; })})
+    EXPECT_EQ(open_csv(text, {})->regions().size(), 3);
+  EXPECT_EQ(values_of(beside_timers("step,rank,a,b,c", of_step), {.timer_columns = {"c"}})[0], 3e8);
+}
+
+TEST(Csv, SecondsAreNotAssumedWhereTheNamesMayHoldAnotherUnit) {
+  for (const char* names : {"a (min),b (min)", "a [hr],b [hr]", "a_millis,b_millis", "ns_a,ns_b",
+                            "a_h,b_h", "aCycles,bCycles"}) {
+    const std::string text = fmt::format("rank,{}\n0,0.5,0.25\n", names);
+    expect_refusals({{text, "could be a unit; give --time-unit"}});
+    EXPECT_THAT(values_of(text, {.time_unit = "ms"}), ElementsAre(500'000, 250'000));
+  }
+  expect_refusals({{"Timings in ms\nrank,a,b\n0,0.5,0.25\n", "line 1: the unit in this title"}});
+  for (const char* names : {"a_time,b_time", "t_a,t_b", "MPI_Send,MPI_Recv", "ns_solve,halo"})
+    EXPECT_THAT(values_of(fmt::format("rank,{}\n0,0.5,0.25\n", names)), ElementsAre(5e8, 2.5e8));
+}
+
+TEST(Csv, OnlyACounterIsProposedAsTheStepOrEpoch) {
+  expect_refusals({
+      {beside_timers("step,rank,a,b,c", measured, 6), "add a column 'epoch'"},
+      {beside_timers("batch,rank,a,b,c", measured), "--column step='batch'"},
+      {"rank,a_us,b_us\n0,11,21\n1,12,22\n0,13,23\n1,14,24\n", "add a column 'step'"},
+  });
+}
+
 TEST(Csv, TotalsAreOneStep) {
   const auto [source, said] = open_and_listen("rank,region,ns\n0,a,1\n1,a,2\n");
   EXPECT_THAT(all_values(*source), ElementsAre(1, 2));

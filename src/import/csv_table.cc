@@ -49,7 +49,7 @@ class Reading {
           [&](const CsvRow& row) {
             line_ = row.line;
             if (line_ % kLinesBetweenReleases == 0) options.release_pages();
-            if (row.line < header.line) check_title(row.cells);
+            if (row.line < header.line) take_title(row.cells);
             if (row.line == header.line && header.has_timer_columns()) name_timers();
             if (row.line == header.line) name_counts();
             if (row.line > header.line) take(row.cells);
@@ -105,7 +105,10 @@ class Reading {
   }
 
   // Sorting a file moves its header down. But a table of settings may stand above it too.
-  void check_title(Cells cells) const {
+  void take_title(Cells cells) {
+    for (const std::string_view text : cells) {
+      if (unit_in_name(std::string(text)).value_or(1e9) < 1e9) title_with_unit_ = line_;
+    }
     const auto is_number = [&](std::optional<size_t> place) {
       return is_csv_number(cell(cells, place));
     };
@@ -257,7 +260,7 @@ class Reading {
       if (!text.empty() && !is_word_for_no(text)) row_[column] = time(cells, timer);
       add(cells, {label, column, row_[column].ns, rank, line_});
     }
-    timer_check_.take_row(row_);
+    timer_check_.take_row(cell(cells, kEpoch), label, rank, row_);
   }
 
   // An export has 1 or nothing there, and tools that it passes through spell both their own way.
@@ -382,6 +385,10 @@ class Reading {
           "time_s, or give --time-unit",
           header_.line);
     }
+    check_names_lack_unit(header_);
+    if (title_with_unit_ != 0)
+      throw Error("line {}: the unit in this title could be the times'; give --time-unit",
+                  title_with_unit_);
     table_.assumed_unit = "seconds";
     return 1e9;
   }
@@ -406,8 +413,9 @@ class Reading {
   std::optional<std::string> first_thread_;
   std::string failure_;
   std::string first_ambiguity_;
-  uint64_t unit_line_ = 0;  // The last line whose time has a unit,
-  uint64_t bare_line_ = 0;  // and the last whose time has none.
+  uint64_t unit_line_ = 0;        // The last line whose time has a unit,
+  uint64_t bare_line_ = 0;        // and the last whose time has none.
+  uint64_t title_with_unit_ = 0;  // A line such as "Timings in ms".
   bool any_fraction_ = false;
 };
 

@@ -19,13 +19,21 @@ constexpr double kRoundingOfSums = 0.01;
 constexpr size_t kLeastColumnsWithSum = 3;
 // Enough to pass a few spoilt cells at the top of a timer's column.
 constexpr uint64_t kRowsThatShowText = 100;
+// Rounded times may be equal a few times by chance.
+constexpr uint64_t kLeastRepeats = 8;
+// So many steps and ranks show whether a column varies, and their first rows take little memory.
+constexpr size_t kMostRowsRemembered = 256;
 
-[[noreturn]] void doubt_timer(const std::string& name, std::string_view why) {
+[[noreturn]] void doubt_timer(const CsvHeader& header, const std::string& name,
+                              std::string_view why) {
+  const std::string as_step =
+      header.places[kStep] || header.is_chosen[kStep]
+          ? ""
+          : fmt::format("give --column step='{}' if it numbers the steps, ", printable(name));
   throw Error(
-      "the column '{}' may not be a timer: {}; leave it out with --ignore-columns, keep it as a "
-      "count with --count-columns, or name all "
-      "timers with --timer-columns",
-      printable(name), why);
+      "the column '{}' may not be a timer: {}; {}leave it out with --ignore-columns, keep it as a "
+      "count with --count-columns, or name all timers with --timer-columns",
+      printable(name), why, as_step);
 }
 
 std::vector<size_t> without_totals(const CsvHeader& header, const ReplayOptions& options) {
@@ -47,25 +55,39 @@ std::vector<size_t> without_totals(const CsvHeader& header, const ReplayOptions&
 }
 
 // Beside "data_time" and "advect (ms)", a bare "loss" is hardly a time.
-void check_names(const std::vector<std::string>& names) {
+void check_names(const CsvHeader& header, const std::vector<std::string>& names) {
   const auto the_time = std::ranges::find_if(names, names_the_time);
   if (the_time != names.end() && names.size() > 1) {
-    doubt_timer(*the_time,
+    doubt_timer(header, *the_time,
                 "it could be a total, a timestamp, or the time of a region that another column "
                 "names, which takes --column region=NAME");
   }
   const auto measure = std::ranges::find_if(names, names_another_measure);
   if (measure != names.end() && names.size() > 1)
-    doubt_timer(*measure, "its name is that of another measure");
+    doubt_timer(header, *measure, "its name is that of another measure");
+  for (const std::string& name : names) {
+    const std::string remark = remark_in(name);
+    if (!remark.empty() && !unit_of_timer(name) &&
+        std::ranges::count(names, remark, remark_in) < std::ssize(names))
+      doubt_timer(header, name, "what stands in its brackets may be another unit");
+  }
   const std::vector<std::string> stems = mapped(names, without_statistic);
   for (const size_t place : indexes(names.size())) {
     if (stems[place] != plain_name(names[place]) && std::ranges::count(stems, stems[place]) > 1)
-      doubt_timer(names[place], "it is one of several figures of the same timer");
+      doubt_timer(header, names[place], "it is one of several figures of the same timer");
   }
   const auto timer = std::ranges::find_if(names, names_a_timer);
   const auto other = std::ranges::find_if_not(names, names_a_timer);
-  if (timer != names.end() && other != names.end())
-    doubt_timer(*other, fmt::format("it is not named as a time, as '{}' is", printable(*timer)));
+  if (timer == names.end() || other == names.end()) return;
+  // The odd one out is doubted: among "forward" and "backward", that is "sim_time".
+  if (2 * std::ranges::count_if(names, names_a_timer) < std::ssize(names) &&
+      !unit_of_timer(*timer)) {
+    doubt_timer(
+        header, *timer,
+        fmt::format("it is named as a time, and most, such as '{}', are not", printable(*other)));
+  }
+  doubt_timer(header, *other,
+              fmt::format("it is not named as a time, as '{}' is", printable(*timer)));
 }
 
 // "advect, halo, Total (ms)" names the unit once for all.
@@ -107,7 +129,8 @@ std::vector<CsvColumnOfTimes> find_timers(const CsvHeader& header, const ReplayO
   const std::vector<size_t> places =
       chosen ? chosen_places(header, options) : without_totals(header, options);
   if (places.empty()) throw Error("line {}: no column holds a timer", header.line);
-  if (!chosen) check_names(mapped(places, [&](size_t place) { return header.cells[place]; }));
+  if (!chosen)
+    check_names(header, mapped(places, [&](size_t place) { return header.cells[place]; }));
   return mapped(places, [&](size_t place) {
     const std::optional<double> own = unit_of_timer(header.cells[place]);
     return CsvColumnOfTimes{
@@ -115,31 +138,80 @@ std::vector<CsvColumnOfTimes> find_timers(const CsvHeader& header, const ReplayO
   });
 }
 
-TimerCheck::TimerCheck(const CsvHeader& header)
-    : columns_(mapped(header.times,
-                      [&](const auto& timer) { return Column{header.cells[timer.place]}; })) {}
+void check_names_lack_unit(const CsvHeader& header) {
+  const std::string word = possible_unit(
+      mapped(header.times, [&](const auto& timer) { return header.cells[timer.place]; }));
+  if (word.empty()) return;
+  throw Error("line {}: the '{}' in a name such as '{}' could be a unit; give --time-unit",
+              header.line, printable(word), printable(header.cells[header.times[0].place]));
+}
 
-void TimerCheck::take_row(std::span<const Value> row) {
+TimerCheck::TimerCheck(const CsvHeader& header)
+    : header_(header), columns_(mapped(header.times, [&](const auto& timer) {
+        return Column{header.cells[timer.place]};
+      })) {}
+
+template <typename Key>
+void TimerCheck::compare(std::map<Key, std::vector<Value>>& first_rows, const Key& key,
+                         std::span<const Value> row, Repeats Column::*repeats) {
+  const auto first = first_rows.find(key);
+  if (first == first_rows.end()) {
+    if (first_rows.size() < kMostRowsRemembered) first_rows[key].assign(row.begin(), row.end());
+    return;
+  }
+  for (const size_t place : indexes(row.size())) {
+    Repeats& seen = columns_[place].*repeats;
+    const bool is_equal = row[place].ns == first->second[place].ns;
+    seen.differs |= !is_equal;
+    seen.equal += is_equal && row[place].ns > 0 ? 1 : 0;
+  }
+}
+
+void TimerCheck::take_row(std::string_view epoch, int64_t step, uint32_t rank,
+                          std::span<const Value> row) {
+  compare(first_row_of_step_, {std::string(epoch), step}, row, &Column::in_step);
+  compare(first_row_of_rank_, rank, row, &Column::of_rank);
   const double sum = sum_of(row, [](const Value& value) { return value.ns; });
   for (const size_t place : indexes(row.size())) {
     const double ns = row[place].ns;
     Column& column = columns_[place];
-    column.has_value |= ns > 0;
+    column.sum_ns += ns;
     column.has_fraction |= row[place].has_fraction;
     column.is_sum_of_others &= std::abs((sum - ns) - ns) <= kRoundingOfSums * ns;
   }
 }
 
+// What a clock measured differs from rank to rank, and from step to step. A time step, a residual
+// or a process's id does not, whatever it is called.
+void TimerCheck::check_varies(const Column& column) const {
+  const auto is_fixed = [](const Repeats& of) { return !of.differs && of.equal >= kLeastRepeats; };
+  const auto measured = std::ranges::find_if(columns_, [&](const Column& other) {
+    return other.in_step.differs && !is_fixed(other.of_rank);
+  });
+  // A very brief timer may be rounded to the same figure everywhere.
+  const bool is_brief = column.sum_ns <= kRoundingOfSums * sum_of(columns_, [](const Column& of) {
+                                           return of.sum_ns;
+                                         });
+  if (measured == columns_.end() || is_brief || unit_of_timer(column.name)) return;
+  if (!is_fixed(column.in_step) && !is_fixed(column.of_rank)) return;
+  doubt_timer(header_, column.name,
+              fmt::format("it never differs between {}, unlike '{}'",
+                          is_fixed(column.in_step) ? "the ranks of a step" : "the steps of a rank",
+                          printable(measured->name)));
+}
+
 void TimerCheck::finish() const {
   const auto with_fractions = std::ranges::find_if(columns_, &Column::has_fraction);
   for (const Column& column : columns_) {
-    if (!column.has_value) continue;
+    if (column.sum_ns == 0) continue;
     if (column.is_sum_of_others && columns_.size() >= kLeastColumnsWithSum)
-      doubt_timer(column.name, "it is the sum of the others in every row");
+      doubt_timer(header_, column.name, "it is the sum of the others in every row");
     if (with_fractions != columns_.end() && !column.has_fraction && !names_a_timer(column.name)) {
-      doubt_timer(column.name, fmt::format("it has only whole numbers, unlike '{}'",
-                                           printable(with_fractions->name)));
+      doubt_timer(
+          header_, column.name,
+          fmt::format("it has only whole numbers, unlike '{}'", printable(with_fractions->name)));
     }
+    check_varies(column);
   }
 }
 

@@ -3,6 +3,7 @@
 // answer in silence.
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
@@ -16,7 +17,10 @@ std::vector<size_t> find_text_places(std::string_view text, const CsvHeader& hea
 // Goes by the names of the columns that have no role.
 std::vector<CsvColumnOfTimes> find_timers(const CsvHeader& header, const ReplayOptions& options);
 
-// Goes by the columns' values.
+// Throws an Error if the timers' names leave room for a unit, so that seconds must not be assumed.
+void check_names_lack_unit(const CsvHeader& header);
+
+// Goes by the columns' values. The header must outlive it.
 class TimerCheck {
  public:
   struct Value {
@@ -26,18 +30,34 @@ class TimerCheck {
 
   explicit TimerCheck(const CsvHeader& header);
   // A value for each of the header's timers.
-  void take_row(std::span<const Value> row);
-  // Throws an Error for a column that looks like a count, or like the others' sum.
+  void take_row(std::string_view epoch, int64_t step, uint32_t rank, std::span<const Value> row);
+  // Throws an Error for a column that no clock can have measured, or that is the others' sum.
   void finish() const;
 
  private:
+  // How a column's values compare between rows that share their step, or their rank.
+  struct Repeats {
+    uint64_t equal = 0;
+    bool differs = false;
+  };
   struct Column {
     std::string name;
-    bool has_value = false;
+    double sum_ns = 0;
+    Repeats in_step = {};
+    Repeats of_rank = {};
     bool has_fraction = false;
     bool is_sum_of_others = true;
   };
+
+  template <typename Key>
+  void compare(std::map<Key, std::vector<Value>>& first_rows, const Key& key,
+               std::span<const Value> row, Repeats Column::*repeats);
+  void check_varies(const Column& column) const;
+
+  const CsvHeader& header_;
   std::vector<Column> columns_;
+  std::map<std::pair<std::string, int64_t>, std::vector<Value>> first_row_of_step_;
+  std::map<uint32_t, std::vector<Value>> first_row_of_rank_;
 };
 
 }  // namespace laggard::importer
