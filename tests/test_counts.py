@@ -7,7 +7,7 @@ import json
 import numpy as np
 import pytest
 from applications import MPIRUN, PROGRAMS, RECORDER, Trace, build
-from under_test import BUILD, unsanitized
+from under_test import BUILD, SOURCE, unsanitized
 
 
 def save_run(folder, steps=100, ranks=90):
@@ -52,6 +52,53 @@ def test_replayed_counts_come_back_within_their_own_bounds(laggard, tmp_path, bu
     assert all(abs(int(row["n"]) - true) <= int(row["error"]) for row, true in zip(rows, sums[:, 30:41].ravel()))
     lines = map(json.loads, laggard(*some, "--format", "jsonl").stdout.splitlines())
     assert [(line["count"], line["n"]) for line in lines] == [(row["count"], int(row["n"])) for row in rows]
+
+
+@pytest.mark.parametrize("budget", ["1GB", "15kB", "6kB"])
+def test_python_has_counts_with_their_errors_lists_and_sums(package, laggard, tmp_path, budget):
+    truth = save_run(tmp_path)
+    laggard("replay", "in.npy", *BOTH, "--budget", budget, "--region-names", "advect,ice", "--out", "t.lag")
+    trace = package.open(tmp_path / "t.lag")
+    assert trace.counts == ["cells", "bytes, sent"]
+    values, errors = trace.count_values(), trace.count_errors()
+    sums = np.add.reduceat(truth, trace.windows()["first_step"].to_numpy())
+    assert (abs(values - sums) <= errors).all() and (errors <= 0.02 * sums.max(axis=1, keepdims=True)).all()
+    assert (trace.count_values(-1, [70, 3], "bytes, sent") == values[-1, [70, 3], 1]).all()
+    assert (trace.count_errors(counts=[1, "cells"]) == errors[..., ::-1]).all()
+
+    lists = laggard.json("slowest", "t.lag", "--counts", "--steps", "5-69", "--ranks", "10-59")
+    assert trace.largest("5-69", "10-59").drop(columns="place").values.tolist() == [
+        [of["first_step"], of["steps"], of["count"], *pair] for of in lists for pair in zip(of["ranks"], of["n"])]
+    summary = trace.count_summary(counts="cells")
+    cells = np.add.reduceat(truth[..., 0], summary["first_step"].to_numpy())
+    assert summary["sum_n"].tolist() == cells.sum(axis=1).tolist()
+    assert summary["largest_rank"].tolist() == cells.argmax(axis=1).tolist()
+    assert summary["balance"].tolist() == pytest.approx(cells.mean(axis=1) / cells.max(axis=1))
+
+    names = {"trace": trace, "np": np}
+    exec((SOURCE / "docs/python.md").read_text().split("```python")[-1].split("```")[0], names)
+    assert names["ns_a_cell"] == pytest.approx([190] * 90, rel=0.08)
+
+
+def test_python_marks_the_gaps_of_counts_and_leaves_out_absent_ranks(package, laggard, tmp_path):
+    rows = ["1,1,,,,missing,," if step == 1 else f"{step},1,{rank},task,0,,1," if (step, rank) == (3, 1)
+            else f"{step},1,{rank},task,5000,,,{10 + rank}" for step in range(4) for rank in range(2)]
+    (tmp_path / "in.csv").write_text("\n".join(["first_step,steps,rank,region,ns,gap,finished,cells", *rows]))
+    laggard("replay", "in.csv", "--count-columns", "cells", "--out", "t.lag")
+    trace = package.open(tmp_path / "t.lag")
+    np.testing.assert_array_equal(trace.count_values(counts=0), [[10, 11], [np.nan] * 2, [10, 11], [10, 0]])
+    np.testing.assert_array_equal(trace.count_summary()["mean_n"], [10.5, np.nan, 10.5, 10])
+    assert trace.largest()["rank"].tolist() == [1, 0, 1, 0, 0]
+    with pytest.raises(KeyError, match="no count 'task'"):
+        trace.count_values(counts="task")
+    with pytest.raises(IndexError, match="1 counts"):
+        trace.largest(counts=1)
+
+
+def test_python_gives_empty_answers_for_a_trace_without_counts(package, samples):
+    trace = package.open(samples / "gaps.lag")
+    assert trace.counts == [] and trace.count_values().shape == (*trace[:].shape[:2], 0)
+    assert trace.largest().shape == (0, 6) and trace.count_summary().shape == (0, 8)
 
 
 def test_the_check_notices_one_wrong_cell(laggard, tmp_path):

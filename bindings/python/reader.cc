@@ -10,6 +10,7 @@
 #include "model/error.h"
 #include "model/text.h"
 #include "query/analyst.h"
+#include "query/counts.h"
 #include "query/describe.h"
 #include "query/lists.h"
 #include "query/parallel.h"
@@ -187,7 +188,24 @@ std::string interference(const Trace& trace, const Selection& selection) {
   return intervals.dump();
 }
 
+// Visits the lists of one block's saved windows.
+using Lister = void (*)(const Trace&, const Selection&, std::span<const Window>,
+                        const std::function<void(const List&)>&);
+
 template <ListKind kind>
+void list_times(const Trace& trace, const Selection& selection, std::span<const Window> windows,
+                const std::function<void(const List&)>& visit) {
+  const BlockLists lists(trace, windows[0].block, selection);
+  for (const Window& window : windows) lists.for_each(window, kind, visit);
+}
+
+// The selection's columns are places in the trace's counts.
+void list_counts(const Trace& trace, const Selection& selection, std::span<const Window> windows,
+                 const std::function<void(const List&)>& visit) {
+  for_each_list_of_counts(trace, windows, selection.steps, selection.columns, visit);
+}
+
+template <Lister lister>
 std::string entries(const Trace& trace, const Selection& selection) {
   return gather(trace, selection, [&](std::span<const Window> windows, std::string& records) {
     if (!windows[0].saved()) return;
@@ -205,8 +223,7 @@ std::string entries(const Trace& trace, const Selection& selection) {
                                     .place = place});
       }
     };
-    const BlockLists lists(trace, windows[0].block, selection);
-    for (const Window& window : windows) lists.for_each(window, kind, write);
+    lister(trace, selection, windows, write);
   });
 }
 
@@ -239,23 +256,21 @@ std::string means(const Trace& trace, const Selection& selection) {
   });
 }
 
-template <ListKind kind>
+template <Lister lister>
 std::string tallies(const Trace& trace, const Selection& selection) {
   return gather(trace, selection, [&](std::span<const Window> windows, std::string& records) {
     if (!windows[0].saved()) {
       const StepRange gap = windows[0].steps;
-      if (kind == ListKind::kTotalWork) return append(records, tally_record(gap, {}, nullptr));
+      if (lister == &list_times<ListKind::kTotalWork>)
+        return append(records, tally_record(gap, {}, nullptr));
       for (const size_t column : selection.columns)
         append(records, tally_record(gap, column, nullptr));
       return;
     }
-    const BlockLists lists(trace, windows[0].block, selection);
-    for (const Window& window : windows) {
-      lists.for_each(window, kind, [&](const List& list) {
-        // Only the finest, so that adding them up counts no step twice.
-        if (list.finest) append(records, tally_record(list.steps, list.column, &list));
-      });
-    }
+    lister(trace, selection, windows, [&](const List& list) {
+      // Only the finest, so that adding them up counts no step twice.
+      if (list.finest) append(records, tally_record(list.steps, list.column, &list));
+    });
   });
 }
 
@@ -307,10 +322,12 @@ Question question_called(std::string_view name) {
       // These answer with arrays of records.
       {"windows", windows},
       {"means", means},
-      {"entries", entries<ListKind::kRegions>},
-      {"total_entries", entries<ListKind::kTotalWork>},
-      {"tallies", tallies<ListKind::kRegions>},
-      {"total_tallies", tallies<ListKind::kTotalWork>}};
+      {"entries", entries<list_times<ListKind::kRegions>>},
+      {"total_entries", entries<list_times<ListKind::kTotalWork>>},
+      {"count_entries", entries<list_counts>},
+      {"count_tallies", tallies<list_counts>},
+      {"tallies", tallies<list_times<ListKind::kRegions>>},
+      {"total_tallies", tallies<list_times<ListKind::kTotalWork>>}};
   return questions.at(name);
 }
 
@@ -374,6 +391,22 @@ const Answer* laggard_reader_values(const Trace* trace, const Given* given, size
                                     double* ns, bool errors) {
   return answer([&] {
     read_values(*trace, selection_of(*trace, *given), {ns, count}, {ns, errors ? count : 0});
+    return "";
+  });
+}
+
+// The same for counts. The selection's columns are places in the trace's counts.
+const Answer* laggard_reader_counts(const Trace* trace, const Given* given, size_t count,
+                                    double* numbers, bool errors) {
+  return answer([&] {
+    if (count == 0) return "";
+    const Selection selection = selection_of(*trace, *given);
+    for_each_portion_of_counts(*trace, selection, [&](const Portion& portion) {
+      const std::span<const double> all = errors ? portion.error_ns : portion.ns;
+      for (size_t row = 0; row < all.size(); row += trace->counts().size()) {
+        for (const size_t column : selection.columns) *numbers++ = all[row + column];
+      }
+    });
     return "";
   });
 }

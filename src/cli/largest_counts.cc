@@ -4,7 +4,7 @@
 
 #include "model/sequences.h"
 #include "model/text.h"
-#include "query/block_reader.h"
+#include "query/counts.h"
 #include "query/describe.h"
 
 namespace laggard::cli {
@@ -12,11 +12,12 @@ namespace {
 
 constexpr const char* kColumns = "{:<13} {:>12}  {:<24} {:>14}  {}\n";
 
-std::string line_of(const Batch& batch, StepRange steps, const std::string& name,
-                    const Tally& tally, bool json) {
-  const std::vector<RankValue> largest = filtered(tally.slowest(), [&](const RankValue& of) {
-    return batch.selection.has_rank(of.rank) && batch.trace.presence().has(of.rank, steps.first);
-  });
+std::string line_of(const Batch& batch, const query::List& list, bool json) {
+  const StepRange steps = list.steps;
+  const Tally& tally = list.tally;
+  const std::string& name = batch.trace.counts()[*list.column];
+  const std::vector<RankValue> largest = filtered(
+      tally.slowest(), [&](const RankValue& of) { return batch.selection.has_rank(of.rank); });
   if (largest.empty()) return {};
   if (json) {
     return fmt::format(R"({{"first_step":{},"steps":{},"count":{},"ranks":[{}],"n":[{}],"sum":{}}})"
@@ -27,10 +28,9 @@ std::string line_of(const Batch& batch, StepRange steps, const std::string& name
                        tally.sum_ns);
   }
   const auto entry_text = [](RankValue of) { return fmt::format("{}: {}", of.rank, of.ns); };
-  return fmt::format(
-      kColumns, to_text(steps), begin_text(batch.trace, steps), printable(name),
-      fmt::format("{:.1f}", static_cast<double>(tally.sum_ns) / batch.trace.mean_running(steps)),
-      fmt::join(mapped(largest, entry_text), ", "));
+  return fmt::format(kColumns, to_text(steps), begin_text(batch.trace, steps), printable(name),
+                     fmt::format("{:.1f}", static_cast<double>(tally.sum_ns) / list.running_ranks),
+                     fmt::join(mapped(largest, entry_text), ", "));
 }
 
 }  // namespace
@@ -46,20 +46,11 @@ std::string lists_of_counts(const Batch& batch, bool json) {
                 : fmt::format("{:<13} {:>12}  {}\n", to_text(first.steps),
                               begin_text(batch.trace, first.steps), gap_text(*first.gap));
   }
-  const std::vector<std::string>& names = batch.trace.block(first.block).shape.counts;
-  const CountTallies tallies = query::read_summary(batch.trace, first.block).counts;
   std::string text;
-  const auto add = [&](StepRange steps, const Tallies& all, size_t plane) {
-    for (size_t count = 0; count < all.regions(); ++count)
-      text += line_of(batch, steps, names[count], all.at(plane, count), json);
-  };
-  for (const query::Window& window : batch.windows) {
-    add(window.steps, tallies.windows, window.plane);
-    const StepRange inside =
-        window.steps.count > 1 ? window.steps.within(batch.selection.steps) : StepRange{};
-    for (uint64_t step = inside.first; step < inside.end(); ++step)
-      add({step, 1}, tallies.steps, window.step_plane + (step - window.steps.first));
-  }
+  query::for_each_list_of_counts(
+      batch.trace, batch.windows, batch.selection.steps,
+      mapped(indexes(batch.trace.counts().size()), std::identity()),
+      [&](const query::List& list) { text += line_of(batch, list, json); });
   return text;
 }
 

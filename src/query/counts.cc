@@ -73,4 +73,33 @@ void for_each_portion_of_counts(const Trace& trace, const Selection& selection,
   }
 }
 
+void for_each_list_of_counts(const Trace& trace, std::span<const Window> windows,
+                             StepRange selected, std::span<const size_t> counts,
+                             const std::function<void(const List&)>& visit) {
+  const BlockReader reader(trace, windows[0].block);
+  const CountTallies& all = reader.summary().counts;
+  const auto visit_plane = [&](StepRange steps, const Tallies& tallies, size_t plane, bool finest) {
+    for (const size_t count : counts) {
+      const Tally& stored = reader.count_tally(tallies, plane, count);
+      Tally present;
+      present.sum_ns = stored.sum_ns;
+      for (const RankValue& entry : stored.slowest()) {
+        if (trace.presence().has(entry.rank, steps.first)) present.enlist(entry);
+      }
+      visit({.steps = steps,
+             .column = count,
+             .tally = present,
+             .running_ranks = trace.mean_running(steps),
+             .finest = finest});
+    }
+  };
+  for (const Window& window : windows) {
+    const bool lists_steps = window.steps.count > 1 && all.steps.planes() > 0;
+    visit_plane(window.steps, all.windows, window.plane, !lists_steps);
+    const StepRange inside = lists_steps ? window.steps.within(selected) : StepRange{};
+    for (uint64_t step = inside.first; step < inside.end(); ++step)
+      visit_plane({step, 1}, all.steps, window.step_plane + (step - window.steps.first), true);
+  }
+}
+
 }  // namespace laggard::query

@@ -11,10 +11,10 @@ from numpy.typing import NDArray
 from ._reader import EPISODE_FIGURES, EPISODE_MARKS
 
 
-def _where(records: NDArray[Any], regions: list[str] | None) -> dict[str, Any]:
+def _where(records: NDArray[Any], regions: list[str] | None, noun: str = "region") -> dict[str, Any]:
     columns = {"first_step": records["first_step"], "steps": records["steps"]}
     if regions is not None:
-        columns["region"] = pd.Categorical.from_codes(records["column"], regions)
+        columns[noun] = pd.Categorical.from_codes(records["column"], regions)
     return columns
 
 
@@ -100,6 +100,18 @@ def summary(tallies: NDArray[Any], regions: list[str] | None, waits: list[bool])
     if regions is not None:
         figures["kind"] = pd.Categorical.from_codes(np.array(waits, np.int8)[tallies["column"]], ["work", "wait"])
     return pd.DataFrame(_where(tallies, regions) | figures, copy=False)
+
+
+def largest(entries: NDArray[Any], counts: list[str]) -> pd.DataFrame:
+    places = {"place": entries["place"], "rank": entries["rank"], "n": entries["ns"]}
+    return pd.DataFrame(_where(entries, counts, "count") | places, copy=False)
+
+
+def count_summary(tallies: NDArray[Any], counts: list[str]) -> pd.DataFrame:
+    names = {"sum_ns": "sum_n", "mean_ns": "mean_n", "max_ns": "max_n", "slowest_rank": "largest_rank",
+             "load_balance": "balance"}
+    as_times = summary(tallies, None, [])
+    return pd.DataFrame(_where(tallies, counts, "count") | {new: as_times[old] for old, new in names.items()})
 
 
 def region_tree(regions: list[dict[str, Any]], own_ns: NDArray[Any], inclusive_ns: NDArray[Any]) -> pd.DataFrame:

@@ -14,6 +14,7 @@ from ._reader import Snapshot
 Steps = Union[SupportsIndex, str, slice, range, None]
 Ranks = Union[SupportsIndex, str, slice, Sequence[int], NDArray[Any], None]
 Regions = Union[SupportsIndex, str, slice, Sequence[Union[int, str]], NDArray[Any], None]
+Counts = Regions
 Group = Union[int, str, None]
 
 
@@ -62,11 +63,11 @@ def group_of(key: Group, names: list[str]) -> int | None:
     return None if key is None else names.index(key) if isinstance(key, str) else range(len(names))[key]
 
 
-def columns_of(key: Any, names: list[str]) -> NDArray[np.int64]:
+def columns_of(key: Any, names: list[str], noun: str = "region") -> NDArray[np.int64]:
     def column(item: Any) -> Any:
         if isinstance(item, str) and item not in names:
-            raise KeyError(f"the trace has no region {item!r}")
+            raise KeyError(f"the trace has no {noun} {item!r}")
         return names.index(item) if isinstance(item, str) else item
 
     several = not (key is None or isinstance(key, slice) or is_single(key))
-    return _pick([column(item) for item in key] if several else column(key), len(names), "regions")
+    return _pick([column(item) for item in key] if several else column(key), len(names), f"{noun}s")

@@ -100,6 +100,7 @@ class Snapshot:
         self._handle = _Handle(opener, *arguments)
         self.info: dict[str, Any] = self.json("info")
         self.regions: list[str] = [region["name"] for region in self.info["regions"]]
+        self.counts: list[str] = self.info["counts"]
         self.groups: dict[str, NDArray[np.int64]] = {
             group["name"]: np.concatenate([np.arange(run["count"]) + run["first"] for run in group["ranks"]])
             for group in self.info["groups"]
@@ -129,11 +130,11 @@ class Snapshot:
         hosts = self.json("hosts")
         return [hosts["names"][host] for host in hosts["of_rank"]]
 
-    def values(self, selection: Selection, errors: bool, each_step: bool) -> NDArray[np.float64]:
-        """The values by window or step, rank and column, or else their errors."""
+    def values(self, selection: Selection, errors: bool, each_step: bool, of_counts: bool) -> NDArray[np.float64]:
+        """The times or counts by window or step, rank and column, or else their errors."""
         handle = _Handle("by_step", self._handle, ctypes.byref(selection)) if each_step else self._handle
         planes = int(_call("ask", handle, b"window_count", ctypes.byref(selection)).raw)
         ns = np.empty((planes, selection.rank_count, selection.column_count))
-        _call("values", handle, ctypes.byref(selection), ctypes.c_size_t(ns.size), ctypes.c_void_p(ns.ctypes.data),
-              ctypes.c_bool(errors))
+        _call("counts" if of_counts else "values", handle, ctypes.byref(selection), ctypes.c_size_t(ns.size),
+              ctypes.c_void_p(ns.ctypes.data), ctypes.c_bool(errors))
         return ns

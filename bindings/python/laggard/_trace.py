@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import NDArray
 
-from ._keys import Group, Ranks, Regions, Steps, columns_of, group_of, is_single, ranks_of, steps_of
+from ._keys import Counts, Group, Ranks, Regions, Steps, columns_of, group_of, is_single, ranks_of, steps_of
 from ._reader import ENTRY, STRAGGLER, TALLY, WINDOW, Selection, Snapshot
 
 # pandas takes longer to import than most queries take to run, so only the frames load it.
@@ -52,13 +52,18 @@ def _ranks(snapshot: Snapshot, ranks: Ranks, group: int | None) -> NDArray[np.in
 
 
 def _select(
-    snapshot: Snapshot, steps: Steps, ranks: Ranks = None, regions: Regions = None, group: Group = None
+    snapshot: Snapshot,
+    steps: Steps,
+    ranks: Ranks = None,
+    columns: Regions = None,
+    group: Group = None,
+    of_counts: bool = False,
 ) -> Selection:
     place = group_of(group, list(snapshot.groups))
     return Selection(
         steps_of(steps, snapshot),
         np.unique(_ranks(snapshot, ranks, place)),
-        columns_of(regions, snapshot.regions),
+        columns_of(columns, snapshot.counts, "count") if of_counts else columns_of(columns, snapshot.regions),
         place,
         snapshot.grid,
     )
@@ -75,18 +80,30 @@ def _nesting(snapshot: Snapshot) -> NDArray[np.float64]:
 
 
 def _array(
-    snapshot: Snapshot, steps: Steps, ranks: Ranks, regions: Regions, group: Group, inclusive: bool, **what: bool
+    snapshot: Snapshot,
+    steps: Steps,
+    ranks: Ranks,
+    columns: Regions,
+    group: Group,
+    inclusive: bool = False,
+    *,
+    errors: bool,
+    each_step: bool = False,
+    of_counts: bool = False,
 ) -> NDArray[np.float64]:
+    def read(chosen: Regions) -> NDArray[np.float64]:
+        return snapshot.values(_select(snapshot, steps, ranks, chosen, group, of_counts), errors, each_step, of_counts)
+
     if inclusive:
-        nesting = _nesting(snapshot)[:, columns_of(regions, snapshot.regions)]
+        nesting = _nesting(snapshot)[:, columns_of(columns, snapshot.regions)]
         inner = np.flatnonzero(nesting.any(axis=1))
-        values = snapshot.values(_select(snapshot, steps, ranks, inner, group), **what) @ nesting[inner]
+        values = read(inner) @ nesting[inner]
     else:
-        values = snapshot.values(_select(snapshot, steps, ranks, regions, group), **what)
+        values = read(columns)
     wanted = _ranks(snapshot, ranks, group_of(group, list(snapshot.groups)))
     if np.any(np.diff(wanted) <= 0):
         values = values[:, np.unique(wanted, return_inverse=True)[1]]
-    single = [is_single(key) and not isinstance(key, str) for key in (steps, ranks)] + [is_single(regions)]
+    single = [is_single(key) and not isinstance(key, str) for key in (steps, ranks)] + [is_single(columns)]
     axes: Any = [0 if dropped else slice(None) for dropped in single]
     result: NDArray[np.float64] = values[tuple(axes)]
     return result
@@ -126,6 +143,11 @@ class Trace:
     def regions(self) -> list[str]:
         """Their names, in the order of the arrays' last axis."""
         return list(self._snapshot.regions)
+
+    @property
+    def counts(self) -> list[str]:
+        """The names of what the processes counted, in the order of the last axis of count_values()."""
+        return list(self._snapshot.counts)
 
     @property
     def hosts(self) -> list[str]:
@@ -235,6 +257,34 @@ class Trace:
         tallies = np.frombuffer(answer, TALLY)
         waits = [region["kind"] == "wait" for region in snapshot.info["regions"]]
         return _frames.summary(tallies, None if total else snapshot.regions, waits)
+
+    def count_values(
+        self, steps: Steps = None, ranks: Ranks = None, counts: Counts = None, *, group: Group = None
+    ) -> NDArray[np.float64]:
+        """An array by window, rank and count, with the planes of values(). Each is a sum over its window's steps."""
+        return _array(self._snapshot, steps, ranks, counts, group, errors=False, of_counts=True)
+
+    def count_errors(
+        self, steps: Steps = None, ranks: Ranks = None, counts: Counts = None, *, group: Group = None
+    ) -> NDArray[np.float64]:
+        """The most by which each of count_values() can be off: zero where it is exact."""
+        return _array(self._snapshot, steps, ranks, counts, group, errors=True, of_counts=True)
+
+    def largest(self, steps: Steps = None, ranks: Ranks = None, counts: Counts = None) -> pd.DataFrame:
+        """The lists of each count's ten largest, a row for each place."""
+        from . import _frames
+
+        snapshot = self._snapshot
+        entries = snapshot.ask("count_entries", _select(snapshot, steps, ranks, counts, of_counts=True))
+        return _frames.largest(np.frombuffer(entries, ENTRY), snapshot.counts)
+
+    def count_summary(self, steps: Steps = None, counts: Counts = None) -> pd.DataFrame:
+        """Figures over all ranks, a row for each step and count."""
+        from . import _frames
+
+        snapshot = self._snapshot
+        tallies = snapshot.ask("count_tallies", _select(snapshot, steps, None, counts, of_counts=True))
+        return _frames.count_summary(np.frombuffer(tallies, TALLY), snapshot.counts)
 
     def region_tree(self, steps: Steps = None, *, group: Group = None) -> pd.DataFrame:
         """A row for each region: its parent, and a rank's mean time in it without and with those inside it."""
