@@ -259,9 +259,11 @@ Response Api::timeline(const query::Trace& trace, const Request& request) {
 }
 
 Response Api::picture(const query::Trace& trace, const Request& request) {
-  const auto measure =
-      static_cast<Measure>(request.choice("show", {"time", "over-mean", "stalls"}));
+  const auto measure = static_cast<Measure>(
+      request.choice("show", {"time", "over-mean", "stalls", "count", "per-unit"}));
   Subject subject{series_of(request, trace), measure, scope_of(request, trace)};
+  if (measure == Measure::kCount || measure == Measure::kPerUnit)
+    subject.count = index_of(request, "count", trace.counts().size());
   const StepBins across = step_bins_of(request);
   // A picture of values is not kept waiting for its rings.
   const std::shared_ptr<const Search> found =

@@ -1,6 +1,7 @@
 #include "view/canvas.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <tuple>
 
@@ -144,6 +145,22 @@ void Canvas::paint_levels(const Listings& windows, std::span<const float> ns,
     for (const Spot& spot : spots) {
       offer(bin, spot.bin, step, Cell{.ns = level_of(spot), .rank = spot.rank, .level = 1},
             kUnbounded);
+    }
+  });
+}
+
+void Canvas::paint_counted(const Listings& windows, const Plane& plane, size_t skipped,
+                           std::span<const Spot> spots) {
+  for_each_bin(windows, [&](size_t bin, Range<size_t> places) {
+    const std::scoped_lock lock(bin_mutexes_[bin]);
+    for (size_t place = places.first; place < places.end(); ++place) {
+      const StepRange steps = windows.all()[place].steps;
+      for (const Spot& spot : spots) {
+        const size_t i = place * plane.ranks.count + skipped + spot.value;
+        if (std::isnan(plane.ns[i]) && presence_.has(spot.rank, steps.first)) continue;
+        offer(bin, spot.bin, steps, Cell{.ns = plane.ns[i], .rank = spot.rank, .shared = 1},
+              plane.errors[i]);
+      }
     }
   });
 }

@@ -35,6 +35,8 @@ enum class Measure {
   kTime,
   kOverMean,  // Less the step's mean, which takes out whatever slows all processes alike.
   kStalls,    // The stalls alone, each less its process's usual time. Needs no tile.
+  kCount,     // One of the trace's counts, in place of the time.
+  kPerUnit,   // The time for each unit of a count.
 };
 
 class Canvas {
@@ -49,6 +51,9 @@ class Canvas {
   // `ns` is one line, of mean steps over all of `windows`.
   void paint_levels(const Listings& windows, std::span<const float> ns,
                     std::span<const Spot> spots);
+  // The plane is of a count, and has a line for each of `windows`.
+  void paint_counted(const Listings& windows, const Plane& plane, size_t skipped,
+                     std::span<const Spot> spots);
   void paint_lists(const Listings& listings);
   // The stall lies in one of the listings.
   void paint_indexed(const Listings& listings, const Stall& stall, bool is_sampled);

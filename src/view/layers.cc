@@ -1,11 +1,16 @@
 #include "view/layers.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "query/step_shares.h"
 
 namespace laggard::view {
 namespace {
+
+// A count that is not this many times its own error would make a rank's time for each unit mostly
+// noise, and the worst value in a cell would be that noise.
+constexpr float kLeastCountInErrors = 10;
 
 // The columns that add up to a series.
 std::vector<size_t> columns_of(const query::Trace& trace, Series series) {
@@ -35,6 +40,53 @@ RoughTimes add_up_levels(const query::BlockReader& reader, uint32_t tile,
     for (size_t i = 0; i < sums.size(); ++i) sums[i] += share * static_cast<double>(ns[i]);
   });
   return {sums.begin(), sums.end()};
+}
+
+// Each window's mean step.
+Plane plane_of_count(const query::BlockReader& reader, uint32_t tile, RankRange ranks,
+                     size_t count) {
+  const Grid counts = reader.decode_counts(tile);
+  Plane plane{ranks};
+  for (size_t window = 0; window < counts.windows(); ++window) {
+    const auto steps = static_cast<double>(reader.block().shape.windows[window].count);
+    const auto per_step = [&](int64_t n) {
+      return static_cast<float>(static_cast<double>(n) / steps);
+    };
+    for (const int64_t n :
+         counts.line(window, count).subspan(ranks.first - counts.ranks().first, ranks.count))
+      plane.ns.push_back(per_step(n));
+    plane.errors.resize(plane.ns.size(), per_step(reader.count_tolerance(window, count)));
+    for (const RankValue& listed :
+         reader.count_tally(reader.summary().counts.windows, window, count).slowest()) {
+      if (ranks.contains(listed.rank))
+        plane.errors[window * ranks.count + listed.rank - ranks.first] = 0;
+    }
+  }
+  return plane;
+}
+
+// Replaces each count in the plane with the time for one unit of it.
+void divide_times_by_count(const query::BlockReader& reader, uint32_t tile,
+                           const query::TileSelection& part, bool times_are_exact, Plane& plane) {
+  std::vector<double> step_ns(plane.ns.size());
+  reader.decode_lines(tile, part, [&](size_t window, size_t, std::span<const int64_t> ns) {
+    const auto steps = static_cast<double>(reader.block().shape.windows[window].count);
+    for (size_t i = 0; i < ns.size(); ++i)
+      step_ns[window * ns.size() + i] += static_cast<double>(ns[i]) / steps;
+  });
+  for (size_t i = 0; i < step_ns.size(); ++i) {
+    const bool is_known = plane.ns[i] > kLeastCountInErrors * plane.errors[i];
+    plane.ns[i] = is_known ? static_cast<float>(step_ns[i] / plane.ns[i]) : NAN;
+    plane.errors[i] = times_are_exact && plane.errors[i] == 0 ? 0 : kUnbounded;
+  }
+}
+
+// The mean step of a widened window has no bound as the value of any one step.
+Plane with_widened_as_estimates(Plane plane, const query::Block& block) {
+  for (size_t i = 0; i < plane.errors.size(); ++i) {
+    if (block.shape.windows[i / plane.ranks.count].count > 1) plane.errors[i] = kUnbounded;
+  }
+  return plane;
 }
 
 // The stored means count an absent rank as zero.
@@ -175,10 +227,17 @@ Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope
 }
 
 Plane make_plane(const query::Trace& trace, const query::BlockReader& reader, RankRange ranks,
-                 Series series, Depth depth) {
+                 Series series, const Content& content) {
   const uint32_t tile = trace.tiling().tile_of(ranks.first);
   const query::TileSelection part{.columns = columns_of(trace, series), .ranks = ranks};
-  if (depth == Depth::kLevels) {
+  if (content.count) {
+    Plane plane = plane_of_count(reader, tile, ranks, *content.count);
+    const bool times_are_exact = query::lists_hold_every_rank(trace) &&
+                                 !is_sampled(trace, series) && !reader.block().folds();
+    if (content.per_unit) divide_times_by_count(reader, tile, part, times_are_exact, plane);
+    return with_widened_as_estimates(std::move(plane), reader.block());
+  }
+  if (content.depth == Depth::kLevels) {
     return {.ranks = ranks, .levels = add_up_levels(reader, tile, part)};
   }
   const Grid sums = query::add_up_finest(reader, tile, part);

@@ -86,14 +86,28 @@ struct Sketch {
   size_t bytes() const;
 };
 
+// What a plane holds of its series.
+struct Content {
+  Depth depth = Depth::kValues;
+  // With a count, the plane has a line for each window. It holds that count in one step, or else
+  // the series' time for each unit of it.
+  std::optional<size_t> count{};
+  bool per_unit = false;
+
+  auto operator<=>(const Content&) const = default;
+};
+
 // One series in one block, for some ranks of one tile. It has either values or levels.
 struct Plane {
   RankRange ranks;
   // A line for each of the finest listings. They have its bound.
   std::vector<float> ns{};
   RoughTimes levels{};
+  std::vector<float> errors{};  // With a count, one for each value. A value may then be NaN.
 
-  size_t bytes() const { return ns.size() * sizeof(float) + levels.size() * sizeof(RoughNs); }
+  size_t bytes() const {
+    return (ns.size() + errors.size()) * sizeof(float) + levels.size() * sizeof(RoughNs);
+  }
 };
 
 // Over some of the block's finest listings.
@@ -107,6 +121,6 @@ Grid sum_listed(const query::Trace& trace, const query::BlockReader& reader,
 Sketch make_sketch(const query::Trace& trace, size_t block, Series series, Scope scope);
 // `ranks` lie in one tile of the reader's block.
 Plane make_plane(const query::Trace& trace, const query::BlockReader& reader, RankRange ranks,
-                 Series series, Depth depth);
+                 Series series, const Content& content);
 
 }  // namespace laggard::view

@@ -119,19 +119,20 @@ size_t Library::prepare_sketches(const query::Trace& trace, StepRange steps, Ser
 }
 
 std::shared_ptr<const Plane> Library::find_plane(const query::Trace& trace, size_t block,
-                                                 RankRange span, Series series, Depth depth) {
-  auto plane = planes_.find(
-      {block, trace.tiling().tile_of(span.first), series, depth, trace.has_outdated_totals(block)});
+                                                 RankRange span, Series series,
+                                                 const Content& content) {
+  auto plane = planes_.find({block, trace.tiling().tile_of(span.first), series, content,
+                             trace.has_outdated_totals(block)});
   return plane && span.within(plane->ranks) == span ? plane : nullptr;
 }
 
 void Library::for_each_plane(const query::Trace& trace, size_t block,
-                             std::span<const RankRange> spans, Series series, Depth depth,
-                             Attempts& attempts,
+                             std::span<const RankRange> spans, Series series,
+                             const Content& content, Attempts& attempts,
                              const std::function<void(size_t, const Plane*)>& visit) {
   std::vector<size_t> missing;
   for (size_t span = 0; span < spans.size(); ++span) {
-    if (const auto plane = find_plane(trace, block, spans[span], series, depth)) {
+    if (const auto plane = find_plane(trace, block, spans[span], series, content)) {
       visit(span, plane.get());
     } else {
       missing.push_back(span);
@@ -143,12 +144,12 @@ void Library::for_each_plane(const query::Trace& trace, size_t block,
   std::optional<query::BlockReader> reader;
   attempts.run([&] { reader.emplace(trace, block); });
   query::parallel_for(missing.size(), [&](size_t i) {
-    const RankRange ranks = ranks_to_keep(tiling, spans[missing[i]], depth);
+    const RankRange ranks = ranks_to_keep(tiling, spans[missing[i]], content.depth);
     std::shared_ptr<const Plane> plane;
     const auto make = [&] {
       plane = planes_.insert(
-          {block, tiling.tile_of(ranks.first), series, depth, trace.has_outdated_totals(block)},
-          make_plane(trace, *reader, ranks, series, depth));
+          {block, tiling.tile_of(ranks.first), series, content, trace.has_outdated_totals(block)},
+          make_plane(trace, *reader, ranks, series, content));
     };
     if (reader) attempts.run(make);
     visit(missing[i], plane.get());
@@ -156,9 +157,9 @@ void Library::for_each_plane(const query::Trace& trace, size_t block,
 }
 
 size_t Library::undecoded(const query::Trace& trace, size_t block, std::span<const RankRange> spans,
-                          Series series, Depth depth) {
+                          Series series, const Content& content) {
   return std::ranges::count_if(
-      spans, [&](RankRange span) { return !find_plane(trace, block, span, series, depth); });
+      spans, [&](RankRange span) { return !find_plane(trace, block, span, series, content); });
 }
 
 }  // namespace laggard::view

@@ -42,11 +42,11 @@ class Library {
   // Visits some spans of ranks in one block likewise. Each lies in one tile, and gets a plane that
   // has at least its ranks, or none if it cannot be read.
   void for_each_plane(const query::Trace& trace, size_t block, std::span<const RankRange> spans,
-                      Series series, Depth depth, Attempts& attempts,
+                      Series series, const Content& content, Attempts& attempts,
                       const std::function<void(size_t span, const Plane*)>& visit);
   // How many tiles would have to be decoded for those.
   size_t undecoded(const query::Trace& trace, size_t block, std::span<const RankRange> spans,
-                   Series series, Depth depth);
+                   Series series, const Content& content);
 
  private:
   // A block, a series and a scope, with the digest of the groups that the scope is one of, and
@@ -59,14 +59,14 @@ class Library {
   }
   void set_limits(bool shrunk);
   std::shared_ptr<const Plane> find_plane(const query::Trace& trace, size_t block, RankRange span,
-                                          Series series, Depth depth);
+                                          Series series, const Content& content);
 
   const uint32_t ranks_;
   const size_t sharers_;
   std::mutex sketching_;
   Cache<SketchKey, Sketch> sketches_{0};
   // By block and tile, and last as for sketches.
-  Cache<std::tuple<size_t, uint32_t, Series, Depth, bool>, Plane> planes_{0};
+  Cache<std::tuple<size_t, uint32_t, Series, Content, bool>, Plane> planes_{0};
 };
 
 }  // namespace laggard::view

@@ -76,14 +76,14 @@ std::vector<int64_t> sum_ranks(const query::Trace& trace, Library& library, Seri
     const StepRange own = trace.block(block).steps();
     // Levels are only there to make long spans quick.
     if (blocks.count > 1 && own.within(steps) == own) {
-      return library.for_each_plane(trace, block, tiles, series, Depth::kLevels, attempts,
+      return library.for_each_plane(trace, block, tiles, series, {Depth::kLevels}, attempts,
                                     [&](size_t, const Plane* plane) {
                                       if (plane) add_levels(trace, block, *plane, sums);
                                     });
     }
     attempts.run([&] {
       const query::Figures figures(trace, block, kAllRanks);
-      library.for_each_plane(trace, block, tiles, series, Depth::kValues, attempts,
+      library.for_each_plane(trace, block, tiles, series, {Depth::kValues}, attempts,
                              [&](size_t, const Plane* plane) {
                                if (plane) add_values(trace, figures, series, steps, *plane, sums);
                              });

@@ -20,6 +20,10 @@ Depth depth_of(Backdrop source) {
   return source == Backdrop::kLevels ? Depth::kLevels : Depth::kValues;
 }
 
+Content content_of(const Subject& subject, Depth depth) {
+  return {depth, subject.count, subject.measure == Measure::kPerUnit};
+}
+
 // What it would take to paint from a source.
 struct Effort {
   size_t undecoded = 0;
@@ -27,13 +31,14 @@ struct Effort {
   uint32_t quick_bins = 0;  // How many, from the first, cost little enough.
 };
 
-Effort effort_for(const query::Trace& trace, Library& library, Series series,
+Effort effort_for(const query::Trace& trace, Library& library, const Subject& subject,
                   const StepBins& across, const LaneBins& down, Depth depth) {
   const Range<size_t> blocks = trace.blocks(across.steps());
   Effort effort{.quick_bins = across.count()};
   for (size_t block = blocks.first; block < blocks.end(); ++block) {
     const double before = effort.cost;
-    const size_t undecoded = library.undecoded(trace, block, down.spans(), series, depth);
+    const size_t undecoded =
+        library.undecoded(trace, block, down.spans(), subject.series, content_of(subject, depth));
     effort.undecoded += undecoded;
     effort.cost += decoding_cost(trace, block, undecoded, depth);
     if (before > quick_cost() || effort.cost <= quick_cost()) continue;
@@ -77,6 +82,7 @@ class Painter {
 
  private:
   void paint_values(size_t block, const Sketch& sketch) {
+    if (subject_.count) return paint_planes(block, sketch);
     for (const Stall& stall : sketch.stalls)
       canvas_.paint_indexed(sketch.finest(), stall, is_sampled(trace_, stall.region));
     canvas_.paint_lists(sketch.finest());
@@ -94,13 +100,15 @@ class Painter {
       const std::span<const Spot> spots = down_.spots(span);
       if (!plane) return canvas_.mark_damaged(windows, spots);
       const size_t skipped = down_.spans()[span].first - plane->ranks.first;
+      if (subject_.count) return canvas_.paint_counted(windows, *plane, skipped, spots);
       if (depth == Depth::kLevels) {
         const std::vector<float> levels = mapped(plane->levels, &RoughNs::ns);
         return canvas_.paint_levels(windows, std::span(levels).subspan(skipped), spots);
       }
       canvas_.paint_lines(sketch.finest(), plane->ns, skipped, spots, /*decoded=*/true);
     };
-    library_.for_each_plane(trace_, block, down_.spans(), subject_.series, depth, attempts_, paint);
+    library_.for_each_plane(trace_, block, down_.spans(), subject_.series,
+                            content_of(subject_, depth), attempts_, paint);
   }
 
   bool is_pictured(const analysis::Spell& stall) const {
@@ -134,18 +142,35 @@ class Painter {
   Picture picture_;
 };
 
+// Counts have neither means of neighbours nor levels. So a large view starts blank, and is filled
+// from the left as its tiles are decoded.
+Picture paint_counted(const query::Trace& trace, Library& library, const Subject& subject,
+                      StepBins across, const LaneBins& down, std::optional<Backdrop> source) {
+  const Effort tiles = effort_for(trace, library, subject, across, down, Depth::kValues);
+  if (source == Backdrop::kTiles || tiles.cost <= quick_cost()) {
+    across.keep_first(tiles.quick_bins);
+    return Painter(trace, library, subject, across, down, Backdrop::kTiles)
+        .paint(blocks_in(trace, across.steps()));
+  }
+  Picture blank = Painter(trace, library, subject, across, down, Backdrop::kSketch).paint({});
+  blank.undecoded = tiles.undecoded;
+  blank.next = Backdrop::kTiles;
+  return blank;
+}
+
 }  // namespace
 
 Picture paint_picture(const query::Trace& trace, Library& library, Subject subject, StepBins across,
                       const LaneBins& down, std::optional<Backdrop> source) {
   // Only the mean needs a group's own figures, which are slow to get.
   if (subject.measure != Measure::kOverMean) subject.scope = kAllRanks;
+  if (subject.count) return paint_counted(trace, library, subject, std::move(across), down, source);
   const auto paint = [&](Backdrop from) {
     return Painter(trace, library, subject, across, down, from)
         .paint(blocks_in(trace, across.steps()));
   };
   const auto effort = [&](Depth depth) {
-    return effort_for(trace, library, subject.series, across, down, depth);
+    return effort_for(trace, library, subject, across, down, depth);
   };
   if (subject.measure == Measure::kStalls || query::lists_hold_every_rank(trace)) {
     return paint(Backdrop::kTiles);
@@ -169,7 +194,7 @@ Picture paint_picture(const query::Trace& trace, Library& library, Subject subje
 std::optional<Picture> paint_glance(const query::Trace& trace, Library& library, Subject subject,
                                     const StepBins& across, const LaneBins& down) {
   const std::vector<size_t> blocks = blocks_in(trace, across.steps());
-  if (subject.scope || subject.measure == Measure::kStalls ||
+  if (subject.scope || subject.count || subject.measure == Measure::kStalls ||
       blocks.size() < kGlanceFactor * across.count() ||
       library.sketching_cost(trace, blocks, subject.series) < kGlanceFactor * quick_cost()) {
     return std::nullopt;

@@ -29,6 +29,7 @@ struct Subject {
   // As the search judged them, the worst first. A block's own index holds only candidates, such as
   // every step of a host that became slow in that block.
   std::span<const analysis::Spell> stalls{};
+  std::optional<size_t> count{};  // For the measures that need one.
 };
 
 struct Picture {

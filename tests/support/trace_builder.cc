@@ -153,6 +153,11 @@ TraceBuilder& TraceBuilder::depart(const Departure& departure, const Endings& en
   return *this;
 }
 
+TraceBuilder& TraceBuilder::note_hang(const std::vector<Tail>& tails) {
+  *next_block_.mutable_note() = format::to_message(Endings{.tails = tails});
+  return *this;
+}
+
 TraceBuilder& TraceBuilder::add_steps(const std::vector<Region>& regions, const Grid& steps,
                                       const BlockOptions& options) {
   const size_t block_steps = std::max(options.window_steps, kBlockSteps);

@@ -52,6 +52,7 @@ class TraceBuilder {
   TraceBuilder& set_groups(const std::vector<Group>& groups, uint32_t threads = 1,
                            uint32_t cores = 0);
   TraceBuilder& depart(const Departure& departure, const Endings& endings = {});
+  TraceBuilder& note_hang(const std::vector<Tail>& tails);
 
   // `steps` has a plane for each step, all ranks, and `regions`. It is cut into blocks of 64, or
   // of one window if windows are wider; those cannot have step lists.

@@ -102,3 +102,12 @@ def test_a_death_is_told_and_drawn(laggard, page, samples, ending):
     [key] = page.each("#key-ended", "getComputedStyle(node, '::before').backgroundColor")
     assert f"rgb{page.colour(0.9, 3.5 / 24)}" == key and page.is_whole("#key-ended")
     assert page.click("#departures [data-key='3']").link().items() >= {"rank": "3", "step": "150"}.items()
+
+
+def test_tails_and_the_note_of_a_hang_are_told(laggard, page, samples, ending):
+    info = laggard("info", samples / "hung.lag").stdout
+    [tails], [note] = re.findall(r"^Tails +(.*)", info, re.M), re.findall(r"since the last saved step, (.*)", info)
+    with serving(laggard, "view", samples / "hung.lag") as viewer:
+        assert tails in page.open(viewer.url).text("#tails") and "500 ms in output" in tails
+        assert note in page.text("#whereabouts") and "in halo" in note
+    assert page.open(ending).text("#tails") == ""

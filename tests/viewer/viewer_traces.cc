@@ -241,6 +241,18 @@ void write_ending(const std::filesystem::path& path) {
       .write(path);
 }
 
+// Rank 1 dies in its output after step 7, and the others wait for it for ever.
+void write_hung(const std::filesystem::path& path) {
+  const Death death{{{1, 1}}, 8'500'000'000, 8'500'000'000, "output"};
+  const Tail output{"output", false, 500'000'000, {{1, 500'000'000}}};
+  query::TraceBuilder({.ranks = 3})
+      .depart({{{1, 1}}, 8, true}, {.deaths = {death}, .tails = {output}})
+      .note_hang({{"halo", true, 80'000'000'000, {{0, 40'000'000'000}, {2, 40'000'000'000}}}})
+      .add_steps({{"output"}}, Grid(8, 1, {0, 3}))
+      .end(format::End::CLOSED)
+      .write(path);
+}
+
 void write_samples(const std::filesystem::path& folder) {
   write_eventful(folder / "eventful.lag");
   build_coupled(2).write(folder / "coupled.lag");
@@ -251,6 +263,7 @@ void write_samples(const std::filesystem::path& folder) {
   write_rungs(folder / "rungs_in_ticks.lag", 200, true);
   write_rungs(folder / "rungs_of_few.lag", 8, false);
   write_ending(folder / "ending.lag");
+  write_hung(folder / "hung.lag");
   write_stopped(folder / "stopped.lag");
   write_moving(folder / "moving.lag", false);
   write_moving(folder / "stalling.lag", true);

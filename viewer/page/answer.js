@@ -124,9 +124,10 @@ function reportList(model) {
 /** Who died, and where the processes are now, or were when the run broke off.
  * @param {Model} model */
 function whereabouts(model) {
-  const { whereabouts, deaths, live, state } = model.run;
+  const { whereabouts, deaths, hang_note, live, state } = model.run;
   const died = deaths ? [heading("Deaths"), element("p", "", deaths)] : [];
-  if (whereabouts.length === 0) return died;
+  const hung = hang_note ? [heading("Since the last saved step"), element("p", "", hang_note)] : [];
+  if (whereabouts.length === 0) return [...died, ...hung];
   const lines = whereabouts.map(({ text, rank }) =>
     entry({
       key: String(rank),
@@ -138,7 +139,7 @@ function whereabouts(model) {
     }),
   );
   const when = state === "held up" ? "Held up now" : live ? "When last seen" : "At the end";
-  return [...died, heading(when), ...lines];
+  return [...died, heading(when), ...lines, ...hung];
 }
 
 /** @param {Model} model */

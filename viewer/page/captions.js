@@ -1,7 +1,9 @@
 // The text and buttons around the charts. Above all it says how far the picture can be trusted.
 
 import { inTicks } from "./charts.js";
-import { bound, byId, counted, duration, element, percent, setTexts, whole } from "./format.js";
+import { countedTitle, showCountMenu } from "./counts.js";
+import { amountBound, bound, byId, counted, duration, element } from "./format.js";
+import { percent, setTexts, whole } from "./format.js";
 import { MEASURES, possible } from "./link.js";
 import { fill, withCode } from "./lists.js";
 import { describeCell } from "./probe.js";
@@ -59,11 +61,13 @@ function surenessSentence(model, picture) {
   const { exact, bounded, shared, means, error_ns } = picture.sureness();
   const all = exact + bounded + shared + means;
   const zoom = head.source === "tiles" ? "" : " Zoom in for every value.";
+  const estimated =
+    query.show !== "count" && model.isSampled(query.region) ? "samples" : "widened windows";
   /** @type {[number, string][]} */
   const kinds = [
     [exact, "exact"],
-    [bounded, `within ${bounded && bound(error_ns)}`],
-    [shared, `estimates from ${model.isSampled(query.region) ? "samples" : "widened windows"}`],
+    [bounded, `within ${bounded && (query.show === "count" ? amountBound : bound)(error_ns)}`],
+    [shared, query.show === "per-unit" ? "estimates" : `estimates from ${estimated}`],
     [means, "means over blocks of steps"],
   ];
   const present = kinds.filter(([count]) => count > 0);
@@ -110,6 +114,7 @@ export function fidelity(model) {
   return [
     cellSentence(picture),
     surenessSentence(model, picture),
+    picture.query.show === "per-unit" && "A rank whose count is too small to divide by is blank.",
     orderSentence(model),
     budgetSentence(timeline),
     picture.problem && "Grey checks are damaged.",
@@ -182,7 +187,9 @@ export function showChartCaptions(models) {
   setTexts({
     "lengths-title": title("Length of a step", "The mean rank's time"),
     "timeline-title": title("Imbalance in a step", "Imbalance, as a share of the time"),
-    "heat-title": title(TITLES[MEASURES.indexOf(show)], TITLES_IN_TICKS[MEASURES.indexOf(show)]),
+    "heat-title":
+      countedTitle(models[0]) ||
+      title(TITLES[MEASURES.indexOf(show)], TITLES_IN_TICKS[MEASURES.indexOf(show)]),
   });
   byId("key-longest").hidden = !ticked.includes(false);
   for (const measure of MEASURES) press(`show-${measure}`, show === measure);
@@ -239,4 +246,5 @@ export function showCaptions(model) {
   document.title = run.name ? `${run.name} · Laggard` : "Laggard";
   showChartCaptions([model]);
   showButtons(model);
+  showCountMenu(model);
 }

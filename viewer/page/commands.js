@@ -1,6 +1,7 @@
 // What the keys and buttons do.
 
 import { Axis } from "./axis.js";
+import { listenToCountMenu } from "./counts.js";
 import { byId, element } from "./format.js";
 import { MEASURES, ORDERS, possible } from "./link.js";
 import { closeUp, reorder, selectNeighbour, showEpisode, showFinding, showGroup } from "./moves.js";
@@ -205,6 +206,7 @@ export function listenToCommands(model) {
   order.onchange = () => reorder(model, order.value);
   const group = /** @type {HTMLSelectElement} */ (byId("group"));
   group.onchange = () => showGroup(model, group.value ? Number(group.value) : null);
+  listenToCountMenu(model);
   byId("find").oninput = model.changed;
   for (const [keys, purpose] of KEYS) {
     const caps = keys.split("  ").map((key) => element("kbd", "", key));

@@ -65,6 +65,34 @@ export function figure(ns, error_ns, text = duration) {
   return `${text(ns)} ${bound(error_ns + Math.abs(ns - rounded(ns, 3)))}`;
 }
 
+// A picture's cells are floats, which hold every whole number only up to 2^24.
+const LEAST_ROUNDED_COUNT = 1e7;
+const IN_WORDS = new Intl.NumberFormat("en-US", {
+  notation: "compact",
+  compactDisplay: "long",
+  maximumSignificantDigits: 4,
+});
+
+/** A number of things: "0.25", "5,120" or "12.35 million". @param {number} n */
+export function amount(n) {
+  if (n >= LEAST_ROUNDED_COUNT) return IN_WORDS.format(n);
+  return n < 100 ? String(+n.toPrecision(3)) : whole(n);
+}
+
+/** As bound(), for a number of things. @param {number} n */
+export function amountBound(n) {
+  const lastDigit = 10 ** Math.max(0, Math.floor(Math.log10(n)) - 1);
+  return `±${amount(Math.ceil(n / lastDigit) * lastDigit)}`;
+}
+
+/** As figure(), for a number of things. @param {number} n @param {?number} error */
+export function amountFigure(n, error) {
+  if (error === null) return `about ${amount(n)}`;
+  if (error === 0) return `${amount(n)}, exact`;
+  const rounding = n >= LEAST_ROUNDED_COUNT ? Math.abs(n - +n.toPrecision(4)) : 0;
+  return `${amount(n)} ${amountBound(error + rounding)}`;
+}
+
 /** What a sum over some steps leaves out. @param {number} steps @param {number} saved_steps */
 export const less = (steps, saved_steps) =>
   steps > saved_steps ? `less ${counted(steps - saved_steps, "step")}` : "";

@@ -1,6 +1,7 @@
 // The heat map of processes by steps, with its axes, legend and markers.
 
 import {
+  amount,
   byId,
   clock,
   duration,
@@ -252,7 +253,8 @@ export function showLegend(scales, show) {
   byId("scale").hidden = known.length === 0;
   /** @param {Scale} scale @param {number} end */
   const text = ({ inShares }, end) => {
-    if (show === "time") return inShares ? percent(end) : duration(end);
+    if (show === "count") return amount(end);
+    if (show === "time" || show === "per-unit") return inShares ? percent(end) : duration(end);
     return inShares ? signed(end, percent) : signedDuration(end);
   };
   /** @param {(scale: Scale) => string} describe */

@@ -9,7 +9,8 @@ import { clip, parseSpan, parseSpans, spansText, spanText } from "./span.js";
  * @typedef {object} View
  * @property {?number} region Null for total work.
  * @property {?number} group The one that all figures are of, or null for all ranks.
- * @property {string} show One of MEASURES.
+ * @property {string} show One of MEASURES or of COUNTED.
+ * @property {number} count The one that those of COUNTED are of.
  * @property {string} order One of ORDERS.
  * @property {?Span} ordered The steps over which slowness is judged.
  * @property {?Span} steps Null for the whole run, however long it grows.
@@ -25,6 +26,8 @@ import { clip, parseSpan, parseSpans, spansText, spanText } from "./span.js";
 // The first of each is the default.
 /** What a cell's colour can stand for. */
 export const MEASURES = ["time", "over-mean", "stalls"];
+/** And in a run with counts: a count, or the time for each unit of it. */
+export const COUNTED = ["count", "per-unit"];
 /** How ranks are laid down the heat map. With "hosts", each host is one lane. */
 export const ORDERS = ["rank", "host", "group", "slowness", "hosts"];
 const WHO = ["rank", "host", "group"];
@@ -34,6 +37,7 @@ export const WHOLE_RUN = {
   region: null,
   group: null,
   show: MEASURES[0],
+  count: 0,
   order: ORDERS[0],
   ordered: null,
   steps: null,
@@ -45,6 +49,9 @@ export const WHOLE_RUN = {
   finding: null,
   follow: true,
 };
+
+/** The count that the heat map is of, if any. @param {View} view */
+export const countIn = ({ show, count }) => (COUNTED.includes(show) ? count : null);
 
 /** @typedef {Pick<View, "order" | "group">} Layout */
 
@@ -99,7 +106,9 @@ export function parseLink(hash, run) {
   const view = {
     region: take("region", oneOf(run.regions)),
     group,
-    show: take("show", word(MEASURES)) ?? MEASURES[0],
+    show:
+      take("show", word(run.counts.length ? [...MEASURES, ...COUNTED] : MEASURES)) ?? MEASURES[0],
+    count: take("count", oneOf(run.counts.map((name) => ({ name })))) ?? 0,
     order,
     ordered: take("ordered", span(run.steps)),
     steps,
@@ -122,6 +131,7 @@ export function link(view) {
     region: view.region,
     group: view.group,
     show: unlessDefault("show"),
+    count: countIn(view),
     ...(view.order === "hosts" ? { by: "host" } : { order: unlessDefault("order") }),
     ordered: view.ordered && spanText(view.ordered),
     steps: view.steps && spanText(view.steps),

@@ -9,7 +9,8 @@ import { between, holds, parseSpan } from "./span.js";
 /**
  * `all` asks for every value, however long it takes.
  * @typedef {Columns & Rows & {region: ?number, show: string, lanes?: string, order?: string,
- *                             ordered?: string, group?: ?number, all: boolean}} PictureQuery
+ *                             ordered?: string, group?: ?number, count?: ?number,
+ *                             all: boolean}} PictureQuery
  * `ns` is NaN if nothing can be read or its ranks have `ended`, and `error_ns` is null for an estimate.
  * @typedef {{ns: number, error_ns: ?number, step: number, rank: number, averaged: boolean,
  *            level: boolean, damaged: boolean, shared: boolean, ended: "" | "Finished" | "Died"}} Cell
@@ -57,7 +58,7 @@ export class Picture {
 
   /** Whether its colours stand for shares of time. A stall's excess does not grow with its tick. */
   get inShares() {
-    return this.query.show !== "stalls" && this.axis.hasTicks(this.steps);
+    return ["time", "over-mean"].includes(this.query.show) && this.axis.hasTicks(this.steps);
   }
 
   /** What each cell's colour stands for, column by column, with NaN where nothing is known. */

@@ -1,8 +1,10 @@
 // What lies under the pointer: the step and process that a click selects, and the tooltip's lines.
 
 import { processCell } from "./charts.js";
+import { describeCounted } from "./counts.js";
 import { counted, duration, figure, percent, signedDuration, whole } from "./format.js";
 import { RING_PIXELS, rings } from "./heatmap.js";
+import { COUNTED } from "./link.js";
 import { holds } from "./span.js";
 
 /** @import {Stall, Timeline, TimelineColumn} from "./api.js" */
@@ -31,6 +33,8 @@ export function describeCell(model, picture, { ns, error_ns, rank, step, ...kind
   if (kind.ended && !kind.damaged) return [kind.ended, place];
   if (Number.isNaN(ns)) return ["Damaged", "These values cannot be read"];
   if (show === "stalls") return [`${figure(ns, error_ns, signedDuration)} over its usual`, place];
+  if (COUNTED.includes(show))
+    return describeCounted(model, picture, { ns, error_ns, ...kind }, place);
   const value = show === "time" ? figure(ns, error_ns) : figure(ns, error_ns, overMean);
   const ofNeighbours = error_ns === null && !kind.shared && !kind.level;
   const sampled = model.isSampled(region);

@@ -1,5 +1,6 @@
 // What a view needs from the server: each feed's subject and extent.
 
+import { countIn } from "./link.js";
 import { overlap, spanOf, spanText } from "./span.js";
 
 /** @import {Columns} from "./api.js" */
@@ -50,7 +51,11 @@ export function loadCharts(model, { width, height }, pictured = true) {
   const extent = { ...across, ...rowsOf(model.lanes, height), all: model.decodeAll };
   // Its rings come from the last search for stalls.
   const searched = feeds.episodes.shown?.version;
-  feeds.heat.want({ region, show, ...lanes }, extent, [placed, model.analysing, searched]);
+  feeds.heat.want({ region, show, count: countIn(view), ...lanes }, extent, [
+    placed,
+    model.analysing,
+    searched,
+  ]);
 }
 
 /** Asks for what the rest of the page needs.
@@ -73,10 +78,13 @@ export function loadDetails(model, { width }) {
     all: true,
     ...rowsOf({ first: rank ?? 0, count: 1 }, 1),
   };
+  const counted = countIn(view) === null ? {} : { show: view.show, count: view.count };
   const oneStep = columnsOf(model, { first: view.step ?? 0, count: 1 }, 1);
   feeds.wholeRun.want({}, columnsOf(model, model.allSteps, width));
   feeds.process.want(rank === null ? null : oneRank, columnsOf(model, steps, width));
-  feeds.cell.want(rank === null || view.step === null ? null : { ...oneRank, ...oneStep });
+  feeds.cell.want(
+    rank === null || view.step === null ? null : { ...oneRank, ...counted, ...oneStep },
+  );
   feeds.step.want(step === null ? null : { region, group }, { step: step ?? 0 });
   loadProfile(model);
   feeds.gaps.want({}, {}, run.gap_steps);
