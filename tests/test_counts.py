@@ -142,6 +142,11 @@ def test_a_programs_cells_and_its_bytes_sent_are_exact(tmp_path, mpi, language):
     assert "work" in trace.kinds().values() and not {"cells", "bytes sent"} & set(trace.kinds())
 
 
+def test_an_array_has_no_columns_of_counts(laggard, tmp_path):
+    np.save(tmp_path / "in.npy", np.ones((2, 3, 1), int))
+    assert "only for CSV" in laggard("replay", "in.npy", "--count-columns", "a", "--out", "t.lag", status=1).stderr
+
+
 def test_an_export_replays_its_dead_ranks_as_dead(laggard, tmp_path):
     def marks(step, rank):
         return "0,0,,1,1" if rank == 1 and step > 3 else "0,0,,,1" if rank == 2 and step > 5 else "5000000,0,,,"

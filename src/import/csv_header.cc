@@ -42,6 +42,10 @@ Choices parse_choices(const ReplayOptions& options) {
   Choices choices;
   choices.without_role = flattened<std::string>(
       {options.timer_columns, options.ignored_columns, options.count_columns});
+  for (const std::string& name : options.count_columns) {
+    if (is_among(name, options.timer_columns))
+      throw Error("the column '{}' cannot be both a timer and a count", printable(name));
+  }
   if (!options.timer_columns.empty()) choices[kRegion] = choices[kTime] = "";
   for (const std::string& choice : options.columns) {
     const size_t sign = choice.find('=');

@@ -255,6 +255,9 @@ TEST(Csv, AColumnThatMayBeNoTimerIsNamed) {
   EXPECT_THAT(values_of(text, {.timer_columns = {"phase", "cells"}}),
               ElementsAre(3'000'000'000, 250'000'000));
   EXPECT_THROW(open_csv(text, {.timer_columns = {"absent"}}), Error);
+  ReplayOptions both = {.timer_columns = {"a", "cells"}};
+  both.count_columns = {"cells"};
+  EXPECT_THROW(open_csv(text, both), Error);
 }
 
 // Four ranks in twelve steps, with two timers that vary as measured ones do, and a third column.

@@ -122,6 +122,8 @@ std::unique_ptr<Source> open_timings(const std::filesystem::path& path,
     if (npy && !options.columns.empty()) throw Error("--column is only for CSV files");
     if (npy && !(options.timer_columns.empty() && options.ignored_columns.empty()))
       throw Error("--timer-columns and --ignore-columns are only for CSV files");
+    if (npy && !options.count_columns.empty())
+      throw Error("--count-columns is only for CSV files; an array takes --counts NAME=FILE.npy");
     ReplayOptions of_text = options;
     of_text.release_pages = [&] { madvise(mapped.get_address(), bytes.size(), MADV_DONTNEED); };
     return npy ? open_npy(std::move(mapped), options) : open_csv(bytes, of_text);
