@@ -108,6 +108,6 @@ def test_tails_and_the_note_of_a_hang_are_told(laggard, page, samples, ending):
     info = laggard("info", samples / "hung.lag").stdout
     [tails], [note] = re.findall(r"^Tails +(.*)", info, re.M), re.findall(r"since the last saved step, (.*)", info)
     with serving(laggard, "view", samples / "hung.lag") as viewer:
-        assert tails in page.open(viewer.url).text("#tails") and "500 ms in output" in tails
+        assert tails in page.open(viewer.url).text("#answer") and "500 ms in output" in tails
         assert note in page.text("#whereabouts") and "in halo" in note
-    assert page.open(ending).text("#tails") == ""
+    assert "last step" not in page.open(ending).text("#answer h2:last-of-type")

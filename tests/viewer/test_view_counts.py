@@ -17,9 +17,10 @@ NONE, ESTIMATE, BOUNDED, EXACT = range(4)
 
 def replay(laggard, *flags):
     """One rank has twice the cells, one takes twice as long for each, and one has none."""
-    cells = np.repeat(np.random.default_rng(1).integers(5000, 6000, (STEPS // 20, RANKS)), 20, axis=0).astype(float)
+    random = np.random.default_rng(1)
+    cells = np.repeat(random.integers(5000, 6000, (STEPS // 20, RANKS)), 20, axis=0).astype(float)
     cells[:, HEAVY], cells[:, EMPTY], cells[GAP] = 12_345, 0, np.nan
-    seconds = cells[:, :, None] * [200e-9, 50e-9]
+    seconds = cells[:, :, None] * [200e-9, 50e-9] * random.uniform(0.99, 1.01, (STEPS, RANKS, 2))
     seconds[:, SLOW] *= 2
     np.save(laggard.folder / "in.npy", seconds)
     np.save(laggard.folder / "cells.npy", cells)
@@ -81,8 +82,8 @@ def test_the_page_pictures_counts(page, counted, url):
 
     page.open(counted[0] + f"#region=advect&show=count&count=cells&step=3&rank={HEAVY}")
     assert page.text("#heat-title") == "Count of cells" and page.text("#scale-high") == "12,345"
-    assert page.text("#selected") == "In step 3: cells: 12,345, exact"
-    shown, bound = re.match(r"cells: ([\d,]+) ±(\d+)", page.hover(*row(counted[1][50, :EMPTY].argmin()))).groups()
+    assert page.text("#selected") == "In step 3: cells = 12,345, exact"
+    shown, bound = re.match(r"cells = ([\d,]+) ±(\d+)", page.hover(*row(counted[1][50, :EMPTY].argmin()))).groups()
     assert abs(int(shown.replace(",", "")) - counted[1][50, :EMPTY].min()) <= int(bound) <= 250
     assert page.brightness(*row(HEAVY)) > page.brightness(*row(SLOW))
 
@@ -91,5 +92,5 @@ def test_the_page_pictures_counts(page, counted, url):
     assert duration(page.hover(*row(HEAVY))) == pytest.approx(200, rel=0.1)
     assert page.brightness(*row(SLOW)) > page.brightness(*row(HEAVY))
 
-    assert page.click("#count [value='count 0']").text("#selected").startswith("In step 3: <b>bytes: 12.3")
+    assert page.click("#count [value='count 0']").text("#selected").startswith("In step 3: <b>bytes = 12.3")
     assert "count" not in page.click("#show-time").link() and page.each("#count", "node.value") == [""]

@@ -121,6 +121,11 @@ function reportList(model) {
   ];
 }
 
+/** The ranks' time after their last steps. @param {Model} model */
+function tails({ run }) {
+  return run.tails ? [heading("After the last step", "in no chart"), note(run.tails)] : [];
+}
+
 /** Who died, and where the processes are now, or were when the run broke off.
  * @param {Model} model */
 function whereabouts(model) {
@@ -146,6 +151,6 @@ function whereabouts(model) {
 export function showAnswer(model) {
   const { feeds, view, run } = model;
   fill("whereabouts", [run], () => whereabouts(model));
-  const inputs = [feeds.report.shown, feeds.report.problem, run.steps, view.finding];
-  fill("answer", inputs, () => reportList(model));
+  const inputs = [feeds.report.shown, feeds.report.problem, run.steps, view.finding, run.tails];
+  fill("answer", inputs, () => [...reportList(model), ...tails(model)]);
 }

@@ -34,7 +34,7 @@ export function listenToCountMenu(model) {
 export function countedTitle({ run, view }) {
   if (countIn(view) === null) return "";
   const name = run.counts[view.count];
-  return view.show === "count" ? `Count of ${name}` : `Time for each of its ${name}`;
+  return view.show === "count" ? `Count of ${name}` : `Time ÷ ${name}`;
 }
 
 /** A tooltip's lines.
@@ -44,8 +44,8 @@ export function describeCounted(model, { query }, { ns, error_ns, averaged, dama
   const name = model.run.counts[query.count ?? 0];
   return [
     query.show === "count"
-      ? `${name}: ${amountFigure(ns, error_ns)}`
-      : `Each of its ${name}: ${figure(ns, error_ns)}`,
+      ? `${name} = ${amountFigure(ns, error_ns)}`
+      : `time ÷ ${name} = ${figure(ns, error_ns)}`,
     place,
     ...(averaged ? ["The mean of a widened window"] : []),
     ...(damaged ? ["Damaged: other values here cannot be read"] : []),

@@ -1,5 +1,5 @@
 // The right-hand panels: the step at the cursor, the selected processes against their peers, the
-// worst episodes, the ranks that ended early, their tails and the gaps.
+// worst episodes, the ranks that ended early and the gaps.
 
 import { coverage } from "./answer.js";
 import { clock, counted, duration, element, figure, less, percent } from "./format.js";
@@ -197,11 +197,6 @@ export function showPanels(model) {
   );
   fill("departures", [JSON.stringify([run.ended_ranks, run.departures])], () =>
     departureList(model),
-  );
-  fill("tails", [run.tails], () =>
-    run.tails
-      ? [heading("After the ranks' last steps", "in no chart"), element("p", "", run.tails)]
-      : [],
   );
   fill("gaps", [feeds.gaps.shown], () => gapList(model));
   const searched = [episodes.shown, episodes.problem, feeds.report.shown, run.steps];
