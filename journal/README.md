@@ -130,6 +130,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [viewer-pictures](viewer-pictures.md): Pictures of a trace that cannot be decoded in time.
 - [viewer-figures](viewer-figures.md): No figure outlives its view.
 - [viewer-one-judge](viewer-one-judge.md): Stalls, orders and who is present come from the parts that know them.
+- [viewer-counts](viewer-counts.md): A count, or the time for each unit, is one more thing that a colour stands for.
 - [viewer-truth](viewer-truth.md): Each figure carries its bound, and ticks lie on an axis of time.
 - [blind-trial](blind-trial.md): The report's first try on situations that its authors had not seen.
 
