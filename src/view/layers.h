@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <limits>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "analysis/series/load.h"
@@ -94,7 +95,9 @@ struct Content {
   std::optional<size_t> count{};
   bool per_unit = false;
 
-  auto operator<=>(const Content&) const = default;
+  bool operator<(const Content& other) const {
+    return std::tie(depth, count, per_unit) < std::tie(other.depth, other.count, other.per_unit);
+  }
 };
 
 // One series in one block, for some ranks of one tile. It has either values or levels.
