@@ -499,12 +499,13 @@ Fit follow_waits(const Input& input, WaitModel model) {
   const std::vector<uint32_t> planes = all_but({}, input.sample.planes());
   Links links;
   for (size_t round = 0;; ++round) {
-    Follower follower(input, model, links);
+    Follower follower(input, std::move(model), links);
     Fit fit = follower.follow(planes);
     if (round == kMostRounds) return fit;
     Links more = follower.more_links();
     if (more == links) return fit;
     links = std::move(more);
+    model = std::move(fit.model);
   }
 }
 

@@ -265,9 +265,32 @@ class Learner {
       goes_on = keep(best_with(best.model, among, kinds[0]));
   }
 
+  // Many ranks can form a thousand grids. Those with one axis fewer are tried first then, and the
+  // rest only if they have the axis of the best.
+  Fit best_with(const WaitModel& kept, Among among, const std::vector<Partners>& all) const {
+    if (all.size() * input_.sample.ranks() < kFewValues) return best_of(kept, among, all);
+    const auto axis_of = [](const Partners& of) {
+      return of.strides.empty() ? of.team_stride : of.strides[1];
+    };
+    const auto is_simple = [](const Partners& of) {
+      return of.strides.empty() ? of.team_stride == 1 || of.team_stride * of.team_size == of.ranks
+                                : of.strides.size() <= 3 && !of.wraps;
+    };
+    const Partners best = best_of(kept, among, filtered(all, is_simple)).model.partners.back();
+    return best_of(kept, among, filtered(all, [&](const Partners& of) {
+                     const bool has_its_axis =
+                         axis_of(of) == axis_of(best) ||
+                         (of.strides.size() > 3 && of.strides[2] == axis_of(best));
+                     return of == best || (has_its_axis && !is_simple(of));
+                   }));
+  }
+
   // Each round gives a third of the partners three times as many planes.
-  Fit best_with(const WaitModel& kept, Among among, std::vector<Partners> all) const {
-    const size_t least = input_.sample.whole() ? kFewestPlanes : 1;
+  Fit best_of(const WaitModel& kept, Among among, std::vector<Partners> all) const {
+    const size_t least =
+        input_.sample.whole()
+            ? std::clamp<size_t>(kFewValues / kMostCauses / input_.sample.ranks(), 1, kFewestPlanes)
+            : 1;
     for (size_t count = std::max(3 * planes_.size() / all.size(), least);; count *= 3) {
       const auto fit_of = [&](size_t i) {
         WaitModel model = {kept.meetings, kept.partners};
