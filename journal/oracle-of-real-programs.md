@@ -62,6 +62,27 @@ In 300 runs of the old programs, under all the new rules, `report` said somethin
 | Uneven sequence lengths that were named with their region | 11 of 34 |
 | Fronts and daylight that were named | 25 of 56 |
 
+## Following the advice on real programs
+
+The aim is that a fix saves what was promised, to within a fifth. `bench/advice/follow.py` ran Debian's unmodified programs on our own inputs, on four ranks and in ticks.
+It cut each box anew by the exported weights. The plain and the fixed runs took turns, and a saving compares the shortest of each. Other work loaded the machine, so runs of one setting differ by up to 73%,
+and no row is sure to within a fifth.
+
+| Program and fix | Plain runs, s | Fixed runs, s | Promised | Saved |
+|---|---|---|---|---|
+| LAMMPS, a costly slab; weights | 6.48, 5.15, 4.91, 5.66, 5.74 | 4.62, 3.34, 4.54, 3.97, 3.95 | 32% | 32% |
+| LAMMPS, a drifting slab; weights | 4.46, 4.23, 4.45 | 3.85, 3.54, 3.71 | 18% | 16% |
+| The same; rebalancing every 49 steps | | 2.79, 2.76, 2.53 | 36% | 40% |
+| GROMACS, a box that is partly empty; weights | 11.13, 11.05, 11.27, 13.61, 15.81 | 10.33, 9.19, 7.21, 8.92, 7.84 | 32% | 35% |
+| Meep, a monitor of the spectrum; weights | 3.63, 4.60, 3.72, 4.13, 4.57 | 2.97, 3.71, 3.64, 3.67, 5.15 | 12% | **18%** |
+| Meep, a strip of metal; weights | 4.87, 5.79, 4.66 | 5.74, 4.93, 4.82 | 14% | **-3%** |
+
+So LAMMPS and GROMACS meet the aim, and Meep does not. Its monitor saves 11% by the medians, so that row is undecided. The metal is a true miss. After the new cut, two ranks each spent a third of their time on it, where one
+had spent half. A slice seems to pay for the metal in all of its cells if it touches any, and no trace shows that.
+
+The promises are the remedies' figures in JSON. One GROMACS run printed instead that dealing out the work of ranks 0 and 1 would save 6.5% to 9.2%, where it saved 37%. A finding gives the excess to all peers alike,
+but a user fills the empty rank first. The oracle supposes the same as the report, so it could not have shown this.
+
 ## Limits
 
 - A step's micro-batches are equal. Uneven ones would add a bubble that no sum over a step shows.
