@@ -45,6 +45,7 @@ class StillTime final : public net::Io {
 // With threads of its own, since a forked child has lost those of any pool.
 void on_all_cores(auto& items, const auto& work) {
   std::vector<decltype(&*items.begin())> all;
+  all.reserve(items.size());
   for (auto& item : items) all.push_back(&item);
   std::atomic<size_t> next = 0;
   const auto take_turns = [&] {

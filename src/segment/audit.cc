@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <numeric>
 
 #include "model/invariant.h"
 #include "model/limits.h"
@@ -37,7 +36,9 @@ Account account_of(Ring& ring, uint64_t first, uint64_t end) {
 }
 
 uint64_t total_of(const std::vector<int64_t>& values) {
-  return std::accumulate(values.begin(), values.end(), uint64_t{0});
+  uint64_t total = 0;
+  for (const int64_t value : values) total += static_cast<uint64_t>(value);
+  return total;
 }
 
 }  // namespace
