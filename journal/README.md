@@ -125,6 +125,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [stalls-above-the-field](stalls-above-the-field.md): A stall is what stands above the load that moves.
 - [sure-stalls](sure-stalls.md): A stall is listed only where the values surely show it, and the writer keeps the same ones on any budget.
 - [load-goes-on-elsewhere](load-goes-on-elsewhere.md): Writer and reader tell load from stalls by one test, and summed windows are judged as steps.
+- [more-work-or-slower](more-work-or-slower.md): How the counts are fitted, and when the hardware is blamed.
 - [quick-answers](quick-answers.md): What the report spends its time on, and the sides of a stall in wide windows.
 - [diff-by-total](diff-by-total.md): Runs are compared by their total time.
 - [viewer-pictures](viewer-pictures.md): Pictures of a trace that cannot be decoded in time.

@@ -62,3 +62,16 @@ true rises with exact times, which the full trace takes for noise or load. So th
 ## What is left
 
 Of 100 climate models of the oracle, 5 still list daylight. In those that we read, radiation runs in every fourth step, so that a day is two to six of its runs.
+
+## Frequent short stalls in the report
+
+A daemon's stalls were listed, but priced as uneven steps. The report asked that a typical stall add 36% to a step's work, and lie 3.6 times as far out as chance allows. Among many ranks far shorter ones hold up every step.
+These are the oracle's 83 runs with delays among its first 200 applications.
+
+| A typical stall adds, of the work | And lies so many times as far out as chance | Daemons named, of 30 | Runs with a false sentence | Savings of stalls that are close |
+|---|---|---|---|---|
+| 36% | 3.6 | 13 | 28 | 19 of 28 |
+| **9%** | **1.5** | 25 | 25 | 28 of 51 |
+| 7.5% | 1.25 | 25 | 25 | 28 of 56 |
+
+After that measurement, stalls in under a quarter of the steps were made to need 30% and 5 times, so that a machine's odd hiccups stay out of the findings.

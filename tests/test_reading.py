@@ -203,7 +203,7 @@ def test_every_reader_names_a_cut_or_a_changed_manifest_and_fails(laggard, sampl
     (["--steps", "70"], "has 70 steps"),
     (["--steps", "5..9"], "100-199"),
     (["--regions", "advection"], "no region 'advection'"),
-    (["--format", "xls"], "csv, jsonl, npy, perfetto or weights"),
+    (["--format", "xls"], "csv, jsonl, npy, perfetto, weights or costs"),
 ])
 def test_a_bad_selection_is_refused(laggard, samples, words, complaint):
     assert complaint in laggard("export", samples / "plain.lag", *words, status=1).stderr

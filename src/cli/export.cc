@@ -9,6 +9,7 @@
 #include <array>
 #include <cstring>
 
+#include "analysis/costs/cost_model.h"
 #include "cli/command.h"
 #include "cli/output.h"
 #include "cli/trace_flags.h"
@@ -24,7 +25,8 @@ namespace {
 // The most that Linux allows by default. A larger pipe wakes both of its ends less often.
 constexpr int kPipeBytes = 1 << 20;
 
-constexpr std::array<std::string_view, 5> kFormats = {"csv", "jsonl", "npy", "perfetto", "weights"};
+constexpr std::array<std::string_view, 6> kFormats = {"csv",      "jsonl",   "npy",
+                                                      "perfetto", "weights", "costs"};
 
 struct Flags {
   TraceFlags trace;
@@ -40,7 +42,7 @@ std::string choose_format(const Flags& flags) {
   if (name == "json") name = "perfetto";
   if (!flags.format.empty()) name = flags.format;
   if (std::ranges::count(kFormats, name) == 0)
-    throw Error("give --format csv, jsonl, npy, perfetto or weights");
+    throw Error("give --format csv, jsonl, npy, perfetto, weights or costs");
   return name;
 }
 
@@ -57,6 +59,7 @@ void write(const Flags& flags, const query::Trace& trace, const query::Selection
   if (format == "npy") return query::export_npy(trace, selection, output);
   if (format == "weights")
     return output(fmt::format("{}\n", fmt::join(weights_of(trace, selection), "\n")));
+  if (format == "costs") return output(analysis::costs_as_json(trace, selection));
   query::export_perfetto(trace, selection, output);
 }
 
@@ -65,6 +68,10 @@ void tell_what_was_written(const Flags& flags, const query::Trace& trace,
   if (choose_format(flags) == "weights")
     return fmt::print(stderr, "Wrote {}: a weight for each of {}. Their mean is 1000.\n",
                       printable(flags.out.string()), count_text(selection.rank_count(), "rank"));
+  if (choose_format(flags) == "costs")
+    return fmt::print(stderr,
+                      "Wrote {}: the time for each unit of each count, and each rank's speed.\n",
+                      printable(flags.out.string()));
   const auto windows = trace.windows(selection.steps);
   if (flags.counts) {
     return fmt::print(
@@ -120,11 +127,13 @@ int run(const Flags& flags) {
   }
   query::Trace trace = flags.trace.open();
   const query::Selection selection = flags.trace.selection(trace);
-  if (format == "weights" && (flags.times || flags.each_step))
-    throw Error("weights are sums over the steps: leave out --times and --each-step");
-  if (flags.counts && (format == "weights" || format == "perfetto"))
+  const bool is_summed = format == "weights" || format == "costs";
+  if (is_summed && (flags.times || flags.each_step))
+    throw Error("{} are sums over the steps: leave out --times and --each-step", format);
+  if (flags.counts && (is_summed || format == "perfetto"))
     throw Error("counts are written as csv, jsonl or npy");
-  if (flags.counts && trace.counts().empty()) throw Error("the trace has no counts");
+  if ((flags.counts || format == "costs") && trace.counts().empty())
+    throw Error("the trace has no counts");
   if (flags.each_step) trace = trace.by_step(selection.steps);
   if (goes_to_stdout(flags.out)) {
     if (format == "npy" && isatty(STDOUT_FILENO) != 0) throw Error("npy is binary: give --out");
@@ -148,7 +157,7 @@ void define(CLI::App& app, Flags& flags) {
   flags.trace.add_to(app);
   flags.trace.add_selection_to(app);
   add_value(app, "--format", "NAME", flags.format,
-            "csv, jsonl, npy, perfetto or weights; by default as --out ends");
+            "csv, jsonl, npy, perfetto, weights or costs; by default as --out ends");
   add_value(app, "-o,--out", "FILE", flags.out, "A new file; by default the standard output");
   app.add_flag("--times", flags.times,
                "In csv and jsonl, add each window's cut, beginning and length");
@@ -163,6 +172,7 @@ void define(CLI::App& app, Flags& flags) {
       "Examples:\n"
       "  laggard export run.lag --ranks 17 --out rank17.csv\n"
       "  laggard export run.lag --steps 1h- --regions advect,ice --out ranks.weights\n"
+      "  laggard export run.lag --out run.costs\n"
       "  laggard export run.lag --steps 0-63 --format npy --out start.npy\n"
       "  laggard export run.lag --steps 1200-1210 --ranks 0-255 --format perfetto --out "
       "stall.json");

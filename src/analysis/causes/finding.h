@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "analysis/costs/reason.h"
 #include "analysis/patterns/when.h"
 #include "model/range.h"
 
@@ -126,6 +127,8 @@ struct Finding {
   // The same if the extra work cannot go, but is dealt out among the peers.
   std::optional<Saving> dealt_out = {};
   std::optional<Saving> alone = {};  // If no other finding is fixed. Empty if that is not known.
+
+  std::optional<Reason> reason = {};  // Empty unless the counts tell.
 
   Saving saving() const { return {lost_ns, lost_ns - less_ns, lost_ns + more_ns}; }
   void set_saving(const Saving& saving) {

@@ -1,4 +1,4 @@
-// Takes what stands briefly above the low band out of the replay, as one cause on whichever ranks.
+// Finds what stands briefly above the low band, as one cause on whichever ranks.
 #include <algorithm>
 #include <map>
 #include <set>
@@ -13,7 +13,11 @@ namespace laggard::analysis {
 namespace {
 
 // Stalls are the tail of the noise, unless most of their time is in ones so many times the least.
-constexpr double kClearOfNoise = 1.8;
+constexpr double kClearOfNoise = 1.5;
+// Any machine has a short hiccup now and then, so in under this share of the steps they must be
+// longer.
+constexpr double kFrequentShare = 0.25;
+constexpr double kClearIfSeldom = 5;
 
 struct Stall {
   uint32_t rank = 0;
@@ -37,10 +41,11 @@ std::vector<Stall> stalls_at(const Band& band, size_t place) {
     const std::span<const float> last = band.excess((other - 1) % band.planes().size());
     std::ranges::transform(line, last, std::back_inserter(noise), std::minus{});
   }
+  // Among many ranks, short stalls hold up every step. So they need only be beyond the noise.
   const double least_ns =
-      std::max(median(noise) + 2 * chance_deviations(kFewRanks) * spread(noise),
-               kLargeLoss * std::max(replay.series.step_ns(),
-                                     2 * replay.yardstick_ns(plane, std::nullopt, band.peers)));
+      std::max(median(noise) + chance_deviations(kFewRanks) * spread(noise),
+               kLeastExcess * std::max(replay.series.step_ns(),
+                                       2 * replay.yardstick_ns(plane, std::nullopt, band.peers)));
   std::vector<Stall> stalls;
   for (size_t i = 0; i < above.size(); ++i) {
     if (above[i] > least_ns)
@@ -65,12 +70,15 @@ uint64_t period_of(const Replay& replay, const Cause& cause) {
     const uint64_t step = replay.steps()[removal.planes[0]];
     for (const uint32_t rank : removal.ranks) {
       const auto [last, first] = last_steps.emplace(rank, step);
-      if (step > last->second + kStallSteps) distances.push_back(step - last->second);
+      if (step > last->second + 1) distances.push_back(step - last->second);
       last->second = step;
     }
   }
+  const auto keeps_to_it = [usual = median(distances)](double of) {
+    return usual > kStallSteps && std::abs(of - usual) <= kYardstickQuantile * usual;
+  };
   const bool regular = distances.size() >= std::max(2 * last_steps.size(), kFewestPlanes) &&
-                       spread(distances) < kYardstickQuantile * median(distances);
+                       3 * filtered(distances, keeps_to_it).size() > 2 * distances.size();
   return replay.sample.whole() && regular ? std::llround(median(distances)) : 0;
 }
 
@@ -92,7 +100,7 @@ bool has_long_spells(const Cause& cause) {
   return typical(mapped(stretches, [](RankRange of) { return 1.0 * of.count; })) > 2 * kStallSteps;
 }
 
-std::optional<Cause> take_stalls_of(Replay& replay, const Peers& peers) {
+std::optional<Cause> find_stalls(const Replay& replay, const Peers& peers) {
   const Band band(replay, peers, std::nullopt);
   if (band.planes().size() <= 2 * kStallSteps) return std::nullopt;
   const auto found =
@@ -105,8 +113,13 @@ std::optional<Cause> take_stalls_of(Replay& replay, const Peers& peers) {
     }));
   };
   const double typical_ns = typical_in({});
-  if (all.empty() ||
-      typical_ns < kClearOfNoise * std::ranges::find(all, typical_ns, &Stall::ns)->least_ns)
+  if (all.empty()) return std::nullopt;
+  const auto holds_one = [&](const std::vector<Stall>& stalls) {
+    return std::ranges::any_of(stalls, [&](const Stall& of) { return 2 * of.ns >= typical_ns; });
+  };
+  const bool frequent = std::ranges::count_if(found, holds_one) >= kFrequentShare * found.size();
+  if (typical_ns < (frequent ? kClearOfNoise : kClearIfSeldom) *
+                       std::ranges::find(all, typical_ns, &Stall::ns)->least_ns)
     return std::nullopt;
   Cause cause = {.finding = {.kind = Kind::kStalls}, .peers = &peers};
   Finding& finding = cause.finding;
@@ -128,10 +141,11 @@ std::optional<Cause> take_stalls_of(Replay& replay, const Peers& peers) {
     removal.columns = filtered(replay.phases.pace_columns(), [&](size_t of) {
       return std::ranges::count(stalls, of, &Stall::column) > 0;
     });
-    replay.take_away(removal, [&](size_t, size_t column, std::span<float> values) {
-      for (size_t i = 0; i < values.size(); ++i)
-        values[i] -= stalls[i].column == column ? std::min(stalls[i].ns, values[i]) : 0;
-    });
+    for (const size_t column : removal.columns) {
+      const std::span<const float> line = replay.sample.line(plane, column);
+      for (const Stall& of : stalls)
+        removal.ns.push_back(of.column == column ? std::min(of.ns, line[of.rank]) : 0);
+    }
   }
   if (planes.empty()) return std::nullopt;
   const When when = replay.pattern_of(planes);
@@ -153,7 +167,7 @@ std::optional<Cause> take_stalls_of(Replay& replay, const Peers& peers) {
 
 void take_stalls(Replay& replay, std::vector<Cause>& causes) {
   for (const Peers& peers : replay.groups) {
-    std::optional<Cause> stalls = take_stalls_of(replay, peers);
+    std::optional<Cause> stalls = find_stalls(replay, peers);
     // Sets that stall as others do are merely those whose turn came more often.
     const auto is_brief = [&](const Cause& of) {
       return of.peers == &peers && of.finding.kind == Kind::kOverloaded &&
@@ -170,9 +184,10 @@ void take_stalls(Replay& replay, std::vector<Cause>& causes) {
       };
       return is_brief(cause) && std::ranges::count_if(brief, is_alike) > 1;
     });
-    if (absorbed > 0 && stalls) replay.put_back(*stalls);
-    if (absorbed > 0) stalls = take_stalls_of(replay, peers);
-    if (stalls) causes.push_back(std::move(*stalls));
+    if (absorbed > 0) stalls = find_stalls(replay, peers);
+    if (!stalls) continue;
+    replay.take_again(*stalls);
+    causes.push_back(std::move(*stalls));
   }
 }
 

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <set>
 
+#include "analysis/costs/reasons.h"
 #include "analysis/patterns/structure.h"
 #include "analysis/report/wording.h"
 #include "analysis/sample/peers.h"
@@ -222,7 +223,7 @@ struct Writer {
             : fmt::format(" It began to grow around {}.",
                           span_text(trace, {finding.steps.first - finding.climbing_steps, 1}));
     return fmt::format("{} {}{} {}{}.{}{}{}", who, took(), place, when(), most, start, why(),
-                       finding.kind != Kind::kSlowHost
+                       finding.kind != Kind::kSlowHost || finding.reason
                            ? ""
                            : " Times alone cannot tell a slower machine from more work, so see "
                              "whether it follows the host or the ranks in another placement.");
@@ -394,6 +395,7 @@ FindingText describe(const Report& report, const Finding& finding) {
   const Writer writer = {report, finding};
   FindingText text;
   std::tie(text.kind, text.title) = kNames[static_cast<size_t>(finding.kind)];
+  if (finding.kind == Kind::kSlowHost && finding.reason) text.title = "Slow host";
   if (is_crowded(report.trace, finding)) text.title = "Too few cores";
   if (finding.kind == Kind::kStandstill && !finding.ranks.empty()) text.title = "Hang";
   if (finding.kind == Kind::kGrowsToRegrid && !finding.regrid_column)
@@ -408,9 +410,15 @@ FindingText describe(const Report& report, const Finding& finding) {
     if (structure.hosts.size() == 1) text.host = structure.hosts[0];
   }
   text.when = writer.when();
-  text.sentences =
-      fmt::format("{}: {}{} {}{}", text.title, writer.what(text.who), writer.elsewhere(),
-                  saving_sentence(report, finding), advice_sentence(report, finding));
+  if (finding.reason && finding.reason->scope != Reason::Scope::kFinding) {
+    text.title = title_of(*finding.reason);
+    text.sentences =
+        fmt::format("{}: {} {}.", text.title, text.who, units_text(report.trace, *finding.reason));
+    return text;
+  }
+  text.sentences = fmt::format("{}: {}{} {}{}", text.title, writer.what(text.who),
+                               writer.elsewhere() + reason_sentence(report.trace, finding),
+                               saving_sentence(report, finding), advice_sentence(report, finding));
   return text;
 }
 

@@ -5,6 +5,7 @@
 
 #include "analysis/causes/hang.h"
 #include "analysis/causes/outside.h"
+#include "analysis/costs/reasons.h"
 #include "analysis/fit/noise.h"
 #include "analysis/patterns/statistics.h"
 #include "analysis/report/sums.h"
@@ -202,6 +203,7 @@ void explain_run(const Series& series, Sample& sample, Report& report) {
   if (running_on) add_running_on(*running_on, report);
   book_deaths(report);
   settle_sums(report);
+  add_reasons({trace, series, sample, groups}, report.findings);
 }
 
 }  // namespace

@@ -82,6 +82,14 @@ Json remedies_json(const Report& report) {
       {"text", remedies_text(report)}};
 }
 
+Json per_unit_json(const query::Trace& trace, const Reason& of) {
+  if (!of.count) return nullptr;
+  return {{"count", valid_utf8(trace.counts()[*of.count])},
+          {"times", or_null(of.times > 0, of.times)},
+          {"ns", or_null(of.unit_ns > 0, of.unit_ns)},
+          {"peers_ns", or_null(of.peers_unit_ns > 0, of.peers_unit_ns)}};
+}
+
 Json finding_json(const Report& report, const Finding& finding) {
   const FindingText text = describe(report, finding);
   return {{"kind", text.kind},
@@ -103,7 +111,9 @@ Json finding_json(const Report& report, const Finding& finding) {
           {"most_ns", std::round(finding.lost_ns + finding.more_ns)},
           {"dealt_out_ns", finding.dealt_out ? Json(std::round(finding.dealt_out->ns)) : Json()},
           {"alone_ns", finding.alone ? Json(std::round(finding.alone->ns)) : Json()},
-          {"nature", nullptr},
+          {"nature",
+           finding.reason ? Json(finding.reason->is_slower ? "slower" : "more_work") : Json()},
+          {"per_unit", per_unit_json(report.trace, finding.reason.value_or(Reason{}))},
           {"claim", claim_json(report.trace, finding.claim)},
           {"path", array_of(finding.path, stop_json)},
           {"stay_steps", or_null(finding.stay_steps > 0, std::round(finding.stay_steps))},

@@ -31,6 +31,9 @@ std::string saving_text(const Report& report, const Saving& saving) {
 }
 
 std::string_view advice(const Report& report, const Finding& finding) {
+  const bool is_slower = finding.reason && finding.reason->is_slower;
+  if (is_slower && finding.kind != Kind::kSlowCommunication)
+    return "see whether that follows the hardware when the ranks are placed otherwise";
   switch (finding.kind) {
     case Kind::kOverloaded:
     case Kind::kRunsOn:
@@ -44,7 +47,10 @@ std::string_view advice(const Report& report, const Finding& finding) {
     case Kind::kSlowGroup:
       return "give that group more of the processes";
     case Kind::kSlowCommunication:
-      return "check the network links of those hosts";
+      if (is_slower || report.trace.counts().empty())
+        return "check the network links of those hosts";
+      return finding.reason ? "cut the partitions so that they send less"
+                            : "see whom they exchange messages with";
     case Kind::kSlowdown:
       return "look at what all share, such as the file system or the size of the problem";
     case Kind::kGrowsToRegrid:

@@ -1,0 +1,32 @@
+// What each work region costs for each unit of the counts, among ranks that do the same job.
+// Fitting uses all workers.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "analysis/costs/count_sample.h"
+
+namespace laggard::analysis {
+
+// A rank's time in one step is the fixed part, and so much for each unit of each count.
+struct Cost {
+  double fixed_ns = 0;
+  std::vector<double> unit_ns = {};  // By count. Zero where the trace shows no effect.
+  double miss_ns = 0;                // By which the middle rank's time differs from that.
+};
+
+// By column. A wait costs nothing.
+std::vector<Cost> fit_costs(const CountSample& counts, const Peers& peers);
+
+// That of some columns together.
+Cost cost_of(std::span<const Cost> costs, std::span<const size_t> columns);
+
+// What each of the ranks should take in its mean step of some planes.
+std::vector<double> expected_ns(const CountSample& counts, const Cost& cost,
+                                std::span<const size_t> planes, std::span<const uint32_t> ranks);
+
+// The text of `export --format costs`. Throws Error if the selected steps have no counts.
+std::string costs_as_json(const query::Trace& trace, const query::Selection& selection);
+
+}  // namespace laggard::analysis

@@ -1,0 +1,89 @@
+#include "analysis/costs/count_sample.h"
+
+#include <map>
+
+#include "analysis/patterns/statistics.h"
+#include "query/attempts.h"
+#include "query/block_reader.h"
+#include "query/parallel.h"
+
+namespace laggard::analysis {
+namespace {
+
+// A block's counts take as long to decode as its times. So many values take about two seconds of
+// one core, but even the largest run gets a few blocks, from all over it.
+constexpr size_t kMostValues = 400'000'000;
+constexpr size_t kLeastBlocks = 3;
+// More blocks than this add nothing to a mean.
+constexpr size_t kMostBlocks = 16;
+
+std::vector<double> mean_line(std::span<const size_t> planes, size_t size, const auto& line_of) {
+  std::vector<double> means(size);
+  for (const size_t plane : planes) {
+    const std::vector<float> line = line_of(plane);
+    for (size_t i = 0; i < size; ++i) means[i] += line[i] / static_cast<double>(planes.size());
+  }
+  return means;
+}
+
+}  // namespace
+
+CountSample::CountSample(const Input& input)
+    : input(input), lines_(input.sample.planes() * counts()) {
+  const query::Trace& trace = input.trace;
+  const auto moment = [&](size_t plane) -> const Moment& {
+    return input.series.moments[input.sample.moment_of(plane)];
+  };
+  std::map<size_t, std::vector<size_t>> by_block;
+  for (const size_t plane : indexes(input.sample.planes())) {
+    if (!trace.block(moment(plane).block).counts.empty())
+      by_block[moment(plane).block].push_back(plane);
+  }
+  const auto blocks = mapped(by_block, [](const auto& of) { return of.first; });
+  const size_t block_values =
+      size_t{kBlockSteps} * trace.ranks() * (trace.regions().size() + counts());
+  for (const size_t block :
+       thinned<size_t>(blocks, std::clamp(kMostValues / block_values, kLeastBlocks, kMostBlocks))) {
+    const std::vector<size_t>& planes = by_block[block];
+    for (const size_t plane : planes) {
+      for (const size_t count : indexes(counts()))
+        lines_[plane * counts() + count].resize(trace.ranks());
+    }
+    const auto decode = [&] {
+      const query::BlockReader reader(trace, block);
+      query::parallel_for(trace.tiling().tiles(), [&](size_t tile) {
+        const Grid grid = reader.decode_counts(tile);
+        for (const size_t plane : planes) {
+          const size_t row = moment(plane).window_row;
+          const auto steps = static_cast<float>(reader.block().shape.windows[row].count);
+          for (const size_t count : indexes(counts()))
+            std::ranges::transform(
+                grid.line(row, count), &lines_[plane * counts() + count][grid.ranks().first],
+                [=](int64_t units) { return static_cast<float>(units) / steps; });
+        }
+      });
+    };
+    // Damaged counts cost only their own block.
+    if (query::Attempts().run(decode, block)) append(planes_, planes);
+  }
+}
+
+std::vector<double> CountSample::units(size_t count, std::span<const size_t> planes,
+                                       std::span<const uint32_t> ranks) const {
+  return mean_line(planes, ranks.size(),
+                   [&](size_t plane) { return gather(line(plane, count), ranks); });
+}
+
+std::vector<double> CountSample::ns(std::span<const size_t> columns, std::span<const size_t> planes,
+                                    std::span<const uint32_t> ranks) const {
+  return mean_line(planes, ranks.size(),
+                   [&](size_t plane) { return input.sample.totals(plane, columns, ranks); });
+}
+
+std::vector<uint32_t> CountSample::staying(std::span<const size_t> planes,
+                                           std::span<const uint32_t> ranks) const {
+  const Moment& last = input.series.moments[input.sample.moment_of(planes.back())];
+  return filtered(ranks, [&](uint32_t rank) { return fills(input.trace, last, rank); });
+}
+
+}  // namespace laggard::analysis

@@ -1,0 +1,40 @@
+// The counts that go with a sample's planes. Immutable once made, which uses all workers.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "analysis/sample/input.h"
+
+namespace laggard::analysis {
+
+class CountSample {
+ public:
+  // In a large trace, only the planes of a few blocks get counts. What the input refers to must
+  // outlive it.
+  explicit CountSample(const Input& input);
+
+  const Input input;
+
+  size_t counts() const { return input.trace.counts().size(); }
+  // Those that have counts, rising.
+  const std::vector<size_t>& planes() const { return planes_; }
+  // Each rank's number in one step.
+  std::span<const float> line(size_t plane, size_t count) const {
+    return lines_[plane * counts() + count];
+  }
+  // For each of the ranks, its mean step in some planes: its number, or its time in some columns.
+  std::vector<double> units(size_t count, std::span<const size_t> planes,
+                            std::span<const uint32_t> ranks) const;
+  std::vector<double> ns(std::span<const size_t> columns, std::span<const size_t> planes,
+                         std::span<const uint32_t> ranks) const;
+  // Those of the ranks that are there to the end of the last of the planes.
+  std::vector<uint32_t> staying(std::span<const size_t> planes,
+                                std::span<const uint32_t> ranks) const;
+
+ private:
+  std::vector<size_t> planes_;
+  std::vector<std::vector<float>> lines_;
+};
+
+}  // namespace laggard::analysis

@@ -1,0 +1,42 @@
+// The sentences that give a finding's reason.
+#include <fmt/format.h>
+
+#include "analysis/costs/reasons.h"
+#include "model/text.h"
+
+namespace laggard::analysis {
+namespace {
+
+// Durations are otherwise whole nanoseconds, which is too coarse for a cheap unit.
+std::string cost_text(double ns) {
+  return ns < 100 ? fmt::format("{:.3g} ns", ns) : duration_text(ns);
+}
+
+}  // namespace
+
+std::string units_text(const query::Trace& trace, const Reason& reason) {
+  if (reason.unit_ns == 0)
+    return fmt::format("sent {:.2f} times the bytes of the others", reason.times);
+  return fmt::format(
+      "had {:.2f} times the {}, {}", reason.times, printable(trace.counts()[reason.count.value()]),
+      reason.is_slower ? fmt::format("and took {} for each against {}", cost_text(reason.unit_ns),
+                                     cost_text(reason.peers_unit_ns))
+                       : fmt::format("at the same {} each", cost_text(reason.peers_unit_ns)));
+}
+
+std::string_view title_of(const Reason& reason) {
+  if (reason.scope == Reason::Scope::kMadeUpFor) return "Slow host with less work";
+  return reason.is_slower ? "Slower on some of them" : "More work on some of them";
+}
+
+std::string reason_sentence(const query::Trace& trace, const Finding& finding) {
+  const Reason reason = finding.reason.value_or(Reason{});
+  if (!reason.count) return "";
+  if (finding.ranks.empty())
+    return fmt::format(" Its time follows the {}, at {} each.",
+                       printable(trace.counts()[*reason.count]), cost_text(reason.unit_ns));
+  return fmt::format(" {} {}.", finding.ranks.size() == 1 ? "It" : "They",
+                     units_text(trace, reason));
+}
+
+}  // namespace laggard::analysis

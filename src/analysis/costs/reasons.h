@@ -1,0 +1,25 @@
+// Tells from the counts whether a finding's ranks have more work, or are slower for each unit of
+// it. Uses all workers.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "analysis/causes/finding.h"
+#include "analysis/sample/input.h"
+
+namespace laggard::analysis {
+
+// Gives a reason to each finding for which the counts show one. Also adds the slow hosts that times
+// alone do not show, because they were given less work.
+void add_reasons(const Input& input, std::vector<Finding>& findings);
+
+// Such as "had 1.50 times the cells, at the same 190 ns each". The reason must have a count and
+// ranks.
+std::string units_text(const query::Trace& trace, const Reason& reason);
+// That of a finding which has nothing but its reason.
+std::string_view title_of(const Reason& reason);
+// With a space before it. Empty if there are no figures to give.
+std::string reason_sentence(const query::Trace& trace, const Finding& finding);
+
+}  // namespace laggard::analysis

@@ -1,0 +1,95 @@
+"""What `report` and `export` make of counts, and of frequent short stalls."""
+import json
+
+import numpy as np
+import pytest
+
+STEPS, RANKS, CELLS = 100, 128, 200_000
+HEAVY, SLOW = range(16, 24), range(64, 72)  # Two of sixteen hosts.
+
+
+def trace(laggard, work_ns, transfer_ns=1e6, **counts):
+    """`work_ns` is by step and rank. A barrier follows it."""
+    work_ns = work_ns * np.random.default_rng(1).normal(1, 0.01, (STEPS, RANKS))
+    wait_ns = work_ns.max(1, keepdims=True) - work_ns + transfer_ns
+    np.save(laggard.folder / "t.npy", np.stack([work_ns, wait_ns], 2).astype(np.int64))
+    flags = []
+    for name, units in counts.items():
+        np.save(laggard.folder / f"{name}.npy", np.rint(units * np.ones((STEPS, RANKS))).astype(np.int64))
+        flags += ["--counts", f"{name.replace('_', ' ')}={name}.npy"]
+    laggard("replay", "t.npy", "--out", "t.lag", "--region-names", "solve,halo", "--wait-regions", "halo",
+            "--hosts", 16, *flags)
+    return "t.lag"
+
+
+def findings(laggard, *values, **counts):
+    return laggard.json("report", trace(laggard, *values, **counts))[0]["findings"]
+
+
+def times(factor, ranks):
+    return np.where(np.isin(np.arange(RANKS), ranks), factor, 1.0)
+
+
+def natures(found):
+    return [(of["ranks"], of["nature"]) for of in found if of["nature"]]
+
+
+def test_a_host_with_more_cells_is_not_called_slow(laggard):
+    cells = CELLS * times(1.5, HEAVY)
+    [found] = findings(laggard, 190 * cells, cells=cells, probes=np.arange(RANKS) % 7 + 1)
+    assert (found["kind"], found["nature"]) == ("overloaded", "more_work")
+    assert found["per_unit"] == pytest.approx({"count": "cells", "times": 1.5, "ns": 190, "peers_ns": 190}, rel=0.05)
+    assert "times the cells, at the same" in found["text"]
+
+
+def test_a_host_with_as_many_cells_is_slower(laggard):
+    [found] = findings(laggard, 190 * CELLS * times(1.5, SLOW), cells=CELLS)
+    assert (found["title"], found["nature"]) == ("Slow host", "slower")
+    assert found["per_unit"] == pytest.approx({"count": "cells", "times": 1, "ns": 285, "peers_ns": 190}, rel=0.05)
+
+
+@pytest.mark.parametrize("counts", [{}, {"bytes_sent": 1000}, {"probes": np.arange(RANKS) % 7 + 1}])
+def test_counts_that_do_not_bear_on_the_work_tell_nothing(laggard, counts):
+    assert [of["nature"] for of in findings(laggard, 38e6 * times(1.5, SLOW), **counts)] == [None]
+
+
+@pytest.mark.parametrize("share", [1, 1 / 1.5])
+def test_a_slow_host_is_told_from_a_heavy_one_also_if_it_has_less_work(laggard, share):
+    cells = CELLS * times(1.5, HEAVY) * times(share, SLOW)
+    found = findings(laggard, 190 * cells * times(1.5, SLOW), cells=cells)
+    assert sorted(natures(found)) == [(list(HEAVY), "more_work"), (list(SLOW), "slower")]
+
+
+def test_a_light_host_is_not_slow_for_its_fixed_costs(laggard):
+    cells = CELLS * times(1.5, HEAVY) * times(0.3, SLOW)
+    found = findings(laggard, 20e6 + 100 * cells, cells=cells, probes=100 * times(0.1, range(8)))
+    assert natures(found) == [(list(HEAVY), "more_work")]
+
+
+def test_load_that_moves_follows_its_cells(laggard):
+    cells = CELLS * (1 + np.exp(-((np.arange(RANKS) - np.arange(STEPS)[:, None] - 10) / 8) ** 2))
+    found = findings(laggard, 190 * cells, cells=cells)[0]
+    assert (found["ranks"], found["nature"]) == ([], "more_work")
+    assert found["per_unit"]["ns"] == pytest.approx(190, rel=0.05)
+
+
+def test_the_exported_costs_are_the_programs(laggard):
+    cells, particles = CELLS * np.random.default_rng(2).uniform(0.5, 1.5, (2, RANKS))
+    work_ns = (10e6 + 190 * cells + 60 * particles) * times(2, SLOW)
+    laggard("export", trace(laggard, work_ns, cells=cells, particles=particles, probes=np.arange(RANKS) % 7),
+            "--out", "t.costs")
+    [group] = json.loads((laggard.folder / "t.costs").read_text())["groups"]
+    assert group["unit_ns"] == pytest.approx({"cells": 190, "particles": 60, "probes": 0}, rel=0.05)
+    assert group["fixed_ns"] == pytest.approx(10e6, rel=0.15)
+    assert group["speeds"] == pytest.approx(times(0.5, SLOW), rel=0.07)
+
+
+def test_costs_need_counts(laggard):
+    assert "no counts" in laggard("export", trace(laggard, 38e6), "--format", "costs", status=1).stderr
+
+
+def test_frequent_short_stalls_are_priced_as_stalls(laggard):
+    wakes = (np.arange(STEPS)[:, None] + np.random.default_rng(3).integers(20, size=RANKS)) % 20 == 0
+    [found] = findings(laggard, 100e6 + 16e6 * wakes)
+    assert (found["kind"], found["period"]) == ("stalls", 20)
+    assert found["lost_ns"] == pytest.approx(15e6 * STEPS, rel=0.15)
