@@ -102,7 +102,9 @@ OPEN = {
 
 def is_false(seed, kind):
     command = "stragglers" if kind.startswith("stall:") else "report"
-    return kind in dict(score.mark(seed, LAGGARD, WRITER, commands=[command]).false)
+    false = dict(score.mark(seed, LAGGARD, WRITER, commands=[command]).false)
+    assert "no answer that could be read" not in false
+    return kind in false
 
 
 @pytest.mark.parametrize("seed, kind", MENDED.values(), ids=MENDED)
