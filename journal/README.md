@@ -98,6 +98,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [control-tree](control-tree.md): Supervisors report through a tree.
 - [moving-roles](moving-roles.md): Moves travel in the plan and restart nobody, and supervisors keep the agents' beat.
 - [first-assignment](first-assignment.md): Hosts get the list of aggregators from their parents.
+- [crews](crews.md): The coordinator hears foremen, and a move goes only to the hosts that it concerns.
 - [smaller-plumbing](smaller-plumbing.md): What the launcher, the stores and the commands could do without.
 - [scaling](scaling.md): What grew with the ranks on one machine.
 - [real-machines](real-machines.md): What up to 1,000 machines added.

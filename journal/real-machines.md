@@ -165,3 +165,32 @@ What is left is mostly the slowest leaf, at 1.6 ms a second in steps and 2.9 in 
 mended after the failure above, but one machine never showed that failure: its namespaces cannot give 1,000 hosts a core each, nor first packets that are
 late because hundreds of hosts send them at once. The load is now the target's, 98,304 ranks with 100 regions at 10 steps a second. That is 98 million
 values a second, which needs about 100 aggregators with a core each. No smaller cluster answers it, since 256 machines passed when 1,000 failed.
+
+**That check is still undone.** The request for 1,000 machines was refused, since no more than 500 were to be had.
+
+## The target's load on 500 machines
+
+**The question.** Does the target's load get saved at all on real machines, through those same faults? It had never run: one machine lacks the cores for 97
+aggregators at that pace. [Crews](crews.md) had run only in the simulation and on 48 namespaces, and first packets are late only above 256 machines. 500 is
+the nearest to the failure that can be had, and a pass there does not settle the first question.
+
+`bench/many_machines.py` ran for 410 s, after rehearsals on 48 namespaces and 16 machines. The first machine had eight cores and the others one, and ranks were cut among them at random places. Traffic
+went through tunnels on those cores, and processors may differ twofold. The program had [three changes that are not in yet](crews.md#not-in-the-product-yet).
+The failed check's exact times were not kept, so these follow its length and `tests/faults/many_hosts.py`.
+
+| | First run | Second run |
+|---|---|---|
+| Steps saved; values and lists checked | 4,100 of 4,100; 40.3 billion and 418,200 | The same |
+| Last row to saved, median | 0.91 s | 0.80 s |
+| The root and three others killed at a block's last row | 1.1 s | 1.3 s |
+| The root, its successor and a store paused then | 3.2 s | 3.8 s |
+| The root's host and three others cut off | **No cut** | A new root within 2.5 s, which held. Saving resumed 2.3 s after the healing |
+| The trace | 100 MB | 91 MB |
+
+Over those five faults, saving resumed after 2.3 s in the median and 3.8 s at worst. The cut was ordered for 25 s from second 388. Orders take seconds to spread, so it lasted 29 s from second 392, across the
+application's end, and the rows of its first block waited 26 s. The coordinator had at most 116 descriptors and took 3.7 s of a core. No aggregator passed 213 MB.
+
+**What failed.** We ordered the first run's cut 33 s late, when the run was over, so it was run again with the same program. Just as the second one's cut healed, one healthy aggregator was accused.
+In both, the root logged a false error about another launch after the last block. And the trace was written within 2 s of that block, but `run` had not printed its answer 40 s later, while the checker shared its cores.
+
+These runs had no racks, no lost host and no second launch, and no fault was aimed at a foreman or the coordinator.

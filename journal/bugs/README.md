@@ -26,7 +26,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [paths_merge_before_the_first_look](paths_merge_before_the_first_look.md): Until the agent's first look, paths with one instruction and depth are one.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
-- [losing_a_tenth_of_10000_hosts](losing_a_tenth_of_10000_hosts.md): Losing a tenth of 10,000 hosts does not finish in the simulation.
 - [own_sanitizer_defaults_abort_program](own_sanitizer_defaults_abort_program.md): A sanitized program with its own default options aborts if its script replaces `ASAN_OPTIONS`.
 - [own_stores_share_one_disk](own_stores_share_one_disk.md): A job's own stores and its trace file are only as safe as one file system.
 - [programs_with_their_own_books](programs_with_their_own_books.md): Some seeded programs' traces still differ from their own books.
@@ -191,6 +190,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [long_steps_burn_budget](long_steps_burn_budget.md): Steps of over 6 s spent a tight budget on blocks of one step.
 - [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
 - [lost_hosts_ranks_are_left_out](lost_hosts_ranks_are_left_out.md): A killed job's last list leaves out a lost host's ranks without a word.
+- [losing_a_tenth_of_10000_hosts](losing_a_tenth_of_10000_hosts.md): Losing a tenth of 10,000 hosts did not finish in the simulation.
 - [many_hosts](many_hosts.md): The check of 1,000 machines had not passed.
 - [new_region_of_the_same_length_makes_a_gap](new_region_of_the_same_length_makes_a_gap.md): A region that was first named in mid-run could make sound steps a gap.
 - [one_death_leaves_part_of_a_long_tick](one_death_leaves_part_of_a_long_tick.md): A killed rank's part of a long tick was saved beside the others' whole ones.

@@ -1,13 +1,11 @@
-# Losing a tenth of 10,000 hosts does not finish in the simulation
+# Losing a tenth of 10,000 hosts did not finish in the simulation
 
 **Found by** the simulation.
 
-**How it showed** It takes 7 GB and does not end.
+**How it showed** It took 7 GB and did not end.
 
-**Cause** Each move sends the whole assignment to every host.
+**Cause** Each move sent the whole assignment to every host.
 
-**Still open** Not attempted. It lies beyond the 1,000 machines that are promised, and needs assignments that travel as
-differences.
+**Fix** A move goes [only to the hosts that it concerns](../crews.md). With 12,288 hosts, every place is filled again 24 s after the loss.
 
-**Test** `ManyHostsMoves.AreExpectedToCostEachHostMoreInALargerJob` shows the cause in a second. The whole case is
-`simulation_test --gtest_also_run_disabled_tests --gtest_filter='*ManyHosts*'`.
+**Test** `ManyHostsMoves.CostEachHostNoMoreInALargerJob`.
