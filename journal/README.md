@@ -91,6 +91,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [disturbance](disturbance.md): Where the first slowdowns came from.
 - [quiet-roles](quiet-roles.md): Roles sleep between blocks.
 - [the-beat](the-beat.md): Every host wakes on one beat.
+- [old-recorders-without-preloading](old-recorders-without-preloading.md): Why `--no-mpi` does not trace a program with an earlier release's recorder.
 - [rows-on-each-beat](rows-on-each-beat.md): Rows leave their host on every beat, with no answer.
 - [the-rest](the-rest.md): A calm run speaks once in 10 s between blocks.
 - [a-blocks-time](a-blocks-time.md): Leaves work ahead, and a million ranks take 2.4 times as long.

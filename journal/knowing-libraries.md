@@ -23,6 +23,8 @@ Worse, a rank that spun in a GPU's driver was at work. Four ranks, of which thre
 | That symbol, and half of the exported functions in its interface | Chosen |
 | Versions of symbols, such as `OMP_1.0` or `GLIBC_2.2.5` | Chosen too. Static linking drops them, so only the library itself defines them |
 
+The linker's stubs have no symbols, so a program that called `sin` often had a region `p+0x1020`. They now count for their caller.
+
 Executables are never judged by their symbols. Everything is read through the segments, since Spindle's copies have no sections. Spindle's prefix is still
 taken off a file's name, because a stripped function is named after its file and each host numbers its copies by itself.
 

@@ -22,7 +22,7 @@
 #endif
 
 static int rank;
-static double waited;
+static double waited, handed_over;
 static volatile double sink = 1;
 
 INLINE double now(void) {
@@ -63,12 +63,26 @@ INLINE void nap(int way) {
   if (way == 4) sched_yield();
 }
 
-static void* meet_on_thread(void* unused) { return MPI_Barrier(MPI_COMM_WORLD), unused; }
-
 WAIT(meet, MPI_Barrier(MPI_COMM_WORLD))
 WAIT(sum_up, MPI_Allreduce(MPI_IN_PLACE, &argument, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD))
 WAIT(probe, MPI_Iprobe(MPI_ANY_SOURCE, 9, MPI_COMM_WORLD, &argument, MPI_STATUS_IGNORE))
 WAIT(poll_for_others, MPI_Request request; MPI_Ibarrier(MPI_COMM_WORLD, &request);
      for (int done; MPI_Test(&request, &done, MPI_STATUS_IGNORE), !done;) nap(argument))
-WAIT(hand_over, pthread_t thread; pthread_create(&thread, NULL, meet_on_thread, NULL);
-     pthread_join(thread, NULL))
+
+static void* meet_on_thread(void* unused) {
+  waited -= now();
+  MPI_Barrier(MPI_COMM_WORLD);
+  waited += now();
+  return unused;
+}
+
+/* Starting and joining the thread are this rank's own work: other ranks wait for them. */
+APART void hand_over(int argument) {
+  BEGIN("exchange");
+  handed_over -= now() - waited;
+  pthread_t thread;
+  pthread_create(&thread, NULL, meet_on_thread, &argument);
+  pthread_join(thread, NULL);
+  handed_over += now() - waited;
+  END("exchange");
+}

@@ -74,7 +74,7 @@ int main(int count, char** words) {{
   sprintf(path, "books%d", rank);
   FILE* books = fopen(path, "w");
   {books}
-  fprintf(books, "waited %f\\n", waited);
+  fprintf(books, "waited %f\\nhand_over %f\\n", waited, handed_over);
   fclose(books);
   return MPI_Finalize();
 }}

@@ -365,6 +365,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [computing_beside_a_communication_thread_loses_its_name](computing_beside_a_communication_thread_loses_its_name.md): Beside a communication thread, computing was saved as sleep.
 - [console_script_takes_all_time](console_script_takes_all_time.md): An installed Python program has all its time in the script that starts it.
 - [crash_in_container_invents_time](crash_in_container_invents_time.md): A crash of ranks in a container stretches the run.
+- [sleep_stays_with_an_earlier_function](sleep_stays_with_an_earlier_function.md): Sleep that moved to another function stayed with an earlier one.
 - [crowded_ranks_get_no_samples](crowded_ranks_get_no_samples.md): Where many ranks took turns on few cores, hardly a sample was taken.
 - [cxx_templates_are_named_after_return_types](cxx_templates_are_named_after_return_types.md): C++ templates were named after their return types.
 - [driver_script_takes_all_time](driver_script_takes_all_time.md): An installed Python program had all its time in the user's driver script.

@@ -18,6 +18,7 @@ and two standard errors more. Where the division was right, the distance is chan
 | The distance, from the split at each look | 3 runs of 10 still failed, as 3 of 5 did before. Rows wait for samples, and then go by a later split |
 | The same, from every split until the rows were sent | Chosen. None of 12 failed |
 
-Time asleep is not covered, since it has no such count.
+That left two holes. Time asleep had no such count, and [was far worse](sleep_stays_with_an_earlier_function.md). And a row that is held up for over 3.5 s, or sent again after a failure, goes by
+its spell's last split. So the distance is now also taken with all time booked in that way, and the larger one counts. That is tested on recorded samples only, in `TakesInTheLastSplitForRowsThatAreSentLate`.
 
 **Test** `tests/bugs/function_names/brief_functions_pass_their_error.py`, `UncertaintyTest.TakesInWhatAnOutdatedDivisionHasMoved` and `TakesInEverySplitThatARowMayHaveGoneBy`.

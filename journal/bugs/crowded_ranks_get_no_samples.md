@@ -11,4 +11,7 @@
 91%. A host with a core for each thread is sampled as before. The ranks' affinity would be steadier, but tells nothing of a
 process that pins each thread.
 
+**Under overload** One run on a starved machine had only 13% in `advect`. We did not keep its trace, and could not repeat it. Beside busy loops the share was 83 and 84%, and with the agent
+stopped for 9 s it was 90 and 91%. In each of those the rest lay in `main`, the function around `advect`, and the stated errors covered it. No division is possible for time in which the agent has taken no sample.
+
 **Test** `tests/bugs/function_names/crowded_ranks_get_no_samples.py`.

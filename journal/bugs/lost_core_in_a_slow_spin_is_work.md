@@ -34,3 +34,6 @@ by when the agent's own start had taken the core for 100 ms.
 
 **What cannot be known** Nothing records a switch before the agent's first look, which left 39 to 102 ms as work in those runs, or where perf events are refused. The credit
 stays for those cases, and the manual states the limit.
+
+In those two cases no rule can be right. A task of 4 ms between two polls and a loss of the core for 4 ms give the process the same readings of its clock. The scheduler's total of queueing
+does not say in which pause it lay. The thread's own processor clock would, but reading it is a system call, which recording promises not to make.

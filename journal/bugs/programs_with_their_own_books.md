@@ -27,7 +27,7 @@ Nor did it count for a spell whose last split differed from those at the looks.
 
 A function that blocks once between two polls was [taken for a nap](work_after_a_nap_vanishes.md).
 
-**Still open** All three programs of the last row whose waiting was off start a thread for each collective. On shared cores that
+**What was left** All three programs of the last row whose waiting was off start a thread for each collective. On shared cores that
 thread takes milliseconds to start and to be joined, which their books count as waiting and which lies in no MPI call. In two of
 the other three, a short sleep on a shared core went to the function after it, far past the stated error. We suspect that the
 scheduler counted it as queueing, and did not establish that. The last was 0.03 s past its limit. No run of this code was on a
@@ -39,6 +39,26 @@ programs were right (`--seed 4001 --longest 5`, at a load of about 15). In the o
 Once errors took in [the lag of a division](brief_functions_pass_their_error.md), 100 more programs (`--seed 5001 --longest 5`) ran at idle priority under a load of over 100.
 None had a function outside its error, or a wrong finding. Five had waiting 2.2 to 8.4% too low, and all five were among the 14 that start a thread for each collective. That
 time lies in no MPI call, so it is work by definition. In a second run of the worst, 0.23 s of the missing 0.63 s lay under the function that starts the thread. We did not establish where the rest lay.
+
+**The books were wrong.** We put a stopwatch inside the thread, around its one MPI call, and ran those five programs beside twelve busy loops on four cores. These are rank 1's seconds:
+
+| Seed | Until the thread called MPI | In the call | From there to the join | `MPI on other threads` in the trace |
+|---|---|---|---|---|
+| 5018 | 0.12 | 0.99 | 0.11 | 0.86 ± 0.92 |
+| 5063 | 0.39 | 1.50 | 0.12 | 1.49 ± 0.12 |
+| 5070 | 0.23 | 2.27 | 0.11 | 2.27 ± 1.88 |
+| 5077 | 0.31 | 1.12 | 0.19 | 1.02 ± 0.17 |
+| 5100 | 0.25 | 0.88 | 0.25 | 0.84 ± 0.86 |
+
+So the trace has the time in the call, to within its error, and the books had added the two columns beside it. Those cannot be waiting: the rank has not yet arrived at the
+collective, or has left it, and its partners wait for it meanwhile. Booking them as waiting would hide a rank whose threads start slowly. The books now count them as work, with the same limit of 2%.
+
+Those runs showed another fault. UCX's `libucm` hooks the `madvise` of a thread's end, and had regions of its own, such as `ucm_event_enter`. It now counts as a part of MPI's libraries.
+
+With those books, waiting was within 0.5% in all 14 such programs, on a busy machine.
+
+**Still open** In seed 5055, two functions block in one visit of eight to a stretch, and the other seven are short. In all its runs on busy cores, 29 to 42% of a rank's time was in a wrong function:
+`mix` had 3.0 ± 3.4 s for 0.9. Once `advect` had 0.77 ± 1.70 s for 2.53, which is past its error. We suspect that each long visit has too few samples to prove its sleep, and did not establish that.
 
 **Test** `bench/books/audit.py build/laggard --seed 3001 --runs 100`, which depends on timing, so CI does not run it.
 `Claims.ASampledFunctionIsNamedOnlyBeyondItsError` and `UncertaintyTest.TimeThatWasUnexplainedCountsForNamesThatComeLater` test

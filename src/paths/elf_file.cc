@@ -87,6 +87,19 @@ std::pair<uint64_t, uint64_t> unnamed_extent(Elf* elf, uint64_t address) {
   return {address, address + 1};
 }
 
+bool is_stub(Elf* elf, uint64_t address) {
+  size_t names = 0;
+  if (elf_getshdrstrndx(elf, &names) != 0) return false;
+  GElf_Shdr header;
+  for (Elf_Scn* section = nullptr; gelf_getshdr(section = elf_nextscn(elf, section), &header);) {
+    const char* const name = elf_strptr(elf, names, header.sh_name);
+    if (address - header.sh_addr < header.sh_size && name != nullptr &&
+        std::string_view(name).starts_with(".plt"))
+      return true;
+  }
+  return false;
+}
+
 CodeFile read_code_file(const std::string& path, int descriptor) {
   const std::unique_ptr<Dwfl, decltype(&dwfl_end)> dwfl(dwfl_begin(&kFileAlone), dwfl_end);
   const int copy = dwfl ? fcntl(descriptor, F_DUPFD_CLOEXEC, 0) : -1;

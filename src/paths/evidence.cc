@@ -142,6 +142,10 @@ bool Evidence::has_run_unseen(bool works_in_kernel) const {
          kAlike * expected + (works_in_kernel ? 1 : kChanceErrors) * std::sqrt(expected + 1);
 }
 
+double Evidence::slept() const {
+  return std::min(std::max(expected - sum_of(running), 0.0), asleep);
+}
+
 double Evidence::lacking_of_behind() const {
   return behind > 0 ? std::clamp(1 + (expected - sum_of(running)) / behind, 0.0, 1.0) : 0;
 }
@@ -163,6 +167,7 @@ void Evidence::add(const Evidence& other, double weight) {
   add_to(running, other.running, weight);
   add_to(beside, other.beside, weight);
   add_to(blocked, other.blocked, weight);
+  add_to(checked, other.checked, weight);
   threads = std::max(threads, other.threads);
   for (const auto sum :
        {&Evidence::expected, &Evidence::asleep, &Evidence::visits, &Evidence::paced,
@@ -211,7 +216,7 @@ Profile Profile::of(const Evidence& evidence, const Profile* usual) {
                   .paced_ns = samples / evidence.paced,
                   .asleep_ns = evidence.asleep / evidence.visits};
   const double shortfall = std::max(samples - sum_of(evidence.running), 0.0);
-  double slept = std::min(shortfall, evidence.asleep);
+  double slept = evidence.slept();
   ByName places = evidence.blocked;
   // Samples also fall short by chance. So sleep needs a witness: the agent has seen it, it is usual
   // here, the shortfall is beyond chance, or the visits have grown as the process's sleep has.
@@ -281,6 +286,18 @@ Verdict judge(const Profile& usual, const Profile& seen, double lasted_ns) {
     verdict.doubt.unnamed = std::max(verdict.doubt.unnamed, (nats > 1 ? 1 : weight) * at_stake);
   }
   return verdict;
+}
+
+double share_of_moved_sleep(const Profile& usual, const Evidence& so_far, const Evidence& later) {
+  const auto asleep = [](const ByName& places) {
+    return of_nature(places, {Nature::kOffProcessor, Nature::kInGpuLibrary});
+  };
+  ByName known = asleep(so_far.blocked);
+  if (sum_of(known) < kFewestSamples) add_to(known, asleep(usual.shares), 1);
+  double elsewhere = 0;
+  for (const auto& [place, peeks] : asleep(later.checked))
+    elsewhere += value_of(known, place) > 0 ? 0 : peeks;
+  return sum_of(known) > 0 && elsewhere >= 1 ? elsewhere / sum_of(later.checked) : 0;
 }
 
 bool may_hold(const ByName& changes, const Profile& usual, const Profile& seen) {

@@ -38,8 +38,10 @@ struct Evidence {       // NOLINT(bugprone-exception-escape): moving a flat_map 
   ByName running{};  // The main thread's, while it had a processor.
   ByName beside{};   // Those of the process's other working threads.
   ByName blocked{};  // Where the main thread was found asleep. Only their proportions count.
+  ByName checked{};  // The same, by rare peeks. They only show whether `blocked` still holds.
 
   double visit_ns() const { return expected / visits; }
+  double slept() const;  // The samples that sleep has kept from coming.
   double behind_ns() const { return behind > 0 ? behind / visits : 0; }  // For each visit.
   // Whether far more samples are lacking than sleep or chance explains. If the thread is known to
   // work in the kernel, the question is only where, and a likely lack is enough.
@@ -102,5 +104,8 @@ Profile changed(const Profile& usual, const Profile& seen, const ByName& changes
 // Turns the main thread's shares into those of all threads, by the samples of such visits. A team
 // that was mostly held up has no idle part.
 void count_idle_threads(ByName& shares, const Evidence& team, Names& names);
+
+// Of the checks in `later`, the share that found the thread asleep where it is not known to sleep.
+double share_of_moved_sleep(const Profile& usual, const Evidence& so_far, const Evidence& later);
 
 }  // namespace laggard::paths

@@ -86,7 +86,7 @@ const std::vector<Family>& families() {
         "libmpi_gtl_*", "libmpi_ibm*", "libmpi_ilp64*", "libmpi_intel*", "libmpi_mpifh*",
         "libmpi_mt.*", "libmpi_nvidia*", "libmpi_usempi*", "libmpi_abi*", "libmpich*",
         "libmpifort*", "libfabric[.-]*", "libcxi.*", "libopen-pal*", "libopen-rte*",
-        "libpmi[.2x-]*", "libuc[pst][._-]*", "libevent[._-]*", "mca_*.so"}},
+        "libpmi[.2x-]*", "libuc[mpst][._-]*", "libevent[._-]*", "mca_*.so"}},
       {kInterpreter,
        {},
        {{"Py_Initialize", {"Py*", "_Py*"}}},

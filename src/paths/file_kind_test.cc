@@ -15,11 +15,11 @@ void expect_kind(FunctionKind kind, std::initializer_list<std::string> files) {
 }
 
 TEST(FileKind, KnowsTheUsualLibraries) {
-  expect_kind(
-      FunctionKind::kRuntime,
-      {"libc.so.6", "libc-2.28.so", "ld-linux-x86-64.so.2", "libm.so.6", "libmpi.so.40.30.4",
-       "libmpi_mpifh.so.40", "libmpi_gnu_91.so.12", "libmpich.so.12", "libpmix.so.2",
-       "libevent_core-2.1.so.7", "libuct_ib.so.0", "mca_btl_vader.so", "mpi4py/MPI.so"});
+  expect_kind(FunctionKind::kRuntime,
+              {"libc.so.6", "libc-2.28.so", "ld-linux-x86-64.so.2", "libm.so.6",
+               "libmpi.so.40.30.4", "libmpi_mpifh.so.40", "libmpi_gnu_91.so.12", "libmpich.so.12",
+               "libpmix.so.2", "libevent_core-2.1.so.7", "libuct_ib.so.0", "libucm.so.0",
+               "mca_btl_vader.so", "mpi4py/MPI.so"});
   expect_kind(FunctionKind::kThreads, {"libgomp-a34b3233.so.1", "libomp.so.5", "libiomp5.so"});
   expect_kind(FunctionKind::kGpu, {"libcuda.so.580.65", "libamdhip64.so.6", "libze_loader.so.1"});
   expect_kind(FunctionKind::kInterpreter, {"python", "python3.11", "libpython3.12.so.1.0"});

@@ -111,6 +111,7 @@ class Watches {
   int64_t peek() {
     bool is_due = false;
     size_t unusual = 0;
+    std::vector<WatchedProcess*> sleepers;
     for (WatchedProcess& process : processes_) {
       if (process.tell_paths_apart()) new_path_ns_ = now_ns();
       if (process.needs_peeks_at_threads()) process.peek_at_threads();
@@ -125,8 +126,11 @@ class Watches {
       } else if (unusual < kMostClose && process.is_in_unusual_visit()) {
         ++unusual;
         is_due |= process.collector().peek();
+      } else if (process.sleeps()) {
+        sleepers.push_back(&process);
       }
     }
+    check_on(sleepers);
     // Even ones would keep step with some programs.
     peek_spread_ = std::fmod(peek_spread_ + std::numbers::phi, 1);
     if (is_due) return std::llround((0.5 + peek_spread_) * kPeekNs);
@@ -140,6 +144,14 @@ class Watches {
   }
 
  private:
+  // Sleep can move to another function while visits stay as long, which no sample would show.
+  void check_on(std::span<WatchedProcess* const> sleepers) {
+    if (now_ns() - checked_ns_ < kRarePeekNs / 2) return;
+    checked_ns_ = now_ns();
+    for (size_t turn = 0; turn < std::min(sleepers.size(), kMostClose); ++turn)
+      sleepers[next_sleeper_++ % sleepers.size()]->collector().peek(&Evidence::checked);
+  }
+
   void choose_periods() {
     const auto passed_ns = static_cast<double>(now_ns() - std::exchange(chosen_ns_, now_ns()));
     close_ns_ = close_ns_ * std::exp(-passed_ns / kMinuteNs) +
@@ -197,6 +209,8 @@ class Watches {
   const int64_t started_ns_ = now_ns();
   int64_t chosen_ns_ = started_ns_;
   int64_t new_path_ns_ = 0;
+  int64_t checked_ns_ = 0;
+  size_t next_sleeper_ = 0;
   int64_t save_at_ns_ = 0;
 };
 

@@ -66,6 +66,13 @@ TEST(OtherThreads, BesideAThreadThatAlwaysWaitsOnlyTheSlotsOfSleepAreWaiting) {
   EXPECT_FALSE(threads.needs_peeks());
 }
 
+TEST(OtherThreads, SleepWhileAThreadStartsAndEndsIsNoWait) {
+  const Slot starting{1e9, 0, 1e9, 0};
+  const Slot in_call{1e9, 1e9, 1e9, 0};
+  EXPECT_THAT(OtherThreads().behind_ns({3e9, 3e9, 3e9, {starting, in_call, starting}}),
+              are_about({0, 1e9, 0}));
+}
+
 TEST(OtherThreads, SleepBesideAPoolThatWorksIsNoWait) {
   OtherThreads threads;
   EXPECT_THAT(threads.behind_ns({1e9, 1e9, 1e9, {{1e9, 1e9, 1e9}}, 2e9}), are_about({0}));

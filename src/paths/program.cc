@@ -345,6 +345,8 @@ const Function& Program::function_at(const MemoryMap& map, uint64_t address) {
     std::tie(start, end) = unnamed_extent(elf, location - bias);
     function.name = fmt::format("{}+{:#x}", file, start);
     function.nature = Nature::kStripped;
+    if (function.has_own_time() && is_stub(elf, location - bias))
+      function.kind = FunctionKind::kRuntime;
     start += bias;
     end += bias;
   }

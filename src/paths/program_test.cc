@@ -94,6 +94,14 @@ TEST(Program, AFileIsReadOnlyIfItIsTheOneThatRuns) {
   EXPECT_EQ(function_with(0, "/bin/sh", 0).name, "sh");
 }
 
+#if defined(__x86_64__)
+TEST(Program, AStubOnTheWayToALibraryCountsForItsCaller) {
+  uint64_t stub = 0;
+  asm("lea getppid@PLT(%%rip), %0" : "=r"(stub));
+  EXPECT_EQ(Program().function_at(own_map(), stub).kind, FunctionKind::kRuntime);
+}
+#endif
+
 TEST(Program, UnknownCodeCountsForNobody) {
   Program program;
   EXPECT_EQ(program.function_at(MemoryMap(), 0x1234).kind, FunctionKind::kRuntime);

@@ -310,7 +310,7 @@ bool SampleCollector::peek_at_team() {
 
 // See proc_pid_syscall(5). The kernel's own samples of a thread that goes to sleep need a
 // privilege.
-bool SampleCollector::peek() {
+bool SampleCollector::peek(ByName Evidence::*kind) {
   if (is_memory_refused_ || threads_.empty() ||
       file_.now.purpose.load().activity != Activity::kWork)
     return false;
@@ -343,8 +343,7 @@ bool SampleCollector::peek() {
       (std::atoi(state.c_str()) == SYS_futex && working_threads() > 1 && peek_at_team());
   const Nature nature = waits_for_threads ? Nature::kIdleThreads : Nature::kOffProcessor;
   Name* name = sighted.name != nullptr ? names_.part_of(*whole_of(sighted.name), nature) : nullptr;
-  samples_.push_back(
-      {.at_ns = at_ns, .kind = &Evidence::blocked, .name = name, .another_waited = another_waits});
+  samples_.push_back({.at_ns = at_ns, .kind = kind, .name = name, .another_waited = another_waits});
   return true;
 }
 

@@ -27,8 +27,8 @@ class SampleCollector {
   // Call this at each look.
   void rest_idle_threads();
   // Finds out where the main thread sleeps, if it does so now and outside MPI, and says whether it
-  // does.
-  bool peek();
+  // does. The place counts as that `kind` of evidence.
+  bool peek(ByName Evidence::*kind = &Evidence::blocked);
   // A thread's own sampler comes too late if the thread lasts for less than a look. So while
   // threads come and go, this takes single samples of those that run. Call it often then.
   void glance();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace laggard::paths {
 namespace {
@@ -33,13 +34,25 @@ void SampledTime::add(const Evidence& evidence, double ns) {
     if (name->whole != nullptr) count(name->whole, samples, samples);
   }
   for (const auto& [name, samples] : evidence.beside) count(name, 0, samples);
+
+  unplaced_sleep_ns_ += evidence.slept() * period_ns;
+  ByName places = evidence.blocked;
+  for (const auto& [name, more] : evidence.checked) places[name] += more;
+  double peeks = 0;
+  for (const auto& [name, more] : places) peeks += more;
+  if (peeks < 1 || !(period_ns > 0)) return;
+  const double worth = std::exchange(unplaced_sleep_ns_, 0) / period_ns / peeks;
+  for (const auto& [name, own] : places) {
+    if (name != nullptr)
+      count(counted_as(name), counted_as(name) == name ? own * worth : 0, own * worth);
+  }
 }
 
 ByName shares_by_function(const Split& split, Names& names) {
   ByName shares;
   for (const auto& [id, part] : split) {
     Name* name = counted_as(&names.with_id(id));
-    if (is_behind(name->region) || name->region.nature == Nature::kOffProcessor) continue;
+    if (is_behind(name->region)) continue;
     shares[name] += part;
     if (name->whole != nullptr) shares[name->whole] += part;
   }
@@ -61,6 +74,12 @@ void Uncertainty::add_booked(const Booking& booking) {
     tallies_[name].booked.least_ns += bounds.first * booking.ns;
     tallies_[name].booked.most_ns += bounds.second * booking.ns;
   }
+}
+
+void Uncertainty::add_late(const Split& split, double ns, Names& names) {
+  has_late_ = true;
+  for (const auto& [name, share] : shares_by_function(split, names))
+    tallies_[name].late_ns += share * ns;
 }
 
 void Uncertainty::add(uint16_t meter, const Split& split, double ns, double samples,
@@ -102,10 +121,15 @@ void Uncertainty::report(Names& names, const SampledTime& sampled) const {
     double open_ns = tally.range_ns;
     for (const auto& [meter, ns] : unexplained_ns_) open_ns += tally.meters[meter] ? ns : 0;
     const auto found = sampled.by_name().find(name);
-    const auto [least_ns, most_ns] =
+    auto [least_ns, most_ns] =
         found != sampled.by_name().end() ? found->second : SampledTime::Bounds{};
-    const double departure_ns =
+    if (name->region.nature == Nature::kOffProcessor ||
+        name->region.nature == Nature::kInGpuLibrary)
+      most_ns += sampled.unplaced_sleep_ns();
+    double departure_ns =
         std::max(least_ns - tally.booked.least_ns, tally.booked.most_ns - most_ns);
+    if (has_late_)
+      departure_ns = std::max({departure_ns, least_ns - tally.late_ns, tally.late_ns - most_ns});
     names.note_error(*name, std::max(open_ns + chance_ns,
                                      departure_ns + kErrorsBeyondSamples / kErrors * chance_ns));
   }

@@ -11,7 +11,7 @@
 
 namespace laggard::paths {
 
-// Each function's time on the processor, as a plain count of one process's samples gives it.
+// Each function's time, as a plain count of one process's samples and peeks gives it.
 class SampledTime {
  public:
   // With several threads, a function's time lies between the main thread's and that of all.
@@ -23,9 +23,12 @@ class SampledTime {
   // The samples of `ns` of work.
   void add(const Evidence& evidence, double ns);
   const std::unordered_map<Name*, Bounds>& by_name() const { return by_name_; }
+  // Since the last peek. The next ones will stand for it.
+  double unplaced_sleep_ns() const { return unplaced_sleep_ns_; }
 
  private:
   std::unordered_map<Name*, Bounds> by_name_;
+  double unplaced_sleep_ns_ = 0;
 };
 
 // The shares of `split` in the terms of SampledTime.
@@ -47,6 +50,8 @@ class Uncertainty {
            Names& names);
   // What has gone into rows. Unlike the above, this takes each moment once.
   void add_booked(const Booking& booking);
+  // The same time by its spell's last split, which rows go by if they are held up or sent again.
+  void add_late(const Split& split, double ns, Names& names);
   // For time whose bounds are known.
   void add_range(Name& name, double ns);
 
@@ -60,10 +65,12 @@ class Uncertainty {
     double variance = 0;
     double range_ns = 0;
     SampledTime::Bounds booked{};
+    double late_ns = 0;
     std::bitset<kMaxMeters + 1> meters;
   };
 
   std::unordered_map<Name*, Tally> tallies_;
+  bool has_late_ = false;
   std::map<size_t, double> unexplained_ns_;  // The last of the meters stands for one unknown.
 };
 

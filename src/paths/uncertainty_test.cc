@@ -78,6 +78,37 @@ TEST_F(UncertaintyTest, TakesInEverySplitThatARowMayHaveGoneBy) {
   for (const size_t region : {0, 1}) EXPECT_NEAR(stated_ns(region), 0.7e9, 0.1e9);
 }
 
+TEST_F(UncertaintyTest, TakesInTheLastSplitForRowsThatAreSentLate) {
+  Booking booking{1e9};
+  booking.allow(shares_by_function({{id("a"), 1}}, names_));
+  uncertainty_.add_booked(booking);
+  uncertainty_.add_late({{id("b"), 0.6F}, {id("a"), 0.4F}}, 1e9, names_);
+  sampled_.add({.expected = 100, .running = all_in(&names_.with_id(id("a")), 100)}, 1e9);
+  for (const size_t region : {0, 1}) EXPECT_NEAR(stated_ns(region), 0.7e9, 0.1e9);
+}
+
+TEST_F(UncertaintyTest, TakesInSleepThatChecksHaveFoundElsewhere) {
+  const auto asleep_in = [&](const char* function) {
+    Name* name = names_.intern({{.name = function, .nature = Nature::kOffProcessor}});
+    names_.offer(*name, 1);
+    return name;
+  };
+  Name* const before = asleep_in("a");
+  Name* const after = asleep_in("b");
+  const Evidence known{.expected = 100, .asleep = 100, .blocked = all_in(before, 40)};
+  const Evidence same{.expected = 100, .asleep = 100, .checked = all_in(before, 4)};
+  const Evidence moved{.expected = 100, .asleep = 100, .checked = all_in(after, 4)};
+  EXPECT_EQ(share_of_moved_sleep({}, known, same), 0);
+  EXPECT_EQ(share_of_moved_sleep({}, known, moved), 1);
+  for (const Evidence& evidence : {known, same, moved}) {
+    Booking booking{1e9};
+    booking.allow(shares_by_function({{names_.id_of(*before), 1}}, names_));
+    uncertainty_.add_booked(booking);
+    sampled_.add(evidence, 1e9);
+  }
+  for (const size_t region : {0, 1}) EXPECT_NEAR(stated_ns(region), 1.2e9, 0.2e9);
+}
+
 TEST_F(UncertaintyTest, ChangesTheRegionsSeldom) {
   int changes = 0;
   double last_ns = 0;

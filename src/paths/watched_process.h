@@ -53,6 +53,11 @@ class WatchedProcess {
  private:
   using Use = WorkProfile::Use;
 
+  // Less time than this is no change.
+  static constexpr double kSmallestChangeNs = 10e6;
+  // A name that is small in the whole run still matters if it takes this much in one spell.
+  static constexpr double kBurstNs = 60e6;
+
   // What a meter's present split was made from.
   struct Named {
     int version = -1;
@@ -67,28 +72,41 @@ class WatchedProcess {
     Booking booking;
   };
 
+  // Null if that lies in none of the program's own regions.
+  const Region* own_region(const Purpose& purpose) const;
+  static Region wait_in(const std::string& call, const Region* own);
+  bool others_wait() const { return threads_.others_wait(); }
+
+  // watched_stretches.cc
   bool is_around_own_regions(const Purpose& purpose) const;
   Stretch& stretch_of(Purpose purpose, double ns);
+  Name* name_of(const Purpose& purpose, double ns, bool may_leave = false);
   bool has_rising_path() const;
   void inform_phases();
   void find_stretches();
   void place_undivided(size_t meter, Name& wait, uint16_t site, double seen_ns);
-  bool others_wait() const { return threads_.others_wait(); }
+
+  // watched_waits.cc
   void note_idleness();
   void note_wait_behind(const ThreadWatch::Behind& behind);
-  Name* name_of(const Purpose& purpose, double ns, bool may_leave = false);
+  void note_lost_cores();
+
+  // watched_splits.cc
   void mark_unsampled(Name& function);
   // Gives unexplained time to the function that enclosed it.
   SharedSplit split_of(ByName shares, Name& outer);
   // An unfinished visit has no `use`.
   SharedSplit name_spell(const Spell& spell, const Use* use, Doubt& doubt);
+  void name_earlier();
   void bridge_absence();
-  void note_lost_cores();
+
+  // watched_errors.cc
   void count_error(const Spell& spell, Uncertainty& uncertainty);
   ByName shares_of(const Span& span);
   void follow_unsent();
   void state_errors();
-  void name_earlier();
+
+  // watched_regions.cc
   void offer_names();
 
   const std::shared_ptr<Exchange> exchange_;

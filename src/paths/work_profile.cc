@@ -219,6 +219,11 @@ void WorkProfile::credit_usual_visits(uint16_t meter, std::span<const Span> logg
                            std::exchange(use.early_behind_ns, 0));
     more.add(std::exchange(use.early, {}));
     more.paced *= pace_of(use);
+    if (const double moved = share_of_moved_sleep(use.stretch->usual, spell.evidence, more);
+        moved > 0) {
+      moved_sleep_ns_ += moved * ns * more.slept() / more.expected;
+      for (const auto& [place, peeks] : more.checked) more.blocked[place] += peeks;
+    }
     if (spell.is_other_work(more)) begin_spell(use, begin_ns);
     spell.ns += ns;
     spell.visits += visits;
@@ -254,6 +259,7 @@ std::vector<Spell> WorkProfile::take_settled() {
 
 void WorkProfile::credit_samples(double weight, Stretch& open) {
   weight_ = weight;
+  moved_sleep_ns_ = 0;
   credited_before_ns_ = credited_ns_;
   meter_of_ended_.reset();
   std::vector<Span> usual = log_.visits_from(next_visit_, changed_);

@@ -58,6 +58,8 @@ class WorkProfile {
   bool was_no_visit() const { return was_no_visit_; }
   int64_t credited_ns() const { return credited_ns_; }
   int64_t credited_before_ns() const { return credited_before_ns_; }  // At the look before.
+  // Sleep since the look before that seems to lie in a new place.
+  double moved_sleep_ns() const { return moved_sleep_ns_; }
   const SampledTime& sampled() const { return sampled_; }
 
  private:
@@ -94,6 +96,7 @@ class WorkProfile {
   bool was_no_visit_ = false;
   double least_ns_ = 0;
   double weight_ = 1;
+  double moved_sleep_ns_ = 0;
   double worked_ns_ = 0;
   double usual_ns_ = 0;  // What that work takes the host's processes.
 };
