@@ -73,6 +73,8 @@ std::string places_of(const Wave& wave, const Trace& trace) {
 }  // namespace
 
 std::string deaths_text(const Trace& trace) {
+  // A replayed rank's last step is known, but not when or where it died.
+  if (!trace.has_clock()) return "";
   const std::vector<Wave> waves = waves_of(trace.endings().deaths);
   std::vector<std::string> clauses;
   for (const Wave& wave : waves) {
