@@ -60,10 +60,10 @@ outlives the loss. The direct check found three of the faults below.
 | An end and its tail are only in a leaf | By reading | The agent inferred that an end was saved from the steps that were settled, which fails if steps were given up. Six seeds led us there, but may all have been false alarms: the check then asked the mask of presence, which omits an end at the trace's last step. It now reads the roll |
 | A segment is lost, and the run never ends | 5 in 3,200 | Disks were lost in turn, and a store that is refilled got its logs but not its segments |
 
-Giving hosts back stayed behind a switch, `--give-back`, while one seed in 3,200 never ended. Its segment had [reached only the disk](segments.md#segments-that-only-a-disk-has). The switch is gone now.
+Giving hosts back stayed behind a switch, `--give-back`, while one seed in 3,200 never ended. Its segment had [reached only the disk](segments.md#segments-that-only-a-disk-has). The switch is gone now, and 5,000 fresh seeds from 410,000,000 pass.
 
-Twice in 3,000 rough seeds the checker was wrong. It wanted a dead rank's time up to a `laggard_add`, which reads no clock in a process without ticks.
-And it wanted a tail of a rank whose full ring had had no room to end its last step, so that both are in that step's gap.
+Two of 3,000 rough seeds failed, and the checker now excuses both. It wanted a dead rank's time up to a `laggard_add`, which reads no clock in a process without ticks.
+And it wanted a tail of a rank whose full ring had had no room to end its last step, so that both are in that step's gap. That tail is a real loss, which `lost_tails` should name and does not yet (`--rough --seed 2089`).
 
 Two rules were taken out of the code in turn (`experiments/simulation-mutants`), with `--give-back` on the first 400 seeds.
 
