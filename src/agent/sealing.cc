@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "model/packed_regions.h"
 #include "segment/audit.h"
 #include "store/segment_names.h"
 #include "tree/timing.h"
@@ -19,6 +20,10 @@ constexpr net::Time kFirstPause = 250ms;
 constexpr net::Time kLongestPause = 16s;
 // An agent that has only seconds left must not miss stores that come back.
 constexpr net::Time kPauseBeforeExit = 500ms;
+// A store with one core takes 20 MB a second and still saves, and a value has about four bytes.
+constexpr net::Time kStoringAValue = 200ns;
+// So much of that they may get at once.
+constexpr net::Time kStoringAtOnce = 2s;
 
 segment::Origin origin_of(const net::Cluster& cluster, const std::string& host) {
   segment::Origin origin;
@@ -95,15 +100,23 @@ void Sealing::tend(std::span<Source> newcomers, Streams& streams,
   }
 }
 
+net::Time turn_to_seal(const RingStatus& ring, uint64_t saved_steps) {
+  const uint64_t unsaved_steps =
+      std::min<uint64_t>(ring.steps - std::min(ring.steps, saved_steps), ring.capacity_rows);
+  const uint64_t values_ahead = unsaved_steps * ring.rank * unpack_regions(ring.regions).size();
+  return std::max(static_cast<int64_t>(values_ahead) * kStoringAValue - kStoringAtOnce, 0ns);
+}
+
 // Most rows are saved before then, and thousands of hosts end together.
 bool Sealing::is_time_to_seal(std::span<Source* const> sources, std::optional<net::Time> exit_at) {
   if (sources.empty() || std::ranges::any_of(sources, runs)) {
     all_ended_at_.reset();
   } else if (!all_ended_at_) {
     all_ended_at_ = io_.now();
+    turn_ = turn_to_seal(sources.front()->ring->status(), plan_.released());
   }
   return (exit_at && io_.now() >= *exit_at - kStopPatience + kTimeToNoticeDeath) ||
-         (all_ended_at_ && io_.now() >= *all_ended_at_ + kSealPatience);
+         (all_ended_at_ && io_.now() >= *all_ended_at_ + kSealPatience + turn_);
 }
 
 bool Sealing::awaits_disk() const {
@@ -113,7 +126,7 @@ bool Sealing::awaits_disk() const {
 
 net::Time Sealing::idle_until() const {
   net::Time until =
-      has_unsealed_ && all_ended_at_ ? *all_ended_at_ + kSealPatience : net::kNoDeadline;
+      has_unsealed_ && all_ended_at_ ? *all_ended_at_ + kSealPatience + turn_ : net::kNoDeadline;
   for (const Parcel& parcel : parcels_) until = std::min(until, parcel.due_at);
   return until;
 }

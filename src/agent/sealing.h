@@ -20,6 +20,11 @@ namespace laggard::tree {
 // if it fails.
 using KeepOnDisk = std::function<void(const std::string& name, const std::string& segment)>;
 
+// How much longer than kSealPatience an agent waits before it seals unasked. A job that ends during
+// an outage would otherwise send gigabytes to each store at once, and so stop them from saving. Its
+// hosts take turns in the order of their ranks, each supposing that all have as many unsaved steps.
+net::Time turn_to_seal(const RingStatus& ring, uint64_t saved_steps);
+
 class Sealing {
  public:
   Sealing(net::Io& io, const net::Cluster& cluster, const Plan& plan, const std::string& host,
@@ -66,6 +71,7 @@ class Sealing {
   segment::Origin origin_;
   std::list<Parcel> parcels_;
   std::optional<net::Time> all_ended_at_;
+  net::Time turn_{};
   bool has_unsealed_ = false;
 };
 
