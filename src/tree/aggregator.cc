@@ -160,7 +160,7 @@ void Aggregator::dispatch(const net::Address& from, wire::Message message) {
       if (!same_owners) message.mutable_hello()->clear_unreachable_ms();
       return take_hello(from, message.hello());
     case wire::Message::kRows:
-      return take_rows(from, std::move(*message.mutable_rows()));
+      return take_rows(from, std::move(*message.mutable_rows()), message.plan());
     case wire::Message::kHeartbeat:
       return take_heartbeat(message);
     case wire::Message::kHeartbeatReply:
@@ -192,7 +192,8 @@ void Aggregator::dispatch(const net::Address& from, wire::Message message) {
 }
 
 // An answer wakes its agent once more, which takes a core from the application.
-void Aggregator::take_rows(const net::Address& from, wire::Rows rows) {
+void Aggregator::take_rows(const net::Address& from, wire::Rows rows,
+                           const wire::Plan& agents_plan) {
   listeners_[from] = io_.now();
   const bool needs_credit = !rows.needs_no_credit() || misses_root();
   std::vector<uint64_t> ends;
@@ -201,8 +202,10 @@ void Aggregator::take_rows(const net::Address& from, wire::Rows rows) {
   wire::Message reply;
   wire::Credit& credit = *reply.mutable_credit() = nodes_.take_rows(std::move(rows));
   credit.set_lost_root(misses_root());
-  if (needs_credit || !std::ranges::equal(ends, credit.next_steps()))
-    to_peer(from, std::move(reply));
+  if (!needs_credit && std::ranges::equal(ends, credit.next_steps())) return;
+  if (agents_plan.SerializeAsString() != plan_.wire().SerializeAsString())
+    return to_peer(from, std::move(reply));
+  post_without_plan(io_, from, cluster_.run, plan_, std::move(reply));
 }
 
 void Aggregator::take_hello(const net::Address& from, const wire::Hello& hello) {

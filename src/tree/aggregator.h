@@ -50,7 +50,7 @@ class Aggregator : public net::Node, private Outbox {
 
   void to_peer(const net::Address& peer, wire::Message message);
   void dispatch(const net::Address& from, wire::Message message);
-  void take_rows(const net::Address& from, wire::Rows rows);
+  void take_rows(const net::Address& from, wire::Rows rows, const wire::Plan& agents_plan);
   void take_hello(const net::Address& from, const wire::Hello& hello);
   void take_heartbeat(const wire::Message& message);
   void open_spare_links();

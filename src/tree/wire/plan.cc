@@ -151,10 +151,15 @@ uint32_t Plan::owner(TreeNode node) const {
                                                            : owner_among(tile, present_);
 }
 
-// A tile leaves its home only while that aggregator is absent.
+// A tile leaves its home only while that aggregator is absent. Its second home does not depend on
+// who else is, so the links that were opened ahead serve also when several fail at once.
 uint32_t Plan::owner_among(uint32_t tile, std::span<const uint32_t> present) const {
   const uint32_t home = home_of(tile);
-  return std::ranges::binary_search(present, home) ? home : present[(tile + 1) % present.size()];
+  if (std::ranges::binary_search(present, home)) return home;
+  const uint32_t place = (tile + 1) % (aggregators_ - 1);
+  const uint32_t second = place + (place >= home ? 1 : 0);
+  return std::ranges::binary_search(present, second) ? second
+                                                     : present[(tile + 1) % present.size()];
 }
 
 std::optional<uint32_t> Plan::heir(uint32_t tile, std::span<const net::Address> addresses) const {
@@ -180,8 +185,9 @@ uint32_t Plan::stand_in(TreeNode node) const {
   const uint32_t failed = owner(node);
   if (present_.size() == 1) return failed;
   if (node == tiling().top() || tiling().tiles() == 1) return successors().front();
-  const size_t place = (middle_tile(node) + 1) % (present_.size() - 1);
-  return present_[place + (present_[place] >= failed ? 1 : 0)];
+  std::vector<uint32_t> left = present_;
+  std::erase(left, failed);
+  return owner_among(middle_tile(node), left);
 }
 
 std::set<uint32_t> Plan::peers_after_a_failure(uint32_t aggregator) const {
@@ -227,8 +233,13 @@ bool share_a_host(std::string_view one, std::string_view other) {
 
 void post(net::Io& io, const net::Address& to, const std::string& run, const Plan& plan,
           wire::Message message) {
-  message.set_run(run);
   *message.mutable_plan() = plan.wire();
+  post_without_plan(io, to, run, plan, std::move(message));
+}
+
+void post_without_plan(net::Io& io, const net::Address& to, const std::string& run,
+                       const Plan& plan, wire::Message message) {
+  message.set_run(run);
   message.set_run_clock_ns(plan.clock().ns_at(io.now()));
   io.send(to, net::Service::kTree, net::serialize(message));
 }

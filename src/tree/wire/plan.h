@@ -110,6 +110,9 @@ bool share_a_host(std::string_view one, std::string_view other);
 // Puts the run's name and the sender's plan and clock on a message, and sends it.
 void post(net::Io& io, const net::Address& to, const std::string& run, const Plan& plan,
           wire::Message message);
+// The same without the plan, for a peer whose question had the very same one.
+void post_without_plan(net::Io& io, const net::Address& to, const std::string& run,
+                       const Plan& plan, wire::Message message);
 // Empty unless `bytes` is a message of that run.
 std::optional<wire::Message> open_message(net::Service service, std::string_view bytes,
                                           const std::string& run);

@@ -30,6 +30,14 @@ TEST(Plan, MovesOnlyTheTilesOfAnAbsentAggregatorAndSpreadsThem) {
   EXPECT_EQ(std::ranges::max(tiles), 5);
 }
 
+TEST(Plan, GivesEachTileToItsStandInThoughSeveralFailAtOnce) {
+  Plan before(33), after(33);
+  before.learn(plan_of(1, 1));
+  after.learn(plan_of(1, 2, {1, 7, 20}));
+  for (const uint32_t tile : {0, 6, 19})
+    EXPECT_EQ(after.owner({0, tile}), before.stand_in({0, tile})) << tile;
+}
+
 TEST(Plan, KeepsEachPlacesLatestMoveWhicheverRootItComesWith) {
   const auto moved = [](uint64_t epoch, uint32_t place, uint64_t generation, const char* address) {
     wire::Plan plan = plan_of(epoch, 1);
