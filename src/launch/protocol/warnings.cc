@@ -112,8 +112,12 @@ void Warnings::add_gap(const Prober& prober, std::vector<std::string>& due) {
   }
   query::Gap gap;
   gap.cause = root->last_gap().cause();
-  due.push_back(fmt::format("steps are being lost, from step {}: {}", root->last_gap().first_step(),
-                            gap.explanation()));
+  // Any other cause may last, and is told only once.
+  const bool is_one_step = gap.cause == format::Gap::PROCESS_DIED && root->last_gap().steps() == 1;
+  const uint64_t step = root->last_gap().first_step();
+  due.push_back(
+      is_one_step ? fmt::format("step {} is lost: {}", step, gap.explanation())
+                  : fmt::format("steps are being lost, from step {}: {}", step, gap.explanation()));
 }
 
 }  // namespace laggard::launch
