@@ -297,8 +297,6 @@ class TimedLifeCheck final : public LifeCheck {
     const bool is_finished = process.state == State::kFinished;
     const int64_t owed_ns = is_finished ? process.end_ns : process.last_call_ns;
     if (!process.has_known_end() || evidence_.host_of(process).is_lost()) return;
-    // A ring that had no room to end the last step could not begin the tail. Both are in that gap.
-    if (has_gap_ && !has_ticks_ && !process.steps.empty() && process.steps.back().dropped) return;
     require(
         place.ns >= owed_ns && (!is_finished || place.added_ns == added_until(process, owed_ns)),
         "the last {} ns of rank {} are lost", owed_ns - place.ns, process.rank);
