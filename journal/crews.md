@@ -31,7 +31,7 @@ A host that lost its parent used to report to the stores' hosts, so losing a ten
 ## Figures
 
 These are one seed of the simulation, with 12,288 hosts of eight ranks and a block every 6.4 s. *Launching* is all that supervisors, foremen and the coordinator say.
-*All control* adds the tree's plans, hellos, heartbeats and credits. The runs had the first three of [the changes that are not in yet](#not-in-the-product-yet).
+*All control* adds the tree's plans, hellos, heartbeats and credits. The runs had the [three changes to the tree](#three-changes-to-the-tree).
 
 | Phase | Seconds | Launching, MB | All control, MB | Messages to the coordinator | Saving resumed after |
 |---|---|---|---|---|---|
@@ -63,14 +63,19 @@ the plan, which each agent gets from several aggregators whenever it changes.
 Each host arrives at the coordinator once, which costs a handshake, and the coordinator keeps its name and seat. Every host has the first aggregators' addresses, one for each 1,024 ranks.
 The tree's plan lists every move on every message. Crews and their number grow as the root of the hosts. Racks spread the roles, but a tile's leaf may still lie in that tile's rack.
 
-## Not in the product yet
-
-These are written, but have not been through the whole of the tests.
+## Three changes to the tree
 
 | Change | Why |
 |---|---|
 | Hosts that end together take turns to seal | When 48 hosts ended during a cut, each sent all its unsaved rows to the stores, 56 kB a rank. That would be 5.5 GB for each store at the target. With turns, 500 machines sealed 10 segments |
 | A tile's stand-in stays the same when several aggregators fail | With three roles paused on 48 namespaces whose links open slowly, saving resumed after 16 s, and with this after 1.6 s. Each is one run on a busy machine |
 | A credit omits a plan that its agent has just sent | 92 bytes became 39 |
+
+## Not in the product yet
+
+These are written, but have not been through the whole of the tests.
+
+| Change | Why |
+|---|---|
 | Stores that share a host move apart again, and a stranded host writes the trace | After a cut in a job of three hosts, one loss stopped all saving |
 | The large job as a test | It takes 127 s of a core at 1,024 hosts |

@@ -175,7 +175,7 @@ aggregators at that pace. [Crews](crews.md) had run only in the simulation and o
 the nearest to the failure that can be had, and a pass there does not settle the first question.
 
 `bench/many_machines.py` ran for 410 s, after rehearsals on 48 namespaces and 16 machines. The first machine had eight cores and the others one, and ranks were cut among them at random places. Traffic
-went through tunnels on those cores, and processors may differ twofold. The program had [three changes that are not in yet](crews.md#not-in-the-product-yet).
+went through tunnels on those cores, and processors may differ twofold. The program had the [three changes to the tree](crews.md#three-changes-to-the-tree).
 The failed check's exact times were not kept, so these follow its length and `tests/faults/many_hosts.py`.
 
 | | First run | Second run |
