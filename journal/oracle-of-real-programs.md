@@ -62,6 +62,9 @@ In 300 runs of the old programs, under all the new rules, `report` said somethin
 | Uneven sequence lengths that were named with their region | 11 of 34 |
 | Fronts and daylight that were named | 25 of 56 |
 
+The analysis then learnt pipelines, links and daemons. In 1,000 runs that nobody had seen, 65 of the 500 new programs had a false sentence, which is half as many as before.
+But so had 24 of the 500 old ones, and 22 of those under the old rules alone. Other seeds had given 20 of 1,000, so the old programs may have got worse. The two analyses were not compared on the same seeds.
+
 ## Following the advice on real programs
 
 The aim is that a fix saves what was promised, to within a fifth. `bench/advice/follow.py` ran Debian's unmodified programs on our own inputs, on four ranks and in ticks.
