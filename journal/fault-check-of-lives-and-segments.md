@@ -85,7 +85,7 @@ These were compared with 1134e43's by reading.
 
 | Change | Verdict |
 |---|---|
-| The checks of `process_died` in `tests/faults`, `tests/sim` and `tests/bugs/ends` | Stricter. A death excuses one step, and later steps must be saved. Together they replace the outside check `one_rank_dies_early` |
+| The checks of `process_died` in `tests/faults`, `tests/sim` and `tests/bugs/ends` | Stricter. A death excuses one step, and later steps must be saved |
 | `test_readers_agree.py` | Stricter, but it no longer asks for a profile without `steps` |
 | The excuse of `clocks_apart` in the simulation | Narrow again. Its end is not checked if another gap follows, and no test plants a gap that is too long |
 | Both orders of a host's deaths and its loss, the bounds on a saving's range, the wordings, PALS, rows in a rest, damaged golden rows, the deadlines | As strict |
@@ -95,3 +95,5 @@ These were compared with 1134e43's by reading.
 | Each test of the simulation still has 200 seeds, of which fewer now check a recovery | Weaker. With 320, seed 4186 fails |
 | Calls that come every 7 s must lead to ticks by 142 s, and no longer by 130 s | Weaker |
 | An old shared recorder under `--no-mpi` may go untraced | Weaker, and the changelog says so |
+
+The first three of those weaker ones have since been restored.

@@ -7,7 +7,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 - [csv_numbers_that_look_like_times](csv_numbers_that_look_like_times.md): Rows of totals, running totals and noisy measures in a CSV file are read as times.
 - [even_counts_cost_nothing](even_counts_cost_nothing.md): The exported cost of a count is zero if all ranks have equally many.
-- [replayed_death_has_a_false_place](replayed_death_has_a_false_place.md): A replayed death is said to be outside every region, at time zero.
+- [replayed_death_has_a_false_place](replayed_death_has_a_false_place.md): A replayed death is said to be outside every region.
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
 - [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.

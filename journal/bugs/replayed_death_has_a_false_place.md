@@ -6,6 +6,8 @@
 
 **Cause** The file holds only the step of a death. The readers word the replayed ranks' deaths as if a clock and a region had been recorded.
 
-**Still open** A trace without a clock should give neither.
+**Fix** A trace without a clock gives no time for a death.
+
+**Still open** The list of places at the end still says that they died outside every region.
 
 **Test** None.
