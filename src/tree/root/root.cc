@@ -101,7 +101,8 @@ void Root::read_log() {
   if (ledger_.has_footing()) footing_ = *plan_.mutable_footing() = ledger_.footing();
 
   const format::Block& block = last.block();
-  if (last.has_block() && !header_was_read)
+  // A record without steps closed no block early.
+  if (last.has_block() && !header_was_read && ledger_.next_step() > block.first_step())
     clock_.inherit_block(ledger_.next_step() - block.first_step());
   if (!block.gaps().empty()) last_gap_ = *block.gaps().rbegin();
   plan_.set_saved_through(ledger_.saved_through());
