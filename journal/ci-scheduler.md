@@ -62,6 +62,8 @@ In the first, clang-tidy used 242 core-minutes, and the sanitized, tarball, aarc
 | `checkpoints_in_ticks_fall_apart`, `background_thread_invents_idle_threads`, `salvage_blames_the_wrong_function`, `agent_keeps_soft_file_limit` | No failure in 7, 6, 6 and 3 runs on two cores beside one to four busy loops. No cause was found. Each has a lane |
 | `budgets_ticks_never_shorten` | Its set-up failed in 4 runs of 46. Ticks grow once two full blocks have passed the pace. On the one grid, a small ring's ticks can be 80 ms from the start, and two such blocks end after 16.2 s, but the trigger lasted 15. With 20 s it passed 40 of 40, and the ticks have further to shorten |
 | `storm_with_one_tile@298435` | A store never caught up, since its disk was still full. The harness had deleted its ballast, and a power cut 0.2 s later undid that: the file was in the disk's image. A revived disk now drops ballast that was deleted. The faults, their timing and the checks are the same, and the seed is a fixed case |
+| `second_deaf_root_is_late` | Run 30 at a time, 16 missed their second block and 3 were merely late, though three whole runs of CI had passed. We first suspected the credits without a plan, but an older build failed too. A new root took a record with no steps for a block that was closed early, and saved a needless short one, which moved the ends of all later blocks. With the root mended, 14 of 14 passed. The script is unchanged |
+| `status_says_hanging_disks_can_save` | It failed once, after 7 s, though a store calls its disk held up only after 10. Its wait had ended at the first failing `status`, probably in a moment without a root. It now waits for the disk's problem too, with the same limit and checks |
 | Scripts that use mpi4py | They failed on a fresh machine, since no list had that package |
 
 Of the open scripts, those that depend on timing are marked `sometimes`, and only they may pass. To repeat each of

@@ -23,6 +23,10 @@ int fdatasync(int fd) {
 """
 
 
+def problems_of(stores):
+    return [store["problem"] for store in stores.listing("store").values() if store["problem"]]
+
+
 def case(laggard):
     stores, faulty = Stores(laggard, start=False), preloading(DISK)
     for index in range(3):
@@ -31,9 +35,10 @@ def case(laggard):
     stores.start_job([laggard.build_program(), 4, 100000, -1, 5])
     wait_until(stores.saved, 30, "saved steps")
     open("fails" if CONTROL else "hangs", "w").close()
-    wait_until(lambda: stores("status", "--run", "tide").returncode, 40)
+    # `status` may fail before the stores have noticed, for a moment in which the run has no root.
+    wait_until(lambda: problems_of(stores) and stores("status", "--run", "tide").returncode, 40)
     status = stores("status", "--run", "tide", "--json")
-    problems = [store["problem"] for store in stores.listing("store").values() if store["problem"]]
+    problems = problems_of(stores)
     print(open("a/run.txt").read())
     return status.returncode == 1 and bool(problems), (
         f"expected status 1 and a problem; came status {status.returncode}, "
