@@ -37,7 +37,7 @@ wait
     need(job.wait(100) == 0, "the job failed")
     said = Path("said").read_text()
     print(said)
-    need("never heard the run's clock" in site.sh("$L info t.lag")[1], "no rows were placed by their calendar")
+    need(CONTROL or "never heard the run's clock" in site.sh("$L info t.lag")[1], "no rows were placed by a calendar")
     seconds = sum(window["wall_ns"] for window in site.windows("t.lag") if window["state"] == "saved") / 1e9
     return 4.9 < seconds < 15, f"expected a saved run of about 5 s; came one of {seconds:.1f} s"
 

@@ -28,7 +28,7 @@ wait
     )
     if not CONTROL:
         break_routes()
-    job = site.start(f"$L run --no-mpi --out t.lag {site.reach_hosts()} -- sh job")
+    job = site.start(f"$L run --no-mpi --work-dir work --out t.lag {site.reach_hosts()} -- sh job")
     need(until(lambda: len(site.roles("host")) >= 10, 20), "the hosts did not start")
     time.sleep(2)  # So that hosts without ranks get the stores and aggregators.
     Path("go").touch()
@@ -38,6 +38,8 @@ wait
     need(job.wait(100) == 0, "the job failed")
     said = Path("said").read_text()
     print(said)
+    was_read = any("reads segment" in log.read_text() for log in Path("work/logs").iterdir())
+    need(was_read or "keeping its last rows on disk" in said, "no rows were kept")
     saved, closed = site.saved("t.lag"), ""
     if advice := re.search(r"laggard (close .*) --out", said):
         output = site.sh(f"$L {advice[1]} --out closed.lag")[1]
