@@ -37,5 +37,6 @@ said = " ".join(job.communicate()[1].split())
 if "rank 0 died in " not in said:
     give_up(said)
 show(seconds(0))
-place, function = said.split("rank 0 died in ")[1].split(",")[0], "MPI_Probe in main" if CONTROL else "converge"
+place = said.split("rank 0 died in ")[1].split(",")[0]
+function = "MPI_Probe in main" if CONTROL else "converge (a guess from earlier samples)"
 verdict(place == function, function, place)
