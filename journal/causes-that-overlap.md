@@ -79,3 +79,15 @@ The aims of 3 false runs in 1,000 and 95% named are far off.
 
 On 32,768 ranks and 128 steps of `tidewater`, a report takes 9.6 to 10.0 core-seconds, where it took 11.2 to 12.5. On 16,320 ranks, which can form over a thousand grids, it was stopped after 38.
 Trying one axis at a time brought that to 8.
+
+## Daemons beside uneven batches
+
+Once a daemon's stalls were found, seed 100000319 lost its uneven batches. Stalls on any rank are priced as all that stands
+above the low band in their regions, and that took the heavy batches too. We tried three cures, also on 30 other pipelines.
+
+| Cure | That seed | Causes named of 51 | False runs of 30 |
+|---|---|---|---|
+| None | The batches are not named | 42 | 1 |
+| Batches take their part first, and count in full in the order | Two false savings | 42 | 1 |
+| Beside batches, frequent stalls must be as long as seldom ones | Right | 37 | 2 |
+| **Stalls do not claim the batches' region among their other ones** | Right | 42 | 1 |

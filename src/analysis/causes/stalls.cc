@@ -186,6 +186,11 @@ void take_stalls(Replay& replay, std::vector<Cause>& causes) {
     });
     if (absorbed > 0) stalls = find_stalls(replay, peers);
     if (!stalls) continue;
+    // Stalls are priced as all that stands above the band in their regions, as heavy batches do.
+    for (const Cause& of : causes) {
+      if (of.kind() == Kind::kUnevenBatches)
+        std::erase(stalls->finding.other_columns, of.finding.column);
+    }
     replay.take_again(*stalls);
     causes.push_back(std::move(*stalls));
   }
