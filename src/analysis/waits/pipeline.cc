@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "model/check.h"
+
 namespace laggard::analysis {
 namespace {
 
@@ -22,6 +24,7 @@ void take_turn(std::span<const float> received, std::span<const float> work,
 
 void Pipeline::pass(std::span<const float> work, std::span<float> clocks,
                     std::span<const float> transfers) const {
+  LAGGARD_CHECK(stages > 0);
   const auto of_slowest = [&](std::span<const float> line) {
     ByStage all(stages);
     for (size_t first = 0; first < line.size(); first += team_size)
