@@ -24,10 +24,11 @@ def test_a_sufficient_budget_gives_nothing_up(laggard):
     assert all(map(is_full_detail, windows))
 
 
-@pytest.mark.parametrize("pattern", ["noisy", "incompressible"])
-def test_noise_widens_windows_and_keeps_each_steps_lists(laggard, pattern):
-    windows, size = simulate(laggard, "--budget", "140MB", "--expected-steps", 43200, pattern=pattern)
-    assert 0.95 * 0.9 <= size / (140e6 * 256 / 43200) <= 1
+# One incompressible window is over 5% of what 256 steps may take, so no choice of windows need come that near.
+@pytest.mark.parametrize("pattern, steps", [("noisy", 256), ("incompressible", 512)])
+def test_noise_widens_windows_and_keeps_each_steps_lists(laggard, pattern, steps):
+    windows, size = simulate(laggard, "--budget", "140MB", "--expected-steps", 43200, pattern=pattern, steps=steps)
+    assert 0.95 * 0.9 <= size / (140e6 * steps / 43200) <= 1
     assert all(window["state"] == "saved" and window["step_lists"] for window in windows)
     assert any(window["steps"] > 1 for window in windows)
     assert "--budget" in laggard("report", "t.lag").stdout
