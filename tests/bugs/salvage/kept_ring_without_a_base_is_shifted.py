@@ -27,7 +27,7 @@ wait
     )
     if not CONTROL:
         break_routes()
-    job = site.start(f"LAGGARD_WINDOWS=clock $L run --no-mpi --out t.lag {site.reach_hosts()} -- sh job")
+    job = site.start(f"LAGGARD_WINDOWS=clock $L run --no-mpi --work-dir w --out t.lag {site.reach_hosts()} -- sh job")
     need(until(lambda: len(site.roles("host")) >= 10, 20), "the hosts did not start")
     time.sleep(2)  # So that hosts without ranks get the stores and aggregators.
     Path("go").touch()
@@ -37,6 +37,8 @@ wait
     need(job.wait(100) == 0, "the job failed")
     said = Path("said").read_text()
     print(said)
+    was_read = any("reads segment" in log.read_text() for log in Path("w/logs").iterdir())
+    need(was_read or "keeping its last rows on disk" in said, "no rows were kept")
     need(CONTROL or "never heard the run's clock" in site.sh("$L info t.lag")[1], "no rows were placed by a calendar")
     seconds = sum(window["wall_ns"] for window in site.windows("t.lag") if window["state"] == "saved") / 1e9
     return 4.9 < seconds < 15, f"expected a saved run of about 5 s; came one of {seconds:.1f} s"
