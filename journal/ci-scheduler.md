@@ -64,6 +64,7 @@ In the first, clang-tidy used 242 core-minutes, and the sanitized, tarball, aarc
 | `storm_with_one_tile@298435` | A store never caught up, since its disk was still full. The harness had deleted its ballast, and a power cut 0.2 s later undid that: the file was in the disk's image. A revived disk now drops ballast that was deleted. The faults, their timing and the checks are the same, and the seed is a fixed case |
 | `second_deaf_root_is_late` | Run 30 at a time, 16 missed their second block and 3 were merely late, though three whole runs of CI had passed. We first suspected the credits without a plan, but an older build failed too. A new root took a record with no steps for a block that was closed early, and saved a needless short one, which moved the ends of all later blocks. With the root mended, 14 of 14 passed. The script is unchanged |
 | `status_says_hanging_disks_can_save` | It failed once, after 7 s, though a store calls its disk held up only after 10. Its wait had ended at the first failing `status`, probably in a moment without a root. It now waits for the disk's problem too, with the same limit and checks |
+| The viewer's two tests of a live run, with sanitizers | On a busy machine they waited 120 s in vain for the new page to come to rest, which it need not while the run outgrows its server. They now wait for what they check |
 | Scripts that use mpi4py | They failed on a fresh machine, since no list had that package |
 
 Of the open scripts, those that depend on timing are marked `sometimes`, and only they may pass. To repeat each of

@@ -162,10 +162,9 @@ def test_a_live_run_is_followed_to_its_end(laggard, page, live):
         page.wait_for(lambda: steps_saved(page) > before)
 
     run, url = live
-    page.open(url + "#steps=0-9").wait_for(lambda: page.text("#run-state") == "live")
+    page.visit(url + "#steps=0-9").wait_for(lambda: page.text("#run-state") == "live")
     wait_for_more()
     assert page.link() == {"steps": "0-9"}
-    # A slow server never catches up with the run, so the page need not come to rest.
     page.find("body").send_keys("f")
     wait_for_more()
     page.wait_for(lambda: page.link()["steps"].endswith(f"-{steps_saved(page) - 1}"))
@@ -183,7 +182,8 @@ def test_a_live_run_is_followed_to_its_end(laggard, page, live):
 
 def test_a_killed_run_says_how_to_close_it_and_stays_browsable(laggard, page, live):
     run, url = live
-    assert "rank" in page.open(url).hover(0.01, 0.5)
+    page.visit(url).wait_for(lambda: page.text("#run-state") == "live")
+    page.wait_for(lambda: page.mouse_at(0.01, 0.5, page.mouse_at(0, 0)).perform() or "rank" in page.text("#tooltip"))
     kill_all_of(run)
     page.wait_for(lambda: "--data" in page.text("#notice"))
     assert page.open(url + "#region=7&steps=0-20").text("#run-state") == "unfinished"

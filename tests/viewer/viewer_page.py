@@ -88,10 +88,14 @@ class Page:
     def __init__(self, browser):
         self.browser = browser
 
-    def open(self, url):
+    def visit(self, url):
+        """A slow server never catches up with a live run, so its page need not come to rest."""
         self.browser.get("about:blank")
         self.browser.get(url)
-        return self.settle()
+        return self
+
+    def open(self, url):
+        return self.visit(url).settle()
 
     def wait_for(self, condition):
         return WebDriverWait(self.browser, PATIENCE_S, poll_frequency=0.02).until(lambda _: condition())
