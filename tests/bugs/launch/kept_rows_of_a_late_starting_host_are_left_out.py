@@ -1,0 +1,38 @@
+#!/usr/bin/python3
+"""A host that the tracer cannot reach has kept all its rows beside the trace, but neither `run` nor the `close` that it
+prints takes them, if its ranks began to record over 10 s apart from the first host's. Both traces have only gaps.
+
+Promise: L8, the trace follows from the kept rows, and the printed `close` completes it.
+Trigger: a firewall on n2 drops the tracer's ports from before the launch, and n2's ranks reach laggard_init 12 s after
+the others. CONTROL=1 has the same firewall, and all ranks start together.
+Cause: src/launch/kept_rows.cc, `hosts_that_complete`, requires kBeginTogether even where Slurm's step names the launch
+beyond doubt. `how_to_complete` in src/launch/outcome.cc does not list the host's own folder.
+"""
+import time
+from pathlib import Path
+
+from lib.launcher import CONTROL, main, need, until
+from lib.batch_jobs import saved_steps, what_run_said
+
+
+def scenario(site):
+    site.start_slurm()
+    Path("rank").write_text(f"[ $(hostname) = n2 ] && sleep {0 if CONTROL else 12}; exec ./stepper 30 100")
+    Path("script").write_text("for try in $(seq 600); do [ -e go ] || sleep 0.1; done; COUNTS=$PWD/count srun sh rank")
+    Path("firewall").write_text("table ip t {\n" + "".join(
+        f"chain {hook} {{ type filter hook {hook} priority 0; tcp dport 7000-7999 drop; tcp sport 7000-7999 drop; }}\n"
+        for hook in ("input", "output")) + "}\n")
+    job = site.sbatch("-N4 --ntasks-per-node=2", "$L run --ports 7000-7999 --out t.lag -- bash script")
+    need(until(lambda: len(site.roles("host")) == 8, 30), "the tracer did not start")
+    time.sleep(3)
+    site.must("./rsh n2 nft -f $PWD/firewall; touch go")
+    need(site.job_ends(job, 95) and site.whole_steps("count", 8) == 30, "the job did not run")
+    print(what_run_said("job.out"), *Path().glob("*.rows/*"), sep="\n")
+    for line in Path("job.out").read_text().splitlines():
+        if line.startswith("  laggard close"):
+            print(site.sh(line.replace("laggard", "$L", 1))[1])
+    came = saved_steps(site)
+    return 30 in came.values(), f"expected 30 saved steps, at the latest after the printed `close`; came {came}"
+
+
+main(scenario, hosts=4)

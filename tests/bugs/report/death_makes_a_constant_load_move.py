@@ -1,0 +1,15 @@
+#!/usr/bin/python3
+"""No load ever moved, but `report` advises rebalancing every 50 steps, and prices that above fixed weights.
+
+The trace is of six ranks. Rank 2 takes twice as long in every step until it is killed, and rank 5 finishes early.
+Promise: every claim is measured, and ranks that have ended are in no figure.
+Trigger: the steps after the death. With CONTROL=1 they are left out.
+Cause: not traced.
+"""
+from lib.answers import CONTROL, flowing, laggard, verdict
+from lib.sheet import kept
+
+text = flowing(laggard("report", kept("heavy_rank_dies"), *["--steps", "0-201"] * CONTROL).stdout)
+at = text.find("Rebalancing every")
+verdict(at >= 0 or "Overloaded: rank 2" not in text, "rank 2's finding, and no periodic rebalancing",
+        text[at:at + 90] if at >= 0 else "no such advice")

@@ -1,0 +1,30 @@
+#!/usr/bin/python3
+"""Rank 0 reads the input before all ranks solve together, and is told as a component that needs more processes.
+
+All four ranks of one unmodified program spend 4 s in `solve`. Before that, rank 0 reads for 6 s while the others wait in
+MPI_Bcast. `report` and the answer of `run` say "Slow group: read_input (rank 0) spent 100% of the time, against little for the
+mean of main ... give that group more of the processes", and the headline's cost of imbalance becomes "at most
+4.51 s". There is no such group: `info` lists none, and `--group read_input` is refused. With
+marked steps the same work is told rightly as an overloaded rank 0.
+
+Promises: A7 and docs/groups.md (ranks are apart only if each spends under 2% in the other's main region), A3.
+Trigger: a serial phase that is a part of the run; 1 s can be enough. There is no fault. CONTROL=1 reads nothing.
+Cause: find_peers (src/analysis/sample/peers.cc) splits a group again within each part. In the first, the waiting ranks have a few
+microseconds of work in `main`, where rank 0's samples give it none. Habits::covered takes only a rank with no work at all for
+idle, so their likeness is zero, and find_slow_group blames the new group. It depends on those microseconds, hence three tries.
+"""
+import os
+
+from lib.programs import CONTROL, verdict
+from lib.input_reader import answer, trace
+
+for attempt in range(3):
+    trace(0 if CONTROL else 6, 200)
+    report = answer("report")[0]
+    os.remove("t.lag")
+    print(report["headline"])
+    first = (report["findings"] or [{}])[0]
+    right = (CONTROL or first.get("ranks") == [0]) and all(each["kind"] != "slow_group" for each in report["findings"])
+    if not right:
+        break
+verdict(right, "rank 0's reading as the first finding, and no slow group", first.get("text"))
