@@ -1,10 +1,13 @@
 """A store's folder as each release wrote it. Every later version must open them: never make them again.
 
-Version 1 was written by 14c0fe1, version 2 by 3bb600d and version 3 by 1908e41. Each is that of store 1. It holds
+Version 1 was written by 14c0fe1, 2 by 3bb600d, 3 by 1908e41 and 4 by eddf2b5d. Each is that of store 1. It holds
 two runs of `laggard simulate` with the flags below, in blocks of 8 steps. One ended, and the other was killed.
 
 The kept rows are 1908e41's too, with the folders of two stores that had saved 64 of a job's 100 steps. In step s,
 rank r of 4 worked for 5 ms + r us + s ns.
+
+golden/write_format_4.py made all the files of version 4. They hold the same job's last rows as a segment: on disk in
+steps and in ticks, as `run` kept them, and in the folders of three stores.
 """
 
 import shutil
@@ -19,7 +22,7 @@ KILLED_STEPS = 16
 SECRET = "the golden folder's secret\n"  # Since version 3, a folder refuses any other.
 
 
-@pytest.fixture(params=["store-v1", "store-v2", "store-v3"])
+@pytest.fixture(params=["store-v1", "store-v2", "store-v3", "store-v4"])
 def golden(request):
     return Path(__file__).with_name("golden") / request.param
 
@@ -55,17 +58,25 @@ def test_a_store_serves_it_and_fills_two_empty_peers(stores, laggard, golden):
     assert (laggard.folder / "ended.lag").read_bytes() == (golden / "runs" / "ended.log").read_bytes()
 
 
+def unpack(laggard, name):
+    archive = Path(__file__).with_name("golden") / f"{name}.tar.gz"
+    subprocess.run(["tar", "-xzf", archive, "--no-same-owner"], cwd=laggard.folder, check=True)
+
+
 @pytest.fixture
 def kept_rows(laggard):
-    archive = Path(__file__).with_name("golden") / "kept-rows-v3.tar.gz"
-    subprocess.run(["tar", "-xzf", archive, "--no-same-owner"], cwd=laggard.folder, check=True)
+    unpack(laggard, "kept-rows-v3")
     return "close", "tide", "--rows", "rows", "--out", "t.lag"
+
+
+def require_all_work(laggard, *selection):
+    assert [line["ns"] for line in laggard.json("slowest", "t.lag", "--regions", "work", *selection)] == [
+        [5_000_000 + 1000 * rank + step for rank in (3, 2, 1, 0)] for step in range(100)]
 
 
 def test_kept_rows_complete_their_run(laggard, kept_rows):
     assert not laggard(*kept_rows, "--data", "store0", "--data", "store1").stderr
-    assert [line["ns"] for line in laggard.json("slowest", "t.lag", "--regions", "work")] == [
-        [5_000_000 + 1000 * rank + step for rank in (3, 2, 1, 0)] for step in range(100)]
+    require_all_work(laggard)
 
 
 def test_an_earlier_trace_of_the_run_at_out_stays_and_does_not_stop_the_command(laggard, kept_rows):
@@ -135,3 +146,35 @@ def test_backups_of_release_1_2_are_marked_when_all_three_are_restored(stores, l
     assert "may be missing" in stores("close", "tide", "--out", "t.lag").stderr
     assert laggard.json("info", "t.lag")[0]["may_lack_windows"]
     assert len(saved_steps(laggard, "t.lag")) >= 16
+
+
+@pytest.mark.parametrize("name, flags", [
+    ("kept-rows-v4", ("--rows", "rows")), ("rows-of-run-v4", ("--rows", "rows")), ("segments-v4", ())])
+def test_a_segment_on_disk_or_in_the_stores_folders_completes_its_run(laggard, name, flags):
+    unpack(laggard, name)
+    assert not laggard("close", "tide", "--data", "store0", "--data", "store1", *flags, "--out", "t.lag").stderr
+    require_all_work(laggard, "--steps", "0-99")
+    counts = [(line["count"], line["n"]) for line in laggard.json("slowest", "t.lag", "--counts") if line["sum"]]
+    assert counts == [*(("cells", [1000 * rank + step for rank in (4, 3, 2, 1)]) for step in range(100)),
+                      ("files", [13, 12, 11, 10])]
+
+
+def test_a_segment_of_ticks_completes_its_run(laggard):
+    unpack(laggard, "kept-ticks-v4")
+    laggard("close", "tide", "--data", "store0", "--data", "store1", "--rows", "rows", "--out", "t.lag")
+    assert {window["state"] for window in laggard.json("windows", "t.lag")} == {"saved"}
+    assert sum(line["sum_ns"] for line in laggard.json("slowest", "t.lag", "--regions", "work")) == sum(
+        5_000_000 + 1000 * rank + step for rank in range(4) for step in range(100))
+
+
+def test_live_stores_serve_the_segment_in_their_folders(stores, laggard):
+    for index in range(3):
+        stores.kill(index)
+        shutil.rmtree(laggard.folder / f"store{index}", ignore_errors=True)
+    (laggard.folder / "cluster.json.secret").write_text(SECRET)
+    unpack(laggard, "segments-v4")
+    for index in range(3):
+        stores.start(index)
+    stores.await_three_copies()
+    stores("close", "tide", "--out", "t.lag")
+    require_all_work(laggard, "--steps", "0-99")

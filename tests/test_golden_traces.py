@@ -10,6 +10,7 @@ import pytest
 GOLDEN = Path(__file__).parent / "traces" / "golden"
 DIGESTS = json.loads((GOLDEN / "digests.json").read_text())
 PROCESSES = json.loads((GOLDEN / "processes.json").read_text())
+RECORDS_UNTIL_HANG = 4  # In hang-4.lag.
 
 
 def as_stored(line, info, ranges):
@@ -48,6 +49,14 @@ def digests_of(laggard, trace):
         digests["work_steps"] = hashlib.sha256(steps.stdout).hexdigest()
     if any(window.get("step_error", 0) > window.get("window_error", 0) for window in windows):
         digests["step_errors"] = digest(windows, "step_error")
+    if info["counts"]:
+        counts = laggard("export", trace, "--format", "npy", "--counts", text=False)
+        digests["counts"] = hashlib.sha256(counts.stdout).hexdigest()
+        digests["count_lists"] = digest(laggard.json("slowest", trace, "--counts"),
+                                        "first_step", "steps", "count", "ranks", "n", "sum")
+    if info["format_version"] >= 4:
+        digests["ends"] = digest(info["departures"] + info["deaths"] + info["tails"],
+                                 "ranks", "step", "how", "earliest_ns", "latest_ns", "region", "sum_ns", "ns")
     return digests
 
 
@@ -80,11 +89,16 @@ def processes_of(laggard, trace):
     }
 
 
-def with_a_damaged_manifest(trace, record, folder):
-    data, offset = bytearray(trace.read_bytes()), 0
+def offset_of(record, data):
+    offset = 0
     for _ in range(record):
         offset += 56 + sum(struct.unpack_from("<II", data, offset + 16))
-    data[offset + 60] ^= 1
+    return offset
+
+
+def with_a_damaged_manifest(trace, record, folder):
+    data = bytearray(trace.read_bytes())
+    data[offset_of(record, data) + 60] ^= 1
     (folder / trace.name).write_bytes(data)
     return folder / trace.name
 
@@ -103,3 +117,30 @@ def test_an_earlier_releases_sampled_times_are_not_called_exact(laggard, name):
     assert not any(line.get("error_ns") for line in lists if line["region"].startswith("MPI_"))
     assert laggard.json("info", GOLDEN / name)[0]["unstated_sampling_errors"]
     assert "estimates from samples" in " ".join(laggard("report", GOLDEN / name).stdout.split())
+
+
+def test_format_4_has_the_times_counts_and_labels_that_its_program_gave(laggard):
+    """See golden/known_ranks.c. A death makes its step a gap."""
+    trace, ends = GOLDEN / "lives-4.lag", {1: 0, 3: 64, 5: 100, 7: 120, 9: 150}
+    working = {step: [rank for rank in range(12) if step < ends.get(rank, 200)]
+               for step in range(201) if step not in (120, 150)}
+    assert {line["first_step"]: line["sum_ns"] for line in laggard.json("slowest", trace, "--regions", "work")} == {
+        step: sum(5_000_000 + 1000 * rank + step for rank in ranks) for step, ranks in working.items()}
+    assert {line["first_step"]: line["sum"] for line in laggard.json("slowest", trace, "--counts")
+            if line["count"] == "cells"} == {
+        step: sum(1000 * (rank + 1) + step for rank in ranks) for step, ranks in working.items()}
+    assert [window["label"] for window in laggard.json("windows", trace, "--steps", "70-71")] == [570, 571]
+
+
+def test_format_4_has_the_ends_and_tails_that_its_program_gave(laggard):
+    [info] = laggard.json("info", GOLDEN / "lives-4.lag")
+    assert [(left["ranks"][0]["first"], left["step"], left["how"]) for left in info["departures"]] == [
+        (1, 1, "finished"), (3, 65, "finished"), (5, 101, "finished"), (7, 120, "died"), (9, 150, "died")]
+    assert [(tail["ranks"], tail["ns"]) for tail in info["tails"] if tail["region"] == "output"] == [([7], [7_000_007])]
+
+
+def test_format_4_has_a_note_while_its_run_hangs(laggard):
+    data = (GOLDEN / "hang-4.lag").read_bytes()
+    (laggard.folder / "t.lag").write_bytes(data[:offset_of(RECORDS_UNTIL_HANG, data)])
+    [info] = laggard.json("info", "t.lag", status=1)
+    assert {tail["region"]: sorted(tail["ranks"]) for tail in info["hang_note"]} == {"work": [2], "barrier": [0, 1, 3]}
