@@ -23,33 +23,32 @@ def lines_of(*command: str) -> list[str]:
 def builds() -> list[Job]:
     return [
         Job(PRODUCT, Kind.FIRST, ["make", "build-tests"]),
-        Job(SANITIZED, Kind.FIRST, ["make", "build-sanitized"], after=[PRODUCT]),
-        Job("build/conda", Kind.FILLER, ["make", "conda-packages"]),
-        Job("build/lint", Kind.FILLER, ["make", "tidy-folder"]),
-        Job("build/tarball", Kind.BUILD, ["make", "build-portable"], needs=["build/conda"], after=[SANITIZED]),
-        Job("build/aarch64", Kind.BUILD, ["make", "build-aarch64"], after=[SANITIZED]),
-        *(Job(f"build/release-{release}", Kind.BUILD, ["tests/releases.sh", release], after=[SANITIZED])
+        Job(SANITIZED, Kind.FIRST, ["make", "build-sanitized"]),
+        Job("build/conda", Kind.FIRST, ["make", "conda-packages"]),
+        Job("build/lint", Kind.FIRST, ["make", "tidy-folder"]),
+        Job("build/tarball", Kind.FIRST, ["make", "build-portable"], needs=["build/conda"]),
+        Job("build/aarch64", Kind.FIRST, ["make", "build-aarch64"]),
+        *(Job(f"build/release-{release}", Kind.FIRST, ["tests/releases.sh", release])
           for release in lines_of("tests/releases.sh", "--list")),
     ]
 
 
 def suites() -> list[Job]:
-    def suite(target: str, folder: str, needs: list[str]) -> Job:
-        return Job(target, Kind.SUITE, ["make", target, f"JOBS={WORKERS}", f"WORKERS={WORKERS}"], needs,
+    def suite(target: str, folder: str, needs: list[str], kind: Kind = Kind.SUITE) -> Job:
+        return Job(target, kind, ["make", target, f"JOBS={WORKERS}", f"WORKERS={WORKERS}"], needs,
                    results=SOURCE / folder / "results")
 
     return [
         suite("test", "build", [PRODUCT]),
-        suite("sanitize", "build-sanitize", [SANITIZED]),
+        suite("sanitize", "build-sanitize", [SANITIZED], Kind.SANITIZED),
         suite("portable", "build-tarball", [PRODUCT, "build/tarball", "build/aarch64"]),
-        Job("golden", Kind.BUILD, ["make", "golden"], after=[SANITIZED]),
+        Job("golden", Kind.BUILD, ["make", "golden"]),
     ]
 
 
 def linters() -> list[Job]:
     def tidy(name: str, path: str, *variables: str) -> Job:
-        return Job(f"tidy/{name}", Kind.FILLER, ["env", *variables, ".ci/tidy", "build-lint", path], ["build/lint"],
-                   after=[SANITIZED])
+        return Job(f"tidy/{name}", Kind.FILLER, ["env", *variables, ".ci/tidy", "build-lint", path], ["build/lint"])
 
     return [
         Job("style", Kind.FILLER, ["make", "style"]),
@@ -69,8 +68,8 @@ def bug_scripts(as_controls: bool) -> list[Job]:
     def script(name: str, cores: str) -> Job:
         text = Path(SOURCE, "tests/bugs", f"{name}.py").read_text()
         releases = [f"build/release-{major}.{minor}" for major, minor in re.findall(r"LAGGARD_(\d+)_(\d+)", text)]
-        kind, after = (Kind.TIMED, [SANITIZED]) if cores == "own" else (Kind.SLEEPER, [])
-        return Job(f"bugs/{name}", kind, [*runner, Path(name).name], [PRODUCT, *sorted(set(releases))], after)
+        kind = Kind.TIMED if cores == "own" else Kind.SLEEPER
+        return Job(f"bugs/{name}", kind, [*runner, Path(name).name], [PRODUCT, *sorted(set(releases))])
 
     return [script(*line.split()) for line in lines_of(*runner, "--list")]
 

@@ -7,20 +7,27 @@ from pathlib import Path
 
 SOURCE = Path(__file__).resolve().parent.parent
 FOLDER = SOURCE / "build-ci"
-# This file appears when no timed job is left, so that computation may take their cores.
-LANES_ARE_FREE = FOLDER / "lanes-are-free"
+# This file appears when no test is left, so that computation may take all cores.
+TESTS_ARE_OVER = FOLDER / "tests-are-over"
 CORES = sorted(os.sched_getaffinity(0))
+SANITIZED_CORES = CORES[:max(2, len(CORES) * 3 // 8)]
+LINTERS_CORES = CORES[len(SANITIZED_CORES):] or CORES
 # The timed scripts are written for two ranks with a core each, and one more core for the tracer.
 CORES_OF_A_LANE = 3
 
 
 class Kind(enum.Enum):
-    FIRST = "first"      # A build that tests wait for. It has all cores, at idle priority.
-    TIMED = "timed"      # It times real programs, and has a lane of cores to itself.
-    SLEEPER = "sleeper"  # It mostly waits, and shares the other cores with as many as its load allows.
-    SUITE = "suite"      # A runner with workers of its own, on the shared cores.
-    BUILD = "build"      # Computation with many processes, at idle priority on the cores that are in no lane.
-    FILLER = "filler"    # The same, with one process.
+    FIRST = "first"          # A build that tests need. It has all cores.
+    TIMED = "timed"          # It times real programs, and has a lane of cores to itself.
+    SLEEPER = "sleeper"      # It mostly waits, and shares the other cores with as many as its load allows.
+    SUITE = "suite"          # A runner with workers of its own, on the shared cores.
+    SANITIZED = "sanitized"  # A suite whose programs are several times slower. It has cores of its own.
+    BUILD = "build"          # Computation with many processes, on the cores that the sanitized suite leaves.
+    FILLER = "filler"        # The same, with one process.
+
+
+# A stage begins when the one before it has ended. So tests meet the same load, whether or not there was much to build.
+STAGES = [(Kind.FIRST,), (Kind.TIMED, Kind.SLEEPER, Kind.SUITE), (Kind.SANITIZED, Kind.BUILD, Kind.FILLER)]
 
 
 @dataclass

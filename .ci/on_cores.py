@@ -14,7 +14,7 @@ import subprocess
 import sys
 
 import psutil
-from kinds import CORES, LANES_ARE_FREE, SOURCE, Kind, log_of, processor_time_of
+from kinds import CORES, SOURCE, TESTS_ARE_OVER, Kind, log_of, processor_time_of
 
 COMPUTATION = (Kind.FIRST, Kind.BUILD, Kind.FILLER)
 # A long log ends with what went wrong.
@@ -28,7 +28,7 @@ def spread_over_all_cores() -> None:
 
 
 def wait_for_computation(child: "subprocess.Popen[bytes]") -> None:
-    while child.returncode is None and not LANES_ARE_FREE.exists():
+    while child.returncode is None and not TESTS_ARE_OVER.exists():
         with contextlib.suppress(subprocess.TimeoutExpired):
             child.wait(1)
     spread_over_all_cores()
@@ -38,7 +38,7 @@ def main(name: str, kind: Kind, cores: str, command: list[str]) -> int:
     if kind is Kind.TIMED:
         cores = ",".join(re.findall(r"_(\d+)", os.environ["CTEST_RESOURCE_GROUP_0_LANES"]))
     computes = kind in COMPUTATION
-    if computes and LANES_ARE_FREE.exists():
+    if computes and TESTS_ARE_OVER.exists():
         cores = ",".join(map(str, CORES))
     log = log_of(name)
     log.parent.mkdir(parents=True, exist_ok=True)

@@ -10,10 +10,12 @@ import shutil
 import subprocess
 import sys
 import time
+from dataclasses import replace
 
 from all_jobs import PARTS, WORKERS, all_jobs, suites_of_part
 from costs import cost_of, save_costs
-from kinds import CORES, CORES_OF_A_LANE, FOLDER, LANES_ARE_FREE, SOURCE, Cores, Job, Kind
+from kinds import (CORES, CORES_OF_A_LANE, FOLDER, LINTERS_CORES, SANITIZED_CORES, SOURCE, STAGES, TESTS_ARE_OVER,
+                   Cores, Job, Kind)
 from outcomes import JUNIT, read_outcomes, summarize
 
 # Sleepers have deadlines, so they may ask for only this share of the shared cores. The suites take some more.
@@ -56,7 +58,8 @@ def resources_of(cores: Cores) -> dict[str, list[dict[str, object]]]:
 
 def ctest_entry(job: Job, cores: Cores, names: set[str]) -> str:
     load = cost_of(job).claimed_load()
-    claim = {Kind.TIMED: "lanes:1", Kind.SLEEPER: f"load:{load}", Kind.BUILD: "builds:1", Kind.FILLER: "fillers:1"}
+    claim = {Kind.TIMED: "lanes:1", Kind.SLEEPER: f"load:{load}", Kind.FIRST: "builds:1", Kind.BUILD: "builds:1",
+             Kind.FILLER: "fillers:1"}
     properties = {
         "COST": cost_of(job).seconds,
         "FIXTURES_SETUP": job.name if job.name.startswith("build/") else "",
@@ -65,7 +68,8 @@ def ctest_entry(job: Job, cores: Cores, names: set[str]) -> str:
         "RESOURCE_GROUPS": claim.get(job.kind, ""),
         "RUN_SERIAL": job.kind is Kind.TIMED and not cores.lanes,
     }
-    allowed = ",".join(map(str, CORES if job.kind is Kind.FIRST else cores.shared))
+    own = {Kind.FIRST: CORES, Kind.SANITIZED: SANITIZED_CORES, Kind.BUILD: LINTERS_CORES, Kind.FILLER: LINTERS_CORES}
+    allowed = ",".join(map(str, own.get(job.kind, cores.shared)))
     words = [job.name, sys.executable, "-B", f"{SOURCE}/.ci/on_cores.py", job.name, job.kind.value, allowed,
              *job.command]
     return (f"add_test({' '.join(f'[[{word}]]' for word in words)})\n"
@@ -73,12 +77,23 @@ def ctest_entry(job: Job, cores: Cores, names: set[str]) -> str:
             + " ".join(f"{key} [[{value}]]" for key, value in properties.items() if value) + ")\n")
 
 
+def in_stages(jobs: list[Job]) -> list[Job]:
+    """Adds a job for each stage's end, which the next stage's jobs wait for."""
+    staged: list[Job] = []
+    before: list[str] = []
+    for number, kinds in enumerate(STAGES, 1):
+        stage = [replace(job, after=job.after + before) for job in jobs if job.kind in kinds]
+        end = Job(f"end-of-stage-{number}", Kind.FIRST, ["true"], after=before + [job.name for job in stage])
+        staged, before = [*staged, *stage, end], [end.name]
+    tests = ["end-of-stage-2", *(job.name for job in jobs if job.kind is Kind.SANITIZED)]
+    return [*staged, Job("end-of-the-tests", Kind.FIRST, ["touch", str(TESTS_ARE_OVER)], after=tests)]
+
+
 def run_with_ctest(jobs: list[Job], cores: Cores) -> None:
     for folder in [FOLDER, *(job.results for job in jobs if job.results)]:
         shutil.rmtree(folder, ignore_errors=True)
     FOLDER.mkdir()
-    timed = [job.name for job in jobs if job.kind is Kind.TIMED]
-    jobs = [*jobs, Job("free-the-lanes", Kind.FIRST, ["touch", str(LANES_ARE_FREE)], after=timed)]
+    jobs = in_stages(jobs)
     names = {job.name for job in jobs}
     (FOLDER / "CTestTestfile.cmake").write_text("".join(ctest_entry(job, cores, names) for job in jobs))
     (FOLDER / "resources.json").write_text(
@@ -104,7 +119,7 @@ def main() -> int:
             names.append(name)
     jobs = select(jobs, names)
     if args.list:
-        print(*(f"{job.kind.value:8}{job.name}" for job in jobs), sep="\n")
+        print(*(f"{job.kind.value:10}{job.name}" for job in jobs), sep="\n")
         return 0
     print(f"{len(jobs)} jobs on {len(CORES)} cores. None is left out, however long that takes.", flush=True)
     run_with_ctest(jobs, divide_cores(jobs))
