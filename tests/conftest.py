@@ -8,6 +8,7 @@ import subprocess
 import time
 
 import pytest
+from internal_errors import MARK as INTERNAL_ERROR, internal_errors_in
 from stores import Stores
 from under_test import BUILD, HUNG_SECONDS, LAGGARD, SANITIZED, WHY_UNSANITIZED
 
@@ -40,6 +41,7 @@ class Laggard:
     def finish(process, status=0):
         stdout, stderr = process.communicate(timeout=HUNG_SECONDS)
         assert status in (None, process.returncode), f"status {process.returncode}: {stderr}"
+        assert INTERNAL_ERROR not in str(stderr)
         return subprocess.CompletedProcess(process.args, process.returncode, stdout, stderr)
 
     def json(self, *words, **options):
@@ -58,6 +60,7 @@ def laggard(tmp_path):
     program = Laggard(tmp_path)
     yield program
     program.kill_started()
+    assert not internal_errors_in(program.folder)
 
 
 @pytest.fixture(scope="module")
@@ -66,6 +69,7 @@ def module_laggard(tmp_path_factory):
     program = Laggard(tmp_path_factory.mktemp("module"))
     yield program
     program.kill_started()
+    assert not internal_errors_in(program.folder)
 
 
 @pytest.fixture

@@ -5,7 +5,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-declare -A commits=([1.3]=1134e43)
+declare -A commits=([1.3]=1134e43 [1.4]=eddf2b5d)
 [ "${1:-}" != --list ] || exec printf '%s\n' "${!commits[@]}"
 [ $# -gt 0 ] || set -- "${!commits[@]}"
 for release in "$@"; do

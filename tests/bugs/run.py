@@ -22,6 +22,8 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from lib.internal_errors import MARK as INTERNAL_ERROR
+
 HERE = Path(__file__).resolve().parent
 SOURCE = HERE.parents[1]
 CORES = sorted(os.sched_getaffinity(0))
@@ -57,14 +59,15 @@ def open_bugs():
 
 def verdict_of(status, output, may_show, must_show):
     if status == 0:
-        return "FAILED" if must_show else "passed"
+        return "FAILED" if must_show or INTERNAL_ERROR in output else "passed"
     showed_bug = status == SHOWS_ITS_BUG and "Traceback (most" not in output
     return "open" if showed_bug and may_show else "FAILED"
 
 
 def play(script, args, free_cores, is_last_try=False):
     log = args.logs / f"{script.parent.name}.{script.stem}.log"
-    releases = {"LAGGARD_1_3": str(SOURCE / "build-releases/1.3/build/laggard")}
+    releases = {"LAGGARD_" + folder.name.replace(".", "_"): str(folder / "build/laggard")
+                for folder in SOURCE.glob("build-releases/*")}
     variables = {**releases, **os.environ, "PYTHONDONTWRITEBYTECODE": "1", "CONTROL": str(int(args.control))}
     cores, began = free_cores.get(), time.monotonic()
     with log.open("w") as out, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:

@@ -26,6 +26,7 @@ import full_size
 import many_hosts
 import scenarios  # noqa: F401 (fills SCENARIOS)
 from cluster import HERE, Breach
+from internal_errors import internal_errors_in
 from trial import SCENARIOS, Trial
 
 ALL = {**SCENARIOS, **full_size.SCENARIOS, "many_hosts": many_hosts.many_hosts}
@@ -59,6 +60,7 @@ def play(name, laggard, folder, seed):
     except Breach as breach:
         traceback.print_exc()
         breaches, figures = [str(breach)], {}
+    breaches += [f"assertion: {line}" for line in internal_errors_in(*folder.glob("*.log")).splitlines()]
     (folder / "memory.json").write_text(json.dumps({it.name: it.memory_mb for it in trial.processes}))
     (folder / "result.json").write_text(json.dumps({
         "breaches": breaches, "recoveries": trial.recoveries, "peak_memory_mb": trial.peak_memory_mb(),

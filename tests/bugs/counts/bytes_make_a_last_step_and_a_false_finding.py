@@ -51,4 +51,5 @@ require_no_gap()
 steps = sum(window["steps"] for window in lines("windows", "t.lag"))
 blamed = [finding["ranks"] for finding in lines("report", "t.lag")[0]["findings"]
           if finding["first_step"] >= 100 and 0 not in finding["ranks"]]
-verdict(steps == 100 and not blamed, "100 steps, and no blame for ranks 1-3 after them", f"{steps} steps, blamed {blamed}")
+verdict(steps == 100 and not blamed, "100 steps, and no blame for ranks 1-3 after them",
+        f"{steps} steps, blamed {blamed}")

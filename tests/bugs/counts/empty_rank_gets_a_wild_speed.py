@@ -28,7 +28,8 @@ for seed in range(6):
     model = costs(counted_trace(work, ["assemble", "solve"], {"cells": cells}, seed))[0]
     speeds = np.array([1 if of is None else of for of in model["speeds"]])
     slowdown = cells.sum() * speeds.max() / speeds.sum() / cells.max()
-    print(f"speeds from {speeds.min()} to {speeds.max()}: with those part sizes a step takes {slowdown:.2f} times as long")
+    print(f"speeds from {speeds.min()} to {speeds.max()}: "
+          f"with those part sizes a step takes {slowdown:.2f} times as long")
     worst, seen = max(worst, slowdown), [*seen, *speeds]
 verdict(min(seen) < 0.9 or max(seen) > 1.1, "speeds within 10% of 1",
         f"{min(seen)} to {max(seen)}, and a repartitioned step up to {worst:.2f} times as long")

@@ -2,13 +2,13 @@
 """One count of over 2^32, such as a step's operations or bytes, halves the outage that the rings outlast.
 
 Ranks have 39 regions and one count of 10^10, which is far within its limit. Two stores pause for 3,300 steps, where the
-manual's ring holds 4,096 of 40 regions. Over 800 steps become a `ring_full` gap. With the default `windows`, all steps of the
-outage become ticks instead. Only laggard.h hints at this, and only of times of over 4.3 s.
+manual's ring holds 4,096 of 40 regions. Over 800 steps become a `ring_full` gap. With the default `windows`, all steps
+of the outage become ticks instead. Only laggard.h hints at this, and only of times of over 4.3 s.
 
 Promises: R6, T3 (a failure shorter than the rings costs no data).
 Trigger: a count of 2^32 or more, and a long outage. CONTROL=1 counts 10^9.
-Cause: src/recorder/library/ring_writer.h, RingWriter::append gives every value of a row eight bytes if one needs them, and
-growth_for in ring_room.cc allows only for narrow rows.
+Cause: src/recorder/library/ring_writer.h, RingWriter::append gives every value of a row eight bytes if one needs them,
+and growth_for in ring_room.cc allows only for narrow rows.
 """
 import signal
 import time

@@ -2,8 +2,8 @@
 """A count that passes its limit only in a tick's sum costs all the times, and the gaps blame a full ring.
 
 A rank sets a count to 10^14 operations a step, which is allowed, and ends a step each 2 ms. The clock cuts the windows.
-A third to a half of the ticks are gaps with the cause `ring_full`, "a recorder's ring was full", and `run` says the same. The ring is
-almost empty, so a larger one does not help, and nothing points to the count.
+A third to a half of the ticks are gaps with the cause `ring_full`, "a recorder's ring was full", and `run` says the
+same. The ring is almost empty, so a larger one does not help, and nothing points to the count.
 
 Promise: T6 (a gap has its true cause). The manual allows the gap, but not its cause.
 Trigger: the steps of a tick together pass 2^47 - 1 in a count. CONTROL=1 sets 10^9.

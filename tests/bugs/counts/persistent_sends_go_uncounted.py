@@ -11,8 +11,8 @@ request is never counted again, and the old one keeps its slot.
 import os
 
 os.environ["MPI"] = "openmpi"
-from lib.programs import CONTROL, build, figures, mpirun, run, verdict
-from lib.exact_sums import counted, require_no_gap
+from lib.programs import CONTROL, build, figures, mpirun, run, verdict  # noqa: E402
+from lib.exact_sums import counted, require_no_gap  # noqa: E402
 
 build(r"""
 #include <mpi.h>

@@ -1,13 +1,13 @@
 #!/usr/bin/python3
 """A rank that finishes while its ring is full loses its tail, and `lost_tails` does not name it. A known issue.
 
-Rank 0 keeps its steps and stalls, so rank 1's small ring fills. Rank 1 ends its last step, spends 0.5 s in `output` and finishes.
-Its dropped steps are a marked gap, but the 0.5 s are nowhere.
+Rank 0 keeps its steps and stalls, so rank 1's small ring fills. Rank 1 ends its last step, spends 0.5 s in `output` and
+finishes. Its dropped steps are a marked gap, but the 0.5 s are nowhere.
 
 Promises: D4 (the time after a rank's last step is summed exactly), B7.
 Trigger: a full ring at a rank's last step. CONTROL=1 gives the rank so few steps that they fit.
-Cause: src/recorder/library/piece_writer.cc, PieceWriter::end_step passes over the step's end, so the tail is in a piece of an
-earlier step, which RowCutter::time_after skips.
+Cause: src/recorder/library/piece_writer.cc, PieceWriter::end_step passes over the step's end, so the tail is in a piece
+of an earlier step, which RowCutter::time_after skips.
 """
 import os
 import subprocess
@@ -43,4 +43,5 @@ subprocess.run([LAGGARD, "run", "--no-mpi", "--out", "t.lag", "--", "sh", "-c",
                env={**os.environ, "LAGGARD_RING_BYTES": "8192"}, capture_output=True, timeout=100)
 info = lines("info", "t.lag")[0]
 ms = sum(tail["sum_ns"] for tail in info["tails"]) // 10**6
-verdict(ms >= 500 or info["lost_tails"], "a tail of 500 ms, or rank 1 in `lost_tails`", f"{ms} ms, and {info['lost_tails']}")
+verdict(ms >= 500 or info["lost_tails"], "a tail of 500 ms, or rank 1 in `lost_tails`",
+        f"{ms} ms, and {info['lost_tails']}")

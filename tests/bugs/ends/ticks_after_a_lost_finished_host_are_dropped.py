@@ -1,14 +1,16 @@
 #!/usr/bin/python3
-"""A host is lost 2 s after its rank has finished in step with the others. A change to ticks then costs the rest of the run.
+"""A host is lost 2 s after its rank has finished in step with the others. A change to ticks then costs the rest of the
+run.
 
-The leaf has all of that rank's rows and its end. Rank 0 stops marking steps, so the run turns to ticks before that block is saved, and
-asks the lost host for its rows again. Nothing more is saved while the job runs. At the end `run` marks those rows as a gap,
-saves the rest of one block, and makes all later ticks a `missing` gap of ranks 0-1, whose rows are all on disk.
+The leaf has all of that rank's rows and its end. Rank 0 stops marking steps, so the run turns to ticks before that
+block is saved, and asks the lost host for its rows again. Nothing more is saved while the job runs. At the end `run`
+marks those rows as a gap, saves the rest of one block, and makes all later ticks a `missing` gap of ranks 0-1, whose
+rows are all on disk.
 
 Promises: D1 (a known end makes no later gap), T8 (a change to ticks loses no time), T13, L8.
 Trigger: one lost host, between its ranks' end and their seal. CONTROL=1 loses it after 10 s.
-Cause: advise_on_steps in src/tree/schedule/schedule_chooser.cc changes the kind without first saving whole steps that only a leaf
-holds. Then Tree::settle in src/salvage/salvage.cc gives no rows to the blocks that follow its giving up.
+Cause: advise_on_steps in src/tree/schedule/schedule_chooser.cc changes the kind without first saving whole steps that
+only a leaf holds. Then Tree::settle in src/salvage/salvage.cc gives no rows to the blocks that follow its giving up.
 """
 import time
 from pathlib import Path

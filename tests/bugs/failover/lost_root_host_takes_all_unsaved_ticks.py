@@ -17,7 +17,7 @@ import re
 import time
 
 from lib import timetable
-from lib.cluster import CONTROL, SetUp, gap_text, main, wait_for
+from lib.cluster import CONTROL, SetUp, main, wait_for
 
 HOSTS = ["h0", "h1", "h2"]
 
@@ -47,7 +47,8 @@ def test(lab):
         process.kill()
     time.sleep(15)
     for i in range(3):
-        print(*re.findall(r"\S+ info: ((?:from step|now the root|settled)[^(\n]*)", lab.log(f"aggregator{i}"))[-5:], sep="\n")
+        print(*re.findall(r"\S+ info: ((?:from step|now the root|settled)[^(\n]*)", lab.log(f"aggregator{i}"))[-5:],
+              sep="\n")
     saved = (timetable.info(lab)["elapsed_ns"] or 0) / 1e9
     return saved >= lost_at - 4, (f"expected ticks up to two ticks and a beat before the loss at {lost_at:.1f} s; "
                                   f"came ticks up to {saved:.1f} s")

@@ -1,16 +1,18 @@
 #!/usr/bin/python3
-"""An agent frees its unsaved rows on the word of another job's root, if that has the same name and secret and is further on.
+"""An agent frees its unsaved rows on the word of another job's root, if that has the same name and secret and is
+further on.
 
 The other job has its own stores, identity, list of aggregators and number of ranks. All calendars are right.
 
 Promises: T3 (a failure shorter than the rings costs no data), T2.
-Trigger: that job has the address of this run's absent second aggregator, and this run's own pauses for 5 s. CONTROL=1 gives that
-job another name.
-Cause: `Agent::on_message` (src/agent/agent.cc) gives `Plan::learn` any plan under the run's name, and `follow_plan` frees the
-rings up to that plan's `released`, whatever its epoch and identity.
+Trigger: that job has the address of this run's absent second aggregator, and this run's own pauses for 5 s. CONTROL=1
+gives that job another name.
+Cause: `Agent::on_message` (src/agent/agent.cc) gives `Plan::learn` any plan under the run's name, and `follow_plan`
+frees the rings up to that plan's `released`, whatever its epoch and identity.
 """
 from lib.cluster import CONTROL, main, wait_for
-from lib.kept import gaps_in, meet_namesake, saved_in
+from lib.kept import meet_namesake, saved_in
+from lib.orders import gaps_in
 
 STEPS = 1000
 
@@ -20,7 +22,8 @@ def test(lab):
     has_ended = wait_for(lab.has_ended, 30, 0.5)
     windows = lab.windows()
     print(lab.log("agent-h0"))
-    return saved_in(windows) == STEPS, (f"expected {STEPS} saved steps; came {saved_in(windows)}, with {gaps_in(windows)}"
+    return saved_in(windows) == STEPS, (f"expected {STEPS} saved steps; came {saved_in(windows)}, "
+                                        f"with {gaps_in(windows)}"
                                         f"{'' if has_ended else ', and no end'}")
 
 

@@ -10,6 +10,7 @@ import subprocess
 import time
 
 from lib import long_runs
+from lib.case import require
 
 L = long_runs.laggard()
 long_runs.enter_private_network()
@@ -17,7 +18,7 @@ RATE = "1gbit" if long_runs.CONTROL else os.environ.get("RATE", "20mbit")
 with long_runs.folder() as work, long_runs.Children() as children:
     os.chdir(work)
     far = children.start("unshare", "-n", "sleep", 600)
-    long_runs.until(lambda: os.readlink(f"/proc/{far.pid}/ns/net") != os.readlink("/proc/self/ns/net"), 5)
+    require(lambda: os.readlink(f"/proc/{far.pid}/ns/net") != os.readlink("/proc/self/ns/net"), 5, "the far host")
     there = ["nsenter", "-t", far.pid, "-n"]
     long_runs.must("ip", "link", "add", "near", "type", "veth", "peer", "name", "far", "netns", far.pid)
     for prefix, name, address in ([], "near", "10.9.0.1/24"), (there, "far", "10.9.0.2/24"):

@@ -11,7 +11,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from lib.case import until
+from lib.case import require
 from lib.programs import CONTROL, LAGGARD, build, call, give_up, mpirun, seconds, show, verdict
 
 build(
@@ -47,10 +47,10 @@ def pause_tracers_below(pid):
 
 
 with subprocess.Popen([LAGGARD, "run", "--out", "t.lag", "--", *mpirun(1), "./app"], stdin=subprocess.DEVNULL) as job:
-    until(Path("ready").exists, 60)
+    require(Path("ready").exists, 60, "the program's start")
     paused = [] if CONTROL else pause_tracers_below(job.pid)
     Path("go").touch()
-    until(Path("done").exists, 60)
+    require(Path("done").exists, 60, "the program's work")
     for pid in paused:
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, signal.SIGCONT)

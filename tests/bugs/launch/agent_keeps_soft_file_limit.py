@@ -68,6 +68,10 @@ with long_runs.folder() as work, long_runs.Children() as children:
         "--mca",
         "mpi_yield_when_idle",
         1,
+        # Beside so many ranks, mpirun can see one exit before it has read that rank's word of MPI_Finalize.
+        "--mca",
+        "orte_allowed_exit_without_sync",
+        1,
         "-x",
         "LAGGARD_RINGS=/dev/shm/rings",
         "-x",

@@ -1,20 +1,24 @@
 #!/usr/bin/python3
-"""A cut of `run`'s host for 45 s ends the trace for good while that host's ranks run on, if the other hosts' ranks have finished.
+"""A cut of `run`'s host for 45 s ends the trace for good while that host's ranks run on, if the other hosts' ranks have
+finished.
 
-Rank 0 runs beside `run`, as in any batch job. Ranks 1 and 2, on two other hosts, finish early. The first host is then cut off for
-45 s, which its ring outlasts many times. The others take the silence for the job's end. When the cut heals, the coordinator, which
-knows that the command still runs, goes along: the trace is ended and written, and no later step is saved or marked as a gap.
+Rank 0 runs beside `run`, as in any batch job. Ranks 1 and 2, on two other hosts, finish early. The first host is then
+cut off for 45 s, which its ring outlasts many times. The others take the silence for the job's end. When the cut heals,
+the coordinator, which knows that the command still runs, goes along: the trace is ended and written, and no later step
+is saved or marked as a gap.
 
-Promises: T3 (a failure shorter than the rings costs no data), B7, and docs/running.md ("A host with ranks is cut off: saving waits").
+Promises: T3 (a failure shorter than the rings costs no data), B7, and docs/running.md ("A host with ranks is cut off:
+saving waits").
 Trigger: that cut. CONTROL=1 cuts for 10 s.
-Cause: `Supervisor::notice_ending` (src/launch/protocol/supervisor_ending.cc) announces `ending` from the hosts that it hears, though
-the root misses ranks that have no end, and nothing ever takes `ending` back.
+Cause: `Supervisor::notice_ending` (src/launch/protocol/supervisor_ending.cc) announces `ending` from the hosts that it
+hears, though the root misses ranks that have no end, and nothing ever takes `ending` back.
 """
 import time
 from pathlib import Path
 
 from lib.launcher import CONTROL, main, need, until
-from lib.kept import gaps_in, printed_close, saved_in, start_job
+from lib.kept import printed_close, saved_in
+from lib.orders import gaps_in, start_job
 
 STEPS = 800
 
@@ -31,7 +35,8 @@ def scenario(site):
     if command := printed_close(said):
         print(site.sh(command)[1])
     windows = max(map(site.windows, Path().glob("t*.lag")), key=saved_in, default=[])
-    return saved_in(windows) == STEPS, f"expected {STEPS} saved steps; came {saved_in(windows)}, with {gaps_in(windows)}"
+    return saved_in(windows) == STEPS, (
+        f"expected {STEPS} saved steps; came {saved_in(windows)}, with {gaps_in(windows)}")
 
 
 main(scenario, hosts=2)

@@ -5,8 +5,8 @@ then not run.
 Promise: docs/running.md, `--ports`: "A launch takes 5 on one host".
 Trigger: eight jobs of one launch each share a host and `--ports 7000-7099`, as the tasks of an array would. CONTROL=1
 starts three.
-Cause: src/launch/protocol/host_node.cc, `say_hello`, keeps kStores + kMaxAggregatorsOnHost = 19 unused ports reserved on
-every host for as long as the job lasts, beside those that its roles have.
+Cause: src/launch/protocol/host_node.cc, `say_hello`, keeps kStores + kMaxAggregatorsOnHost = 19 unused ports reserved
+on every host for as long as the job lasts, beside those that its roles have.
 """
 import time
 from pathlib import Path

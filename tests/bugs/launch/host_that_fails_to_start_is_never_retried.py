@@ -12,7 +12,6 @@ src/launch/protocol/coordinator.cc lists only hosts that have had a seat, so `La
 again, though fewer hosts have come than were launched.
 """
 import time
-from pathlib import Path
 
 from lib.launcher import CONTROL, main, need, until
 from lib.batch_jobs import what_run_said

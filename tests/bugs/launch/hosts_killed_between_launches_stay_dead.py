@@ -1,13 +1,14 @@
 #!/usr/bin/python3
 """If the tracer's step is killed between two launches of a script, it is never started again, and every later launch
-has no trace. `run` and its coordinator are alive, and end with a good first trace and no word of the others. Only rank 0
-says that its launch "may go untraced".
+has no trace. `run` and its coordinator are alive, and end with a good first trace and no word of the others. Only rank
+0 says that its launch "may go untraced".
 
 Promise: L7, killed roles restart; L3; docs/running.md, "A process of the tracer is killed: it is started again".
 Trigger: after its first launch, the script clears away any numbered steps that are left, with `scancel JOB.N`.
 CONTROL=1 leaves that out.
-Cause: src/launch/protocol/coordinator.cc, `missed_hosts`, names a dead host only if it has unsaved rows of a launch that
-the coordinator knows, or such a launch lacks rings. Dead hosts tell of no launch, so `Launchers::tend` revives nobody.
+Cause: src/launch/protocol/coordinator.cc, `missed_hosts`, names a dead host only if it has unsaved rows of a launch
+that the coordinator knows, or such a launch lacks rings. Dead hosts tell of no launch, so `Launchers::tend` revives
+nobody.
 """
 from pathlib import Path
 

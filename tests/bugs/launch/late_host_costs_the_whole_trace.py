@@ -1,11 +1,11 @@
 #!/usr/bin/python3
 """If the tracer starts late on one host of a batch job, and the program is over by then, every step becomes a gap for
-good. `run` ends the run as finished about 15 s after the command, frees the other hosts' rings, keeps no rows and prints
-no `close`, though it knows that only 2 of 3 hosts have reported.
+good. `run` ends the run as finished about 15 s after the command, frees the other hosts' rings, keeps no rows and
+prints no `close`, though it knows that only 2 of 3 hosts have reported.
 
-Promise: T15 and L8; docs/running.md, "A batch job waits until 55 s for the hosts, and names any that stay silent. Unless
-the trace is whole, `run` deletes nothing"; docs/spec/launch-protocol.md sets `lacks_ranks` only when "every host has
-answered".
+Promise: T15 and L8; docs/running.md, "A batch job waits until 55 s for the hosts, and names any that stay silent.
+Unless the trace is whole, `run` deletes nothing"; docs/spec/launch-protocol.md sets `lacks_ranks` only when "every host
+has answered".
 Trigger: Slurm's TaskProlog holds up the tracer's task on one host for 25 s. The program takes 5 s. CONTROL=1 holds up
 nothing.
 Cause: src/launch/protocol/coordinator.cc. `hosts_have_joined` is true after 10 quiet seconds, and

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A launch whose hosts are out of the coordinator's hearing until a few seconds after the command's end vanishes: no
-trace, no kept rows and no word of it. `run` waits 3 s for the host, reports a good job and returns, which ends the batch
-job and kills the host's supervisor.
+trace, no kept rows and no word of it. `run` waits 3 s for the host, reports a good job and returns, which ends the
+batch job and kills the host's supervisor.
 
 Promise: B7, nothing is lost silently; L3, L8; docs/running.md, "A batch job waits until 55 s for the hosts, and names
 any that stay silent".

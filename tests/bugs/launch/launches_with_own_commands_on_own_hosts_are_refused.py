@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""Two nameless launches side by side are both refused and get no trace, although each has a command of its own, and lies
-on a host of its own under one parent.
+"""Two nameless launches side by side are both refused and get no trace, although each has a command of its own, and
+lies on a host of its own under one parent.
 
 Promise: L3; docs/running.md, such launches are refused "unless each has a command or MASTER_PORT of its own, or was
 started on one host by one parent and apart from the other".

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
-"""One `stat` of the secret fails with ESTALE as a host starts. That host's tracer exits at once, and the whole job has no trace.
+"""One `stat` of the secret fails with ESTALE as a host starts. That host's tracer exits at once, and the whole job has
+no trace.
 
 `read_secret` means to try 20 times, because "a shared disk may fail for a moment", and does so if `open` fails.
 

@@ -1,13 +1,14 @@
 #!/usr/bin/python3
 """When one host of an unmodified program cannot be heard from the start, `run` names every rank of the job as unheard.
 
-The agent of rank 0's host is paused as it starts. `run` says "ranks 0-2 cannot be heard", and `status` "step 0 waits for rank
-0-2", beside its own "1 not heard from". So the warning cannot show which host of a large job to look at.
+The agent of rank 0's host is paused as it starts. `run` says "ranks 0-2 cannot be heard", and `status` "step 0 waits
+for rank 0-2", beside its own "1 not heard from". So the warning cannot show which host of a large job to look at.
 
 Promise: L13 (`run` names unheard ranks).
 Trigger: one silent host before the run has turned to ticks. CONTROL=1 pauses the same agent 8 s later.
-Cause: src/launch/protocol/warnings.cc prints Progress::holding, the ranks with the fewest rows, as the silent ones. A program
-without steps has no rows until the run turns to ticks, and advise_on_steps does not turn while any rank is silent.
+Cause: src/launch/protocol/warnings.cc prints Progress::holding, the ranks with the fewest rows, as the silent ones. A
+program without steps has no rows until the run turns to ticks, and advise_on_steps does not turn while any rank is
+silent.
 """
 import re
 import signal
@@ -27,7 +28,8 @@ def scenario(site):
     warning = until(lambda: re.search(r"ranks? (\S+) cannot be heard", open("said").read()), 20)
     send(agent, signal.SIGCONT)
     job.wait(70)
-    return bool(warning) and warning[1] == "0", f"expected a warning that names rank 0 alone; came {warning and warning[0]}"
+    return bool(warning) and warning[1] == "0", (
+        f"expected a warning that names rank 0 alone; came {warning and warning[0]}")
 
 
 main(scenario, hosts=3)

@@ -2,8 +2,8 @@
 """If the user has one of squeue's filters in the environment, Slurm's mere warning before the time limit ends the trace
 15 s later, and all later steps are lost. Slurm answers all along.
 
-Promise: L4; docs/spec/launch-protocol.md, a host's SIGTERM counts only if "Slurm says that the job is completing, or most
-did and Slurm is silent for 15 s".
+Promise: L4; docs/spec/launch-protocol.md, a host's SIGTERM counts only if "Slurm says that the job is completing, or
+most did and Slurm is silent for 15 s".
 Trigger: SQUEUE_PARTITION names the user's usual partition, and the job runs in another. The job's steps get SIGTERM, as
 from `--signal=TERM@600` or a preemption's grace time, and the program goes on. CONTROL=1 leaves the variable out.
 Cause: src/launch/site/slurm.cc, `question_about_job`, runs squeue with the user's SQUEUE_ variables, which filter the

@@ -13,6 +13,8 @@ import tempfile
 import time
 import traceback
 
+from lib.internal_errors import internal_errors_in
+
 CONTROL = os.environ.get("CONTROL") == "1"
 LAGGARD = os.path.abspath(sys.argv[1])
 BUILD = os.path.dirname(LAGGARD)
@@ -47,6 +49,11 @@ def judge(ask):
     return RIGHT if right else BUG
 
 
+def print_internal_errors(folder):
+    """run.py fails a script that prints one."""
+    print(internal_errors_in(folder), end="", flush=True)
+
+
 def new_folder():
     """It goes when the script ends, unless KEEP is set."""
     folder = tempfile.mkdtemp(prefix="laggard-case-")
@@ -54,6 +61,7 @@ def new_folder():
         atexit.register(print, "kept", folder, file=sys.stderr)
     else:
         atexit.register(shutil.rmtree, folder, ignore_errors=True)
+    atexit.register(print_internal_errors, folder)
     return folder
 
 
@@ -70,10 +78,20 @@ def judge_in_namespaces(ask, *more):
 
 
 def until(holds, seconds, pause=0.1):
-    """Its last answer."""
+    """Its last answer. The script must judge that, or what it waited for."""
     deadline = time.monotonic() + seconds
     while not (answer := holds()) and time.monotonic() < deadline:
         time.sleep(pause)
+    if not answer:
+        lines = [str(frame.lineno) for frame in traceback.extract_stack() if "/lib/" not in frame.filename]
+        print(f"a wait of {seconds:.0f} s ran out, in line {' > '.join(lines)}", flush=True)
+    return answer
+
+
+def require(holds, seconds, what):
+    """A wait that the rest of the script depends on."""
+    if not (answer := until(holds, seconds)):
+        raise SetUpFailed(f"timed out waiting for {what}")
     return answer
 
 

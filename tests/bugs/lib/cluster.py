@@ -350,7 +350,11 @@ class Lab:
         return has_ended and not gaps, f"expected {expected}; got {gap_text(gaps)}{'' if has_ended else ', and no end'}"
 
     def gaps(self):
-        return [w for w in self.windows() if w["state"] == "gap"]
+        """A reader that fails has not shown that there are none."""
+        done = self.ask("windows", self.run, "--json")
+        if done.returncode:
+            raise SetUp(f"the run could not be read: {done.stderr}")
+        return [w for w in map(json.loads, done.stdout.splitlines()) if w["state"] == "gap"]
 
     def exact(self, region):
         """For up to ten ranks: each saved step's line, with `of`, every rank's exact value."""

@@ -1,9 +1,9 @@
 """Runs commands and background children, in a private network if need be."""
+import contextlib
 import json
 import os
 import subprocess
 import sys
-import tempfile
 
 import lib.case
 from lib.case import CONTROL, LAGGARD, give_up  # noqa: F401
@@ -23,7 +23,7 @@ def verdict(shown, text):
 
 
 def folder():
-    return tempfile.TemporaryDirectory(prefix="laggard-case-")
+    return contextlib.nullcontext(lib.case.new_folder())
 
 
 def run(*words, timeout=80, **more):

@@ -15,7 +15,8 @@ import subprocess
 import sys
 import time
 
-from lib.case import CONTROL, LAGGARD, SetUpFailed, judge, new_folder, records as records_of, until  # noqa: F401
+from lib.case import CONTROL, LAGGARD, SetUpFailed, judge, new_folder, records as records_of  # noqa: F401
+from lib.case import require, until
 
 ANOTHER_USER = {"user": 65534, "group": 65534, "extra_groups": []}
 CONTAINER = ["unshare", *([] if os.geteuid() == 0 else ["--map-current-user"]), "--pid", "--fork", "--mount-proc"]
@@ -87,10 +88,7 @@ int main(int argc, char** argv) {
 
 def wait_until(test, seconds, what=None):
     """Returns the test's value, or None. With `what`, running out of time is a failure of the set-up."""
-    value = until(test, seconds) or None
-    if what and not value:
-        raise SetUpFailed(f"timed out waiting for {what}")
-    return value
+    return require(test, seconds, what) if what else until(test, seconds) or None
 
 
 def descendants(root=None):

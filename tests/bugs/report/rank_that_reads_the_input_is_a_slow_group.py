@@ -1,17 +1,18 @@
 #!/usr/bin/python3
 """Rank 0 reads the input before all ranks solve together, and is told as a component that needs more processes.
 
-All four ranks of one unmodified program spend 4 s in `solve`. Before that, rank 0 reads for 6 s while the others wait in
-MPI_Bcast. `report` and the answer of `run` say "Slow group: read_input (rank 0) spent 100% of the time, against little for the
-mean of main ... give that group more of the processes", and the headline's cost of imbalance becomes "at most
-4.51 s". There is no such group: `info` lists none, and `--group read_input` is refused. With
-marked steps the same work is told rightly as an overloaded rank 0.
+All four ranks of one unmodified program spend 4 s in `solve`. Before that, rank 0 reads for 6 s while the others wait
+in MPI_Bcast. `report` and the answer of `run` say "Slow group: read_input (rank 0) spent 100% of the time, against
+little for the mean of main ... give that group more of the processes", and the headline's cost of imbalance becomes "at
+most 4.51 s". There is no such group: `info` lists none, and `--group read_input` is refused. With marked steps the same
+work is told rightly as an overloaded rank 0.
 
 Promises: A7 and docs/groups.md (ranks are apart only if each spends under 2% in the other's main region), A3.
 Trigger: a serial phase that is a part of the run; 1 s can be enough. There is no fault. CONTROL=1 reads nothing.
-Cause: find_peers (src/analysis/sample/peers.cc) splits a group again within each part. In the first, the waiting ranks have a few
-microseconds of work in `main`, where rank 0's samples give it none. Habits::covered takes only a rank with no work at all for
-idle, so their likeness is zero, and find_slow_group blames the new group. It depends on those microseconds, hence three tries.
+Cause: find_peers (src/analysis/sample/peers.cc) splits a group again within each part. In the first, the waiting ranks
+have a few microseconds of work in `main`, where rank 0's samples give it none. Habits::covered takes only a rank with
+no work at all for idle, so their likeness is zero, and find_slow_group blames the new group. It depends on those
+microseconds, hence three tries.
 """
 import os
 

@@ -25,7 +25,8 @@ cells[8:16] *= 3
 work = np.stack([np.ones((200, 64)) * (cells * 5e-4 + (0 if CONTROL else 20)), np.full((200, 64), 5.0)], axis=2)
 first = report(counted_trace(work, ["solve", "mix"], {"cells": cells}))["findings"][0]
 print(first["text"], first["per_unit"], sep="\n")
-same = [float(number) * {"ns": 1, "us": 1e3}[unit] for number, unit in re.findall(r"same ([\d.]+) (ns|us)", first["text"])]
+same = [float(number) * {"ns": 1, "us": 1e3}[unit] for number,
+        unit in re.findall(r"same ([\d.]+) (ns|us)", first["text"])]
 verdict(first["nature"] != "more_work" or any(not 425 < ns < 575 for ns in same),
         "more_work, and as the same cost only the 500 ns that a cell adds on every rank",
         f"{first['nature']}, the same {same} ns, with {first['per_unit']}")

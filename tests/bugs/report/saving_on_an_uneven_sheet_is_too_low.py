@@ -2,7 +2,8 @@
 """A saving is given as one figure that is a third too low. Release 1.3 was right on runs of this kind.
 
 Promise: savings are computed bounds (CHANGELOG.md, 1.4.0).
-Trigger: a slow host and then two slow cores, on a sheet whose last row is short. With CONTROL=1 every wait is a barrier.
+Trigger: a slow host and then two slow cores, on a sheet whose last row is short. With CONTROL=1 every wait is a
+barrier.
 Cause: not traced. The range is narrow although no model of the waits that `report` tries is the true one.
 """
 from lib.answers import CONTROL, report, verdict

@@ -14,7 +14,7 @@ import sys
 import time
 from pathlib import Path
 
-from lib.case import until
+from lib.case import require
 from lib.programs import BUILD, CONTROL, LAGGARD, RECORDER, build, call, give_up, verdict
 
 RANKS, VICTIMS = 72, [5, 25, 45, 65]
@@ -35,7 +35,7 @@ int main(int c, char** v) {
 )
 script = f"for rank in $(seq 0 {RANKS - 1}); do ./app $rank {RANKS} & done; wait"
 with subprocess.Popen([LAGGARD, "run", "--out", "t.lag", "--", "sh", "-c", script], stdin=subprocess.DEVNULL) as job:
-    until(lambda: len(list(Path().glob("pid*"))) == RANKS, 60)
+    require(lambda: len(list(Path().glob("pid*"))) == RANKS, 60, "all ranks")
     time.sleep(8)
     for rank in VICTIMS:
         pid = int(Path(f"pid{rank}").read_text())

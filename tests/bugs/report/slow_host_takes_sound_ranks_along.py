@@ -2,7 +2,8 @@
 """One slow host is the only cause, at full detail, but its finding names sound ranks too.
 
 Promise: every claim of a finding is measured before it is stated (docs/reading.md).
-Trigger: ranks 160-191 are 50% slower for 80 steps, on a sheet whose last row is short. With CONTROL=1 the sheet is square.
+Trigger: ranks 160-191 are 50% slower for 80 steps, on a sheet whose last row is short. With CONTROL=1 the sheet is
+square.
 Cause: not traced.
 """
 from lib.answers import CONTROL, report, verdict

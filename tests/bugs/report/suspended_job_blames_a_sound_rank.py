@@ -1,15 +1,18 @@
 #!/usr/bin/python3
 """A job that is suspended for 15 s is told that one of its ranks is overloaded.
 
-An unmodified program's three ranks do equal work, 3 s of it each in its turn. The job and its tracer get SIGSTOP, and later
-SIGCONT, as from `scontrol suspend` and `resume`. The rank that was at work gets the 15 s as work, and the others as waiting for
-a heavier process. `report` says "Overloaded: rank 0 ... move some of that work to other ranks", and nothing tells of a stop.
-Under Slurm itself the answer depends on which of a host's steps is signalled first. Here the tracer always goes on last.
+An unmodified program's three ranks do equal work, 3 s of it each in its turn. The job and its tracer get SIGSTOP, and
+later SIGCONT, as from `scontrol suspend` and `resume`. The rank that was at work gets the 15 s as work, and the others
+as waiting for a heavier process. `report` says "Overloaded: rank 0 ... move some of that work to other ranks", and
+nothing tells of a stop. Under Slurm itself the answer depends on which of a host's steps is signalled first. Here the
+tracer always goes on last.
 
-Promises: A3 (claims are measured), docs/reading.md (`stopped` and `held`), and the main job: which processes fell behind.
+Promises: A3 (claims are measured), docs/reading.md (`stopped` and `held`), and the main job: which processes fell
+behind.
 Trigger: one suspension of the whole job, while one rank works and the others wait. CONTROL=1 does not suspend it.
-Cause: ProcessWatch::finds_stop (src/agent/process_watch.cc) knows a stop only by seeing the process's state while it lasts. A
-suspension stops the agent too, which takes no note of its own pause, so the trace has no interference and no mark for it.
+Cause: ProcessWatch::finds_stop (src/agent/process_watch.cc) knows a stop only by seeing the process's state while it
+lasts. A suspension stops the agent too, which takes no note of its own pause, so the trace has no interference and no
+mark for it.
 """
 import signal
 import time
@@ -55,7 +58,8 @@ def scenario(site):
     print(report["headline"], *(finding["text"] for finding in report["findings"]), sep="\n")
     false = [finding for finding in report["findings"] if finding["kind"] not in ("stopped", "standstill")
              and finding["lost_ns"] > (4e9 if len(finding["ranks"]) == 1 else 10e9)]
-    return not false, f"expected no rank to be blamed for more than its turn of 3 s; came {false[0]['text'] if false else 'none'}"
+    return not false, (
+        f"expected no rank to be blamed for more than its turn of 3 s; came {false[0]['text'] if false else 'none'}")
 
 
 main(scenario, hosts=3)

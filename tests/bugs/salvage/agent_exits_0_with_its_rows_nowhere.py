@@ -1,18 +1,21 @@
 #!/usr/bin/python3
-"""An agent whose rows are neither on the stores nor on disk exits with 0, which tells the operator that the host may go.
+"""An agent whose rows are neither on the stores nor on disk exits with 0, which tells the operator that the host may
+go.
 
-A host's rank has finished, and the host is cut off for a while. Its agent gets SIGTERM. The cluster file lies in a folder that
-the host cannot write, so the default `--rows` beside it fails. The agent logs that, and exits 0 after 8 s like one that succeeded.
+A host's rank has finished, and the host is cut off for a while. Its agent gets SIGTERM. The cluster file lies in a
+folder that the host cannot write, so the default `--rows` beside it fails. The agent logs that, and exits 0 after 8 s
+like one that succeeded.
 
 Promise: G1 (a host whose ranks ended may leave once its agent exits).
 Trigger: an outage of 8 s at the signal, and a read-only or full `--rows`. CONTROL=1 leaves the folder writable.
-Cause: `Sealing::write_to_disk` (src/agent/sealing.cc) sets `has_tried_disk` on failure, and `run_agent` (src/cli/agent.cc) returns 0.
+Cause: `Sealing::write_to_disk` (src/agent/sealing.cc) sets `has_tried_disk` on failure, and `run_agent`
+(src/cli/agent.cc) returns 0.
 """
 import signal
 import subprocess
 
 from lib.cluster import CONTROL, main, sh
-from lib.kept import launch
+from lib.orders import launch
 
 
 def test(lab):
@@ -35,7 +38,8 @@ def test(lab):
         status = "no exit"
     print(lab.log("agent-h1"))
     files = [file for file in lab.folder.rglob("*1-1-*") if file.is_file()]
-    return status != 0 or bool(files), (f"expected rows on a disk, or no exit with 0; came status {status}, and {len(files)} "
+    return status != 0 or bool(files), (f"expected rows on a disk, or no exit with 0; came status {status}, "
+                                        f"and {len(files)} "
                                         "copies of the segment on all stores and disks")
 
 

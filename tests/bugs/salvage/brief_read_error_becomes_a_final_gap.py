@@ -1,9 +1,11 @@
 #!/usr/bin/python3
-"""Reads of a sound file of kept rows fail for a moment in salvage. The steps become a gap for good, with status 0 and no warning.
+"""Reads of a sound file of kept rows fail for a moment in salvage. The steps become a gap for good, with status 0 and
+no warning.
 
-A soft NFS mount that times out and an evicted Lustre client both fail reads with EIO, and then work again. Here that lasts 0.3 s,
-and begins after `close --rows` has checked the files. It ends the run on the stores with a gap whose reason is `missing`, and
-a second `close` takes no more rows. `run` salvages alike, and then deletes the files and the rings.
+A soft NFS mount that times out and an evicted Lustre client both fail reads with EIO, and then work again. Here that
+lasts 0.3 s, and begins after `close --rows` has checked the files. It ends the run on the stores with a gap whose
+reason is `missing`, and a second `close` takes no more rows. `run` salvages alike, and then deletes the files and the
+rings.
 
 Promises: O3 (`close --rows` leaves the run open if rows are lacking), T3, T6.
 Trigger: 0.3 s of EIO during salvage. CONTROL=1 leaves the reads alone.
@@ -15,7 +17,8 @@ import signal
 import subprocess
 
 from lib.cluster import CONTROL, SetUp, main, wait_for
-from lib.kept import gaps_in, launch, library, saved_in
+from lib.kept import library, saved_in
+from lib.orders import gaps_in, launch
 
 STEPS = 1500
 # Reads of kept rows fail for 0.3 s, from the fortieth on.
@@ -47,7 +50,8 @@ ssize_t pread64(int, void*, size_t, off_t) __attribute__((alias("pread")));
 def test(lab):
     lab.cluster(aggregators=["a0"])
     lab.roles_for("h0", "h1")
-    ranks = launch(lab, [(host, f"s:20:200 t:midway g:on s:2:{STEPS - 200}") for host in ("h0", "h1")], {"LAGGARD_WINDOWS": "steps"})
+    ranks = launch(lab, [(host, f"s:20:200 t:midway g:on s:2:{STEPS - 200}") for host in ("h0", "h1")],
+                   {"LAGGARD_WINDOWS": "steps"})
     if not wait_for(lambda: lab.settled() >= 128, 30):
         raise SetUp("nothing was saved")
     lab.cut()
@@ -67,8 +71,10 @@ def test(lab):
     second = subprocess.run(close, capture_output=True, text=True, timeout=60)
     print(first.stdout, first.stderr, second.stdout, second.stderr)
     windows = lab.windows()
-    return saved_in(windows) == STEPS, (f"expected {STEPS} steps after a second `close`; came {saved_in(windows)} ({gaps_in(windows)}), "
-                                        f"and the first had status {first.returncode} and {len(first.stderr.splitlines())} warnings")
+    return saved_in(windows) == STEPS, (f"expected {STEPS} steps after a second `close`; came {saved_in(windows)} "
+                                        f"({gaps_in(windows)}), "
+                                        f"and the first had status {first.returncode} and "
+                                        f"{len(first.stderr.splitlines())} warnings")
 
 
 main(test)

@@ -1,7 +1,9 @@
 #!/usr/bin/python3
-"""`close --rows A --rows B` ignores the readable folder B if the caller owns A and not B, and says that rows "have not come".
+"""`close --rows A --rows B` ignores the readable folder B if the caller owns A and not B, and says that rows "have not
+come".
 
-Either folder alone is read. It happens when an operator, or the user on a file system that maps owners, adds a gathered folder.
+Either folder alone is read. It happens when an operator, or the user on a file system that maps owners, adds a gathered
+folder.
 
 Promise: L8 ("gather those folders on one host"), O3.
 Trigger: two given folders with different owners. CONTROL=1 gives both to the other.
@@ -12,7 +14,8 @@ import signal
 import subprocess
 
 from lib.cluster import CONTROL, main
-from lib.kept import launch, lines, saved_in
+from lib.kept import saved_in
+from lib.orders import launch, lines
 
 
 def test(lab):

@@ -25,7 +25,7 @@ def case(laggard):
     command = [line for line in open("a/run.txt") if "laggard close" in line][-1]
     done = laggard(*shlex.split(command)[1:], cwd="a")
     print(done.stdout, done.stderr)
-    gaps = [window for window in laggard.windows("a/tide.2.lag") or [] if window["state"] != "saved"]
+    gaps = [window for window in laggard.windows("a/tide.2.lag") if window["state"] != "saved"]
     reasons = {gap["reason"]: gap["steps"] for gap in gaps}
     right = "ring_full" not in reasons and (not gaps or "warning" in done.stderr)
     return right, f"expected no gap, or a true cause and a warning; gaps are {reasons}, warnings {done.stderr!r}"

@@ -1,14 +1,15 @@
 #!/usr/bin/python3
 """If the job's file system hangs at the end, no host keeps its rows anywhere, though each has a sound temporary folder.
 
-WORK and RUN.JOB.rows lie beside the trace, so the hang that stops saving also stops the keeping of rows. A disk that fails sends
-the rows to the temporary folder, but one that hangs is waited for until the batch job ends. When it is back, the printed `close`
-has no rows, and every step since the last saved block is lost.
+WORK and RUN.JOB.rows lie beside the trace, so the hang that stops saving also stops the keeping of rows. A disk that
+fails sends the rows to the temporary folder, but one that hangs is waited for until the batch job ends. When it is
+back, the printed `close` has no rows, and every step since the last saved block is lost.
 
 Promise: L8 (unsaved rows are kept after 15 s, and the printed `close` completes the trace).
-Trigger: writes and syncs in the job's folder hang from before the program's end until after the job's. CONTROL=1 makes them fail
-with EIO instead.
-Cause: `keep_rows_on_disk` (src/launch/kept_rows.cc) turns to the spare folder only on an exception, and has no time limit.
+Trigger: writes and syncs in the job's folder hang from before the program's end until after the job's. CONTROL=1 makes
+them fail with EIO instead.
+Cause: `keep_rows_on_disk` (src/launch/kept_rows.cc) turns to the spare folder only on an exception, and has no time
+limit.
 """
 from pathlib import Path
 
@@ -30,7 +31,9 @@ static int fails(int fd) {
   for (int turn = 0; turn < 1500 && !access("/run/hangs", F_OK); ++turn) usleep(100000);
   return !access("/run/fails", F_OK) && (errno = EIO);
 }
-ssize_t pwrite(int fd, const void* from, size_t count, off_t at) { return fails(fd) ? -1 : syscall(SYS_pwrite64, fd, from, count, at); }
+ssize_t pwrite(int fd, const void* from, size_t count, off_t at) {
+  return fails(fd) ? -1 : syscall(SYS_pwrite64, fd, from, count, at);
+}
 ssize_t pwrite64(int, const void*, size_t, off_t) __attribute__((alias("pwrite")));
 int fdatasync(int fd) { return fails(fd) ? -1 : syscall(SYS_fdatasync, fd); }
 """
@@ -53,7 +56,8 @@ def scenario(site):
         print(site.sh(command)[1])
     saved = max(map(site.saved, Path("shared-disk").glob("t*.lag")), default=0)
     kept = [file for place in ("/run", ".") for file in Path(place).glob("*/*.rows/n*")]
-    return saved == STEPS, f"expected {STEPS} steps from `run` or its `close`; came {saved}, and the rows of {len(kept)} hosts"
+    return saved == STEPS, (
+        f"expected {STEPS} steps from `run` or its `close`; came {saved}, and the rows of {len(kept)} hosts")
 
 
 main(scenario, hosts=3)

@@ -2,7 +2,8 @@
 """A new run is saved with an earlier attempt's rows from the stores, and ended at once. Its own ranks are not traced.
 
 `runs` lists no run of that name, and the new job shares no folder with the earlier one, so nothing shows that the name
-is spoilt. The trace is `finished` and has no mark. The known issue of rows on disk needs the same folder; this does not.
+is spoilt. The trace is `finished` and has no mark. The known issue of rows on disk needs the same folder; this does
+not.
 
 Promises: every value is within its bound and the ten slowest are exact (the brief).
 Trigger: the aggregator of a first attempt never starts. Its ranks finish, and its agents are stopped. The job is then

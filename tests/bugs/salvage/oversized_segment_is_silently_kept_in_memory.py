@@ -1,13 +1,15 @@
 #!/usr/bin/python3
-"""A finished rank with over 128 MiB unsaved is "sealed", but its segment goes to no store and no disk, and nothing says so.
+"""A finished rank with over 128 MiB unsaved is "sealed", but its segment goes to no store and no disk, and nothing says
+so.
 
-Promise: G2 (agents seal rows 5 s after their last rank ends, so "you need do nothing"). The spec says that such rows "can only go to
-disk", but they do so only after SIGTERM.
+Promise: G2 (agents seal rows 5 s after their last rank ends, so "you need do nothing"). The spec says that such rows
+"can only go to disk", but they do so only after SIGTERM.
 Trigger: a large ring, and a rank that finishes far ahead of another. CONTROL=1 takes a tenth of the steps.
-Cause: `Sealing::send` (src/agent/sealing.cc) returns above `kMaxSegmentBytes`, and `tend` writes to disk only as a last chance.
+Cause: `Sealing::send` (src/agent/sealing.cc) returns above `kMaxSegmentBytes`, and `tend` writes to disk only as a last
+chance.
 """
 from lib.cluster import CONTROL, SetUp, main, wait_for
-from lib.kept import launch
+from lib.orders import launch
 
 
 def test(lab):

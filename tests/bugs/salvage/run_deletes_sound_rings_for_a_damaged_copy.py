@@ -1,19 +1,21 @@
 #!/usr/bin/python3
 """`run` takes a trace made from a damaged file of kept rows for whole, and deletes the sound rings and all kept rows.
 
-The stores are out at the job's end, so each host keeps its rows. One page of one host's file reads as zeros. That host is
-alive, and its rings are sound. Some 60 steps become a gap with the reason `missing`. `run` names no damaged file,
+The stores are out at the job's end, so each host keeps its rows. One page of one host's file reads as zeros. That host
+is alive, and its rings are sound. Some 60 steps become a gap with the reason `missing`. `run` names no damaged file,
 prints no `close`, and frees the rings, so the steps are lost for good. `close --rows` on such a file warns and exits 1.
 
 Promises: L11 (kept rows go only once the trace is verified whole), L8.
 Trigger: stores that are out at the end, and one lost page of a kept file. CONTROL=1 leaves the file alone.
-Cause: `TraceWriter::write` (src/launch/outcome.cc) never reads `Completed::damage`, and `require_whole` sees only the end's marks.
+Cause: `TraceWriter::write` (src/launch/outcome.cc) never reads `Completed::damage`, and `require_whole` sees only the
+end's marks.
 """
 import signal
 from pathlib import Path
 
 from lib.launcher import CONTROL, main, need, send, until
-from lib.kept import gaps_in, printed_close, saved_in, start_job
+from lib.kept import printed_close, saved_in
+from lib.orders import gaps_in, start_job
 
 STEPS = 600
 
@@ -34,7 +36,8 @@ def scenario(site):
     print(said)
     rings = site.sh("$RSH n1 'find /dev/shm -name \"*.ring\" -size +0'")[1].split()
     return saved_in(windows) == STEPS or bool(rings and printed_close(said)), (
-        f"expected {STEPS} steps, or the sound ring kept and a command to complete the trace; came {saved_in(windows)} steps "
+        f"expected {STEPS} steps, or the sound ring kept and a command to complete the trace; "
+        f"came {saved_in(windows)} steps "
         f"({gaps_in(windows)}), {len(rings)} rings, {len(list(Path().glob('*.rows/*')))} kept files and "
         f"{'a' if printed_close(said) else 'no'} command")
 

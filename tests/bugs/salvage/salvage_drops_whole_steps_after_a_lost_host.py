@@ -1,16 +1,17 @@
 #!/usr/bin/python3
 """A lost host whose rank had finished takes the whole rest of the run with it, though every later row is on disk.
 
-Rank 2 finishes after step 799, some hundred steps ahead of the others, and the trace saves that end. Its host is lost 2.5 s
-later, before its agent has sealed. So its last 200 steps or so are rightly a gap. Steps 800-1599 need only ranks 0 and 1,
-whose rows `run` keeps in `RUN.JOB.rows`. Yet all of them become a `missing` gap, which names the sound ranks too. The `close`
-that `run` prints gives the same.
+Rank 2 finishes after step 799, some hundred steps ahead of the others, and the trace saves that end. Its host is lost
+2.5 s later, before its agent has sealed. So its last 200 steps or so are rightly a gap. Steps 800-1599 need only ranks
+0 and 1, whose rows `run` keeps in `RUN.JOB.rows`. Yet all of them become a `missing` gap, which names the sound ranks
+too. The `close` that `run` prints gives the same.
 
 Promises: D1 and the definition of a whole window (a known end makes no later gap), T13, L8, T6.
-Trigger: one host is lost between its ranks' end and their seal, over two blocks ahead of the rest. CONTROL=1 loses it after 10 s.
-Cause: src/salvage/salvage.cc, Tree::settle. Rows go to the leaves one block at a time, between calls of settle(). Once the root
-has given up on the lost host, Patience::overdue_end is the run's last step, and settle() saves all later blocks in one go, with
-no give_rows() and no beat() between them.
+Trigger: one host is lost between its ranks' end and their seal, over two blocks ahead of the rest. CONTROL=1 loses it
+after 10 s.
+Cause: src/salvage/salvage.cc, Tree::settle. Rows go to the leaves one block at a time, between calls of settle(). Once
+the root has given up on the lost host, Patience::overdue_end is the run's last step, and settle() saves all later
+blocks in one go, with no give_rows() and no beat() between them.
 """
 import re
 import time

@@ -1,13 +1,13 @@
 #!/usr/bin/python3
 """A trace that `run` completes from kept rows does not say who died first, though the agents saw the deaths 4 s apart.
 
-The stores are stopped. Rank 0 then dies, and ranks 1-3 die 4 s later. Their agents are up throughout and time each death. Yet
-`info` and `report` have one death of all four, "between" the first and some 20 s later.
+The stores are stopped. Rank 0 then dies, and ranks 1-3 die 4 s later. Their agents are up throughout and time each
+death. Yet `info` and `report` have one death of all four, "between" the first and some 20 s later.
 
 Promise: D3 (`info` and `report` say who died first, by over 50 ms, where and when).
 Trigger: the stores cannot save at the job's end, as when `WORK` hangs. CONTROL=1 leaves them alone.
-Cause: the supervisor seals the rings through a reader of its own (src/salvage/seal_host.cc). ProcessRing::note_death keeps
-`doubt_ns_` only in the agent's memory, so that reader's doubt runs from each death until the sealing.
+Cause: the supervisor seals the rings through a reader of its own (src/salvage/seal_host.cc). ProcessRing::note_death
+keeps `doubt_ns_` only in the agent's memory, so that reader's doubt runs from each death until the sealing.
 """
 import signal
 from pathlib import Path

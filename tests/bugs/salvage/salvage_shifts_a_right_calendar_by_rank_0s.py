@@ -1,11 +1,13 @@
 #!/usr/bin/python3
-"""Salvage puts a host with a right calendar 5 s out of step, because rank 0's calendar is wrong. Live aggregators place it rightly.
+"""Salvage puts a host with a right calendar 5 s out of step, because rank 0's calendar is wrong. Live aggregators place
+it rightly.
 
-Three ranks enter `mark` together. Rank 2's host never hears the run's clock. Its calendar agrees with the root's and rank 1's.
+Three ranks enter `mark` together. Rank 2's host never hears the run's clock. Its calendar agrees with the root's and
+rank 1's.
 
 Promises: T10; "All readers must place it alike" (docs/spec/segments.md).
-Trigger: rank 0's calendar is 5 s ahead, another host is cut off throughout, and `close --rows` ends the run. CONTROL=1 lets the
-aggregator complete the same run from the same files.
+Trigger: rank 0's calendar is 5 s ahead, another host is cut off throughout, and `close --rows` ends the run. CONTROL=1
+lets the aggregator complete the same run from the same files.
 Cause: `choose_footing` (src/salvage/placing.cc) takes the calendar of the lowest placed rank alone.
 """
 import os
@@ -13,7 +15,8 @@ import signal
 import subprocess
 
 from lib.cluster import CONTROL, main
-from lib.kept import CALENDAR, build, library
+from lib.kept import CALENDAR, library
+from lib.orders import build
 
 
 def test(lab):
@@ -22,7 +25,8 @@ def test(lab):
     lab.cut("h2")
     lab.roles_for("h1", "h2")
     ahead = {"LD_PRELOAD": library(lab.folder, "calendar", CALENDAR), "AHEAD": "5"}
-    lab.start("agent-h0", "h0", [lab.laggard, "agent", "--cluster", lab.file, "--rings", lab.rings("h0"), "--host", "h0"], ahead)
+    lab.start("agent-h0", "h0",
+              [lab.laggard, "agent", "--cluster", lab.file, "--rings", lab.rings("h0"), "--host", "h0"], ahead)
     program = build(lab.folder)
     ranks = [subprocess.Popen([program, str(rank), "3", "n:20:200", "w:mark:1000", "n:20:200"],
                               env={**os.environ, **({} if rank else ahead), "LAGGARD_WINDOWS": "clock",

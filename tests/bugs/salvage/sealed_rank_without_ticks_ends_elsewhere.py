@@ -1,20 +1,22 @@
 #!/usr/bin/python3
 """In a run of ticks, a rank that keeps to steps ends in one tick by its ring and in another by its segment.
 
-The agent prints "internal error at src/segment/audit.cc: expected status.steps == end" as it seals. The simulation has it as
-`--rough --counts --seed 83000567`.
+The agent prints "internal error at src/segment/audit.cc: expected status.steps == end" as it seals. The simulation has
+it as `--rough --counts --seed 83000567`.
 
 Promise: a segment is read as its ring would be (docs/spec/segments.md).
-Trigger: a rank with `windows` at `steps` starts after the run has turned to ticks, and is sealed in an outage. CONTROL=1 leaves it `auto`.
-Cause: `ProcessRing::unsaved` (src/recorder/process_ring.cc) stores `told_ahead_ns_` as the base of a ring without a clock.
-`SegmentRing::known` adds it and `ProcessRing::known` does not, and `Schedule::steps_of_ended` counts ticks by that time.
+Trigger: a rank with `windows` at `steps` starts after the run has turned to ticks, and is sealed in an outage.
+CONTROL=1 leaves it `auto`.
+Cause: `ProcessRing::unsaved` (src/recorder/process_ring.cc) stores `told_ahead_ns_` as the base of a ring without a
+clock. `SegmentRing::known` adds it and `ProcessRing::known` does not, and `Schedule::steps_of_ended` counts ticks by
+that time.
 """
 import os
 import subprocess
 import time
 
 from lib.cluster import CONTROL, SetUp, main, wait_for
-from lib.kept import build, gaps_in
+from lib.orders import build, gaps_in
 
 
 def test(lab):

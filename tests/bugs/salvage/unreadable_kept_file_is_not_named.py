@@ -1,5 +1,6 @@
 #!/usr/bin/python3
-"""`close --rows` passes over a file that it may not read, names neither it nor the error, and exits 0 with those steps a gap.
+"""`close --rows` passes over a file that it may not read, names neither it nor the error, and exits 0 with those steps
+a gap.
 
 Promise: N4 and O3 (readers name flaws and exit 1). A file with one bad bit is named, with status 1.
 Trigger: one host's kept file cannot be opened, as when another account copied it. CONTROL=1 leaves it readable.
@@ -9,7 +10,8 @@ import signal
 import subprocess
 
 from lib.cluster import CONTROL, main
-from lib.kept import launch, lines, saved_in
+from lib.kept import saved_in
+from lib.orders import launch, lines
 
 
 def test(lab):

@@ -26,7 +26,7 @@ def case(laggard):
     open("a/go", "w").close()
     job.wait(70)
     said = open("a/run.txt").read()
-    gaps = [window for window in laggard.windows("a/tide.lag") or [] if window["state"] != "saved"]
+    gaps = [window for window in laggard.windows("a/tide.lag") if window["state"] != "saved"]
     print(said, gaps)
     lost = seen - laggard.saved_steps("a/tide.lag")
     reasons = sorted({gap["reason"] for gap in gaps})

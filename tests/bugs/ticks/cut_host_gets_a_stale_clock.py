@@ -1,16 +1,18 @@
 #!/usr/bin/python3
-"""A host that is cut off as the job starts has its ticks saved seconds out of step, with no mark. All calendars are right.
+"""A host that is cut off as the job starts has its ticks saved seconds out of step, with no mark. All calendars are
+right.
 
 Three ranks enter `output` at the same moment. The cut of the third host heals inwards 3 s before it heals outwards. The
-trace then has that rank's `output` about 5 s before the others', in saved ticks with no gap, and `rests_on_calendars` is
-false. The run's start moves too, so the others' `output` is at 5 s where it was at 2 s, and deaths are dated late.
-A cut that heals both ways at once gives 0.1 to 0.8 s, in about one run of five, also under `laggard run`.
+trace then has that rank's `output` about 5 s before the others', in saved ticks with no gap, and `rests_on_calendars`
+is false. The run's start moves too, so the others' `output` is at 5 s where it was at 2 s, and deaths are dated late. A
+cut that heals both ways at once gives 0.1 to 0.8 s, in about one run of five, also under `laggard run`.
 
 Promises: T10 (hosts' ticks agree within about 20 ms), B5 and B7 (those ticks' values are wrong and unmarked), D3.
 Trigger: one cut of a host with an agent and an aggregator, across the start of the run. CONTROL=1 cuts nothing.
-Cause: the host's aggregator takes the run's clock from a message that TCP sends again seconds late (RunClock::hear), and at
-once answers its own agent with it. FreshClock::time_round_trip times only that last hop. FreshClock::suits would wait for a
-better reading, but ProcessRing::status gives it `clock_by_calendar_ns` only once the ring has cut ticks of over 80 ms.
+Cause: the host's aggregator takes the run's clock from a message that TCP sends again seconds late (RunClock::hear),
+and at once answers its own agent with it. FreshClock::time_round_trip times only that last hop. FreshClock::suits would
+wait for a better reading, but ProcessRing::status gives it `clock_by_calendar_ns` only once the ring has cut ticks of
+over 80 ms.
 """
 import shutil
 import time

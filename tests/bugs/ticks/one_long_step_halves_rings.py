@@ -21,7 +21,7 @@ def test(lab):
         {"LAGGARD_WINDOWS": "steps", "MORE_REGIONS": "37", "LAGGARD_RING_BYTES": str(224 * RING_ROWS)},
     )
     lab.at(15)
-    rows = lab.lines("status")[0]["ring_rows"]
+    rows = lab.lines("status")[0].get("ring_rows")
     lab.kill("agent-h1")
     lab.at(15 + 0.7 * RING_ROWS * 0.025)
     lab.start("agent-h1")

@@ -1,15 +1,17 @@
 #!/usr/bin/python3
 """A run of 36 s is saved as one of 136 s, after the calendar was set forward by 100 s.
 
-An unmodified program runs on three hosts, whose calendars are set forward at 6 s. The agents are then paused for 23 s, and
-the aggregators are killed and start again. The trace gets 1,250 empty ticks that are saved and not marked. `info` says 136 s,
-and `report` "74% outside any region". All later events are dated 100 s late, and every share of the run is a quarter of the truth.
+An unmodified program runs on three hosts, whose calendars are set forward at 6 s. The agents are then paused for 23 s,
+and the aggregators are killed and start again. The trace gets 1,250 empty ticks that are saved and not marked. `info`
+says 136 s, and `report` "74% outside any region". All later events are dated 100 s late, and every share of the run is
+a quarter of the truth.
 
 Promises: T10 (setting a calendar changes no duration), T8 (no time is lost or doubled), A2.
-Trigger: the calendar is set, and later a new root hears no agent for 15 s. CONTROL=1 has the same faults, and sets no calendar.
-Cause: after kClockPatience the root starts the run's clock again from its calendar (Aggregator::start_clock), whatever the log
-says of the old one. RunClock::hear takes any reading that is ahead, so the returning agents jump, and ProcessRing::follow puts
-the rings forward by the whole jump as drift.
+Trigger: the calendar is set, and later a new root hears no agent for 15 s. CONTROL=1 has the same faults, and sets no
+calendar.
+Cause: after kClockPatience the root starts the run's clock again from its calendar (Aggregator::start_clock), whatever
+the log says of the old one. RunClock::hear takes any reading that is ahead, so the returning agents jump, and
+ProcessRing::follow puts the rings forward by the whole jump as drift.
 """
 import signal
 import time
@@ -33,7 +35,8 @@ def scenario(site):
     send(agents, signal.SIGCONT)
     need(job.wait(80) == 0, open("said").read())
     took, report = books(0)[-1][1] - books(0)[0][0], answer(site, "report t.lag")[0]
-    return abs(report["wall_ns"] / 1e9 - took) < 1, f"expected a run of {took:.1f} s; came {report['headline']} Gaps: {gaps(site)}"
+    return abs(report["wall_ns"] / 1e9 - took) < 1, (
+        f"expected a run of {took:.1f} s; came {report['headline']} Gaps: {gaps(site)}")
 
 
 main(scenario, hosts=3)

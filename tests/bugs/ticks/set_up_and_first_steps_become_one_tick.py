@@ -1,16 +1,18 @@
 #!/usr/bin/python3
-"""A program's set-up and its first hundred steps are saved as one window of over 8 s, which readers call a tick of 40 ms.
+"""A program's set-up and its first hundred steps are saved as one window of over 8 s, which readers call a tick of 40
+ms.
 
-An unmodified program ends its steps with MPI_Pcontrol, after a set-up of 5 s. Rank 1 takes 220 ms for 20 in step 50. The run
-turns to ticks at 3 s and back to steps at about 8.5 s, and saves none of the 200 ticks between. `info` says "ticks of 40.0 ms
-in 0". The stall is in no list and no finding, and `report` calls the set-up "Stalls" and advises looking for a daemon. The same
-program without MPI_Pcontrol keeps its ticks. After a set-up of 14 s the window is 7.3 s long.
+An unmodified program ends its steps with MPI_Pcontrol, after a set-up of 5 s. Rank 1 takes 220 ms for 20 in step 50.
+The run turns to ticks at 3 s and back to steps at about 8.5 s, and saves none of the 200 ticks between. `info` says
+"ticks of 40.0 ms in 0". The stall is in no list and no finding, and `report` calls the set-up "Stalls" and advises
+looking for a daemon. The same program without MPI_Pcontrol keeps its ticks. After a set-up of 14 s the window is 7.3 s
+long.
 
 Promises: B3 (a lag of 3x for 200 ms stays visible), docs/windows.md (a young run's ticks are 10 to 80 ms), A4.
 Trigger: a set-up of over 3 s before the first MPI_Pcontrol. There is no fault. CONTROL=1 has a set-up of 1 s.
-Cause: return_to_steps (src/tree/schedule/schedule_chooser.cc) first saves the ticks only if over 2.56 s of them have reached
-the leaves. Those of a sampled program wait up to 3.5 s for their names (NamedRing::hold_back), and a beat more, and do not
-count. The window that leads back takes in both, and BlockClock::due_block gives it the length of one tick.
+Cause: return_to_steps (src/tree/schedule/schedule_chooser.cc) first saves the ticks only if over 2.56 s of them have
+reached the leaves. Those of a sampled program wait up to 3.5 s for their names (NamedRing::hold_back), and a beat more,
+and do not count. The window that leads back takes in both, and BlockClock::due_block gives it the length of one tick.
 """
 from lib.programs import CONTROL, verdict
 from lib.input_reader import answer, trace

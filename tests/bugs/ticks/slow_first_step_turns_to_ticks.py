@@ -1,12 +1,13 @@
 #!/usr/bin/python3
 """A rank that is slow in its first step costs the run most of its steps, and the slow step is priced at nothing.
 
-Four ranks of an unmodified program each end 600 steps of 20 ms with MPI_Pcontrol, and wait for nobody. Rank 1 takes 9 s more in
-step 0. The run turns to ticks until the others have finished, so only about 175 steps of rank 1 alone are kept. `report` gives a
-load balance of 1.00, says that fixing those 9 s "would save 824 ns (0.0%)", and blames the run's end. The same delay in step 5
-keeps the 600 steps, with a balance of 0.67 and a saving of 9.0 s.
+Four ranks of an unmodified program each end 600 steps of 20 ms with MPI_Pcontrol, and wait for nobody. Rank 1 takes 9 s
+more in step 0. The run turns to ticks until the others have finished, so only about 175 steps of rank 1 alone are kept.
+`report` gives a load balance of 1.00, says that fixing those 9 s "would save 824 ns (0.0%)", and blames the run's end.
+The same delay in step 5 keeps the 600 steps, with a balance of 0.67 and a saving of 9.0 s.
 
-Promises: docs/windows.md (a run keeps its steps if a rank "is slow in one step", and if its ranks never wait for each other), B3.
+Promises: docs/windows.md (a run keeps its steps if a rank "is slow in one step", and if its ranks never wait for each
+other), B3.
 Trigger: the slow step is the rank's first. There is no fault. CONTROL=1 has it in step 5.
 Cause: judge_running (src/tree/schedule/steps_or_ticks.cc) takes a rank that has ended no step yet for a server
 (`is_off_steps`), before it asks whether one slow step explains the lead.

@@ -38,8 +38,8 @@ def test(lab):
     for _ in range(1 if CONTROL else 14):
         ranks[0].send_signal(signal.SIGSTOP)
         time.sleep(3.5)
-        if lab.lines("status")[0]["holding_ranks"] == ["0"] and (
-            time.sleep(0.5) or lab.lines("status")[0]["holding_ranks"] == ["0"]
+        if lab.lines("status")[0].get("holding_ranks") == ["0"] and (
+            time.sleep(0.5) or lab.lines("status")[0].get("holding_ranks") == ["0"]
         ):
             break
         ranks[0].send_signal(signal.SIGCONT)
