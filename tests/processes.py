@@ -13,6 +13,14 @@ def words_of(pid):
         return []
 
 
+def has_closed_its_files(pid):
+    """A dying process loses its command line first, and its locks only once its memory is freed."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] in "ZX"
+    except OSError:
+        return True
+
+
 def children_of(pid):
     """The command line of each child."""
     try:

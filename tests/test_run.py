@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from processes import children_of, coordinator_of, descendants_of, rings_of, roles_of, words_of
+from processes import children_of, coordinator_of, descendants_of, has_closed_its_files, rings_of, roles_of, words_of
 from stepper import require_steps, steps_done
 from under_test import SOURCE, unsanitized
 
@@ -568,7 +568,7 @@ def test_a_launch_that_comes_when_the_whole_tracer_has_gone_says_so(laggard, tmp
     for blow in (signal.SIGSTOP, signal.SIGKILL):
         for victim in victims:
             os.kill(victim, blow)
-    wait_until(lambda: not any(map(words_of, victims)))
+    wait_until(lambda: all(map(has_closed_its_files, victims)))
     (tmp_path / "go").touch()
     wait_until((tmp_path / "done").exists)
     shutil.rmtree((tmp_path / "done").read_text().strip())

@@ -22,6 +22,7 @@
 #include "launch/site/site.h"
 #include "launch/successor.h"
 #include "model/text.h"
+#include "net/standstill.h"
 #include "query/describe.h"
 #include "query/trace.h"
 
@@ -30,6 +31,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// The answer for 100,000 ranks can take a busy host a minute. Word of the trace and its problems,
+// and the hosts' leaving, wait only so long for it.
+constexpr net::Time kAnswerComesFirst = 5s;
 // Once the application has ended, the user is waiting.
 constexpr net::Time kQuickTick = 10ms;
 constexpr net::Time kLauncherExits = 3s;
@@ -136,11 +140,15 @@ class CoordinatorProcess {
     // Otherwise some host may have yet to keep its rows, and must not die with its launcher.
     if (!std::ranges::all_of(launches, is_verified)) {
       if (ended_at && in_batch_job()) wait_for_rows(*ended_at + kLatestRows);
-      return platform_.flush(coordinator_);
+      platform_.flush(coordinator_);
+    } else {
+      dismiss_hosts();
+      platform_.flush(coordinator_);
+      if (coordinator_.host_count() > 0) shrink_folder(launches);
     }
-    dismiss_hosts();
-    platform_.flush(coordinator_);
-    if (coordinator_.host_count() > 0) shrink_folder(launches);
+    if (!await_answer(ended_at.value_or(loop_.now()) + kLatestRows))
+      say("the job does not wait any longer for the answer; `laggard report` gives it");
+    answerer_.reset();
   }
 
  private:
@@ -233,7 +241,7 @@ class CoordinatorProcess {
     return is_beside ? out.parent_path() / trace.filename() : trace;
   }
 
-  void report(const std::vector<wire::Launch>& launches) const {
+  void report(const std::vector<wire::Launch>& launches) {
     if (coordinator_.host_count() == 0) {
       return say("the agents did not start{}, so there is no trace; see {}", hosts_complaint(),
                  folder_.logs().string());
@@ -245,11 +253,12 @@ class CoordinatorProcess {
     }
     // What follows matters more, so not even a crash of the analysis may end this process.
     try {
-      const Ending ending = Process::fork_helper([&] { answer(launches); }).wait();
-      if (ending.signal != 0) say("the report {}; the trace is not affected", ending.description());
+      const net::Standstill standstill;
+      answerer_.emplace(Process::fork_helper([&] { answer(launches); }));
     } catch (const std::exception& error) {
       say("{}", error.what());
     }
+    await_answer(loop_.now() + kAnswerComesFirst);
     for (const wire::Launch& launch : launches) {
       const wire::Outcome& outcome = launch.assignment().outcome();
       if (!outcome.trace().empty()) {
@@ -262,6 +271,19 @@ class CoordinatorProcess {
       }
       if (!outcome.problem().empty()) say_line(outcome.problem());
     }
+  }
+
+  // Returns whether it is over.
+  bool await_answer(net::Time deadline) {
+    if (!answerer_) return true;
+    const auto is_over = [&] { return answerer_->poll().has_value(); };
+    while (!loop_.run_until(coordinator_, is_over, kQuickTick)) {
+      if (loop_.now() >= deadline) return false;
+    }
+    if (const Ending ending = answerer_->wait(); ending.signal != 0)
+      say("the report {}; the trace is not affected", ending.description());
+    answerer_.reset();
+    return true;
   }
 
   // For the launch with the most to say, which is seldom a set-up tool or an attempt that failed.

@@ -64,6 +64,16 @@ class TraceWriter {
     return outcome;
   }
 
+  // Throws, and leaves no file, unless the trace is whole.
+  void write_whole() {
+    if (launch_.out().empty()) return write_anew({});
+    write_under_free_name(launch_.out(), std::bind_front(&TraceWriter::is_own, this),
+                          [&](const fs::path& draft) {
+                            write_anew(draft);
+                            check(draft);
+                          });
+  }
+
  private:
   // If the trace's own disk has failed, a copy among the temporary files is better than none.
   void write_somewhere(wire::Outcome& outcome) {
@@ -205,6 +215,16 @@ class TraceWriter {
 
 wire::Outcome write_trace_of(const wire::Launch& launch, const fs::path& secret_file) {
   return TraceWriter(launch, secret_file).write();
+}
+
+wire::Outcome write_whole_trace_of(const wire::Launch& launch, const fs::path& secret_file) {
+  if (const KeptRows rows(own_rows_folders_of(launch));
+      rows.rings() == 0 || !rows.has_ends_of({0, rows.ranks()})) {
+    throw Error("the rows of some ranks are not on disk");
+  }
+  TraceWriter writer(launch, secret_file);
+  writer.write_whole();
+  return writer.write();
 }
 
 std::string how_to_complete(const wire::Launch& launch, const fs::path& out) {

@@ -46,7 +46,8 @@ class EventLoop::Impl final : public Link::Owner {
       : tls_(options.secret),
         tick_(options.tick),
         keep_alive_(options.keep_alive),
-        workers_(options.worker_threads) {
+        workers_(options.worker_threads,
+                 [this](std::function<void()> work) { asio::post(context_, std::move(work)); }) {
     if (options.listen) listen(*options.listen);
   }
 

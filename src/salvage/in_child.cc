@@ -10,6 +10,7 @@
 #include <csignal>
 #include <utility>
 
+#include "net/standstill.h"
 #include "salvage/salvage.h"
 #include "store/continued_log.h"
 
@@ -74,6 +75,7 @@ void say(int pipe, Word::Kind kind, std::string_view bytes = {}) {
 class Child {
  public:
   Child(const store::LogWriter& log, const Continuation& go_on, bool follows_a_crash) {
+    const net::Standstill standstill;
     std::array<int, 2> ends{};
     if (pipe2(ends.data(), O_CLOEXEC) != 0) return;
     pipe_ = ends[0];

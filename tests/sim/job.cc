@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "launch/protocol/host_node.h"
 #include "salvage/keeping_aggregator.h"
 #include "sim/clients.h"
@@ -161,10 +163,21 @@ void JobHost::write_trace(const launch::wire::Launch& launch,
         job_.written_at = job_.world.now();
         job_.abandoned = !ended;
       },
-      [done = std::move(done)] { done({}); });
+      [this, done = std::move(done)] { done(job_.outcome); });
 }
 
 void JobHost::say(const std::string& text) { spdlog::info("says: {}", text); }
+
+// All hosts share the disk of the kept rows.
+void JobHost::write_whole_trace(const launch::wire::Launch& launch,
+                                std::function<void(std::optional<launch::wire::Outcome>)> done) {
+  const auto has_kept = [](const JobHost& host) { return !host.ring_host || host.has_kept_rows; };
+  if (job_.application.stopped() && !job_.application.has_open_ends() &&
+      std::ranges::all_of(job_.hosts, has_kept)) {
+    return write_trace(launch, std::move(done));
+  }
+  supervisor->offload([] {}, [done = std::move(done)] { done(std::nullopt); });
+}
 
 Job::Job(World& world, const Scenario& scenario, uint32_t spare_hosts, const JobShape& shape)
     : world(world),
@@ -203,6 +216,7 @@ Job::Job(World& world, const Scenario& scenario, uint32_t spare_hosts, const Job
     launch::CoordinatorOptions options;
     options.address = kCoordinator;
     options.first.set_run(kRun);
+    options.first.set_temporary_folder(true);
     options.fan_in = shape.fan_in;
     options.lone_hosts = shape.lone_hosts;
     options.least_resting_ranks = this->scenario.settings.least_resting_ranks;
@@ -266,6 +280,10 @@ std::string Job::longest_log() const {
 bool Job::is_repaired() const {
   const std::optional<launch::wire::Assignment> all = assignment();
   if (!all) return false;
+  std::set<std::string> with_stores;
+  for (const launch::wire::Place& place : all->stores()) with_stores.insert(place.host());
+  const auto living = std::ranges::count(hosts, false, &JobHost::destroyed);
+  if (std::ssize(with_stores) < std::min<int64_t>(living, store::kStores)) return false;
   for (uint32_t place = 0; place < launch::place_count(*all); ++place) {
     const auto holder = std::ranges::find(
         world.machines(), launch::latest_in(*all, place).address(), &Machine::address);

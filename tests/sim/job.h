@@ -49,6 +49,8 @@ class JobHost final : public launch::Platform {
                  std::function<void()> done) override;
   void write_trace(const launch::wire::Launch& launch,
                    std::function<void(launch::wire::Outcome)> done) override;
+  void write_whole_trace(const launch::wire::Launch& launch,
+                         std::function<void(std::optional<launch::wire::Outcome>)> done) override;
   void rescue(const launch::wire::Launch& launch, uint32_t ring_set,
               std::function<void()> done) override {
     keep_rows(launch, ring_set, std::move(done));
@@ -93,7 +95,8 @@ class Job {
   launch::Coordinator* coordinator() const;
   // All that the living hosts know together. Empty until the launch is assigned.
   std::optional<launch::wire::Assignment> assignment() const;
-  // Whether each place is on a living host, and each store has all that was saved some time ago.
+  // Whether each place is on a living host, no two stores share one needlessly, and each store has
+  // all that was saved some time ago.
   bool is_repaired() const;
   std::vector<const MemoryDisk*> living_disks() const;
   // Of those on the disks of living hosts.
@@ -112,6 +115,7 @@ class Job {
 
   std::vector<launch::wire::LaunchNote> notes;  // The coordinator's.
   std::optional<launch::wire::Assignment> first_assignment;
+  launch::wire::Outcome outcome;  // What each writer of the trace finds.
   std::optional<Time> written_at;
   bool abandoned = false;  // When the trace was written.
 

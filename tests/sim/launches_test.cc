@@ -82,6 +82,10 @@ struct BareHost final : launch::Platform {
   void write_trace(const wire::Launch&, std::function<void(wire::Outcome)> done) override {
     machine->offload([] {}, [done = std::move(done)] { done({}); });
   }
+  void write_whole_trace(const wire::Launch&,
+                         std::function<void(std::optional<wire::Outcome>)> done) override {
+    machine->offload([] {}, [done = std::move(done)] { done(std::nullopt); });
+  }
   void rescue(const wire::Launch& launch, uint32_t, std::function<void()> done) override {
     machine->offload([this, launch] { rescued.push_back(launch.identity()); }, std::move(done));
   }

@@ -47,5 +47,27 @@ TEST(Replacer, RivalsNeverBlockEachOther) {
   }
 }
 
+TEST(Replacer, GivesAHostThatWasCutOffAStoreAgain) {
+  spdlog::set_level(spdlog::level::off);
+  for (uint32_t cut = 0; cut < 3; ++cut) {
+    World world(cut, false);
+    Scenario scenario;
+    scenario.ranks = scenario.hosts = 3;
+    scenario.step_time = 1s;
+    scenario.steps = scenario.ring_rows = 1000;
+    Job job(world, scenario, 0);
+    const auto has_store = [&] {
+      const launch::wire::Assignment assignment = *job.assignment();
+      return std::ranges::count(assignment.stores(), job.hosts[cut].name,
+                                &launch::wire::Place::host) > 0;
+    };
+    world.run_until(15s);
+    job.hosts[cut].cut_until = 40s;
+    world.run_until(40s);
+    ASSERT_FALSE(has_store());
+    EXPECT_TRUE(world.run_until(60s, [&] { return has_store() && job.is_repaired(); })) << cut;
+  }
+}
+
 }  // namespace
 }  // namespace laggard::sim

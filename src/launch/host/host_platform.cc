@@ -286,6 +286,22 @@ void HostPlatform::write_trace(const wire::Launch& launch,
       });
 }
 
+void HostPlatform::write_whole_trace(const wire::Launch& launch,
+                                     std::function<void(std::optional<wire::Outcome>)> done) {
+  const auto outcome = std::make_shared<std::optional<wire::Outcome>>();
+  in_background(
+      [outcome, launch, secret = secret_.path()] {
+        try {
+          *outcome = write_whole_trace_of(launch, secret);
+        } catch (const Error& error) {
+          launch::say(
+              "this host hears nobody who could end the run, and cannot write its trace: {}. {}",
+              error.what(), how_to_complete(launch, launch.out()));
+        }
+      },
+      [outcome, done = std::move(done)](const std::string&) { done(*outcome); });
+}
+
 void HostPlatform::rescue(const wire::Launch& launch, uint32_t ring_set,
                           std::function<void()> done) {
   keep_rows(launch, ring_set, [=, this, ranks = ring_sets_.at(ring_set).seen.ranks()] {

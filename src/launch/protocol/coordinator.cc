@@ -18,6 +18,15 @@ bool lists(const google::protobuf::RepeatedField<uint32_t>& numbers, uint32_t nu
   return std::ranges::count(numbers, number) > 0;
 }
 
+// Also those that may have some, since they have not looked after the application's end.
+Seats seats_with_unplaced_rings(const Crew& crew) {
+  Seats seats = crew.seats & ~seats_of(crew.muster.final());
+  for (const Crew::Part& part : crew.parts) {
+    if (part.owner == 0 && part.set.ranks() > 0) seats |= part.seats;
+  }
+  return seats;
+}
+
 }  // namespace
 
 Coordinator::Coordinator(net::Io& io, Platform& platform, CoordinatorOptions options)
@@ -290,11 +299,11 @@ bool Coordinator::hosts_have_joined() const {
 Seats Coordinator::seats_with_unsaved_rows(const std::string& crew) const {
   Seats seats;
   for (const Launch& launch : launches_) {
-    const auto member = launch.members.find(crew);
-    if (launch.supervisor && member != launch.members.end() &&
-        !rows_are_safe(launch.supervisor->assignment())) {
+    if (!launch.supervisor || rows_are_safe(launch.supervisor->assignment())) continue;
+    if (const auto member = launch.members.find(crew); member != launch.members.end())
       seats |= member->second.seats & ~member->second.safe;
-    }
+    if (launch.set.rings() < launch.set.ranks() && !launch.supervisor->assignment().lacks_ranks())
+      seats |= seats_with_unplaced_rings(crews_.at(crew));
   }
   return seats;
 }

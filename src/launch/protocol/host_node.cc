@@ -66,6 +66,7 @@ void HostNode::take_welcome(const wire::Welcome& welcome) {
   if (!follows_stand_in()) needed_at_ = welcomed_at_;
   hello_interval_ = hello_interval(welcome.crews());
   hello_is_answered_ |= welcome.clock_ns() == hello_at_.count();
+  if (hello_is_answered_) kept_as_answered_ = kept_as_told_;
   bool news = !welcome.launches().empty() || (welcome.application_ended() && !application_ended_);
   application_ended_ |= welcome.application_ended();
   over_ |= welcome.over();
@@ -119,8 +120,12 @@ void HostNode::on_tick() {
   if (!follows_stand_in()) needed_at_ = welcomed_at_;
   const bool was_calm = calm_until() != net::kAtOnce;
   const std::vector<wire::RingSet> rings = platform_.look_at_rings();
+  bool has_stray_rings = false;
+  for (uint32_t set = 0; set < rings.size(); ++set)
+    has_stray_rings |= rings[set].rings() > 0 && !has_owner(set) && !is_rescued(set);
   for (auto& [number, supervisor] : supervisors_) {
     Circumstances circumstances;
+    circumstances.has_stray_rings = has_stray_rings;
     circumstances.terminated_at = terminated_at_;
     circumstances.welcomed_at = needed_at_;
     const size_t set = std::ranges::find(owners_, number) - owners_.begin();
@@ -136,6 +141,15 @@ void HostNode::on_tick() {
   say_hello(rings, was_calm);
   tell_coordinator();
   drop_needless_links();
+}
+
+bool HostNode::has_owner(uint32_t ring_set) const {
+  return ring_set < owners_.size() && owners_[ring_set] != 0;
+}
+
+bool HostNode::is_rescued(uint32_t ring_set) const {
+  const auto orphan = orphans_.find(ring_set);
+  return orphan != orphans_.end() && orphan->second;
 }
 
 void HostNode::tell_coordinator() {
@@ -178,7 +192,7 @@ void HostNode::rescue_orphans(const std::vector<wire::RingSet>& rings) {
   uint32_t number = supervisors_.empty() ? 0 : supervisors_.rbegin()->first;
   for (uint32_t index = 0; index < rings.size() && !first_.run().empty(); ++index) {
     const wire::RingSet& set = rings[index];
-    if (set.rings() == 0 || (index < owners_.size() && owners_[index] != 0)) continue;
+    if (set.rings() == 0 || has_owner(index)) continue;
     ++number;
     wants_coordinator_ |= set.running() && !terminated_at_ && io_.now() - welcomed_at_ >= kMissed &&
                           io_.now() - net::Time(set.began_ns()) >= kRollCall;
@@ -187,8 +201,7 @@ void HostNode::rescue_orphans(const std::vector<wire::RingSet>& rings) {
                                    ? welcomed_at_
                                    : std::max(welcomed_at_, net::Time(set.began_ns()));
     const bool is_due = !set.running() && io_.now() - asked_at >= kKeepRows;
-    has_orphans_ |=
-        !(orphans_.contains(index) && orphans_[index]) && !(set.running() && terminated_at_);
+    has_orphans_ |= !is_rescued(index) && !(set.running() && terminated_at_);
     if (!is_due || !orphans_.try_emplace(index, false).second) continue;
     const bool name_is_its_own =
         !set.name().empty() && std::ranges::count(rings, set.name(), &wire::RingSet::name) == 1;
@@ -259,14 +272,14 @@ void HostNode::say_hello(const std::vector<wire::RingSet>& rings, bool is_calm) 
   if (bytes == last_hello_ && !is_called && !is_due) return;
   last_hello_ = std::move(bytes);
   hello_is_answered_ = false;
+  kept_as_told_ = {hello.kept().begin(), hello.kept().end()};
   hello_at_ = io_.now();
   // These are no reason for a hello.
   hello.set_clock_ns(hello_at_.count());
   hello.set_stand_in(succession_.stand_in());
   for (int set = 0; set < hello.ring_sets_size(); ++set) {
     hello.mutable_ring_sets(set)->set_alive_ns(rings[set].alive_ns());
-    const bool has_owner = std::cmp_less(set, owners_.size()) && owners_[set] != 0;
-    hello.mutable_ring_sets(set)->set_is_settled(has_owner || orphans_.contains(set));
+    hello.mutable_ring_sets(set)->set_is_settled(has_owner(set) || orphans_.contains(set));
   }
   crew_.say(std::move(hello));
 }
@@ -304,6 +317,13 @@ void HostNode::on_launcher_stop() { launcher_stopped_at_ = io_.now(); }
 bool HostNode::done() const {
   const auto is_finished = [](const auto& entry) { return entry.second.finished(); };
   if (!std::ranges::all_of(supervisors_, is_finished)) return false;
+  // A batch job waits for word that the rows are on disk, and a last message is easily lost.
+  const auto owes_word = [&](const auto& entry) {
+    return entry.second.has_kept_rows() && !rows_are_safe(entry.second.assignment()) &&
+           !kept_as_answered_.contains(entry.first);
+  };
+  if (std::ranges::any_of(supervisors_, owes_word) && io_.now() - welcomed_at_ < kVacancy)
+    return false;
   const net::Time patience = terminated_at_ || launcher_stopped_at_ ? kMissed : kLeaveAlone;
   return (over_ && crew_.may_leave()) || (!has_orphans_ && io_.now() - needed_at_ >= patience);
 }

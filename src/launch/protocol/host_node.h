@@ -51,6 +51,8 @@ class HostNode final : public net::Node {
   void join(const wire::Launch& launch);
   void rescue_orphans(const std::vector<wire::RingSet>& rings);
   void say_hello(const std::vector<wire::RingSet>& rings, bool is_calm);
+  bool has_owner(uint32_t ring_set) const;
+  bool is_rescued(uint32_t ring_set) const;
   void tell_coordinator();
   void drop_needless_links();
   void remember();
@@ -75,6 +77,9 @@ class HostNode final : public net::Node {
   std::string last_hello_;
   net::Time hello_at_{};
   bool hello_is_answered_ = false;
+  // The launches whose rows are on disk, by its last hello and by the last that was answered.
+  std::set<uint32_t> kept_as_told_;
+  std::set<uint32_t> kept_as_answered_;
   int64_t roll_call_ns_ = 0;  // The latest that it has answered.
   net::Time hello_interval_ = kHostTick;
   net::Time welcomed_at_;  // By the coordinator or its stand-in.

@@ -34,6 +34,10 @@ class Platform {
                          std::function<void()> done) = 0;
   // From the stores if the run has ended, and otherwise from their folders and the kept rows.
   virtual void write_trace(const wire::Launch& launch, std::function<void(wire::Outcome)> done) = 0;
+  // The same, but only if the kept rows show that every rank has ended, and make the trace whole.
+  // Otherwise it has no outcome, and the host's log says how to complete it.
+  virtual void write_whole_trace(const wire::Launch& launch,
+                                 std::function<void(std::optional<wire::Outcome>)> done) = 0;
   // For a launch that never got roles: keeps the rows, and writes the trace if they are the last.
   virtual void rescue(const wire::Launch& launch, uint32_t ring_set,
                       std::function<void()> done) = 0;

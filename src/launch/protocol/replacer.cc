@@ -68,7 +68,7 @@ bool Replacer::decides_on(uint32_t place) const {
   return agreeing.size() >= 2 && agreeing.front() == self_;
 }
 
-const SupervisorReports::Sender* Replacer::choose_for(uint32_t place) const {
+const SupervisorReports::Sender* Replacer::choose_for(uint32_t place, bool must_be_apart) const {
   const wire::Assignment& assignment = launch_.assignment();
   const bool is_store = place < kStores;
   std::map<net::Address, uint32_t> alike;  // How many such places each host has or is invited to.
@@ -100,9 +100,10 @@ const SupervisorReports::Sender* Replacer::choose_for(uint32_t place) const {
   std::vector<const SupervisorReports::Sender*> hosts;
   for (const SupervisorReports::Sender& sender : reports_.senders()) {
     // Losing a spare host must cost nothing, so it never gets two stores.
-    const bool has_enough =
-        is_store && is_spare(sender.report) && alike[sender.report.supervisor()] > 0;
-    if (!sender.report.coordinates() && !has_enough) hosts.push_back(&sender);
+    const bool has_enough = is_store && (must_be_apart || is_spare(sender.report)) &&
+                            alike[sender.report.supervisor()] > 0;
+    if (!sender.report.coordinates() && !sender.report.host().empty() && !has_enough)
+      hosts.push_back(&sender);
   }
   // As in the first assignment, the last of equals comes first.
   std::ranges::sort(hosts, std::greater{},
@@ -110,7 +111,7 @@ const SupervisorReports::Sender* Replacer::choose_for(uint32_t place) const {
   return hosts.empty() ? nullptr : *std::ranges::min_element(hosts, {}, burden);
 }
 
-void Replacer::invite() {
+void Replacer::invite(const Prober& prober) {
   const wire::Report* own = reports_.report_of(self_);
   std::erase_if(invited_, [&](const auto& entry) { return !misses(*own, entry.first); });
   for (const uint32_t place : own->missed()) {
@@ -119,14 +120,50 @@ void Replacer::invite() {
     const SupervisorReports::Sender* host = decides_on(place) ? choose_for(place) : nullptr;
     if (!host) continue;
     invited_[place] = {host->report.supervisor(), io_.now()};
-    wire::Message message;
-    message.set_launch(launch_.number());
-    message.mutable_invitation()->set_place(place);
-    message.mutable_invitation()->set_generation(next_generation(launch_.assignment(), place));
-    // Only a few hosts report here, which must not get the aggregators of a whole rack.
-    message.mutable_invitation()->set_may_pass_down(place >= kStores && !is_spare(host->report));
-    post(io_, host->reply_to, message);
+    send_invitation(place, *host);
   }
+  part_stores(prober);
+}
+
+void Replacer::send_invitation(uint32_t place, const SupervisorReports::Sender& host) {
+  wire::Message message;
+  message.set_launch(launch_.number());
+  message.mutable_invitation()->set_place(place);
+  message.mutable_invitation()->set_generation(next_generation(launch_.assignment(), place));
+  // Only a few hosts report here, which must not get the aggregators of a whole rack.
+  message.mutable_invitation()->set_may_pass_down(place >= kStores && !is_spare(host.report));
+  post(io_, host.reply_to, message);
+}
+
+// The newer of two stores on this host, if all three are well and the run goes on.
+std::optional<uint32_t> Replacer::crowded_store(const Prober& prober) const {
+  const wire::Assignment& assignment = launch_.assignment();
+  std::vector<uint32_t> own;
+  for (uint32_t store = 0; store < kStores; ++store) {
+    const wire::Report* report = reports_.report_of(assignment.stores(store).supervisor());
+    if (!report || !report->missed().empty() || replacement_of(assignment, store) ||
+        prober.silence_of(assignment.stores(store).address()) >= kProbe / 2) {
+      return std::nullopt;
+    }
+    if (report->supervisor() == self_) own.push_back(store);
+  }
+  if (own.size() < 2 || assignment.ending()) return std::nullopt;
+  return std::ranges::max(own, {},
+                          [&](uint32_t store) { return assignment.stores(store).generation(); });
+}
+
+// A host that was cut off or late comes back without a store. Were two left on this one, its loss
+// would stop all saving. The wait doubles, since the other host may be one on which stores fail.
+void Replacer::part_stores(const Prober& prober) {
+  const std::optional<uint32_t> store = crowded_store(prober);
+  const SupervisorReports::Sender* host =
+      store ? choose_for(*store, /*must_be_apart=*/true) : nullptr;
+  if (!store || !host) return could_part_since_.reset();
+  if (!could_part_since_) could_part_since_ = io_.now();
+  if (io_.now() - *could_part_since_ < parting_patience_) return;
+  could_part_since_.reset();
+  parting_patience_ *= 2;
+  send_invitation(*store, *host);
 }
 
 bool Replacer::may_accept(const wire::Invitation& invitation) const {

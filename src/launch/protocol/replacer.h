@@ -24,8 +24,9 @@ class Replacer {
 
   // The places that have been silent for too long.
   std::vector<uint32_t> missed(const Prober& prober) const;
-  // Invites a host to each place that two stores' hosts miss, if this is the first of them.
-  void invite();
+  // Invites a host to each place that two stores' hosts miss, if this is the first of them,
+  // and a host without a store to take one of two that are here.
+  void invite(const Prober& prober);
 
   // Whether this host may take the place that it is invited to.
   bool may_accept(const wire::Invitation& invitation) const;
@@ -37,8 +38,11 @@ class Replacer {
     net::Time at{};
   };
 
+  void send_invitation(uint32_t place, const SupervisorReports::Sender& host);
+  void part_stores(const Prober& prober);
+  std::optional<uint32_t> crowded_store(const Prober& prober) const;
   bool decides_on(uint32_t place) const;
-  const SupervisorReports::Sender* choose_for(uint32_t place) const;
+  const SupervisorReports::Sender* choose_for(uint32_t place, bool must_be_apart = false) const;
 
   net::Io& io_;
   const wire::Launch& launch_;
@@ -46,6 +50,8 @@ class Replacer {
   const SupervisorReports& reports_;
   const net::Address self_;
   std::map<uint32_t, Invited> invited_;  // By place.
+  std::optional<net::Time> could_part_since_;
+  net::Time parting_patience_ = kInvitationRetry;
 };
 
 }  // namespace laggard::launch

@@ -85,6 +85,8 @@ void Supervisor::on_message(const net::Address& from, const wire::Message& messa
 void Supervisor::on_tick(const Circumstances& circumstances) {
   notice_pause();
   circumstances_ = circumstances;
+  knows_all_rings_ = assignment().has_outcome() && !circumstances.has_stray_rings;
+  if (circumstances.processes == wire::RUNNING) running_at_ = io_.now();
   needed_at_ = std::max(
       needed_at_, circumstances.processes == wire::RUNNING ? io_.now() : circumstances.welcomed_at);
   advance();
@@ -128,6 +130,8 @@ void Supervisor::take_report(const net::Address& from, const wire::Report& repor
     reach_ = std::min<size_t>(reach_, above - ancestors.begin() + 1);
   if (report.coordinates()) coordinator_heard_at_ = io_.now();
   if (report.hears_running()) needed_at_ = io_.now();
+  // The report may be forgotten before the next beat looks at it.
+  if ((report.signs() & wire::RUNNING) != 0) running_at_ = io_.now();
   if (prober_) prober_->heard_from(report.supervisor());
   reports_.note(from, report, io_.now());
   if (report.has_extract()) {
@@ -311,6 +315,9 @@ void Supervisor::choose_contacts() {
   }
   contacts_ = {first, first + static_cast<int>(std::min(reach_, usable))};
   if (reach_ > usable) {
+    // Until an ancestor answers. Otherwise it would fall back on a lost watcher whose store has
+    // moved.
+    reach_ = launch_.ancestors_size() + 1;
     contacts_.merge(watchers);
     // It knows where the stores' places have gone, and waits for the kept rows.
     if (watches() || assignment().abandoned() || alone_for() > kVacancy)
@@ -350,7 +357,7 @@ void Supervisor::watch() {
   if (closed_at_ || assignment().ended() || assignment().abandoned()) return;
   if (store_place() && !assignment().lost_its_log()) {
     withdraw_rivals();
-    replacer_.invite();
+    replacer_.invite(*prober_);
   }
   notice_ending();
 }

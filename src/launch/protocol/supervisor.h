@@ -35,6 +35,7 @@ struct Circumstances {
   wire::Sign processes = wire::NONE;       // Or RUNNING or ENDED.
   std::optional<net::Time> terminated_at;  // When it got SIGTERM.
   net::Time welcomed_at{};                 // When it last knew the coordinator to be there.
+  bool has_stray_rings = false;            // It has yet to hear which launch some are of.
 };
 
 class Supervisor {
@@ -115,6 +116,8 @@ class Supervisor {
   void keep_rows();
   bool should_write() const;
   void write_trace();
+  bool is_stranded() const;
+  void write_whole_trace();
   void finish();
 
   net::Io& io_;
@@ -150,8 +153,10 @@ class Supervisor {
   std::optional<net::Time> given_back_at_;  // It has had SIGTERM, and its processes have ended.
   bool has_had_sigterm_ = false;
   std::optional<net::Time> closed_at_;  // When it learnt that the run is ended or abandoned.
+  bool knows_all_rings_ = false;  // Its host has looked since the outcome, and has no stray ones.
   Work rows_ = Work::kNotBegun;
   Work trace_ = Work::kNotBegun;
+  net::Time next_whole_trace_at_ = net::kAtOnce;
   bool finished_ = false;
 };
 

@@ -7,6 +7,20 @@
 #include "tree/timing.h"
 
 namespace laggard::launch {
+namespace {
+
+// The one whose folder stays if the others' go. Empty until some store has said that it has the
+// end.
+std::string store_to_keep(const wire::Assignment& assignment, const Prober* prober) {
+  std::string name;
+  for (uint32_t store = 0; store < kStores && prober; ++store) {
+    const wire::Place& place = assignment.stores(store);
+    if (prober->role_at(place.address()).holds_end) name = store_name(store, place.generation());
+  }
+  return name;
+}
+
+}  // namespace
 
 // The coordinator knows when the application ends. Without it, the processes and the signals tell:
 // but only those of all hosts together, since one host's say something about that host alone.
@@ -114,6 +128,11 @@ bool Supervisor::should_write() const {
         (coordinator_is_gone ? net::Time::zero() : kCoordinatorWrites) + *store * kBetweenWriters;
   }
   const net::Time waited = now - *closed_at_;
+  // Word of the end may come from a host, before any store has answered the coordinator with it.
+  if (self_.coordinates() && assignment().ended() && !launch_.lasting_stores() &&
+      store_to_keep(assignment(), prober()).empty()) {
+    turn = kMissed;
+  }
   if (assignment().ended()) return waited >= turn;
   // Hosts first report to the coordinator when they hear that the run is abandoned.
   return waited >= turn + 2 * kProbe && !reports_.any(wire::UNKEPT);
@@ -125,12 +144,28 @@ void Supervisor::write_trace() {
     trace_ = Work::kDone;
     // Only the coordinator chooses, lest two hosts each remove the copy that the other keeps.
     const bool may_shrink = self_.coordinates() && outcome.verified() && launch_.temporary_folder();
-    for (uint32_t store = 0; store < kStores && may_shrink && prober_; ++store) {
-      const wire::Place& place = assignment().stores(store);
-      if (prober_->role_at(place.address()).holds_end)
-        outcome.set_kept_store(store_name(store, place.generation()));
-    }
+    if (may_shrink) outcome.set_kept_store(store_to_keep(assignment(), prober()));
     announce([&](wire::Assignment& news) { *news.mutable_outcome() = outcome; });
+  });
+}
+
+// Without the coordinator and two stores' hosts, nobody may decide that the run is over.
+bool Supervisor::is_stranded() const {
+  return !self_.coordinates() && contacts_.contains(self_.coordinator) &&
+         !reports_.include_two_of(assignment()) && !assignment().ended() &&
+         !assignment().has_outcome() && io_.now() - needed_at_ >= kEndsWithoutCoordinator;
+}
+
+// The kept rows can prove it instead. Each try reads them all, so tries come ever more rarely.
+void Supervisor::write_whole_trace() {
+  next_whole_trace_at_ = net::kNoDeadline;
+  platform_.write_whole_trace(launch_, [this](std::optional<wire::Outcome> outcome) {
+    next_whole_trace_at_ = io_.now() + (io_.now() - needed_at_) / 2;
+    if (!outcome) return;
+    announce([&](wire::Assignment& news) {
+      news.set_abandoned(true);
+      *news.mutable_outcome() = *outcome;
+    });
   });
 }
 
@@ -138,7 +173,11 @@ void Supervisor::finish() {
   const bool hopeless = !self_.coordinates() && circumstances_.processes != wire::RUNNING &&
                         (io_.now() - needed_at_ >= kLeaveAlone ||
                          (circumstances_.terminated_at && alone_for() >= kLeaveTerminated));
-  if (finished_ || rows_ == Work::kBegun || (!assignment().has_outcome() && !hopeless)) return;
+  // A host that was silent as its ranks began hears the outcome before it hears whose they are.
+  const bool may_have_rows = !self_.coordinates() && !circumstances_.ring_set &&
+                             !knows_all_rings_ && !rows_are_safe(assignment());
+  const bool is_over = assignment().has_outcome() && !may_have_rows;
+  if (finished_ || rows_ == Work::kBegun || (!is_over && !hopeless)) return;
   finished_ = true;
   platform_.run_roles(launch_, {});
   platform_.tidy(launch_, circumstances_.ring_set);

@@ -15,6 +15,7 @@
 
 #include "format/record.h"
 #include "model/limits.h"
+#include "net/standstill.h"
 #include "tree/timing.h"
 
 namespace laggard::tree {
@@ -61,6 +62,14 @@ std::chrono::nanoseconds time_taken_by(pid_t process) {
   spdlog::set_level(spdlog::level::off);
   do_within(longest, SIGXCPU, work);
   _exit(0);
+}
+
+// The caller keeps the other tasks still, so only the loop is waited for.
+pid_t start_rehearsal(std::chrono::milliseconds longest, const std::function<void()>& work) {
+  const net::Standstill standstill(/*patience=*/0ms);
+  const pid_t child = fork();
+  if (child == 0) rehearse(longest, work);
+  return child;
 }
 
 // The kernel counts one before it sends the signal, also at the limit of a control group.
@@ -112,10 +121,9 @@ bool CrashGuard::is_wary_of(uint64_t next_step) {
 }
 
 bool CrashGuard::crashes(const std::function<void()>& work) {
-  const uint64_t kills_before = kills_for_memory(vmstat_);
   std::unique_lock between_tasks(working_);
-  const pid_t child = fork();
-  if (child == 0) rehearse(longest_, work);
+  const uint64_t kills_before = kills_for_memory(vmstat_);
+  const pid_t child = start_rehearsal(longest_, work);
   between_tasks.unlock();
   if (child < 0) return false;
   std::chrono::nanoseconds taken{}, asleep{};
@@ -126,7 +134,9 @@ bool CrashGuard::crashes(const std::function<void()>& work) {
     if (asleep > kLongestSleep) kill(child, SIGKILL);
     std::this_thread::sleep_for(kBetweenLooks);
   }
-  return asleep <= kLongestSleep && is_crash(status, kills_for_memory(vmstat_) > kills_before);
+  if (status == 0 || asleep > kLongestSleep) return false;
+  const std::shared_lock lock(working_);  // Reading a file takes locks too.
+  return is_crash(status, kills_for_memory(vmstat_) > kills_before);
 }
 
 void CrashGuard::count_tasks(int change) {
