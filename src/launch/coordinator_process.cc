@@ -329,6 +329,7 @@ class CoordinatorProcess {
   Launchers launchers_;
   Coordinator coordinator_;
   EndWatch end_watch_;
+  std::optional<Process> answerer_;
   const net::Time started_at_ = loop_.now();
   net::Time next_look_at_secret_ = started_at_ + kProbe;
   bool told_of_delay_ = false;

@@ -100,7 +100,6 @@ std::optional<Coordinator::Placement> Coordinator::place_roles(const Launch& lau
     Placement placement = {place_stores(hosts), {}};
     if (options_.aggregators.empty())
       placement.aggregators = place_aggregators(hosts, tiles, options_.aggregator_count);
-    keep_root_from_stores(hosts, placement.stores, placement.aggregators);
     std::map<std::string, size_t> lacking;
     for (const std::string& name : placement.stores) lacking[name] += options_.stores.empty();
     for (const std::string& name : placement.aggregators) ++lacking[name];

@@ -1,7 +1,6 @@
 #include "launch/protocol/layout.h"
 
 #include <algorithm>
-#include <tuple>
 
 #include "model/sequences.h"
 #include "store/protocol.h"
@@ -113,22 +112,6 @@ std::vector<std::string> place_aggregators(const Allocation& hosts, uint32_t til
   const size_t all = hosts.spare.size() + hosts.busy.size();
   const size_t wanted = count != 0 ? count : std::max(needed, std::min<size_t>(tiles + 1, all));
   return deal(by_preference(hosts, wanted), std::min(wanted, all * kMaxAggregatorsOnHost));
-}
-
-// It stays on a spare host if it has one, and off rank 0's.
-void keep_root_from_stores(const Allocation& hosts, const std::vector<std::string>& stores,
-                           std::vector<std::string>& aggregators) {
-  const auto risk = [&](const std::string& host) {
-    const auto shares_rack = [&](const std::string& store) {
-      return rack_of(store, hosts.racks) == rack_of(host, hosts.racks);
-    };
-    return std::tuple(!std::ranges::binary_search(hosts.spare, host),
-                      !hosts.busy.empty() && host == hosts.busy.front(),
-                      std::ranges::any_of(stores, shares_rack),
-                      std::ranges::count(stores, host) > 0);
-  };
-  if (!aggregators.empty())
-    std::iter_swap(aggregators.begin(), std::ranges::min_element(aggregators, {}, risk));
 }
 
 }  // namespace laggard::launch

@@ -38,9 +38,4 @@ std::vector<std::string> place_stores(const Allocation& hosts);
 // The host of each aggregator. `count` is the user's choice, or zero.
 std::vector<std::string> place_aggregators(const Allocation& hosts, uint32_t tiles, uint32_t count);
 
-// The first aggregator starts as the root. This puts one first that shares no rack with a store, or
-// else no host, so that one loss does not take both the root and a store.
-void keep_root_from_stores(const Allocation& hosts, const std::vector<std::string>& stores,
-                           std::vector<std::string>& aggregators);
-
 }  // namespace laggard::launch

@@ -36,18 +36,6 @@ TEST(Layout, StoresLeaveSpareHostsThatShareARack) {
   EXPECT_THAT(place_stores({{"s", "t", "u"}, {"c"}, racks}), ElementsAre("s", "t", "u"));
 }
 
-TEST(Layout, TheFirstRootSharesNoRackOrHostWithAStoreIfItCan) {
-  const auto root_among = [](const Allocation& hosts, std::vector<std::string> aggregators) {
-    keep_root_from_stores(hosts, {"f", "d", "b"}, aggregators);
-    return aggregators.front();
-  };
-  const std::vector<std::string> six = {"a", "b", "c", "d", "e", "f"};
-  EXPECT_EQ(root_among({{}, six}, {"f", "d", "e", "c"}), "e");
-  EXPECT_EQ(root_among({{}, six, {{"c", 1}}}, {"f", "d", "e", "c"}), "c");
-  EXPECT_EQ(root_among({{}, six}, {"f", "a"}), "f");
-  EXPECT_EQ(root_among({{"f"}, {"a", "b", "c", "d", "e"}}, {"f", "e"}), "f");
-}
-
 TEST(Layout, TheOnlySpareHostNeverGetsTwoStores) {
   EXPECT_THAT(place_stores({{"s"}, {"a"}}), ElementsAre("s", "a", "a"));
 }

@@ -280,6 +280,7 @@ void Supervisor::advance() {
   notice_giving_back();
   if (should_keep_rows()) keep_rows();
   if (should_write()) write_trace();
+  if (is_stranded() && io_.now() >= next_whole_trace_at_) write_whole_trace();
   finish();
 }
 
