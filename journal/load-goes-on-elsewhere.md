@@ -59,9 +59,14 @@ That deleted the rules for regions that pause, for the windows at a spell's ends
 We had expected wide bounds alone to list less. But estimates have no noise, so every true flicker stood out from them. The ranks that are still blamed only over budget had, in the cases that we read,
 true rises with exact times, which the full trace takes for noise or load. So the list over budget is not yet strictly a part of the full one.
 
-## What is left
+[One judge for each stall](blame-over-budget.md) has since removed most of those.
 
-Of 100 climate models of the oracle, 5 still list daylight. In those that we read, radiation runs in every fourth step, so that a day is two to six of its runs.
+## Regions that skip steps
+
+Daylight was still listed in 13 of 1,000 runs of the oracle. In five of those the oracle was wrong: a real hiccup fell in steady daylight. In most others, radiation runs in every fourth step, so that a day is two or three of its runs.
+We had counted "lasts for four steps" in runs of the region. It is now counted in steps, so that two runs can last. No rank may then stay at the top of its day, so the lower half of a rise is what the others must bear.
+
+After the first of those two changes and half of the second, 4 of 238 runs with daylight or a front still had a false stall. Three of them have measured noise, which lifts one rank's day above all others'.
 
 ## Frequent short stalls in the report
 
@@ -75,3 +80,21 @@ These are the oracle's 83 runs with delays among its first 200 applications.
 | 7.5% | 1.25 | 25 | 25 | 28 of 56 |
 
 After that measurement, stalls in under a quarter of the steps were made to need 30% and 5 times, so that a machine's odd hiccups stay out of the findings.
+
+## Each region by its own noise
+
+The report sought stalls in each rank's total work, and made one finding of them. So a noisy region hid a data loader's delays of seconds, and beside a daemon they were "some of the loss".
+A daemon on whole hosts became one finding of periodic work for each step of its period.
+
+Now each region is searched against its own noise, and regions whose typical stalls lie within a factor of two make one finding. Sets with the same period join it. Stalls that keep a period need not stand clear of the noise,
+and those that `MovingLoad` explains are none. These are 992 runs that we also tuned on.
+
+| | Before | After |
+|---|---|---|
+| Daemons named, of 52 | 30 | 38 |
+| Slow data loaders, of 26 | 17 | 26 |
+| Other delays, of 83 | 61 | 67 |
+| Runs with a false sentence of any kind | 68 | 64 |
+
+Of the 14 daemons that are left, 8 are in ticks, where a stall looks like ranks that are out of step. Three are in summed windows, and three are no higher than their noise.
+Our first form took the tail of exponential work for stalls. Sets with long false periods had taken part of that tail, and so made the noise seem smaller.

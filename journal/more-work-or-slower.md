@@ -36,7 +36,33 @@ The parts of a divided finding have no saving of their own. Pricing them would n
 
 A wait holds both the transfer and the waiting for others, so no time for each byte is given. Ranks beside a bad link wait as long as those on it. So a wait is `slower` only on exactly one whole host.
 
-## What is left
+## Causes that no finding names
 
-Most causes without a nature are bad links and heavy halos that the report has no finding for, or whose finding takes in their neighbours.
-A ratio of counts can be 6% off beside a rank with several times as many, because counts are stored to 2% of the largest.
+A nature hung on a finding, and a cause behind a larger one saves nothing and has none. In 200 runs, a quarter of them with measured noise, 404 of 484 causes had the right nature. Most of the rest had no finding.
+
+The counts show such ranks without any timing. One search now looks for the few ranks or hosts that stay far above the others: in a count, in their time over the model's, or in slow transfers.
+It replaced both the dividing of findings and the search for relieved hosts. An outlier needs three times the excess of the next, since lingering noise lifts many ranks by degrees. More units must be able to
+take 3% of a step, or the inner ranks of any small grid would be a finding. That gave 447 of 484 on the same runs.
+
+## A ratio beside a far heavier rank
+
+Counts are stored to 2% of the largest, so beside a rank with three times the cells, 0.54 read as 0.60. A tighter bound would cost bytes in every such trace, and still fail beside a heavier rank.
+So the peers' number is corrected by the exact sum, and a ratio whose own bound is over 5% is given as a range. A rank is `slower` only if it is so with as many units as its bound allows.
+
+## What no rule can tell
+
+Let one host have fewer cells and the same time, while all others are even. Either the host is slow and a balancer made up for it, or cells cost nothing. The report blames nobody then.
+
+## Links that hold nobody up
+
+A bad link behind a heavier rank delays nobody, so the search for links left it out. For natures it now keeps them. These are the same 200 runs, with 68 bad links.
+
+| A link is blamed | Links with their nature | Runs that blame a sound link |
+|---|---|---|
+| Only if a model of the waits needs it | 35 | 1 |
+| Also if it is hidden, and delays its host by over an eighth of a step | 48 | 1 |
+| Only if it shows without a model, at any delay | 56 | 4 |
+| The same, unless the host mostly leaves just as another rank comes | 51 | 3 |
+| **Only if it shows without a model, and delays by over a tenth of a step** | 46 | 0 |
+
+All four false links were hosts that waited for a slow neighbour. The third row meets the aim of 95% for all natures, with 462 of 484. We took the last, with 452, since silence is no wrong answer.

@@ -92,3 +92,14 @@ but a user fills the empty rank first. The oracle supposes the same as the repor
 - A slow link lengthens the transfer of a whole wait, and not that of one message.
 - A cause's cost includes the work that it adds to all ranks alike. So a field that the program's own rebalancing deals out, or one that slows every transfer in a step's only wait,
   can cost 4% and leave no trace of who has it. Such causes count as missed.
+
+## Corrections after the first 1,000 runs
+
+Each changes what counts as true, so scores before and after them are not comparable. None was made by an author of the analysis alone.
+
+| Change | Why |
+|---|---|
+| A finding that names a planted set of ranks keeps the moving load that lies on them | The fix had cut those ranks down to their peers' median, so mending a host that was 9% slower also took its daylight, and "saved" 17% (seed 900000191). Of 200 odd seeds, the false savings of 191, 221 and 293 went with it, and 39 and 241, which were false already, got one more |
+| Work that is dealt out goes to the lightest ranks of its phase first | A partitioner levels the ranks. Adding the same to each was the report's own assumption, so the oracle could not show the miss on GROMACS |
+| A ratio of counts may be a range, with its top at most 1.3 times its foot | Beside a far heavier rank, the stored bound allows no single figure |
+| "At most N times the bytes" is read, for N up to 2 | The same, beside a far heavier halo. A review then found that a range passed anywhere, and that "less work" read only its foot. A range may now be only as wide as the stored bound explains |

@@ -1,5 +1,6 @@
 """What `report` and `export` make of counts, and of frequent short stalls."""
 import json
+import re
 
 import numpy as np
 import pytest
@@ -82,6 +83,58 @@ def test_the_exported_costs_are_the_programs(laggard):
     assert group["unit_ns"] == pytest.approx({"cells": 190, "particles": 60, "probes": 0}, rel=0.05)
     assert group["fixed_ns"] == pytest.approx(10e6, rel=0.15)
     assert group["speeds"] == pytest.approx(times(0.5, SLOW), rel=0.07)
+
+
+def exported(laggard, *values, **counts):
+    return json.loads(laggard("export", trace(laggard, *values, **counts), "--format", "costs").stdout)["groups"][0]
+
+
+def test_compression_makes_no_rank_seem_fast(laggard):
+    cells = CELLS * np.random.default_rng(2).uniform(0.5, 1.5, RANKS)
+    cells[3] = 10 * CELLS
+    assert max(exported(laggard, 190 * cells, cells=cells)["speeds"]) <= 1.01
+
+
+def test_a_fast_host_keeps_its_speed(laggard):
+    cells = CELLS * np.random.default_rng(2).uniform(0.8, 1.2, RANKS)
+    speeds = times(1.25, range(8))
+    assert exported(laggard, 190 * cells / speeds, cells=cells)["speeds"] == pytest.approx(speeds, rel=0.07)
+
+
+def test_equal_cells_on_all_ranks_have_their_cost_marked_as_unsure(laggard):
+    group = exported(laggard, 190 * CELLS, cells=CELLS, probes=np.arange(RANKS) % 7)
+    assert group["unit_ns"] == pytest.approx({"cells": 190, "probes": 0}, rel=0.02)
+    assert group["unsure_ns"] == pytest.approx({"cells": 190 * CELLS, "probes": 0}, rel=0.02)
+
+
+def test_equal_cells_that_change_over_the_run_show_their_cost(laggard):
+    cells = CELLS * np.linspace(1, 2, STEPS)[:, None]
+    group = exported(laggard, 10e6 + 190 * cells, cells=cells, levels=3)
+    assert group["unit_ns"] == pytest.approx({"cells": 190, "levels": 0}, rel=0.05)
+    assert group["unsure_ns"] == {"cells": 0, "levels": 0}
+
+
+def test_of_two_even_counts_neither_gets_a_cost(laggard):
+    assert exported(laggard, 38e6, cells=CELLS, particles=5000)["unit_ns"] == {"cells": None, "particles": None}
+
+
+def test_hosts_behind_a_far_heavier_rank_have_natures_and_true_ratios(laggard):
+    cells = CELLS * times(3, [3]) * times(1.3, HEAVY) * times(0.55, SLOW)
+    found = findings(laggard, 190 * cells * times(1 / 0.55, SLOW), cells=cells)
+    assert natures(found) == [([3], "more_work"), (list(HEAVY), "more_work"), (list(SLOW), "slower")]
+    least, most = map(float, re.search(r"had ([\d.]+) to ([\d.]+) times", found[-1]["text"]).groups())
+    assert least <= 0.55 <= most <= 1.3 * least
+
+
+def test_one_heavy_rank_shows_which_of_two_even_counts_costs_time(laggard):
+    cells = CELLS * np.where(np.arange(STEPS)[:, None] < 50, times(1.4, [3]), 1)
+    work_ns = 190 * cells * np.random.default_rng(4).normal(1, 0.05, RANKS)
+    costs = exported(laggard, work_ns, cells=cells, particles=5000)["unit_ns"]
+    assert costs == pytest.approx({"cells": 190, "particles": 0}, rel=0.05)
+
+
+def test_more_bytes_that_take_no_time_are_no_finding(laggard):
+    assert findings(laggard, 38e6, 1e4, bytes_sent=1000 * times(4, HEAVY)) == []
 
 
 def test_costs_need_counts(laggard):

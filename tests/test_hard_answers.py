@@ -119,8 +119,38 @@ def test_the_saving_of_weights_is_close_for_load_in_a_small_spot(laggard):
     assert pytest.approx(saved_ns, rel=0.2) in (remedies["weights_ns"], remedies["spot_weights_ns"])
 
 
-@pytest.mark.xfail(reason="journal/bugs/stall_from_step_0_unlisted.md")
 def test_a_stall_from_the_first_step_is_listed_in_a_short_run(laggard):
     work = noisy(np.full((100, 64, 2), [100.0, 50]))
     work[:30, 7, 0] *= 3
     assert [episode["ranks"] for episode in laggard.json("stragglers", trace(laggard, work))] == [[7]]
+
+
+def stalls_in(laggard, work):
+    findings = laggard.json("report", trace(laggard, work))[0]["findings"]
+    assert "periodic_work" not in [of["kind"] for of in findings]
+    return [of for of in findings if of["kind"] == "stalls"]
+
+
+def test_stalls_of_two_sizes_are_two_findings_beside_a_noisy_region(laggard):
+    work = noisy(np.full((160, 64, 3), [100.0, 50, 2]), np.array([0.15, 0.01, 0.01]))
+    work[:, :, 1] += 40 * (np.random.default_rng(2).random((160, 64)) < 0.03)
+    work[np.arange(5, 160, 19), np.arange(9) * 7, 2] += 400
+    assert len({of["region"] for of in stalls_in(laggard, work)} - {None}) == 2
+
+
+def test_a_daemon_on_whole_hosts_is_one_finding(laggard):
+    work = noisy(np.full((160, 32, 2), [100.0, 50]))
+    work[:, :, 0] += 60 * (np.arange(160)[:, None] % 8 == np.array([0, 0, 3, 6]).repeat(8))
+    assert [of["period"] for of in stalls_in(laggard, work)] == [8]
+
+
+def test_work_is_dealt_out_to_the_lightest_ranks_first(laggard):
+    work = noisy(np.tile([[60.0, 20]] * 3 + [[20, 20]] * 4 + [[20, 2]], (200, 1, 1)))
+    dealt_ns = report(laggard, work)["findings"][0]["dealt_out_ns"]
+    assert dealt_ns == pytest.approx(wall_ns(work) - 1e6 * work.mean(1).sum(), rel=0.05)
+
+
+def test_a_plain_spell_has_a_saving_for_dealing_it_out(laggard):
+    work = noisy(np.full((50, 4, 1), 20.0))
+    work[20:30, 2] += 40
+    assert report(laggard, work)["findings"][0]["dealt_out_ns"] == pytest.approx(300e6, rel=0.1)

@@ -76,6 +76,7 @@ MENDED = {
     "a rank that is later given less": (1000268, "stall: load that moves"),
     "sunrise": (100000003, "stall: daylight"),
     "a short polar day": (100000053, "stall: daylight"),
+    "ranks that are out of step as stalls": (911000050, "size of stalls"),
 }
 OPEN = {
     "an overload's saving": (7300327, "saving: Overloaded"),

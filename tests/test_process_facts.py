@@ -98,6 +98,7 @@ def test_the_trace_of_a_crash_says_where_the_rank_died(laggard, program):
     info = info_of(laggard, as_ranks(program, 4), "crash")
     assert places_of(info) == {("dead", "advect"): [2], ("finished", None): [0, 1, 3]}
     assert "rank 2 died in advect" in laggard("report", "t.lag").stdout.lower()
+    assert laggard.json("report", "t.lag")[0]["deaths"] == info["deaths"] != []
 
 
 def test_a_hang_shows_live_and_in_the_trace(laggard, program, wait_until):

@@ -6,9 +6,13 @@ from program import Array
 from reading import Reading, says
 from words import number
 
+STORED_ERROR = 0.02  # Of the largest count.
 COUNT_ERROR = 0.05  # Of a ratio of counts, each of which is stored within 2% of the largest.
+WIDEST_RATIO = 1.3  # A range of such ratios whose top is further above its foot tells nothing.
+LOOSEST_BOUND = 2  # Nor does a bound above this.
 COST_ERROR = 0.1  # Of a cost for each unit.
-THEY = r"^(?:They|It|(?:Slow host with less work|(?:More work|Slower) on some of them): .*)"
+THEY = r"^(?:They|It|(?:Slow host with less work|(?:More work|Slower) on some of them|Also (?:slower|more work)): .*)"
+TIMES = r"(\d[\d.]*(?: to \d[\d.]*)?) times"
 
 
 def share_with(read: Reading, nature: str) -> float:
@@ -20,12 +24,12 @@ def share_with(read: Reading, nature: str) -> float:
     return float(has[read.finding["ranks"]].mean() if read.finding["ranks"] else has.any())
 
 
-@says(r"^More work on some of them", clause=True)
+@says(r"^More work on some of them|^Also more work", clause=True)
 def called_more_work(read: Reading) -> None:
     read.check("more work", read.finding["nature"] == "more_work")
 
 
-@says(r"^Slow host|^Slower on some of them", clause=True)
+@says(r"^Slow host|^Slower on some of them|^Also slower", clause=True)
 def hardware_is_slow(read: Reading) -> None:
     read.check("sound hardware blamed", share_with(read, "slower") == 1)
 
@@ -48,10 +52,20 @@ def check_cost(read: Reading, told: str, count: str, ranks: Array) -> None:
                                          for cost in costs), f"{costs[0]:.4g} ns")
 
 
-def check_units(read: Reading, told: str, count: str) -> None:
+def ratio_of(read: Reading, count: str) -> float:
     counts = read.program.counts[count][read.steps()]
-    read.near("ratio of counts", told, counts[:, read.finding["ranks"]].mean() / counts[:, sound(read)].mean(),
-              COUNT_ERROR, 0.005)
+    return float(counts[:, read.finding["ranks"]].mean() / counts[:, sound(read)].mean())
+
+
+def check_units(read: Reading, told: str, count: str) -> None:
+    ratio = ratio_of(read, count)
+    if " to " not in told:
+        return read.near("ratio of counts", told, ratio, COUNT_ERROR, 0.005)
+    foot, top = map(number, told.split(" to "))
+    read.check("ratio of counts", foot - 0.005 <= ratio <= top + 0.005 and top <= WIDEST_RATIO * foot, f"{ratio:.3g}")
+    counts = read.program.counts[count][read.steps()]
+    bound = STORED_ERROR * counts.max() / counts[:, sound(read)].mean()
+    read.check("needless range of counts", top - foot <= 2.5 * bound * (1 + ratio) + 0.02, f"within {bound:.3g}")
 
 
 def sound(read: Reading) -> Array:
@@ -60,25 +74,31 @@ def sound(read: Reading) -> Array:
     return np.setdiff1d(np.flatnonzero(~read.program.troubled), read.finding["ranks"])
 
 
-@says(THEY + r" had {N} times the ([a-z_ ]+), at the same {D} each\.$")
+@says(THEY + " had " + TIMES + r" the ([a-z_ ]+), at the same {D} each\.$")
 def more_units(read: Reading, times: str, count: str, cost: str) -> None:
     check_units(read, times, count)
     check_cost(read, cost, count, sound(read))
     read.check("the same cost", read.finding["nature"] == "more_work" and share_with(read, "slower") == 0)
 
 
-@says(THEY + r" had {N} times the ([a-z_ ]+), and took {D} for each against {D}\.$")
+@says(THEY + " had " + TIMES + r" the ([a-z_ ]+), and took {D} for each against {D}\.$")
 def slower_units(read: Reading, times: str, count: str, cost: str, usual_cost: str) -> None:
     check_units(read, times, count)
     check_cost(read, cost, count, read.finding["ranks"])
     check_cost(read, usual_cost, count, sound(read))
     hardware_is_slow(read)
-    read.check("less work", "with less work" not in read.sentence or number(times) < 1)
+    read.check("less work", "with less work" not in read.sentence or number(times.split()[-1]) < 1)
 
 
-@says(THEY + r" sent {N} times the bytes of the others\.$")
+@says(THEY + " sent " + TIMES + r" the bytes of the others\.$")
 def more_bytes(read: Reading, times: str) -> None:
     check_units(read, times, BYTES)
+
+
+@says(THEY + r" sent at most {N} times the bytes of the others\.$")
+def no_more_bytes(read: Reading, times: str) -> None:
+    ratio = ratio_of(read, BYTES)
+    read.check("ratio of counts", ratio - 0.005 <= number(times) <= LOOSEST_BOUND, f"{ratio:.3g}")
 
 
 @says(r"^Its time follows the ([a-z_ ]+), at {D} each\.$")

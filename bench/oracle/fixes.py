@@ -2,9 +2,10 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, replace
-from functools import partial
+from functools import cached_property, partial
 
 import numpy as np
+from naming import Planted
 from program import Array
 from truth import Record, Truth, numbers_in
 from words import first_duration
@@ -41,30 +42,41 @@ class Fixes:
             values = np.maximum(values - taken[index], 0)
             removed = self.program.run(values, phases).wall
             dealt = removed if finding["dealt_out_ns"] is None else self.program.run(
-                values + self.shared(finding, taken[index]), phases).wall
+                values + self.shared(finding, taken[index], values), phases).wall
             savings.append(Saving(self.final_wall - removed, self.final_wall - dealt,
                                   partial(self.alone, finding, taken[index])))
             if finding["dealt_out_ns"] == finding["lost_ns"]:
-                values, removed = np.maximum(values + self.shared(finding, taken[index]), 0), dealt
+                values, removed = np.maximum(values + self.shared(finding, taken[index], values), 0), dealt
             self.final_wall = removed
         return savings
 
     def alone(self, finding: Record, taken: Array) -> float:
         values = self.truth.run.given - taken
         if finding["dealt_out_ns"] == finding["lost_ns"]:
-            values += self.shared(finding, taken)
+            values += self.shared(finding, taken, values)
         phases = [replace(of, in_turn=of.in_turn and finding["kind"] != "turns") for of in self.program.phases]
         return self.truth.run.wall - self.program.run(np.maximum(values, 0), phases).wall
 
-    def shared(self, finding: Record, taken: Array) -> Array:
+    def shared(self, finding: Record, taken: Array, left: Array) -> Array:
         """What each rank gets of the work that was taken from its component. A slow group gets ranks from the
         others, so there all have more of their own work."""
         if finding["kind"] != "slow_group":
-            return np.concatenate([np.repeat(taken[:, ranks.start:ranks.stop].mean(1, keepdims=True), len(ranks), 1)
-                                   for ranks in self.program.groups.values()], 1)
+            parts = [slice(ranks.start, ranks.stop) for ranks in self.program.groups.values()]
+            return np.concatenate([self.shared_in(finding, taken[:, part], left[:, part]) for part in parts], 1)
         own = self.program.even.copy()
         own[:, :, self.program.waits] = 0
         return np.asarray(own / own.sum(2, keepdims=True) * taken.sum(2).mean(1)[:, None, None])
+
+    def shared_in(self, finding: Record, taken: Array, left: Array) -> Array:
+        """The work of named ranks goes to those that are lightest in its phase. Other fixes only move work."""
+        given = np.repeat(taken.mean(1, keepdims=True), taken.shape[1], 1)
+        for phase in self.program.phases if finding["ranks"] and finding["kind"] != "uneven_load" else []:
+            by_step = np.maximum(taken[:, :, phase.work].sum((1, 2)), 0)
+            if by_step.sum() > 1:
+                when = by_step / by_step.sum()
+                room = room_below(when @ left[:, :, phase.work].sum(2), when @ by_step)
+                given[:, :, phase.work] *= (room / room.mean())[:, None]
+        return np.asarray(given)
 
     def fix(self, finding: Record) -> None:
         if not finding["lost_ns"] and "would save" not in finding["text"]:
@@ -105,7 +117,9 @@ class Fixes:
         elif finding["ranks"] and (finding["claim"] or finding["kind"] != "stalls"):
             if len(peers):
                 # Ranks that are blamed for having a larger share than their peers lose that too.
-                level = np.median(load[:, peers], 1)[:, None] * np.minimum(np.median(shares[peers]) / shares[ranks], 1)
+                kept = self.moving_beneath(finding, column)[cells[:2]] / shares
+                level = np.median((load - kept * lingering)[:, peers], 1)[:, None]
+                level = level * np.minimum(np.median(shares[peers]) / shares[ranks], 1) + kept[:, ranks]
                 load[:, ranks] = np.minimum(load[:, ranks], level * lingering[:, np.resize(peers, len(ranks))])
                 noise[:, ranks] = np.roll(noise[:, np.resize(peers, len(ranks))], 1, 0)
             else:
@@ -124,11 +138,31 @@ class Fixes:
             load = (load - delays).mean(1, keepdims=True) + delays
         self.load[cells], self.noise[cells] = load * shares, noise
 
+    @cached_property
+    def planted(self) -> list[Planted]:
+        return [Planted(self.truth, cause) for cause in self.program.causes if cause.extra.sum((0, 2)).max() > 0]
+
+    def moving_beneath(self, finding: Record, column: int) -> Array:
+        """By step and rank, the load of other causes that passes over the ranks of a cause that stays. Mending a slow
+        host does not take away its daylight. Once the program has rebalanced, no load is one cause's."""
+        moving = np.zeros(self.load.shape[:2])
+        if not self.program.interval and any(of.is_set and not of.what_is_missed([finding]) for of in self.planted):
+            for of in self.planted:
+                if not of.is_set and not of.cause.is_delay and column in of.cause.regions:
+                    moving += of.cause.extra[:, :, of.cause.regions.index(column)]
+        return moving
+
     def usual(self, finding: Record, steps: Array, column: int) -> float:
         """What the mean rank takes without a slowdown."""
         level = self.load[:, self.program.shares[:, column] > 0, column].mean(1)
         others = level[steps[:max(len(steps) // 20, 1)]] if " at first" in finding["text"] else np.delete(level, steps)
         return float(np.median(others if len(others) else level))
+
+
+def room_below(levels: Array, ns: float) -> Array:
+    """What each gets if the lowest are raised to one level, by `ns` in all."""
+    level = ((np.sort(levels).cumsum() + ns) / np.arange(1, len(levels) + 1)).min()
+    return np.asarray(np.maximum(level - levels, 0))
 
 
 def generality(finding: Record) -> tuple[int, int]:

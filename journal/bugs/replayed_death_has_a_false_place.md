@@ -6,8 +6,6 @@
 
 **Cause** The file holds only the step of a death. The readers word the replayed ranks' deaths as if a clock and a region had been recorded.
 
-**Fix** A trace without a clock gives no time for a death.
+**Fix** Of a trace without a clock, `info` and `report` give neither, and its `deaths` are empty. Its `departures` have the step.
 
-**Still open** The list of places at the end still says that they died outside every region.
-
-**Test** None.
+**Test** `Whereabouts.AReplayedDeathHasNoPlace`.

@@ -6,9 +6,9 @@
 
 **Cause** A spell of over three steps needed steps on both sides.
 
-**Fix** One that begins with the run needs only those after it, if they are four times as many. Without that limit, a load that falls in
-mid-run was a stall.
+**Fix** One that begins with the run needs only those after it, if they are at least as many, and its rank must have been slower than its peers.
+We first asked for four times as many, which left out a stall of 30 steps in 100.
 
-**Still open** One that takes over a fifth of the run from its first step on looks like such a load, and is not listed.
+**What no rule can tell** A spell that fills over half of the run from its first step is its rank's usual time, and the rest is a change that stays. The report names it as an overload.
 
-**Test** `tests/bugs/report/stall_from_step_0_unlisted.py`, and one in `tests/test_hard_answers.py` that is expected to fail.
+**Test** `tests/bugs/report/stall_from_step_0_unlisted.py`, and one in `tests/test_hard_answers.py`.

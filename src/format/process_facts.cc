@@ -160,6 +160,7 @@ Whereabouts to_message(const laggard::Whereabouts& whereabouts) {
   message.set_wait(whereabouts.wait);
   message.set_shortest_ms(whereabouts.shortest_ms);
   message.set_longest_ms(whereabouts.longest_ms);
+  message.set_sampled(whereabouts.is_sampled);
   return message;
 }
 
@@ -175,7 +176,8 @@ laggard::Whereabouts from_message(const Whereabouts& message, uint32_t ranks) {
           .region = message.region(),
           .wait = message.wait(),
           .shortest_ms = clamped(message.shortest_ms()),
-          .longest_ms = clamped(message.longest_ms())};
+          .longest_ms = clamped(message.longest_ms()),
+          .is_sampled = message.sampled()};
 }
 
 }  // namespace laggard::format

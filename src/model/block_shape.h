@@ -83,6 +83,7 @@ struct Region {
     return std::string_view(name).substr(0, is_of_caller() ? name.find(kInCaller) : name.npos);
   }
   bool is_sampled() const { return sampling_error_ns != 0; }
+  bool is_sampled_work() const { return is_sampled() && kind == RegionKind::kWork; }
   // It is stored in milliseconds.
   uint32_t sampling_error_ms() const { return (sampling_error_ns + 999'999) / 1'000'000; }
   static int64_t error_of_ms(uint32_t ms) { return ms * int64_t{1'000'000}; }

@@ -55,6 +55,7 @@ struct Whereabouts {
   bool wait = false;
   int64_t shortest_ms = 0;  // How long they had been there.
   int64_t longest_ms = 0;
+  bool is_sampled = false;  // The region is a function that samples have named.
 
   bool operator==(const Whereabouts&) const = default;
 };

@@ -45,8 +45,12 @@ std::vector<Wave> waves_of(const std::vector<Death>& deaths) {
 
 std::string who_of(const Death& death) { return ranks_text(death.ranks, count_of(death.ranks)); }
 
+bool is_guess(const Death& death, const Trace& trace) {
+  return death.region && is_sampled_work(*death.region, trace.regions());
+}
+
 std::string place_of(const Death& death, const Trace& trace) {
-  return death.region ? place_text(*death.region, trace.regions()) : "in several regions";
+  return death.region ? place_text(*death.region, is_guess(death, trace)) : "in several regions";
 }
 
 std::string time_of(const Death& death) {
@@ -107,12 +111,14 @@ std::string tails_text(const Endings& endings) {
 }
 
 Json describe_deaths(const Trace& trace) {
-  return mapped(trace.endings().deaths, [](const Death& death) -> Json {
+  if (!trace.has_clock()) return Json::array();
+  return mapped(trace.endings().deaths, [&](const Death& death) -> Json {
     const bool is_inside = death.region && !death.region->empty();
     return {{"ranks", describe_ranks(death.ranks)},
             {"earliest_ns", death.earliest_ns},
             {"latest_ns", death.latest_ns ? Json(*death.latest_ns) : Json()},
             {"region", is_inside ? Json(valid_utf8(*death.region)) : Json()},
+            {"guess", is_guess(death, trace)},
             {"several_regions", !death.region}};
   });
 }

@@ -33,6 +33,11 @@ std::string_view Hosts::name_of(uint32_t rank) const {
   return rank < of_rank.size() ? names[of_rank[rank]] : std::string_view();
 }
 
+bool is_sampled_work(std::string_view name, std::span<const Region> regions) {
+  const auto region = std::ranges::find(regions, name, &Region::name);
+  return region != regions.end() && region->is_sampled_work();
+}
+
 Processes::Processes(uint32_t ranks) : ranks_(ranks), groupings_(ranks), presence_(ranks) {}
 
 void Processes::take(const format::Manifest& manifest, uint32_t version, double saved_ns) {
@@ -95,6 +100,12 @@ void Processes::place_the_dead(std::span<const Region> regions) {
       return is_dead(some) && some.region == place.region && some.count == place.count;
     });
     whereabouts_.push_back(heard != told.end() ? *heard : place);
+  }
+}
+
+void Processes::mark_sampled_places(std::span<const Region> regions) {
+  for (std::vector<Whereabouts>* all : {&whereabouts_, &at_last_block_}) {
+    for (Whereabouts& some : *all) some.is_sampled |= is_sampled_work(some.region, regions);
   }
 }
 

@@ -33,6 +33,8 @@ class Processes {
   void take(const format::Manifest& manifest, uint32_t version, double saved_ns);
   // After the end. The last leaves may never have heard where a rank died, which its death tells.
   void place_the_dead(std::span<const Region> regions);
+  // Neither those nor the whereabouts of older traces say which places samples have named.
+  void mark_sampled_places(std::span<const Region> regions);
 
   const Hosts& hosts() const { return *hosts_; }
   const Groups& groups() const { return groupings_.chosen(); }
@@ -65,5 +67,7 @@ class Processes {
   std::vector<Whereabouts> at_last_block_;
   std::vector<Whereabouts> whereabouts_;
 };
+
+bool is_sampled_work(std::string_view name, std::span<const Region> regions);
 
 }  // namespace laggard::query

@@ -181,6 +181,7 @@ void Trace::take(const format::RecordHead& head) {
     if (manifest.has_end()) {
       end_ = manifest.end();
       processes_.place_the_dead(regions_);
+      processes_.mark_sampled_places(regions_);
     }
     exhausted_ |= manifest.has_exhausted();
   }

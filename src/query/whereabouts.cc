@@ -19,12 +19,16 @@ constexpr size_t kMostRangesNamed = 4;
 // A shorter stay is ordinary, and says nothing.
 constexpr int64_t kNotableMs = 1000;
 
-std::string clause(const Whereabouts& some, std::span<const Region> regions) {
+// A rank that has stayed for long is placed by its own samples, but a stopped one gives none.
+bool is_guess(const Whereabouts& some) {
+  return some.is_sampled && (some.shortest_ms < kNotableMs || some.state == State::kStopped);
+}
+
+std::string clause(const Whereabouts& some, bool is_replayed) {
   const auto verb = [&](const char* one, const char* many) { return some.count == 1 ? one : many; };
   const std::string ranks = ranks_text(some.ranks, some.count);
   const bool notable = some.shortest_ms >= kNotableMs;
-  // A rank that has stayed so long is placed by its own samples.
-  const std::string place = place_text(some.region, regions.first(notable ? 0 : regions.size()));
+  const std::string place = place_text(some.region, is_guess(some));
   const std::string time = duration_text(static_cast<double>(some.shortest_ms) * 1e6);
   const std::string after = notable ? ", after " + time + " there" : "";
   switch (some.state) {
@@ -32,7 +36,7 @@ std::string clause(const Whereabouts& some, std::span<const Region> regions) {
       if (some.region.empty()) return ranks + " finished";
       return fmt::format("{} {} called {}", ranks, verb("has", "have"), printable(some.region));
     case State::kDead:
-      return fmt::format("{} died {}{}", ranks, place, after);
+      return is_replayed ? ranks + " died" : fmt::format("{} died {}{}", ranks, place, after);
     case State::kStopped:
       return fmt::format("{} {} stopped {}{}", ranks, verb("is", "are"), place, after);
     case State::kRunning:
@@ -54,15 +58,12 @@ std::string ranks_text(const std::vector<RankRange>& ranks, uint32_t count) {
   return all_named ? "ranks " + to_text(ranks) : count_text(count, "rank");
 }
 
-std::string place_text(const std::string& region, std::span<const Region> regions) {
+std::string place_text(const std::string& region, bool is_guess) {
   if (region.empty()) return "outside every region";
-  const bool is_guess = std::ranges::any_of(regions, [&](const Region& some) {
-    return some.name == region && some.kind == RegionKind::kWork && some.is_sampled();
-  });
   return "in " + printable(region) + (is_guess ? " (a guess from earlier samples)" : "");
 }
 
-std::string whereabouts_text(std::vector<Whereabouts> all, std::span<const Region> regions) {
+std::string places_text(std::vector<Whereabouts> all, bool is_replayed) {
   std::ranges::stable_sort(all, {}, [](const Whereabouts& some) {
     return std::tuple(some.state == State::kFinished, some.count, some.wait);
   });
@@ -70,7 +71,7 @@ std::string whereabouts_text(std::vector<Whereabouts> all, std::span<const Regio
   uint32_t elsewhere = 0;
   for (const Whereabouts& some : all) {
     if (clauses.size() + 1 < kMostClauses || &some == &all.back()) {
-      clauses.push_back(clause(some, regions));
+      clauses.push_back(clause(some, is_replayed));
     } else {
       elsewhere += some.count;
     }
@@ -80,9 +81,9 @@ std::string whereabouts_text(std::vector<Whereabouts> all, std::span<const Regio
 }
 
 std::string whereabouts_text(const std::vector<Whereabouts>& some, uint32_t ranks,
-                             std::span<const Region> regions) {
+                             bool is_replayed) {
   const uint32_t listed = sum_of(some, &Whereabouts::count);
-  if (listed >= ranks) return whereabouts_text(some, regions);
+  if (listed >= ranks) return places_text(some, is_replayed);
   std::vector<RankRange> named;
   for (const Whereabouts& place : some) append(named, place.ranks);
   std::vector<RankRange> others;
@@ -96,7 +97,7 @@ std::string whereabouts_text(const std::vector<Whereabouts>& some, uint32_t rank
   const std::string unknown = count_of(others) == ranks - listed
                                   ? ranks_text(others, ranks - listed)
                                   : count_text(ranks - listed, "rank");
-  return fmt::format("{}; nothing is known of {}", whereabouts_text(some, regions), unknown);
+  return fmt::format("{}; nothing is known of {}", places_text(some, is_replayed), unknown);
 }
 
 bool says_anything(const std::vector<Whereabouts>& all) {
@@ -113,6 +114,7 @@ Json describe_whereabouts(const std::vector<Whereabouts>& all) {
                     {"count", some.count},
                     {"state", kStates.at(static_cast<size_t>(some.state))},
                     {"region", some.region.empty() ? Json() : Json(valid_utf8(some.region))},
+                    {"guess", is_guess(some)},
                     {"wait", some.wait},
                     {"shortest_ms", some.shortest_ms},
                     {"longest_ms", some.longest_ms}});

@@ -16,16 +16,16 @@ namespace laggard::query {
 // "rank 1", "ranks 0-3,7" or, if they are scattered or `ranks` has only some, "512 ranks".
 std::string ranks_text(const std::vector<RankRange>& ranks, uint32_t count);
 
-// "in solve". Nothing records which function a rank is in at one moment, so one of `regions` that
+// "in solve". Nothing records which function a rank is in at one moment, so one that
 // samples have named is called a guess.
-std::string place_text(const std::string& region, std::span<const Region> regions);
+std::string place_text(const std::string& region, bool is_guess);
 
 // "rank 1 has been in solve for 90.0 s; 511 ranks wait in MPI_Allreduce". The fewest come first,
-// since the ranks that differ are the ones to look at.
-std::string whereabouts_text(std::vector<Whereabouts> all, std::span<const Region> regions = {});
+// since the ranks that differ are the ones to look at. A replay cannot say where one died.
+std::string places_text(std::vector<Whereabouts> all, bool is_replayed = false);
 // The same for a whole run's list, with those of its `ranks` that it lacks, such as a lost host's.
 std::string whereabouts_text(const std::vector<Whereabouts>& some, uint32_t ranks,
-                             std::span<const Region> regions = {});
+                             bool is_replayed = false);
 // False if all are running, in no region, and have only just been seen to move.
 bool says_anything(const std::vector<Whereabouts>& all);
 nlohmann::ordered_json describe_whereabouts(const std::vector<Whereabouts>& all);

@@ -2,18 +2,50 @@
 
 #include <gtest/gtest.h>
 
+#include <nlohmann/json.hpp>
+
+#include "format/alerts.h"
+#include "support/trace_builder.h"
+
 namespace laggard::query {
 namespace {
 
 TEST(Whereabouts, ASampledFunctionIsAGuessUnlessTheRankHasStayedThere) {
   using enum Whereabouts::State;
-  const std::vector<Region> regions = {{.name = "advect", .sampling_error_ns = 1}, {"solve"}};
-  const auto text = [&](Whereabouts::State state, const char* region, int64_t ms) {
-    return whereabouts_text({{{{0, 1}}, 1, state, region, false, ms, ms}}, 1, regions);
+  const auto place = [](Whereabouts::State state, const std::string& region, int64_t ms) {
+    return std::vector<Whereabouts>{
+        {{{0, 1}}, 1, state, region, false, ms, ms, region == "advect"}};
   };
+  const auto text = [&](auto... facts) { return whereabouts_text(place(facts...), 1); };
   EXPECT_EQ(text(kDead, "advect", 0), "rank 0 died in advect (a guess from earlier samples)");
   EXPECT_EQ(text(kDead, "solve", 0), "rank 0 died in solve");
   EXPECT_EQ(text(kRunning, "advect", 90'000), "rank 0 has been in advect for 90.0 s");
+  EXPECT_EQ(describe_whereabouts(place(kDead, "advect", 0))[0]["guess"], true);
+  EXPECT_EQ(describe_whereabouts(place(kDead, "solve", 0))[0]["guess"], false);
+  EXPECT_EQ(describe_whereabouts(place(kRunning, "advect", 90'000))[0]["guess"], false);
+}
+
+TEST(Whereabouts, AReplayedDeathHasNoPlace) {
+  const std::vector<Whereabouts> all = {{{{0, 1}}, 1, Whereabouts::State::kDead, "", false, 0, 0}};
+  EXPECT_EQ(whereabouts_text(all, 1), "rank 0 died outside every region");
+  EXPECT_EQ(whereabouts_text(all, 1, /*is_replayed=*/true), "rank 0 died");
+}
+
+TEST(Hang, IsOverOnceTheJobHasFinishedThoughNoRecordSaysSo) {
+  format::Alert hang;
+  hang.add_ranks(0);
+  hang.add_ranks(1);
+  hang.set_count(1);
+  hang.set_raised_unix_ms(TraceBuilder::kStartUnixMs);
+  for (const auto how : {format::End::FINISHED, format::End::INTERRUPTED}) {
+    const Trace trace = TraceBuilder({1, 1, 2})
+                            .add_alert(hang)
+                            .add_steps({{"ice"}}, Grid(1, 1, {0, 1}))
+                            .end(how)
+                            .open();
+    ASSERT_EQ(trace.alerts().size(), 1);
+    EXPECT_EQ(format::is_open(trace.alerts()[0]), how != format::End::FINISHED);
+  }
 }
 
 }  // namespace

@@ -161,8 +161,8 @@ MovingLoad::Peaks MovingLoad::peaks_in(Range<size_t> places) const {
           static_cast<Level>(std::min<int>(tops.heights[rank] - lows[rank], INT16_MAX));
     return tops;
   };
-  const size_t end = places.count - std::min(places.count, kLastingSteps - 1);
-  return {tops_of(indexes(kLastingSteps - 1, end), 1), tops_of(indexes(end), kLastingSteps)};
+  const size_t end = places.count - std::min(places.count, lasting_places_ - 1);
+  return {tops_of(indexes(lasting_places_ - 1, end), 1), tops_of(indexes(end), lasting_places_)};
 }
 
 const MovingLoad::Peaks& MovingLoad::peaks_at(size_t place) {
@@ -208,35 +208,59 @@ bool MovingLoad::is_hump(const Rise& rise, Range<size_t> places) const {
   return !is_steep(places.first - 1, places.first - 2) && !is_steep(places.end(), places.end() + 1);
 }
 
+// With the places on each side in which the rank stays that high.
+Range<size_t> MovingLoad::widened(Range<size_t> places, size_t rank, int least_level) const {
+  const auto goes_on = [&](size_t place) {
+    return place < planes_.size() && line(place)[rank] >= least_level;
+  };
+  while (goes_on(places.first - 1)) places = {places.first - 1, places.count + 1};
+  while (goes_on(places.end())) ++places.count;
+  return places;
+}
+
+// Whether the rise lasts, and other ranks bear as much on each side of it.
+bool MovingLoad::is_borne_around(const Rise& rise, Range<size_t> places) {
+  const size_t first = places.first;
+  const size_t end = places.end();
+  return places.count >= lasting_places_ && places.count < planes_.size() &&
+         (first == 0 || bearers(rise, first - std::min(first, lasting_places_)) > 0) &&
+         (end == planes_.size() ||
+          bearers(rise, std::min(end + lasting_places_, planes_.size()) - 1) > 0);
+}
+
 bool MovingLoad::explains(const Rise& rise) {
   if (planes_.empty()) {
     planes_ = filtered(indexes(levels_.size() / ranks_), [&](size_t plane) {
       return std::ranges::any_of(levels_.subspan(plane * ranks_, ranks_), std::identity());
     });
+    // Two runs of a region that skips three steps in four lie as far apart as five of any other.
+    const size_t stride =
+        planes_.size() < 2 ? 1 : (planes_.back() - planes_[0]) / (planes_.size() - 1);
+    lasting_places_ = (kLastingSteps - 2) / stride + 2;
   }
-  size_t first = std::ranges::lower_bound(planes_, rise.planes.first) - planes_.begin();
-  size_t end = std::ranges::lower_bound(planes_, rise.planes.end()) - planes_.begin();
+  const size_t first = std::ranges::lower_bound(planes_, rise.planes.first) - planes_.begin();
+  const size_t end = std::ranges::lower_bound(planes_, rise.planes.end()) - planes_.begin();
   // A block's edge, or steps that the region skips, may have cut it out of a longer rise.
-  const auto goes_on = [&](size_t place) {
-    return place < planes_.size() && line(place)[rise.rank] >= rise.level - rise.height / 4;
-  };
-  while (goes_on(first - 1)) --first;
-  while (goes_on(end)) ++end;
-  if (first == end || end - first == planes_.size()) return false;
-  if (end - first < kLastingSteps) {
-    // It only seems brief if the first or the last plane cuts it short, or if it is a hump's top.
-    if ((first == 0 || end == planes_.size()) && such_rises_last(rise, first)) return true;
-    Rise lower_half = rise;
-    lower_half.height /= 2;
-    lower_half.level -= lower_half.height;
-    if (is_hump(rise, {first, end - first}) && such_rises_last(lower_half, first)) return true;
-    if (joins_many(rise, first)) return true;
-  } else if ((first == 0 || bearers(rise, first - std::min(first, kLastingSteps)) > 0) &&
-             (end == planes_.size() ||
-              bearers(rise, std::min(end + kLastingSteps, planes_.size()) - 1) > 0)) {
+  const Range<size_t> places =
+      widened({first, end - first}, rise.rank, rise.level - rise.height / 4);
+  if (places.count == 0 || places.count == planes_.size()) return false;
+  if (is_borne_around(rise, places)) return true;
+  Rise lower_half = rise;
+  lower_half.height /= 2;
+  lower_half.level -= lower_half.height;
+  // In a region that skips steps no rank may stay at a hump's top, and a slope may not show.
+  if (lasting_places_ < kLastingSteps &&
+      is_borne_around(lower_half, widened(places, rise.rank, lower_half.level)))
     return true;
+  if (places.count < lasting_places_) {
+    // It only seems brief if the first or the last plane cuts it short, or if it is a hump's top.
+    if ((places.first == 0 || places.end() == planes_.size()) &&
+        such_rises_last(rise, places.first))
+      return true;
+    if (is_hump(rise, places) && such_rises_last(lower_half, places.first)) return true;
+    if (joins_many(rise, places.first)) return true;
   }
-  const Trail trail(*this, rise, {first, end - first});
+  const Trail trail(*this, rise, places);
   return trail.steps_followed(-1) + trail.steps_followed(1) >= kLastingSteps;
 }
 

@@ -52,11 +52,14 @@ class MovingLoad {
   size_t bearers(const Rise& rise, size_t place, int most_level = INT16_MAX);
   bool joins_many(const Rise& rise, size_t place);
   bool such_rises_last(const Rise& rise, size_t place);
+  Range<size_t> widened(Range<size_t> places, size_t rank, int least_level) const;
+  bool is_borne_around(const Rise& rise, Range<size_t> places);
   bool is_hump(const Rise& rise, Range<size_t> places) const;
 
   std::span<const Level> levels_;
   size_t ranks_ = 0;
   std::vector<size_t> planes_;     // Those in which the region ran. A *place* counts these.
+  size_t lasting_places_ = 0;      // So many of them make a rise last.
   std::map<size_t, Peaks> peaks_;  // By their first place.
 };
 

@@ -89,12 +89,12 @@ std::vector<Whereabouts> notable_whereabouts(const RunState& state) {
 }
 
 // The fewest come first.
-json describe_processes(std::vector<Whereabouts> all) {
+json describe_processes(const query::Trace& trace, std::vector<Whereabouts> all) {
   json lines = json::array();
   std::ranges::stable_sort(all, {}, &Whereabouts::count);
   for (const Whereabouts& some : all) {
     if (some.ranks.empty() || lines.size() == kListedWhereabouts) continue;
-    lines.push_back({{"text", query::whereabouts_text({some})}, {"rank", some.ranks[0].first}});
+    lines.push_back({{"text", query::places_text({some}, /*is_replayed=*/!trace.has_clock())}, {"rank", some.ranks[0].first}});
   }
   return lines;
 }
@@ -200,7 +200,7 @@ json describe_run(const RunState& state, std::string_view name) {
           {"regions", describe_regions(trace)},
           {"counts", mapped(trace.counts(), valid_utf8)},
           {"groups", describe_groups(trace)},
-          {"whereabouts", describe_processes(whereabouts)},
+          {"whereabouts", describe_processes(trace, whereabouts)},
           {"deaths", query::deaths_text(trace)},
           {"tails", query::tails_text(trace.endings())},
           {"hang_note", query::tails_text({.tails = trace.hang_note()})},

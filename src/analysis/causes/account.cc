@@ -40,6 +40,13 @@ double least_transfer_ns(const query::Trace& trace, const Series& series) {
   return ns;
 }
 
+// The mean rank's own, which the replay plays as if they were work.
+double slow_transfers_ns(const Replay& replay) {
+  const std::vector<size_t> waits =
+      filtered(replay.phases.pace_columns(), [&](size_t of) { return is_wait(replay.trace, of); });
+  return waits.empty() ? 0 : mean(replay.sample.over_run(waits, ranks_of(replay.groups)));
+}
+
 }  // namespace
 
 // The waiting that the phases explain, or that neither a wait's quickest rank nor untimed code had.
@@ -113,15 +120,22 @@ Account take_account(const Replay& replay) {
   if (all.least_ns < kNotablyLess * account.imbalance_ns)
     account.harmless_ns = account.imbalance_ns - all.least_ns;
   const auto turns_ns = [&](size_t plane) { return least_turns_ns(replay, plane); };
-  account.turns_ns = std::clamp(replay.has_barriers() ? replay.over_run(turns_ns) : beyond_ns, 0.0,
-                                account.doubtful_ns);
+  account.turns_ns = std::clamp(
+      replay.has_barriers() ? replay.over_run(turns_ns) : beyond_ns - slow_transfers_ns(replay),
+      0.0, account.doubtful_ns);
   account.communication_ns -= account.turns_ns;
   account.doubtful_ns -= account.turns_ns;
-  // A tick that holds the filling or the draining of a pipeline shows it as imbalance.
-  if (const std::optional<Pipeline> pipeline = replay.model().pipeline();
-      pipeline && replay.series.in_ticks()) {
-    const double idle_ns = replay.series.work.mean_ns * (pipeline->stages - 1) / pipeline->batches;
-    book({.turns_ns = std::max(idle_ns - account.turns_ns, 0.0)}, replay.rank_count(), account);
+  // A tick that holds the filling or the draining of a pipeline shows it as imbalance. So does a
+  // heavy stage, which works while the others fill and drain.
+  if (const std::optional<Pipeline> pipeline = replay.model().pipeline()) {
+    const double share = (pipeline->stages - 1.0) / pipeline->batches;
+    book({.turns_ns = std::max(share * replay.series.work.mean_ns - account.turns_ns, 0.0)},
+         replay.rank_count(), account);
+    // What passes the slowest rank's share is waiting for a link or for another pipeline.
+    const double other_ns = std::max(account.turns_ns - share * replay.series.work.max_ns, 0.0);
+    account.turns_ns -= other_ns;
+    account.communication_ns += other_ns;
+    account.doubtful_ns += other_ns;
   }
   // Teams that never wait for the slowest are done earlier, and the clock goes on without them.
   if (replay.may_end_apart() && !replay.series.in_ticks()) {

@@ -11,6 +11,14 @@ namespace {
 // Noise moves two stages the same way in half of the steps, and stalls of whole hosts in a few
 // more.
 constexpr double kMoveTogether = 0.75;
+// Ticks are added up to so many spans, which is few enough for each to hold several steps.
+constexpr size_t kSpansOfTicks = 16;
+// The two halves of a pipeline are correlated less than this over those spans by noise alone.
+constexpr double kHalvesAgree = 0.6;
+// Decoding moves a span's time by up to this share.
+constexpr double kLeastSwing = 0.02;
+// A region with less of the work than this is no layer, and ticks cut it too unevenly to judge.
+constexpr double kLeastLayer = 0.07;
 
 // By pipeline, and then by stage.
 std::vector<std::vector<uint32_t>> ranks_by_pipeline(const Pipeline& pipeline, uint32_t ranks) {
@@ -48,24 +56,76 @@ bool move_together(const Replay& replay, std::span<const std::vector<uint32_t>> 
   return agreements.size() >= kFewPlanes && mean(agreements) > kMoveTogether;
 }
 
+// A tick holds no whole batch, so ticks are added up to so many spans.
+size_t planes_of_span(const Replay& replay) {
+  return replay.series.in_ticks() ? std::max<size_t>(replay.planes() / kSpansOfTicks, 1) : 1;
+}
+
+// How far pipelines differ from each other from span to span, in both halves of their stages alike,
+// as a share of the region's time. Zero unless the halves are correlated by more than `least`.
+double swing_in_ticks(const Replay& replay, std::span<const std::vector<uint32_t>> pipelines,
+                      size_t column, double least) {
+  const size_t span = planes_of_span(replay);
+  std::array<std::vector<double>, 2> changes;
+  for (const size_t half : indexes(2)) {
+    const auto shares = [&](size_t first) {
+      std::vector<double> ns =
+          mapped(thinned(pipelines, kFewestRanks), [&](std::span<const uint32_t> of) {
+            return middle(replay.sample.totals(
+                first, {&column, 1}, of.subspan(half * of.size() / 2, of.size() / 2), span));
+          });
+      for (const double mean_ns = mean(ns) + 1; double& of : ns) of /= mean_ns;
+      return ns;
+    };
+    for (size_t first = span; first + span <= replay.planes(); first += span)
+      std::ranges::transform(shares(first), shares(first - span),
+                             std::back_inserter(changes.at(half)), std::minus{});
+  }
+  return correlation(changes[0], changes[1]) > least
+             ? std::sqrt(covariation(changes[0], changes[1]) / changes[0].size())
+             : 0;
+}
+
+// The ends of a span cut a slow pipeline at another point of its step, so there every region swings
+// a little. That of the whole of a span is far larger.
+std::vector<size_t> uneven_in_ticks(const Replay& replay,
+                                    std::span<const std::vector<uint32_t>> pipelines,
+                                    std::span<const size_t> columns) {
+  const auto layers = filtered(columns, [&](size_t of) {
+    return replay.series.regions[of].mean_ns > kLeastLayer * replay.series.work.mean_ns &&
+           std::ranges::count(replay.trades, of, &Trade::column) == 0;
+  });
+  const auto swings =
+      mapped(layers, [&](size_t of) { return swing_in_ticks(replay, pipelines, of, 0); });
+  return filtered(layers, [&](size_t of) {
+    return swing_in_ticks(replay, pipelines, of, kHalvesAgree) >
+           std::max(2 * std::ranges::min(swings), kLeastSwing);
+  });
+}
+
 }  // namespace
 
 Causes find_uneven_batches(const Replay& replay) {
   const std::optional<Pipeline> pipeline = replay.model().pipeline();
-  if (!pipeline || replay.groups.size() > 1 || replay.series.in_ticks()) return {};
+  if (!pipeline || replay.groups.size() > 1) return {};
   const auto pipelines = ranks_by_pipeline(*pipeline, replay.sample.ranks());
-  const auto columns = filtered(replay.phases.pace_columns(), [&](size_t of) {
-    return pipelines.size() > 1 && !is_wait(replay.trace, of) &&
-           replay.series.regions[of].imbalance_ns() >
-               kLeastSaving / 2 * replay.series.recorded_ns &&
-           move_together(replay, pipelines, of);
+  std::vector<size_t> columns = filtered(replay.phases.pace_columns(), [&](size_t of) {
+    return pipelines.size() > 1 && !is_wait(replay.trace, of);
   });
+  columns = replay.series.in_ticks() ? uneven_in_ticks(replay, pipelines, columns)
+                                     : filtered(columns, [&](size_t of) {
+                                         return replay.series.regions[of].imbalance_ns() >
+                                                    kLeastSaving / 2 * replay.series.recorded_ns &&
+                                                move_together(replay, pipelines, of);
+                                       });
   if (columns.empty()) return {};
   Cause cause = new_cause(replay, {Kind::kUnevenBatches}, replay.groups.data(),
                           {all_but({}, replay.sample.ranks()), {}, columns});
+  const size_t span = planes_of_span(replay);
   const auto levels_ns = [&](size_t plane, size_t column) {
+    const size_t first = std::min(plane / span * span, replay.planes() - span);
     return mapped(pipelines, [&](const auto& of) {
-      return quantile(replay.read(plane, column, of), kBorneOut) + 1;
+      return quantile(replay.sample.totals(first, {&column, 1}, of, span), kBorneOut) + 1;
     });
   };
   // What a pipeline has all the time is another cause.
@@ -86,6 +146,12 @@ Causes find_uneven_batches(const Replay& replay) {
   name_region(replay.trace, cause.by_column(replay.sample.columns()), cause.finding);
   cause.sharers = replay.rank_count();
   cause.must_be_shared = true;
+  // Noise or other causes may hide what even batches save, but they vary beyond doubt.
+  cause.excess_ns = sum(cause.by_column(replay.sample.columns()));
+  // Batches even each other out within a span, which may hold as many steps as it has ticks.
+  cause.finding.excess_ns = cause.excess_ns * std::sqrt(span) / replay.counted_steps();
+  cause.plain =
+      replay.series.in_ticks() || cause.excess_ns > kLeastSaving * replay.series.recorded_ns;
   return {cause};
 }
 

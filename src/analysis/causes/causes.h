@@ -54,12 +54,16 @@ Causes find_idle_threads(const Replay& replay);
 Causes find_fields(const Replay& replay, const Regrids& regrids, bool after_sets);
 // Batches whose cost varies, as with sequences of uneven length.
 Causes find_uneven_batches(const Replay& replay);
+// Ranks whose transfers in a wait are slow at the same times.
+Causes find_slow_transfers(const Replay& replay);
 // Sets of ranks that stand out from their peers in some regions at some times, the largest first.
 Causes find_slow_ranks(const Replay& replay);
 // Spells of one rank in a region where it and its peers otherwise take little.
 Causes find_plain_spells(const Replay& replay, std::span<const Cause> known);
 // In ticks, the delays of one rank that pass from neighbour to neighbour.
 Causes find_source_of_delays(const Replay& replay);
+// Stalls on any ranks, in ticks so short that a step takes up to `reach` on either side of one.
+Causes find_stalls_across_ticks(const Replay& replay, size_t reach, bool load_moves);
 // Two groups that work one after another.
 Causes find_turns_of_groups(const Replay& replay);
 // A group that the others wait for.
@@ -77,8 +81,19 @@ bool is_grade(const Replay& replay, const Cause& differences, const Cause& set);
 // The imbalance that is left beside the `known` causes, if that is large.
 Causes find_remainder(const Replay& replay, std::span<const Cause> known);
 
-// Takes it away anew, as its words say. After that only the replay's sums mean anything.
-void take_as_told(Replay& replay, Cause& cause);
+// No sharp line parts a cause from the noise and from the other causes around it, so a finding's
+// words can be read in several ways.
+enum class Reach : uint8_t {
+  kAsSeen,     // Each has just what its search saw.
+  kWithNoise,  // Stalls and load also have what stands clear of the noise around them.
+  kToNamed,    // Named ranks have all of their excess, and load only what lingers.
+};
+// Takes the causes away one after another, as their words say.
+// Returns them with those removals. After that only the replay's sums mean anything.
+Causes take_as_told(Replay& replay, std::span<const Cause> causes, Reach reach);
+// Whether load moves through the region in which a set is slow, so that both may claim the same
+// time.
+bool share_a_region(const Finding& load, const Finding& set);
 
 // Gives each its saving, and puts them in the order in which to fix them. All must have been put
 // back. Returns the imbalance that is in none of them.

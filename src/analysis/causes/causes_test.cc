@@ -119,6 +119,15 @@ TEST(Causes, ASlowdownOfAllRanksAndASlowFirstStepAreFound) {
   EXPECT_EQ(start.report.findings[0].steps, (StepRange{0, 1}));
 }
 
+TEST(Causes, ALongStepNamesEachRegionThatItsSavingCounts) {
+  const auto load = [](size_t step, uint32_t) { return step == 0 ? 5000 : 100; };
+  const auto solve = [](size_t step, uint32_t) { return step == 0 ? 2100 : 100; };
+  const Answer answer(Program(32).add({"load"}, load).add({"solve"}, solve).barrier().trace());
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kSlowdown));
+  EXPECT_THAT(answer.text(), HasSubstr("in load at step 0"));
+  EXPECT_THAT(answer.text(), HasSubstr("Some of the loss is in solve."));
+}
+
 TEST(Causes, ACostThatAllPayAtIntervalsIsNamedAndItsJitterIsNot) {
   const auto load = [](size_t step, uint32_t rank) {
     return step % 40 == 0 ? 3000 + 500 * draw(step, rank) : 4;
@@ -359,6 +368,18 @@ TEST(Causes, ASlowLinkIsFoundThoughALargerCauseHidesItLater) {
                           .barrier()
                           .trace());
   EXPECT_THAT(answer.kinds(), ElementsAre(Kind::kOverloaded, Kind::kSlowCommunication));
+}
+
+TEST(Causes, StallsOnAnyRankAreFoundInTicksShorterThanAStep) {
+  const auto load = [](size_t step, uint32_t rank) {
+    return step % 4 == 1 && rank == step * 7 % 31 ? 310 : 10;
+  };
+  const Answer answer(
+      Program(32).add({"load"}, load).add({"solve"}, all(100)).barrier().trace_in_ticks(40));
+  ASSERT_EQ(answer.finding().kind, Kind::kStalls) << answer.page();
+  EXPECT_EQ(answer.region(), "load");
+  EXPECT_NEAR(answer.finding().excess_ns, 300 * kMs, 30 * kMs);
+  EXPECT_GT(answer.finding().saving().most_ns, 0.8 * 32 * 300 * kMs) << answer.page();
 }
 
 TEST(Causes, TiesBlameNobody) {

@@ -204,6 +204,14 @@ bool is_slower_in_all(const Replay& replay, const Claim& claim, const Readings& 
   });
 }
 
+// How many hosts a finding's ranks fill, if they fill all of theirs. A rank that has a host to
+// itself fills it whatever the cause, so that counts only if its delay is in no one region.
+size_t count_filled_hosts(const query::Trace& trace, const Finding& finding) {
+  const bool has_one_each = trace.hosts().names.size() == trace.ranks();
+  return has_one_each && !finding.column ? finding.ranks.size()
+                                         : structure_of(trace, finding.ranks).hosts.size();
+}
+
 Kind kind_of_set(const Replay& replay, const Finding& finding, const Readings& planes) {
   if (finding.column && is_wait(replay.trace, *finding.column)) return Kind::kSlowCommunication;
   if (finding.shape == Shape::kScattered
@@ -213,11 +221,17 @@ Kind kind_of_set(const Replay& replay, const Finding& finding, const Readings& p
   if (finding.shape == Shape::kDrift) return Kind::kDrift;
   if (finding.shape == Shape::kPeriodic) return Kind::kPeriodicWork;
   // Any wide load covers some hosts.
-  const size_t hosts = structure_of(replay.trace, finding.ranks).hosts.size();
+  const size_t hosts = count_filled_hosts(replay.trace, finding);
   const size_t share = !finding.column && query::ranges_of(finding.ranks).size() > 2 ? 2 : 4;
   const bool few = 2 * finding.ranks.size() <= replay.sample.ranks() &&
                    hosts <= std::max(kMostCauses, replay.trace.hosts().names.size() / share);
-  return finding.steady && hosts > 0 && few &&
+  // A stage has the same work on all of its hosts, so that is likelier than that they are all slow.
+  const Pipeline pipeline = replay.model().pipeline().value_or(Pipeline());
+  const bool is_a_stage = finding.ranks.size() * pipeline.stages == replay.sample.ranks() &&
+                          hosts > 1 && std::ranges::all_of(finding.ranks, [&](uint32_t of) {
+                            return pipeline.stage_of(of) == pipeline.stage_of(finding.ranks[0]);
+                          });
+  return finding.steady && hosts > 0 && few && !is_a_stage &&
                  is_slower_in_all(replay, *finding.claim, thinned<Reading>(planes, kFewPlanes))
              ? Kind::kSlowHost
              : Kind::kOverloaded;
@@ -357,6 +371,8 @@ void check_sampled_names(const Replay& replay, const Readings& planes, Claim& cl
 // Leaves the other regions in which the ranks do lose time, or with no ranks the slowest does.
 void check_regions(const Replay& replay, const Readings& planes, Cause& cause) {
   Finding& finding = cause.finding;
+  // A slowdown has no peers. Its search has measured the rise in each region.
+  if (finding.kind == Kind::kSlowdown) return;
   std::optional<Claim> claim = finding.claim;
   if (!claim && finding.kind == Kind::kStalls && !finding.ranks.empty())
     claim = {{}, finding.ranks, others_than(*cause.peers, finding.ranks)};
@@ -367,11 +383,12 @@ void check_regions(const Replay& replay, const Readings& planes, Cause& cause) {
   std::erase_if(finding.other_columns, [&](size_t column) {
     return loss_ns(column) <= (finding.claim ? kLargeLoss * finding.excess_ns : 0);
   });
-  if (finding.top_column && finding.kind < Kind::kLingering &&
-      loss_ns(*finding.top_column) <
-          kNearlyAlways *
-              std::ranges::max(mapped(columns_in(replay.trace, finding.column), loss_ns)))
-    finding.top_column.reset();
+  if (!finding.top_column || finding.kind >= Kind::kLingering) return;
+  const size_t top = std::ranges::max(columns_in(replay.trace, finding.column), {}, loss_ns);
+  // The search counts a stage's own region as more of its layers.
+  if (loss_ns(*finding.top_column) < kNearlyAlways * loss_ns(top))
+    finding.top_column =
+        std::ranges::count(replay.trades, top, &Trade::column) > 0 && claim ? top : Where();
 }
 
 // Whether some of the ranks have next to none of the excess in these planes.
@@ -406,16 +423,21 @@ uint64_t climbing_steps(const Replay& replay, const Claim& claim, uint32_t first
 bool is_staggered(const Replay& replay, const Claim& claim, std::span<const Reading> readings) {
   const Readings early = thinned(readings.first(readings.size() / 4), kFewestPlanes);
   return excess_of(early) > kLargeLoss * mean_of(early, &Reading::peers_ns) &&
-         !replay.is_summed() && has_late_ranks(replay, claim, early);
+         !replay.is_summed() && !(claim.column && is_wait(replay.trace, *claim.column)) &&
+         has_late_ranks(replay, claim, early);
 }
 
 // The search saw values from which other causes had been taken. Those of a step that was set aside
 // are gone, but it was long for all.
 bool are_all_slower(const Replay& replay, const Finding& finding, const Readings& readings) {
   std::vector<uint32_t> then = mapped(readings, &Reading::plane);
-  const std::vector<uint32_t> usual = all_but(then, replay.planes());
+  const auto usual = filtered(all_but(then, replay.planes()), [&](size_t of) {
+    return finding.shape != Shape::kDrift ||
+           (replay.steps()[of] >= finding.steps.first &&
+            replay.steps()[of] <= finding.steps.first + finding.steps.count / kPartsOfDrift);
+  });
   std::erase_if(then, [&](uint32_t of) { return replay.weights()[of] == 0; });
-  if (finding.shape == Shape::kDrift || then.empty() || usual.empty()) return true;
+  if (then.empty() || usual.empty()) return true;
   const auto ranks = thinned<uint32_t>(flattened(mapped(replay.groups, &Peers::ranks)), kFewRanks);
   const auto lines = [&, columns = columns_in(replay.trace, finding.column)](const auto& planes) {
     return mapped(thinned<uint32_t>(planes, kFewPlanes), [&](size_t of) {
@@ -453,15 +475,54 @@ bool is_made_up(const Replay& replay, const Cause& cause) {
              kYardstickQuantile * excess_in(spell);
 }
 
+// A peer that comes late hardly waits, and that alone puts all others over the peers' mean. So the
+// yardstick is the middle one of those that have about as little work.
+bool wait_longer_than_most(const Replay& replay, const Claim& claim, const Readings& readings) {
+  const Readings few = thinned<Reading>(readings, kFewPlanes);
+  const auto mean_ns = [&](uint32_t rank) {
+    return mean_of(
+        few, [&](const Reading& of) { return replay.seen().line(of.plane, *claim.column)[rank]; });
+  };
+  const auto work_ns = [&, columns = work_columns(replay.trace)](uint32_t rank) {
+    return mean_of(few, [&](const Reading& of) {
+      return replay.seen().totals(of.plane, columns, {&rank, 1})[0];
+    });
+  };
+  const auto ranks = thinned<uint32_t>(claim.ranks, kFewRanks);
+  const double most_ns = mean(mapped(ranks, work_ns)) + claim.excess_ns() / 2;
+  // A stage's place in its pipeline decides when it comes, more than its work does.
+  const bool has_stages = replay.model().pipeline().has_value();
+  std::vector<double> peers_ns =
+      mapped(filtered(thinned<uint32_t>(claim.peers, kFewRanks),
+                      [&](uint32_t of) { return has_stages || work_ns(of) < most_ns; }),
+             mean_ns);
+  if (peers_ns.empty()) return false;
+  std::ranges::sort(peers_ns);
+  return mean(mapped(ranks, mean_ns)) - peers_ns[peers_ns.size() / 2] >
+         kBorneOut * claim.excess_ns();
+}
+
+bool has_slow_transfers(const Replay& replay, const Finding& finding, const Readings& readings) {
+  // The stages of a pipeline wait unequally by design, and its schedule has allowed for that.
+  const bool has_stages = replay.model().pipeline().has_value();
+  const bool are_few = finding.ranks.size() <= kYardstickQuantile * replay.rank_count();
+  if (!(has_stages && are_few) && !wait_longer_than_most(replay, finding.claim.value(), readings))
+    return false;
+  // Those that wait for a slower rank's work are not slow themselves. The model has ruled that out
+  // if it told their transfers from the rest of the wait. But with the wrong partners it blames a
+  // heavy rank's neighbours, which fill no host.
+  const bool may_share_a_link = has_stages || replay.trace.hosts().of_rank.empty() ||
+                                !on_whole_hosts(replay.trace, finding.ranks).empty();
+  if (may_share_a_link && std::ranges::count(replay.phases.slack, finding.column) > 0) return true;
+  const auto late_ns = [&](const Reading& of) { return replay.load(of.plane, {}).imbalance_ns(); };
+  return quantile(mapped(readings, late_ns), kYardstickQuantile) <
+         kNearlyAlways * finding.excess_ns;
+}
+
 // What its kind needs beyond the excess itself.
 bool is_borne_out(const Replay& replay, const Finding& finding, const Readings& readings) {
-  // Those that wait for a slower rank's work are not slow themselves.
-  const auto late_ns = [&](const Reading& of) { return replay.load(of.plane, {}).imbalance_ns(); };
-  // The model has ruled that out if it told their transfers from the rest of the wait.
   if (finding.kind == Kind::kSlowCommunication)
-    return std::ranges::count(replay.phases.slack, finding.column) > 0 ||
-           quantile(mapped(readings, late_ns), kYardstickQuantile) <
-               kNearlyAlways * finding.excess_ns;
+    return has_slow_transfers(replay, finding, readings);
   // A region that fills most of the run, and hardly runs otherwise, is the program itself.
   return finding.kind != Kind::kSlowdown ||
          ((finding.steady || finding.shape == Shape::kDrift ||
@@ -545,6 +606,10 @@ StepRange steps_behind(const Replay& replay, size_t plane) {
 
 bool keep_heavy_ranks(const Replay& replay, Cause& cause) {
   Finding& finding = cause.finding;
+  // If nearly all lie just a little over the rest, it is the rest that stand out.
+  if (3 * finding.ranks.size() > 2 * std::max(cause.peers->ranks.size(), kFewestPlanes) &&
+      finding.excess_ns < 2 * kLeastExcess * finding.work_ns)
+    return false;
   const std::vector<double> by_rank = cause.by_rank(replay.sample.ranks());
   const double even_ns = sum(by_rank) / cause.peers->ranks.size();
   std::erase_if(finding.ranks, [&](uint32_t rank) { return by_rank[rank] <= even_ns; });

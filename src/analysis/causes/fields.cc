@@ -45,6 +45,23 @@ Picture picture_at(const Band& band, size_t place) {
   return picture;
 }
 
+// From the first of the pictures, which are at `places`, that has a good part of the load to the
+// last. Load that is only low for a moment at either end has all places.
+Range<size_t> active_places(const Band& band, std::span<const uint32_t> places,
+                            const Pictures& pictures) {
+  const std::vector<double> leads_ns =
+      mapped(pictures, [](const Picture& of) { return double{of.lead_ns}; });
+  const double least_ns = std::min(kBorneOut * typical(leads_ns), mean(leads_ns) / 2);
+  const auto high =
+      filtered(indexes(places.size()), [&](size_t i) { return leads_ns[i] > least_ns; });
+  if (high.empty() || high.back() - high.front() > kNearlyAll * places.size())
+    return {0, band.planes().size()};
+  const size_t first = high.front() == 0 ? 0 : places[high.front() - 1] + 1;
+  return {
+      first,
+      (high.back() + 1 == places.size() ? band.planes().size() : places[high.back() + 1]) - first};
+}
+
 double squares_of(const Pictures& pictures) {
   return sum(mapped(pictures, [](const Picture& of) { return dot(of.ns, of.ns); }));
 }
@@ -220,12 +237,15 @@ bool add_field(const Band& band, const Regrids& regrids, Search search, Causes& 
   Pictures pictures =
       query::parallel_map(places.size(), [&](size_t i) { return picture_at(band, places[i]); });
   const double lead_ns = mean(mapped(pictures, &Picture::lead_ns));
+  const Range<size_t> active = search == Search::kGrowth ? Range<size_t>{0, band.planes().size()}
+                                                         : active_places(band, places, pictures);
   std::erase_if(pictures, [&](const Picture& of) {
     return of.lead_ns <= lead_ns / 2 || of.heavy_ranks.empty();
   });
-  Removal removal = {band.peers.ranks, {band.planes().begin(), band.planes().end()}};
+  const std::span<const uint32_t> planes = band.planes().subspan(active.first, active.count);
+  Removal removal = {band.peers.ranks, {planes.begin(), planes.end()}};
   removal.weights = pick(replay.weights(), removal.planes);
-  const double excess_ns = lead_ns * sum(removal.weights);
+  const double excess_ns = lead_ns * sum(pick(replay.weights(), band.planes()));
   if (pictures.empty()) return false;
   const bool grows = search == Search::kGrowth;
   Finding finding = {.kind = Kind::kGrowsToRegrid, .regrid_column = regrids.column};
@@ -253,10 +273,16 @@ bool add_field(const Band& band, const Regrids& regrids, Search search, Causes& 
         search == Search::kAfterSets && (goes || regrids.column || is_smooth(pictures, distance));
     if (!beats_sets && !is_left && !(is_plain && habit_of(replay, band.peers, band.where).moves))
       return false;
+    // In ticks, one heavy rank puts the others out of step, and they then seem heavy in turn.
+    if (replay.series.in_ticks() && replay.blurred_reach() == 0 && !goes &&
+        !habit_of(replay, band.peers, band.where).moves)
+      return false;
     finding.kind = goes ? Kind::kFront : Kind::kMovingLoad;
     finding.stay_steps = stay_steps(replay, pictures);
   }
-  replay.date({Shape::kAlways, removal.planes, regrids.period}, finding);
+  replay.date({planes.size() < band.planes().size() ? Shape::kSpell : Shape::kAlways,
+               removal.planes, regrids.period},
+              finding);
   const std::vector<double> rises = rises_of(band, thinned<Picture>(pictures, kFewestPlanes));
   if (sum(rises) <= 0) return false;
   name_region(replay.trace, rises, finding);
@@ -280,7 +306,7 @@ bool add_field(const Band& band, const Regrids& regrids, Search search, Causes& 
                           [&](size_t of) -> float { return scale > 0 ? rises[of] / scale : 0; });
   removal.ns.resize(removal.planes.size() * removal.ranks.size());
   for_each_plane(removal.planes.size(), [&](size_t place) {
-    std::ranges::copy(band.field(place), &removal.ns[place * removal.ranks.size()]);
+    std::ranges::copy(band.field(active.first + place), &removal.ns[place * removal.ranks.size()]);
   });
   Cause& cause = causes.emplace_back(Cause{.finding = finding,
                                            .peers = &band.peers,
@@ -293,9 +319,7 @@ bool add_field(const Band& band, const Regrids& regrids, Search search, Causes& 
   return true;
 }
 
-}  // namespace
-
-Causes find_fields(const Replay& replay, const Regrids& regrids, bool after_sets) {
+Causes search_fields(const Replay& replay, const Regrids& regrids, bool after_sets) {
   const Series& series = replay.series;
   const Search search = after_sets ? Search::kAfterSets : Search::kBeforeSets;
   const auto imbalance_ns = [&](size_t column) { return series.regions[column].imbalance_ns(); };
@@ -329,6 +353,40 @@ Causes find_fields(const Replay& replay, const Regrids& regrids, bool after_sets
       search_in(std::nullopt);
   }
   return std::move(found.all);
+}
+
+// A tick that is shorter than a step has a region on only some ranks, and a median over ticks wipes
+// its load out. Averaging twice leaves next to nothing of ranks that are merely out of step.
+Causes search_spans_of_ticks(const Replay& replay) {
+  Replay spans = replay;
+  for (size_t pass = 0; pass < 2; ++pass) spans.blur_ticks(replay.planes() / kFewPlanes);
+  Causes found = search_fields(spans, {}, false);
+  for (Cause& cause : found) {
+    // A rank seems heavy for as long as the spans reach.
+    cause.finding.stay_steps = 0;
+    Removal& removal = cause.removals[0];
+    for_each_plane(removal.planes.size(), [&](size_t place) {
+      const auto own = replay.sample.totals(removal.planes[place], removal.columns, removal.ranks);
+      const auto usual = spans.sample.totals(removal.planes[place], removal.columns, removal.ranks);
+      for (size_t i = 0; i < own.size(); ++i) {
+        float& ns = removal.ns[removal.offset(place, 0) + i];
+        ns = own[i] * std::min(ns / (usual[i] + 1), 1.0F);
+      }
+    });
+  }
+  return found;
+}
+
+}  // namespace
+
+Causes find_fields(const Replay& replay, const Regrids& regrids, bool after_sets) {
+  // A few ranks have some shape by chance, and averaging makes any noise linger, as it does a
+  // pipeline's uneven batches.
+  const bool has_spans = replay.series.in_ticks() && replay.sample.whole() &&
+                         regrids.growth_ns == 0 && !replay.model().pipeline() &&
+                         replay.planes() >= 2 * kFewPlanes && replay.rank_count() > kFewestPlanes;
+  Causes found = has_spans ? search_spans_of_ticks(replay) : Causes();
+  return found.empty() ? search_fields(replay, regrids, after_sets) : found;
 }
 
 }  // namespace laggard::analysis

@@ -31,6 +31,9 @@ inline constexpr size_t kMostCauses = 4;
 // Two savings are told apart if the lesser is under this share of the greater.
 inline constexpr double kNotablyLess = 0.85;
 
+// A range whose foot is under this share of its top is told by its top alone.
+inline constexpr double kLeastFoot = 0.1;
+
 // Wall time that something would save, and the least and the most that it might be.
 struct Saving {
   double ns = 0;
@@ -40,8 +43,14 @@ struct Saving {
   Saving holding(const Saving& other) const {
     return {ns, std::min(least_ns, other.least_ns), std::max(most_ns, other.most_ns)};
   }
+  // A figure that was too high is no surer for being cut, so its foot shrinks with it.
   Saving at_most(double top_ns) const {
-    return {std::min(ns, top_ns), std::min(least_ns, top_ns), std::min(most_ns, top_ns)};
+    const double foot_ns = ns > top_ns && ns > 0 ? least_ns * top_ns / ns : least_ns;
+    return {std::min(ns, top_ns), std::min(foot_ns, top_ns), std::min(most_ns, top_ns)};
+  }
+  // Another figure, with as much room on either side.
+  Saving moved_to(double other_ns) const {
+    return {other_ns, std::max(least_ns + other_ns - ns, 0.0), most_ns + other_ns - ns};
   }
   Saving times(double factor) const { return {factor * ns, factor * least_ns, factor * most_ns}; }
 };
@@ -163,5 +172,10 @@ struct Finding {
   bool is_interference() const { return kind == Kind::kCoreTaken || kind == Kind::kStopped; }
   double over_mean() const { return work_ns > 1 ? excess_ns / work_ns : 0; }
 };
+
+// Whether it is of load in general, and not of what particular ranks or steps have.
+inline bool is_of_load(const Finding& finding) {
+  return finding.kind >= Finding::Kind::kGrowsToRegrid;
+}
 
 }  // namespace laggard::analysis

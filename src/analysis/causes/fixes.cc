@@ -30,13 +30,13 @@ std::vector<double> totals(const Replay& replay, size_t column, std::span<const 
 // Brings the removal's ranks down towards the middle one of their peers. A rank keeps its noise, so
 // it cannot do less in all than that one. In a tick the peers may be anywhere in their step, and
 // only the totals of the run count.
-Replay::Scale level(const Replay& replay, const Removal& removal, size_t column,
-                    const Cause& cause) {
-  std::vector<uint32_t> peers = others_than(*cause.peers, removal.ranks);
+Replay::Scale level(const Replay& replay, const Removal& removal, size_t column, const Cause& cause,
+                    bool in_every_step) {
+  auto peers = thinned<uint32_t>(cause.finding.claim.value().peers, kFewRanks);
   // Those that ended earlier are no yardstick for a total.
   if (auto staying = present(replay.trace, cause.finding.steps.end() - 1, peers); !staying.empty())
     peers = std::move(staying);
-  const bool ticks = replay.series.in_ticks();
+  const bool ticks = replay.series.in_ticks() && !in_every_step;
   const std::vector<double> usual_ns = replay.by_plane(
       [&](size_t plane) { return ticks ? 0 : median(replay.read(plane, column, peers)); });
   const auto excess = [usual_ns](size_t plane, float ns) {
@@ -50,7 +50,8 @@ Replay::Scale level(const Replay& replay, const Removal& removal, size_t column,
                                              });
   const double theirs_ns = median(totals(replay, column, peers, planes));
   for (size_t i = 0; i < shares.size(); ++i)
-    shares[i] = std::clamp((shares[i] - theirs_ns) / (over_ns[i] + 1), 0.0, 1.0);
+    shares[i] =
+        in_every_step ? 1 : std::clamp((shares[i] - theirs_ns) / (over_ns[i] + 1), 0.0, 1.0);
   return [=](size_t plane, size_t, std::span<float> ns) {
     for (size_t i = 0; i < ns.size(); ++i)
       ns[i] -= static_cast<float>(shares[i]) * excess(plane, ns[i]);
@@ -69,6 +70,10 @@ Replay::Scale even_out(const Replay& replay, const Removal& removal, size_t colu
       ns[i] = static_cast<float>(factor * ns[i] + (1 - factor * shares[i]) * mean_ns);
     }
   };
+}
+
+void to_their_mean(size_t, size_t, std::span<float> ns) {
+  std::ranges::fill(ns, static_cast<float>(mean(ns)));
 }
 
 std::vector<size_t> work_in(const Replay& replay) {
@@ -109,44 +114,46 @@ void keep_pace(const Replay& replay, Cause& cause) {
   });
 }
 
-// No sharp line parts stalls or load from noise. Their words may mean just what the search saw, or
-// all that stands clear of the noise.
-enum class Reach : bool { kAsSeen, kOther };
-
 // How the finding would change one column.
-Replay::Scale fix_in(const Replay& replay, const Cause& cause, const Removal& removal,
-                     size_t column, Reach reach) {
+Replay::Scale fix_in(const Replay& replay, const Cause& cause, const Peers& peers,
+                     const Removal& removal, size_t column, Reach reach, bool under_load) {
   const Finding& finding = cause.finding;
   // Load that climbs and falls is evened out with its noise, or else without.
   if ((finding.kind == Kind::kGrowsToRegrid && reach == Reach::kAsSeen) ||
       (!finding.claim && finding.kind != Kind::kStalls &&
        (replay.series.in_ticks() || !replay.sample.whole())))
-    return [](size_t, size_t, std::span<float> ns) {
-      std::ranges::fill(ns, static_cast<float>(mean(ns)));
-    };
+    return to_their_mean;
   if (finding.kind == Kind::kLastingDifferences) return even_out(replay, removal, column);
-  if (finding.claim) return level(replay, removal, column, cause);
+  if (finding.claim)
+    return level(replay, removal, column, cause, reach == Reach::kToNamed && under_load);
   // Stalls are what stands above the low band. Load is all that the search for it takes.
   // A stall may last longer than the search allowed, or several may follow each other.
-  const size_t steps = finding.kind == Kind::kStalls && reach == Reach::kOther ? 2 * kStallSteps
-                       : cause.is_quick                                        ? 1
-                                                                               : kStallSteps;
-  return [&finding, reach, column, band = Band(replay, *cause.peers, column, steps)](
-             size_t plane, size_t, std::span<float> ns) {
+  const size_t steps = finding.kind == Kind::kStalls && reach == Reach::kWithNoise ? 2 * kStallSteps
+                       : cause.is_quick                                            ? 1
+                                                                                   : kStallSteps;
+  return [&finding, reach, column, band = Band(replay, peers, column, steps)](size_t plane, size_t,
+                                                                              std::span<float> ns) {
     const auto found = std::ranges::lower_bound(band.planes(), plane);
     if (found == band.planes().end() || *found != plane) return;
     const size_t place = found - band.planes().begin();
     const std::span<const float> excess = band.excess(place);
-    const std::vector<float> low =
-        finding.kind == Kind::kStalls ? band.low(place) : band.load(place);
+    const std::vector<float> low = finding.kind == Kind::kStalls || reach == Reach::kToNamed
+                                       ? band.low(place)
+                                       : band.load(place);
     std::vector<float> brief(low.size());
     std::ranges::transform(excess, low, brief.begin(), std::minus{});
     double least_ns = finding.kind == Kind::kStalls ? finding.excess_ns / 3 : INFINITY;
-    if (reach == Reach::kOther)
+    if (reach == Reach::kWithNoise)
       least_ns =
           std::min(least_ns, kDeviationsOfNoise *
                                  std::max<double>(spread(thinned<float>(brief, kFewRanks)),
                                                   band.replay.sample.error_ns(plane, column)));
+    // In this reading, what the middle rank has too is no stall of one rank or another.
+    if (finding.kind == Kind::kStalls && reach == Reach::kToNamed) {
+      const auto shared_ns =
+          static_cast<float>(std::max(median(thinned<float>(brief, kFewRanks)), 0.0));
+      for (float& of : brief) of -= shared_ns;
+    }
     std::vector<float> taken(low.size());
     for (size_t i = 0; i < ns.size(); ++i) {
       if (finding.kind != Kind::kStalls) taken[i] = low[i];
@@ -158,64 +165,127 @@ Replay::Scale fix_in(const Replay& replay, const Cause& cause, const Removal& re
   };
 }
 
-}  // namespace
-
-void take_as_told(Replay& replay, Cause& cause) {
-  const Finding& finding = cause.finding;
-  const bool of_all =
-      (finding.kind >= Kind::kGrowsToRegrid && finding.kind != Kind::kUnevenBatches) ||
-      (finding.kind == Kind::kStalls && !finding.claim);
-  // Causes that were dropped since its search have left their time in its steps.
-  if (finding.kind == Kind::kSlowdown && !cause.removals[0].ranks.empty())
-    scale_down(replay, cause);
-  if (finding.kind == Kind::kSlowGroup && !replay.series.in_ticks()) keep_pace(replay, cause);
-  // No sharp line parts the batches' cost from the noise in their regions.
-  if (finding.kind == Kind::kUnevenBatches) {
-    cause.other = cause.removals;
-    if (replay.is_summed()) cause.other[0].columns = work_in(replay);
-    replay.measure(cause.other[0], [](size_t, size_t, std::span<float> ns) {
-      std::ranges::fill(ns, static_cast<float>(mean(ns)));
-    });
+// The causes whose removal is measured anew, since others have come and gone since their search.
+std::optional<Removal> measured_anew(const Replay& replay, const Cause& cause, Reach reach) {
+  const bool is_slowdown = cause.kind() == Kind::kSlowdown && !cause.removals[0].ranks.empty();
+  const bool is_group = cause.kind() == Kind::kSlowGroup && !replay.series.in_ticks();
+  if (!is_slowdown && !is_group &&
+      (cause.kind() != Kind::kUnevenBatches || reach == Reach::kAsSeen))
+    return std::nullopt;
+  Cause own = {cause.finding, {cause.removals[0]}, cause.peers};
+  if (is_slowdown) {
+    scale_down(replay, own);
+  } else if (is_group) {
+    keep_pace(replay, own);
+  } else {
+    // No sharp line parts the batches' cost from the noise in their regions.
+    if (replay.is_summed()) own.removals[0].columns = work_in(replay);
+    replay.measure(own.removals[0], to_their_mean);
   }
-  // The other searches take no more and no less than their words say.
-  if (!of_all &&
-      (!finding.claim || finding.kind == Kind::kSlowGroup || finding.kind == Kind::kSlowdown))
-    return replay.take_again(cause);
+  return std::move(own.removals[0]);
+}
+
+// A set that is `under_load` is slow only at times, or shares its region with load that moves.
+std::vector<Removal> take_one(Replay& replay, const Cause& cause, Reach reach, bool under_load) {
+  const Finding& finding = cause.finding;
+  if (std::optional<Removal> anew = measured_anew(replay, cause, reach)) {
+    replay.take_again({.removals = {*anew}});
+    return {std::move(*anew)};
+  }
   // In a region that has hardly run otherwise, a stall would be its own low band.
-  if (of_all && finding.kind == Kind::kStalls && finding.column &&
-      replay.planes_with(finding.column).size() <= 2 * kStallSteps)
-    return replay.take_again(cause);
+  const bool of_all =
+      finding.kind == Kind::kStalls
+          ? !finding.claim &&
+                (!finding.column || replay.planes_with(finding.column).size() > 2 * kStallSteps)
+          : finding.kind >= Kind::kGrowsToRegrid && finding.kind != Kind::kUnevenBatches;
+  // A set's words also take its own noise, so its fit is the better figure. But a tick cannot grow,
+  // so there the fit takes too little.
+  const bool of_set = finding.claim && finding.kind != Kind::kSlowGroup &&
+                      finding.kind != Kind::kSlowdown &&
+                      (reach == Reach::kToNamed || replay.series.in_ticks());
+  if (!of_all && !of_set) {
+    replay.take_again(cause);
+    return cause.removals;
+  }
   std::set<uint32_t> planes;
   for (const Removal& removal : cause.removals)
     planes.insert(removal.planes.begin(), removal.planes.end());
   // Between the steps of a rhythm, the peers may be the heavy ones.
   const bool fills_span =
       of_all || (2 * finding.touched_steps >= finding.steps.count &&
-                 finding.shape != Shape::kPeriodic && finding.shape != Shape::kScattered);
+                 (reach == Reach::kToNamed ||
+                  (finding.shape != Shape::kPeriodic && finding.shape != Shape::kScattered)));
   for (const uint32_t plane : replay.all_planes()) {
     if (fills_span && replay.moment(plane).steps.overlaps(finding.steps)) planes.insert(plane);
   }
-  if (!of_all && !replay.series.in_ticks()) cause.other = std::move(cause.removals);
-  cause.removals = {
-      {of_all ? std::vector<uint32_t>() : finding.ranks, {}, replay.phases.pace_columns()}};
-  Removal& removal = cause.removals[0];
+  Removal removal = {
+      of_all ? std::vector<uint32_t>() : finding.ranks, {}, replay.phases.pace_columns()};
   replay.weigh({finding.shape, {planes.begin(), planes.end()}}, removal);
-  if (of_all) removal.ranks = cause.peers->ranks;
+
   std::erase_if(removal.columns, [&](size_t column) {
     const auto holds_it = [&](size_t outer) { return lies_within(replay.trace, column, outer); };
-    return finding.column && !holds_it(*finding.column) &&
-           std::ranges::none_of(finding.other_columns, holds_it);
+    // Mending work mends no link.
+    if (!finding.column) return is_wait(replay.trace, column);
+    return !holds_it(*finding.column) && std::ranges::none_of(finding.other_columns, holds_it);
   });
-  const auto take = [&](Replay& from, Removal& own, Reach reach) {
-    from.take_away(own, true,
-                   [&](size_t column) { return fix_in(from, cause, own, column, reach); });
-  };
-  if (of_all && finding.kind != Kind::kLastingDifferences && replay.sample.whole() &&
-      !replay.series.in_ticks()) {
-    Replay copy = replay;
-    take(copy, cause.other.emplace_back(removal), Reach::kOther);
+  // Stalls of "one process or another", in no particular region, are those of every group.
+  std::vector<Removal> removals;
+  for (const Peers& peers : replay.groups) {
+    if (&peers != cause.peers &&
+        (finding.kind != Kind::kStalls || finding.column || !finding.ranks.empty()))
+      continue;
+    Removal& own = removals.emplace_back(removal);
+    if (of_all) own.ranks = peers.ranks;
+    replay.take_away(own, true, [&](size_t column) {
+      return fix_in(replay, cause, peers, own, column, reach, under_load);
+    });
   }
-  take(replay, removal, Reach::kAsSeen);
+  return removals;
+}
+
+// The most particular causes take their part first, so that no time is taken twice.
+auto generality(const Cause& cause) {
+  const Finding& of = cause.finding;
+  const bool lasts =
+      of.kind != Kind::kStalls && of.period == 0 && 2 * of.touched_steps >= of.steps.count;
+  return std::tuple(is_of_load(of) && of.kind != Kind::kLastingDifferences, is_of_load(of),
+                    of.kind == Kind::kSlowdown, of.claim && lasts, of.ranks.empty(),
+                    of.touched_steps);
+}
+
+}  // namespace
+
+bool share_a_region(const Finding& load, const Finding& set) {
+  const auto has = [](const Finding& of, Where column) {
+    return column && (of.column == column || std::ranges::count(of.other_columns, column) > 0);
+  };
+  const bool is_most = set.claim && set.ranks.size() > set.claim->peers.size();
+  return load.steps.overlaps(set.steps) &&
+         (has(load, set.column) || has(set, load.column) || (is_most && !set.column));
+}
+
+Causes take_as_told(Replay& replay, std::span<const Cause> causes, Reach reach) {
+  std::vector<size_t> order = mapped(indexes(causes.size()), std::identity());
+  std::ranges::stable_sort(order, {}, [&](size_t i) { return generality(causes[i]); });
+  Causes told(causes.size());
+  for (const size_t i : order) {
+    const Cause& cause = causes[i];
+    const Finding& own = cause.finding;
+    const auto covers = [&](const Finding& of) {
+      return &of != &own && is_of_load(of) && share_a_region(of, own);
+    };
+    told[i] = {.finding = own,
+               .removals = take_one(replay, cause, reach,
+                                    !own.steady || own.has_holes ||
+                                        std::ranges::any_of(causes, covers, &Cause::finding)),
+               .peers = cause.peers,
+               .sharers = cause.sharers,
+               .must_be_shared = cause.must_be_shared,
+               .plain = cause.plain,
+               .unplayed_ns = cause.unplayed_ns,
+               .stalled_ns = cause.stalled_ns};
+  }
+  return told;
 }
 
 }  // namespace laggard::analysis

@@ -4,10 +4,16 @@
 
 #include "analysis/causes/causes.h"
 #include "analysis/patterns/statistics.h"
+#include "analysis/patterns/structure.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {
 namespace {
+
+// The heavy ranks of a path lie at least this share over the mean. Noise that lingers gives less.
+constexpr double kLeastRise = 0.05;
+// Among a few ranks noise has a shape by chance, so there they lie further over it.
+constexpr double kLeastRiseOfFew = 0.15;
 
 // Whether what its kind says of the load is so.
 bool has_its_habit(const Replay& replay, Cause& cause) {
@@ -17,7 +23,7 @@ bool has_its_habit(const Replay& replay, Cause& cause) {
   if (finding.kind != Kind::kFront && finding.kind != Kind::kMovingLoad) return true;
   finding.beneath = !habit_of(replay, *cause.peers, finding.column).moves;
   return finding.path_moves() &&
-         (!finding.beneath || finding.lost_ns >= kLargeLoss * replay.series.wall_ns);
+         (!finding.beneath || cause.sure || finding.lost_ns >= kLargeLoss * replay.series.wall_ns);
 }
 
 // Any start-up, and any other program on the host, makes brief losses. Beside a far larger cause,
@@ -30,11 +36,15 @@ bool is_scrap(const Replay& replay, const Cause& cause, double most_ns) {
   if (finding.touched_steps <= blocks.count &&
       is_the_tracers(replay.trace.block(blocks.first), finding.excess_ns) && finding.excess_ns > 0)
     return true;
-  const bool is_wave = finding.kind == Kind::kStalls && finding.ranks.empty();
+  const bool is_wave = finding.kind == Kind::kStalls && finding.ranks.empty() && !cause.plain;
   if (ticks && (is_wave || finding.kind >= Kind::kLingering)) return finding.lost_ns < most_ns;
   if (finding.lost_ns >= kLargeLoss * replay.series.wall_ns) return false;
+  // Such losses do not single out all ranks of one host among several.
+  const bool has_a_host = replay.trace.hosts().names.size() > 1 && cause.sure &&
+                          !on_whole_hosts(replay.trace, finding.ranks).empty();
   if (replay.trace.has_clock() && finding.shape != Shape::kAlways &&
-      std::max(finding.lost_ns, finding.excess_ns * finding.touched_steps) < kLeastSpellNs)
+      std::max(finding.lost_ns, finding.excess_ns * finding.touched_steps) < kLeastSpellNs &&
+      !has_a_host)
     return true;
   return !cause.plain && !finding.is_interference() &&
          finding.lost_ns < (ticks ? 2 : 0.7) * kLargeLoss * most_ns;
@@ -47,14 +57,17 @@ Habit habit_of(const Replay& replay, const Peers& peers, Where where,
   if (planes.empty() && replay.planes() > 0)
     return habit_of(replay, peers, where, replay.all_planes());
   const std::vector<size_t> columns =
-      where ? columns_in(replay.trace, where) : replay.phases.pace_columns();
+      where ? columns_in(replay.trace, where)
+            : filtered(replay.phases.pace_columns(),
+                       [&](size_t of) { return !is_wait(replay.trace, of); });
   std::array<double, 2> leads_ns{};
   auto halves = query::parallel_map(2, [&](size_t half) {
     std::vector<float> sums(peers.ranks.size());
     const size_t middle = planes.size() / 2;
     for (const size_t plane : half == 0 ? planes.first(middle) : planes.subspan(middle)) {
-      const auto line = where ? replay.sample.totals(plane, columns, peers.ranks)
-                              : replay.read(plane, where, peers.ranks);
+      const auto line = where || replay.waits_set_pace()
+                            ? replay.sample.totals(plane, columns, peers.ranks)
+                            : replay.read(plane, where, peers.ranks);
       std::ranges::transform(sums, line, sums.begin(), std::plus{});
       leads_ns[half] += largest(line) - mean(line);
     }
@@ -67,19 +80,25 @@ Habit habit_of(const Replay& replay, const Peers& peers, Where where,
 
 void measure_path(const Replay& replay, const Peers& peers, Finding& finding) {
   const std::vector<size_t> columns = columns_in(replay.trace, finding.column);
+  // Ticks may have been averaged more widely than a stop says.
+  const Sample& values = replay.series.in_ticks() ? replay.seen() : replay.sample;
   const size_t doubtful = std::erase_if(finding.path, [&](Claim& stop) {
     const size_t plane = replay.sample.plane_for(replay.series.moment_from(stop.steps[0].first));
-    std::vector<float> all = replay.sample.totals(plane, columns, peers.ranks);
+    std::vector<float> all = values.totals(plane, columns, peers.ranks);
     std::ranges::nth_element(all, all.end() - stop.ranks.size());
     stop.steps = {steps_behind(replay, plane)};
-    stop.ns = mean(replay.sample.totals(plane, columns, stop.ranks));
+    stop.ns = mean(values.totals(plane, columns, stop.ranks));
     stop.peers_ns = mean(all);
     const double most_ns = mean(std::span(all).last(stop.ranks.size())) - stop.peers_ns;
     // A widened window may hide far heavier ranks, which its exact figures show.
     const double exact_ns =
         replay.is_summed() ? replay.load(plane, finding.column).max_ns - stop.peers_ns : 0;
-    return stop.excess_ns() <= std::max({kNearlyAlways * most_ns, 1.5 * kLargeLoss * stop.peers_ns,
-                                         kBorneOut * exact_ns});
+    return stop.excess_ns() <=
+           std::max({kNearlyAlways * most_ns,
+                     (all.size() > kFewestPlanes ? kLeastRise : kLeastRiseOfFew) * stop.peers_ns,
+                     kBorneOut * exact_ns, double{largest(mapped(columns, [&](size_t of) {
+                       return values.error_ns(plane, of);
+                     }))}});
   });
   // Where other load or noise is as high, it decides for how long a rank is heavy.
   const auto is_faint = [](const Claim& of) {
@@ -103,8 +122,8 @@ void confirm(const Replay& replay, std::vector<Cause>& causes) {
   const bool alone = causes.size() == 1;
   std::erase_if(causes, [&](Cause& cause) {
     Finding& finding = cause.finding;
-    // Ticks were averaged only after a path had been measured.
-    if (!finding.path.empty() && replay.blurred_reach() == 0)
+    // A path in ticks was measured on spans of its own.
+    if (!finding.path.empty() && !replay.series.in_ticks())
       measure_path(replay, *cause.peers, finding);
     if (finding.lost_ns < most_ns || replay.is_summed()) finding.stay_steps = 0;
     // Summing steps into windows lowers what comes and goes.

@@ -28,13 +28,18 @@ bool have_same_ranks(const Finding& a, const Finding& b) {
   return common >= kNearlyAlways * (a.ranks.size() + b.ranks.size() - common);
 }
 
-// Whether it is lower and lies next to the other all along, as the grades of one load do.
-bool flanks(const Finding& side, const Finding& middle) {
+// Whether it lies next to the other nearly all along, as the grades of one load do.
+bool flanks(const query::Trace& trace, const Finding& side, const Finding& middle) {
   const auto is_next = [&](RankRange of) {
     return middle.names(of.first - 1) || middle.names(of.end());
   };
-  return side.ranks.size() > 1 && side.excess_ns < kNearlyAlways * middle.excess_ns &&
-         std::ranges::all_of(query::ranges_of(side.ranks), is_next);
+  const std::vector<RankRange> ranges = query::ranges_of(side.ranks);
+  // Sets that are slower in all their work are two machines or stages, if they are alike or the
+  // lesser is whole hosts.
+  return (side.column || (side.excess_ns < kNearlyAlways * middle.excess_ns &&
+                          structure_of(trace, side.ranks).hosts.empty())) &&
+         std::ranges::none_of(side.ranks, [&](uint32_t of) { return middle.names(of); }) &&
+         std::ranges::count_if(ranges, is_next) >= kNearlyAlways * ranges.size();
 }
 
 // Whether a smaller term is part of the same cause: what one shape left of the same ranks, or other
@@ -47,10 +52,14 @@ bool are_one(const Cause& first, const Cause& second, const query::Trace& trace,
   const bool during = is_during(second, first);
   const bool within = std::ranges::includes(a.ranks, b.ranks);
   // A rank that has lost its core may well be overloaded too. Only a small rest is the same cause.
+  // A lost core stretches all regions, so it leaves only a part of that in any one.
+  const double share = b.column && b.touched_steps == series.saved_steps && a.ranks != b.ranks
+                           ? series.regions[*b.column].max_ns / series.work.max_ns
+                           : 1;
   if (a.is_interference())
     return during && within &&
            2 * second.excess_ns <
-               a.excess_ns *
+               share * a.excess_ns *
                    (second.plain ? std::min(a.touched_steps, b.touched_steps) : a.touched_steps);
   if (first.peers != second.peers || a.kind != b.kind) return false;
   // Those who wait for a slow link seem to have one too.
@@ -82,7 +91,8 @@ bool are_one(const Cause& first, const Cause& second, const query::Trace& trace,
     if (a.shape != Shape::kAlways && a.shape != Shape::kDrift && a.steps == b.steps &&
         (a.touched_steps == 1 || (a.column == b.column ? apart < 1 : within)))
       return true;
-    if ((a.column == b.column && first.peers->ranks.size() > 2 * kMostCauses && flanks(b, a)) ||
+    if ((a.column == b.column && first.peers->ranks.size() > 2 * kMostCauses &&
+         flanks(trace, b, a)) ||
         (a.column && a.column == b.column && a.steps == b.steps && apart < 2 * kSameLevel))
       return true;
   }
@@ -171,12 +181,15 @@ void put_back_slices(Replay& replay, std::vector<Cause>& causes) {
 void join_scraps(const Replay& replay, Cause& field, std::vector<Cause>& causes) {
   std::erase_if(causes, [&](Cause& cause) {
     const Finding& of = cause.finding;
+    // Widened windows smear a field, and some of it then seems to last.
+    const bool is_blur = replay.is_summed() &&
+                         of.excess_ns * field.finding.touched_steps < kBorneOut * field.excess_ns;
     const bool is_scrap =
         (of.kind == Kind::kSlowdown ? of.touched_steps < of.steps.count
                                     : (of.kind == Kind::kOverloaded || of.kind == Kind::kStalls) &&
                                           cause.peers == field.peers) &&
         of.column == field.finding.column &&
-        (of.shape != Shape::kAlways || is_level_with_field(replay, cause)) &&
+        (of.shape != Shape::kAlways || is_blur || is_level_with_field(replay, cause)) &&
         of.excess_ns * field.finding.touched_steps < kScrap * field.excess_ns;
     if (is_scrap) std::ranges::move(cause.removals, std::back_inserter(field.removals));
     return is_scrap;

@@ -61,7 +61,17 @@ Saving Levels::saving(Weights kind, bool stays_whole) const {
     deal(replay_, kind == Weights::kOneForEachPhase ? weights[phase] : weights.back(),
          stays_whole ? usual[phase] : ns, ns);
   };
-  return replay_.saving(replay_.play(), replay_.play(replay_.of_work(deal_out)));
+  return replay_.saving(replay_.play(), replay_.play(replay_.of_work(deal_out)))
+      .at_most(replay_.waited_ns());
+}
+
+double Levels::saving_at_the_end_ns() const {
+  const WaitModel apart = replay_.model().pulled(0);
+  const auto deal_out = [&](size_t plane, size_t, std::span<float> ns) {
+    deal(replay_, sums_[1 - halves_[plane]].back(), ns, ns);
+  };
+  return replay_.play_ns(apart, replay_.weights()) -
+         replay_.play_ns(apart, replay_.weights(), replay_.of_work(deal_out));
 }
 
 double share_left_by_phases(const Replay& replay) {

@@ -28,6 +28,8 @@ class Levels {
   // What it would save to deal the work out by these levels. If what comes and goes `stays_whole`,
   // each rank gives up only of its usual work.
   Saving saving(Weights kind, bool stays_whole = false) const;
+  // The same with one weight for each rank, if the ranks met only at the end.
+  double saving_at_the_end_ns() const;
   // Each rank's lasting excess in a step, summed over the phases in which it has one.
   std::vector<double> excess_ns() const;
 

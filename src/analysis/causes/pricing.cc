@@ -3,6 +3,8 @@
 #include <utility>
 
 #include "analysis/causes/causes.h"
+#include "analysis/causes/dealing.h"
+#include "analysis/causes/hidden.h"
 #include "analysis/causes/selector.h"
 #include "query/parallel.h"
 
@@ -15,20 +17,10 @@ using enum Replay::Depth;
 // Two causes of one size hide each other, so that neither saves anything first. This share of what
 // each would save alone breaks the tie.
 constexpr double kTieBreak = 0.01;
-// Widened windows hide up to so many times the imbalance that they show, and of stalls so many
-// times as much as of noise.
-constexpr double kMostHidden = 1.75;
-constexpr double kStallsHideMore = 3;
-
-bool is_of_load(const Finding& finding) { return finding.kind >= Kind::kGrowsToRegrid; }
-
-bool comes_and_goes(const Finding& finding) {
-  return finding.kind == Kind::kStalls || finding.at_least ||
-         (is_of_load(finding) && finding.kind != Kind::kLastingDifferences);
-}
-
-// Whether it is a set, whose other reading is its fit.
-bool has_fit(const Cause& cause) { return !cause.other.empty() && cause.finding.claim; }
+// Noise makes stalls of its own, and spells if it lingers. They are told only if they save these
+// shares of the imbalance that is in no finding.
+constexpr double kStallsOverNoise = 0.1;
+constexpr double kSpellOverNoise = 0.2;
 
 // The steps that each plane stands for in a cause. They may be fewer than it stands for in the run.
 std::vector<double> touched_steps(const Replay& replay, const Cause& cause) {
@@ -49,35 +41,22 @@ std::array<Replay::Change, 2> with_fix_and_without(const Replay& replay, const C
                                                    Fix fix, bool taken) {
   const Replay::Change back = taken ? replay.shifted(cause, 1) : Replay::Change();
   if (fix == Fix::kRemove) return {taken ? Replay::Change() : replay.shifted(cause, -1), back};
-  const std::vector<uint32_t> sharers =
-      cause.sharers >= replay.rank_count() ? ranks_of(replay.groups) : cause.peers->ranks;
-  const auto deal_out = [=, varies = cause.varies, own = replay.shifted(cause, 1)](
-                            size_t plane, size_t phase, std::span<float> ns) {
-    std::vector<float> extra(ns.size());
-    own(plane, phase, extra);
-    const auto each_ns = static_cast<float>(sum(extra) / sharers.size());
-    if (!taken) std::ranges::transform(ns, extra, ns.begin(), std::minus{});
-    const auto mean_ns = static_cast<float>(varies ? mean(gather(ns, sharers)) : 0);
-    for (const uint32_t rank : sharers)
-      ns[rank] += each_ns * (varies ? ns[rank] / (mean_ns + 1) : 1);
+  const auto deal_out = [taken, take = replay.shifted(cause, -1),
+                         give = dealt_to_others(replay, cause, taken)](size_t plane, size_t phase,
+                                                                       std::span<float> ns) {
+    if (!taken) take(plane, phase, ns);
+    give(plane, phase, ns);
   };
   return {deal_out, back};
 }
 
-// What each would save by itself, under the likeliest model. They are all in the replay, or all
-// taken away.
-std::vector<double> net_savings_ns(const Replay& replay, std::span<const Cause> causes,
-                                   bool taken) {
-  return query::parallel_map(causes.size(), [&](size_t i) {
-    const Cause& cause = causes[i];
-    const std::vector<double> touched = touched_steps(replay, cause);
-    const auto ns =
-        mapped(with_fix_and_without(replay, cause, fix_of(cause), taken), [&](auto& of) {
-          return replay.has_barriers() ? replay.play_ns(replay.model(), touched, of)
-                                       : replay.play_ns(of);
-        });
-    return std::max(ns[1] - ns[0], 0.0) + cause.unplayed_ns;
+// What one would save by itself, under the likeliest model. It may have been `taken` away already.
+double net_saving_ns(const Replay& replay, const Cause& cause, bool taken) {
+  const std::vector<double> touched = touched_steps(replay, cause);
+  const auto ns = mapped(with_fix_and_without(replay, cause, fix_of(cause), taken), [&](auto& of) {
+    return replay.has_barriers() ? replay.play_ns(replay.model(), touched, of) : replay.play_ns(of);
   });
+  return std::max(ns[1] - ns[0], 0.0) + cause.unplayed_ns;
 }
 
 // What one that is in the replay would save, under all the models.
@@ -105,192 +84,143 @@ bool is_worth_telling(const Replay& replay, const Cause& cause, double rest_ns) 
     return true;
   if (cause.plain) return alone_ns > 0;
   if (finding.kind == Kind::kStalls)
-    return alone_ns >= std::max(kLeastSaving * run_ns, kLargeLoss * rest_ns);
+    return alone_ns >= std::max(kLeastSaving * run_ns, kStallsOverNoise * rest_ns);
   // Dealing out a load that half of the ranks have saves only half of what it costs.
   if (cause.sure) return alone_ns >= kLeastSaving * run_ns / (is_of_load(finding) ? 2 : 1);
-  // Noise that lingers makes spells of its own.
   const bool passes = finding.steps.end() < replay.series.moments.back().steps.end();
-  return alone_ns >= std::max(kLeastExcess * run_ns, passes ? 2 * kLargeLoss * rest_ns : 0);
-}
-
-// The most particular causes take their part first, so that no time is taken twice.
-auto generality(const Cause& cause) {
-  const Finding& of = cause.finding;
-  const bool lasts =
-      of.kind != Kind::kStalls && of.period == 0 && 2 * of.touched_steps >= of.steps.count;
-  return std::tuple(is_of_load(of) && of.kind != Kind::kLastingDifferences, is_of_load(of),
-                    of.kind == Kind::kSlowdown, of.claim && lasts, of.ranks.empty(),
-                    of.touched_steps);
-}
-
-// Whether they may claim the same time, so that the split of their saving is a guess.
-bool overlap(const Finding& a, const Finding& b) {
-  const auto holds = [](const Finding& all, const Finding& some) {
-    return (is_of_load(all) && some.claim) ||
-           (all.kind == Kind::kSlowdown && some.kind == Kind::kStalls);
-  };
-  const bool in_field = holds(a, b) || holds(b, a);
-  return &a != &b && a.steps.overlaps(b.steps) &&
-         (a.column == b.column || !a.column || !b.column) &&
-         (in_field || std::ranges::any_of(a.ranks, [&](uint32_t of) { return b.names(of); }));
+  return alone_ns >= std::max(kLeastExcess * run_ns, passes ? kSpellOverNoise * rest_ns : 0);
 }
 
 // Notes what each saves when all the others are fixed.
 void price_alone(const Replay& replay, std::span<Cause> causes) {
-  for (size_t i = 0; const double ns : net_savings_ns(replay, causes, true))
-    causes[i++].finding.lost_ns = ns;
+  for_each_plane(causes.size(), [&](size_t i) {
+    causes[i].finding.lost_ns = net_saving_ns(replay, causes[i], true);
+  });
 }
 
-// Puts back those that are dropped. Each may hide some of the others, so those are judged again.
-void drop_unless(Replay& replay, std::vector<Cause>& causes, Replay::Depth depth,
-                 const std::function<bool(const Cause&)>& stays) {
-  const auto drop = [&](const Cause& cause) {
-    if (stays(cause)) return false;
-    replay.put_back(cause, depth);
-    return true;
-  };
-  do price_alone(replay, causes);
-  while (std::erase_if(causes, drop) > 0);
+// Work that is dealt out is with the other ranks afterwards.
+void make_fix(Replay& replay, const Cause& cause, Fix fix) {
+  replay.take_again(cause, kSums);
+  if (fix == Fix::kDealOut && cause.finding.claim)
+    replay.apply(dealt_to_others(replay, cause, true));
 }
 
-// Puts those first that save most at each turn. Each one's `lost_ns` must be what it saves when all
-// the others are fixed.
-void put_in_order(const Replay& all, std::span<Cause> causes) {
-  Replay replay = all;
-  for (; !causes.empty(); causes = causes.subspan(1)) {
-    const std::vector<double> savings = causes.size() == 1 ? std::vector{causes[0].finding.lost_ns}
-                                                           : net_savings_ns(replay, causes, false);
-    // Named ranks are the surer finding and the easier fix, so load in general counts half.
-    const size_t best = std::ranges::max(indexes(causes.size()), {}, [&](size_t i) {
-      const Finding& of = causes[i].finding;
-      return (savings[i] + kTieBreak * of.lost_ns) / (is_of_load(of) ? 2 : 1);
+// Whether a fix of load in general would be undone by ranks that are still slow in its region.
+bool must_follow(const Finding& load, const Finding& set) {
+  return is_of_load(load) && !is_of_load(set) && (set.claim || set.kind == Kind::kStalls) &&
+         share_a_region(load, set);
+}
+
+// The places of the causes, with those first that save most at each turn. Each one's `lost_ns` must
+// be what it saves when all the others are fixed.
+std::vector<size_t> best_order(Replay replay, std::span<Cause> causes) {
+  std::vector<size_t> order = mapped(indexes(causes.size()), std::identity());
+  for (std::span left(order); !left.empty(); left = left.subspan(1)) {
+    const std::vector<double> savings = query::parallel_map(left.size(), [&](size_t i) {
+      return left.size() == 1 ? causes[left[i]].finding.lost_ns
+                              : net_saving_ns(replay, causes[left[i]], false);
     });
-    std::swap(causes[0], causes[best]);
-    causes[0].finding.masked = causes[0].finding.lost_ns > 2 * savings[best];
-    replay.take_again(causes[0], kSums);
+    // Named ranks are the surer finding and the easier fix, so load in general counts half.
+    const size_t best = std::ranges::max(indexes(left.size()), {}, [&](size_t i) {
+      const Finding& of = causes[left[i]].finding;
+      const auto goes_first = [&](size_t other) { return must_follow(of, causes[other].finding); };
+      return std::pair(std::ranges::none_of(left, goes_first),
+                       (savings[i] + kTieBreak * of.lost_ns) / (is_of_load(of) ? 2 : 1));
+    });
+    std::swap(left[0], left[best]);
+    Cause& first = causes[left[0]];
+    first.finding.masked = first.finding.lost_ns > 2 * savings[best];
+    if (left.size() > 1) make_fix(replay, first, fix_of(first));
   }
+  return order;
 }
 
-// What a finding would save once those before it are fixed, the same if its work is dealt out, and
-// what it would if it were the only one to be fixed.
-struct Price {
-  Saving in_turn;
-  Saving dealt_out = in_turn;
-  Saving alone = in_turn;
+Causes in_order(Causes causes, std::span<const size_t> order) {
+  return mapped(order, [&](size_t i) { return std::move(causes[i]); });
+}
 
-  Price holding(const Price& other) const {
-    return {in_turn.holding(other.in_turn), dealt_out.holding(other.dealt_out),
-            alone.holding(other.alone)};
-  }
-};
+// While removing work saves nothing, others set the pace, and giving it to them may do harm.
+bool may_deal_out(const Cause& cause, const Price& price) {
+  return cause.sharers > 0 && price.in_turn.ns > 0;
+}
 
-// Takes them away in their order. The last price is that of the imbalance that they leave.
-std::vector<Price> take_in_turn(Replay& replay, std::span<const Cause> causes) {
+// Where dealing out saves as much as removing, the report names that fix, but either will do.
+Fix named_fix(const Cause& cause, const Price& price) {
+  const bool suffices = may_deal_out(cause, price) && price.dealt_out.ns >= price.in_turn.ns;
+  return suffices ? Fix::kDealOut : fix_of(cause);
+}
+
+// Makes their fixes in their order. The last price is that of the imbalance that they leave.
+std::vector<Price> take_in_turn(Replay& replay, std::span<const Cause> causes,
+                                std::span<const Fix> fixes) {
   std::vector<Price> prices =
       mapped(causes, [&](const Cause& of) { return Price{saving_of(replay, of, fix_of(of))}; });
   for (size_t i = 0; const Cause& cause : causes) {
     Price& price = prices[i];
     if (i++ > 0) price.dealt_out = price.in_turn = saving_of(replay, cause, fix_of(cause));
-    if (cause.sharers > 0 && !cause.must_be_shared)
-      price.dealt_out = saving_of(replay, cause, Fix::kDealOut);
-    replay.take_again(cause, kSums);
+    if (cause.sharers > 0 && !cause.must_be_shared) {
+      // It is a difference of two figures, and as uncertain as the larger.
+      const Saving dealt = saving_of(replay, cause, Fix::kDealOut);
+      price.dealt_out = dealt.holding(price.in_turn.moved_to(dealt.ns));
+    }
+    make_fix(replay, cause, fixes[i - 1]);
   }
   prices.push_back({replay.saving_of_all()});
   return prices;
 }
 
-// Widened windows hide part of whatever comes and goes, but not the waiting for it. That waiting
-// may be all one cause's, or none's. The figures take it for the stalls' and the noise's, unless it
-// is far more than those show.
-void add_hidden(const Replay& replay, std::span<const Cause> causes, std::span<Price> prices) {
-  auto stalls =
-      filtered(indexes(causes.size()), [&](size_t i) { return causes[i].kind() == Kind::kStalls; });
-  // Most is hidden of those that fall on any rank.
-  const auto is_of_set = [&](size_t i) { return causes[i].finding.claim.has_value(); };
-  if (!std::ranges::all_of(stalls, is_of_set)) std::erase_if(stalls, is_of_set);
-  const double stalls_ns = sum_of(stalls, [&](size_t i) { return prices[i].in_turn.ns; });
-  const double noise_ns = replay.series.is_unlisted() ? prices.back().in_turn.ns : 0;
-  const double hidden_ns = replay.unplayed_ns();
-  const double share = hidden_ns > kMostHidden * (stalls_ns + noise_ns)
-                           ? 0
-                           : hidden_ns / (kStallsHideMore * stalls_ns + noise_ns + 1);
-  // The slowest of each step can have taken no longer than the slowest of their window.
-  const auto widest = static_cast<double>(std::ranges::max(
-      mapped(replay.trace.windows(replay.series.steps),
-             [](const query::Window& of) { return of.saved() ? of.steps.count : 1; })));
-  for (size_t i = 0; i < prices.size(); ++i) {
-    const bool is_rest = i == causes.size();
-    if (!is_rest && !comes_and_goes(causes[i].finding)) continue;
-    const double ns =
-        std::ranges::count(stalls, i) > 0 ? kStallsHideMore * share * prices[i].in_turn.ns
-        : is_rest && noise_ns >= kLargeLoss * replay.series.recorded_ns ? share * noise_ns
-                                                                        : 0;
-    for (Saving* of : {&prices[i].in_turn, &prices[i].dealt_out, &prices[i].alone})
-      *of = {of->ns + ns, of->least_ns,
-             of->most_ns + std::max(ns, std::min(hidden_ns, (widest - 1) * of->most_ns))};
+// Gives each value's excess to one cause at most, and drops those that get too little. Returns the
+// rest with the removals of their words.
+Causes share_out(const Replay& all, Causes& causes) {
+  for (;;) {
+    Replay left = all;
+    Causes told = take_as_told(left, causes, Reach::kAsSeen);
+    price_alone(left, told);
+    const auto kept = filtered(indexes(told.size()), [&](size_t i) {
+      const Finding& of = told[i].finding;
+      return told[i].plain || of.is_interference() ||
+             2 * of.lost_ns >= kLeastSaving * all.series.recorded_ns;
+    });
+    if (kept.size() == told.size()) return told;
+    causes = in_order(std::move(causes), kept);
   }
 }
 
-// Ticks need not show that ranks meet between two causes. Then neither hides the other, and the
-// waiting for that is what the replay lacks.
-void allow_for_hidden_meetings(const Replay& replay, std::span<const Cause> causes,
-                               std::span<Price> prices) {
-  for (size_t i = 0; i < causes.size(); ++i) {
-    const double unmasked_ns = causes[i].finding.lost_ns;
-    for (Saving* of : {&prices[i].in_turn, &prices[i].dealt_out, &prices[i].alone}) {
-      if (causes[i].finding.masked)
-        *of = of->holding({std::min(unmasked_ns, of->ns + replay.unplayed_ns())});
-    }
-    // What a cause may save beyond its figure is then missing from the rest.
-    const Saving& own = prices[i].dealt_out;
-    double& least_ns = prices.back().in_turn.least_ns;
-    least_ns = std::max(least_ns - own.most_ns + own.ns, 0.0);
-  }
+// Those that can differ from what the searches saw.
+std::vector<Reach> other_readings(const Replay& replay, std::span<const Cause> causes) {
+  std::vector<Reach> all;
+  const auto has_claim = [](const Finding& of) { return of.claim.has_value(); };
+  const bool any_named = std::ranges::any_of(causes, has_claim, &Cause::finding);
+  const bool in_ticks = replay.series.in_ticks();
+  const bool shows_noise = replay.sample.whole() && !in_ticks &&
+                           !std::ranges::all_of(causes, has_claim, &Cause::finding);
+  if (shows_noise) all.push_back(Reach::kWithNoise);
+  if (shows_noise || (any_named && (causes.size() > 1 || !in_ticks)))
+    all.push_back(Reach::kToNamed);
+  return all;
 }
 
-// The words give all of a shared rank to one set, and name only some of the ranks whose work must
-// be dealt out. The fit knows better.
-bool needs_fit(std::span<const Cause> all) {
-  return std::ranges::any_of(all, [&](const Cause& one) {
-    return has_fit(one) && (one.must_be_shared || std::ranges::any_of(all, [&](const Cause& of) {
-                              return has_fit(of) && overlap(one.finding, of.finding);
-                            }));
-  });
+// Slow transfers that no finding names may be a mistake of the model, and would then hide what
+// named ranks save.
+void take_unnamed_transfers(Replay& replay, std::span<const Cause> causes) {
+  Removal removal = {ranks_of(replay.groups), {}, filtered(replay.phases.slack, [&](size_t wait) {
+                       return replay.phases.phase_of(wait) < replay.phase_count() &&
+                              std::ranges::none_of(causes, [&](const Cause& of) {
+                                return of.finding.column == wait || of.finding.top_column == wait;
+                              });
+                     })};
+  if (removal.columns.empty()) return;
+  replay.weigh({Shape::kAlways, replay.all_planes()}, removal);
+  replay.take_away(removal,
+                   [](size_t, size_t, std::span<float> ns) { std::ranges::fill(ns, 0.0F); });
 }
 
-// Gives each value's excess to one cause at most, and drops those that get too
-// little. Their removals are then those of their words.
-void share_out(const Replay& all, std::vector<Cause>& causes) {
-  Replay left = all;
-  std::ranges::stable_sort(causes, {}, generality);
-  for (Cause& cause : causes) take_as_told(left, cause);
-  const bool by_fit = needs_fit(causes);
-  for (Cause& cause : causes) {
-    if (!by_fit || !has_fit(cause)) continue;
-    left.put_back(cause, kSums);
-    cause.removals.swap(cause.other);
-    left.take_again(cause, kSums);
-  }
-  drop_unless(left, causes, kSums, [&](const Cause& of) {
-    return of.plain || of.finding.is_interference() ||
-           2 * of.finding.lost_ns >= kLeastSaving * all.series.recorded_ns;
-  });
-}
-
-// Widens each range by the causes' other readings.
-void hold_other_readings(const Replay& all, std::span<Cause> causes, std::span<Price> prices) {
-  if (std::ranges::all_of(causes, [](const Cause& of) { return of.other.empty(); })) return;
-  const bool by_fit = needs_fit(causes);
-  for (Cause& cause : causes) {
-    if (!cause.other.empty()) cause.removals.swap(cause.other);
-  }
-  Replay replay = all;
-  for (size_t i = 0; const Price& other : take_in_turn(replay, causes)) {
-    // A set's words also take its own noise, so the figure is that of its fit.
-    const bool is_fit = !by_fit && i < causes.size() && has_fit(causes[i]);
-    prices[i] = is_fit ? other.holding(prices[i]) : prices[i].holding(other);
-    ++i;
-  }
+// The causes are in the order in which to fix them.
+std::vector<Price> price_as_read(Replay replay, std::span<const Cause> causes,
+                                 std::span<const Fix> fixes, Reach reach) {
+  if (reach == Reach::kToNamed) take_unnamed_transfers(replay, causes);
+  const Causes read = take_as_told(*std::make_unique<Replay>(replay), causes, reach);
+  return take_in_turn(replay, read, fixes);
 }
 
 }  // namespace
@@ -303,27 +233,35 @@ void drop_slight_causes(Replay& replay, std::vector<Cause>& causes) {
   if (causes.empty()) return;
   for (Cause& cause : causes) cause.unplayed_ns = cause.finding.lost_ns;
   const double rest_ns = replay.uneven_ns();
-  drop_unless(replay, causes, kValues,
-              [&](const Cause& of) { return is_worth_telling(replay, of, rest_ns); });
+  // Each may hide some of the others, so those are judged again when one is put back.
+  do price_alone(replay, causes);
+  while (put_back_if(replay, causes,
+                     [&](const Cause& of) { return !is_worth_telling(replay, of, rest_ns); }) > 0);
 }
 
 Leftover price(const Replay& all, std::vector<Cause>& causes) {
   const auto is_rest = [](const Cause& of) { return of.finding.kind >= Kind::kLingering; };
   std::vector<Cause> rest = filtered(causes, is_rest);
   std::erase_if(causes, is_rest);
-  for (Cause& cause : causes)
-    cause.varies = !rest.empty() && rest.back().kind() == Kind::kNoise && !cause.must_be_shared;
-  share_out(all, causes);
-  put_in_order(all, causes);
+
+  Causes told = share_out(all, causes);
+  const std::vector<size_t> order = best_order(all, told);
+  told = in_order(std::move(told), order);
   Replay left = all;
-  std::vector<Price> prices = take_in_turn(left, causes);
-  hold_other_readings(all, causes, prices);
-  if (all.series.in_ticks()) allow_for_hidden_meetings(all, causes, prices);
-  if (all.is_summed()) add_hidden(all, causes, prices);
+  std::vector<Price> prices = take_in_turn(left, told, mapped(told, fix_of));
+  const std::vector<Fix> fixes =
+      mapped(indexes(told.size()), [&](size_t i) { return named_fix(told[i], prices[i]); });
+  causes = in_order(std::move(causes), order);
+  for (const Reach reach : other_readings(all, causes))
+    std::ranges::transform(prices, price_as_read(all, causes, fixes, reach), prices.begin(),
+                           &Price::holding);
+  causes = std::move(told);
+  allow_for_hidden_waiting(all, causes, prices);
 
   for (size_t i = 0; Cause & cause : causes) {
     Finding& finding = cause.finding;
     Price& price = prices[i++];
+
     if (may_be_rhythm(all, finding)) price.in_turn.least_ns = 0;
     // Whatever was joined to it, its steps cannot take less than none.
     const double most_ns = finding.is_interference() ? finding.work_ns * finding.touched_steps
@@ -334,8 +272,10 @@ Leftover price(const Replay& all, std::vector<Cause>& causes) {
     finding.alone = price.alone.at_most(most_ns);
     if (cause.must_be_shared) {
       finding.dealt_out = finding.saving();
-    } else if (cause.sharers > 0) {
+    } else if (may_deal_out(cause, price)) {
       finding.dealt_out = price.dealt_out.at_most(all.waited_ns());
+      // Removing the work of earlier causes leaves more waiting than the run had.
+      finding.dealt_out->most_ns = price.dealt_out.most_ns;
     }
   }
   const Saving uneven = prices.back().in_turn.at_most(all.waited_ns());

@@ -16,6 +16,10 @@ namespace {
 // The simplest remedy is advised that has this share of the best one's saving. It is high, since a
 // real partitioner shrinks the heavy ranks' patches, and the load then leaves them sooner.
 constexpr double kGoodEnough = 0.95;
+// A real partitioner changes the patches, and so how soon the load leaves them. It saves between
+// these shares of what is played.
+constexpr double kLeastOfPlayed = 3.0 / 5;
+constexpr double kMostOfPlayed = 7.0 / 6;
 // An interval is extrapolated to so many times the program's own.
 constexpr uint64_t kFurthest = 4;
 
@@ -72,6 +76,16 @@ double saving_ns(const Replay& replay, uint64_t first_step, uint64_t steps, doub
   return saving_ns(replay, sources, weights, uneven_ns, kind);
 }
 
+// What a program saves that measures each rank's work in every step at such distances, whatever
+// runs or stalls there, and deals it out by that.
+double saving_from_first_ns(const Replay& replay, uint64_t steps, double uneven_ns) {
+  const auto sources = mapped(replay.steps(), [&](uint64_t step) -> size_t {
+    return std::ranges::lower_bound(replay.steps(), step - (step - replay.steps()[0]) % steps) -
+           replay.steps().begin();
+  });
+  return saving_ns(replay, sources, replay.weights(), uneven_ns, Weights::kOneForEachRank);
+}
+
 // 5, 10, 20, 50 and so on, or such multiples of the regrids' period.
 std::vector<Interval> play_intervals(const Replay& replay, const Regrids& regrids,
                                      double uneven_ns) {
@@ -116,7 +130,8 @@ std::vector<Interval> extrapolate_intervals(const Series& series, const Regrids&
 Remedies price_remedies(const Replay& replay, const Regrids& regrids,
                         std::span<const Cause> causes) {
   const Saving all = replay.saving_of_all();
-  Remedies remedies = {replay.series.steps, replay.series.saved_steps, replay.uneven_ns()};
+  Remedies remedies = {replay.series.steps, replay.series.saved_steps,
+                       std::min(replay.uneven_ns(), replay.waited_ns())};
   const double least_ns = kLeastSaving * replay.series.recorded_ns;
   remedies.unsavable_ns = remedies.uneven_ns;
   if (remedies.uneven_ns < least_ns) return remedies;
@@ -125,16 +140,24 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
   const bool moves =
       any([](const Finding& of) { return !of.path.empty() || of.kind == Finding::Kind::kDrift; });
   const Saving weights = levels.saving(Weights::kOneForEachRank);
-  remedies.weights = weights.at_most(replay.waited_ns());
-  // A rank that gives up cells does not stall any less.
-  if (any([](const Finding& of) { return of.kind == Finding::Kind::kStalls; }))
-    remedies.weights = remedies.weights.holding(
-        levels.saving(Weights::kOneForEachRank, true).at_most(replay.waited_ns()));
+  remedies.weights = weights;
+  // A rank that gives up cells does not stall any less. In ticks, uneven work may be stalls.
+  const auto may_stall = [&](const Finding& of) {
+    return of.kind == Finding::Kind::kStalls ||
+           (replay.series.in_ticks() && of.kind >= Finding::Kind::kLingering);
+  };
+  if (any(may_stall))
+    remedies.weights = remedies.weights.holding(levels.saving(Weights::kOneForEachRank, true));
   // Only single steps show every phase.
   if (replay.series.in_ticks() || replay.is_summed()) {
     const double share = share_left_by_phases(replay);
     if (2 * share < 1) remedies.weights = remedies.weights.holding({share * weights.ns});
   }
+  // Ticks do not show whether the ranks with most work in all are waited for at once, or only at
+  // the end.
+  if (replay.series.in_ticks())
+    remedies.weights.most_ns = std::max(
+        remedies.weights.most_ns, std::min(levels.saving_at_the_end_ns(), replay.waited_ns()));
   // So few steps do not show what changes.
   remedies.unsavable_ns = 0;
   if (replay.planes() <= 2 * kStallSteps) return remedies;
@@ -181,14 +204,24 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
     if (interval.saved_ns >= (remedies.rebalances.cost_ns ? 1 : kGoodEnough) * most_ns)
       remedies.advice = interval;
   }
-  // A real partitioner changes the patches, and so how soon the load leaves them.
   const double ns = remedies.advice.value().saved_ns;
+  // A step whose work is unlike that of the next ones gives weights that do harm.
+  const double unlucky_ns =
+      rebalances ? ns : saving_from_first_ns(replay, remedies.advice->steps, remedies.uneven_ns);
+  if (unlucky_ns < 0) {
+    remedies.advice.reset();
+    return remedies;
+  }
   // In ticks, any rhythm of the program's own seems to gain from it.
   const bool doubted = (replay.series.in_ticks() && !moves && !rebalances) ||
                        any([&](const Finding& of) { return may_be_rhythm(replay, of); });
+  // It is no surer than the saving of even work.
+  const double sure_ns = replay.series.in_ticks() || rebalances ? ns : all.least_ns;
   remedies.advised = {
-      ns, doubted ? 0 : ns * 3 / 5,
-      std::clamp(replay.waited_ns(), ns, std::max(ns * 7 / 6, doubted ? all.most_ns : 0))};
+      std::min(ns, unlucky_ns / kLeastOfPlayed),
+      doubted || sure_ns < kLeastFoot * ns ? 0
+                                           : std::min({kLeastOfPlayed * ns, unlucky_ns, sure_ns}),
+      std::clamp(replay.waited_ns(), ns, std::max(kMostOfPlayed * ns, doubted ? all.most_ns : 0))};
   return remedies;
 }
 

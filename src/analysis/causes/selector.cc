@@ -76,14 +76,18 @@ Selection select_causes(Replay& replay) {
   for (const bool in_waits : {false, true}) admit_all(find_long_steps(replay, causes, in_waits));
   selection.regrids = regrids_beside(replay, causes);
   admit_all(find_idle_threads(replay));
+  admit_all(find_slow_transfers(replay));
   admit_all(find_uneven_batches(replay));
   Causes fields;
   admit(replay, find_fields(replay, selection.regrids, false), fields);
 
   // Where one rank's delays explain the uneven ticks, the others need no averaging.
   if (!admit_all(find_source_of_delays(replay)) && replay.sample.whole()) {
-    if (const size_t reach = reach_of_steps(replay.series, replay.weights()); reach > 0)
+    const size_t reach = reach_of_steps(replay.series, replay.weights());
+    if (reach > 0) {
+      admit_all(find_stalls_across_ticks(replay, reach, !fields.empty()));
       replay.blur_ticks(reach);
+    }
   }
   admit_all(find_plain_spells(replay, causes));
   admit_all(find_slow_ranks(replay));

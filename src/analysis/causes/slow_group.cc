@@ -14,6 +14,9 @@ constexpr double kLeastShareWaiting = 0.15;
 // Either group is ahead in some steps by chance. Scattered steps must have this share of a step.
 constexpr double kLeastBurst = 0.3;
 
+// Groups whose meetings are not known are compared over at least so many planes.
+constexpr size_t kLeastLap = 8;
+
 // What a typical rank of one group takes in a step, beside one of the busiest other group.
 struct Race {
   double own_ns = 0;
@@ -87,10 +90,13 @@ Causes find_slow_group(const Replay& replay) {
     if (waiting < kLeastShareWaiting * replay.rank_count()) continue;
     // A lone rank counts as waiting only if it has work of its own.
     std::vector own(planes.size(), race_of(replay, peers, planes));
-    const size_t span = planes_of_race(replay);
+    size_t span = planes_of_race(replay);
     if ((span == planes.size() || (waiting == 1 && peers.ranks.size() > 1)) &&
         (own[0].next_ns < kLeastBurst * own[0].own_ns || own[0].lead_ns == 0))
       continue;
+    // A group that is behind over the whole run need not have been so all along.
+    if (span == planes.size() && !replay.series.in_ticks())
+      span = std::min(std::max(span / kFewestPlanes, kLeastLap), span);
     const std::vector<RankRange> ranges = query::ranges_of(peers.ranks);
     const auto laps = query::parallel_map((planes.size() - 1) / span + 1, [&](size_t lap) {
       return race_of(replay, peers,
@@ -111,6 +117,9 @@ Causes find_slow_group(const Replay& replay) {
   const When when =
       fit_course(replay, leads, white_noise(planes.size(), kLeastSaving / 2), true).when;
   if (when.level < (when.shape == Shape::kScattered ? kLeastBurst : kLeastExcess)) return {};
+
+  // In ticks, each group is ahead whenever the other waits for its own ranks.
+  if (when.shape == Shape::kScattered && replay.series.in_ticks()) return {};
 
   Cause cause =
       new_cause(replay, {Kind::kSlowGroup, slow->ranks, slow->name}, slow, {slow->ranks}, when);

@@ -89,6 +89,11 @@ std::optional<Cause> slowdown(const Replay& replay, const When& when, bool in_wa
   Cause cause =
       new_cause(replay, {.kind = Kind::kSlowdown, .column = main_column(rises)}, nullptr, {}, when);
   Finding& finding = cause.finding;
+  if (finding.column && !in_waits) {
+    finding.other_columns = filtered(indexes(rises.size()), [&, main = *finding.column](size_t of) {
+      return of != main && rises[of] > kLargeLoss * rises[main];
+    });
+  }
   finding.work_ns = step_ns(replay, usual[usual.size() / 2]) /
                     unit_of(replay.series, replay.moment(usual[usual.size() / 2]));
   const double usual_ns = median(pick(common, usual));
@@ -169,6 +174,7 @@ void scale_down(const Replay& replay, Cause& cause) {
     for (float& ns : values) ns *= share;
   });
   cause.finding.lost_ns = 0;
+  cause.finding.other_columns.clear();  // Their rise is no longer part of the saving.
 }
 
 Causes find_long_steps(const Replay& replay, std::span<const Cause> known, bool in_waits) {

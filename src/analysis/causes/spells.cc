@@ -75,6 +75,7 @@ void add_spell(const Replay& replay, const Peers& peers, size_t column, uint32_t
                 &peers, {{rank}, {}, {column}},
                 planes == spell ? When{Shape::kSpell, planes} : replay.pattern_of(planes));
   cause.plain = true;
+  cause.sharers = is_wait(replay.trace, column) ? 0 : peers.ranks.size();
   cause.finding.work_ns = replay.series.work.mean_ns / replay.series.saved_steps;
   cause.excess_ns = cause.finding.excess_ns * cause.finding.touched_steps;
   replay.measure(cause.removals[0], [&](size_t plane, size_t, std::span<float> values) {
@@ -139,6 +140,7 @@ void add_spell_by_shares(const Replay& replay, const Peers& peers, uint32_t rank
       new_cause(replay, {.ranks = {rank}, .column = column, .excess_ns = excess_ns / planes.size()},
                 &peers, {{rank}, {}, {column}}, When{Shape::kSpell, planes});
   cause.plain = true;
+  cause.sharers = is_wait(replay.trace, column) ? 0 : peers.ranks.size();
   cause.finding.work_ns = replay.series.work.mean_ns / replay.series.saved_steps;
   cause.excess_ns = excess_ns;
   replay.measure(cause.removals[0], [&](size_t plane, size_t, std::span<float> values) {

@@ -9,11 +9,17 @@
 
 namespace laggard::analysis {
 
+// Numbers within this ratio are even: it is more than twice what decoding can change.
+inline constexpr double kEvenRatio = 1.1;
+
 // A rank's time in one step is the fixed part, and so much for each unit of each count.
 struct Cost {
   double fixed_ns = 0;
-  std::vector<double> unit_ns = {};  // By count. Zero where the trace shows no effect.
-  double miss_ns = 0;                // By which the middle rank's time differs from that.
+  std::vector<double> unit_ns = {};  // By count.
+  // By count: the time of a mean step that may be its own or fixed, since the count is too even to
+  // show which. It is in `unit_ns` if no other count could own it, and else in `fixed_ns`.
+  std::vector<double> unsure_ns = std::vector<double>(unit_ns.size());
+  double miss_ns = 0;  // By which the middle rank's time differs from the model's.
 };
 
 // By column. A wait costs nothing.

@@ -47,7 +47,7 @@ CountSample::CountSample(const Input& input)
     const std::vector<size_t>& planes = by_block[block];
     for (const size_t plane : planes) {
       for (const size_t count : indexes(counts()))
-        lines_[plane * counts() + count].resize(trace.ranks());
+        lines_[plane * counts() + count].units.resize(trace.ranks());
     }
     const auto decode = [&] {
       const query::BlockReader reader(trace, block);
@@ -58,10 +58,24 @@ CountSample::CountSample(const Input& input)
           const auto steps = static_cast<float>(reader.block().shape.windows[row].count);
           for (const size_t count : indexes(counts()))
             std::ranges::transform(
-                grid.line(row, count), &lines_[plane * counts() + count][grid.ranks().first],
+                grid.line(row, count), &lines_[plane * counts() + count].units[grid.ranks().first],
                 [=](int64_t units) { return static_cast<float>(units) / steps; });
         }
       });
+      for (const size_t plane : planes) {
+        const size_t row = moment(plane).window_row;
+        const auto steps = static_cast<float>(reader.block().shape.windows[row].count);
+        for (const size_t count : indexes(counts())) {
+          const Tally& tally = reader.count_tally(reader.summary().counts.windows, row, count);
+          Line& line = lines_[plane * counts() + count];
+          line.error = static_cast<float>(reader.count_tolerance(row, count)) / steps;
+          line.tenth = trace.ranks() <= kSlowest
+                           ? -1
+                           : static_cast<float>(tally.slowest().back().ns) / steps;
+          line.shortage = static_cast<float>(
+              (static_cast<double>(tally.sum_ns) / steps - sum(line.units)) / trace.ranks());
+        }
+      }
     };
     // Damaged counts cost only their own block.
     if (query::Attempts().run(decode, block)) append(planes_, planes);
@@ -72,6 +86,20 @@ std::vector<double> CountSample::units(size_t count, std::span<const size_t> pla
                                        std::span<const uint32_t> ranks) const {
   return mean_line(planes, ranks.size(),
                    [&](size_t plane) { return gather(line(plane, count), ranks); });
+}
+
+std::vector<double> CountSample::errors(size_t count, std::span<const size_t> planes,
+                                        std::span<const uint32_t> ranks) const {
+  return mean_line(planes, ranks.size(), [&](size_t plane) {
+    const Line& line = lines_[plane * counts() + count];
+    return mapped(ranks, [&](uint32_t of) { return line.units[of] > line.tenth ? 0 : line.error; });
+  });
+}
+
+double CountSample::usual_units(size_t count, std::span<const size_t> planes,
+                                std::span<const uint32_t> ranks) const {
+  return middle(units(count, planes, ranks)) +
+         mean(mapped(planes, [&](size_t of) { return lines_[of * counts() + count].shortage; }));
 }
 
 std::vector<double> CountSample::ns(std::span<const size_t> columns, std::span<const size_t> planes,

@@ -7,18 +7,23 @@
 
 namespace laggard::analysis {
 
+// Units that can be off by more than this share give no cost, and no range worth telling.
+inline constexpr double kMostErrorOfUnits = 0.12;
+
 struct Reason {
   bool is_slower = false;            // For each unit. Otherwise its ranks have more work.
   std::optional<size_t> count = {};  // Empty if several would fit. The figures are then zero.
   double times = 0;                  // Its ranks' units over their peers'. Zero without ranks.
+  double times_error = 0;  // By how much the bound of their stored units lets that be off.
   // The time for each unit. Zero in a wait, which does not show how long the transfer itself took.
   double unit_ns = 0;
   double peers_unit_ns = 0;
 
-  // A finding of the last two kinds has nothing but its reason: no claim, and no saving.
+  // A finding of any but the first kind has nothing but its reason: no claim, and no saving.
   enum class Scope : uint8_t {
     kFinding,
     kPart,       // It is of some of an earlier finding's ranks.
+    kHidden,     // No other finding names its ranks, as a rule because larger causes hide them.
     kMadeUpFor,  // Its ranks were given less work, so that nobody waits for them.
   };
   Scope scope = Scope::kFinding;

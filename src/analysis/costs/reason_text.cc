@@ -7,6 +7,16 @@
 namespace laggard::analysis {
 namespace {
 
+// A ratio that can be off by more than this share is given as a range.
+constexpr double kMostErrorOfOneFigure = 0.05;
+
+std::string times_text(const Reason& of) {
+  if (of.times_error <= kMostErrorOfOneFigure * of.times) return fmt::format("{:.2f}", of.times);
+  if (of.times_error >= kMostErrorOfUnits * of.times)
+    return fmt::format("at most {:.2f}", of.times + of.times_error);
+  return fmt::format("{:.2f} to {:.2f}", of.times - of.times_error, of.times + of.times_error);
+}
+
 // Durations are otherwise whole nanoseconds, which is too coarse for a cheap unit.
 std::string cost_text(double ns) {
   return ns < 100 ? fmt::format("{:.3g} ns", ns) : duration_text(ns);
@@ -16,16 +26,19 @@ std::string cost_text(double ns) {
 
 std::string units_text(const query::Trace& trace, const Reason& reason) {
   if (reason.unit_ns == 0)
-    return fmt::format("sent {:.2f} times the bytes of the others", reason.times);
-  return fmt::format(
-      "had {:.2f} times the {}, {}", reason.times, printable(trace.counts()[reason.count.value()]),
-      reason.is_slower ? fmt::format("and took {} for each against {}", cost_text(reason.unit_ns),
-                                     cost_text(reason.peers_unit_ns))
-                       : fmt::format("at the same {} each", cost_text(reason.peers_unit_ns)));
+    return fmt::format("sent {} times the bytes of the others", times_text(reason));
+  return fmt::format("had {} times the {}, {}", times_text(reason),
+                     printable(trace.counts()[reason.count.value()]),
+                     reason.is_slower
+                         ? fmt::format("and took {} for each against {}", cost_text(reason.unit_ns),
+                                       cost_text(reason.peers_unit_ns))
+                         : fmt::format("at the same {} each", cost_text(reason.peers_unit_ns)));
 }
 
 std::string_view title_of(const Reason& reason) {
   if (reason.scope == Reason::Scope::kMadeUpFor) return "Slow host with less work";
+  if (reason.scope == Reason::Scope::kHidden)
+    return reason.is_slower ? "Also slower" : "Also more work";
   return reason.is_slower ? "Slower on some of them" : "More work on some of them";
 }
 

@@ -4,8 +4,13 @@
 #include <set>
 
 #include "analysis/causes/causes.h"
+#include "analysis/causes/culprits.h"
 #include "analysis/costs/cost_model.h"
+#include "analysis/costs/outliers.h"
 #include "analysis/patterns/structure.h"
+#include "analysis/waits/links.h"
+#include "analysis/waits/waits.h"
+#include "query/parallel.h"
 
 namespace laggard::analysis {
 namespace {
@@ -13,32 +18,151 @@ namespace {
 // The counts explain an excess if they leave at most this share of it, and do not if they give at
 // most this share. In between it is both, or the cost is not linear, and nothing is said.
 constexpr double kLittle = 0.3;
-// Numbers within this ratio are even: it is more than twice what decoding can change.
-constexpr double kEvenRatio = 1.1;
-// Sound hosts differ by less than this for each unit, and by less than so many of their deviations.
-constexpr double kLeastSlowness = 1.15;
-constexpr double kSlowDeviations = 5;
-
-Finding unpriced(Kind kind, std::vector<uint32_t> ranks, StepRange steps, const Reason& reason) {
-  return {.kind = kind,
-          .ranks = std::move(ranks),
-          .shape = Shape::kSpell,
-          .steps = steps,
-          .touched_steps = steps.count,
-          .reason = reason};
-}
+// Sound ranks' numbers differ by less than so many of their deviations.
+constexpr double kFarDeviations = 5;
 
 // One group's costs, and its findings.
 class Judge {
  public:
-  Judge(const CountSample& counts, const Peers& peers, std::span<const Finding> findings)
+  Judge(const CountSample& counts, const Peers& peers, std::span<const SlowTransfers> transfers,
+        std::vector<Finding>& findings)
       : counts_(counts),
         trace_(counts.input.trace),
         peers_(peers),
-        costs_(fit_costs(counts, peers)) {
-    unnamed_ = filtered(peers.ranks, [&](uint32_t rank) {
-      return std::ranges::none_of(findings, [&](const Finding& of) { return of.names(rank); });
+        transfers_(transfers),
+        findings_(findings),
+        costs_(fit_costs(counts, peers)),
+        unnamed_(filtered(peers.ranks, [&](uint32_t of) { return !is_named(of); })) {}
+
+  void explain_findings() {
+    for (Finding& finding : findings_) {
+      if (!finding.reason) finding.reason = reason_of(finding);
+      if (finding.kind == Kind::kSlowHost && finding.reason && !finding.reason->is_slower)
+        finding.kind = Kind::kOverloaded;
+    }
+  }
+
+  // Times alone join ranks that have more work with ranks that are as much slower, and show neither
+  // behind a larger cause. So the ranks that have no reason yet are searched by their counts.
+  void add_outliers() {
+    const std::vector<size_t> work = work_columns(trace_);
+    const Cost cost = cost_of(costs_, work);
+    for (const size_t count : indexes(counts_.counts())) {
+      const auto columns = filtered(work, [&](size_t of) { return costs_[of].unit_ns[count] > 0; });
+      if (count != bytes_ && columns.empty()) continue;
+      add_each(
+          Unit::kRank,
+          [&](size_t plane, const auto& ranks) {
+            return counts_.units(count, {&plane, 1}, ranks);
+          },
+          [&](const Sides& sides) {
+            if (!may_matter(sides, count, cost)) return std::optional<Reason>();
+            return count == bytes_ ? reason_of_wait(sides) : reason_of_work(sides, columns);
+          });
+    }
+    for (const Unit unit : {Unit::kHost, Unit::kRank}) {
+      add_each(
+          unit,
+          [&](size_t plane, const auto& ranks) {
+            std::vector<double> line = expected_ns(counts_, cost, {&plane, 1}, ranks);
+            std::ranges::transform(counts_.ns(work, {&plane, 1}, ranks), line, line.begin(),
+                                   [](double ns, double due_ns) { return ns / (due_ns + 1); });
+            return line;
+          },
+          [&](const Sides& sides) { return reason_of_slowness(sides, work); });
+    }
+    if (transfers_.empty()) return;
+    add_each(
+        Unit::kHost,
+        [&](size_t plane, const auto& ranks) {
+          return transfers_ns(plane, ranks, least_delay_ns_);
+        },
+        [&](const Sides& sides) { return reason_of_wait(sides); });
+  }
+
+ private:
+  // Who is compared with whom, and when.
+  struct Sides {
+    std::span<const size_t> planes;
+    std::vector<uint32_t> ranks;
+    std::vector<uint32_t> others;
+  };
+
+  bool is_named(uint32_t rank, bool with_reason = false) const {
+    return std::ranges::any_of(findings_, [&](const Finding& of) {
+      return of.names(rank) && (of.reason || !with_reason);
     });
+  }
+
+  // Each rank's slow transfers, on top of `base_ns`.
+  std::vector<double> transfers_ns(size_t plane, std::span<const uint32_t> ranks,
+                                   double base_ns) const {
+    std::vector<double> ns(trace_.ranks(), base_ns);
+    for (const SlowTransfers& of : transfers_) {
+      for (size_t i = 0; of.plane == plane && i < of.ranks.size(); ++i) ns[of.ranks[i]] += of.ns[i];
+    }
+    return pick(ns, ranks);
+  }
+
+  // Whether the ranks' further units can take a notable part of a step. The usual bytes take no
+  // longer than the shortest waits of the others.
+  bool may_matter(const Sides& sides, size_t count, const Cost& cost) const {
+    const double usual = counts_.usual_units(count, sides.planes, sides.others);
+    const auto shortest_ns = [&, waits = trace_.columns_of_kind(RegionKind::kWait)](size_t plane) {
+      return sum_of(waits, [&](size_t of) {
+        return std::ranges::min(counts_.ns({&of, 1}, {&plane, 1}, sides.others));
+      });
+    };
+    const double unit_ns =
+        count != bytes_
+            ? cost.unit_ns[count]
+            : median(mapped(thinned(sides.planes, kFewestPlanes), shortest_ns)) / (usual + 1);
+    return unit_ns * (mean(counts_.units(count, sides.planes, sides.ranks)) - usual) >
+           kLeastExcess * counts_.input.series.step_ns();
+  }
+
+  // Adds a finding for each outlier in a figure for which there is a reason.
+  void add_each(Unit unit, const auto& figures, const auto& reason_for) {
+    if (unit == Unit::kHost && trace_.hosts().of_rank.empty()) return;
+    const std::vector<uint32_t> all = counts_.staying(counts_.planes(), peers_.ranks);
+    std::map<uint32_t, std::vector<uint32_t>> by_unit;  // Places in `all`.
+    for (uint32_t i = 0; i < all.size(); ++i)
+      by_unit[unit == Unit::kHost ? trace_.hosts().of_rank[all[i]] : i].push_back(i);
+    std::erase_if(by_unit, [&](const auto& of) {
+      return std::ranges::any_of(of.second, [&](size_t i) { return is_named(all[i], true); });
+    });
+    const auto units = mapped(by_unit, [](const auto& of) { return of.second; });
+    auto lines = query::parallel_map(counts_.planes().size(), [&](size_t i) {
+      return mapped(units, [line = figures(counts_.planes()[i], all)](const auto& places) {
+        return static_cast<float>(sum_of(places, [&](size_t of) { return line[of]; }) /
+                                  places.size());
+      });
+    });
+    for (const Outlier& outlier : find_outliers(std::move(lines))) {
+      const auto planes =
+          std::span(counts_.planes()).subspan(outlier.lines.first, outlier.lines.count);
+      Finding found = {.shape = Shape::kSpell};
+      found.touch(spanning(steps_of(planes[0]), steps_of(planes.back())));
+      for (const size_t member : outlier.members)
+        append(found.ranks, mapped(units[member], [&](size_t of) { return all[of]; }));
+      std::ranges::sort(found.ranks);
+      const Sides sides = {planes, found.ranks,
+                           filtered(others(planes), [&](uint32_t of) { return !found.names(of); })};
+      if (!sides.others.empty()) found.reason = reason_for(sides);
+      if (!found.reason || !found.reason->count) continue;
+      Reason& reason = *found.reason;
+      if (reason.count == bytes_) {
+        found.kind = Kind::kSlowCommunication;
+      } else if (reason.is_slower && unit == Unit::kHost) {
+        found.kind = Kind::kSlowHost;
+      }
+      const bool has_less = found.kind == Kind::kSlowHost && reason.times * kEvenRatio < 1;
+      reason.scope = std::ranges::all_of(found.ranks, [&](uint32_t of) { return is_named(of); })
+                         ? Reason::Scope::kPart
+                     : has_less ? Reason::Scope::kMadeUpFor
+                                : Reason::Scope::kHidden;
+      findings_.push_back(std::move(found));
+    }
   }
 
   std::vector<size_t> planes_of(const Finding& finding) const {
@@ -61,79 +185,6 @@ class Judge {
     if (finding.column && is_wait(trace_, *finding.column)) return reason_of_wait(sides);
     return reason_of_work(sides, columns_in(trace_, finding.column));
   }
-
-  // Times alone join ranks that have more work with ranks that are as much slower. These are those
-  // of the two parts for which the counts show a reason.
-  std::vector<Finding> parts_of(const Finding& whole) const {
-    const std::vector<size_t> planes = planes_of(whole);
-    if (planes.empty() || others(planes).empty()) return {};
-    const std::vector<uint32_t> more =
-        with_more({planes, whole.ranks, others(planes)}, whole.kind == Kind::kSlowCommunication);
-    if (more.empty() || more == whole.ranks) return {};
-    std::vector<Finding> parts;
-    for (const bool has_more : {true, false}) {
-      Finding part = whole;
-      std::erase_if(part.ranks,
-                    [&](uint32_t of) { return std::ranges::binary_search(more, of) != has_more; });
-      Reason reason = reason_of(part).value_or(Reason{});
-      if (!reason.count) continue;
-      reason.scope = Reason::Scope::kPart;
-      parts.push_back(
-          unpriced(whole.kind == Kind::kSlowHost && has_more ? Kind::kOverloaded : whole.kind,
-                   part.ranks, whole.steps, reason));
-      parts.back().column = whole.column;
-      parts.back().other_columns = whole.other_columns;
-    }
-    return parts;
-  }
-
-  std::vector<Finding> find_hidden_hosts() const {
-    const std::vector<size_t> columns = work_columns(trace_);
-    const Cost cost = cost_of(costs_, columns);
-    if (trace_.hosts().of_rank.empty() || sum(cost.unit_ns) == 0) return {};
-    std::map<uint32_t, std::vector<uint32_t>> by_host;
-    for (const uint32_t rank : counts_.staying(counts_.planes(), unnamed_))
-      by_host[trace_.hosts().of_rank[rank]].push_back(rank);
-    const auto hosts = mapped(by_host, [](const auto& of) { return of.second; });
-    // By plane and host: whether it takes far longer than the model expects of its counts.
-    const auto is_slow = mapped(counts_.planes(), [&](size_t plane) {
-      const auto slowness = mapped(hosts, [&](const auto& ranks) {
-        return mean(counts_.ns(columns, {&plane, 1}, ranks)) /
-               (mean(expected_ns(counts_, cost, {&plane, 1}, ranks)) + 1);
-      });
-      const double least = std::max(kLeastSlowness * median(slowness),
-                                    median(slowness) + kSlowDeviations * spread(slowness));
-      return mapped(slowness, [&](double of) { return of > least ? 1 : 0; });
-    });
-    std::vector<Finding> found;
-    for (const size_t host : indexes(hosts.size())) {
-      const auto places =
-          filtered(indexes(is_slow.size()), [&](size_t of) { return is_slow[of][host] != 0; });
-      if (places.size() < std::max(2 * kLargeLoss * is_slow.size(), 2.0) ||
-          places.size() < kNearlyAll * (places.back() + 1 - places[0]))
-        continue;
-      const auto planes = mapped(places, [&](size_t of) { return counts_.planes()[of]; });
-      const auto elsewhere = [&](uint32_t rank) {
-        return !std::ranges::binary_search(hosts[host], rank);
-      };
-      const Sides sides = {planes, hosts[host], filtered(others(planes), elsewhere)};
-      if (sides.others.empty()) continue;
-      Reason reason = measure(sides, columns, main_count(cost, sides), true);
-      if (!reason.count || reason.times * kEvenRatio > 1) continue;
-      reason.scope = Reason::Scope::kMadeUpFor;
-      found.push_back(unpriced(Kind::kSlowHost, hosts[host],
-                               spanning(steps_of(planes[0]), steps_of(planes.back())), reason));
-    }
-    return found;
-  }
-
- private:
-  // Who is compared with whom, and when.
-  struct Sides {
-    std::span<const size_t> planes;
-    std::vector<uint32_t> ranks;
-    std::vector<uint32_t> others;
-  };
 
   StepRange steps_of(size_t plane) const {
     return counts_.input.series.moments[counts_.input.sample.moment_of(plane)].steps;
@@ -160,10 +211,10 @@ class Judge {
   std::vector<uint32_t> with_more(const Sides& sides, bool of_bytes) const {
     std::set<uint32_t> ranks;
     for (const size_t count : indexes(counts_.counts())) {
-      if ((trace_.counts()[count] == kBytesSent) != of_bytes) continue;
+      if ((count == bytes_) != of_bytes) continue;
       const std::vector<double> theirs = counts_.units(count, sides.planes, sides.others);
       const double most =
-          std::max(kEvenRatio * median(theirs), median(theirs) + kSlowDeviations * spread(theirs));
+          std::max(kEvenRatio * median(theirs), median(theirs) + kFarDeviations * spread(theirs));
       for (size_t i = 0; const double units : counts_.units(count, sides.planes, sides.ranks)) {
         if (const uint32_t rank = sides.ranks[i++]; units > most) ranks.insert(rank);
       }
@@ -171,29 +222,29 @@ class Judge {
     return {ranks.begin(), ranks.end()};
   }
 
-  // Those that are too even to show their cost, and of which the ranks have no more.
-  std::vector<size_t> even_counts(const Sides& sides) const {
-    return filtered(indexes(counts_.counts()), [&](size_t count) {
-      const double most = kEvenRatio * median(counts_.units(count, sides.planes, sides.others));
-      return trace_.counts()[count] != kBytesSent &&
-             std::ranges::all_of(sides.planes, [&](size_t plane) {
-               return largest(gather(counts_.line(plane, count), peers_.ranks)) < most;
-             });
-    });
-  }
-
-  // Its times are those of the columns that no other count explains better.
+  // Its times are those of the columns in which that count has most of the time.
   Reason measure(const Sides& sides, std::span<const size_t> all, std::optional<size_t> count,
                  bool is_slower) const {
     if (!count) return {is_slower};
-    auto columns = filtered(all, [&](size_t of) { return main_count(costs_[of], sides) == count; });
-    if (std::ranges::all_of(even_counts(sides), [&](size_t of) { return of == count; }))
-      columns = filtered(
-          all, [&](size_t of) { return main_count(costs_[of], sides).value_or(*count) == count; });
     const double units = mean(counts_.units(*count, sides.planes, sides.ranks));
-    const double usual = middle(counts_.units(*count, sides.planes, sides.others));
-    if (units == 0 || usual == 0 || columns.empty()) return {is_slower};
-    return {is_slower, count, units / usual,
+    const double error = mean(counts_.errors(*count, sides.planes, sides.ranks));
+    const double usual = counts_.usual_units(*count, sides.planes, sides.others);
+    // A slow link needs only a bound on its bytes, since a heavy halo has several times as many.
+    const bool is_link = count == bytes_ && is_slower && units + error < 2 * usual;
+    if ((error >= kMostErrorOfUnits * units && !is_link) || usual <= 0) return {is_slower};
+    if (count == bytes_) return {is_slower, count, units / usual, error / usual};
+    const auto columns =
+        filtered(all, [&](size_t of) { return main_count(costs_[of], sides) == count; });
+    // Regions that may be this count's as well could make a unit cost far more.
+    const double unsure_ns = sum_of(all, [&](size_t of) {
+      return main_count(costs_[of], sides) ? 0 : costs_[of].unsure_ns[*count];
+    });
+    if (columns.empty() || unsure_ns > middle(counts_.ns(columns, sides.planes, sides.others)))
+      return {is_slower};
+    return {is_slower,
+            count,
+            units / usual,
+            error / usual,
             mean(counts_.ns(columns, sides.planes, sides.ranks)) / units,
             middle(counts_.ns(columns, sides.planes, sides.others)) / usual};
   }
@@ -206,35 +257,52 @@ class Judge {
     const std::vector<double> ns = counts_.ns(columns, sides.planes, sides.ranks);
     std::vector<double> explained = expected_ns(counts_, cost, sides.planes, sides.ranks);
     for (const size_t i : indexes(ns.size()))
-      explained[i] = (explained[i] - usually_expected_ns) / std::max(ns[i] - usual_ns, 1.0);
+      explained[i] =
+          ns[i] > usual_ns ? (explained[i] - usually_expected_ns) / (ns[i] - usual_ns) : 0;
     if (quantile(explained, 1 - kNearlyWhole) >= 1 - kLittle)
       return measure(sides, columns, main_count(cost, sides, true), false);
-    // This blames the hardware, so it must hold for every rank.
-    if (!with_more(sides, false).empty() || std::ranges::max(explained) > kLittle ||
-        std::ranges::min(ns) < (1 + kLeastExcess) * usual_ns)
+    return std::ranges::max(explained) > kLittle ? std::nullopt
+                                                 : reason_of_slowness(sides, columns);
+  }
+
+  // This blames the hardware, so it must hold for every rank, even with as many units as their
+  // bounds allow. Fewer units count only as far as the trace shows what they cost.
+  std::optional<Reason> reason_of_slowness(const Sides& sides,
+                                           std::span<const size_t> columns) const {
+    const Cost cost = cost_of(costs_, columns);
+    const double usually_expected_ns =
+        middle(expected_ns(counts_, cost, sides.planes, sides.others));
+    if (sum(cost.unit_ns) + sum(cost.unsure_ns) == 0 || !with_more(sides, false).empty())
       return std::nullopt;
-    if (const std::optional<size_t> count = main_count(cost, sides))
-      return measure(sides, columns, count, true);
-    const std::vector<size_t> even = even_counts(sides);
-    if (even.empty()) return std::nullopt;
-    // Which of several counts the time depends on is then a guess.
-    const bool is_sole = counts_.counts() - std::ranges::count(trace_.counts(), kBytesSent) == 1;
-    return measure(sides, columns, is_sole ? std::optional(even[0]) : std::nullopt, true);
+    std::vector<double> most_ns = expected_ns(counts_, cost, sides.planes, sides.ranks);
+    for (const size_t count : indexes(counts_.counts())) {
+      for (size_t i = 0; const double error : counts_.errors(count, sides.planes, sides.ranks))
+        most_ns[i++] += cost.unit_ns[count] * error;
+    }
+    const double usual_ns = middle(counts_.ns(columns, sides.planes, sides.others));
+    for (size_t i = 0; const double ns : counts_.ns(columns, sides.planes, sides.ranks)) {
+      double due = most_ns[i++] / usually_expected_ns;
+      if (std::ranges::max(cost.unsure_ns) > (1 - kLittle) * usually_expected_ns)
+        due = std::max(due, 1.0);
+      if (ns < (1 + kLeastExcess) * due * usual_ns) return std::nullopt;
+    }
+    return measure(sides, columns, main_count(cost, sides), true);
   }
 
   std::optional<Reason> reason_of_wait(const Sides& sides) const {
-    const size_t count = std::ranges::find(trace_.counts(), kBytesSent) - trace_.counts().begin();
-    if (count == counts_.counts()) return std::nullopt;
-    const std::vector<double> bytes = counts_.units(count, sides.planes, sides.ranks);
-    const double usual = middle(counts_.units(count, sides.planes, sides.others));
-    if (usual == 0) return std::nullopt;
-    const double times = mean(bytes) / usual;
+    if (bytes_ == counts_.counts()) return std::nullopt;
     if (with_more(sides, true).size() >= kNearlyAll * sides.ranks.size())
-      return Reason{false, count, times};
-    // A bad link is that of one whole host. Other ranks may only be waiting for it.
-    if (std::ranges::max(bytes) < kEvenRatio * usual &&
-        structure_of(trace_, sides.ranks).hosts.size() == 1)
-      return Reason{true, count, times};
+      return measure(sides, {}, bytes_, false);
+    // A bad link is that of one whole host. Other ranks may only be waiting for it, so its delay
+    // must also be large without a model of who waits for whom.
+    const double delay_ns = median(mapped(thinned(sides.planes, kFewestPlanes), [&](size_t of) {
+      return median(transfers_ns(of, sides.ranks, 0));
+    }));
+    if (std::ranges::max(counts_.units(bytes_, sides.planes, sides.ranks)) -
+                mean(counts_.errors(bytes_, sides.planes, sides.ranks)) <
+            kEvenRatio * counts_.usual_units(bytes_, sides.planes, sides.others) &&
+        structure_of(trace_, sides.ranks).hosts.size() == 1 && delay_ns > least_delay_ns_)
+      return measure(sides, {}, bytes_, true);
     return std::nullopt;
   }
 
@@ -258,12 +326,17 @@ class Judge {
     }
     if (sum(parts_ns) <= (1 - kLittle) * lead_ns) return std::nullopt;
     const size_t count = std::ranges::max_element(parts_ns) - parts_ns.begin();
-    return Reason{false, count, 0, cost.unit_ns[count], cost.unit_ns[count]};
+    return Reason{false, count, 0, 0, cost.unit_ns[count], cost.unit_ns[count]};
   }
 
   const CountSample& counts_;
   const query::Trace& trace_;
   const Peers& peers_;
+  std::span<const SlowTransfers> transfers_;
+  std::vector<Finding>& findings_;
+  size_t bytes_ = std::ranges::find(trace_.counts(), kBytesSent) - trace_.counts().begin();
+  double least_delay_ns_ =
+      kLargeLoss * counts_.input.series.step_ns();  // Of a link that is blamed.
   std::vector<Cost> costs_;
   std::vector<uint32_t> unnamed_;  // The peers that are in no finding.
 };
@@ -271,24 +344,20 @@ class Judge {
 }  // namespace
 
 void add_reasons(const Input& input, std::vector<Finding>& findings) {
-  // Every MPI run counts its bytes, which are not worth decoding unless a wait is slow.
-  const auto is_of_work = [](const std::string& name) { return name != kBytesSent; };
-  if (input.trace.counts().empty() ||
-      (std::ranges::none_of(input.trace.counts(), is_of_work) &&
-       std::ranges::count(findings, Kind::kSlowCommunication, &Finding::kind) == 0))
-    return;
+  if (input.trace.counts().empty()) return;
   const CountSample counts(input);
   if (counts.planes().empty()) return;
+  std::vector<SlowTransfers> transfers;
+  if (std::ranges::count(input.trace.counts(), kBytesSent) > 0) {
+    const Waits waits = learn_waits(input);
+    transfers =
+        find_slow_links(input, waits.by_wait.value_or(waits.models[0]).meetings, Hidden::kIncluded)
+            .transfers;
+  }
   for (const Peers& peers : input.groups) {
-    const Judge judge(counts, peers, findings);
-    std::vector<Finding> added = judge.find_hidden_hosts();
-    for (Finding& finding : findings) {
-      if (!finding.reason) finding.reason = judge.reason_of(finding);
-      if (!finding.reason) append(added, judge.parts_of(finding));
-      if (finding.kind == Kind::kSlowHost && finding.reason && !finding.reason->is_slower)
-        finding.kind = Kind::kOverloaded;
-    }
-    append(findings, added);
+    Judge judge(counts, peers, transfers, findings);
+    judge.explain_findings();
+    judge.add_outliers();
   }
 }
 

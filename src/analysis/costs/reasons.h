@@ -10,8 +10,8 @@
 
 namespace laggard::analysis {
 
-// Gives a reason to each finding for which the counts show one. Also adds the slow hosts that times
-// alone do not show, because they were given less work.
+// Gives a reason to each finding for which the counts show one. Also adds the ranks for which
+// only the counts show one: parts of a finding, and those that other causes or a balancer hide.
 void add_reasons(const Input& input, std::vector<Finding>& findings);
 
 // Such as "had 1.50 times the cells, at the same 190 ns each". The reason must have a count and

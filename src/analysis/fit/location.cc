@@ -78,6 +78,13 @@ void locate(const Team& team, const Model& model, const Noise& noise, Term& term
   std::vector<Estimate> estimates = query::parallel_map(columns.size(), [&](size_t i) {
     return estimate(Residual(team, model, columns[i]), noise, term);
   });
+  // Slow work and a slow link are two causes, even on the same ranks.
+  const auto in_a_wait = [&](size_t i) { return is_wait(team.replay.trace, columns[i]); };
+  const size_t main =
+      std::ranges::max_element(estimates, {}, &Estimate::extra_ns) - estimates.begin();
+  for (size_t i = 0; i < columns.size(); ++i) {
+    if (in_a_wait(i) != in_a_wait(main)) estimates[i].extra_ns = 0;
+  }
   double all_ns = 1;
   for (const Estimate& of : estimates) all_ns += std::max(of.extra_ns, 0.0);
   for (Estimate& of : estimates)

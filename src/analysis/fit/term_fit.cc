@@ -52,8 +52,8 @@ std::optional<FirstGuess> TermFit::sketch(const Course& guess) const {
   RankProfile profile =
       take_profile(residual_, noise_, guess, team.peers.ranks, kFewestPlanes * kFewValues);
   allow_for_others(profile, guess.when.level);
-  std::optional<Who> who = find_who(team.replay.trace, team.peers, profile.rises,
-                                    kLeastExcess * team.step_ns() / usual_ns_);
+  std::optional<Who> who =
+      find_who(team.replay, team.peers, profile.rises, kLeastExcess * team.step_ns() / usual_ns_);
   return who ? sketch(std::move(*who), guess.lasts()) : std::nullopt;
 }
 

@@ -53,14 +53,19 @@ Background first_background(std::span<const double> profile, double least_spread
 
 // Two causes of like size look like one scattered set. Then one with a structure goes first, if it
 // has half of those ranks and hardly any others.
-RankStructure simplest_set(const query::Trace& trace, std::span<const uint32_t> ranks,
+RankStructure simplest_set(const Replay& replay, std::span<const uint32_t> ranks,
                            std::span<const double> evidence) {
-  const auto [hosts, places] = placement_of(trace, ranks);
+  const auto [hosts, places] = placement_of(replay.trace, ranks);
   const auto [range, periodic, scattered] =
       best_shapes(evidence, std::vector<uint64_t>(ranks.begin(), ranks.end()));
   std::vector<RankStructure> patterns = {best_classes(evidence, hosts, Shape::kHosts),
                                          best_classes(evidence, places, Shape::kPlacesOnHosts),
                                          range, periodic};
+  if (const std::optional<Pipeline> pipeline = replay.model().pipeline()) {
+    patterns.push_back(
+        best_classes(evidence, mapped(ranks, [&](uint32_t of) { return pipeline->stage_of(of); }),
+                     Shape::kStages));
+  }
   std::erase_if(patterns, [&, &list = scattered](const RankStructure& of) {
     const auto doubtful =
         std::ranges::count_if(of.members, [&](auto i) { return evidence[i] < 0; });
@@ -81,12 +86,11 @@ struct Split {
 };
 
 // Fits the set and its level by turns.
-std::optional<Split> split_at(const query::Trace& trace, const Peers& peers, Split split,
-                              double least) {
+std::optional<Split> split_at(const Replay& replay, const Peers& peers, Split split, double least) {
   for (size_t round = 0; round <= kMostRepeats; ++round) {
     if (split.level < kBelowHighest * least) return std::nullopt;
     const std::vector<double> evidence = evidence_for(split.excess, split.level, split.spread);
-    RankStructure set = simplest_set(trace, peers.ranks, evidence);
+    RankStructure set = simplest_set(replay, peers.ranks, evidence);
     const size_t count = peers.ranks.size();
     if (set.members.empty() || set.members.size() + fewest_others(count) > count)
       return std::nullopt;
@@ -158,7 +162,7 @@ std::vector<float> Who::shares_by_rank(size_t count) const {
   return all;
 }
 
-std::optional<Who> find_who(const query::Trace& trace, const Peers& peers,
+std::optional<Who> find_who(const Replay& replay, const Peers& peers,
                             std::span<const double> profile, double least) {
   const Background background = first_background(profile, kSameLevel * least);
   Split start = {
@@ -168,7 +172,7 @@ std::optional<Who> find_who(const query::Trace& trace, const Peers& peers,
   const double beyond_chance = std::max(chance_deviations(profile.size()) * start.spread, least);
   const auto clear = filtered(start.excess, [&](double value) { return value > beyond_chance; });
   start.level = clear.empty() ? kBelowHighest * highest : median(clear);
-  const std::optional<Split> split = split_at(trace, peers, std::move(start), least);
+  const std::optional<Split> split = split_at(replay, peers, std::move(start), least);
   return split ? std::optional(to_who(peers, *split)) : std::nullopt;
 }
 

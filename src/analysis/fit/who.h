@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "analysis/sample/peers.h"
+#include "analysis/sample/replay.h"
 
 namespace laggard::analysis {
 
@@ -23,7 +24,7 @@ struct Who {
 };
 
 // `profile` has a figure for each of the peers. The set lies over the rest by `least` or more.
-std::optional<Who> find_who(const query::Trace& trace, const Peers& peers,
+std::optional<Who> find_who(const Replay& replay, const Peers& peers,
                             std::span<const double> profile, double least);
 
 }  // namespace laggard::analysis

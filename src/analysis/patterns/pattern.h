@@ -11,7 +11,7 @@
 namespace laggard::analysis {
 
 struct RankStructure {
-  enum class Shape : uint8_t { kScattered, kRange, kPeriodic, kHosts, kPlacesOnHosts };
+  enum class Shape : uint8_t { kScattered, kRange, kPeriodic, kHosts, kPlacesOnHosts, kStages };
 
   Shape shape = Shape::kScattered;
   std::vector<uint32_t> members;  // Rising places in the evidence.

@@ -47,6 +47,12 @@ double mean(const auto& values) { return values.empty() ? 0 : sum(values) / valu
 // Of values that are not negative.
 float largest(std::span<const float> values);
 
+// Whether one of the values lies from `least` up to `most`.
+inline bool has_any(std::span<const float> sorted, double least, double most) {
+  const auto found = std::ranges::lower_bound(sorted, least);
+  return found != sorted.end() && *found < most;
+}
+
 // The mean of the middle half. Outliers move it as little as a median, but it does not stick to the
 // few levels that decoded values take.
 template <typename Value>

@@ -171,12 +171,12 @@ std::vector<std::string> notes(const Report& report) {
   const Account& account = report.account;
   const double wall_ns = report.series.wall_ns;
   std::vector<std::string> found;
-  if (!trace.endings().deaths.empty())
-    found.push_back(fmt::format("By the run's clock, {}.", query::deaths_text(trace)));
+  if (const std::string deaths = query::deaths_text(trace); !deaths.empty())
+    found.push_back(fmt::format("By the run's clock, {}.", deaths));
   if (!trace.whereabouts().empty())
-    found.push_back(
-        fmt::format("At the end, {}.",
-                    query::whereabouts_text(trace.whereabouts(), trace.ranks(), trace.regions())));
+    found.push_back(fmt::format("At the end, {}.",
+                                query::whereabouts_text(trace.whereabouts(), trace.ranks(),
+                                                        /*is_replayed=*/!trace.has_clock())));
   std::vector<std::string> departures;
   for (const Departure& departure : trace.departures()) {
     const StepRange steps = report.series.steps;

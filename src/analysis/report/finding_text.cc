@@ -69,6 +69,12 @@ bool is_crowded(const query::Trace& trace, const Finding& finding) {
          });
 }
 
+// One that only tells of counts takes nothing out of what the other findings explain.
+bool sets_ranks_apart(const Finding& finding) {
+  return !finding.ranks.empty() &&
+         (!finding.reason || finding.reason->scope == Reason::Scope::kFinding);
+}
+
 struct Writer {
   const Report& report;
   const Finding& finding;
@@ -184,11 +190,11 @@ struct Writer {
       case Kind::kFront:
       case Kind::kMovingLoad:
         return fmt::format(
-            "{}extra work{} {}{}.{}{}", finding.beneath ? "apart from what lasts, " : "",
+            "{}extra work{} {}{}{}.{}{}", finding.beneath ? "apart from what lasts, " : "",
             finding.column || most.empty() ? place : most + ",",
             finding.kind == Kind::kFront ? "travels through the ranks" : "moves from rank to rank",
             finding.regrid_column ? fmt::format(" {}, about every {}", regrid, period()) : "",
-            path(), stay());
+            finding.shape == Shape::kSpell ? ", " + when() : "", path(), stay());
       case Kind::kUnevenBatches:
         return fmt::format(
             "the time{} varies from step to step, alike in all stages of a pipeline.", place);
@@ -203,12 +209,10 @@ struct Writer {
                            : by_clock ? " That is tick by tick, so they may only be out of step."
                                       : "");
       case Kind::kLastingDifferences:
-        return fmt::format("ranks differ by degrees{}. The heaviest{}, {}, {} {}.", place + most,
-                           std::ranges::count(report.findings, false,
-                                              [](auto& of) { return of.ranks.empty(); }) > 1
-                               ? " of the rest"
-                               : "",
-                           who, took(), when());
+        return fmt::format(
+            "ranks differ by degrees{}. The heaviest{}, {}, {} {}.", place + most,
+            std::ranges::count_if(report.findings, sets_ranks_apart) > 1 ? " of the rest" : "", who,
+            took(), when());
       case Kind::kStalls:
         if (finding.work_ns == 0) return stalls(who, place);
         break;
@@ -222,8 +226,17 @@ struct Writer {
             ? ""
             : fmt::format(" It began to grow around {}.",
                           span_text(trace, {finding.steps.first - finding.climbing_steps, 1}));
-    return fmt::format("{} {}{} {}{}.{}{}{}", who, took(), place, when(), most, start, why(),
-                       finding.kind != Kind::kSlowHost || finding.reason
+    return fmt::format("{} {}{} {}{}.{}", who, took(), place, when(), most, start);
+  }
+
+  // What is known of why some ranks took longer than their peers.
+  std::string remarks() const {
+    const Kind kind = finding.kind;
+    if (kind > Kind::kStalls || kind == Kind::kDrift ||
+        (kind == Kind::kStalls && finding.work_ns == 0))
+      return "";
+    return fmt::format("{}{}", why(),
+                       kind != Kind::kSlowHost || finding.reason
                            ? ""
                            : " Times alone cannot tell a slower machine from more work, so see "
                              "whether it follows the host or the ranks in another placement.");
@@ -408,6 +421,8 @@ FindingText describe(const Report& report, const Finding& finding) {
     if (const std::string place = report.grid.describe(finding.ranks); !place.empty())
       text.who += fmt::format(" ({})", place);
     if (structure.hosts.size() == 1) text.host = structure.hosts[0];
+    if (finding.kind == Kind::kSlowHost && finding.ranks.size() == 1)
+      text.host = report.trace.hosts().of_rank.at(finding.ranks[0]);
   }
   text.when = writer.when();
   if (finding.reason && finding.reason->scope != Reason::Scope::kFinding) {
@@ -416,7 +431,7 @@ FindingText describe(const Report& report, const Finding& finding) {
         fmt::format("{}: {} {}.", text.title, text.who, units_text(report.trace, *finding.reason));
     return text;
   }
-  text.sentences = fmt::format("{}: {}{} {}{}", text.title, writer.what(text.who),
+  text.sentences = fmt::format("{}: {}{} {}{}", text.title, writer.what(text.who) + writer.remarks(),
                                writer.elsewhere() + reason_sentence(report.trace, finding),
                                saving_sentence(report, finding), advice_sentence(report, finding));
   return text;

@@ -20,6 +20,11 @@ namespace {
 // Reading a region's list takes as long as searching so many values for stalls.
 constexpr double kValuesLikeList = 100;
 
+// The ranks that end a run are those above this quantile.
+constexpr double kLastRanks = 0.98;
+// Decoding makes the longest rank seem longer by about this share.
+constexpr double kErrorOfLongest = 0.005;
+
 void note_groups(const Sample& sample, const std::vector<Peers>& groups, Report& report) {
   for (const Peers& peers : groups) {
     Load& work = report.groups.emplace_back(GroupLoad{peers.name, peers.ranks, {}}).work;
@@ -77,8 +82,15 @@ void measure_longest_rank(const query::Trace& trace, const Sample& sample, Serie
   // Neighbours end together as a rule, so how they differ shows the error too. The mean is exact.
   const double chance =
       std::min(chance_deviations(ranks.size()) * jitter(ratios), 0.75 * kLeastSaving);
-  const double ratio = std::ranges::max(ratios) - mean(ratios) + exact_mean -
-                       std::max({kLeastSaving / 2, error_ns / series.wall_ns, chance});
+  // Decoding drops small values, as the exact mean shows, but hardly those of the longest rank,
+  // which the lists hold. A widened window may count those twice, so there the ranks just below it
+  // tell more.
+  const double ratio =
+      has_widened_windows(trace, series.steps)
+          ? quantile(ratios, kLastRanks) - mean(ratios) + exact_mean -
+                std::max({2 * kErrorOfLongest, error_ns / series.wall_ns, chance})
+          : std::ranges::max(ratios) - std::max(mean(ratios) - exact_mean, 0.0) - kErrorOfLongest;
+
   if (ratio <= 1) return;
   series.longest_over_mean = ratio;
   series.add_up();

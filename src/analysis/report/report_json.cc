@@ -8,6 +8,7 @@
 #include "analysis/report/wording.h"
 #include "analysis/series/lost_detail.h"
 #include "analysis/wording/figures.h"
+#include "query/endings.h"
 #include "query/whereabouts.h"
 
 namespace laggard::analysis {
@@ -178,6 +179,7 @@ void add_answer(const Report& report, Json& json) {
                       {"ranks", query::describe_ranks(query::ranges_of(of.ranks))}},
                      of.work);
   });
+  json["deaths"] = query::describe_deaths(report.trace);
   json["whereabouts"] = query::describe_whereabouts(report.trace.whereabouts());
 }
 

@@ -26,7 +26,7 @@ std::string saving_text(const Report& report, const Saving& saving) {
   const auto [ns, least_ns, most_ns] = saving;
   if (least_ns >= kNotablyLess * most_ns || most_ns - least_ns < kLeastTold * report.series.wall_ns)
     return share_text(report, ns);
-  if (least_ns < kLargeLoss * most_ns) return "at most " + share_text(report, most_ns);
+  if (least_ns < kLeastFoot * most_ns) return "at most " + share_text(report, most_ns);
   return fmt::format("{} to {}", share_text(report, least_ns), share_text(report, most_ns));
 }
 
@@ -97,12 +97,16 @@ std::string saving_sentence(const Report& report, const Finding& finding) {
   };
   const bool dealt_less = is_less(finding.dealt_out, kDealtOutLess) && !finding.masked;
   if (dealt_less && !is_nothing(*finding.dealt_out))
-    text += fmt::format(", or {} if that work must be dealt out",
-                        saving_text(report, *finding.dealt_out));
+    text += fmt::format(
+        ", or {} if that work must be dealt out",
+        finding.dealt_out->least_ns > 0 ? saving_text(report, *finding.dealt_out) : "less");
   text += finding.masked ? ", and clears the way for what follows." : ".";
   if (dealt_less && is_nothing(*finding.dealt_out))
     text += " Dealing that work out among the others would save next to nothing.";
-  const bool may_depend = finding.kind >= Kind::kLingering || is_less(finding.alone, kNotablyLess);
+  // Each figure is for after the findings above. That goes unsaid only if it surely makes no odds.
+  const bool may_depend =
+      finding.kind >= Kind::kGrowsToRegrid ||
+      (finding.alone && finding.alone->least_ns < kNotablyLess * finding.lost_ns);
   if (may_depend && &finding != report.findings.data())
     text += " That is once the findings above are fixed.";
   return text;
@@ -131,7 +135,14 @@ std::string remedies_text(const Report& report) {
                         report.series.in_ticks() ? "less" : weights_text(*of.spot));
   text += ".";
   // Ticks do not show whether ranks with more work in all are waited for at once, or only later.
-  if (report.series.in_ticks() && text.ends_with("nothing.")) text.clear();
+  // And weights that save nothing now may save much once a slow link is mended.
+  const auto is_worth_dealing = [&](const Finding& one) {
+    return one.claim && one.dealt_out && one.dealt_out->ns > kLeastExcess * report.series.wall_ns &&
+           2 * one.touched_steps > of.saved_steps;
+  };
+  if (text.ends_with("nothing.") &&
+      (report.series.in_ticks() || std::ranges::any_of(report.findings, is_worth_dealing)))
+    text.clear();
   const Regrids& own = of.rebalances;
   if (own.period != 0) {
     text += fmt::format(" The load is rebalanced every {}{}.", every(own.period),

@@ -12,9 +12,10 @@ class Allowance {
   explicit Allowance(double ns) : left_ns_(ns), most_left_ns_(ns) {}
 
   double left_ns() const { return left_ns_; }
-  Saving fitted(const Saving& saving) const {
+  // Earlier fixes may have added `more_ns` to it.
+  Saving fitted(const Saving& saving, double more_ns = 0) const {
     const Saving own = saving.at_most(left_ns_);
-    return {own.ns, own.least_ns, std::min(saving.most_ns, most_left_ns_)};
+    return {own.ns, own.least_ns, std::min(saving.most_ns, most_left_ns_ + more_ns)};
   }
   void spend(const Saving& saving) {
     left_ns_ -= saving.ns;
@@ -26,15 +27,19 @@ class Allowance {
   double most_left_ns_;
 };
 
-void settle_finding(Allowance& run, Allowance& imbalance, Finding& finding) {
+// Earlier fixes may have removed `removed_ns` of the mean rank's work. Those ranks wait instead,
+// and have room for the work of this one.
+void settle_finding(Allowance& run, Allowance& imbalance, double removed_ns, Finding& finding) {
   Saving saving = run.fitted(finding.saving());
-  // If so little of the run is left, removing the work saves no more than moving it.
+  // If lighter ranks have room for it, or little of the run is left, removing the work saves no
+  // more than moving it.
   std::optional<Saving>& dealt = finding.dealt_out;
   const bool keeps_the_work = finding.keeps_the_work() || (dealt && dealt->ns >= saving.ns);
-  if (keeps_the_work) saving = imbalance.fitted(saving);
+  if (keeps_the_work)
+    saving = imbalance.fitted(dealt ? saving.holding(run.fitted(*dealt)) : saving);
   finding.set_saving(saving);
   run.spend(saving);
-  if (dealt) dealt = keeps_the_work ? saving : imbalance.fitted(*dealt);
+  if (dealt) dealt = keeps_the_work ? saving : imbalance.fitted(*dealt, removed_ns);
   imbalance.spend(keeps_the_work ? saving : dealt.value_or(Saving{}));
 }
 
@@ -73,10 +78,13 @@ ImbalanceCost imbalance_cost(const Report& report) {
       (series.saved_steps > 0 && series.in_ticks() && account.doubtful_ns > notable_ns);
   if (is_range) {
     const double least_ns = account.imbalance_ns - account.harmless_ns;
-    return {
-        least_ns < kLargeLoss * account.imbalance_ns + kLargeLoss * account.doubtful_ns ? 0
-                                                                                        : least_ns,
-        std::max(seen_ns + std::max(account.doubtful_ns, account.unlisted_ns), account.uneven_ns)};
+    const bool says_nothing = least_ns < kLeastFoot * (account.imbalance_ns + account.doubtful_ns);
+    // Single steps show by how much each one's slowest rank was over the mean.
+    const double unseen_ns =
+        series.is_unlisted() || series.in_ticks()
+            ? std::max(account.doubtful_ns, account.unlisted_ns)
+            : std::clamp(series.work.imbalance_ns() - seen_ns, 0.0, account.doubtful_ns);
+    return {says_nothing ? 0 : least_ns, std::max(seen_ns + unseen_ns, account.uneven_ns)};
   }
   ImbalanceCost cost = {account.imbalance_ns, account.imbalance_ns};
   for (const auto& [ns, name] :
@@ -113,10 +121,15 @@ void scale_to_clock(double factor, Explanation& found) {
 }
 
 void settle_sums(Report& report) {
-  const double most_ns = imbalance_cost(report).most_ns;
+  const double most_ns = std::min(imbalance_cost(report).most_ns, report.series.wall_ns);
   Allowance run(report.series.wall_ns);
   Allowance imbalance(most_ns);
-  for (Finding& finding : report.findings) settle_finding(run, imbalance, finding);
+  for (double removed_ns = 0; Finding & finding : report.findings) {
+    settle_finding(run, imbalance, removed_ns, finding);
+    if (finding.dealt_out && !finding.keeps_the_work())
+      removed_ns +=
+          finding.excess_ns * finding.touched_steps * finding.ranks.size() / report.rank_count;
+  }
   std::erase_if(report.findings, [](const Finding& of) {
     return of.saving().most_ns == 0 && of.keeps_the_work() && !of.masked;
   });

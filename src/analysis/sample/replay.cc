@@ -147,6 +147,8 @@ Saving Replay::saving(const Times& before, const Times& after) const {
 
 Saving Replay::saving_of_all() const {
   Times after = play(evened());
+  // Ranks that stay on in a wait may hold even ranks up for this long.
+  const double held_ns = std::ranges::max(after) - after[0];
   after[0] -= blurred_ns_;
   const Saving all = saving(play(), after);
   if (!series.in_ticks()) return all;
@@ -156,7 +158,9 @@ Saving Replay::saving_of_all() const {
   const double totals_ns =
       std::max(play_ns(apart, weights_) - play_ns(apart, weights_, evened()), 0.0);
   const double sure_ns = (1 - bounds_.doubt) * all.ns - bounds_.transfers_ns;
-  return {all.ns, std::max(std::min(all.least_ns, totals_ns), sure_ns),
+  return {all.ns,
+          std::min(std::max(std::min(all.least_ns, totals_ns), sure_ns),
+                   std::max(all.ns - held_ns, 0.0)),
           std::max(all.most_ns, totals_ns)};
 }
 
@@ -224,7 +228,8 @@ double Replay::play_ns(const WaitModel& model, std::span<const double> weights,
   double ns = 0;
   std::vector<float> clocks(ranks);
   const auto play = [&](size_t plane, std::span<const float> work) {
-    ns += weights[plane] * model.play(plane, work, clocks);
+    const double played_ns = model.play(plane, work, clocks);
+    ns += weights[plane] * (model.met.empty() ? played_ns : within_tick(plane, played_ns));
   };
   if (differs) query::parallel_in_order(planes(), changed, play);
   for (size_t plane = 0; !differs && plane < planes(); ++plane) play(plane, all_sums(plane));
@@ -263,8 +268,7 @@ std::vector<float> Replay::read(size_t plane, Where where, std::span<const uint3
 }
 
 // A tick may hold parts of several phases, but lasts no longer for that.
-double Replay::paced_ns(const WaitModel& model, size_t plane, std::span<const float> work) const {
-  const double ns = model.play_alone(plane, work, sample.ranks());
+double Replay::within_tick(size_t plane, double ns) const {
   const Moment& own = moment(plane);
   return own.by_clock && phase_count() > 1 ? std::min(ns, own.wall_ns / own.steps.count) : ns;
 }
@@ -348,6 +352,7 @@ void Replay::blur_ticks(size_t reach) {
   blurred_ = seen;
   for_each_plane(planes(), [&](size_t plane) { add_up(plane); });
   blurred_ns_ -= play_ns();
+  bounds_.hidden_ns += std::max(blurred_ns_, 0.0);
 }
 
 Replay::Change Replay::shifted(const Cause& cause, float times) const {
@@ -379,6 +384,14 @@ void Replay::shift(const Cause& cause, float sign, Depth depth) {
       }
     });
   }
+}
+
+void Replay::apply(const Change& change) {
+  played_ns_ = -1;
+  for_each_plane(planes(), [&](size_t plane) {
+    for (size_t phase = 0; phase < phase_count(); ++phase)
+      change(plane, phase, own_sums(plane, phase));
+  });
 }
 
 When Replay::pattern_of(std::vector<uint32_t> members) const {

@@ -48,19 +48,17 @@ struct Cause {
   const Peers* peers = nullptr;  // Those among which it was found.
   size_t sharers = 0;            // How many ranks could share the extra work. Zero if it is none.
   bool must_be_shared = false;   // That work cannot vanish.
-  bool varies = false;           // All work varies at random, and so would what is dealt out.
-  double excess_ns = 0;          // Of one of its ranks, over the whole run.
-  bool sure = true;              // Far beyond any noise.
-  bool plain = false;            // So clear that it is told however little it cost.
-  bool passes_on = false;        // Its delays put the other ranks out of step.
+
+  double excess_ns = 0;    // Of one of its ranks, over the whole run.
+  bool sure = true;        // Far beyond any noise.
+  bool plain = false;      // So clear that it is told however little it cost.
+  bool passes_on = false;  // Its delays put the other ranks out of step.
   // Time that they lost inside a wait while all others waited too, and how much of it looked like
   // taking turns.
   double held_ns = 0;
   double held_as_turns_ns = 0;
   double unplayed_ns = 0;  // What fixing it saves besides what its removals do.
-  // Its words can mean more or less than its search took. This is the reading that `removals` is
-  // not.
-  std::vector<Removal> other = {};
+  double stalled_ns = 0;   // The sum of stalls that span several ticks.
 
   // By plane: the waiting that it explains, of what the phases do not.
   std::map<uint32_t, double> unpaced_ns = {};
@@ -118,6 +116,9 @@ class Replay {
 
   // These leave out what has been taken away.
   std::span<const float> sums(size_t plane, size_t phase) const { return own_sums(plane, phase); }
+  std::span<const float> all_sums(size_t plane) const {
+    return {sums(plane, 0).data(), phase_count() * sample.ranks()};
+  }
   std::vector<float> read(size_t plane, Where where, std::span<const uint32_t> ranks) const;
   // From one barrier to the next.
   double paced_ns(size_t plane) const { return paced_ns(model(), plane, all_sums(plane)); }
@@ -157,7 +158,10 @@ class Replay {
   bool has_untimed_code() const { return has_untimed_code_; }
   // See Bounds.
   double waited_ns() const { return bounds_.waited_ns; }
+
   double unplayed_ns() const { return bounds_.unplayed_ns; }
+  double hidden_ns() const { return bounds_.hidden_ns; }
+  double doubt() const { return bounds_.doubt; }
   bool follows_work() const { return bounds_.follows_work; }
   bool has_barriers() const { return bounds_.has_barriers; }
   double horizon() const { return bounds_.horizon; }
@@ -191,6 +195,9 @@ class Replay {
   void put_back(const Cause& cause, Depth depth = Depth::kValues) { shift(cause, 1, depth); }
   void take_again(const Cause& cause, Depth depth = Depth::kValues) { shift(cause, -1, depth); }
 
+  // Changes the sums for good.
+  void apply(const Change& change);
+
   // These planes, with their period if they keep to one.
   When pattern_of(std::vector<uint32_t> planes) const;
   // Fills in the planes and weights. Returns one for each moment that they stand for, else zero.
@@ -202,10 +209,11 @@ class Replay {
   }
 
  private:
-  double paced_ns(const WaitModel& model, size_t plane, std::span<const float> work) const;
-  std::span<const float> all_sums(size_t plane) const {
-    return {sums(plane, 0).data(), phase_count() * sample.ranks()};
+  double paced_ns(const WaitModel& model, size_t plane, std::span<const float> work) const {
+    return within_tick(plane, model.play_alone(plane, work, sample.ranks()));
   }
+  double within_tick(size_t plane, double ns) const;
+
   Change evened() const;
   void add_up(size_t plane);
   std::span<float> own_sums(size_t plane, size_t phase) const;

@@ -26,10 +26,10 @@ inline StepRange widened_by(StepRange steps, uint64_t reach) {
   return {steps.first - before, before + steps.count + reach};
 }
 
-// Whether a spell needs no earlier steps to be judged by: it begins with the run, and so many more
-// steps follow, up to `end`, that those are what is usual.
+// Whether a spell needs no earlier steps to be judged by: it begins with the run, and as many
+// steps follow, up to `end`. Otherwise the spell is what is usual, and the rest a change.
 inline bool is_start_up(StepRange steps, uint64_t end) {
-  return steps.first == 0 && 5 * steps.count <= end;
+  return steps.first == 0 && 2 * steps.count <= end;
 }
 
 // Consecutive steps in which one rank took far longer in a work region than it usually does.

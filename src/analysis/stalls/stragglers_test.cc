@@ -7,6 +7,7 @@
 #include <random>
 #include <set>
 
+#include "model/sequences.h"
 #include "model/text.h"
 #include "support/summaries.h"
 #include "support/trace_builder.h"
@@ -241,6 +242,42 @@ TEST(Stragglers, SunriseIsNoneButAStallByDayIs) {
     }
     SCOPED_TRACE(stride);
     expect_only(grid, {{50, 48}, {96, 240}, {140, 480}});
+  }
+}
+
+TEST(Stragglers, ADayOfTwoOrThreeRunsOfItsRegionIsNone) {
+  for (const double day : {24.3, 29.0, 38.0}) {
+    Grid grid = Model{.ranks = 128, .steps = 192, .spread = 0.01}.grid();
+    for (size_t step = 0; step < 192; ++step) {
+      for (uint32_t rank = 0; rank < 128; ++rank) {
+        const double sun = std::cos(2 * std::numbers::pi * (rank / 16.0 + step / day)) - 0.3;
+        slow_down(grid, {step, 1}, {rank, 1}, {1, 1}, step % 4 == 0 ? 0.1 + std::max(sun, 0.0) : 0);
+      }
+    }
+    SCOPED_TRACE(day);
+    expect_only(grid, {});
+  }
+}
+
+TEST(Stragglers, SummedWindowsListNoRankThatFullDetailDoesNot) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    Grid grid =
+        Model{.ranks = 96, .steps = 160, .spread = 0.01, .noise = 0.06, .seed = seed}.grid();
+    std::mt19937_64 random(seed);
+    for (uint32_t rank = 0; rank < 96; ++rank)
+      slow_down(grid, {random() % 150, 1 + random() % 6}, {rank, 1}, {1, 1}, 1.4 + 0.01 * rank);
+    const auto listed = [&](uint32_t window_steps) {
+      const query::Trace trace =
+          builder_for(grid)
+              .set_groups({{"air", {{0, 64}}}, {"sea", {{64, 32}}}})
+              .add_steps(Model::regions(), grid, {.window_steps = window_steps})
+              .end()
+              .open();
+      const auto ranks = mapped(search(trace).spells, &Spell::rank);
+      return std::set(ranks.begin(), ranks.end());
+    };
+    EXPECT_GT(listed(8).size(), 5U);
+    EXPECT_THAT(listed(8), ::testing::IsSubsetOf(listed(1))) << seed;
   }
 }
 

@@ -25,16 +25,22 @@ constexpr double kRatioBeyondNoise = 4;
 // A time that may be off by more than this share is not worth giving.
 constexpr double kMostErrorShare = 0.2;
 
+// Earlier writers stored moving load among their stalls.
+constexpr uint32_t kFirstFormatThatKnowsLoad = 4;
+// A long stall is over within so many steps.
+constexpr size_t kSoonSteps = 5;
 // So many ranks tell how long a step was for all.
 constexpr size_t kRanksOfCommon = 16;
 
 // One group's levels in one chapter.
 class GroupSearch {
  public:
-  GroupSearch(std::span<const Plane> planes, const DecodedLevels& levels, StepRange steps)
+  GroupSearch(std::span<const Plane> planes, const DecodedLevels& levels, StepRange steps,
+              uint32_t format)
       : planes_(planes),
         levels_(levels),
         steps_(steps),
+        writer_knew_load_(format >= kFirstFormatThatKnowsLoad),
         swells_(levels.columns.size()),
         loads_(mapped(levels.columns,
                       [&](const auto& lines) { return MovingLoad(lines, levels.ranks.size()); })) {}
@@ -53,11 +59,11 @@ class GroupSearch {
   }
 
  private:
-  // The median of what a rank took beside a spell, and its bounds.
+  // The median of what a rank took beside a spell, and its bound.
   struct Side {
     double ns = 0;
-    double least_ns = 0;
     double most_ns = 0;
+    size_t nearest = 0;
     size_t farthest = 0;
   };
 
@@ -96,8 +102,11 @@ class GroupSearch {
     if (!steps_.contains(planes_[of.planes.first].step)) return;
     std::vector<Spell> parts;
     bool summed = false;
+    bool rough = false;
     for (size_t plane = of.planes.first; plane < of.planes.end(); ++plane) {
-      summed |= !planes_[plane].reader->block().shape.has_work_steps();
+      const BlockShape& shape = planes_[plane].reader->block().shape;
+      summed |= !shape.has_work_steps();
+      rough |= shape.widened() || !shape.bounds.region_ppm;
       const auto exact_ns = planes_[plane].exact_ns(of.region, levels_.ranks[of.rank]);
       parts.push_back({{planes_[plane].step, 1},
                        levels_.ranks[of.rank],
@@ -111,7 +120,9 @@ class GroupSearch {
     for (Spell& spell : joined(std::move(parts))) {
       // Hiccups beside it would count towards the usual time that the proof gives it.
       if (without_spikes && !is_beyond_noise(spell)) continue;
-      if (is_proved(spell, whole) && (!summed || is_beyond_noise(spell))) spells.push_back(spell);
+      if (!is_proved(spell, whole) || (summed && !is_beyond_noise(spell))) continue;
+      const bool may_be_usual = summed || (rough && spell.ratio() < kSevereRatio);
+      if (!may_be_usual || tops_the_lists(spell)) spells.push_back(spell);
     }
   }
 
@@ -135,25 +146,80 @@ class GroupSearch {
                                           static_cast<double>(spell.usual_ns)});
   }
 
-  // The writer had the exact values, so its word on a brief spell stands on any budget. But it saw
-  // one block of one tile, and knew no groups, nor in format 1 unequal steps.
+  // The writer had the exact values, so its word on a brief spell stands. But it saw one block of
+  // one tile, and knew no groups, nor in format 1 unequal steps. What it did not see is judged at
+  // its worst bound, so a budget that keeps less lets no more spells stand.
   bool stands(Spell& spell) {
     const Range<size_t> planes = planes_of(spell);
-    if (plane_of(spell.steps.end()) != planes.end() || is_load(spell)) return false;
+    if (plane_of(spell.steps.end()) != planes.end()) return false;
     const query::Block& block = planes_[planes.first].reader->block();
+    if (!was_judged_as_load(spell) &&
+        (is_load(spell) ||
+         (block.shape.widened() && spell.ratio() < kSevereRatio && !tops_the_lists(spell))))
+      return false;
     Spell decoded = spell;
     decoded.exact = false;
-    if ((levels_.grouped || block.shape.codec_version == 1) && block.shape.has_work_steps() &&
+    if (block.shape.codec_version == 1 && block.shape.has_work_steps() &&
         is_proved(decoded, spell.steps))
       return false;
-    const StepRange around = widened_by(spell.steps, kBriefSteps);
-    const auto refutes = [&](int direction) {
+    if (levels_.grouped && !tops_its_group(spell)) return false;
+    const auto may_go_on = [&](int direction) {
       const std::optional<Side> side = side_of(spell, spell.steps, direction);
-      return side && (side->least_ns > kLeastRise * spell.per_step(spell.usual_ns) ||
-                      2 * side->ns > spell.per_step(spell.ns + spell.usual_ns));
+      return side && !block.steps().contains(planes_[side->nearest].step) &&
+             2 * side->most_ns > spell.per_step(spell.ns + spell.usual_ns);
     };
-    const bool may_go_on = around.within(block.steps()) != around && (refutes(-1) || refutes(1));
-    return (spell.steps.count <= kBriefSteps && !may_go_on) || is_proved(spell, spell.steps);
+    return (spell.steps.count <= kBriefSteps && !may_go_on(-1) && !may_go_on(1)) ||
+           is_proved(spell, spell.steps);
+  }
+
+  // The median of a figure in the planes on both sides of a spell.
+  double beside(const Spell& spell, const auto& figure) const {
+    std::vector<size_t> near = planes_beside(spell.column, planes_of(spell).first, -1);
+    append(near, planes_beside(spell.column, planes_of(spell).end() - 1, 1));
+    return quantile(mapped(near, figure), 0.5);
+  }
+
+  double sum_ns(size_t column, size_t plane) const {
+    return planes_[plane].per_step(planes_[plane].tally(column).sum_ns);
+  }
+
+  // Rough values hide both noise and moving load, but the exact lists show how far either lifts the
+  // tenth place over the mean.
+  bool tops_the_lists(const Spell& spell) const {
+    const double tenths_share = beside(spell, [&](size_t of) {
+      const Tally& tally = planes_[of].tally(spell.column);
+      return 1.0 * tally.slowest().back().ns / tally.sum_ns;
+    });
+    const Range<size_t> own = planes_of(spell);
+    return spell.ns >= kLikeness * tenths_share *
+                           sum_of(indexes(own.first, own.end()),
+                                  [&](size_t of) { return sum_ns(spell.column, of); });
+  }
+
+  // Whether it rose by more than its group can have, by the bounds or by the exact sum of all
+  // groups. Also raises its usual time by as much as the group seems to have.
+  bool tops_its_group(Spell& spell) const {
+    const size_t first = planes_of(spell).first;
+    const double usual_ns = beside(spell, [&](size_t of) { return common_ns(spell.column, of); });
+    if (usual_ns == 0) return true;
+    const double added_ns = sum_ns(spell.column, first) -
+                            beside(spell, [&](size_t of) { return sum_ns(spell.column, of); });
+    const double most_ns =
+        std::min(common_ns(spell.column, first, true), usual_ns + added_ns / levels_.ranks.size());
+    const bool tops = spell.ratio() >= kLeastRise * most_ns / usual_ns;
+    spell.usual_ns =
+        std::llround(spell.usual_ns *
+                     std::max(std::min(common_ns(spell.column, first), most_ns) / usual_ns, 1.0));
+    return tops;
+  }
+
+  // Whether the writer has told it from moving load already.
+  bool was_judged_as_load(const Spell& spell) const {
+    const StepRange block = planes_[planes_of(spell).first].reader->block().steps();
+    const auto ran = [&](size_t of) { return sum_ns(spell.column, of) > 0; };
+    return writer_knew_load_ && spell.steps.count <= kBriefSteps &&
+           filtered(indexes(plane_of(block.first), plane_of(block.end())), ran).size() >=
+               2 * kSideSteps;
   }
 
   // The most by which a spell's decoded time can be too high. In a window whose steps are summed,
@@ -229,12 +295,14 @@ class GroupSearch {
            plane.tolerance_ns(spell.column).value_or(INFINITY) > mean_ns;
   }
 
-  // What the middle rank took in a plane.
-  double common_ns(size_t column, size_t plane) const {
+  // What the middle rank took in a plane, or can have taken `at_most`.
+  double common_ns(size_t column, size_t plane, bool at_most = false) const {
     const size_t stride = levels_.ranks.size() / kRanksOfCommon + 1;
-    return quantile(mapped(boost::irange<size_t>(0, levels_.ranks.size(), stride),
-                           [&](size_t place) { return levels_.ns(column, plane, place); }),
-                    0.5);
+    const auto own_ns = [&](size_t place) {
+      const double ns = levels_.ns(column, plane, place);
+      return at_most ? planes_[plane].most_ns(column, levels_.ranks[place], ns) : ns;
+    };
+    return quantile(mapped(boost::irange<size_t>(0, levels_.ranks.size(), stride), own_ns), 0.5);
   }
 
   // The nearest planes in which the region ran. Steps that were far longer for all ranks are passed
@@ -263,18 +331,18 @@ class GroupSearch {
       std::vector<double> all = mapped(near, [&](size_t plane) -> double {
         return figure(planes_[plane], levels_.ns(spell.column, plane, place));
       });
+      // A rank that is high again at once has not fallen back, whatever it does later.
+      const size_t soon = std::min(all.size(), kSoonSteps);
+      std::ranges::sort(std::span(all).first(soon));
+      const double soon_ns = all[soon / 2];
       std::ranges::sort(all);
-      return all[all.size() / 2];
-    };
-    // Summed steps are right on average, to within their share of the window's error.
-    const auto least_ns = [&](const Plane& of, double ns) {
-      return of.exact_ns(spell.column, spell.rank) ? ns : ns - of.mean_tolerance_ns(spell.column);
+      return std::max(all[all.size() / 2], whole.count > kBriefSteps ? soon_ns : 0);
     };
     const auto most_ns = [&](const Plane& of, double ns) {
       return of.most_ns(spell.column, spell.rank, ns);
     };
-    return Side{middle([](const Plane&, double ns) { return ns; }), middle(least_ns),
-                middle(most_ns), near.back()};
+    return Side{middle([](const Plane&, double ns) { return ns; }), middle(most_ns), near[0],
+                near.back()};
   }
 
   double swell_at(size_t column, size_t plane) {
@@ -285,6 +353,7 @@ class GroupSearch {
   std::span<const Plane> planes_;
   const DecodedLevels& levels_;
   StepRange steps_;
+  bool writer_knew_load_;
   std::vector<std::vector<double>> swells_;  // By column. Each is worked out when first needed.
   std::vector<MovingLoad> loads_;            // By column.
 };
@@ -335,7 +404,8 @@ std::vector<Spell> search_values(const query::Trace& trace, std::span<const Chap
         open_planes(trace, trace.blocks(chapters[index].seen), attempts);
     for (const std::vector<uint32_t>& tiles : tile_sets(trace, planes.size(), selection)) {
       for (const DecodedLevels& group : decode_levels(trace, planes, tiles, attempts))
-        GroupSearch(planes, group, chapters[index].steps).find(stored, found);
+        GroupSearch(planes, group, chapters[index].steps, trace.format_version())
+            .find(stored, found);
     }
     return found;
   };

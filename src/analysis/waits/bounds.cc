@@ -5,6 +5,7 @@
 #include "analysis/sample/passed_delays.h"
 #include "analysis/sample/replay.h"
 #include "analysis/sample/ticks.h"
+#include "analysis/waits/stays.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {
@@ -17,6 +18,9 @@ constexpr double kDoubtOfSteps = 0.03;
 constexpr double kDoubtOfTicks = 0.1;
 // However badly a model fits, the ranks with most work are still waited for.
 constexpr double kMostDoubt = 0.4;
+// Hidden delays may mask a cause or belong to it. Beneath far larger ones, its saving is off by
+// this share.
+constexpr double kDoubtBeneathHidden = 0.35;
 // Widened windows smear work and waits differently, so only this share of a misfit is the model's.
 constexpr double kMisfitOfModel = 0.4;
 // A slow transfer hides up to so many times the part of it that shows.
@@ -68,14 +72,17 @@ float fitted_pull(const Replay& replay, std::span<const double> slack_ns) {
   return pull;
 }
 
+// Ticks of ranks that finish apart hold more work than the mean rank had time for.
+bool ticks_end_apart(const Replay& replay) {
+  return replay.play_ns() > (1 + kLeastExcess) * replay.series.recorded_ns;
+}
+
 std::vector<WaitModel> models_of_ticks(const Replay& replay) {
   const WaitModel& barriers = replay.model();
   if (barriers.pipeline()) return {barriers};
   if (is_paced_by_totals(replay) || find_passed_delays(replay))
     return {barriers.pulled(0), barriers.pulled(kLoosePull)};
-  // Ticks of ranks that finish apart hold more work than the mean rank had time for.
-  const bool apart = replay.play_ns() > (1 + kLeastExcess) * replay.series.recorded_ns;
-  return {barriers, barriers.pulled(apart ? 0 : kLoosePull)};
+  return {barriers, barriers.pulled(ticks_end_apart(replay) ? 0 : kLoosePull)};
 }
 
 // The mean rank's waiting in each plane, as the model plays it.
@@ -84,7 +91,7 @@ std::vector<double> played_waits_ns(const Replay& replay, const WaitModel& model
   const bool alone = model.has_barriers();
   std::vector<float> clocks(ranks);
   return mapped(indexes(replay.planes()), [&](size_t plane) {
-    const std::span work(replay.sums(plane, 0).data(), replay.phase_count() * ranks);
+    const std::span<const float> work = replay.all_sums(plane);
     if (alone) return model.play_alone(plane, work, ranks) - replay.load(plane, {}).mean_ns;
     const double before_ns = mean(clocks);
     const double ns = model.play(plane, work, clocks);
@@ -117,17 +124,24 @@ std::array<double, 2> response(const Replay& replay, const WaitModel& model) {
 // A transfer holds the run up only as far as all ranks wait for it, the busiest too.
 double most_transfers_ns(const Replay& replay) {
   const std::vector<uint32_t> ranks = ranks_of(replay.groups);
-  const size_t span = replay.sample.whole()
-                          ? 2 * reach_of_steps(replay.series, replay.weights()) + 3
-                          : replay.planes();
+  // A delay passes on by one neighbour in each wait, so it may need this long to reach all ranks.
+  const auto passing = static_cast<size_t>(
+      ranks.size() / 2.0 / waits_a_tick(replay.trace, replay.moment(replay.planes() / 2)));
+  const size_t span =
+      replay.sample.whole()
+          ? std::max(2 * reach_of_steps(replay.series, replay.weights()) + 3, passing)
+          : replay.planes();
+  const std::vector<size_t> work =
+      filtered(replay.phases.pace_columns(), [&](size_t of) { return !is_wait(replay.trace, of); });
   const auto shares = query::parallel_map((replay.planes() - 1) / span + 1, [&](size_t i) {
     const auto own = indexes(i * span, std::min((i + 1) * span, replay.planes()));
-    return std::ranges::min(replay.recorded.totals(i * span, replay.phases.slack, ranks, span)) /
-           sum_of(own, [&](size_t of) {
-             return replay.moment(of).recorded_ns / replay.moment(of).steps.count + 1;
-           });
+    const double ns = sum_of(own, [&](size_t of) {
+      return replay.moment(of).recorded_ns / replay.moment(of).steps.count + 1;
+    });
+    return std::max(1 - largest(replay.recorded.totals(i * span, work, ranks, span)) / ns, 0.0) *
+           own.size() / replay.planes();
   });
-  return mean(shares) * replay.series.recorded_ns;
+  return sum(shares) * replay.series.recorded_ns;
 }
 
 // `left_ns` is the time that the model does not play.
@@ -151,6 +165,14 @@ void allow_for_hidden_transfers(const Replay& replay, double left_ns, Bounds& bo
 
 }  // namespace
 
+Saving Bounds::widened(const Saving& played) const {
+  const double own_doubt =
+      std::max(doubt, kDoubtBeneathHidden * hidden_ns / (hidden_ns + played.ns + 1));
+  const double least_ns = (1 - own_doubt) * played.least_ns;
+  return {played.ns, std::max(safe_share * least_ns, least_ns - unsafe_ns),
+          played.most_ns / (1 - own_doubt)};
+}
+
 Bounds find_bounds(const Replay& replay, const Waits& waits) {
   const Series& series = replay.series;
   const std::vector<double> slack_ns = replay.by_plane([&](size_t plane) {
@@ -163,6 +185,9 @@ Bounds find_bounds(const Replay& replay, const Waits& waits) {
               : 1;
       pull < 1)
     bounds.models = {replay.model().pulled(pull), replay.model().pulled(pull / 2)};
+
+  if (auto staying = with_stays(replay, bounds.models[0], waits))
+    bounds.models.push_back(std::move(*staying));
 
   const WaitModel& model = bounds.models[0];
   const std::vector<uint32_t> ranks = ranks_of(replay.groups);
@@ -187,6 +212,7 @@ Bounds find_bounds(const Replay& replay, const Waits& waits) {
       apart ? (1 - kLeastSaving) * std::ranges::max(replay.recorded.over_run(columns, ranks)) : 0;
   const double left_ns = std::max(series.recorded_ns, longest_ns) - played_ns;
   bounds.unplayed_ns = std::max(left_ns - steady_ns, 0.0);
+  if (series.in_ticks() || replay.is_summed()) bounds.hidden_ns = std::max(left_ns, 0.0);
   const double off_ns = series.in_ticks() ? bounds.unplayed_ns / 2
                                           : waits.misfit_ns * replay.counted_steps() *
                                                 (replay.is_summed() ? kMisfitOfModel : 1);
@@ -194,8 +220,13 @@ Bounds find_bounds(const Replay& replay, const Waits& waits) {
       (series.in_ticks() ? kDoubtOfTicks : kDoubtOfSteps) + off_ns / (bounds.waited_ns + 1),
       kMostDoubt);
   allow_for_hidden_transfers(replay, left_ns, bounds);
-  if (series.in_ticks())
-    bounds.transfers_ns = std::max(most_transfers_ns(replay) - std::max(left_ns, 0.0), 0.0);
+  // If more is played than was recorded, some ranks end later, and transfers may be why.
+  if (series.in_ticks()) {
+    bounds.transfers_ns = ticks_end_apart(replay)
+                              ? bounds.waited_ns
+                              : std::max(most_transfers_ns(replay) - left_ns, 0.0);
+  }
+
   return bounds;
 }
 

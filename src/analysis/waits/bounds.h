@@ -16,10 +16,12 @@ struct Bounds {
   // These are of the likeliest.
   bool has_barriers = true;
   double horizon = 1;  // In how many planes all ranks meet once.
-  // By the mean rank, which is the most that dealing work out can save.
+                       // By the mean rank, which is the most that dealing work out can save.
   double waited_ns = 0;
   // The waiting that neither the model nor a steady transfer explains.
   double unplayed_ns = 0;
+  // So much may be waiting for delays that widened windows or ticks do not show.
+  double hidden_ns = 0;
   // In ticks: the most of the played waiting that transfers can have caused.
   double transfers_ns = 0;
   // How far off it is, as a share of the waiting, and so of any saving.
@@ -31,12 +33,8 @@ struct Bounds {
   double unsafe_ns = 0;
   bool follows_work = true;  // Unless the steps show that the waiting does not.
 
-  double safe_ns(double ns) const { return std::max(safe_share * ns, ns - unsafe_ns); }
   // What the models make of a saving, with room for these.
-  Saving widened(const Saving& played) const {
-    const double least_ns = (1 - doubt) * played.least_ns;
-    return {played.ns, safe_ns(least_ns), played.most_ns / (1 - doubt)};
-  }
+  Saving widened(const Saving& played) const;
 };
 
 // Nothing may have been taken out of the replay.

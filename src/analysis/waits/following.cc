@@ -7,6 +7,7 @@
 #include "analysis/fit/noise.h"
 #include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
+
 #include "analysis/patterns/structure.h"
 #include "query/parallel.h"
 
@@ -28,6 +29,12 @@ constexpr float kVoteAgainst = 0.33F;
 // A rank's played clock is moved by this share of what its recorded wait differs. With none, the
 // errors of its work add up, and with all, those of its waits.
 constexpr float kGain = 0.3F;
+// While partners are sought, it is moved in full if that is so many times the error of decoding. A
+// slow transfer would otherwise count against the true partners again in each later wait.
+constexpr double kErrorsOfTransfer = 2;
+// Then too, leaving before a partner has come counts so many times more than staying on, since no
+// transfer explains it.
+constexpr float kCostOfLeavingEarly = 2;
 // Each round of following all steps finds the slow links of one more wait.
 constexpr size_t kMostRounds = 3;
 
@@ -60,10 +67,12 @@ float mean_transfer_ns(std::span<const float> unplayed_ns, float shortest_ns) {
 }
 
 // The misfit by squares, in which the few partners of one slow rank count among many ranks.
-double root_square_ns(std::span<const float> unplayed_ns, float shortest_ns) {
+double root_square_ns(std::span<const float> unplayed_ns, float shortest_ns, float doubt_ns) {
   const float transfer_ns = mean_transfer_ns(unplayed_ns, shortest_ns);
   const auto square = [&](size_t i) {
-    return (unplayed_ns[i] - transfer_ns) * (unplayed_ns[i] - transfer_ns);
+    const float ns = unplayed_ns[i] - transfer_ns;
+    const float early_ns = std::min(unplayed_ns[i] + doubt_ns, 0.0F);
+    return ns * ns + kCostOfLeavingEarly * early_ns * early_ns;
   };
   return std::sqrt(sum_over(unplayed_ns.size(), square) / unplayed_ns.size());
 }
@@ -72,11 +81,6 @@ double root_square_ns(std::span<const float> unplayed_ns, float shortest_ns) {
 double error_ns(const Sample& sample, size_t plane, const Meeting& meeting) {
   const auto square = [&](size_t of) { return std::pow(sample.error_ns(plane, of), 2); };
   return std::sqrt(sum_of(meeting.work, square) + sum_of(meeting.waits, square));
-}
-
-bool has_any(std::span<const float> sorted, float least, float most) {
-  const auto found = std::ranges::lower_bound(sorted, least);
-  return found != sorted.end() && *found < most;
 }
 
 // Whether a value lies about so far over `base_ns`. Waiting seems shorter than its cause, since the
@@ -183,6 +187,17 @@ class Follower {
       for (size_t rank = 0; rank < links[place].size(); ++rank) {
         if (votes_[place][rank] > kLeastVotes) links[place][rank] = Link::kSlow;
       }
+      // A link serves its whole host, so the ranks that prove it speak for the rest.
+      const auto ranks = on_whole_hosts(
+          input_.trace, filtered(all_but({}, links[place].size()),
+                                 [&](size_t of) { return links[place][of] != Link::kUnknown; }));
+      const std::vector<uint32_t>& host_of = input_.trace.hosts().of_rank;
+      std::vector<int> lead(input_.trace.hosts().names.size());
+      for (const uint32_t rank : ranks)
+        lead[host_of[rank]] += links[place][rank] == Link::kSlow ? 1 : -1;
+      for (const uint32_t rank : ranks) {
+        if (lead[host_of[rank]] >= 0) links[place][rank] = Link::kSlow;
+      }
     }
     return links;
   }
@@ -213,6 +228,9 @@ class Follower {
 
   const std::vector<Meeting>& meetings() const { return fit_.model.meetings; }
 
+  // By how much a rank may seem to leave before a true partner has come.
+  float doubt_ns() const { return shows_steps_ ? static_cast<float>(error_ns_) : INFINITY; }
+
   bool ends_step(size_t place) const {
     return place + 1 == meetings().size() || meetings()[place + 1].waits.empty();
   }
@@ -237,8 +255,7 @@ class Follower {
   }
 
   // Of the ranks whose waits were too long, those have a slow link that no other rank's arrival can
-  // have kept all along. Links belong to hosts and partners do not, so a whole host has one anyway,
-  // and so have the ranks at its other ends, which stayed just as long.
+  // have kept all along.
   std::vector<Link> tell_apart(size_t place, const std::vector<uint32_t>& ranks) const {
     const std::vector<float>& over_ns = lasting_ns_[place];
     std::vector<Link> links(over_ns.size());
@@ -250,14 +267,13 @@ class Follower {
     std::vector<float> totals_ns(work_ns.begin(), work_ns.end());
     const std::span<float> leads_ns = meetings()[place].own(totals_ns);
     std::ranges::sort(leads_ns);
-    std::vector<float> hosts_ns = gather(over_ns, on_whole_hosts(input_.trace, ranks));
-    std::ranges::sort(hosts_ns);
+
     for (const uint32_t rank : ranks) {
       const float ns = over_ns[rank];
       const bool may_wait =
           has_about(meetings()[place].own(arrivals), freed_ns_[place][rank], ns) ||
           has_about(leads_ns, leads_ns[leads_ns.size() / 2], ns);
-      links[rank] = !may_wait || has_about(hosts_ns, 0, ns) ? Link::kSlow : Link::kLong;
+      links[rank] = may_wait ? Link::kLong : Link::kSlow;
     }
     return links;
   }
@@ -268,8 +284,7 @@ class Follower {
     const Meeting& meeting = meetings()[place];
     sample.add_up(plane, meeting.work, arrivals_);
     sample.add_up(plane, meeting.waits, waited_);
-    const bool counts_time =
-        !links_.empty() && sample.whole() && !input_.series.in_ticks() && !is_summed_;
+    const bool counts_time = !links_.empty() && sample.whole() && shows_steps_;
     for (size_t i = 0; counts_time && i < elapsed_.size(); ++i)
       elapsed_[i] += arrivals_[i] + waited_[i];
     if (counts_time) elapsed_squares_ += std::pow(error_ns(sample, plane, meeting), 2);
@@ -292,7 +307,7 @@ class Follower {
     transfers_ns_[place].push_back(transfer_ns);
     set_clocks(plane, place, transfer_ns);
     fit_.misfits_ns[place] +=
-        sample.weight(plane) * (links_.empty() ? root_square_ns(unplayed_, shortest_ns)
+        sample.weight(plane) * (links_.empty() ? root_square_ns(unplayed_, shortest_ns, doubt_ns())
                                                : misfit_ns(unplayed_, shortest_ns));
     for (size_t i = 0; i < in_step_.size(); ++i) in_step_[i] += unplayed_[i] - lent_ns;
     return shortest_ns;
@@ -336,7 +351,7 @@ class Follower {
         return double{INFINITY};
       play(meeting, whom, shortest_ns, mean_transfer_ns);
       // Without partners, the errors of the work would not count.
-      return root_square_ns(unplayed_, shortest_ns) +
+      return root_square_ns(unplayed_, shortest_ns, doubt_ns()) +
              (whom == WaitModel::kNobody ? error_ns_ / 2 : 0);
     });
     for (size_t whom = 0; whom < now_ns.size(); ++whom)
@@ -373,13 +388,20 @@ class Follower {
       }
       settle_pending(own_ns);
     }
+    // Ranks that ended the part of the run before this one early wait that off here.
+    if (plane == 0 && place == 0 && input_.series.steps.first > 0)
+      std::ranges::fill(own_ns, common_ns);
     const auto weight = static_cast<float>(input_.sample.weight(plane));
     for (size_t rank = 0; rank < clocks_.size(); ++rank) {
       own_ns[rank] -= common_ns;
       lasting_ns_[place][rank] += weight * own_ns[rank];
       arrived_ns_[place][rank] += weight * arrivals_[rank];
       freed_ns_[place][rank] += weight * ends_[rank];
-      clocks_[rank] = ends_[rank] + kGain * own_ns[rank];
+      clocks_[rank] =
+          ends_[rank] +
+          (links_.empty() && shows_steps_ && own_ns[rank] > kErrorsOfTransfer * error_ns_ ? 1
+                                                                                          : kGain) *
+              own_ns[rank];
     }
     if (links_.empty()) return;
     pending_ = slow_transfers(plane, place, own_ns);
@@ -401,8 +423,7 @@ class Follower {
     if (!kept.ranks.empty()) fit_.transfers.push_back(std::move(kept));
   }
 
-  // A rank that left just as some other came may have a partner that the model lacks. It counts
-  // only if its whole host stayed on, since links belong to hosts and partners do not.
+  // A rank that left just as some other came may have a partner that the model lacks.
   SlowTransfers slow_transfers(uint32_t plane, size_t place, std::span<const float> over_ns) {
     const std::vector<float> few = sound_ones(over_ns);
     const double far_ns = std::max(middle(few), 0.0) +
@@ -424,17 +445,16 @@ class Follower {
     if (slow.ranks.empty()) return slow;
     std::vector<float> arrivals = arrivals_;
     std::ranges::sort(arrivals);
-    const std::vector<uint32_t> with_hosts = on_whole_hosts(input_.trace, slow.ranks);
+
     // The played clocks are off wherever the model is, but how much more work a rank has is not.
     std::vector<float> leads_ns(arrivals.size());
     input_.sample.add_up(plane, flattened(mapped(meetings(), &Meeting::work)), leads_ns);
     std::ranges::sort(leads_ns);
     const float usual_ns = leads_ns[leads_ns.size() / 2];
     std::erase_if(slow.ranks, [&](uint32_t rank) {
-      const bool with_its_host = std::ranges::binary_search(with_hosts, rank);
       const float ns = over_ns[rank];
       const bool may_wait =
-          !with_its_host && !is_late(rank, ns) &&
+          !is_late(rank, ns) &&
           (has_any(arrivals, ends_[rank] + ns / 2, ends_[rank] + ns + static_cast<float>(far_ns)) ||
            has_about(leads_ns, usual_ns, ns));
       votes_[place][rank] += may_wait ? -kVoteAgainst : 1;
@@ -457,7 +477,8 @@ class Follower {
   SlowTransfers pending_;  // Those of the last wait, which the next has yet to bear out.
   double error_ns_ = 0;
   double elapsed_squares_ = 0;  // Of the errors since the last barrier.
-  bool is_summed_ = !links_.empty() && has_widened_windows(input_.trace, input_.series.steps);
+  bool shows_steps_ =
+      !input_.series.in_ticks() && !has_widened_windows(input_.trace, input_.series.steps);
   // By rank.
   std::vector<float> clocks_;
   std::vector<float> arrivals_;

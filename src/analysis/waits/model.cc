@@ -28,8 +28,14 @@ WaitModel WaitModel::pulled(float share) const {
                                                   : *this;
 }
 
+void Meeting::stay(size_t plane, std::span<float> clocks) const {
+  if (stays_ns.empty()) return;
+  std::transform(clocks.begin(), clocks.end(), &stays_ns[plane / planes_of_span * clocks.size()],
+                 clocks.begin(), std::plus{});
+}
+
 void WaitModel::meet(size_t plane, size_t place, std::span<const float> work,
-                     std::span<float> clocks) const {
+                     std::span<float> clocks, std::span<float> waits) const {
   const Meeting& meeting = meetings[place];
   thread_local std::vector<float> line;
   if (meeting.pipeline) {
@@ -38,15 +44,20 @@ void WaitModel::meet(size_t plane, size_t place, std::span<const float> work,
     return meeting.pipeline->pass(line, clocks);
   }
   add_work(meeting, work, clocks);
+  std::copy_n(clocks.begin(), waits.size(), waits.begin());
   const float share = met.empty() ? pull : 0;
-  if (whom(plane, place) == kNobody && share == 0) return;
   const std::span<float> own = all_meet(plane, place) ? clocks : meeting.own(clocks);
-  line.assign(own.begin(), own.end());
-  partners[whom(plane, place)].wait(line, share, own);
-  if (own.size() == clocks.size()) return;
+  if (whom(plane, place) != kNobody || share > 0) {
+    line.assign(own.begin(), own.end());
+    partners[whom(plane, place)].wait(line, share, own);
+  }
+  meeting.stay(plane, clocks);
+  const bool is_of_group = own.size() < clocks.size() && whom(plane, place) != kNobody;
+  for (float& ns : own.first(is_of_group ? own.size() : 0)) ns += meeting.transfer_ns;
+  std::ranges::transform(clocks, waits, waits.begin(), std::minus{});
+  if (!is_of_group) return;
   // Played times leave out the mean rank's transfers.
   const float mean_ns = meeting.transfer_ns * own.size() / clocks.size();
-  for (float& ns : own) ns += meeting.transfer_ns;
   for (float& ns : clocks) ns -= mean_ns;
 }
 
@@ -89,21 +100,26 @@ float WaitModel::play_alone(size_t plane, std::span<const float> work, size_t ra
   size_t first = meetings.size();
   while (first > 0 && !all_meet(plane, first - 1)) --first;
   std::vector<float> clocks;  // Empty while all are level.
+  const auto leave = [&](const Meeting& barrier) {
+    clocks.assign(barrier.stays_ns.empty() ? 0 : ranks, 0);
+    barrier.stay(plane, clocks);
+  };
+  leave(meetings[(first + meetings.size() - 1) % meetings.size()]);
   float ns = 0;
   for (size_t turn = 0; turn < meetings.size(); ++turn) {
     const size_t i = (first + turn) % meetings.size();
     const Meeting& meeting = meetings[i];
     const bool is_barrier = first == 0 || all_meet(plane, i);
-    if (clocks.empty() && meeting.phases.empty()) continue;
-    if (clocks.empty() && is_barrier && meeting.phases.size() == 1) {
-      ns += largest(work.subspan(meeting.phases[0] * ranks, ranks));
+    if (clocks.empty() && meeting.phases.size() <= (is_barrier ? 1 : 0)) {
+      for (const size_t phase : meeting.phases) ns += largest(work.subspan(phase * ranks, ranks));
+      leave(meeting);
       continue;
     }
     clocks.resize(ranks);
     if (is_barrier) {
       add_work(meeting, work, clocks);
       ns += largest(clocks);
-      clocks.clear();
+      leave(meeting);
     } else {
       meet(plane, i, work, clocks);
     }

@@ -23,6 +23,13 @@ struct Meeting {
   float transfer_ns = 0;
   std::optional<Pipeline> pipeline = {};  // If the work passes through one, and the waits are its.
 
+  // By span of planes and rank: for how long it stays on after its partners have come. May be
+  // empty.
+  std::vector<float> stays_ns = {};
+  size_t planes_of_span = 1;
+
+  void stay(size_t plane, std::span<float> clocks) const;
+
   // The part of a line over all ranks that is of those with the wait.
   std::span<float> own(std::span<float> line) const {
     return among ? line.subspan(among->first, among->count) : line;
@@ -63,8 +70,10 @@ struct WaitModel {
   // pipeline's or a group's, since those do not follow one another.
   WaitModel pulled(float share) const;
 
- private:
-  void meet(size_t plane, size_t place, std::span<const float> work, std::span<float> clocks) const;
+  // Plays one meeting's work and wait. Unless it is a pipeline, `waits` may be given for the wait's
+  // times.
+  void meet(size_t plane, size_t place, std::span<const float> work, std::span<float> clocks,
+            std::span<float> waits = {}) const;
 };
 
 }  // namespace laggard::analysis

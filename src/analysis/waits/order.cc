@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analysis/causes/finding.h"
+#include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
 #include "analysis/sample/workers.h"
 #include "query/parallel.h"
@@ -18,6 +19,9 @@ constexpr size_t kMostMoved = 16;
 constexpr size_t kMostTried = 2;
 // A move must leave less than this share of the unevenness, or it may be decoding's doing.
 constexpr double kLessUneven = 0.97;
+
+// A value is decoded to within this share of its region's largest.
+constexpr double kMostSpilt = 0.1;
 
 using Matrix = std::vector<std::vector<double>>;
 
@@ -87,7 +91,14 @@ std::vector<size_t> most_uneven(const Series& series, const std::vector<Meeting>
 // The consecutive ranks of the only group that spends time in a column, if there are several.
 std::optional<RankRange> owners_of(const Input& input, size_t column) {
   if (input.groups.size() == 1) return std::nullopt;
-  const std::vector<size_t> groups = groups_in(input.sample, input.groups, column);
+  std::vector<size_t> groups = groups_in(input.sample, input.groups, column);
+  // Decoding spills a short wait over onto the ranks that follow, but leaves most of them at zero.
+  const auto usual_ns = [&](size_t of) {
+    return median(input.sample.over_run({&column, 1}, input.groups[of].few));
+  };
+  const double most_ns = std::ranges::max(mapped(groups, usual_ns));
+  std::erase_if(groups,
+                [&](size_t of) { return usual_ns(of) < kMostSpilt * most_ns && most_ns > 0; });
   const std::vector<uint32_t>& ranks = input.groups[groups[0]].ranks;
   if (groups.size() > 1 || ranks.size() == 1 || !are_consecutive(ranks)) return std::nullopt;
   return query::ranges_of(ranks)[0];
@@ -130,7 +141,15 @@ std::vector<Meeting> in_column_order(const Input& input, const Phases& roles) {
     (is_slack ? meetings.back().waits : meetings.back().work).push_back(column);
   }
   // Groups meet somewhere. The slowest hardly waits there, so that wait seems to be another's own.
-  const auto waited = [&](const Meeting& of) { return time_of(of.waits, &Load::mean_ns); };
+  // All ranks of that group wait there, whereas its busiest does not in a wait of its own.
+  const auto waited = [&](const Meeting& of) {
+    const auto planes = thinned<uint32_t>(all_but({}, input.sample.planes()), kFewPlanes);
+    return sum_of(planes, [&](size_t plane) {
+      return of.among
+                 ? std::ranges::min(input.sample.totals(plane, of.waits, rank_list({*of.among})))
+                 : 0;
+    });
+  };
   if (std::ranges::all_of(meetings, [](const Meeting& of) { return of.among || of.waits.empty(); }))
     std::ranges::max_element(meetings, {}, waited)->among.reset();
   return meetings;

@@ -24,12 +24,18 @@ constexpr double kLeastFilling = 0.3;
 constexpr double kLeastLayer = 0.09;
 // A wait that leaves less than this share of the differences between pipelines joins them.
 constexpr double kJoined = 0.7;
-// A stage's own region stands in for layers if the stage lacks this share of it in those.
-constexpr double kLeastTraded = 0.25;
+// A stage's own region is all of its excess unless its layers differ too, by this share of that.
+constexpr double kLeastTraded = 0.1;
 // The model misses up to this share of a step through the split into forward and backward.
-constexpr double kLeastSlowLink = 0.04;
+constexpr double kLeastSlowLink = 0.035;
+// A link serves all the ranks that it delays by this share of the most.
+constexpr double kPartOfLink = 0.45;
 // Stages are cleared of a slow link only if blaming them fits so many times worse than the best.
 constexpr double kWorseFit = 1.5;
+// A ladder of an earlier wait, or a finer one, must leave less than this share of the misfit.
+constexpr double kBetterFit = 0.92;
+// So many ladders of each wait are played, those with the most stages.
+constexpr size_t kMostLadders = 2;
 // What ranks take without a slow link, even if most have one.
 constexpr double kSoundQuantile = 0.2;
 
@@ -84,13 +90,6 @@ struct Ladder {
   Pipeline pipeline = {};
   double ns = 0;        // Zero unless every rung shows.
   double rough_ns = 0;  // By how much a rung differs from pipeline to pipeline.
-
-  // Whether the other's stages are made of its own, or are some of them.
-  bool holds(const Ladder& other) const {
-    const Pipeline& part = other.pipeline;
-    return part.stride % pipeline.stride == 0 &&
-           pipeline.stride * pipeline.stages % (part.stride * part.stages) == 0;
-  }
 };
 
 Ladder ladder_of(const Pipeline& pipeline, const Line& ends) {
@@ -128,35 +127,88 @@ class Finder {
   std::optional<Stages> find() {
     // Later waits level the pipelines and so show the rungs best, unless a slow link breaks some.
     size_t waits = 0;
-    Ladder ladder;
+    std::vector<Ladder> ladders;
     for (size_t tried = roles_.slack.size() - 1; tried > 0; --tried) {
-      const Ladder found = find_ladder(tried);
-      if (found.ns == 0) continue;
-      waits = tried;
-      if (ladder.ns == 0 || found.holds(ladder)) ladder = found;
+      for (const Ladder& found : find_ladders(tried)) {
+        waits = tried;
+        if (std::ranges::count(ladders, found.pipeline, &Ladder::pipeline) == 0)
+          ladders.push_back(found);
+      }
     }
-    if (waits == 0) return std::nullopt;
-    pipeline_ = ladder.pipeline;
-    heads_ = heads_of(pipeline_, sample_.ranks());
-    const auto planes =
+    if (ladders.empty()) return std::nullopt;
+    auto planes =
         thinned<uint32_t>(all_but({}, sample_.planes()),
                           std::clamp<size_t>(kFewValues / sample_.ranks(), 1, kFewestPlanes));
+    // With little noise, only a stall shows which ranks are a team.
+    planes.push_back(std::ranges::max(all_but({}, sample_.planes()), {}, [&](size_t of) {
+      const Moment& moment = input_.series.moments[sample_.moment_of(of)];
+      return moment.work.imbalance_ns() / moment.steps.count;
+    }));
     tried_ = mapped(planes, [&](size_t of) { return lines_of(sample_, of); });
-    place_work();
-    place_waits(std::max<size_t>(std::min(waits, roles_.slack.size() - 2), 1));
-    count_batches(heads_);
-    size_teams();
-    count_batches(heads_);
-    if (!follows_each_step(ladder.ns)) return std::nullopt;
+    const size_t usually_inside = std::max<size_t>(roles_.slack.size() - 2, 1);
+    const Ladder ladder = likeliest(ladders, usually_inside);
+    fit(ladder.pipeline, usually_inside);
+    // A slow link in the joining wait hides that it joins, so another count must also fit better.
+    if (const size_t inside = waits_inside(std::min(waits, usually_inside));
+        inside != usually_inside) {
+      const double usual_ns = misfit_ns();
+      fit(ladder.pipeline, inside);
+      if (misfit_ns() > usual_ns) fit(ladder.pipeline, usually_inside);
+    }
+    // A slow link in a later wait may have made the ladder seem higher.
+    const Line ends = by_stage(pipeline_, heads_, recorded_ends(means_));
+    const double ladder_ns = std::min<double>(ladder.ns, ends.front() - ends.back());
+    if (!follows_each_step(ladder_ns)) return Stages{std::nullopt, ladder.ns, misfit_ns()};
     Waits found = {.phases = roles_, .models = {}, .are_reproduced = true};
     find_slow_stages(found.transfers);
     find_slow_joins(found.transfers);
     found.trades = find_trades();
     found.models = {model(found.transfers)};
-    return Stages{std::move(found), ladder.ns};
+    return Stages{std::move(found), ladder_ns, misfit_ns()};
   }
 
  private:
+  // The first so many waits are those between the stages.
+  void fit(const Pipeline& pipeline, size_t inside) {
+    pipeline_ = pipeline;
+    heads_ = heads_of(pipeline_, sample_.ranks());
+    meetings_.assign(kPlaces, {});
+    place_work();
+    for (size_t i = 0; i < roles_.slack.size(); ++i)
+      meetings_[i < inside                    ? kPassing
+                : i + 1 < roles_.slack.size() ? kJoining
+                                              : kAfter]
+          .waits.push_back(roles_.slack[i]);
+    count_batches(heads_);
+    size_teams();
+    count_batches(heads_);
+  }
+
+  // How far a typical rank's recorded end lies from the played one, beyond what all have in common.
+  double misfit_ns() const {
+    return middle(mapped(tried_, [&](const Lines& lines) {
+      const Line left = unplayed(pipeline_, lines);
+      return mean(
+          mapped(left, [usual_ns = median(left)](float ns) { return std::abs(ns - usual_ns); }));
+    }));
+  }
+
+  // Ranks that differ for other reasons make ladders too, but the schedule gives only the true one.
+  Ladder likeliest(std::vector<Ladder> ladders, size_t inside) {
+    Ladder best = ladders[0];
+    double least_ns = INFINITY;
+    for (size_t i = 0, given = ladders.size(); i < ladders.size(); ++i) {
+      const Ladder of = ladders[i];
+      fit(of.pipeline, inside);
+      // A slow rank can level a rung, and then each two stages seem to be one team.
+      if (i < given && pipeline_.team_size == pipeline_.stride && pipeline_.stride % 2 == 0)
+        ladders.push_back({{2 * pipeline_.stages, pipeline_.stride / 2}, of.ns});
+      if (const double ns = misfit_ns(); ns < kBetterFit * least_ns)
+        std::tie(least_ns, best) = std::pair(ns, of);
+    }
+    return best;
+  }
+
   // When each rank has done all work and so many of the waits.
   Line ends_after(const Lines& lines, size_t waits) const {
     std::vector<size_t> columns = roles_.columns[0];
@@ -166,7 +218,7 @@ class Finder {
 
   // Every second rung is a ladder too, and so are those of other pipelines, further apart. One
   // with more stages than there are is rough, since some of its ranks share a stage.
-  Ladder find_ladder(size_t waits) const {
+  std::vector<Ladder> find_ladders(size_t waits) const {
     const Line ends = ends_after(means_, waits);
     const double shortest_ns = std::ranges::min(sum_in(means_, first_of(roles_.slack, waits)));
     std::vector<Ladder> all;
@@ -177,16 +229,14 @@ class Finder {
       if (ladder.ns > kLeastExcess * step_ns_ && shortest_ns > kLeastFilling * ladder.ns)
         all.push_back(ladder);
     }
-    Ladder best;
-    for (const Ladder& of : all) {
-      const double most_ns = kWorseFit * std::ranges::min(mapped(all, &Ladder::rough_ns)) +
-                             kLeastExcess * of.ns / of.pipeline.stages;
-      const bool is_longer = of.pipeline.stages == best.pipeline.stages
-                                 ? kNearlyAlways * of.ns > best.ns
-                                 : of.pipeline.stages > best.pipeline.stages;
-      if (of.rough_ns <= most_ns && is_longer) best = of;
-    }
-    return best;
+    std::vector<Ladder> even = filtered(all, [&](const Ladder& of) {
+      return of.rough_ns <= kWorseFit * std::ranges::min(mapped(all, &Ladder::rough_ns)) +
+                                kLeastExcess * of.ns / of.pipeline.stages;
+    });
+    std::ranges::stable_sort(even, std::greater{},
+                             [](const Ladder& of) { return std::pair(of.pipeline.stages, of.ns); });
+    even.resize(std::min(even.size(), kMostLadders));
+    return even;
   }
 
   // The stages of a pipeline are tied to each other in every step, and not just on average.
@@ -224,7 +274,7 @@ class Finder {
   }
 
   // The wait that joins the pipelines is as a rule the last but one.
-  void place_waits(size_t least_inside) {
+  size_t waits_inside(size_t least_inside) const {
     const auto apart_ns = [&](size_t waits) {
       return sum_of(tried_, [&](const Lines& lines) {
         Line ends = ends_after(lines, waits);
@@ -238,11 +288,7 @@ class Finder {
     for (const size_t waits : indexes(least_inside, last)) {
       if (apart_ns(waits + 1) < kJoined * apart_ns(waits)) inside = waits;
     }
-    for (size_t i = 0; i <= last; ++i)
-      meetings_[i < inside ? kPassing
-                : i < last ? kJoining
-                           : kAfter]
-          .waits.push_back(roles_.slack[i]);
+    return inside;
   }
 
   Line recorded_ends(const Lines& lines) const {
@@ -353,12 +399,14 @@ class Finder {
                     [&](float ns) { return ns / all.size(); });
     };
     Line left = lasting();
-    const double most_ns =
-        quantile(delays_ns(left, heads_), kSoundQuantile) + kLeastSlowLink * step_ns_;
-    const auto slow = filtered(all_but({}, left.size()), [&](uint32_t of) {
-      return pipeline_.stage_of(of) == 0 && delay_ns(left, of) > most_ns;
-    });
-    if (slow.empty()) return;
+    const auto all_heads = filtered(all_but({}, left.size()),
+                                    [&](uint32_t of) { return pipeline_.stage_of(of) == 0; });
+    const double sound_ns = quantile(delays_ns(left, heads_), kSoundQuantile);
+    const double worst_ns = std::ranges::max(delays_ns(left, all_heads)) - sound_ns;
+    if (worst_ns < kLeastSlowLink * step_ns_) return;
+    const double most_ns = sound_ns + kPartOfLink * worst_ns;
+    const auto slow =
+        filtered(all_heads, [&](uint32_t of) { return delay_ns(left, of) > most_ns; });
     const auto sound = filtered(heads_, [&](uint32_t of) { return delay_ns(left, of) <= most_ns; });
     count_batches(sound);
     left = lasting();
@@ -402,11 +450,13 @@ class Finder {
       return minus(ns, Line(ns.size(), quantile(thinned<float>(ns, kFewRanks), kSoundQuantile)));
     });
     const Line totals = sum_in(over, mapped(indexes(over.size()), std::identity()));
-    const double least_ns =
-        std::max<double>(kLeastSlowLink * step_ns_ * over.size(), largest(totals) / 2);
+    if (largest(totals) < kLeastSlowLink * step_ns_ * over.size()) return;
+    const double least_ns = kPartOfLink * largest(totals);
     const auto ranks =
         filtered(all_but({}, totals.size()), [&](uint32_t of) { return totals[of] > least_ns; });
-    if (ranks.empty()) return;
+
+    // Widened windows hide stalls, and then all who waited for them seem to stay on.
+    if (2 * ranks.size() > totals.size()) return;
     const size_t wait = longest_wait(kJoining, ranks);
     for (uint32_t plane = 0; plane < over.size(); ++plane)
       found.push_back({plane, wait, ranks, mapped(ranks, [&](uint32_t of) {
@@ -429,7 +479,7 @@ class Finder {
       const size_t stage = std::ranges::max_element(own) - own.begin();
       Line others = layers;
       others.erase(others.begin() + stage);
-      if (median(others) - layers[stage] > kLeastTraded * own[stage])
+      if (std::abs(median(others) - layers[stage]) > kLeastTraded * own[stage])
         trades.push_back({column, common, 2 * own[stage]});
     }
     return trades;
@@ -464,7 +514,7 @@ class Finder {
   Pipeline pipeline_;
 
   std::vector<uint32_t> heads_;
-  std::vector<Meeting> meetings_ = std::vector<Meeting>(kPlaces);
+  std::vector<Meeting> meetings_;
 };
 
 }  // namespace

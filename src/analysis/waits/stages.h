@@ -9,8 +9,11 @@
 namespace laggard::analysis {
 
 struct Stages {
-  Waits waits;           // Its one model has the slow transfers as work, but no phases yet.
+  // Its one model has the slow transfers as work, but no phases yet. Empty if the ladder shows only
+  // on average, as it does under another schedule.
+  std::optional<Waits> waits;
   double ladder_ns = 0;  // By how much the last stage is done before the first.
+  double misfit_ns = 0;  // How far the played end of a typical rank's step is off.
 };
 
 std::optional<Stages> find_stages(const Input& input, const Phases& roles);

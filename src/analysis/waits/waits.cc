@@ -8,6 +8,7 @@
 #include "analysis/patterns/statistics.h"
 #include "analysis/patterns/structure.h"
 #include "analysis/sample/ticks.h"
+#include "analysis/waits/links.h"
 #include "analysis/waits/order.h"
 #include "analysis/waits/stages.h"
 #include "query/parallel.h"
@@ -28,6 +29,10 @@ constexpr double kMostMisfit = 0.15;
 constexpr double kLeftUnexplained = 0.25;
 // Nor is one that leaves under this share of its ups and downs.
 constexpr double kSteadier = 0.7;
+// Ticks are averaged so that a run has about so many spans that share none, and with at least the
+// second number on each side.
+constexpr size_t kSpansOfTicks = 16;
+constexpr size_t kLeastReach = 3;
 // Each set of partners is tried on so many values.
 constexpr size_t kTriedValues = 2'000'000;
 
@@ -47,6 +52,10 @@ WaitModel barriers_by_lengths(const Input& input, const Phases& roles) {
                             [](const auto& columns) { return Meeting{columns}; })};
   model.meetings.back().waits = roles.slack;
   return model;
+}
+
+bool has_groups(const std::vector<Meeting>& meetings) {
+  return std::ranges::any_of(meetings, [](const Meeting& of) { return of.among.has_value(); });
 }
 
 bool meets_everyone(const WaitModel& model) {
@@ -88,8 +97,9 @@ class Learner {
   }
 
   // Those that no other refutes, the plainest first.
-  std::vector<Fit> unrefuted() const {
+  std::vector<Fit> unrefuted(WaitModel& by_wait) const {
     const std::vector<Fit> all = candidates();
+    by_wait = all[0].model;
 
     const auto left_by = [](const std::vector<Fit>& fits, const auto& refutes) {
       return filtered(fits, [&](const Fit& fit) {
@@ -156,9 +166,14 @@ class Learner {
 
   std::vector<Fit> candidates() const {
     const std::vector<Meeting> listed = in_column_order(input_, roles_);
+    // One barrier for all gives the sum of any waits, but hides that a group's own hold it up.
+    if (has_groups(listed)) {
+      Fit fit = follow_waits(input_, search_orders(listed).model);
+      if (input_.sample.whole() || fit.model.has_barriers()) return {std::move(fit)};
+    }
     std::vector<Fit> fits = query::parallel_map(listed.size() == 1 ? 1 : 2, [&](size_t i) {
       if (i > 0) return follow_waits(input_, search({{roles_.columns[0], roles_.slack}}).model);
-      return beneath_slow_link(listed, follow_waits(input_, search_orders(listed).model));
+      return follow_waits(input_, search_orders(listed).model);
     });
     // Without a barrier in each step, a plane cannot be followed unless the one before it is known.
     std::erase_if(
@@ -167,35 +182,6 @@ class Learner {
     if (barriers.meetings.size() > 1 || std::ranges::none_of(fits, is_one_barrier))
       fits.push_back(try_barriers(input_, std::move(barriers)));
     return fits;
-  }
-
-  // A slow link's misfit dwarfs that of wrong partners. So those are sought again, in a copy of the
-  // run in which the slowest link's time is work.
-  Fit beneath_slow_link(const std::vector<Meeting>& listed, const Fit& fit) const {
-    if (slow_ns(fit) < 2 * floor_ns_ || listed.size() == 1) return fit;
-    std::vector<double> totals_ns(input_.sample.columns());
-    for (const SlowTransfers& of : fit.transfers) totals_ns[of.column] += largest(of.ns);
-    const size_t wait = std::ranges::max_element(totals_ns) - totals_ns.begin();
-    const std::vector<Meeting>& meetings = fit.model.meetings;
-    size_t next = place_of(wait, meetings) + 1;
-    while (next < 2 * meetings.size() && meetings[next % meetings.size()].work.empty()) ++next;
-    if (next == 2 * meetings.size()) return fit;
-    Sample values = input_.sample;
-    for (const SlowTransfers& of : fit.transfers) {
-      if (of.column != wait || !std::ranges::binary_search(planes_, of.plane)) continue;
-      const std::span<float> from = values.edit(of.plane, wait);
-      const std::span<float> to = values.edit(of.plane, meetings[next % meetings.size()].work[0]);
-      for (size_t i = 0; const uint32_t rank : of.ranks) {
-        const float ns = std::min(of.ns[i++], from[rank]);
-        from[rank] -= ns;
-        to[rank] += ns;
-      }
-    }
-    const Input without = {input_.trace, input_.series, values, input_.groups};
-    const Fit again = follow_waits(input_, Learner(without, roles_).search_orders(listed).model);
-    return std::ranges::min(fit, again, {}, [&](const Fit& of) {
-      return of.misfit_ns + kLeftUnexplained * slow_ns(of);
-    });
   }
 
   // Work after the last wait may be a region that first ran in a later step. And only barriers
@@ -211,7 +197,8 @@ class Learner {
         best = std::move(fit);
     };
     if (listed.size() == 1 || best.misfit_ns < floor_ns_) return best;
-    if (const auto evenest = evenest_order(input_, first, planes_); evenest != first)
+    if (const auto evenest = evenest_order(input_, first, planes_);
+        evenest != first && !has_groups(listed))
       try_out(evenest);
     std::vector<std::vector<Meeting>> orders = nearby_orders(input_.series, best.model.meetings);
     orders.push_back(listed);
@@ -324,18 +311,7 @@ void keep_transfers(const Input& input, std::vector<SlowTransfers> all, Waits& w
   std::erase_if(totals_ns, [&](const auto& of) {
     return of.second < kLeastSaving * input.series.recorded_ns;
   });
-  // Many ranks that are slow in a lesser wait only wait there for the slowest link.
-  const double most_ns =
-      totals_ns.empty()
-          ? 0
-          : std::ranges::max(mapped(totals_ns, [](const auto& of) { return of.second; }));
-  std::erase_if(totals_ns, [&](const auto& wait) {
-    const double of_all_ns = sum_of(all, [&](const SlowTransfers& of) {
-      return of.column == wait.first ? input.sample.weight(of.plane) * sum(of.ns) : 0;
-    });
-    return wait.second < most_ns &&
-           of_all_ns > std::max(kLargeLoss * input.sample.ranks(), 2.0) * wait.second;
-  });
+
   std::erase_if(all, [&](const SlowTransfers& of) { return !totals_ns.contains(of.column); });
   waits.transfers = std::move(all);
   for (WaitModel& model : waits.models) {
@@ -366,13 +342,21 @@ WaitModel plainest(const WaitModel& model) {
   return meets_everyone(model) ? model.pulled(1) : model;
 }
 
-Waits follow(const Input& input, const Phases& roles) {
+// `links` are slow transfers that the input has as work.
+Waits follow(const Input& input, const Phases& roles, std::vector<SlowTransfers> links = {}) {
   const Learner learner(input, roles);
-  const std::vector<Fit> fits = learner.unrefuted();
+  WaitModel by_wait;
+  const std::vector<Fit> fits = learner.unrefuted(by_wait);
   Waits waits = {roles, mapped(fits, [](const Fit& of) { return plainest(of.model); })};
   waits.are_reproduced = learner.reproduces(fits[0]);
+  waits.by_wait = std::move(by_wait);
   waits.misfit_ns = std::max(fits[0].pooled_ns - decoding_misfit_ns(input), 0.0);
-  if (waits.are_reproduced) keep_transfers(input, fits[0].transfers, waits);
+
+  // In ticks, waves of waiting that go out from a heavy rank look like slow transfers.
+  if (waits.are_reproduced && links.empty() && !input.series.in_ticks())
+    links = borne_out(input, fits[0].transfers,
+                      fits[0].misfit_ns < 2 * kLeastMisfit * input.series.step_ns());
+  keep_transfers(input, std::move(links), waits);
   return waits;
 }
 
@@ -384,33 +368,28 @@ Waits learn_from_steps(const Input& input, const Phases& roles) {
                    roles.slack};
   append(marked.slack, filtered(roles.columns[0], [&](size_t of) { return is_wait(trace, of); }));
   std::ranges::sort(marked.slack);
-  // Work that falls from rank to rank makes a ladder too, which plain partners then explain.
-  if (const auto stages = find_stages(input, marked);
-      stages && Learner(input, marked, kFewestPlanes).plain_misfit_ns() >
-                    kLeftUnexplained * stages->ladder_ns)
-    return stages->waits;
-  Waits waits = follow(input, marked);
+  const SlowLinks links = find_slow_links(input, in_column_order(input, marked));
+  const Input without_links = {trace, series, links.as_work, input.groups};
+  // Work that falls from rank to rank makes a ladder too, and so does a slow link. Plain partners
+  // then explain it. But a link can mimic any ladder, so it yields to a schedule that is exact.
+  const auto plain_misfit_ns = [&](const Input& of) {
+    return Learner(of, marked, kFewestPlanes).plain_misfit_ns();
+  };
+  const std::optional<Stages> stages = find_stages(input, marked);
+  const bool has_ladder =
+      stages &&
+      plain_misfit_ns(input) >
+          std::max(kLeftUnexplained * stages->ladder_ns, stages->misfit_ns / kSteadier) &&
+      ((stages->waits && stages->misfit_ns < kLeastMisfit * series.step_ns()) ||
+       links.transfers.empty() || plain_misfit_ns(without_links) > stages->misfit_ns / kSteadier);
+  if (has_ladder && stages->waits) return *stages->waits;
+  // Ranks that wait for a pipeline to fill seem to have slow links.
+  Waits waits = has_ladder ? follow(input, marked) : follow(without_links, marked, links.transfers);
   const bool is_settled =
-      marked.columns == roles.columns || !waits.transfers.empty() ||
+      series.in_ticks() || marked.columns == roles.columns || !waits.transfers.empty() ||
       (waits.are_reproduced && waits.models[0].meetings[0].waits.size() < marked.slack.size() &&
        !waits.models[0].meetings[0].waits.empty() && !has_widened_windows(trace, series.steps));
   return is_settled ? waits : follow(input, roles);
-}
-
-// In ticks, waves of waiting that go out from a heavy rank look like slow transfers. Those of a
-// link are on a whole host and few others, and even the heaviest rank waits for them.
-bool shows_a_slow_host(const Input& input, const Sample& spans, const Waits& waits) {
-  const std::vector<uint32_t> ranks = ranks_of(input.groups);
-  std::vector<double> slow_ns(spans.ranks());
-  double waited_ns = 0;
-  for (const SlowTransfers& of : waits.transfers) {
-    for (size_t i = 0; i < of.ranks.size(); ++i) slow_ns[of.ranks[i]] += of.ns[i];
-    waited_ns += std::min(largest(of.ns),
-                          std::ranges::min(spans.totals(of.plane, waits.phases.slack, ranks)));
-  }
-  const std::vector<uint32_t> slow = ranks_over(slow_ns, 0.5);
-  return waited_ns > kLeastExcess * input.series.recorded_ns && 2 * slow.size() < ranks.size() &&
-         !on_whole_hosts(input.trace, slow).empty();
 }
 
 Waits learn(const Input& input) {
@@ -422,15 +401,19 @@ Waits learn(const Input& input) {
   const bool can_follow = series.source != WallSource::kSupposed && !roles.slack.empty() &&
                           !was_any_stopped(input.trace, series);
   if (can_follow && !series.in_ticks()) return learn_from_steps(input, roles);
+  std::optional<WaitModel> by_wait;
   if (can_follow && input.sample.whole() && input.sample.planes() >= kFewPlanes) {
     // Many ticks together are like a widened window, and show what lasts. Partners that are waited
     // for now and then do not show, so a model that has nothing else is not trusted.
     Sample spans = input.sample;
-    average_ticks(series, spans.planes() / kFewestPlanes, spans);
+    average_ticks(series, std::max(spans.planes() / kSpansOfTicks / 2, kLeastReach), spans);
     Waits waits = learn_from_steps({input.trace, series, spans, input.groups}, roles);
-    if (waits.models[0].pipeline() || shows_a_slow_host(input, spans, waits)) return waits;
+    if (waits.models[0].pipeline() || !waits.transfers.empty()) return waits;
+    by_wait = std::move(waits.by_wait);
   }
-  return {roles, {barriers_by_lengths(input, roles)}};
+  return {.phases = roles,
+          .models = {barriers_by_lengths(input, roles)},
+          .by_wait = std::move(by_wait)};
 }
 
 }  // namespace

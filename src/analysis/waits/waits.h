@@ -26,6 +26,8 @@ struct Waits {
   bool are_reproduced = false;
   double misfit_ns = 0;  // By how much more than decoding explains it is off in a step.
   std::vector<Trade> trades = {};
+  // The best model that has a meeting for each wait, even if a plainer one refutes it.
+  std::optional<WaitModel> by_wait = {};
 };
 
 Waits learn_waits(const Input& input);

@@ -27,6 +27,7 @@ void add_place(std::vector<Whereabouts>& places, const Whereabouts& more) {
   same->count += more.count;
   same->shortest_ms = std::min(same->shortest_ms, more.shortest_ms);
   same->longest_ms = std::max(same->longest_ms, more.longest_ms);
+  same->is_sampled |= more.is_sampled;
 }
 
 // Those that cannot run come first, then those that have stayed the longest.
@@ -38,7 +39,7 @@ void keep_most_telling(std::vector<Whereabouts> places, wire::Progress& progress
   for (Whereabouts& place : places) {
     if (kept.size() >= kMostPlaces && place.state != State::kFinished) {
       place.region = kElsewhere;
-      place.wait = false;
+      place.wait = place.is_sampled = false;
     }
     add_place(kept, place);
   }
@@ -59,6 +60,7 @@ void locate(const HeardProcess& process, Whereabouts& place) {
   place.region = finalizes ? "MPI_Finalize" : open.whole();
   if (process.is_recalled && !finished) place.region = format::kUnknownRegion;
   place.wait = finalizes || open.kind == RegionKind::kWait;
+  place.is_sampled = open.is_sampled_work();
   const State living = process.stopped ? State::kStopped : State::kRunning;
   place.state = finished                            ? State::kFinished
                 : process.state == wire::Rows::DIED ? State::kDead

@@ -1,0 +1,153 @@
+#include "analysis/waits/stays.h"
+
+#include <algorithm>
+
+#include "analysis/patterns/structure.h"
+#include "analysis/sample/replay.h"
+#include "analysis/sample/ticks.h"
+
+namespace laggard::analysis {
+namespace {
+
+// The errors of single steps cancel within one of so many spans of the run, and a link that fails
+// on the way still shows.
+constexpr size_t kSpans = 8;
+// A shorter stay than this share of a step may be an error of decoding that lasts.
+constexpr double kLeastStay = 0.02;
+// So may one within so many deviations of what is unexplained among all ranks.
+constexpr double kLeastDeviations = 3;
+// A played clock is moved by this share of its wait's misfit, so that the errors of its work do not
+// add up. See journal/who-waits-for-whom.md.
+constexpr float kClockGain = 0.3F;
+// Where barriers keep the steps apart, so many values of a wait are enough to follow.
+constexpr size_t kFollowedValues = 1 << 20;
+
+using Line = std::vector<float>;                     // By rank.
+using Unexplained = std::vector<std::vector<Line>>;  // By meeting and span.
+
+// Either may be empty.
+void add_to(Line& sums, const Line& more) {
+  sums.resize(std::max(sums.size(), more.size()));
+  std::ranges::transform(sums, more, sums.begin(), std::plus{});
+}
+
+// Plays one meeting, whose work must be its first phase. Returns by how much the recorded waits
+// pass the played ones and the slow transfers that are known, or nothing if nobody waited.
+Line follow(const Replay& replay, const Sample& values, const WaitModel& model, size_t plane,
+            size_t place, std::span<float> clocks) {
+  const Meeting& meeting = model.meetings[place];
+  Line ns(clocks.size());
+  Line played(clocks.size());
+  values.add_up(plane, meeting.work, ns);
+  model.meet(plane, place, ns, clocks, played);
+  for (const size_t wait : meeting.waits) {
+    if (replay.phases.phase_of(wait) == replay.phase_count()) continue;
+    for (const std::span<float> line : {clocks, std::span(played)})
+      std::ranges::transform(line, replay.sample.line(plane, wait), line.begin(), std::plus{});
+  }
+  values.add_up(plane, meeting.waits, ns);
+  if (largest(ns) == 0) return {};
+  std::ranges::transform(ns, played, ns.begin(), std::minus{});
+  return ns;
+}
+
+// In a mean step.
+Unexplained unexplained_by(const Replay& replay, const Sample& values, const WaitModel& model) {
+  const size_t ranks = values.ranks();
+  const size_t span = model.meetings[0].planes_of_span;
+  const size_t followed = model.has_barriers() ? kFollowedValues / kSpans / ranks + 1 : span;
+  Unexplained all(model.meetings.size());
+  Line clocks(ranks);
+  for (size_t first = 0; first < values.planes(); first += span) {
+    for (std::vector<Line>& spans : all) spans.emplace_back(ranks);
+    const auto planes =
+        thinned<uint32_t>(all_but({}, std::min(span, values.planes() - first)), followed);
+    for (const size_t i : indexes(planes.size() * all.size())) {
+      const size_t plane = first + planes[i / all.size()];
+      const size_t place = i % all.size();
+      const Meeting& meeting = model.meetings[place];
+      Line ns = follow(replay, values, model, plane, place, clocks);
+      if (ns.empty()) continue;
+      const std::span<const float> own = meeting.own(ns);
+      const auto usual_ns = static_cast<float>(middle(thinned(own, kFewestRanks)));
+      const float gain = model.all_meet(plane, place) ? 0 : kClockGain;
+      const std::span<float> sums = meeting.own(all[place].back());
+      for (size_t rank = 0; float& clock : meeting.own(clocks)) {
+        clock += gain * (own[rank] - usual_ns);
+        sums[rank] += own[rank] / static_cast<float>(planes.size());
+        ++rank;
+      }
+    }
+  }
+  return all;
+}
+
+// `choose` turns a line of unexplained waiting into stays. Returns whether there were any.
+bool add_stays(const Replay& replay, const Sample& values, WaitModel& model,
+               const std::function<void(const Meeting&, Line&)>& choose) {
+  bool any = false;
+  for (size_t place = 0; std::vector<Line> & spans : unexplained_by(replay, values, model)) {
+    Meeting& meeting = model.meetings[place++];
+    for (Line& ns : spans) choose(meeting, ns);
+    const Line more = flattened(spans);
+    if (std::ranges::count(more, 0.0F) == std::ssize(more)) continue;
+    add_to(meeting.stays_ns, more);
+    any = true;
+  }
+  return any;
+}
+
+}  // namespace
+
+std::optional<WaitModel> with_stays(const Replay& replay, WaitModel likeliest, const Waits& waits) {
+  if (!waits.by_wait) return std::nullopt;
+  const auto waits_of = [](const WaitModel& of) { return mapped(of.meetings, &Meeting::waits); };
+  WaitModel model = *waits.by_wait;
+  const bool is_likeliest = waits_of(model) == waits_of(likeliest);
+  // Columns that have all waits after all work do not tell which wait comes first.
+  const std::vector<size_t>& slack = replay.phases.slack;
+  const bool lie_together =
+      slack.size() > 1 && std::ranges::max(slack) - std::ranges::min(slack) < slack.size();
+  if (!is_likeliest && lie_together) return std::nullopt;
+  for (WaitModel* of : {&model, &likeliest}) {
+    for (Meeting& meeting : of->meetings)
+      meeting.planes_of_span = (replay.planes() - 1) / kSpans + 1;
+  }
+  for (Meeting& meeting : model.meetings) meeting.phases = {0};
+  Sample values = replay.recorded;
+  if (replay.series.in_ticks())
+    average_ticks(replay.series, values.planes() / kFewestPlanes, values);
+
+  // What all ranks wait alike holds nobody up. Where the partners are in doubt, every rank near a
+  // heavy one would seem to stay on. But links belong to hosts, and partners do not.
+  const auto least_ns = static_cast<float>(kLeastStay * replay.series.step_ns());
+  const bool knows_partners = is_likeliest && waits.are_reproduced;
+  bool any = add_stays(replay, values, model, [&](const Meeting& meeting, Line& ns) {
+    const Line few = thinned<float>(meeting.own(ns), kFewRanks);
+    const auto usual_ns = static_cast<float>(std::max(median(few), 0.0));
+    const double far_ns = std::max<double>(least_ns, kLeastDeviations * spread(few));
+    for (float& of : ns) of = of - usual_ns > far_ns ? of - usual_ns : 0;
+    const auto staying = filtered(all_but({}, ns.size()), [&](uint32_t of) { return ns[of] > 0; });
+    if (!knows_partners && on_whole_hosts(replay.trace, staying).empty())
+      std::ranges::fill(ns, 0.0F);
+  });
+  // What all of one group wait alike makes them late for the other groups.
+  if (is_likeliest && replay.groups.size() > 1) {
+    any |= add_stays(replay, values, model, [&](const Meeting& meeting, Line& ns) {
+      const auto mean_ns = static_cast<float>(meeting.among ? mean(meeting.own(ns)) : 0);
+      std::ranges::fill(meeting.own(ns), std::abs(mean_ns) > least_ns ? mean_ns : 0);
+    });
+  }
+  if (!any) return std::nullopt;
+  // A barrier that only the steps' lengths show may be the doing of such a transfer.
+  if (!is_likeliest && likeliest.met.empty()) {
+    likeliest.meetings.erase(likeliest.meetings.begin(), likeliest.meetings.end() - 1);
+    likeliest.meetings[0].phases = mapped(indexes(replay.phase_count()), std::identity());
+  }
+  for (size_t i = 0; i < model.meetings.size(); ++i)
+    add_to((is_likeliest ? likeliest.meetings[i] : likeliest.meetings.back()).stays_ns,
+           model.meetings[i].stays_ns);
+  return likeliest;
+}
+
+}  // namespace laggard::analysis
