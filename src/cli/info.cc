@@ -132,8 +132,8 @@ std::string for_people(const query::Trace& trace, const nlohmann::ordered_json& 
     line("In a hang",
          "since the last saved step, " + query::tails_text({.tails = trace.hang_note()}));
   if (!trace.whereabouts().empty())
-    line("At the end",
-         query::whereabouts_text(trace.whereabouts(), trace.ranks(), /*is_replayed=*/!trace.has_clock()));
+    line("At the end", query::whereabouts_text(trace.whereabouts(), trace.ranks(),
+                                               /*is_replayed=*/!trace.has_clock()));
   line("Values", bounds_text(trace));
   line("Size", stored_text(trace));
   if (facts.contains("bytes_on_all_stores")) {

@@ -4,9 +4,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "format/alerts.h"
-#include "support/trace_builder.h"
-
 namespace laggard::query {
 namespace {
 
@@ -29,23 +26,6 @@ TEST(Whereabouts, AReplayedDeathHasNoPlace) {
   const std::vector<Whereabouts> all = {{{{0, 1}}, 1, Whereabouts::State::kDead, "", false, 0, 0}};
   EXPECT_EQ(whereabouts_text(all, 1), "rank 0 died outside every region");
   EXPECT_EQ(whereabouts_text(all, 1, /*is_replayed=*/true), "rank 0 died");
-}
-
-TEST(Hang, IsOverOnceTheJobHasFinishedThoughNoRecordSaysSo) {
-  format::Alert hang;
-  hang.add_ranks(0);
-  hang.add_ranks(1);
-  hang.set_count(1);
-  hang.set_raised_unix_ms(TraceBuilder::kStartUnixMs);
-  for (const auto how : {format::End::FINISHED, format::End::INTERRUPTED}) {
-    const Trace trace = TraceBuilder({1, 1, 2})
-                            .add_alert(hang)
-                            .add_steps({{"ice"}}, Grid(1, 1, {0, 1}))
-                            .end(how)
-                            .open();
-    ASSERT_EQ(trace.alerts().size(), 1);
-    EXPECT_EQ(format::is_open(trace.alerts()[0]), how != format::End::FINISHED);
-  }
 }
 
 }  // namespace

@@ -94,7 +94,8 @@ json describe_processes(const query::Trace& trace, std::vector<Whereabouts> all)
   std::ranges::stable_sort(all, {}, &Whereabouts::count);
   for (const Whereabouts& some : all) {
     if (some.ranks.empty() || lines.size() == kListedWhereabouts) continue;
-    lines.push_back({{"text", query::places_text({some}, /*is_replayed=*/!trace.has_clock())}, {"rank", some.ranks[0].first}});
+    lines.push_back({{"text", query::places_text({some}, /*is_replayed=*/!trace.has_clock())},
+                     {"rank", some.ranks[0].first}});
   }
   return lines;
 }

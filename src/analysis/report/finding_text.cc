@@ -431,9 +431,10 @@ FindingText describe(const Report& report, const Finding& finding) {
         fmt::format("{}: {} {}.", text.title, text.who, units_text(report.trace, *finding.reason));
     return text;
   }
-  text.sentences = fmt::format("{}: {}{} {}{}", text.title, writer.what(text.who) + writer.remarks(),
-                               writer.elsewhere() + reason_sentence(report.trace, finding),
-                               saving_sentence(report, finding), advice_sentence(report, finding));
+  text.sentences =
+      fmt::format("{}: {}{} {}{}", text.title, writer.what(text.who) + writer.remarks(),
+                  writer.elsewhere() + reason_sentence(report.trace, finding),
+                  saving_sentence(report, finding), advice_sentence(report, finding));
   return text;
 }
 
