@@ -61,7 +61,8 @@ store::Reservation reserve_name(net::Cluster& cluster, bool may_rename) {
     }
     if (!may_rename)
       throw Error("the stores have a run called {} already; give another --run", wanted);
-    cluster.run = fmt::format("{}.{}", wanted, number);
+    const std::string ending = fmt::format(".{}", number);
+    cluster.run = wanted.substr(0, store::kMaxRunNameBytes - ending.size()) + ending;
   }
 }
 

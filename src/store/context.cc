@@ -25,10 +25,11 @@ void Context::read(std::function<void()> work, std::function<void(bool)> done) {
 }
 
 void Context::write(std::function<void()> work, std::function<void(bool)> done) {
-  if (writes_++ == 0) wrote_at_ = io.now();
-  offload(std::move(work), [this, done = std::move(done)](const std::string& failure) {
-    --writes_;
-    wrote_at_ = io.now();
+  if (writes_.empty()) wrote_at_ = io.now();
+  const uint64_t number = *writes_.insert(++writes_begun_).first;
+  offload(std::move(work), [this, number, done = std::move(done)](const std::string& failure) {
+    if (number == *writes_.begin()) wrote_at_ = io.now();
+    writes_.erase(number);
     if (!failure.empty()) {
       if (disk_problem().empty()) spdlog::error("store {}: {}; retrying", options.index, failure);
       write_failure_ = failure;

@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -48,8 +49,8 @@ class Context {
   void write(std::function<void()> work, std::function<void(bool)> done);
   // Why writes have been failing just now. Empty if they have not.
   std::string_view disk_problem() const;
-  // How long writes have been under way without any that ended.
-  net::Time held_up_for() const { return writes_ == 0 ? net::Time() : io.now() - wrote_at_; }
+  // How long the oldest write under way has been the oldest. Later ones may have ended meanwhile.
+  net::Time held_up_for() const { return writes_.empty() ? net::Time() : io.now() - wrote_at_; }
 
   void stop() { stopping_ = true; }
   bool stopped() const { return stopping_ && jobs_ == 0; }
@@ -63,7 +64,8 @@ class Context {
   void offload(std::function<void()> work, std::function<void(const std::string& failure)> done);
 
   uint32_t jobs_ = 0;
-  uint32_t writes_ = 0;
+  uint64_t writes_begun_ = 0;
+  std::set<uint64_t> writes_;  // The numbers of those under way.
   net::Time wrote_at_{};
   bool stopping_ = false;
   std::string write_failure_;

@@ -35,7 +35,8 @@ class Folder : public Disk {
     for (const auto& entry : fs::directory_iterator(root_ / folder, error)) {
       names.push_back(entry.path().filename());
     }
-    if (error) throw Error("cannot list {}: {}", (root_ / folder).string(), error.message());
+    errno = error.value();
+    if (error) format::fail_to("list", root_ / folder);
     return names;
   }
 
@@ -43,7 +44,8 @@ class Folder : public Disk {
     std::error_code error;
     const uint64_t bytes = fs::file_size(root_ / path, error);
     if (error == std::errc::no_such_file_or_directory) return 0;
-    if (error) throw Error("cannot read {}: {}", (root_ / path).string(), error.message());
+    errno = error.value();
+    if (error) format::fail_to("read", root_ / path);
     return bytes;
   }
 

@@ -476,6 +476,8 @@ void Proposer::expect_stores_at(const std::vector<net::Address>& stores) {
     state_->directory.reconfigure(store, stores.at(store));
 }
 
+const Directory& Proposer::stores() const { return state_->directory; }
+
 void Proposer::set_patience(net::Time patience) { state_->patience = patience; }
 
 void Proposer::discount_pause(net::Time pause) {
@@ -488,6 +490,11 @@ void Proposer::discount_pause(net::Time pause) {
 void Proposer::campaign(net::Time head_start) {
   state_->head_start = head_start;
   if (state_->phase == Phase::kIdle) state_->poll();
+}
+
+void Proposer::campaign_last(net::Time head_start) {
+  for (Link& link : state_->links) link.led_at = state_->io.now();
+  campaign(head_start);
 }
 
 void Proposer::canvass() {

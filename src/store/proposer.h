@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "net/node.h"
+#include "store/directory.h"
 #include "store/log_writer.h"
 
 namespace laggard::store {
@@ -33,6 +34,7 @@ class Proposer final : public net::Node, public LogWriter {
   net::Time challenged_at() const;
   // Only a leader hears of replacements from the stores, and it may have to start over.
   void expect_stores_at(const std::vector<net::Address>& stores);
+  const Directory& stores() const;
   // How long it goes on without two stores, if not for a lease.
   void set_patience(net::Time patience);
   // After a pause of this process, in which it could hear no store.
@@ -42,6 +44,8 @@ class Proposer final : public net::Node, public LogWriter {
   // turn it down without harm to that leader. If it sees a lease end, it leaves other candidates
   // the first `head_start` after that.
   void campaign(net::Time head_start = {});
+  // The same, but it also leaves them the first `head_start` from now.
+  void campaign_last(net::Time head_start);
   // Has the stores find out whether their leader answers, so that a campaign that begins kDoubtTime
   // later need not wait for that. Call it with each tick.
   void canvass();

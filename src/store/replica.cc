@@ -137,7 +137,8 @@ void Replica::owe(uint32_t peer, const RunEntry& entry) {
   if (had_records_ && !forked_after_ && is_past_fork(state_, entry.state()) &&
       !is_other_log(entry.state().committed()))
     words_of_fork_.at(peer) = entry.standing() == RunEntry::MERGED ? 2 : 1;
-  if (identity_ == 0 && state_.committed().records() == 0) identity_ = entry.state().reserved_for();
+  if (entry.state().promised() == peers_promise_) peers_reservation_ = entry.state().reserved_for();
+  a_peer_has_records_ |= records_with_vote(entry.state()) > 0;
   peers_identity_.at(peer) = std::max(entry.identity(), entry.state().reserved_for());
   never_had_any_.at(peer) = had_records_ && entry.standing() == RunEntry::MERGED &&
                             entry.state().committed().records() == 0 && !entry.state().has_vote();
@@ -147,6 +148,15 @@ void Replica::renegotiate(uint32_t peer, const RunEntry& entry) {
   if (!must_match_.at(peer)) return;
   const Mark &owed = must_match_[peer]->state().committed(), &now = entry.state().committed();
   if (now.records() <= owed.records() || is_other_log(owed)) owe(peer, entry);
+}
+
+// Only once both peers are heard. A copy of a reservation that failed would otherwise count as a
+// second word against the other peer's log.
+void Replica::inherit_reservation() {
+  if (identity_ != 0 || state_.committed().records() > 0) return;
+  if (peers_reservation_ == 0 || a_peer_has_records_) return;
+  identity_ = peers_reservation_;
+  rewrite_state();
 }
 
 void Replica::stop_awaiting(uint32_t peer) {

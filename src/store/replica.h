@@ -59,6 +59,7 @@ class Replica {
   void owe(uint32_t peer, const RunEntry& entry);
   // What a peer says later is as good as what it said first, and may be easier to reach.
   void renegotiate(uint32_t peer, const RunEntry& entry);
+  void inherit_reservation();
   void stop_awaiting(uint32_t peer);
   bool recovered() const;
   // Neither it nor the peer that has that state can learn anything from the other.
@@ -158,6 +159,8 @@ class Replica {
   std::array<uint64_t, kStores> held_{};
   uint64_t identity_ = 0;
   std::array<uint64_t, kStores> peers_identity_{};
+  uint64_t peers_reservation_ = 0;  // That of the highest promise.
+  bool a_peer_has_records_ = false;
   bool had_records_ = false;                   // When it was loaded.
   std::array<bool, kStores> never_had_any_{};  // Those peers had merged it, and held nothing.
 

@@ -168,6 +168,7 @@ void Store::notify(const Replica& replica) {
 }
 
 void Store::on_joined() {
+  for (const auto& [run, replica] : replicas_.all()) replica->inherit_reservation();
   look_for_loss();
   note_recovery();
   watches_.visit_all([this](const auto& run, const auto& client, const auto& watch) {
@@ -388,7 +389,7 @@ std::string Store::problem() const {
   };
   if (!context_.disk_problem().empty()) return std::string(context_.disk_problem());
   if (context_.held_up_for() >= kHeldUp) {
-    return fmt::format("{}its disk, which has finished no write for {} s", kAwaitsPeers,
+    return fmt::format("{}its disk, where a write has hung for {} s", kAwaitsPeers,
                        context_.held_up_for() / std::chrono::seconds(1));
   }
   if (const std::string peers = membership_.awaited(); !peers.empty()) return kAwaitsPeers + peers;

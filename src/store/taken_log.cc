@@ -10,6 +10,9 @@ namespace {
 // Long enough for the lease of a root that has only just died to run out.
 constexpr net::Time kRound = 3 * kLease;
 constexpr int kMostRounds = 20;
+// Stores that have just come back know of no root. A live job's aggregators ask them at least once
+// a second, and have so long to lead again before a stranger may take their run.
+constexpr net::Time kRootsReturn = 2 * kLease;
 
 }  // namespace
 
@@ -18,7 +21,7 @@ TakenLog::TakenLog(const net::Cluster& cluster, const std::string& run)
       run_(run),
       loop_(client_options(cluster)),
       proposer_(loop_, cluster.stores, run) {
-  proposer_.campaign();
+  proposer_.campaign_last(cluster.run_identity.empty() ? kRootsReturn : net::Time());
   if (wait_for([this] { return leads(); })) return;
   Session session(cluster, run);
   session.find_saved();

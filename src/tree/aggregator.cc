@@ -14,6 +14,19 @@ using Role = store::Proposer::Role;
 // wake-ups.
 constexpr uint64_t kMostRowsWithoutThreads = 128 * 2 * kBlockSteps;
 
+// Only a root hears from the stores that one was replaced. Its plan tells all other roles.
+wire::Plan moves_of(const store::Directory& stores) {
+  wire::Plan plan;
+  for (uint32_t index = 0; index < store::kStores; ++index) {
+    if (stores.member(index).generation() == 0) continue;
+    wire::Move& move = *plan.add_moves();
+    move.set_place(index);
+    move.set_generation(stores.member(index).generation());
+    move.set_address(stores.address(index));
+  }
+  return plan;
+}
+
 }  // namespace
 
 Aggregator::Aggregator(net::Io& io, net::Cluster cluster, uint32_t index,
@@ -36,6 +49,7 @@ void Aggregator::on_message(const net::Address& from, net::Service service,
     const net::Time heard_at = log_.heard_at();
     const bool was_awaited = log_.appending();
     log_.on_message(from, service, bytes);
+    if (log_.stores().addresses() != cluster_.stores) learn(moves_of(log_.stores()));
     if (was_awaited)
       failure_timeout_.note_delay(log_.heard_at() - heard_at - kHeartbeat, io_.now());
   } else if (auto message = open_message(service, bytes, cluster_.run)) {
