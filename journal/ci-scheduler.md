@@ -35,6 +35,34 @@ file, since a stray daemon would keep a pipe open.
 
 With stand-ins for its 1,388 jobs, the scheduler and its wrappers used 140 s of processor time.
 
+## Stages
+
+That design packed the machine, and CI then refused three submissions of four, each for another test. A run from a fresh
+clone took 44 to 49 minutes and a warm one 24, so we had tried the tests under a load that the deciding run did not have.
+Idle priority was a wrong guess: a compiler beneath a test still takes its caches, its memory's bandwidth and its disk.
+And the sanitized suite, whose programs are several times slower but keep the product's deadlines, claimed no cores at all.
+
+| Option | Verdict |
+|---|---|
+| Longer deadlines for sanitized programs | No. That would test another product |
+| Retrying a test that fails | No. The last refusal was [a real bug](bugs/status_prints_nothing_while_disks_hang.md) |
+| Starting the sanitized tests after the other suites, on the shared cores | Tried in work that was not released. Compilers and linters still ran beneath every test |
+| All builds and linters first, then all tests | Not tried. A failing test would show only after the linters |
+| **Builds, then the ordinary tests, then the sanitized suite and the linters on separate cores** | Chosen. No test shares a core with computation, and no test's load depends on what there was to build |
+
+The cost is the idle cores at the end of each stage.
+
+## Holes in the checks
+
+A review of the tests by a model found these. Each change only makes a check stricter, or tells more.
+
+| Hole | Now |
+|---|---|
+| A reader that failed gave no windows, which counted as "no gaps" | `Lab.gaps` and the other such places fail the script |
+| No test looked for a broken assertion that a role only logs | The scripts, the fault scenarios and pytest's `laggard` fixture search their outputs and the logs that are left. The logs that a healthy `run` deletes are not searched |
+| About sixty waits ran out in silence | Most are followed by the verdict on what they waited for, and now print that they ran out. The four that the rest of a script depends on now fail it |
+| Two scripts read fields that `status` has only while there is a root | Neither field is part of the verdict, so they now do without it |
+
 ## Computation
 
 | Change | Measured | Kept |
@@ -65,6 +93,8 @@ In the first, clang-tidy used 242 core-minutes, and the sanitized, tarball, aarc
 | `second_deaf_root_is_late` | Run 30 at a time, 16 missed their second block and 3 were merely late, though three whole runs of CI had passed. We first suspected the credits without a plan, but an older build failed too. A new root took a record with no steps for a block that was closed early, and saved a needless short one, which moved the ends of all later blocks. With the root mended, 14 of 14 passed. The script is unchanged |
 | `status_says_hanging_disks_can_save` | It failed once, after 7 s, though a store calls its disk held up only after 10. Its wait had ended at the first failing `status`, probably in a moment without a root. It now waits for the disk's problem too, with the same limit and checks |
 | The viewer's two tests of a live run, with sanitizers | On a busy machine they waited 120 s in vain for the new page to come to rest, which it need not while the run outgrows its server. They now wait for what they check |
+| `agent_keeps_soft_file_limit`, later | Its set-up failed once, since mpirun said that a rank had exited without `MPI_Finalize`. We believe that mpirun, beside 128 ranks on three cores, had not yet read that rank's word, but did not reproduce it. The script now tells mpirun not to check that. Its own checks are the same |
+| `test_a_launch_that_comes_when_the_whole_tracer_has_gone_says_so` | It failed once with sanitizers. It took the killed tracer for gone when its command lines were empty, but a process frees its memory before its locks. It now waits until they are zombies. The cause was found by reading |
 | Scripts that use mpi4py | They failed on a fresh machine, since no list had that package |
 
 Of the open scripts, those that depend on timing are marked `sometimes`, and only they may pass. To repeat each of

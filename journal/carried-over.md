@@ -1,0 +1,22 @@
+# The fixes in the work that was kept aside
+
+Work that followed release 1.4 mixed fixes with features, and was not released. [A bundle](../experiments/features-kept-aside/README.md) keeps all of it.
+Only its last state had survived, with 934 changed files and no history, so no commit could be picked.
+
+We could take the features out, or pick the fixes out. The features ran through the stores, the recorder, the tree and the whole manual, and
+nothing else could have been mended until they were gone. So we began from release 1.4 and picked, area by area. The analysis was the exception:
+nearly all its changes were fixes, so it came over whole and lost its features.
+
+These pages say what became of each fix: [rows](carried-over-rows.md), [the tree](carried-over-tree.md), [launches](carried-over-launches.md),
+[figures](carried-over-figures.md) and [answers](carried-over-answers.md). This table has the rest.
+
+| Fix | What became of it |
+|---|---|
+| `--version` and the packages said 1.3.0 | Written again, as 1.4.1 |
+| Golden files of format 4 | Written again with release 1.4 itself. The others had fields that no release wrote. Their generator and tests were carried over |
+| The sanitized tests wait for free cores | Written again, as [stages](ci-scheduler.md#stages) |
+| `agent_keeps_soft_file_limit` failed in its set-up | Carried over |
+| The client record's wider rules on a run's start and a life's end | Not carried over. The stricter rules stay |
+| The manual's contradictions on relinking, the order of an upgrade, a finished rank, the causes of gaps and the command's start | Written again |
+| The manual's new layout, and the tests that run its examples | Not needed for a fix. Its other rewordings were not compared one by one |
+| Fuzzers of segments, old rows and the stores' messages | Still to do. They share code with the features' fuzzers |
