@@ -1,0 +1,13 @@
+# A log that hangs is not shown while another run saves
+
+**Found by** an independent test of the operator's tools, by a model.
+
+**How it showed** Syncs of one run's log hung on two stores. After 18 s `status` still exited with 0, and neither it nor
+`runs` showed a problem. Without the second run both did.
+
+**Cause** `Context::held_up_for` in src/store/context.h counts from the last write that ended, not from the start of the
+oldest that has not.
+
+**Fix** It is not mended yet.
+
+**Test** `tests/bugs/stores/hung_log_is_hidden_by_other_runs.py`, which is expected to fail.

@@ -1,0 +1,13 @@
+# One failed `stat` ends a starting store
+
+**Found by** an independent test of the operator's tools, by a model.
+
+**How it showed** At a restart of all three, one `stat` of one log failed with EIO. That store exited at once, and the
+other two stayed `recovering`.
+
+**Cause** `Folder::size` and `Folder::list` in src/store/disk.cc throw Error, and src/cli/store.cc retries only a
+`DiskFault`.
+
+**Fix** It is not mended yet.
+
+**Test** `tests/bugs/stores/one_failed_stat_ends_a_starting_store.py`, which is expected to fail.
