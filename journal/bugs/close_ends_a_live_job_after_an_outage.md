@@ -9,6 +9,9 @@
 **Cause** Stores keep leases in memory and give a returning root no time, while that asks only once a second by then
 (src/store/quorum.cc, src/net/link.cc). `TakenLog` campaigns at once, and wins.
 
-**Fix** It is not mended yet.
+**Fix** `close` leaves the run's own aggregators the first 3 s, and refuses if one leads by then. That makes it 3 s
+slower on an open run. A job's own cluster file is exempt, since `run` must finish in time and knows that its
+aggregators have gone. A grace in the stores was not built: it would delay every job's return too. `runs` still says
+`unfinished` for that second, and nothing can tell a dead job from one that stays cut off.
 
-**Test** `tests/bugs/stores/close_ends_a_live_job_after_an_outage.py`, which is expected to fail.
+**Test** `tests/bugs/stores/close_ends_a_live_job_after_an_outage.py`.

@@ -8,6 +8,7 @@ other two stayed `recovering`.
 **Cause** `Folder::size` and `Folder::list` in src/store/disk.cc throw Error, and src/cli/store.cc retries only a
 `DiskFault`.
 
-**Fix** It is not mended yet.
+**Fix** `stat` and the listing of a folder report errors through `fail_to`, like every other call, so EIO is tried
+again.
 
-**Test** `tests/bugs/stores/one_failed_stat_ends_a_starting_store.py`, which is expected to fail.
+**Test** `tests/bugs/stores/one_failed_stat_ends_a_starting_store.py`.

@@ -9,6 +9,8 @@ then showed no run and no problem. The one copy left was `runs/tide.*.aside` on 
 **Cause** `Replica::owe` in src/store/replica.cc lets the empty store copy store 2's reservation before it has heard
 store 0. `Replica::peers_agree_on_another_run` then counts that one reservation twice, and store 0 sets its log aside.
 
-**Fix** It is not mended yet.
+**Fix** A store takes over a reservation only once both peers have confirmed it, and only if neither has a record of
+that name. If one store is restored from a backup and another is emptied at once, the backup's run now always wins over
+the reservation, so nothing is set aside.
 
-**Test** `tests/bugs/stores/stale_reservation_displaces_a_saved_run.py`, which is expected to fail.
+**Test** `tests/bugs/stores/stale_reservation_displaces_a_saved_run.py`.

@@ -10,6 +10,7 @@ replacements and the same kill.
 **Cause** An idle Proposer (src/store/proposer.cc) learns no address, and the plan carries none. Sealing and
 `KeepingAggregator` each have a Directory of their own, which learns only from answers about segments.
 
-**Fix** It is not mended yet.
+**Fix** The root puts each replacement that the stores tell it of into the plan, as a move. Every aggregator and agent
+already followed those, since `run` sends them. It needs no new message.
 
-**Test** `tests/bugs/stores/standby_aggregator_misses_replaced_stores.py`, which is expected to fail.
+**Test** `tests/bugs/stores/standby_aggregator_misses_replaced_stores.py`.

@@ -6,6 +6,6 @@
 
 **Cause** `reserve_name` in src/launch/recording.cc adds `.2` without shortening the name, and then refuses the result.
 
-**Fix** It is not mended yet.
+**Fix** The name is cut to leave room for its number.
 
-**Test** `tests/bugs/launch/taken_long_name_stops_the_command.py`, which is expected to fail.
+**Test** `tests/bugs/launch/taken_long_name_stops_the_command.py`.
