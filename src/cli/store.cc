@@ -19,6 +19,8 @@ namespace {
 constexpr std::chrono::milliseconds kTick(100);
 // Reads that have failed for so long are taken for bad sectors, which only a write mends.
 constexpr std::chrono::seconds kPassingFault(5);
+// A file for each of the disk's threads, the links that it dials, and what every process has open.
+constexpr unsigned kSpareDescriptors = store::kStoreThreads + 16;
 
 struct Flags {
   ClusterFlags cluster;
@@ -31,16 +33,13 @@ struct Flags {
   uint64_t scrub_pause_seconds = options.scrub_pause / std::chrono::seconds(1);
 };
 
-// Only opening the folder can throw a DiskFault: a store that runs tries its writes again.
+// Only opening the folder can throw a PassingFault: a store that runs tries its writes again.
 void serve_folder(net::EventLoop& loop, const Flags& flags, const store::StoreOptions& options) {
   const std::unique_ptr<store::Disk> disk = store::open_data_folder(
       flags.data, flags.scratch ? store::Keeping::kScratch : store::Keeping::kLasting);
   store::Store store(loop, *disk, options);
   loop.serve(store);
-  if (store.retirement()) {
-    throw Error("{}; to take its place, give --replace-at and an empty folder",
-                *store.retirement());
-  }
+  if (store.retirement()) throw Error("{}", *store.retirement());
 }
 
 int serve(const Flags& flags) {
@@ -63,19 +62,22 @@ int serve(const Flags& flags) {
       {.secret = secret,
        .listen = flags.listen.empty() ? options.stores[options.index] : flags.listen,
        .tick = kTick,
-       .worker_threads = flags.scratch ? 0 : store::kStoreThreads});
-  const net::Time began_at = loop.now();
+       .worker_threads = flags.scratch ? 0 : store::kStoreThreads,
+       .spare_descriptors = kSpareDescriptors});
+  net::Time began_at = loop.now();
   for (bool first = true;; first = false) {
     try {
       serve_folder(loop, flags, options);
       return 0;
-    } catch (const format::DiskFault& fault) {
+    } catch (const format::PassingFault& fault) {
       if (first) spdlog::error("store {}: {}; retrying", options.index, fault.what());
       store::StandIn stand_in(loop, options.index, fault.what());
       loop.serve(stand_in);
       if (stand_in.was_stopped()) return 0;
-      if (loop.now() - began_at >= kPassingFault)
-        options.unreadable_state = store::Unreadable::kIsLost;
+      if (!dynamic_cast<const format::DiskFault*>(&fault)) began_at = loop.now();
+      options.unreadable_state = loop.now() - began_at >= kPassingFault
+                                     ? store::Unreadable::kIsLost
+                                     : store::Unreadable::kThrows;
     }
   }
 }

@@ -27,6 +27,8 @@ void fail_to(std::string_view action, const std::filesystem::path& path) {
   const std::string text = fmt::format("cannot {} {}: {}", action, printable(path.string()),
                                        std::generic_category().message(cause));
   if (cause == ENOSPC || cause == EDQUOT || cause == EIO) throw DiskFault("{}", text);
+  if (cause == ESTALE || cause == EROFS) throw PassingFault("{}", text);
+  if (cause == EACCES || cause == EPERM) throw Denied("{}", text);
   throw Error("{}", text);
 }
 

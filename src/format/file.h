@@ -15,12 +15,22 @@ namespace laggard::format {
 // to a minute that a name was missing, unless its folder is opened again.
 bool has_appeared(const std::filesystem::path& path);
 
-// The disk is full or failing, so the same call may work later.
-struct DiskFault : Error {
+// The same call may work later, as when a file system has been mounted again.
+struct PassingFault : Error {
   using Error::Error;
 };
 
-// Throws an Error, or a DiskFault, for the present `errno`.
+// The disk is full or failing.
+struct DiskFault : PassingFault {
+  using PassingFault::PassingFault;
+};
+
+// The file's owner or mode keeps this process out.
+struct Denied : Error {
+  using Error::Error;
+};
+
+// Throws one of those, or a plain Error, for the present `errno`.
 [[noreturn]] void fail_to(std::string_view action, const std::filesystem::path& path);
 
 // A sector that the disk cannot read comes as zeros, and so fails its checksum like other damage.

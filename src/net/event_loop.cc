@@ -1,5 +1,6 @@
 #include "net/event_loop.h"
 
+#include <poll.h>
 #include <sys/resource.h>
 
 #include <boost/asio/io_context.hpp>
@@ -26,10 +27,20 @@ using namespace std::chrono_literals;
 
 constexpr char kInboundMark = '#';
 constexpr Time kRedialDelay = 100ms;
+// While descriptors are scarce, a link that has been idle for so long makes way for a caller.
+constexpr Time kIdleLink = 1s;
 // A deadline that is worked out anew from two clocks differs a little each time.
 constexpr Time kSameMoment = 100us;
 
 Time steady_now() { return Clock::now().time_since_epoch(); }
+
+size_t most_links(unsigned spare_descriptors) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return spare_descriptors == 0
+             ? SIZE_MAX
+             : limit.rlim_max - std::min<rlim_t>(spare_descriptors, limit.rlim_max / 2);
+}
 
 }  // namespace
 
@@ -46,6 +57,7 @@ class EventLoop::Impl final : public Link::Owner {
       : tls_(options.secret),
         tick_(options.tick),
         keep_alive_(options.keep_alive),
+        most_links_(most_links(options.spare_descriptors)),
         workers_(options.worker_threads,
                  [this](std::function<void()> work) { asio::post(context_, std::move(work)); }) {
     if (options.listen) listen(*options.listen);
@@ -136,13 +148,39 @@ class EventLoop::Impl final : public Link::Owner {
     accept_next();
   }
 
+  // Several at once, since each search looks at all. Whoever still needs one dials again.
+  void drop_idlest_links() {
+    constexpr size_t kShareDropped = 4;
+    std::vector<std::pair<Time, Address>> idle;
+    for (const auto& [peer, link] : links_) {
+      const Time used_at = link->used_at();
+      if (peer.starts_with(kInboundMark) && used_at <= steady_now() - kIdleLink)
+        idle.emplace_back(used_at, peer);
+    }
+    std::ranges::sort(idle);
+    idle.resize(std::min(idle.size(), most_links_ / kShareDropped + 1));
+    for (const auto& [used_at, peer] : idle) {
+      if (const auto link = links_.extract(peer)) link.mapped()->close();
+      node_->on_gone(peer);
+    }
+  }
+
+  void accept_later() {
+    accept_pause_.expires_after(kRedialDelay);
+    accept_pause_.async_wait([this](const error_code&) { accept_next(); });
+  }
+
+  bool has_waiting_caller() {
+    pollfd callers{.fd = acceptor_.native_handle(), .events = POLLIN, .revents = 0};
+    return poll(&callers, 1, 0) > 0;
+  }
+
   void accept_next() {
+    if (links_.size() >= most_links_ && has_waiting_caller()) drop_idlest_links();
+    if (links_.size() >= most_links_) return accept_later();
     acceptor_.async_accept([this](const error_code& error, tcp::socket socket) {
-      if (error) {  // Most likely out of descriptors, which asking again at once would not mend.
-        accept_pause_.expires_after(kRedialDelay);
-        accept_pause_.async_wait([this](const error_code&) { accept_next(); });
-        return;
-      }
+      // Most likely out of descriptors, which asking again at once would not mend.
+      if (error) return accept_later();
       const Address name = kInboundMark + std::to_string(++accepted_);
       const auto link = std::make_shared<Link>(*this, name, std::move(socket), tls_, keep_alive_);
       links_.emplace(name, link);
@@ -165,6 +203,7 @@ class EventLoop::Impl final : public Link::Owner {
   Node* node_ = nullptr;
   const Time tick_;
   const std::chrono::seconds keep_alive_;
+  const size_t most_links_;
   Time ticked_at_{};
   std::chrono::system_clock::time_point ticked_on_wall_;
   std::optional<asio::signal_set> wakers_;

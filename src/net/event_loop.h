@@ -19,6 +19,8 @@ struct LoopOptions {
   unsigned worker_threads = 1;
   // The kernels at both ends of an idle link probe it so often, to notice a lost host.
   std::chrono::seconds keep_alive{5};
+  // If not zero, callers' connections leave so many descriptors free, and the idlest make way.
+  unsigned spare_descriptors = 0;
 };
 
 // Raises the process's soft limit, which is usually 1,024, to its hard one. A loop that listens

@@ -4,6 +4,7 @@
 
 #include <utility>  // Boost 1.74's Asio needs it and does not include it.
 
+#include <algorithm>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <deque>
@@ -45,6 +46,8 @@ class Link : public std::enable_shared_from_this<Link> {
   // As in Io, by the steady clock.
   Time receiving_at() const { return receiving_at_; }
   Time sending_at();
+  // When bytes last came, or a large message last made headway.
+  Time used_at() { return std::max(used_at_, sending_at()); }
 
  private:
 #pragma pack(push, 1)
@@ -88,6 +91,7 @@ class Link : public std::enable_shared_from_this<Link> {
   bool open_ = false;
   bool refused_ = false;
   bool broken_ = false;
+  Time used_at_ = std::chrono::steady_clock::now().time_since_epoch();
 
   std::unique_ptr<char[]> received_;
   size_t received_room_ = 0;

@@ -5,9 +5,21 @@
 #include <utility>
 
 namespace laggard::store {
+namespace {
+
+// A replacement may be at an address that the cluster file still has for another store.
+Directory directory_of(const StoreOptions& options) {
+  std::vector<net::Address> listed = options.stores;
+  if (!options.predecessor.empty()) listed.at(options.index) = options.predecessor;
+  Directory directory(std::move(listed));
+  directory.reconfigure(options.index, options.stores.at(options.index));
+  return directory;
+}
+
+}  // namespace
 
 Context::Context(net::Io& io, Disk& disk, StoreOptions options)
-    : io(io), disk(disk), options(std::move(options)), directory(this->options.stores) {}
+    : io(io), disk(disk), options(std::move(options)), directory(directory_of(this->options)) {}
 
 void Context::offload(std::function<void()> work, std::function<void(const std::string&)> done) {
   if (stopping_) return;

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
 #include <cstdio>
 #include <future>
@@ -20,6 +21,13 @@ namespace {
 namespace fs = std::filesystem;
 using format::File;
 
+// Returns whether the folder is new.
+bool make_private_folder(const fs::path& folder) {
+  if (::mkdir(folder.c_str(), 0700) == 0) return true;
+  if (errno != EEXIST) format::fail_to("create", folder);
+  return false;
+}
+
 // Files are opened for each call, so descriptors do not grow with the number of runs.
 class Folder : public Disk {
  public:
@@ -29,12 +37,20 @@ class Folder : public Disk {
     if (use) lock_.emplace(root, *use);
   }
 
+  void make_segments_folder() {
+    if (has_segments_folder_) return;
+    make_private_folder(root_ / kSegmentsFolder);
+    sync(".");
+    has_segments_folder_ = true;
+  }
+
   std::vector<std::string> list(const std::string& folder) override {
     std::error_code error;
     std::vector<std::string> names;
     for (const auto& entry : fs::directory_iterator(root_ / folder, error)) {
       names.push_back(entry.path().filename());
     }
+    if (folder == kSegmentsFolder && error == std::errc::no_such_file_or_directory) return {};
     errno = error.value();
     if (error) format::fail_to("list", root_ / folder);
     return names;
@@ -71,6 +87,7 @@ class Folder : public Disk {
   }
 
   void write(const std::string& path, uint64_t offset, std::string_view bytes) override {
+    if (path.starts_with(kSegmentsFolder)) make_segments_folder();
     File file(root_ / path, O_WRONLY | O_CREAT | O_NOFOLLOW);
     file.write(offset, bytes);
     file.close();
@@ -100,17 +117,18 @@ class Folder : public Disk {
   }
 
   // Even a clean file's sync waits for the device, which serves many such waits at once.
-  void sync_all(const std::vector<std::string>& paths) override {
+  void for_all(const std::vector<std::string>& paths,
+               const std::function<void(const std::string&)>& work) override {
     constexpr size_t kMostThreads = 16;
     constexpr size_t kFilesForAThread = 64;
     const size_t threads = std::min(paths.size() / kFilesForAThread + 1, kMostThreads);
-    const auto sync_share = [&](size_t first) {
-      for (size_t at = first; at < paths.size(); at += threads) sync(paths[at]);
+    const auto do_share = [&](size_t first) {
+      for (size_t at = first; at < paths.size(); at += threads) work(paths[at]);
     };
     std::vector<std::future<void>> others;
     for (size_t share = 1; share < threads; ++share)
-      others.push_back(std::async(std::launch::async, sync_share, share));
-    sync_share(0);
+      others.push_back(std::async(std::launch::async, do_share, share));
+    do_share(0);
     for (std::future<void>& other : others) other.get();
   }
 
@@ -118,14 +136,8 @@ class Folder : public Disk {
   fs::path root_;
   Keeping keeping_;
   std::optional<FolderLock> lock_;
+  std::atomic<bool> has_segments_folder_ = false;
 };
-
-// Returns whether the folder is new.
-bool make_private_folder(const fs::path& folder) {
-  if (::mkdir(folder.c_str(), 0700) == 0) return true;
-  if (errno != EEXIST) format::fail_to("create", folder);
-  return false;
-}
 
 }  // namespace
 
@@ -138,7 +150,10 @@ std::unique_ptr<Disk> open_data_folder(const fs::path& folder, Keeping keeping) 
   if (make_private_folder(folder)) File(parent, O_RDONLY).sync();
   auto disk = std::make_unique<Folder>(folder, FolderLock::Use::kWriting, keeping);
   make_private_folder(folder / kRunsFolder);
-  if (make_private_folder(folder / kSegmentsFolder)) disk->sync(".");
+  try {
+    disk->make_segments_folder();
+  } catch (const format::DiskFault&) {  // Release 1.3 had none. The first segment tries again.
+  }
   return disk;
 }
 

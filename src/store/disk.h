@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -39,8 +40,10 @@ class Disk {
   virtual void remove(const std::string& path) = 0;
   // Only what has been synced outlasts a power loss: a file's bytes, or a folder's names.
   virtual void sync(const std::string& path) = 0;
-  virtual void sync_all(const std::vector<std::string>& paths) {
-    for (const std::string& path : paths) sync(path);
+  // For `work` that waits for the device. It may run on several threads at once.
+  virtual void for_all(const std::vector<std::string>& paths,
+                       const std::function<void(const std::string&)>& work) {
+    for (const std::string& path : paths) work(path);
   }
 };
 

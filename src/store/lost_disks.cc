@@ -51,8 +51,12 @@ void LostDisks::describe(Gossip& gossip) const {
   }
 }
 
+bool LostDisks::include_own() const {
+  return was_restored_ || lost_[self_] == directory_.member(self_).incarnation();
+}
+
 bool LostDisks::include_own_and_a_peers() const {
-  if (!was_restored_ && lost_[self_] != directory_.member(self_).incarnation()) return false;
+  if (!include_own()) return false;
   for (uint32_t store = 0; store < kStores; ++store) {
     const Peer& peer = peers_[store];
     const uint64_t incarnation = peer.confirmed_while_recovering;

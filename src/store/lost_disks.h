@@ -18,6 +18,7 @@ class LostDisks {
   LostDisks(const Directory& directory, const Roster& roster);
 
   // For gossip from a peer's current incarnation. Only the first shows the disk that it started on.
+  bool include_own() const;
   bool is_first_word(const Gossip& gossip) const;
   void on_gossip(const Gossip& gossip, bool has_less_than_before);
   // With the holdings that this store recovers from.
@@ -25,6 +26,8 @@ class LostDisks {
   void describe(Gossip& gossip) const;
 
   bool include_own_and_a_peers() const;
+  // An empty folder counts before any peer has said so.
+  bool may_include_own() const { return roster_.blank() || include_own(); }
 
  private:
   struct Peer {

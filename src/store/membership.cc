@@ -35,6 +35,12 @@ constexpr const char* kAlsoEmpty =
     ", which is a replacement too; if both old stores' folders are lost, give up what only they "
     "held with --replace-together";
 
+uint32_t third_store(uint32_t one, uint32_t another) { return 0 + 1 + 2 - one - another; }
+
+bool is_from_applicant(const Gossip& gossip) {
+  return gossip.applicants().contains(gossip.index());
+}
+
 SlotFile roster_file(Disk& disk) { return {disk, ".", "roster"}; }
 
 std::optional<Roster> load(SlotFile& file, Unreadable unreadable) {
@@ -118,12 +124,40 @@ const net::Address& Membership::own_address() const {
   return context_.directory.configured().at(self_);
 }
 
+bool Membership::is_applicant() const {
+  return replacing_ && !(claim_ && is_same(*claim_, synced_.members(self_)));
+}
+
+// Whoever starts all three anew, and two of them on backups, has given up the old stores.
+bool Membership::are_all_restored(const Gossip& replacements) const {
+  const Peer& third = peers_[third_store(self_, replacements.index())];
+  return (third.was_restored || third.was_blank) &&
+         int{synced_.restored()} + int{replacements.restored()} + int{third.was_restored} >= 2;
+}
+
+// Two applicants that meet retire both old stores, so they seek each other only if that is meant.
+void Membership::hear_as_applicant(const Gossip& gossip) {
+  const uint32_t other = third_store(self_, gossip.index());
+  const bool is_restore = synced_.restored() && (gossip.restored() || gossip.blank());
+  if (gossip.applicants().contains(other) && (is_restore || !context_.options.replace_alone))
+    fellow_applicants_[other] = gossip.applicants().at(other);
+  const bool knows_all = !gossip.recovering() && !is_from_applicant(gossip);
+  if (knows_all && context_.directory.member(other).address() == own_address()) {
+    retirement_ = fmt::format("{} is the address of store {}, which has not been replaced",
+                              in_quotes(own_address()), other);
+  } else if (!peers_[other].members.empty()) {
+    claim();
+  }
+}
+
 void Membership::claim() {
   const Member& latest = context_.directory.member(self_);
   const bool elsewhere = latest.address() != own_address();
   if (elsewhere && !replacing_ && latest.generation() > 0) {
-    retirement_ = fmt::format("store {} has been replaced by the one at {}", self_,
-                              in_quotes(latest.address()));
+    retirement_ = fmt::format(
+        "store {} has been replaced by the one at {}; to take its place, give --replace-at and an "
+        "empty folder",
+        self_, in_quotes(latest.address()));
     joined_ = false;
     return;
   }
@@ -152,6 +186,7 @@ bool Membership::confirmed(uint32_t peer) const {
 bool Membership::is_current(const Gossip& gossip) const {
   const uint32_t sender = gossip.index();
   return is_well_formed(sender, gossip.members()) && sender != self_ &&
+         !is_from_applicant(gossip) &&
          is_same(gossip.members(sender), context_.directory.member(sender));
 }
 
@@ -169,12 +204,19 @@ Membership::Holdings Membership::on_gossip(const net::Address& from, const Gossi
     peer.asked_at.reset();
   }
   peer.members = gossip.members();
-  const bool heard_both =
-      !peers_[others_[0]].members.empty() && !peers_[others_[1]].members.empty();
-  if (claim_ ? is_later(context_.directory.member(self_), *claim_) : heard_both) claim();
+  peer.applies_at =
+      is_from_applicant(gossip) ? gossip.applicants().at(sender).substr(0, kMaxAddressBytes) : "";
+  peer.was_restored |= gossip.restored();
+  peer.was_blank |= gossip.blank();
+  peer.has_lost_link = false;
+  if (!claim_) {
+    hear_as_applicant(gossip);
+  } else if (is_later(context_.directory.member(self_), *claim_)) {
+    claim();
+  }
 
   const bool current = is_current(gossip);
-  if (gossip.wants_reply() || !current) {
+  if (gossip.wants_reply() || (!current && !is_from_applicant(gossip))) {
     peer.reply_to = from;
     peer.reply_may_ask = current;
     peer.reply_about.clear();
@@ -183,7 +225,8 @@ Membership::Holdings Membership::on_gossip(const net::Address& from, const Gossi
   }
   if (!current || !claim_ || !is_same(gossip.members(self_), *claim_)) return Holdings::kStale;
   if (gossip.has_list()) peer.listed_to = gossip.members(sender);
-  peer.is_shunned = context_.options.replace_alone && synced_.filling() && gossip.filling();
+  peer.is_shunned = context_.options.replace_alone && synced_.filling() && gossip.filling() &&
+                    !are_all_restored(gossip);
   if (peer.is_shunned) return Holdings::kStale;
   if (is_page) return is_latest(sender, peer.listed_by) ? Holdings::kLater : Holdings::kStale;
   peer.listed_by = gossip.members(sender);
@@ -195,6 +238,11 @@ Membership::Holdings Membership::on_gossip(const net::Address& from, const Gossi
 void Membership::on_word_of_predecessor(const Gossip& gossip) {
   if (!claim_ && is_well_formed(gossip.index(), gossip.members()))
     context_.directory.learn(gossip.members());
+}
+
+void Membership::on_link_lost(const net::Address& address) {
+  for (const uint32_t peer : others_)
+    peers_[peer].has_lost_link |= context_.directory.address(peer) == address;
 }
 
 Roster Membership::wanted() const {
@@ -271,6 +319,7 @@ void Membership::on_recovered() {
 
 bool Membership::needs_gossip(uint32_t peer) const {
   return !joined_ || !recovered_ || !replicas_.not_level_with(peer).empty() ||
+         peers_[peer].has_lost_link ||
          context_.io.now() >= peers_[peer].heard_at + kLongestSilence ||
          !context_.directory.has_members(peers_[peer].members);
 }
@@ -333,6 +382,8 @@ void Membership::announce() {
     if (!confirmed(peer) && directory.configured().at(peer) != directory.address(peer)) {
       send(context_.io, directory.configured().at(peer), message);
     }
+    if (!claim_ && !fellow_applicants_[peer].empty())
+      send(context_.io, fellow_applicants_[peer], message);
   }
 }
 
@@ -344,6 +395,11 @@ Gossip Membership::gossip() const {
   gossip.set_blank(synced_.blank());
   gossip.set_restored(synced_.restored());
   gossip.set_recovering(!recovered_ && claim_ && is_same(*claim_, synced_.members(self_)));
+  if (is_applicant()) (*gossip.mutable_applicants())[self_] = own_address();
+  for (const uint32_t peer : others_) {
+    if (!peers_[peer].applies_at.empty())
+      (*gossip.mutable_applicants())[peer] = peers_[peer].applies_at;
+  }
   owner_.describe(gossip);
   return gossip;
 }

@@ -50,6 +50,8 @@ class Membership {
   bool is_current(const Gossip& gossip) const;
   // The store that it is to replace knows where the other two are.
   void on_word_of_predecessor(const Gossip& gossip);
+  // A peer whose connection has ended may come back empty, and then knows of no replacement.
+  void on_link_lost(const net::Address& address);
   // Call once the holdings have been taken, and on every tick.
   void advance();
   void on_tick();
@@ -65,7 +67,7 @@ class Membership {
   // Both peers have synced this incarnation and sent their holdings.
   bool joined() const { return joined_; }
   bool filling() const { return synced_.filling(); }
-  // Set once another store has taken this one's place.
+  // Set once another store has taken this one's place, or turns out to have its address.
   const std::optional<std::string>& retirement() const { return retirement_; }
   // Which peers it has yet to hear from, in words.
   std::string awaited() const;
@@ -89,13 +91,22 @@ class Membership {
     Member list_sent_to;
     net::Time list_after{};
     net::Time list_pause{};
-    bool is_shunned = false;  // Both it and this store are replacements that are being filled.
-    Members members;          // In its latest gossip, if it has sent any.
+    net::Address
+        applies_at;  // Of a replacement that had not claimed this place when it last spoke.
+    // What it has said of its folder since this store started.
+    bool was_restored = false;
+    bool was_blank = false;
+    bool has_lost_link = false;  // Since it last spoke.
+    bool is_shunned = false;     // Both it and this store are replacements that are being filled.
+    Members members;             // In its latest gossip, if it has sent any.
   };
 
   const net::Address& own_address() const;
   bool confirmed(uint32_t peer) const;
   bool needs_gossip(uint32_t peer) const;
+  bool is_applicant() const;
+  bool are_all_restored(const Gossip& replacements) const;
+  void hear_as_applicant(const Gossip& gossip);
   void claim();
   Roster wanted() const;
   bool is_synced() const;
@@ -127,6 +138,7 @@ class Membership {
 
   bool replacing_ = false;
   std::optional<Member> claim_;
+  std::array<net::Address, kStores> fellow_applicants_;  // That it is to fill itself from.
   std::array<Peer, kStores> peers_;
   bool joined_ = false;
   bool recovered_ = false;

@@ -56,6 +56,12 @@ void Replica::load() {
   owner_.on_touched(*this);
 }
 
+void Replica::leave_unread(std::string denial) {
+  denial_ = std::move(denial);
+  spdlog::error("store {}: {}", context_.options.index, why_no_copy());
+  owner_.on_touched(*this);
+}
+
 void Replica::on_ask(const net::Address& from, Ask& ask) {
   if (ask.intent() == Ask::CANVASS) return doubt_leader(/*for_candidate=*/true);
   if (ask.epoch() < promise_ || is_other_log(ask.chosen())) return;
@@ -147,7 +153,8 @@ void Replica::owe(uint32_t peer, const RunEntry& entry) {
 void Replica::renegotiate(uint32_t peer, const RunEntry& entry) {
   if (!must_match_.at(peer)) return;
   const Mark &owed = must_match_[peer]->state().committed(), &now = entry.state().committed();
-  if (now.records() <= owed.records() || is_other_log(owed)) owe(peer, entry);
+  if (now.records() <= owed.records() || is_other_log(owed) || must_match_[peer]->is_unread())
+    owe(peer, entry);
 }
 
 // Only once both peers are heard. A copy of a reservation that failed would otherwise count as a
@@ -195,7 +202,8 @@ bool Replica::held_more(uint32_t peer, const RunState& state) const {
 }
 
 bool Replica::recovered() const {
-  return std::ranges::none_of(must_match_, &std::optional<RunEntry>::has_value) && !must_yield();
+  return denial_.empty() &&
+         std::ranges::none_of(must_match_, &std::optional<RunEntry>::has_value) && !must_yield();
 }
 
 bool Replica::is_level_with(const RunState& peers) const {
@@ -279,7 +287,26 @@ const Vote* Replica::vote_owed() const {
 
 // During a write it cannot tell, and the store asks again afterwards.
 bool Replica::is_behind() const {
-  return !writing_ && (chosen_.records() > state_.committed().records() || vote_owed() != nullptr);
+  return !writing_ && denial_.empty() &&
+         (chosen_.records() > state_.committed().records() || vote_owed() != nullptr);
+}
+
+bool Replica::awaits_unread_files() const {
+  return std::ranges::any_of(
+      must_match_, [](const std::optional<RunEntry>& owed) { return owed && owed->is_unread(); });
+}
+
+bool Replica::finds_no_copy() const {
+  return !denial_.empty() || awaits_unread_files() || (finds_no_copy_ && is_behind());
+}
+
+std::string Replica::why_no_copy() const {
+  if (!denial_.empty())
+    return fmt::format("{}; it serves other runs, and needs a restart for this one", denial_);
+  if (awaits_unread_files())
+    return fmt::format("{}a peer that may not open its files of run {}", kAwaitsPeers, run_);
+  return fmt::format("{}a sound copy of record {} of run {}", kAwaitsPeers,
+                     state_.committed().records(), run_);
 }
 
 bool Replica::wants_copy() const {
@@ -340,7 +367,7 @@ void Replica::on_tick() {
 
 void Replica::drop_what_is_overtaken() {
   for (std::optional<RunEntry>& owed : must_match_) {
-    if (owed && covers(state_, owed->state())) owed.reset();
+    if (owed && !owed->is_unread() && covers(state_, owed->state())) owed.reset();
   }
   if (copied_ && copied_->from != state_.committed()) copied_.reset();
   if (!incoming_) return;
@@ -356,7 +383,7 @@ bool Replica::can_vote() const {
 }
 
 void Replica::advance() {
-  if (!writing_) start_write();
+  if (!writing_ && denial_.empty()) start_write();
   owner_.on_touched(*this);
 }
 

@@ -36,6 +36,9 @@ class Replica {
 
   // Reads the run's files. Throws Error if it cannot.
   void load();
+  // In place of that, if it may not open them. It then never recovers, and never touches them.
+  void leave_unread(std::string denial);
+  const std::string& denial() const { return denial_; }
 
   // A client has asked about the run, so for a while its writes and copies go first.
   void note_client() { wanted_until_ = context_.io.now() + kLease; }
@@ -91,8 +94,9 @@ class Replica {
   uint64_t loaded_identity() const { return had_records_ ? identity_ : 0; }
   void rewrite_state();
   void describe(Status& status) const;
-  // Its last attempt to copy what it lacks came to nothing.
-  bool finds_no_copy() const { return finds_no_copy_ && is_behind(); }
+  // Its last attempt to copy what it lacks came to nothing, or files that it needs are unread.
+  bool finds_no_copy() const;
+  std::string why_no_copy() const;
   bool writing() const { return writing_; }
   bool has_leader() const { return !leader_.empty(); }  // Whose lease may have ended.
   bool led() const { return !leader_.empty() && context_.io.now() < led_until_; }
@@ -118,6 +122,7 @@ class Replica {
 
   void follow(const Mark& chosen);
   void receive(uint64_t epoch, Piece& piece);
+  bool awaits_unread_files() const;
   bool must_yield() const;
   bool peers_agree_on_another_run() const;
   void set_aside();
@@ -134,6 +139,7 @@ class Replica {
   RunFiles files_;
   Fetcher fetcher_;
 
+  std::string denial_;
   RunState state_;
   net::Bytes vote_record_ = std::make_shared<std::string>();
   bool writing_ = false;

@@ -1,6 +1,7 @@
 #include "store/run_files.h"
 
 #include <algorithm>
+#include <mutex>
 #include <utility>
 
 #include "format/file.h"
@@ -63,13 +64,23 @@ std::set<std::string> list_runs(Disk& disk) {
   return runs;
 }
 
-void sync_runs(Disk& disk) {
+std::map<std::string, std::string> sync_runs(Disk& disk) {
   std::vector<std::string> paths;
   for (const std::string& file : disk.list(kRunsFolder)) {
     if (is_of_a_run(file)) paths.push_back(std::string(kRunsFolder) + "/" + file);
   }
-  disk.sync_all(paths);
+  std::map<std::string, std::string> denials;
+  std::mutex mutex;
+  disk.for_all(paths, [&](const std::string& path) {
+    try {
+      disk.sync(path);
+    } catch (const format::Denied& denial) {
+      const std::lock_guard lock(mutex);
+      denials[std::filesystem::path(path).stem()] = denial.what();
+    }
+  });
   if (!paths.empty()) disk.sync(kRunsFolder);
+  return denials;
 }
 
 RunFiles::RunFiles(Disk& disk, const std::string& run)

@@ -2,6 +2,7 @@
 // load() and save() are for one thread at a time; the rest may be called from any.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <string_view>
@@ -14,8 +15,9 @@ namespace laggard::store {
 
 // The names of the runs in a data folder.
 std::set<std::string> list_runs(Disk& disk);
-// A process that was killed may have left writes that are not yet synced.
-void sync_runs(Disk& disk);
+// A process that was killed may have left writes that are not yet synced. Returns the runs that
+// have a file which this process may not open, each with the reason.
+std::map<std::string, std::string> sync_runs(Disk& disk);
 
 struct LoadedRun {
   RunState state;

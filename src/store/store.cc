@@ -32,8 +32,11 @@ Store::Store(net::Io& io, Disk& disk, StoreOptions options)
       watches_(io),
       segments_(context_, membership_),
       segment_refill_(context_, segments_) {
-  sync_runs(disk);
-  for (const std::string& run : list_runs(disk)) replicas_.find_or_add(run).load();
+  const std::map<std::string, std::string> denials = sync_runs(disk);
+  for (const std::string& run : list_runs(disk)) {
+    Replica& replica = replicas_.find_or_add(run);
+    denials.contains(run) ? replica.leave_unread(denials.at(run)) : replica.load();
+  }
 }
 
 void Store::on_written(Replica& replica) {
@@ -297,6 +300,8 @@ void Store::merge(const Gossip& gossip, Membership::Holdings holdings, bool is_p
   }
   for (const RunEntry& entry : gossip.runs()) {
     if (!is_run_name(entry.name())) continue;
+    // Files that a peer may not open are the one lost disk that is allowed for, unless this is one.
+    if (entry.is_unread() && !lost_disks_.may_include_own()) continue;
     Replica& replica = replicas_.find_or_add(entry.name());
     // A copy that is not merged may be that of a removed run, whose name a later one has taken.
     const bool is_merging =
@@ -317,6 +322,9 @@ void Store::note_holdings(const Gossip& gossip, bool is_page) {
   if (!is_page) {
     for (const auto& [run, replica] : replicas_.all())
       held.try_emplace(run, &RunState::default_instance());
+  }
+  for (const RunEntry& entry : gossip.runs()) {
+    if (entry.is_unread()) held.erase(entry.name());
   }
   bool has_less = false;
   for (const auto& [run, state] : held) {
@@ -351,6 +359,7 @@ void Store::add_run(const Replica& replica, Gossip& gossip) const {
   *entry.mutable_state() = replica.state();
   entry.mutable_state()->set_may_lack_records(replica.may_lack_records());
   if (!ready(&replica)) entry.set_identity(replica.loaded_identity());
+  entry.set_is_unread(!replica.denial().empty());
   entry.set_led(replica.led());
   entry.set_doubted(replica.doubted());
   entry.set_standing(ready(&replica)         ? RunEntry::MERGED
@@ -398,10 +407,7 @@ std::string Store::problem() const {
         "a peer has another run called {}; if that lasts, move the older one's files away",
         run->name());
   }
-  if (const Replica* run = first(Replicas::kWithoutCopy)) {
-    return fmt::format("{}a sound copy of record {} of run {}", kAwaitsPeers,
-                       run->state().committed().records(), run->name());
-  }
+  if (const Replica* run = first(Replicas::kWithoutCopy)) return run->why_no_copy();
   if (!segment_refill_.done()) return fmt::format("{}its peers' segments", kAwaitsPeers);
   if (has_told_of_loss_) return kLostDisks;
   if (const Replica* run = first(Replicas::kLackingRecords)) {

@@ -31,6 +31,7 @@ class Store : public net::Node, Replica::Owner, Membership::Owner, Reporter::Own
 
   void on_message(const net::Address& from, net::Service service, std::string_view bytes) override;
   void on_gone(const net::Address& peer) override;
+  void on_link_lost(const net::Address& peer) override { membership_.on_link_lost(peer); }
   void on_tick() override;
   net::Time idle_until() const override;
   void on_stop_request() override { context_.stop(); }
