@@ -24,6 +24,7 @@ constexpr net::Time kPauseBeforeExit = 500ms;
 constexpr net::Time kStoringAValue = 200ns;
 // So much of that they may get at once.
 constexpr net::Time kStoringAtOnce = 2s;
+constexpr net::Time kTimeForThirdCopy = 5s;
 
 segment::Origin origin_of(const net::Cluster& cluster, const std::string& host) {
   segment::Origin origin;
@@ -52,6 +53,7 @@ Sealing::Sealing(net::Io& io, const net::Cluster& cluster, const Plan& plan,
 
 void Sealing::tend(std::span<Source> newcomers, Streams& streams,
                    std::optional<net::Time> exit_at) {
+  if (parcels_.empty() && io_.now() >= hang_up_at_) hang_up();
   // While the host's ranks run, this must cost them nothing.
   const auto has_running = [](const auto& entry) {
     return std::ranges::count(entry.second.sources, ProcessState::kRunning, &Source::told_state) >
@@ -128,7 +130,7 @@ net::Time Sealing::idle_until() const {
   net::Time until =
       has_unsealed_ && all_ended_at_ ? *all_ended_at_ + kSealPatience + turn_ : net::kNoDeadline;
   for (const Parcel& parcel : parcels_) until = std::min(until, parcel.due_at);
-  return until;
+  return parcels_.empty() ? std::min(until, hang_up_at_) : until;
 }
 
 // A segment has the ranks of one tile, so that only that tile's owner needs it.
@@ -192,6 +194,7 @@ void Sealing::send(Parcel& parcel) {
   parcel.pause = std::min(2 * parcel.pause, kLongestPause);
   if (parcel.bytes->size() > store::kMaxSegmentBytes) return;
   store::expect_stores_at(cluster_.stores, directory_);
+  hang_up_at_ = io_.now() + kTimeForThirdCopy;
   std::vector<net::Address> takers;
   for (uint32_t store = 0; store < store::kStores; ++store) {
     if (!parcel.stores.include(store, directory_)) takers.push_back(directory_.address(store));
@@ -207,6 +210,18 @@ void Sealing::send(Parcel& parcel) {
   for (const net::Address& taker : takers) {
     const bool is_on_its_way = sent_at != net::kAtOnce && io_.sending_at(taker) > sent_at;
     if (!is_on_its_way) io_.send(taker, net::Service::kSegments, message);
+  }
+}
+
+// A store cannot keep a connection for every host until the run's end.
+void Sealing::hang_up() {
+  hang_up_at_ = net::kNoDeadline;
+  for (const net::Address& store : directory_.addresses()) {
+    if (io_.sending_at(store) > io_.now() - kTimeForThirdCopy) {
+      hang_up_at_ = io_.now() + kTimeForThirdCopy;
+    } else {
+      io_.hang_up(store);
+    }
   }
 }
 

@@ -62,6 +62,7 @@ class Sealing {
   void add_parcel(std::set<uint32_t> ranks, std::string segment);
   void send(Parcel& parcel);
   void write_to_disk(Parcel& parcel);
+  void hang_up();
 
   net::Io& io_;
   const net::Cluster& cluster_;
@@ -70,6 +71,7 @@ class Sealing {
   store::Directory directory_;
   segment::Origin origin_;
   std::list<Parcel> parcels_;
+  net::Time hang_up_at_ = net::kNoDeadline;  // On the stores, once no parcel is left.
   std::optional<net::Time> all_ended_at_;
   net::Time turn_{};
   bool has_unsealed_ = false;

@@ -265,6 +265,8 @@ void Aggregator::take_heartbeat(const wire::Message& message) {
   if (heartbeat.relayed()) tell_below(message);
   reply_to_root(heartbeat.relayed() && plan_.has_nodes(index_));
   suspect_.reset();
+  if (heartbeat.has_ledger() && heartbeat.ledger().next_step() >= ledger_heard_.next_step())
+    ledger_heard_ = heartbeat.ledger();
   if (heartbeat.has_roll()) nodes_.take_roll(heartbeat.roll());
   nodes_.on_heartbeat(heartbeat.serial());
   if (spare_links_due_at_ && now >= *spare_links_due_at_) open_spare_links();
@@ -425,6 +427,7 @@ void Aggregator::follow_election() {
     const bool follows_rival = io_.now() - epoch_learnt_at_ < kGrace;
     root_ = std::make_shared<Root>(io_, static_cast<Outbox&>(*this), log_, failure_timeout_,
                                    cluster_, settings_, index_, plan_, follows_rival);
+    root_->recall(ledger_heard_);
     election_.won(io_.now());
   }
 }
@@ -468,6 +471,7 @@ void Aggregator::send_heartbeats(bool may_relay) {
   const bool was_heard = std::exchange(has_heard_others_, false);
   message.mutable_heartbeat()->set_is_unanswered(may_relay &&
                                                  (!was_heard || hears_only_own_host()));
+  if (root_->take_news_of_roll()) *message.mutable_heartbeat()->mutable_ledger() = root_->ledger();
   if (!root_->leaves_know_roll())
     *message.mutable_heartbeat()->mutable_roll() = root_->ledger().roll();
   for (uint32_t index = 0; index < cluster_.aggregators.size(); ++index) {

@@ -84,6 +84,7 @@ class Aggregator : public net::Node, private Outbox {
   store::Proposer log_;
   Election election_;
   std::shared_ptr<Root> root_;
+  format::Ledger ledger_heard_;  // The latest that a heartbeat had.
   std::deque<wire::Message> to_self_;
   // Agents and commands that were heard of late, which get each new plan at once.
   std::map<net::Address, net::Time> listeners_;

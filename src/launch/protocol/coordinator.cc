@@ -35,12 +35,14 @@ Coordinator::Coordinator(net::Io& io, Platform& platform, CoordinatorOptions opt
       options_(std::move(options)),
       crews_(io, options_.lone_hosts),
       roll_called_at_(io.now()) {
+  if (!options_.stores.empty()) lasting_stores_.emplace(io, options_.stores, options_.first.run());
   for (const wire::LaunchNote& note : options_.recalled) recall(note);
   call_roll_through_launches();
 }
 
 void Coordinator::on_message(const net::Address& from, net::Service service,
                              std::string_view bytes) {
+  if (lasting_stores_) lasting_stores_->on_message(service, bytes);
   std::optional<wire::Message> message = open_message(service, bytes);
   if (message && message->has_arrival()) return take_arrival(from, message->arrival());
   if (message && message->has_muster())
@@ -193,6 +195,7 @@ void Coordinator::on_tick() {
   if (terminated_at_ && io_.now() - *terminated_at_ >= kGraceAfterSigterm) on_application_end();
   if (io_.now() >= next_rousing_at_ && crews_.take_scattering()) call_roll_through_launches();
   appoint_heir();
+  if (lasting_stores_ && is_between_launches()) lasting_stores_->ask_if_due();
   if (has_news_) {
     has_news_ = !place_strays();
     has_news_ |= !find_mixed_launches();
@@ -235,6 +238,7 @@ void Coordinator::tend(uint32_t number) {
   if (!launch.supervisor) return;
 
   Supervisor& supervisor = *launch.supervisor;
+  if (lasting_stores_) lasting_stores_->learn(supervisor.assignment());
   supervisor.on_tick({.ring_set = {}, .processes = wire::NONE, .terminated_at = terminated_at_});
   if (application_ended_at_) {
     if (lacks_rings && all_rings_are_known(true))
@@ -261,6 +265,7 @@ net::Time Coordinator::idle_until() const {
     if (!launch.supervisor->finished()) until = std::min(until, launch.supervisor->idle_until());
   }
   if (until == net::kNoDeadline) until = ticked_at_ + kHostBeat;  // For its process's own chores.
+  if (lasting_stores_ && is_between_launches()) until = std::min(until, lasting_stores_->due_at());
   const bool is_ending = warned_at_ || doubted_since_ || terminated_at_ || application_ended_at_;
   return has_news_ || is_ending ? net::kAtOnce : until;
 }

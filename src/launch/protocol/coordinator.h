@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "launch/protocol/crews.h"
+#include "launch/protocol/lasting_stores.h"
 #include "launch/protocol/layout.h"
 #include "launch/protocol/supervisor.h"
 #include "launch/protocol/warnings.h"
@@ -181,6 +182,7 @@ class Coordinator final : public net::Node {
   net::Io& io_;
   Platform& platform_;
   const CoordinatorOptions options_;
+  std::optional<LastingStores> lasting_stores_;
   Crews crews_;
   std::deque<Launch> launches_;             // Launch 1 comes first.
   std::map<net::Address, uint32_t> taken_;  // Of the hosts' offers, with the latest taker.

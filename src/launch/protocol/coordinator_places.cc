@@ -173,6 +173,7 @@ void Coordinator::start(uint32_t number, wire::Assignment assignment) {
   assigned.set_hosts(std::max<size_t>(crews_.hosts(), launched_));
   assigned.set_has_long_beat(launch.set.ranks() >= options_.least_resting_ranks);
   assigned.set_lasting_stores(!options_.stores.empty());
+  if (lasting_stores_) write_moves(lasting_stores_->directory(), assignment);
   *assigned.mutable_assignment() = std::move(assignment);
   launch.assigned_at = io_.now();
   launch.supervisor.emplace(io_, platform_, Identity{"", options_.address, options_.address},

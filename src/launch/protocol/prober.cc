@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "launch/protocol/lasting_stores.h"
 #include "launch/protocol/timing.h"
 
 namespace laggard::launch {
@@ -27,15 +28,10 @@ void Prober::probe(bool end_run) {
   if (!root_silent_since_) root_silent_since_ = io_.now();
   if (end_run && !told_at_) told_at_ = io_.now();
   awaited_.clear();
+  read_moves(assignment, stores_);  // Another watcher may have heard more.
   for (uint32_t store = 0; store < kStores; ++store) {
     await(latest_in(assignment, store).supervisor());
     if (launch_.lasting_stores()) {
-      if (!assignment.moved_stores().empty()) {  // Another watcher may have heard more.
-        store::Member moved;
-        moved.set_generation(assignment.moved_stores(store).generation());
-        moved.set_address(assignment.moved_stores(store).address());
-        stores_.learn(store, moved);
-      }
       probe_store(stores_.address(store));
       continue;
     }

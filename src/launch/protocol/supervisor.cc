@@ -6,6 +6,7 @@
 
 #include "model/beat.h"
 #include "model/check.h"
+#include "launch/protocol/lasting_stores.h"
 
 namespace laggard::launch {
 
@@ -51,12 +52,9 @@ void Supervisor::follow_stores() {
     const store::Member& member = prober_->stores().member(store);
     const auto& known = assignment().moved_stores();
     some_moved |= member.generation() > (known.empty() ? 0 : known[store].generation());
-    wire::Place& place = *found.add_moved_stores();
-    place.set_generation(member.generation());
-    if (member.generation() > 0) place.set_address(member.address());
   }
   if (!found.ended() && !found.lost_its_log() && !some_moved) return;
-  if (!some_moved) found.clear_moved_stores();
+  if (some_moved) write_moves(prober_->stores(), found);
   *found.mutable_stores() = assignment().stores();
   *found.mutable_replacements() = assignment().replacements();
   learn(found);

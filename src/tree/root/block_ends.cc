@@ -137,6 +137,24 @@ void note_ends(const format::Header& header, const wire::Census& census, uint64_
     block.set_placement(format::compress_placement(hosts_of_ended(census, header.ranks())));
 }
 
+void note_lost_ends(const format::Header& header, const format::Ledger& lost,
+                    format::Manifest& manifest) {
+  format::Ledger& ledger = *manifest.mutable_ledger();
+  if (!lost.has_roll()) return;  // That of a run's end has none.
+  const Ranks listed = format::gone_ranks(ledger.roll(), header.ranks());
+  for (const bool died : {false, true}) {
+    const format::RankSet& all = died ? lost.roll().died() : lost.roll().finished();
+    const Ranks gone = without(format::from_set(all, header.ranks()), listed);
+    if (gone.empty()) continue;
+    *manifest.mutable_block()->add_departures() =
+        format::to_message(Departure{gone, ledger.next_step(), died});
+  }
+  *ledger.mutable_roll() = lost.roll();
+  ledger.set_launch(lost.launch());
+  ledger.set_start_clock_ns(lost.start_clock_ns());
+  ledger.set_gap_reaches_ns(lost.gap_reaches_ns());
+}
+
 void note_last_ends(const format::Header& header, const wire::Census& census,
                     const format::Ledger& before, format::Manifest& manifest) {
   const auto room_bytes = [&] {

@@ -10,7 +10,12 @@ namespace laggard::tree {
 void note_ends(const format::Header& header, const wire::Census& census, uint64_t room_bytes,
                format::Manifest& manifest);
 
-// The same for the record that ends a run, in what is left of the budget. `before` is the ledger of
+// For a gap in place of records that the stores have lost: takes over the roll of one of their
+// ledgers, and lists those who have gone meanwhile at the gap's end.
+void note_lost_ends(const format::Header& header, const format::Ledger& lost,
+                    format::Manifest& manifest);
+
+// As note_ends(), for the record that ends a run, in what is left of the budget. `before` is the ledger of
 // the trace so far.
 void note_last_ends(const format::Header& header, const wire::Census& census,
                     const format::Ledger& before, format::Manifest& manifest);

@@ -373,6 +373,8 @@ void Root::append_gap(uint64_t end_step, format::Gap::Cause cause, const wire::R
   format::Manifest manifest = manifest_at(end_step);
   manifest.mutable_block()->set_first_step(step);
   add_gap(*manifest.mutable_block(), {step, end_step - step}, cause, lacking);
+  if (step < recalled_.next_step() && recalled_.next_step() <= end_step)
+    note_lost_ends(*header_, recalled_, manifest);
   follow(BlockJob::Record{manifest, {}});
 }
 

@@ -40,6 +40,10 @@ class Root : public std::enable_shared_from_this<Root> {
   bool misses_ranks() const { return clock_.progress().silent() > 0; }
   bool leaves_know_roll() const { return leaves_roll_ == roll_digest_; }
   const format::Ledger& ledger() const { return ledger_; }
+  // Whether the roll has changed since the last call.
+  bool take_news_of_roll() { return std::exchange(told_roll_, roll_digest_) != roll_digest_; }
+  // A ledger that an earlier root saved, and that the stores may have lost since.
+  void recall(const format::Ledger& ledger) { recalled_ = ledger; }
 
   // Whether no other run's clock can exist, or one that may is no longer worth waiting for.
   bool may_start_clock() const;
@@ -114,6 +118,8 @@ class Root : public std::enable_shared_from_this<Root> {
 
   std::optional<format::Header> header_;
   format::Ledger ledger_;  // Its `bytes_before` counts every saved record.
+  format::Ledger recalled_;
+  uint64_t told_roll_ = 0;
   uint64_t roll_digest_ = 0;
   uint64_t leaves_roll_ = 0;                 // As in their latest progress.
   std::optional<wire::Census> last_census_;  // Once the run is over.
