@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include "format/file.h"
 #include "sim/world.h"
 #include "store/proposer.h"
 #include "store/store.h"
@@ -65,6 +66,19 @@ class Log : public testing::Test {
   static Writer& writer(const Machine& machine) { return *static_cast<Writer*>(machine.node()); }
   Machine& store(size_t index) { return world_.machines()[index]; }
   void wait(Time time) { world_.run_until(world_.now() + time); }
+
+  std::string problem_of(size_t index) {
+    std::string problem = "no answer";
+    world_.on_send = [&](net::Service, const std::string& message) {
+      problem = store::parse(message).value().report().problem();
+    };
+    store::Message request;
+    request.mutable_health_request();
+    store(index).node()->on_message(addresses_[index], net::Service::kStore,
+                                    request.SerializeAsString());
+    world_.on_send = {};
+    return problem;
+  }
 
   // Whether the writer, in one term, saves a record on every tick for five seconds.
   bool saves_undisturbed(const Machine& machine) {
@@ -251,6 +265,77 @@ TEST_F(Log, ARepairThatFailedIsMadeAgainThoughTheRecordReadsWell) {
     wait(pass);
     ASSERT_TRUE(disk.durable("runs/run.log") == log) << round;
   }
+}
+
+// Store 2 must wait for the old store 0, which alone can tell it what that one holds.
+TEST_F(Log, AReplacementConfirmsNobodyBeforeItHasClaimedItsPlace) {
+  wait(1s);
+  store(0).crash(1h);
+  store(1).crash(1h);
+  store(2).crash(10ms);
+  Machine& spare = world_.add("d", 1s, [](Machine& self) {
+    return std::make_unique<store::Store>(
+        self, *self.disk, store::StoreOptions{.stores = {"d", "b", "c"}, .replace = true});
+  });
+  spare.disk = std::make_unique<MemoryDisk>(world_.random);
+  spare.start();
+  wait(10s);
+  EXPECT_EQ(problem_of(2), std::string(store::kAwaitsPeers) + "store 0 at a and store 1 at b");
+}
+
+// Only stores 1 and 2 have the run's last records, and then store 2 may not open its state.
+class DeniedFiles : public Log {
+ protected:
+  struct GuardedDisk : MemoryDisk {
+    using MemoryDisk::MemoryDisk;
+    void sync(const std::string& path) override {
+      if (denies && path == "runs/run.state") throw format::Denied("cannot open {}", path);
+      MemoryDisk::sync(path);
+    }
+    bool denies = true;
+  };
+
+  DeniedFiles() {
+    Machine& first = add_writer();
+    wait(2s);
+    store(0).crash(4s);
+    wait(3s);
+    saved_ = writer(first).records();
+    first.crash(1h);
+    store(1).crash(1s);
+    store(2).crash(1s);
+    auto guarded = std::make_unique<GuardedDisk>(world_.random);
+    guarded->restore(files_ = store(2).disk->image());
+    disk_ = guarded.get();
+    store(2).disk = std::move(guarded);
+  }
+
+  uint64_t saved_ = 0;
+  MemoryDisk::Image files_;
+  GuardedDisk* disk_ = nullptr;
+};
+
+TEST_F(DeniedFiles, AreLeftAloneWhileTheOtherStoresGoOn) {
+  const Machine& next = add_writer();
+  wait(10s);
+  EXPECT_GT(writer(next).records(), saved_);
+  EXPECT_TRUE(problem_of(2).starts_with("cannot open runs/run.state"));
+  for (const char* file : {"runs/run.state", "runs/run.log"})
+    EXPECT_EQ(disk_->image().at(file), files_.at(file));
+}
+
+TEST_F(DeniedFiles, AreAwaitedByAStoreThatHasLostItsDisk) {
+  store(1).disk->restore({});
+  const Machine& next = add_writer();
+  writer(next).has_records = false;
+  wait(20s);
+  EXPECT_FALSE(writer(next).leads());
+  disk_->denies = false;
+  store(2).crash(1s);
+  wait(20s);
+  EXPECT_TRUE(writer(next).leads());
+  EXPECT_GE(writer(next).records(), saved_);
+  EXPECT_EQ(problem_of(1), "");
 }
 
 // Stores 0 and 1 come back with the disks of their first second, in either order.

@@ -1,5 +1,5 @@
-// Where long-lived stores have been replaced to. Only a store can tell, so a job stays in touch with
-// them even while no launch runs. One thread.
+// Where long-lived stores have been replaced to. Only a store can tell, so a job stays in touch
+// with them even while no launch runs. One thread.
 #pragma once
 
 #include "launch/launch.pb.h"

@@ -4,9 +4,9 @@
 
 #include <utility>
 
+#include "launch/protocol/lasting_stores.h"
 #include "model/beat.h"
 #include "model/check.h"
-#include "launch/protocol/lasting_stores.h"
 
 namespace laggard::launch {
 

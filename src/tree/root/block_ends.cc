@@ -152,7 +152,6 @@ void note_lost_ends(const format::Header& header, const format::Ledger& lost,
   *ledger.mutable_roll() = lost.roll();
   ledger.set_launch(lost.launch());
   ledger.set_start_clock_ns(lost.start_clock_ns());
-  ledger.set_gap_reaches_ns(lost.gap_reaches_ns());
 }
 
 void note_last_ends(const format::Header& header, const wire::Census& census,

@@ -15,8 +15,8 @@ void note_ends(const format::Header& header, const wire::Census& census, uint64_
 void note_lost_ends(const format::Header& header, const format::Ledger& lost,
                     format::Manifest& manifest);
 
-// As note_ends(), for the record that ends a run, in what is left of the budget. `before` is the ledger of
-// the trace so far.
+// As note_ends(), for the record that ends a run, in what is left of the budget. `before` is the
+// ledger of the trace so far.
 void note_last_ends(const format::Header& header, const wire::Census& census,
                     const format::Ledger& before, format::Manifest& manifest);
 
