@@ -5,6 +5,7 @@
 #include "analysis/series/lost_detail.h"
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
+#include "model/error.h"
 #include "model/text.h"
 #include "query/trace.h"
 #include "query/whereabouts.h"
@@ -113,6 +114,18 @@ void add_progress(Status& status, const tree::wire::Status& root) {
              size_text(root.header().budget_bytes()), size_text(root.paced_bytes()));
 }
 
+// Stores that seem sound may still fail to give the log, and all else must be told all the same.
+void add_detail(Status& status, const net::Cluster& cluster) try {
+  const std::string given_up =
+      analysis::describe_lost_detail(query::Trace(store::open_live_log(cluster, cluster.run)));
+  status.json["given_up"] = given_up;
+  status.say("detail", "{}", given_up.empty() ? "nothing was given up for the budget" : given_up);
+} catch (const Error& error) {
+  status.can_read = false;
+  status.json["log_problem"] = valid_utf8(error.what());
+  status.say("detail", "is not known: {}", printable(error.what()));
+}
+
 void add_run(Status& status, const net::Cluster& cluster, const store::RunListing& listed,
              const std::optional<tree::wire::Message>& root) {
   const bool ended = listed.ended;
@@ -143,10 +156,7 @@ void add_run(Status& status, const net::Cluster& cluster, const store::RunListin
   if (listed.records > 0 && status.can_read) {
     status.json["bytes_on_all_stores"] = listed.bytes_on_all_stores;
     status.say("stored", "{} on all stores together", size_text(listed.bytes_on_all_stores));
-    const std::string given_up =
-        analysis::describe_lost_detail(query::Trace(store::open_live_log(cluster, cluster.run)));
-    status.json["given_up"] = given_up;
-    status.say("detail", "{}", given_up.empty() ? "nothing was given up for the budget" : given_up);
+    add_detail(status, cluster);
   }
   status.can_save = ended ? status.can_read : status.can_save && (root || unasked_root);
 }
