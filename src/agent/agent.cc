@@ -21,7 +21,7 @@ Agent::Agent(net::Io& io, net::Cluster cluster, std::string host,
 void Agent::on_message(const net::Address& from, net::Service service, std::string_view bytes) {
   sealing_.on_message(from, service, bytes);
   const auto message = open_message(service, bytes, cluster_.run);
-  if (!message) return;
+  if (!message || plan_.is_of_another_job(message->plan())) return;
   if (from == cluster_.supervisor) return follow_plan(plan_.learn(message->plan()));
   contacts_.hear_aggregator(/*answers_hello=*/!message->has_credit(), streams_);
   const bool doubted = doubts_clock();
@@ -54,7 +54,7 @@ void Agent::on_tick() {
     if (has_other_hosts()) contacts_.open_spare_links(streams_);
   }
   look_for_plan();
-  sealing_.tend(newcomers_, streams_, leaving_.deadline());
+  sealing_.tend(newcomers_, streams_, leaving_);
 }
 
 net::Time Agent::idle_until() const {

@@ -40,6 +40,9 @@ class Agent : public net::Node {
   // For a replay, whose hosts are only names. Other ranks are on the agent's own.
   void set_host_of(uint32_t rank, std::string host) { other_hosts_[rank] = std::move(host); }
 
+  // Once it is done: whether its host must stay, because only the rings have some rows.
+  bool leaves_rows_at_risk() const { return !plan_.ended() && sealing_.has_rows_at_risk(); }
+
   // How long no aggregator has answered, outside a rest.
   net::Time unanswered_for() const { return contacts_.unanswered_for(); }
 

@@ -12,8 +12,8 @@ void Leaving::begin() { deadline_ = io_.now() + kStopPatience; }
 bool Leaving::is_done(bool has_handed_over) const {
   if (!deadline_) return false;
   const net::Time left = *deadline_ - io_.now();
-  return left <= net::Time::zero() || (plan_.released() >= running_through_ && has_handed_over &&
-                                       left <= kStopPatience - kTimeToNoticeDeath);
+  return left <= net::Time::zero() ||
+         (!awaits_running_ranks() && has_handed_over && left <= kStopPatience - kTimeToNoticeDeath);
 }
 
 void Leaving::flush_all_steps(std::span<const Source> newcomers, Streams& streams) {

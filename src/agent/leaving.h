@@ -17,6 +17,8 @@ class Leaving {
   void begin();
   bool has_begun() const { return deadline_.has_value(); }
   std::optional<net::Time> deadline() const { return deadline_; }
+  // Whether steps are unsaved that running processes had ended when it began.
+  bool awaits_running_ranks() const { return plan_.released() < running_through_; }
   // `has_handed_over` if no ended process needs its ring any more.
   bool is_done(bool has_handed_over) const;
 
@@ -29,7 +31,7 @@ class Leaving {
   const Plan& plan_;
   std::optional<net::Time> deadline_;
   uint64_t flush_through_ = 0;
-  uint64_t running_through_ = 0;  // The same for the processes that ran, whose rows are not sealed.
+  uint64_t running_through_ = 0;  // The same for the processes that ran.
   int64_t flush_asked_ns_ = 0;
 };
 

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "model/packed_regions.h"
+#include "model/sequences.h"
 #include "segment/audit.h"
 #include "store/segment_names.h"
 #include "tree/timing.h"
@@ -25,11 +26,15 @@ constexpr net::Time kStoringAValue = 200ns;
 // So much of that they may get at once.
 constexpr net::Time kStoringAtOnce = 2s;
 
+// Until so long before the exit, the steps of ranks that still run may be saved in the usual way.
+constexpr net::Time kTimeForRunningRanks = kTimeForDisk + 1s;
+
 segment::Origin origin_of(const net::Cluster& cluster, const std::string& host) {
   segment::Origin origin;
   origin.set_run(cluster.run);
   origin.set_identity(cluster.run_identity);
   origin.set_host(host);
+  if (cluster.run_identity.empty()) origin.set_aggregators(net::digest_of(cluster.aggregators));
   return origin;
 }
 
@@ -50,8 +55,8 @@ Sealing::Sealing(net::Io& io, const net::Cluster& cluster, const Plan& plan,
       directory_(cluster.stores),
       origin_(origin_of(cluster, host)) {}
 
-void Sealing::tend(std::span<Source> newcomers, Streams& streams,
-                   std::optional<net::Time> exit_at) {
+void Sealing::tend(std::span<Source> newcomers, Streams& streams, const Leaving& leaving) {
+  const std::optional<net::Time> exit_at = leaving.deadline();
   // While the host's ranks run, this must cost them nothing.
   const auto has_running = [](const auto& entry) {
     return std::ranges::count(entry.second.sources, ProcessState::kRunning, &Source::told_state) >
@@ -73,7 +78,10 @@ void Sealing::tend(std::span<Source> newcomers, Streams& streams,
       all_ended_at_ = std::max(*all_ended_at_, io_.sending_at(cluster_.aggregators[*stream.leaf]));
   }
   const bool is_time = is_time_to_seal(sources, exit_at);
-  std::erase_if(sources, [](const Source* source) { return runs(source) || source->is_done; });
+  std::erase_if(sources, [&](const Source* source) {
+    return source->is_done || (runs(source) && !leaving.awaits_running_ranks());
+  });
+  if (exit_at) seal_running(filtered(sources, runs), *exit_at);
   std::set<uint32_t> unsettled;
   for (const Source* source : sources) unsettled.insert(source->ring->status().rank);
   std::erase_if(parcels_, [&](const Parcel& parcel) {
@@ -83,7 +91,7 @@ void Sealing::tend(std::span<Source> newcomers, Streams& streams,
 
   // A process that waits for room is no real one, and its host is not taken away unasked.
   std::erase_if(sources, [&](const Source* source) {
-    return source->is_sealed || (!exit_at && source->ring->status().patient);
+    return runs(source) || source->is_sealed || (!exit_at && source->ring->status().patient);
   });
   has_unsealed_ = !sources.empty();
   const bool is_last_chance = exit_at && io_.now() >= *exit_at - kTimeForDisk;
@@ -91,13 +99,31 @@ void Sealing::tend(std::span<Source> newcomers, Streams& streams,
     const RingStatus status = source->ring->status();
     return status.has_final_names && !may_yet_be_placed(status);
   };
-  if (is_time && (is_last_chance || std::ranges::all_of(sources, is_final))) seal(sources);
+  if (is_time && (is_last_chance || std::ranges::all_of(sources, is_final))) {
+    const size_t parcels_before = parcels_.size();
+    seal(sources);
+    for (Source* source : sources) source->is_sealed = true;
+    has_unsealed_ = false;
+    audit(sources, parcels_before);
+  }
   for (Parcel& parcel : parcels_) {
     if (exit_at) parcel.due_at = std::min(parcel.due_at, parcel.sent_at + kPauseBeforeExit);
     if (io_.now() >= parcel.due_at) send(parcel);
-    if (is_last_chance && parcel.disk_due_at && io_.now() >= *parcel.disk_due_at)
+    const bool is_refused =
+        parcel.bytes->size() > store::kMaxSegmentBytes || parcel.refusals.size() >= 2;
+    if ((is_last_chance || is_refused) && parcel.disk_due_at && io_.now() >= *parcel.disk_due_at)
       write_to_disk(parcel);
   }
+}
+
+// Their rings may go with the host, and no other agent may come. A supervisor keeps them itself.
+void Sealing::seal_running(const std::vector<Source*>& sources, net::Time exit_at) {
+  owes_running_ranks_ =
+      !sources.empty() && !has_sealed_running_ranks_ && cluster_.supervisor.empty();
+  if (!owes_running_ranks_ || io_.now() < exit_at - kTimeForRunningRanks) return;
+  seal(sources);
+  owes_running_ranks_ = false;
+  has_sealed_running_ranks_ = true;
 }
 
 net::Time turn_to_seal(const RingStatus& ring, uint64_t saved_steps) {
@@ -120,8 +146,12 @@ bool Sealing::is_time_to_seal(std::span<Source* const> sources, std::optional<ne
 }
 
 bool Sealing::awaits_disk() const {
-  return keep_on_disk_ &&
-         (has_unsealed_ || !std::ranges::all_of(parcels_, &Parcel::has_tried_disk));
+  return keep_on_disk_ && (has_unsealed_ || owes_running_ranks_ ||
+                           !std::ranges::all_of(parcels_, &Parcel::has_tried_disk));
+}
+
+bool Sealing::has_rows_at_risk() const {
+  return !std::ranges::all_of(parcels_, &Parcel::is_on_disk);
 }
 
 net::Time Sealing::idle_until() const {
@@ -135,7 +165,6 @@ net::Time Sealing::idle_until() const {
 void Sealing::seal(std::span<Source* const> sources) {
   if (cluster_.run_identity.empty()) origin_.set_identity(plan_.wire().identity());
   segment::Sealer sealer(origin_);
-  const size_t parcels_before = parcels_.size();
   std::set<uint32_t> ranks;
   for (Source* source : sources) {
     const uint32_t rank = source->ring->status().rank;
@@ -145,15 +174,13 @@ void Sealing::seal(std::span<Source* const> sources) {
     if (is_of_other_tile || sealer.piece_bytes() >= kUsualSegmentBytes)
       add_parcel(std::exchange(ranks, {}), sealer.seal());
     // Even a reading of the run's clock that came late places a ring better than its calendar.
-    if (may_yet_be_placed(source->ring->status()) && plan_.clock().is_started(io_.now()))
+    if (!runs(source) && may_yet_be_placed(source->ring->status()) &&
+        plan_.clock().is_started(io_.now()))
       source->ring->follow(plan_.schedule(), plan_.clock().ns_at(io_.now()));
     sealer.add(*source->ring);
-    source->is_sealed = true;
     ranks.insert(rank);
   }
   if (!ranks.empty()) add_parcel(std::move(ranks), sealer.seal());
-  has_unsealed_ = false;
-  audit(sources, parcels_before);
 }
 
 // Those sources are in the parcels from `first_parcel` on, in order.
@@ -212,9 +239,11 @@ void Sealing::send(Parcel& parcel) {
 
 void Sealing::on_message(const net::Address& from, net::Service service, std::string_view bytes) {
   const auto message = store::parse_segment_message(service, bytes);
-  if (!message || message->kind() != store::SegmentMessage::HELD) return;
+  if (!message) return;
   const auto parcel = std::ranges::find(parcels_, message->name(), &Parcel::name);
   if (parcel == parcels_.end()) return;
+  if (message->kind() == store::SegmentMessage::REFUSED) parcel->refusals.insert(message->index());
+  if (message->kind() != store::SegmentMessage::HELD) return;
   if (message->members().empty()) parcel->leaf = from;
   if (store::learn_roster(*message, directory_)) parcel->stores.note(*message, /*holds=*/true);
   if (parcel->stores.are_two(directory_)) {
@@ -233,6 +262,7 @@ void Sealing::write_to_disk(Parcel& parcel) {
         const auto written = std::ranges::find(parcels_, name, &Parcel::name);
         if (written == parcels_.end()) return;
         written->has_tried_disk = true;
+        written->is_on_disk = failure.empty();
         if (failure.empty()) return;
         spdlog::error("segment {} is neither on two stores nor on disk: {}", name, failure);
         written->disk_due_at = io_.now() + kHeartbeat;

@@ -1,6 +1,6 @@
 // Keeps the one rule of custody: an unsaved row is in a live ring or in a durable segment. A host
 // may be taken away once its processes have ended, or its agent is told to stop. So the agent then
-// seals the ended ones' rows, and sends them to the stores. One thread.
+// seals their rows, and sends them to the stores. One thread.
 #pragma once
 
 #include <functional>
@@ -9,6 +9,7 @@
 #include <set>
 #include <span>
 
+#include "agent/leaving.h"
 #include "agent/stream.h"
 #include "segment/seal.h"
 #include "store/segment_holders.h"
@@ -30,8 +31,7 @@ class Sealing {
   Sealing(net::Io& io, const net::Cluster& cluster, const Plan& plan, const std::string& host,
           KeepOnDisk keep_on_disk);
 
-  // `exit_at` is when the agent will go, if it has been told to.
-  void tend(std::span<Source> newcomers, Streams& streams, std::optional<net::Time> exit_at);
+  void tend(std::span<Source> newcomers, Streams& streams, const Leaving& leaving);
   void on_message(const net::Address& from, net::Service service, std::string_view bytes);
   net::Time idle_until() const;
   // As of the last tend(): whether every ended process is settled, or sealed on two stores.
@@ -40,6 +40,8 @@ class Sealing {
   // Whether an exit now would lose rows that the disk may yet take. A pause or a slow disk can
   // carry an agent past the end of its patience.
   bool awaits_disk() const;
+  // Whether any sealed row is neither settled, nor on two stores, nor on disk.
+  bool has_rows_at_risk() const;
 
  private:
   // A segment that is not on two stores yet.
@@ -52,12 +54,15 @@ class Sealing {
     net::Time sent_at = net::kAtOnce;
     net::Time due_at{};
     net::Time pause{};
+    std::set<uint32_t> refusals{};  // By these stores.
     bool has_tried_disk = false;
+    bool is_on_disk = false;
     std::optional<net::Time> disk_due_at{};  // Empty once it is there, or on its way.
   };
 
   bool is_time_to_seal(std::span<Source* const> sources, std::optional<net::Time> exit_at);
   void seal(std::span<Source* const> sources);
+  void seal_running(const std::vector<Source*>& sources, net::Time exit_at);
   void audit(std::span<Source* const> sources, size_t first_parcel) const;
   void add_parcel(std::set<uint32_t> ranks, std::string segment);
   void send(Parcel& parcel);
@@ -73,6 +78,8 @@ class Sealing {
   std::optional<net::Time> all_ended_at_;
   net::Time turn_{};
   bool has_unsealed_ = false;
+  bool owes_running_ranks_ = false;
+  bool has_sealed_running_ranks_ = false;
 };
 
 }  // namespace laggard::tree

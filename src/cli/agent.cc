@@ -10,6 +10,7 @@
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
 #include "cli/freed_memory.h"
+#include "model/error.h"
 #include "net/event_loop.h"
 #include "paths/named_rings.h"
 #include "salvage/seal_host.h"
@@ -81,6 +82,7 @@ class EndAwareAgent final : public tree::Agent {
   }
 
   bool done() const override { return *ended_ || Agent::done(); }
+  bool has_failed() const { return !*ended_ && leaves_rows_at_risk(); }
 
  private:
   static constexpr net::Time kFirstQuestion = std::chrono::seconds(8);
@@ -105,6 +107,12 @@ int run_agent(const Flags& flags) {
     agent.set_host_of(std::stoul(rank), host);
   }
   loop.serve(agent);
+  if (agent.has_failed()) {
+    throw Error(
+        "some rows are neither on two stores nor on disk, but only in {}; start an agent "
+        "again before this host goes",
+        flags.rings.string());
+  }
   return 0;
 }
 

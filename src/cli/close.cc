@@ -28,11 +28,7 @@ store::Closed close_on_stores(const Flags& flags) {
   const net::Cluster cluster = flags.cluster.cluster();
   const std::string& run = flags.run.empty() ? cluster.run : flags.run;
   if (run.empty()) throw Error("name the run to close; `laggard runs` lists them");
-  if (flags.out.empty()) return salvage::close_on_stores(cluster, run);
-  format::NewFile::check(flags.out);  // Refuses a bad path before the run is ended.
-  store::Closed closed = salvage::close_on_stores(cluster, run);
-  store::save_trace_file(cluster, run, flags.out);
-  return closed;
+  return salvage::close_on_stores(cluster, run, flags.out);
 }
 
 void warn(const std::string& text) { fmt::print(stderr, "laggard: warning: {}\n", text); }
@@ -40,6 +36,8 @@ void warn(const std::string& text) { fmt::print(stderr, "laggard: warning: {}\n"
 int complete(Flags flags) {
   using OnStores = salvage::Completed::OnStores;
   salvage::KeptRows rows(flags.rows);
+  if (!flags.if_any && rows.rings() == 0 && !rows.unread().empty())
+    throw Error("{}", rows.unread());
   if (flags.run.empty()) flags.run = rows.run();
   if (flags.run.empty()) throw Error("name the run whose rows these are");
   if (!rows.run().empty() && rows.run() != flags.run)
@@ -83,7 +81,8 @@ int complete(Flags flags) {
     fmt::print("Wrote {}.\n", printable(launch::describe_trace(completion.out)));
   for (const std::string& doubt : salvage::doubts_about(completed.end)) warn(doubt);
   if (!completed.damage.empty()) warn(completed.damage);
-  return completed.is_stuck || !completed.damage.empty() ? 1 : 0;
+  if (!completed.unread.empty() && completed.unread != completed.hindrance) warn(completed.unread);
+  return completed.is_stuck || !completed.damage.empty() || !completed.unread.empty() ? 1 : 0;
 }
 
 int close(const Flags& given) {

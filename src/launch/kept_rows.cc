@@ -6,7 +6,9 @@
 
 #include <algorithm>
 #include <chrono>
+#include <future>
 #include <set>
+#include <thread>
 
 #include "format/file.h"
 #include "launch/host/ring_folder.h"
@@ -19,6 +21,9 @@ namespace {
 
 namespace fs = std::filesystem;
 using segment::Segment;
+
+// A disk that hangs for so long counts as one that fails. The job may have little time left.
+constexpr std::chrono::seconds kPatienceWithDisk(5);
 
 // Its identity, which is the name of its ring folders.
 std::string job_of(const wire::Launch& launch) { return fs::path(launch.spare_folder()).stem(); }
@@ -43,18 +48,53 @@ void make_own_folder(const fs::path& path, const wire::Launch& launch) {
     throw Error("cannot make a folder of its own at {}", path.string());
 }
 
+// Ranks may have begun, gone on or ended since `file` was written, or it may have been damaged. But
+// rings may also have been removed.
+bool should_replace(const fs::path& file, const std::string& bytes) {
+  const salvage::KeptRows old({file});
+  salvage::KeptRows fresh;
+  fresh.add(fresh.hold(bytes), "the rings");
+  const auto is_news = [&](const auto& entry) { return !old.has_ends_of({entry.first, 1}); };
+  return fresh.rings() >= old.rings() && std::ranges::any_of(fresh.processes(), is_news);
+}
+
 void keep_in(const fs::path& rows, const wire::Launch& launch, const std::string& host,
              const fs::path& rings) {
   fs::create_directories(rows.parent_path());
   make_own_folder(rows, launch);
-  if (fs::exists(rows / host)) return;  // From before this host's supervisor restarted.
   segment::Origin origin;
   origin.set_run(launch.run());
   origin.set_identity(launch.identity());
   origin.set_host(host);
   *origin.mutable_settings() = launch.settings();
-  salvage::write_segment_file(rows, host,
-                              salvage::seal_ring_folder(rings, origin, rows / ('.' + host)));
+  const std::string bytes = salvage::seal_ring_folder(rings, origin, rows / ('.' + host));
+  if (!fs::exists(rows / host) || should_replace(rows / host, bytes))
+    salvage::write_segment_file(rows, host, bytes);
+}
+
+// Throws what `work` throws, or Error if it takes too long. Then it goes on by itself, and later
+// work on that path waits for it.
+void within_patience(const fs::path& path, const std::function<void()>& work) {
+  static std::mutex mutex;
+  static std::map<fs::path, std::shared_future<void>> latest;
+  std::unique_lock lock(mutex);
+  std::packaged_task<void()> task([earlier = latest[path], work] {
+    if (earlier.valid()) earlier.wait();
+    work();
+  });
+  const std::shared_future<void> result = task.get_future();
+  try {
+    std::thread(std::move(task)).detach();
+  } catch (const std::system_error&) {  // A job at its limit of processes still keeps its rows.
+    lock.unlock();
+    return work();
+  }
+  latest[path] = result;
+  lock.unlock();
+  if (result.wait_for(kPatienceWithDisk) == std::future_status::timeout) {
+    throw Error("{} was not written in {} s", path.string(), kPatienceWithDisk.count());
+  }
+  result.get();
 }
 
 // The folders that the job's hosts have made beside `rows`, for launches that they never heard of.
@@ -145,15 +185,17 @@ Detour keep_rows_on_disk(const wire::Launch& launch, const std::string& host,
   const std::vector<fs::path> folders = rows_folders_of(launch);
   std::string failure;
   try {
-    keep_in(folders.front(), launch, host, rings);
+    within_patience(folders.front() / host, [=] { keep_in(folders.front(), launch, host, rings); });
     return {};
   } catch (const std::exception& error) {
     failure = error.what();
   }
   const fs::path memory = rows_in_memory(launch);
   try {
-    make_spare_folder(launch);
-    keep_in(folders.back(), launch, host, rings);
+    within_patience(folders.back() / host, [=] {
+      make_spare_folder(launch);
+      keep_in(folders.back(), launch, host, rings);
+    });
     std::error_code none;
     if (!fs::equivalent(folders.back(), memory, none))
       return {fmt::format("the last rows are in {}: {}", folders.back().string(), failure)};
@@ -163,6 +205,15 @@ Detour keep_rows_on_disk(const wire::Launch& launch, const std::string& host,
   return {
       fmt::format("the last rows stay in {}, for an hour at least: {}", memory.string(), failure),
       /*is_in_memory=*/true};
+}
+
+bool has_sound_rows_on_disk(const wire::Launch& launch, const std::string& host) {
+  std::vector<fs::path> files = own_rows_folders_of(launch);
+  for (fs::path& file : files) file /= host;
+  return std::ranges::any_of(files, [](const fs::path& file) {
+    const salvage::KeptRows rows({file});
+    return rows.rings() > 0 && rows.doubt().empty() && rows.unread().empty();
+  });
 }
 
 void adopt_stray_rows(const wire::Launch& launch) {

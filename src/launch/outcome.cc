@@ -59,7 +59,11 @@ class TraceWriter {
       outcome.set_verified(true);
       discard_kept_rows(launch_, "");
     } catch (const std::exception& error) {
-      outcome.set_problem(with_advice(error.what()));
+      std::string problem = error.what();
+      for (const std::string& cause : {completed_.damage, completed_.unread}) {
+        if (problem.find(cause) == std::string::npos) problem += "; " + cause;
+      }
+      outcome.set_problem(with_advice(problem));
     }
     return outcome;
   }

@@ -33,7 +33,6 @@ using namespace std::chrono_literals;
 using store::kStores;
 
 constexpr auto kRootIsForgotten = 2s;
-constexpr auto kReserving = 3s;
 
 // A job array, or a job that is requeued, runs the same command again. The names that the stores
 // list cost no question. Those of jobs that start at this moment do, so a job that keeps losing
@@ -42,7 +41,6 @@ store::Reservation reserve_name(net::Cluster& cluster, bool may_rename) {
   static const std::regex of_a_later_launch(R"((.*)\.launch\d+)");  // Those come with the first's.
   constexpr uint32_t kLossesInOrder = 8;
   const std::string wanted = cluster.run;
-  const auto deadline = std::chrono::steady_clock::now() + kReserving;
   std::set<std::string> listed;
   const store::Runs namesakes{wanted, wanted + '.'};
   for (const store::RunListing& run : check_health(cluster, store::Look::kQuick, namesakes).runs) {
@@ -55,8 +53,6 @@ store::Reservation reserve_name(net::Cluster& cluster, bool may_rename) {
     if (!listed.contains(cluster.run) && !std::regex_match(cluster.run, of_a_later_launch)) {
       const store::Reservation reservation = store::reserve_run(cluster);
       if (reservation != store::Reservation::kTaken) return reservation;
-      if (may_rename && std::chrono::steady_clock::now() > deadline)
-        return store::Reservation::kUnanswered;
       if (++losses > kLossesInOrder) number += random() % (losses * losses);
     }
     if (!may_rename)

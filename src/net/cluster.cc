@@ -1,5 +1,6 @@
 #include "net/cluster.h"
 
+#include <fmt/ranges.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
 #include <unistd.h>
@@ -13,6 +14,7 @@
 #include <random>
 
 #include "format/new_file.h"
+#include "format/record.h"
 #include "model/error.h"
 #include "model/text.h"
 
@@ -150,6 +152,10 @@ std::string read_secret_file(const fs::path& path) {
     throw Error("the secret {} has fewer than {} characters", path.string(), kLeastSecretBytes);
   }
   return secret;
+}
+
+uint32_t digest_of(const std::vector<Address>& addresses) {
+  return static_cast<uint32_t>(format::checksum(fmt::format("{}", fmt::join(addresses, " ")))) | 1;
 }
 
 uint64_t cluster_identity(std::string_view secret) {

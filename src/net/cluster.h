@@ -47,5 +47,7 @@ void create_secret_file(const std::filesystem::path& path);
 std::string read_secret_file(const std::filesystem::path& path);
 // Every cluster has a random secret of its own. This tells them apart without giving it away.
 uint64_t cluster_identity(std::string_view secret);
+// Never zero. Its aggregators' digest tells a job that was started by hand from most namesakes.
+uint32_t digest_of(const std::vector<Address>& addresses);
 
 }  // namespace laggard::net

@@ -306,11 +306,13 @@ std::vector<uint32_t> Trace::add_columns(const SharedRegions& regions) {
     const size_t usual = columns.size();
     const bool as_usual = usual < regions_.size() && regions_[usual].name == region.name;
     const size_t column = as_usual ? usual : column_of(region.name).value_or(regions_.size());
-    if (column == kMostColumns) throw Error("the trace has more than {} regions", kMostColumns);
     if (std::ranges::find(columns, column) != columns.end()) {
       throw Error("the block at step {} names a region twice", steps());
     }
-    if (column == regions_.size()) regions_.push_back(region);
+    if (column == regions_.size()) {
+      regions_.push_back(region);
+      columns_.emplace(region.name, column);
+    }
     if (!region.source.empty()) regions_[column].source = region.source;
     regions_[column].nature = std::max(regions_[column].nature, region.nature);
     int64_t& error_ns = regions_[column].sampling_error_ns;
@@ -368,9 +370,9 @@ std::vector<size_t> Trace::columns_of_kind(RegionKind kind) const {
 }
 
 std::optional<size_t> Trace::column_of(std::string_view name) const {
-  const auto found = std::ranges::find(regions_, name, &Region::name);
-  if (found == regions_.end()) return std::nullopt;
-  return found - regions_.begin();
+  const auto found = columns_.find(name);
+  if (found == columns_.end()) return std::nullopt;
+  return found->second;
 }
 
 bool Trace::may_have_folded(size_t column, StepRange steps) const {

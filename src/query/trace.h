@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -23,7 +24,7 @@
 
 namespace laggard::query {
 
-// Blocks may name different regions, so a trace can have more than any one of them.
+// Blocks may name different regions, so a trace can have any number. So many can be replayed.
 inline constexpr size_t kMostColumns = 8 * kMaxRegions;
 inline constexpr size_t kMostCounts = 4 * kMaxBlockCounts;
 
@@ -240,6 +241,7 @@ class Trace {
   bool exhausted_ = false;
   bool rests_on_calendars_ = false;
   std::vector<Region> regions_;
+  std::map<std::string, size_t, std::less<>> columns_;  // By name.
   std::vector<std::string> counts_;
   bool lacks_counts_ = false;
   std::string last_table_;  // The stored regions of the last block, which the next usually shares.

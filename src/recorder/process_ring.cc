@@ -159,8 +159,10 @@ class ProcessRing final : public Ring {
     pieces_.close_open_piece(last_known_ns());
     // A later agent would place it elsewhere on the run's clock than the segment's readers do.
     if (has_clock() && !base_ns_ && process_state_ != ProcessState::kRunning &&
-        ring_->base_checksum != checksum_of_base(ring_->base_ns))
+        ring_->base_checksum != checksum_of_base(ring_->base_ns)) {
+      keep_sightings();
       keep(ring_->base_checksum, kLeftToCalendar);
+    }
     const PieceStart& start = pieces_.start();
     Unsaved unsaved{.pieces = {},
                     .has_freed = pieces_.tail() > 0,
@@ -181,6 +183,12 @@ class ProcessRing final : public Ring {
   }
 
  private:
+  // A later reader of the ring must date a death as this one does, and cannot see it for itself.
+  void keep_sightings() {
+    keep(ring_->alive_ns, alive_ns_);
+    if (process_state_ == ProcessState::kDied) keep(ring_->dead_ns, alive_ns_ + doubt_ns_);
+  }
+
   void keep_base(int64_t base_ns) {
     keep(ring_->base_ns, base_ns);
     keep(ring_->base_checksum, checksum_of_base(base_ns));
@@ -276,8 +284,8 @@ class ProcessRing final : public Ring {
     if (process_state_ != ProcessState::kRunning) pieces_.close_open_piece(last_known_ns());
     if (!is_ours_) return;
     free_settled_pieces();
+    if (has_clock() || process_state_ == ProcessState::kDied) keep_sightings();
     if (!has_clock()) return;
-    keep(ring_->alive_ns, alive_ns_);
     if (schedule().by_clock() && process_state_ == ProcessState::kRunning &&
         next_call_publishes(last_known_ns()))
       pieces_.close_open_piece(last_known_ns());
@@ -290,6 +298,12 @@ class ProcessRing final : public Ring {
     const int64_t called_ns = pieces_.last_call_ns() - pieces_.start().drift_ns;
     if (called_ns <= now_ns) alive_ns_ = std::max(alive_ns_, called_ns);
     doubt_ns_ = process_->has_timed_its_end() ? 0 : std::max<int64_t>(now_ns - alive_ns_, 1);
+    // A stray write would hardly leave two times in this order.
+    const int64_t seen_ns = ring_->alive_ns, dead_ns = ring_->dead_ns;
+    if (alive_ns_ <= seen_ns && seen_ns <= dead_ns && dead_ns <= alive_ns_ + doubt_ns_) {
+      alive_ns_ = seen_ns;
+      doubt_ns_ = dead_ns - seen_ns;
+    }
   }
 
   // Without room, a recorder goes on adding to its open piece. Only it knows how much of the ring

@@ -1,5 +1,7 @@
 #include "salvage/completion.h"
 
+#include <set>
+
 #include "format/file.h"
 #include "format/new_file.h"
 #include "model/error.h"
@@ -19,6 +21,10 @@ namespace {
 namespace fs = std::filesystem;
 using OnStores = Completed::OnStores;
 
+// With a store that sends nothing. A job may have little time left, and can leave it to `close`.
+constexpr net::Time kPatienceOfJob = std::chrono::seconds(2);
+constexpr net::Time kPatienceOfPerson = std::chrono::seconds(30);
+
 std::vector<fs::path> those_present(std::vector<fs::path> folders) {
   std::erase_if(folders, [](const fs::path& folder) {
     return !format::has_appeared(folder / store::kRunsFolder);
@@ -26,49 +32,90 @@ std::vector<fs::path> those_present(std::vector<fs::path> folders) {
   return folders;
 }
 
-// A store's copy that is damaged or gone is passed over, since another store has one too.
-void add_from_folders(const std::vector<fs::path>& folders, KeptRows& rows) {
+// Returns the runs that have any.
+std::set<std::string> add_from_folders(const std::vector<fs::path>& folders, KeptRows& rows) {
   const std::string start = fs::path(store::segment_path(rows.run(), "")).filename();
+  std::set<std::string> runs;
   for (const fs::path& folder : folders) {
-    std::error_code absent;
-    for (const fs::path& file : fs::directory_iterator(folder / store::kSegmentsFolder, absent)) {
-      try {
-        if (file.filename().string().starts_with(start))
-          rows.add_from_store(segment::Segment::of_file(file), file);
-      } catch (const Error&) {
-        continue;
-      }
+    const HostFiles found = list_hosts({folder / store::kSegmentsFolder});
+    for (const std::string& why : found.unread) rows.note_unread(why);
+    for (const fs::path& file : found.hosts) {
+      const std::string name = file.filename();
+      runs.insert(name.substr(0, name.find(start.back())));
+      if (name.starts_with(start))
+        rows.add_from_store([&] { return segment::Segment::of_file(file); }, file);
     }
   }
+  return runs;
 }
 
-void add_from_stores(const net::Cluster& cluster, KeptRows& rows) {
-  const auto is_wanted = [&](const store::SegmentName& name) {
-    return !rows.has_ends_of({name.first_rank, name.last_rank - name.first_rank + 1});
-  };
+void add_from_stores(const net::Cluster& cluster, net::Time patience, KeptRows& rows) {
   if (rows.rings() > 0 && rows.has_ends_of({0, rows.ranks()})) return;
-  store::fetch_segments(cluster, rows.run(), is_wanted, [&](const auto& name, std::string bytes) {
-    rows.add_from_store(rows.hold(std::move(bytes)), "the stores' segment " + name);
-  });
+  // Of two segments with the same ranks, either may be a namesake's.
+  const auto is_wanted = [before = rows](const store::SegmentName& name) {
+    return !before.has_ends_of({name.first_rank, name.last_rank - name.first_rank + 1});
+  };
+  const auto take = [&](const std::string& name, std::string bytes) {
+    rows.add_from_store([&] { return rows.hold(std::move(bytes)); }, "the stores' segment " + name);
+  };
+  for (std::string& why : store::fetch_segments(cluster, rows.run(), patience, is_wanted, take))
+    rows.note_unread(std::move(why));
 }
 
-// Without rows from the user, the stores' segments count only if they make the run whole.
-bool salvage_if_whole(KeptRows& rows, store::LogWriter& log, bool is_vouched_for) {
-  if (!covers_all_lives(rows, log) || !rows.doubt().empty()) return false;
-  try {
-    salvage_and_mark(rows, is_vouched_for, log);
-  } catch (const Stuck&) {  // The end that follows says that it may lack rows.
+// Ends a run with no other rows than its stores' segments. Those count only if they cover all
+// ranks.
+class Closer {
+ public:
+  // `gather` adds the segments. An end that `is_final` is refused while any of them is unread.
+  Closer(std::string run, std::function<void(KeptRows&)> gather, bool is_final)
+      : run_(std::move(run)), gather_(std::move(gather)), is_final_(is_final) {}
+
+  bool may_have_segments() { return has_segments() || !rows().unread().empty(); }
+  bool has_segments() { return rows().rings() > 0; }
+
+  // As store::GoOn.
+  bool go_on(store::LogWriter& log, bool is_vouched_for) {
+    rows().keep_to(JobMarks::of(log, run_));
+    const bool covers_all = covers_all_lives(rows(), log);
+    flaw_ = needed_but_unread(rows(), covers_all);
+    if (!flaw_.empty() && (is_final_ || !log.last_saved())) {
+      throw Error("run {} stays open, because some of its rows could not be read: {}. Try again",
+                  run_, flaw_);
+    }
+    if (!covers_all && !log.last_saved()) {
+      throw Error("run {} has no saved step, and the stores have the rows of only {} of {} ranks",
+                  run_, rows().rings(), rows().ranks());
+    }
+    if (!covers_all) return !flaw_.empty();
+    if (flaw_.empty()) flaw_ = rows().doubt();
+    try {
+      salvage_and_mark(rows(), is_vouched_for, log);
+    } catch (const Stuck& stuck) {  // The end that follows says that it may lack rows.
+      flaw_ = stuck.what();
+    }
     return true;
   }
-  return true;
-}
 
-KeptRows no_rows_of(const std::string& run, const store::LogWriter& log) {
-  KeptRows rows;
-  const auto& first = log.first_saved();
-  rows.belong_to(run, first ? store::manifest_of(*first, run).header().identity() : "");
-  return rows;
-}
+  store::Closed with_flaw(store::Closed closed) const {
+    if (closed.damage.empty()) closed.damage = flaw_;
+    return closed;
+  }
+
+ private:
+  KeptRows& rows() {
+    if (!rows_) {
+      rows_.emplace().belong_to(run_, "");
+      gather_(*rows_);
+    }
+    return *rows_;
+  }
+
+  const std::string run_;
+  const std::function<void(KeptRows&)> gather_;
+  const bool is_final_;
+  std::optional<KeptRows> rows_;
+  std::string flaw_;
+};
 
 class Completer {
  public:
@@ -81,11 +128,12 @@ class Completer {
   Completed complete() {
     if (!job_.out.empty()) format::NewFile::check(job_.out);  // Before the run is ended.
     find_remains();
-    if (!job_.makes_do) refuse_slips();
     if (!remains_->furthest().ended() || has_given_rows_) {
       add_from_folders(job_.folders, rows_);
-      if (job_.cluster && silence_.empty()) add_from_stores(*job_.cluster, rows_);
+      if (job_.cluster && silence_.empty())
+        add_from_stores(*job_.cluster, job_.makes_do ? kPatienceOfJob : kPatienceOfPerson, rows_);
     }
+    if (!job_.makes_do) refuse_slips();
     result_.rings = rows_.rings();
     if (job_.cluster_lasts && end_on_stores()) return result_;
     if (!job_.out.empty()) {
@@ -112,7 +160,7 @@ class Completer {
     const char* const where = job_.cluster ? "on these stores" : "in these folders";
     if (remains_->met_namesake())
       throw Error("the run {} {} is another one of the same name", job_.run, where);
-    if (has_given_rows_ && !rows_.have_freed_anything()) return;
+    if (rows_.rings() > 0 && !rows_.have_freed_anything()) return;
     throw Error(
         "{}{}",
         silence_.empty() ? fmt::format("nothing of run {} is {}", job_.run, where) : silence_,
@@ -157,13 +205,21 @@ class Completer {
     if (remains_->met_namesake()) return "they hold another run of its name";
     if (!remains_->is_vouched_for()) return "two of them do not answer, or lost their disks";
     store::ContinuedLog log = log_on_stores();
+    weigh_rows(log);
     if (rings_know_more(rows_, log)) return "they no longer hold all that they saved";
-    covers_all_ = covers_all_lives(rows_, log);
+    if (!result_.unread.empty()) return result_.unread;
     if (!covers_all_ && (has_given_rows_ || job_.makes_do))
       return "the rows of some ranks have not come or cannot be read, and an end there is final";
     if (std::string doubt = rows_.doubt(); !doubt.empty()) return doubt;
     const auto look = job_.makes_do ? store::Look::kQuick : store::Look::kThorough;
     return store::check_health(*job_.cluster, look).can_save() ? "" : "two of them cannot write";
+  }
+
+  void weigh_rows(store::LogWriter& log) {
+    rows_.keep_to(JobMarks::of(log, job_.run));
+    covers_all_ = covers_all_lives(rows_, log);
+    result_.rings = rows_.rings();
+    result_.unread = needed_but_unread(rows_, covers_all_);
   }
 
   // Only to look at.
@@ -181,6 +237,8 @@ class Completer {
     if (rows_.rings() == 0 && remains_->furthest().records() == 0 && !silence_.empty())
       throw Error("{}", silence_);
     const auto go_on = [this](store::LogWriter& log, bool is_vouched_for) {
+      weigh_rows(log);
+      if (rows_.rings() == 0) return !result_.unread.empty();
       try {
         salvage_and_mark(rows_, is_vouched_for, log);
       } catch (const Stuck&) {
@@ -188,8 +246,9 @@ class Completer {
       }
       return true;
     };
+    const bool may_have_rows = rows_.rings() > 0 || !rows_.unread().empty();
     const store::Closed closed =
-        store::write_trace_file(*remains_, job_.out, rows_.rings() > 0 ? go_on : store::GoOn());
+        store::write_trace_file(*remains_, job_.out, may_have_rows ? go_on : store::GoOn());
     if (closed.had_ended && rows_.rings() > 0) result_.on_stores = OnStores::kHadEnded;
     result_.end = closed.end;
   }
@@ -209,28 +268,44 @@ Completed complete_run(const Completion& completion, KeptRows rows) {
   return Completer(completion, std::move(rows)).complete();
 }
 
-store::Closed close_on_stores(const net::Cluster& cluster, const std::string& run) {
-  return store::close_run(cluster, run, [&](store::LogWriter& log, bool is_vouched_for) {
-    KeptRows rows = no_rows_of(run, log);
-    add_from_stores(cluster, rows);
-    return salvage_if_whole(rows, log, is_vouched_for);
-  });
+store::Closed close_on_stores(const net::Cluster& cluster, const std::string& run,
+                              const fs::path& out) {
+  if (!out.empty()) format::NewFile::check(out);  // Refuses a bad path before the run is ended.
+  const auto gather = std::bind_front(add_from_stores, cluster, kPatienceOfPerson);
+  Closer closer(run, gather, /*is_final=*/true);
+  store::Closed closed =
+      closer.with_flaw(store::close_run(cluster, run, std::bind_front(&Closer::go_on, &closer),
+                                        [&] { return closer.may_have_segments(); }));
+  if (out.empty()) return closed;
+  // An earlier `close` may have gone without the segments. A file can still have them.
+  Closer again(run, gather, /*is_final=*/false);
+  if (!closed.had_ended || closed.end.how() != format::End::CLOSED || !again.has_segments()) {
+    store::save_trace_file(cluster, run, out);
+    return closed;
+  }
+  store::Remains remains({}, store::InUse::kRead);
+  remains.look_in_folders(run, "");
+  if (const std::string silence = remains.look_on_stores(cluster); !silence.empty())
+    throw Error("{}", silence);
+  closed = store::write_trace_file(remains, out, std::bind_front(&Closer::go_on, &again));
+  closed.had_ended = true;
+  return again.with_flaw(closed);
 }
 
 store::Closed close_from_folders(const std::vector<fs::path>& folders, std::string run,
                                  const fs::path& out) {
   store::Remains remains(folders, store::InUse::kRefuse);
-  run = remains.choose_run(run);
+  KeptRows of_no_run;
+  run = remains.choose_run(run, add_from_folders(folders, of_no_run));
   remains.look_in_folders(run, "");
-  if (remains.furthest().records() == 0)
+  Closer closer(run, std::bind_front(add_from_folders, folders), /*is_final=*/false);
+  if (remains.furthest().records() == 0 && !closer.may_have_segments())
     throw Error("these folders hold nothing saved of run {}", run);
   const auto go_on = [&](store::LogWriter& log, bool is_vouched_for) {
     if (!log.last_saved() && !remains.damage().empty()) throw Error("{}", remains.damage());
-    KeptRows rows = no_rows_of(run, log);
-    add_from_folders(folders, rows);
-    return salvage_if_whole(rows, log, is_vouched_for);
+    return closer.go_on(log, is_vouched_for);
   };
-  return store::write_trace_file(remains, out, remains.furthest().ended() ? store::GoOn() : go_on);
+  return closer.with_flaw(store::write_trace_file(remains, out, go_on));
 }
 
 }  // namespace laggard::salvage

@@ -42,6 +42,7 @@ struct Completed {
   OnStores on_stores = OnStores::kEnded;
   std::string hindrance;  // Why the run is open.
   std::string damage;     // Which saved record or kept file has no sound copy, if any.
+  std::string unread;     // What may hold rows that the trace lacks, and could not be read.
 };
 
 // Saves the rows, with any segments that the stores hold, and writes the trace. It changes no
@@ -50,8 +51,10 @@ struct Completed {
 Completed complete_run(const Completion& completion, KeptRows rows);
 
 // These two end a run after what its stores hold. That includes their segments, if those cover
-// every rank that had not ended. The first is as store::close_run().
-store::Closed close_on_stores(const net::Cluster& cluster, const std::string& run);
+// every rank that had not ended. The first is as store::close_run(), but refuses while a segment
+// that it may need cannot be read. It also writes the trace to `out`, unless that is empty.
+store::Closed close_on_stores(const net::Cluster& cluster, const std::string& run,
+                              const std::filesystem::path& out = {});
 // Writes a new trace file from one to three data folders, which are not changed. `run` may be empty
 // if they hold only one.
 store::Closed close_from_folders(const std::vector<std::filesystem::path>& folders, std::string run,

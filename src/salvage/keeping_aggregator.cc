@@ -7,6 +7,7 @@
 
 #include "agent/ends.h"
 #include "model/error.h"
+#include "salvage/own_copies.h"
 #include "salvage/sealed_rows.h"
 
 namespace laggard::salvage {
@@ -20,6 +21,12 @@ using store::SegmentMessage;
 constexpr net::Time kAskingPause = 1s;
 // The root's records share these connections, so only so many segments are on their way at once.
 constexpr size_t kMostUnderWay = 4;
+// A job's own ranks have so long to be heard, before rows that may be another's take their places.
+constexpr net::Time kTimeForOwnRanks = 10s;
+
+bool ran(const segment::stored::Process& process) {
+  return process.life().state() == static_cast<uint32_t>(ProcessState::kRunning);
+}
 
 }  // namespace
 
@@ -174,16 +181,46 @@ void KeepingAggregator::ask_for_footing(const segment::Segment& segment) {
   if (footing) want_footing(*footing);
 }
 
+// Its agent never heard a plan, so it may be of an attempt whose aggregators did not start. Once a
+// step is saved, the leaves know the run's own rings.
+bool KeepingAggregator::may_be_of_earlier_attempt(Kept& kept) {
+  const segment::stored::Head& head = kept.segment->head();
+  if (!head.origin().identity().empty() || plan().wire().has_opening()) return false;
+  bool is_earlier =
+      !JobMarks{.aggregators = net::digest_of(cluster().aggregators)}.may_own(head.origin());
+  for (const segment::stored::Process& sealed : head.processes()) {
+    const tree::HeardProcess* heard = nodes().process_of(sealed.life().rank());
+    const int64_t opened_ns = sealed.life().incarnation();
+    if (heard && heard->opened_unix_ns != 0 && heard->opened_unix_ns != opened_ns) {
+      earlier_attempt_until_ns_ =
+          std::max(earlier_attempt_until_ns_, end_of_attempt(sealed, heard->opened_unix_ns));
+    }
+    is_earlier |= opened_ns <= earlier_attempt_until_ns_;
+  }
+  kept.doubted_since = std::min(kept.doubted_since, io_.now());
+  return is_earlier || io_.now() - kept.doubted_since < kTimeForOwnRanks;
+}
+
+// A process that ran when it was sealed is spoken for by any agent that has come since.
+bool KeepingAggregator::is_needed(segment::SegmentRing& running, const Kept& kept) {
+  const tree::HeardProcess* heard = nodes().process_of(running.rank());
+  return heard && heard->state == tree::wire::Rows::RUNNING &&
+         heard->next_step < status_under(plan(), running).steps &&
+         heard->next_step < plan().released() + plan().credit_steps() / 2 &&
+         (!heard->is_in_touch(io_.now()) || heard->heard_at <= kept.served_at);
+}
+
 // A ring that never learnt the run's clock is placed beside the others. So their agents first get
 // time to be heard.
 bool KeepingAggregator::open_rings(const std::string& name, Kept& kept) {
-  if (!kept.segment) return false;
+  if (!kept.segment || may_be_of_earlier_attempt(kept)) return false;
   const auto& processes = kept.segment->head().processes();
   const tree::RunClock& clock = plan().clock();
   const auto is_its_tile = [parts = store::SegmentName::parse(name).value()](RankRange tile) {
     return parts.overlaps(tile.first, tile.end() - 1);
   };
   if (std::ranges::any_of(processes, segment::awaits_run_clock)) {
+    if (std::ranges::all_of(processes, ran)) return false;  // A later agent may place those.
     const bool is_missed = clock.is_started(io_.now()) &&
                            std::ranges::any_of(nodes().tiles_with_silent_ranks(), is_its_tile);
     kept.missed_since = is_missed ? std::min(kept.missed_since, io_.now()) : net::kNoDeadline;
@@ -194,7 +231,7 @@ bool KeepingAggregator::open_rings(const std::string& name, Kept& kept) {
   }
   // A supervisor seals processes that still run too. Their agents speak for those.
   for (int place = 0; place < processes.size(); ++place) {
-    if (processes[place].life().state() == static_cast<uint32_t>(ProcessState::kRunning)) continue;
+    if (ran(processes[place]) && !cluster().run_identity.empty()) continue;
     kept.rings.push_back(
         std::make_unique<segment::SegmentRing>(kept.segment, place, plan().wire().footing()));
   }
@@ -208,12 +245,19 @@ bool KeepingAggregator::serve(const std::string& name, Kept& kept) {
   // If `close` has ended the run, the stores keep it. They see to ended runs themselves.
   if (plan().ended()) return false;
   std::map<uint32_t, std::vector<segment::SegmentRing*>> tiles;
+  size_t done = 0;
+  bool is_owner = false;
   for (const auto& ring : kept.rings) {
     if (ring->ranks() != plan().tiling().ranks) continue;
     const uint32_t tile = plan().tiling().tile_of(ring->rank());
-    if (plan().owner({0, tile}) == index_) tiles[tile].push_back(ring.get());
+    if (plan().owner({0, tile}) != index_) continue;
+    is_owner = true;
+    if (ring->state() != ProcessState::kRunning || is_needed(*ring, kept)) {
+      tiles[tile].push_back(ring.get());
+    } else {
+      done += status_under(plan(), *ring).steps <= plan().released();
+    }
   }
-  size_t done = 0;
   for (const auto& [tile, rings] : tiles) {
     tree::wire::Rows rows = name_ranks(rings, plan(), plan().clock().ns_at(io_.now()));
     const tree::wire::Credit credit = nodes().take_rows(rows);
@@ -221,12 +265,13 @@ bool KeepingAggregator::serve(const std::string& name, Kept& kept) {
       done += tree::is_done_with(*rings[batch], credit, batch, plan());
     if (add_rows(rings, plan(), credit, rows)) nodes().take_rows(std::move(rows));
   }
+  if (!tiles.empty()) kept.served_at = io_.now();
   if (done == kept.rings.size()) {
     spdlog::info("segment {} is settled", name);
     tell_stores(store::segment_message(SegmentMessage::DROP, cluster().run, name));
     return false;
   }
-  return !tiles.empty() || !kept.stores.are_two(directory_);
+  return is_owner || !kept.stores.are_two(directory_);
 }
 
 bool KeepingAggregator::owns_any(const store::SegmentName& name) const {

@@ -1,15 +1,15 @@
 #include "salvage/kept_rows.h"
 
+#include <fmt/ranges.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <functional>
-#include <tuple>
+#include <utility>
 
 #include "format/file.h"
 #include "model/error.h"
-#include "model/life.h"
+#include "model/text.h"
 #include "salvage/old/converter.h"
 
 namespace laggard::salvage {
@@ -26,33 +26,44 @@ bool is_own(const fs::path& folder) {
   return stat(folder.c_str(), &status) == 0 && status.st_uid == geteuid();
 }
 
-// A host may have sealed a rank while it ran, and again after its end.
-auto worth_of(const KeptRows::Process& kept) {
-  const segment::stored::Process& process = kept.stored();
-  return std::tuple(process.life().has_end(), kept.doubt.empty(), process.own_steps(),
-                    process.end_ns());
+bool means_absent(std::error_code error) {
+  return error == std::errc::no_such_file_or_directory || error == std::errc::not_a_directory;
 }
 
 }  // namespace
 
 // Those that are still being written have a dot in front.
-std::vector<fs::path> hosts_in(std::vector<fs::path> folders) {
-  if (std::ranges::any_of(folders, is_own)) std::erase_if(folders, std::not_fn(is_own));
-  std::vector<fs::path> hosts;
+HostFiles list_hosts(std::vector<fs::path> folders) {
+  const bool has_own = std::ranges::any_of(folders, is_own);
+  HostFiles found;
   for (const fs::path& rows : folders) {
-    std::error_code absent;
-    if (fs::is_regular_file(rows, absent)) hosts.push_back(rows);
-    for (const fs::directory_entry& entry : fs::directory_iterator(rows, absent)) {
-      if (!entry.path().filename().string().starts_with('.')) hosts.push_back(entry);
+    std::error_code error;
+    const fs::file_status status = fs::status(rows, error);
+    if (!error && has_own && !is_own(rows)) {
+      found.unread.push_back(fmt::format(
+          "{} is another user's, so it is not read beside your own; give a copy of it instead",
+          printable(rows.string())));
+    } else if (fs::is_regular_file(status)) {
+      found.hosts.push_back(rows);
+    } else if (!error) {
+      for (fs::directory_iterator entry(rows, error), end; entry != end; entry.increment(error)) {
+        if (!entry->path().filename().string().starts_with('.')) found.hosts.push_back(*entry);
+      }
+    }
+    if (error && !means_absent(error)) {
+      found.unread.push_back(
+          fmt::format("cannot list {}: {}", printable(rows.string()), error.message()));
     }
   }
-  std::ranges::sort(hosts);
-  return hosts;
+  std::ranges::sort(found.hosts);
+  return found;
 }
 
 KeptRows::KeptRows(const std::vector<fs::path>& folders) {
+  const HostFiles found = list_hosts(folders);
+  unread_ = found.unread;
   std::vector<fs::path> old_hosts;
-  for (const fs::path& host : hosts_in(folders)) {
+  for (const fs::path& host : found.hosts) {
     if (fs::is_directory(host)) {
       old_hosts.push_back(host);
       continue;
@@ -60,7 +71,8 @@ KeptRows::KeptRows(const std::vector<fs::path>& folders) {
     Segment::Shared segment;
     try {
       segment = Segment::of_file(host);
-    } catch (const Error&) {
+    } catch (const Error& error) {
+      note_unread(error.what());
       continue;
     }
     add(segment, host);
@@ -74,45 +86,99 @@ KeptRows::KeptRows(const std::vector<fs::path>& folders) {
 void KeptRows::belong_to(const std::string& run, const std::string& identity) {
   run_ = run;
   if (identity.empty()) return;
-  if (!identity_.empty() && identity_ != identity)
+  if (!job_.identity.empty() && job_.identity != identity)
     throw Error("the rows in {} are those of another run", identified_by_);
-  identity_ = identity;
+  job_.identity = identity;
+  chosen_.reset();
+}
+
+void KeptRows::keep_to(const JobMarks& job) {
+  const std::string identity = job_.identity.empty() ? job.identity : job_.identity;
+  job_ = job;
+  job_.identity = identity;
+  chosen_.reset();
 }
 
 void KeptRows::add(const Segment::Shared& segment, const std::string& where,
                    const std::string& doubt) {
   const segment::stored::Origin& origin = segment->origin();
-  if (identity_.empty()) {
-    identity_ = origin.identity();
+  if (job_.identity.empty()) {
+    job_.identity = origin.identity();
     identified_by_ = where;
-  } else if (!origin.identity().empty() && origin.identity() != identity_) {
+  } else if (!origin.identity().empty() && origin.identity() != job_.identity) {
     throw Error("{} and {} hold the rows of different runs", identified_by_, where);
   }
   if (run_.empty()) run_ = origin.run();
-  if (settings_.empty()) settings_.assign(origin.settings().begin(), origin.settings().end());
-  if (ranks_ != 0 && segment->head().ranks() != ranks_) return;
-  for (size_t place = 0; const segment::stored::Process& process : segment->head().processes()) {
-    Process kept{segment, place++, doubt};
-    const Segment::Soundness soundness = segment->check(kept.place);
-    if (soundness == Segment::Soundness::kCutShort) continue;
-    if (soundness == Segment::Soundness::kDamaged) {
-      kept.doubt =
-          fmt::format("{} is damaged, so some steps are gaps; copy that file again", where);
-    }
-    ranks_ = segment->head().ranks();
-    if (process.has_freed()) {
-      const Mark so_far = freed_.value_or(Mark{});
-      freed_ = {std::max(so_far.own_steps, process.freed().own_steps()),
-                std::max(so_far.ns, process.freed().ns())};
-    }
-    const auto [known, is_new] = processes_.emplace(process.life().rank(), kept);
-    if (!is_new && worth_of(kept) > worth_of(known->second)) known->second = kept;
-  }
+  add_copies({.segment = segment, .doubt = doubt}, where);
 }
 
-void KeptRows::add_from_store(const Segment::Shared& segment, const std::string& where) {
-  const std::string& identity = segment->origin().identity();
-  if (identity.empty() || identity_.empty() || identity == identity_) add(segment, where);
+void KeptRows::add_from_store(const std::function<Segment::Shared()>& open,
+                              const std::string& where) try {
+  add_copies({.segment = open(), .is_given = false}, where);
+} catch (const Error& error) {
+  note_unread(fmt::format("{}: {}", where, error.what()));
+}
+
+void KeptRows::add_copies(Process copy, const std::string& where) try {
+  chosen_.reset();
+  const segment::stored::Head& head = copy.segment->head();
+  if (settings_.empty() && job_.may_own(head.origin()))
+    settings_.assign(head.origin().settings().begin(), head.origin().settings().end());
+  for (; std::cmp_less(copy.place, head.processes_size()); ++copy.place) {
+    const Segment::Soundness soundness = copy.segment->check(copy.place);
+    if (soundness == Segment::Soundness::kCutShort) {
+      const std::string why = fmt::format("{} is cut short", where);
+      if (unread_.empty() || unread_.back() != why) note_unread(why);
+      continue;
+    }
+    copies_.push_back(copy);
+    if (soundness == Segment::Soundness::kDamaged) {
+      copies_.back().doubt = fmt::format("{} is damaged, so some steps are gaps{}", where,
+                                         copy.is_given ? "; copy that file again" : "");
+    }
+  }
+} catch (const Error& error) {
+  note_unread(error.what());
+}
+
+const std::map<uint32_t, KeptRows::Process>& KeptRows::processes() const {
+  if (!chosen_) chosen_ = choose_copies(copies_, job_);
+  return *chosen_;
+}
+
+uint32_t KeptRows::ranks() const {
+  return processes().empty() ? 0 : processes().begin()->second.segment->head().ranks();
+}
+
+const std::string& KeptRows::identity() const {
+  for (const auto& [rank, kept] : processes()) {
+    if (!job_.identity.empty()) break;
+    if (!kept.segment->origin().identity().empty()) return kept.segment->origin().identity();
+  }
+  return job_.identity;
+}
+
+std::string KeptRows::unread() const {
+  constexpr size_t kMostNamed = 3;
+  const size_t named = std::min(unread_.size(), kMostNamed);
+  return fmt::format(
+      "{}{}", fmt::join(std::span(unread_).first(named), "; "),
+      named < unread_.size() ? fmt::format("; and {} more", unread_.size() - named) : "");
+}
+
+std::optional<Mark> KeptRows::freed() const {
+  std::optional<Mark> freed;
+  for (const Process& copy : copies_) {
+    const segment::stored::Process& process = copy.stored();
+    const auto chosen = processes().find(process.life().rank());
+    if (!process.has_freed() || chosen == processes().end() ||
+        chosen->second.stored().life().incarnation() != process.life().incarnation())
+      continue;
+    const Mark so_far = freed.value_or(Mark{});
+    freed = {std::max(so_far.own_steps, process.freed().own_steps()),
+             std::max(so_far.ns, process.freed().ns())};
+  }
+  return freed;
 }
 
 Segment::Shared KeptRows::hold(std::string bytes) {
@@ -138,22 +204,23 @@ bool KeptRows::has_ends_of(RankRange ranks) const {
   const auto is_final = [](const auto& entry) {
     return entry.second.stored().life().has_end() && entry.second.doubt.empty();
   };
-  return std::count_if(processes_.lower_bound(ranks.first), processes_.lower_bound(ranks.end()),
+  return std::count_if(processes().lower_bound(ranks.first), processes().lower_bound(ranks.end()),
                        is_final) == ranks.count;
 }
 
 std::string KeptRows::doubt() const {
-  for (const auto& [rank, kept] : processes_) {
+  for (const auto& [rank, kept] : processes()) {
     if (!kept.doubt.empty()) return kept.doubt;
   }
   return {};
 }
 
 bool KeptRows::have_freed_past(const Schedule& schedule, uint64_t step) const {
-  if (step == 0 || !freed_) return freed_.has_value();
+  const std::optional<Mark> most = freed();
+  if (step == 0 || !most) return most.has_value();
   const Mark mark = schedule.mark_of(step);
-  return schedule.by_clock() && mark.ns != 0 ? freed_->ns > mark.ns
-                                             : freed_->own_steps > mark.own_steps;
+  return schedule.by_clock() && mark.ns != 0 ? most->ns > mark.ns
+                                             : most->own_steps > mark.own_steps;
 }
 
 }  // namespace laggard::salvage

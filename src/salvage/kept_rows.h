@@ -1,5 +1,5 @@
-// All the segments that can be had of one run, and the best copy of each rank among them. These
-// calls block. One thread at a time.
+// All the segments that can be had of one run, and the best copy of each rank among them. What
+// could not be read is remembered, since it is not absent. These calls block. One thread at a time.
 #pragma once
 
 #include <cstdio>
@@ -12,67 +12,73 @@
 
 #include "model/range.h"
 #include "model/schedule.h"
-#include "segment/segment.h"
+#include "salvage/own_copies.h"
 
 namespace laggard::salvage {
 
+struct HostFiles {
+  std::vector<std::filesystem::path> hosts;
+  std::vector<std::string> unread;  // Why there may be more.
+};
 // What hosts have kept in those folders, of which any may be absent: a segment each or, until
 // release 1.3, a folder. Another user's rows may be given, but not slipped in beside one's own.
-std::vector<std::filesystem::path> hosts_in(std::vector<std::filesystem::path> folders);
+HostFiles list_hosts(std::vector<std::filesystem::path> folders);
+inline std::vector<std::filesystem::path> hosts_in(std::vector<std::filesystem::path> folders) {
+  return list_hosts(std::move(folders)).hosts;
+}
 
 class KeptRows {
  public:
-  struct Process {
-    segment::Segment::Shared segment;
-    size_t place = 0;
-    // Why it is not to be trusted in full, if so. A sound copy may yet come.
-    std::string doubt;
-
-    const segment::stored::Process& stored() const {
-      return segment->head().processes(static_cast<int>(place));
-    }
-  };
+  using Process = KeptProcess;
 
   KeptRows() = default;
-  // What is cut short or unreadable counts as absent. Throws Error if they are of different runs.
+  // Throws Error if they are of different runs.
   explicit KeptRows(const std::vector<std::filesystem::path>& folders);
 
   // Throws Error if the rows so far are another run's.
   void belong_to(const std::string& run, const std::string& identity);
+  // Stores may hold the segments of a namesake, which are left out.
+  void keep_to(const JobMarks& job);
   // `where` it was found, for people. Throws Error if it is another run's.
   void add(const segment::Segment::Shared& segment, const std::string& where,
            const std::string& doubt = {});
-  // Stores may hold those of a namesake, which are left out. So are damaged ones.
-  void add_from_store(const segment::Segment::Shared& segment, const std::string& where);
+  void add_from_store(const std::function<segment::Segment::Shared()>& open,
+                      const std::string& where);
   // For a segment that is no file.
   segment::Segment::Shared hold(std::string bytes);
+  void note_unread(std::string why) { unread_.push_back(std::move(why)); }
 
-  const std::map<uint32_t, Process>& processes() const { return processes_; }  // By rank.
-  size_t rings() const { return processes_.size(); }
-  uint32_t ranks() const { return ranks_; }  // Of the launch.
-  bool are_of_all_ranks() const { return rings() > 0 && rings() >= ranks_; }
+  const std::map<uint32_t, Process>& processes() const;  // By rank.
+  size_t rings() const { return processes().size(); }
+  uint32_t ranks() const;  // Of the launch.
+  bool are_of_all_ranks() const { return rings() > 0 && rings() >= ranks(); }
   // Whether each of those ranks has its end here, and is beyond doubt.
   bool has_ends_of(RankRange ranks) const;
   // That of the first process that has any.
   std::string doubt() const;
+  // Names what could not be read, and why. Empty if all could.
+  std::string unread() const;
 
   const std::string& run() const { return run_; }
-  const std::string& identity() const { return identity_; }
+  const std::string& identity() const;
   const std::vector<std::string>& settings() const { return settings_; }
 
   // A ring frees only what the stores hold, so it is a witness of how much they saved.
-  bool have_freed_anything() const { return freed_.has_value(); }
+  bool have_freed_anything() const { return freed().has_value(); }
   // Whether that reaches past the beginning of the trace's `step`.
   bool have_freed_past(const Schedule& schedule, uint64_t step) const;
 
  private:
-  std::map<uint32_t, Process> processes_;
-  uint32_t ranks_ = 0;
+  void add_copies(Process copy, const std::string& where);
+  std::optional<Mark> freed() const;
+
+  std::vector<Process> copies_;
+  mutable std::optional<std::map<uint32_t, Process>> chosen_;
+  JobMarks job_;
   std::string run_;
-  std::string identity_;
   std::string identified_by_;
   std::vector<std::string> settings_;
-  std::optional<Mark> freed_;
+  std::vector<std::string> unread_;
 
   uint64_t held_bytes_ = 0;
   std::shared_ptr<FILE> spill_;

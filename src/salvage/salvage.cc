@@ -65,7 +65,7 @@ class Tree final : tree::Outbox {
  public:
   Tree(const KeptRows& rows, store::LogWriter& log, tree::CrashGuard* guard = nullptr)
       : log_(log), guard_(guard), ranks_(rows.ranks()) {
-    cluster_.aggregators = {"here"};
+    cluster_.aggregators = {kSalvagingAggregator};
     cluster_.run = rows.run();
     cluster_.run_identity = rows.identity();
     if (log.last_saved() && !log.first_saved()) throw Stuck("the run's first record is lost");
@@ -104,6 +104,7 @@ class Tree final : tree::Outbox {
       wire::Ask end;
       end.set_end_run(true);
       root_->take_request(end);
+      is_told_to_end_ = true;
       time_.pass(tree::kHeartbeat);
     }
   }
@@ -163,7 +164,10 @@ class Tree final : tree::Outbox {
       for (const Job& job : jobs) job.done();
       deliver_messages();
       root_->advance();
+      const uint64_t released = plan_.released();
       follow_root();
+      // A root that has given up on some ranks begins each block at once, without waiting for rows.
+      if (is_told_to_end_ && plan_.released() != released && !plan_.ended()) give_rows();
     }
   }
 
@@ -222,6 +226,7 @@ class Tree final : tree::Outbox {
   std::deque<wire::Message> messages_;
   std::vector<Job> jobs_;
   uint64_t heartbeats_ = 0;
+  bool is_told_to_end_ = false;
   std::pair<uint64_t, uint64_t> place_{UINT64_MAX, 0};  // The plan's version, and the records.
 };
 

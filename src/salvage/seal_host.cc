@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "format/file.h"
-#include "format/new_file.h"
 #include "paths/layout.h"
 #include "paths/note.h"
 #include "recorder/process_numbers.h"
@@ -135,7 +134,7 @@ void write_segment_file(const fs::path& folder, const std::string& name, std::st
   file.write(0, segment);
   file.sync();
   file.close();
-  format::give_name(draft, folder / name);
+  fs::rename(draft, folder / name);
   format::File(folder, O_RDONLY).sync();
 }
 

@@ -38,7 +38,7 @@ struct PathFiles {
 std::string seal_loose_rings(std::vector<LooseRing> rings, const PathFiles& files,
                              const segment::Origin& origin, const Scratch& scratch);
 
-// Syncs the file `folder`/`name`, which appears whole or not at all. It replaces none.
+// Syncs the file `folder`/`name`, which appears whole or not at all. It replaces any of that name.
 void write_segment_file(const std::filesystem::path& folder, const std::string& name,
                         std::string_view segment);
 

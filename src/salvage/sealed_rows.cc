@@ -9,7 +9,6 @@
 #include "tree/wire/row_packing.h"
 
 namespace laggard::salvage {
-namespace {
 
 namespace wire = tree::wire;
 
@@ -20,8 +19,6 @@ RingStatus status_under(const tree::Plan& plan, segment::SegmentRing& ring) {
   ring.rest();
   return status;
 }
-
-}  // namespace
 
 wire::Rows name_ranks(TileRings rings, const tree::Plan& plan, int64_t now_ns) {
   wire::Rows rows;

@@ -13,6 +13,8 @@ namespace laggard::salvage {
 // Of one tile, by rising rank.
 using TileRings = std::span<segment::SegmentRing* const>;
 
+// The ring follows `plan` from now on.
+RingStatus status_under(const tree::Plan& plan, segment::SegmentRing& ring);
 // The rings follow `plan` from now on. `now_ns` is on the run's clock.
 tree::wire::Rows name_ranks(TileRings rings, const tree::Plan& plan, int64_t now_ns);
 // Adds the rows that the next block needs. Returns whether there are any.

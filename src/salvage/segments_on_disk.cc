@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 #include <map>
+#include <set>
 #include <thread>
 #include <utility>
 
@@ -21,6 +22,9 @@ namespace {
 namespace fs = std::filesystem;
 using segment::Segment;
 
+// The same damage in so many looks is no failed read, and a sound copy has had time to come first.
+constexpr int kLooksAtDamage = 3;
+
 std::vector<RankRange> ranks_of(const Segment& segment) {
   std::vector<RankRange> ranks;
   for (const segment::stored::Process& process : segment.head().processes())
@@ -34,7 +38,9 @@ class Search {
   explicit Search(std::vector<fs::path> folders) : folders_(std::move(folders)) {}
 
   void look(const std::vector<RankRange>& wanted) try {
-    for (const fs::path& path : hosts_in(folders_)) look_at(path, wanted);
+    const HostFiles files = list_hosts(folders_);
+    for (const std::string& why : files.unread) warn_once(why);
+    for (const fs::path& path : files.hosts) look_at(path, wanted);
   } catch (const std::exception& error) {
     spdlog::warn("cannot look for rows on disk: {}", error.what());
   }
@@ -48,14 +54,25 @@ class Search {
     if (!ranks_to_give_.contains(path)) ranks_to_give_[path] = ranks_of(*Segment::of_file(path));
     if (overlap(ranks_to_give_[path], wanted).empty()) return;
     const format::File file(path, O_RDONLY);
-    found.push_back(FoundSegment::of(file.read(0, file.size())));
+    FoundSegment segment = FoundSegment::of(file.read(0, file.size()));
+    if (segment.is_damaged) {
+      warn_once(fmt::format("{} is damaged, so some steps will be gaps", path.string()));
+      if (++looks_at_damage_[segment.name] < kLooksAtDamage) return;
+    }
+    found.push_back(std::move(segment));
     ranks_to_give_[path].clear();
   } catch (const Error& error) {
-    spdlog::debug("cannot read {} yet: {}", path.string(), error.what());
+    warn_once(fmt::format("cannot read {} yet: {}", path.string(), error.what()));
+  }
+
+  void warn_once(const std::string& text) {
+    if (warnings_.insert(text).second) spdlog::warn("{}", text);
   }
 
   const std::vector<fs::path> folders_;
   std::map<fs::path, std::vector<RankRange>> ranks_to_give_;
+  std::map<std::string, int> looks_at_damage_;
+  std::set<std::string> warnings_;
 };
 
 }  // namespace
@@ -66,13 +83,16 @@ FoundSegment FoundSegment::of(std::string bytes) {
         return bytes.substr(std::min(offset, bytes.size()), count);
       },
       bytes.size());
+  bool is_damaged = false;
   for (int place = 0; place < segment.head().processes_size(); ++place) {
-    if (segment.check(place) != Segment::Soundness::kSound) throw Error("it is damaged");
+    const Segment::Soundness soundness = segment.check(place);
+    if (soundness == Segment::Soundness::kCutShort) throw Error("it is cut short");
+    is_damaged |= soundness == Segment::Soundness::kDamaged;
   }
   const std::vector<RankRange> ranks = ranks_of(segment);
   if (ranks.empty()) throw Error("it has no process");
   return {store::SegmentName::of(ranks.front().first, ranks.back().end() - 1, bytes).text(),
-          std::move(bytes)};
+          std::move(bytes), is_damaged};
 }
 
 bool has_any_rank(const Segment& segment, std::span<const RankRange> ranks) {

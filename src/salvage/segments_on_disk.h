@@ -13,11 +13,12 @@
 namespace laggard::salvage {
 
 struct FoundSegment {
-  // Throws Error unless `bytes` are a whole and sound segment.
+  // Throws Error unless `bytes` are a whole segment.
   static FoundSegment of(std::string bytes);
 
   std::string name;  // As on the stores.
   std::string bytes;
+  bool is_damaged = false;  // Some of its pieces are.
 };
 
 bool has_any_rank(const segment::Segment& segment, std::span<const RankRange> ranks);

@@ -26,7 +26,9 @@ class MarkingLog final : public store::LogWriter {
         run_(rows.run()),
         may_lack_windows_(rows.have_freed_anything() &&
                           (!is_vouched_for || rings_know_more(rows, log))),
-        lacks_ranks_(!covers_all_lives(rows, log)),
+        lacks_ranks_(!covers_all_lives(rows, log) ||
+                     !needed_but_unread(rows, /*covers_all=*/true).empty()),
+        is_damaged_(!rows.doubt().empty()),
         known_steps_(manifest_or_none(log.last_saved(), run_).ledger().next_step()) {}
 
   uint64_t epoch() const override { return log_.epoch(); }
@@ -58,7 +60,8 @@ class MarkingLog final : public store::LogWriter {
   void mark_end(format::Manifest& manifest, size_t body_bytes) const {
     format::End& end = *manifest.mutable_end();
     end.set_may_lack_windows(may_lack_windows_);
-    end.set_may_lack_rows(lacks_ranks_ && (end.how() != format::End::FINISHED || gave_up_rows_));
+    end.set_may_lack_rows(is_damaged_ ||
+                          (lacks_ranks_ && (end.how() != format::End::FINISHED || gave_up_rows_)));
     const uint64_t budget_bytes = manifest_or_none(first_saved(), run_).header().budget_bytes();
     const auto fits = [&] {
       return manifest.ledger().bytes_before() + sizeof(format::RecordHeader) +
@@ -73,6 +76,7 @@ class MarkingLog final : public store::LogWriter {
   const std::string run_;
   const bool may_lack_windows_;
   const bool lacks_ranks_;
+  const bool is_damaged_;
   uint64_t known_steps_;  // From here on, gaps may stand for windows that were saved.
   bool gave_up_rows_ = false;
 };
@@ -85,6 +89,12 @@ bool rings_know_more(const KeptRows& rows, const store::LogWriter& log) {
   if (last.has_exhausted() || last.has_end() || !cut.ParseFromString(last.ledger().cut()))
     return false;
   return rows.have_freed_past(tree::schedule_of(cut), last.ledger().next_step());
+}
+
+// A rank that was sealed while it ran may have been sealed again.
+std::string needed_but_unread(const KeptRows& rows, bool covers_all) {
+  const auto is_final = [&](const auto& entry) { return rows.has_ends_of({entry.first, 1}); };
+  return covers_all && std::ranges::all_of(rows.processes(), is_final) ? "" : rows.unread();
 }
 
 void salvage_and_mark(const KeptRows& rows, bool is_vouched_for, store::LogWriter& log) {

@@ -18,6 +18,10 @@ namespace laggard::salvage {
 // more than this log has, it is an old copy, whoever vouches for it.
 bool rings_know_more(const KeptRows& rows, const store::LogWriter& log);
 
+// What could not be read, if it may hold rows that these lack. Until that is empty, nothing may be
+// ended for good. `covers_all` is the result of covers_all_lives().
+std::string needed_but_unread(const KeptRows& rows, bool covers_all);
+
 // As salvage(), and writes into the trace what it may lack. `is_vouched_for` if two stores say that
 // nothing was saved after `log`.
 void salvage_and_mark(const KeptRows& rows, bool is_vouched_for, store::LogWriter& log);

@@ -5,6 +5,7 @@
 
 #include "format/process_facts.h"
 #include "segment/layout.h"
+#include "segment/possible_times.h"
 
 namespace laggard::segment {
 namespace {
@@ -125,6 +126,7 @@ void Sealer::add(Ring& ring) {
   const Unsaved unsaved = ring.unsaved();
   *process.mutable_pace() = to_stored(status.pace, unsaved.base_ns.value_or(0));
   describe(unsaved, status.pace.windows != Windows::kSteps, process);
+  limit_to_possible(process);
   for (const RegionCalls& region : ring.calls()) {
     process.add_calls(region.count);
     process.add_shortest_call_ns(region.shortest_ns);

@@ -9,7 +9,9 @@
 #include "model/error.h"
 #include "model/life.h"
 #include "model/limits.h"
+#include "model/text.h"
 #include "segment/layout.h"
+#include "segment/possible_times.h"
 
 namespace laggard::segment {
 
@@ -27,19 +29,24 @@ Segment::Shared Segment::of_file(const std::filesystem::path& path) {
     return format::read_around_faults(
         std::bind_front(&format::File::read, &file), [&] { return file.size(); }, offset, count);
   };
-  return std::make_shared<const Segment>(read, format::File(path, O_RDONLY | O_NONBLOCK).size());
+  return std::make_shared<const Segment>(read, format::File(path, O_RDONLY | O_NONBLOCK).size(),
+                                         printable(path.string()));
 }
 
-Segment::Segment(Read read, uint64_t size) : read_(std::move(read)) {
+Segment::Segment(Read read, uint64_t size, std::string name)
+    : read_(std::move(read)), name_(std::move(name)) {
   if (size < sizeof(Frame) || !(take_head(0, size) || take_head(size - sizeof(Frame), size)))
-    throw Error("it is damaged at both ends, of a later release, or no segment");
-  for (const stored::Process& process : head_.processes()) {
+    throw Error("{} is damaged at both ends, of a later release, or no segment", name_);
+  was_sound_ = std::vector<std::atomic<bool>>(head_.processes_size());
+  for (stored::Process& process : *head_.mutable_processes()) {
     if (process.life().rank() >= head_.ranks() || head_.ranks() > kMaxRanks ||
         process.life().state() > static_cast<uint32_t>(ProcessState::kDied) ||
         std::cmp_greater_equal(process.table(), head_.tables_size()) ||
         process.calls_size() != process.shortest_call_ns_size() ||
         process.piece_bytes() > UINT32_MAX)
-      throw Error("its head is invalid");
+      throw Error("{} has an invalid head", name_);
+    if (limit_to_possible(process))
+      throw Error("{} is damaged: rank {} has impossible times", name_, process.life().rank());
     offsets_.push_back(offsets_.back() + process.piece_bytes());
   }
 }
@@ -60,8 +67,9 @@ Segment::Soundness Segment::check(size_t process) const {
   const stored::Process& listed = head_.processes(static_cast<int>(process));
   const std::string pieces = read_pieces(process, 0, listed.piece_bytes());
   if (pieces.size() < listed.piece_bytes()) return Soundness::kCutShort;
-  return format::checksum(pieces) == listed.piece_checksum() ? Soundness::kSound
-                                                             : Soundness::kDamaged;
+  if (format::checksum(pieces) != listed.piece_checksum()) return Soundness::kDamaged;
+  was_sound_[process] = true;
+  return Soundness::kSound;
 }
 
 std::string Segment::read_pieces(size_t process, uint64_t offset, uint64_t bytes) const {

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <cstring>
 
+#include "model/error.h"
 #include "model/life.h"
 #include "segment/layout.h"
+#include "segment/possible_times.h"
 
 namespace laggard::segment {
 namespace {
@@ -66,10 +68,14 @@ const stored::Piece& SegmentPieces::last_read() { return parsed; }
 
 std::optional<Piece> SegmentPieces::at(uint64_t position) {
   for (uint64_t place = position; place < end_; ++place) {
-    const uint64_t bytes = read(place - first_);
-    if (bytes == 0) continue;
+    const std::optional<std::string_view> bytes = read(place - first_);
+    if (!bytes && place == position && segment_->was_sound(place_))
+      throw Error("{} could be read at first, and then no more; try again", segment_->name());
+    if (!bytes || !parsed.ParseFromArray(bytes->data(), static_cast<int>(bytes->size())) ||
+        std::cmp_greater(parsed.ns_size(), kMaxRowValues) || !is_possible(parsed, process_))
+      continue;
     Piece piece = to_piece(parsed);
-    piece.end_position = place + bytes;
+    piece.end_position = place + sizeof(PieceFrame) + bytes->size();
     piece.after_damage |= place != position;
     return piece;
   }
@@ -88,19 +94,17 @@ std::string_view SegmentPieces::bytes_at(uint64_t offset, uint64_t bytes) {
   return std::string_view(window_).substr(offset - window_offset_, bytes);
 }
 
-uint64_t SegmentPieces::read(uint64_t offset) {
+std::optional<std::string_view> SegmentPieces::read(uint64_t offset) {
   PieceFrame frame{};
-  if (offset + sizeof frame > process_.piece_bytes()) return 0;
+  if (offset + sizeof frame > process_.piece_bytes()) return std::nullopt;
   bytes_at(offset, sizeof frame).copy(reinterpret_cast<char*>(&frame), sizeof frame);
   const uint64_t bytes = sizeof frame + frame.bytes;
-  if (frame.bytes > kMostPieceBytes || offset + bytes > process_.piece_bytes()) return 0;
+  if (frame.bytes > kMostPieceBytes || offset + bytes > process_.piece_bytes()) return std::nullopt;
   std::string_view piece = bytes_at(offset, bytes);
-  if (piece.size() < bytes) return 0;
+  if (piece.size() < bytes) return std::nullopt;
   piece.remove_prefix(sizeof frame);
-  const bool is_sound = frame.checksum == checksum_of_piece(piece, offset) &&
-                        parsed.ParseFromArray(piece.data(), static_cast<int>(piece.size())) &&
-                        std::cmp_less_equal(parsed.ns_size(), kMaxRowValues);
-  return is_sound ? bytes : 0;
+  if (frame.checksum != checksum_of_piece(piece, offset)) return std::nullopt;
+  return piece;
 }
 
 }  // namespace laggard::segment

@@ -32,8 +32,8 @@ class SegmentPieces final : public PieceSource {
 
  private:
   std::string_view bytes_at(uint64_t offset, uint64_t bytes);
-  // Returns the bytes of the sound piece right at `offset`, with its frame, or zero.
-  uint64_t read(uint64_t offset);
+  // The piece right at `offset`, if it passes its checksum.
+  std::optional<std::string_view> read(uint64_t offset);
 
   const Segment::Shared segment_;
   const size_t place_;

@@ -4,6 +4,7 @@
 
 #include "format/process_facts.h"
 #include "model/packed_regions.h"
+#include "segment/possible_times.h"
 
 namespace laggard::segment {
 
@@ -109,6 +110,9 @@ const SegmentRing::Unreleased& SegmentRing::unreleased() {
 Pace SegmentRing::pace() {
   const stored::Pace& sealed = process_.pace();
   const Unreleased& rest = unreleased();
+  // No checksum guards this one in a ring, so a sound segment may have any.
+  const int64_t last_call_ns =
+      std::min(std::max(sealed.last_call_ns(), process_.opened_ns() - kAgesNs), sealed.known_ns());
   return {.windows = static_cast<Windows>(sealed.windows()),
           .first_step_patience_ns = sealed.first_step_patience_ns(),
           .has_waits = sealed.has_waits(),
@@ -117,7 +121,7 @@ Pace SegmentRing::pace() {
           .drift_ns = sealed.drift_ns(),
           .unreleased_ns = rest.begin_ns + base_ns_,
           .last_step_end_ns = sealed.last_step_end_ns() + base_ns_,
-          .last_call_ns = sealed.last_call_ns() + base_ns_,
+          .last_call_ns = last_call_ns + base_ns_,
           .longest_still_ns = sealed.longest_still_ns(),
           .known_ns = sealed.known_ns() + base_ns_,
           .steps = sealed.steps(),

@@ -24,6 +24,7 @@ class SegmentRing final : public Ring {
   std::vector<RegionCalls> calls() override;
 
   uint32_t rank() const { return process_.life().rank(); }
+  ProcessState state() const { return static_cast<ProcessState>(process_.life().state()); }
   uint32_t ranks() const { return pieces_.segment().head().ranks(); }
   const std::string& host() const { return pieces_.segment().origin().host(); }
   // The latest time in it, on the run's clock. Zero if it has no clock.
@@ -45,7 +46,6 @@ class SegmentRing final : public Ring {
   };
 
   bool has_clock() const;
-  ProcessState state() const { return static_cast<ProcessState>(process_.life().state()); }
   const Schedule& schedule() const { return rows_->schedule(); }
   Mark known() const { return {process_.own_steps(), process_.end_ns() + base_ns_}; }
   const Unreleased& unreleased();

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include <array>
 #include <random>
 
 #include "model/error.h"
@@ -10,6 +11,7 @@
 #include "recorder/process_ring.h"
 #include "segment/audit.h"
 #include "segment/layout.h"
+#include "segment/possible_times.h"
 #include "segment/seal.h"
 #include "segment/segment_ring.h"
 #include "support/rings.h"
@@ -32,6 +34,20 @@ class Probe : public ProcessProbe {
   int64_t alive_ns() override { return segment::now_ns; }
   int64_t pid() override { return 0; }
 };
+
+std::string bytes_of(const auto& frame) {
+  return {reinterpret_cast<const char*>(&frame), sizeof frame};
+}
+
+// A segment of one process, with right checksums whatever it says.
+std::string put_together(stored::Head head, const std::string& pieces) {
+  head.mutable_processes(0)->set_piece_bytes(pieces.size());
+  head.mutable_processes(0)->set_piece_checksum(format::checksum(pieces));
+  const std::string bytes = head.SerializeAsString();
+  Frame frame{{}, kVersion, bytes.size(), format::checksum(bytes)};
+  kMagic.copy(frame.magic, sizeof frame.magic);
+  return bytes_of(frame) + bytes + pieces + bytes + bytes_of(frame);
+}
 
 class SegmentTest : public testing::Test {
  protected:
@@ -186,6 +202,94 @@ TEST_F(SegmentTest, ABadByteAnywhereCostsOneStepAtMostAndChangesNoValue) {
     EXPECT_LE(lost, is_in_a_piece ? 1 : 0) << offset;
     EXPECT_EQ(segment->check(0) == Segment::Soundness::kDamaged, is_in_a_piece) << offset;
   }
+}
+
+TEST_F(SegmentTest, AHeadWithRightChecksumsAndImpossibleTimesIsRefused) {
+  using Spoil = void (*)(stored::Process&);
+  static constexpr int64_t kDayNs = 86'400'000 * kMs, kDecadesNs = 10'000 * kDayNs;
+  record(4, 20, /*dies=*/false);
+  const Segment::Shared sound = opened(sealed(*live_ring()));
+  const std::string pieces = sound->read_pieces(0, 0, UINT32_MAX);
+  EXPECT_EQ(opened(put_together(sound->head(), pieces))->check(0), Segment::Soundness::kSound);
+  for (int place = 0;
+       const Spoil spoil : std::initializer_list<Spoil>{
+           [](stored::Process& own) { own.set_opened_ns(INT64_MIN); },
+           [](stored::Process& own) { own.set_opened_ns(kDecadesNs); },
+           [](stored::Process& own) { own.set_end_ns(kDecadesNs); },
+           [](stored::Process& own) { own.set_end_ns(kDayNs); },
+           [](stored::Process& own) { own.set_end_unix_ns(INT64_MIN); },
+           [](stored::Process& own) { own.set_base_ns(INT64_MAX); },
+           [](stored::Process& own) { own.set_base_ns(INT64_MIN); },
+           [](stored::Process& own) { own.set_own_steps(100'000'000); },
+           [](stored::Process& own) { own.mutable_pace()->set_drift_ns(INT64_MAX); },
+           [](stored::Process& own) { own.mutable_pace()->set_known_ns(kDecadesNs); },
+           [](stored::Process& own) { own.mutable_pace()->set_last_step_end_ns(INT64_MAX); },
+           [](stored::Process& own) { own.mutable_pace()->set_usual_step_ns(kDecadesNs); }}) {
+    SCOPED_TRACE(place++);
+    stored::Head head = sound->head();
+    spoil(*head.mutable_processes(0));
+    EXPECT_THAT([&] { opened(put_together(head, pieces)); },
+                testing::ThrowsMessage<Error>(testing::HasSubstr("impossible times")));
+  }
+}
+
+TEST_F(SegmentTest, APieceWithARightChecksumAndImpossibleTimesIsDamaged) {
+  record(5, 1, /*dies=*/true);
+  const stored::Head head = opened(sealed(*live_ring()))->head();
+  for (const int64_t length_ns : {kMs, INT64_MAX}) {
+    stored::Piece piece;
+    piece.set_begin_ns(kStartNs);
+    piece.set_length_ns(length_ns);
+    piece.set_begins_step(true);
+    piece.set_ends_step(true);
+    const std::string bytes = piece.SerializeAsString();
+    const PieceFrame frame{checksum_of_piece(bytes, 0), static_cast<uint32_t>(bytes.size())};
+    SegmentRing ring(opened(put_together(head, bytes_of(frame) + bytes)), 0);
+    EXPECT_EQ(read_rows(ring, 0, 1).at(0).header.lack,
+              length_ns == kMs ? Lack::kNone : Lack::kDamaged);
+  }
+}
+
+TEST(PossibleTimes, AreNeverRefusedOnceTheSealerHasLimitedThem) {
+  std::mt19937_64 random(0);
+  const auto any = [&] {
+    const std::array<int64_t, 5> some{0, INT64_MIN, INT64_MAX, static_cast<int64_t>(random()),
+                                      static_cast<int64_t>(random()) >> 4};
+    return some[random() % some.size()];
+  };
+  for (int round = 0; round < 100'000; ++round) {
+    stored::Process process;
+    process.mutable_life()->set_state(random() % 3);
+    if (random() % 2 == 0) process.set_base_ns(any());
+    process.set_opened_ns(any());
+    process.set_end_ns(any());
+    process.set_end_unix_ns(any());
+    process.set_own_steps(any());
+    stored::Pace& pace = *process.mutable_pace();
+    pace.set_windows(random() % 3);
+    pace.set_drift_ns(any());
+    pace.set_known_ns(any());
+    pace.set_last_step_end_ns(any());
+    pace.set_longest_step_ns(any());
+    limit_to_possible(process);
+    ASSERT_FALSE(limit_to_possible(process)) << round;
+  }
+}
+
+TEST(PossibleTimes, IncludeALifeOfYearsAndAClockThatWasPutFarForward) {
+  constexpr int64_t kYearNs = 31'536'000'000 * kMs;
+  stored::Process process;
+  process.mutable_life()->set_state(static_cast<uint32_t>(ProcessState::kFinished));
+  process.set_base_ns(kRunClockOriginNs - kYearNs);
+  process.set_opened_ns(kYearNs);
+  process.set_end_ns(71 * kYearNs);
+  stored::Pace& pace = *process.mutable_pace();
+  pace.set_windows(static_cast<uint32_t>(Windows::kAuto));
+  pace.set_drift_ns(60 * kYearNs);
+  pace.set_known_ns(process.end_ns());
+  pace.set_last_step_end_ns(process.end_ns());
+  pace.set_longest_step_ns(61 * kYearNs);
+  EXPECT_FALSE(limit_to_possible(process));
 }
 
 TEST_F(SegmentTest, OneThatIsCutShortOrNoSegmentIsKnownForThat) {

@@ -42,11 +42,13 @@ Closed end_log(LogWriter& log, const std::string& run, bool is_vouched_for, cons
 
 }  // namespace
 
-Closed close_run(const net::Cluster& cluster, const std::string& run, const GoOn& go_on) {
+Closed close_run(const net::Cluster& cluster, const std::string& run, const GoOn& go_on,
+                 const std::function<bool()>& has_rows) {
   Session session(cluster, run);
   const Mark saved = session.find_saved();
-  if (saved.records() == 0) throw Error("the stores hold nothing of run {}", run);
-  if (run == cluster.run && !cluster.run_identity.empty() &&
+  if (saved.records() == 0 && !(has_rows && has_rows()))
+    throw Error("the stores hold nothing of run {}", run);
+  if (saved.records() > 0 && run == cluster.run && !cluster.run_identity.empty() &&
       identity_on_stores(session, run) != cluster.run_identity) {
     throw Error("the run {} on these stores is another one of the same name", run);
   }
@@ -58,15 +60,23 @@ Closed close_run(const net::Cluster& cluster, const std::string& run, const GoOn
 Closed write_trace_file(Remains& remains, const std::filesystem::path& out, const GoOn& go_on) {
   format::NewFile file(out);
   ContinuedLog log([&](std::string_view record) { file.append(record); });
+  std::optional<bool> had_rows;
+  bool is_doubted = false;
   remains.read([&](Remains::Record& record) {
-    if (go_on && record.manifest.end().how() == format::End::CLOSED) return;
+    if (go_on && record.manifest.end().how() == format::End::CLOSED) {
+      is_doubted = record.manifest.end().may_lack_windows();
+      had_rows = go_on(log, !is_doubted);
+      if (*had_rows) return;
+    }
     file.append(
         record.damage_before);  // It stays as it is, and readers take what they can from it.
     file.append(record.bytes);
     log.note(record.head);
   });
   if (!log.last_saved() && !go_on && !remains.damage().empty()) throw Error("{}", remains.damage());
-  Closed closed = end_log(log, remains.run(), remains.is_vouched_for(), go_on);
+  const GoOn go_on_once = had_rows ? [&](LogWriter&, bool) { return *had_rows; } : go_on;
+  Closed closed = end_log(log, remains.run(), remains.is_vouched_for() && !is_doubted, go_on_once);
+  closed.had_ended &= had_rows != true;
   file.finish_durably();
   closed.is_from_copies = remains.has_copies();
   closed.damage = remains.damage();

@@ -29,11 +29,13 @@ struct Closed {
 using GoOn = std::function<bool(LogWriter& log, bool is_vouched_for)>;
 
 // Ends `run` after its last saved window, unless it has ended. Refuses while it has a live root,
-// or if the cluster file is that of another run of this name.
-Closed close_run(const net::Cluster& cluster, const std::string& run, const GoOn& go_on = {});
+// or if the cluster file is that of another run of this name. Without a record, it refuses unless
+// the run `has_rows`.
+Closed close_run(const net::Cluster& cluster, const std::string& run, const GoOn& go_on = {},
+                 const std::function<bool()>& has_rows = {});
 
 // Writes a new trace file with all of `remains`, and an end. With `go_on`, an end that `close` made
-// is left out, since rows may have come after it.
+// gives way to any rows that have come after it.
 Closed write_trace_file(Remains& remains, const std::filesystem::path& out, const GoOn& go_on = {});
 
 }  // namespace laggard::store

@@ -46,6 +46,8 @@ class Context {
   // stop() neither is called.
   void read(std::function<void()> work, std::function<void(bool)> done);
   void write(std::function<void()> work, std::function<void(bool)> done);
+  // As read(), but it tells what was thrown.
+  void offload(std::function<void()> work, std::function<void(const std::string& failure)> done);
   // Why writes have been failing just now. Empty if they have not.
   std::string_view disk_problem() const;
   // How long writes have been under way without any that ended.
@@ -60,8 +62,6 @@ class Context {
   Directory directory;
 
  private:
-  void offload(std::function<void()> work, std::function<void(const std::string& failure)> done);
-
   uint32_t jobs_ = 0;
   uint32_t writes_ = 0;
   net::Time wrote_at_{};

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -66,6 +67,13 @@ class Folder : public Disk {
     };
     return {ns_of(STATX_BTIME, status.stx_btime), ns_of(STATX_MTIME, status.stx_mtime),
             ns_of(STATX_CTIME, status.stx_ctime)};
+  }
+
+  // A file system without a size, such as ramfs, says that it has no blocks.
+  uint64_t free_bytes() override {
+    struct statvfs facts = {};
+    if (statvfs(root_.c_str(), &facts) != 0) format::fail_to("read", root_);
+    return facts.f_blocks == 0 ? UINT64_MAX : uint64_t{facts.f_bavail} * facts.f_frsize;
   }
 
   void write(const std::string& path, uint64_t offset, std::string_view bytes) override {

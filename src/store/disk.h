@@ -30,6 +30,7 @@ class Disk {
   // Makes the next read of these bytes come from the device, not from the system's cache.
   virtual void evict(const std::string& path, uint64_t offset, uint64_t bytes) = 0;
   virtual FileTimes times(const std::string&) { return {}; }
+  virtual uint64_t free_bytes() { return UINT64_MAX; }
 
   // Creates the file if it is missing.
   virtual void write(const std::string& path, uint64_t offset, std::string_view bytes) = 0;

@@ -75,10 +75,12 @@ void Remains::keep_to_one_cluster() {
                 [&](const auto& disk) { return !with_run.contains(roster_of(*disk).cluster()); });
 }
 
-std::string Remains::choose_run(const std::string& wanted) const {
+std::string Remains::choose_run(const std::string& wanted,
+                                const std::set<std::string>& sealed) const {
   std::set<std::string> runs;
   for (const auto& disk : disks_) runs.merge(list_runs(*disk));
-  if (runs.contains(wanted)) return wanted;
+  if (runs.contains(wanted) || sealed.contains(wanted)) return wanted;
+  if (runs.empty()) runs = sealed;
   if (runs.empty()) throw Error("these folders hold no run");
   if (wanted.empty() && runs.size() == 1) return *runs.begin();
   throw Error("name one of the runs in these folders: {}", fmt::join(runs, ", "));

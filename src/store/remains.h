@@ -7,6 +7,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -26,8 +27,9 @@ class Remains {
   // The folders are not changed. Throws Error unless they are stores' folders.
   Remains(const std::vector<std::filesystem::path>& folders, InUse in_use);
 
-  // `wanted` if the folders hold it, or their only run if that is empty.
-  std::string choose_run(const std::string& wanted) const;
+  // `wanted` if the folders hold it, or their only run if that is empty. The runs that are `sealed`
+  // have segments there.
+  std::string choose_run(const std::string& wanted, const std::set<std::string>& sealed = {}) const;
   // Other clusters' folders, and copies of another run of that name, are left out. Without an
   // `identity`, there must be none.
   void look_in_folders(const std::string& run, const std::string& identity);

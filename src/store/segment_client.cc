@@ -1,5 +1,7 @@
 #include "store/segment_client.h"
 
+#include <fmt/format.h>
+
 #include <map>
 #include <set>
 #include <utility>
@@ -11,9 +13,10 @@ namespace laggard::store {
 namespace {
 
 using namespace std::chrono_literals;
+using Answers = std::map<net::Address, SegmentMessage>;
 
-// A store that has sent nothing for so long is passed over.
-constexpr net::Time kPatience = 2s;
+// After so much silence, the next holder is asked too, or the third store's list is done without.
+constexpr net::Time kShortWait = 2s;
 constexpr net::Time kRepeat = 500ms;
 
 // Puts one question to some stores, and gathers their answers.
@@ -21,75 +24,148 @@ class Asker final : public net::Node {
  public:
   explicit Asker(const net::Cluster& cluster) : loop_(client_options(cluster)) {}
 
-  std::map<net::Address, SegmentMessage> ask(const std::vector<net::Address>& stores,
-                                             SegmentMessage question, size_t enough) {
+  void begin(SegmentMessage question) {
     question_ = std::move(question);
-    awaited_ = {stores.begin(), stores.end()};
-    asked_at_ = net::kAtOnce;
-    const auto is_done = [&] { return answers_.size() >= enough || awaited_.empty(); };
-    const auto is_arriving = [&](const net::Address& store) {
-      return loop_.receiving_at(store) > loop_.now() - kPatience;
+    awaited_.clear();
+    answers.clear();
+  }
+  void ask(const net::Address& store) { awaited_[store] = net::kAtOnce; }
+  // Or until all have answered, have gone, or have sent nothing for `patience`.
+  void wait_until(const std::function<bool()>& is_enough, net::Time patience) {
+    const auto is_done = [&] { return awaited_.empty() || is_enough(); };
+    const auto is_arriving = [&](const auto& entry) {
+      return loop_.receiving_at(entry.first) > loop_.now() - patience;
     };
-    while (!loop_.run_until(*this, is_done, kPatience) &&
+    while (!loop_.run_until(*this, is_done, patience) &&
            std::ranges::any_of(awaited_, is_arriving)) {
     }
-    return std::exchange(answers_, {});
   }
+
+  Answers answers;
 
  private:
   void on_message(const net::Address& from, net::Service service, std::string_view bytes) override {
-    auto message = parse_segment_message(service, bytes);
+    // A link keeps its order. So a store that answers only the second question knows no segments.
+    auto message =
+        service == net::Service::kStore ? SegmentMessage() : parse_segment_message(service, bytes);
+    if (service == net::Service::kStore &&
+        parse(bytes).value_or(Message()).status().serial() != question_.serial())
+      return;
     if (message && message->name() == question_.name() && awaited_.erase(from) > 0)
-      answers_[from] = *std::move(message);
+      answers[from] = *std::move(message);
   }
   void on_gone(const net::Address& peer) override { awaited_.erase(peer); }
   void on_tick() override {
-    if (asked_at_ > loop_.now() - kRepeat) return;
-    for (const net::Address& store : awaited_) {
-      if (loop_.receiving_at(store) <= asked_at_ || asked_at_ == net::kAtOnce)
-        send(loop_, store, question_);
+    for (auto& [store, asked_at] : awaited_) {
+      if (asked_at > loop_.now() - kRepeat) continue;
+      if (asked_at == net::kAtOnce || loop_.receiving_at(store) <= asked_at) send_to(store);
+      asked_at = loop_.now();
     }
-    asked_at_ = loop_.now();
+  }
+
+  void send_to(const net::Address& store) {
+    send(loop_, store, question_);
+    if (question_.kind() != SegmentMessage::LIST) return;
+    Message look;
+    look.mutable_ask()->set_run(question_.run());
+    look.mutable_ask()->set_intent(Ask::LOOK);
+    look.mutable_ask()->set_serial(question_.serial());
+    send(loop_, store, look);
   }
 
   net::EventLoop loop_;
   SegmentMessage question_;
-  std::set<net::Address> awaited_;
-  std::map<net::Address, SegmentMessage> answers_;
-  net::Time asked_at_{};
+  std::map<net::Address, net::Time> awaited_;  // With when each was last asked.
+};
+
+class SegmentFetcher {
+ public:
+  SegmentFetcher(const net::Cluster& cluster, std::string run, net::Time patience)
+      : asker_(cluster), directory_(cluster.stores), run_(std::move(run)), patience_(patience) {}
+
+  // A segment that counts is on two stores, so any two list it. They may say that one was replaced.
+  std::map<std::string, std::set<net::Address>> list() {
+    std::map<std::string, std::set<net::Address>> holders;
+    SegmentMessage question = segment_message(SegmentMessage::LIST, run_);
+    question.set_last_rank(UINT32_MAX);
+    for (std::vector<net::Address> asked; asked != directory_.addresses();) {
+      asked = directory_.addresses();
+      question.set_serial(question.serial() + 1);
+      asker_.begin(question);
+      for (const net::Address& store : asked) asker_.ask(store);
+      asker_.wait_until([&] { return asker_.answers.size() >= 2; }, patience_);
+      if (asker_.answers.size() >= 2) asker_.wait_until([] { return false; }, kShortWait);
+      for (const auto& [store, listing] : asker_.answers) {
+        learn_roster(listing, directory_);
+        for (const std::string& name : listing.names()) holders[name].insert(store);
+        for (const std::string& name : listing.damaged_names()) holders[name].insert(store);
+      }
+    }
+    if (asker_.answers.size() < 2) unread.emplace_back("two stores did not list their segments");
+    return holders;
+  }
+
+  std::vector<std::string> copies_of(const std::string& name,
+                                     const std::set<net::Address>& holders) {
+    std::vector<net::Address> stores(holders.begin(), holders.end());
+    for (const net::Address& store : directory_.addresses()) {
+      if (!holders.contains(store)) stores.push_back(store);
+    }
+    std::ranges::stable_partition(stores, [&](const auto& one) { return !slow_.contains(one); });
+    std::erase_if(stores, [&](const net::Address& store) { return silent_.contains(store); });
+
+    Answers& answers = asker_.answers;
+    const auto has_bytes = [&] {
+      return std::ranges::any_of(answers, [](auto& one) { return !one.second.bytes().empty(); });
+    };
+    asker_.begin(segment_message(SegmentMessage::GET, run_, name));
+    for (auto store = stores.begin(); store != stores.end() && !has_bytes(); ++store) {
+      asker_.ask(*store);
+      asker_.wait_until([&] { return answers.contains(*store) || has_bytes(); }, kShortWait);
+      if (!answers.contains(*store)) slow_.insert(*store);
+    }
+    asker_.wait_until(has_bytes, patience_);
+
+    std::vector<std::string> damaged;
+    for (auto& [store, answer] : answers) {
+      if (is_called(answer.bytes(), name)) return {std::move(*answer.mutable_bytes())};
+      if (!answer.damaged_bytes().empty()) damaged.push_back(answer.damaged_bytes());
+    }
+    for (const net::Address& store : stores) {
+      if (!answers.contains(store)) silent_.insert(store);
+    }
+    for (const net::Address& store : holders) {
+      const std::string why = answers.contains(store) ? answers[store].problem() : "no answer came";
+      if (!why.empty())
+        unread.push_back(fmt::format("store {} did not give segment {}: {}", store, name, why));
+    }
+    return damaged;
+  }
+
+  std::vector<std::string> unread;
+
+ private:
+  Asker asker_;
+  Directory directory_;
+  const std::string run_;
+  const net::Time patience_;
+  std::set<net::Address> slow_;    // They are asked last,
+  std::set<net::Address> silent_;  // and these no more.
 };
 
 }  // namespace
 
-// A segment that counts is on two stores, so any two list it. They may say that one was replaced.
-void fetch_segments(const net::Cluster& cluster, const std::string& run,
-                    const std::function<bool(const SegmentName&)>& is_wanted,
-                    const std::function<void(const std::string& name, std::string bytes)>& take) {
-  Asker asker(cluster);
-  SegmentMessage list = segment_message(SegmentMessage::LIST, run);
-  list.set_last_rank(UINT32_MAX);
-  std::map<std::string, std::vector<net::Address>> holders;
-  Directory directory(cluster.stores);
-  for (std::vector<net::Address> asked; asked != directory.addresses();) {
-    asked = directory.addresses();
-    for (const auto& [store, listing] : asker.ask(asked, list, 2)) {
-      learn_roster(listing, directory);
-      for (const std::string& name : listing.names()) holders[name].push_back(store);
-    }
-  }
-  std::set<net::Address> silent;
-  for (const auto& [name, stores] : holders) {
+std::vector<std::string> fetch_segments(
+    const net::Cluster& cluster, const std::string& run, net::Time patience,
+    const std::function<bool(const SegmentName&)>& is_wanted,
+    const std::function<void(const std::string& name, std::string bytes)>& take) {
+  SegmentFetcher fetcher(cluster, run, patience);
+  for (const auto& [name, holders] : fetcher.list()) {
     const std::optional<SegmentName> parts = SegmentName::parse(name);
     if (!parts || !is_wanted(*parts)) continue;
-    for (const net::Address& store : stores) {
-      if (silent.contains(store)) continue;
-      auto answers = asker.ask({store}, segment_message(SegmentMessage::GET, run, name), 1);
-      if (answers.empty()) silent.insert(store);
-      if (!is_called(answers[store].bytes(), name)) continue;
-      take(name, std::move(*answers[store].mutable_bytes()));
-      break;
-    }
+    for (std::string& bytes : fetcher.copies_of(name, holders)) take(name, std::move(bytes));
   }
+  return fetcher.unread;
 }
 
 }  // namespace laggard::store

@@ -3,16 +3,19 @@
 
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "net/cluster.h"
 #include "store/segment_names.h"
 
 namespace laggard::store {
 
-// Passes on one sound copy of each that is wanted, from the stores that answer. It asks before each
-// whether that is wanted. Stores of release 1.3 have none, and give no answer.
-void fetch_segments(const net::Cluster& cluster, const std::string& run,
-                    const std::function<bool(const SegmentName&)>& is_wanted,
-                    const std::function<void(const std::string& name, std::string bytes)>& take);
+// Passes on one sound copy of each that is wanted, or else all its damaged ones. Returns why there
+// may be more: a sentence for each segment that a store has and did not give, and one if no two
+// stores listed theirs. It gives up on a store that has sent nothing for `patience`.
+[[nodiscard]] std::vector<std::string> fetch_segments(
+    const net::Cluster& cluster, const std::string& run, net::Time patience,
+    const std::function<bool(const SegmentName&)>& is_wanted,
+    const std::function<void(const std::string& name, std::string bytes)>& take);
 
 }  // namespace laggard::store

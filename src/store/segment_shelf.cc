@@ -1,5 +1,7 @@
 #include "store/segment_shelf.h"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
 
 #include "format/trace.pb.h"
@@ -49,8 +51,12 @@ std::map<std::string, std::set<std::string>> list_segments(Disk& disk) {
 }
 
 // A store that was killed may have named a segment, and not yet synced that name.
-SegmentShelf::SegmentShelf(Context& context, const Membership& membership)
-    : context_(context), membership_(membership), held_(list_segments(context.disk)) {
+SegmentShelf::SegmentShelf(Context& context, const Membership& membership, const Replicas& replicas)
+    : context_(context),
+      membership_(membership),
+      replicas_(replicas),
+      room_(std::make_shared<SegmentRoom>(context.disk)),
+      held_(list_segments(context.disk)) {
   if (!held_.empty()) context_.disk.sync(kSegmentsFolder);
   for (const auto& [run, names] : std::map(held_)) {
     if (run.starts_with(kDraftMark)) drop_all(run);
@@ -58,6 +64,10 @@ SegmentShelf::SegmentShelf(Context& context, const Membership& membership)
 }
 
 bool SegmentShelf::holds(const std::string& run, const std::string& name) const {
+  return has_file(run, name) && !damaged_.contains(segment_path(run, name));
+}
+
+bool SegmentShelf::has_file(const std::string& run, const std::string& name) const {
   const auto found = held_.find(run);
   return found != held_.end() && found->second.contains(name);
 }
@@ -71,8 +81,9 @@ void SegmentShelf::on_message(const net::Address& from, SegmentMessage message) 
   const auto reply_with = [&](SegmentMessage::Kind reply) {
     answer(from, segment_message(reply, message.run(), message.name()));
   };
-  const bool is_held = holds(message.run(), message.name());
-  if (kind == SegmentMessage::PUT && is_held) return reply_with(SegmentMessage::HELD);
+  if (kind == SegmentMessage::PUT && holds(message.run(), message.name()))
+    return reply_with(SegmentMessage::HELD);
+  const bool is_held = has_file(message.run(), message.name());
   if (kind == SegmentMessage::GET && !is_held) return reply_with(SegmentMessage::CONTENT);
   const bool has_work =
       kind == SegmentMessage::PUT
@@ -123,7 +134,7 @@ void SegmentShelf::answer_list(const net::Address& from, const SegmentMessage& q
   if (const auto run = held_.find(question.run()); run != held_.end()) {
     for (const std::string& name : run->second) {
       if (SegmentName::parse(name).value().overlaps(question.first_rank(), question.last_rank()))
-        listing.add_names(name);
+        holds(run->first, name) ? listing.add_names(name) : listing.add_damaged_names(name);
     }
   }
   answer(from, std::move(listing));
@@ -163,14 +174,27 @@ void SegmentShelf::start_jobs() {
   }
 }
 
+// A run without a root may have been given up long ago, unless it has segments to settle.
+SegmentRoom::Logs SegmentShelf::growing_logs(const std::string& run) const {
+  SegmentRoom::Logs logs;
+  const auto add = [&](const Replica* replica) {
+    if (replica) logs[replica->name()] = replica->state().committed();
+  };
+  for (const auto& [name, replica] : replicas_.those(Replicas::kWithLeader)) add(replica);
+  for (const auto& [name, segments] : held_) add(replicas_.find(name));
+  add(replicas_.find(run));
+  return logs;
+}
+
 // A failure is no problem of the store's: a segment may be too large for a disk that takes records.
 void SegmentShelf::put(const std::shared_ptr<Job>& job) {
   const SegmentMessage& message = job->message;
-  const auto write = [job, &message, &disk = context_.disk] {
+  const auto write = [job, &message, &disk = context_.disk, room = room_,
+                      logs = growing_logs(message.run())] {
     if (!is_called(message.bytes(), message.name())) throw Error("it is misnamed");
     const std::string draft = draft_path(message.run(), message.name());
     try {
-      disk.write(draft, 0, message.bytes());
+      room->write(draft, message.bytes(), logs);
       disk.sync(draft);
     } catch (const Error&) {
       disk.remove(draft);
@@ -179,30 +203,45 @@ void SegmentShelf::put(const std::shared_ptr<Job>& job) {
     disk.rename(draft, segment_path(message.run(), message.name()));
     disk.sync(kSegmentsFolder);
   };
-  context_.read(write, [this, job, &message](bool is_synced) {
+  context_.offload(write, [this, job, &message](const std::string& failure) {
+    const bool is_synced = failure.empty();
+    if (std::exchange(problem_, failure).empty() && !is_synced)
+      spdlog::warn("store {} refuses segments: {}", context_.options.index, failure);
     if (is_synced) {
+      damaged_.erase(segment_path(message.run(), message.name()));
       held_[message.run()].insert(message.name());
       swept_.erase(message.run());
     }
     if (job->done) {
       job->done(is_synced);
-    } else if (is_synced) {
-      answer(job->from, segment_message(SegmentMessage::HELD, message.run(), message.name()));
+    } else {
+      SegmentMessage reply =
+          segment_message(is_synced ? SegmentMessage::HELD : SegmentMessage::REFUSED, message.run(),
+                          message.name());
+      reply.set_problem(failure);
+      answer(job->from, std::move(reply));
     }
     finish(*job);
   });
 }
 
-// A damaged copy is no longer listed, so that whoever has a sound one sends that.
+// A damaged copy is listed apart, so that whoever has a sound one sends that.
 void SegmentShelf::get(const std::shared_ptr<Job>& job) {
   SegmentMessage& message = job->message;
   const auto read = [job, &message, &disk = context_.disk] {
     const std::string path = segment_path(message.run(), message.name());
-    std::string bytes = disk.read(path, 0, std::min<uint64_t>(disk.size(path), kMaxSegmentBytes));
-    if (is_called(bytes, message.name())) message.set_bytes(std::move(bytes));
+    const uint64_t size = std::min<uint64_t>(disk.size(path), kMaxSegmentBytes);
+    std::string bytes = size == 0 ? "" : disk.read(path, 0, size);
+    const bool is_sound = is_called(bytes, message.name());
+    *(is_sound ? message.mutable_bytes() : message.mutable_damaged_bytes()) = std::move(bytes);
   };
-  context_.read(read, [this, job, &message](bool was_read) {
-    if (was_read && message.bytes().empty()) forget(message);
+  context_.offload(read, [this, job, &message](const std::string& failure) {
+    if (!message.damaged_bytes().empty()) {
+      damaged_.insert(segment_path(message.run(), message.name()));
+    } else if (failure.empty() && message.bytes().empty()) {
+      forget(message);
+    }
+    message.set_problem(failure);
     message.set_kind(SegmentMessage::CONTENT);
     answer(job->from, message);
     finish(*job);
@@ -218,6 +257,7 @@ void SegmentShelf::drop(const std::shared_ptr<Job>& job) {
 }
 
 void SegmentShelf::forget(const SegmentMessage& message) {
+  damaged_.erase(segment_path(message.run(), message.name()));
   held_[message.run()].erase(message.name());
   if (!held_[message.run()].empty()) return;
   held_.erase(message.run());

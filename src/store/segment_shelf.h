@@ -9,7 +9,9 @@
 #include <string>
 
 #include "store/membership.h"
+#include "store/replicas.h"
 #include "store/segment_names.h"
+#include "store/segment_room.h"
 
 namespace laggard::store {
 
@@ -20,10 +22,13 @@ std::string segment_path(const std::string& run, const std::string& name);
 
 class SegmentShelf {
  public:
-  SegmentShelf(Context& context, const Membership& membership);
+  SegmentShelf(Context& context, const Membership& membership, const Replicas& replicas);
 
   void on_message(const net::Address& from, SegmentMessage message);
   bool is_empty() const { return held_.empty(); }
+  // Why the last segment could not be stored. Empty if it could.
+  const std::string& problem() const { return problem_; }
+  // Unless that copy has been found damaged.
   bool holds(const std::string& run, const std::string& name) const;
   // Stores a peer's copy, and tells `done` whether that worked. False if it cannot begin now.
   bool keep(SegmentMessage copy, std::function<void(bool)> done);
@@ -38,6 +43,8 @@ class SegmentShelf {
     std::function<void(bool)> done = {};  // In place of an answer.
   };
 
+  bool has_file(const std::string& run, const std::string& name) const;
+  SegmentRoom::Logs growing_logs(const std::string& run) const;
   bool add_job(Job job);
   void answer_browse(const net::Address& from, const SegmentMessage& question);
   void answer(const net::Address& to, SegmentMessage message);
@@ -52,7 +59,11 @@ class SegmentShelf {
 
   Context& context_;
   const Membership& membership_;
+  const Replicas& replicas_;
+  const std::shared_ptr<SegmentRoom> room_;
+  std::string problem_;
   std::map<std::string, std::set<std::string>> held_;  // Synced. By run.
+  std::set<std::string> damaged_;                      // The paths of some of those.
   std::set<std::string> swept_;                        // Ended runs that have been looked at.
   std::deque<Job> waiting_;
   std::set<std::string> busy_;  // The paths that have a job, waiting or running.

@@ -30,7 +30,7 @@ Store::Store(net::Io& io, Disk& disk, StoreOptions options)
       scrubber_(context_, replicas_),
       reporter_(context_, replicas_, *this),
       watches_(io),
-      segments_(context_, membership_),
+      segments_(context_, membership_, replicas_),
       segment_refill_(context_, segments_) {
   sync_runs(disk);
   for (const std::string& run : list_runs(disk)) replicas_.find_or_add(run).load();
@@ -401,6 +401,7 @@ std::string Store::problem() const {
     return fmt::format("{}a sound copy of record {} of run {}", kAwaitsPeers,
                        run->state().committed().records(), run->name());
   }
+  if (!segment_refill_.done() && !segments_.problem().empty()) return segments_.problem();
   if (!segment_refill_.done()) return fmt::format("{}its peers' segments", kAwaitsPeers);
   if (has_told_of_loss_) return kLostDisks;
   if (const Replica* run = first(Replicas::kLackingRecords)) {

@@ -38,7 +38,8 @@ void Aggregator::on_message(const net::Address& from, net::Service service,
     log_.on_message(from, service, bytes);
     if (was_awaited)
       failure_timeout_.note_delay(log_.heard_at() - heard_at - kHeartbeat, io_.now());
-  } else if (auto message = open_message(service, bytes, cluster_.run)) {
+  } else if (auto message = open_message(service, bytes, cluster_.run);
+             message && !plan_.is_of_another_job(message->plan())) {
     plan_.clock().hear(message->run_clock_ns(), io_.now());
     has_heard_others_ = true;
     dispatch(from, std::move(*message));

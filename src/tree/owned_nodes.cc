@@ -338,6 +338,13 @@ std::vector<RankRange> OwnedNodes::tiles_with_silent_ranks() const {
   return tiles;
 }
 
+const HeardProcess* OwnedNodes::process_of(uint32_t rank) const {
+  if (rank >= tiling_.ranks) return nullptr;
+  const auto found = nodes_.find({0, tiling_.tile_of(rank)});
+  if (found == nodes_.end() || !found->second.tile) return nullptr;
+  return &found->second.tile->lives().processes()[rank - tiling_.ranks_of(found->first).first];
+}
+
 uint64_t OwnedNodes::recorded_steps() const {
   uint64_t steps = 0;
   for (const auto& [node, owned] : nodes_) steps = std::max(steps, progress_of(owned).recorded());

@@ -55,6 +55,8 @@ class OwnedNodes {
   uint64_t recorded_steps() const;
   // The tiles here that wait for rows from an agent that is not heard.
   std::vector<RankRange> tiles_with_silent_ranks() const;
+  // Null unless a leaf here has that rank.
+  const HeardProcess* process_of(uint32_t rank) const;
 
  private:
   struct Child {

@@ -300,9 +300,27 @@ void HostPlatform::rescue(const wire::Launch& launch, uint32_t ring_set,
   });
 }
 
+// The trace lacks something, so the rings may go only if their copy is sound. Otherwise they are
+// copied again, and stay, since that disk has failed once.
+void HostPlatform::check_kept_rows(const wire::Launch& launch, uint32_t ring_set) {
+  rings_->leave_behind();
+  const auto is_sound = std::make_shared<bool>(false);
+  in_background(
+      [=, host = host_, folder = ring_sets_.at(ring_set).folder] {
+        *is_sound = has_sound_rows_on_disk(launch, host);
+        if (!*is_sound) keep_rows_on_disk(launch, host, folder);
+      },
+      [this, is_sound](const std::string&) {
+        if (*is_sound) rings_->let_go();
+      });
+}
+
 void HostPlatform::tidy(const wire::Launch& launch, std::optional<uint32_t> ring_set) {
   const wire::Outcome& outcome = launch.assignment().outcome();
-  if (!outcome.verified()) return;
+  if (!outcome.verified()) {
+    if (ring_set && ring_sets_.at(*ring_set).has_kept_rows) check_kept_rows(launch, *ring_set);
+    return;
+  }
   bool has_kept_rows = false;
   if (ring_set) {
     RingSet& set = ring_sets_.at(*ring_set);

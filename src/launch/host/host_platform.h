@@ -83,6 +83,7 @@ class HostPlatform final : public Platform, private net::Node {
   void add_ring(RingSet& set, std::unique_ptr<Ring> ring);
   Role role_for(const wire::Launch& launch, const Duty& duty);
   // `done` gets what `work` threw, or nothing.
+  void check_kept_rows(const wire::Launch& launch, uint32_t ring_set);
   void in_background(std::function<void()> work, std::function<void(const std::string&)> done);
 
   net::EventLoop& loop_;

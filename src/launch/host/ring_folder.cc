@@ -85,7 +85,7 @@ RingFolder::~RingFolder() { close(lock_); }
 
 void RingFolder::finish() const {
   std::error_code ignored;
-  if (!left_behind_) fs::remove_all(path_, ignored);
+  if (reasons_to_stay_ == 0) fs::remove_all(path_, ignored);
 }
 
 fs::path RingFolder::fresh_path() {

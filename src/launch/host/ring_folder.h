@@ -35,12 +35,14 @@ class RingFolder {
   // The job is over, so it goes, unless it was left behind. Nothing else removes it.
   void finish() const;
   // It is still of use, so it stays.
-  void leave_behind() { left_behind_ = true; }
+  void leave_behind() { ++reasons_to_stay_; }
+  // Takes one such call back.
+  void let_go() { --reasons_to_stay_; }
 
  private:
   std::filesystem::path path_;
   int lock_ = -1;
-  bool left_behind_ = false;
+  int reasons_to_stay_ = 0;
 };
 
 }  // namespace laggard::launch

@@ -274,6 +274,7 @@ void Supervisor::advance() {
   if ((assignment().ended() || assignment().abandoned()) && !closed_at_) closed_at_ = io_.now();
   assign_duties();
   notice_giving_back();
+  notice_further_rows();
   if (should_keep_rows()) keep_rows();
   if (should_write()) write_trace();
   finish();

@@ -111,6 +111,7 @@ class Supervisor {
   bool root_should_end() const;
   bool should_abandon() const;
   void notice_giving_back();
+  void notice_further_rows();
   bool should_keep_rows() const;
   void keep_rows();
   bool should_write() const;
@@ -151,6 +152,7 @@ class Supervisor {
   bool has_had_sigterm_ = false;
   std::optional<net::Time> closed_at_;  // When it learnt that the run is ended or abandoned.
   Work rows_ = Work::kNotBegun;
+  bool has_run_since_keeping_ = false;  // Any of its processes.
   Work trace_ = Work::kNotBegun;
   bool finished_ = false;
 };

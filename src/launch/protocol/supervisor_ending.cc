@@ -81,6 +81,14 @@ void Supervisor::notice_giving_back() {
     given_back_at_ = io_.now();
 }
 
+// Rows are kept anew once the processes that went on, or began later, have ended too.
+void Supervisor::notice_further_rows() {
+  has_run_since_keeping_ |= rows_ != Work::kNotBegun && circumstances_.processes == wire::RUNNING;
+  if (rows_ == Work::kDone && circumstances_.processes == wire::ENDED &&
+      std::exchange(has_run_since_keeping_, false))
+    rows_ = Work::kNotBegun;
+}
+
 bool Supervisor::should_keep_rows() const {
   if (rows_ != Work::kNotBegun || !circumstances_.ring_set || rows_are_safe(assignment()))
     return false;

@@ -30,10 +30,6 @@ constexpr uint64_t kRecordsForShorterTicks = 8;
 // 10 s. A ring whose agent was never answered has seldom cut longer ticks.
 constexpr uint32_t kFootingLevel = kUsualTickLevel + 3;
 
-uint32_t digest_of(const std::vector<net::Address>& addresses) {
-  return static_cast<uint32_t>(format::checksum(fmt::format("{}", fmt::join(addresses, " ")))) | 1;
-}
-
 }  // namespace
 
 Root::Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& timeout,
@@ -46,7 +42,7 @@ Root::Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& t
       cluster_(cluster),
       run_(cluster.run),
       identity_(cluster.run_identity),
-      aggregators_digest_(identity_.empty() ? digest_of(cluster.aggregators) : 0),
+      aggregators_digest_(identity_.empty() ? net::digest_of(cluster.aggregators) : 0),
       settings_(settings),
       known_(known),
       found_a_tree_(known.has_tree()),
@@ -85,6 +81,7 @@ void Root::read_log() {
   const bool header_was_read = header_.has_value();
   header_ = first.header();
   if (identity_.empty()) plan_.set_identity(header_->identity());
+  plan_.set_aggregators(header_->aggregators());
   ledger_ = last.ledger();
   format::upgrade(ledger_, header_->ranks());
   roll_digest_ = format::digest_of(ledger_.roll());

@@ -55,6 +55,12 @@ Plan::Change Plan::learn(const wire::Plan& other) {
   return change;
 }
 
+// A run that lost two disks begins anew under another identity, but with the same aggregators.
+bool Plan::is_of_another_job(const wire::Plan& other) const {
+  return plan_.aggregators() != 0 && other.aggregators() != 0 &&
+         other.aggregators() != plan_.aggregators();
+}
+
 bool Plan::learn_moves(const wire::Plan& other) {
   const auto order = [](const wire::Move& move) {
     return std::pair(move.generation(), std::string_view(move.address()));

@@ -44,6 +44,8 @@ class Plan {
 
   // Takes from `other` what is newer. Ignores one that is malformed.
   Change learn(const wire::Plan& other);
+  // A namesake may have the same secret. Nothing in a message with its plan may be believed.
+  bool is_of_another_job(const wire::Plan& other) const;
   // Puts in the addresses of the roles that have moved.
   void relocate(net::Cluster& cluster) const;
 

@@ -1,0 +1,104 @@
+#include "salvage/own_copies.h"
+
+#include <algorithm>
+#include <tuple>
+#include <vector>
+
+#include "store/remains.h"
+#include "tree/census/opening.h"
+
+namespace laggard::salvage {
+namespace {
+
+using Copies = std::vector<const KeptProcess*>;
+
+// Zero for a ring that could not be read.
+int64_t opened_ns(const KeptProcess* copy) { return copy->stored().life().incarnation(); }
+uint32_t rank_of(const KeptProcess* copy) { return copy->stored().life().rank(); }
+bool has_identity(const KeptProcess* copy) { return !copy->segment->origin().identity().empty(); }
+
+bool is_stranger(const KeptProcess* copy, const JobMarks& job) {
+  const int64_t ns = opened_ns(copy);
+  return job.opening && ns != 0 && (ns < job.opening->first_ns() || ns > job.opening->last_ns());
+}
+
+// Rows that were given stay, so that whoever gave the wrong ones is told.
+void drop_other_jobs(Copies& copies, const JobMarks& job) {
+  std::erase_if(copies, [&](const KeptProcess* copy) {
+    return !copy->is_given && (!job.may_own(copy->segment->origin()) || is_stranger(copy, job) ||
+                               (job.ranks != 0 && copy->segment->head().ranks() != job.ranks));
+  });
+}
+
+void drop_earlier_attempts(Copies& copies) {
+  std::map<uint32_t, int64_t> latest_ns;
+  for (const KeptProcess* copy : copies)
+    latest_ns[rank_of(copy)] = std::max(latest_ns[rank_of(copy)], opened_ns(copy));
+  int64_t until_ns = INT64_MIN;
+  for (const KeptProcess* copy : copies) {
+    const int64_t later_ns = latest_ns[rank_of(copy)];
+    if (!has_identity(copy) && opened_ns(copy) != 0 && opened_ns(copy) < later_ns)
+      until_ns = std::max(until_ns, end_of_attempt(copy->stored(), later_ns));
+  }
+  std::erase_if(copies, [&](const KeptProcess* copy) {
+    return !has_identity(copy) && opened_ns(copy) <= until_ns;
+  });
+}
+
+// A host may have sealed a rank while it ran, and again after its end. As in a leaf, the older of
+// two rings keeps a rank.
+auto worth_of(const KeptProcess* copy, const JobMarks& job) {
+  const segment::stored::Process& process = copy->stored();
+  return std::tuple(!is_stranger(copy, job), opened_ns(copy) != 0, ~opened_ns(copy),
+                    process.life().has_end(), copy->doubt.empty(), process.own_steps(),
+                    process.end_ns());
+}
+
+}  // namespace
+
+JobMarks JobMarks::of(const store::LogWriter& log, const std::string& run) {
+  if (!log.first_saved() || !log.last_saved()) return {};
+  const format::Header header = store::manifest_of(*log.first_saved(), run).header();
+  const bool is_salvaged = header.aggregators() == net::digest_of({kSalvagingAggregator});
+  return {.identity = header.identity(),
+          .aggregators = is_salvaged ? 0 : header.aggregators(),
+          .ranks = header.ranks(),
+          .opening = tree::opening_of(store::manifest_of(*log.last_saved(), run).ledger())};
+}
+
+// Aggregators may be started anew at other addresses, so the opening is the better test.
+bool JobMarks::may_own(const segment::stored::Origin& origin) const {
+  if (!identity.empty() && !origin.identity().empty()) return origin.identity() == identity;
+  return opening || aggregators == 0 || origin.aggregators() == 0 ||
+         origin.aggregators() == aggregators;
+}
+
+int64_t end_of_attempt(const segment::stored::Process& process, int64_t later_unix_ns) {
+  return std::max<int64_t>(process.life().incarnation(),
+                           std::min(process.end_unix_ns(), later_unix_ns - 1));
+}
+
+std::map<uint32_t, KeptProcess> choose_copies(std::span<const KeptProcess> copies, JobMarks job) {
+  Copies own;
+  for (const KeptProcess& copy : copies) own.push_back(&copy);
+  drop_other_jobs(own, job);
+  if (own.empty()) return {};
+  const segment::Segment& surest = *std::ranges::max(own, {}, [&](const KeptProcess* copy) {
+                                      return std::tuple(!is_stranger(copy, job), copy->is_given,
+                                                        has_identity(copy), opened_ns(copy));
+                                    })->segment;
+  if (job.identity.empty()) job.identity = surest.origin().identity();
+  if (job.aggregators == 0) job.aggregators = surest.origin().aggregators();
+  drop_other_jobs(own, job);
+  if (!job.opening) drop_earlier_attempts(own);
+
+  std::map<uint32_t, KeptProcess> best;
+  for (const KeptProcess* copy : own) {
+    if (copy->segment->head().ranks() != surest.head().ranks()) continue;
+    const auto [known, is_new] = best.emplace(rank_of(copy), *copy);
+    if (!is_new && worth_of(copy, job) > worth_of(&known->second, job)) known->second = *copy;
+  }
+  return best;
+}
+
+}  // namespace laggard::salvage

@@ -1,0 +1,52 @@
+// Which sealed rows are those of one job. A name is no identity: a retry or a second job may have
+// left rows under it too. Pure functions.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "net/cluster.h"
+#include "segment/segment.h"
+#include "store/log_writer.h"
+#include "tree/wire/tree.pb.h"
+
+namespace laggard::salvage {
+
+// The one aggregator of a log that salvage began.
+inline constexpr const char* kSalvagingAggregator = "here";
+
+// What is known of the job. Any of it may be empty.
+struct JobMarks {
+  static JobMarks of(const store::LogWriter& log, const std::string& run);
+
+  // For a segment whose agent never learnt the run's identity, that is only likely.
+  bool may_own(const segment::stored::Origin& origin) const;
+
+  std::string identity{};
+  uint32_t aggregators = 0;  // See net::digest_of().
+  uint32_t ranks = 0;
+  std::optional<tree::wire::Opening> opening{};
+};
+
+struct KeptProcess {
+  segment::Segment::Shared segment;
+  size_t place = 0;
+  // Why it is not to be trusted in full, if so. A sound copy may yet come.
+  std::string doubt{};
+  bool is_given = true;  // By the user or the job, and not just found on a store.
+
+  const segment::stored::Process& stored() const {
+    return segment->head().processes(static_cast<int>(place));
+  }
+};
+
+// If a ring of the same rank was opened at `later_unix_ns`, this process is of an earlier attempt,
+// and so are all that were opened up to the time that this returns.
+int64_t end_of_attempt(const segment::stored::Process& process, int64_t later_unix_ns);
+
+// The best copy of each rank, all of one job. If the marks fit several, that is the latest.
+std::map<uint32_t, KeptProcess> choose_copies(std::span<const KeptProcess> copies, JobMarks job);
+
+}  // namespace laggard::salvage

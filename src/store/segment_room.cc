@@ -1,0 +1,63 @@
+#include "store/segment_room.h"
+
+#include <algorithm>
+
+#include "format/trace.pb.h"
+#include "model/error.h"
+#include "store/run_files.h"
+
+namespace laggard::store {
+namespace {
+
+// More than any disk has, and the sum over all runs still fits.
+constexpr uint64_t kMostOwedBytes = uint64_t{1} << 48;
+
+// Zero while the first record is damaged.
+uint64_t budget_of(Disk& disk, const std::string& run, const Mark& committed) try {
+  const std::string record = RunFiles(disk, run).read_records(0, committed.bytes(), 1);
+  std::string_view rest = record;
+  const std::optional<format::RecordHead> head = take_head(rest);
+  format::Manifest manifest;
+  return head && manifest.ParseFromString(head->manifest) ? manifest.header().budget_bytes() : 0;
+} catch (const Error&) {
+  return 0;
+}
+
+}  // namespace
+
+// A disk that is far too small for the budgets counts on runs that stay far below them. Their logs
+// keep half of it.
+uint64_t room_for_segments(uint64_t room_bytes, uint64_t owed_bytes) {
+  return room_bytes >= owed_bytes ? room_bytes - owed_bytes
+                                  : std::min(room_bytes / 2, owed_bytes - room_bytes);
+}
+
+uint64_t SegmentRoom::owed_to(const Logs& logs) {
+  std::erase_if(budgets_, [&](const auto& entry) { return !logs.contains(entry.first); });
+  uint64_t owed = 0;
+  for (const auto& [run, committed] : logs) {
+    if (committed.records() == 0 || committed.ended()) continue;
+    Budget& budget = budgets_[run];
+    if (budget.bytes == 0 || budget.origin != committed.origin())
+      budget = {committed.origin(), budget_of(disk_, run, committed)};
+    owed += std::min(budget.bytes - std::min(budget.bytes, committed.bytes()), kMostOwedBytes);
+  }
+  return owed;
+}
+
+void SegmentRoom::write(const std::string& path, std::string_view bytes, const Logs& logs) {
+  const std::scoped_lock lock(mutex_);
+  const uint64_t free = disk_.free_bytes(), owed = owed_to(logs);
+  if (free < owed + bytes.size()) {
+    uint64_t held = 0;
+    for (const std::string& file : disk_.list(kSegmentsFolder))
+      held += disk_.size(fmt::format("{}/{}", kSegmentsFolder, file));
+    if (held + bytes.size() > room_for_segments(free + held, owed)) {
+      throw Error("no room for a segment of {} bytes: {} are free, and the logs may need {}",
+                  bytes.size(), free, owed);
+    }
+  }
+  disk_.write(path, 0, bytes);
+}
+
+}  // namespace laggard::store

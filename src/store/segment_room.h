@@ -1,0 +1,39 @@
+// How much of a store's disk its segments may take. Only a growing log settles them, so the logs'
+// room comes first. Any thread.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <string>
+
+#include "store/disk.h"
+#include "store/protocol.h"
+
+namespace laggard::store {
+
+// `room_bytes` are free or hold segments, and the logs' budgets allow them `owed_bytes` more.
+uint64_t room_for_segments(uint64_t room_bytes, uint64_t owed_bytes);
+
+class SegmentRoom {
+ public:
+  using Logs = std::map<std::string, Mark>;  // The commit marks of the runs that may grow.
+
+  explicit SegmentRoom(Disk& disk) : disk_(disk) {}
+
+  // Writes a new file in the folder of segments. Throws Error if the logs may need its room.
+  void write(const std::string& path, std::string_view bytes, const Logs& logs);
+
+ private:
+  struct Budget {
+    uint64_t origin = 0;  // Of the log that it was read from.
+    uint64_t bytes = 0;
+  };
+
+  uint64_t owed_to(const Logs& logs);
+
+  Disk& disk_;
+  std::mutex mutex_;  // Two segments must not both count on the same room.
+  std::map<std::string, Budget> budgets_;
+};
+
+}  // namespace laggard::store
