@@ -28,6 +28,8 @@ constexpr net::Time kStoringAtOnce = 2s;
 
 // Until so long before the exit, the steps of ranks that still run may be saved in the usual way.
 constexpr net::Time kTimeForRunningRanks = kTimeForDisk + 1s;
+// A ring that is sealed without the run's clock rests on its calendar, so it waits a little longer.
+constexpr net::Time kTimeForClock = 3s;
 
 segment::Origin origin_of(const net::Cluster& cluster, const std::string& host) {
   segment::Origin origin;
@@ -95,9 +97,11 @@ void Sealing::tend(std::span<Source> newcomers, Streams& streams, const Leaving&
   });
   has_unsealed_ = !sources.empty();
   const bool is_last_chance = exit_at && io_.now() >= *exit_at - kTimeForDisk;
-  const auto is_final = [](const Source* source) {
+  const bool has_awaited_clock =
+      all_ended_at_ && io_.now() >= *all_ended_at_ + kSealPatience + turn_ + kTimeForClock;
+  const auto is_final = [&](const Source* source) {
     const RingStatus status = source->ring->status();
-    return status.has_final_names && !may_yet_be_placed(status);
+    return status.has_final_names && (has_awaited_clock || !may_yet_be_placed(status));
   };
   if (is_time && (is_last_chance || std::ranges::all_of(sources, is_final))) {
     const size_t parcels_before = parcels_.size();

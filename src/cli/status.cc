@@ -53,12 +53,11 @@ void add_stores(Status& status, const store::Health& found) {
   status.can_save = found.can_save();
 }
 
-void add_aggregators(Status& status, const net::Cluster& cluster, const tree::wire::Plan& plan) {
+void add_aggregators(Status& status, const net::Cluster& cluster, const tree::Plan& owners) {
+  const tree::wire::Plan& plan = owners.wire();
   std::vector<std::string> absent;
   for (const uint32_t index : plan.absent()) absent.push_back(cluster.aggregators.at(index));
   status.json["root"] = plan.root();
-  tree::Plan owners(cluster.aggregators.size());
-  owners.learn(plan);
   status.json["inner_node_aggregators"] = Json::array();
   for (uint32_t level = 1; owners.has_tree() && level < owners.tiling().top().level; ++level) {
     for (uint32_t index = 0; index < owners.tiling().nodes_at(level); ++index) {
@@ -73,14 +72,16 @@ void add_aggregators(Status& status, const net::Cluster& cluster, const tree::wi
              absent.empty() ? "" : fmt::format("; absent: {}", fmt::join(absent, ", ")));
 }
 
-void add_progress(Status& status, const tree::wire::Status& root) {
+void add_progress(Status& status, const tree::wire::Status& root, const tree::Plan& plan) {
   const tree::wire::Progress& progress = root.progress();
   const uint64_t recorded = std::max(progress.recorded(), root.settled_steps());
   const uint64_t lag = recorded - root.settled_steps();
   const double fill = progress.ring_rows() ? std::min(1.0, 1.0 * lag / progress.ring_rows()) : 0;
-  // When every row is in, all ranks share the last place, and none holds anything up.
+  // When every row is in, all ranks share the last place, and none holds anything up. Nor does one
+  // whose next row the leaves would not take.
   std::vector<std::string> holding;
-  if (progress.complete() < recorded || progress.silent() > 0) {
+  if (progress.complete() < std::min(recorded, root.settled_steps() + plan.credit_steps()) ||
+      progress.silent() > 0) {
     for (const format::RankRange& range : progress.holding().ranges()) {
       holding.push_back(to_text(RankRange{range.first(), range.count()}));
     }
@@ -143,9 +144,11 @@ void add_run(Status& status, const net::Cluster& cluster, const store::RunListin
     status.say("run", "{} {} {}", printable(cluster.run), ended ? "has" : "is", state);
   }
   if (root && !ended) {
-    add_aggregators(status, cluster, root->plan());
+    tree::Plan plan(cluster.aggregators.size());
+    plan.learn(root->plan());
+    add_aggregators(status, cluster, plan);
     if (root->status().has_header()) {
-      add_progress(status, root->status());
+      add_progress(status, root->status(), plan);
     } else {
       status.say("processes", "none has started recording");
     }

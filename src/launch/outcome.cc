@@ -206,7 +206,10 @@ class TraceWriter {
   std::string with_advice(const std::string& problem) const {
     fs::path out = launch_.out();
     if (out.empty() && may_need_a_file()) out = launch_.folder() + ".lag";
-    return fmt::format("{}. {}", problem, how_to_complete(launch_, first_free(out)));
+    return fmt::format(
+        "{}. {}", problem,
+        how_to_complete(launch_, first_free(out),
+                        format::has_appeared(WorkFolder{launch_.folder()}.agents_rows())));
   }
 
   const wire::Launch& launch_;
@@ -231,7 +234,8 @@ wire::Outcome write_whole_trace_of(const wire::Launch& launch, const fs::path& s
   return writer.write();
 }
 
-std::string how_to_complete(const wire::Launch& launch, const fs::path& out) {
+std::string how_to_complete(const wire::Launch& launch, const fs::path& out,
+                            bool with_agents_rows) {
   Arguments close = {"laggard", "close", launch.run()};
   if (launch.lasting_stores()) {
     close = join(close, {"--cluster", WorkFolder{launch.folder()}.cluster_file()});
@@ -239,6 +243,7 @@ std::string how_to_complete(const wire::Launch& launch, const fs::path& out) {
   for (const fs::path& folder : store_folders_of(launch)) close = join(close, {"--data", folder});
   std::vector<fs::path> rows = rows_folders_of(launch);
   if (format::has_appeared(rows_in_memory(launch))) rows.push_back(rows_in_memory(launch));
+  if (with_agents_rows) rows.push_back(WorkFolder{launch.folder()}.agents_rows());
   for (const fs::path& folder : rows) close = join(close, {"--rows", folder});
   if (!launch.assignment().abandoned() || launch.assignment().ended())
     close.emplace_back("--if-any");

@@ -16,6 +16,7 @@ wire::Outcome write_whole_trace_of(const wire::Launch& launch,
                                    const std::filesystem::path& secret_file);
 
 // A sentence with the command that does the same later. It touches no disk.
-std::string how_to_complete(const wire::Launch& launch, const std::filesystem::path& out);
+std::string how_to_complete(const wire::Launch& launch, const std::filesystem::path& out,
+                            bool with_agents_rows = false);
 
 }  // namespace laggard::launch

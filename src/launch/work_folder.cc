@@ -46,14 +46,14 @@ Role WorkFolder::store(const Arguments& cluster, uint32_t index, uint64_t genera
 
 Role WorkFolder::aggregator(const Arguments& cluster, uint32_t index) const {
   return {fmt::format("aggregator {}", index),
-          join({"aggregator", "--index", std::to_string(index), "--rows", path / "rows"}, cluster),
+          join({"aggregator", "--index", std::to_string(index), "--rows", agents_rows()}, cluster),
           logs() / fmt::format("aggregator{}.log", index)};
 }
 
 Role WorkFolder::agent(const Arguments& cluster, const std::string& host,
                        const fs::path& rings) const {
   return {fmt::format("the agent of {}", host),
-          join({"agent", "--rings", rings, "--rows", path / "rows", "--host=" + host}, cluster),
+          join({"agent", "--rings", rings, "--rows", agents_rows(), "--host=" + host}, cluster),
           logs() / "agents.log"};
 }
 

@@ -7,8 +7,9 @@
 namespace laggard::store {
 namespace {
 
-// The application waits for this.
+// The application waits so long for stores that do not answer, and for two that are syncing.
 constexpr net::Time kPatience = std::chrono::seconds(3);
+constexpr net::Time kPatienceWithDisks = std::chrono::seconds(20);
 constexpr net::Time kAskInterval = std::chrono::milliseconds(50);
 
 class Reserver : public net::Node {
@@ -43,6 +44,12 @@ class Reserver : public net::Node {
     return quorum_.two(promised) ? Reservation::kReserved : Reservation::kUnanswered;
   }
 
+  bool are_stores_at_work() const {
+    return quorum_.two([&](const Status& status) {
+      return status.promising() || status.state().promised() == epoch_;
+    });
+  }
+
  private:
   Directory directory_;
   Quorum quorum_;
@@ -56,8 +63,9 @@ class Reserver : public net::Node {
 Reservation reserve_run(const net::Cluster& cluster) {
   net::EventLoop loop(client_options(cluster));
   Reserver reserver(loop, cluster);
-  loop.run_until(
-      reserver, [&] { return reserver.outcome() != Reservation::kUnanswered; }, kPatience);
+  const auto is_answered = [&] { return reserver.outcome() != Reservation::kUnanswered; };
+  if (!loop.run_until(reserver, is_answered, kPatience) && reserver.are_stores_at_work())
+    loop.run_until(reserver, is_answered, kPatienceWithDisks);
   return reserver.outcome();
 }
 

@@ -88,20 +88,25 @@ class SegmentFetcher {
     std::map<std::string, std::set<net::Address>> holders;
     SegmentMessage question = segment_message(SegmentMessage::LIST, run_);
     question.set_last_rank(UINT32_MAX);
+    const auto are_enough = [&] {
+      const auto is_whole = [](const auto& answer) { return !answer.second.is_partial(); };
+      return asker_.answers.size() == kStores ||
+             std::ranges::count_if(asker_.answers, is_whole) >= 2;
+    };
     for (std::vector<net::Address> asked; asked != directory_.addresses();) {
       asked = directory_.addresses();
       question.set_serial(question.serial() + 1);
       asker_.begin(question);
       for (const net::Address& store : asked) asker_.ask(store);
-      asker_.wait_until([&] { return asker_.answers.size() >= 2; }, patience_);
-      if (asker_.answers.size() >= 2) asker_.wait_until([] { return false; }, kShortWait);
+      asker_.wait_until(are_enough, patience_);
+      if (are_enough()) asker_.wait_until([] { return false; }, kShortWait);
       for (const auto& [store, listing] : asker_.answers) {
         learn_roster(listing, directory_);
         for (const std::string& name : listing.names()) holders[name].insert(store);
         for (const std::string& name : listing.damaged_names()) holders[name].insert(store);
       }
     }
-    if (asker_.answers.size() < 2) unread.emplace_back("two stores did not list their segments");
+    if (!are_enough()) unread.emplace_back("no two serving stores listed their segments");
     return holders;
   }
 

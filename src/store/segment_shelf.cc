@@ -129,6 +129,7 @@ void SegmentShelf::answer(const net::Address& to, SegmentMessage message) {
 
 void SegmentShelf::answer_list(const net::Address& from, const SegmentMessage& question) {
   SegmentMessage listing = segment_message(SegmentMessage::LISTING, question.run());
+  listing.set_is_partial(!is_refilled_);
   listing.set_first_rank(question.first_rank());
   listing.set_last_rank(question.last_rank());
   if (const auto run = held_.find(question.run()); run != held_.end()) {

@@ -25,6 +25,8 @@ class SegmentShelf {
   SegmentShelf(Context& context, const Membership& membership, const Replicas& replicas);
 
   void on_message(const net::Address& from, SegmentMessage message);
+  // It has all that its peers had when it started.
+  void note_refilled() { is_refilled_ = true; }
   bool is_empty() const { return held_.empty(); }
   // Why the last segment could not be stored. Empty if it could.
   const std::string& problem() const { return problem_; }
@@ -69,6 +71,7 @@ class SegmentShelf {
   std::set<std::string> busy_;  // The paths that have a job, waiting or running.
   size_t waiting_bytes_ = 0;
   uint32_t running_ = 0;
+  bool is_refilled_ = false;
 };
 
 }  // namespace laggard::store

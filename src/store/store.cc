@@ -116,6 +116,7 @@ net::Time Store::idle_until() const {
 }
 
 void Store::note_recovery() {
+  if (membership_.joined() && segment_refill_.done()) segments_.note_refilled();
   if (has_recovered_ || !recovered()) return;
   has_recovered_ = true;
   spdlog::info("store {} is serving", context_.options.index);
