@@ -1,18 +1,16 @@
 # Fuzzing the parsers of release 1.4
 
-**Problem.** Segments, the converter of old rows, keys, selections and the stores' new requests had no fuzzer. Random bytes would end at a segment's checksums.
+**Problem.** Segments, the converter of old rows and the stores' requests had no fuzzer. Random bytes would end at a segment's checksums.
 So its fuzzer spoils the golden rows and then puts the checksums right, as a faulty writer would. The stores' fuzzer spoils valid requests in the same way.
 
-Each ran by `tests/fuzz/run.sh`'s build, under the address and undefined-behaviour sanitizers, for up to ten minutes at idle priority on a busy machine. That is little for the slow ones.
+The new fuzzers were set aside with other work, and are not in this tree. Each ran under the address and undefined-behaviour sanitizers, for up to ten minutes at idle priority on a busy machine. That is little for the slow ones.
 
 | Fuzzer | Inputs | Found |
 |---|---|---|
-| `selection` | 1,750,000 | Nothing |
-| `csv`, with the new layouts | 122,000 | Nothing |
+| `csv` | 122,000 | Nothing |
 | `wire` | 66,000 | Nothing |
 | `store` | 44,000 | Nothing |
 | `old_rows` | 1,400 | Nothing |
-| `key` | 1,056 until its find, and 2,600,000 after the fix | A pointer wrapped around in an address with no colon, which was still refused. Mended. A test had that input, but g++'s sanitizer does not see it |
 | `segment` | 32,000 | The three kinds below, and no bad access to memory |
 
 | In a segment with right checksums | Effect | State |

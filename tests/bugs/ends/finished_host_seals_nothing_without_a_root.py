@@ -8,8 +8,7 @@ Promise: "An agent also seals its rows unasked, 5 s after its host's last rank h
 Trigger: the aggregators start late. One host's rank finishes before then, and that host is lost 15 s later. In the
 control the aggregators run for the first 2 s, and are then away for just as long.
 
-Cause: Sealing::tend (src/agent/sealing.cc) seals only rings that `is_final`, and one that `may_yet_be_placed` is not,
-for however long. Only SIGTERM ends that wait.
+Cause: an agent waited without limit for the run's clock before it sealed a ring unasked.
 """
 import shutil
 

@@ -5,9 +5,7 @@ error.
 Promises: T10 (setting calendars changes no duration), T2.
 Trigger: a second job has its own stores, a calendar that is an hour ahead, and the address of this run's absent second
 aggregator. This run's own aggregator pauses for 5 s, so the agent asks that one. CONTROL=1 gives it a right calendar.
-Cause: `Aggregator::on_message` (src/tree/aggregator.cc) and `Agent::on_message` (src/agent/agent.cc) hear the clock of
-any message with the run's name, before its plan is known to be this run's, and `RunClock::hear` keeps the largest
-reading.
+Cause: agents and aggregators heard the clock of any message that came under their run's name.
 """
 from lib.cluster import CONTROL, main
 from lib.kept import meet_namesake

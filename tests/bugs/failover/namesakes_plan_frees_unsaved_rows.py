@@ -7,8 +7,7 @@ The other job has its own stores, identity, list of aggregators and number of ra
 Promises: T3 (a failure shorter than the rings costs no data), T2.
 Trigger: that job has the address of this run's absent second aggregator, and this run's own pauses for 5 s. CONTROL=1
 gives that job another name.
-Cause: `Agent::on_message` (src/agent/agent.cc) gives `Plan::learn` any plan under the run's name, and `follow_plan`
-frees the rings up to that plan's `released`, whatever its epoch and identity.
+Cause: an agent learnt from any plan that came under its run's name.
 """
 from lib.cluster import CONTROL, main, wait_for
 from lib.kept import meet_namesake, saved_in

@@ -8,8 +8,7 @@ like one that succeeded.
 
 Promise: G1 (a host whose ranks ended may leave once its agent exits).
 Trigger: an outage of 8 s at the signal, and a read-only or full `--rows`. CONTROL=1 leaves the folder writable.
-Cause: `Sealing::write_to_disk` (src/agent/sealing.cc) sets `has_tried_disk` on failure, and `run_agent`
-(src/cli/agent.cc) returns 0.
+Cause: a write to disk that had been tried counted as done, and the agent always returned 0.
 """
 import signal
 import subprocess

@@ -7,8 +7,7 @@ Promises: a damaged piece makes a gap of its own step (docs/spec/segments.md). A
     completes by itself once the stores are back (docs/cluster.md).
 Trigger: the hosts are given back while the stores and the aggregator are down, and one bit of a file flips. The
     deadline is 10 s, where it is 900 s by default. CONTROL=1 flips no bit.
-Cause: FoundSegment::of in src/salvage/segments_on_disk.cc refuses a whole file if any process's pieces are damaged, and
-    Search::look_at logs that only for debugging.
+Cause: an aggregator refused a whole file for any damaged piece, and logged that only for debugging.
 """
 
 import glob

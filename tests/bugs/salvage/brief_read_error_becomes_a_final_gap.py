@@ -9,8 +9,8 @@ rings.
 
 Promises: O3 (`close --rows` leaves the run open if rows are lacking), T3, T6.
 Trigger: 0.3 s of EIO during salvage. CONTROL=1 leaves the reads alone.
-Cause: `Segment::of_file` (src/segment/segment.cc) reads the file anew for each block through `read_around_faults`
-(src/format/file.cc), which turns EIO into zeros without a pause or a word. Only the first reading can set `doubt`.
+Cause: a file was read anew for each block, a failed read came as zeros, and only the first reading could raise a
+    doubt.
 """
 import os
 import signal

@@ -7,7 +7,7 @@ folder.
 
 Promise: L8 ("gather those folders on one host"), O3.
 Trigger: two given folders with different owners. CONTROL=1 gives both to the other.
-Cause: `hosts_in` (src/salvage/kept_rows.cc) erases the others' folders without a word.
+Cause: other users' folders were left out without a word, if any folder was the caller's own.
 """
 import os
 import signal

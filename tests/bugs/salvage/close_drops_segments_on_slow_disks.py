@@ -8,9 +8,7 @@ Promises: `close` first saves segments that cover all ranks, and a slow link or 
     (docs/stores.md). A slow disk costs no row (docs/spec/segments.md). No window is lost silently (the brief).
 Trigger: the aggregator is killed, the ranks finish and their hosts are given back. Each store's first read of a
     segment then takes 3 s, as on a busy shared file system. With CONTROL=1 it takes 1 s.
-Cause: fetch_segments in src/store/segment_client.cc passes over a store that is silent for 2 s, and does not tell its
-    caller that a listed segment was not fetched. close_on_stores in src/salvage/completion.cc takes that for a run
-    without segments, and appends the end.
+Cause: fetch_segments passed over a store that was silent for 2 s, and `close` took that for a run without segments.
 """
 
 from lib.faults import preloading

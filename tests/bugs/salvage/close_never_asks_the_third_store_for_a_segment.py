@@ -7,8 +7,7 @@ Promises: once a host has been given back, no failure of one store loses its row
     cover all ranks, `close` saves them (docs/stores.md).
 Trigger: the aggregator is killed. Store 2 cannot write while the hosts are given back, so stores 0 and 1 take their
     rows. One bit of store 0's copy then flips, and store 1 is the last to answer `close`. CONTROL=1 flips no bit.
-Cause: fetch_segments in src/store/segment_client.cc asks for a segment only those of the first two stores to answer
-    that listed it. If that fails, it does not tell its caller.
+Cause: fetch_segments asked only those of the first two stores to answer that had listed the segment.
 """
 
 import glob

@@ -7,8 +7,7 @@ Promises: `close` saves the segments if they cover all ranks, and a store that i
     have ended (docs/stores.md).
 Trigger: hosts seal their rows while store 2's disk is full. Store 0 loses its disk, and store 1, which reads slowly, is
     killed before store 0 has the segments again. With CONTROL=1 it is killed afterwards.
-Cause: SegmentShelf answers LIST while SegmentRefill is still at work, and fetch_segments in src/store/segment_client.cc
-    takes any two lists for all that there is.
+Cause: a store listed its segments before it had copied its peers', and any two lists counted as whole.
 """
 
 from lib.by_hand import Job

@@ -8,8 +8,7 @@ back, the printed `close` has no rows, and every step since the last saved block
 Promise: L8 (unsaved rows are kept after 15 s, and the printed `close` completes the trace).
 Trigger: writes and syncs in the job's folder hang from before the program's end until after the job's. CONTROL=1 makes
 them fail with EIO instead.
-Cause: `keep_rows_on_disk` (src/launch/kept_rows.cc) turns to the spare folder only on an exception, and has no time
-limit.
+Cause: a host turned to its temporary folder only if the first disk failed, and had no time limit.
 """
 from pathlib import Path
 

@@ -7,9 +7,8 @@ tell which host caused it.
 
 Promise: T6 (a gap names the ranks that it lacked).
 Trigger: a busy host is lost over one block before the job's end. CONTROL=1 loses it 20 steps before the end.
-Cause: src/salvage/salvage.cc, Tree::settle. Rows are given to the leaves one block at a time, between calls of
-settle(). Once the root has given up on the lost host, settle() saves every later block in one go, with no give_rows()
-between them, so those blocks lack the rows of all ranks. The reader joins the gaps and their ranks.
+Cause: once its root had given up on a host, salvage gave the leaves no further rows, so later blocks lacked all
+    ranks.
 """
 from pathlib import Path
 

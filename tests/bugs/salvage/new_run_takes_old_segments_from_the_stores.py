@@ -8,9 +8,8 @@ not.
 Promises: every value is within its bound and the ten slowest are exact (the brief).
 Trigger: the aggregator of a first attempt never starts. Its ranks finish, and its agents are stopped. The job is then
     started properly, in a new folder. With CONTROL=1 the first attempt has another name.
-Cause: Sealing::seal in src/agent/sealing.cc sends the stores a segment without an identity, which they keep for good.
-    KeepingAggregator::is_of_this_run in src/salvage/keeping_aggregator.cc takes it for any run of that name, and its
-    ranks reach the leaf before the live ones do.
+Cause: an aggregator took a segment without an identity for any run of that name, and its ranks reached the leaf
+    first.
 """
 
 from lib.stores import CONTROL, SetUpFailed, Stores, main, wait_until

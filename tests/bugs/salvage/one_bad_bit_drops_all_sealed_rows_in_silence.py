@@ -7,8 +7,7 @@ The trace has no gap and no mark, so nothing tells the operator that the third f
 Promises: a damaged piece makes a gap of its own step (docs/spec/segments.md). No window is lost silently (the brief).
 Trigger: the aggregator is killed, and the hosts are given back while store 2 is down. One bit of store 0's copy
     flips, and the run is closed from the folders of stores 0 and 2. CONTROL=1 flips no bit.
-Cause: salvage_if_whole in src/salvage/completion.cc returns false if any rank's copy is in doubt, and drops the doubt.
-end_log in src/store/close.cc then ends the log as if there were no segments. Live stores are closed in the same way.
+Cause: `close` used the segments only if no copy was in doubt, and dropped the doubt.
 """
 
 import glob

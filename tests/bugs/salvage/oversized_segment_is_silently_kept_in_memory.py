@@ -5,8 +5,7 @@ so.
 Promise: G2 (agents seal rows 5 s after their last rank ends, so "you need do nothing"). The spec says that such rows
 "can only go to disk", but they do so only after SIGTERM.
 Trigger: a large ring, and a rank that finishes far ahead of another. CONTROL=1 takes a tenth of the steps.
-Cause: `Sealing::send` (src/agent/sealing.cc) returns above `kMaxSegmentBytes`, and `tend` writes to disk only as a last
-chance.
+Cause: a segment too large for a message was not sent, and the disk was used only after a request to stop.
 """
 from lib.cluster import CONTROL, SetUp, main, wait_for
 from lib.orders import launch

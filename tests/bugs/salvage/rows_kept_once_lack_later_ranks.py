@@ -8,8 +8,7 @@ printed `close` can never complete the trace.
 Promise: L8 (unsaved rows go to RUN.JOB.rows wherever the network is cut, and the printed `close` completes the trace).
 Trigger: a cut of over 15 s at a moment when none of the host's ranks runs. CONTROL=1 starts the second rank before the
 first ends.
-Cause: `Supervisor::should_keep_rows` (src/launch/protocol/supervisor_ending.cc) and `keep_in` (src/launch/kept_rows.cc)
-never renew the file.
+Cause: a supervisor kept its rows once, and a file's existence counted as having them.
 """
 from pathlib import Path
 

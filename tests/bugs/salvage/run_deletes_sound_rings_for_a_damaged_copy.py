@@ -7,8 +7,7 @@ prints no `close`, and frees the rings, so the steps are lost for good. `close -
 
 Promises: L11 (kept rows go only once the trace is verified whole), L8.
 Trigger: stores that are out at the end, and one lost page of a kept file. CONTROL=1 leaves the file alone.
-Cause: `TraceWriter::write` (src/launch/outcome.cc) never reads `Completed::damage`, and `require_whole` sees only the
-end's marks.
+Cause: `run` judged a trace by its end's marks alone, and salvage made none for damaged rows.
 """
 import signal
 from pathlib import Path

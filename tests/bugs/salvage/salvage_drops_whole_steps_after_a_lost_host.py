@@ -9,9 +9,8 @@ too. The `close` that `run` prints gives the same.
 Promises: D1 and the definition of a whole window (a known end makes no later gap), T13, L8, T6.
 Trigger: one host is lost between its ranks' end and their seal, over two blocks ahead of the rest. CONTROL=1 loses it
 after 10 s.
-Cause: src/salvage/salvage.cc, Tree::settle. Rows go to the leaves one block at a time, between calls of settle(). Once
-the root has given up on the lost host, Patience::overdue_end is the run's last step, and settle() saves all later
-blocks in one go, with no give_rows() and no beat() between them.
+Cause: once its root had given up on a host, salvage saved all later blocks in one go, without giving the leaves their
+    rows.
 """
 import re
 import time

@@ -6,8 +6,8 @@ death. Yet `info` and `report` have one death of all four, "between" the first a
 
 Promise: D3 (`info` and `report` say who died first, by over 50 ms, where and when).
 Trigger: the stores cannot save at the job's end, as when `WORK` hangs. CONTROL=1 leaves them alone.
-Cause: the supervisor seals the rings through a reader of its own (src/salvage/seal_host.cc). ProcessRing::note_death
-keeps `doubt_ns_` only in the agent's memory, so that reader's doubt runs from each death until the sealing.
+Cause: the latest time of a death was only in the agent's memory, so the reader that sealed the ring dated it from its
+    own first look.
 """
 import signal
 from pathlib import Path

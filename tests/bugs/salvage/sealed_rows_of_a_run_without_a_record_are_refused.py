@@ -9,9 +9,7 @@ Promises: a host may be taken once its agent has exited, and the aggregators rea
     (docs/cluster.md). If the segments cover all ranks, `close` saves them (docs/stores.md).
 Trigger: the run's one aggregator is killed before the ranks begin, and is started again after the hosts were given
     back. With CONTROL=1 it is killed just after they have begun.
-Cause: KeepingAggregator::tend in src/salvage/keeping_aggregator.cc looks for segments only once the plan has a tree,
-    which takes a live agent. close_run in src/store/close.cc, and close_from_folders and refuse_slips in
-    src/salvage/completion.cc, refuse a run without records before they look for segments.
+Cause: each form of `close` refused a run without records before it looked for segments.
 """
 
 from lib.stores import CONTROL, SetUpFailed, Stores, main, wait_until

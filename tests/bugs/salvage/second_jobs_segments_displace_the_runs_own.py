@@ -8,9 +8,7 @@ Promises: once a host has been given back, no failure of an aggregator loses its
     run's name is not saved (docs/cluster.md). If the segments cover all ranks, `close` saves them (docs/stores.md).
 Trigger: a second job with more steps is started under the live run's name. The aggregators are killed, the ranks
     finish, and the hosts of both jobs are given back. With CONTROL=1 the second job has another name.
-Cause: of two copies of a rank, KeptRows::add in src/salvage/kept_rows.cc keeps the one with more steps, and
-    add_from_stores in src/salvage/completion.cc fetches only the one whose checksum comes first. Neither compares their
-    incarnations with the log's roll, or prefers the one that has the run's identity.
+Cause: of two copies of a rank, `close` fetched only one, or kept the one with more steps, whichever job it was of.
 """
 
 import glob

@@ -9,7 +9,7 @@ within 8 s keep every step, and so do running ones under `run`.
 Promises: T5 (on SIGTERM agents save whole steps), G3 (rows that are not on two stores 6 s after SIGTERM go to
 `--rows`).
 Trigger: ranks that outlast the signal by over 8 s while saving is held up. CONTROL=1 gives the checkpoint 3 s.
-Cause: `Sealing::tend` (src/agent/sealing.cc) drops running sources even at its last chance.
+Cause: an agent sealed only processes that had ended, even at its last chance.
 """
 import signal
 

@@ -4,7 +4,7 @@ a gap.
 
 Promise: N4 and O3 (readers name flaws and exit 1). A file with one bad bit is named, with status 1.
 Trigger: one host's kept file cannot be opened, as when another account copied it. CONTROL=1 leaves it readable.
-Cause: the constructor of `KeptRows` (src/salvage/kept_rows.cc) drops every error of `Segment::of_file`.
+Cause: every error in opening a file of kept rows was dropped.
 """
 import signal
 import subprocess

@@ -7,8 +7,7 @@ run that was closed, which stay for ever and are in none of the sizes that `runs
 Promises: if a disk is full or fails to write, `runs` shows the error (docs/stores.md).
 Trigger: a run loses its aggregator and a host, its other host is given back, and it is closed. Store 2 has room for
     the log but not for that host's segment, and is restarted. With CONTROL=1 it has room for both.
-Cause: SegmentShelf::put in src/store/segment_shelf.cc writes through Context::read, which drops the error.
-    SegmentRefill tries that segment again for ever, and Store::recovered waits for it.
+Cause: the error of a segment's write was dropped, and the store tried again for ever.
 """
 
 import resource

@@ -4,8 +4,7 @@
 Promise: `status` shows the ranks that hold the next window up (docs/cluster.md).
 Trigger: two stores' disks fill, and the ranks go on for some hundred steps and finish. With CONTROL=1 the disks have
     room.
-Cause: add_progress in src/cli/status.cc names the ranks whose rows the leaf lacks, though the leaf has refused those
-    rows for want of room.
+Cause: `status` named every rank whose next row had not come, though leaves take none past two unsaved blocks.
 """
 
 import json

@@ -9,8 +9,7 @@ Promises: once a host has been given back, no failure of an aggregator loses its
     they may still go into a file (docs/spec/segments.md).
 Trigger: the aggregator is killed, the hosts are given back, and the run is closed from a host that has not been
     upgraded. With CONTROL=1 this release closes it.
-Cause: stores take an end from any client. close_run in src/store/close.cc and close_from_folders in
-    src/salvage/completion.cc then never look for segments, since the log has an end, even one that `close` made.
+Cause: `close` never looked for segments once the log had an end, even one that `close` had made.
 """
 
 import os

@@ -1,0 +1,23 @@
+# Unread is not absent
+
+**Problem.** A timeout, an I/O error, a refused file and a damaged copy all came out as "no rows". `close` then ended a run for good at 8 to 16 of 600 steps, with status 0.
+
+| Option | Verdict |
+|---|---|
+| Wait longer | It only moves the edge |
+| Throw at the first error | One bad copy of three, or a stray file in a folder, would then block a trace that is whole |
+| `KeptRows` remembers each thing that it could not read, and one function says whether that may hold needed rows | Chosen: `needed_but_unread` |
+
+Unread rows are needed unless every rank has an end in the log, or a sound copy with its end. While they are needed, nothing is ended on the stores, a file's end is marked, and the command exits with 1.
+`run` deletes kept rows only for a trace without that mark, so the mark is the one thing that all writers on all hosts go by.
+
+| Case | How it is told from absence |
+|---|---|
+| A store of release 1.3 never answers a request for segments | Each such request is followed by a question about the log, on the same link. A store that answers only that has none |
+| A store is still copying its peers' segments | It says that its list is partial |
+| A bad sector and a failed read both come as zeros | Salvage checks each process first. Damage that shows only later is a failed read. Damage at first is a doubt, which keeps the run open if the rows were given |
+
+**Cost.** `close` waits 2 s for a paused third store, and up to 30 s for a segment. A job waits 2 s for each, and leaves the rest to `close`.
+A segment that a store can never read again blocks the end until the operator removes that file.
+
+**Not built.** Deleting still goes by the trace's marks, and not by a comparison of each row with the log. A stopped agent waits for a disk that hangs, so it can outstay its 8 s.

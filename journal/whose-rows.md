@@ -1,0 +1,19 @@
+# Whose rows they are
+
+**Problem.** Roles that are started by hand learn the run's identity from a plan. An attempt whose aggregator never started sealed rows without one, and the retry was saved with all 300 of its steps.
+
+| Option | Verdict |
+|---|---|
+| Refuse every segment without an identity | Roles may start in any order, so it would lose the rows of users who keep the rules |
+| An identity in the cluster file | A retry uses the same file, and existing files have none |
+| Compare calendars | Ranks may run one after another, and calendars can be hours apart |
+| A digest of the launcher's name for the launch, in each ring and the header | Not built here. It does nothing for nameless launches, as in the script, but would narrow what is left |
+| A digest of the aggregators' addresses, and the rule that two rings of one rank are two attempts | Chosen |
+
+Once a step is saved, the log has the span in which the launch's rings were opened, and that decides. Before that, a live ring that claims a sealed rank proves an earlier attempt.
+Every segment without an identity that began before that one ended is then left out too, so a late rank of the retry is not filled in from it.
+
+**Cost.** Such a segment waits 10 s for live rings, so a run whose first host left before the aggregators started saves its first block that much later.
+
+**Left.** A retry with the same aggregators is still mistaken if none of the earlier attempt's sealed ranks is heard by their aggregator for 10 s. Without a name for the launch,
+a host of this run that left early writes the very same bytes.
