@@ -13,4 +13,4 @@ first.
 **Fix.** Such a segment must have the same aggregators, and yields to live rings. See [whose rows they
 are](../whose-rows.md), which also has the case that is left.
 
-**Test.** `tests/bugs/salvage/new_run_takes_old_segments_from_the_stores.py`.
+**Test.** `tests/bugs/salvage/new_run_takes_old_segments_from_the_stores.py` and `retry_with_the_same_aggregators_takes_old_rows.py`.

@@ -13,4 +13,4 @@ signal by over 8 s while saving is held up.
 such a segment only while no agent speaks for the rank, and drops it once its steps are settled. Under `run` the
 supervisor already does this.
 
-**Test.** `tests/bugs/salvage/stopping_agent_seals_nothing_of_running_ranks.py`.
+**Test.** `tests/bugs/salvage/stopping_agent_seals_nothing_of_running_ranks.py` and `later_aggregator_lacks_running_ranks_steps.py`.

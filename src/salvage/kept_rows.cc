@@ -128,7 +128,8 @@ void KeptRows::add_copies(Process copy, const std::string& where) try {
     const Segment::Soundness soundness = copy.segment->check(copy.place);
     if (soundness == Segment::Soundness::kCutShort) {
       const std::string why = fmt::format("{} is cut short", where);
-      if (unread_.empty() || unread_.back() != why) note_unread(why);
+      // Given rows that lack a rank keep the run open by themselves.
+      if (!copy.is_given && (unread_.empty() || unread_.back() != why)) note_unread(why);
       continue;
     }
     copies_.push_back(copy);

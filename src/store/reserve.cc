@@ -45,9 +45,11 @@ class Reserver : public net::Node {
   }
 
   bool are_stores_at_work() const {
-    return quorum_.two([&](const Status& status) {
-      return status.promising() || status.state().promised() == epoch_;
-    });
+    return quorum_
+        .two([&](const Status& status) {
+          return status.promising() || status.state().promised() == epoch_;
+        })
+        .has_value();
   }
 
  private:

@@ -35,7 +35,7 @@ def test(lab):
         lab.aggregator(index)
     is_right = wait_for(lambda: saved(lab) == 50, 25, 1)
     sealed = "sealed" in lab.log("agent-h1")
-    return is_right, f"expected all 50 steps; came {saved(lab)}, and the agent had sealed {'them' if sealed else 'nothing'}"
+    return is_right, f"expected all 50 steps; came {saved(lab)}, and it had sealed {'them' if sealed else 'nothing'}"
 
 
 main(test)
