@@ -9,6 +9,7 @@ writes and syncs in the job's folder hang from before the program's end until af
 
 **Cause.** A host turned to its temporary folder only if the first disk failed, and had no time limit.
 
-**Fix.** Each folder gets 5 s, on a thread of its own. A slow write goes on, and at worst makes a second copy.
+**Fix.** Each folder is written on a thread of its own, and given up once that has stood still for 5 s.
+ A slow write goes on, and at worst makes a second copy.
 
 **Test.** `tests/bugs/salvage/hung_file_system_keeps_no_rows_anywhere.py`.

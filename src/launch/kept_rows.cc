@@ -14,6 +14,7 @@
 #include "launch/host/ring_folder.h"
 #include "launch/work_folder.h"
 #include "model/error.h"
+#include "recorder/library/clock.h"
 #include "salvage/kept_rows.h"
 #include "salvage/seal_host.h"
 
@@ -25,6 +26,8 @@ using segment::Segment;
 
 // A disk that hangs for so long counts as one that fails. The job may have little time left.
 constexpr std::chrono::seconds kPatienceWithDisk(5);
+// A thread that has used so much of a core meanwhile does not hang, but has much to seal.
+constexpr int64_t kLeastWorkNs = 20'000'000;
 
 // Its identity, which is the name of its ring folders.
 std::string job_of(const wire::Launch& launch) { return fs::path(launch.spare_folder()).stem(); }
@@ -73,7 +76,7 @@ void keep_in(const fs::path& rows, const wire::Launch& launch, const std::string
     salvage::write_segment_file(rows, host, bytes);
 }
 
-// Throws what `work` throws, or Error if it takes too long. Then it goes on by itself, and later
+// Throws what `work` throws, or Error if it stands still. Then it goes on by itself, and later
 // work on that path waits for it.
 void within_patience(const fs::path& path, const std::function<void()>& work) {
   static std::mutex mutex;
@@ -84,16 +87,21 @@ void within_patience(const fs::path& path, const std::function<void()>& work) {
     work();
   });
   const std::shared_future<void> result = task.get_future();
+  clockid_t clock{};
   try {
-    std::thread(std::move(task)).detach();
+    std::thread thread(std::move(task));
+    pthread_getcpuclockid(thread.native_handle(), &clock);
+    thread.detach();
   } catch (const std::system_error&) {  // A job at its limit of processes still keeps its rows.
     lock.unlock();
     return work();
   }
   latest[path] = result;
   lock.unlock();
-  if (result.wait_for(kPatienceWithDisk) == std::future_status::timeout) {
-    throw Error("{} was not written in {} s", path.string(), kPatienceWithDisk.count());
+  for (int64_t used_ns = 0; result.wait_for(kPatienceWithDisk) == std::future_status::timeout;) {
+    const int64_t before_ns = std::exchange(used_ns, clock_ns(clock));
+    if (used_ns - before_ns < kLeastWorkNs)
+      throw Error("writing {} stood still for {} s", path.string(), kPatienceWithDisk.count());
   }
   result.get();
 }
@@ -209,12 +217,13 @@ Detour keep_rows_on_disk(const wire::Launch& launch, const std::string& host,
       /*is_in_memory=*/true};
 }
 
-bool has_sound_rows_on_disk(const wire::Launch& launch, const std::string& host) {
+bool has_flawed_rows_on_disk(const wire::Launch& launch, const std::string& host) {
   std::vector<fs::path> files = own_rows_folders_of(launch);
   for (fs::path& file : files) file /= host;
   return std::ranges::any_of(files, [](const fs::path& file) {
     const salvage::KeptRows rows({file});
-    return rows.rings() > 0 && rows.doubt().empty() && rows.unread().empty();
+    return !rows.doubt().empty() || !rows.unread().empty() ||
+           (rows.rings() == 0 && fs::exists(file));
   });
 }
 

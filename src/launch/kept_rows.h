@@ -28,8 +28,8 @@ struct Detour {
 // It renews a file that lacks what the rings have by now.
 Detour keep_rows_on_disk(const wire::Launch& launch, const std::string& host,
                          const std::filesystem::path& rings);
-// It reads them back.
-bool has_sound_rows_on_disk(const wire::Launch& launch, const std::string& host);
+// It reads them back. A file that someone has moved away is no flaw.
+bool has_flawed_rows_on_disk(const wire::Launch& launch, const std::string& host);
 // A host that was cut off before it heard of the launch keeps its rows under another name. This
 // puts them with the others, if they can be no other launch's. Does not throw.
 void adopt_stray_rows(const wire::Launch& launch);

@@ -323,7 +323,7 @@ void HostPlatform::check_kept_rows(const wire::Launch& launch, uint32_t ring_set
   const auto is_sound = std::make_shared<bool>(false);
   in_background(
       [=, host = host_, folder = ring_sets_.at(ring_set).folder] {
-        *is_sound = has_sound_rows_on_disk(launch, host);
+        *is_sound = !has_flawed_rows_on_disk(launch, host);
         if (!*is_sound) keep_rows_on_disk(launch, host, folder);
       },
       [this, is_sound](const std::string&) {
