@@ -222,8 +222,8 @@ bool has_flawed_rows_on_disk(const wire::Launch& launch, const std::string& host
   for (fs::path& file : files) file /= host;
   return std::ranges::any_of(files, [](const fs::path& file) {
     const salvage::KeptRows rows({file});
-    return !rows.doubt().empty() || !rows.unread().empty() ||
-           (rows.rings() == 0 && fs::exists(file));
+    return (rows.rings() == 0 || !rows.doubt().empty() || !rows.unread().empty()) &&
+           fs::exists(file);
   });
 }
 

@@ -256,10 +256,16 @@ void HostPlatform::in_background(std::function<void()> work,
 
 void HostPlatform::keep_rows(const wire::Launch& launch, uint32_t ring_set,
                              std::function<void()> done) {
+  const wire::RingSet seen = look_at_rings().at(ring_set);
+  const uint32_t ended_rings = seen.running() ? 0 : seen.rings();
+  const bool is_kept =
+      std::exchange(ring_sets_.at(ring_set).kept_ended_rings, ended_rings) == ended_rings &&
+      ended_rings > 0;
   const fs::path folder = ring_sets_.at(ring_set).folder;
   const auto detour = std::make_shared<Detour>();
   in_background(
       [=, host = host_, first = rings_->path()] {
+        if (is_kept) return;
         gather_path_files(first, folder);
         *detour = keep_rows_on_disk(launch, host, folder);
       },

@@ -74,6 +74,7 @@ class HostPlatform final : public Platform, private net::Node {
     wire::RingSet seen;
     bool is_closed = false;
     bool has_kept_rows = false;
+    uint32_t kept_ended_rings = 0;  // How many it had then, if none of them ran.
   };
 
   void on_message(const net::Address& from, net::Service service, std::string_view bytes) override {
