@@ -1,13 +1,13 @@
-# `close` takes a recovering store's list of segments for complete
+# `close` ends a run for good without its sealed rows, on the word of a store that has not yet copied its segments
 
-**Found by** an independent test of the operator's tools, by a model.
+**Found by.** An independent test of the operator's tools, by a model.
 
-**How it showed** Segments lay on stores 0 and 1. Store 0 lost its disk, and store 1 was killed after store 0 had copied
-the log but not the segments. `close` ended the run without them. It stayed so once store 1 was back.
+**How it showed.** It exits with 0 and no warning, though a store that is only down has them all. Trigger: hosts seal
+their rows while store 2's disk is full. Store 0 loses its disk, and store 1, which reads slowly, is killed before store
+0 has the segments again.
 
-**Cause** `SegmentShelf` answers LIST while `SegmentRefill` is still at work, and `fetch_segments` in
-src/store/segment_client.cc takes any two lists for all that there is.
+**Cause.** A store listed its segments before it had copied its peers', and any two lists counted as whole.
 
-**Fix** It is not mended yet.
+**Fix.** Such a list is marked as partial. It takes two whole lists, or all three, to end a run.
 
-**Test** `tests/bugs/salvage/close_trusts_a_recovering_stores_list_of_segments.py`, which is expected to fail.
+**Test.** `tests/bugs/salvage/close_trusts_a_recovering_stores_list_of_segments.py`.

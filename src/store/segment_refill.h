@@ -22,6 +22,8 @@ class SegmentRefill {
   bool on_message(SegmentMessage& message);
   void on_tick();
   bool done() const;
+  // A segment that a peer has failed to read, in words. Empty if there is none.
+  std::string unread() const;
 
  private:
   // One peer's segments, which it goes through a page and a segment at a time.
@@ -29,11 +31,13 @@ class SegmentRefill {
     SegmentMessage question;         // For the next page, and later for each of its segments.
     std::deque<std::string> wanted;  // In `question.run()`.
     std::string listed_through;
+    std::string problem;       // Why the peer last failed to read one.
+    bool must_repeat = false;  // That was in this pass.
     bool is_writing = false;
     net::Time ask_at{};
   };
 
-  void go_on(uint32_t peer);
+  void go_on(uint32_t peer, bool at_once = true);
   void ask(uint32_t peer);
 
   Context& context_;

@@ -30,7 +30,7 @@ Store::Store(net::Io& io, Disk& disk, StoreOptions options)
       scrubber_(context_, replicas_),
       reporter_(context_, replicas_, *this),
       watches_(io),
-      segments_(context_, membership_),
+      segments_(context_, membership_, replicas_),
       segment_refill_(context_, segments_) {
   const std::map<std::string, std::string> denials = sync_runs(disk);
   for (const std::string& run : list_runs(disk)) {
@@ -119,6 +119,7 @@ net::Time Store::idle_until() const {
 }
 
 void Store::note_recovery() {
+  if (membership_.joined() && segment_refill_.done()) segments_.note_refilled();
   if (has_recovered_ || !recovered()) return;
   has_recovered_ = true;
   spdlog::info("store {} is serving", context_.options.index);
@@ -408,6 +409,9 @@ std::string Store::problem() const {
         run->name());
   }
   if (const Replica* run = first(Replicas::kWithoutCopy)) return run->why_no_copy();
+  if (!segment_refill_.done() && !segments_.problem().empty()) return segments_.problem();
+  if (const std::string unread = segment_refill_.unread(); !unread.empty())
+    return kAwaitsPeers + unread;
   if (!segment_refill_.done()) return fmt::format("{}its peers' segments", kAwaitsPeers);
   if (has_told_of_loss_) return kLostDisks;
   if (const Replica* run = first(Replicas::kLackingRecords)) {

@@ -276,6 +276,7 @@ void Supervisor::advance() {
   if ((assignment().ended() || assignment().abandoned()) && !closed_at_) closed_at_ = io_.now();
   assign_duties();
   notice_giving_back();
+  notice_further_rows();
   if (should_keep_rows()) keep_rows();
   if (should_write()) write_trace();
   if (is_stranded() && io_.now() >= next_whole_trace_at_) write_whole_trace();
