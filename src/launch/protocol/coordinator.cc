@@ -257,6 +257,12 @@ void Coordinator::tend(uint32_t number) {
     call_roll();
 }
 
+bool Coordinator::is_between_launches() const {
+  return std::ranges::none_of(launches_, [](const Launch& launch) {
+    return launch.supervisor && !launch.supervisor->finished();
+  });
+}
+
 net::Time Coordinator::idle_until() const {
   net::Time until = net::kNoDeadline;
   for (const Launch& launch : launches_) {

@@ -136,6 +136,7 @@ class Coordinator final : public net::Node {
   void call_roll_through_launches();
   Seats seats_with_unsaved_rows(const std::string& crew) const;
   void tend(uint32_t number);
+  bool is_between_launches() const;
   bool all_rings_are_known(bool even_of_silent_hosts) const;
   bool is_traceable(uint32_t number) const;
   void assign_those_due();
