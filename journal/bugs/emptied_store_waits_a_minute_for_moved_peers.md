@@ -9,6 +9,6 @@ measured 57 s.
 **Cause** Peers that are level speak once a minute (`kLongestSilence` in src/store/membership.cc), even after their
 connection to a store has broken.
 
-**Fix** It is not mended yet.
+**Fix** A store whose connection to a peer ends asks that peer every 2 s until it answers.
 
-**Test** `tests/bugs/stores/emptied_store_waits_a_minute_for_moved_peers.py`, which is expected to fail.
+**Test** `tests/bugs/stores/emptied_store_waits_a_minute_for_moved_peers.py`.

@@ -9,6 +9,9 @@ that were serving. It was the same before a first launch, and with two replaceme
 **Cause** Only a running launch's watchers ask where the stores are (src/launch/protocol/prober.cc), and `run` reads the
 cluster file once.
 
-**Fix** It is not mended yet.
+**Fix** The coordinator keeps its own directory (`LastingStores`), asks the stores once a second while no launch runs,
+and gives each new launch what it knows. That costs each store one small message a second for each such job. A
+coordinator that takes over from a dead one knows only the cluster file and what it recalls of earlier launches, so one
+of those addresses must still work.
 
-**Test** `tests/bugs/launch/later_launch_misses_replaced_stores.py`, which is expected to fail.
+**Test** `tests/bugs/launch/later_launch_misses_replaced_stores.py`.

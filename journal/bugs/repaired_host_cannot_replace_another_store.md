@@ -8,6 +8,7 @@
 **Cause** `serve` in src/cli/store.cc puts --replace-at among the file's addresses, and Directory refuses two equal ones
 before any peer can say that the other is out of date.
 
-**Fix** It is not mended yet.
+**Fix** Only the cluster file's own addresses must differ. A replacement exits, before it claims anything, if a serving
+peer says that another store still has its address.
 
-**Test** `tests/bugs/stores/repaired_host_cannot_replace_another_store.py`, which is expected to fail.
+**Test** `tests/bugs/stores/repaired_host_cannot_replace_another_store.py`.

@@ -9,6 +9,10 @@ open.
 **Cause** The plan remembers which steps were freed, but only the log's roll remembers who has ended, and
 `Root::start_next` in src/tree/root/root.cc goes on from the restored one.
 
-**Fix** It is not mended yet.
+**Fix** Whenever the roll changes, the root's next heartbeat has the ledger, and each aggregator keeps the latest. The
+gap for the lost steps takes over that roll, and lists the new departures at its end, which readers take to mean
+somewhere within it. Their tails and the details of deaths stay lost. The roll was not put into the plan, which goes
+with every message of every agent. So the bug remains if the root that writes the gap has been restarted since that
+heartbeat, or never got it.
 
-**Test** `tests/bugs/stores/restored_run_waits_for_a_host_given_back.py`, which is expected to fail.
+**Test** `tests/bugs/stores/restored_run_waits_for_a_host_given_back.py`.

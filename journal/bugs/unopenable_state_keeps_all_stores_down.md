@@ -8,6 +8,11 @@ and the other two stayed `recovering`.
 **Cause** `sync_runs` in src/store/run_files.cc opens every file whatever `StoreOptions::unreadable_state` says, and the
 store exits on any error but those that `fail_to` in src/format/file.cc calls a `DiskFault`.
 
-**Fix** It is not mended yet.
+**Fix** The store leaves that run's files alone, never votes for the run, names the file, and serves all other runs. Its
+peers count that as its lost disk. One whose own folder is empty or old waits for those files, since they may have the
+only copy of a record. Replacing the file was rejected: a wrong owner is likely to hit all three stores alike, and would
+then destroy sound states. A store also keeps trying to start after ESTALE or EROFS, and neither counts as damage. A
+file that gives EIO for good when it is opened, rather than read, still holds up the start until it is removed.
+`DeniedFiles` in the simulation has the cases of safety.
 
-**Test** `tests/bugs/stores/unopenable_state_keeps_all_stores_down.py`, which is expected to fail.
+**Test** `tests/bugs/stores/unopenable_state_keeps_all_stores_down.py`.

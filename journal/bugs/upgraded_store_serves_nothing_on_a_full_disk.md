@@ -7,6 +7,6 @@ they said "cannot create segments", `runs` listed no run, and no reader opened i
 
 **Cause** `open_data_folder` in src/store/disk.cc must make the folder `segments` before the store may start.
 
-**Fix** It is not mended yet.
+**Fix** A store starts without that folder if the disk has no room for it, and tries again with each segment.
 
-**Test** `tests/bugs/upgrades/upgraded_store_serves_nothing_on_a_full_disk.py`, which is expected to fail.
+**Test** `tests/bugs/upgrades/upgraded_store_serves_nothing_on_a_full_disk.py`.

@@ -7,8 +7,7 @@ answer, or lost their disks", though all three serve.
 Promises: the job follows stores that are replaced (docs/running.md); runs go on meanwhile (docs/stores.md).
 Trigger: between two launches the three stores are replaced one after another, and the cluster file is brought up to
     date. With CONTROL=1 store 2 is not replaced. Two replacements are enough if store 2 is down by then.
-Cause: only a running launch's watchers ask where the stores are (src/launch/protocol/prober.cc), and `run` reads the
-    cluster file once.
+Cause: only a running launch's watchers asked where the stores were, and `run` read the cluster file once.
 """
 
 import shutil

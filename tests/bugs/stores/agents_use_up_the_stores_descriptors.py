@@ -8,8 +8,7 @@ agents leave only once their run's end is saved. Here 70 hosts meet a hard limit
 Promises: a failure shorter than the rings costs no data, and agents exit once the end is saved (docs/cluster.md); every
     saved window stays readable.
 Trigger: a job ends while its only aggregator is down, which is then restarted. With CONTROL=1 the limit is 256.
-Cause: Sealing (src/agent/sealing.cc) closes no link, and accept_next in src/net/event_loop.cc neither drops idle links
-    nor keeps descriptors for files.
+Cause: agents closed no link after sealing, and stores neither dropped idle links nor kept descriptors for files.
 """
 
 import os

@@ -7,8 +7,8 @@ Promises: to restore all three, start each on its own backup; the same command r
     cluster file keeps working while one of its addresses does (docs/stores.md).
 Trigger: backups are made, stores 0 and 1 are replaced in turn, and all three are started on their backups with their
     usual commands. With CONTROL=1 the backups are made after the replacements.
-Cause: a replacement announces its address only once it has heard both peers (Membership::on_gossip in
-    src/store/membership.cc), so two that have lost each other's never meet.
+Cause: a replacement announced its address only once it had heard both peers, so two that had lost each other's never
+    met.
 """
 
 import shutil

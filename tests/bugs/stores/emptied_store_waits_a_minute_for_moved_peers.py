@@ -7,8 +7,7 @@ Promises: the old cluster file keeps working while one of its addresses does; on
     (docs/stores.md).
 Trigger: stores 1 and 2 are replaced in turn. Store 0 is then started on an empty folder. With CONTROL=1 it keeps its
     folder.
-Cause: peers that are level speak once a minute (kLongestSilence in src/store/membership.cc), even after their
-    connection to a store has broken.
+Cause: peers that were level spoke once a minute, even after their connection to a store had broken.
 """
 
 import time

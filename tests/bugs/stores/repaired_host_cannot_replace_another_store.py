@@ -4,8 +4,8 @@
 Promise: the old cluster file keeps working while one of its addresses does (docs/stores.md).
 Trigger: store 2 moves to a spare. Store 0 is then replaced at store 2's first address, where nothing runs any more.
     With CONTROL=1 it is replaced at a new address.
-Cause: serve in src/cli/store.cc puts --replace-at among the file's addresses, and Directory refuses two equal ones
-    before any peer can say that the other is out of date.
+Cause: --replace-at was put among the file's addresses, and Directory refused two equal ones before any peer could say
+    that the other was out of date.
 """
 
 from lib.replacing import replace_in_turn

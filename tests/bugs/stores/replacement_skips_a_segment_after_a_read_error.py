@@ -8,8 +8,7 @@ Promises: segments outlast the replacement of every store in turn, and a startin
     copied them (docs/spec/segments.md).
 Trigger: hosts seal their rows while store 2's disk is full. Store 0 is replaced while store 1's reads of segments fail
     with EIO, for 3 s. Store 1 is replaced once `runs` shows that to be complete. With CONTROL=1 no read fails.
-Cause: SegmentShelf::get answers a failed read with no bytes, which SegmentRefill::on_message (src/store) takes for a
-    segment that was dropped.
+Cause: SegmentShelf::get answered a failed read with no bytes, which SegmentRefill took for a segment that was dropped.
 """
 
 import glob

@@ -8,8 +8,7 @@ Promises: a job that is still running goes on after an `out_of_reach` gap (docs/
     ended may leave (docs/cluster.md).
 Trigger: a backup is made. Rank 1 finishes, and its host is given back. All three stores are restored while rank 0 runs
     on. With CONTROL=1 the host stays. The deadline only shortens the wait, which is otherwise 900 s after the end.
-Cause: the plan remembers which steps were freed, but only the log's roll remembers who has ended, and Root::start_next
-    in src/tree/root/root.cc goes on from the restored one.
+Cause: only the log's roll remembered who had ended, and the root went on from the restored one.
 """
 
 import os

@@ -5,8 +5,7 @@ Promise: if a state file cannot be read at a start, the store tries for 5 s, and
     (docs/stores.md).
 Trigger: the file has another owner, as after root has copied it, and all three stores are restarted. The folder is the
     store's own, so it could replace the file. With CONTROL=1 the owner stays.
-Cause: sync_runs in src/store/run_files.cc opens every file whatever StoreOptions::unreadable_state says, and the
-    store exits on any error but those that fail_to in src/format/file.cc calls a DiskFault.
+Cause: the store exited on any error at its start but a full or failing disk's.
 """
 
 import ctypes

@@ -7,7 +7,7 @@ Promises: released folders open in every later version (docs/developing.md); eve
     with a full disk only acknowledges nothing (docs/stores.md).
 Trigger: the three disks have no room for another file or folder, and the stores are upgraded. With CONTROL=1 they are
     restarted as release 1.3.
-Cause: open_data_folder in src/store/disk.cc must make the folder `segments` before the store may start.
+Cause: open_data_folder in src/store/disk.cc had to make the folder `segments` before the store could start.
 """
 
 import contextlib
