@@ -58,6 +58,7 @@ int64_t queued_ns() {
 CallTimer::CallTimer(const OwnPathFile& file, bool times_work)
     : spin_(file.clock(), file.rate()),
       file_(file.contents()),
+      piece_(static_cast<OpenPiece*>(laggard_live_piece())),
       times_work_(times_work),
       logged_visit_ticks_(file.rate().to_ticks(paths::kShortestLoggedVisitNs)),
       clock_(file.clock()),
@@ -238,6 +239,8 @@ void CallTimer::book_work(uint16_t before, const paths::Registers* caller, int64
   if (caller != nullptr) sites_.copy_stack(site_, *caller, /*matters=*/bid.meter != kNoMeter);
   if (before != kNoSite) meter_after_[before] = meter;
   if (ticks >= logged_visit_ticks_) log_visit(meter, ticks, until);
+  if (times_work_ && piece_->last_ticks > from) [[unlikely]]
+    log_stand_in(meter, from, std::min(piece_->last_ticks, until));
 }
 
 // A routine that many functions call may wait little for each. So its paths share one meter, until
@@ -302,6 +305,16 @@ void CallTimer::log_visit(int16_t meter, int64_t ticks, int64_t now) {
   file_.visits[logged % paths::kVisits] = {now, static_cast<uint64_t>(ticks),
                                            static_cast<uint8_t>(meter)};
   file_.visits_logged.store(logged + 1, std::memory_order_release);
+}
+
+void CallTimer::log_stand_in(int16_t meter, int64_t from, int64_t until) {
+  const auto booked = static_cast<int16_t>(file_.now.meter.load(kRelaxed));
+  if (booked == meter || booked == kNoMeter || meter == kNoMeter) return;
+  const uint64_t logged = file_.stand_ins_logged.load(kRelaxed);
+  file_.stand_ins[logged % paths::kStandIns] = {until, static_cast<uint64_t>(until - from),
+                                                static_cast<uint8_t>(booked),
+                                                static_cast<uint8_t>(meter)};
+  file_.stand_ins_logged.store(logged + 1, std::memory_order_release);
 }
 
 // A meter that small calls share does not say in which of the program's regions they lay.

@@ -57,11 +57,13 @@ class CallTimer {
   void open_work(int64_t now);
   bool end_stretch(const paths::Registers& caller, int64_t least_ticks);
   void log_visit(int16_t meter, int64_t ticks, int64_t now);
+  void log_stand_in(int16_t meter, int64_t from, int64_t until);
   void log_pause(int64_t now);
   void switch_to(paths::Purpose purpose, int16_t meter, int64_t now);
 
   Spin spin_;
   paths::PathFile& file_;
+  const OpenPiece* const piece_;  // It may be null unless this times work.
   bool times_work_;
   const int64_t logged_visit_ticks_;
   const Clock& clock_;

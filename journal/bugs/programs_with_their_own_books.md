@@ -57,8 +57,21 @@ Those runs showed another fault. UCX's `libucm` hooks the `madvise` of a thread'
 
 With those books, waiting was within 0.5% in all 14 such programs, on a busy machine.
 
-**Still open** In seed 5055, two functions block in one visit of eight to a stretch, and the other seven are short. In all its runs on busy cores, 29 to 42% of a rank's time was in a wrong function:
-`mix` had 3.0 ± 3.4 s for 0.9. Once `advect` had 0.77 ± 1.70 s for 2.53, which is past its error. We suspect that each long visit has too few samples to prove its sleep, and did not establish that.
+**Long visits that recur.** In seed 5055, two functions block in one visit of eight to a stretch, and the other seven are short. In all its runs on busy cores, 29 to 42% of a rank's time was in a wrong function,
+and once `advect` had 0.77 ± 1.70 s for 2.53. We suspected that each long visit had too few samples to prove its sleep. That was wrong: a log of each visit showed about seven peeks at the right places.
+But a visit of 290 ms was taken to have lasted 100 ms without its queueing, though it slept for 145. Each of a look's three or four long visits was charged with all of that look's queueing.
+
+Each row is four runs at once on four cores, which is harsher than before, and adds to the row above.
+
+| Change | In a wrong function |
+|---|---|
+| None | 44 to 61%, once past its error |
+| Long visits share the look's queueing | 20 to 26% |
+| They get the sleep and queueing that the usual visits do not explain. One that recurs starts from the profile of its like, where `melt` had never had enough samples to count | 15 to 22% |
+| The usual visits are no longer credited with that sleep. Time in long visits counts towards a region, which `melt` had lacked | 7 to 11% |
+
+We did not measure the two halves of the last two rows apart. The stated errors of this 9 s run are still about 3 s.
+`WorkProfile.QueueingTakesNoSleepFromLongVisits` and `StretchTest.LongVisitsThatRecurKeepTheirSmallFunctions` test the first three changes.
 
 **Test** `bench/books/audit.py build/laggard --seed 3001 --runs 100`, which depends on timing, so CI does not run it.
 `Claims.ASampledFunctionIsNamedOnlyBeyondItsError` and `UncertaintyTest.TimeThatWasUnexplainedCountsForNamesThatComeLater` test

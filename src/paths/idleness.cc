@@ -22,10 +22,14 @@ void Idleness::note(const Reading& reading) {
   const double in_calls_ns = reading.in_calls_ns - last.in_calls_ns;
   const double slept =
       std::clamp((asleep_ns - in_calls_ns) / std::max(wall_ns - in_calls_ns, 1.0), 0.0, 1.0);
-  if (running_ns > 0) unqueued_ = slept + (1 - slept) * running_ns / (running_ns + runnable_ns);
-  if (running_ns == 0 && runnable_ns == 0) unqueued_ = 1;
+  asleep_at_work_ns_ = std::max(asleep_ns_ - in_calls_ns, 0.0);
+  if (running_ns == 0 && runnable_ns != 0) return;
+  running_of_awake_ = running_ns > 0 ? running_ns / (running_ns + runnable_ns) : 1;
+  unqueued_ = slept + (1 - slept) * running_of_awake_;
 }
 
-void Idleness::note_behind(double ns) { asleep_ns_ = std::max(asleep_ns_ - ns, 0.0); }
+void Idleness::note_behind(double ns) {
+  for (double* sum : {&asleep_ns_, &asleep_at_work_ns_}) *sum = std::max(*sum - ns, 0.0);
+}
 
 }  // namespace laggard::paths

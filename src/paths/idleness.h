@@ -27,10 +27,15 @@ class Idleness {
   // How long it surely slept between the last two readings, and how long it queued.
   double asleep_ns() const { return asleep_ns_; }
   double queued_ns() const { return queued_ns_; }
+  // The sleep that surely lay outside calls, and the share of the time awake in which it ran.
+  double asleep_at_work_ns() const { return asleep_at_work_ns_; }
+  double share_running_of_awake() const { return running_of_awake_; }
 
  private:
   std::optional<Reading> last_;
   double unqueued_ = 1;
+  double asleep_at_work_ns_ = 0;
+  double running_of_awake_ = 1;
   double asleep_ns_ = 0;
   double queued_ns_ = 0;
 };

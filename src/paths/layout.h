@@ -62,6 +62,8 @@ inline constexpr uint32_t kStackCopies = 32;
 // Shorter visits are not logged, so the log lasts for a seventh of a second at the least.
 inline constexpr int64_t kShortestLoggedVisitNs = 10'000;
 inline constexpr uint32_t kVisits = 16384;
+// There is at most one in a tick.
+inline constexpr uint32_t kStandIns = 2048;
 
 // The registers that unwinding starts from.
 struct Registers {
@@ -140,6 +142,15 @@ struct Visit {
   uint64_t meter : 8;
 };
 static_assert(kMaxMeters <= 1 << 8);
+
+// Work has its meter only when it ends, and until then another stands in. A count that is added
+// after a tick's end makes the recorder book the time so far, so the ring has that in the stand-in.
+struct LoggedStandIn {
+  int64_t end_ticks;
+  uint64_t ticks : 48;
+  uint64_t booked_meter : 8;
+  uint64_t own_meter : 8;
+};
 
 // What the process is doing.
 struct Present {
@@ -243,6 +254,10 @@ struct PathFile {  // NOLINT(clang-analyzer-optin.performance.Padding): by who w
   // The thread's time in the queue for a core, as of `ran_before_ns` and `ran_until_ns`.
   int64_t queued_before_ns;
   int64_t queued_until_ns;
+
+  // The files of release 1.4.0 and earlier end before these.
+  alignas(64) std::atomic<uint64_t> stand_ins_logged;
+  LoggedStandIn stand_ins[kStandIns];
 };
 
 }  // namespace laggard::paths

@@ -32,13 +32,17 @@ int open_path_file(const fs::path& path) {
 
 std::shared_ptr<PathFile> map_path_file(const fs::path& path) {
   const Descriptor file(open_path_file(path));
-  void* memory =
-      lseek(file.get(), 0, SEEK_END) == sizeof(PathFile)
-          ? mmap(nullptr, sizeof(PathFile), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0)
-          : MAP_FAILED;
+  const auto bytes = static_cast<size_t>(lseek(file.get(), 0, SEEK_END));
+  // What an earlier release's file lacks reads as zero.
+  constexpr int kAccess = PROT_READ | PROT_WRITE;
+  void* memory = bytes == sizeof(PathFile) || bytes == offsetof(PathFile, stand_ins_logged)
+                     ? mmap(nullptr, sizeof(PathFile), kAccess, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)
+                     : MAP_FAILED;
   if (memory == MAP_FAILED) throw Error("cannot map {}", path.string());
   std::shared_ptr<PathFile> mapped(static_cast<PathFile*>(memory),
                                    [](PathFile* own) { munmap(own, sizeof *own); });
+  if (mmap(memory, bytes, kAccess, MAP_SHARED | MAP_FIXED, file.get(), 0) == MAP_FAILED)
+    throw Error("cannot map {}", path.string());
   if (mapped->magic != kPathFileMagic) throw Error("{} is of another release", path.string());
   return mapped;
 }

@@ -153,7 +153,6 @@ class NamedRing final : public Ring {
     if (status.state != ProcessState::kRunning && !std::exchange(exchange.ended, true)) {
       namer_->hurry();
     }
-    named.good_through_ns = exchange.good_through_ns;
     if (status.ending) status.ending->in_mpi_finalize = exchange.has_called_finalize;
     exchange.released_ns = named.released_ns;
     exchange.open_region = status.open_region;
@@ -169,6 +168,10 @@ class NamedRing final : public Ring {
         (exchange.naming && named.translator.learn(std::exchange(exchange.naming, {}))) ||
         ring_regions;
     if (ring_regions) named.translator.learn(*ring_regions);
+    // The first time of a new meter would go to other work or other waits.
+    named.good_through_ns = named.translator.knows_all_meters()
+                                ? exchange.good_through_ns
+                                : std::min(exchange.good_through_ns, exchange.looked_ns);
     lock.unlock();
 
     if (has_changed) named.sent_regions = pack_regions(named.translator.regions());

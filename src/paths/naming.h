@@ -48,6 +48,14 @@ struct Share {
 using Split = std::vector<Share>;
 using SharedSplit = std::shared_ptr<const Split>;
 
+// A LoggedStandIn, on CLOCK_MONOTONIC.
+struct StandIn {
+  uint16_t booked_meter;
+  uint16_t own_meter;
+  int64_t begin_ns;
+  int64_t end_ns;
+};
+
 struct Naming {
   struct Meter {
     SharedSplit split;    // For all time that no Earlier covers.
@@ -81,8 +89,9 @@ struct Naming {
   SharedList regions;
   std::shared_ptr<const std::vector<uint16_t>> region_of_name{};
   std::vector<Meter> meters{};
-  // In the order of their ends.
+  // These two are in the order of their ends.
   std::shared_ptr<const std::vector<Earlier>> earlier = std::make_shared<std::vector<Earlier>>();
+  std::shared_ptr<const std::vector<StandIn>> stand_ins = std::make_shared<std::vector<StandIn>>();
   std::optional<uint32_t> stuck_in{};  // The name of a call that has lasted since the look before.
 };
 
@@ -102,7 +111,8 @@ struct Exchange {
   std::shared_ptr<const Naming> naming{};  // Null unless it is new to the ring.
   // Rows that were there by then, on CLOCK_MONOTONIC, will get no better names.
   int64_t good_through_ns = 0;
-  int64_t released_ns = 0;  // No row before this will be read again.
+  int64_t looked_ns = INT64_MAX;  // That may lie a little later, for rows without a new meter.
+  int64_t released_ns = 0;        // No row before this will be read again.
 };
 
 }  // namespace laggard::paths

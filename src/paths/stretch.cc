@@ -25,6 +25,8 @@ constexpr double kTellingSamples = 12;
 constexpr double kLeastRatio = 10;
 // Past this share of a pool, what is new to it counts for more than chance in the rest.
 constexpr double kMostOfPool = 0.75;
+// A long visit recurs if the host has so many times its samples from others of its length.
+constexpr double kRecurrences = 3;
 
 // Where a spell finds its like among the pools.
 int pool_of(const Evidence& evidence, const Spell* visit, double usual_ns) {
@@ -41,6 +43,21 @@ bool may_be_like(const Profile& few, const Profile& many) {
     return own.first == nullptr || own.second * few.samples < 0.5 ||
            (theirs != many.shares.end() && theirs->second > own.second / kLeastRatio);
   });
+}
+
+// The usual work of a long visit that recurs is that of its like. Set against the stretch's short
+// visits, each would have too few samples to show its smaller functions.
+std::optional<Profile> usual_of_recurring(const Evidence& own, const Profile& seen,
+                                          const Evidence& like) {
+  Evidence others = like;
+  others.add(own, -1);
+  if (others.expected < std::max(kRecurrences * own.expected, kTellingSamples) ||
+      !may_be_like(seen, Profile::of(others)) || seen.shares == all_in(nullptr))
+    return {};
+  Profile usual = Profile::alone(like);
+  usual.visit_ns = seen.visit_ns;
+  usual.paced_ns = seen.paced_ns;
+  return usual;
 }
 
 // The other shares take up the rest. Returns false, and changes nothing, unless there are both.
@@ -172,6 +189,8 @@ Profile Stretch::estimate(const Evidence& past, const Spell& spell, Names& names
     const auto like = pools.find(pool_of(*own, is_one_visit ? &spell : nullptr, usual.visit_ns));
     const bool has_peers =
         like != pools.end() && like->first != 0 && like->second.expected > 2 * own->expected;
+    if (is_one_visit && has_peers && !spell.is_unfinished)
+      profile = usual_of_recurring(*own, seen, like->second).value_or(profile);
     if (profile.visit_ns == 0 || (is_one_visit && seen.samples > 2 * profile.samples)) {
       const bool borrows = has_peers && seen.samples < kTellingSamples &&
                            may_be_like(seen, Profile::of(like->second));

@@ -219,6 +219,24 @@ TEST_P(StretchTest, SamplesShowOtherWorkThatTakesEquallyLong) {
   EXPECT_TRUE(own_[0].second.is_other_work(evidence));
 }
 
+TEST_P(StretchTest, LongVisitsThatRecurKeepTheirSmallFunctions) {
+  for (int second = 0; second < 20; ++second) run_second(0, {{dynamics_, 8}}, kThin);
+  const auto visit = [&](const std::vector<Name*>& sampled) {
+    Spell spell{.ns = 200e6, .is_one_visit = true};
+    const auto samples = static_cast<double>(sampled.size());
+    spell.evidence = {.expected = samples, .visits = samples / 200e6, .paced = samples / 200e6};
+    for (Name* name : sampled) ++spell.evidence.running[name];
+    stretch_.add(spell, spell.evidence, 1, now_ns_);
+    return stretch_.estimate({}, spell, names_);
+  };
+  Profile last;
+  for (int round = 0; round < 20; ++round) last = visit({mixing_, mixing_, mixing_, ice_});
+  EXPECT_NEAR(last.shares[mixing_], 0.75, 0.01);
+  EXPECT_NEAR(last.shares[ice_], 0.25, 0.01);
+  // One of the same length in another function takes none of theirs.
+  EXPECT_EQ(visit({names_.intern({{"checkpoint"}})}).shares[mixing_], 0);
+}
+
 TEST_P(StretchTest, AChangeIsPlacedAtItsFirstVisit) {
   run_evenly(2);
   std::vector<Span> visits(60);

@@ -67,6 +67,12 @@ const Split* Translator::split_of(size_t ring_region) const {
   return meter < naming_->meters.size() ? naming_->meters[meter].split.get() : nullptr;
 }
 
+bool Translator::knows_all_meters() const {
+  return std::ranges::all_of(ring_regions_, [&](const RingRegion& region) {
+    return region.meter < naming_->meters.size() || region.meter >= kSignpost;
+  });
+}
+
 std::string Translator::apart(std::string_view name, RegionKind kind) const {
   const auto own = own_kinds_.find(name);
   if (own == own_kinds_.end() || own->second == kind) return std::string(name);
@@ -220,6 +226,20 @@ size_t Translator::ring_region_of(uint16_t meter, std::span<const int64_t> ns) c
   return longest;
 }
 
+void Translator::undo_stand_ins(std::span<int64_t> ns, int64_t begin_ns, int64_t end_ns) const {
+  const std::vector<StandIn>& all = *naming_->stand_ins;
+  for (auto part = std::ranges::upper_bound(all, begin_ns, {}, &StandIn::end_ns);
+       part != all.end() && part->begin_ns < end_ns; ++part) {
+    const size_t booked = ring_region_of(part->booked_meter, ns);
+    const size_t own = ring_region_of(part->own_meter, ns);
+    if (std::max(booked, own) >= ns.size()) continue;
+    const int64_t moved_ns =
+        std::min(std::min(end_ns, part->end_ns) - std::max(begin_ns, part->begin_ns), ns[booked]);
+    ns[booked] -= moved_ns;
+    ns[own] += moved_ns;
+  }
+}
+
 // It is taken from the stretches that tend to have it, as far as that goes.
 void Translator::take_wait_from_work(uint32_t name, double wait_ns, Values& named) const {
   const auto take_by = [&](std::span<const double> weights) {
@@ -264,6 +284,7 @@ void Translator::translate_values(std::span<int64_t> ns, int64_t begin_ns, int64
   const auto overlap_ns = [&](const Naming::Earlier& spell) {
     return std::min(end_ns, spell.end_ns) - std::max(begin_ns, spell.begin_ns);
   };
+  undo_stand_ins(ns, begin_ns, end_ns);
   for (size_t region = 0; region < ns.size(); ++region) {
     const uint32_t meter = ring_regions_[region].meter;
     if (ns[region] == 0 || meter >= naming_->meters.size()) continue;
@@ -304,7 +325,7 @@ void Translator::translate_values(std::span<int64_t> ns, int64_t begin_ns, int64
 
 std::vector<int64_t> Translator::translate(std::vector<int64_t> ns, int64_t begin_ns,
                                            int64_t end_ns) const {
-  ns.resize(std::min(ns.size(), ring_regions_.size()));
+  ns.resize(ring_regions_.size());
   Values named{.ns = std::vector<int64_t>(regions_.size()), .likely_behind_ns = {}};
   translate_values(ns, begin_ns, end_ns, named);
   return named.ns;
@@ -321,8 +342,8 @@ int64_t Translator::translate(std::string_view rows, int64_t unix_ahead_ns,
     rows.remove_prefix(row.row_bytes());
 
     if (row.value_bytes != 0) {
-      ns.assign(std::min<size_t>(row.regions, ring_regions_.size()), 0);
-      for (size_t i = 0; i < ns.size(); ++i) {
+      ns.assign(ring_regions_.size(), 0);  // A stand-in's time may be that of a later meter.
+      for (size_t i = 0; i < std::min<size_t>(row.regions, ns.size()); ++i) {
         std::memcpy(&ns[i], values + i * row.value_bytes, row.value_bytes);
         ns[i] &= kMaxStepNs;
       }

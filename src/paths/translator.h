@@ -32,6 +32,8 @@ class Translator {
   bool learn(const std::shared_ptr<const Naming>& naming);
 
   bool has_naming() const { return naming_->regions != nullptr; }
+  // False if the process has made a meter since the naming was.
+  bool knows_all_meters() const;
 
   // Only ever grows.
   const std::vector<Region>& regions() const { return regions_; }
@@ -70,6 +72,7 @@ class Translator {
   void share_out(int64_t ns, const Split& split, Values& named) const;
   // Past the end of `ns` if it has none.
   size_t ring_region_of(uint16_t meter, std::span<const int64_t> ns) const;
+  void undo_stand_ins(std::span<int64_t> ns, int64_t begin_ns, int64_t end_ns) const;
   void take_wait_from_work(uint32_t name, double wait_ns, Values& named) const;
   void take_waits(std::span<const Naming::Earlier> later, int64_t begin_ns, int64_t end_ns,
                   std::span<int64_t> ns, Values& named) const;

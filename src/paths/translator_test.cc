@@ -69,6 +69,25 @@ TEST(Translator, SplitsAndMergesMetersWithoutLosingANanosecond) {
   EXPECT_EQ(translator.open_region(0), 1);
 }
 
+TEST(Translator, TimeInAStandInGoesToItsOwnMeter) {
+  Translator translator({});
+  Naming naming = naming_of({{"solve"}, {"regrid"}}, {{{0, 1}}, {{1, 1}}});
+  naming.stand_ins = std::make_shared<std::vector<StandIn>>(1, StandIn{0, 1, 130, 310});
+  learn(translator, {meter(0), meter(1)}, naming);
+  EXPECT_THAT(translated(translator, {100}, 100), ElementsAre(100, 0));
+  EXPECT_THAT(translated(translator, {100}, 200), ElementsAre(30, 70));
+  EXPECT_THAT(translated(translator, {100}, 300), ElementsAre(0, 100));
+  EXPECT_THAT(translated(translator, {95, 5}, 400), ElementsAre(85, 15));
+}
+
+TEST(Translator, TellsOfAMeterThatIsNewerThanItsNaming) {
+  Translator translator({});
+  learn(translator, {meter(0), Region{"own"}, meter(kSignpost)}, naming_of({{"a"}}, {{{0, 1}}}));
+  EXPECT_TRUE(translator.knows_all_meters());
+  translator.learn(std::vector{meter(0), Region{"own"}, meter(kSignpost), meter(1)});
+  EXPECT_FALSE(translator.knows_all_meters());
+}
+
 TEST(Translator, WorkIsPlacedWhereItSurelyIsOrWhereALongVisitWasSeen) {
   Translator translator({});
   Naming naming =

@@ -11,6 +11,7 @@ namespace {
 constexpr int64_t kRateNs = 50'000'000;
 // The process goes on writing over the oldest visits while they are read.
 constexpr uint64_t kSafeVisits = kVisits * 7 / 8;
+constexpr uint64_t kSafeStandIns = kStandIns * 7 / 8;
 
 }  // namespace
 
@@ -78,6 +79,20 @@ std::vector<Pause> VisitLog::pauses_from(uint64_t first,
       pause.work_meter = work.meter;
   }
   return pauses;
+}
+
+std::vector<StandIn> VisitLog::stand_ins_from(uint64_t& next) const {
+  const uint64_t count = file_.stand_ins_logged.load(std::memory_order_acquire);
+  std::vector<StandIn> all;
+  for (next = std::max(next, count - std::min(count, kSafeStandIns)); next < count; ++next) {
+    const LoggedStandIn logged = file_.stand_ins[next % kStandIns];
+    if (logged.end_ticks > now_.ticks) break;
+    const int64_t end_ns = ns_at(logged.end_ticks);
+    all.push_back(
+        {static_cast<uint16_t>(logged.booked_meter), static_cast<uint16_t>(logged.own_meter),
+         end_ns - static_cast<int64_t>(static_cast<double>(logged.ticks) * ns_a_tick_), end_ns});
+  }
+  return all;
 }
 
 int64_t VisitLog::whole_since_ns(uint64_t first) const {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "paths/layout.h"
+#include "paths/naming.h"
 #include "recorder/library/clock.h"
 
 namespace laggard::paths {
@@ -54,6 +55,8 @@ class VisitLog {
   std::vector<Pause> pauses_from(uint64_t first, const std::bitset<kMaxMeters>& call_meters) const;
   // The time from which they are all there.
   int64_t whole_since_ns(uint64_t first) const;
+  // Those from number `next` on that are still there. Moves `next` on.
+  std::vector<StandIn> stand_ins_from(uint64_t& next) const;
 
  private:
   int64_t ns_at(int64_t ticks) const;

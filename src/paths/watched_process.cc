@@ -144,13 +144,20 @@ int64_t WatchedProcess::hand_over() {
   names_.describe(naming_);
   // Work has its meter only when it has ended.
   const bool works = log_.purpose().activity != Activity::kCall && own_regions_->empty();
+  // A wait's name lacks the region around it until the agent's own thread has read that in the
+  // ring.
+  const bool lacks_region = std::ranges::any_of(profile_.uses(), [&](const Use& use) {
+    return use.purpose.within != kNoRegion && own_region(use.purpose) == nullptr;
+  });
   const std::lock_guard lock(exchange_->mutex);
-  if (has_news_ || naming_.regions != regions)
+  if (note_stand_ins(exchange_->released_ns) || has_news_ || naming_.regions != regions)
     exchange_->naming = std::make_shared<Naming>(naming_);
   if (doubt_ < kLeastDoubt)
-    exchange_->good_through_ns = (works ? log_.present().begin_ns : looked_ns_) +
-                                 (others_wait() || has_lost_cores_ ? 0 : kSameBeatNs);
-  if (ended_) exchange_->good_through_ns = INT64_MAX;
+    exchange_->good_through_ns =
+        (works ? log_.present().begin_ns : looked_ns_) +
+        (others_wait() || has_lost_cores_ || lacks_region ? 0 : kSameBeatNs);
+  exchange_->looked_ns = looked_ns_;
+  if (ended_) exchange_->good_through_ns = exchange_->looked_ns = INT64_MAX;
   const int64_t age_ns = looked_ns_ - file_->opened_ns;
   if (has_more_stacks_) return kHurriedLookNs;
   return age_ns < kYouthNs ? std::max(age_ns, 2 * kHurriedLookNs) : INT64_MAX;

@@ -106,7 +106,11 @@ class WatchedProcess {
   void follow_unsent();
   void state_errors();
 
+  // Returns whether there are new ones.
+  bool note_stand_ins(int64_t released_ns);
+
   // watched_regions.cc
+  void count_long_visit(const Spell& spell, ByName& ns);
   void offer_names();
 
   const std::shared_ptr<Exchange> exchange_;
@@ -148,6 +152,8 @@ class WatchedProcess {
   double doubt_ = 0;
   std::vector<Named> named_;
   std::vector<Unsent> unsent_;
+  ByName in_long_visits_ns_;  // Of those that have settled.
+  uint64_t next_stand_in_ = 0;
   int64_t good_through_ns_ = 0;  // The last look that left no doubt.
   Naming naming_;
 };

@@ -21,10 +21,18 @@ constexpr double kLargeCallerNs = 0.5e9;
 
 }  // namespace
 
+// A function may run only in long visits, and take too little in any one of them for a region.
+void WatchedProcess::count_long_visit(const Spell& spell, ByName& ns) {
+  if (!spell.is_one_visit) return;
+  for (const auto& [id, part] : *spell.split) ns[whole_of(&names_.with_id(id))] += part * spell.ns;
+}
+
 void WatchedProcess::offer_names() {
   const auto age_ns = static_cast<double>(looked_ns_ - file_->opened_ns);
   const double run_ns = std::max<double>(age_ns, ended_ ? 1 : kShortestRunNs);
-  ByName shares;
+  ByName shares = in_long_visits_ns_;
+  for (const Spell& spell : profile_.unsettled()) count_long_visit(spell, shares);
+  for (auto& [name, share] : shares) share /= run_ns;
   ByName large_in_spell;
   for (size_t meter = 0; meter < named_.size(); ++meter) {
     const Use& use = profile_.uses()[meter];

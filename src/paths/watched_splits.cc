@@ -132,6 +132,7 @@ void WatchedProcess::name_earlier() {
   for (const Spell& spell : profile_.take_settled()) {
     history_.settle(earlier_of(spell));
     count_error(spell, uncertainty_);
+    count_long_visit(spell, in_long_visits_ns_);
   }
   std::vector<Naming::Earlier> unsettled;
   for (const Spell& spell : profile_.unsettled()) unsettled.push_back(earlier_of(spell));
@@ -152,6 +153,18 @@ void WatchedProcess::name_earlier() {
   has_new_history_ = !unsettled.empty();  // They may have been taken back by the next look.
   naming_.earlier = history_.with(unsettled);
   has_news_ = true;
+}
+
+// Beside regions of the program's own, the time since the last MPI call is not all one stretch's.
+bool WatchedProcess::note_stand_ins(int64_t released_ns) {
+  const std::vector<StandIn> more = log_.stand_ins_from(next_stand_in_);
+  if (more.empty() || !is_sampled()) return false;
+  auto all = std::make_shared<std::vector<StandIn>>(
+      std::ranges::lower_bound(*naming_.stand_ins, released_ns, {}, &StandIn::end_ns),
+      naming_.stand_ins->end());
+  all->insert(all->end(), more.begin(), more.end());
+  naming_.stand_ins = std::move(all);
+  return true;
 }
 
 // Visits that nobody sampled are divided as before, and what they took beyond that is unexplained.

@@ -112,22 +112,55 @@ double WorkProfile::uncounted_sleep_ns(uint16_t meter, double ns, double visits,
   return 2 * sure_ns < most_ns ? sure_ns : most_ns;
 }
 
+// The scheduler counts for a whole look. What its usual visits do not explain lay in the long ones.
+void WorkProfile::share_among_long(std::span<const Span> logged, double present_ns) {
+  double long_ns = present_ns;
+  double asleep_ns = idleness_.asleep_at_work_ns();
+  double queued_ns = idleness_.queued_ns();
+  for (size_t meter = 0; meter < uses_.size(); ++meter) {
+    const Use& use = uses_[meter];
+    double ns = use.recent_ns;
+    double visits = use.recent_visits;
+    for (const Span& visit : logged.first(changed_[meter] ? logged.size() : 0)) {
+      if (visit.meter != meter || !stands_out(visit)) continue;
+      long_ns += new_part_of(visit).ns();
+      ns -= visit.ns();
+      visits -= 1;
+    }
+    const double usual_ns = std::min(visits * use.stretch->usual.visit_ns, ns);
+    if (use.is_call() || !(usual_ns > 0)) continue;
+    asleep_ns -= usual_ns * use.stretch->usual.share_asleep();
+    queued_ns -= std::min(ns - usual_ns, ns * (1 - idleness_.share_running_of_awake()));
+  }
+  long_asleep_ = std::clamp(asleep_ns / (long_ns + 1), 0.0, 1.0);
+  sleep_in_long_ = long_asleep_ * long_ns / (idleness_.asleep_at_work_ns() + 1);
+  long_queued_ = std::clamp(queued_ns / (long_ns + 1), 0.0, 1.0);
+}
+
 // Visits that took longer while the process queued for a core were the ones that queued.
+double WorkProfile::queued_in(double ns, double behind_ns, double usual_ns, bool is_long) const {
+  const double awake_ns = std::max(ns - behind_ns - (is_long ? long_asleep_ * ns : 0), 0.0);
+  const double like_all_ns = ns * (1 - idleness_.share_unqueued());
+  const double queues = 1 - idleness_.share_running_of_awake();
+  const double even_ns = is_long ? std::min(like_all_ns, queues * awake_ns)
+                                 : std::lerp(like_all_ns, queues * awake_ns, sleep_in_long_);
+  const double most_ns = is_long ? long_queued_ * ns : idleness_.queued_ns();
+  return std::max(even_ns, usual_ns > 0 ? std::min(awake_ns - usual_ns, most_ns) : 0);
+}
+
 Evidence WorkProfile::gather(Span span, double ns, double visits, const Stretch& stretch,
-                             double behind_ns) {
+                             bool is_long, double behind_ns) {
   span.end_ns = std::max(span.end_ns, span.begin_ns);  // They may be two readings of one moment.
   behind_ns = std::min(behind_ns + collector_.take_behind_ns(span), (1 - kLeastWork) * ns);
   const int64_t logged_ns =
       std::clamp(log_.whole_since_ns(next_visit_), span.begin_ns, span.end_ns);
   const double rate =
       std::max(collector_.samples_due(logged_ns, span.end_ns) / (span.ns() + 1), kLeastRate);
-  const double usual_ns = visits * stretch.usual.visit_ns;
-  const double excess_ns =
-      usual_ns > 0 ? std::min(ns - behind_ns - usual_ns, idleness_.queued_ns()) : 0;
   const double asleep_ns = idleness_.is_known()
                                ? idleness_.asleep_ns() + slept_before_ns_
                                : uncounted_sleep_ns(span.meter, ns, visits, stretch.usual);
-  const double unqueued_ns = std::min(ns * idleness_.share_unqueued(), ns - excess_ns);
+  const double unqueued_ns =
+      ns - queued_in(ns, behind_ns, visits * stretch.usual.visit_ns, is_long);
   Evidence evidence{.expected = rate * std::max(unqueued_ns - behind_ns, kLeastWork * unqueued_ns),
                     .asleep = rate * (asleep_ns),
                     .visits = rate * visits,
@@ -141,10 +174,15 @@ Evidence WorkProfile::gather(Span span, double ns, double visits, const Stretch&
   return evidence;
 }
 
+Span WorkProfile::new_part_of(Span visit) const {
+  if (goes_on_in(visit)) visit.begin_ns = std::min(unsettled_.back().span.end_ns, visit.end_ns);
+  return visit;
+}
+
 void WorkProfile::add_long_visit(Span visit, Stretch& stretch, bool goes_on) {
   const bool went_on = goes_on_in(visit);
-  if (went_on) visit.begin_ns = std::min(unsettled_.back().span.end_ns, visit.end_ns);
-  const Evidence more = gather(visit, visit.ns(), 1, stretch);
+  visit = new_part_of(visit);
+  const Evidence more = gather(visit, visit.ns(), 1, stretch, /*is_long=*/true);
   const bool joins =
       went_on && !unsettled_.back().is_other_work(more) &&
       (unsettled_.back().evidence.expected < kSamplesOfPart || more.expected < kSamplesOfPart / 4);
@@ -215,7 +253,7 @@ void WorkProfile::credit_usual_visits(uint16_t meter, std::span<const Span> logg
   spell.span.meter = meter;
   const auto credit = [&](int64_t begin_ns, int64_t end_ns, double ns, double visits) {
     if (ns <= 0 || visits <= 0) return;
-    Evidence more = gather({meter, begin_ns, end_ns}, ns, visits, *use.stretch,
+    Evidence more = gather({meter, begin_ns, end_ns}, ns, visits, *use.stretch, /*is_long=*/false,
                            std::exchange(use.early_behind_ns, 0));
     more.add(std::exchange(use.early, {}));
     more.paced *= pace_of(use);
@@ -259,10 +297,17 @@ std::vector<Spell> WorkProfile::take_settled() {
 
 void WorkProfile::credit_samples(double weight, Stretch& open) {
   weight_ = weight;
-  moved_sleep_ns_ = 0;
+  moved_sleep_ns_ = sleep_in_long_ = 0;
   credited_before_ns_ = credited_ns_;
   meter_of_ended_.reset();
   std::vector<Span> usual = log_.visits_from(next_visit_, changed_);
+  // The time from a death to this look must not make a usual visit a long one with no samples.
+  Span lived = log_.present();
+  lived.end_ns = std::min(lived.end_ns, collector_.ended_ns());
+  const bool lasts = log_.purpose().activity != Activity::kCall && lived.ns() >= kUnfinishedNs &&
+                     log_.present().meter < uses_.size() && file_.ran_until_ns == 0;
+  if (lasts || !usual.empty())
+    share_among_long(usual, lasts ? new_part_of(log_.present()).ns() : 0);
   std::erase_if(usual, [&](const Span& visit) {
     if (!stands_out(visit)) {
       if (visit.meter < uses_.size() && goes_on_in(visit)) take_as_usual(visit);
@@ -278,11 +323,6 @@ void WorkProfile::credit_samples(double weight, Stretch& open) {
     worked_ns_ += use.stretch->usual.visit_ns > 0 ? use.recent_ns : 0;
     usual_ns_ += use.recent_visits * use.stretch->usual.visit_ns;
   }
-  // The time from a death to this look must not make a usual visit a long one with no samples.
-  Span lived = log_.present();
-  lived.end_ns = std::min(lived.end_ns, collector_.ended_ns());
-  const bool lasts = log_.purpose().activity != Activity::kCall && lived.ns() >= kUnfinishedNs &&
-                     log_.present().meter < uses_.size() && file_.ran_until_ns == 0;
   // What was taken for work can turn out to have been a nap, or a poll of a spin.
   was_no_visit_ = last_goes_on_ && !(lasts && goes_on_in(log_.present())) &&
                   log_.whole_since_ns(next_visit_) == 0;

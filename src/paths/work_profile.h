@@ -68,8 +68,12 @@ class WorkProfile {
   void take_as_usual(const Span& visit);
   double pace_of(const Use& use) const;
   double uncounted_sleep_ns(uint16_t meter, double ns, double visits, const Profile& usual) const;
-  Evidence gather(Span span, double ns, double visits, const Stretch& stretch,
+  void share_among_long(std::span<const Span> logged, double present_ns);
+  double queued_in(double ns, double behind_ns, double usual_ns, bool is_long) const;
+  Evidence gather(Span span, double ns, double visits, const Stretch& stretch, bool is_long,
                   double behind_ns = 0);
+  // What no look before has credited.
+  Span new_part_of(Span visit) const;
   void add_long_visit(Span visit, Stretch& stretch, bool goes_on);
   void begin_spell(Use& use, int64_t at_ns);
   void credit_usual_visits(uint16_t meter, std::span<const Span> logged);
@@ -97,6 +101,9 @@ class WorkProfile {
   double least_ns_ = 0;
   double weight_ = 1;
   double moved_sleep_ns_ = 0;
+  double long_asleep_ = 0;  // These two are shares of the long visits' time.
+  double long_queued_ = 0;
+  double sleep_in_long_ = 0;  // Their share of all sleep.
   double worked_ns_ = 0;
   double usual_ns_ = 0;  // What that work takes the host's processes.
 };
