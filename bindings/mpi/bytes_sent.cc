@@ -1,5 +1,7 @@
 #include "bytes_sent.h"
 
+#include <utility>
+
 #include "address.h"
 #include "laggard/tool.h"
 #include "next_symbol.h"
@@ -7,6 +9,13 @@
 namespace laggard::mpi {
 
 constinit std::atomic<bool> counts_bytes = false;
+
+struct PersistentSend {
+  std::atomic<uint32_t> request = 0;  // Zero if the slot is free.
+  int place = 0;                      // Among the requests of the call that starts it.
+  PersistentSend* next_in_call = nullptr;
+  int64_t bytes = 0;
+};
 
 namespace {
 
@@ -16,12 +25,9 @@ LAGGARD_NEXT_SYMBOL(fortran_type_size, "pmpi_type_size_x_");
 constinit int count = LAGGARD_OFF;
 constinit std::atomic<int64_t> unbooked_bytes = 0;
 
-struct PersistentSend {
-  std::atomic<uint32_t> request = 0;  // Zero if the slot is free.
-  int64_t bytes = 0;
-};
-// Ten thousand requests nearly always fit. One that finds no slot goes uncounted.
-constexpr int kSlotBits = 14;
+// Ten thousand requests nearly always fit, also if each has a handle for Fortran and one for C. One
+// that finds no slot goes uncounted.
+constexpr int kSlotBits = 15;
 constexpr size_t kNearSlots = 32;
 constinit PersistentSend persistent_sends[(1 << kSlotBits) + kNearSlots];
 constinit std::atomic<bool> has_persistent_sends = false;
@@ -56,6 +62,16 @@ void add(int64_t bytes) {
   if (bytes != 0) laggard_count_add(count, bytes);
 }
 
+void remember(uint32_t request, int64_t bytes) {
+  forget_request(request);
+  for (PersistentSend& slot : slots_near(request)) {
+    if (uint32_t free = 0; slot.request.compare_exchange_strong(free, request)) {
+      slot.bytes = bytes;
+      return;
+    }
+  }
+}
+
 }  // namespace
 
 void start_counting_bytes() {
@@ -67,26 +83,34 @@ void count_sending(const Message& message) { add(bytes_of(message)); }
 
 void note_persistent_send(const Message& message, uint32_t request) {
   has_persistent_sends = true;
-  forget_request(request);
-  for (PersistentSend& slot : slots_near(request)) {
-    if (uint32_t free = 0; slot.request.compare_exchange_strong(free, request)) {
-      slot.bytes = bytes_of(message);
-      return;
+  remember(request, bytes_of(message));
+}
+
+StartingSends::StartingSends(const Requests& requests) : requests_(requests) {
+  for (int place = requests.count; place-- > 0;) {
+    const uint32_t request = requests[place];
+    for (PersistentSend& slot : slots_near(request)) {
+      if (slot.request.load(std::memory_order_relaxed) != request) continue;
+      slot.place = place;
+      slot.next_in_call = std::exchange(first_, &slot);
+      break;
     }
   }
 }
 
-void count_starts(const Requests& requests) {
-  int64_t bytes = 0;
-  for (int place = 0; place < requests.count; ++place) {
-    const uint32_t request = requests[place];
-    for (const PersistentSend& slot : slots_near(request)) {
-      if (slot.request.load(std::memory_order_relaxed) != request) continue;
-      bytes += slot.bytes;
-      break;
-    }
+void StartingSends::count() const {
+  int64_t all_bytes = 0;
+  PersistentSend* next = first_;
+  for (int place = 0; next != nullptr && place < requests_.count; ++place) {
+    if (next->place != place) continue;
+    PersistentSend& slot = *std::exchange(next, next->next_in_call);
+    const int64_t bytes = slot.bytes;
+    all_bytes += bytes;
+    if (slot.request.load(std::memory_order_relaxed) == requests_[place]) continue;
+    slot.request = 0;
+    remember(requests_[place], bytes);
   }
-  add(bytes);
+  add(all_bytes);
 }
 
 void forget_request(uint32_t request) {

@@ -39,10 +39,25 @@ void start_counting_bytes();
 // Call these only after MPI has accepted the call.
 void count_sending(const Message& message);
 void note_persistent_send(const Message& message, uint32_t request);
-void count_starts(const Requests& requests);
 // Before a request is freed, since the next may have its handle.
 void forget_request(uint32_t request);
-// Other threads' bytes wait for this, or for the recording thread's next send.
+// Other threads' bytes wait for this. The recording thread calls it in each MPI call, at the end of
+// each step and at the finish.
 void book_bytes();
+
+struct PersistentSend;
+
+// The sends among requests that are about to be started. MPI may then put new handles in their
+// places.
+class StartingSends {
+ public:
+  explicit StartingSends(const Requests& requests);
+  // After MPI has accepted the call.
+  void count() const;
+
+ private:
+  Requests requests_;
+  PersistentSend* first_ = nullptr;
+};
 
 }  // namespace laggard::mpi

@@ -25,8 +25,12 @@ bool is_nested_in_spin(uint64_t callers_sp) {
 }
 
 void begin_call(const Call& call) {
-  if (timer != nullptr) return timer->enter(call);
-  if (const OwnPathFile* file = path_file) outermost.other_thread.enter(*file, call);
+  if (timer != nullptr) {
+    timer->enter(call);
+    if (counts_bytes) book_bytes();
+  } else if (const OwnPathFile* file = path_file) {
+    outermost.other_thread.enter(*file, call);
+  }
 }
 
 void end_call(bool polled_in_vain) {

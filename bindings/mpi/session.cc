@@ -184,6 +184,7 @@ void end_step() {
 
 void close_books(const paths::Registers& caller) {
   timer->finish(caller);
+  if (counts_bytes) book_bytes();
   // A single mark only turned profiling on.
   if (marks == 1 && pcontrol_switches && !ends_own_steps()) laggard_turn_to_clock();
   if (has_lost_a_step) laggard_turn_to_clock();

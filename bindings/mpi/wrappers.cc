@@ -170,24 +170,30 @@ bool has_failed(Language language, int result, Word last) {
   return language == Language::kC ? result != 0 : last != 0 && *pointer_at<const int>(last) != 0;
 }
 
-// These two take the result of a call that has returned, and its arguments.
-template <CallNumber kNumber, Binding kBinding, typename... Words>
-[[gnu::always_inline]] inline int with_bytes_counted(int result, const Registers& caller,
-                                                     Words... words) {
+template <CallNumber kNumber, Binding kBinding, typename Forward, typename... Words>
+[[gnu::always_inline]] inline int as_counted_wait(const Registers& caller, Forward forward,
+                                                  Words... words) {
+  const auto arguments = Arguments::of(kBinding.language, words..., 0, 0);
   if constexpr (sends(kNumber) || kNumber == kStart || kNumber == kStartall) {
-    const std::array all = {words...};
-    if (!counts_bytes || is_nested(caller.sp) || has_failed(kBinding.language, result, all.back()))
+    if (counts_bytes && !is_nested(caller.sp)) {
+      const std::array all = {words...};
+      const StartingSends starting(
+          sends(kNumber) ? Requests{}
+                         : requests_of(kNumber == kStart ? kWait : kWaitall, arguments));
+      const int result = as_wait(kNumber, arguments, caller, forward);
+      if (has_failed(kBinding.language, result, all.back())) return result;
+      if constexpr (sends(kNumber)) {
+        count_sending({kBinding, all[1], all[2], all[3]});
+      } else {
+        starting.count();
+      }
       return result;
-    if constexpr (sends(kNumber)) {
-      count_sending({kBinding, all[1], all[2], all[3]});
-    } else {
-      count_starts(requests_of(kNumber == kStart ? kWait : kWaitall,
-                               Arguments::of(kBinding.language, words..., 0)));
     }
   }
-  return result;
+  return as_wait(kNumber, arguments, caller, forward);
 }
 
+// It takes the result of a call that has returned, and its arguments.
 template <Binding kBinding, typename... Words>
 int with_persistent_send_noted(int result, Words... words) {
   constexpr size_t kRequest = 6;
@@ -304,14 +310,12 @@ constexpr int kNothing = 0;
   WRAP_FORTRAN(name, BOOST_PP_INC(arguments),                      \
                AS_POLL(Name, kFortran, BOOST_PP_INC(arguments), found))
 
-#define AS_WAIT(Name, language, count)                           \
-  (with_bytes_counted<k##Name, kBinding>(                        \
-      as_wait(k##Name, in(Language::language), caller, forward), \
-      caller BOOST_PP_ENUM_TRAILING_PARAMS(count, a)))
+#define AS_WAIT(Name, count) \
+  (as_counted_wait<k##Name, kBinding>(caller, forward BOOST_PP_ENUM_TRAILING_PARAMS(count, a)))
 #define WAIT(Name, name, arguments, strings, forms)                              \
-  WRAP_C_##forms(Name, arguments, AS_WAIT(Name, kC, arguments))                  \
+  WRAP_C_##forms(Name, arguments, AS_WAIT(Name, arguments))                      \
       WRAP_FORTRAN_##forms(name, BOOST_PP_ADD(BOOST_PP_INC(arguments), strings), \
-                           AS_WAIT(Name, kFortran, BOOST_PP_INC(arguments)))
+                           AS_WAIT(Name, BOOST_PP_INC(arguments)))
 
 #include "paths/calls.inc"
 
