@@ -239,7 +239,10 @@ contains
     integer(c_int64_t) :: ns
 
     ns = -1  ! Refused, like everything that does not convert.
-    if (seconds >= 0 .and. seconds < 1d9) ns = int(seconds * 1d9 + 0.5d0, c_int64_t)
+    ! Comparing a NaN would trap, so its exponent's bits tell it.
+    if (ibits(transfer(seconds, ns), 52, 11) /= 2047) then
+      if (seconds >= 0 .and. seconds < 1d9) ns = int(seconds * 1d9 + 0.5d0, c_int64_t)
+    end if
     call add_ns(region, ns, status)
   end subroutine
 
