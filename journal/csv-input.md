@@ -60,6 +60,15 @@ mended those ten, but no list holds `cfl`, `power [W]` or `solve_cycles`. We wei
 
 We took the last, and kept the list for what values cannot show. A measured time differs between the ranks of a step and between the steps of a rank, so a column that is a
 function of either alone is doubted. Brackets, or a last word that all timers share, are where a unit stands, so an unknown word there is asked about and not read as seconds. A noisy measure
-with a bare name that the list lacks, such as each rank's own `grad_norm`, still passes as a timer: nothing in the file tells it from one.
+with a bare name that the list lacks, such as each rank's own `grad_norm` at that time, still passes as a timer: nothing in the file tells it from one.
 
 The advice on a missing step or epoch named whichever column changed least, which could be a timer. It now names only one whose cell is no fraction and is shared by another rank.
+
+**Totals in rows, and running totals.** A region called `total` doubled a file's time, and running totals made it 6.5 times too long, with a warning. Neither sign of a total is enough alone:
+`total_energy` is a function, and a rank that is twice as slow as two others is their sum. So a region is dropped only if its name and its values agree, and one sign alone is a refusal with `--no-totals`.
+Our first form treated `step_time` like `total`, and refused a training log in which that is the main timer beside `data_time`.
+The test of the values is the same along all three axes, which also finds a step -1 that holds the run's totals.
+Taking differences unasked would turn a real drift without noise into an even run, so a timer that only rises is refused too. The old warning needed all timers to rise, and so missed one column of timestamps.
+
+**What no rule can tell.** Take a file whose columns are all timers, and call one of them `x`. Take another with the same bytes, in which `x` is some noisy measure. A reader must treat them alike, so it either refuses
+every file with a bare name or reads both. Refusing was the first way in the table above. So `replay` states which columns it reads as timers, and 26 more last words that can mean either, such as `norm` and `residual`, are now refused by name.

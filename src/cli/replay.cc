@@ -44,6 +44,11 @@ void define(CLI::App& app, Flags& flags) {
            "CSV columns to leave out");
   add_list(app, "--count-columns", "A,B", flags.options.count_columns,
            "The CSV columns that each hold a count, such as cells");
+  add_value(app, "--times", "KIND", flags.options.times,
+            "Whether a CSV file has each step's own times, or running totals")
+      ->check(CLI::IsMember({"own", "running"}));
+  app.add_flag("--no-totals", flags.options.no_totals,
+               "Keep the rows of a CSV file that look like totals of the others");
   add_value(app, "--counts", "NAME=FILE", flags.options.counts,
             "A count, such as cells, from a .npy array (steps, ranks); repeatable");
   flags.playback.add_to(app);

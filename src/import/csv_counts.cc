@@ -11,27 +11,64 @@ namespace {
 
 std::pair<int64_t, uint32_t> place_of(const CsvTiming& row) { return {+row.label, +row.rank}; }
 
-// A column repeats its number in all rows of a step and rank. Rows of the kind "count" add up.
-void join_rows(CsvCount& count, bool is_column) {
-  std::ranges::stable_sort(count.rows, {}, place_of);
-  for (const CsvTiming& row : std::exchange(count.rows, {})) {
-    if (count.rows.empty() || place_of(row) != place_of(count.rows.back())) {
-      count.rows.push_back(row);
-      continue;
+// Leaves one row for each key, with the sum.
+std::vector<CsvTiming> added_up(std::vector<CsvTiming> rows, const auto& key_of) {
+  std::ranges::stable_sort(rows, {}, key_of);
+  std::vector<CsvTiming> sums;
+  for (const CsvTiming& row : rows) {
+    if (sums.empty() || key_of(row) != key_of(sums.back())) {
+      sums.push_back(row);
+    } else {
+      sums.back().ns += row.ns;
     }
-    CsvTiming& first = count.rows.back();
-    if (is_column && first.ns != row.ns) {
-      throw Error("lines {} and {} have the same step and rank, but different numbers under '{}'",
-                  +first.line, +row.line, printable(count.name));
-    }
-    if (!is_column && (first.ns += row.ns) > kMaxStepNs)
-      throw Error("line {}: that step's rows together pass the limit of {}", +row.line, kMaxStepNs);
   }
+  return sums;
+}
+
+// The first of two rows of one step and rank whose numbers differ, or else the end.
+auto first_dispute(const std::vector<CsvTiming>& rows) {
+  return std::ranges::adjacent_find(rows, [](const CsvTiming& a, const CsvTiming& b) {
+    return place_of(a) == place_of(b) && a.ns != b.ns;
+  });
+}
+
+// Whether the ranks differ only in how often they have one and the same number, as blocks do.
+bool may_be_equal_blocks(const std::vector<CsvTiming>& rows) {
+  const auto differ = [](const CsvTiming& a, const CsvTiming& b) {
+    return a.label == b.label && a.ns != b.ns;
+  };
+  const std::vector<CsvTiming> sums = added_up(rows, place_of);
+  return std::ranges::adjacent_find(rows, differ) == rows.end() &&
+         std::ranges::adjacent_find(sums, differ) != sums.end();
+}
+
+// A column's numbers add up where the times do, and each region repeats that sum. But if regions
+// have unequally many rows, those are calls, and each row repeats the rank's number.
+void join_column(CsvCount& count, const ReplayOptions& options) {
+  std::vector<CsvTiming>& rows = count.rows;
+  std::ranges::stable_sort(rows, {}, place_of);
+  std::vector<CsvTiming> sums = added_up(
+      rows, [](const CsvTiming& of) { return std::pair(place_of(of), uint64_t{of.region}); });
+  if (const auto dispute = first_dispute(sums); dispute == sums.end()) {
+    if (sums.size() < rows.size()) {
+      options.tell(fmt::format(
+          "adding up '{}' over the rows whose times are added up; if they only repeat it, leave it "
+          "empty in all but one",
+          printable(count.name)));
+    }
+    rows = std::move(sums);
+  } else if (first_dispute(rows) != rows.end() || may_be_equal_blocks(rows)) {
+    throw Error(
+        "lines {} and {} have the same step and rank, but their regions have different numbers "
+        "under '{}'; leave it empty in the rows of all but one region",
+        +dispute[0].line, +dispute[1].line, printable(count.name));
+  }
+  rows.erase(std::ranges::unique(rows, {}, place_of).begin(), rows.end());
 }
 
 }  // namespace
 
-std::vector<CsvCount> take_counts(CsvTable& table) {
+std::vector<CsvCount> take_counts(CsvTable& table, const ReplayOptions& options) {
   if (std::ranges::none_of(table.regions, &Region::is_count)) return {};
   std::vector<CsvCount> counts;
   const std::vector<Region> all = std::exchange(table.regions, {});
@@ -42,14 +79,27 @@ std::vector<CsvCount> take_counts(CsvTable& table) {
   }
   if (table.regions.empty()) throw Error("the file has only counts, and no times");
   size_t kept = 0;
+  size_t count_of_line = 0;  // Stands for the region in a line of the kind "count".
   for (CsvTiming row : table.timings) {
     const bool is_count = all[row.region].is_count();
-    row.region = places[row.region];
-    (is_count ? counts[row.region].rows.emplace_back() : table.timings[kept++]) = row;
+    const size_t place = places[row.region];
+    // A count in a column follows the time of its own line, and takes that one's region.
+    const bool has_time = kept > 0 && table.timings[kept - 1].line == row.line;
+    if (is_count && place >= table.header.count_places.size()) count_of_line = place;
+    row.region = !is_count  ? place
+                 : has_time ? table.timings[kept - 1].region
+                            : table.regions.size() + count_of_line;
+    (is_count ? counts[place].rows.emplace_back() : table.timings[kept++]) = row;
   }
   table.timings.resize(kept);
-  for (size_t count = 0; count < counts.size(); ++count)
-    join_rows(counts[count], /*is_column=*/count < table.header.count_places.size());
+  for (size_t place = 0; CsvCount & count : counts) {
+    if (place++ < table.header.count_places.size()) join_column(count, options);
+    count.rows = added_up(std::move(count.rows), place_of);
+    for (const CsvTiming& row : count.rows) {
+      if (row.ns <= kMaxStepNs) continue;
+      throw Error("line {}: that step's rows together pass the limit of {}", +row.line, kMaxStepNs);
+    }
+  }
   return counts;
 }
 

@@ -12,7 +12,7 @@ struct CsvCount {
 };
 
 // Takes them out of the table. Throws Error if a count's column contradicts itself.
-std::vector<CsvCount> take_counts(CsvTable& table);
+std::vector<CsvCount> take_counts(CsvTable& table, const ReplayOptions& options);
 // `timings` must have its steps and ranks, and outlive the result.
 CountSource to_source(CsvCount count, const Source& timings);
 

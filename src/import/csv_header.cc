@@ -29,7 +29,8 @@ const std::array<std::vector<std::string_view>, kRoles> kNames = {{
     {"kind"},
     {"unit", "units", "timeunit"},
     {"host", "hostname", "node", "nodename", "machine"},
-    {"thread", "threadid", "tid", "run", "trial", "repetition"},
+    {"thread", "threadid", "tid", "run", "trial", "repetition", "component", "participant",
+     "executable", "program"},
     {"epoch", "epochid", "epochnumber"},
 }};
 
@@ -188,6 +189,7 @@ void find_exported_columns(CsvHeader& header) {
     header.steps = called("steps");
   if (header.exported()) header.finished = called("finished");
   if (header.exported()) header.died = called("died");
+  if (header.exported()) header.ran_steps = called("ransteps");
 }
 
 // A second name of a role is spare too, but pandas' nameless index is not.

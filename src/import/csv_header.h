@@ -36,8 +36,9 @@ struct CsvHeader {
   // Only in an exported trace: the steps that a row covers, and why it holds no value.
   std::optional<size_t> steps;
   std::optional<size_t> gap;
-  std::optional<size_t> finished;  // And whether its rank had finished.
-  std::optional<size_t> died;      // Or died.
+  std::optional<size_t> finished;   // And whether its rank had finished.
+  std::optional<size_t> died;       // Or died.
+  std::optional<size_t> ran_steps;  // Or ended after so many of those steps.
 
   std::vector<CsvColumnOfTimes> times;  // That of the role kTime, or else one for each timer.
 

@@ -21,13 +21,18 @@ constexpr std::array<std::string_view, 7> kStatistics = {"min",     "max",    "a
                                                          "average", "median", "sum"};
 // With "time" or a unit after them, these name the time of a whole row.
 constexpr std::array<std::string_view, 5> kWholes = {"step", "iter", "iteration", "cycle", "batch"};
-// As the last word of a name, these say that a column holds no region's time.
+// As the last word of a name, these say that a column may hold no region's time.
 constexpr std::string_view kOtherMeasures[] = {
-    "bytes", "kb",     "mb",    "gb",        "tb",     "kib",    "mib",         "gib",
-    "mem",   "memory", "rss",   "percent",   "pct",    "util",   "utilization", "hz",
-    "mhz",   "ghz",    "watts", "flops",     "gflops", "tflops", "rate",        "throughput",
-    "loss",  "lr",     "acc",   "accuracy",  "pid",    "id",     "index",       "rank",
-    "size",  "count",  "calls", "timestamp", "std",    "stddev", "stdev",       "total"};
+    "bytes",       "kb",    "mb",          "gb",       "tb",         "kib",        "mib",
+    "gib",         "mem",   "memory",      "rss",      "percent",    "pct",        "util",
+    "utilization", "hz",    "mhz",         "ghz",      "watts",      "flops",      "gflops",
+    "tflops",      "rate",  "throughput",  "loss",     "lr",         "acc",        "accuracy",
+    "pid",         "id",    "index",       "rank",     "size",       "count",      "calls",
+    "timestamp",   "std",   "stddev",      "stdev",    "total",      "norm",       "residual",
+    "error",       "err",   "rmse",        "mse",      "ppl",        "perplexity", "entropy",
+    "reward",      "score", "ratio",       "fraction", "efficiency", "mfu",        "bandwidth",
+    "speed",       "temp",  "temperature", "power",    "usage",      "cfl",        "variance",
+    "freq"};
 constexpr std::array<std::string_view, 3> kNoBreakSpaces = {"\u00a0", "\u2007", "\u202f"};
 constexpr std::string_view kBetweenWords = " _-./()[]";
 constexpr double kNsPerSecond = 1e9;
@@ -99,15 +104,25 @@ bool names_a_timer(const std::string& name) {
   return unit_of_timer(name) || std::ranges::count(words_of(name), "time") > 0;
 }
 
+bool has_word_total(const std::string& name) {
+  return std::ranges::any_of(words_of(name), [](const std::string& word) {
+    return word == "total" || word == "totaltime" || word == "overall";
+  });
+}
+
 bool names_a_total(const std::string& name) {
   std::vector<std::string> words = words_of(name);
   if (!words.empty() && words[0] == "total") return true;
   if (unit_of_timer(name) && !words.empty()) words.pop_back();
   std::erase(words, "time");
   if (words.size() != 1) return false;
-  return words[0] == "total" || words[0] == "totaltime" || words[0] == "overall" ||
-         std::ranges::count(kStatistics, words[0]) > 0 ||
+  return has_word_total(words[0]) || std::ranges::count(kStatistics, words[0]) > 0 ||
          (names_a_timer(name) && std::ranges::count(kWholes, words[0]) > 0);
+}
+
+bool names_a_whole_step(const std::string& name) {
+  const std::vector<std::string> words = words_of(name);
+  return words.size() == 1 && (words[0] == "timestep" || std::ranges::count(kWholes, words[0]) > 0);
 }
 
 bool names_another_measure(const std::string& name) {

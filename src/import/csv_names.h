@@ -22,6 +22,10 @@ bool names_a_statistic(const std::string& name);
 bool names_a_timer(const std::string& name);
 // Such as "Total (s)", "step_time" or "mean", which is made from the other columns.
 bool names_a_total(const std::string& name);
+// Such as "step", "Iteration" or "timestep", which may enclose the other regions.
+bool names_a_whole_step(const std::string& name);
+// Such as "Total (s)" or "overall".
+bool has_word_total(const std::string& name);
 // Such as "mem (MB)", "loss", "pid" or "forward_std", which holds numbers but is no region's time.
 bool names_another_measure(const std::string& name);
 // The "w" of "power [W]", or else "". A function's "solve(int)" has no such remark.

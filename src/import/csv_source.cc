@@ -8,6 +8,7 @@
 #include "import/csv_counts.h"
 #include "import/csv_restarts.h"
 #include "import/csv_table.h"
+#include "import/csv_totals.h"
 #include "model/error.h"
 #include "model/sequences.h"
 #include "model/text.h"
@@ -15,8 +16,6 @@
 namespace laggard::importer {
 namespace {
 
-// Times that never fall over this many steps, on any rank, are hardly those of single steps.
-constexpr uint64_t kLeastRisingSteps = 8;
 constexpr size_t kRanksShown = 4;
 constexpr size_t kTimersShown = 20;
 constexpr size_t kMostNamed = kMaxRegions - 2;  // Beside the two that others are folded into.
@@ -100,14 +99,15 @@ class CsvSource final : public Source {
         timings_(std::move(table.timings)) {
     tell_of_reading(table, options);
     add_up_calls(text, table, options);
+    remove_totals(table.header, options, regions_, timings_);
     if (regions_.size() > kMaxRegions) fold_regions(options);
     ranks_in_file = number_ranks(options);
     take_hosts(table, options);
     lay_out_windows(table.windows, options);
     note_finishes(table.finishing_labels);
     note_deaths(table.dead_ranks, options);
+    find_largest_share();
     tell_of_absent_rows(options);
-    tell_of_rising_times(options);
   }
 
   bool has_step(uint64_t step) const override { return !window_of(step).timings.empty(); }
@@ -127,8 +127,10 @@ class CsvSource final : public Source {
     const uint64_t place = step - window.steps.first;
     for (const CsvTiming& timing : std::span(start_of(ranks.first), start_of(ranks.end()))) {
       const auto ns = static_cast<int64_t>(timing.ns);
+      const uint64_t shares = steps_run(window, timing.rank);
+      if (place >= shares) continue;
       rows[(rank_of(timing) - ranks.first) * regions_.size() + timing.region] =
-          window.steps.count == 1 ? ns : static_cast<int64_t>((ns + place) / window.steps.count);
+          shares == 1 ? ns : static_cast<int64_t>((ns + place) / shares);
     }
   }
 
@@ -145,6 +147,25 @@ class CsvSource final : public Source {
                                      [](const Window& of) { return of.steps.end(); });
   }
 
+  // At least one.
+  uint64_t steps_run(const Window& window, uint32_t rank) const {
+    if (window.steps.count == 1 || steps_of_rank_.empty()) return window.steps.count;
+    return std::max<uint64_t>(window.steps.within({0, steps_of_rank_[rank]}).count, 1);
+  }
+
+  void find_largest_share() {
+    for (const Window& window : windows_) {
+      for (const CsvTiming& timing : window.timings) {
+        const double ns = timing.ns / static_cast<double>(steps_run(window, timing.rank));
+        if (ns > kMaxStepNs) {
+          throw Error("line {}: that step's calls together pass the limit of 39 hours",
+                      +timing.line);
+        }
+        largest_ns_ = std::max(largest_ns_, static_cast<int64_t>(std::ceil(ns)));
+      }
+    }
+  }
+
   // Leaves one row for each step, rank and region, in that order. `before_adding` sees each pair.
   void add_up_rows(const auto& before_adding) {
     if (!std::ranges::is_sorted(timings_, {}, place_of))
@@ -157,11 +178,9 @@ class CsvSource final : public Source {
       }
       CsvTiming& sum = timings_[kept - 1];
       before_adding(sum, timing);
-      if ((sum.ns += timing.ns) <= kMaxStepNs) continue;
-      throw Error("line {}: that step's calls together pass the limit of 39 hours", +timing.line);
+      sum.ns += timing.ns;
     }
     timings_.resize(kept);
-    largest_ns_ = static_cast<int64_t>(std::ranges::max(timings_, {}, &CsvTiming::ns).ns);
   }
 
   void add_up_calls(std::string_view text, const CsvTable& table, const ReplayOptions& options) {
@@ -272,10 +291,10 @@ class CsvSource final : public Source {
     if (labels.empty()) return;
     steps_of_rank_ = mapped(ranks_in_file, [&](uint32_t rank) {
       const auto found = labels.find(rank);
-      return found == labels.end()
-                 ? steps_
-                 : std::ranges::lower_bound(windows_, found->second, {}, &Window::label)
-                       ->steps.first;
+      if (found == labels.end()) return steps_;
+      const Window& last =
+          std::ranges::upper_bound(windows_, found->second, {}, &Window::label)[-1];
+      return last.steps.first + (found->second - last.label);
     });
     for (const CsvTiming& timing : timings_) {
       const uint64_t steps = steps_of_rank_[timing.rank];
@@ -320,21 +339,6 @@ class CsvSource final : public Source {
         times - timings_.size(), times, printable(regions_[fewest - rows.begin()].name), *fewest));
   }
 
-  void tell_of_rising_times(const ReplayOptions& options) const {
-    if (windows_.size() < kLeastRisingSteps) return;
-    std::map<std::pair<uint32_t, uint32_t>, double> latest_ns;
-    size_t rises = 0;
-    for (const CsvTiming& timing : timings_) {
-      const double before = std::exchange(latest_ns[{rank_of(timing), +timing.region}], timing.ns);
-      if (timing.ns < before) return;
-      rises += before > 0 && timing.ns > before ? 1 : 0;
-    }
-    if (2 * rises < timings_.size()) return;
-    options.tell(
-        "the times only ever rise from step to step; they are read as durations, which is wrong "
-        "if they are timestamps or running totals");
-  }
-
   std::vector<CsvTiming> timings_;  // By step, rank and region.
   std::vector<Window> windows_;
 };
@@ -345,7 +349,7 @@ std::unique_ptr<Source> open_csv(std::string_view text, const ReplayOptions& opt
   if (!options.region_names.empty())
     throw Error("a CSV file names its regions: leave out --region-names");
   CsvTable table = read_csv_table(text, options);
-  std::vector<CsvCount> counts = take_counts(table);
+  std::vector<CsvCount> counts = take_counts(table, options);
   auto source = std::make_unique<CsvSource>(text, std::move(table), options);
   for (CsvCount& count : counts) source->counts.push_back(to_source(std::move(count), *source));
   return source;

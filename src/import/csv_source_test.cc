@@ -80,7 +80,7 @@ TEST(Csv, ATimersUnitMayStandAnywhereInItsName) {
 
 TEST(Csv, OtherMeasuresAreNotTakenForTimers) {
   for (const char* name : {"mem (MB)", "gpu %", "loss", "lr", "pid", "local_rank", "forward_std",
-                           "forward_max", "iter_total", "samples_per_s"}) {
+                           "forward_max", "iter_total", "samples_per_s", "grad_norm"}) {
     EXPECT_THAT([&] { open_csv(fmt::format("step,rank,forward,{}\n0,0,0.5,1.5\n", name), {}); },
                 ThrowsMessage<Error>(HasSubstr(fmt::format("'{}' may not be a timer", name))));
   }
@@ -195,13 +195,6 @@ TEST(Csv, ExportedNamesComeBack) {
   EXPECT_EQ(open_csv(text, {})->regions(), regions);
 }
 
-TEST(Csv, RunningTotalsAreRemarkedOn) {
-  std::string text = "step,rank,region,time_s\n";
-  for (int step = 0; step < 10; ++step) text += fmt::format("{0},0,a,{0}.5\n", step);
-  EXPECT_THAT(open_and_listen(text).second, HasSubstr("timestamps"));
-  EXPECT_EQ(open_and_listen(text + "10,0,a,1\n").second, "");
-}
-
 std::vector<std::string> names_of(const Source& source) {
   return mapped(source.regions(), [](const Region& region) { return region.name; });
 }
@@ -286,8 +279,52 @@ TEST(Csv, AColumnThatNoClockMeasuredIsNamedWhateverItIsCalled) {
   for (const std::string& text : {beside_timers("step,rank,a,b,c(int)", measured),
                                   beside_timers("step,rank,a_s,b_s,c_s", of_step),
                                   beside_timers("step,rank,a,b,c", [](int, int) { return 0.001; })})
-    EXPECT_EQ(open_csv(text, {})->regions().size(), 3);
-  EXPECT_EQ(values_of(beside_timers("step,rank,a,b,c", of_step), {.timer_columns = {"c"}})[0], 3e8);
+    EXPECT_EQ(open_csv(text, {.times = "own"})->regions().size(), 3);
+  EXPECT_EQ(values_of(beside_timers("step,rank,a,b,c", of_step),
+                      {.timer_columns = {"c"}, .times = "own"})[0],
+            3e8);
+}
+
+TEST(Csv, RunningTotalsAreRefusedUntilTheUserSaysWhatTheyAre) {
+  std::string text = "step,rank,region,ns\n";
+  for (int step = 0; step < 10; ++step) text += fmt::format("{},0,a,{}\n", step, 5 * step + 5);
+  std::string brief = "step,rank,a_ns,b_ns\n";
+  for (int row = 0; row < 8; ++row)
+    brief += fmt::format("{0},{1},{2},{2}\n", row / 4, row % 4, row / 4 + 1);
+  expect_refusals({{text, "the region 'a' in the column 'ns' only ever rises"},
+                   {brief, "the column 'a_ns' only ever rises"},
+                   {beside_timers("step,rank,a,b,stamp",
+                                  [](int step, int rank) { return 900.5 + step + 0.01 * rank; }),
+                    "the column 'stamp' only ever rises"}});
+  EXPECT_THAT(values_of(text, {.times = "running"}), ::testing::Each(5));
+  EXPECT_THAT(values_of(brief, {.times = "running"}), ::testing::Each(1));
+  EXPECT_EQ(values_of(text, {.times = "own"}).back(), 50);
+  text += "10,0,a,1\n";
+  EXPECT_EQ(open_and_listen(text).second, "");
+  EXPECT_THAT([&] { open_csv(text, {.times = "running"}); },
+              ThrowsMessage<Error>(HasSubstr("line 12: the region 'a'")));
+}
+
+TEST(Csv, RowsOfTotalsAreNotReadAsTimes) {
+  const auto with_region = [](std::string_view name, int ns, int next_ns) {
+    return fmt::format("rank,region,ns\n0,{0},{1}\n0,a,1\n0,b,2\n1,{0},{2}\n1,a,5\n1,b,4\n", name,
+                       ns, next_ns);
+  };
+  const auto [source, said] = open_and_listen(with_region("Total", 3, 10));
+  EXPECT_THAT(names_of(*source), ElementsAre("a", "b"));
+  EXPECT_THAT(all_values(*source), ElementsAre(1, 2, 5, 4));
+  EXPECT_THAT(said, HasSubstr("leaving out 'Total'"));
+  const std::vector<std::pair<std::string, std::string>> doubtful = {
+      {with_region("all", 3, 9), "line 2: the region 'all' in the column 'ns' may be a total"},
+      {with_region("step_time", 4, 10), "'step_time'"},
+      {with_region("step", 4, 10), "the region 'step' in the column 'ns' may be a total"},
+      {with_region("total_energy", 1, 1), "'total_energy'"},
+      {"step,rank,ns\n0,0,4\n0,1,2\n1,0,1\n1,1,7\n-1,0,5\n-1,1,9\n", "line 6: step -1 may be"},
+      {"rank,a_ns,b_ns\n0,4,2\n1,1,7\n2,5,9\n", "line 4: rank 2 may be"}};
+  expect_refusals(doubtful);
+  EXPECT_EQ(values_of(with_region("step_time", 30, 30)).size(), 6);
+  EXPECT_EQ(values_of(with_region("step", 2, 2)).size(), 6);
+  for (const auto& of : doubtful) EXPECT_EQ(values_of(of.first, {.no_totals = true}).size(), 6);
 }
 
 TEST(Csv, SecondsAreNotAssumedWhereTheNamesMayHoldAnotherUnit) {

@@ -21,6 +21,7 @@ namespace {
 
 // No run is longer, so a gap that is must be a mistake, and would take days to play.
 constexpr double kLongestGapSteps = 1e9;
+constexpr double kLongestWindowNs = 0x1p62;
 constexpr uint64_t kLinesBetweenReleases = 1 << 19;  // Some tens of megabytes.
 
 bool is_utf8(std::string_view text) {
@@ -80,6 +81,10 @@ class Reading {
       if (table_.regions[timing.region].is_count()) continue;
       timing.ns = std::nearbyint(timing.ns * scale);
       if (timing.ns <= kMaxStepNs) continue;
+      const auto window = table_.windows.find(timing.label);
+      if (window != table_.windows.end() && timing.ns <= kLongestWindowNs &&
+          timing.ns / static_cast<double>(window->second.steps) <= kMaxStepNs)
+        continue;
       throw Error(
           "line {}: {:g} seconds passes the limit of 39 hours; give the unit with --time-unit",
           +timing.line, timing.ns / 1e9);
@@ -208,8 +213,14 @@ class Reading {
     if (is_marked(cell(cells, header_.died))) table_.dead_ranks.insert(rank);
     const uint32_t column = region(cell(cells, kRegion), cell(cells, kKind));
     add(cells, {label, column, time(cells, header_.times[0]).ns, rank, line_});
-    if (!is_marked(cell(cells, header_.finished))) return;
-    table_.timings.back().ns = 0;  // Whatever it was decoded as.
+    const std::string_view ran = cell(cells, header_.ran_steps);
+    if (is_marked(cell(cells, header_.finished))) {
+      table_.timings.back().ns = 0;  // Whatever it was decoded as.
+    } else if (!ran.empty() && !is_word_for_no(ran)) {
+      label += whole(ran, "ran_steps", 1, static_cast<double>(last_window_->second.steps - 1));
+    } else {
+      return;
+    }
     int64_t& first = table_.finishing_labels.try_emplace(rank, label).first->second;
     first = std::min(first, label);
   }

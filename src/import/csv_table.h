@@ -23,7 +23,7 @@ constexpr int64_t kLargestLabel = 1'000'000'000'000'000;
 struct CsvTiming {
   int64_t label : 51;  // The file's number for the step.
   uint64_t region : 13;
-  double ns;  // A whole number from 0 to kMaxStepNs.
+  double ns;  // A whole number from 0 to kMaxStepNs for each step that it covers.
   uint64_t rank : 22;
   uint64_t line : 42;
 };

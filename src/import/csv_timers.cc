@@ -15,8 +15,6 @@ namespace {
 
 // Files round their times to three or four digits, so a total is this close to the sum.
 constexpr double kRoundingOfSums = 0.01;
-// Of two columns, either would be the other's sum whenever they are alike.
-constexpr size_t kLeastColumnsWithSum = 3;
 // Enough to pass a few spoilt cells at the top of a timer's column.
 constexpr uint64_t kRowsThatShowText = 100;
 // Rounded times may be equal a few times by chance.
@@ -107,6 +105,10 @@ std::vector<size_t> chosen_places(const CsvHeader& header, const ReplayOptions& 
 
 }  // namespace
 
+bool is_sum(double ns, double others_ns) {
+  return std::abs(others_ns - ns) <= kRoundingOfSums * ns;
+}
+
 std::vector<size_t> find_text_places(std::string_view text, const CsvHeader& header) {
   std::vector<bool> has_text(header.cells.size());
   std::vector<bool> has_number(header.cells.size());
@@ -177,7 +179,7 @@ void TimerCheck::take_row(std::string_view epoch, int64_t step, uint32_t rank,
     Column& column = columns_[place];
     column.sum_ns += ns;
     column.has_fraction |= row[place].has_fraction;
-    column.is_sum_of_others &= std::abs((sum - ns) - ns) <= kRoundingOfSums * ns;
+    column.is_sum_of_others &= is_sum(ns, sum - ns);
   }
 }
 
@@ -204,7 +206,7 @@ void TimerCheck::finish() const {
   const auto with_fractions = std::ranges::find_if(columns_, &Column::has_fraction);
   for (const Column& column : columns_) {
     if (column.sum_ns == 0) continue;
-    if (column.is_sum_of_others && columns_.size() >= kLeastColumnsWithSum)
+    if (column.is_sum_of_others && columns_.size() >= kLeastMembersWithSum)
       doubt_timer(header_, column.name, "it is the sum of the others in every row");
     if (with_fractions != columns_.end() && !column.has_fraction && !names_a_timer(column.name)) {
       doubt_timer(

@@ -11,6 +11,11 @@
 
 namespace laggard::importer {
 
+// Of two columns, regions or steps, either would be the other's sum whenever they are alike.
+inline constexpr size_t kLeastMembersWithSum = 3;
+// Allows for the rounding of a file's times.
+bool is_sum(double ns, double others_ns);
+
 // Of the columns that have no role, those with text and no number in the first rows.
 std::vector<size_t> find_text_places(std::string_view text, const CsvHeader& header);
 

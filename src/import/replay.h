@@ -24,6 +24,8 @@ struct ReplayOptions {
   std::vector<std::string> count_columns = {};
   std::filesystem::path host_file = {};  // A line for each rank.
   std::vector<std::string> counts = {};  // Each is "NAME=FILE.npy".
+  std::string times = {};                // "own", or "running" for totals since the first step.
+  bool no_totals = false;  // No region, step or rank is a total, though it may look like one.
 
   // Hears of everything that was assumed, added up or renumbered, a sentence at a time.
   std::function<void(const std::string&)> tell = [](const std::string&) {};

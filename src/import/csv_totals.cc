@@ -1,0 +1,196 @@
+#include "import/csv_totals.h"
+
+#include <algorithm>
+#include <cmath>
+#include <unordered_map>
+
+#include "import/csv_names.h"
+#include "import/csv_subtotals.h"
+#include "import/csv_timers.h"
+#include "model/error.h"
+#include "model/sequences.h"
+#include "model/text.h"
+
+namespace laggard::importer {
+namespace {
+
+// Noise makes a time rise so often in a row once in 362,880 tries.
+constexpr uint64_t kLeastRises = 8;
+// A running total grows by this much even from the first step to the second.
+constexpr double kLeastGrowth = 1.5;
+// Among fewer times than this, some add up to another by chance.
+constexpr size_t kLeastTimesWithSum = 6;
+
+int64_t step_of(const CsvTiming& timing) { return timing.label; }
+int64_t rank_of(const CsvTiming& timing) { return timing.rank; }
+int64_t region_of(const CsvTiming& timing) { return timing.region; }
+int64_t series_of(const CsvTiming& timing) { return region_of(timing) * kMaxRanks + timing.rank; }
+
+std::string subject(const CsvHeader& header, const Region& region) {
+  if (header.has_timer_columns()) return fmt::format("the column '{}'", printable(region.name));
+  return fmt::format("the region '{}' in the column '{}'", printable(region.name),
+                     printable(header.cells[header.times[0].place]));
+}
+
+// How one region's times change from step to step, over all ranks.
+struct Course {
+  uint64_t rows = 0;
+  uint64_t ranks = 0;
+  uint64_t rises = 0;
+  bool falls = false;
+  double first_ns = 0;
+  double last_ns = 0;
+
+  bool only_rises() const { return !falls && 2 * rises >= rows; }
+};
+
+void check_none_is_running(const CsvHeader& header, std::span<const Region> regions,
+                           std::span<const CsvTiming> timings) {
+  std::vector<Course> courses(regions.size());
+  std::unordered_map<int64_t, double> latest_ns;
+  for (const CsvTiming& timing : timings) {
+    Course& course = courses[timing.region];
+    if (course.falls) continue;
+    const auto [latest, is_first] = latest_ns.try_emplace(series_of(timing), 0);
+    const double rise_ns = timing.ns - std::exchange(latest->second, timing.ns);
+    ++course.rows;
+    course.ranks += is_first ? 1 : 0;
+    course.rises += !is_first && rise_ns > 0 ? 1 : 0;
+    course.falls = rise_ns < 0;
+    course.first_ns += is_first ? timing.ns : 0;
+    course.last_ns += rise_ns;
+  }
+  const bool all_grow =
+      std::ranges::none_of(courses, &Course::falls) &&
+      sum_of(courses, &Course::rises) >= kLeastRises &&
+      sum_of(courses, &Course::last_ns) >= kLeastGrowth * sum_of(courses, &Course::first_ns);
+  const auto running = std::ranges::find_if(courses, [&](const Course& of) {
+    return of.only_rises() && (all_grow || of.rises >= kLeastRises * of.ranks);
+  });
+  if (running == courses.end()) return;
+  throw Error(
+      "{} only ever rises from step to step, so it may be a running total or a timestamp; give "
+      "--times running if all times are running totals, or --times own if each is its step's "
+      "own{}",
+      subject(header, regions[running - courses.begin()]),
+      header.has_timer_columns() ? ", or leave it out with --ignore-columns" : "");
+}
+
+void take_differences(const CsvHeader& header, std::span<const Region> regions,
+                      std::span<CsvTiming> timings) {
+  std::unordered_map<int64_t, double> latest_ns;
+  for (CsvTiming& timing : timings) {
+    const double before_ns = std::exchange(latest_ns[series_of(timing)], timing.ns);
+    timing.ns -= before_ns;
+    if (timing.ns < 0) {
+      throw Error("line {}: {} falls here, so it is no running total", +timing.line,
+                  subject(header, regions[timing.region]));
+    }
+  }
+}
+
+// A step, a rank or a region.
+using Axis = int64_t (*)(const CsvTiming&);
+
+// Whether `holds(its time, the others' sum)` is so for a member of an axis, wherever it has a row.
+bool compares_everywhere(std::span<const CsvTiming> timings, Axis axis, int64_t member,
+                         bool (*holds)(double ns, double others_ns)) {
+  const auto place_of = [&](const CsvTiming& of) {
+    return std::pair(axis == step_of ? rank_of(of) : step_of(of),
+                     axis == region_of ? rank_of(of) : region_of(of));
+  };
+  std::map<std::pair<int64_t, int64_t>, double> others_ns;
+  for (const CsvTiming& timing : timings) {
+    if (axis(timing) != member) others_ns[place_of(timing)] += timing.ns;
+  }
+  return std::ranges::all_of(timings, [&](const CsvTiming& of) {
+    return axis(of) != member || holds(of.ns, others_ns[place_of(of)]);
+  });
+}
+
+// The first row of a member of the axis that is the sum of the others, or else null.
+const CsvTiming* find_sum(std::span<const CsvTiming> timings, Axis axis) {
+  std::unordered_map<int64_t, double> sums_ns;
+  for (const CsvTiming& timing : timings) {
+    if (timing.ns > 0) sums_ns[axis(timing)] += timing.ns;
+  }
+  if (sums_ns.size() < kLeastMembersWithSum || timings.size() < kLeastTimesWithSum) return nullptr;
+  const auto [member, ns] =
+      *std::ranges::max_element(sums_ns, {}, [](const auto& of) { return of.second; });
+  if (!is_sum(ns, sum_of(timings, &CsvTiming::ns) - ns) ||
+      !compares_everywhere(timings, axis, member, is_sum))
+    return nullptr;
+  return &*std::ranges::find(timings, member, axis);
+}
+
+[[noreturn]] void doubt_total(const CsvTiming& row, const std::string& what, std::string_view why) {
+  throw Error(
+      "line {}: {} may be a total, since it is {}; delete its rows if so, or else give "
+      "--no-totals",
+      +row.line, what, why);
+}
+
+// A region is a total beyond doubt if both its name and its values say so. A name such as
+// "step_time" is as often that of the main timer, so the others must also make up most of it.
+void drop_named_totals(const CsvHeader& header, const ReplayOptions& options,
+                       std::vector<Region>& regions, std::vector<CsvTiming>& timings) {
+  const auto covers = [](double ns, double others_ns) {
+    return ns >= others_ns || is_sum(ns, others_ns);
+  };
+  for (auto region = std::ssize(regions) - 1; region >= 0 && regions.size() > 1; --region) {
+    const std::string& name = regions[region].name;
+    if (!names_a_total(name) && !names_a_whole_step(name)) continue;
+    const bool says_total = has_word_total(name);
+    const double ns =
+        sum_of(timings, [&](const CsvTiming& of) { return region_of(of) == region ? of.ns : 0; });
+    const bool fits = compares_everywhere(timings, region_of, region, covers) &&
+                      (says_total || 2 * (sum_of(timings, &CsvTiming::ns) - ns) > ns);
+    if (!says_total && !fits) continue;
+    if (says_total != fits)
+      doubt_total(*std::ranges::find(timings, region, region_of), subject(header, regions[region]),
+                  "named like one");
+    options.tell(fmt::format("leaving out '{}' as a total; --no-totals says otherwise",
+                             printable(regions[region].name)));
+    regions.erase(regions.begin() + region);
+    std::erase_if(timings, [&](const CsvTiming& of) { return region_of(of) == region; });
+    for (CsvTiming& timing : timings) timing.region -= region_of(timing) > region ? 1 : 0;
+  }
+}
+
+void check_none_is_subtotal(const CsvHeader& header, std::span<const Region> regions,
+                            std::span<const CsvTiming> timings) {
+  const std::optional<Subtotal> sum = find_subtotal(timings, regions.size());
+  if (!sum) return;
+  const auto name_of = [&](size_t part) { return printable(regions[part].name); };
+  const std::string why =
+      fmt::format("the sum of '{}'", fmt::join(mapped(sum->parts, name_of), "', '"));
+  const std::string what = subject(header, regions[sum->region]);
+  if (!header.has_timer_columns())
+    doubt_total(*std::ranges::find(timings, sum->region, region_of), what, why);
+  throw Error(
+      "{} may be a total, since it is {} in every row; leave it out with --ignore-columns, or name "
+      "all timers with --timer-columns",
+      what, why);
+}
+
+}  // namespace
+
+void remove_totals(const CsvHeader& header, const ReplayOptions& options,
+                   std::vector<Region>& regions, std::vector<CsvTiming>& timings) {
+  if (options.times == "running") take_differences(header, regions, timings);
+  if (header.exported()) return;
+  // Columns of timers were checked for totals as they were read.
+  const bool may_have_total_region = !options.no_totals && !header.has_timer_columns();
+  if (may_have_total_region) drop_named_totals(header, options, regions, timings);
+  if (options.times.empty()) check_none_is_running(header, regions, timings);
+  if (const CsvTiming* row = may_have_total_region ? find_sum(timings, region_of) : nullptr)
+    doubt_total(*row, subject(header, regions[row->region]), "the sum of the other regions");
+  if (options.no_totals) return;
+  if (options.timer_columns.empty()) check_none_is_subtotal(header, regions, timings);
+  if (const CsvTiming* row = find_sum(timings, step_of))
+    doubt_total(*row, fmt::format("step {}", step_of(*row)), "the sum of the other steps");
+  if (const CsvTiming* row = find_sum(timings, rank_of))
+    doubt_total(*row, fmt::format("rank {}", rank_of(*row)), "the sum of the other ranks");
+}
+
+}  // namespace laggard::importer
