@@ -81,6 +81,7 @@ struct TallyRecord {
   double max_ns;
   double slowest_rank;
   int64_t column;
+  int64_t sum_rest_ns;  // What rounding took from `sum_ns`.
 };
 
 // No exception may reach Python.
@@ -227,6 +228,10 @@ std::string entries(const Trace& trace, const Selection& selection) {
   });
 }
 
+int64_t rest_of(__int128 sum) {
+  return static_cast<int64_t>(sum - static_cast<__int128>(static_cast<double>(sum)));
+}
+
 TallyRecord tally_record(StepRange steps, std::optional<size_t> column, const List* list) {
   const Tally* tally = list != nullptr && !list->folded ? &list->tally : nullptr;
   constexpr double kNan = std::numeric_limits<double>::quiet_NaN();
@@ -236,7 +241,8 @@ TallyRecord tally_record(StepRange steps, std::optional<size_t> column, const Li
           .mean_ns = tally ? static_cast<double>(tally->sum_ns) / list->running_ranks : kNan,
           .max_ns = tally ? static_cast<double>(tally->max_ns()) : kNan,
           .slowest_rank = tally && tally->listed > 0 ? tally->entries[0].rank : kNan,
-          .column = column_number(column)};
+          .column = column_number(column),
+          .sum_rest_ns = tally ? rest_of(tally->sum_ns) : 0};
 }
 
 // For each block, a double for each column: its running ranks' means, summed over the selected

@@ -16,6 +16,14 @@ std::string line_of(const Batch& batch, const query::List& list, bool json) {
   const StepRange steps = list.steps;
   const Tally& tally = list.tally;
   const std::string& name = batch.trace.counts()[*list.column];
+  if (list.folded) {
+    return json ? fmt::format(
+                      R"({{"first_step":{},"steps":{},"count":{},"ranks":[],"n":[],"sum":null}})"
+                      "\n",
+                      steps.first, steps.count, query::json_string(name))
+                : fmt::format(kColumns, to_text(steps), begin_text(batch.trace, steps),
+                              printable(name), "unknown", "the trace had no room for it here");
+  }
   const std::vector<RankValue> largest = filtered(
       tally.slowest(), [&](const RankValue& of) { return batch.selection.has_rank(of.rank); });
   if (largest.empty()) return {};

@@ -26,6 +26,32 @@ bool runs_fit(const RankRuns& runs, uint32_t ranks) {
   return runs.size() % 2 == 0 && std::accumulate(runs.begin(), runs.end(), uint64_t{0}) <= ranks;
 }
 
+Endings::Tail message_of(const Tail& tail) {
+  Endings::Tail message;
+  message.set_region(tail.region);
+  message.set_wait(tail.wait);
+  message.set_sum_ns(tail.sum_ns);
+  for (const auto [rank, ns] : tail.longest) {
+    message.add_longest_ranks(rank);
+    message.add_longest_ns(ns);
+  }
+  return message;
+}
+
+int64_t ns_of(uint64_t ns, int64_t most_ns = INT64_MAX) {
+  return static_cast<int64_t>(std::min<uint64_t>(ns, most_ns));
+}
+
+Tail tail_of(const Endings::Tail& message, uint32_t ranks) {
+  Tail tail{message.region(), message.wait(), ns_of(message.sum_ns())};
+  for (int i = 0; i < message.longest_ranks_size(); ++i) {
+    if (i >= message.longest_ns_size() || message.longest_ranks(i) >= ranks)
+      throw Error("a list of tails is invalid");
+    tail.longest.push_back({message.longest_ranks(i), ns_of(message.longest_ns(i))});
+  }
+  return tail;
+}
+
 }  // namespace
 
 RankRuns to_runs(const std::vector<laggard::RankRange>& ranges) {
@@ -95,24 +121,14 @@ Endings to_message(const laggard::Endings& endings) {
     if (death.latest_ns) some.set_span_ns(*death.latest_ns - death.earliest_ns);
     if (death.region) some.set_region(*death.region);
   }
-  for (const Tail& tail : endings.tails) {
-    Endings::Tail& some = *message.add_tails();
-    some.set_region(tail.region);
-    some.set_wait(tail.wait);
-    some.set_sum_ns(tail.sum_ns);
-    for (const auto [rank, ns] : tail.longest) {
-      some.add_longest_ranks(rank);
-      some.add_longest_ns(ns);
-    }
-  }
+  for (const Tail& tail : endings.tails) *message.add_tails() = message_of(tail);
+  for (const Tail& tail : endings.tail_counts) *message.add_tail_counts() = message_of(tail);
+  message.set_last_finish_ns(endings.last_finish_ns);
   *message.mutable_lost_tails() = to_runs(endings.lost_tails);
   return message;
 }
 
 laggard::Endings from_message(const Endings& message, uint32_t ranks) {
-  const auto ns_of = [](uint64_t ns, int64_t most_ns = INT64_MAX) {
-    return static_cast<int64_t>(std::min<uint64_t>(ns, most_ns));
-  };
   laggard::Endings endings{.lost_tails = from_runs(message.lost_tails(), ranks)};
   for (const Endings::Death& some : message.deaths()) {
     if (some.ranks().empty()) throw Error("a list of deaths is invalid");
@@ -122,14 +138,10 @@ laggard::Endings from_message(const Endings& message, uint32_t ranks) {
          given(some.has_span_ns(), earliest_ns + ns_of(some.span_ns(), kLongestLifeNs)),
          given(some.has_region(), some.region())});
   }
-  for (const Endings::Tail& some : message.tails()) {
-    Tail& tail = endings.tails.emplace_back(Tail{some.region(), some.wait(), ns_of(some.sum_ns())});
-    for (int i = 0; i < some.longest_ranks_size(); ++i) {
-      if (i >= some.longest_ns_size() || some.longest_ranks(i) >= ranks)
-        throw Error("a list of tails is invalid");
-      tail.longest.push_back({some.longest_ranks(i), ns_of(some.longest_ns(i))});
-    }
-  }
+  for (const Endings::Tail& some : message.tails()) endings.tails.push_back(tail_of(some, ranks));
+  for (const Endings::Tail& some : message.tail_counts())
+    endings.tail_counts.push_back(tail_of(some, ranks));
+  endings.last_finish_ns = ns_of(message.last_finish_ns(), kLatestDeathNs);
   return endings;
 }
 

@@ -24,6 +24,22 @@ int64_t saturated_sum(int64_t a, int64_t b) {
   return __builtin_add_overflow(a, b, &sum) ? INT64_MAX : sum;
 }
 
+// A function's parts under each caller are one region here.
+std::vector<Tail> tails_in(bool counts, uint32_t rank, std::span<const Region> table,
+                           std::span<const int64_t> ns) {
+  std::map<std::pair<std::string_view, bool>, int64_t> own;
+  for (size_t place = 0; place < std::min(table.size(), ns.size()); ++place) {
+    const Region& region = table[place];
+    if (ns[place] > 0 && region.is_count() == counts)
+      own[{region.whole(), region.kind == RegionKind::kWait}] += std::min(ns[place], kMaxStepNs);
+  }
+  std::vector<Tail> tails;
+  tails.reserve(own.size());
+  for (const auto& [region, sum_ns] : own)
+    tails.push_back({std::string(region.first), region.second, sum_ns, {{rank, sum_ns}}});
+  return tails;
+}
+
 }  // namespace
 
 std::vector<Death> joined(std::vector<Death> deaths) {
@@ -60,20 +76,14 @@ std::vector<Death> shortened(std::vector<Death> deaths, size_t most) {
   return deaths;
 }
 
-// A function's parts under each caller are one region here.
 std::vector<Tail> tails_of(uint32_t rank, std::span<const Region> table,
                            std::span<const int64_t> ns) {
-  std::map<std::pair<std::string_view, bool>, int64_t> own;
-  for (size_t place = 0; place < std::min(table.size(), ns.size()); ++place) {
-    const Region& region = table[place];
-    if (ns[place] > 0 && !region.is_count())
-      own[{region.whole(), region.kind == RegionKind::kWait}] += std::min(ns[place], kMaxStepNs);
-  }
-  std::vector<Tail> tails;
-  tails.reserve(own.size());
-  for (const auto& [region, sum_ns] : own)
-    tails.push_back({std::string(region.first), region.second, sum_ns, {{rank, sum_ns}}});
-  return tails;
+  return tails_in(/*counts=*/false, rank, table, ns);
+}
+
+std::vector<Tail> tail_counts_of(uint32_t rank, std::span<const Region> table,
+                                 std::span<const int64_t> values) {
+  return tails_in(/*counts=*/true, rank, table, values);
 }
 
 std::vector<Tail> joined(std::vector<Tail> tails) {
@@ -110,6 +120,9 @@ void Endings::add(const Endings& more) {
   deaths = joined(std::move(deaths));
   append(tails, more.tails);
   tails = joined(std::move(tails));
+  append(tail_counts, more.tail_counts);
+  tail_counts = joined(std::move(tail_counts));
+  last_finish_ns = std::max(last_finish_ns, more.last_finish_ns);
   append(lost_tails, more.lost_tails);
   lost_tails = merged(std::move(lost_tails));
 }

@@ -58,6 +58,9 @@ struct Tail {
 // One rank's, from its time by place in its table of regions.
 std::vector<Tail> tails_of(uint32_t rank, std::span<const Region> table,
                            std::span<const int64_t> ns);
+// The same for the counts in that table. Their numbers stand in place of the times.
+std::vector<Tail> tail_counts_of(uint32_t rank, std::span<const Region> table,
+                                 std::span<const int64_t> values);
 // One for each region, largest first. No rank may be in two of one region.
 std::vector<Tail> joined(std::vector<Tail> tails);
 // A list that is largest first, with all but `most` summed into other work and other waits, and no
@@ -68,8 +71,13 @@ struct Endings {
   std::vector<Death> deaths{};
   std::vector<Tail> tails{};
   std::vector<RankRange> lost_tails{};  // Of ranks whose host went before they were saved.
+  std::vector<Tail> tail_counts{};
+  int64_t last_finish_ns = 0;  // Like the time of a death. Zero if none is known.
 
-  bool empty() const { return deaths.empty() && tails.empty() && lost_tails.empty(); }
+  bool empty() const {
+    return deaths.empty() && tails.empty() && lost_tails.empty() && tail_counts.empty() &&
+           last_finish_ns == 0;
+  }
   // Those of other ranks.
   void add(const Endings& more);
 };

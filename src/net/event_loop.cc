@@ -1,5 +1,6 @@
 #include "net/event_loop.h"
 
+#include <openssl/crypto.h>
 #include <sys/resource.h>
 
 #include <boost/asio/io_context.hpp>
@@ -28,6 +29,12 @@ constexpr char kInboundMark = '#';
 constexpr Time kRedialDelay = 100ms;
 // A deadline that is worked out anew from two clocks differs a little each time.
 constexpr Time kSameMoment = 100us;
+
+// Readers run loops on workers that end while the process exits. If its host, such as Python,
+// started OpenSSL first, that frees each thread's state at the exit too, and the two would race.
+struct LeavesNoOpenSslState {
+  ~LeavesNoOpenSslState() { OPENSSL_thread_stop(); }
+};
 
 Time steady_now() { return Clock::now().time_since_epoch(); }
 
@@ -184,6 +191,7 @@ std::string EventLoop::last_failure(const Address& address) const {
 }
 
 bool EventLoop::run_until(Node& node, const std::function<bool()>& finished, Time timeout) {
+  const LeavesNoOpenSslState tidy;
   return impl_->run_until(node, finished, timeout);
 }
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <openssl/err.h>
 
 #include <algorithm>
 #include <atomic>
@@ -189,6 +190,17 @@ TEST(EventLoop, RunsOffloadedWorkElsewhereAndItsEndAtHome) {
       inbox, [&] { return ended != std::thread::id{}; }, kPatience));
   EXPECT_NE(worked, std::this_thread::get_id());
   EXPECT_EQ(ended, std::this_thread::get_id());
+}
+
+TEST(EventLoop, LeavesOpenSslNothingToFreeAtItsThreadsEnd) {
+  EventLoop loop({.secret = "secret", .listen = {}});
+  Inbox inbox;
+  const auto makes_state = [] {
+    ERR_raise(ERR_LIB_USER, 1);
+    return ERR_peek_error() != 0;
+  };
+  ASSERT_TRUE(loop.run_until(inbox, makes_state, kPatience));
+  EXPECT_EQ(ERR_peek_error(), 0);
 }
 
 TEST(Cluster, SplitsAddresses) {

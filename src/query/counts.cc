@@ -10,6 +10,15 @@
 namespace laggard::query {
 namespace {
 
+// The last index of `values` is the count.
+void mark_unknown(const Trace& trace, const Block& block, std::span<double> values) {
+  const size_t counts = trace.counts().size();
+  for (size_t count = 0; count < counts; ++count) {
+    if (!block.may_lack_count(count)) continue;
+    for (size_t at = count; at < values.size(); at += counts) values[at] = NAN;
+  }
+}
+
 // Zero where a value is exact: among the ten largest, and for a rank that is absent.
 std::vector<double> errors_of(const Trace& trace, const BlockReader& reader, const Window& window,
                               std::span<const uint32_t> ranks) {
@@ -24,6 +33,7 @@ std::vector<double> errors_of(const Trace& trace, const BlockReader& reader, con
       errors[i * counts + count] = is_exact ? 0 : tolerance;
     }
   }
+  mark_unknown(trace, reader.block(), errors);
   return errors;
 }
 
@@ -42,6 +52,7 @@ std::vector<double> decode(const Trace& trace, const BlockReader& reader,
       write_rows(grid, windows[i].plane, own, values.data() + row * counts);
     }
   });
+  mark_unknown(trace, reader.block(), values);
   return values;
 }
 
@@ -79,17 +90,16 @@ void for_each_list_of_counts(const Trace& trace, std::span<const Window> windows
   const BlockReader reader(trace, windows[0].block);
   const CountTallies& all = reader.summary().counts;
   const auto visit_plane = [&](StepRange steps, const Tallies& tallies, size_t plane, bool finest) {
+    const double running = plane < tallies.planes()
+                               ? ranks_in_mean(trace, steps, {}, tallies, plane)
+                               : trace.mean_running(steps);
     for (const size_t count : counts) {
-      const Tally& stored = reader.count_tally(tallies, plane, count);
-      Tally present;
-      present.sum_ns = stored.sum_ns;
-      for (const RankValue& entry : stored.slowest()) {
-        if (trace.presence().has(entry.rank, steps.first)) present.enlist(entry);
-      }
       visit({.steps = steps,
              .column = count,
-             .tally = present,
-             .running_ranks = trace.mean_running(steps),
+             .tally =
+                 without_absent(trace, {}, reader.count_tally(tallies, plane, count), steps.first),
+             .running_ranks = running,
+             .folded = reader.block().may_lack_count(count),
              .finest = finest});
     }
   };

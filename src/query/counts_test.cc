@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
+#include <nlohmann/json.hpp>
 #include "query/block_reader.h"
+#include "query/endings.h"
 #include "query/verify.h"
 #include "support/grids.h"
 #include "support/trace_builder.h"
@@ -81,6 +83,13 @@ TEST(Counts, AreInNoWindowsMaximumAndAreZeroInABlockThatLacksThem) {
   EXPECT_EQ(with.tolerance_ns(0, 0), without.tolerance_ns(0, 0));
   EXPECT_EQ(without.decode_counts(1), Grid(kBlockSteps, 2, kTiling.ranks_of({0, 1})));
   EXPECT_EQ(without.count_tally(without.summary().counts.windows, 0, 1).max_ns(), 0);
+}
+
+TEST(TailCounts, ThatWereLeftOutReadAsUnknown) {
+  const Endings endings{.tail_counts = std::vector<Tail>(1)};
+  EXPECT_EQ(tails_text(endings), "the budget had no room for some of its counts");
+  EXPECT_EQ(describe_tail_counts(endings.tail_counts).dump(),
+            R"([{"count":null,"sum":null,"ranks":[],"numbers":[]}])");
 }
 
 }  // namespace

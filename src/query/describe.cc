@@ -187,6 +187,7 @@ Json describe_trace(const Trace& trace) {
       {"departures", describe_departures(trace)},
       {"deaths", describe_deaths(trace)},
       {"tails", describe_tails(trace.endings().tails)},
+      {"tail_counts", describe_tail_counts(trace.endings().tail_counts)},
       {"hang_note", describe_tails(trace.hang_note())},
       {"lost_tails", describe_ranks(trace.endings().lost_tails)},
       {"whereabouts", describe_whereabouts(trace.whereabouts())},

@@ -99,6 +99,11 @@ std::string tails_text(const Endings& endings) {
   }
   if (endings.tails.size() > kMostClauses)
     clauses.push_back("less in " + count_text(endings.tails.size() - kMostClauses, "other region"));
+  for (const Tail& count : endings.tail_counts) {
+    clauses.push_back(count.region.empty() ? "the budget had no room for some of its counts"
+                                           : fmt::format("{} of the count {}", count.sum_ns,
+                                                         printable(count.region)));
+  }
   if (!endings.lost_tails.empty()) {
     clauses.push_back(fmt::format("that of {} was lost with its host",
                                   ranks_text(endings.lost_tails, count_of(endings.lost_tails))));
@@ -124,6 +129,16 @@ Json describe_tails(const std::vector<Tail>& tails) {
             {"sum_ns", tail.sum_ns},
             {"ranks", mapped(tail.longest, &Tail::Part::rank)},
             {"ns", mapped(tail.longest, &Tail::Part::ns)}};
+  });
+}
+
+Json describe_tail_counts(const std::vector<Tail>& counts) {
+  return mapped(counts, [](const Tail& count) -> Json {
+    const bool is_left_out = count.region.empty();
+    return {{"count", is_left_out ? Json() : Json(valid_utf8(count.region))},
+            {"sum", is_left_out ? Json() : Json(count.sum_ns)},
+            {"ranks", mapped(count.longest, &Tail::Part::rank)},
+            {"numbers", mapped(count.longest, &Tail::Part::ns)}};
   });
 }
 

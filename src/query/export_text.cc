@@ -25,6 +25,7 @@ constexpr size_t kAmpleLineBytes = 200;
 struct Absences {
   bool any = false;
   bool by_death = false;
+  uint64_t ran_steps = 0;  // Of a widened window, if it ended inside that.
 };
 
 // A value's line is its window's text, its rank, its host's and its column's text, the value,
@@ -38,7 +39,7 @@ struct Dialect {
   std::string_view between;
   std::string_view end;    // The times, if any.
   std::string_view times;  // Cut, beginning, length.
-  std::string_view none;   // For a time that is unknown.
+  std::string_view none;   // For a time or a count that is unknown.
   std::string_view gap;    // First step, steps, reason, the times.
 };
 
@@ -52,10 +53,13 @@ std::string csv_marks(Absences in_line, Absences in_all) {
   const auto cell = [](bool has_column, bool holds) {
     return !has_column ? "" : holds ? ",1" : ",";
   };
-  return std::string(cell(in_all.by_death, in_line.by_death)) + cell(in_all.any, in_line.any);
+  return std::string(cell(in_all.by_death, in_line.by_death)) + cell(in_all.any, in_line.any) +
+         cell(in_all.ran_steps > 0, false) +
+         (in_line.ran_steps > 0 ? std::to_string(in_line.ran_steps) : "");
 }
 
 std::string json_marks(Absences in_line, Absences /*in_all*/) {
+  if (in_line.ran_steps > 0) return fmt::format(R"(,"ran_steps":{})", in_line.ran_steps);
   return !in_line.any ? "" : in_line.by_death ? R"(,"absent":"died")" : R"(,"absent":"finished")";
 }
 
@@ -88,8 +92,12 @@ Absences absences_in(const Trace& trace, const Selection& selection) {
   Absences absences;
   for (const Departure& left : trace.departures()) {
     if (left.step < end && !overlap(left.ranks, selection.ranks).empty() &&
-        (!left.died || trace.blocks({left.step, end - left.step}).count > 0))
-      absences = {.any = true, .by_death = absences.by_death || left.died};
+        (!left.died || trace.blocks({left.step, end - left.step}).count > 0)) {
+      const Window& window = trace.windows({left.step, 1})[0];
+      absences.any = true;
+      absences.by_death |= left.died;
+      absences.ran_steps |= window.saved() ? left.step - window.steps.first : 0;
+    }
   }
   return absences;
 }
@@ -171,11 +179,16 @@ class LineWriter {
         fmt::format(fmt::runtime(dialect_.end), last_cells(window, {true, false}));
     const std::string dead =
         fmt::format(fmt::runtime(dialect_.end), last_cells(window, {true, true}));
-    std::string row_start;
+    std::string row_start, leaving;
     for (size_t row = rows.first; row < rows.end(); ++row) {
       const uint32_t rank = portion.ranks[row % portion.ranks.size()];
       const bool runs = trace_.presence().has(rank, window.steps.first);
-      const std::string& end = runs ? running : dies_[rank] ? dead : finished;
+      std::string_view end = runs ? running : dies_[rank] ? dead : finished;
+      if (runs && !trace_.presence().has(rank, window.steps.end() - 1)) {
+        const uint64_t steps = trace_.presence().end_of(rank) - window.steps.first;
+        end = leaving =
+            fmt::format(fmt::runtime(dialect_.end), last_cells(window, {.ran_steps = steps}));
+      }
       const std::vector<uint32_t>& host_of = trace_.hosts().of_rank;
       row_start.assign(start)
           .append(std::to_string(rank))
@@ -188,6 +201,7 @@ class LineWriter {
       char* out = &text[size];
       const auto put = [&](std::string_view part) { out = std::ranges::copy(part, out).out; };
       const auto put_ns = [&](double ns) {
+        if (std::isnan(ns)) return put(dialect_.none);
         out = std::to_chars(out, out + kMostDigits, static_cast<int64_t>(ns)).ptr;
       };
       for (size_t column = 0, at = row * columns_.size(); column < columns_.size();

@@ -10,15 +10,16 @@ BlockLists::BlockLists(const Trace& trace, size_t block, const Selection& select
 
 // A stored list takes in absent ranks as ties at zero. All ranks outside it then have zero too, so
 // the lowest of those that are present get their places.
-Tally BlockLists::without_absent(const Tally& stored, uint64_t step) const {
+Tally without_absent(const Trace& trace, std::optional<size_t> group, const Tally& stored,
+                     uint64_t step) {
   Tally tally = {.sum_ns = stored.sum_ns};
   for (const RankValue& entry : stored.slowest()) {
-    if (trace_.presence().has(entry.rank, step)) tally.enlist(entry);
+    if (trace.presence().has(entry.rank, step)) tally.enlist(entry);
   }
   if (tally.listed == stored.listed) return tally;
-  const std::vector<RankRange> all = {{0, trace_.ranks()}};
+  const std::vector<RankRange> all = {{0, trace.ranks()}};
   for (const RankRange ranks :
-       trace_.presence().among(group_ ? trace_.groups()[*group_].ranks : all, step)) {
+       trace.presence().among(group ? trace.groups()[*group].ranks : all, step)) {
     for (uint32_t rank = ranks.first; rank < ranks.end() && tally.listed < stored.listed; ++rank) {
       if (std::ranges::count(tally.slowest(), rank, &RankValue::rank) == 0) tally.enlist({rank, 0});
     }
@@ -37,7 +38,8 @@ void BlockLists::for_each(const Window& window, ListKind kind,
       const int64_t error_ns =
           (is_decoded || folded ? figures_.tolerance_ns(window.plane, column) : 0) +
           (column ? figures_.reader().sampling_error_ns(window.plane, *column) : 0);
-      visit({steps, column, without_absent(figures_.tally(tallies, plane, column), steps.first),
+      visit({steps, column,
+             without_absent(trace_, group_, figures_.tally(tallies, plane, column), steps.first),
              running, folded, error_ns, finest});
     };
     if (kind == ListKind::kTotalWork) return visit_list(std::nullopt);

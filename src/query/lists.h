@@ -17,7 +17,7 @@ struct List {
   std::optional<size_t> column;  // Empty for total work.
   const Tally& tally;            // Over the selection's peers that had not left, selected or not.
   double running_ranks;          // The peers that had not left, over which means are taken.
-  bool folded = false;           // The block may have folded the column, so its zeros say nothing.
+  bool folded = false;           // The block may have folded the column or left out the count.
   int64_t error_ns = 0;          // The most by which any one rank's value can be off.
   bool finest = true;            // No lists of single steps follow it.
 };
@@ -33,13 +33,15 @@ class BlockLists {
                 const std::function<void(const List&)>& visit) const;
 
  private:
-  Tally without_absent(const Tally& stored, uint64_t step) const;
-
   const Trace& trace_;
   const Selection& selection_;
   const std::optional<size_t> group_;  // Empty if the run has only one.
   const Figures figures_;
 };
+
+// A stored list as it is among those of a group's ranks, or of all, that are present in that step.
+Tally without_absent(const Trace& trace, std::optional<size_t> group, const Tally& stored,
+                     uint64_t step);
 
 // Cuts `windows` into pieces: each is a single gap, or saved windows of one block.
 std::vector<std::span<const Window>> split_by_block(std::span<const Window> windows);

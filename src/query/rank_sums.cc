@@ -29,20 +29,66 @@ std::vector<double> sum_tile(const Trace& trace, const Selection& selection,
   return sums_ns;
 }
 
-// A rank that left early had no less work for that, so it goes by the steps in which it ran.
+// How much of the saved run has passed at each of its steps. A tick counts by its length, which
+// grows with the run's age. The program's own steps count alike, each by their mean length.
+class Progress {
+ public:
+  Progress(const Trace& trace, std::span<const Window> windows) : trace_(trace), windows_(windows) {
+    double own_steps = 0, own_ns = 0;
+    for (const Window& window : windows) {
+      if (!window.saved() || has_ticks(window)) continue;
+      own_steps += static_cast<double>(window.steps.count);
+      own_ns += wall_ns(trace.times(window));
+    }
+    own_step_ns_ = own_ns > 0 ? own_ns / own_steps : 1;
+    for (const Window& window : windows)
+      before_.push_back(before_.back() + length_of(window, window.steps.count));
+  }
+
+  double whole() const { return before_.back(); }
+
+  // A rank fills all of its last step, and on average half of its last tick.
+  double of_rank(uint32_t rank) const {
+    const uint64_t end = trace_.presence().end_of(rank);
+    if (end == Presence::kNoEnd || end == 0) return at(end);
+    const std::span<const Window> last = trace_.windows({end - 1, 1});
+    return !last.empty() && has_ticks(last[0]) ? std::midpoint(at(end - 1), at(end)) : at(end);
+  }
+
+ private:
+  static double wall_ns(std::span<const StepTime> times) {
+    return static_cast<double>(sum_of(times, &StepTime::wall_ns));
+  }
+  bool has_ticks(const Window& window) const {
+    return window.saved() && trace_.block(window.block).cut() == Cut::kClock;
+  }
+  // That of its first steps.
+  double length_of(const Window& window, uint64_t steps) const {
+    if (has_ticks(window)) return wall_ns(trace_.times(window).first(steps));
+    return window.saved() ? own_step_ns_ * static_cast<double>(steps) : 0;
+  }
+  double at(uint64_t step) const {
+    const auto window = std::ranges::partition_point(
+        windows_, [&](const Window& of) { return of.steps.end() <= step; });
+    if (window == windows_.end()) return whole();
+    return before_[window - windows_.begin()] +
+           length_of(*window, step - std::min(step, window->steps.first));
+  }
+
+  const Trace& trace_;
+  std::span<const Window> windows_;
+  double own_step_ns_ = 1;
+  std::vector<double> before_ = {0};  // For each window, and for the end.
+};
+
+// A rank that left early had no less work for that, so it goes by the part in which it ran.
 void make_up_for_absence(const Trace& trace, const Selection& selection,
                          std::span<double> sums_ns) {
   if (trace.departures().empty()) return;
-  const std::span<const Window> windows = trace.windows(selection.steps);
-  std::vector<double> saved_before = {0};
-  for (const Window& window : windows)
-    saved_before.push_back(saved_before.back() +
-                           (window.saved() ? static_cast<double>(window.steps.count) : 0));
+  const Progress progress(trace, trace.windows(selection.steps));
   for (size_t place = 0; const uint32_t rank : selection.rank_list()) {
-    const auto end = std::ranges::partition_point(windows, [&](const Window& window) {
-      return trace.presence().has(rank, window.steps.first);
-    });
-    sums_ns[place++] *= saved_before.back() / std::max(saved_before[end - windows.begin()], 1.0);
+    const double own = progress.of_rank(rank);
+    sums_ns[place++] *= own > 0 ? progress.whole() / own : 0;
   }
 }
 

@@ -210,7 +210,8 @@ void Trace::take_block(const format::RecordHead& head, const format::Manifest& r
     block->sections = sections_of(head, manifest, block->shape);
     block->columns = alike ? alike->columns : add_columns(block->shape.regions);
     for (const std::string& name : block->shape.counts) block->counts.push_back(add_count(name));
-    lacks_counts_ |= manifest.more_counts();
+    block->more_counts = manifest.more_counts();
+    lacks_counts_ |= block->more_counts;
     last_table_ = std::move(table);
     block->unbalanced_calls = manifest.unbalanced_calls();
     block->stored_bytes = head.header.record_bytes();

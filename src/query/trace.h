@@ -76,6 +76,7 @@ struct Block {
   int64_t tracer_burst_ns = 0;
   bool scheduler_read = false;  // Unless so, nothing is known of interference.
   std::vector<Interference> interference;
+  bool more_counts = false;        // The ranks named more than it has room for.
   bool more_interference = false;  // Milder intervals were left out.
 
   Cut cut() const { return tick_ns == 0 ? Cut::kSteps : Cut::kClock; }
@@ -97,6 +98,8 @@ struct Block {
   bool folds() const;
   // Whether that column's time, if it has any, is part of those sums.
   bool may_have_folded(size_t column) const { return folds() && !region_of(column); }
+  // Whether that count is unknown here, and not just zero.
+  bool may_lack_count(size_t count) const { return more_counts && !count_of(count); }
 };
 
 class Trace {
@@ -145,7 +148,7 @@ class Trace {
   std::optional<size_t> column_of(std::string_view name) const;
   // The names of all blocks' counts, in order of first appearance.
   const std::vector<std::string>& counts() const { return counts_; }
-  // Whether the ranks named too many, so that some are missing, or read as zero in some blocks.
+  // Whether the ranks named too many, so that some are missing, or unknown in some blocks.
   bool lacks_counts() const { return lacks_counts_; }
   // Whether a block with some of these steps may have summed that column with others.
   bool may_have_folded(size_t column, StepRange steps) const;

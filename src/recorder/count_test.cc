@@ -58,6 +58,27 @@ TEST_F(CountTest, TheStepThatTheFinishMakesCountsOnlyWhatWasSetInIt) {
   EXPECT_THAT(rows().at(1).ns, ElementsAre(9, 0, 2));
 }
 
+TEST_F(CountTest, ACountAfterTheLastStepMakesNoOtherAndIsInTheTail) {
+  open_handle(1);
+  const int files = count("files");
+  record({9});
+  add(files, 2);
+  laggard_recorder_close(std::exchange(handle_, nullptr));
+  const RingStatus status = only_ring()->status();
+  EXPECT_EQ(status.steps, 1);
+  EXPECT_THAT(status.ending.value_or(LifeEnd{}).tail_ns, ElementsAre(0, 2));
+}
+
+TEST_F(CountTest, ALargeCountTakesEightBytesMore) {
+  open_handle(40);
+  set(count("operations"), kMaxStepNs - 1);
+  std::vector<int64_t> values(40, 7);
+  record(values);
+  values.push_back(kMaxStepNs - 1);
+  EXPECT_EQ(rows().at(0).ns, values);
+  EXPECT_EQ(reinterpret_cast<Recorder*>(handle_)->ring()->head, piece_bytes(41, false) + 8);
+}
+
 TEST_F(CountTest, BadInputChangesNothing) {
   open_handle(1);
   const int cells = count("cells");

@@ -51,11 +51,16 @@ size_t Piece::regions() const {
 void Piece::add_to(std::span<int64_t> ns) const {
   constexpr uint64_t kValueBits = (uint64_t{1} << PieceHeader::kSparseShift) - 1;
   for (size_t i = 0; i < header.count; ++i) {
-    const uint64_t value = header.coding == PieceHeader::kNarrow ? value_at<uint32_t>(values, i)
-                                                                 : value_at<uint64_t>(values, i);
+    const uint64_t value =
+        header.is_narrow() ? value_at<uint32_t>(values, i) : value_at<uint64_t>(values, i);
     const size_t region =
         header.coding == PieceHeader::kSparse ? value >> PieceHeader::kSparseShift : i;
     if (region < ns.size()) ns[region] += static_cast<int64_t>(value & kValueBits);
+  }
+  for (size_t i = 0; i < header.patches; ++i) {
+    const auto patch = value_at<uint64_t>(values, (header.count + 1) / 2 + i);
+    if (const size_t region = patch >> PieceHeader::kSparseShift; region < ns.size())
+      ns[region] += static_cast<int64_t>(patch & kValueBits);
   }
 }
 
@@ -301,7 +306,9 @@ const PieceHeader* PieceReader::copy_of(uint64_t position) const {
   PieceHeader& header = copied.header;
   std::memcpy(&header, place, sizeof header);
   const size_t bytes = header.bytes();
-  if (header.count > shape_.max_regions || bytes > head_ - position) return nullptr;
+  if (header.count > shape_.max_regions || bytes > piece_bytes(header.count, true) ||
+      bytes > head_ - position)
+    return nullptr;
   std::memcpy(copied.values, place + sizeof header, bytes - sizeof header);
   return header.checksum == seal_of(&copied, bytes, position) ? &header : nullptr;
 }

@@ -50,7 +50,8 @@ class Sum {
     const std::span<const int64_t> ns(ns_.data(), row.regions);
     uint64_t bits = 0;
     for (const int64_t value : ns) bits |= static_cast<uint64_t>(value);
-    if (bits > uint64_t{kMaxStepNs}) lacks(Lack::kDropped);
+    if (bits > uint64_t{kMaxStepNs} && row.lack == Lack::kNone)
+      lacks(bits > uint64_t{INT64_MAX} ? Lack::kDropped : Lack::kOverLimit);
     if (row.lack == Lack::kDropped) return;
     if (row.lack != Lack::kNone) {
       row.regions = row.value_bytes = 0;

@@ -62,6 +62,10 @@ Plane plane_of_count(const query::BlockReader& reader, uint32_t tile, RankRange 
         plane.errors[window * ranks.count + listed.rank - ranks.first] = 0;
     }
   }
+  if (reader.block().may_lack_count(count)) {
+    std::ranges::fill(plane.ns, NAN);
+    std::ranges::fill(plane.errors, kUnbounded);
+  }
   return plane;
 }
 

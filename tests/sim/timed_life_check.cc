@@ -282,6 +282,13 @@ class TimedLifeCheck final : public LifeCheck {
       if (own != tail.longest.end())
         (tail.region == kRegionNames[kAddedRegion] ? sum.added_ns : sum.ns) += own->ns;
     }
+    int64_t cells = 0;
+    for (const Tail& count : trace_.endings().tail_counts) {
+      const auto own = std::ranges::find(count.longest, process.rank, &Tail::Part::rank);
+      if (own != count.longest.end()) cells += own->ns;
+    }
+    require(cells == sum.added_ns * process.cells_for_each_ns, "the tail of rank {} has {} cells",
+            process.rank, cells);
     return sum;
   }
 

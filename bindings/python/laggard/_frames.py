@@ -87,10 +87,19 @@ def slowest(entries: NDArray[Any], regions: list[str] | None) -> pd.DataFrame:
     return pd.DataFrame(_where(entries, regions) | places, copy=False)
 
 
+def _exact_sums(tallies: NDArray[Any]) -> NDArray[Any]:
+    """Floats, or Python's integers if a float cannot hold one of them."""
+    sums: NDArray[Any] = tallies["sum_ns"]
+    rests = tallies["sum_rest_ns"]
+    if not rests.any():
+        return sums
+    return np.array([of if np.isnan(of) else int(of) + int(rest) for of, rest in zip(sums, rests)], dtype=object)
+
+
 def summary(tallies: NDArray[Any], regions: list[str] | None, waits: list[bool]) -> pd.DataFrame:
     mean_ns, max_ns = tallies["mean_ns"], tallies["max_ns"]
     figures = {
-        "sum_ns": tallies["sum_ns"],
+        "sum_ns": _exact_sums(tallies),
         "mean_ns": mean_ns,
         "max_ns": max_ns,
         "slowest_rank": pd.array(tallies["slowest_rank"], dtype="Int64"),

@@ -22,8 +22,8 @@ STRAGGLER = np.dtype(
 )
 TALLY = np.dtype(
     {
-        "names": ["first_step", "steps", "sum_ns", "mean_ns", "max_ns", "slowest_rank", "column"],
-        "formats": "i8 i8 f8 f8 f8 f8 i8".split(),
+        "names": ["first_step", "steps", "sum_ns", "mean_ns", "max_ns", "slowest_rank", "column", "sum_rest_ns"],
+        "formats": "i8 i8 f8 f8 f8 f8 i8 i8".split(),
     }
 )
 WINDOW = np.dtype(

@@ -192,7 +192,7 @@ std::vector<RegionChange> match_regions(const std::array<RunProfile, 2>& runs) {
     for (const auto& [region, load] : runs[side].regions) {
       auto found = named(regions, region.name);
       if (found == regions.end()) found = regions.insert(found, {region});
-      found->total_ns[side] = runs[side].with_gaps(load.mean_ns);
+      found->total_ns[side] = runs[side].total_ns(load);
       const auto a_step = [&](const Load& of) {
         return Load{of.max_ns / steps, of.mean_ns / steps};
       };
@@ -272,6 +272,7 @@ void sort_by_change(std::vector<RegionChange>& regions, const std::array<RunProf
 
 std::string_view TimeChange::verdict() const {
   if (std::abs(change_ns()) <= noise_ns) return "same";
+  if (std::abs(change_ns()) <= noise_ns + doubt_ns) return "unknown";
   return change_ns() < 0 ? "faster" : "slower";
 }
 
@@ -291,6 +292,8 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
   by_busiest = std::ranges::any_of(runs, [&](const RunProfile& run) {
     return run.coarse && run.source(by_wall_clock) == WallSource::kSupposed;
   });
+  if (by_wall_clock && std::max(runs[0].after_steps_ns, runs[1].after_steps_ns) >= kWayOutNs)
+    after_steps.ns = {runs[0].after_steps_ns, runs[1].after_steps_ns};
   TimeChange each_step;
   for (size_t side = 0; side < runs.size(); ++side) {
     const RunProfile& run = runs[side];
@@ -303,8 +306,14 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
     each_step.ns[side] = by_wall_clock
                              ? (ns + run.timed_gap_ns) / (run.saved_steps + run.timed_gap_steps)
                              : ns / run.saved_steps;
-    total.ns[side] = each_step.ns[side] * run.steps();
-    outside.ns[side] = std::round(total.ns[side] - run.with_gaps(run.all_regions_ns));
+    total.ns[side] = each_step.ns[side] * run.steps() + after_steps.ns[side];
+    if (!by_wall_clock) {
+      total.ns[side] += after_steps.ns[side] = run.all_regions.tail_ns;
+      const double doubt_ns = by_busiest ? 0 : sum_of(run.rows, &RunProfile::Row::doubt_ns);
+      total.doubt_ns += run.with_gaps(doubt_ns);
+      each_step.doubt_ns += doubt_ns / run.saved_steps;
+    }
+    outside.ns[side] = std::round(total.ns[side] - run.total_ns(run.all_regions));
   }
   const double noise = noise_share(runs, by_wall_clock);
   total.noise_ns = noise * total.ns[0];
@@ -313,9 +322,10 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
 }
 
 bool Comparison::exact() const {
-  return !by_busiest && std::ranges::none_of(runs, [](const RunProfile& run) {
-    return run.gap_steps > 0 || run.decoded;
-  });
+  return !by_busiest && total.doubt_ns == 0 &&
+         std::ranges::none_of(runs, [](const RunProfile& run) {
+           return run.gap_steps > 0 || run.decoded || run.guesses_tails;
+         });
 }
 
 }  // namespace laggard::analysis

@@ -18,9 +18,10 @@ namespace laggard::analysis {
 struct TimeChange {
   std::array<double, 2> ns = {};
   double noise_ns = 0;  // A difference up to this is no change.
+  double doubt_ns = 0;  // By so much more, the traces may not show the true one.
 
   double change_ns() const { return ns[1] - ns[0]; }
-  // Of B against A: "faster", "slower" or "same".
+  // Of B against A: "faster", "slower", "same" or "unknown".
   std::string_view verdict() const;
 };
 
@@ -62,6 +63,7 @@ struct Comparison {
   // A run that was cut short has no total worth comparing, and nor have ranges of other steps.
   bool by_totals = false;
   TimeChange total;
+  TimeChange after_steps;   // The part of that from the last step to the last finish.
   bool by_busiest = false;  // It is the busiest rank's work, since single steps are unknown.
   bool is_blind = false;    // One run is known to have taken far longer than that.
   // An average step. Empty unless a step means the same in both runs.

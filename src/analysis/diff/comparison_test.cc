@@ -55,6 +55,31 @@ TEST(Diff, RanksThatDiedDoNotLowerTheMeanWork) {
   EXPECT_NEAR(work_ns(with_deaths) / work_ns(whole), 1, 0.02);
 }
 
+TEST(Diff, TimeAfterTheLastStepIsPartOfTheRun) {
+  const auto ending_in = [](const Endings& endings) {
+    return query::TraceBuilder({.ranks = 32, .tile_ranks = 16})
+        .depart({{{0, 32}}, 160}, endings)
+        .add_steps(Model::regions(), kCalm.grid(), {.window_steps = 160, .step_lists = false})
+        .end()
+        .open();
+  };
+  constexpr int64_t kMinuteNs = 60'000'000'000;
+  const query::Trace prompt = ending_in({});
+  // The first is outside all regions, and the second as release 1.4.0 has it.
+  for (const Endings& endings :
+       {Endings{.last_finish_ns = prompt.elapsed_ns() + kMinuteNs},
+        Endings{.tails = {{"work0", false, kMinuteNs, {{3, kMinuteNs}}}}}}) {
+    const query::Trace late = ending_in(endings);
+    const Comparison whole = compare(prompt, late);
+    EXPECT_EQ(whole.verdict(), "slower");
+    EXPECT_NEAR(whole.total.change_ns(), kMinuteNs, 1);
+    EXPECT_NEAR(whole.regions[0].change_ns() + whole.outside.change_ns(), kMinuteNs, 2);
+    query::Selection steps = query::Selection::all(late);
+    steps.steps = {0, 160};
+    EXPECT_EQ(Comparison({prompt, steps, "a"}, {late, steps, "b"}).verdict(), "same");
+  }
+}
+
 TEST(Diff, TheRegionsChangesAddUpToTheTotal) {
   Grid before = kCalm.grid();
   slow_down(before, {0, 160}, {0, 32}, {1, 1}, 3);

@@ -54,14 +54,15 @@ Section totals_section(const Comparison& comparison) {
                           difference_text(ns), change_text(ns)});
   };
   add(comparison.by_wall_clock ? "Wall time" : "Total time", comparison.total.ns);
-  add("  Work",
-      both(comparison, [](const RunProfile& run) { return run.with_gaps(run.work.mean_ns); }));
+  add("  Work", both(comparison, [](const RunProfile& run) { return run.total_ns(run.work); }));
   const Pair waits = both(comparison, [](const RunProfile& run) {
-    return std::round(run.with_gaps(run.all_regions_ns - run.work.mean_ns));
+    return std::round(run.total_ns(run.all_regions) - run.total_ns(run.work));
   });
   if (waits[0] + waits[1] > 0) add("  Waits", waits);
   const Pair outside = comparison.outside.ns;
   if (std::max(outside[0], outside[1]) > comparison.total.noise_ns) add("  In no region", outside);
+  const Pair after = comparison.after_steps.ns;
+  if (after[0] + after[1] > 0) add("After the last step", after);
   if (comparison.step) add("A step", comparison.step->ns);
   if (comparison.runs[0].ranks != comparison.runs[1].ranks) {
     add("Time of all processes", {comparison.total.ns[0] * comparison.runs[0].ranks,
@@ -241,6 +242,7 @@ Json to_json(const Comparison& comparison) {
                {"step_verdict", comparison.step ? Json(comparison.step->verdict()) : Json()}};
   for (size_t side = 0; side < 2; ++side) {
     const RunProfile& run = comparison.runs[side];
+    const double after_ns = comparison.after_steps.ns[side];
     json[kSides[side]] = {{"trace", valid_utf8(run.name)},
                           {"ranks", run.ranks},
                           {"saved_steps", run.saved_steps},
@@ -249,7 +251,8 @@ Json to_json(const Comparison& comparison) {
                           {"outside_ns", comparison.outside.ns[side]},
                           {"off_core_ns", run.off_core_ns},
                           {"most_off_core_ns", run.most_off_core_ns},
-                          {"step_ns", comparison.total.ns[side] / run.steps()}};
+                          {"after_steps_ns", after_ns},
+                          {"step_ns", (comparison.total.ns[side] - after_ns) / run.steps()}};
     const Load& work = run.work.among_running;
     json[kSides[side]].update(
         load_json({work.max_ns / run.saved_steps, work.mean_ns / run.saved_steps}));

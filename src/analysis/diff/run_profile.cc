@@ -1,5 +1,7 @@
 #include "analysis/diff/run_profile.h"
 
+#include <cmath>
+#include <map>
 #include <optional>
 
 #include "analysis/patterns/statistics.h"
@@ -8,6 +10,7 @@
 #include "model/text.h"
 #include "query/figures.h"
 #include "query/parallel.h"
+#include "query/rank_sums.h"
 
 namespace laggard::analysis {
 namespace {
@@ -18,6 +21,60 @@ struct Piece {
   std::vector<RunProfile::Sums> regions;
   std::string complaint;
 };
+
+// Where ranks leave inside a window, its sum over the mean number that ran is its length only if
+// its steps are alike. If ranks wait for each other, those that stay longest have its true length.
+void measure_by_last_ranks(const query::Trace& trace, std::optional<size_t> group,
+                           RunProfile::Row& row) {
+  query::Selection last = query::Selection::all(trace);
+  if (group) last.ranks = trace.groups()[*group].ranks;
+  last.steps = row.steps;
+  const uint64_t end = std::min(row.steps.end(), trace.end_of(last.ranks));
+  last.ranks = trace.presence().among(last.ranks, end - 1);
+  double& ns = row.all_regions.among_running.mean_ns;
+  const double last_ns = mean(query::sum_by_rank(trace, last));
+  row.doubt_ns = std::abs(last_ns - ns) + 1;
+  if (group || trace.groups().size() == 1) ns = last_ns;
+}
+
+// The lists of the longest tails must do for a group, and for a trace that lacks its last finish.
+void add_tails(const query::Trace& trace, const std::vector<RankRange>& peers, RunProfile& run,
+               std::span<RunProfile::Sums> by_column) {
+  const bool is_all = run.ranks == trace.ranks();
+  const Endings& endings = trace.endings();
+  const bool knows_finish = is_all && endings.last_finish_ns > 0;
+  std::map<uint32_t, double> of_rank_ns;
+  for (const Tail& tail : endings.tails) {
+    double listed_ns = 0, own_ns = 0;
+    for (const auto [rank, ns] : tail.longest) {
+      listed_ns += static_cast<double>(ns);
+      if (overlap(peers, {{rank, 1}}).empty()) continue;
+      own_ns += static_cast<double>(ns);
+      of_rank_ns[rank] += static_cast<double>(ns);
+    }
+    const auto sum_ns = static_cast<double>(tail.sum_ns);
+    run.guesses_tails |= !knows_finish && sum_ns - listed_ns >= kWayOutNs;
+    const double mean_ns = (is_all ? sum_ns : own_ns) / run.ranks;
+    run.all_regions.tail_ns += mean_ns;
+    run.work.tail_ns += tail.wait ? 0 : mean_ns;
+    if (const std::optional<size_t> column = trace.column_of(tail.region)) {
+      by_column[*column].tail_ns += mean_ns;
+    } else if (mean_ns > 0) {
+      run.regions.emplace_back(
+          Region{tail.region, tail.wait ? RegionKind::kWait : RegionKind::kWork},
+          RunProfile::Sums{.tail_ns = mean_ns});
+    }
+  }
+  run.guesses_tails |= !overlap(endings.lost_tails, peers).empty();
+  if (run.covered_ns.count == 0) return;  // There is no clock, or the steps end in a gap.
+  const auto steps_end_ns = static_cast<double>(run.covered_ns.end());
+  double end_ns = knows_finish ? static_cast<double>(endings.last_finish_ns) : 0;
+  for (const auto& [rank, ns] : of_rank_ns) {
+    const auto last_step = trace.when({0, trace.end_of({{rank, 1}})}).value_or(Range<int64_t>{});
+    if (!knows_finish) end_ns = std::max(end_ns, static_cast<double>(last_step.end()) + ns);
+  }
+  run.after_steps_ns = std::max(end_ns - steps_end_ns, 0.0);
+}
 
 Piece read_piece(const query::Trace& trace, size_t index, StepRange selected,
                  std::optional<size_t> group) try {
@@ -48,6 +105,9 @@ Piece read_piece(const query::Trace& trace, size_t index, StepRange selected,
       row.all_regions += load;
     }
     row.work = sums_of(tallies.total_work(index));
+    if (row.steps.count > 1 &&
+        trace.mean_running(row.steps, group) < trace.running_ranks(row.steps.first, group))
+      measure_by_last_ranks(trace, group, row);
     piece.rows.push_back(row);
   }
   return piece;
@@ -130,7 +190,7 @@ RunProfile::RunProfile(const query::Trace& trace, const query::Selection& select
     saved_steps += row.steps.count;
     coarse |= row.steps.count > 1;
     work += row.work;
-    all_regions_ns += row.all_regions.mean_ns;
+    all_regions += row.all_regions;
   }
   time_gap_until(covered.end());
   covered_ns = trace.when(covered).value_or(Range<int64_t>{});
@@ -142,8 +202,11 @@ RunProfile::RunProfile(const query::Trace& trace, const query::Selection& select
     has_waits |= by_column[column].among_running.max_ns > 0;
   if (!only && trace.groups().size() > 1)
     leave_out_other_groups(trace, selected, unreadable, by_column);
+  if (reaches_end && !cut_short && selection.steps.count > selected.count)
+    add_tails(trace, peers, *this, by_column);
+  if (selection.columns.size() < by_column.size()) regions.clear();  // Those of tails alone.
   for (const size_t column : selection.columns) {
-    if (by_column[column].among_running.max_ns > 0)
+    if (by_column[column].among_running.max_ns > 0 || by_column[column].tail_ns > 0)
       regions.emplace_back(trace.regions()[column], by_column[column]);
     if (trace.may_have_folded(column, selected)) folded.insert(trace.regions()[column].name);
   }

@@ -14,6 +14,9 @@
 
 namespace laggard::analysis {
 
+// Less time after the last step is only the processes' way out.
+inline constexpr double kWayOutNs = 100e6;
+
 struct RunProfile {
   // Totals are over all ranks but the dead. The balance is among those that still ran, as in a
   // report.
@@ -21,6 +24,7 @@ struct RunProfile {
     double mean_ns = 0;
     Load among_running = {};
     Load among_workers = among_running;  // Without the groups that have no work in a region.
+    double tail_ns = 0;                  // The mean rank's, after its last step.
 
     Sums& operator+=(const Sums& other) {
       mean_ns += other.mean_ns;
@@ -35,6 +39,7 @@ struct RunProfile {
     double clock_ns = 0;
     Sums all_regions{};  // Work and waits together. Only the means say anything.
     Sums work{};
+    double doubt_ns = 0;  // Of `all_regions` among those that ran, if some left inside the window.
   };
 
   // Throws Error if no selected step is saved.
@@ -48,6 +53,8 @@ struct RunProfile {
   }
   // A sum over the saved steps, with the gaps filled by their mean.
   double with_gaps(double ns) const { return ns / saved_steps * steps(); }
+  // The mean process's time in the whole run.
+  double total_ns(const Sums& of) const { return with_gaps(of.mean_ns) + of.tail_ns; }
 
   std::string name;
   std::string group;  // Empty if all ranks count.
@@ -69,13 +76,16 @@ struct RunProfile {
   Sums work;
   std::vector<std::pair<Region, Sums>> regions;  // The selected ones that ran.
   std::set<std::string> folded;                  // Those whose times here are only lower bounds.
-  double all_regions_ns = 0;                     // The mean of all work and waits.
+  Sums all_regions;                              // Work and waits together.
   double off_core_ns = 0;       // The mean time without a core or stopped, as far as it is known.
   double most_off_core_ns = 0;  // The same of the process that had most.
   std::vector<Row> rows;
   // The gaps whose length the wall clock knows.
   uint64_t timed_gap_steps = 0;
   double timed_gap_ns = 0;
+  // From the end of the last step to the last finish, if the selection goes on for so long.
+  double after_steps_ns = 0;
+  bool guesses_tails = false;  // That, or the tails' sums, rest on the longest tails alone.
 
   std::vector<Unreadable> unreadable;
   std::vector<std::string> gaps;  // Those, and whatever else is missing, in words.

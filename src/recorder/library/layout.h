@@ -90,9 +90,10 @@ inline constexpr uint16_t kNoRegion = UINT16_MAX;
 // Followed by `count` little-endian values, and padding to a multiple of eight bytes.
 struct PieceHeader {
   enum Coding : uint8_t {
-    kNarrow,  // Four bytes for each region, in the order of the table.
-    kWide,    // Eight.
-    kSparse,  // Eight for each that is not zero, with the region above kSparseShift.
+    kNarrow,   // Four bytes for each region, in the order of the table.
+    kWide,     // Eight.
+    kSparse,   // Eight for each that is not zero, with the region above kSparseShift.
+    kPatched,  // Narrow, and then as if sparse the rest of the few values that pass 32 bits.
   };
   static constexpr int kSparseShift = 48;
 
@@ -112,12 +113,13 @@ struct PieceHeader {
   Coding coding;
   Lack lack;
   bool begins_step : 1;
-  bool ends_step : 1;   // The step in which it began.
-  bool is_overdue : 1;  // The ring had no room when its tick ended, so it went on.
-  uint16_t unused : 13;
+  bool ends_step : 1;     // The step in which it began.
+  bool is_overdue : 1;    // The ring had no room when its tick ended, so it went on.
+  uint16_t patches : 13;  // Of kPatched.
 
+  bool is_narrow() const { return coding == kNarrow || coding == kPatched; }
   size_t bytes() const {
-    return sizeof(PieceHeader) + (size_t{count} * (coding == kNarrow ? 4 : 8) + 7) / 8 * 8;
+    return sizeof(PieceHeader) + ((is_narrow() ? (count + 1) / 2 : count) + size_t{patches}) * 8;
   }
 };
 static_assert(sizeof(PieceHeader) == 64);
@@ -271,12 +273,14 @@ struct RingOffsets {
         far_marks(labels + sizeof(RingLabels)),
         levels(far_marks + (regions + 63) / 64 * sizeof(uint64_t)),
         entries(levels + kMaxProcessCounts * sizeof(CountLevel)),
-        table(entries + regions * sizeof(RegionEntry)) {}
+        counted_before(entries + regions * sizeof(RegionEntry)),
+        table(counted_before + kMaxProcessCounts * sizeof(uint64_t)) {}
 
   size_t labels;
   size_t far_marks;  // A bit for each region past kNearRegions that has a part in the open piece.
   size_t levels;
   size_t entries;
+  size_t counted_before;  // In release 1.4.0 the table begins here.
   size_t table;
 };
 static_assert(RingOffsets(100).labels <= 4096);

@@ -31,7 +31,9 @@ PieceWriter::PieceWriter(RingHeader* ring, const RegionTable& regions, const Clo
       label_(label),
       accounts_(part_of<Account>(ring, RingOffsets::kAccounts)),
       far_marks_(part_of<uint64_t>(ring, RingOffsets(ring->shape.max_regions).far_marks)),
-      clock_(clock) {
+      clock_(clock),
+      counted_before_(
+          part_of<uint64_t>(ring, RingOffsets(ring->shape.max_regions).counted_before)) {
   const Clock::Reading now = clock_.read_both();
   open_.last_ticks = now.ticks;
   start_.begins_step = 1;
@@ -238,7 +240,8 @@ LAGGARD_PUBLISHES void PieceWriter::publish(Reason reason, Still still, Lack lac
   const bool for_tick = reason == Reason::kTick;
   if (ring_.is_wanted()) {
     if (lack != Lack::kNone || !append_open(piece, rate, for_tick)) {
-      piece.lack = is_intact() ? std::max(lack, Lack::kDropped) : Lack::kDamaged;
+      const Lack why = open_.added_ns > kMaxStepNs ? Lack::kOverLimit : Lack::kDropped;
+      piece.lack = is_intact() ? (lack != Lack::kNone ? lack : why) : Lack::kDamaged;
       (void)ring_.append(
           piece, 0, 0, [](auto) { return true; }, for_tick);
     }
@@ -293,7 +296,25 @@ LAGGARD_PUBLISHES uint32_t PieceWriter::next_tick_level(int64_t now_ns) const {
                   kTickLevels - 1);
 }
 
+// A limit is that of a row, which may be several pieces.
+LAGGARD_PUBLISHES void PieceWriter::carry_limits_on() {
+  const bool begins_row = start_.begins_step != 0 || clock_cuts();
+  added_before_ns_ = begins_row ? 0 : added_before_ns_ + most_added_ns_;
+  most_added_ns_ = 0;
+  if (!has_counted_) return;
+  if (begins_row) {
+    for (uint64_t& before : std::span(counted_before_, kMaxProcessCounts))
+      store_in_loop(before, uint64_t{0});
+    has_counted_ = false;
+    return;
+  }
+  for_each_open(regions_.size(), [&](size_t, const Account& open) {
+    if (open.is_count()) counted_before_[open.count_place()] += open.added_ns;
+  });
+}
+
 LAGGARD_PUBLISHES void PieceWriter::start_piece(int64_t ns, int64_t unix_ns, Clock::Reading now) {
+  carry_limits_on();
   const auto clear = [](size_t, Account& open) { open.ticks = open.added_ns = 0; };
   const uint32_t regions = regions_.size();
   clear(0, account(kNoRegion));
@@ -302,9 +323,6 @@ LAGGARD_PUBLISHES void PieceWriter::start_piece(int64_t ns, int64_t unix_ns, Clo
     store_in_loop(far_marks_[first / 64], uint64_t{0});
   open_.added_ns = open_.is_overdue = 0;
   unbalanced_ = 0;
-  added_before_ns_ =
-      start_.begins_step != 0 || clock_cuts() ? 0 : added_before_ns_ + most_added_ns_;
-  most_added_ns_ = 0;
 
   start_.position = ring_.head();
   start_.step = ring_.steps();

@@ -45,17 +45,24 @@ class PieceWriter {
   Account& account(uint16_t region) const { return accounts_[account_of(region)]; }
 
   bool can_add(uint16_t region, int64_t ns) const {
-    const int64_t before_ns = added_before_ns_ <= kMaxStepNs ? added_before_ns_ : 0;  // Or stray.
-    return ns >= 0 && ns <= kMaxStepNs - before_ns - account(region).added_ns;
+    const Account& own = account(region);
+    const uint64_t earlier = own.is_count() ? counted_before_[own.count_place()] : added_before_ns_;
+    const int64_t before_ns = earlier <= kMaxStepNs ? earlier : 0;  // Or stray.
+    return ns >= 0 && ns <= kMaxStepNs - before_ns - own.added_ns;
   }
   // To the tick of this moment. The process is in the region `current`.
   void add_now(uint16_t region, int64_t ns, uint16_t current);
   // To the open piece, for a caller that ends it at once.
   void add(uint16_t region, int64_t ns) {
-    const int64_t sum_ns = open_account(region).added_ns += ns;
+    Account& own = open_account(region);
+    const int64_t sum_ns = own.added_ns += ns;
     std::atomic_signal_fence(std::memory_order_seq_cst);
     open_.added_ns += ns;
-    most_added_ns_ = std::max<uint64_t>(most_added_ns_, sum_ns);
+    if (own.is_count()) {
+      has_counted_ = true;
+    } else {
+      most_added_ns_ = std::max<uint64_t>(most_added_ns_, sum_ns);
+    }
   }
   void count_unbalanced(uint32_t calls) { unbalanced_ += calls; }
   bool has_unbalanced() const { return unbalanced_ != 0; }
@@ -152,6 +159,7 @@ class PieceWriter {
   bool is_too_fast(int64_t step_ns) const;
   void note_pace(Reason reason, const PieceHeader& piece);
   uint32_t next_tick_level(int64_t now_ns) const;
+  void carry_limits_on();
   void start_piece(int64_t ns, int64_t unix_ns, Clock::Reading now);
 
   RingWriter ring_;
@@ -165,6 +173,7 @@ class PieceWriter {
   uint64_t most_added_ns_ = 0;
   uint64_t added_before_ns_ = 0;
   laggard_loan* loan_ = nullptr;
+  bool has_counted_ = false;  // In any of those pieces.
 
   Clock clock_;
   TickRate usual_rate_;
@@ -176,6 +185,7 @@ class PieceWriter {
   uint64_t fast_steps_ = 0;  // In a row.
   uint32_t unbalanced_ = 0;
   Underway underway_;
+  uint64_t* counted_before_;  // By each count's place: its number in the step's earlier pieces.
 };
 
 }  // namespace laggard

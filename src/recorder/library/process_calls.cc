@@ -52,6 +52,15 @@ uint32_t room_for_tool = 0;
 uint32_t most_regions = kMaxRegions;  // As many as the program may name, and the tool's so far.
 uint32_t most_counts = kMaxCounts;
 
+// The program and the tool share no count. Whichever comes later with a name has it marked.
+std::atomic<int> tools_count = LAGGARD_OFF;
+
+std::array<char, kMaxRegionNameBytes + 1> marked_name(const char* name, const char* mark) {
+  std::array<char, kMaxRegionNameBytes + 1> marked{};
+  std::snprintf(marked.data(), marked.size(), "%.200s (%s)", name, mark);
+  return marked;
+}
+
 // The tool's, for the recording thread.
 void (*before_step)() = nullptr;
 void (*before_finish)() = nullptr;
@@ -272,7 +281,8 @@ int laggard_count(const char* name) {
   using namespace laggard;
   const RegionTable* table = regions;
   if (table == nullptr) return LAGGARD_OFF;
-  if (const int known = table->find(name, /*is_count=*/true); known >= 0) return known;
+  if (const int known = table->find(name, /*is_count=*/true); known >= 0)
+    return known == tools_count ? laggard_count(marked_name(name, "own").data()) : known;
 
   const ChangeLock lock;
   if (started != nullptr) started->make_room();
@@ -405,7 +415,11 @@ int laggard_tools_count(const char* name) {
   using namespace laggard;
   if (regions == nullptr) return LAGGARD_OFF;
   const ChangeLock lock;
-  return regions.load()->find_or_add_count(name, most_counts = kMaxProcessCounts);
+  RegionTable& table = *regions;
+  const int known = table.find(name, /*is_count=*/true);
+  const bool is_programs = known >= 0 && known != tools_count;
+  return tools_count = table.find_or_add_count(is_programs ? marked_name(name, "MPI").data() : name,
+                                               most_counts = kMaxProcessCounts);
 }
 
 int laggard_try_region(const char* name, int kind) {

@@ -118,7 +118,7 @@ void Recorder::forget_too_deep() {
 int Recorder::add_to(int number, int64_t value) {
   if (!pieces_.can_add(number, value)) return LAGGARD_INVALID;
   pieces_.add_now(number, value, current());
-  fresh_ = true;
+  (account(number).is_count() ? has_counted_ : fresh_) = true;
   return LAGGARD_OK;
 }
 
@@ -171,7 +171,7 @@ void Recorder::begin_step() {
   due_levels_ = set_levels_;
   new_levels_ = 0;
   if (summed_steps_ > 0) return;
-  fresh_ = false;
+  fresh_ = has_counted_ = false;
   carried_ = current() != kNoRegion;
 }
 
@@ -193,8 +193,8 @@ void Recorder::skip() {
 
 int Recorder::step_with(std::span<const int64_t> ns) {
   if (ns.size() > regions_.size()) return LAGGARD_INVALID;
-  const bool whole_row =
-      !fresh_ && !carried_ && set_levels_ == 0 && sum_steps_ == 1 && !pieces_.has_unbalanced();
+  const bool whole_row = !fresh_ && !has_counted_ && !carried_ && set_levels_ == 0 &&
+                         sum_steps_ == 1 && !pieces_.has_unbalanced();
   if (whole_row) [[likely]] {
     if (!pieces_.hand_in(ns)) return LAGGARD_INVALID;
     begin_step();
@@ -227,7 +227,9 @@ void Recorder::finish() {
     summed_steps_ = sum_steps_ - 1;
     step(/*within=*/false);
   }
-  const bool ends_step = fresh_ || summed_steps_ > 0;
+  // Counts alone make no step after others. They are then in the tail.
+  const bool ends_step =
+      fresh_ || summed_steps_ > 0 || (has_counted_ && pieces_.ring().steps() == 0);
   if (ends_step) {
     close_forgotten_regions();
     // What follows the last end of a step is mostly output, which is no further pass over the

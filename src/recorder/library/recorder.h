@@ -181,6 +181,7 @@ class Recorder {
   Lack lack_ = Lack::kNone;  // Of one of the steps that are being summed.
   bool carried_ = false;     // A region was already running at the last row.
   bool has_own_outside_ = false;
+  bool has_counted_ = false;  // A count was added since the last row.
   uint16_t held_ticks_ = 0;
   uint16_t held_region_ = 0;
   uint32_t first_step_bytes_;  // As growth_for() takes it.

@@ -95,6 +95,7 @@ inline bool RingWriter::append(PieceHeader piece, size_t regions, size_t given,
   static_assert(kMaxStepNs >> PieceHeader::kSparseShift == 0);
   uint64_t bits = 0;
   size_t entered = 0;
+  size_t large = 0;
   // A whole step keeps its last value, so that the regions before it are in the trace even if zero.
   const bool is_whole_step = piece.begins_step && piece.ends_step;
   const size_t kept = is_whole_step ? regions - 1 : regions;
@@ -108,6 +109,7 @@ inline bool RingWriter::append(PieceHeader piece, size_t regions, size_t given,
   const bool is_sound = for_each_value([&](size_t region, int64_t value) {
     bits |= static_cast<uint64_t>(value);
     entered += value != 0 || region == kept ? 1 : 0;
+    large += value > UINT32_MAX ? 1 : 0;
     if (may_be_narrow) narrow[region] = static_cast<uint32_t>(value);
   });
   if (!is_sound || bits > uint64_t{kMaxStepNs}) return false;
@@ -119,14 +121,27 @@ inline bool RingWriter::append(PieceHeader piece, size_t regions, size_t given,
   piece.coding = is_sparse ? PieceHeader::kSparse
                  : is_wide ? PieceHeader::kWide
                            : PieceHeader::kNarrow;
+  // One large count must not double every row.
+  if (is_wide && may_be_narrow && (regions + 1) / 2 + large < piece.count) {
+    piece.count = static_cast<uint16_t>(regions);
+    piece.coding = PieceHeader::kPatched;
+    piece.patches = large;
+  }
   if (!has_room(piece.bytes())) return true;
 
-  if (piece.coding == PieceHeader::kNarrow) {
+  if (piece.is_narrow()) {
     if (!may_be_narrow) return true;  // The room has only just been freed.
     if (regions % 2 == 1) narrow[regions] = 0;
-  } else {
-    auto* const values = reinterpret_cast<int64_t*>(place);
-    size_t written = 0;
+  }
+  auto* const values = reinterpret_cast<int64_t*>(place);
+  size_t written = 0;
+  if (piece.coding == PieceHeader::kPatched) {
+    for_each_value([&](size_t region, int64_t value) {
+      const auto mark = static_cast<int64_t>(region << PieceHeader::kSparseShift);
+      if (value > UINT32_MAX && written < large)
+        values[(regions + 1) / 2 + written++] = mark | (value >> 32 << 32);
+    });
+  } else if (!piece.is_narrow()) {
     for_each_value([&](size_t region, int64_t value) {
       const auto mark = static_cast<int64_t>(is_sparse ? region << PieceHeader::kSparseShift : 0);
       if ((!is_sparse || value != 0 || region == kept) && written < piece.count)

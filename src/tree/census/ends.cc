@@ -100,10 +100,11 @@ wire::Ends list_ends(const wire::Task& task, const TileView& tile) {
       const uint64_t step =
           std::max(process.recorded, process.has_exact_end ? 0 : tile.steps.first);
       departures[{step, died}].push_back(own);
-      if (process.end && process.table)
-        append(endings.tails, tails_of(own.first, *process.table,
-                                       {process.end->tail_ns().data(),
-                                        static_cast<size_t>(process.end->tail_ns_size())}));
+      if (process.end && process.table) {
+        const std::vector tail(process.end->tail_ns().begin(), process.end->tail_ns().end());
+        append(endings.tails, tails_of(own.first, *process.table, tail));
+        append(endings.tail_counts, tail_counts_of(own.first, *process.table, tail));
+      }
       if (!process.end && process.has_long_tail) endings.lost_tails.push_back(own);
     } else if (tile.steps.count == 0 && process.listed == Listed::kNot) {
       ahead.add(own, process);
@@ -112,6 +113,8 @@ wire::Ends list_ends(const wire::Task& task, const TileView& tile) {
     }
     if (process.listed != Listed::kNot) continue;
     ends.set_launch(ends.launch() + process.opened_unix_ns);
+    if (!died && process.opened_ns && process.end->has_ns())
+      endings.last_finish_ns = std::max(endings.last_finish_ns, death_of(own, process).earliest_ns);
     if (died) (process.opened_ns ? endings : by_calendar).deaths.push_back(death_of(own, process));
   }
   write(departures, ends);

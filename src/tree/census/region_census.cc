@@ -128,6 +128,13 @@ void describe_regions(const wire::Census& census, format::Block& block) {
     // A region that holds up one rank matters, however little the others spend in it.
     std::ranges::stable_sort(chosen, std::greater{},
                              [&](int place) { return census.regions(place).most_ns(); });
+    // MPI's waits take no place from the program's regions, if all of those can have one.
+    const auto is_programs = [&](int place) {
+      const format::Region& region = census.regions(place).region();
+      return !region.wait() || !region.name().starts_with("MPI_");
+    };
+    if (std::ranges::count_if(chosen, is_programs) + folds.size() <= kMaxRegions)
+      std::ranges::stable_partition(chosen, is_programs);
     chosen.resize(std::min(chosen.size(), kMaxRegions - folds.size()));
     std::ranges::sort(chosen);
     block.set_folded(!chosen.empty());

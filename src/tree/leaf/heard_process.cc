@@ -11,6 +11,8 @@ format::Gap::Cause cause_of(Lack lack) {
       return format::Gap::RING_VERSION;
     case Lack::kClocksApart:
       return format::Gap::CLOCKS_APART;
+    case Lack::kOverLimit:
+      return format::Gap::OVER_LIMIT;
     case Lack::kUnfinished:
       return format::Gap::MISSING;
     default:

@@ -48,9 +48,13 @@ void observe(HeardProcess& process, wire::Observation latest, uint64_t released)
   process.observation = std::make_shared<const wire::Observation>(std::move(latest));
 }
 
-bool has_long_tail(const format::Life::End& end) {
+bool has_long_tail(const HeardProcess& process) {
   double ns = 0;
-  for (const int64_t part_ns : end.tail_ns()) ns += static_cast<double>(part_ns);
+  for (size_t place = 0; const int64_t part_ns : process.end->tail_ns()) {
+    const bool is_named = process.table && place < process.table->size();
+    if (!is_named || !(*process.table)[place].is_count()) ns += static_cast<double>(part_ns);
+    ++place;
+  }
   return ns >= kLongTailNs;
 }
 
@@ -119,7 +123,7 @@ void TileRanks::hear_life(const wire::Rows::Batch& batch, HeardProcess& process)
     const bool has_last_tick = !schedule_.is_own(process.recorded - 1) && end.has_ns() &&
                                process.recorded > schedule_.steps_at({end.own_steps(), end.ns()});
     process.cuts_step = batch.state() == wire::Rows::DIED && !has_last_tick;
-    process.has_long_tail = has_long_tail(end);
+    process.has_long_tail = has_long_tail(process);
     process.has_exact_end = process.recorded >= schedule_.first_step;
   }
   if (batch.state() != process.state) return;

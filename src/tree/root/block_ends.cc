@@ -40,6 +40,8 @@ int64_t start_of_run(const wire::Census& census, const format::Ledger& ledger) {
 Endings endings_of(const wire::Census& census, const format::Ledger& ledger, uint32_t ranks) {
   Endings endings = format::from_message(census.ends().endings(), ranks);
   const int64_t start_ns = start_of_run(census, ledger);
+  if (endings.last_finish_ns > 0)
+    endings.last_finish_ns = std::max<int64_t>(endings.last_finish_ns - start_ns, 0);
   for (Death& death : endings.deaths) {
     death.earliest_ns = std::max<int64_t>(death.earliest_ns - start_ns, 0);
     if (death.latest_ns) death.latest_ns = std::max<int64_t>(*death.latest_ns - start_ns, 0);
@@ -62,7 +64,13 @@ format::Endings fitted(Endings endings, uint64_t bytes) {
   for (size_t most = std::max<size_t>(endings.deaths.size(), kMaxRegions);; most /= 2) {
     endings.deaths = shortened(std::move(endings.deaths), std::max(most, kFewestDeaths));
     endings.tails = shortened(std::move(endings.tails), std::min<size_t>(most, kMaxRegions));
+    for (Tail& count : endings.tail_counts)
+      count.longest.resize(std::min(count.longest.size(), most));
     format::Endings message = format::to_message(endings);
+    if (most == 0 && message.ByteSizeLong() > bytes && !endings.tail_counts.empty()) {
+      message.clear_tail_counts();
+      message.add_tail_counts();  // One without a name says that the counts were left out.
+    }
     if (most == 0 || message.ByteSizeLong() <= bytes) return message;
   }
 }
