@@ -24,6 +24,8 @@ constexpr double kLeastMissShare = 0.002;
 constexpr double kLeastShare = 0.1;
 // A rank has far fewer units than its peers from so many deviations below their middle.
 constexpr double kFarDeviations = 3;
+// If most ranks leave before this share of a run, the others are the run.
+constexpr double kLeastCommonShare = 0.25;
 
 // Some ranks' mean steps in one era after another.
 struct Points {
@@ -32,12 +34,16 @@ struct Points {
   // By count: zero for a point with far fewer units than its era's others. It has no say in that
   // count's cost, since a balancer may have given the rank less just because it is slow.
   std::span<const std::vector<double>> says;
+  // By count: one for a point with far more units. It has a say in that count's cost whatever it
+  // lacks of others, since a balancer that weighs both gives it fewer of those.
+  std::span<const std::vector<double>> insists;
   size_t repeats = 1;  // The points in which one miss can come back.
   std::vector<double> weights = std::vector<double>(ns.size(), 1);
 
   Points for_count(size_t count) const {
     Points own = *this;
     std::ranges::transform(weights, says[count], own.weights.begin(), std::multiplies{});
+    std::ranges::transform(own.weights, insists[count], own.weights.begin(), std::ranges::max);
     return own;
   }
   double miss_ns(const Cost& cost, size_t i) const {
@@ -169,9 +175,18 @@ Cost fit(Points points, std::vector<size_t> candidates) {
 
 }  // namespace
 
+std::span<const size_t> common_planes(const CountSample& counts, const Peers& peers) {
+  const std::span all(counts.planes());
+  const auto end = std::ranges::partition_point(all, [&](size_t plane) {
+    return 2 * counts.staying({&plane, 1}, peers.ranks).size() > peers.ranks.size();
+  });
+  const std::span common(all.begin(), end);
+  return common.size() >= kLeastCommonShare * all.size() ? common : all;
+}
+
 std::vector<Cost> fit_costs(const CountSample& counts, const Peers& peers) {
   const query::Trace& trace = counts.input.trace;
-  const std::span all(counts.planes());
+  const std::span all = common_planes(counts, peers);
   const size_t eras = std::min({all.size(), kMostEras, kEnoughPoints / peers.ranks.size() + 1});
   const auto era = [&](size_t i) {
     return all.first((i + 1) * all.size() / eras).subspan(i * all.size() / eras);
@@ -194,6 +209,15 @@ std::vector<Cost> fit_costs(const CountSample& counts, const Peers& peers) {
       return mapped(line, [&](double of) { return of >= fewest ? 1.0 : 0; });
     });
   });
+  const auto insists = mapped(indexes(counts.counts()), [&](size_t count) {
+    return in_eras([&](auto planes, const auto& own) {
+      const std::vector<double> line = counts.units(count, planes, own);
+      const double most =
+          std::max(median(line) * kEvenRatio, median(line) + kFarDeviations * spread(line)) +
+          std::ranges::max(counts.errors(count, planes, own));
+      return mapped(line, [&](double of) { return of > most ? 1.0 : 0; });
+    });
+  });
   // More cells bring more bytes, but those are not what the work is.
   const auto candidates = filtered(indexes(units.size()), [&](size_t count) {
     return trace.counts()[count] != kBytesSent && sum(units[count]) > 0;
@@ -203,7 +227,8 @@ std::vector<Cost> fit_costs(const CountSample& counts, const Peers& peers) {
     auto ns = in_eras([&](auto planes, const auto& own) {
       return counts.ns({&column, 1}, planes, own);
     });
-    return fit({std::move(ns), units, says, std::min(eras, peers.ranks.size())}, candidates);
+    return fit({std::move(ns), units, says, insists, std::min(eras, peers.ranks.size())},
+               candidates);
   });
 }
 

@@ -22,6 +22,9 @@ struct Cost {
   double miss_ns = 0;  // By which the middle rank's time differs from the model's.
 };
 
+// The planes with counts, but for an end that most peers have no part in, such as a final output.
+std::span<const size_t> common_planes(const CountSample& counts, const Peers& peers);
+
 // By column. A wait costs nothing.
 std::vector<Cost> fit_costs(const CountSample& counts, const Peers& peers);
 

@@ -1,6 +1,8 @@
 // The cost model for a partitioner. docs/counts.md describes its fields.
 #include <nlohmann/json.hpp>
 
+#include <map>
+
 #include "analysis/costs/cost_model.h"
 #include "analysis/patterns/statistics.h"
 #include "model/error.h"
@@ -10,6 +12,11 @@ namespace laggard::analysis {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+// A rank with less than this share of the mean work shows nothing of its speed.
+constexpr double kLeastWork = 0.05;
+// With a larger share of error, a quotient is only a bound.
+constexpr double kMostError = 0.25;
 
 Json cost_json(const query::Trace& trace, std::string_view name, const Cost& cost) {
   Json each = Json::object();
@@ -29,31 +36,53 @@ Json cost_json(const query::Trace& trace, std::string_view name, const Cost& cos
 
 // By how much decoding can have moved each rank's time away from what its units cost.
 std::vector<double> errors_ns(const CountSample& counts, const Cost& cost,
-                              std::span<const size_t> columns, std::span<const uint32_t> ranks) {
-  const double time_ns = mean(mapped(counts.planes(), [&](size_t plane) {
+                              std::span<const size_t> columns, std::span<const size_t> planes,
+                              std::span<const uint32_t> ranks) {
+  const double time_ns = mean(mapped(planes, [&](size_t plane) {
     return sum_of(columns,
                   [&](size_t of) { return 1.0 * counts.input.sample.error_ns(plane, of); });
   }));
   std::vector all(ranks.size(), time_ns);
   for (const size_t count : indexes(cost.unit_ns.size())) {
-    const std::vector<double> units = counts.errors(count, counts.planes(), ranks);
+    const std::vector<double> units = counts.errors(count, planes, ranks);
     for (const size_t i : indexes(all.size())) all[i] += cost.unit_ns[count] * units[i];
   }
   return all;
 }
 
-// What the model expects of each rank, over what it took. All ranks would wait for one that got
-// more work because it only seemed fast, so that must be more than decoding explains.
-std::vector<double> speeds_of(const CountSample& counts, const Cost& cost,
-                              std::span<const size_t> columns, std::span<const uint32_t> ranks) {
-  if (ranks.empty()) return {};
-  const std::vector<double> expected = expected_ns(counts, cost, counts.planes(), ranks);
-  const std::vector<double> ns = counts.ns(columns, counts.planes(), ranks);
-  const std::vector<double> errors = errors_ns(counts, cost, columns, ranks);
-  return mapped(indexes(ns.size()), [&](size_t i) {
-    const bool only_seems_fast = ns[i] < expected[i] && expected[i] <= ns[i] + errors[i];
-    return ns[i] > 0 && !only_seems_fast ? std::round(1000 * expected[i] / ns[i]) / 1000 : 1;
-  });
+// What the model expects of a rank, over what it took. All ranks would wait for one that got more
+// work because it only seemed fast, so that must be more than decoding explains.
+std::optional<double> speed_of(double expected_ns, double ns, double error_ns) {
+  const double least = expected_ns / (ns + error_ns);
+  if (error_ns < kMostError * std::min(ns, expected_ns))
+    return ns < expected_ns && least <= 1 ? 1 : expected_ns / ns;
+  if (expected_ns > error_ns && expected_ns + error_ns < ns) return (expected_ns + error_ns) / ns;
+  return ns > error_ns && least > 1 ? std::optional(least) : std::nullopt;
+}
+
+// Of the peers whose speed shows. Each goes by the planes in which it ran.
+std::map<uint32_t, double> speeds_of(const CountSample& counts, const Cost& cost,
+                                     std::span<const size_t> columns, const Peers& peers) {
+  const std::span all = common_planes(counts, peers);
+  std::map<size_t, std::vector<uint32_t>> by_planes;
+  for (const uint32_t rank : peers.ranks) {
+    const auto end = std::ranges::partition_point(all, [&](size_t plane) {
+      return !counts.staying({&plane, 1}, {&rank, 1}).empty();
+    });
+    if (end != all.begin()) by_planes[end - all.begin()].push_back(rank);
+  }
+  const double least_ns = kLeastWork * mean(expected_ns(counts, cost, all, peers.ranks));
+  std::map<uint32_t, double> speeds;
+  for (const auto& [size, ranks] : by_planes) {
+    const std::vector<double> expected = expected_ns(counts, cost, all.first(size), ranks);
+    const std::vector<double> ns = counts.ns(columns, all.first(size), ranks);
+    const std::vector<double> errors = errors_ns(counts, cost, columns, all.first(size), ranks);
+    for (const size_t i : indexes(ranks.size())) {
+      if (expected[i] <= least_ns || ns[i] == 0) continue;
+      if (const auto speed = speed_of(expected[i], ns[i], errors[i])) speeds[ranks[i]] = *speed;
+    }
+  }
+  return speeds;
 }
 
 }  // namespace
@@ -73,13 +102,16 @@ std::string costs_as_json(const query::Trace& trace, const query::Selection& sel
   for (const Peers& peers : groups) {
     const std::vector<Cost> costs = fit_costs(counts, peers);
     const Cost total = cost_of(costs, columns);
-    const auto ranks = filtered(counts.staying(counts.planes(), peers.ranks),
-                                [&](uint32_t of) { return selection.has_rank(of); });
+    const auto ranks = filtered(peers.ranks, [&](uint32_t of) { return selection.has_rank(of); });
     Json group = cost_json(trace, peers.name, total);
     group["regions"] = mapped(
         columns, [&](size_t of) { return cost_json(trace, trace.regions()[of].name, costs[of]); });
     group["ranks"] = ranks;
-    group["speeds"] = speeds_of(counts, total, columns, ranks);
+    const std::map<uint32_t, double> speeds = speeds_of(counts, total, columns, peers);
+    group["speeds"] = mapped(ranks, [&](uint32_t of) {
+      return speeds.contains(of) ? std::max(std::round(1000 * speeds.at(of)), 1.0) / 1000 : 1;
+    });
+    group["unmeasured"] = filtered(ranks, [&](uint32_t of) { return !speeds.contains(of); });
     all.push_back(std::move(group));
   }
   return Json{{"groups", all}}.dump() + "\n";

@@ -39,6 +39,14 @@ CountSample::CountSample(const Input& input)
     if (!trace.block(moment(plane).block).counts.empty())
       by_block[moment(plane).block].push_back(plane);
   }
+  // Blocks that had no room for all counts may have chosen others than the last.
+  if (!by_block.empty()) {
+    const std::vector<uint32_t>& wanted = trace.block(by_block.rbegin()->first).counts;
+    std::erase_if(by_block, [&](const auto& of) {
+      return std::ranges::any_of(
+          wanted, [&](size_t count) { return trace.block(of.first).may_lack_count(count); });
+    });
+  }
   const auto blocks = mapped(by_block, [](const auto& of) { return of.first; });
   const size_t block_values =
       size_t{kBlockSteps} * trace.ranks() * (trace.regions().size() + counts());
