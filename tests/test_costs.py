@@ -146,3 +146,14 @@ def test_frequent_short_stalls_are_priced_as_stalls(laggard):
     [found] = findings(laggard, 100e6 + 16e6 * wakes)
     assert (found["kind"], found["period"]) == ("stalls", 20)
     assert found["lost_ns"] == pytest.approx(15e6 * STEPS, rel=0.15)
+
+
+@pytest.mark.parametrize("slack", [0, 0.05])
+def test_counts_that_a_balancer_traded_for_each_other_are_fitted_together(laggard, slack):
+    rng = np.random.default_rng(2)
+    particles = rng.uniform(0, 1e6, RANKS)
+    cells = (CELLS - particles / 10) * rng.uniform(1 - slack, 1 + slack, RANKS)
+    laggard("export", trace(laggard, 200 * cells + 20 * particles, cells=cells, particles=particles), "--out", "t.costs")
+    [model] = json.loads((laggard.folder / "t.costs").read_text())["groups"]
+    assert model["unit_ns"] == pytest.approx({"cells": 200, "particles": 20}, rel=0.15)
+    assert model["speeds"] == pytest.approx([1] * RANKS, abs=0.05)

@@ -305,6 +305,51 @@ TEST(Csv, RunningTotalsAreRefusedUntilTheUserSaysWhatTheyAre) {
               ThrowsMessage<Error>(HasSubstr("line 12: the region 'a'")));
 }
 
+// Timers that all follow their rank's load. With `parts`, the first is the sum of those.
+std::string noisy_timers(uint64_t seed, int rows, size_t timers, const std::vector<size_t>& parts) {
+  std::mt19937_64 random(seed);
+  const auto draw = [&] { return static_cast<double>(random() % 10'000) / 10'000; };
+  const auto usual = mapped(indexes(timers), [&](size_t) { return 1 + 30 * draw(); });
+  const double noise = seed % 2 == 0 ? 0.004 : 0.2;
+  std::string text = fmt::format("step,rank,t{}_ms\n", fmt::join(indexes(timers), "_ms,t"));
+  for (int row = 0; row < rows; ++row) {
+    auto ms = mapped(usual, [&](double of) { return of * (1 + row % 4) * (1 + noise * draw()); });
+    if (!parts.empty()) ms[0] = sum_of(parts, [&](size_t of) { return ms[of]; });
+    text += fmt::format("{},{},{:.4f}\n", row / 8, row % 8, fmt::join(ms, ","));
+  }
+  return text;
+}
+
+TEST(Csv, ASubtotalIsNamedAndAChanceSumIsNot) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    expect_refusals({{noisy_timers(seed, 8, 12, {2, 5, 6}), "the column 't0_ms' may be a total"},
+                     {noisy_timers(seed, 800, 40, {3, 17, 18, 25, 39}),
+                      "sum of 't3_ms', 't17_ms', 't18_ms', 't25_ms', 't39_ms'"}});
+    for (const int rows : {4, 8, 800})
+      EXPECT_NO_THROW(open_csv(noisy_timers(seed, rows, 40, {}), {})) << seed;
+  }
+}
+
+TEST(Csv, ACountsColumnAddsUpWhereTheTimesDo) {
+  const auto cells_of = [](const std::string& rows) {
+    std::vector<int64_t> line(2);
+    open_csv("step,rank,region,ms,cells\n" + rows, {.count_columns = {"cells"}})
+        ->read_count(0, 0, {0, 2}, line);
+    return line;
+  };
+  EXPECT_THAT(cells_of("0,0,a,1,8\n0,0,b,1,8\n0,0,a,1,3\n0,0,b,1,3\n0,1,a,1,8\n0,1,b,1,\n"),
+              ElementsAre(11, 8));
+  // Calls that repeat the rank's number, and then rows that may as well be blocks.
+  EXPECT_THAT(cells_of("0,0,a,1,8\n0,0,a,1,8\n0,0,b,1,8\n0,1,a,1,5\n"), ElementsAre(8, 5));
+  EXPECT_THAT([&] { cells_of("0,0,a,1,8\n0,0,a,1,8\n0,0,b,1,8\n0,1,a,1,8\n"); },
+              ThrowsMessage<Error>(HasSubstr("under 'cells'")));
+}
+
+TEST(Csv, ComponentsThatEachNumberTheirRanksAreNotMerged) {
+  expect_refusals({{"step,rank,Component,region,ms\n0,0,ice,solve,1\n0,0,ocean,solve,2\n",
+                    "the column 'Component' varies"}});
+}
+
 TEST(Csv, RowsOfTotalsAreNotReadAsTimes) {
   const auto with_region = [](std::string_view name, int ns, int next_ns) {
     return fmt::format("rank,region,ns\n0,{0},{1}\n0,a,1\n0,b,2\n1,{0},{2}\n1,a,5\n1,b,4\n", name,

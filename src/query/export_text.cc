@@ -254,9 +254,9 @@ void export_lines_of_counts(const Trace& trace, const Selection& selection, cons
 std::string csv_header(const Trace& trace, const Selection& selection, std::string_view value,
                        bool with_times) {
   const Absences absences = absences_in(trace, selection);
-  return fmt::format("first_step,steps,rank,host,{},gap{}{}{}\n", value,
+  return fmt::format("first_step,steps,rank,host,{},gap{}{}{}{}\n", value,
                      with_times ? ",cut,begin_ns,wall_ns" : "", absences.by_death ? ",died" : "",
-                     absences.any ? ",finished" : "");
+                     absences.any ? ",finished" : "", absences.ran_steps > 0 ? ",ran_steps" : "");
 }
 
 }  // namespace

@@ -152,7 +152,8 @@ int64_t PieceReader::deadline_ns() const {
 void PieceReader::close_open_piece(int64_t ns) {
   if (finished_) {
     const int64_t end_ns = last_call_ns();
-    if (!open_ && start_.position == head_ && end_ns > start_.ns) close_sound_piece(end_ns, false);
+    if (!open_ && start_.position == head_ && (end_ns > start_.ns || ring_->open.added_ns != 0))
+      close_sound_piece(end_ns, false);
     return;
   }
   const bool is_over = ns > known_ns() && ns >= deadline_ns();

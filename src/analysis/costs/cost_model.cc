@@ -24,6 +24,8 @@ constexpr double kLeastMissShare = 0.002;
 constexpr double kLeastShare = 0.1;
 // A rank has far fewer units than its peers from so many deviations below their middle.
 constexpr double kFarDeviations = 3;
+// Balancers weigh few counts, and many together would fit anything.
+constexpr size_t kMostBalanced = 4;
 // If most ranks leave before this share of a run, the others are the run.
 constexpr double kLeastCommonShare = 0.25;
 
@@ -64,32 +66,58 @@ struct Points {
   }
 };
 
+using Matrix = std::vector<std::vector<double>>;
+
+// Solves normal equations, whose last column is the right side, for the unknowns in `free`. The
+// others are zero, as is one that the earlier ones determine, or that would be negative.
+std::vector<double> solve(const Matrix& equations, std::vector<size_t> free) {
+  constexpr double kDependent = 1e-12;
+  Matrix rows = equations;
+  for (const size_t pivot : std::vector(free)) {
+    if (rows[pivot][pivot] <= kDependent * equations[pivot][pivot]) {
+      std::erase(free, pivot);
+      continue;
+    }
+    for (const size_t row : free) {
+      const double times = row == pivot ? 0 : rows[row][pivot] / rows[pivot][pivot];
+      for (size_t i = 0; i < rows[row].size(); ++i) rows[row][i] -= times * rows[pivot][i];
+    }
+  }
+  std::vector<double> parts(equations.size());
+  for (const size_t of : free) parts[of] = rows[of].back() / rows[of][of];
+  const auto worst = std::ranges::min_element(
+      free, {}, [&](size_t of) { return parts[of] * std::sqrt(equations[of][of]); });
+  if (worst == free.end() || parts[*worst] >= 0) return parts;
+  free.erase(worst);
+  return solve(equations, std::move(free));
+}
+
 // The least absolute misses, on which a few slow ranks have next to no pull. No part is negative.
-Cost refit(const Points& points, std::span<const size_t> counts, Cost cost) {
+Cost fit_together(const Points& points, std::span<const size_t> counts, bool has_fixed = true) {
   const size_t size = points.ns.size();
   const double least_ns = kLeastMissShare * mean(points.ns);
-  auto misses = mapped(indexes(size), [&](size_t i) { return points.miss_ns(cost, i); });
-  std::vector<double> weights = points.weights;
+  const std::vector<double> ones(size, has_fixed ? 1 : 0);
+  std::vector<std::span<const double>> terms = {ones};
+  for (const size_t count : counts) terms.emplace_back(points.units[count]);
+  const auto unknowns = mapped(indexes(terms.size()), std::identity{});
+  terms.emplace_back(points.ns);
+  Cost cost = {0, std::vector<double>(points.units.size())};
+  std::vector<double> weights = points.weights, line(size);
   for (int round = 0; round < kRounds; ++round) {
-    for (const size_t count : counts) {
-      const std::vector<double>& units = points.units[count];
-      double& unit_ns = cost.unit_ns[count];
-      for (size_t i = 0; i < size; ++i) misses[i] += cost.fixed_ns + unit_ns * units[i];
-      const auto slope_around = [&](double centre) {
-        const double squares = sum_over(
-            size, [&](size_t i) { return weights[i] * (units[i] - centre) * (units[i] - centre); });
-        const double products =
-            sum_over(size, [&](size_t i) { return weights[i] * (units[i] - centre) * misses[i]; });
-        return squares > 0 ? std::max(products / squares, 0.0) : 0;
-      };
-      const double centre = dot(weights, units) / sum(weights);
-      unit_ns = slope_around(centre);
-      cost.fixed_ns = std::max(dot(weights, misses) / sum(weights) - unit_ns * centre, 0.0);
-      if (cost.fixed_ns == 0) unit_ns = slope_around(0);
-      for (size_t i = 0; i < size; ++i) misses[i] -= cost.fixed_ns + unit_ns * units[i];
+    const Matrix equations = mapped(unknowns, [&](size_t row) {
+      std::ranges::transform(weights, terms[row], line.begin(), std::multiplies{});
+      return mapped(terms, [&](std::span<const double> term) {
+        return sum_over(size, [&](size_t i) { return line[i] * term[i]; });
+      });
+    });
+    const std::vector<double> parts = solve(equations, unknowns);
+    line = points.ns;
+    for (const size_t of : unknowns) {
+      (of == 0 ? cost.fixed_ns : cost.unit_ns[counts[of - 1]]) = parts[of];
+      for (size_t i = 0; i < size; ++i) line[i] -= parts[of] * terms[of][i];
     }
     for (size_t i = 0; i < size; ++i)
-      weights[i] = points.weights[i] / std::max(std::abs(misses[i]), least_ns);
+      weights[i] = points.weights[i] / std::max(std::abs(line[i]), least_ns);
   }
   return cost;
 }
@@ -139,6 +167,27 @@ Cost without_needless_fixed_part(const Points& points, std::span<const size_t> o
   return fitting.size() == 1 ? Cost{0, fitting[0].unit_ns, cost.unsure_ns} : cost;
 }
 
+// A balancer that weighs several counts leaves the ranks' times even, so that no count explains
+// anything by itself. If it is perfect, only their sum's being even shows that they own the time.
+Cost with_balanced_counts(const Points& points, std::span<const size_t> candidates, Cost fixed) {
+  const auto uneven = filtered(candidates, [&](size_t of) {
+    return std::ranges::max(points.units[of]) > kEvenRatio * std::ranges::min(points.units[of]);
+  });
+  if (uneven.size() < 2 || uneven.size() > kMostBalanced) return fixed;
+  const auto is_shared = [&](const Cost& cost) {
+    return std::ranges::count_if(uneven, [&](size_t of) {
+             return cost.unit_ns[of] * std::ranges::max(points.units[of]) >
+                    kLeastShare * fixed.fixed_ns;
+           }) > 1;
+  };
+  if (Cost cost = fit_together(points, uneven); is_shared(cost) && points.gain_ns(cost, fixed) > 0)
+    return cost;
+  Cost cost = fit_together(points, uneven, /*has_fixed=*/false);
+  if (!is_shared(cost) || points.gain_ns(fixed, cost) > 0) return fixed;
+  for (const size_t of : uneven) cost.unsure_ns[of] = cost.unit_ns[of] * mean(points.units[of]);
+  return cost;
+}
+
 // Takes in one count after another, the most telling first.
 Cost fit(Points points, std::vector<size_t> candidates) {
   Cost cost = {median(points.ns), std::vector<double>(points.units.size())};
@@ -153,7 +202,7 @@ Cost fit(Points points, std::vector<size_t> candidates) {
       if (sum(own.weights) == 0 || most <= (1 + kLeastMissShare) * least) continue;
       std::vector<size_t> counts = taken;
       counts.push_back(count);
-      const Cost next = refit(own, counts, cost);
+      const Cost next = fit_together(own, counts);
       const double gain_ns = own.gain_ns(next, cost);
       if (gain_ns <= most_gain_ns ||
           next.unit_ns[count] * std::ranges::max(own.units[count]) < kLeastShare * mean_ns)
@@ -169,6 +218,8 @@ Cost fit(Points points, std::vector<size_t> candidates) {
   if (taken.empty() && cost.fixed_ns * kEvenRatio < mean_ns) cost.fixed_ns = mean_ns;
   if (taken.size() < 2)
     cost = without_needless_fixed_part(points, taken.empty() ? candidates : taken, cost);
+  if (cost.fixed_ns > 0 && sum(cost.unit_ns) + sum(cost.unsure_ns) == 0)
+    cost = with_balanced_counts(points, candidates, cost);
   cost.miss_ns = median(points.misses_ns(cost));
   return cost;
 }

@@ -125,6 +125,10 @@ void PieceWriter::finish(uint16_t region, bool ends_step, Lack lack) {
             lack);
   } else if (open_.start.step == ring_.steps()) {
     book(region, clock_.ticks());  // The ring has no room set aside, so the tail stays open.
+  } else if (has_counted_) {
+    start_.position = ring_.head();  // The open piece follows the rows that were handed in.
+    show_start();
+    book(region, clock_.ticks());
   } else {
     start_piece(start_.ns, start_.unix_ns, clock_.read_both());
   }
@@ -341,6 +345,10 @@ LAGGARD_PUBLISHES void PieceWriter::start_piece(int64_t ns, int64_t unix_ns, Clo
     deadline_ticks_ = start_.ticks + usual_rate_.to_ticks(left_ns);
   }
   start_.deadline_ticks = deadline_ticks_;
+  show_start();
+}
+
+LAGGARD_PUBLISHES void PieceWriter::show_start() {
   start_.checksum = seal_of(&start_, sizeof start_);
   std::atomic_thread_fence(std::memory_order_release);
   open_.start = start_;

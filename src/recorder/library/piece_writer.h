@@ -160,6 +160,7 @@ class PieceWriter {
   void note_pace(Reason reason, const PieceHeader& piece);
   uint32_t next_tick_level(int64_t now_ns) const;
   void carry_limits_on();
+  void show_start();
   void start_piece(int64_t ns, int64_t unix_ns, Clock::Reading now);
 
   RingWriter ring_;
