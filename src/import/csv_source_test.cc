@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "model/error.h"
 #include "model/sequences.h"
 #include "model/text.h"

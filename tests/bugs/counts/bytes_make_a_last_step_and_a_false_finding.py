@@ -9,9 +9,7 @@ the opposite. Without the flag there are 100 steps and no finding.
 Promise: laggard.h and docs/recording.md (the finish makes a last step if a region was begun or a time added), C2 (a
 count is no time) and A3 (claims are measured).
 Trigger: --mpi-bytes, and a send after the last step. The control leaves the flag out.
-Cause: Recorder::add_to in src/recorder/library/recorder.cc sets fresh_ for a count too, also for the MPI library's,
-so Recorder::finish ends a step on the senders alone. It lasts until their exit, with the wait in MPI_Finalize, and
-the report takes that step, which has no time in any region, for work.
+Cause: adding a count marked the step as begun, as adding a time does.
 """
 from lib.programs import CONTROL, RECORDER, build, mpirun, run, verdict
 from lib.exact_sums import lines, require_no_gap

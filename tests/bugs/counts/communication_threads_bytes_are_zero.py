@@ -5,8 +5,7 @@ Promise: C4 and C2 (sends are counted, sums are exact) and B7 (nothing is lost s
 that other threads' bytes count later.
 Trigger: all point-to-point sends are made by a second thread. The thread that started MPI computes and calls
 MPI_Allreduce in every pass. The control makes the same sends on that thread.
-Cause: add in bindings/mpi/bytes_sent.cc keeps other threads' bytes in unbooked_bytes, which only a send or the end
-of a step on the recording thread books. No other call does, nor a tick, nor finish in session.cc, so they are dropped.
+Cause: only a send or a step of the recording thread booked other threads' bytes.
 """
 from lib.programs import CONTROL, build, figures, mpirun, run, verdict
 from lib.exact_sums import counted, require_no_gap

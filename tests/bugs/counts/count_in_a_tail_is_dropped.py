@@ -6,7 +6,7 @@ A rank adds 101 to `cells` in each of 20 steps and once more, and dies. The time
 
 Promises: C2 (a count's sum is exact), B7 (nothing is lost silently).
 Trigger: a count in a rank's tail. CONTROL=1 lets the rank finish, which makes a last step of it.
-Cause: src/tree/census/ends.cc, list_ends keeps only times in tails.
+Cause: the list of a rank's tail kept only times.
 """
 import json
 

@@ -8,8 +8,7 @@ steps the count has no line at all, where its sum is 0, so a reader takes them f
 Promises: C2 (the sum and the ten largest are exact for each window), C8; docs/spec/json-output.md ("gaps have no
 line", "a list is shorter than ten once fewer are left").
 Trigger: ended ranks, and a step in which under ten ranks have a number above zero. CONTROL=1 lets no rank finish early.
-Cause: src/query/counts.cc, for_each_list_of_counts drops absent ranks from the stored list and does not fill their
-places, as BlockLists::without_absent does for regions.
+Cause: absent ranks were dropped from a stored list, and their places were not filled.
 """
 from lib.case import CONTROL, new_folder, verdict
 from lib.orders import lines, trace

@@ -8,10 +8,8 @@ Promise: M8 (a rank's total in a sampled function is within sampling_error_ns), 
 that only counts, and names no region, still gets its functions' names under laggard run --mpi".
 Trigger: laggard_count_add inside a stretch of work that is not the one that last followed the same MPI call, such as
 a regrid in every tenth pass. The control adds the same count just after the next MPI call.
-Cause: PieceWriter::add_now in src/recorder/library/piece_writer.cc charges the open region whenever a tick has ended.
-Until a stretch ends, that is a stand-in: the meter that last followed the same call (meter_after_, in
-CallTimer::open_work). So the stretch's own meter gets only the time after the count, and Translator::translate_values
-takes a visit's time from its own meter alone.
+Cause: work has its meter only when it ends, and until then the meter that last followed the same call stands in. A
+count after a tick's end must publish the open piece, which booked the time so far to the stand-in for good.
 """
 from lib.programs import CONTROL, RECORDER, build, figures, mpirun, run, seconds, show, verdict
 from lib.exact_sums import lines, require_no_gap

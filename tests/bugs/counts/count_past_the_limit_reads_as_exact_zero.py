@@ -8,8 +8,7 @@ error instead.
 
 Promises: C2 (within 2% of the largest, with an exact sum), C3.
 Trigger: over 64 counts in all, one of which a low rank names late. CONTROL=1 names it at the start.
-Cause: src/tree/census/count_census.cc, add_count chooses the 64 anew for each block, and BlockReader::count_tally and
-count_tolerance take a count that a block lacks for zero, whatever its `more_counts`.
+Cause: readers took a count that a block lacks for zero, even if the block said that it had left some out.
 """
 import json
 import subprocess

@@ -10,8 +10,7 @@ weights of METIS (`tpwgts`) or the part sizes of Zoltan".
 
 Trigger: a rank with no cells, which passes through its regions in 2 us. CONTROL=1 leaves no rank empty.
 
-Cause: src/analysis/costs/costs_json.cc, speeds_of, divides the expected time by the decoded time whenever that is above
-zero. For such a rank both are only the codec's error.
+Cause: the speed was the expected time over the decoded time, and for such a rank both are only the codec's error.
 """
 import numpy as np
 

@@ -7,8 +7,7 @@ of the outage become ticks instead. Only laggard.h hints at this, and only of ti
 
 Promises: R6, T3 (a failure shorter than the rings costs no data).
 Trigger: a count of 2^32 or more, and a long outage. CONTROL=1 counts 10^9.
-Cause: src/recorder/library/ring_writer.h, RingWriter::append gives every value of a row eight bytes if one needs them,
-and growth_for in ring_room.cc allows only for narrow rows.
+Cause: one value past 32 bits gave every value of its row eight bytes.
 """
 import signal
 import time

@@ -7,8 +7,7 @@ same. The ring is almost empty, so a larger one does not help, and nothing point
 
 Promise: T6 (a gap has its true cause). The manual allows the gap, but not its cause.
 Trigger: the steps of a tick together pass 2^47 - 1 in a count. CONTROL=1 sets 10^9.
-Cause: src/recorder/row_cutter.cc, Sum::append_to, and PieceWriter::publish give such a row Lack::kDropped, which
-HeardProcess::why_no_row reads as RING_FULL.
+Cause: a row with a value past the limit was left out, like one without room.
 """
 from lib.case import CONTROL, new_folder, verdict
 from lib.orders import lines, trace

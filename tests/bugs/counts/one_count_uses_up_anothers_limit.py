@@ -7,8 +7,7 @@ pauses one rank has the number and the next has zero.
 Promise: C3 (each count takes 0 to 2^47 - 1 a step) and C2 (exact sums).
 Trigger: two counts that pass the limit only together, with a tick's end between their calls. The control adds both
 at once.
-Cause: PieceWriter::can_add in src/recorder/library/piece_writer.h subtracts added_before_ns_ from every account's
-room, and start_piece makes that the sum of the largest additions to any account in the step's earlier pieces.
+Cause: one bound stood for what any account had been given in the step's earlier pieces.
 """
 from lib.programs import CONTROL, RECORDER, build, run, verdict
 from lib.exact_sums import counted, require_no_gap

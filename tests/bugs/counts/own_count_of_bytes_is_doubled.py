@@ -4,8 +4,7 @@
 Promise: C2 (exact sums) and C4. docs/counts.md says that the library adds its count "beside the program's own 16",
 and reserves no name.
 Trigger: the program counts its own sends under that name, and is run with --mpi-bytes. The control leaves the flag out.
-Cause: laggard_tools_count in src/recorder/library/process_calls.cc uses find_or_add_count, as laggard_count does, so
-both get one number.
+Cause: the program and the MPI library got one number for that name.
 """
 from lib.programs import CONTROL, RECORDER, build, mpirun, run, verdict
 from lib.exact_sums import counted, require_no_gap

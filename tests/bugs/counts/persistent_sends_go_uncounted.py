@@ -4,9 +4,7 @@
 Promise: C4 and C2. docs/counts.md says that persistent sends are counted, and that sums are exact.
 Trigger: a persistent send is started again while Open MPI still owns the request, as is usual for MPI_Bsend_init
 above the eager limit. MPI_Start then puts a new handle in the request's place. The control uses MPI_Ssend_init.
-Cause: with_bytes_counted in bindings/mpi/wrappers.cc reads the handle after MPI_Start has returned, and
-count_starts in bytes_sent.cc knows only the handle that the _init call gave. The new one is never entered, so that
-request is never counted again, and the old one keeps its slot.
+Cause: `MPI_Start` replaces the handle of a request that MPI still owns, and the handle was looked up after the call.
 """
 import os
 

@@ -12,9 +12,8 @@ adds to a step", zero only "if the ranks' numbers are too even to show it".
 Trigger: the ranks that have much of one count have few of another, in one region. That is what any weighted balancer
 makes, also one that follows the exported costs. With CONTROL=1 the particles have a region of their own.
 
-Cause: src/analysis/costs/cost_model.cc, fit. Taking in the cells zeroes the weights of the ranks with far fewer, and
-those weights stay for later counts, so no rank with particles has a say in their cost. reasons.cc,
-Judge::find_hidden_hosts, then blames the host without asking with_more, as reason_of_work does.
+Cause: ranks with far fewer cells have no say in a cell's cost, since a balancer may have relieved slow ones. They then
+had none in any later count's either.
 """
 import numpy as np
 

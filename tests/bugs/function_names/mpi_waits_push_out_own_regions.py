@@ -5,8 +5,7 @@ All ranks have the same regions, and none was refused. The smallest are summed i
 
 Promise: N1 and docs/recording.md ("Regions, besides MPI's waits: 1,024"), M5 (programs keep their own regions) and B5.
 Trigger: 1,000 regions, 40 of which hold an MPI call that waits. The control has those calls in 10 of them.
-Cause: the recorder has room for 256 of the MPI library's regions beside the program's (laggard_make_room), but a
-block has only kMaxRegions columns for both, and folds by time alone (docs/spec/format.md, "Block").
+Cause: a block folded by time alone.
 """
 from lib.programs import CONTROL, RECORDER, build, mpirun, run, verdict
 from lib.exact_sums import lines, require_no_gap

@@ -1,0 +1,11 @@
+# Large count in ticks blames the ring
+
+**Found by** An independent check of a record of clients against the promises, by a model.
+
+**How it showed** A count of 10^14 a step made up to half of the ticks `ring_full` gaps, with the ring nearly empty.
+
+**Cause** A row with a value past the limit was left out, like one without room.
+
+**Fix** It is a gap with the reason `over_limit`. The times of that tick are still lost, as the manual says: a row cannot yet mark one value as unknown.
+
+**Test** `tests/bugs/counts/large_count_in_ticks_blames_the_ring.py`.
