@@ -153,7 +153,8 @@ def test_counts_that_a_balancer_traded_for_each_other_are_fitted_together(laggar
     rng = np.random.default_rng(2)
     particles = rng.uniform(0, 1e6, RANKS)
     cells = (CELLS - particles / 10) * rng.uniform(1 - slack, 1 + slack, RANKS)
-    laggard("export", trace(laggard, 200 * cells + 20 * particles, cells=cells, particles=particles), "--out", "t.costs")
+    path = trace(laggard, 200 * cells + 20 * particles, cells=cells, particles=particles)
+    laggard("export", path, "--out", "t.costs")
     [model] = json.loads((laggard.folder / "t.costs").read_text())["groups"]
     assert model["unit_ns"] == pytest.approx({"cells": 200, "particles": 20}, rel=0.15)
     assert model["speeds"] == pytest.approx([1] * RANKS, abs=0.05)

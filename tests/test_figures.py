@@ -36,10 +36,14 @@ def test_neither_a_count_nor_the_budget_changes_any_time(laggard, package, seed,
 
 
 def test_an_export_replays_to_the_same_figures(laggard, package, seed, budget):
-    replay(laggard, seed, "t.lag", "--budget", budget)
+    ends = replay(laggard, seed, "t.lag", "--budget", budget)
     laggard("export", "t.lag", "--out", "t.csv")
     laggard("replay", "t.csv", "--out", "again.lag")
-    assert laggard.json("info", "again.lag")[0]["departures"] == laggard.json("info", "t.lag")[0]["departures"]
+    again = np.full(RANKS, STEPS)
+    for some in laggard.json("info", "again.lag")[0]["departures"]:
+        for ranks in some["ranks"]:
+            again[ranks["first"]:][:ranks["count"]] = some["step"]
+    assert again.tolist() == ends.tolist()
     assert sums(package, laggard.folder / "again.lag") == pytest.approx(sums(package, laggard.folder / "t.lag"), 0.02)
 
 

@@ -28,6 +28,14 @@ def as_stored(line, info, ranges):
     return {**line, "ranks": [rank for rank, _ in entries], "ns": [ns for _, ns in entries]}
 
 
+def counts_as_stored(laggard, trace, info):
+    """The digests have the stored lists without their absent ranks. `slowest` gives those places to others."""
+    for line in laggard.json("slowest", trace, "--counts"):
+        stored = as_stored({**line, "ns": line["n"]}, info, [{"first": 0, "count": info["ranks"]}])["ranks"]
+        if kept := [(rank, n) for rank, n in zip(line["ranks"], line["n"]) if rank in stored]:
+            yield {**line, "ranks": [rank for rank, _ in kept], "n": [n for _, n in kept]}
+
+
 def digests_of(laggard, trace):
     def digest(objects, *fields):
         return hashlib.sha256(json.dumps([[o.get(field) for field in fields] for o in objects]).encode()).hexdigest()
@@ -52,7 +60,7 @@ def digests_of(laggard, trace):
     if info["counts"]:
         counts = laggard("export", trace, "--format", "npy", "--counts", text=False)
         digests["counts"] = hashlib.sha256(counts.stdout).hexdigest()
-        digests["count_lists"] = digest(laggard.json("slowest", trace, "--counts"),
+        digests["count_lists"] = digest(counts_as_stored(laggard, trace, info),
                                         "first_step", "steps", "count", "ranks", "n", "sum")
     if info["format_version"] >= 4:
         digests["ends"] = digest(info["departures"] + info["deaths"] + info["tails"],

@@ -35,7 +35,7 @@ std::shared_ptr<PathFile> map_path_file(const fs::path& path) {
   const auto bytes = static_cast<size_t>(lseek(file.get(), 0, SEEK_END));
   // What an earlier release's file lacks reads as zero.
   constexpr int kAccess = PROT_READ | PROT_WRITE;
-  void* memory = bytes == sizeof(PathFile) || bytes == offsetof(PathFile, stand_ins_logged)
+  void* memory = is_size_of_path_file(bytes)
                      ? mmap(nullptr, sizeof(PathFile), kAccess, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)
                      : MAP_FAILED;
   if (memory == MAP_FAILED) throw Error("cannot map {}", path.string());

@@ -9,7 +9,7 @@
 
 #include "format/file.h"
 #include "format/new_file.h"
-#include "paths/layout.h"
+#include "paths/mapped_path_file.h"
 #include "paths/note.h"
 #include "recorder/process_numbers.h"
 
@@ -41,7 +41,7 @@ void change(std::string& file, size_t offset, const auto& changed) {
 // Nobody may sample the process through the copy. Which functions get a region depends on their
 // share of its age, which must not go on growing. Its stacks hold the program's own data.
 void prepare_path_file(std::string& file, int64_t lived_ns) {
-  if (file.size() != sizeof(PathFile) ||
+  if (!paths::is_size_of_path_file(file.size()) ||
       std::memcmp(file.data(), &paths::kPathFileMagic, sizeof paths::kPathFileMagic) != 0)
     return;
   change<ProcessId>(file, offsetof(PathFile, process), as_ended);

@@ -147,8 +147,7 @@ TraceBuilder& TraceBuilder::set_groups(const std::vector<Group>& groups, uint32_
 }
 
 TraceBuilder& TraceBuilder::depart(const Departure& departure, const Endings& endings) {
-  if (!endings.empty())
-    next_block_.mutable_endings()->MergeFrom(format::to_message(endings));
+  if (!endings.empty()) next_block_.mutable_endings()->MergeFrom(format::to_message(endings));
   *next_block_.add_departures() = format::to_message(departure);
   return *this;
 }

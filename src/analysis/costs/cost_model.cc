@@ -26,6 +26,8 @@ constexpr double kLeastShare = 0.1;
 constexpr double kFarDeviations = 3;
 // Balancers weigh few counts, and many together would fit anything.
 constexpr size_t kMostBalanced = 4;
+// A count is stored to within this share of its largest.
+constexpr double kDecodingShare = 0.02;
 // If most ranks leave before this share of a run, the others are the run.
 constexpr double kLeastCommonShare = 0.25;
 
@@ -167,23 +169,24 @@ Cost without_needless_fixed_part(const Points& points, std::span<const size_t> o
   return fitting.size() == 1 ? Cost{0, fitting[0].unit_ns, cost.unsure_ns} : cost;
 }
 
-// A balancer that weighs several counts leaves the ranks' times even, so that no count explains
-// anything by itself. If it is perfect, only their sum's being even shows that they own the time.
-Cost with_balanced_counts(const Points& points, std::span<const size_t> candidates, Cost fixed) {
+// A balancer that weighs several counts leaves the ranks' times even. No count then explains
+// anything by itself, and what seems to be a fixed part is the error of their decoding.
+Cost with_balanced_counts(const Points& points, std::span<const size_t> candidates, Cost rival) {
   const auto uneven = filtered(candidates, [&](size_t of) {
     return std::ranges::max(points.units[of]) > kEvenRatio * std::ranges::min(points.units[of]);
   });
-  if (uneven.size() < 2 || uneven.size() > kMostBalanced) return fixed;
-  const auto is_shared = [&](const Cost& cost) {
-    return std::ranges::count_if(uneven, [&](size_t of) {
-             return cost.unit_ns[of] * std::ranges::max(points.units[of]) >
-                    kLeastShare * fixed.fixed_ns;
-           }) > 1;
-  };
-  if (Cost cost = fit_together(points, uneven); is_shared(cost) && points.gain_ns(cost, fixed) > 0)
-    return cost;
+  const double usual_ns = median(points.ns);
+  if (uneven.size() < 2 || uneven.size() > kMostBalanced ||
+      2 * spread(points.ns) >= (kEvenRatio - 1) * usual_ns)
+    return rival;
   Cost cost = fit_together(points, uneven, /*has_fixed=*/false);
-  if (!is_shared(cost) || points.gain_ns(fixed, cost) > 0) return fixed;
+  const bool is_shared =
+      std::ranges::count_if(uneven, [&](size_t of) {
+        return cost.unit_ns[of] * std::ranges::max(points.units[of]) > kLeastShare * usual_ns;
+      }) > 1;
+  const bool fits =
+      points.gain_ns(rival, cost) == 0 || mean(points.misses_ns(cost)) < kDecodingShare * usual_ns;
+  if (!is_shared || !fits || beats(points, rival, cost)) return rival;
   for (const size_t of : uneven) cost.unsure_ns[of] = cost.unit_ns[of] * mean(points.units[of]);
   return cost;
 }
@@ -218,8 +221,8 @@ Cost fit(Points points, std::vector<size_t> candidates) {
   if (taken.empty() && cost.fixed_ns * kEvenRatio < mean_ns) cost.fixed_ns = mean_ns;
   if (taken.size() < 2)
     cost = without_needless_fixed_part(points, taken.empty() ? candidates : taken, cost);
-  if (cost.fixed_ns > 0 && sum(cost.unit_ns) + sum(cost.unsure_ns) == 0)
-    cost = with_balanced_counts(points, candidates, cost);
+  if (cost.fixed_ns > kLeastShare * mean_ns && sum(cost.unsure_ns) == 0)
+    cost = with_balanced_counts(points, taken.empty() ? candidates : taken, cost);
   cost.miss_ns = median(points.misses_ns(cost));
   return cost;
 }
