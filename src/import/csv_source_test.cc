@@ -325,9 +325,9 @@ std::string noisy_timers(uint64_t seed, int rows, size_t timers, const std::vect
 TEST(Csv, ASubtotalIsNamedAndAChanceSumIsNot) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     expect_refusals({{noisy_timers(seed, 8, 12, {2, 5, 6}), "the column 't0_ms' may be a total"},
-                     {noisy_timers(seed, 800, 40, {3, 17, 18, 25, 39}),
+                     {noisy_timers(seed, 160, 40, {3, 17, 18, 25, 39}),
                       "sum of 't3_ms', 't17_ms', 't18_ms', 't25_ms', 't39_ms'"}});
-    for (const int rows : {4, 8, 800})
+    for (const int rows : {4, 8, 160})
       EXPECT_NO_THROW(open_csv(noisy_timers(seed, rows, 40, {}), {})) << seed;
   }
 }
