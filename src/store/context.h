@@ -47,6 +47,8 @@ class Context {
   // stop() neither is called.
   void read(std::function<void()> work, std::function<void(bool)> done);
   void write(std::function<void()> work, std::function<void(bool)> done);
+  // As read(), but it tells what was thrown.
+  void offload(std::function<void()> work, std::function<void(const std::string& failure)> done);
   // Why writes have been failing just now. Empty if they have not.
   std::string_view disk_problem() const;
   // How long the oldest write under way has been the oldest. Later ones may have ended meanwhile.
@@ -61,8 +63,6 @@ class Context {
   Directory directory;
 
  private:
-  void offload(std::function<void()> work, std::function<void(const std::string& failure)> done);
-
   uint32_t jobs_ = 0;
   uint64_t writes_begun_ = 0;
   std::set<uint64_t> writes_;  // The numbers of those under way.
