@@ -10,9 +10,11 @@ import pytest
 from applications import PROGRAMS
 from site_of_hosts import Site, namespaces_work
 from stepper import require_steps, steps_done
-from under_test import unsanitized
+from under_test import HUNG_SECONDS, unsanitized
 
 pytestmark = pytest.mark.skipif(not namespaces_work(), reason="making hosts needs root")
+
+UNTIL_GO = "; until [ -e go ]; do sleep 0.1; done"
 
 
 @pytest.fixture
@@ -36,6 +38,18 @@ def mpirun(site, flavour, slots, ranks):
 
 def stepper(laggard, steps, pause_ms=10):
     return f"{laggard.path.parent}/stepper {steps} {pause_ms}"
+
+
+def once_joined(command):
+    """For ranks whose test asserts where the roles are. The coordinator waits only so long for a slow host."""
+    return "sh -c " + shlex.quote(f"until [ -e joined ]; do sleep 0.1; done; {command}")
+
+
+def let_hosts_join(site, folder, wait_until, hosts=None):
+    """A supervisor remembers the trace's name once the coordinator has welcomed it."""
+    for host in hosts or site.hosts:
+        wait_until(lambda: site.on(host, "grep -ls t.lag /dev/shm/laggard-*/supervisor; true"))
+    (folder / "joined").touch()
 
 
 def plan_of(folder):
@@ -70,9 +84,12 @@ def wait_for_jobs(slurm, wait_until):
 
 
 @pytest.mark.parametrize("flavour", ["openmpi", "mpich"])
-def test_mpirun_gets_an_agent_on_each_host_and_services_on_the_spare_ones(laggard, site, tmp_path, flavour):
+def test_mpirun_gets_an_agent_on_each_host_and_services_on_the_spare_ones(laggard, site, tmp_path, wait_until, flavour):
     launch = mpirun(site, flavour, "n0:3,n1:2,n2:1,n3:1", 5)
-    said = site.run(f"{laggard} run --out t.lag -- {launch} {stepper(laggard, 80)}", tmp_path)
+    command = site.start(f"{laggard} run --out t.lag -- {launch} {once_joined(stepper(laggard, 80))}", tmp_path)
+    let_hosts_join(site, tmp_path, wait_until)
+    said = command.communicate(timeout=HUNG_SECONDS)[0]
+    assert command.returncode == 0, said
     require_steps(laggard, "t.lag", 5, 80)
     assert laggard.json("info", "t.lag")[0]["state"] == "finished"
     plan = plan_of(tmp_path)
@@ -158,7 +175,8 @@ def test_the_hosts_write_the_trace_if_the_command_is_killed(laggard, site, tmp_p
                                             ("openmpi", "n0,n1,n2")])  # In the last it is the only spare one.
 def test_losing_the_first_stores_host_loses_no_step(laggard, site, tmp_path, wait_until, flavour, hosts):
     command = site.start(f"{laggard} run --out t.lag -- {mpirun(site, flavour, hosts, 2)} "
-                         f"sh -c '{stepper(laggard, 100)}; until [ -e go ]; do sleep 0.1; done'", tmp_path)
+                         f"{once_joined(stepper(laggard, 100) + UNTIL_GO)}", tmp_path)
+    let_hosts_join(site, tmp_path, wait_until, hosts.split(","))
     wait_until(lambda: list(tmp_path.glob("t.lag.work-*/board/orders/plan.json")))
     assert plan_of(tmp_path)["stores"][0] == "n2"
     lose(laggard, site, "n2")
@@ -189,7 +207,8 @@ def test_a_store_that_never_starts_is_replaced(laggard, site, tmp_path, wait_unt
 def test_a_store_can_restart_after_the_host_of_another_is_lost(laggard, site, tmp_path, wait_until):
     # The stores leave as soon as the ranks have finished, so those must outlast the replacement.
     command = site.start(f"{laggard} run --out t.lag -- {mpirun(site, 'openmpi', 'n0,n1,n2,n3', 2)} "
-                         f"sh -c '{stepper(laggard, 100, 300)}; until [ -e go ]; do sleep 0.1; done'", tmp_path)
+                         f"{once_joined(stepper(laggard, 100, 300) + UNTIL_GO)}", tmp_path)
+    let_hosts_join(site, tmp_path, wait_until)
     wait_until(lambda: serving_stores(laggard, site, tmp_path) == 3)
     lose(laggard, site, "n2")
     site.signal(SIGKILL, laggard, "n3", "store")
@@ -226,7 +245,7 @@ def test_rings_that_a_killed_job_left_are_removed_by_a_later_run(laggard, site, 
     old, recent, foreign = "laggard-00000000000000aa", "laggard-00000000000000bb", "laggard-mine"
     site.run(f"cd /dev/shm; mkdir {old} {recent} {foreign}; touch -d '2 hours ago' {old} {foreign}")
     site.run(f"{laggard} run --out t.lag -- true", tmp_path)
-    assert site.leftovers() == [recent, foreign]
+    assert site.leftovers([recent, foreign]) == [recent, foreign]
 
 
 def test_simulate_says_that_its_disk_is_full(laggard, site, tmp_path):
@@ -301,7 +320,8 @@ def test_a_wrong_interface_is_reported_and_costs_nothing(laggard, site, tmp_path
 @pytest.mark.parametrize("launch", ["srun -N3 -n6", "mpirun.openmpi --allow-run-as-root -n 6", "mpirun.mpich -n 6"])
 def test_a_slurm_job_is_traced_and_paced_by_its_time_limit(laggard, slurm, tmp_path, wait_until, launch):
     submit(slurm, tmp_path, "-N4 --ntasks-per-node=2 --mem-per-cpu=100 --time=1-06:00:00",
-           f"{laggard} run --out t.lag -- {launch} {stepper(laggard, 80)}; echo status $?")
+           f"{laggard} run --out t.lag -- {launch} {once_joined(stepper(laggard, 80))}; echo status $?")
+    let_hosts_join(slurm, tmp_path, wait_until)
     wait_for_jobs(slurm, wait_until)
     assert "status 0" in (tmp_path / "job.out").read_text()
     require_steps(laggard, "t.lag", 6, 80)

@@ -14,6 +14,7 @@
 #include "launch/host/host_platform.h"
 #include "launch/kept_rows.h"
 #include "launch/launch_notes.h"
+#include "launch/outcome.h"
 #include "launch/process/console.h"
 #include "launch/process/lifeline.h"
 #include "launch/process/signals.h"
@@ -117,8 +118,7 @@ class CoordinatorProcess {
         coordinator_.on_application_end();
         ended_at = loop_.now();
       }
-      launchers_.tend(coordinator_.missed_hosts(), loop_.now());
-      keep_secret_for_hosts();
+      revive_hosts();
       is_hopeless = is_hopeless || !hosts_may_come();
     };
     const auto is_over = [&] { return coordinator_.over() || is_hopeless; };
@@ -132,14 +132,14 @@ class CoordinatorProcess {
     // The user hears first, because a host that hangs is slow to leave and `run` may not wait.
     loop_.run_until(
         coordinator_, [] { return false; }, kQuickTick);
+    report(coordinator_.launches());
+    if (ended_at) wait_for_hosts(*ended_at);
     const std::vector<wire::Launch> launches = coordinator_.launches();
-    report(launches);
     const auto is_verified = [](const wire::Launch& launch) {
       return launch.assignment().outcome().verified();
     };
     // Otherwise some host may have yet to keep its rows, and must not die with its launcher.
     if (!std::ranges::all_of(launches, is_verified)) {
-      if (ended_at && in_batch_job()) wait_for_rows(*ended_at + kLatestRows);
       platform_.flush(coordinator_);
     } else {
       dismiss_hosts();
@@ -152,31 +152,60 @@ class CoordinatorProcess {
   }
 
  private:
+  void revive_hosts() {
+    std::optional<Arguments> missed = coordinator_.missed_hosts();
+    if (coordinator_.absent_hosts() > 0 && coordinator_.hosts_have_joined()) {
+      missed->clear();
+    } else if (missed->empty()) {
+      missed.reset();
+    }
+    launchers_.tend(missed, coordinator_.calls_for_hosts(), loop_.now());
+    if (missed || !coordinator_.hosts_have_joined()) keep_secret_for_hosts();
+  }
+
   // Only while some may want it, lest it get in the way of a command that is removing the folder.
   void keep_secret_for_hosts() {
-    const bool is_wanted =
-        !coordinator_.hosts_have_joined() || !coordinator_.missed_hosts().empty();
-    if (!is_wanted || loop_.now() < next_look_at_secret_) return;
+    if (loop_.now() < next_look_at_secret_) return;
     next_look_at_secret_ = net::kNoDeadline;
     net::offload_fallible(
         loop_, [this] { restore_secret(prepared_); },
         [this](const std::string&) { next_look_at_secret_ = loop_.now() + kProbe; });
   }
 
-  // The job may end as soon as `run` returns, and the hosts' memory goes with it.
-  void wait_for_rows(net::Time deadline) {
-    const auto all_are_kept = [&] { return coordinator_.hosts_with_unsaved_rows().empty(); };
-    if (loop_.run_until(coordinator_, all_are_kept, kProbe)) return;
-    say("waiting for the rows of {}", late_hosts());
-    while (!all_are_kept()) {
-      if (loop_.now() >= deadline) {
-        return say("the rows of {} may not be on disk, and would be lost with the job",
-                   late_hosts());
-      }
-      loop_.run_until(coordinator_, all_are_kept, kHostTick);
-      launchers_.tend(coordinator_.missed_hosts(), loop_.now());
+  // A batch job may end as soon as `run` returns, and the hosts' memory goes with it. Elsewhere
+  // they keep their rows by themselves, and are only given a moment to tell of a launch.
+  void wait_for_hosts(net::Time ended_at) {
+    const bool job_will_end = in_batch_job();
+    const auto all_are_kept = [&] {
+      return coordinator_.over() && coordinator_.has_heard_all_hosts() &&
+             (!job_will_end || coordinator_.hosts_with_unsaved_rows().empty());
+    };
+    const auto has_time = [&] {
+      return loop_.now() - ended_at <
+             (job_will_end || !coordinator_.over() ? kLatestRows : kCountedHostsJoin);
+    };
+    const size_t reported = coordinator_.launches().size();
+    const bool has_waited =
+        !loop_.run_until(coordinator_, all_are_kept, kProbe) && has_time() && !late_hosts().empty();
+    if (has_waited) say("waiting for the rows of {}", late_hosts());
+    while (has_time() && !loop_.run_until(coordinator_, all_are_kept, kHostTick)) {
+      revive_hosts();
+      platform_.tend();
     }
-    say("every host has answered, so the trace can be completed now");
+    if (!late_hosts().empty() && job_will_end) {
+      say("the rows of {} may not be on disk, and would be lost with the job", late_hosts());
+    } else if (!late_hosts().empty() && !coordinator_.has_heard_all_hosts()) {
+      say("nothing was heard of {} after the command, so a launch that ran only there may have no "
+          "trace",
+          late_hosts());
+    } else if (has_waited) {
+      say("every host has answered, so the trace can be completed now");
+    }
+    const std::vector<wire::Launch> launches = coordinator_.launches();
+    for (const wire::Launch& launch : std::span(launches).subspan(reported)) report_outcome(launch);
+    if (has_waited || launches.size() > reported)  // For the last hosts to hear that it is over.
+      loop_.run_until(
+          coordinator_, [] { return false; }, kHostsLeave);
   }
 
   std::string late_hosts() const {
@@ -184,6 +213,8 @@ class CoordinatorProcess {
     const size_t others = names.size() - std::min(names.size(), kMostHostsNamed);
     names.resize(names.size() - others);
     if (others > 0) names.push_back(fmt::format("and {} more", others));
+    if (const size_t absent = coordinator_.absent_hosts(); absent > 0)
+      names.push_back(fmt::format("{} host{} that never reported", absent, absent > 1 ? "s" : ""));
     return printable(fmt::format("{}", fmt::join(names, ", ")));
   }
 
@@ -246,7 +277,7 @@ class CoordinatorProcess {
       return say("the agents did not start{}, so there is no trace; see {}", hosts_complaint(),
                  folder_.logs().string());
     }
-    if (launches.empty()) {
+    if (launches.empty() && coordinator_.has_heard_all_hosts()) {
       say("no process recorded anything, so there is no trace; if the program ran, it must call "
           "laggard_init, or use MPI as a shared library under a launcher (give --mpi for a single "
           "process)");
@@ -259,18 +290,24 @@ class CoordinatorProcess {
       say("{}", error.what());
     }
     await_answer(loop_.now() + kAnswerComesFirst);
-    for (const wire::Launch& launch : launches) {
-      const wire::Outcome& outcome = launch.assignment().outcome();
-      if (!outcome.trace().empty()) {
-        const fs::path trace = shown(outcome.trace());
-        // A store's host may have written it, on a disk of its own.
-        say("wrote {}", format::has_appeared(trace) ? describe_trace(trace) : outcome.trace());
-      }
-      if (outcome.verified() && launch.lasting_stores()) {
-        say("the stores hold it as the run {}", launch.run());
-      }
-      if (!outcome.problem().empty()) say_line(outcome.problem());
+    for (const wire::Launch& launch : launches) report_outcome(launch);
+  }
+
+  void report_outcome(const wire::Launch& launch) const {
+    if (!launch.assignment().has_outcome()) {
+      return say("launch {} came too late for its trace. {}", launch.number(),
+                 how_to_complete(launch, launch.out()));
     }
+    const wire::Outcome& outcome = launch.assignment().outcome();
+    if (!outcome.trace().empty()) {
+      const fs::path trace = shown(outcome.trace());
+      // A store's host may have written it, on a disk of its own.
+      say("wrote {}", format::has_appeared(trace) ? describe_trace(trace) : outcome.trace());
+    }
+    if (outcome.verified() && launch.lasting_stores()) {
+      say("the stores hold it as the run {}", launch.run());
+    }
+    if (!outcome.problem().empty()) say_line(outcome.problem());
   }
 
   // Returns whether it is over.

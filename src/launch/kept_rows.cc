@@ -75,11 +75,26 @@ std::chrono::nanoseconds opening_of(const segment::stored::Head& head) {
   return std::chrono::nanoseconds(head.processes(0).life().incarnation());
 }
 
-// None, unless they have the launch's name and size, began with it, and are just the ranks that it
-// lacks.
+// Hydra's port, torchrun's id and the user's own name may be those of another launch too.
+bool names_one_launch(const std::string& name) {
+  return name.starts_with("SLURM_STEP_ID=") || name.starts_with("FLUX_JOB_ID=") ||
+         name.starts_with("PALS_APID=") || name.starts_with("PMIX_NAMESPACE=") ||
+         name.starts_with("I_MPI_HYDRA_UUID=");
+}
+
+// By their first processes: they began together, or have a name and one began in the other's life.
+bool ran_together(const segment::stored::Head& one, const segment::stored::Head& other) {
+  constexpr std::chrono::nanoseconds kBeginTogether = std::chrono::seconds(10);
+  if (opening_of(other) < opening_of(one)) return ran_together(other, one);
+  const std::chrono::nanoseconds lived(one.processes(0).life().end().lived_ns());
+  return opening_of(other) - opening_of(one) <=
+         (one.origin().launch_name().empty() ? kBeginTogether : std::max(kBeginTogether, lived));
+}
+
+// None, unless they have the launch's name and size, and are just the ranks that it lacks. If that
+// name may repeat, they must also have run with it.
 std::vector<fs::path> hosts_that_complete(const std::vector<fs::path>& own,
                                           const std::vector<fs::path>& strays) {
-  constexpr std::chrono::seconds kBeginTogether(10);
   if (own.empty() || strays.empty()) return {};
   const segment::stored::Head first = Segment::of_file(own.front())->head();
   if (first.processes().empty()) return {};
@@ -94,7 +109,7 @@ std::vector<fs::path> hosts_that_complete(const std::vector<fs::path>& own,
     if (head.processes().empty() || head.ranks() != first.ranks() ||
         head.origin().launch_name() != first.origin().launch_name() ||
         head.origin().launch_port() != first.origin().launch_port() ||
-        abs(opening_of(head) - opening_of(first)) > kBeginTogether) {
+        !(names_one_launch(first.origin().launch_name()) || ran_together(first, head))) {
       continue;
     }
     hosts.push_back(host);

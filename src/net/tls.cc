@@ -29,6 +29,7 @@ Tls::Tls(std::string_view secret) : context_(made(SSL_CTX_new(TLS_method())), SS
   SSL_CTX* context = context_.get();
   SSL_CTX_set_app_data(context, this);
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
+  SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION);  // The system's may be lower.
   // Keys from these callbacks work only with SHA-256 suites.
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
   SSL_CTX_set_psk_client_callback(

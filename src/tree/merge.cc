@@ -80,6 +80,7 @@ wire::Progress no_progress(RankRange ranks) {
   wire::Progress progress;
   progress.set_running(ranks.count);
   progress.set_silent(ranks.count);
+  add_ranks(*progress.mutable_silent_ranks(), ranks);
   add_ranks(*progress.mutable_holding(), ranks);
   return progress;
 }
@@ -90,6 +91,7 @@ void merge_progress(wire::Progress& into, const wire::Progress& higher) {
   into.set_recorded(std::max(into.recorded(), higher.recorded()));
   into.set_running(into.running() + higher.running());
   add_silent(into, higher.silent(), higher.silent_from());
+  if (higher.has_silent_ranks()) add_ranks(*into.mutable_silent_ranks(), higher.silent_ranks());
   into.set_some_nameless(into.some_nameless() || higher.some_nameless());
   if (into.roll() != higher.roll()) into.set_roll(kUnknownRoll);
   into.set_has_fresh_death(into.has_fresh_death() || higher.has_fresh_death());

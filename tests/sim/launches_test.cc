@@ -34,6 +34,8 @@ struct Folder {
   std::string parent = {};
   bool is_of_world = false;
   std::optional<Time> worker_started_at = {};  // Under torchrun, which names all attempts alike.
+  std::string name = {};
+  std::string master = {};
 };
 
 // It has rings, and starts no roles.
@@ -57,6 +59,9 @@ struct BareHost final : launch::Platform {
       set.set_ranks(folder.size);
       set.set_parent(folder.parent);
       set.set_is_of_world(folder.is_of_world);
+      set.set_name(folder.name);
+      if (!folder.master.empty()) set.add_master(folder.master);
+      for (const Rank& rank : folder.ranks) launch::add_rank(*set.mutable_span(), rank.number);
       if (folder.worker_started_at) {
         set.set_name("torch-job");
         set.set_worker_started_ns(folder.worker_started_at->count());
@@ -359,6 +364,93 @@ TEST_P(Coordinator, MakesOneLaunchOfEachAttemptOfAnElasticJob) {
     script.wait(10s);
     EXPECT_EQ(script.traces(), expected) << "seed " << seed;
   }
+}
+
+// Two jobs of one name start together, each on two hosts of its own.
+TEST_P(Coordinator, PartsNamesakesByTheirMastersOrElseRefusesThem) {
+  spdlog::set_level(spdlog::level::off);
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    Script script(seed, GetParam());
+    const bool has_masters = seed % 2 == 0;
+    script.wait(3s);
+    for (uint32_t index = 0; index < kHosts; ++index) {
+      BareHost& host = script.hosts[index];
+      script.world.after(script.world.random.between(0s, 2s), [=, &host] {
+        const Rank own = {index / 2, index % 2, host.machine->now(), host.machine->now() + 20s};
+        host.folders.push_back({.size = 2, .ranks = {own}, .name = "torch-job"});
+        if (has_masters) host.folders.back().master = fmt::format("host{}", index / 2 * 2);
+      });
+    }
+    script.wait(12s);
+    const auto traces = script.traces();
+    EXPECT_EQ(traces.size(), has_masters ? 2U : 0U) << "seed " << seed;
+    for (const auto& [number, launches] : traces)
+      EXPECT_EQ(launches.count(*launches.begin()), 2U) << "seed " << seed;
+  }
+}
+
+// One host is paused or dead from any moment of a batch job. If it is dead, it starts only once the
+// coordinator wants it and it has rings. When the job stops waiting, all rows must be on disk.
+void require_all_rows_despite_a_silent_host(uint64_t seed, uint32_t lone_hosts) {
+  constexpr uint32_t kSteps = 3;
+  constexpr Time kEach = 8s;
+  SCOPED_TRACE(seed);
+  Script script(seed, lone_hosts);
+  Random& random = script.world.random;
+  auto& coordinator = static_cast<launch::Coordinator&>(*script.coordinator->node());
+  BareHost& victim = script.hosts[random.below(kHosts)];
+  const Time ends_at = (kSteps + 1) * kEach;
+  const Time fails_at = random.one_in(4) ? 0s : random.between(0s, ends_at);
+  const Time back_at = random.between(fails_at, ends_at + 15s);
+  const bool dies = fails_at < 1s || random.one_in(2);
+  script.world.after(fails_at, [&] {
+    dies ? victim.machine->crash(1000h) : victim.machine->pause(back_at - fails_at);
+  });
+  bool is_dead = dies;
+  for (Time at = back_at; at < ends_at + launch::kLatestRows; at += launch::kRevive) {
+    script.world.after(at + 1ms, [&] {
+      const bool is_wanted = coordinator.absent_hosts() > 0 ||
+                             std::ranges::count(coordinator.missed_hosts(), victim.name) > 0;
+      if (is_wanted && !victim.folders.empty() && std::exchange(is_dead, false))
+        victim.machine->revive();
+    });
+  }
+  for (uint32_t step = 1; step <= kSteps; ++step) {
+    script.wait(kEach);
+    const uint32_t size = random.between(1, kHosts), first_host = random.below(kHosts);
+    for (uint32_t rank = 0; rank < size; ++rank) {
+      BareHost& host = script.hosts[(first_host + rank) % kHosts];
+      const Rank own = {step, rank, host.machine->now(), host.machine->now() + kEach / 2};
+      host.folders.push_back({.size = size, .ranks = {own}, .name = fmt::format("step{}", step)});
+    }
+  }
+  script.wait(kEach);
+  coordinator.on_application_end();
+  ASSERT_TRUE(script.world.run_until(ends_at + launch::kLatestRows, [&] {
+    return coordinator.has_heard_all_hosts() && coordinator.hosts_with_unsaved_rows().empty();
+  }));
+  std::set<std::pair<uint32_t, uint32_t>> owners_of_steps;
+  for (const BareHost& host : script.hosts) {
+    ASSERT_EQ(host.memory.owners_size(), std::ssize(host.folders));
+    for (size_t set = 0; set < host.folders.size(); ++set) {
+      EXPECT_TRUE(host.kept.contains(host.memory.owners(set)));
+      owners_of_steps.emplace(host.memory.owners(set), host.folders[set].ranks[0].launch);
+    }
+  }
+  EXPECT_EQ(owners_of_steps.size(), kSteps);
+  EXPECT_EQ(coordinator.launches().size(), kSteps);
+  for (const wire::Launch& launch : coordinator.launches())
+    EXPECT_FALSE(launch.assignment().lacks_ranks());
+}
+
+// Its seeds follow --gtest_random_seed only under --gtest_shuffle.
+TEST_P(Coordinator, AwaitsAHostThatIsLateSilentOrDeadInAnyPhase) {
+  constexpr uint64_t kSeeds = 25;
+  spdlog::set_level(spdlog::level::off);
+  const uint64_t batch =
+      testing::GTEST_FLAG(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
+  for (uint64_t seed = batch * kSeeds; seed < (batch + 1) * kSeeds; ++seed)
+    require_all_rows_despite_a_silent_host(seed, GetParam());
 }
 
 TEST_P(Coordinator, TellsHostsOfOneNameApart) {

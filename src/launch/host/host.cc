@@ -33,7 +33,7 @@ std::string read_secret(const std::filesystem::path& path) {
   for (int tries = 1;; ++tries) {
     try {
       return net::read_secret_file(path);
-    } catch (const Error& error) {
+    } catch (const std::exception& error) {
       if (tries == kTriesAtSecret) {
         throw Error("{} {}; put --out or --work-dir on a file system that all hosts share",
                     boost::asio::ip::host_name(), error.what());

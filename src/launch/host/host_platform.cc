@@ -58,7 +58,10 @@ HostPlatform::HostPlatform(net::EventLoop& loop, std::string host, const std::st
       secret_(secret),
       rings_(rings),
       writer_(loop),
-      ports_(ports) {}
+      ports_(ports) {
+  if (rings_) memory_ = recall(*rings_);
+  while (ring_sets_.size() < cleared_sets()) forget_folder(ring_sets_.emplace_back());
+}
 
 net::LoopOptions HostPlatform::loop_options(const std::string& secret,
                                             const net::Address& address) {
@@ -83,8 +86,15 @@ void HostPlatform::remember(const wire::Memory& memory) {
     for (const net::Address& address : addresses_of(launch))
       ports_.note_use(address, launch.number());
   }
+  const size_t cleared = cleared_sets();
+  memory_ = memory;
+  memory_.set_cleared_ring_sets(cleared);
+  write_memory();
+}
+
+void HostPlatform::write_memory() const {
   try {
-    net::replace_file(rings_->path() / kSupervisorName, memory.SerializeAsString());
+    net::replace_file(rings_->path() / kSupervisorName, memory_.SerializeAsString());
   } catch (const std::exception& error) {
     launch::say("{}", error.what());
   }
@@ -96,6 +106,7 @@ void HostPlatform::tend() {
     return released_.contains(entry.first) && entry.second.all_are_gone();
   });
   writer_.tend();
+  ports_.tend(loop_.now());
 }
 
 void HostPlatform::drive(net::Node& node, const SignalCatcher& signals,
@@ -138,9 +149,31 @@ net::Address HostPlatform::reserve_address() {
   }
 }
 
+// Someone has cleared the shared memory, so recorders number their folders from the first again.
+// The ring sets so far keep their places, and the rings that are mapped.
+void HostPlatform::renew_ring_folder() {
+  while (ring_sets_.size() > cleared_sets() && ring_sets_.back().seen.rings() == 0)
+    ring_sets_.pop_back();
+  for (RingSet& set : ring_sets_) forget_folder(set);
+  memory_.set_cleared_ring_sets(ring_sets_.size());
+  try {
+    rings_->hold();
+    write_memory();
+  } catch (const std::exception& error) {
+    complain(error.what());
+  }
+}
+
+void HostPlatform::forget_folder(RingSet& set) const {
+  set.folder = rings_->path() / "cleared";
+  set.finder.reset();
+  set.is_closed = true;
+}
+
 std::vector<wire::RingSet> HostPlatform::look_at_rings() {
-  for (;;) {
-    const fs::path folder = launch_folder(rings_->path(), ring_sets_.size() + 1);
+  if (rings_->is_gone()) renew_ring_folder();
+  while (!rings_->is_gone()) {
+    const fs::path folder = launch_folder(rings_->path(), ring_sets_.size() - cleared_sets() + 1);
     std::error_code absent;
     if (!fs::is_directory(folder, absent)) break;
     ring_sets_.push_back({folder, watch_ring_folder(folder), {}, {}});
@@ -193,6 +226,7 @@ void HostPlatform::add_ring(RingSet& set, std::unique_ptr<Ring> ring) {
   seen.set_rings(seen.rings() + 1);
   add_rank(*seen.mutable_span(), status.rank);
   set.running.push_back({std::move(ring), opened_at});
+  if (seen.rings() == 1) read_master(set.folder, seen);
 }
 
 void HostPlatform::close_ring_set(uint32_t ring_set) {
@@ -238,7 +272,7 @@ void HostPlatform::release(const wire::Launch& launch, std::optional<uint32_t> r
   released_.insert(launch.number());
   for (const net::Address& address : addresses_of(launch))
     ports_.note_use(address, launch.number());
-  ports_.release(launch.number());
+  ports_.release(launch.number(), loop_.now());
   for (const fs::path& log : logs_[launch.number()]) writer_.close_log(log);
   logs_.erase(launch.number());
   if (ring_set) ring_sets_.at(*ring_set).finder.reset();

@@ -82,6 +82,10 @@ class HostPlatform final : public Platform, private net::Node {
   void on_tick() override;
   net::Time idle_until() const override;
 
+  void write_memory() const;
+  size_t cleared_sets() const { return memory_.cleared_ring_sets(); }
+  void renew_ring_folder();
+  void forget_folder(RingSet& set) const;
   void add_ring(RingSet& set, std::unique_ptr<Ring> ring);
   Role role_for(const wire::Launch& launch, const Duty& duty);
   // `done` gets what `work` threw, or nothing.
@@ -97,6 +101,7 @@ class HostPlatform final : public Platform, private net::Node {
   PortPool ports_;
   std::map<uint32_t, std::set<std::filesystem::path>> logs_;  // Of each launch's roles.
   std::set<uint32_t> released_;
+  wire::Memory memory_;
   std::vector<RingSet> ring_sets_;
   std::map<uint32_t, Roles> roles_;  // By launch.
   std::string complaint_;

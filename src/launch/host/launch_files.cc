@@ -6,6 +6,8 @@
 #include <tuple>
 #include <vector>
 
+#include "launch/protocol/evidence.h"
+#include "launch/site/interface.h"
 #include "model/sequences.h"
 #include "paths/layout.h"
 #include "recorder/library/layout.h"
@@ -72,6 +74,16 @@ void read_signs(const fs::path& folder, wire::RingSet& set) {
   set.set_has_twins(!text_of(kTwinsName).empty());
   set.set_parent(text_of(kOtherParentsName).empty() ? text_of(kParentName) : "");
   set.set_command(text_of(kOtherCommandsName).empty() ? text_of(kCommandName) : "");
+}
+
+void read_master(const fs::path& folder, wire::RingSet& set) {
+  std::error_code absent;
+  const std::string master = fs::read_symlink(folder / kMasterName, absent);
+  if (absent) return;
+  set.add_master(master);
+  const std::vector<std::string> own = names_of_this_host();
+  if (std::ranges::any_of(own, std::bind_front(may_name_one_host, master)))
+    set.mutable_master()->Add(own.begin(), own.end());
 }
 
 std::optional<std::chrono::nanoseconds> age_of_workers(const fs::path& folder) {

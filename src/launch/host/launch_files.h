@@ -12,6 +12,8 @@ namespace laggard::launch {
 
 // What its processes have left there for the coordinator.
 void read_signs(const std::filesystem::path& folder, wire::RingSet& set);
+// Likewise its `master`, once. Throws Error if this host cannot list its addresses.
+void read_master(const std::filesystem::path& folder, wire::RingSet& set);
 // How long ago torchrun started the folder's processes. Empty under any other launcher.
 std::optional<std::chrono::nanoseconds> age_of_workers(const std::filesystem::path& folder);
 

@@ -9,6 +9,7 @@
 #include <fstream>
 #include <random>
 #include <regex>
+#include <utility>
 
 #include "format/record.h"
 #include "model/error.h"
@@ -70,15 +71,21 @@ void sweep_abandoned() {
 
 RingFolder::RingFolder(fs::path path) : path_(std::move(path)) {
   check(path_);
-  if (mkdir(path_.c_str(), S_IRWXU) == 0 || errno == EEXIST) lock_ = open_folder(path_);
-  if (lock_ < 0) throw Error("cannot make {}: {}", path_.string(), std::strerror(errno));
+  hold();
+  sweep_abandoned();
+}
+
+void RingFolder::hold() {
+  const bool exists = mkdir(path_.c_str(), S_IRWXU) == 0 || errno == EEXIST;
+  const int folder = exists ? open_folder(path_) : -1;
+  if (folder < 0) throw Error("cannot make {}: {}", path_.string(), std::strerror(errno));
   // Anybody can read its name on a command line, and be first to make it.
-  if (struct stat status = {}; fstat(lock_, &status) != 0 || status.st_uid != geteuid()) {
-    close(lock_);
+  if (struct stat status = {}; fstat(folder, &status) != 0 || status.st_uid != geteuid()) {
+    close(folder);
     throw Error("{} belongs to another user", path_.string());
   }
+  close(std::exchange(lock_, folder));
   while (flock(lock_, LOCK_EX) != 0 && errno == EINTR) continue;
-  sweep_abandoned();
 }
 
 RingFolder::~RingFolder() { close(lock_); }

@@ -30,8 +30,10 @@ class RingFolder {
   const std::filesystem::path& path() const { return path_; }
   // The same for just those hosts that share this memory.
   uint64_t machine() const;
-  // Whether the process that held it before has removed it.
+  // Whether it has been removed, as by the process that held it before.
   bool is_gone() const;
+  // Makes and holds it again, like the constructor.
+  void hold();
   // The job is over, so it goes, unless it was left behind. Nothing else removes it.
   void finish() const;
   // It is still of use, so it stays.

@@ -14,7 +14,7 @@ namespace laggard::launch {
 
 using boost::asio::ip::tcp;
 
-// A host offers 19 at a time, and a port that was used is not free for another minute.
+// A host offers up to 19 at a time, and a port that was used is not free for another minute.
 constexpr int kFewestPorts = 64;
 
 PortRange PortRange::parse(const std::string& text) {

@@ -24,7 +24,7 @@ Seats seats_with_unplaced_rings(const Crew& crew) {
   for (const Crew::Part& part : crew.parts) {
     if (part.owner == 0 && part.set.ranks() > 0) seats |= part.seats;
   }
-  return seats;
+  return seats & ~crew.settled;
 }
 
 }  // namespace
@@ -118,7 +118,7 @@ void Coordinator::give_orders(const std::string& name, bool wants_hello) {
       const Launch& launch = launches_[number - 1];
       wire::Share& share = *orders.add_shares() = share_of(ring_set, seats, number);
       share.set_is_assigned(launch.supervisor.has_value());
-      share.set_is_whole(launch.set.rings() >= launch.set.ranks());
+      share.set_is_whole(!launch.takes_rings());
     }
   }
   orders.set_fan_in(options_.fan_in);
@@ -136,6 +136,7 @@ void Coordinator::give_orders(const std::string& name, bool wants_hello) {
   welcome.set_over(over_);
   welcome.set_terminated(terminated_at_.has_value());
   welcome.set_wants_hello(wants_hello);
+  welcome.set_wants_more_offers(crew.owes_more_offers);
   post(io_, crew.reply_to, message);
 }
 
@@ -199,6 +200,11 @@ void Coordinator::on_tick() {
   }
   assign_those_due();
   for (uint32_t number = 1; number <= launches_.size(); ++number) tend(number);
+  // A host that has died tells of no launch, and is missed only if it is asked.
+  if (is_between_launches() && !has_heard_all_hosts() && !stands_in() &&
+      io_.now() - roll_called_at_ >= std::max(kMissed, roll_call_interval(crews_.hosts()))) {
+    call_roll();
+  }
   remember();
   advance();
 }
@@ -236,11 +242,12 @@ void Coordinator::tend(uint32_t number) {
 
   Supervisor& supervisor = *launch.supervisor;
   supervisor.on_tick({.ring_set = {}, .processes = wire::NONE, .terminated_at = terminated_at_});
-  if (application_ended_at_) {
-    if (lacks_rings && all_rings_are_known(true))
-      supervisor.announce([](wire::Assignment& news) { news.set_lacks_ranks(true); });
-    supervisor.end(terminated_at_ || supervisor.assignment().lacks_ranks());
+  if (launch.takes_rings() && (has_heard_all_hosts() || has_failed_to_start(number))) {
+    supervisor.announce([](wire::Assignment& news) { news.set_lacks_ranks(true); });
+    for (const auto& [crew, member] : launch.members) give_orders(crew);  // They close its folders.
   }
+  if (application_ended_at_ || supervisor.assignment().lacks_ranks())
+    supervisor.end(terminated_at_ || supervisor.assignment().lacks_ranks());
   for (const std::string& warning : launch.warnings.review(
            supervisor, lacks_rings ? options_.advice_on_unheard_ranks : "", io_.now())) {
     platform_.say(number == 1 ? warning : fmt::format("launch {}: {}", number, warning));
@@ -251,6 +258,33 @@ void Coordinator::tend(uint32_t number) {
   if ((!hears_all || application_ended_at_) &&
       io_.now() - roll_called_at_ >= roll_call_interval(crews_.hosts()))
     call_roll();
+}
+
+// Its processes have ended, the script has gone on to another launch since, and every host has
+// looked in vain for its other ranks. It is given up sooner if a launch is waiting for its ports.
+bool Coordinator::has_failed_to_start(uint32_t number) const {
+  const Launch& launch = launches_[number - 1];
+  const Launch& latest = launches_.back();
+  // A rank's wrapper may run several programs under one name, and be far ahead of another rank's.
+  const bool is_of_same_start = is_named(launch.set) && launch.set.name() == latest.set.name() &&
+                                !launch.set.has_worker_started_ns();
+  if (runs(launch) || is_of_same_start || absent_hosts() > 0) return false;
+  const Span span = span_of(launch);
+  const net::Time ended_at = std::max(span.alive_at, span.grew_at);
+  const bool is_in_the_way = lacked_offers_at_ >= io_.now() - kProbe;
+  const net::Time due_at = ended_at + (is_in_the_way ? kLateRingsAppear : kLastRankStarts);
+  const auto has_looked = [&](const auto& entry) {
+    const Crew& crew = entry.second;
+    return crew.looked_at >= due_at && (seats_of(crew.muster.late()) | crew.absent()).none();
+  };
+  return span_of(latest).grew_at > ended_at && std::ranges::all_of(crews_.all(), has_looked) &&
+         strays().empty();
+}
+
+bool Coordinator::is_between_launches() const {
+  return std::ranges::none_of(launches_, [](const Launch& launch) {
+    return launch.supervisor && !launch.supervisor->finished();
+  });
 }
 
 net::Time Coordinator::idle_until() const {
@@ -266,18 +300,27 @@ net::Time Coordinator::idle_until() const {
 }
 
 // Each host has looked at its rings since the application ended, or is not waited for.
-bool Coordinator::all_rings_are_known(bool even_of_silent_hosts) const {
+bool Coordinator::all_rings_are_known() const {
   return hosts_have_joined() && strays().empty() &&
          std::ranges::all_of(crews_.all(), [&](const auto& entry) {
-           const Crew& crew = entry.second;
-           const Seats known = seats_of(crew.muster.final());
-           return includes(even_of_silent_hosts ? known : known | crews_.missed_of(crew),
-                           crew.seats);
+           return includes(crews_.missed_of(entry.second), seats_with_unplaced_rings(entry.second));
+         });
+}
+
+bool Coordinator::has_heard_all_hosts() const {
+  return application_ended_at_ && hosts_have_joined() && absent_hosts() == 0 &&
+         std::ranges::all_of(crews_.all(), [](const auto& entry) {
+           return seats_with_unplaced_rings(entry.second).none();
          });
 }
 
 void Coordinator::advance() {
-  if (over_ || !application_ended_at_ || !all_rings_are_known(false)) return;
+  if (!application_ended_at_) return;
+  // Once these have left, a new foreman will not tell of them.
+  for (const auto& [name, crew] : crews_.all()) {
+    if (over_) crews_.at(name).settled = crew.seats & ~seats_with_unplaced_rings(crew);
+  }
+  if (over_ || !all_rings_are_known()) return;
   for (uint32_t number = 1; number <= launches_.size(); ++number) {
     const std::optional<Supervisor>& supervisor = launches_[number - 1].supervisor;
     if (supervisor ? !supervisor->finished() : is_traceable(number)) return;
@@ -298,14 +341,14 @@ bool Coordinator::hosts_have_joined() const {
 
 Seats Coordinator::seats_with_unsaved_rows(const std::string& crew) const {
   Seats seats;
-  for (const Launch& launch : launches_) {
-    if (!launch.supervisor || rows_are_safe(launch.supervisor->assignment())) continue;
+  for (uint32_t number = 1; number <= launches_.size(); ++number) {
+    const Launch& launch = launches_[number - 1];
+    if (launch.supervisor ? rows_are_safe(launch.supervisor->assignment()) : !is_traceable(number))
+      continue;
     if (const auto member = launch.members.find(crew); member != launch.members.end())
       seats |= member->second.seats & ~member->second.safe;
-    if (launch.set.rings() < launch.set.ranks() && !launch.supervisor->assignment().lacks_ranks())
-      seats |= seats_with_unplaced_rings(crews_.at(crew));
   }
-  return seats;
+  return application_ended_at_ ? seats | seats_with_unplaced_rings(crews_.at(crew)) : seats;
 }
 
 std::vector<std::string> Coordinator::hosts_with_unsaved_rows() const {
@@ -315,14 +358,19 @@ std::vector<std::string> Coordinator::hosts_with_unsaved_rows() const {
 
 // A host that was lost before a launch began could not tell of its rings.
 std::vector<std::string> Coordinator::missed_hosts() const {
-  const bool lacks_rings = std::ranges::any_of(launches_, [](const Launch& launch) {
-    return launch.supervisor && !launch.supervisor->launch().assignment().ended() &&
-           launch.set.rings() < launch.set.ranks();
-  });
+  const auto lacks_rings = [](const Launch& launch) {
+    return launch.supervisor && !launch.supervisor->assignment().ended() && launch.takes_rings();
+  };
+  const bool needs_all = !application_ended_at_ &&
+                         (is_between_launches() || std::ranges::any_of(launches_, lacks_rings));
   return crews_.names_of([&](const std::string& name, const Crew& crew) {
     const Seats missed = crews_.missed_of(crew);
-    return lacks_rings || missed.none() ? missed : missed & seats_with_unsaved_rows(name);
+    return needs_all || missed.none() ? missed : missed & seats_with_unsaved_rows(name);
   });
+}
+
+size_t Coordinator::calls_for_hosts() const {
+  return launches_.size() + application_ended_at_.has_value();
 }
 
 std::vector<wire::Launch> Coordinator::launches() const {

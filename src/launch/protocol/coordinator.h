@@ -60,15 +60,22 @@ class Coordinator final : public net::Node {
   bool take_warning();
   void on_word_of_job(bool is_ending);
 
-  // There will be no further launch, and each has its outcome. The hosts leave when they hear it.
+  // Each launch has its outcome, and the hosts leave when they hear it. Only a host that was silent
+  // can tell of a further launch, and then it is not over after all.
   bool over() const { return over_; }
   size_t host_count() const { return crews_.hosts(); }
   bool hosts_have_joined() const;  // Or the rest are no longer waited for.
   bool has_rings() const { return !launches_.empty() || !strays().empty(); }
-  // Those that are out of touch, and whose rings may hold the only copy of some rows.
+  // Those that are out of touch, unless a launch runs that has no need of them.
   std::vector<std::string> missed_hosts() const;
-  // Those whose rings may.
+  // How many of those that the launcher was to start have never joined.
+  size_t absent_hosts() const { return launched_ - std::min<size_t>(launched_, crews_.hosts()); }
+  // It rises whenever there is a new reason to think that a missing host has rings.
+  size_t calls_for_hosts() const;
+  // Those whose rings may hold the only copy of some rows, even of a launch that nobody knows of.
   std::vector<std::string> hosts_with_unsaved_rows() const;
+  // The application has ended, and every host has told of all its rings, however silent it was.
+  bool has_heard_all_hosts() const;
   // Those that were assigned.
   std::vector<wire::Launch> launches() const;
 
@@ -107,6 +114,10 @@ class Coordinator final : public net::Node {
     bool may_be_mixed = false;
     bool is_foreign = false;  // A stand-in knows only that an earlier coordinator gave its number.
     std::optional<std::pair<uint32_t, uint64_t>> remembered;  // Its rings and its digest then.
+
+    bool takes_rings() const {
+      return set.rings() < set.ranks() && !(supervisor && supervisor->assignment().lacks_ranks());
+    }
   };
 
   // Of a launch's processes: when the first began, when the last did, and when one was last alive.
@@ -135,7 +146,9 @@ class Coordinator final : public net::Node {
   void call_roll_through_launches();
   Seats seats_with_unsaved_rows(const std::string& crew) const;
   void tend(uint32_t number);
-  bool all_rings_are_known(bool even_of_silent_hosts) const;
+  bool has_failed_to_start(uint32_t number) const;
+  bool is_between_launches() const;
+  bool all_rings_are_known() const;
   bool is_traceable(uint32_t number) const;
   void assign_those_due();
   void advance();
@@ -149,7 +162,7 @@ class Coordinator final : public net::Node {
   std::vector<net::Address> free_offers(const Nominee& nominee) const;
   bool has_turn(const Launch& launch) const;
   Allocation allocation_of(const Launch& launch, const Nominees& hosts) const;
-  std::optional<Placement> place_roles(const Launch& launch, const Nominees& all) const;
+  std::optional<Placement> place_roles(const Launch& launch, const Nominees& all);
   std::optional<wire::Assignment> assignment_for(uint32_t number);  // It must then be started.
   std::optional<wire::Assignment> without_roles(uint32_t number) const;
   void start(uint32_t number, wire::Assignment assignment);
@@ -168,7 +181,8 @@ class Coordinator final : public net::Node {
   bool place_strays();  // Returns whether none is left.
   const Crew::Part& part_of(const Stray& stray) const;
   uint32_t owner_for(const Stray& stray);
-  bool is_other_attempt(const Launch& launch, const Stray& stray) const;
+  bool may_take(const Launch& launch, const Stray& stray) const;
+  static bool may_have_changed_hosts(const Launch& one, const Launch& other);
   bool is_named(const wire::RingSet& set) const;
   Verdict judge(const Launch& first, const Launch& second) const;
   bool find_mixed_launches();  // Returns whether it is sure of all.
@@ -189,6 +203,8 @@ class Coordinator final : public net::Node {
   net::Time roll_called_at_;
   net::Time next_rousing_at_ = net::kAtOnce;
   net::Time ticked_at_{};
+  net::Time wanted_offers_at_{};
+  net::Time lacked_offers_at_ = net::kAtOnce;
   std::optional<net::Time> terminated_at_;
   std::optional<net::Time> application_ended_at_;
   bool has_news_ = true;  // Of the hosts' rings, some of which it has yet to act on.

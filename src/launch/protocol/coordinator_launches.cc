@@ -7,6 +7,7 @@
 
 #include "format/record.h"
 #include "launch/protocol/coordinator.h"
+#include "launch/protocol/evidence.h"
 #include "model/limits.h"
 
 namespace laggard::launch {
@@ -110,47 +111,60 @@ bool Coordinator::is_named(const wire::RingSet& set) const {
   return !set.name().empty() && !options_.environment.contains(format::checksum(set.name()));
 }
 
-// Two launches may have the same name and size, but the first has all its rings before the second.
-// Without a name, one that lacks some is over once its processes are, as for a recorder.
+// Without a name, a launch that lacks some rings is over once its processes are, as for a recorder.
+bool Coordinator::may_take(const Launch& launch, const Stray& stray) const {
+  const wire::RingSet& set = part_of(stray).set;
+  if (kind_of(launch.set) != kind_of(set) || !launch.takes_rings()) return false;
+  for (const auto& [crew, member] : launch.members) {
+    if (crew == stray.crew && (member.seats & part_of(stray).seats).any()) return false;
+    for (const wire::RingSet& its : member.sets) {
+      if (are_of_different_launches(its, set)) return false;
+    }
+  }
+  if (runs(launch)) return true;
+  // All of an MPI's processes are alive when one begins, so those were a wrapper's tools.
+  if (set.is_of_world() && !launch.set.is_of_world()) return false;
+  const Span span = span_of(launch);
+  return is_named(set) || stray.began_at <= std::max(span.alive_at, span.grew_at + kRingsAppear);
+}
+
+// Two launches may have the same name and size. Unless their commands tell them apart, the first
+// has all its rings before the second.
 uint32_t Coordinator::owner_for(const Stray& stray) {
   const wire::RingSet& set = part_of(stray).set;
-  for (uint32_t index = 0; index < launches_.size(); ++index) {
-    const Launch& launch = launches_[index];
-    if (kind_of(launch.set) != kind_of(set) || launch.set.rings() >= set.ranks()) continue;
-    const auto member = launch.members.find(stray.crew);
-    const bool has_its_hosts =
-        member != launch.members.end() && (member->second.seats & part_of(stray).seats).any();
-    if (has_its_hosts || is_other_attempt(launch, stray)) continue;
-    // All of an MPI's processes are alive when one begins, so those were a wrapper's tools.
-    if (set.is_of_world() && !launch.set.is_of_world() && !runs(launch)) continue;
-    if (is_named(set) || runs(launch)) return index + 1;
-    const Span span = span_of(launch);
-    if (stray.began_at <= std::max(span.alive_at, span.grew_at + kRingsAppear)) return index + 1;
+  uint32_t first = 0;
+  for (uint32_t number = 1; number <= launches_.size(); ++number) {
+    if (!may_take(launches_[number - 1], stray)) continue;
+    if (set.command().empty() || span_of(launches_[number - 1]).command == set.command())
+      return number;
+    if (first == 0) first = number;
   }
+  if (first != 0) return first;
   Launch& launch = launches_.emplace_back();
   launch.set = set;
   launch.set.clear_rings();
   if (!is_traceable(launches_.size())) {
     platform_.say("a further launch goes untraced, because the given aggregators serve one run");
+  } else {
+    over_ = false;
   }
   return launches_.size();
 }
 
-// torchrun starts all workers of an attempt at once, when it has ended those of the last. So two
-// hosts' workers are of one attempt only if each host's were started before the other's ended.
-bool Coordinator::is_other_attempt(const Launch& launch, const Stray& stray) const {
-  const auto precedes = [](const wire::RingSet& earlier, const wire::RingSet& later) {
-    // A host that has fallen silent may have been lost, and replaced in the next attempt.
-    const net::Time last_alive = net::Time(std::max(earlier.alive_ns(), earlier.grew_ns())) +
-                                 (earlier.running() ? kRingsAppear : 0s);
-    return later.has_worker_started_ns() && last_alive < net::Time(later.worker_started_ns());
+// Where one has all hosts of the other, each host has seen whether they ran side by side. Nor can
+// two launches have changed hosts if each has only one.
+bool Coordinator::may_have_changed_hosts(const Launch& one, const Launch& other) {
+  const auto is_within = [](const Launch& inner, const Launch& outer) {
+    return std::ranges::all_of(inner.members, [&](const auto& entry) {
+      const auto found = outer.members.find(entry.first);
+      return found != outer.members.end() && includes(found->second.seats, entry.second.seats);
+    });
   };
-  const wire::RingSet& set = part_of(stray).set;
-  return set.has_worker_started_ns() && std::ranges::any_of(launch.members, [&](const auto& entry) {
-           return std::ranges::any_of(entry.second.sets, [&](const wire::RingSet& its) {
-             return precedes(its, set) || precedes(set, its);
-           });
-         });
+  const auto has_one_host = [](const Launch& launch) {
+    return launch.members.size() == 1 && launch.members.begin()->second.seats.count() == 1;
+  };
+  return !is_within(one, other) && !is_within(other, one) &&
+         !(has_one_host(one) && has_one_host(other));
 }
 
 // A host that no muster tells of may have any process still running.
@@ -187,13 +201,27 @@ Coordinator::Verdict Coordinator::judge(const Launch& first, const Launch& secon
   const auto is_whole = [](const Launch& launch) {
     return launch.set.rings() == launch.set.ranks();
   };
+  const auto holds_of_all_sets = [](const Launch& launch, const auto& holds) {
+    return std::ranges::all_of(launch.members, [&](const auto& entry) {
+      return std::ranges::all_of(entry.second.sets, holds);
+    });
+  };
+  if (holds_of_all_sets(first, [&](const wire::RingSet& set) {
+        return holds_of_all_sets(second, std::bind_front(meet_at_different_hosts, std::cref(set)));
+      })) {
+    return Verdict::kApart;
+  }
+  if (is_named(first.set) && !(first.set.has_twins() && second.set.has_twins()) &&
+      !(is_whole(first) && is_whole(second) && may_have_changed_hosts(first, second))) {
+    return Verdict::kApart;
+  }
   // A name counts unless there is reason to doubt it, since a rank may start a helper that records.
   // Each of the first three shows that all of one program's processes are together.
   if (is_named(first.set)) {
     const std::string program = one.program.value_or(""), helper = other.program.value_or("");
     if (first.set.is_of_world() != second.set.is_of_world() || (!ones.empty() && ones != others) ||
         (!program.empty() && !helper.empty() && program != helper) ||
-        other.began_at - one.grew_at >= kHelperFollows) {
+        (first.set.has_twins() && other.began_at - one.grew_at >= kHelperFollows)) {
       return Verdict::kApart;
     }
   }
@@ -226,7 +254,7 @@ bool Coordinator::find_mixed_launches() {
   for (uint32_t number = 1; number <= launches_.size(); ++number) {
     const wire::RingSet& set = launches_[number - 1].set;
     if (set.rings() > set.ranks()) doubt(number);
-    if ((is_named(set) && !set.has_twins()) || set.ranks() == 1) continue;
+    if (set.ranks() == 1) continue;
     const Span span = span_of(launches_[number - 1]);
     if (span.began_at == net::Time::max()) continue;
     std::map<uint32_t, net::Time>& others = starting[kind_of(set)];

@@ -93,7 +93,7 @@ Allocation Coordinator::allocation_of(const Launch& launch, const Nominees& host
 
 // A host offers more once it has heard of the last launch. One that stays short gets no roles.
 std::optional<Coordinator::Placement> Coordinator::place_roles(const Launch& launch,
-                                                               const Nominees& all) const {
+                                                               const Nominees& all) {
   const uint32_t tiles = tiles_of(launch);
   for (Allocation hosts = allocation_of(launch, all);
        !hosts.busy.empty() || !hosts.spare.empty();) {
@@ -107,7 +107,14 @@ std::optional<Coordinator::Placement> Coordinator::place_roles(const Launch& lau
       return free_offers(all.at(need.first)).size() >= need.second;
     });
     if (lacking.empty()) return placement;
-    if (io_.now() - launch.grew_at < kRingsAppear) break;
+    for (const auto& [name, need] : lacking) {
+      const std::string& crew = *all.at(name).crew;
+      if (std::exchange(crews_.at(crew).owes_more_offers, true)) continue;
+      wanted_offers_at_ = io_.now();
+      give_orders(crew, /*wants_hello=*/true);
+    }
+    if (io_.now() - std::max(launch.grew_at, wanted_offers_at_) < kRingsAppear) break;
+    lacked_offers_at_ = io_.now();
     for (std::vector<std::string>* names : {&hosts.busy, &hosts.spare})
       std::erase_if(*names, [&](const std::string& name) { return lacking.contains(name); });
   }

@@ -29,7 +29,10 @@ struct Crew {
   net::Address reply_to;  // Empty until that one has been heard.
   wire::Muster muster;    // The latest that counted, without its parts.
   std::vector<Part> parts;
-  Seats seats;                                   // All that were ever heard of.
+  Seats seats;  // All that were ever heard of.
+  Seats
+      settled;  // Those whose rings are all in launches, as they were after the application's end.
+  bool owes_more_offers = false;
   std::map<uint32_t, const std::string*> names;  // By seat, as far as they are known.
   // By the ring sets' place among their hosts', and then by launch.
   std::map<uint32_t, std::map<uint32_t, Seats>> shares;

@@ -133,6 +133,11 @@ wire::Welcome Foreman::welcome_for(const Member& member) const {
     if (share.is_assigned()) welcome.set_owners(share.ring_set(), share.launch());
     if (share.is_whole()) welcome.add_whole(share.ring_set());
   }
+  // A host that was silent must not leave on old news, with rings that nobody knows of.
+  if (!hello.is_final()) welcome.clear_over();
+  for (int set = 0; set < hello.ring_sets_size(); ++set) {
+    if (hello.ring_sets(set).ranks() > 0 && member.owner_of(set) == 0) welcome.clear_over();
+  }
   return welcome;
 }
 

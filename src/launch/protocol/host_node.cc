@@ -70,6 +70,7 @@ void HostNode::take_welcome(const wire::Welcome& welcome) {
   bool news = !welcome.launches().empty() || (welcome.application_ended() && !application_ended_);
   application_ended_ |= welcome.application_ended();
   over_ |= welcome.over();
+  offers_more_ |= welcome.wants_more_offers();
   coordinators_process_ = welcome.process();
   if (welcome.has_first()) first_ = welcome.first();
   for (std::optional<net::Time>* at : {&terminated_at_, &launcher_stopped_at_}) {
@@ -240,7 +241,7 @@ int64_t HostNode::latest_roll_call_ns() const {
 }
 
 void HostNode::say_hello(const std::vector<wire::RingSet>& rings, bool is_calm) {
-  while (offers_.size() < kStores + kMaxAggregatorsOnHost) {
+  while (offers_.size() < kStores + (offers_more_ ? kMaxAggregatorsOnHost : aggregators_for(1))) {
     net::Address address = platform_.reserve_address();
     if (address.empty()) break;
     offers_.push_back(std::move(address));
@@ -324,7 +325,9 @@ bool HostNode::done() const {
   };
   if (std::ranges::any_of(supervisors_, owes_word) && io_.now() - welcomed_at_ < kVacancy)
     return false;
-  const net::Time patience = terminated_at_ || launcher_stopped_at_ ? kMissed : kLeaveAlone;
+  const net::Time patience = terminated_at_ || launcher_stopped_at_ ? kMissed
+                             : application_ended_                   ? kKeepRows
+                                                                    : kLeaveAlone;
   return (over_ && crew_.may_leave()) || (!has_orphans_ && io_.now() - needed_at_ >= patience);
 }
 

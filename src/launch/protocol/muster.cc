@@ -7,6 +7,8 @@
 #include <set>
 #include <tuple>
 
+#include "launch/protocol/assignment.h"
+#include "launch/protocol/evidence.h"
 #include "launch/protocol/layout.h"
 #include "launch/protocol/seats.h"
 #include "launch/protocol/timing.h"
@@ -39,7 +41,7 @@ bool may_join(const Part& part, const Part& later) {
   const bool goes_by_name = !set.name().empty() && !set.has_twins() && !next.has_twins();
   return set.rings() + next.rings() <= set.ranks() && next.began_ns() <= set.alive_ns() &&
          net::Time(next.began_ns() - set.began_ns()) < kRingsAppear &&
-         (goes_by_name || set.command() == next.command());
+         (goes_by_name || set.command() == next.command()) && !are_of_different_launches(set, next);
 }
 
 void join(Part& part, const Part& later) {
@@ -50,6 +52,11 @@ void join(Part& part, const Part& later) {
   set.set_grew_ns(std::max(set.grew_ns(), later.set.grew_ns()));
   set.set_alive_ns(std::max(set.alive_ns(), later.set.alive_ns()));
   set.set_has_twins(set.has_twins() || later.set.has_twins());
+  if (const wire::RankSpan& span = later.set.span(); span.count() > 0) {
+    for (const uint32_t rank : {span.first(), span.first() + span.count() - 1})
+      add_rank(*set.mutable_span(), rank);
+  }
+  if (later.set.master_size() > set.master_size()) *set.mutable_master() = later.set.master();
   set.clear_parent();  // Processes on two hosts have no parent in common.
   if (set.command() != later.set.command()) set.clear_command();
   if (set.program() != later.set.program()) set.clear_program();
@@ -63,7 +70,6 @@ std::vector<Part> parts_at(int index, Members members) {
     if (index >= hello.ring_sets_size() || hello.ring_sets(index).ranks() == 0) continue;
     Part& part = singles.emplace_back();
     part.set = shifted(hello.ring_sets(index), member->behind);
-    part.set.clear_span();
     part.owner = member->owner_of(index);
     part.seats.set(hello.seat());
     if (std::ranges::binary_search(hello.finished(), part.owner) ||

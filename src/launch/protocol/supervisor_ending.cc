@@ -32,11 +32,15 @@ void Supervisor::notice_ending() {
   }
   const bool has_heard_all = now - watching_since_ >= in_touch_for(beat());
   if (self_.coordinates() || !has_heard_all) return;
-  if (!reports_.include_two_of(assignment())) {
-    // After a cut, the hosts whose ranks still run may be the last to be heard again.
+  const bool hears_enough = reports_.include_two_of(assignment());
+  const tree::wire::Status* root = prober_->root();
+  const bool misses_running_ranks = root &&
+                                    root->progress().running() > root->progress().active() &&
+                                    prober_->missed_ranks_for() < kMissedRanksMayRun;
+  // After a cut, the hosts whose ranks still run may be the last to be heard again.
+  if (!hears_enough || misses_running_ranks)
     running_at_ = std::max(running_at_, now + tree::kReconnection - kEndsWithoutCoordinator);
-    return;
-  }
+  if (!hears_enough) return;
   const bool any_runs = reports_.any(wire::RUNNING);
   const bool all_ended = reports_.any(wire::ENDED) && !any_runs;
   if (!all_ended) running_at_ = now;

@@ -52,6 +52,9 @@ inline constexpr net::Time kFindingAForeman = 2 * kUnanswered + 2s;
 // While the application runs, a host without rings may only be late. Taken for a spare one, it
 // would get the heaviest roles beside its ranks.
 inline constexpr net::Time kLateRingsAppear = 5s;
+// A launch that lacks ranks waits so long for them, once the others have ended and another launch
+// has followed it.
+inline constexpr net::Time kLastRankStarts = 5min;
 // First contact. The first assignment waits so long for the next host's first rings, for the next
 // host if the launcher has said how many there are, for one if it has not, and for the first.
 inline constexpr net::Time kRingsAppear = 1500ms;
@@ -67,8 +70,9 @@ inline constexpr net::Time kClocksAgree = 50ms;
 inline constexpr net::Time kVacancy = 10s;
 // It grows, so that a role that fails on every host does not leave thousands of stuck processes.
 inline net::Time vacancy_after(uint64_t generation) { return kVacancy + generation * 1s; }
-// The launcher is run again once a host with ranks has been missed so long, and ever more rarely.
+// The launcher is run again once a host has been missed so long, and ever more rarely.
 inline constexpr net::Time kRevive = 2s;
+inline constexpr net::Time kRarestRevival = 5min;
 inline constexpr net::Time kInvitationRetry = 3s;
 // The user hears of a trouble that has lasted so long.
 inline constexpr net::Time kWorthTelling = 3s;
@@ -80,6 +84,9 @@ inline constexpr net::Time kGraceAfterSigterm = 15s;
 inline constexpr net::Time kSignalReachesAll = 5s;
 // Without the coordinator, a run is ending once no heard process has run for so long.
 inline constexpr net::Time kEndsWithoutCoordinator = 30s;
+// But ranks that the root misses may still run, beside a coordinator that is cut off with them.
+// They are waited for so long, which is the root's own deadline by default.
+inline constexpr net::Time kMissedRanksMayRun = 15min;
 
 // From when a run is ending. By this one, the root knows which ranks are silent.
 inline constexpr net::Time kEndIfAllAreHeard = tree::kSilence + 1s;

@@ -61,7 +61,7 @@ std::map<std::string, Warnings::Trouble> Warnings::troubles(const Supervisor& su
                        "saving has resumed"};
   } else if (root->has_header() && root->progress().silent() > 0) {
     found["ranks"] = {
-        fmt::format("ranks {} cannot be heard; {}", ranks_text(root->progress().holding()),
+        fmt::format("ranks {} cannot be heard; {}", ranks_text(root->progress().silent_ranks()),
                     advice.empty() ? "their rows wait in their rings" : advice),
         "all ranks are heard again"};
   }

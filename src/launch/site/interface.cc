@@ -59,6 +59,12 @@ std::string address_of_interface(const std::string& name) {
 
 }  // namespace
 
+std::vector<std::string> names_of_this_host() {
+  std::vector<std::string> names = {ip::host_name()};
+  for (const ip::address& address : own_addresses("")) names.push_back(address.to_string());
+  return names;
+}
+
 Listening listening_on(const std::string& interface) {
   try {
     return {address_of_interface(interface), ""};

@@ -12,6 +12,8 @@
 namespace laggard::launch {
 namespace {
 
+constexpr size_t kManyLaunchers = 8;
+
 Arguments words_of(const HostLauncher& launcher, const MemoryFile& host_file) {
   Arguments words = launcher.words;
   if (!launcher.hosts.empty())
@@ -33,17 +35,19 @@ Launchers::Launchers(Launcher launcher, Arguments host_command, std::filesystem:
       log_(std::move(log)),
       first_(launcher_({}), command_, log_) {}
 
-void Launchers::tend(const Arguments& missed_hosts, net::Time now) {
+void Launchers::tend(const std::optional<Arguments>& missed, size_t occasion, net::Time now) {
   std::erase_if(later_, [](Started& launcher) { return launcher.process.poll().has_value(); });
-  if (missed_hosts.empty()) {
-    missed_since_.reset();
+  const bool is_new = std::exchange(occasion_, occasion) != occasion;
+  if (!missed) return next_try_at_.reset();
+  // Launchers that hang on a dead host must not pile up with a script's launches.
+  if (!next_try_at_ || (is_new && later_.size() < kManyLaunchers)) {
     patience_ = kRevive;
-    return;
+    next_try_at_ = std::min(next_try_at_.value_or(net::kNoDeadline), now + patience_);
   }
-  if (!missed_since_) missed_since_ = now;
-  if (now - *missed_since_ < patience_) return;
-  patience_ *= 3;
-  start_later(launcher_(missed_hosts), join(command_, {"--revive"}));
+  if (now < *next_try_at_) return;
+  patience_ = std::min(2 * patience_, kRarestRevival);
+  next_try_at_ = now + patience_;
+  start_later(launcher_(*missed), join(command_, {"--revive"}));
 }
 
 void Launchers::add(const std::vector<HostLauncher>& launchers) {
@@ -59,7 +63,7 @@ void Launchers::start_later(const HostLauncher& launcher, const Arguments& comma
 }
 
 bool Launchers::all_have_ended() {
-  tend({}, {});
+  tend(std::nullopt, occasion_, {});
   return first_ending() && later_.empty();
 }
 

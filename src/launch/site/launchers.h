@@ -1,5 +1,5 @@
 // The commands that start `laggard host` on each host: the first, and those that are run later to
-// revive a host whose processes were all killed. Main thread only.
+// revive a host whose processes were all killed, or never started. Main thread only.
 #pragma once
 
 #include <filesystem>
@@ -21,8 +21,9 @@ class Launchers {
   // Starts `host_command` on all hosts. Every launcher writes to `log`.
   Launchers(Launcher launcher, Arguments host_command, std::filesystem::path log);
 
-  // Call it on every tick.
-  void tend(const Arguments& missed_hosts, net::Time now);
+  // Call it on every tick. `missed` is absent if no host is, and empty if nobody knows which. Tries
+  // come ever more rarely, and are brought forward whenever `occasion` changes.
+  void tend(const std::optional<Arguments>& missed, size_t occasion, net::Time now);
   // Starts the host command once more, after each of `launchers`. On each host the first to come
   // serves, and another only waits.
   void add(const std::vector<HostLauncher>& launchers);
@@ -46,7 +47,8 @@ class Launchers {
   const std::filesystem::path log_;
   Started first_;
   std::list<Started> later_;
-  std::optional<net::Time> missed_since_;
+  std::optional<net::Time> next_try_at_;
+  size_t occasion_ = 0;
   net::Time patience_ = kRevive;
 };
 

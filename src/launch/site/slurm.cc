@@ -123,13 +123,17 @@ void preload_by_options(const std::string& preloads, const Variables& variables,
   command.insert(command.begin() + 1, fmt::format("--export={}{}", exported, assignment));
 }
 
-// `field` is one of squeue's formats.
+// `field` is one of squeue's formats. squeue reads its own variables as filters.
 Arguments question_about_job(const std::string& field) {
-  // One job of an array has the number of the whole array.
-  const std::string task = variable("SLURM_ARRAY_TASK_ID");
-  const std::string job = task.empty() ? variable("SLURM_JOB_ID")
-                                       : fmt::format("{}_{}", variable("SLURM_ARRAY_JOB_ID"), task);
-  return {"squeue", "--noheader", "--format=" + field, "--jobs", job};
+  Arguments words = {"env"};
+  for (const auto& [name, value] : environment()) {
+    if (name.starts_with("SQUEUE_")) words.push_back("--unset=" + name);
+  }
+  // One job of an array has the number of the whole array. In any other job, the array's variables
+  // may be those of the task that submitted it.
+  std::string job = variable("SLURM_JOB_ID");
+  if (job == variable("SLURM_ARRAY_JOB_ID")) job += '_' + variable("SLURM_ARRAY_TASK_ID");
+  return join(words, {"squeue", "--noheader", "--format=" + field, "--jobs", job});
 }
 
 }  // namespace

@@ -34,15 +34,20 @@ bool was_started_with(int pid, const char* variable) {
 
 }  // namespace
 
+int64_t started_ns(int pid) {
+  const std::optional<ProcStat> process = read_proc_stat(pid);
+  if (!process) return 0;
+  const int64_t suspended_ns = clock_ns(CLOCK_BOOTTIME) - clock_ns(CLOCK_MONOTONIC);
+  const int64_t tick_ns = std::nano::den / sysconf(_SC_CLK_TCK);
+  return static_cast<int64_t>(process->start_ticks) * tick_ns - suspended_ns;
+}
+
 int64_t worker_started_ns() {
   if (std::getenv(kElasticVariable) == nullptr || this_process().pid == 0) return 0;
   std::optional<ProcStat> worker = read_proc_stat(getpid());
   while (worker && was_started_with(worker->parent, kElasticVariable))
     worker = read_proc_stat(worker->parent);
-  if (!worker) return 0;
-  const int64_t suspended_ns = clock_ns(CLOCK_BOOTTIME) - clock_ns(CLOCK_MONOTONIC);
-  const int64_t tick_ns = std::nano::den / sysconf(_SC_CLK_TCK);
-  return static_cast<int64_t>(worker->start_ticks) * tick_ns - suspended_ns;
+  return worker ? started_ns(worker->pid) : 0;
 }
 
 // The mark is "DIGEST:PROCESS:DEPTH". The digest has the rank, since a rank may also start the

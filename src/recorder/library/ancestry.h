@@ -11,6 +11,9 @@ inline constexpr char kLaunchesVariable[] = "LAGGARD_LAUNCHES";
 // torchrun sets it for its workers. Every attempt of an elastic job has the same.
 inline constexpr char kElasticVariable[] = "TORCHELASTIC_RUN_ID";
 
+// On CLOCK_MONOTONIC. Zero if /proc does not say.
+int64_t started_ns(int pid);
+
 // When torchrun started this process, or the wrapper that it descends from, on CLOCK_MONOTONIC.
 // Zero under any other launcher, or if /proc does not say.
 int64_t worker_started_ns();

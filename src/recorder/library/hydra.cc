@@ -13,10 +13,10 @@
 namespace laggard {
 
 // The proxy that started the host's ranks has "--control-port HOST:PORT" on its command line.
-int hydra_control_port(int pmi_socket) {
+HydraLaunch hydra_launch_at(int pmi_socket) {
   ucred proxy{};
   socklen_t size = sizeof proxy;
-  if (getsockopt(pmi_socket, SOL_SOCKET, SO_PEERCRED, &proxy, &size) != 0) return 0;
+  if (getsockopt(pmi_socket, SOL_SOCKET, SO_PEERCRED, &proxy, &size) != 0) return {};
   char path[48];
   std::snprintf(path, sizeof path, "/proc/%d/cmdline", proxy.pid);
   const Descriptor file(open(path, O_RDONLY | O_CLOEXEC));
@@ -26,13 +26,15 @@ int hydra_control_port(int pmi_socket) {
   for (ssize_t offset = 0; offset < bytes; offset += std::strlen(previous) + 1) {
     const char* colon = std::strrchr(words + offset, ':');
     if (colon != nullptr && std::strcmp(previous, "--control-port") == 0) {
-      int port = 0;
-      std::from_chars(colon + 1, std::end(words), port);
-      return port;
+      HydraLaunch launch{.proxy = proxy.pid};
+      std::from_chars(colon + 1, std::end(words), launch.port);
+      std::snprintf(launch.host, sizeof launch.host, "%.*s",
+                    static_cast<int>(colon - words - offset), words + offset);
+      return launch;
     }
     previous = words + offset;
   }
-  return 0;
+  return {};
 }
 
 }  // namespace laggard

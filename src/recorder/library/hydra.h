@@ -4,8 +4,14 @@
 
 namespace laggard {
 
-// The port on which this launch's mpiexec listens, the same for all of its ranks on every host.
-// `pmi_socket` is the descriptor that PMI_FD names. Zero unless Hydra is at its other end.
-int hydra_control_port(int pmi_socket);
+struct HydraLaunch {
+  // Where its mpiexec listens, the same for all of its ranks on every host.
+  char host[256] = {};
+  int port = 0;
+  int proxy = 0;  // The process that has started this host's ranks.
+};
+
+// `pmi_socket` is the descriptor that PMI_FD names. All is zero unless Hydra is at its other end.
+HydraLaunch hydra_launch_at(int pmi_socket);
 
 }  // namespace laggard

@@ -49,8 +49,10 @@ inline constexpr char kOtherParentsName[] = "other-parents";
 // Likewise for a digest of their commands.
 inline constexpr char kCommandName[] = "command";
 inline constexpr char kOtherCommandsName[] = "other-commands";
-// Under torchrun, one has the first process's worker_started_ns.
+// Under torchrun or Hydra, one has the first process's worker_started_ns.
 inline constexpr char kWorkerName[] = "worker";
+// And one has the host at which the ranks meet: MASTER_ADDR, or that of mpiexec.
+inline constexpr char kMasterName[] = "master";
 inline constexpr uint32_t kMaxLaunches = 10'000;
 
 // Ticks get a third as much room as steps, so a quarter of the ring.

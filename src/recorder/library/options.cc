@@ -94,8 +94,8 @@ bool read_settings(Options& options) {
   return true;
 }
 
-const Launcher* find_launcher() {
-  for (const Launcher& launcher : kLaunchers) {
+const Launcher* find_launcher(std::span<const Launcher> among = kLaunchers) {
+  for (const Launcher& launcher : among) {
     if (variable(launcher.rank) && variable(launcher.size) && variable(launcher.sign))
       return &launcher;
   }
@@ -116,10 +116,10 @@ bool read_rank_and_size(int32_t& rank, int32_t& size) {
 }
 
 // Zero under any other launcher.
-int hydra_launch() {
+HydraLaunch hydra_launch() {
   int socket = -1;
   const bool has_socket = variable("PMI_FD") != nullptr && parse(variable("PMI_FD"), socket);
-  return has_socket ? hydra_control_port(socket) : 0;
+  return has_socket ? hydra_launch_at(socket) : HydraLaunch();
 }
 
 // All ranks that PyTorch's variables number meet at one port. Zero for others, such as the tasks of
@@ -130,6 +130,22 @@ uint16_t meeting_port() {
   uint16_t port = 0;
   return launcher && std::strcmp(launcher->rank, "RANK") == 0 && text && parse(text, port) ? port
                                                                                            : 0;
+}
+
+// Zero if the variable holds none.
+int32_t number_in(const char* name) {
+  int32_t number = 0;
+  return variable(name) != nullptr && parse(variable(name), number) ? number : 0;
+}
+
+// Whether the launcher around torchrun started fewer of its agents than the job has, as with an
+// srun for each host. Then each of those commands has another name for the one launch.
+bool is_torchrun_of_several_commands() {
+  const Launcher* const outer = find_launcher(std::span(kLaunchers).subspan(1));
+  const int32_t own_ranks = number_in("LOCAL_WORLD_SIZE");
+  const int32_t agents = std::max(number_in("GROUP_WORLD_SIZE"),
+                                  own_ranks > 0 && own_ranks < number_in("WORLD_SIZE") ? 2 : 1);
+  return find_launcher() == kLaunchers && outer != nullptr && number_in(outer->size) < agents;
 }
 
 // What the launcher calls the launch, or nothing. TORCHELASTIC_RESTART_COUNT is no part of it,
@@ -144,7 +160,8 @@ void launchers_name(bool is_one_launch, std::span<char> name) {
     std::snprintf(name.data(), name.size(), "torch-%s", id);
     return;
   }
-  if (const int port = hydra_launch(); port != 0) {
+  if (is_torchrun_of_several_commands()) return;
+  if (const int port = hydra_launch().port; port != 0) {
     std::snprintf(name.data(), name.size(), "port%d", port);
     return;
   }
@@ -167,6 +184,11 @@ void name_launch(Options& options) {
   write(0);
   if (!is_one_launch || options.size == 1) return;
   options.worker_started_ns = worker_started_ns();
+  const bool is_hydras = std::string_view(name).starts_with("port") && port == 0;
+  const HydraLaunch hydra = is_hydras ? hydra_launch() : HydraLaunch();
+  if (is_hydras) options.proxy_started_ns = started_ns(hydra.proxy);
+  if (const char* master = port != 0 ? variable("MASTER_ADDR") : hydra.host)
+    std::snprintf(options.master, sizeof options.master, "%s", master);
   write(inherit_depth(options.launch, options.rank));
 }
 

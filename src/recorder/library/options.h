@@ -45,6 +45,8 @@ struct Options {
   char launch[320] = {};          // Empty unless each launch is to have a folder of its own.
   bool has_twin = false;          // See kTwinsName.
   int64_t worker_started_ns = 0;  // See kWorkerName.
+  int64_t proxy_started_ns = 0;   // Under Hydra, likewise.
+  char master[256] = {};          // See kMasterName.
 };
 
 // False, with `place` unchanged, if the name is too long.

@@ -128,6 +128,13 @@ bool is_in_world() {
   return has_started != 0 || tools_word.is_in_world;
 }
 
+// Hydra's port may be that of the last launch. But no process of an MPI ends well before all have
+// been started, so its launches follow each other like torchrun's attempts.
+void note_start_under_hydra(Options& options) {
+  if (options.proxy_started_ns != 0 && (PMPI_Initialized != nullptr || is_in_world()))
+    options.worker_started_ns = options.proxy_started_ns;
+}
+
 // Of its arguments, its working folder, and the port at which PyTorch's ranks meet.
 uint32_t digest_of_command() {
   char text[PATH_MAX];
@@ -146,8 +153,11 @@ void leave_signs(const Descriptor& folder, const Options& options) {
   if (is_in_world()) agree_on(folder, kWorldName, "yes");
   if (options.has_twin) agree_on(folder, kTwinsName, "yes");
   char started[24];
-  std::snprintf(started, sizeof started, "%" PRId64, options.worker_started_ns);
+  // A launch of Hydra's can be shorter than the error in setting two hosts' clocks side by side.
+  const int64_t leeway_ns = options.proxy_started_ns != 0 ? 500'000'000 : 0;
+  std::snprintf(started, sizeof started, "%" PRId64, options.worker_started_ns - leeway_ns);
   if (options.worker_started_ns != 0) agree_on(folder, kWorkerName, started);
+  if (options.master[0] != '\0') agree_on(folder, kMasterName, options.master);
   char parent[16];
   std::snprintf(parent, sizeof parent, "%d", getppid());
   if (getppid() <= 1 || agree_on(folder, kParentName, parent) != LAGGARD_OK)
@@ -360,6 +370,7 @@ int open_recorder(const laggard_options& given, bool is_handle, uint32_t tools_r
   if (!has_glibc()) return LAGGARD_OFF;
   Options options;
   if (const int result = complete_options(given, options); result != LAGGARD_OK) return result;
+  note_start_under_hydra(options);
   options.is_handle = is_handle;
   options.tools_regions = tools_regions;
   options.early = early;

@@ -261,6 +261,7 @@ wire::Progress TileRanks::progress(net::Time now) const {
     progress.set_running(progress.running() + runs);
     progress.set_active(progress.active() + (runs && in_touch));
     add_silent(progress, process.owes_rows() && !in_touch, process.next_step);
+    if (process.owes_rows() && !in_touch) add_ranks(*progress.mutable_silent_ranks(), own);
     runs
         ? progress.set_ring_rows(smaller_ring(progress.ring_rows(), process.ring_rows))
         : progress.set_ended_ring_rows(smaller_ring(progress.ended_ring_rows(), process.ring_rows));
