@@ -426,9 +426,10 @@ void require_all_rows_despite_a_silent_host(uint64_t seed, uint32_t lone_hosts) 
   }
   script.wait(kEach);
   coordinator.on_application_end();
-  ASSERT_TRUE(script.world.run_until(ends_at + launch::kLatestRows, [&] {
+  const bool has_heard_all = script.world.run_until(ends_at + launch::kLatestRows, [&] {
     return coordinator.has_heard_all_hosts() && coordinator.hosts_with_unsaved_rows().empty();
-  }));
+  });
+  ASSERT_EQ(has_heard_all, !(dies && victim.folders.empty()));
   std::set<std::pair<uint32_t, uint32_t>> owners_of_steps;
   for (const BareHost& host : script.hosts) {
     ASSERT_EQ(host.memory.owners_size(), std::ssize(host.folders));
