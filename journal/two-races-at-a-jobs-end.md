@@ -52,7 +52,7 @@ late is running, and most likely to hold a lock. The loop now gets 10 s.
 
 | Fork | Found by reading |
 |---|---|
-| The report's child, and the command of `--on-alert` | The same fault. They have a standstill |
+| The report's child | The same fault. It has a standstill |
 | An aggregator's rehearsal after a crash | It kept other tasks still, but not the loop. It now does. We did not measure what that costs a rehearsal |
 | Roles, launchers and questions to `srun` | They allocate nothing before their exec |
 | The guard, the witness, standbys, supervisors and `simulate`'s producers | We found no other thread in their parents |

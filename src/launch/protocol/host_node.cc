@@ -25,6 +25,7 @@ HostNode::HostNode(net::Io& io, Platform& platform, Identity self, uint32_t laun
   if (follows_stand_in()) self_.coordinator = succession_.stand_in();
   if (!memory.host().empty()) self_.host = memory.host();
   for (const wire::Launch& launch : memory.launches()) join(launch);
+  for (auto& [number, supervisor] : supervisors_) supervisor.take_as_published();
   remember();
 }
 

@@ -50,6 +50,8 @@ class Supervisor {
   void learn(const wire::Assignment& assignment);
   // The same for what `change` makes of its own.
   void announce(const std::function<void(wire::Assignment&)>& change);
+  // Its launch is from before a restart, and must not replace a later one's cluster file.
+  void take_as_published() { published_ = cluster_of(launch_); }
   // The application is over.
   void end(bool is_hurried);
 

@@ -5,9 +5,7 @@ launch vanishes without a word, and the one after it gets its number.
 Promise: L3, each launch gets its own trace; B7, nothing is lost silently; L2, `run` reports degraded tracing.
 Trigger: the script clears /dev/shm after its first launch, as scripts do for what MPI leaves there, and as systemd's
 RemoveIPC does when the user's last login to a host ends. CONTROL=1 clears nothing.
-Cause: the recorder makes the first ring folder anew (`open_folder` in src/recorder/library/ring_file.cc), but
-`HostPlatform::look_at_rings` in src/launch/host/host_platform.cc has done with that path and looks only for the next
-number. `RingFolder::is_gone` is asked only when the supervisor starts.
+Cause: the recorder made the first ring folder anew, while the supervisor looked only for the next number.
 """
 from pathlib import Path
 

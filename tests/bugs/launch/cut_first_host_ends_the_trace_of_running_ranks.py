@@ -10,8 +10,8 @@ is saved or marked as a gap.
 Promises: T3 (a failure shorter than the rings costs no data), B7, and docs/running.md ("A host with ranks is cut off:
 saving waits").
 Trigger: that cut. CONTROL=1 cuts for 10 s.
-Cause: `Supervisor::notice_ending` (src/launch/protocol/supervisor_ending.cc) announces `ending` from the hosts that it
-hears, though the root misses ranks that have no end, and nothing ever takes `ending` back.
+Cause: without the coordinator, the stores' hosts announced `ending` from the hosts that they heard, though the root
+missed ranks that had no end.
 """
 import time
 from pathlib import Path

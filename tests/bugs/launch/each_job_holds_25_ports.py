@@ -5,8 +5,7 @@ then not run.
 Promise: docs/running.md, `--ports`: "A launch takes 5 on one host".
 Trigger: eight jobs of one launch each share a host and `--ports 7000-7099`, as the tasks of an array would. CONTROL=1
 starts three.
-Cause: src/launch/protocol/host_node.cc, `say_hello`, keeps kStores + kMaxAggregatorsOnHost = 19 unused ports reserved
-on every host for as long as the job lasts, beside those that its roles have.
+Cause: every host kept 19 unused ports reserved for as long as the job lasted.
 """
 import time
 from pathlib import Path

@@ -5,7 +5,7 @@ Both copies of a window can then lie on that host, and its loss stops all saving
 
 Promises: L17 (the stores take different hosts if they can), and with it B4 and L6.
 Trigger: one of three hosts is cut off until its store has moved. CONTROL=1 cuts nothing.
-Cause: src/launch/protocol/replacer.cc moves only a role that is silent, so nothing parts two stores again.
+Cause: a store moved only if it was silent, so nothing parted two stores again.
 """
 import json
 import time
@@ -28,7 +28,7 @@ def scenario(site):
     time.sleep(8)
     if not CONTROL:
         site.must("ip link set n1 down")
-        until(lambda: len(set(hosts_of_stores())) < 3, 25)
+        need(until(lambda: len(set(hosts_of_stores())) == 2, 60), "the store did not move")
         site.must("ip link set n1 up")
     is_apart = until(lambda: len(set(hosts_of_stores())) == 3, 60)
     return is_apart, f"expected stores on three hosts a minute after the cut has healed; came {hosts_of_stores()}"

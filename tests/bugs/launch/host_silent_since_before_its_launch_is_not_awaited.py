@@ -6,8 +6,7 @@ host's supervisor with its rows unkept, so the printed `close` gives no step.
 Promise: L8; docs/running.md, "A batch job waits until 55 s for the hosts, and names any that stay silent".
 Trigger: the tracer on n2 is paused just before the launch, and goes on 42 s after the command's end. CONTROL=1 pauses
 it 3 s later, in the launch: `run` then waits, and the printed `close` gives every step.
-Cause: src/launch/protocol/coordinator.cc, `seats_with_unsaved_rows`, looks only at a launch's known members, even if
-the launch lacks rings and a host is missed. So `CoordinatorProcess::wait_for_rows` has nobody to wait for.
+Cause: a batch job waited only for a launch's known members.
 """
 import signal
 import time

@@ -7,9 +7,8 @@ Promise: T3, a failure shorter than the rings costs no data; L7; docs/spec/launc
 host, or on any while a launch lacks rings, the coordinator runs the launcher again".
 Trigger: for the first 8 s, n2 does not show the new working folder, as with a late mount or NFS's cache of names. The
 program does not use that folder, and runs for 45 s. CONTROL=1 hides it for 2 s.
-Cause: src/launch/host/host.cc, `read_secret`, gives up after 5 s. `Coordinator::missed_hosts` in
-src/launch/protocol/coordinator.cc lists only hosts that have had a seat, so `Launchers::tend` never runs the launcher
-again, though fewer hosts have come than were launched.
+Cause: `laggard host` gave up on the secret after 5 s, and the launcher was run again only for hosts that had had a
+seat.
 """
 import time
 

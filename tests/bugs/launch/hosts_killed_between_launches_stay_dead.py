@@ -6,9 +6,7 @@ has no trace. `run` and its coordinator are alive, and end with a good first tra
 Promise: L7, killed roles restart; L3; docs/running.md, "A process of the tracer is killed: it is started again".
 Trigger: after its first launch, the script clears away any numbered steps that are left, with `scancel JOB.N`.
 CONTROL=1 leaves that out.
-Cause: src/launch/protocol/coordinator.cc, `missed_hosts`, names a dead host only if it has unsaved rows of a launch
-that the coordinator knows, or such a launch lacks rings. Dead hosts tell of no launch, so `Launchers::tend` revives
-nobody.
+Cause: a dead host was started again only for a launch that the coordinator knew, and dead hosts tell of none.
 """
 from pathlib import Path
 

@@ -5,8 +5,7 @@ prints takes them, if its ranks began to record over 10 s apart from the first h
 Promise: L8, the trace follows from the kept rows, and the printed `close` completes it.
 Trigger: a firewall on n2 drops the tracer's ports from before the launch, and n2's ranks reach laggard_init 12 s after
 the others. CONTROL=1 has the same firewall, and all ranks start together.
-Cause: src/launch/kept_rows.cc, `hosts_that_complete`, requires kBeginTogether even where Slurm's step names the launch
-beyond doubt. `how_to_complete` in src/launch/outcome.cc does not list the host's own folder.
+Cause: rows that a host had kept under another name were adopted only if they had begun within 10 s of the others.
 """
 import time
 from pathlib import Path

@@ -8,9 +8,7 @@ Unless the trace is whole, `run` deletes nothing"; docs/spec/launch-protocol.md 
 has answered".
 Trigger: Slurm's TaskProlog holds up the tracer's task on one host for 25 s. The program takes 5 s. CONTROL=1 holds up
 nothing.
-Cause: src/launch/protocol/coordinator.cc. `hosts_have_joined` is true after 10 quiet seconds, and
-`all_rings_are_known(true)` asks only the hosts that have a seat. So `tend` announces `lacks_ranks`, the root ends the
-run, and the outcome is `verified`.
+Cause: the coordinator asked only the hosts that had joined before it announced that the other ranks had never recorded.
 """
 from pathlib import Path
 

@@ -7,9 +7,7 @@ Promise: B7, nothing is lost silently; L3, L8; docs/running.md, "A batch job wai
 any that stay silent".
 Trigger: the tracer on n2 is paused before a second launch, which runs on n2 alone, and goes on 10 s after the script's
 end. CONTROL=1 pauses nothing.
-Cause: src/launch/protocol/coordinator.cc, `advance`, sets `over_` by `all_rings_are_known(false)`, which passes over
-missed hosts. All known launches are verified, so `CoordinatorProcess::serve` skips `wait_for_rows` and dismisses the
-hosts, though one never gave its final hello.
+Cause: if all known launches were verified, `run` waited for no host, not even one that had never given its last hello.
 """
 import signal
 from pathlib import Path

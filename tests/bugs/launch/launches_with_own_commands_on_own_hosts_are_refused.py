@@ -6,9 +6,8 @@ Promise: L3; docs/running.md, such launches are refused "unless each has a comma
 started on one host by one parent and apart from the other".
 Trigger: each host starts its second rank 0.5 s after its first, with RANK and WORLD_SIZE. CONTROL=1 gives each launch
 its own MASTER_PORT.
-Cause: src/launch/protocol/coordinator_launches.cc, `owner_for`, joins the two hosts' half-filled ring folders without a
-look at their commands or ranks, though both hold rank 0. When they have filled, `find_mixed_launches` finds more rings
-than ranks.
+Cause: the coordinator joined two half-filled ring folders, though both held rank 0, and later found more rings than
+ranks.
 """
 from pathlib import Path
 

@@ -6,8 +6,7 @@ no trace.
 
 Promises: L7 (processes of the tracer are started again), T3.
 Trigger: a single failed call on one of three hosts. CONTROL=1 leaves it out.
-Cause: `read_secret_file` (src/net/cluster.cc) calls the `fs::status` that throws `filesystem_error`, and `read_secret`
-(src/launch/host/host.cc) catches only `Error`.
+Cause: `read_secret` tried again only after an `Error`, and a failed `stat` threw `filesystem_error`.
 """
 from pathlib import Path
 

@@ -6,9 +6,7 @@ for rank 0-2", beside its own "1 not heard from". So the warning cannot show whi
 
 Promise: L13 (`run` names unheard ranks).
 Trigger: one silent host before the run has turned to ticks. CONTROL=1 pauses the same agent 8 s later.
-Cause: src/launch/protocol/warnings.cc prints Progress::holding, the ranks with the fewest rows, as the silent ones. A
-program without steps has no rows until the run turns to ticks, and advise_on_steps does not turn while any rank is
-silent.
+Cause: the warning printed the ranks with the fewest rows as the silent ones, and no rank had rows yet.
 """
 import re
 import signal

@@ -5,8 +5,7 @@ own that lacks the other's ranks, so all steps of both traces are gaps.
 Promise: L3, each launch and torchrun attempt gets its own trace; docs/running.md, "torchrun identif[ies its] launches".
 Trigger: `for i in 0 1; do srun -N1 -w n$i torchrun --nnodes 2 --node-rank $i --master-addr n0 ... & done; wait`, with
 torchrun's default rendezvous, whose TORCHELASTIC_RUN_ID is `none`. CONTROL=1 starts both with one `srun`.
-Cause: src/recorder/library/options.cc, `launchers_name`, goes on to SLURM_STEP_ID when torchrun's id is `none`, though
-the ranks are numbered by torchrun and not by that step.
+Cause: without a run id, the launch took its name from SLURM_STEP_ID, and each host had another.
 """
 from pathlib import Path
 

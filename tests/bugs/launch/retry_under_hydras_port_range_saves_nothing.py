@@ -6,9 +6,8 @@ while rank 0 went on alone for 40 steps and finished.
 Promise: L3, each launch gets its own trace; docs/running.md, "MPICH ... identif[ies its] launches".
 Trigger: MPIEXEC_PORT_RANGE is set, as behind a firewall. In the first `mpiexec`, rank 0 finds no input and calls
 MPI_Abort before its laggard_init. The script then starts the next case. CONTROL=1 sets no range.
-Cause: src/recorder/library/options.cc, `launchers_name`, names a launch by Hydra's control port alone, and each
-`mpiexec` takes the first port of the range. A launch with a name takes in ranks however long ago its own have ended
-(`launch_is_over` in ring_file.cc, `Coordinator::owner_for`).
+Cause: a launch was named by Hydra's control port alone, which repeats, and took in ranks however long ago its own had
+ended.
 """
 from pathlib import Path
 

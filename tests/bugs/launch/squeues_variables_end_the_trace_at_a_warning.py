@@ -6,8 +6,8 @@ Promise: L4; docs/spec/launch-protocol.md, a host's SIGTERM counts only if "Slur
 most did and Slurm is silent for 15 s".
 Trigger: SQUEUE_PARTITION names the user's usual partition, and the job runs in another. The job's steps get SIGTERM, as
 from `--signal=TERM@600` or a preemption's grace time, and the program goes on. CONTROL=1 leaves the variable out.
-Cause: src/launch/site/slurm.cc, `question_about_job`, runs squeue with the user's SQUEUE_ variables, which filter the
-job out. `EndWatch::tend` takes the empty answer for none.
+Cause: squeue ran with the user's SQUEUE_ variables, which filtered the job out, and its empty answer counted as
+silence.
 """
 from lib.launcher import CONTROL, main, need, until
 from lib.batch_jobs import what_run_said

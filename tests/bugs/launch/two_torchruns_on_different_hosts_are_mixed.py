@@ -8,9 +8,7 @@ mixed nor refused".
 Trigger: `srun -w n0,n1 torchrun --rdzv-id $SLURM_JOB_ID --master-addr n0 ... a & srun -w n2,n3 torchrun --rdzv-id
 $SLURM_JOB_ID --master-addr n2 ... b & wait`, both on the default port. The workers of n1 and n2 load a second longer.
 CONTROL=1 gives the second job another port.
-Cause: src/recorder/library/options.cc, `name_launch`, leaves out MASTER_ADDR. Then `Coordinator::owner_for` in
-src/launch/protocol/coordinator_launches.cc fills the first launch of that name with any host, whatever its command and
-ranks, and `find_mixed_launches` skips named launches unless two processes of one rank met on one host.
+Cause: a launch's name left out MASTER_ADDR, and the coordinator filled the first launch of a name with any host.
 """
 from pathlib import Path
 

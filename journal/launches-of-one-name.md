@@ -1,0 +1,20 @@
+# Launches of one name on different hosts
+
+**Problem.** The coordinator put a host's ring folder in the first launch of the same name and size. Two torchrun jobs
+with one run id were saved crosswise, and an `mpiexec` that got the last one's port filled that one's empty place.
+
+| Option | Verdict |
+|---|---|
+| Put `MASTER_ADDR` in the name | Not built. With a static rendezvous each host spells it in its own way, and the first often says `localhost`. One launch would be split |
+| Put Slurm's step in the name | That is how one `srun` for each host [split a launch](bugs/one_srun_torchrun_for_each_host_saves_nothing.md) |
+| Require one command | Not built. Coupled programs have several, and so have ranks with an argument of their own |
+| **Keep the name, and weigh the other evidence** | Chosen. It is in `src/launch/protocol/evidence.h`. Earlier recorders leave less of it, and their launches are joined as before |
+
+Two folders are of different launches if their masters differ, if they share their lowest or highest rank, or if one's
+processes had ended before the launcher began to start the other's. Among the launches that remain, one with the same
+command comes first. Whole namesakes that began together on different hosts are refused, unless their masters, commands
+or programs tell them apart.
+
+**What is left.** Two unrelated names for one master, such as an alias in the DNS on only some hosts, split a launch.
+`LAGGARD_LAUNCH_NAME` joins it again. Under a repeated port of Hydra's, a program without MPI may still fill the empty
+place of a launch that failed.
