@@ -48,6 +48,9 @@ four cores, beside other tests.
 At first the standstill waited one second for everything. That suits work that is stuck in a disk, but a loop that is
 late is running, and most likely to hold a lock. The loop now gets 10 s.
 
+It also waited for work that was still queued behind it, which could not move. With a farm of 500 launches, whose last
+ones are all salvaged at once, each fork then took its whole second, and the job 125 s in place of 40.
+
 ### The other forks
 
 | Fork | Found by reading |

@@ -5,6 +5,7 @@
 #include "analysis/series/lost_detail.h"
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
+#include "model/error.h"
 #include "model/text.h"
 #include "query/trace.h"
 #include "query/whereabouts.h"
@@ -52,12 +53,11 @@ void add_stores(Status& status, const store::Health& found) {
   status.can_save = found.can_save();
 }
 
-void add_aggregators(Status& status, const net::Cluster& cluster, const tree::wire::Plan& plan) {
+void add_aggregators(Status& status, const net::Cluster& cluster, const tree::Plan& owners) {
+  const tree::wire::Plan& plan = owners.wire();
   std::vector<std::string> absent;
   for (const uint32_t index : plan.absent()) absent.push_back(cluster.aggregators.at(index));
   status.json["root"] = plan.root();
-  tree::Plan owners(cluster.aggregators.size());
-  owners.learn(plan);
   status.json["inner_node_aggregators"] = Json::array();
   for (uint32_t level = 1; owners.has_tree() && level < owners.tiling().top().level; ++level) {
     for (uint32_t index = 0; index < owners.tiling().nodes_at(level); ++index) {
@@ -72,14 +72,16 @@ void add_aggregators(Status& status, const net::Cluster& cluster, const tree::wi
              absent.empty() ? "" : fmt::format("; absent: {}", fmt::join(absent, ", ")));
 }
 
-void add_progress(Status& status, const tree::wire::Status& root) {
+void add_progress(Status& status, const tree::wire::Status& root, const tree::Plan& plan) {
   const tree::wire::Progress& progress = root.progress();
   const uint64_t recorded = std::max(progress.recorded(), root.settled_steps());
   const uint64_t lag = recorded - root.settled_steps();
   const double fill = progress.ring_rows() ? std::min(1.0, 1.0 * lag / progress.ring_rows()) : 0;
-  // When every row is in, all ranks share the last place, and none holds anything up.
+  // When every row is in, all ranks share the last place, and none holds anything up. Nor does one
+  // whose next row the leaves would not take.
   std::vector<std::string> holding;
-  if (progress.complete() < recorded || progress.silent() > 0) {
+  if (progress.complete() < std::min(recorded, root.settled_steps() + plan.credit_steps()) ||
+      progress.silent() > 0) {
     for (const format::RankRange& range : progress.holding().ranges()) {
       holding.push_back(to_text(RankRange{range.first(), range.count()}));
     }
@@ -113,6 +115,18 @@ void add_progress(Status& status, const tree::wire::Status& root) {
              size_text(root.header().budget_bytes()), size_text(root.paced_bytes()));
 }
 
+// Stores that seem sound may still fail to give the log, and all else must be told all the same.
+void add_detail(Status& status, const net::Cluster& cluster) try {
+  const std::string given_up =
+      analysis::describe_lost_detail(query::Trace(store::open_live_log(cluster, cluster.run)));
+  status.json["given_up"] = given_up;
+  status.say("detail", "{}", given_up.empty() ? "nothing was given up for the budget" : given_up);
+} catch (const Error& error) {
+  status.can_read = false;
+  status.json["log_problem"] = valid_utf8(error.what());
+  status.say("detail", "is not known: {}", printable(error.what()));
+}
+
 void add_run(Status& status, const net::Cluster& cluster, const store::RunListing& listed,
              const std::optional<tree::wire::Message>& root) {
   const bool ended = listed.ended;
@@ -130,9 +144,11 @@ void add_run(Status& status, const net::Cluster& cluster, const store::RunListin
     status.say("run", "{} {} {}", printable(cluster.run), ended ? "has" : "is", state);
   }
   if (root && !ended) {
-    add_aggregators(status, cluster, root->plan());
+    tree::Plan plan(cluster.aggregators.size());
+    plan.learn(root->plan());
+    add_aggregators(status, cluster, plan);
     if (root->status().has_header()) {
-      add_progress(status, root->status());
+      add_progress(status, root->status(), plan);
     } else {
       status.say("processes", "none has started recording");
     }
@@ -143,10 +159,7 @@ void add_run(Status& status, const net::Cluster& cluster, const store::RunListin
   if (listed.records > 0 && status.can_read) {
     status.json["bytes_on_all_stores"] = listed.bytes_on_all_stores;
     status.say("stored", "{} on all stores together", size_text(listed.bytes_on_all_stores));
-    const std::string given_up =
-        analysis::describe_lost_detail(query::Trace(store::open_live_log(cluster, cluster.run)));
-    status.json["given_up"] = given_up;
-    status.say("detail", "{}", given_up.empty() ? "nothing was given up for the budget" : given_up);
+    add_detail(status, cluster);
   }
   status.can_save = ended ? status.can_read : status.can_save && (root || unasked_root);
 }

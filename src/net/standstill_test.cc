@@ -65,6 +65,19 @@ TEST(Standstill, AwaitsABusyLoopWhateverItsPatienceWithWork) {
   EXPECT_TRUE(loop.run_until(ticker, is_over, 1h));
 }
 
+TEST(Standstill, AwaitsNoWorkThatWaitsForAThread) {
+  constexpr int kJobs = 5;
+  Ticker ticker;
+  int done = 0;
+  EventLoop loop(with_two_workers());
+  const auto began = std::chrono::steady_clock::now();
+  for (int job = 0; job < kJobs; ++job)
+    loop.offload([] { const Standstill standstill(2min); }, [&] { ++done; });
+  const auto is_over = [&] { return done == kJobs; };
+  EXPECT_TRUE(loop.run_until(ticker, is_over, 1h));
+  EXPECT_LT(std::chrono::steady_clock::now() - began, 2min);
+}
+
 TEST(Standstill, GivesUpOnWorkThatIsStuck) {
   std::promise<void> disk;
   const std::future<void> answer = disk.get_future();

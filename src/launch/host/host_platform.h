@@ -74,6 +74,7 @@ class HostPlatform final : public Platform, private net::Node {
     wire::RingSet seen;
     bool is_closed = false;
     bool has_kept_rows = false;
+    uint32_t kept_ended_rings = 0;  // How many it had then, if none of them ran.
   };
 
   void on_message(const net::Address& from, net::Service service, std::string_view bytes) override {
@@ -89,6 +90,7 @@ class HostPlatform final : public Platform, private net::Node {
   void add_ring(RingSet& set, std::unique_ptr<Ring> ring);
   Role role_for(const wire::Launch& launch, const Duty& duty);
   // `done` gets what `work` threw, or nothing.
+  void check_kept_rows(const wire::Launch& launch, uint32_t ring_set);
   void in_background(std::function<void()> work, std::function<void(const std::string&)> done);
 
   net::EventLoop& loop_;
