@@ -1,0 +1,32 @@
+#!/usr/bin/python3
+"""A plug-in is unloaded, overwritten by `cp` and loaded again. All its time goes to the functions of the old file.
+
+Promise: M8, a rank's total in a sampled function is within `sampling_error_ns`.
+Trigger: the new file has the old one's inode. The control removes the old file first.
+Cause: Program::open in src/paths/program.cc knows a file by its path and inode alone, and keeps its symbols.
+"""
+from lib.programs import CONTROL, build, mpirun, run, seconds, show, verdict
+
+for name in ("advect", "mix"):
+    build(f"""__attribute__((noipa)) void {name}(void) {{ burn(0.01); }}
+void kernel(void) {{ {name}(); asm(""); }}""", "-shared", "-fPIC", out=name, compiler="cc")
+build(r"""
+#include <dlfcn.h>
+#include <mpi.h>
+int main(int argc, char** argv) {
+  MPI_Init(&argc, &argv);
+  for (int phase = 1; phase <= 2; ++phase) {
+    if (system(argv[phase]) != 0) return 1;
+    void* library = dlopen("./kernel.so", RTLD_NOW);
+    void (*kernel)(void) = dlsym(library, "kernel");
+    for (double end = now() + 4; now() < end;) { kernel(); MPI_Barrier(MPI_COMM_WORLD); }
+    dlclose(library);
+  }
+  MPI_Finalize();
+}""")
+copy = "cp --remove-destination" if CONTROL else "cp"
+run([*mpirun(1), "./app", f"{copy} advect kernel.so", f"{copy} mix kernel.so"])
+sums = seconds(0)
+show(sums)
+advect, mix = sums["advect", "work"], sums["mix", "work"]
+verdict(advect < 6 and mix > 2, "4 s in advect and 4 s in mix", f"{advect:.2f} s and {mix:.2f} s")
