@@ -13,7 +13,8 @@
 Once a step is saved, the log has the span in which the launch's rings were opened, and that decides. Before that, a live ring that claims a sealed rank proves an earlier attempt.
 Every segment without an identity that began before that one ended is then left out too, so a late rank of the retry is not filled in from it.
 
-**Cost.** Such a segment waits 10 s for live rings, so a run whose first host left before the aggregators started saves its first block that much later.
+**Cost.** Such a segment waits for live rings until 5 s after the tiles were given out, so a run whose first host left before the aggregators started saves its first block that much later.
+At first it waited 10 s from its own arrival. A seed of the simulation showed a root that was told to end, and gave up on those rows meanwhile.
 
-**Left.** A retry with the same aggregators is still mistaken if none of the earlier attempt's sealed ranks is heard by their aggregator for 10 s. Without a name for the launch,
+**Left.** A retry with the same aggregators is still mistaken if none of the earlier attempt's sealed ranks is heard by their aggregator for 5 s. Without a name for the launch,
 a host of this run that left early writes the very same bytes.

@@ -22,7 +22,8 @@ constexpr net::Time kAskingPause = 1s;
 // The root's records share these connections, so only so many segments are on their way at once.
 constexpr size_t kMostUnderWay = 4;
 // A job's own ranks have so long to be heard, before rows that may be another's take their places.
-constexpr net::Time kTimeForOwnRanks = 10s;
+// Those must still get their footing before the root gives up on them.
+constexpr net::Time kTimeForOwnRanks = tree::kStall / 2;
 
 bool ran(const segment::stored::Process& process) {
   return process.life().state() == static_cast<uint32_t>(ProcessState::kRunning);
@@ -134,6 +135,8 @@ void KeepingAggregator::tend() {
   const tree::wire::Plan& latest = plan().wire();
   const Occasion occasion{latest.epoch(), latest.version(), latest.released(), latest.ended()};
   const Occasion before = std::exchange(occasion_, occasion);
+  const bool has_moved = before.epoch != occasion.epoch || before.version != occasion.version;
+  if (has_moved) tiles_moved_at_ = now;
   if (before != occasion || now >= serve_at_) {
     for (auto entry = kept_.begin(); entry != kept_.end();)
       entry = serve(entry->first, entry->second) ? std::next(entry) : kept_.erase(entry);
@@ -142,7 +145,6 @@ void KeepingAggregator::tend() {
     // Only now is the next deadline known. Else the sleep until then would count as a pause.
     settle();
   }
-  const bool has_moved = before.epoch != occasion.epoch || before.version != occasion.version;
   if (!plan().ended() && (has_moved || now >= ask_at_)) look_for_segments();
 }
 
@@ -183,8 +185,7 @@ void KeepingAggregator::ask_for_footing(const segment::Segment& segment) {
 
 // Its agent never heard a plan, so it may be of an attempt whose aggregators did not start. Once a
 // step is saved, the leaves know the run's own rings.
-bool KeepingAggregator::may_be_of_earlier_attempt(Kept& kept) {
-  const segment::stored::Head& head = kept.segment->head();
+bool KeepingAggregator::may_be_of_earlier_attempt(const segment::stored::Head& head) {
   if (!head.origin().identity().empty() || plan().wire().has_opening()) return false;
   bool is_earlier =
       !JobMarks{.aggregators = net::digest_of(cluster().aggregators)}.may_own(head.origin());
@@ -197,8 +198,7 @@ bool KeepingAggregator::may_be_of_earlier_attempt(Kept& kept) {
     }
     is_earlier |= opened_ns <= earlier_attempt_until_ns_;
   }
-  kept.doubted_since = std::min(kept.doubted_since, io_.now());
-  return is_earlier || io_.now() - kept.doubted_since < kTimeForOwnRanks;
+  return is_earlier || io_.now() - tiles_moved_at_ < kTimeForOwnRanks;
 }
 
 // A process that ran when it was sealed is spoken for by any agent that has come since.
@@ -213,7 +213,8 @@ bool KeepingAggregator::is_needed(segment::SegmentRing& running, const Kept& kep
 // A ring that never learnt the run's clock is placed beside the others. So their agents first get
 // time to be heard.
 bool KeepingAggregator::open_rings(const std::string& name, Kept& kept) {
-  if (!kept.segment || may_be_of_earlier_attempt(kept)) return false;
+  if (!kept.segment) return false;
+  const bool is_doubted = may_be_of_earlier_attempt(kept.segment->head());
   const auto& processes = kept.segment->head().processes();
   const tree::RunClock& clock = plan().clock();
   const auto is_its_tile = [parts = store::SegmentName::parse(name).value()](RankRange tile) {
@@ -225,10 +226,12 @@ bool KeepingAggregator::open_rings(const std::string& name, Kept& kept) {
                            std::ranges::any_of(nodes().tiles_with_silent_ranks(), is_its_tile);
     kept.missed_since = is_missed ? std::min(kept.missed_since, io_.now()) : net::kNoDeadline;
     if (!plan().wire().has_footing()) {
-      if (kept.missed_since <= io_.now() - tree::kSilence) ask_for_footing(*kept.segment);
+      if (!is_doubted && kept.missed_since <= io_.now() - tree::kSilence)
+        ask_for_footing(*kept.segment);
       return false;
     }
   }
+  if (is_doubted) return false;
   // A supervisor seals processes that still run too. Their agents speak for those.
   for (int place = 0; place < processes.size(); ++place) {
     if (ran(processes[place]) && !cluster().run_identity.empty()) continue;

@@ -32,7 +32,6 @@ class KeepingAggregator final : public tree::Aggregator {
     std::vector<std::unique_ptr<segment::SegmentRing>> rings{};  // By rank.
     store::SegmentHolders stores{};
     net::Time missed_since = net::kNoDeadline;
-    net::Time doubted_since = net::kNoDeadline;
     net::Time served_at = net::kAtOnce;
   };
   // Rows are given anew whenever one of these changes.
@@ -53,7 +52,7 @@ class KeepingAggregator final : public tree::Aggregator {
   void tend();
   void look_for_segments();
   void ask_for_footing(const segment::Segment& segment);
-  bool may_be_of_earlier_attempt(Kept& kept);
+  bool may_be_of_earlier_attempt(const segment::stored::Head& head);
   bool is_needed(segment::SegmentRing& running, const Kept& kept);
   bool open_rings(const std::string& name, Kept& kept);
   // Returns whether it is still needed here.
@@ -69,6 +68,7 @@ class KeepingAggregator final : public tree::Aggregator {
   std::map<std::string, std::vector<net::Address>> wanted_;  // With the stores that listed it.
   std::set<std::string> fetching_;
   Occasion occasion_;
+  net::Time tiles_moved_at_{};
   int64_t earlier_attempt_until_ns_ = INT64_MIN;  // See end_of_attempt().
   net::Time serve_at_ = net::kNoDeadline;
   net::Time ask_at_ = net::kAtOnce;
