@@ -7,6 +7,6 @@ a segment of it. Trigger: a host was given back before the job was killed and cl
 
 **Cause.** close_on_stores() then looks for the segments again, and counts the lack of a second list as damage.
 
-**Fix.** Not mended yet.
+**Fix.** For a run that has ended, one list is enough.
 
 **Test.** `tests/bugs/salvage/close_fails_to_fetch_from_one_store.py`.

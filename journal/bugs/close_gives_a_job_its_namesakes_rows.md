@@ -8,6 +8,6 @@ values, and exits 0. Trigger: an earlier job of the name. Release 1.4 does not h
 
 **Cause.** For a run without a record, Closer (src/salvage/completion.cc) takes no marks from the cluster file.
 
-**Fix.** Not mended yet.
+**Fix.** The file's identity and aggregators stand in for the log's.
 
 **Test.** `tests/bugs/salvage/close_gives_a_job_its_namesakes_rows.py`.

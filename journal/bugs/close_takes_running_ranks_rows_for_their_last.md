@@ -8,6 +8,6 @@ used to be `closed`. Trigger: the agent is restarted with SIGTERM. Release 1.4 d
 
 **Cause.** Closer takes the copy of a running process for all of its rows, and salvage writes an end that is final.
 
-**Fix.** Not mended yet.
+**Fix.** The stores get only the whole steps of such segments, and then an end of `close`, after which a file can still have later rows.
 
 **Test.** `tests/bugs/salvage/close_takes_running_ranks_rows_for_their_last.py`.

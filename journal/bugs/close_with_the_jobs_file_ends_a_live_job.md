@@ -7,6 +7,6 @@ for good. Trigger: the stores are stopped for 12 s, and `close` is given WORK/cl
 
 **Cause.** TakenLog gives a root time to return only if the cluster file has no identity.
 
-**Fix.** Not mended yet.
+**Fix.** Only the job's own writer skips it.
 
 **Test.** `tests/bugs/stores/close_with_the_jobs_file_ends_a_live_job.py`.

@@ -7,6 +7,6 @@ meanwhile. Trigger: a host is given back before any aggregator has run. Release 
 
 **Cause.** KeepingAggregator holds back a segment without an identity for kTimeForOwnRanks, however full the rings are.
 
-**Fix.** Not mended yet.
+**Fix.** One that began together with a ring that is heard, and had not ended by then, is no earlier attempt's and is taken at once.
 
 **Test.** `tests/bugs/salvage/doubt_about_a_segment_outlasts_the_rings.py`.

@@ -9,7 +9,7 @@ one name, and each sync of the stores' disks takes 0.2 s.
 **Cause.** A job gave up on the stores after 3 s, even while they answered that names were taken, or were syncing its
 own.
 
-**Fix.** A taken name counts as an answer. That alone saved 18 of 20 jobs. A job also waits up to 20 s more while two
+**Fix.** A taken name counts as an answer. That alone saved 18 of 20 jobs. A job also waits up to 3 s more while two
 stores are syncing its promise, so hanging disks can delay its start by that much.
 
 **Test.** `tests/bugs/stores/job_array_is_turned_away_by_sound_stores.py`.

@@ -9,6 +9,6 @@ again. Trigger: the aggregators' addresses change before the first record. Relea
 **Cause.** KeepingAggregator::may_be_of_earlier_attempt() takes another digest of the addresses for proof of another
 job, though no live ring ever claims those ranks.
 
-**Fix.** Not mended yet.
+**Fix.** A segment that began together with a ring that is heard is taken, whatever its aggregators.
 
 **Test.** `tests/bugs/salvage/moved_aggregator_refuses_the_runs_own_segment.py`.

@@ -7,6 +7,6 @@ go on. Trigger: one store's disk is only a little larger than the budget. Releas
 
 **Cause.** SegmentRoom also judges the copies of SegmentRefill, which tries a refused one again for ever.
 
-**Fix.** Not mended yet.
+**Fix.** Those may have been confirmed, so they are exempt.
 
 **Test.** `tests/bugs/stores/refused_segment_keeps_a_store_recovering.py`.

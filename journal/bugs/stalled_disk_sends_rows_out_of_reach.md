@@ -8,6 +8,6 @@ printed `close` finds none either. Trigger: each host has a temporary folder of 
 **Cause.** After 5 s a host keeps its rows in its temporary folder and reports them kept, though nobody else can read
 that.
 
-**Fix.** Not mended yet.
+**Fix.** It makes that copy, and then goes on waiting for the shared disk.
 
 **Test.** `tests/bugs/salvage/stalled_disk_sends_rows_out_of_reach.py`.

@@ -76,7 +76,15 @@ void keep_in(const fs::path& rows, const wire::Launch& launch, const std::string
     salvage::write_segment_file(rows, host, bytes);
 }
 
-// Throws what `work` throws, or Error if it stands still. Then it goes on by itself, and later
+struct Standstill : Error {
+  Standstill(const fs::path& path, std::shared_future<void> work)
+      : Error("writing {} stood still for {} s", path.string(), kPatienceWithDisk.count()),
+        work(std::move(work)) {}
+
+  std::shared_future<void> work;
+};
+
+// Throws what `work` throws, or Standstill if it stands still. Then it goes on by itself, and later
 // work on that path waits for it.
 void within_patience(const fs::path& path, const std::function<void()>& work) {
   static std::mutex mutex;
@@ -100,8 +108,7 @@ void within_patience(const fs::path& path, const std::function<void()>& work) {
   lock.unlock();
   for (int64_t used_ns = 0; result.wait_for(kPatienceWithDisk) == std::future_status::timeout;) {
     const int64_t before_ns = std::exchange(used_ns, clock_ns(clock));
-    if (used_ns - before_ns < kLeastWorkNs)
-      throw Error("writing {} stood still for {} s", path.string(), kPatienceWithDisk.count());
+    if (used_ns - before_ns < kLeastWorkNs) throw Standstill(path, result);
   }
   result.get();
 }
@@ -205,16 +212,11 @@ fs::path make_spare_folder(const wire::Launch& launch) {
   return launch.spare_folder();
 }
 
-Detour keep_rows_on_disk(const wire::Launch& launch, const std::string& host,
-                         const fs::path& rings) {
+namespace {
+
+Detour keep_elsewhere(const wire::Launch& launch, const std::string& host, const fs::path& rings,
+                      const std::string& failure) {
   const std::vector<fs::path> folders = rows_folders_of(launch);
-  std::string failure;
-  try {
-    within_patience(folders.front() / host, [=] { keep_in(folders.front(), launch, host, rings); });
-    return {};
-  } catch (const std::exception& error) {
-    failure = error.what();
-  }
   const fs::path memory = rows_in_memory(launch);
   try {
     within_patience(folders.back() / host, [=] {
@@ -230,6 +232,31 @@ Detour keep_rows_on_disk(const wire::Launch& launch, const std::string& host,
   return {
       fmt::format("the last rows stay in {}, for an hour at least: {}", memory.string(), failure),
       /*is_in_memory=*/true};
+}
+
+}  // namespace
+
+// The other places may be this host's alone. So a disk that stands still is waited for all the
+// same, once they have a copy.
+Detour keep_rows_on_disk(const wire::Launch& launch, const std::string& host,
+                         const fs::path& rings) {
+  const fs::path rows = rows_folders_of(launch).front();
+  std::optional<Detour> detour;
+  try {
+    try {
+      within_patience(rows / host, [=] { keep_in(rows, launch, host, rings); });
+    } catch (const Standstill& standstill) {
+      try {
+        detour = keep_elsewhere(launch, host, rings, standstill.what());
+      } catch (const std::exception&) {
+        detour.reset();
+      }
+      standstill.work.get();
+    }
+    return {};
+  } catch (const std::exception& error) {
+    return detour ? *detour : keep_elsewhere(launch, host, rings, error.what());
+  }
 }
 
 bool has_flawed_rows_on_disk(const wire::Launch& launch, const std::string& host) {

@@ -49,7 +49,8 @@ std::set<std::string> add_from_folders(const std::vector<fs::path>& folders, Kep
   return runs;
 }
 
-void add_from_stores(const net::Cluster& cluster, net::Time patience, KeptRows& rows) {
+void add_from_stores(const net::Cluster& cluster, net::Time patience, bool needs_two_lists,
+                     KeptRows& rows) {
   if (rows.rings() > 0 && rows.has_ends_of({0, rows.ranks()})) return;
   // Of two segments with the same ranks, either may be a namesake's.
   const auto is_wanted = [before = rows](const store::SegmentName& name) {
@@ -58,8 +59,48 @@ void add_from_stores(const net::Cluster& cluster, net::Time patience, KeptRows& 
   const auto take = [&](const std::string& name, std::string bytes) {
     rows.add_from_store([&] { return rows.hold(std::move(bytes)); }, "the stores' segment " + name);
   };
-  for (std::string& why : store::fetch_segments(cluster, rows.run(), patience, is_wanted, take))
-    rows.note_unread(std::move(why));
+  for (std::string& why : store::fetch_segments(cluster, rows.run(), patience, is_wanted, take)) {
+    if (needs_two_lists || why != store::kTooFewLists) rows.note_unread(std::move(why));
+  }
+}
+
+// Takes records up to the first that gives up on any row. After the end that `close` then makes, a
+// file can still have the rows that come later.
+class WholeStepsOnly final : public store::LogWriter {
+ public:
+  explicit WholeStepsOnly(store::LogWriter& log) : log_(log) {}
+
+  void take(const KeptRows& rows, bool is_vouched_for) try {
+    salvage_and_mark(rows, is_vouched_for, *this);
+  } catch (const Enough&) {
+    return;
+  }
+
+  uint64_t epoch() const override { return log_.epoch(); }
+  const std::optional<format::RecordHead>& first_saved() const override {
+    return log_.first_saved();
+  }
+  const std::optional<format::RecordHead>& last_saved() const override { return log_.last_saved(); }
+  bool appending() const override { return log_.appending(); }
+  void append(std::string_view bytes, std::string body, bool last) override {
+    const format::Block block = store::manifest_of({{}, std::string(bytes)}, "").block();
+    if (last || std::ranges::count(block.gaps(), format::Gap::MISSING, &format::Gap::cause) > 0)
+      throw Enough();
+    log_.append(bytes, std::move(body), false);
+  }
+
+ private:
+  struct Enough : std::exception {};
+
+  store::LogWriter& log_;
+};
+
+// Without a record, only the job's own cluster file can say whose rows are meant.
+JobMarks marks_of(const store::LogWriter& log, const std::string& run,
+                  const net::Cluster& cluster) {
+  if (log.last_saved() || cluster.run != run) return JobMarks::of(log, run);
+  return {.identity = cluster.run_identity,
+          .aggregators = cluster.aggregators.empty() ? 0 : net::digest_of(cluster.aggregators)};
 }
 
 // Ends a run with no other rows than its stores' segments. Those count only if they cover all
@@ -67,15 +108,19 @@ void add_from_stores(const net::Cluster& cluster, net::Time patience, KeptRows& 
 class Closer {
  public:
   // `gather` adds the segments. An end that `is_final` is refused while any of them is unread.
-  Closer(std::string run, std::function<void(KeptRows&)> gather, bool is_final)
-      : run_(std::move(run)), gather_(std::move(gather)), is_final_(is_final) {}
+  Closer(std::string run, std::function<void(KeptRows&)> gather, bool is_final,
+         net::Cluster cluster = {})
+      : run_(std::move(run)),
+        gather_(std::move(gather)),
+        is_final_(is_final),
+        cluster_(std::move(cluster)) {}
 
   bool may_have_segments() { return has_segments() || !rows().unread().empty(); }
   bool has_segments() { return rows().rings() > 0; }
 
   // As store::GoOn.
   bool go_on(store::LogWriter& log, bool is_vouched_for) {
-    rows().keep_to(JobMarks::of(log, run_));
+    rows().keep_to(marks_of(log, run_, cluster_));
     const bool covers_all = covers_all_lives(rows(), log);
     flaw_ = needed_but_unread(rows(), covers_all);
     if (!flaw_.empty() && (is_final_ || !log.last_saved())) {
@@ -89,7 +134,8 @@ class Closer {
     if (!covers_all) return !flaw_.empty();
     if (flaw_.empty()) flaw_ = rows().doubt();
     try {
-      salvage_and_mark(rows(), is_vouched_for, log);
+      is_final_&& may_go_on(rows()) ? WholeStepsOnly(log).take(rows(), is_vouched_for)
+                                    : salvage_and_mark(rows(), is_vouched_for, log);
     } catch (const Stuck& stuck) {  // The end that follows says that it may lack rows.
       flaw_ = stuck.what();
     }
@@ -113,6 +159,7 @@ class Closer {
   const std::string run_;
   const std::function<void(KeptRows&)> gather_;
   const bool is_final_;
+  const net::Cluster cluster_;
   std::optional<KeptRows> rows_;
   std::string flaw_;
 };
@@ -131,7 +178,8 @@ class Completer {
     if (!remains_->furthest().ended() || has_given_rows_) {
       add_from_folders(job_.folders, rows_);
       if (job_.cluster && silence_.empty())
-        add_from_stores(*job_.cluster, job_.makes_do ? kPatienceOfJob : kPatienceOfPerson, rows_);
+        add_from_stores(*job_.cluster, job_.makes_do ? kPatienceOfJob : kPatienceOfPerson,
+                        /*needs_two_lists=*/true, rows_);
     }
     if (!job_.makes_do) refuse_slips();
     result_.rings = rows_.rings();
@@ -183,8 +231,17 @@ class Completer {
     try {
       result_.hindrance = hindrance_on_stores();
       if (!result_.hindrance.empty()) return false;
-      if (covers_all_) {
-        store::TakenLog log(*job_.cluster, job_.run);
+      if (covers_all_ && may_go_on(rows_)) {
+        result_.end = store::close_run(
+                          *job_.cluster, job_.run,
+                          [&](auto& log, bool is_vouched_for) {
+                            WholeStepsOnly(log).take(rows_, is_vouched_for);
+                            return true;
+                          },
+                          [] { return true; })
+                          .end;
+      } else if (covers_all_) {
+        store::TakenLog log(*job_.cluster, job_.run, /*is_own_job=*/job_.makes_do);
         if (!log.last_saved() || log.last_saved()->header.last == 0) salvage(rows_, log);
       } else {
         result_.rings = 0;
@@ -210,13 +267,15 @@ class Completer {
     if (!result_.unread.empty()) return result_.unread;
     if (!covers_all_ && (has_given_rows_ || job_.makes_do))
       return "the rows of some ranks have not come or cannot be read, and an end there is final";
+    if (has_given_rows_ && may_go_on(rows_))
+      return "some ranks still ran when their rows were kept, and an end there is final";
     if (std::string doubt = rows_.doubt(); !doubt.empty()) return doubt;
     const auto look = job_.makes_do ? store::Look::kQuick : store::Look::kThorough;
     return store::check_health(*job_.cluster, look).can_save() ? "" : "two of them cannot write";
   }
 
   void weigh_rows(store::LogWriter& log) {
-    rows_.keep_to(JobMarks::of(log, job_.run));
+    rows_.keep_to(marks_of(log, job_.run, job_.cluster.value_or(net::Cluster())));
     covers_all_ = covers_all_lives(rows_, log);
     result_.rings = rows_.rings();
     result_.unread = needed_but_unread(rows_, covers_all_);
@@ -272,13 +331,13 @@ store::Closed close_on_stores(const net::Cluster& cluster, const std::string& ru
                               const fs::path& out) {
   if (!out.empty()) format::NewFile::check(out);  // Refuses a bad path before the run is ended.
   const auto gather = std::bind_front(add_from_stores, cluster, kPatienceOfPerson);
-  Closer closer(run, gather, /*is_final=*/true);
+  Closer closer(run, std::bind_front(gather, true), /*is_final=*/true, cluster);
   store::Closed closed =
       closer.with_flaw(store::close_run(cluster, run, std::bind_front(&Closer::go_on, &closer),
                                         [&] { return closer.may_have_segments(); }));
   if (out.empty()) return closed;
   // An earlier `close` may have gone without the segments. A file can still have them.
-  Closer again(run, gather, /*is_final=*/false);
+  Closer again(run, std::bind_front(gather, false), /*is_final=*/false);
   if (!closed.had_ended || closed.end.how() != format::End::CLOSED || !again.has_segments()) {
     store::save_trace_file(cluster, run, out);
     return closed;

@@ -29,6 +29,27 @@ bool ran(const segment::stored::Process& process) {
   return process.life().state() == static_cast<uint32_t>(ProcessState::kRunning);
 }
 
+// Whether a ring that is heard was opened together with its first, and before that one's end. No
+// retry's is.
+bool began_with_any(const segment::stored::Head& head, const tree::OwnedNodes& nodes,
+                    const Tiling& tiling) {
+  constexpr int64_t kTogetherNs = 10'000'000'000;
+  if (head.processes().empty() || head.ranks() != tiling.ranks) return false;
+  const segment::stored::Process& sealed = head.processes(0);
+  const auto began_with = [&](uint32_t rank) {
+    const tree::HeardProcess* heard = nodes.process_of(rank);
+    return heard && heard->opened_unix_ns > 0 && heard->opened_unix_ns < sealed.end_unix_ns() &&
+           sealed.life().incarnation() > 0 &&
+           std::abs(heard->opened_unix_ns - static_cast<int64_t>(sealed.life().incarnation())) <=
+               kTogetherNs;
+  };
+  const RankRange own = tiling.ranks_of({0, tiling.tile_of(sealed.life().rank())});
+  for (uint32_t rank = 0; rank < tiling.ranks; rank += own.contains(rank) ? 1 : tiling.tile_ranks) {
+    if (began_with(rank)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 KeepingAggregator::KeepingAggregator(net::Io& io, net::Cluster cluster, uint32_t index,
@@ -187,8 +208,7 @@ void KeepingAggregator::ask_for_footing(const segment::Segment& segment) {
 // step is saved, the leaves know the run's own rings.
 bool KeepingAggregator::may_be_of_earlier_attempt(const segment::stored::Head& head) {
   if (!head.origin().identity().empty() || plan().wire().has_opening()) return false;
-  bool is_earlier =
-      !JobMarks{.aggregators = net::digest_of(cluster().aggregators)}.may_own(head.origin());
+  bool is_earlier = false;
   for (const segment::stored::Process& sealed : head.processes()) {
     const tree::HeardProcess* heard = nodes().process_of(sealed.life().rank());
     const int64_t opened_ns = sealed.life().incarnation();
@@ -198,7 +218,10 @@ bool KeepingAggregator::may_be_of_earlier_attempt(const segment::stored::Head& h
     }
     is_earlier |= opened_ns <= earlier_attempt_until_ns_;
   }
-  return is_earlier || io_.now() - tiles_moved_at_ < kTimeForOwnRanks;
+  if (is_earlier) return true;
+  if (began_with_any(head, nodes(), plan().tiling())) return false;
+  return io_.now() - tiles_moved_at_ < kTimeForOwnRanks ||
+         !JobMarks{.aggregators = net::digest_of(cluster().aggregators)}.may_own(head.origin());
 }
 
 // A process that ran when it was sealed is spoken for by any agent that has come since.

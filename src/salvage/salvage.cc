@@ -64,7 +64,7 @@ void on_all_cores(auto& items, const auto& work) {
 class Tree final : tree::Outbox {
  public:
   Tree(const KeptRows& rows, store::LogWriter& log, tree::CrashGuard* guard = nullptr)
-      : log_(log), guard_(guard), ranks_(rows.ranks()) {
+      : log_(log), guard_(guard), ranks_(rows.ranks()), may_go_on_(may_go_on(rows)) {
     cluster_.aggregators = {kSalvagingAggregator};
     cluster_.run = rows.run();
     cluster_.run_identity = rows.identity();
@@ -100,6 +100,12 @@ class Tree final : tree::Outbox {
       if (idle == kMostIdleHeartbeats)
         throw Stuck("saving the kept rows came to a halt at step {}", plan_.released());
       if (idle == 0) continue;
+      if (may_go_on_) {  // The whole steps get a record apart from any gap.
+        wire::HeartbeatReply flush;
+        flush.set_flush_through(nodes_.recorded_steps());
+        flush.set_flush_asked_ns(plan_.clock().ns_at(time_.now()));
+        root_->take_reply(flush);
+      }
       // Nothing more will come of the ranks that have no segment, or still ran when it was made.
       wire::Ask end;
       end.set_end_run(true);
@@ -216,6 +222,7 @@ class Tree final : tree::Outbox {
   tree::CrashGuard* const guard_;
   std::atomic<bool> lacks_memory_ = false;
   const uint32_t ranks_;
+  const bool may_go_on_;
   std::deque<segment::SegmentRing> rings_;
   net::Cluster cluster_;  // The root keeps a reference to it.
   StillTime time_;
@@ -236,6 +243,14 @@ bool covers_all_lives(const KeptRows& rows, store::LogWriter& log) try {
   return rows.are_of_all_ranks() || (rows.rings() > 0 && Tree(rows, log).hears_all_ranks());
 } catch (const Stuck&) {
   return false;
+}
+
+// Supervisors write no digest. They seal running ranks only once the job is over.
+bool may_go_on(const KeptRows& rows) {
+  return std::ranges::any_of(rows.processes(), [](const auto& entry) {
+    return entry.second.stored().life().state() == static_cast<uint32_t>(ProcessState::kRunning) &&
+           entry.second.segment->origin().aggregators() != 0;
+  });
 }
 
 void salvage(const KeptRows& rows, store::LogWriter& log) {

@@ -20,6 +20,9 @@ struct Stuck : Error {
 // Whether every rank has rows here, or has an end in the log. It appends nothing.
 bool covers_all_lives(const KeptRows& rows, store::LogWriter& log);
 
+// Whether a stopped agent sealed any of the ranks while it ran. Further rows of it may yet come.
+bool may_go_on(const KeptRows& rows);
+
 // Appends records until the log has its end. The steps that lack a rank's rows are gaps, and
 // so are those that crash the encoder. `rows` must have some. Throws Stuck, or whatever reading a
 // segment or appending throws.

@@ -26,7 +26,7 @@ class MarkingLog final : public store::LogWriter {
         run_(rows.run()),
         may_lack_windows_(rows.have_freed_anything() &&
                           (!is_vouched_for || rings_know_more(rows, log))),
-        lacks_ranks_(!covers_all_lives(rows, log) ||
+        lacks_ranks_(!covers_all_lives(rows, log) || may_go_on(rows) ||
                      !needed_but_unread(rows, /*covers_all=*/true).empty()),
         is_damaged_(!rows.doubt().empty()),
         known_steps_(manifest_or_none(log.last_saved(), run_).ledger().next_step()) {}

@@ -9,7 +9,7 @@ namespace {
 
 // The application waits so long for stores that do not answer, and for two that are syncing.
 constexpr net::Time kPatience = std::chrono::seconds(3);
-constexpr net::Time kPatienceWithDisks = std::chrono::seconds(20);
+constexpr net::Time kPatienceWithDisks = std::chrono::seconds(3);
 constexpr net::Time kAskInterval = std::chrono::milliseconds(50);
 
 class Reserver : public net::Node {

@@ -106,7 +106,7 @@ class SegmentFetcher {
         for (const std::string& name : listing.damaged_names()) holders[name].insert(store);
       }
     }
-    if (!are_enough()) unread.emplace_back("no two serving stores listed their segments");
+    if (!are_enough()) unread.emplace_back(kTooFewLists);
     return holders;
   }
 
@@ -116,7 +116,7 @@ class SegmentFetcher {
     for (const net::Address& store : directory_.addresses()) {
       if (!holders.contains(store)) stores.push_back(store);
     }
-    std::ranges::stable_partition(stores, [&](const auto& one) { return !slow_.contains(one); });
+    std::ranges::stable_sort(stores, {}, [&](const auto& one) { return slow_.contains(one); });
     std::erase_if(stores, [&](const net::Address& store) { return silent_.contains(store); });
 
     Answers& answers = asker_.answers;

@@ -10,6 +10,8 @@
 
 namespace laggard::store {
 
+inline constexpr const char* kTooFewLists = "no two serving stores listed their segments";
+
 // Passes on one sound copy of each that is wanted, or else all its damaged ones. Returns why there
 // may be more: a sentence for each segment that a store has and did not give, and one if no two
 // stores listed theirs. It gives up on a store that has sent nothing for `patience`.

@@ -188,10 +188,11 @@ SegmentRoom::Logs SegmentShelf::growing_logs(const std::string& run) const {
 }
 
 // A failure is no problem of the store's: a segment may be too large for a disk that takes records.
+// A peer's copy may have been confirmed, so it is not refused for the logs' sake.
 void SegmentShelf::put(const std::shared_ptr<Job>& job) {
   const SegmentMessage& message = job->message;
   const auto write = [job, &message, &disk = context_.disk, room = room_,
-                      logs = growing_logs(message.run())] {
+                      logs = job->done ? SegmentRoom::Logs() : growing_logs(message.run())] {
     if (!is_called(message.bytes(), message.name())) throw Error("it is misnamed");
     const std::string draft = draft_path(message.run(), message.name());
     try {

@@ -16,12 +16,12 @@ constexpr net::Time kRootsReturn = 2 * kLease;
 
 }  // namespace
 
-TakenLog::TakenLog(const net::Cluster& cluster, const std::string& run)
+TakenLog::TakenLog(const net::Cluster& cluster, const std::string& run, bool is_own_job)
     : cluster_(cluster),
       run_(run),
       loop_(client_options(cluster)),
       proposer_(loop_, cluster.stores, run) {
-  proposer_.campaign_last(cluster.run_identity.empty() ? kRootsReturn : net::Time());
+  proposer_.campaign_last(is_own_job ? net::Time() : kRootsReturn);
   if (wait_for([this] { return leads(); })) return;
   Session session(cluster, run);
   session.find_saved();

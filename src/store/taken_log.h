@@ -12,8 +12,8 @@ namespace laggard::store {
 
 class TakenLog final : public LogWriter {
  public:
-  // Refuses while the run has a live root.
-  TakenLog(const net::Cluster& cluster, const std::string& run);
+  // Refuses while the run has a live root. Only its own job need not wait for one to return.
+  TakenLog(const net::Cluster& cluster, const std::string& run, bool is_own_job = false);
 
   uint64_t epoch() const override { return proposer_.epoch(); }
   const std::optional<format::RecordHead>& first_saved() const override {

@@ -3,7 +3,7 @@
 
 Promises: S7 (one store serves an ended run), O1 (`close` fetches ended runs).
 Trigger: a host was given back before the job was killed and closed. With CONTROL=1 its agent is killed too.
-Cause: close_on_stores() then looks for the segments again, and counts the lack of a second list as damage.
+Cause: `close` looked for the segments again, and counted the lack of a second list as damage.
 """
 from lib.by_hand import Job
 from lib.stores import CONTROL, Stores, main, wait_until

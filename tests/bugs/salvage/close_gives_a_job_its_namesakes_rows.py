@@ -6,7 +6,7 @@ was killed. `close` with the second job's cluster file ends the run for good wit
 
 Promises: B5, L11 (nothing is reused by name).
 Trigger: an earlier job of the name. CONTROL=1 has none.
-Cause: for a run without a record, Closer (src/salvage/completion.cc) takes no marks from the cluster file.
+Cause: for a run without a record, `close` took the latest segments of that name, whatever its cluster file said.
 """
 from lib.by_hand import Job, work_of
 from lib.stores import CONTROL, Stores, main

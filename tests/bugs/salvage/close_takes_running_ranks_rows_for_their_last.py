@@ -6,7 +6,7 @@ cut off, so the last rows go to `--rows`. The first `close` ends the run as `int
 
 Promises: G3, O3 (rows in `--rows` complete the trace, in a file if the run was closed without them).
 Trigger: the agent is restarted with SIGTERM. With CONTROL=1 it is restarted with SIGKILL.
-Cause: Closer takes the copy of a running process for all of its rows, and salvage writes an end that is final.
+Cause: a rank that was sealed while it ran counted as having its last rows there.
 """
 from lib.case import require
 from lib.cluster import CONTROL, main

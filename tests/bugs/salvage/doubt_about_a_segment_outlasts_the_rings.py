@@ -3,7 +3,7 @@
 
 Promises: T3 (a failure shorter than the rings costs no data), G1 (a host whose ranks ended may leave).
 Trigger: a host is given back before any aggregator has run. With CONTROL=1 its agent stays.
-Cause: KeepingAggregator holds back a segment without an identity for kTimeForOwnRanks, however full the rings are.
+Cause: every segment without an identity waited for live rings, however full those were.
 """
 from lib.cluster import CONTROL, main
 

@@ -7,8 +7,7 @@ and exits with 0. The operator names another host for the aggregator, and starts
 
 Promise: G1 (a host whose ranks ended may leave once its agent exits).
 Trigger: the aggregators' addresses change before the first record. With CONTROL=1 the planned host comes back.
-Cause: KeepingAggregator::may_be_of_earlier_attempt() takes another digest of the addresses for proof of another job,
-    though no live ring ever claims those ranks.
+Cause: another digest of the aggregators counted as proof of another job.
 """
 from lib.cluster import CONTROL, SetUp, main, wait_for
 from lib.kept import saved_in

@@ -7,7 +7,7 @@ a second `close` takes no more.
 
 Promise: O3 (`close --rows` is repeatable, and leaves the run open if rows are lacking).
 Trigger: an agent is restarted with SIGTERM while its host is cut off. With CONTROL=1 it is restarted with SIGKILL.
-Cause: covers_all_lives() counts any copy of a rank, even one of a running process that ends before the log does.
+Cause: a rank that was sealed while it ran counted as having its last rows there.
 """
 from lib.case import require
 from lib.cluster import CONTROL, main

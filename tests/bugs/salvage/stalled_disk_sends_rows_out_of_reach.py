@@ -6,7 +6,7 @@ finds none either.
 
 Promise: L8 (a batch job waits until 55 s for the hosts, and completes the trace from their files).
 Trigger: each host has a temporary folder of its own. With CONTROL=1 they share one.
-Cause: after 5 s a host keeps its rows in its temporary folder and reports them kept, though nobody else can read that.
+Cause: a host whose shared disk stood still said that its rows were kept once its own temporary folder had them.
 """
 import time
 from pathlib import Path

@@ -3,7 +3,7 @@
 
 Promises: O1 (`close` refuses a live root), T3 (an outage shorter than the rings costs no data).
 Trigger: the stores are stopped for 12 s, and `close` is given WORK/cluster.json. CONTROL=1 gives it the stores' file.
-Cause: TakenLog gives a root time to return only if the cluster file has no identity.
+Cause: any `close` whose cluster file had the run's identity skipped the wait for its root to return.
 """
 import time
 

@@ -5,7 +5,7 @@ The tracer waits 23 s before it turns to stores of its own. By then `run` has le
 
 Promise: L10 (if long-lived stores fail, a file is still written).
 Trigger: the stores' syncs hang. With CONTROL=1 the stores are paused altogether.
-Cause: reserve_run() waits kPatienceWithDisks while two stores are syncing, whatever the job does meanwhile.
+Cause: a job waited 23 s for stores that were syncing its name.
 """
 import os
 import signal

@@ -5,7 +5,7 @@ It wants its peers' segments, and refuses them itself. It still votes, but a rol
 
 Promise: S5 (a starting store is `recovering` only until it has copied its peers).
 Trigger: one store's disk is only a little larger than the budget. With CONTROL=1 it has twice that room.
-Cause: SegmentRoom also judges the copies of SegmentRefill, which tries a refused one again for ever.
+Cause: the rule that keeps room for the logs also refused the copies that a starting store fetches from its peers.
 """
 from lib.case import require
 from lib.cluster import CONTROL, main, sh, wait_for
