@@ -7,6 +7,6 @@ overflowed. Trigger: the stores' syncs hang. Release 1.4 does not have it.
 
 **Cause.** reserve_run() waits kPatienceWithDisks while two stores are syncing, whatever the job does meanwhile.
 
-**Fix.** It waits 6 s at most, which is 3 s longer than release 1.4.
+**Fix.** That change was undone, so it waits 3 s.
 
 **Test.** `tests/bugs/stores/hung_stores_hold_up_a_jobs_tracer.py`.

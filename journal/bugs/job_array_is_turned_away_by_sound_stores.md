@@ -9,7 +9,8 @@ one name, and each sync of the stores' disks takes 0.2 s.
 **Cause.** A job gave up on the stores after 3 s, even while they answered that names were taken, or were syncing its
 own.
 
-**Fix.** A taken name counts as an answer. That alone saved 18 of 20 jobs. A job also waits up to 3 s more while two
-stores are syncing its promise, so hanging disks can delay its start by that much.
+**Fix.** Only in part. A job that has lost three names, and half of its 3 s, tries one that is far ahead. It still gives up if a
+single promise takes 3 s, as when other jobs' saving keeps the disks busy. Waiting longer saved all 20 jobs on a quiet machine, and was undone: under load, 119 of 160 short jobs
+then had no trace at all, and [hanging disks](hung_stores_hold_up_a_jobs_tracer.md) did the same.
 
 **Test.** `tests/bugs/stores/job_array_is_turned_away_by_sound_stores.py`.

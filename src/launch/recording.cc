@@ -33,6 +33,7 @@ using namespace std::chrono_literals;
 using store::kStores;
 
 constexpr auto kRootIsForgotten = 2s;
+constexpr auto kReserving = 3000ms;
 
 // A job array, or a job that is requeued, runs the same command again. The names that the stores
 // list cost no question. Those of jobs that start at this moment do, so a job that keeps losing
@@ -40,7 +41,9 @@ constexpr auto kRootIsForgotten = 2s;
 store::Reservation reserve_name(net::Cluster& cluster, bool may_rename) {
   static const std::regex of_a_later_launch(R"((.*)\.launch\d+)");  // Those come with the first's.
   constexpr uint32_t kLossesInOrder = 8;
+  constexpr uint32_t kLongestStride = 1000;  // Once half of its time is gone.
   const std::string wanted = cluster.run;
+  const auto began = std::chrono::steady_clock::now();
   std::set<std::string> listed;
   const store::Runs namesakes{wanted, wanted + '.'};
   for (const store::RunListing& run : check_health(cluster, store::Look::kQuick, namesakes).runs) {
@@ -53,6 +56,9 @@ store::Reservation reserve_name(net::Cluster& cluster, bool may_rename) {
     if (!listed.contains(cluster.run) && !std::regex_match(cluster.run, of_a_later_launch)) {
       const store::Reservation reservation = store::reserve_run(cluster);
       if (reservation != store::Reservation::kTaken) return reservation;
+      const auto taken = std::chrono::steady_clock::now() - began;
+      if (may_rename && taken > kReserving) return store::Reservation::kUnanswered;
+      if (losses > 1 && taken > kReserving / 2) number += random() % kLongestStride;
       if (++losses > kLossesInOrder) number += random() % (losses * losses);
     }
     if (!may_rename)

@@ -7,9 +7,8 @@
 namespace laggard::store {
 namespace {
 
-// The application waits so long for stores that do not answer, and for two that are syncing.
+// The application waits for this.
 constexpr net::Time kPatience = std::chrono::seconds(3);
-constexpr net::Time kPatienceWithDisks = std::chrono::seconds(3);
 constexpr net::Time kAskInterval = std::chrono::milliseconds(50);
 
 class Reserver : public net::Node {
@@ -44,14 +43,6 @@ class Reserver : public net::Node {
     return quorum_.two(promised) ? Reservation::kReserved : Reservation::kUnanswered;
   }
 
-  bool are_stores_at_work() const {
-    return quorum_
-        .two([&](const Status& status) {
-          return status.promising() || status.state().promised() == epoch_;
-        })
-        .has_value();
-  }
-
  private:
   Directory directory_;
   Quorum quorum_;
@@ -65,9 +56,8 @@ class Reserver : public net::Node {
 Reservation reserve_run(const net::Cluster& cluster) {
   net::EventLoop loop(client_options(cluster));
   Reserver reserver(loop, cluster);
-  const auto is_answered = [&] { return reserver.outcome() != Reservation::kUnanswered; };
-  if (!loop.run_until(reserver, is_answered, kPatience) && reserver.are_stores_at_work())
-    loop.run_until(reserver, is_answered, kPatienceWithDisks);
+  loop.run_until(
+      reserver, [&] { return reserver.outcome() != Reservation::kUnanswered; }, kPatience);
   return reserver.outcome();
 }
 
