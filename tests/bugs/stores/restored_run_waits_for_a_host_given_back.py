@@ -12,12 +12,27 @@ Cause: only the log's roll remembered who had ended, and the root went on from t
 """
 
 import os
+import signal
 import subprocess
+import time
 
 from lib.by_hand import Job
 from lib.stores import CONTROL, SetUpFailed, Stores, main, wait_until
 
 STEPS, EARLY_END = 1500, 200
+
+
+def signal_all(ranks, number):
+    for rank in ranks:
+        rank.send_signal(number)
+
+
+def saves_after_a_few_steps(stores, ranks):
+    """It leaves the ranks paused, so that rank 1 cannot end before the backup, however slow that is."""
+    signal_all(ranks, signal.SIGCONT)
+    time.sleep(0.2)
+    signal_all(ranks, signal.SIGSTOP)
+    return wait_until(stores.saved, 4)
 
 
 def case(laggard):
@@ -29,10 +44,11 @@ def case(laggard):
         subprocess.Popen([job.program, *map(str, (rank, 2, steps, 5, 10000))],
                          env={**os.environ, "LAGGARD_RINGS": f"{job.folder}/h{rank}", "LAGGARD_WINDOWS": "steps"})
         for rank, steps in enumerate((STEPS, EARLY_END))]
-    wait_until(stores.saved, 30, "saved steps")
+    wait_until(lambda: saves_after_a_few_steps(stores, job.ranks), 30, "saved steps")
     stores.back_up(0, 1, 2)
     if stores.saved() >= EARLY_END:
         raise SetUpFailed("the backup came too late")
+    signal_all(job.ranks, signal.SIGCONT)
     wait_until(lambda: stores.saved() > EARLY_END + 100, 30, "steps after rank 1's end")
     if not CONTROL:
         job.agents[1].terminate()
