@@ -81,6 +81,16 @@ def more_units(read: Reading, times: str, count: str, cost: str) -> None:
     read.check("the same cost", read.finding["nature"] == "more_work" and share_with(read, "slower") == 0)
 
 
+@says(THEY + " had (?:" + TIMES + r" the|more) ([a-z_ ]+), and each further one took {D}\.$")
+def further_units(read: Reading, times: str | None, count: str, cost: str) -> None:
+    if times:
+        check_units(read, times, count)
+    read.check("more units", ratio_of(read, count) > 1)
+    # These programs have no fixed part, so a further unit costs what each does.
+    check_cost(read, cost, count, sound(read))
+    read.check("the same cost", read.finding["nature"] == "more_work" and share_with(read, "slower") == 0)
+
+
 @says(THEY + " had " + TIMES + r" the ([a-z_ ]+), and took {D} for each against {D}\.$")
 def slower_units(read: Reading, times: str, count: str, cost: str, usual_cost: str) -> None:
     check_units(read, times, count)

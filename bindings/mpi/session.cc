@@ -54,6 +54,7 @@ constinit bool pcontrol_ends_steps = false;
 constinit bool pcontrol_switches = true;
 constinit std::atomic<bool> is_switched_off = false;
 constinit std::atomic<uint64_t> marks = 0;
+constinit int finalize_region = LAGGARD_OFF;  // While it is open.
 constinit int all_ranks = 0;
 constinit std::atomic<bool> has_lost_a_step = false;
 
@@ -296,6 +297,15 @@ void finish(const paths::Registers& caller) {
     has_kokkos_tool() || ends_own_steps() ? laggard_leave_outside() : laggard_finish();
   own_file.save_maps();
   stop_timing();
+  // The call blocks until all ranks have made it, which is no work of the region around it.
+  if (laggard_region_kind(laggard_now().innermost) == LAGGARD_WORK) {
+    finalize_region = laggard_try_region("MPI_Finalize", LAGGARD_WAIT);
+    if (finalize_region >= 0) laggard_begin(finalize_region);
+  }
+}
+
+void leave_finalize() {
+  if (finalize_region >= 0) laggard_end(std::exchange(finalize_region, LAGGARD_OFF));
 }
 
 void end_step_if_all_took_part(Word communicator, Language language) {

@@ -30,6 +30,8 @@ extern constinit uint8_t step_call;
 void prepare_start();
 void start(Model model);
 void finish(const paths::Registers& caller);
+// Once that call has returned.
+void leave_finalize();
 // Before finish(): whether that will be called from within the call, once the program's callbacks
 // there have run. Their own calls count meanwhile.
 bool put_off_finish(const paths::Registers& caller);

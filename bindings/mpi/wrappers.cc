@@ -220,13 +220,16 @@ int as_start(Model model, const Registers& caller, Forward forward) {
 template <typename Forward>
 int as_finish(const Registers& caller, Forward forward) {
   if (is_nested(caller.sp)) return forward();
+  int result = 0;
   if (put_off_finish(caller)) {
-    const int result = forward();
+    result = forward();
     finish(caller);  // In case a callback has failed.
-    return result;
+  } else {
+    finish(caller);
+    result = as_outermost(forward);
   }
-  finish(caller);
-  return as_outermost(forward);
+  leave_finalize();
+  return result;
 }
 
 template <typename Forward>

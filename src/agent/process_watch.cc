@@ -21,6 +21,8 @@ constexpr double kUnusualSleepShare = 0.02;
 constexpr net::Time kUnusualSilence = 20ms;
 // What is usual fades by this factor each second, so that a long sleep hides no later stop.
 constexpr double kFading = 0.99;
+// An agent looks on every beat. After this long without, it has itself stood still.
+constexpr net::Time kLeastAbsence = 3 * kBeat;
 // Enough for the steps of a few blocks. In a long outage the oldest go.
 constexpr size_t kMostIntervals = 512;
 
@@ -32,20 +34,23 @@ bool is_interval(net::Time lost, net::Time length) {
 
 void ProcessWatch::look(const RingStatus& status, bool reads_counts, net::Time now) {
   if (ended_) return;
-  if (std::exchange(steps_, status.steps) != status.steps) {
+  steps_before_ = std::exchange(steps_, status.steps);
+  if (steps_before_ != steps_) {
     stepped_at_ =
         status.pid == 0 ? now : std::max(stepped_at_, now - net::Time(status.open_for_ns));
   }
   ended_ = status.state != ProcessState::kRunning;
   if (ended_) return close_interval(status.steps, now);
   if (status.pid == 0) return;
+  const net::Time absence = now - std::exchange(looked_at_, now);
   if (!counts_) {
     counts_.emplace(proc_ / std::to_string(status.pid));
     counts_->read(true);
     open_step_ = status.steps;
     first_seen_at_ = listed_at_ = opened_at_ = sampled_at_ = now;
-  } else if ((reads_counts || stopped_) && now - sampled_at_ >= kSamplePause) {
-    sample(status, now);
+  } else if ((reads_counts || stopped_ || absence >= kLeastAbsence) &&
+             now - sampled_at_ >= kSamplePause) {
+    sample(status, absence, now);
   }
 }
 
@@ -58,7 +63,7 @@ bool ProcessWatch::is_unusually_quiet(const RingStatus& status) const {
 }
 
 // Threads mostly start early, so they are listed ever more rarely.
-void ProcessWatch::sample(const RingStatus& status, net::Time now) {
+void ProcessWatch::sample(const RingStatus& status, net::Time absence, net::Time now) {
   const bool lists =
       now - listed_at_ >= std::min(listed_at_ - first_seen_at_, kLongestListingPause);
   if (lists) listed_at_ = now;
@@ -68,14 +73,27 @@ void ProcessWatch::sample(const RingStatus& status, net::Time now) {
   has_lost_time_ = is_interval(sample.off_core, now - from);
   const bool was_stopped = stopped_;
   stopped_ = finds_stop(sample, status, now - from);
-  if (was_stopped || !stopped_) {
+  const net::Time suspended = suspension(sample.awake, now - from, absence);
+  awake_share_ = 1.0 * sample.awake / std::max(now - from - suspended, kSamplePause);
+  if (was_stopped || (!stopped_ && suspended == 0s)) {
     return note_loss({from, now, sample.off_core, was_stopped ? asleep : 0s}, status.steps);
   }
   // A new stop began after the last call, and has been spent asleep.
-  const net::Time began = now - (silence > 0s ? std::min(silence, asleep) : asleep);
+  const net::Time began = now - (!stopped_      ? suspended
+                                 : silence > 0s ? std::min(silence, asleep)
+                                                : asleep);
+  // One that is over lies among the steps that have ended since the last look.
+  const uint64_t first_step = stopped_ ? status.steps : steps_before_;
   note_loss({from, began, sample.off_core, {}},
-            schedule_.by_clock() ? std::min(tick_at(began), status.steps) : status.steps);
+            schedule_.by_clock() ? std::min(tick_at(began), status.steps) : first_step);
   note_loss({began, now, {}, now - began}, status.steps);
+}
+
+// A scheduler suspends a job together with its agent, which then sees no process in that state. But
+// a process that fell still just when the agent did, and for just as long, was stopped with it.
+net::Time ProcessWatch::suspension(net::Time awake, net::Time length, net::Time absence) const {
+  if (absence < kLeastAbsence || awake >= awake_share_ * (length - absence + 2 * kBeat)) return 0s;
+  return std::min(length - std::chrono::round<net::Time>(awake / awake_share_), absence);
 }
 
 // A process's state costs several times as much to read as its counts, so only a suspect's is.

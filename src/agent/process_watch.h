@@ -41,7 +41,9 @@ class ProcessWatch {
     net::Time from, to, off_core, stopped;
   };
 
-  void sample(const RingStatus& status, net::Time now);
+  // The agent has not looked for `absence`.
+  void sample(const RingStatus& status, net::Time absence, net::Time now);
+  net::Time suspension(net::Time awake, net::Time length, net::Time absence) const;
   bool is_unusually_quiet(const RingStatus& status) const;
   bool finds_stop(const SchedulerCounts::Sample& sample, const RingStatus& status,
                   net::Time length);
@@ -53,18 +55,21 @@ class ProcessWatch {
 
   std::filesystem::path proc_;
   std::optional<SchedulerCounts> counts_;
+  net::Time looked_at_{};
   net::Time sampled_at_{};
   net::Time listed_at_{};
   net::Time first_seen_at_{};
   // The most that it was found to sleep between two samples, and to make no call, with no stop.
   double usual_sleep_share_ = 0;
   net::Time usual_silence_{};
+  double awake_share_ = 0;  // Between the last two samples.
   Schedule schedule_;
   net::Time clock_ahead_{};
   bool stopped_ = false;
   bool has_lost_time_ = false;
   bool ended_ = false;
   uint64_t steps_ = 0;
+  uint64_t steps_before_ = 0;  // At the look before.
   net::Time stepped_at_{};
 
   // The time lost since `open_step_` began, which belongs to steps that have not all ended.

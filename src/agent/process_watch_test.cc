@@ -60,6 +60,29 @@ TEST_F(Watched, ABusyThreadsWaitIsAnIntervalOfTheStepsThatItFellIn) {
   EXPECT_EQ(seen.intervals(0).off_core_us(), 50'000);
 }
 
+TEST_F(Watched, AProcessThatStoodStillForAsLongAsItsAgentWasStoppedWithIt) {
+  for (int i = 0; i < 5; ++i) pass(0ms, 0ms, 1);
+  now_ += 15s;
+  pass(0ms, 0ms, 1);
+  const wire::Observation seen = news();
+  ASSERT_EQ(seen.intervals_size(), 1);
+  EXPECT_EQ(seen.intervals(0).first_step(), 5);
+  EXPECT_EQ(seen.intervals(0).stopped_us(), 15'000'000);
+  EXPECT_FALSE(batch_.stopped());
+}
+
+TEST_F(Watched, AProcessThatRanOnOrAlreadySleptWhileItsAgentStoodStillWasNotStopped) {
+  for (int i = 0; i < 5; ++i) pass(0ms, 0ms, 1);
+  now_ += 15s;
+  ran_ += 3s;
+  pass(0ms, 0ms, 1);
+  pass(0ms, 0ms, 0, 'S');
+  now_ += 15s;
+  pass(0ms, 0ms, 1, 'S');
+  pass(0ms, 0ms, 1);
+  EXPECT_EQ(news().intervals_size(), 0);
+}
+
 TEST_F(Watched, AStoppedProcessIsSeenWhereItIsAndItsStepKeepsTheTime) {
   status_.open_region = 1;
   status_.open_for_ns = 3'000'000'000;

@@ -73,7 +73,8 @@ std::string departures_text(const query::Trace& trace) {
   constexpr size_t kMostShown = 4;
   std::vector<std::string> texts;
   for (const Departure& departure : trace.departures()) {
-    texts.push_back(texts.size() < kMostShown ? query::departure_text(departure) : "others later");
+    texts.push_back(texts.size() < kMostShown ? query::departure_text(trace, departure)
+                                              : "others later");
     if (texts.size() > kMostShown) break;
   }
   return fmt::format("{}", fmt::join(texts, "; "));

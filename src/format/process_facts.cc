@@ -161,6 +161,7 @@ Whereabouts to_message(const laggard::Whereabouts& whereabouts) {
   message.set_shortest_ms(whereabouts.shortest_ms);
   message.set_longest_ms(whereabouts.longest_ms);
   message.set_sampled(whereabouts.is_sampled);
+  message.set_ended_ms(whereabouts.ended_ms);
   return message;
 }
 
@@ -177,7 +178,8 @@ laggard::Whereabouts from_message(const Whereabouts& message, uint32_t ranks) {
           .wait = message.wait(),
           .shortest_ms = clamped(message.shortest_ms()),
           .longest_ms = clamped(message.longest_ms()),
-          .is_sampled = message.sampled()};
+          .is_sampled = message.sampled(),
+          .ended_ms = clamped(message.ended_ms())};
 }
 
 }  // namespace laggard::format

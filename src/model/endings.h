@@ -31,9 +31,12 @@ inline constexpr int64_t kLatestDeathNs = INT64_MAX - kLongestLifeNs;
 
 // Deaths that follow each other more closely are one event, such as a launcher ending a job.
 inline constexpr int64_t kDeathsApartNs = 200'000'000;
+// Hosts' clocks differ by up to this much, so ends that are closer have no known order.
+inline constexpr int64_t kProvenApartNs = 50'000'000;
 
 // In order of time, with the deaths of one event and region as one. The very first stays by itself,
-// since it is usually the cause of the others.
+// and those that surely came before all others join none of those, since they are usually the
+// cause.
 std::vector<Death> joined(std::vector<Death> deaths);
 // A list in order of time, cut down to `most` by joining the last ones.
 std::vector<Death> shortened(std::vector<Death> deaths, size_t most);

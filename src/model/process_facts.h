@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "model/range.h"
@@ -44,6 +45,8 @@ struct Interference {
   bool operator==(const Interference&) const = default;
 };
 
+inline constexpr std::string_view kMpiFinalize = "MPI_Finalize";
+
 // Ranks that were in one region, and in one state, at some moment.
 struct Whereabouts {
   enum class State : uint8_t { kRunning, kStopped, kDead, kFinished };
@@ -56,6 +59,9 @@ struct Whereabouts {
   int64_t shortest_ms = 0;  // How long they had been there.
   int64_t longest_ms = 0;
   bool is_sampled = false;  // The region is a function that samples have named.
+  // When the last of them finished, or the first died, on a clock that all ranks share. Zero if
+  // that is not known.
+  int64_t ended_ms = 0;
 
   bool operator==(const Whereabouts&) const = default;
 };

@@ -31,8 +31,10 @@ auto naming_the_place(const Block& block, size_t section, Read read) {
       const size_t tile = section - first;
       if (tile < tiling.tiles()) ranks = tiling.ranks_of({0, static_cast<uint32_t>(tile)});
     }
-    return fmt::format("cannot read steps {} of ranks {}: {}", to_text(block.steps()),
-                       to_text(ranks), error.what());
+    const bool is_of_counts = section - first_tiles[0] < tiling.tiles();
+    return fmt::format("cannot read {}steps {} of ranks {}: {}",
+                       is_of_counts ? "the counts in " : "", to_text(block.steps()), to_text(ranks),
+                       error.what());
   };
   try {
     return read();

@@ -14,8 +14,6 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-// Hosts' clocks differ by up to this much, so deaths that are closer have no known order.
-constexpr int64_t kProvenApartNs = 50'000'000;
 constexpr size_t kMostClauses = 3;
 constexpr size_t kMostWaves = 5;
 

@@ -7,6 +7,7 @@
 
 #include "model/sequences.h"
 #include "model/text.h"
+#include "query/trace.h"
 
 namespace laggard::query {
 namespace {
@@ -22,6 +23,17 @@ constexpr int64_t kNotableMs = 1000;
 // A rank that has stayed for long is placed by its own samples, but a stopped one gives none.
 bool is_guess(const Whereabouts& some) {
   return some.is_sampled && (some.shortest_ms < kNotableMs || some.state == State::kStopped);
+}
+
+// A launcher ends a job in which one rank has left, so that rank may be why the others died.
+std::string lead_text(const Whereabouts& finished, const std::vector<Whereabouts>& all) {
+  const auto dead = filtered(all, [](const Whereabouts& of) { return of.state == State::kDead; });
+  if (dead.empty() || finished.state != State::kFinished || finished.ended_ms == 0) return "";
+  const double lead_ns =
+      1e6 * (std::ranges::min(mapped(dead, &Whereabouts::ended_ms)) - finished.ended_ms);
+  return lead_ns > kProvenApartNs && finished.region.empty()
+             ? fmt::format(" first, {} before any died", duration_text(lead_ns))
+             : "";
 }
 
 std::string clause(const Whereabouts& some, bool is_replayed) {
@@ -71,7 +83,7 @@ std::string places_text(std::vector<Whereabouts> all, bool is_replayed) {
   uint32_t elsewhere = 0;
   for (const Whereabouts& some : all) {
     if (clauses.size() + 1 < kMostClauses || &some == &all.back()) {
-      clauses.push_back(clause(some, is_replayed));
+      clauses.push_back(clause(some, is_replayed) + (is_replayed ? "" : lead_text(some, all)));
     } else {
       elsewhere += some.count;
     }
@@ -122,11 +134,16 @@ Json describe_whereabouts(const std::vector<Whereabouts>& all) {
   return list;
 }
 
-std::string departure_text(const Departure& departure) {
-  std::string when =
-      departure.step == 0 ? "before step 0" : fmt::format("after step {}", departure.step - 1);
+std::string departure_text(const Trace& trace, const Departure& departure) {
+  // A gap is of the kind of the saved steps before it.
+  const size_t blocks =
+      std::min(std::max<size_t>(trace.blocks({0, departure.step}).end(), 1), trace.block_count());
+  const std::string unit =
+      blocks > 0 && trace.block(blocks - 1).cut() == Cut::kClock ? "tick" : "step";
+  std::string when = departure.step == 0 ? fmt::format("before {} 0", unit)
+                                         : fmt::format("after {} {}", unit, departure.step - 1);
   if (departure.lost_steps > 0) {
-    when = "in the lost steps " +
+    when = "in the lost " + unit + "s " +
            to_text(StepRange{departure.step - departure.lost_steps, departure.lost_steps});
   }
   return fmt::format("{} {} {}", ranks_text(departure.ranks, count_of(departure.ranks)),

@@ -13,6 +13,8 @@
 
 namespace laggard::query {
 
+class Trace;
+
 // "rank 1", "ranks 0-3,7" or, if they are scattered or `ranks` has only some, "512 ranks".
 std::string ranks_text(const std::vector<RankRange>& ranks, uint32_t count);
 
@@ -31,7 +33,7 @@ bool says_anything(const std::vector<Whereabouts>& all);
 nlohmann::ordered_json describe_whereabouts(const std::vector<Whereabouts>& all);
 
 // "rank 1 finished after step 99"
-std::string departure_text(const Departure& departure);
+std::string departure_text(const Trace& trace, const Departure& departure);
 nlohmann::ordered_json describe_ranks(const std::vector<RankRange>& ranks);
 
 }  // namespace laggard::query

@@ -22,6 +22,19 @@ TEST(Whereabouts, ASampledFunctionIsAGuessUnlessTheRankHasStayedThere) {
   EXPECT_EQ(describe_whereabouts(place(kRunning, "advect", 90'000))[0]["guess"], false);
 }
 
+TEST(Whereabouts, ARankThatFinishedBeforeAnyDiedIsSaidToBeFirst) {
+  using enum Whereabouts::State;
+  const auto text = [](int64_t finished_ms, int64_t died_ms) {
+    return whereabouts_text(
+        {{.ranks = {{0, 1}}, .count = 1, .state = kFinished, .ended_ms = finished_ms},
+         {.ranks = {{1, 1}}, .count = 1, .state = kDead, .region = "sum", .ended_ms = died_ms}},
+        2);
+  };
+  EXPECT_EQ(text(500, 1500), "rank 1 died in sum; rank 0 finished first, 1.00 s before any died");
+  for (const auto& [finished_ms, died_ms] : {std::pair(1490, 1500), {0, 1500}, {500, 0}})
+    EXPECT_EQ(text(finished_ms, died_ms), "rank 1 died in sum; rank 0 finished");
+}
+
 TEST(Whereabouts, AReplayedDeathHasNoPlace) {
   const std::vector<Whereabouts> all = {{{{0, 1}}, 1, Whereabouts::State::kDead, "", false, 0, 0}};
   EXPECT_EQ(whereabouts_text(all, 1), "rank 0 died outside every region");

@@ -72,20 +72,21 @@ bool is_held_up(const query::Trace& trace, const std::vector<Whereabouts>& all) 
       trace.block_count() > 0 ? trace.block(trace.block_count() - 1).times.back().wall_ns : 0;
   const int64_t long_ms = std::max(kLongStayMs, kLongStaySteps * (step_ns / kNsPerMs));
   return std::ranges::any_of(all, [&](const Whereabouts& some) {
-    if (some.state == Whereabouts::State::kFinished) return false;
-    // Once steps have been saved without the dead, the run has outlived them.
-    if (trace.presence().end_of(some.ranks) < trace.steps()) return false;
-    return some.state != Whereabouts::State::kRunning || some.longest_ms >= long_ms;
+    // A death holds the run up only if the others wait for it, which their own stays show.
+    return some.state == Whereabouts::State::kStopped ||
+           (some.state == Whereabouts::State::kRunning && some.longest_ms >= long_ms);
   });
 }
 
 // Where the processes are, or were last seen. In a run that is going well that changes from moment
-// to moment and says nothing.
+// to moment and says nothing, but for the dead.
 std::vector<Whereabouts> notable_whereabouts(const RunState& state) {
   const query::Trace& trace = state.trace;
   if (trace.ended()) return trace.whereabouts();
   if (is_held_up(trace, state.pulse.whereabouts)) return state.pulse.whereabouts;
-  return state.pulse.recording ? std::vector<Whereabouts>() : trace.whereabouts_at_last_block();
+  if (!state.pulse.recording) return trace.whereabouts_at_last_block();
+  return filtered(state.pulse.whereabouts,
+                  [](const Whereabouts& of) { return of.state == Whereabouts::State::kDead; });
 }
 
 // The fewest come first.
@@ -102,9 +103,10 @@ json describe_processes(const query::Trace& trace, std::vector<Whereabouts> all)
 
 // The earliest few.
 json describe_departures(const query::Trace& trace) {
-  const auto describe = [](const Departure& left) {
-    return json{
-        {"text", query::departure_text(left)}, {"rank", left.ranks[0].first}, {"step", left.step}};
+  const auto describe = [&](const Departure& left) {
+    return json{{"text", query::departure_text(trace, left)},
+                {"rank", left.ranks[0].first},
+                {"step", left.step}};
   };
   return mapped(first_of(trace.departures(), kListedDepartures), describe);
 }
@@ -187,7 +189,7 @@ json describe_run(const RunState& state, std::string_view name) {
   const auto damage = mapped(state.damage.empty() ? trace.damage() : state.damage, valid_utf8);
   const std::vector<Whereabouts> whereabouts = notable_whereabouts(state);
   std::string_view standing = damage.empty() ? trace.state() : "damaged";
-  if (state.pulse.recording) standing = whereabouts.empty() ? "live" : "held up";
+  if (state.pulse.recording) standing = is_held_up(trace, whereabouts) ? "held up" : "live";
   return {{"name", valid_utf8(name)},
           {"ranks", trace.ranks()},
           {"hosts", trace.hosts().names.size()},
@@ -253,7 +255,7 @@ std::string describe_ends(const query::Trace& trace, const std::vector<RankRange
     if (left.step >= steps.end() || clauses.size() > kDeparturesInASentence) break;
     left.ranks = overlap(left.ranks, ranks);
     if (left.ranks.empty()) continue;
-    clauses.push_back(clauses.size() < kDeparturesInASentence ? query::departure_text(left)
+    clauses.push_back(clauses.size() < kDeparturesInASentence ? query::departure_text(trace, left)
                                                               : "others later");
   }
   return fmt::format("{}", fmt::join(clauses, "; "));

@@ -9,8 +9,9 @@ namespace laggard::view {
 namespace {
 
 // A count that is not this many times its own error would make a rank's time for each unit mostly
-// noise, and the worst value in a cell would be that noise.
-constexpr float kLeastCountInErrors = 10;
+// noise, and the worst value in a cell would be that noise. Above it, the count's error moves that
+// time by under a third, so a rank that is twice as slow still lies above every sound one.
+constexpr float kLeastCountInErrors = 3;
 
 // The columns that add up to a series.
 std::vector<size_t> columns_of(const query::Trace& trace, Series series) {

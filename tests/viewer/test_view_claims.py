@@ -63,7 +63,7 @@ def test_one_step_in_order_of_slowness_begins_with_its_exact_ten(laggard, page):
             lanes = get(f"{viewer.url}api/order?order=slowness&ordered={step}-{step}")
             assert [lanes[rank] for rank in listed["ranks"]] == list(range(10)), step
         caption = page.open(viewer.url + "#order=slowness&ordered=5-5").text("#fidelity")
-        assert "The order of rows is an estimate, after the step's ten slowest." in caption
+        assert "The order of rows is an estimate, after the ten slowest of step 5." in caption
         assert "The order of rows is an estimate." in page.open(viewer.url + "#order=slowness").text("#fidelity")
 
 

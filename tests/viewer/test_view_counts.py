@@ -73,6 +73,31 @@ def test_the_time_for_each_unit_tells_a_slow_rank_from_a_heavy_one(laggard, budg
     assert ((basis[:, HEAVY] == ESTIMATE) == (np.repeat(widths, widths) > 1)).all()
 
 
+def test_a_slow_rank_stands_out_beside_one_with_ten_times_the_count(laggard):
+    cells = np.random.default_rng(1).integers(5000, 6000, (1, RANKS)).repeat(STEPS, 0)
+    cells[:, HEAVY], cells[:, SLOW] = 55_000, 5000
+    np.save(laggard.folder / "in.npy", (cells * np.where(np.arange(RANKS) == SLOW, 400e-9, 200e-9))[:, :, None])
+    np.save(laggard.folder / "cells.npy", cells)
+    laggard("replay", "in.npy", "--counts", "cells=cells.npy", "--out", "t.lag")
+    with serving(laggard, "view", laggard.folder / "t.lag") as viewer:
+        _, values, basis = picture(viewer.url, "show=per-unit&count=0")
+    assert (basis == ESTIMATE).all() and (values.argmax(axis=1) == SLOW).all()
+
+
+def test_a_menu_gives_the_keys_back_after_a_choice(page, counted):
+    page.open(counted[0]).each("#count", "node.focus()")
+    assert page.click("#count [value='count 1']").press("o").link()["order"] == "slowness"
+
+
+def test_a_large_count_has_six_digits_and_is_not_called_exact(laggard, page):
+    np.save(laggard.folder / "in.npy", np.ones((4, 2, 1)))
+    np.save(laggard.folder / "flops.npy", np.full((4, 2), 123_456_000_000))
+    laggard("replay", "in.npy", "--counts", "flops=flops.npy", "--out", "t.lag")
+    with serving(laggard, "view", laggard.folder / "t.lag") as viewer:
+        page.open(viewer.url + "#show=count&count=flops&step=3&rank=0")
+        assert page.text("#selected") == "In step 3: flops = 123.456 billion, rounded"
+
+
 def test_the_page_pictures_counts(page, counted, url):
     def row(rank):
         return 0.505, (rank + 0.5) / RANKS

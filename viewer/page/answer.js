@@ -131,7 +131,8 @@ function tails({ run }) {
 function whereabouts(model) {
   const { whereabouts, deaths, hang_note, live, state } = model.run;
   const died = deaths ? [heading("Deaths"), element("p", "", deaths)] : [];
-  const hung = hang_note ? [heading("Since the last saved step"), element("p", "", hang_note)] : [];
+  const sums = `Summed over the ranks, when last noted: ${hang_note}`;
+  const hung = hang_note ? [heading("Since the last saved step"), element("p", "", sums)] : [];
   if (whereabouts.length === 0) return [...died, ...hung];
   const lines = whereabouts.map(({ text, rank }) =>
     entry({

@@ -79,10 +79,14 @@ function surenessSentence(model, picture) {
 }
 
 /** @param {Model} model */
-function orderSentence({ view: { ordered, group } }) {
+function orderSentence(model) {
+  const { ordered, group } = model.view;
   if (!ordered) return "";
-  const listed = ordered.count === 1 && group === null;
-  return `The order of rows is an estimate${listed ? ", after the step's ten slowest" : ""}.`;
+  const steps = model.stepsText(ordered.first, ordered.count);
+  if (ordered.count === 1 && group === null) {
+    return `The order of rows is an estimate, after the ten slowest of ${steps}.`;
+  }
+  return `The order of rows is an estimate${ordered.count < model.run.steps ? ` for ${steps}` : ""}.`;
 }
 
 /** What the budget gave up in the steps in view. @param {Timeline} timeline */

@@ -195,8 +195,19 @@ const KEYS = [
   ["?", "This help", { "?": BUTTONS.help }],
 ];
 
+/** A menu gives the keys back once a choice is made. Its own keys only browse it. */
+function releaseMenus() {
+  for (const menu of document.querySelectorAll("select")) {
+    let browsing = false;
+    menu.addEventListener("keydown", ({ key }) => (browsing = key !== "Enter"));
+    menu.addEventListener("pointerdown", () => (browsing = false));
+    menu.addEventListener("change", () => browsing || menu.blur());
+  }
+}
+
 /** @param {Model} model */
 export function listenToCommands(model) {
+  releaseMenus();
   for (const [name, command] of Object.entries(BUTTONS)) {
     document
       .querySelector(`[data-command=${name}]`)

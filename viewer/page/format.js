@@ -67,13 +67,14 @@ export function figure(ns, error_ns, text = duration) {
 
 // A picture's cells are floats, which hold every whole number only up to 2^24.
 const LEAST_ROUNDED_COUNT = 1e7;
+const COUNT_DIGITS = 6;
 const IN_WORDS = new Intl.NumberFormat("en-US", {
   notation: "compact",
   compactDisplay: "long",
-  maximumSignificantDigits: 4,
+  maximumSignificantDigits: COUNT_DIGITS,
 });
 
-/** A number of things: "0.25", "5,120" or "12.35 million". @param {number} n */
+/** A number of things: "0.25", "5,120" or "12.3457 million". @param {number} n */
 export function amount(n) {
   if (n >= LEAST_ROUNDED_COUNT) return IN_WORDS.format(n);
   return n < 100 ? String(+n.toPrecision(3)) : whole(n);
@@ -88,8 +89,8 @@ export function amountBound(n) {
 /** As figure(), for a number of things. @param {number} n @param {?number} error */
 export function amountFigure(n, error) {
   if (error === null) return `about ${amount(n)}`;
-  if (error === 0) return `${amount(n)}, exact`;
-  const rounding = n >= LEAST_ROUNDED_COUNT ? Math.abs(n - +n.toPrecision(4)) : 0;
+  if (error === 0) return `${amount(n)}, ${n < LEAST_ROUNDED_COUNT ? "exact" : "rounded"}`;
+  const rounding = n >= LEAST_ROUNDED_COUNT ? Math.abs(n - +n.toPrecision(COUNT_DIGITS)) : 0;
   return `${amount(n)} ${amountBound(error + rounding)}`;
 }
 

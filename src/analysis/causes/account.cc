@@ -165,7 +165,7 @@ void book(const Cause& cause, size_t ranks, Account& account) {
   account.doubtful_ns = std::max(account.doubtful_ns - rest_ns, 0.0);
   // A stop in a work region looks like that rank's work. It is no imbalance if all had it.
   const Finding& finding = cause.finding;
-  const double spared = (1.0 * ranks - finding.ranks.size()) / std::max(ranks - 1.0, 1.0);
+  const double spared = (1.0 * ranks - finding.ranks.size()) / ranks;
   const double stopped_ns =
       finding.kind == Finding::Kind::kStopped
           ? std::clamp(spared * (finding.excess_ns * finding.touched_steps - cause.held_ns), 0.0,

@@ -626,7 +626,9 @@ bool keep_heavy_ranks(const Replay& replay, Cause& cause) {
 bool measure_claim(const Replay& replay, const std::vector<bool>& named, Cause& cause) {
   Finding& finding = cause.finding;
   const Kind kind = finding.kind;
-  if (kind == Kind::kOverloaded && !keep_to_running_ranks(replay, cause)) return false;
+  if ((kind == Kind::kOverloaded || kind == Kind::kLastingDifferences) &&
+      !keep_to_running_ranks(replay, cause))
+    return false;
   Readings readings = planes_of(replay, cause);
   if (kind == Kind::kOverloaded) drop_ordinary_ranks(replay, readings, cause);
   std::optional<Claim> claim;

@@ -332,6 +332,11 @@ Causes search_fields(const Replay& replay, const Regrids& regrids, bool after_se
   const std::vector<uint32_t> fresh = filtered(replay.all_planes(), [&](uint32_t of) {
     return regrids.age_of(replay.sample.moment_of(of)) <= 1;
   });
+  std::vector<std::vector<size_t>> columns_by_group(replay.groups.size());
+  for (const size_t column : columns) {
+    for (const size_t group : groups_in(replay.sample, replay.groups, column))
+      columns_by_group[group].push_back(column);
+  }
   Candidates found(replay);
   for (const Peers& peers : replay.groups) {
     if (peers.ranks.size() == 1 ||
@@ -344,10 +349,7 @@ Causes search_fields(const Replay& replay, const Regrids& regrids, bool after_se
                 found.all, quick);
     };
     const size_t before = found.all.size();
-    const auto own = filtered(columns, [&](size_t of) {
-      return std::ranges::count(groups_in(replay.sample, replay.groups, of),
-                                &peers - replay.groups.data()) > 0;
-    });
+    const std::vector<size_t>& own = columns_by_group[&peers - replay.groups.data()];
     for (const size_t column : first_of(own, after_sets ? 1 : own.size())) search_in(column);
     if (found.all.size() == before && !after_sets && replay.phases.pace_columns().size() > 1)
       search_in(std::nullopt);

@@ -114,6 +114,9 @@ struct Finding {
   bool at_least = false;        // Its figures may be far too low.
   bool is_doubtful = false;     // Another cause would give the same values.
   bool masked = false;          // It saves far more once later findings are fixed too.
+  bool follows_steps = false;   // It came after its one step, which is the last that was saved.
+  bool had_ended = false;       // Of a hang: the ranks that it waited for were gone.
+  bool is_uncounted = false;    // Of load that moves: the trace's counts plainly do not follow it.
   StepRange steps = {};         // From the first that it touched to the last.
   uint64_t climbing_steps = 0;  // Those before a spell in which it was already growing.
   uint64_t touched_steps = 0;

@@ -7,29 +7,82 @@
 namespace laggard::analysis {
 namespace {
 
-// A run may well be ended in the middle of a wait that is shorter than this.
-constexpr int64_t kLeastHangMs = 2'000;
+using State = Whereabouts::State;
+using Places = std::vector<Whereabouts>;
 
-bool has_waited(const Whereabouts& of) { return of.wait && of.longest_ms >= kLeastHangMs; }
+// A run may well be ended in the middle of a wait that is shorter than this, or than so many of
+// its longest steps.
+constexpr int64_t kLeastHangMs = 2'000;
+constexpr double kLeastHangSteps = 2;
+constexpr int64_t kNsPerMs = 1'000'000;
+
+// A rank in MPI_Finalize will join no other wait.
+bool waits(const Whereabouts& of) {
+  return of.wait && of.state != State::kFinished && of.region != kMpiFinalize;
+}
+
+// A hang began when the last of those that wait began to. Zero if there is none.
+int64_t hung_for_ns(const Places& all) {
+  const Places waiting = filtered(all, waits);
+  // A stopped process is a cause of its own, which the scheduler's counts show.
+  if (waiting.empty() || std::ranges::count(all, State::kStopped, &Whereabouts::state) > 0)
+    return 0;
+  const int64_t ms = std::ranges::min(mapped(waiting, &Whereabouts::shortest_ms));
+  return ms < kLeastHangMs ? 0 : ms * kNsPerMs;
+}
+
+// The run has outlived those that died before its last saved step, whatever they were doing.
+bool is_outlived(const query::Trace& trace, const Series& series, const Whereabouts& some) {
+  return some.state == State::kDead &&
+         trace.presence().end_of(some.ranks) < series.moments.back().steps.end();
+}
+
+// Those that do not wait keep the others waiting, and more so if they run than if they have left.
+std::vector<uint32_t> awaited_ranks(const Places& all) {
+  Places awaited = filtered(all, std::not_fn(waits));
+  const auto has_left = [](const Whereabouts& of) { return of.state == State::kFinished; };
+  if (!std::ranges::all_of(awaited, has_left)) std::erase_if(awaited, has_left);
+  return query::rank_list(merged(flattened(mapped(awaited, &Whereabouts::ranks))));
+}
+
+// Of the ranks that were there to the end.
+Places last_places(const query::Trace& trace, const Series& series) {
+  return filtered(trace.whereabouts(),
+                  [&](const Whereabouts& of) { return !is_outlived(trace, series, of); });
+}
+
+bool reaches_the_end(const query::Trace& trace, const Series& series) {
+  return series.source == WallSource::kClock && !series.moments.empty() &&
+         trace.time_of(series.moments.back().steps.end() - 1).end_ns == trace.elapsed_ns();
+}
+
+// From the last saved step to the last death, if there was one.
+std::optional<int64_t> lived_on_ns(const query::Trace& trace) {
+  const std::vector<Death>& deaths = trace.endings().deaths;
+  if (deaths.empty()) return std::nullopt;
+  const auto time_ns = [](const Death& of) { return of.latest_ns.value_or(of.earliest_ns); };
+  return std::ranges::max(mapped(deaths, time_ns)) - trace.elapsed_ns();
+}
+
+// The first step holds the set-up, which does not come again.
+double longest_step_ns(const Series& series) {
+  return std::ranges::max(mapped(std::span(series.moments).subspan(series.moments.size() > 1),
+                                 [](const Moment& of) { return of.wall_ns / of.steps.count; }));
+}
+
+// That of most of the ranks.
+std::optional<size_t> column_of(const query::Trace& trace, const Places& places) {
+  if (places.empty()) return std::nullopt;
+  return trace.column_of(std::ranges::max_element(places, {}, &Whereabouts::count)->region);
+}
 
 }  // namespace
 
 std::optional<size_t> find_hang(const query::Trace& trace, const Series& series) {
-  const std::vector<Whereabouts>& all = trace.whereabouts();
-  // A stopped process is a cause of its own, which the scheduler's counts show.
-  if (std::ranges::none_of(all, has_waited) || !trace.has_clock() ||
-      std::ranges::count(all, Whereabouts::State::kStopped, &Whereabouts::state) > 0)
-    return std::nullopt;
-  // It began when the last of those that wait began to.
-  int64_t ms = INT64_MAX;
-  for (const Whereabouts& some : all) {
-    if (some.wait && some.state != Whereabouts::State::kFinished)
-      ms = std::min(ms, some.shortest_ms);
-  }
-  if (ms < kLeastHangMs || ms == INT64_MAX) return std::nullopt;
-  const int64_t start_ns = trace.elapsed_ns() - ms * 1'000'000;
+  const int64_t ns = hung_for_ns(trace.whereabouts());
+  if (ns == 0 || !trace.has_clock()) return std::nullopt;
   const auto first = std::ranges::partition_point(series.moments, [&](const Moment& of) {
-    return trace.time_of(of.steps.first).begin_ns() < start_ns;
+    return trace.time_of(of.steps.first).begin_ns() < trace.elapsed_ns() - ns;
   });
   // Where steps go on to the end, the hang is in none of them.
   if (first == series.moments.end() || !first->by_clock) return std::nullopt;
@@ -40,25 +93,80 @@ Explanation explain_hang(const query::Trace& trace, const Series& series, size_t
   Explanation found = {{series.steps, series.wall_ns}, take_account(trace, series, ranks)};
   book_hang(found.account);
   Finding finding = {.kind = Finding::Kind::kStandstill,
+                     .ranks = awaited_ranks(trace.whereabouts()),
                      .shape = When::Shape::kSpell,
                      .steps = series.steps,
                      .touched_steps = series.saved_steps,
                      .lost_ns = series.wall_ns};
-  // Those that do not wait keep the others waiting, and more so if they run than if they have left.
-  for (const bool finished : {false, true}) {
-    std::vector<RankRange> ranges;
-    for (const Whereabouts& some : trace.whereabouts()) {
-      if (finished ? some.state == Whereabouts::State::kFinished
-                   : !some.wait && some.state != Whereabouts::State::kFinished)
-        append(ranges, some.ranks);
-    }
-    if (finding.ranks.empty()) finding.ranks = query::rank_list(merged(std::move(ranges)));
-  }
   const bool any_works = series.work.max_ns > series.wall_ns / 2;
   finding.column = largest_column(trace, series, !any_works);
+  finding.had_ended = present(trace, series.steps.end() - 1, finding.ranks).empty();
   found.part.column = any_works ? finding.column : std::nullopt;
   if (any_works) finding.top_column = largest_column(trace, series, true);
   found.findings = {finding};
+  return found;
+}
+
+double time_after_steps_ns(const query::Trace& trace, const Series& series) {
+  if (!reaches_the_end(trace, series)) return 0;
+  int64_t ns = lived_on_ns(trace).value_or(0);
+  for (const Tail& tail : flattened<Tail>({trace.endings().tails, trace.hang_note()}))
+    ns = std::max(ns, tail.longest.empty() ? tail.sum_ns / trace.ranks() : tail.longest[0].ns);
+  for (const Whereabouts& some : series.in_ticks() ? Places() : last_places(trace, series))
+    ns = std::max(ns, some.longest_ms * kNsPerMs);
+  return static_cast<double>(std::max<int64_t>(ns, 0));
+}
+
+std::optional<Explanation> explain_hang_after_steps(const query::Trace& trace, const Series& series,
+                                                    std::optional<size_t> group) {
+  if (!reaches_the_end(trace, series) || series.in_ticks()) return std::nullopt;
+  const Places all = last_places(trace, series);
+  // Ranks that were ahead began to wait during the last steps of the others.
+  const bool have_all_ended = std::ranges::count(all, State::kRunning, &Whereabouts::state) == 0;
+  const auto ns = static_cast<double>(std::min(
+      hung_for_ns(all), have_all_ended ? lived_on_ns(trace).value_or(INT64_MAX) : INT64_MAX));
+  if (ns < std::max<double>(kLeastHangMs * kNsPerMs, kLeastHangSteps * longest_step_ns(series)))
+    return std::nullopt;
+
+  const uint64_t end = series.moments.back().steps.end();
+  const auto is_stuck = [&](const Whereabouts& of) {
+    return !waits(of) && of.state != State::kFinished && 2.0 * of.longest_ms * kNsPerMs > ns;
+  };
+  Finding finding = {.kind = Finding::Kind::kStandstill,
+                     .ranks = awaited_ranks(all),
+                     .column = column_of(trace, filtered(all, waits)),
+                     .shape = When::Shape::kSpell,
+                     .follows_steps = true,
+                     .steps = {end - 1, 1},
+                     .touched_steps = 1,
+                     .lost_ns = ns};
+  if (const auto own = column_of(trace, filtered(all, is_stuck)); own && !is_wait(trace, *own))
+    finding.top_column = std::exchange(finding.column, own);
+  const std::vector<RankRange> long_dead =
+      merged(flattened(mapped(filtered(trace.endings().deaths,
+                                       [&](const Death& of) {
+                                         return of.latest_ns &&
+                                                2.0 * (*of.latest_ns - trace.elapsed_ns()) < ns;
+                                       }),
+                              &Death::ranks)));
+  const auto has_ended = [&](const Whereabouts& of) {
+    return of.state == State::kFinished || overlap(of.ranks, long_dead) == of.ranks;
+  };
+  finding.had_ended = std::ranges::all_of(filtered(all, std::not_fn(waits)), has_ended);
+
+  Explanation found = {{{end, 0}, ns}, {.hung_ns = ns}, {finding}};
+  const double ranks = group ? count_of(trace.groups()[*group].ranks) : trace.ranks();
+  for (const Whereabouts& some : trace.whereabouts()) {
+    if (some.wait && !has_ended(some)) continue;
+    Account& account = found.account;
+    const double count =
+        group ? count_of(overlap(some.ranks, trace.groups()[*group].ranks)) : some.count;
+    (some.state == State::kFinished ? account.finished_ns
+     : has_ended(some)              ? account.dead_ns
+     : some.region.empty()          ? account.untimed_ns
+                                    : account.work_ns) += ns * count / ranks;
+    account.hung_ns = std::max(account.hung_ns - ns * count / ranks, 0.0);
+  }
   return found;
 }
 

@@ -14,6 +14,14 @@ std::optional<size_t> find_hang(const query::Trace& trace, const Series& series)
 // `series` is that of the hang alone, among so many ranks.
 Explanation explain_hang(const query::Trace& trace, const Series& series, size_t ranks);
 
+// The longest that any rank is known to have gone on after its last saved step. Zero unless the
+// series reaches the trace's end.
+double time_after_steps_ns(const query::Trace& trace, const Series& series);
+
+// A hang that fills that time, and so is in no moment. Its part has no steps.
+std::optional<Explanation> explain_hang_after_steps(const query::Trace& trace, const Series& series,
+                                                    std::optional<size_t> group);
+
 // Books all of a stretch's waiting as that of a hang.
 void book_hang(Account& account);
 

@@ -85,7 +85,8 @@ double most_share_of_work(const Replay& replay, uint32_t rank, std::span<const u
 }
 
 // Ticks in which all waited for a stopped rank say nothing about the program, and would put a hole
-// in every lasting cause. What was taken from them is settled at once.
+// in every lasting cause. So would such a step, whose values are only good to a share of the stop.
+// What was taken from them is settled at once.
 void set_standstill_aside(Replay replay, Cause& cause) {
   replay.take(cause);
   Removal& removal = cause.removals[0];
@@ -93,8 +94,8 @@ void set_standstill_aside(Replay replay, Cause& cause) {
   std::vector<uint32_t> idle;
   for (size_t place = 0; place < removal.planes.size(); ++place) {
     const Moment& moment = replay.moment(removal.planes[place]);
-    if (!moment.by_clock || replay.paced_ns(removal.planes[place]) >
-                                kLeastShareOfStep * moment.wall_ns / moment.steps.count)
+    if (replay.paced_ns(removal.planes[place]) >
+        kLeastShareOfStep * moment.wall_ns / moment.steps.count)
       continue;
     idle.push_back(removal.planes[place]);
     for (size_t k = 0; k < removal.columns.size(); ++k) {

@@ -6,14 +6,46 @@
 #include "analysis/patterns/statistics.h"
 
 namespace laggard::analysis {
+namespace {
 
-void deal(const Replay& replay, std::span<const float> weights, std::span<const float> movable_ns,
-          std::span<float> ns) {
+// An absent rank has stand-in values, under which a load that never changed would seem to move.
+std::vector<float> scales_for_absence(const Replay& replay) {
+  if (replay.trace.presence().all_stay()) return {};
+  const size_t ranks = replay.sample.ranks();
+  // By whether the rank was there, and by rank: its own time, and that of its middle peer.
+  std::array own_ns = {std::vector<double>(ranks), std::vector<double>(ranks, 1)};
+  std::array usual_ns = own_ns;
   for (const Peers& peers : replay.groups) {
-    const auto even = static_cast<float>(mean(gather(weights, peers.ranks))) + 1;
+    for (const size_t plane : indexes(replay.planes())) {
+      const double middle_ns = median(replay.read(plane, std::nullopt, peers.few));
+      for (size_t i = 0; const float ns : replay.read(plane, std::nullopt, peers.ranks)) {
+        const uint32_t rank = peers.ranks[i++];
+        const bool is_there = replay.trace.presence().has(rank, replay.steps()[plane]);
+        own_ns[is_there][rank] += replay.weights()[plane] * ns;
+        usual_ns[is_there][rank] += replay.weights()[plane] * middle_ns;
+      }
+    }
+  }
+  return mapped(indexes(ranks), [&](size_t i) -> float {
+    return (1 + usual_ns[0][i] / usual_ns[1][i]) / (1 + own_ns[0][i] / own_ns[1][i]);
+  });
+}
+
+}  // namespace
+
+void deal(const Replay& replay, size_t plane, std::span<const float> weights,
+          std::span<const float> movable_ns, std::span<float> ns) {
+  for (const Peers& peers : replay.groups) {
+    const bool all_stay = replay.trace.presence().all_stay();
+    const std::vector<uint32_t> left =
+        all_stay ? std::vector<uint32_t>()
+                 : present(replay.trace, replay.steps()[plane], peers.ranks);
+    const std::vector<uint32_t>& ranks = all_stay ? peers.ranks : left;
+    if (ranks.empty()) continue;
+    const auto even = static_cast<float>(mean(gather(weights, ranks))) + 1;
     double shed_ns = 0;
     double room = 0;
-    for (const uint32_t rank : peers.ranks) {
+    for (const uint32_t rank : ranks) {
       const float own_ns =
           (1 - even / std::max(weights[rank], even)) * std::min(ns[rank], movable_ns[rank]);
       shed_ns += own_ns;
@@ -21,8 +53,7 @@ void deal(const Replay& replay, std::span<const float> weights, std::span<const 
       room += std::max(even - weights[rank], 0.0F);
     }
     const auto each_ns = static_cast<float>(shed_ns / (room + 1));
-    for (const uint32_t rank : peers.ranks)
-      ns[rank] += each_ns * std::max(even - weights[rank], 0.0F);
+    for (const uint32_t rank : ranks) ns[rank] += each_ns * std::max(even - weights[rank], 0.0F);
   }
 }
 
@@ -48,6 +79,12 @@ Levels::Levels(const Replay& replay) : replay_(replay), halves_(replay.planes())
   });
 }
 
+std::vector<float> Levels::weights(size_t plane, size_t phase) const {
+  std::vector<float> sums = sums_[1 - halves_[plane]][phase];
+  std::ranges::transform(sums, scales_, sums.begin(), std::multiplies{});
+  return sums;
+}
+
 Saving Levels::saving(Weights kind, bool stays_whole) const {
   std::vector<std::vector<float>> usual(stays_whole ? replay_.phase_count() : 0);
   for_each_plane(usual.size(), [&](size_t phase) {
@@ -57,8 +94,8 @@ Saving Levels::saving(Weights kind, bool stays_whole) const {
     usual[phase] = medians_across(lines, kYardstickQuantile);
   });
   const auto deal_out = [&](size_t plane, size_t phase, std::span<float> ns) {
-    const auto& weights = sums_[1 - halves_[plane]];
-    deal(replay_, kind == Weights::kOneForEachPhase ? weights[phase] : weights.back(),
+    deal(replay_, plane,
+         weights(plane, kind == Weights::kOneForEachPhase ? phase : replay_.phase_count()),
          stays_whole ? usual[phase] : ns, ns);
   };
   return replay_.saving(replay_.play(), replay_.play(replay_.of_work(deal_out)))
@@ -68,7 +105,7 @@ Saving Levels::saving(Weights kind, bool stays_whole) const {
 double Levels::saving_at_the_end_ns() const {
   const WaitModel apart = replay_.model().pulled(0);
   const auto deal_out = [&](size_t plane, size_t, std::span<float> ns) {
-    deal(replay_, sums_[1 - halves_[plane]].back(), ns, ns);
+    deal(replay_, plane, weights(plane, replay_.phase_count()), ns, ns);
   };
   return replay_.play_ns(apart, replay_.weights()) -
          replay_.play_ns(apart, replay_.weights(), replay_.of_work(deal_out));
@@ -87,7 +124,7 @@ double share_left_by_phases(const Replay& replay) {
   const auto saved_ns = [&](std::span<const size_t> columns) {
     const std::vector<float> before = totals(filtered(columns, is_work));
     std::vector<float> after = before;
-    deal(replay, weights, before, after);
+    deal(replay, 0, weights, before, after);
     return 1.0 * largest(before) - largest(after);
   };
   double apart_ns = 0;

@@ -11,8 +11,9 @@ namespace laggard::analysis {
 
 // Deals each group's work out as a partitioner would. A rank that is over the mean by these weights
 // sheds that share of its movable work, and those under it take that on as they have room.
-void deal(const Replay& replay, std::span<const float> weights, std::span<const float> movable_ns,
-          std::span<float> ns);
+// Ranks that have left by `plane` take no part.
+void deal(const Replay& replay, size_t plane, std::span<const float> weights,
+          std::span<const float> movable_ns, std::span<float> ns);
 
 // Ranks that are light in one phase get more of the even work of another, where they are then
 // waited for. This is how much of the saving of weights is left if each wait ends a phase.
@@ -34,10 +35,15 @@ class Levels {
   std::vector<double> excess_ns() const;
 
  private:
+  // The sums of a phase for dealing that plane out.
+  std::vector<float> weights(size_t plane, size_t phase) const;
+
   const Replay& replay_;
   std::vector<uint8_t> halves_;  // By plane.
   // By half, phase and rank: the sum over the planes. The last phase is all of them together.
   std::array<std::vector<std::vector<float>>, 2> sums_;
+  // By rank: what makes its sums those that it would have had, had it stayed. Empty if all do.
+  std::vector<float> scales_;
 };
 
 }  // namespace laggard::analysis

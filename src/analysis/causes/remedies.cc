@@ -36,7 +36,7 @@ double saving_ns(const Replay& replay, std::span<const size_t> sources,
                            std::ranges::transform(load, replay.work_of(sources[plane], other),
                                                   load.begin(), std::plus{});
                        }
-                       deal(replay, load, sums, sums);
+                       deal(replay, plane, load, sums, sums);
                      }));
   const double seen_ns = before_ns - replay.even_ns(weights);
   return seen_ns > 0 ? std::min((before_ns - after_ns) / seen_ns, 1.0) * uneven_ns : 0;
@@ -148,6 +148,13 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
   };
   if (any(may_stall))
     remedies.weights = remedies.weights.holding(levels.saving(Weights::kOneForEachRank, true));
+  // Nor need it do less of a chore that its peers do not have, such as writing the output.
+  const auto is_chore = [](const Finding& of) {
+    return of.kind == Finding::Kind::kPeriodicWork && of.claim &&
+           of.claim->peers_ns < kLargeLoss * of.claim->ns;
+  };
+  if (any(is_chore))
+    remedies.weights = levels.saving(Weights::kOneForEachRank, true).holding(remedies.weights);
   // Only single steps show every phase.
   if (replay.series.in_ticks() || replay.is_summed()) {
     const double share = share_left_by_phases(replay);
@@ -181,7 +188,7 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
   for (const Interval& interval : remedies.intervals)
     most_ns = std::max(most_ns, interval.saved_ns);
   double savable_ns =
-      std::max({remedies.weights.ns, rebalances ? 0 : most_ns,
+      std::max({weights.ns, rebalances ? 0 : most_ns,
                 regrids.growth_ns * (regrids.period - 1.0) / 2 * replay.series.saved_steps});
   savable_ns = std::max({savable_ns, levels.saving(Weights::kOneForEachPhase).ns,
                          saving_ns(replay, 0, 2, remedies.uneven_ns, Weights::kOneForEachPhase),
@@ -192,12 +199,11 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
   const bool is_noise = any([](const Finding& of) { return of.kind == Finding::Kind::kNoise; });
   if (replay.is_summed() || !(replay.has_barriers() || is_noise)) remedies.unsavable_ns = 0;
   // Noise that lingers gives rebalancing a little, of a loss that it mostly cannot touch.
-  const double left_ns = remedies.uneven_ns - remedies.weights.ns;
+  const double left_ns = remedies.uneven_ns - weights.ns;
   const double needed_ns = moves
                                ? std::max(least_ns, left_ns / 4)
                                : std::max(kLargeLoss * replay.series.recorded_ns, left_ns * 2 / 3);
-  const bool pays =
-      rebalances ? 2 * most_ns >= least_ns : most_ns - remedies.weights.ns >= needed_ns;
+  const bool pays = rebalances ? 2 * most_ns >= least_ns : most_ns - weights.ns >= needed_ns;
   if (moves || pays) remedies.spot = levels.saving(Weights::kOneForEachRank, true);
   if (!pays) return remedies;
   for (const Interval& interval : remedies.intervals) {

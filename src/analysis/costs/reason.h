@@ -13,11 +13,13 @@ inline constexpr double kMostErrorOfUnits = 0.12;
 struct Reason {
   bool is_slower = false;            // For each unit. Otherwise its ranks have more work.
   std::optional<size_t> count = {};  // Empty if several would fit. The figures are then zero.
-  double times = 0;                  // Its ranks' units over their peers'. Zero without ranks.
+  double times = 0;                  // Its ranks' units over their peers'. Zero without either.
   double times_error = 0;  // By how much the bound of their stored units lets that be off.
   // The time for each unit. Zero in a wait, which does not show how long the transfer itself took.
   double unit_ns = 0;
   double peers_unit_ns = 0;
+  // Where more work is not simply more units at the peers' cost: what each further one takes.
+  double added_ns = 0;
 
   // A finding of any but the first kind has nothing but its reason: no claim, and no saving.
   enum class Scope : uint8_t {

@@ -25,6 +25,10 @@ std::string cost_text(double ns) {
 }  // namespace
 
 std::string units_text(const query::Trace& trace, const Reason& reason) {
+  if (reason.added_ns > 0)
+    return fmt::format("had {} {}, and each further one took {}",
+                       reason.times > 0 ? times_text(reason) + " times the" : "more",
+                       printable(trace.counts()[reason.count.value()]), cost_text(reason.added_ns));
   if (reason.unit_ns == 0)
     return fmt::format("sent {} times the bytes of the others", times_text(reason));
   return fmt::format("had {} times the {}, {}", times_text(reason),
@@ -43,9 +47,10 @@ std::string_view title_of(const Reason& reason) {
 }
 
 std::string reason_sentence(const query::Trace& trace, const Finding& finding) {
+  if (finding.is_uncounted) return " The counts do not explain it.";
   const Reason reason = finding.reason.value_or(Reason{});
   if (!reason.count) return "";
-  if (finding.ranks.empty())
+  if (!finding.claim)
     return fmt::format(" Its time follows the {}, at {} each.",
                        printable(trace.counts()[*reason.count]), cost_text(reason.unit_ns));
   return fmt::format(" {} {}.", finding.ranks.size() == 1 ? "It" : "They",

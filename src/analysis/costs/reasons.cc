@@ -37,6 +37,7 @@ class Judge {
   void explain_findings() {
     for (Finding& finding : findings_) {
       if (!finding.reason) finding.reason = reason_of(finding);
+      finding.is_uncounted |= is_uncounted(finding);
       if (finding.kind == Kind::kSlowHost && finding.reason && !finding.reason->is_slower)
         finding.kind = Kind::kOverloaded;
     }
@@ -88,9 +89,16 @@ class Judge {
     std::vector<uint32_t> others;
   };
 
+  // Some extra time, and how much of it each count explains.
+  struct Lead {
+    double ns = 0;
+    std::vector<double> parts_ns;
+  };
+
   bool is_named(uint32_t rank, bool with_reason = false) const {
     return std::ranges::any_of(findings_, [&](const Finding& of) {
-      return of.names(rank) && (of.reason || !with_reason);
+      // A slow group has all of its ranks, and so sets none apart from its peers.
+      return of.kind != Kind::kSlowGroup && of.names(rank) && (of.reason || !with_reason);
     });
   }
 
@@ -176,8 +184,11 @@ class Judge {
   std::optional<Reason> reason_of(const Finding& finding) const {
     const std::vector<size_t> planes = planes_of(finding);
     if (planes.empty()) return std::nullopt;
+    if (finding.kind == Kind::kStalls && !finding.claim)
+      return reason_of_lead(lead_of_stalls(finding, planes), finding);
     if (finding.ranks.empty())
-      return finding.kind >= Kind::kGrowsToRegrid ? reason_of_load(finding, planes) : std::nullopt;
+      return is_of_load(finding) ? reason_of_lead(lead_of_load(finding, planes), finding)
+                                 : std::nullopt;
     const Sides sides = {planes, counts_.staying(planes, finding.ranks), others(planes)};
     if (!finding.claim || finding.is_interference() || sides.ranks.empty() ||
         sides.others.empty() || !std::ranges::includes(peers_.ranks, finding.ranks))
@@ -231,7 +242,14 @@ class Judge {
     const double usual = counts_.usual_units(*count, sides.planes, sides.others);
     // A slow link needs only a bound on its bytes, since a heavy halo has several times as many.
     const bool is_link = count == bytes_ && is_slower && units + error < 2 * usual;
-    if ((error >= kMostErrorOfUnits * units && !is_link) || usual <= 0) return {is_slower};
+    // Others that may have none at all give no ratio, and no cost of their own.
+    const bool others_have_some =
+        usual > (is_slower || count == bytes_
+                     ? 0
+                     : median(counts_.errors(*count, sides.planes, sides.others)));
+    if ((error >= kMostErrorOfUnits * units && !is_link) ||
+        (!others_have_some && (is_slower || count == bytes_)))
+      return {is_slower};
     if (count == bytes_) return {is_slower, count, units / usual, error / usual};
     const auto columns =
         filtered(all, [&](size_t of) { return main_count(costs_[of], sides) == count; });
@@ -241,12 +259,18 @@ class Judge {
     });
     if (columns.empty() || unsure_ns > middle(counts_.ns(columns, sides.planes, sides.others)))
       return {is_slower};
-    return {is_slower,
-            count,
-            units / usual,
-            error / usual,
-            mean(counts_.ns(columns, sides.planes, sides.ranks)) / units,
-            middle(counts_.ns(columns, sides.planes, sides.others)) / usual};
+    const double ns = mean(counts_.ns(columns, sides.planes, sides.ranks));
+    const double usual_ns = middle(counts_.ns(columns, sides.planes, sides.others));
+    Reason reason = others_have_some ? Reason{is_slower,     count,      units / usual,
+                                              error / usual, ns / units, usual_ns / usual}
+                                     : Reason{.count = count, .unit_ns = ns / units};
+    // A fixed part of the time makes few units seem dearer than many.
+    if (is_slower ||
+        std::abs(reason.unit_ns - reason.peers_unit_ns) <= kMostErrorOfUnits * reason.unit_ns)
+      return reason;
+    if (units <= usual || ns <= usual_ns) return {};
+    reason.added_ns = (ns - usual_ns) / (units - usual);
+    return reason;
   }
 
   std::optional<Reason> reason_of_work(const Sides& sides, std::span<const size_t> columns) const {
@@ -306,9 +330,8 @@ class Judge {
     return std::nullopt;
   }
 
-  // Load on no fixed ranks is more work if the counts explain the lead of each step's slowest.
-  std::optional<Reason> reason_of_load(const Finding& finding,
-                                       std::span<const size_t> planes) const {
+  // That of each step's slowest over the mean.
+  Lead lead_of_load(const Finding& finding, std::span<const size_t> planes) const {
     const std::vector<size_t> columns = columns_in(trace_, finding.column);
     const Cost cost = cost_of(costs_, columns);
     std::vector<double> parts_ns(counts_.counts());
@@ -324,9 +347,53 @@ class Judge {
         parts_ns[count] += cost.unit_ns[count] * (units[slowest] - mean(units));
       }
     }
-    if (sum(parts_ns) <= (1 - kLittle) * lead_ns) return std::nullopt;
-    const size_t count = std::ranges::max_element(parts_ns) - parts_ns.begin();
-    return Reason{false, count, 0, 0, cost.unit_ns[count], cost.unit_ns[count]};
+    return {lead_ns, parts_ns};
+  }
+
+  // That of each rank over its own step before, wherever that is as large as a stall.
+  Lead lead_of_stalls(const Finding& finding, std::span<const size_t> planes) const {
+    const std::vector<size_t> columns = columns_in(trace_, finding.column);
+    const Cost cost = cost_of(costs_, columns);
+    const auto ranks = filtered(counts_.staying(planes, peers_.ranks), [&](uint32_t of) {
+      return finding.ranks.empty() || finding.names(of);
+    });
+    Lead lead = {0, std::vector<double>(counts_.counts())};
+    for (size_t i = 1; i < planes.size() && !ranks.empty(); ++i) {
+      std::vector<double> rises_ns = counts_.ns(columns, planes.subspan(i, 1), ranks);
+      std::ranges::transform(rises_ns, counts_.ns(columns, planes.subspan(i - 1, 1), ranks),
+                             rises_ns.begin(), std::minus{});
+      const auto most = std::ranges::max_element(rises_ns);
+      if (2 * *most < finding.excess_ns) continue;
+      lead.ns += *most;
+      const uint32_t rank = ranks[most - rises_ns.begin()];
+      for (const size_t count : indexes(counts_.counts()))
+        lead.parts_ns[count] += cost.unit_ns[count] * (counts_.line(planes[i], count)[rank] -
+                                                       counts_.line(planes[i - 1], count)[rank]);
+    }
+    return lead;
+  }
+
+  // Time that falls on no fixed ranks is more work if the counts explain it.
+  std::optional<Reason> reason_of_lead(const Lead& lead, const Finding& finding) const {
+    if (sum(lead.parts_ns) <= (1 - kLittle) * lead.ns) return std::nullopt;
+    const size_t count = std::ranges::max_element(lead.parts_ns) - lead.parts_ns.begin();
+    const double ns = cost_of(costs_, columns_in(trace_, finding.column)).unit_ns[count];
+    return Reason{false, count, 0, 0, ns, ns};
+  }
+
+  // Bytes are no measure of work.
+  bool is_uncounted(const Finding& finding) const {
+    if ((finding.kind != Kind::kFront && finding.kind != Kind::kMovingLoad) || finding.reason ||
+        counts_.counts() == (bytes_ < counts_.counts() ? 1 : 0) || finding.path.empty() ||
+        !std::ranges::includes(peers_.ranks, finding.path[0].ranks))
+      return false;
+    // This needs no costs, which a fit may have missed.
+    return std::ranges::none_of(finding.path, [&](const Claim& stop) {
+      const std::vector<size_t> planes = planes_of({.claim = stop});
+      return planes.empty() ||
+             2 * with_more({planes, stop.ranks, others_than(peers_, stop.ranks)}, false).size() >=
+                 stop.ranks.size();
+    });
   }
 
   const CountSample& counts_;

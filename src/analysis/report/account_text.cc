@@ -158,7 +158,7 @@ std::string headline(const Report& report) {
   for (const AccountPart& part : parts_of(report)) {
     if (part.ns >= kLeastPart * series.wall_ns) shares.push_back(share_text(report, part));
   }
-  const bool all_of_it = series.saved_steps == report.trace.steps();
+  const bool all_of_it = series.saved_steps == report.trace.steps() && !leaves_time_out(report);
   const bool supposed = series.source == WallSource::kSupposed && report.rank_count > 1;
   return fmt::format("{} took {}{}: {}.{}", all_of_it ? "The run" : "These steps",
                      duration_text(series.wall_ns),
@@ -184,7 +184,7 @@ std::vector<std::string> notes(const Report& report) {
                              ? trace.whereabouts().empty() || departure.step + 1 < steps.end()
                              : departure.step + kLeastExcess * steps.count + 1 < steps.end();
     if (notable && departure.step < steps.end() && departures.size() <= kMostListed)
-      departures.push_back(departures.size() < kMostListed ? query::departure_text(departure)
+      departures.push_back(departures.size() < kMostListed ? query::departure_text(trace, departure)
                                                            : "others followed");
   }
   if (!departures.empty())

@@ -88,6 +88,8 @@ struct Writer {
     const bool to_the_end = steps.end() >= moments.back().steps.end();
     const std::string first = span_text(trace, {steps.first, 1});
     const std::string span = span_text(trace, steps);
+    if (finding.follows_steps)
+      return fmt::format("for {} after {}", duration_text(finding.lost_ns), first);
     if (finding.shape == Shape::kPeriodic && finding.steps_a_period() > 1)
       return fmt::format("for {} in every {} from {}",
                          length_text(trace, steps, finding.steps_a_period()), period(), first);
@@ -190,7 +192,8 @@ struct Writer {
       case Kind::kFront:
       case Kind::kMovingLoad:
         return fmt::format(
-            "{}extra work{} {}{}{}.{}{}", finding.beneath ? "apart from what lasts, " : "",
+            "{}extra {}{} {}{}{}.{}{}", finding.beneath ? "apart from what lasts, " : "",
+            finding.is_uncounted ? "time" : "work",
             finding.column || most.empty() ? place : most + ",",
             finding.kind == Kind::kFront ? "travels through the ranks" : "moves from rank to rank",
             finding.regrid_column ? fmt::format(" {}, about every {}", regrid, period()) : "",
@@ -258,7 +261,7 @@ struct Writer {
           "{} did not come out of {} {}, while the others waited{}. Look there for a "
           "loop that does not end, or a call that blocks.",
           who, in(finding.column).substr(std::size(" in")), when(), in(finding.top_column));
-    const bool left = present(trace, finding.steps.end() - 1, finding.ranks).empty();
+    const bool left = finding.had_ended;
     return fmt::format(
         "the others waited{} {}, but {} {}. {}", in(finding.column), when(), who,
         left ? "had already ended" : "did not join them",
@@ -321,7 +324,8 @@ struct Writer {
 
   std::string stay() const {
     if (finding.stay_steps == 0) return "";
-    const double stay_ns = finding.stay_steps * report.series.wall_ns / report.series.saved_steps;
+    const double stay_ns = finding.stay_steps * sum_of(report.series.moments, &Moment::wall_ns) /
+                           report.series.saved_steps;
     return fmt::format(
         " A rank stays heavy for about {}.",
         by_clock ? duration_text(stay_ns) : count_text(std::llround(finding.stay_steps), "step"));
@@ -409,6 +413,11 @@ FindingText describe(const Report& report, const Finding& finding) {
   FindingText text;
   std::tie(text.kind, text.title) = kNames[static_cast<size_t>(finding.kind)];
   if (finding.kind == Kind::kSlowHost && finding.reason) text.title = "Slow host";
+  if (finding.kind == Kind::kOverloaded && finding.reason && finding.reason->is_slower)
+    text.title = "Slower";
+  if (finding.kind == Kind::kStalls && finding.reason && !finding.reason->is_slower)
+    text.title = "Bursts of work";
+  if (finding.is_uncounted) text.title = "Moving delay";
   if (is_crowded(report.trace, finding)) text.title = "Too few cores";
   if (finding.kind == Kind::kStandstill && !finding.ranks.empty()) text.title = "Hang";
   if (finding.kind == Kind::kGrowsToRegrid && !finding.regrid_column)

@@ -218,6 +218,20 @@ void explain_run(const Series& series, Sample& sample, Report& report) {
   add_reasons({trace, series, sample, groups}, report.findings);
 }
 
+// A hang there counts in the run's length. Any other such time is only said to be left out.
+void add_time_after_steps(Report& report) {
+  const std::optional<Explanation> hang =
+      explain_hang_after_steps(report.trace, report.series, report.group);
+  if (!hang || report.series.work.max_ns == 0) {
+    report.left_out_ns = time_after_steps_ns(report.trace, report.series);
+    return;
+  }
+  report.series.wall_ns += hang->part.wall_ns;
+  report.parts.push_back(hang->part);
+  report.account += hang->account;
+  merge_findings(hang->findings, report.findings);
+}
+
 }  // namespace
 
 Report::Report(const query::Trace& trace, const query::Selection& selection, const Effort& effort)
@@ -257,6 +271,7 @@ Report::Report(const query::Trace& trace, const query::Selection& selection, con
     explain_run(series, sample, *this);
   }
   tables.get();
+  add_time_after_steps(*this);
 
   columns = filtered(work_columns(trace),
                      [&](size_t of) { return loads[of].max_ns > 0 && selection.has_column(of); });

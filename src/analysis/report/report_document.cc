@@ -91,6 +91,8 @@ Section rest(const Report& report) {
     sentences.emplace_back(
         does_any_stand_out(report) ? "No cause is large or clear enough to name."
         : !sees_all_work(report)   ? "The recorded work shows no cause, but that is no all-clear."
+        : report.gap_steps() > kLeastSaving * report.series.steps.count
+            ? "No process or host stands out in the saved steps, but the others are not known."
         : report.series.is_unlisted() ? "No process or host stands out over whole windows."
                                       : "No process or host stands out.");
   }

@@ -34,6 +34,8 @@ std::string_view advice(const Report& report, const Finding& finding) {
   const bool is_slower = finding.reason && finding.reason->is_slower;
   if (is_slower && finding.kind != Kind::kSlowCommunication)
     return "see whether that follows the hardware when the ranks are placed otherwise";
+  if (finding.is_uncounted)
+    return "see whether those ranks are slower at those times, or have work that is not counted";
   switch (finding.kind) {
     case Kind::kOverloaded:
     case Kind::kRunsOn:
@@ -43,6 +45,7 @@ std::string_view advice(const Report& report, const Finding& finding) {
     case Kind::kPeriodicWork:
       return "share that work out, or overlap it with the steps";
     case Kind::kStalls:
+      if (finding.reason) return "give all ranks equally much in each step";
       return "look for input and output, garbage collection or a daemon at those times";
     case Kind::kSlowGroup:
       return "give that group more of the processes";

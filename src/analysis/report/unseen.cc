@@ -66,11 +66,25 @@ void add_steps(const Report& report, std::vector<Unseen>& all) {
   }
 }
 
+void add_tails(const Report& report, std::vector<Unseen>& all) {
+  if (!leaves_time_out(report)) return;
+  all.push_back(
+      {"tails", fmt::format("Processes went on for up to {} after their last saved steps, and may "
+                            "have hung. No figure here has that time; `laggard info` says where "
+                            "they were.",
+                            duration_text(report.left_out_ns))});
+}
+
 }  // namespace
+
+bool leaves_time_out(const Report& report) {
+  return report.left_out_ns >= std::max(kLeastSpellNs, kLeastHiding * report.series.wall_ns);
+}
 
 std::vector<Unseen> find_unseen(const Report& report) {
   std::vector<Unseen> all;
   if (report.series.work.max_ns == 0) return all;
+  add_tails(report, all);
   add_steps(report, all);
   if (report.trace.ranks() == 1) return all;
   add_gpu(report, all);

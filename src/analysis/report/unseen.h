@@ -19,6 +19,9 @@ struct Unseen {
 
 std::vector<Unseen> find_unseen(const Report& report);
 
+// Whether ranks went on for a notable time that is in no figure.
+bool leaves_time_out(const Report& report);
+
 inline bool sees_all_work(const Report& report) {
   return std::ranges::none_of(find_unseen(report), &Unseen::hides_work);
 }

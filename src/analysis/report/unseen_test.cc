@@ -44,6 +44,53 @@ query::Trace hung(bool has_left) {
       .open();
 }
 
+// Four even ranks end 60 steps of 40 ms, and are killed so much later.
+query::Trace killed_after_steps(int64_t ms, std::vector<Whereabouts> places) {
+  constexpr int64_t kDone = 60;
+  Grid grid(kDone, 2, {0, 4});
+  for (size_t step = 0; step < kDone; ++step) {
+    std::ranges::fill(grid.line(step, 0), kTickNs * 99 / 100);
+    std::ranges::fill(grid.line(step, 1), kTickNs / 100);
+  }
+  for (Whereabouts& place : places) place.shortest_ms = place.longest_ms = ms;
+  return query::TraceBuilder({.ranks = 4})
+      .add_steps({{"relax"}, {"allreduce", RegionKind::kWait}}, grid,
+                 {.wall_ns = std::vector<int64_t>(kDone, kTickNs)})
+      .end(format::End::INTERRUPTED, places)
+      .open();
+}
+
+std::vector<Whereabouts> waiting_for_rank_3(State state, const std::string& region) {
+  return {{{{0, 3}}, 3, State::kDead, "allreduce", true}, {{{3, 1}}, 1, state, region}};
+}
+
+TEST(Unseen, AHangAfterTheLastStepIsAFindingAndCountsInTheRunsLength) {
+  const Answer answer(killed_after_steps(21'600, waiting_for_rank_3(State::kDead, "relax")));
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kStandstill)) << answer.page();
+  EXPECT_THAT(answer.text(),
+              HasSubstr("rank 3 did not come out of relax for 21.6 s after step 59"));
+  EXPECT_THAT(headline(answer.report), HasSubstr("The run took 24.0 s"));
+  EXPECT_NEAR(answer.report.account.hung_ns, 16.2e9, 1);
+  EXPECT_NEAR(sum_of(parts_of(answer.report), &AccountPart::ns), 24e9, 1e3);
+}
+
+TEST(Unseen, AHangAfterTheLastStepNamesTheRankThatHadLeft) {
+  const Answer answer(killed_after_steps(21'600, waiting_for_rank_3(State::kFinished, "")));
+  EXPECT_THAT(answer.text(), HasSubstr("but rank 3 had already ended"));
+}
+
+TEST(Unseen, LongTimeAfterTheLastStepWithNoWaitGetsNoAllClear) {
+  const Answer answer(killed_after_steps(21'600, {{{{0, 4}}, 4, State::kDead, "relax"}}));
+  EXPECT_THAT(mapped(find_unseen(answer.report), &Unseen::name), ElementsAre("tails"));
+  EXPECT_THAT(answer.page(), HasSubstr("no all-clear"));
+  EXPECT_THAT(headline(answer.report), HasSubstr("These steps took 2.40 s"));
+}
+
+TEST(Unseen, AKillInTheMiddleOfAStepIsNoHang) {
+  const Answer answer(killed_after_steps(30, waiting_for_rank_3(State::kDead, "relax")));
+  EXPECT_THAT(answer.page(), HasSubstr("No process or host stands out."));
+}
+
 TEST(Unseen, AnEndlessLoopIsAHangAndNoWorkToDealOut) {
   const Answer answer(hung(false));
   ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kStandstill)) << answer.page();

@@ -67,6 +67,8 @@ class Habits {
 
  private:
   float covered(uint32_t rank, uint32_t by) const {
+    // An idle rank has no job of its own, wherever it spends the little time that it has.
+    if (total(rank) < kLeastShareOfRegion * total(by)) return 1;
     float common = 0;
     for (const auto& sums : sums_)
       common += sums[by] >= kLeastShareOfRegion * sums[rank] ? sums[rank] : 0;

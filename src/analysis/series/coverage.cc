@@ -34,8 +34,17 @@ std::vector<std::string> describe_gaps(const query::Trace& trace, StepRange sele
     sentences.emplace_back(
         "The run is unfinished: it is still going, or was killed and not closed.");
   } else if (trace.end()->how() != format::End::FINISHED) {
+    const auto count = [&](Whereabouts::State state) -> uint32_t {
+      return sum_of(trace.whereabouts(),
+                    [&](const Whereabouts& of) { return of.state == state ? of.count : 0; });
+    };
+    const uint32_t finished = count(Whereabouts::State::kFinished);
+    const uint32_t dead = count(Whereabouts::State::kDead);
     sentences.push_back(
-        fmt::format("The run was {} before its processes finished.", trace.state()));
+        finished > 0 && dead > 0 && finished + dead == trace.ranks()
+            ? fmt::format("Of the run's processes, {} died and {} finished.", count_text(dead),
+                          count_text(finished))
+            : fmt::format("The run was {} before its processes finished.", trace.state()));
   }
   if (trace.ended() && trace.end()->may_lack_windows()) {
     sentences.emplace_back(

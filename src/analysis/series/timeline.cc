@@ -90,10 +90,10 @@ std::optional<Change> find_change(const Series& series) {
   const std::vector<double> raw =
       mapped(moments, [&](const Moment& of) { return over_mean(series, of); });
   const std::vector<double> values = despiked(raw, 1);
-  auto [part, explained] = stretch_above(values, best_split(values));
+  const auto [stretch, explained] = stretch_above(values, best_split(values));
   if (explained < kLeastExplained) return std::nullopt;
-  const bool falls = part.first == 0;
-  if (falls) part = {part.count, moments.size() - part.count};
+  const bool falls = stretch.first == 0;
+  const auto part = falls ? Range<size_t>{stretch.count, moments.size() - stretch.count} : stretch;
 
   // Windows that are twice as wide may hide twice as much of an imbalance that moves.
   const double steps = sum_of(std::span(moments).subspan(part.first, part.count),
@@ -102,7 +102,7 @@ std::optional<Change> find_change(const Series& series) {
       steps / part.count / ((series.saved_steps - steps) / (moments.size() - part.count));
   const double least_factor = kLeastFactor * std::max(falls ? widening : 1 / widening, 1.0);
   const double most = 2 * std::ranges::max(values);
-  for (const bool with_spikes : {true, false}) {
+  const auto measure = [&](bool with_spikes) -> std::optional<Change> {
     Change change = {moments[part.first].steps.first, {}, {}, {}};
     if (part.end() < moments.size()) change.until = moments[part.end() - 1].steps.end();
     for (size_t i = 0; i < moments.size(); ++i) {
@@ -115,8 +115,11 @@ std::optional<Change> find_change(const Series& series) {
     const Load& low = falls ? change.after : change.before;
     const Load& high = falls ? change.before : change.after;
     if (high.over_mean() > least_factor * low.over_mean() + kLeastSaving) return change;
-  }
-  return std::nullopt;
+    return std::nullopt;
+  };
+  // A few stalls can hide a change, but they are none themselves.
+  const std::optional<Change> lasting = measure(false);
+  return lasting ? measure(true).value_or(*lasting) : lasting;
 }
 
 }  // namespace laggard::analysis

@@ -16,6 +16,8 @@ constexpr size_t kSpans = 8;
 constexpr double kLeastStay = 0.02;
 // So may one within so many deviations of what is unexplained among all ranks.
 constexpr double kLeastDeviations = 3;
+// Two times that differ by less than this share have one cause.
+constexpr double kSameLength = 0.2;
 // A played clock is moved by this share of its wait's misfit, so that the errors of its work do not
 // add up. See journal/who-waits-for-whom.md.
 constexpr float kClockGain = 0.3F;
@@ -84,17 +86,36 @@ Unexplained unexplained_by(const Replay& replay, const Sample& values, const Wai
 
 // `choose` turns a line of unexplained waiting into stays. Returns whether there were any.
 bool add_stays(const Replay& replay, const Sample& values, WaitModel& model,
-               const std::function<void(const Meeting&, Line&)>& choose) {
+               const std::function<void(const Meeting&, size_t span, Line&)>& choose) {
   bool any = false;
   for (size_t place = 0; std::vector<Line> & spans : unexplained_by(replay, values, model)) {
     Meeting& meeting = model.meetings[place++];
-    for (Line& ns : spans) choose(meeting, ns);
+    for (const size_t span : indexes(spans.size())) choose(meeting, span, spans[span]);
     const Line more = flattened(spans);
     if (std::ranges::count(more, 0.0F) == std::ssize(more)) continue;
     add_to(meeting.stays_ns, more);
     any = true;
   }
   return any;
+}
+
+// By how much the heaviest rank lay over the middle one in a mean step of some planes: in each work
+// region, and in all the work before each wait.
+std::vector<double> leads_ns(const Sample& values, const WaitModel& model, size_t span) {
+  const size_t length = model.meetings[0].planes_of_span;
+  const auto planes =
+      thinned<uint32_t>(all_but({}, std::min(length, values.planes() - span * length)), kFewPlanes);
+  std::vector<std::vector<size_t>> parts = mapped(model.meetings, &Meeting::work);
+  for (const size_t column : flattened(parts)) parts.push_back({column});
+  return mapped(parts, [&](const std::vector<size_t>& columns) {
+    Line sums(values.ranks());
+    Line line(values.ranks());
+    for (const size_t plane : planes) {
+      values.add_up(span * length + plane, columns, line);
+      add_to(sums, line);
+    }
+    return (largest(sums) - median(thinned<float>(sums, kFewRanks))) / planes.size();
+  });
 }
 
 }  // namespace
@@ -122,18 +143,24 @@ std::optional<WaitModel> with_stays(const Replay& replay, WaitModel likeliest, c
   // heavy one would seem to stay on. But links belong to hosts, and partners do not.
   const auto least_ns = static_cast<float>(kLeastStay * replay.series.step_ns());
   const bool knows_partners = is_likeliest && waits.are_reproduced;
-  bool any = add_stays(replay, values, model, [&](const Meeting& meeting, Line& ns) {
+  bool any = add_stays(replay, values, model, [&](const Meeting& meeting, size_t span, Line& ns) {
     const Line few = thinned<float>(meeting.own(ns), kFewRanks);
     const auto usual_ns = static_cast<float>(std::max(median(few), 0.0));
     const double far_ns = std::max<double>(least_ns, kLeastDeviations * spread(few));
     for (float& of : ns) of = of - usual_ns > far_ns ? of - usual_ns : 0;
     const auto staying = filtered(all_but({}, ns.size()), [&](uint32_t of) { return ns[of] > 0; });
-    if (!knows_partners && on_whole_hosts(replay.trace, staying).empty())
+    if (staying.empty() || !on_whole_hosts(replay.trace, staying).empty()) return;
+    // A model may fit nearly all ranks, and lack just the few partners of a heavy one. Those stay
+    // on for as long as it has more work.
+    const auto is_awaited = [stay_ns = median(gather(ns, staying))](double lead_ns) {
+      return std::abs(stay_ns - lead_ns) < kSameLength * lead_ns;
+    };
+    if (!knows_partners || std::ranges::any_of(leads_ns(values, model, span), is_awaited))
       std::ranges::fill(ns, 0.0F);
   });
   // What all of one group wait alike makes them late for the other groups.
   if (is_likeliest && replay.groups.size() > 1) {
-    any |= add_stays(replay, values, model, [&](const Meeting& meeting, Line& ns) {
+    any |= add_stays(replay, values, model, [&](const Meeting& meeting, size_t, Line& ns) {
       const auto mean_ns = static_cast<float>(meeting.among ? mean(meeting.own(ns)) : 0);
       std::ranges::fill(meeting.own(ns), std::abs(mean_ns) > least_ns ? mean_ns : 0);
     });

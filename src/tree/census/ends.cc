@@ -17,15 +17,11 @@ using Listed = HeardProcess::Listed;
 using Ranks = std::vector<RankRange>;
 using Departures = std::map<std::pair<uint64_t, bool>, Ranks>;  // By step, and whether they died.
 
-// On the run's clock if the ring learnt that, and else on its host's calendar.
+int64_t span(int64_t ns) { return std::clamp<int64_t>(ns, 0, kLongestLifeNs); }
+
 Death death_of(RankRange own, const HeardProcess& process) {
   const format::Life::End& end = *process.end;
-  const auto span = [](int64_t ns) { return std::clamp<int64_t>(ns, 0, kLongestLifeNs); };
-  const int64_t opened_ns = std::clamp<int64_t>(process.opened_ns.value_or(process.opened_unix_ns),
-                                                0, kLatestDeathNs - kLongestLifeNs);
-  const int64_t ns = process.opened_ns && end.has_ns()
-                         ? std::clamp<int64_t>(end.ns(), 0, kLatestDeathNs)
-                         : opened_ns + span(end.lived_ns());
+  const int64_t ns = end_ns_of(process);
   return {.ranks = {own},
           .earliest_ns = ns,
           .latest_ns = end.has_doubt_ns() ? std::optional(ns + span(end.doubt_ns())) : std::nullopt,
@@ -84,6 +80,14 @@ bool rows_fit_life(const TileView& tile, uint32_t place) {
 }
 
 }  // namespace
+
+int64_t end_ns_of(const HeardProcess& process) {
+  const format::Life::End& end = *process.end;
+  if (process.opened_ns && end.has_ns()) return std::clamp<int64_t>(end.ns(), 0, kLatestDeathNs);
+  return std::clamp<int64_t>(process.opened_ns.value_or(process.opened_unix_ns), 0,
+                             kLatestDeathNs - kLongestLifeNs) +
+         span(end.lived_ns());
+}
 
 wire::Ends list_ends(const wire::Task& task, const TileView& tile) {
   wire::Ends ends;

@@ -11,4 +11,8 @@ wire::Ends list_ends(const wire::Task& task, const TileView& tile);
 // `higher` is of later ranks in a run of `ranks`.
 void join_ends(wire::Ends& into, const wire::Ends& higher, uint32_t ranks);
 
+// When a process with a known end ended: on the run's clock if its ring learnt that, and else on
+// its host's calendar.
+int64_t end_ns_of(const HeardProcess& process);
+
 }  // namespace laggard::tree

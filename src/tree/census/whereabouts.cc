@@ -6,6 +6,7 @@
 #include "format/process_facts.h"
 #include "format/record.h"
 #include "format/roll.h"
+#include "tree/census/ends.h"
 #include "tree/timing.h"
 
 namespace laggard::tree {
@@ -28,6 +29,8 @@ void add_place(std::vector<Whereabouts>& places, const Whereabouts& more) {
   same->shortest_ms = std::min(same->shortest_ms, more.shortest_ms);
   same->longest_ms = std::max(same->longest_ms, more.longest_ms);
   same->is_sampled |= more.is_sampled;
+  const auto [earlier_ms, later_ms] = std::minmax({same->ended_ms, more.ended_ms});
+  same->ended_ms = more.state == State::kFinished && earlier_ms > 0 ? later_ms : earlier_ms;
 }
 
 // Those that cannot run come first, then those that have stayed the longest.
@@ -57,7 +60,7 @@ void locate(const HeardProcess& process, Whereabouts& place) {
   const Region* const inside = finished || process.is_recalled ? nullptr : process.open();
   const Region& open = inside ? *inside : kNone;
   const bool finalizes = finished && process.end && process.end->in_mpi_finalize();
-  place.region = finalizes ? "MPI_Finalize" : open.whole();
+  place.region = finalizes ? kMpiFinalize : open.whole();
   if (process.is_recalled && !finished) place.region = format::kUnknownRegion;
   place.wait = finalizes || open.kind == RegionKind::kWait;
   place.is_sampled = open.is_sampled_work();
@@ -67,6 +70,7 @@ void locate(const HeardProcess& process, Whereabouts& place) {
                                                     : living;
   place.shortest_ms = place.longest_ms =
       finished || process.is_recalled ? 0 : static_cast<int64_t>(process.open_for_ms);
+  place.ended_ms = process.end && process.opened_ns ? net::Time(end_ns_of(process)) / 1ms : 0;
 }
 
 }  // namespace
