@@ -35,6 +35,37 @@ def natures(found):
     return [(of["ranks"], of["nature"]) for of in found if of["nature"]]
 
 
+def test_ranks_with_nothing_give_no_ratio(laggard):
+    atoms = 40_000 * np.isin(np.arange(RANKS), HEAVY)
+    first = findings(laggard, 4e5 + 1000 * atoms, atoms=atoms)[0]
+    assert first["nature"] == "more_work" and first["per_unit"]["times"] is None
+    assert re.search(r"had more atoms, and each further one took (1\.0\d us|9[5-9]\d ns)", first["text"])
+
+
+def test_time_that_follows_widely_varying_counts_is_no_daemon(laggard):
+    tokens = 20_000 * np.where(np.random.default_rng(2).random((STEPS, RANKS)) < 0.004, 3, 1)
+    [found] = findings(laggard, 1000 * tokens, tokens=tokens)
+    assert (found["title"], found["nature"]) == ("Bursts of work", "more_work") and "daemon" not in found["text"]
+
+
+def test_stalls_beside_counts_that_do_not_change_are_still_stalls(laggard):
+    stalls = np.where(np.random.default_rng(2).random((STEPS, RANKS)) < 0.004, 3, 1)
+    [found] = findings(laggard, 100 * CELLS * stalls, cells=CELLS)
+    assert (found["title"], found["nature"]) == ("Stalls", None)
+
+
+def test_a_rank_that_is_slower_for_each_unit_is_not_called_overloaded(laggard):
+    assert [of["title"] for of in findings(laggard, 190 * CELLS * times(1.5, [7]), cells=CELLS)] == ["Slower"]
+
+
+@pytest.mark.parametrize("is_counted", [False, True])
+def test_a_delay_that_passes_from_host_to_host_is_extra_work_only_if_the_counts_follow(laggard, is_counted):
+    factors = np.where(np.arange(RANKS) // 8 == np.arange(STEPS)[:, None] * 16 // STEPS, 1.5, 1)
+    first = findings(laggard, 190 * CELLS * factors, cells=CELLS * (factors if is_counted else 1))[0]
+    assert first["path"] and ("extra work" in first["text"]) == is_counted
+    assert ("The counts do not explain it" in first["text"]) != is_counted
+
+
 def test_a_host_with_more_cells_is_not_called_slow(laggard):
     cells = CELLS * times(1.5, HEAVY)
     [found] = findings(laggard, 190 * cells, cells=cells, probes=np.arange(RANKS) % 7 + 1)

@@ -154,3 +154,10 @@ def test_a_plain_spell_has_a_saving_for_dealing_it_out(laggard):
     work = noisy(np.full((50, 4, 1), 20.0))
     work[20:30, 2] += 40
     assert report(laggard, work)["findings"][0]["dealt_out_ns"] == pytest.approx(300e6, rel=0.1)
+
+
+def test_a_few_stalls_on_a_constant_load_are_no_lasting_change(laggard):
+    work = noisy(np.full((240, 8, 1), 20.0), 0.002)
+    work[:, 3] *= np.where(np.arange(240) < 120, 1.21, 1.2)[:, None]
+    work[[10, 40, 70, 100], 5] += 200
+    assert report(laggard, work)["change"] is None

@@ -130,7 +130,7 @@ Account take_account(const Replay& replay) {
   if (const std::optional<Pipeline> pipeline = replay.model().pipeline()) {
     const double share = (pipeline->stages - 1.0) / pipeline->batches;
     book({.turns_ns = std::max(share * replay.series.work.mean_ns - account.turns_ns, 0.0)},
-         replay.rank_count(), account);
+         account);
     // What passes the slowest rank's share is waiting for a link or for another pipeline.
     const double other_ns = std::max(account.turns_ns - share * replay.series.work.max_ns, 0.0);
     account.turns_ns -= other_ns;
@@ -152,7 +152,7 @@ Account take_account(const Replay& replay) {
   return account;
 }
 
-void book(const Cause& cause, size_t ranks, Account& account) {
+void book(const Cause& cause, Account& account) {
   const double ns = std::min(cause.turns_ns, account.imbalance_ns);
   account.imbalance_ns -= ns;
   account.turns_ns += ns;
@@ -163,14 +163,7 @@ void book(const Cause& cause, size_t ranks, Account& account) {
   account.turns_ns -= turns_ns;
   account.communication_ns -= rest_ns;
   account.doubtful_ns = std::max(account.doubtful_ns - rest_ns, 0.0);
-  // A stop in a work region looks like that rank's work. It is no imbalance if all had it.
-  const Finding& finding = cause.finding;
-  const double spared = (1.0 * ranks - finding.ranks.size()) / ranks;
-  const double stopped_ns =
-      finding.kind == Finding::Kind::kStopped
-          ? std::clamp(spared * (finding.excess_ns * finding.touched_steps - cause.held_ns), 0.0,
-                       account.imbalance_ns)
-          : 0;
+  const double stopped_ns = std::min(cause.held_as_imbalance_ns, account.imbalance_ns);
   account.imbalance_ns -= stopped_ns;
   account.held_ns += turns_ns + rest_ns + stopped_ns;
 }

@@ -43,6 +43,6 @@ Account take_account(const Replay& replay);
 double least_turns_ns(const Replay& replay, size_t plane);
 
 // Moves the waiting that a cause explains to the turns, or to that for ranks that could not run.
-void book(const Cause& cause, size_t ranks, Account& account);
+void book(const Cause& cause, Account& account);
 
 }  // namespace laggard::analysis

@@ -40,7 +40,7 @@ void find_causes(Replay& replay, Explanation& found) {
   auto [causes, booked, regrids] = select_causes(replay);
   if (untimed && may_explain(booked, *untimed)) untimed.reset();
   if (untimed) found.account = with_untimed;
-  for (const Cause& cause : booked) book(cause, replay.rank_count(), found.account);
+  for (const Cause& cause : booked) book(cause, found.account);
   // No weights shorten what runs in turn.
   const auto turns = filtered(causes, [](const Cause& of) { return of.kind() == Kind::kTurns; });
   for (const Cause& cause : turns) replay.take_again(cause);

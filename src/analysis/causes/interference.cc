@@ -109,6 +109,30 @@ void set_standstill_aside(Replay replay, Cause& cause) {
     cause.stand_ins[idle[i]] = others[others.size() - 1 - i % others.size()];
 }
 
+// A stop in a work region looks like that rank's work, and so like imbalance unless all had it. One
+// that hits several ranks finds each wherever it happens to be.
+void place_stop(const Replay& replay, Cause& cause) {
+  Finding& finding = cause.finding;
+  const auto ranks = thinned<uint32_t>(finding.ranks, kFewRanks);
+  const std::vector<uint32_t>& planes = cause.removals[0].planes;
+  const auto time_in = [&](size_t column, uint32_t rank) {
+    return sum_of(planes, [&](size_t of) { return replay.recorded.line(of, column)[rank]; });
+  };
+  const auto is_elsewhere = [&](uint32_t rank) {
+    return finding.column != std::ranges::max(indexes(replay.sample.columns()), {},
+                                              [&](size_t of) { return time_in(of, rank); });
+  };
+  const double lost_ns = finding.excess_ns * finding.touched_steps;
+  double ns = (1 - 1.0 * finding.ranks.size() / replay.rank_count()) * (lost_ns - cause.held_ns);
+  if (ranks.size() > 1 && finding.column && std::ranges::any_of(ranks, is_elsewhere)) {
+    finding.column.reset();
+    const auto uneven_ns =
+        mapped(planes, [&](size_t of) { return replay.load(of, {}).imbalance_ns(); });
+    ns = finding.over_mean() * dot(uneven_ns, cause.removals[0].weights);
+  }
+  cause.held_as_imbalance_ns = std::max(ns, 0.0);
+}
+
 // All of the cause's ranks lose the `shares` of each moment that the `worst` rank lost.
 void measure(const Replay& replay, uint32_t worst, std::span<const double> shares,
              std::span<const uint32_t> spared, Cause& cause) {
@@ -157,7 +181,9 @@ void measure(const Replay& replay, uint32_t worst, std::span<const double> share
     for (float& ns : values)
       ns *= static_cast<float>(1 - std::min(shares[sample.moment_of(plane)], most));
   });
-  if (finding.kind == Kind::kStopped) set_standstill_aside(replay, cause);
+  if (finding.kind != Kind::kStopped) return;
+  place_stop(replay, cause);
+  set_standstill_aside(replay, cause);
 }
 
 // Takes the rank that lost most out of the `rest`, with those that lost alike at its times.

@@ -25,30 +25,47 @@ struct Race {
   std::vector<double> shares;  // By phase: the part of its time there that makes up that lead.
 };
 
-Race race_of(const Replay& replay, const Peers& slow, std::span<const uint32_t> planes) {
-  const auto typical = [&](std::span<const size_t> columns, const Peers& peers) {
-    const Sample& values =
-        columns.data() == replay.phases.slack.data() ? replay.seen() : replay.sample;
-    return mean(
-        mapped(planes, [&](size_t of) { return middle(values.totals(of, columns, peers.few)); }));
-  };
-  const auto next = [&](std::span<const size_t> columns) {
-    return std::ranges::max(mapped(
-        replay.groups, [&](const Peers& of) { return &of == &slow ? 0 : typical(columns, of); }));
-  };
-  const std::vector<size_t> all = replay.phases.pace_columns();
-  Race race = {typical(all, slow), next(all), 0, {}};
-  double leads_ns = 1;
-  for (const std::vector<size_t>& columns : replay.phases.columns) {
-    const double own_ns = typical(columns, slow);
-    const double lead_ns = std::max(own_ns - next(columns), 0.0);
-    leads_ns += lead_ns;
-    race.shares.push_back(lead_ns / std::max(own_ns, 1.0));
+// What a typical rank of each group takes in some columns, in a mean one of some planes.
+class Standing {
+ public:
+  Standing(const Replay& replay, const Sample& values, std::span<const size_t> columns,
+           std::span<const uint32_t> planes)
+      : ns_(mapped(replay.groups, [&](const Peers& peers) {
+          return mean(mapped(
+              planes, [&](size_t of) { return middle(values.totals(of, columns, peers.few)); }));
+        })) {
+    std::ranges::partial_sort_copy(ns_, most_ns_, std::greater{});
   }
-  race.lead_ns = std::clamp(race.own_ns - race.next_ns, 0.0, leads_ns);
-  if (replay.series.has_waits) race.lead_ns = std::min(race.lead_ns, next(replay.phases.slack));
-  for (double& share : race.shares) share *= race.lead_ns / leads_ns;
-  return race;
+
+  double own_ns(size_t group) const { return ns_[group]; }
+  double next_ns(size_t group) const { return most_ns_[ns_[group] == most_ns_[0] ? 1 : 0]; }
+
+ private:
+  std::vector<double> ns_;
+  std::array<double, 2> most_ns_{};
+};
+
+// Each group's.
+std::vector<Race> races_in(const Replay& replay, std::span<const uint32_t> planes) {
+  const Standing all(replay, replay.sample, replay.phases.pace_columns(), planes);
+  const Standing waits(replay, replay.seen(), replay.phases.slack, planes);
+  std::vector<Standing> phases;
+  phases.reserve(replay.phase_count());
+  for (const std::vector<size_t>& columns : replay.phases.columns)
+    phases.emplace_back(replay, replay.sample, columns, planes);
+  return mapped(indexes(replay.groups.size()), [&](size_t group) {
+    Race race = {all.own_ns(group), all.next_ns(group), 0, {}};
+    double leads_ns = 1;
+    for (const Standing& phase : phases) {
+      const double lead_ns = std::max(phase.own_ns(group) - phase.next_ns(group), 0.0);
+      leads_ns += lead_ns;
+      race.shares.push_back(lead_ns / std::max(phase.own_ns(group), 1.0));
+    }
+    race.lead_ns = std::clamp(race.own_ns - race.next_ns, 0.0, leads_ns);
+    if (replay.series.has_waits) race.lead_ns = std::min(race.lead_ns, waits.next_ns(group));
+    for (double& share : race.shares) share *= race.lead_ns / leads_ns;
+    return race;
+  });
 }
 
 // Groups can be compared only from one meeting to the next, and over steps in which every large
@@ -80,7 +97,18 @@ std::vector<double> rises_of(const Replay& replay, const Peers& slow, const When
 }  // namespace
 
 Causes find_slow_group(const Replay& replay) {
+  if (replay.groups.size() == 1) return {};
   const std::vector<uint32_t> planes = replay.all_planes();
+  const std::vector<Race> whole = races_in(replay, planes);
+  const size_t least_span = planes_of_race(replay);
+  // A group that is behind over the whole run need not have been so all along.
+  const size_t span = least_span == planes.size() && !replay.series.in_ticks()
+                          ? std::min(std::max(least_span / kFewestPlanes, kLeastLap), least_span)
+                          : least_span;
+  const auto laps = query::parallel_map((planes.size() - 1) / span + 1, [&](size_t lap) {
+    return races_in(replay,
+                    std::span(planes).subspan(std::min(lap * span, planes.size() - span), span));
+  });
   const double step_ns = replay.series.step_ns();
   const Peers* slow = nullptr;
   std::vector<Race> races;
@@ -89,25 +117,18 @@ Causes find_slow_group(const Replay& replay) {
     const size_t waiting = replay.rank_count() - peers.ranks.size();
     if (waiting < kLeastShareWaiting * replay.rank_count()) continue;
     // A lone rank counts as waiting only if it has work of its own.
-    std::vector own(planes.size(), race_of(replay, peers, planes));
-    size_t span = planes_of_race(replay);
-    if ((span == planes.size() || (waiting == 1 && peers.ranks.size() > 1)) &&
+    const size_t group = &peers - replay.groups.data();
+    std::vector own(planes.size(), whole[group]);
+    if ((least_span == planes.size() || (waiting == 1 && peers.ranks.size() > 1)) &&
         (own[0].next_ns < kLeastBurst * own[0].own_ns || own[0].lead_ns == 0))
       continue;
-    // A group that is behind over the whole run need not have been so all along.
-    if (span == planes.size() && !replay.series.in_ticks())
-      span = std::min(std::max(span / kFewestPlanes, kLeastLap), span);
     const std::vector<RankRange> ranges = query::ranges_of(peers.ranks);
-    const auto laps = query::parallel_map((planes.size() - 1) / span + 1, [&](size_t lap) {
-      return race_of(replay, peers,
-                     std::span(planes).subspan(std::min(lap * span, planes.size() - span), span));
-    });
     std::vector<double> own_leads = replay.by_plane([&](size_t plane) {
       // Groups that have finished do not wait.
       if (replay.trace.running_among(ranges, replay.steps()[plane]) >=
           replay.moment(plane).running_ranks)
         return 0.0;
-      own[plane] = laps[plane / span];
+      own[plane] = laps[plane / span][group];
       return own[plane].lead_ns / step_ns;
     });
     if (sum(own_leads) > sum(leads))

@@ -251,11 +251,11 @@ class Judge {
         (!others_have_some && (is_slower || count == bytes_)))
       return {is_slower};
     if (count == bytes_) return {is_slower, count, units / usual, error / usual};
-    const auto columns =
-        filtered(all, [&](size_t of) { return main_count(costs_[of], sides) == count; });
+    const auto columns = filtered(
+        all, [&](size_t of) { return main_count(costs_[of], sides, !others_have_some) == count; });
     // Regions that may be this count's as well could make a unit cost far more.
     const double unsure_ns = sum_of(all, [&](size_t of) {
-      return main_count(costs_[of], sides) ? 0 : costs_[of].unsure_ns[*count];
+      return main_count(costs_[of], sides, !others_have_some) ? 0 : costs_[of].unsure_ns[*count];
     });
     if (columns.empty() || unsure_ns > middle(counts_.ns(columns, sides.planes, sides.others)))
       return {is_slower};

@@ -57,6 +57,8 @@ struct Cause {
   // taking turns.
   double held_ns = 0;
   double held_as_turns_ns = 0;
+  double held_as_imbalance_ns =
+      0;                   // What the mean rank waited for ranks that were stopped at work.
   double unplayed_ns = 0;  // What fixing it saves besides what its removals do.
   double stalled_ns = 0;   // The sum of stalls that span several ticks.
 
