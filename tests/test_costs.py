@@ -177,3 +177,25 @@ def test_frequent_short_stalls_are_priced_as_stalls(laggard):
     [found] = findings(laggard, 100e6 + 16e6 * wakes)
     assert (found["kind"], found["period"]) == ("stalls", 20)
     assert found["lost_ns"] == pytest.approx(15e6 * STEPS, rel=0.15)
+
+
+def test_a_heavy_host_in_the_slower_component_has_more_work(laggard):
+    cells = CELLS * times(2, HEAVY) * np.ones((STEPS, 1))
+    is_ocean = np.arange(RANKS) < 64
+    work_ns = cells * np.where(is_ocean, 190, 100) * np.random.default_rng(1).normal(1, 0.01, (STEPS, RANKS))
+    columns = [work_ns * is_ocean, work_ns * ~is_ocean, work_ns.max(1, keepdims=True) - work_ns + 1e6]
+    np.save(laggard.folder / "t.npy", np.stack(columns, 2).astype(np.int64))
+    np.save(laggard.folder / "cells.npy", cells.astype(np.int64))
+    laggard("replay", "t.npy", "--out", "t.lag", "--region-names", "ocean,ice,couple", "--wait-regions", "couple",
+            "--hosts", 16, "--counts", "cells=cells.npy")
+    found = laggard.json("report", "t.lag")[0]["findings"]
+    assert (found[0]["ranks"], found[0]["nature"]) == (list(HEAVY), "more_work") and found[1]["kind"] == "slow_group"
+
+
+def test_damage_to_a_count_is_told_as_that(laggard):
+    cells = np.random.default_rng(2).integers(1, CELLS, (STEPS, RANKS))
+    whole = (laggard.folder / trace(laggard, 38e6, cells=cells)).read_bytes()
+    # These counts are noise, so they fill most of each record.
+    at = len(whole) // 2
+    (laggard.folder / "bad.lag").write_bytes(whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1:])
+    assert "cannot read the counts in steps 0-63" in laggard("verify", "bad.lag", status=1).stdout

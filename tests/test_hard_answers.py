@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from under_test import SANITIZED
 
 STILL_OPEN = pytest.mark.xfail(reason="journal/bugs/estimates_that_miss.md")
 
@@ -161,3 +162,11 @@ def test_a_few_stalls_on_a_constant_load_are_no_lasting_change(laggard):
     work[:, 3] *= np.where(np.arange(240) < 120, 1.21, 1.2)[:, None]
     work[[10, 40, 70, 100], 5] += 200
     assert report(laggard, work)["change"] is None
+
+
+@STILL_OPEN
+@pytest.mark.skipif(SANITIZED, reason="it codes a hundred million values")
+def test_the_worst_stall_is_listed_where_steps_lost_their_lists(laggard):
+    laggard("simulate", "--pattern", "noisy", "--ranks", 4096, "--steps", 640, "--seed", 65, "--budget", "1MB",
+            "--out", "t.lag")
+    assert (631, [2249]) in [(of["first_step"], of["ranks"]) for of in laggard.json("stragglers", "t.lag")]

@@ -414,8 +414,12 @@ uint64_t climbing_steps(const Replay& replay, const Claim& claim, uint32_t first
       std::max(kLeastSaving / 2 * claim.excess_ns(), 2 * jitter(excess));
   while (!excess.empty() && excess.back() > least_ns) excess.pop_back();
   const auto climb = std::span(before).subspan(excess.size());
-  // The drift of some of the ranks is another cause.
-  return climbs(climb) && (shape == Shape::kDrift || !has_late_ranks(replay, claim, climb))
+  // The drift of some of the ranks is another cause, and so is one that comes nowhere near a spell.
+  const auto leads_to_spell = [&] {
+    return excess_by_quarter(climb).back() > kLargeLoss * claim.excess_ns() &&
+           !has_late_ranks(replay, claim, climb);
+  };
+  return climbs(climb) && (shape == Shape::kDrift || leads_to_spell())
              ? replay.steps()[first] - replay.steps()[excess.size()]
              : 0;
 }

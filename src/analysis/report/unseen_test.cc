@@ -86,6 +86,12 @@ TEST(Unseen, LongTimeAfterTheLastStepWithNoWaitGetsNoAllClear) {
   EXPECT_THAT(headline(answer.report), HasSubstr("These steps took 2.40 s"));
 }
 
+TEST(Unseen, ARunThatOutlivedADeathSaysHowManyFinished) {
+  const Answer answer(killed_after_steps(
+      0, {{{{0, 3}}, 3, State::kFinished}, {{{3, 1}}, 1, State::kDead, "relax"}}));
+  EXPECT_THAT(answer.page(), HasSubstr("1 died and 3 finished"));
+}
+
 TEST(Unseen, AKillInTheMiddleOfAStepIsNoHang) {
   const Answer answer(killed_after_steps(30, waiting_for_rank_3(State::kDead, "relax")));
   EXPECT_THAT(answer.page(), HasSubstr("No process or host stands out."));

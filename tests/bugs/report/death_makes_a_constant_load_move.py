@@ -4,7 +4,8 @@
 The trace is of six ranks. Rank 2 takes twice as long in every step until it is killed, and rank 5 finishes early.
 Promise: every claim is measured, and ranks that have ended are in no figure.
 Trigger: the steps after the death. With CONTROL=1 they are left out.
-Cause: not traced.
+Cause: weights were learnt from stand-in values for the time after the heavy rank's death, so they were too small, and
+work was dealt to ranks that had left.
 """
 from lib.answers import CONTROL, flowing, laggard, verdict
 from lib.sheet import kept

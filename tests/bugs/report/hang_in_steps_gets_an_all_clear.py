@@ -13,8 +13,8 @@ lets the figures leave a tail out, but the two sentences are of the whole run, a
 
 Trigger: the trace has steps, as the manual advises. CONTROL=1 sets LAGGARD_WINDOWS=clock.
 
-Cause: src/analysis/causes/hang.cc, find_hang, gives up "where steps go on to the end". report/report_document.cc, rest,
-and report/unseen.cc look at neither the tails nor the note of the hang.
+Cause: the report looked for a hang only in ticks. Time after the last step was in no figure, and no sentence allowed
+for it.
 """
 from lib.programs import CONTROL, verdict
 from lib.hanging_job import hung_run

@@ -4,7 +4,8 @@
 The trace is of five independent ranks that take 40, 40, 140, 40 and 15 ms in solve.
 Promise: every claim of a finding is measured before it is stated (docs/reading.md).
 Trigger: ranks 2 and 4 are killed. With CONTROL=1 only the steps before that are read.
-Cause: not traced.
+Cause: only findings of overload ended with the last of their peers. Lasting differences went on, against stand-in
+values.
 """
 import re
 

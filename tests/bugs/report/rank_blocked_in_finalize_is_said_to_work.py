@@ -11,8 +11,7 @@ others call it too"; docs/mpi-and-kokkos.md, "MPI calls inside a work region are
 
 Trigger: MPI_Finalize before laggard_finish, or without it. With CONTROL=1 the handler calls laggard_finish first.
 
-Cause: bindings/mpi/session.cc, finish, sets has_called_finalize, but src/paths/named_rings.cc passes it on only with
-the ring's ending, and src/tree/census/whereabouts.cc, locate, uses it only for a rank that has finished.
+Cause: timing stops at MPI_Finalize, so the program's own open region got the time in that call.
 """
 import re
 

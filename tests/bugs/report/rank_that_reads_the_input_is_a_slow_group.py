@@ -9,10 +9,8 @@ work is told rightly as an overloaded rank 0.
 
 Promises: A7 and docs/groups.md (ranks are apart only if each spends under 2% in the other's main region), A3.
 Trigger: a serial phase that is a part of the run; 1 s can be enough. There is no fault. CONTROL=1 reads nothing.
-Cause: find_peers (src/analysis/sample/peers.cc) splits a group again within each part. In the first, the waiting ranks
-have a few microseconds of work in `main`, where rank 0's samples give it none. Habits::covered takes only a rank with
-no work at all for idle, so their likeness is zero, and find_slow_group blames the new group. It depends on those
-microseconds, hence three tries.
+Cause: groups are sought again in each part of a run. The waiting ranks had microseconds in `main`, and only a rank
+with no work at all counted as idle.
 """
 import os
 

@@ -13,8 +13,7 @@ running.
 
 Trigger: the status is 0. With CONTROL=1 it is 1.
 
-Cause: src/recorder/library/process_calls.cc takes every exit with status 0 for a finish, which closes the open region
-and makes one last step. So the rank that left first seems to have got furthest.
+Cause: an exit with status 0 is a finish, and a trace had no time for a finish.
 """
 import re
 

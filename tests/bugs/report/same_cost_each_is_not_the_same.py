@@ -10,8 +10,7 @@ Promise: docs/counts.md, the sentence for `more_work`; docs/reading.md, "Every c
 
 Trigger: the region has a fixed part, or a part that follows a second, even count. CONTROL=1 has none.
 
-Cause: src/analysis/costs/reason_text.cc, units_text, prints the others' plain time over their units as "the same",
-though Judge::reason_of_work in reasons.cc only tested the fitted slope.
+Cause: the sentence gave the others' time over their units, though only the fitted slope had been tested.
 """
 import re
 

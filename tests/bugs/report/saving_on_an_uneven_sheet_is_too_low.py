@@ -4,7 +4,8 @@
 Promise: savings are computed bounds (CHANGELOG.md, 1.4.0).
 Trigger: a slow host and then two slow cores, on a sheet whose last row is short. With CONTROL=1 every wait is a
 barrier.
-Cause: not traced. The range is narrow although no model of the waits that `report` tries is the true one.
+Cause: the best model fitted nearly all ranks but lacked the slow ranks' few neighbours. Their waiting was played as a
+slow link, which stays when the host is mended.
 """
 from lib.answers import CONTROL, report, verdict
 from lib.sheet import SLOW, in_rows, trace, wall_s

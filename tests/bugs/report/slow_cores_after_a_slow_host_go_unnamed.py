@@ -3,7 +3,7 @@
 
 Promise: `report` says who fell behind, where and when.
 Trigger: a host was slow just before them, and ranks wait for their neighbours. With CONTROL=1 every wait is a barrier.
-Cause: not traced.
+Cause: it needed neighbours that fit no regular grid, whose waiting passed for slow transfers.
 """
 from lib.answers import CONTROL, report, verdict
 from lib.sheet import SLOW, in_z_order, trace

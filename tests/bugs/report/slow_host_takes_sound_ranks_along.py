@@ -4,7 +4,8 @@
 Promise: every claim of a finding is measured before it is stated (docs/reading.md).
 Trigger: ranks 160-191 are 50% slower for 80 steps, on a sheet whose last row is short. With CONTROL=1 the sheet is
 square.
-Cause: not traced.
+Cause: the model of the waits lacked the host's true neighbours, so their waiting for it passed for slow transfers of
+their own.
 """
 from lib.answers import CONTROL, report, verdict
 from lib.sheet import SLOW, in_rows, in_z_order, trace

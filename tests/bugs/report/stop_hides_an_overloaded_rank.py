@@ -4,7 +4,8 @@
 The trace is of four MPI ranks and 600 steps. Rank 3 takes 60 ms a step and the others 50, which costs 6 s (10%).
 Promise: `report` says who fell behind.
 Trigger: rank 1 got SIGSTOP for 22 s in step 269. With CONTROL=1 only the later steps are read.
-Cause: not traced. Since d13ae466 a run with a stopped process is played with barriers.
+Cause: the values of the stopped step are only good to a share of the stop, and the search took that one step for the
+run's noise. The account also booked the whole stop as the mean rank's waiting.
 """
 from lib.answers import CONTROL, report, verdict
 from lib.sheet import kept

@@ -10,9 +10,7 @@ tracer always goes on last.
 Promises: A3 (claims are measured), docs/reading.md (`stopped` and `held`), and the main job: which processes fell
 behind.
 Trigger: one suspension of the whole job, while one rank works and the others wait. CONTROL=1 does not suspend it.
-Cause: ProcessWatch::finds_stop (src/agent/process_watch.cc) knows a stop only by seeing the process's state while it
-lasts. A suspension stops the agent too, which takes no note of its own pause, so the trace has no interference and no
-mark for it.
+Cause: an agent knew a stop only by seeing the process's state while it lasted, and a suspension stops the agent too.
 """
 import signal
 import time

@@ -3,7 +3,7 @@
 
 Promise: readers tell ticks from the program's steps (docs/windows.md).
 Trigger: the rank ended while the clock cut the windows. With CONTROL=1 a trace in steps is read.
-Cause: not traced.
+Cause: the sentence for a departure did not look at how its block was cut.
 """
 import re
 

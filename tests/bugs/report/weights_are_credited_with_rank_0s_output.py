@@ -12,8 +12,7 @@ has.
 
 Trigger: a finding of periodic work beside lasting differences. CONTROL=1 has no output.
 
-Cause: src/analysis/causes/levels.cc, Levels::saving and deal, move the same share of every step's time from a heavy
-rank, so half of the output too. remedies.cc, price_remedies, holds that back for Kind::kStalls only.
+Cause: weights moved the same share of every step's time from a heavy rank, and so of its output too.
 """
 import re
 

@@ -1,0 +1,13 @@
+# A suspended job was told that one rank is overloaded
+
+**Found by** An independent test of ticks, by a model.
+
+**How it showed** The rank that was at work during a suspension of 15 s got that time as its own.
+
+**Cause** An agent knew a stop only by seeing the process's state while it lasted, and a suspension stops the agent too.
+
+**Fix** An agent that has not looked for three beats reads the scheduler's counts at once. A process that was running before, and has had no more time since than the edges of that absence explain, was stopped with it. A stop of ranks in different regions names no region, and the waiting in it is `held`.
+
+**What it cannot tell** A suspension of under 3.84 s is not seen. A process that falls asleep within a beat or two of its paused agent, and sleeps for as long, is taken for stopped.
+
+**Test** `tests/bugs/report/suspended_job_blames_a_sound_rank.py`, and `Watched.AProcessThatStoodStillForAsLongAsItsAgentWasStoppedWithIt` and the test after it.
