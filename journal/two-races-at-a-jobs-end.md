@@ -48,11 +48,14 @@ four cores, beside other tests.
 At first the standstill waited one second for everything. That suits work that is stuck in a disk, but a loop that is
 late is running, and most likely to hold a lock. The loop now gets 10 s.
 
+It also waited for work that was still queued behind it, which could not move. With a farm of 500 launches, whose last
+ones are all salvaged at once, each fork then took its whole second, and the job 125 s in place of 40.
+
 ### The other forks
 
 | Fork | Found by reading |
 |---|---|
-| The report's child, and the command of `--on-alert` | The same fault. They have a standstill |
+| The report's child | The same fault. It has a standstill |
 | An aggregator's rehearsal after a crash | It kept other tasks still, but not the loop. It now does. We did not measure what that costs a rehearsal |
 | Roles, launchers and questions to `srun` | They allocate nothing before their exec |
 | The guard, the witness, standbys, supervisors and `simulate`'s producers | We found no other thread in their parents |

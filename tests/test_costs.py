@@ -199,3 +199,15 @@ def test_damage_to_a_count_is_told_as_that(laggard):
     at = len(whole) // 2
     (laggard.folder / "bad.lag").write_bytes(whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1:])
     assert "cannot read the counts in steps 0-63" in laggard("verify", "bad.lag", status=1).stdout
+
+
+@pytest.mark.parametrize("slack", [0, 0.05])
+def test_counts_that_a_balancer_traded_for_each_other_are_fitted_together(laggard, slack):
+    rng = np.random.default_rng(2)
+    particles = rng.uniform(0, 1e6, RANKS)
+    cells = (CELLS - particles / 10) * rng.uniform(1 - slack, 1 + slack, RANKS)
+    path = trace(laggard, 200 * cells + 20 * particles, cells=cells, particles=particles)
+    laggard("export", path, "--out", "t.costs")
+    [model] = json.loads((laggard.folder / "t.costs").read_text())["groups"]
+    assert model["unit_ns"] == pytest.approx({"cells": 200, "particles": 20}, rel=0.15)
+    assert model["speeds"] == pytest.approx([1] * RANKS, abs=0.05)

@@ -76,7 +76,15 @@ void keep_in(const fs::path& rows, const wire::Launch& launch, const std::string
     salvage::write_segment_file(rows, host, bytes);
 }
 
-// Throws what `work` throws, or Error if it stands still. Then it goes on by itself, and later
+struct Standstill : Error {
+  Standstill(const fs::path& path, std::shared_future<void> work)
+      : Error("writing {} stood still for {} s", path.string(), kPatienceWithDisk.count()),
+        work(std::move(work)) {}
+
+  std::shared_future<void> work;
+};
+
+// Throws what `work` throws, or Standstill if it stands still. Then it goes on by itself, and later
 // work on that path waits for it.
 void within_patience(const fs::path& path, const std::function<void()>& work) {
   static std::mutex mutex;
@@ -100,8 +108,7 @@ void within_patience(const fs::path& path, const std::function<void()>& work) {
   lock.unlock();
   for (int64_t used_ns = 0; result.wait_for(kPatienceWithDisk) == std::future_status::timeout;) {
     const int64_t before_ns = std::exchange(used_ns, clock_ns(clock));
-    if (used_ns - before_ns < kLeastWorkNs)
-      throw Error("writing {} stood still for {} s", path.string(), kPatienceWithDisk.count());
+    if (used_ns - before_ns < kLeastWorkNs) throw Standstill(path, result);
   }
   result.get();
 }
@@ -124,11 +131,26 @@ std::chrono::nanoseconds opening_of(const segment::stored::Head& head) {
   return std::chrono::nanoseconds(head.processes(0).life().incarnation());
 }
 
-// None, unless they have the launch's name and size, began with it, and are just the ranks that it
-// lacks.
+// Hydra's port, torchrun's id and the user's own name may be those of another launch too.
+bool names_one_launch(const std::string& name) {
+  return name.starts_with("SLURM_STEP_ID=") || name.starts_with("FLUX_JOB_ID=") ||
+         name.starts_with("PALS_APID=") || name.starts_with("PMIX_NAMESPACE=") ||
+         name.starts_with("I_MPI_HYDRA_UUID=");
+}
+
+// By their first processes: they began together, or have a name and one began in the other's life.
+bool ran_together(const segment::stored::Head& one, const segment::stored::Head& other) {
+  constexpr std::chrono::nanoseconds kBeginTogether = std::chrono::seconds(10);
+  if (opening_of(other) < opening_of(one)) return ran_together(other, one);
+  const std::chrono::nanoseconds lived(one.processes(0).life().end().lived_ns());
+  return opening_of(other) - opening_of(one) <=
+         (one.origin().launch_name().empty() ? kBeginTogether : std::max(kBeginTogether, lived));
+}
+
+// None, unless they have the launch's name and size, and are just the ranks that it lacks. If that
+// name may repeat, they must also have run with it.
 std::vector<fs::path> hosts_that_complete(const std::vector<fs::path>& own,
                                           const std::vector<fs::path>& strays) {
-  constexpr std::chrono::seconds kBeginTogether(10);
   if (own.empty() || strays.empty()) return {};
   const segment::stored::Head first = Segment::of_file(own.front())->head();
   if (first.processes().empty()) return {};
@@ -143,7 +165,7 @@ std::vector<fs::path> hosts_that_complete(const std::vector<fs::path>& own,
     if (head.processes().empty() || head.ranks() != first.ranks() ||
         head.origin().launch_name() != first.origin().launch_name() ||
         head.origin().launch_port() != first.origin().launch_port() ||
-        abs(opening_of(head) - opening_of(first)) > kBeginTogether) {
+        !(names_one_launch(first.origin().launch_name()) || ran_together(first, head))) {
       continue;
     }
     hosts.push_back(host);
@@ -190,16 +212,11 @@ fs::path make_spare_folder(const wire::Launch& launch) {
   return launch.spare_folder();
 }
 
-Detour keep_rows_on_disk(const wire::Launch& launch, const std::string& host,
-                         const fs::path& rings) {
+namespace {
+
+Detour keep_elsewhere(const wire::Launch& launch, const std::string& host, const fs::path& rings,
+                      const std::string& failure) {
   const std::vector<fs::path> folders = rows_folders_of(launch);
-  std::string failure;
-  try {
-    within_patience(folders.front() / host, [=] { keep_in(folders.front(), launch, host, rings); });
-    return {};
-  } catch (const std::exception& error) {
-    failure = error.what();
-  }
   const fs::path memory = rows_in_memory(launch);
   try {
     within_patience(folders.back() / host, [=] {
@@ -215,6 +232,31 @@ Detour keep_rows_on_disk(const wire::Launch& launch, const std::string& host,
   return {
       fmt::format("the last rows stay in {}, for an hour at least: {}", memory.string(), failure),
       /*is_in_memory=*/true};
+}
+
+}  // namespace
+
+// The other places may be this host's alone. So a disk that stands still is waited for all the
+// same, once they have a copy.
+Detour keep_rows_on_disk(const wire::Launch& launch, const std::string& host,
+                         const fs::path& rings) {
+  const fs::path rows = rows_folders_of(launch).front();
+  std::optional<Detour> detour;
+  try {
+    try {
+      within_patience(rows / host, [=] { keep_in(rows, launch, host, rings); });
+    } catch (const Standstill& standstill) {
+      try {
+        detour = keep_elsewhere(launch, host, rings, standstill.what());
+      } catch (const std::exception&) {
+        detour.reset();
+      }
+      standstill.work.get();
+    }
+    return {};
+  } catch (const std::exception& error) {
+    return detour ? *detour : keep_elsewhere(launch, host, rings, error.what());
+  }
 }
 
 bool has_flawed_rows_on_disk(const wire::Launch& launch, const std::string& host) {

@@ -1,5 +1,6 @@
 #include "net/workers.h"
 
+#include <algorithm>
 #include <system_error>
 #include <utility>
 
@@ -11,7 +12,8 @@ namespace {
 // A loop waits for no disk, so one that is late is running, and most likely to hold a lock.
 constexpr std::chrono::seconds kLongestTurn(10);
 
-// Of the whole process: jobs that are not over, and threads that are starting.
+// Of the whole process: jobs that are not over, and threads that are starting. Jobs that wait for a
+// busy thread are left out, since that thread may be the one that wants the standstill.
 std::atomic<int64_t> in_motion = 0;
 thread_local const Workers* own_workers = nullptr;  // Null unless they can post to a loop.
 
@@ -56,7 +58,7 @@ Workers::~Workers() {
   }
   news_.notify_all();
   for (std::thread& thread : threads_) thread.join();
-  in_motion -= std::ssize(queue_);
+  in_motion -= std::min<int64_t>(std::ssize(queue_), most_threads_);
 }
 
 void Workers::add(std::function<void()> work, std::function<void()> done) {
@@ -66,7 +68,7 @@ void Workers::add(std::function<void()> work, std::function<void()> done) {
   }
   std::unique_lock lock(mutex_);
   queue_.push_back({std::move(work), std::move(done)});
-  ++in_motion;
+  if (unfinished_ < most_threads_) ++in_motion;
   const bool has_idle_thread = ++unfinished_ <= threads_.size();
   lock.unlock();  // Or the thread would wake only to sleep on it.
   news_.notify_one();
@@ -83,8 +85,9 @@ void Workers::add(std::function<void()> work, std::function<void()> done) {
 void Workers::serve() {
   if (post_) own_workers = this;
   std::unique_lock lock(mutex_);
-  for (;;) {
-    --in_motion;  // The start of this thread, or its last job, which has freed all by now.
+  for (bool has_next = false;;) {
+    // The start of this thread, or its last job, which has freed all by now.
+    if (!has_next) --in_motion;
     news_.wait(lock, [this] { return stopping_ || !queue_.empty(); });
     if (stopping_) return;
     Job job = std::move(queue_.front());
@@ -92,7 +95,7 @@ void Workers::serve() {
     lock.unlock();
     std::exchange(job.work, nullptr)();
     lock.lock();
-    --unfinished_;
+    has_next = unfinished_-- > most_threads_;
     job.done();
   }
 }

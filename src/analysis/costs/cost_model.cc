@@ -24,6 +24,12 @@ constexpr double kLeastMissShare = 0.002;
 constexpr double kLeastShare = 0.1;
 // A rank has far fewer units than its peers from so many deviations below their middle.
 constexpr double kFarDeviations = 3;
+// Balancers weigh few counts, and many together would fit anything.
+constexpr size_t kMostBalanced = 4;
+// A count is stored to within this share of its largest.
+constexpr double kDecodingShare = 0.02;
+// If most ranks leave before this share of a run, the others are the run.
+constexpr double kLeastCommonShare = 0.25;
 
 // Some ranks' mean steps in one era after another.
 struct Points {
@@ -32,12 +38,16 @@ struct Points {
   // By count: zero for a point with far fewer units than its era's others. It has no say in that
   // count's cost, since a balancer may have given the rank less just because it is slow.
   std::span<const std::vector<double>> says;
+  // By count: one for a point with far more units. It has a say in that count's cost whatever it
+  // lacks of others, since a balancer that weighs both gives it fewer of those.
+  std::span<const std::vector<double>> insists;
   size_t repeats = 1;  // The points in which one miss can come back.
   std::vector<double> weights = std::vector<double>(ns.size(), 1);
 
   Points for_count(size_t count) const {
     Points own = *this;
     std::ranges::transform(weights, says[count], own.weights.begin(), std::multiplies{});
+    std::ranges::transform(own.weights, insists[count], own.weights.begin(), std::ranges::max);
     return own;
   }
   double miss_ns(const Cost& cost, size_t i) const {
@@ -58,32 +68,58 @@ struct Points {
   }
 };
 
+using Matrix = std::vector<std::vector<double>>;
+
+// Solves normal equations, whose last column is the right side, for the unknowns in `free`. The
+// others are zero, as is one that the earlier ones determine, or that would be negative.
+std::vector<double> solve(const Matrix& equations, std::vector<size_t> free) {
+  constexpr double kDependent = 1e-12;
+  Matrix rows = equations;
+  for (const size_t pivot : std::vector(free)) {
+    if (rows[pivot][pivot] <= kDependent * equations[pivot][pivot]) {
+      std::erase(free, pivot);
+      continue;
+    }
+    for (const size_t row : free) {
+      const double times = row == pivot ? 0 : rows[row][pivot] / rows[pivot][pivot];
+      for (size_t i = 0; i < rows[row].size(); ++i) rows[row][i] -= times * rows[pivot][i];
+    }
+  }
+  std::vector<double> parts(equations.size());
+  for (const size_t of : free) parts[of] = rows[of].back() / rows[of][of];
+  const auto worst = std::ranges::min_element(
+      free, {}, [&](size_t of) { return parts[of] * std::sqrt(equations[of][of]); });
+  if (worst == free.end() || parts[*worst] >= 0) return parts;
+  free.erase(worst);
+  return solve(equations, std::move(free));
+}
+
 // The least absolute misses, on which a few slow ranks have next to no pull. No part is negative.
-Cost refit(const Points& points, std::span<const size_t> counts, Cost cost) {
+Cost fit_together(const Points& points, std::span<const size_t> counts, bool has_fixed = true) {
   const size_t size = points.ns.size();
   const double least_ns = kLeastMissShare * mean(points.ns);
-  auto misses = mapped(indexes(size), [&](size_t i) { return points.miss_ns(cost, i); });
-  std::vector<double> weights = points.weights;
+  const std::vector<double> ones(size, has_fixed ? 1 : 0);
+  std::vector<std::span<const double>> terms = {ones};
+  for (const size_t count : counts) terms.emplace_back(points.units[count]);
+  const auto unknowns = mapped(indexes(terms.size()), std::identity{});
+  terms.emplace_back(points.ns);
+  Cost cost = {0, std::vector<double>(points.units.size())};
+  std::vector<double> weights = points.weights, line(size);
   for (int round = 0; round < kRounds; ++round) {
-    for (const size_t count : counts) {
-      const std::vector<double>& units = points.units[count];
-      double& unit_ns = cost.unit_ns[count];
-      for (size_t i = 0; i < size; ++i) misses[i] += cost.fixed_ns + unit_ns * units[i];
-      const auto slope_around = [&](double centre) {
-        const double squares = sum_over(
-            size, [&](size_t i) { return weights[i] * (units[i] - centre) * (units[i] - centre); });
-        const double products =
-            sum_over(size, [&](size_t i) { return weights[i] * (units[i] - centre) * misses[i]; });
-        return squares > 0 ? std::max(products / squares, 0.0) : 0;
-      };
-      const double centre = dot(weights, units) / sum(weights);
-      unit_ns = slope_around(centre);
-      cost.fixed_ns = std::max(dot(weights, misses) / sum(weights) - unit_ns * centre, 0.0);
-      if (cost.fixed_ns == 0) unit_ns = slope_around(0);
-      for (size_t i = 0; i < size; ++i) misses[i] -= cost.fixed_ns + unit_ns * units[i];
+    const Matrix equations = mapped(unknowns, [&](size_t row) {
+      std::ranges::transform(weights, terms[row], line.begin(), std::multiplies{});
+      return mapped(terms, [&](std::span<const double> term) {
+        return sum_over(size, [&](size_t i) { return line[i] * term[i]; });
+      });
+    });
+    const std::vector<double> parts = solve(equations, unknowns);
+    line = points.ns;
+    for (const size_t of : unknowns) {
+      (of == 0 ? cost.fixed_ns : cost.unit_ns[counts[of - 1]]) = parts[of];
+      for (size_t i = 0; i < size; ++i) line[i] -= parts[of] * terms[of][i];
     }
     for (size_t i = 0; i < size; ++i)
-      weights[i] = points.weights[i] / std::max(std::abs(misses[i]), least_ns);
+      weights[i] = points.weights[i] / std::max(std::abs(line[i]), least_ns);
   }
   return cost;
 }
@@ -133,6 +169,28 @@ Cost without_needless_fixed_part(const Points& points, std::span<const size_t> o
   return fitting.size() == 1 ? Cost{0, fitting[0].unit_ns, cost.unsure_ns} : cost;
 }
 
+// A balancer that weighs several counts leaves the ranks' times even. No count then explains
+// anything by itself, and what seems to be a fixed part is the error of their decoding.
+Cost with_balanced_counts(const Points& points, std::span<const size_t> candidates, Cost rival) {
+  const auto uneven = filtered(candidates, [&](size_t of) {
+    return std::ranges::max(points.units[of]) > kEvenRatio * std::ranges::min(points.units[of]);
+  });
+  const double usual_ns = median(points.ns);
+  if (uneven.size() < 2 || uneven.size() > kMostBalanced ||
+      2 * spread(points.ns) >= (kEvenRatio - 1) * usual_ns)
+    return rival;
+  Cost cost = fit_together(points, uneven, /*has_fixed=*/false);
+  const bool is_shared =
+      std::ranges::count_if(uneven, [&](size_t of) {
+        return cost.unit_ns[of] * std::ranges::max(points.units[of]) > kLeastShare * usual_ns;
+      }) > 1;
+  const bool fits =
+      points.gain_ns(rival, cost) == 0 || mean(points.misses_ns(cost)) < kDecodingShare * usual_ns;
+  if (!is_shared || !fits || beats(points, rival, cost)) return rival;
+  for (const size_t of : uneven) cost.unsure_ns[of] = cost.unit_ns[of] * mean(points.units[of]);
+  return cost;
+}
+
 // Takes in one count after another, the most telling first.
 Cost fit(Points points, std::vector<size_t> candidates) {
   Cost cost = {median(points.ns), std::vector<double>(points.units.size())};
@@ -147,7 +205,7 @@ Cost fit(Points points, std::vector<size_t> candidates) {
       if (sum(own.weights) == 0 || most <= (1 + kLeastMissShare) * least) continue;
       std::vector<size_t> counts = taken;
       counts.push_back(count);
-      const Cost next = refit(own, counts, cost);
+      const Cost next = fit_together(own, counts);
       const double gain_ns = own.gain_ns(next, cost);
       if (gain_ns <= most_gain_ns ||
           next.unit_ns[count] * std::ranges::max(own.units[count]) < kLeastShare * mean_ns)
@@ -163,15 +221,26 @@ Cost fit(Points points, std::vector<size_t> candidates) {
   if (taken.empty() && cost.fixed_ns * kEvenRatio < mean_ns) cost.fixed_ns = mean_ns;
   if (taken.size() < 2)
     cost = without_needless_fixed_part(points, taken.empty() ? candidates : taken, cost);
+  if (cost.fixed_ns > kLeastShare * mean_ns && sum(cost.unsure_ns) == 0)
+    cost = with_balanced_counts(points, taken.empty() ? candidates : taken, cost);
   cost.miss_ns = median(points.misses_ns(cost));
   return cost;
 }
 
 }  // namespace
 
+std::span<const size_t> common_planes(const CountSample& counts, const Peers& peers) {
+  const std::span all(counts.planes());
+  const auto end = std::ranges::partition_point(all, [&](size_t plane) {
+    return 2 * counts.staying({&plane, 1}, peers.ranks).size() > peers.ranks.size();
+  });
+  const std::span common(all.begin(), end);
+  return common.size() >= kLeastCommonShare * all.size() ? common : all;
+}
+
 std::vector<Cost> fit_costs(const CountSample& counts, const Peers& peers) {
   const query::Trace& trace = counts.input.trace;
-  const std::span all(counts.planes());
+  const std::span all = common_planes(counts, peers);
   const size_t eras = std::min({all.size(), kMostEras, kEnoughPoints / peers.ranks.size() + 1});
   const auto era = [&](size_t i) {
     return all.first((i + 1) * all.size() / eras).subspan(i * all.size() / eras);
@@ -194,6 +263,15 @@ std::vector<Cost> fit_costs(const CountSample& counts, const Peers& peers) {
       return mapped(line, [&](double of) { return of >= fewest ? 1.0 : 0; });
     });
   });
+  const auto insists = mapped(indexes(counts.counts()), [&](size_t count) {
+    return in_eras([&](auto planes, const auto& own) {
+      const std::vector<double> line = counts.units(count, planes, own);
+      const double most =
+          std::max(median(line) * kEvenRatio, median(line) + kFarDeviations * spread(line)) +
+          std::ranges::max(counts.errors(count, planes, own));
+      return mapped(line, [&](double of) { return of > most ? 1.0 : 0; });
+    });
+  });
   // More cells bring more bytes, but those are not what the work is.
   const auto candidates = filtered(indexes(units.size()), [&](size_t count) {
     return trace.counts()[count] != kBytesSent && sum(units[count]) > 0;
@@ -203,7 +281,8 @@ std::vector<Cost> fit_costs(const CountSample& counts, const Peers& peers) {
     auto ns = in_eras([&](auto planes, const auto& own) {
       return counts.ns({&column, 1}, planes, own);
     });
-    return fit({std::move(ns), units, says, std::min(eras, peers.ranks.size())}, candidates);
+    return fit({std::move(ns), units, says, insists, std::min(eras, peers.ranks.size())},
+               candidates);
   });
 }
 
