@@ -46,15 +46,14 @@ std::vector<Death> joined(std::vector<Death> deaths) {
   std::ranges::stable_sort(deaths, {}, &Death::earliest_ns);
   std::vector<Death> events;
   std::map<std::optional<std::string>, size_t> latest_in;
-  std::optional<int64_t> first_until_ns;  // The end of the first ones, while they last.
-  if (!deaths.empty()) first_until_ns = deaths[0].earliest_ns;
+  // The end of the first ones. No death passes it once they are over.
+  int64_t first_until_ns = deaths.empty() ? 0 : deaths[0].earliest_ns;
   for (Death& death : deaths) {
-    if (first_until_ns && death.earliest_ns > saturated_sum(*first_until_ns, kProvenApartNs)) {
-      first_until_ns.reset();
+    if (death.earliest_ns > saturated_sum(first_until_ns, kProvenApartNs)) {
+      first_until_ns = INT64_MAX;
       latest_in.clear();
-    } else if (first_until_ns) {
-      first_until_ns = std::max(*first_until_ns, death.latest_ns.value_or(INT64_MAX));
     }
+    first_until_ns = std::max(first_until_ns, death.latest_ns.value_or(INT64_MAX));
     const auto found = latest_in.find(death.region);
     if (found != latest_in.end()) {
       Death& event = events[found->second];
