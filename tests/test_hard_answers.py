@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from under_test import SANITIZED
 
 STILL_OPEN = pytest.mark.xfail(reason="journal/bugs/estimates_that_miss.md")
 
@@ -154,3 +155,18 @@ def test_a_plain_spell_has_a_saving_for_dealing_it_out(laggard):
     work = noisy(np.full((50, 4, 1), 20.0))
     work[20:30, 2] += 40
     assert report(laggard, work)["findings"][0]["dealt_out_ns"] == pytest.approx(300e6, rel=0.1)
+
+
+def test_a_few_stalls_on_a_constant_load_are_no_lasting_change(laggard):
+    work = noisy(np.full((240, 8, 1), 20.0), 0.002)
+    work[:, 3] *= np.where(np.arange(240) < 120, 1.21, 1.2)[:, None]
+    work[[10, 40, 70, 100], 5] += 200
+    assert report(laggard, work)["change"] is None
+
+
+@STILL_OPEN
+@pytest.mark.skipif(SANITIZED, reason="it codes a hundred million values")
+def test_the_worst_stall_is_listed_where_steps_lost_their_lists(laggard):
+    laggard("simulate", "--pattern", "noisy", "--ranks", 4096, "--steps", 640, "--seed", 65, "--budget", "1MB",
+            "--out", "t.lag")
+    assert (631, [2249]) in [(of["first_step"], of["ranks"]) for of in laggard.json("stragglers", "t.lag")]
