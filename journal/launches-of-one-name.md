@@ -10,11 +10,19 @@ with one run id were saved crosswise, and an `mpiexec` that got the last one's p
 | Require one command | Not built. Coupled programs have several, and so have ranks with an argument of their own |
 | **Keep the name, and weigh the other evidence** | Chosen. It is in `src/launch/protocol/evidence.h`. Earlier recorders leave less of it, and their launches are joined as before |
 
-Two folders are of different launches if their masters differ, if they share their lowest or highest rank, or if one's
-processes had ended before the launcher began to start the other's. Among the launches that remain, one with the same
-command comes first. Whole namesakes that began together on different hosts are refused, unless their masters, commands
+Two folders are of different launches if their masters differ and so do their commands or steps, if they share their lowest or highest rank, or if one's
+processes had ended before the launcher began to start the other's. 
+Whole namesakes that began together on different hosts are refused, unless their masters, commands
 or programs tell them apart.
 
-**What is left.** Two unrelated names for one master, such as an alias in the DNS on only some hosts, split a launch.
+**What failed.** An independent test of this change, by a model, broke three of its first rules:
+
+| Rule | What it did | Script |
+|---|---|---|
+| Different masters suffice | Split a job whose hosts said `n0` and `ib-n0` | `master_with_two_names_splits_its_launch` |
+| A launch with the same command comes first | Saved a wrapper's two rounds crosswise | `rounds_of_a_wrapper_are_saved_crosswise` |
+| A program that is linked with MPI counts as an MPI's | Split one that never starts MPI, after a slow login | `slow_login_splits_a_launch_of_hydra` |
+
+**What is left.** Hosts that have different commands and also unrelated names for one master split a launch.
 `LAGGARD_LAUNCH_NAME` joins it again. Under a repeated port of Hydra's, a program without MPI may still fill the empty
 place of a launch that failed.

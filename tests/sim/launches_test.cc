@@ -61,6 +61,7 @@ struct BareHost final : launch::Platform {
       set.set_is_of_world(folder.is_of_world);
       set.set_name(folder.name);
       if (!folder.master.empty()) set.add_master(folder.master);
+      set.set_step(folder.master);  // Each master's job has its own.
       for (const Rank& rank : folder.ranks) launch::add_rank(*set.mutable_span(), rank.number);
       if (folder.worker_started_at) {
         set.set_name("torch-job");

@@ -46,6 +46,7 @@ class HostPlatform final : public Platform, private net::Node {
 
   net::Address reserve_address() override;
   std::vector<wire::RingSet> look_at_rings() override;
+  uint32_t idle_tasks() override { return rings_->waiting(); }
   void close_ring_set(uint32_t ring_set) override;
   void run_roles(const wire::Launch& launch, const std::vector<Duty>& duties) override;
   void release(const wire::Launch& launch, std::optional<uint32_t> ring_set) override;

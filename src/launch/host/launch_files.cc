@@ -11,6 +11,7 @@
 #include "model/sequences.h"
 #include "paths/layout.h"
 #include "recorder/library/layout.h"
+#include "recorder/library/ring_file.h"
 
 namespace laggard::launch {
 namespace {
@@ -71,6 +72,7 @@ void read_signs(const fs::path& folder, wire::RingSet& set) {
     return fs::read_symlink(folder / link, absent).string();
   };
   set.set_is_of_world(!text_of(kWorldName).empty());
+  set.set_step(text_of(kStepName));
   set.set_has_twins(!text_of(kTwinsName).empty());
   set.set_parent(text_of(kOtherParentsName).empty() ? text_of(kParentName) : "");
   set.set_command(text_of(kOtherCommandsName).empty() ? text_of(kCommandName) : "");

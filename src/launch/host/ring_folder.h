@@ -34,6 +34,8 @@ class RingFolder {
   bool is_gone() const;
   // Makes and holds it again, like the constructor.
   void hold();
+  // How many other processes wait to hold it.
+  uint32_t waiting() const;
   // The job is over, so it goes, unless it was left behind. Nothing else removes it.
   void finish() const;
   // It is still of use, so it stays.

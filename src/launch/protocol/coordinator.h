@@ -70,7 +70,7 @@ class Coordinator final : public net::Node {
   // Those that are out of touch, unless a launch runs that has no need of them.
   std::vector<std::string> missed_hosts() const;
   // How many of those that the launcher was to start have never joined.
-  size_t absent_hosts() const { return launched_ - std::min<size_t>(launched_, crews_.hosts()); }
+  size_t absent_hosts() const { return launched_ - std::min<size_t>(launched_, crews_.tasks()); }
   // It rises whenever there is a new reason to think that a missing host has rings.
   size_t calls_for_hosts() const;
   // Those whose rings may hold the only copy of some rows, even of a launch that nobody knows of.

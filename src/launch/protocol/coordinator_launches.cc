@@ -128,18 +128,12 @@ bool Coordinator::may_take(const Launch& launch, const Stray& stray) const {
   return is_named(set) || stray.began_at <= std::max(span.alive_at, span.grew_at + kRingsAppear);
 }
 
-// Two launches may have the same name and size. Unless their commands tell them apart, the first
-// has all its rings before the second.
+// Two launches may have the same name and size, but the first has all its rings before the second.
 uint32_t Coordinator::owner_for(const Stray& stray) {
   const wire::RingSet& set = part_of(stray).set;
-  uint32_t first = 0;
   for (uint32_t number = 1; number <= launches_.size(); ++number) {
-    if (!may_take(launches_[number - 1], stray)) continue;
-    if (set.command().empty() || span_of(launches_[number - 1]).command == set.command())
-      return number;
-    if (first == 0) first = number;
+    if (may_take(launches_[number - 1], stray)) return number;
   }
-  if (first != 0) return first;
   Launch& launch = launches_.emplace_back();
   launch.set = set;
   launch.set.clear_rings();

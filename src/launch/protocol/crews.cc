@@ -98,6 +98,8 @@ bool Crews::hear_foreman(const net::Address& from, const wire::Muster& muster) {
   crew.reply_to = from;
   crew.asked_at.reset();
   add_seats(crew, seats_of(muster.heard()));
+  if (muster.idle_tasks() > crew.idle_tasks)
+    idle_tasks_ += muster.idle_tasks() - std::exchange(crew.idle_tasks, muster.idle_tasks());
   for (const wire::Muster::Name& host : muster.names()) {
     if (host.seat() < kMostSeats) enter(host.host(), {host.machine(), &name, host.seat()});
   }

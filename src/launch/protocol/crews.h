@@ -33,6 +33,7 @@ struct Crew {
   Seats
       settled;  // Those whose rings are all in launches, as they were after the application's end.
   bool owes_more_offers = false;
+  uint32_t idle_tasks = 0;                       // The most that any muster has told of.
   std::map<uint32_t, const std::string*> names;  // By seat, as far as they are known.
   // By the ring sets' place among their hosts', and then by launch.
   std::map<uint32_t, std::map<uint32_t, Seats>> shares;
@@ -74,6 +75,8 @@ class Crews {
   size_t hosts() const { return hosts_; }
   // When the last host did, or else when this began.
   net::Time joined_at() const { return joined_at_; }
+  // Of the launcher, on those hosts.
+  size_t tasks() const { return hosts_ + idle_tasks_; }
 
   // How long it has owed a muster, less the time that it may need to get a new foreman.
   net::Time silence_of(const Crew& crew) const;
@@ -111,6 +114,7 @@ class Crews {
   Seated last_seated_;
   uint32_t seats_left_ = 0;  // In that one's crew.
   size_t hosts_ = 0;
+  size_t idle_tasks_ = 0;
   net::Time joined_at_;
   std::map<std::string, uint64_t> roused_in_;  // The term in which a crew's hosts last were.
 };

@@ -60,4 +60,13 @@ bool follow_each_other(const wire::RingSet& one, const wire::RingSet& other) {
          (precedes(one, other) || precedes(other, one));
 }
 
+bool are_of_different_launches(const wire::RingSet& one, const wire::RingSet& other) {
+  const auto differ = [](const std::string& ones, const std::string& others) {
+    return !ones.empty() && !others.empty() && ones != others;
+  };
+  return share_a_rank(one, other) || follow_each_other(one, other) ||
+         ((differ(one.command(), other.command()) || differ(one.step(), other.step())) &&
+          meet_at_different_hosts(one, other));
+}
+
 }  // namespace laggard::launch

@@ -254,6 +254,7 @@ void HostNode::say_hello(const std::vector<wire::RingSet>& rings, bool is_calm) 
   hello.set_machine(self_.machine);
   hello.set_rack(self_.rack);
   hello.set_launched(launched_);
+  hello.set_idle_tasks(platform_.idle_tasks());
   *hello.mutable_offers() = offers_of(offers_);
   for (const wire::RingSet& set : rings) (*hello.add_ring_sets() = set).clear_alive_ns();
   for (const auto& [number, supervisor] : supervisors_) {

@@ -154,6 +154,7 @@ void add_what_holds_of_some(wire::Muster& muster, Members members) {
   for (const CrewMember* member : members) {
     const wire::Hello& hello = member->hello;
     muster.set_launched(std::max(muster.launched(), hello.launched()));
+    muster.set_idle_tasks(muster.idle_tasks() + hello.idle_tasks());
     known.insert(hello.known().begin(), hello.known().end());
     if (!hello.stand_in().empty()) muster.set_stand_in(hello.stand_in());
     if (hello.is_heir()) muster.set_has_heir(true);

@@ -19,6 +19,8 @@ class Platform {
   virtual net::Address reserve_address() = 0;
   // This host's ring folders, in an order that only grows.
   virtual std::vector<wire::RingSet> look_at_rings() = 0;
+  // How many more supervisors wait behind this one, as where a list has this host several times.
+  virtual uint32_t idle_tasks() { return 0; }
   // No further ring may join that folder.
   virtual void close_ring_set(uint32_t ring_set) = 0;
   // Keeps these processes of the launch running, and no others.

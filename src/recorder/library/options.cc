@@ -184,6 +184,7 @@ void name_launch(Options& options) {
   write(0);
   if (!is_one_launch || options.size == 1) return;
   options.worker_started_ns = worker_started_ns();
+  if (port != 0 && !is_torchrun_of_several_commands()) options.step = variable("SLURM_STEP_ID");
   const bool is_hydras = std::string_view(name).starts_with("port") && port == 0;
   const HydraLaunch hydra = is_hydras ? hydra_launch() : HydraLaunch();
   if (is_hydras) options.proxy_started_ns = started_ns(hydra.proxy);

@@ -47,6 +47,7 @@ struct Options {
   int64_t worker_started_ns = 0;  // See kWorkerName.
   int64_t proxy_started_ns = 0;   // Under Hydra, likewise.
   char master[256] = {};          // See kMasterName.
+  const char* step = nullptr;     // See kStepName.
 };
 
 // False, with `place` unchanged, if the name is too long.

@@ -131,7 +131,7 @@ bool is_in_world() {
 // Hydra's port may be that of the last launch. But no process of an MPI ends well before all have
 // been started, so its launches follow each other like torchrun's attempts.
 void note_start_under_hydra(Options& options) {
-  if (options.proxy_started_ns != 0 && (PMPI_Initialized != nullptr || is_in_world()))
+  if (options.proxy_started_ns != 0 && is_in_world())
     options.worker_started_ns = options.proxy_started_ns;
 }
 
@@ -158,6 +158,7 @@ void leave_signs(const Descriptor& folder, const Options& options) {
   std::snprintf(started, sizeof started, "%" PRId64, options.worker_started_ns - leeway_ns);
   if (options.worker_started_ns != 0) agree_on(folder, kWorkerName, started);
   if (options.master[0] != '\0') agree_on(folder, kMasterName, options.master);
+  if (options.step != nullptr) agree_on(folder, kStepName, options.step);
   char parent[16];
   std::snprintf(parent, sizeof parent, "%d", getppid());
   if (getppid() <= 1 || agree_on(folder, kParentName, parent) != LAGGARD_OK)
