@@ -10,7 +10,8 @@ with one run id were saved crosswise, and an `mpiexec` that got the last one's p
 | Require one command | Not built. Coupled programs have several, and so have ranks with an argument of their own |
 | **Keep the name, and weigh the other evidence** | Chosen. It is in `src/launch/protocol/evidence.h`. Earlier recorders leave less of it, and their launches are joined as before |
 
-Two folders are of different launches if their masters differ and so do their commands or steps, if they share their lowest or highest rank, or if one's
+Two folders are of different launches if their steps differ, if their masters and their commands do,
+if they share their lowest or highest rank, or if one's
 processes had ended before the launcher began to start the other's. 
 Whole namesakes that began together on different hosts are refused, unless their masters, commands
 or programs tell them apart.

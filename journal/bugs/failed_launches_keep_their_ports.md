@@ -9,7 +9,7 @@ gets no roles, nothing of it is saved while it runs, and its steps end up summed
 **Cause** A launch that lacked ranks was ended only once the whole command had ended.
 
 **Fix** It is ended once its processes have, another launch has followed, and every host has looked for its other ranks
-5 minutes later, or 5 s if a launch is waiting for ports. A rank that starts later than that becomes a launch of its
+5 s later, but only if a host has run out of ports. A rank that starts later than that becomes a launch of its
 own. The kernel keeps a used port from a new `bind` for a minute, so the host holds it that long and may offer it again
 meanwhile.
 

@@ -6,6 +6,6 @@
 
 **Cause** Two unrelated names of a master were taken for proof of two launches.
 
-**Fix** The commands or the steps must differ too.
+**Fix** The commands must differ too.
 
 **Test** `launch/master_with_two_names_splits_its_launch`.

@@ -265,18 +265,19 @@ void Coordinator::tend(uint32_t number) {
 }
 
 // Its processes have ended, the script has gone on to another launch since, and every host has
-// looked in vain for its other ranks. It is given up sooner if a launch is waiting for its ports.
+// looked in vain for its other ranks. Those may yet start, so it is given up only if a host has no
+// ports left for another launch.
 bool Coordinator::has_failed_to_start(uint32_t number) const {
   const Launch& launch = launches_[number - 1];
   const Launch& latest = launches_.back();
   // A rank's wrapper may run several programs under one name, and be far ahead of another rank's.
   const bool is_of_same_start = is_named(launch.set) && launch.set.name() == latest.set.name() &&
                                 !launch.set.has_worker_started_ns();
-  if (runs(launch) || is_of_same_start || absent_hosts() > 0) return false;
+  const bool is_in_the_way = lacked_offers_at_ >= io_.now() - kProbe;
+  if (!is_in_the_way || runs(launch) || is_of_same_start || absent_hosts() > 0) return false;
   const Span span = span_of(launch);
   const net::Time ended_at = std::max(span.alive_at, span.grew_at);
-  const bool is_in_the_way = lacked_offers_at_ >= io_.now() - kProbe;
-  const net::Time due_at = ended_at + (is_in_the_way ? kLateRingsAppear : kLastRankStarts);
+  const net::Time due_at = ended_at + kLateRingsAppear;
   const auto has_looked = [&](const auto& entry) {
     const Crew& crew = entry.second;
     return crew.looked_at >= due_at && (seats_of(crew.muster.late()) | crew.absent()).none();

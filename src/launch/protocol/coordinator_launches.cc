@@ -201,7 +201,10 @@ Coordinator::Verdict Coordinator::judge(const Launch& first, const Launch& secon
     });
   };
   if (holds_of_all_sets(first, [&](const wire::RingSet& set) {
-        return holds_of_all_sets(second, std::bind_front(meet_at_different_hosts, std::cref(set)));
+        return holds_of_all_sets(second, [&](const wire::RingSet& its) {
+          return meet_at_different_hosts(set, its) ||
+                 (!set.step().empty() && !its.step().empty() && set.step() != its.step());
+        });
       })) {
     return Verdict::kApart;
   }

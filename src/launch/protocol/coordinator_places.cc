@@ -114,7 +114,11 @@ std::optional<Coordinator::Placement> Coordinator::place_roles(const Launch& lau
       give_orders(crew, /*wants_hello=*/true);
     }
     if (io_.now() - std::max(launch.grew_at, wanted_offers_at_) < kRingsAppear) break;
-    lacked_offers_at_ = io_.now();
+    // A host that is only behind with its hellos still lists the addresses that have been taken.
+    for (const auto& [name, need] : lacking) {
+      if (std::cmp_less(all.at(name).host->offers().ports_size(), need))
+        lacked_offers_at_ = io_.now();
+    }
     for (std::vector<std::string>* names : {&hosts.busy, &hosts.spare})
       std::erase_if(*names, [&](const std::string& name) { return lacking.contains(name); });
   }

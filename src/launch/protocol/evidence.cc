@@ -65,8 +65,8 @@ bool are_of_different_launches(const wire::RingSet& one, const wire::RingSet& ot
     return !ones.empty() && !others.empty() && ones != others;
   };
   return share_a_rank(one, other) || follow_each_other(one, other) ||
-         ((differ(one.command(), other.command()) || differ(one.step(), other.step())) &&
-          meet_at_different_hosts(one, other));
+         differ(one.step(), other.step()) ||
+         (differ(one.command(), other.command()) && meet_at_different_hosts(one, other));
 }
 
 }  // namespace laggard::launch

@@ -17,7 +17,7 @@ bool share_a_rank(const wire::RingSet& one, const wire::RingSet& other);
 // One's processes had all ended before the launcher began to start the other's.
 bool follow_each_other(const wire::RingSet& one, const wire::RingSet& other);
 
-// A host can have unrelated names, so the masters count only if the commands or steps differ too.
+// A host can have unrelated names, so the masters count only if the commands differ too.
 bool are_of_different_launches(const wire::RingSet& one, const wire::RingSet& other);
 
 }  // namespace laggard::launch

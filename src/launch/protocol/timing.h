@@ -52,9 +52,6 @@ inline constexpr net::Time kFindingAForeman = 2 * kUnanswered + 2s;
 // While the application runs, a host without rings may only be late. Taken for a spare one, it
 // would get the heaviest roles beside its ranks.
 inline constexpr net::Time kLateRingsAppear = 5s;
-// A launch that lacks ranks waits so long for them, once the others have ended and another launch
-// has followed it.
-inline constexpr net::Time kLastRankStarts = 5min;
 // First contact. The first assignment waits so long for the next host's first rings, for the next
 // host if the launcher has said how many there are, for one if it has not, and for the first.
 inline constexpr net::Time kRingsAppear = 1500ms;
