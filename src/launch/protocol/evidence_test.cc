@@ -12,8 +12,8 @@ bool differ(const std::vector<const char*>& ones, const std::vector<const char*>
   for (const char* name : ones) one.add_master(name);
   for (const char* name : others) other.add_master(name);
   EXPECT_FALSE(are_of_different_launches(one, other));
-  one.set_step("1");
-  other.set_step("2");
+  one.set_command("1");
+  other.set_command("2");
   EXPECT_EQ(are_of_different_launches(one, other), are_of_different_launches(other, one));
   return are_of_different_launches(one, other);
 }
