@@ -257,8 +257,12 @@ void start(Model model) {
   if (copy == ProgramsCopy::kOutOfReach && rank_and_size(model).first == 0)
     say_that_copy_is_out_of_reach("MPI calls");
   if (model == Model::kWorld) laggard_join_world();
-  const bool is_guest = unasked && ((links_recorder && !links_this_library) ||
-                                    (laggard_rank() >= 0 && !has_kokkos_tool()));
+  // As with --mpi-step, unless the program ends steps itself.
+  const bool makes_steps =
+      strcasecmp(variable("LAGGARD_MPI_STEP", "none"), "none") != 0 && !ends_own_steps();
+  const bool is_guest =
+      unasked && !makes_steps &&
+      ((links_recorder && !links_this_library) || (laggard_rank() >= 0 && !has_kokkos_tool()));
   owns_recorder = !is_guest && start_recorder(model, unasked);
   yields_recorder = owns_recorder && unasked && !links_this_library;
   if (is_guest || owns_recorder) start_timing(folder != nullptr ? folder : "");

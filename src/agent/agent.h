@@ -33,6 +33,7 @@ class Agent : public net::Node {
   net::Time idle_until() const override;
   void on_stop_request() override;
   bool done() const override;
+  bool has_run_ended() const { return plan_.ended(); }
 
   // The processor time of those on its host, if it can tell.
   virtual net::Time time_of_other_roles() const { return {}; }

@@ -13,6 +13,7 @@
 #include "model/error.h"
 #include "net/event_loop.h"
 #include "paths/named_rings.h"
+#include "recorder/mapped_ring.h"
 #include "salvage/seal_host.h"
 #include "store/client.h"
 
@@ -107,6 +108,7 @@ int run_agent(const Flags& flags) {
     agent.set_host_of(std::stoul(rank), host);
   }
   loop.serve(agent);
+  if (agent.has_run_ended()) forsake_rings(flags.rings);
   if (agent.has_failed()) {
     throw Error(
         "some rows are neither on two stores nor on disk, but only in {}; start an agent "

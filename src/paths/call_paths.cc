@@ -44,7 +44,10 @@ void CallPaths::know_code_at(uint64_t address) {
 
 void CallPaths::note_mapping(Mapping mapping) {
   const size_t file = boost::hash_value(mapping.file);
-  if (!map_.replace(std::move(mapping))) return;
+  const Mapping* const old = map_.find(mapping.start);
+  const bool is_outdated = old != nullptr && program().is_outdated(map_, *old);
+  if (is_outdated) old->state = Mapping::State::kUnopened;
+  if (!map_.replace(std::move(mapping)) && !is_outdated) return;
   latest_replacement_ = file;
   code_was_replaced_ = true;
   stacks_.clear();
@@ -279,6 +282,12 @@ CallPaths::Division CallPaths::divide(uint16_t site, double seen_ns) {
 Name CallPaths::name_of_stretch(uint16_t before, uint16_t after, bool may_leave) {
   const Stack& stack = stack_of(after);
   const Stack& earlier = stack_of(before);
+  // Kept rows have no stacks to unwind. A routine that calls MPI need not be around any work.
+  const auto lacks_callers = [&](uint16_t site) {
+    return map_.pid() == 0 && site < kMaxSites && file_.sites[site].return_addresses == 0 &&
+           stack_of(site).size() == 1 && stack_of(site)[0].function->name != "main";
+  };
+  if (lacks_callers(before) || lacks_callers(after)) return {{std::string(kOtherWork)}};
   // Stacks end at Python's interpreter. Unless both begin alike there, Python ran between them.
   const auto entry = [](const Stack& of) {
     const auto frame =

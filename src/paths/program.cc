@@ -55,6 +55,14 @@ std::pair<uint64_t, std::span<const uint8_t>> build_id_of(Dwfl_Module* module) {
   return {location, {bytes, static_cast<size_t>(std::max(size, 0))}};
 }
 
+// Whether the process has that file's build id where it belongs. Empty if that cannot be read.
+std::optional<bool> holds_build(const MemoryMap& map, const Mapping& mapping, Dwfl_Module* module) {
+  const auto [location, id] = build_id_of(module);
+  std::vector<uint8_t> held(id.size());
+  if (map.copy_memory(location - mapping.shift, held.data(), id.size()) == 0) return std::nullopt;
+  return std::ranges::equal(held, id);
+}
+
 std::string build_text(Dwfl_Module* module) {
   constexpr size_t kBytesShown = 6;
   const std::span id = build_id_of(module).second;
@@ -148,13 +156,15 @@ Dwfl_Module* Program::add_module(const std::string& name, const Descriptor& file
   const int copy = fcntl(file.get(), F_DUPFD_CLOEXEC, 0);
   if (copy < 0) return nullptr;
   dwfl_report_begin_add(dwfl_);
-  Dwfl_Module* module = dwfl_report_elf(dwfl_, name.c_str(), name.c_str(), copy,
-                                        modules_.size() * kFileSpacing, /*add_p_vaddr=*/true);
+  Dwfl_Module* module =
+      dwfl_report_elf(dwfl_, name.c_str(), name.c_str(), copy,
+                      (whole_files_.size() + 1) * kFileSpacing, /*add_p_vaddr=*/true);
   dwfl_report_end(dwfl_, nullptr, nullptr);
   if (module == nullptr) {
     close(copy);
     return nullptr;
   }
+  build_id_of(module);  // It is read once, and the file may be written over.
   const CodeFile code = read_code_file(name, file.get());
   whole_files_[module] = function_of_file(code);
   whole_files_[module].file = module;
@@ -175,11 +185,7 @@ void Program::open(const MemoryMap& map, const Mapping& mapping) {
       if ((code.p_flags & PF_X) == 0 || code.p_offset + code.p_filesz <= mapping.file_offset)
         continue;
       mapping.shift = bias + code.p_vaddr - code.p_offset + mapping.file_offset - mapping.start;
-      const auto [location, id] = build_id_of(module);
-      std::vector<uint8_t> held(id.size());
-      is_certain =
-          is_certain || (map.copy_memory(location - mapping.shift, held.data(), id.size()) > 0 &&
-                         std::ranges::equal(held, id));
+      is_certain = is_certain || holds_build(map, mapping, module).value_or(false);
       if (is_certain) mapping.state = Mapping::State::kOpen;
       return is_certain;
     }
@@ -194,7 +200,8 @@ void Program::open(const MemoryMap& map, const Mapping& mapping) {
     if (write(own.get(), code, mapping.end - mapping.start) > 0)
       known = add_module(mapping.file, own);
   }
-  if (take(known, /*is_certain=*/true)) return;
+  if (take(known, /*is_certain=*/true) && !is_outdated(map, mapping)) return;
+  mapping.state = Mapping::State::kUnreadable;
 
   const std::string process = fmt::format("/proc/{}/", map.pid());
   for (const std::string& path : {process + "root" + mapping.file, mapping.file, process + "exe"}) {
@@ -202,9 +209,19 @@ void Program::open(const MemoryMap& map, const Mapping& mapping) {
     struct stat status {};
     if (fstat(file.get(), &status) != 0) continue;
     Dwfl_Module*& module = modules_[{mapping.file, status.st_ino}];
-    if (module == nullptr) module = add_module(mapping.file, file);
+    const int64_t written_ns = status.st_mtim.tv_sec * std::nano::den + status.st_mtim.tv_nsec;
+    if (module == nullptr || written_ns_[module] != written_ns) {
+      module = add_module(mapping.file, file);
+      written_ns_[module] = written_ns;
+    }
     if (take(module, status.st_ino == mapping.inode)) return void(known = module);
   }
+}
+
+bool Program::is_outdated(const MemoryMap& map, const Mapping& mapping) {
+  return mapping.state == Mapping::State::kOpen && mapping.inode != 0 &&
+         !holds_build(map, mapping, dwfl_addrmodule(dwfl_, mapping.start + mapping.shift))
+              .value_or(true);
 }
 
 std::pair<MemoryMap, std::string> Program::load_alone(const std::filesystem::path& path) {

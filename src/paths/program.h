@@ -62,6 +62,8 @@ class Program {
   const std::string& source_at(const MemoryMap& map, uint64_t address);
   // Where a symbol of the program itself or of Python's library lies. Zero if there is none.
   uint64_t address_of(const MemoryMap& map, std::string_view symbol);
+  // Whether the process has since loaded other code there, from a file that was written over.
+  bool is_outdated(const MemoryMap& map, const Mapping& mapping);
 
  private:
   struct Unwinding;
@@ -102,6 +104,7 @@ class Program {
   std::unique_ptr<Unwinding> unwinding_;
   std::map<std::pair<std::string, uint64_t>, Dwfl_Module*> modules_;  // By name and inode.
   std::map<Dwfl_Module*, Function> whole_files_;  // What holds for all functions of each.
+  std::map<Dwfl_Module*, int64_t> written_ns_;    // When its file was.
   std::map<std::string, Function> unread_files_;
   std::map<Dwfl_Module*, std::vector<Symbol>> symbols_;
   // By their innermost function. Most processes take the same ones, and unwinding is slow.

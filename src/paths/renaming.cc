@@ -96,9 +96,16 @@ size_t copy_with_names(format::LogSource& trace, std::span<const std::filesystem
     }
   }
   const Renamings renamings = find_names(manifests, files);
+  const auto rename_each = [&](auto* list) {
+    for (auto& entry : *list) {
+      if (!entry.region().empty()) entry.set_region(renamed(entry.region(), renamings));
+    }
+  };
   const auto rename_places = [&](auto& message) {
-    for (format::Whereabouts& place : *message.mutable_whereabouts())
-      place.set_region(renamed(place.region(), renamings));
+    rename_each(message.mutable_whereabouts());
+    if (!message.has_endings()) return;
+    rename_each(message.mutable_endings()->mutable_deaths());
+    rename_each(message.mutable_endings()->mutable_tails());
   };
   std::optional<format::RecordHeader> previous;
   uint64_t bytes = 0;
@@ -107,6 +114,8 @@ size_t copy_with_names(format::LogSource& trace, std::span<const std::filesystem
     format::Manifest& manifest = manifests[index];
     if (manifest.has_block()) rename(*manifest.mutable_block(), renamings);
     if (manifest.has_block()) rename_places(*manifest.mutable_block());
+    if (manifest.block().has_note())
+      rename_each(manifest.mutable_block()->mutable_note()->mutable_tails());
     if (manifest.has_end()) rename_places(*manifest.mutable_end());
     manifest.mutable_ledger()->set_bytes_before(bytes);
     const std::string record = format::make_record(

@@ -120,6 +120,7 @@ void Uncertainty::report(Names& names, const SampledTime& sampled) const {
         std::min(std::hypot(kErrors * std::sqrt(tally.variance), unseen_ns), tally.ns);
     double open_ns = tally.range_ns;
     for (const auto& [meter, ns] : unexplained_ns_) open_ns += tally.meters[meter] ? ns : 0;
+    if (name->region.kind == RegionKind::kWork) open_ns = std::max(open_ns, unwatched_ns_);
     const auto found = sampled.by_name().find(name);
     auto [least_ns, most_ns] =
         found != sampled.by_name().end() ? found->second : SampledTime::Bounds{};

@@ -52,6 +52,8 @@ class Uncertainty {
   void add_booked(const Booking& booking);
   // The same time by its spell's last split, which rows go by if they are held up or sent again.
   void add_late(const Split& split, double ns, Names& names);
+  // Time that passed while no agent watched, which may be that of any function.
+  void add_unwatched(double ns) { unwatched_ns_ += ns; }
   // For time whose bounds are known.
   void add_range(Name& name, double ns);
 
@@ -70,6 +72,7 @@ class Uncertainty {
   };
 
   std::unordered_map<Name*, Tally> tallies_;
+  double unwatched_ns_ = 0;
   bool has_late_ = false;
   std::map<size_t, double> unexplained_ns_;  // The last of the meters stands for one unknown.
 };

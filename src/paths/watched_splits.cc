@@ -181,6 +181,15 @@ void WatchedProcess::bridge_absence() {
       shares[&names_.with_id(id)] += known * part;
     history_.bridge(meter, split_of(std::move(shares), *use.stretch->outer),
                     ended_ ? INT64_MAX : looked_ns_);
+    if (use.is_call() || !is_sampled()) continue;
+    uncertainty_.add_unwatched((1 - known) * use.recent_ns);
+    for (const auto& [name, share] : shares_by_function(*inherited.meters[meter].split, names_))
+      uncertainty_.add_range(*name, 0);
+  }
+  if (meters == 0 || inherited.looked_ns == INT64_MAX || !is_sampled()) return;
+  for (size_t meter = meters; meter < profile_.uses().size(); ++meter) {
+    if (const Use& use = profile_.uses()[meter]; !use.is_call())
+      uncertainty_.add_unwatched(use.recent_ns);
   }
 }
 

@@ -180,4 +180,18 @@ std::unique_ptr<Ring> map_ring(const std::filesystem::path& folder, const IndexE
   return read_ring(std::move(ring), shape, probe);
 }
 
+void forsake_rings(const std::filesystem::path& folder) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(folder, error), end; entry != end;
+       entry.increment(error)) {
+    if (entry->path().extension() != ".ring") continue;
+    const Descriptor file(
+        open(entry->path().c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
+    uint64_t magic = 0;
+    if (pread(file.get(), &magic, sizeof magic, 0) != sizeof magic || magic != kRingMagic) continue;
+    std::ignore = pwrite(file.get(), &RingHeader::kFinished, sizeof RingHeader::kFinished,
+                         offsetof(RingHeader, forsaken));
+  }
+}
+
 }  // namespace laggard

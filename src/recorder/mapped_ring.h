@@ -26,4 +26,7 @@ Lack check_shape(const RingShape& shape, const IndexEntry& entry, size_t file_by
 std::unique_ptr<Ring> map_ring(const std::filesystem::path& folder, const IndexEntry& entry,
                                ProcessProbes& probes);
 
+// Tells the processes of a launch that tracing is over, so that none waits for room in its ring.
+void forsake_rings(const std::filesystem::path& folder);
+
 }  // namespace laggard

@@ -11,6 +11,7 @@
 #include "launch/protocol/timing.h"
 #include "launch/work_folder.h"
 #include "recorder/library/ring_file.h"
+#include "recorder/mapped_ring.h"
 #include "salvage/kept_rows.h"
 
 namespace laggard::launch {
@@ -373,6 +374,7 @@ void HostPlatform::check_kept_rows(const wire::Launch& launch, uint32_t ring_set
 
 void HostPlatform::tidy(const wire::Launch& launch, std::optional<uint32_t> ring_set) {
   const wire::Outcome& outcome = launch.assignment().outcome();
+  if (ring_set) forsake_rings(ring_sets_.at(*ring_set).folder);
   if (!outcome.verified()) {
     if (ring_set && ring_sets_.at(*ring_set).has_kept_rows) check_kept_rows(launch, *ring_set);
     return;

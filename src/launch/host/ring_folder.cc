@@ -14,6 +14,7 @@
 #include "format/record.h"
 #include "model/error.h"
 #include "recorder/library/descriptor.h"
+#include "recorder/mapped_ring.h"
 #include "recorder/ring.h"
 
 namespace laggard::launch {
@@ -92,6 +93,8 @@ RingFolder::~RingFolder() { close(lock_); }
 
 void RingFolder::finish() const {
   std::error_code ignored;
+  for (uint32_t launch = 1; fs::is_directory(launch_folder(path_, launch), ignored); ++launch)
+    forsake_rings(launch_folder(path_, launch));
   if (reasons_to_stay_ == 0) fs::remove_all(path_, ignored);
 }
 

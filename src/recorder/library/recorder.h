@@ -131,7 +131,8 @@ class Recorder {
 
   bool has_room() {
     pieces_.ring().grow_if_allowed();
-    return pieces_.ring().has_room(piece_bytes(regions_.size(), true));
+    return pieces_.ring().has_room(piece_bytes(regions_.size(), true)) ||
+           ring()->forsaken.load(std::memory_order_relaxed) == RingHeader::kFinished;
   }
 
   // For a program that plays many processes, whose recorders have left the caches by their turns.

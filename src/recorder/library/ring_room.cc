@@ -13,6 +13,8 @@ constexpr uint64_t kUsualStepBytes = uint64_t{896} << 10;
 // A host that is short of shared memory still gives each rank this much for rows, and for names.
 constexpr uint64_t kLeastStepBytes = uint64_t{6} << 10;
 constexpr uint64_t kLeastNameBytes = uint64_t{4} << 10;
+// The names of the MPI library's meters are no longer.
+constexpr uint64_t kToolsNameBytes = 16;
 constexpr size_t kSmallestPageBytes = 4096;
 
 uint64_t round_up(uint64_t bytes, uint64_t multiple) {
@@ -42,6 +44,7 @@ RingShape shape_for(const Options& options, uint64_t room_bytes) {
       options.name_bytes != 0 ? options.name_bytes : std::max(room_bytes / 8, kLeastNameBytes);
   // The program holds these names' numbers already, so none can be refused.
   if (options.early.bytes > name_bytes) name_bytes += options.early.bytes;
+  if (options.name_bytes != 0) name_bytes += options.tools_regions * kToolsNameBytes;
   name_bytes = std::min(name_bytes, uint64_t{options.max_regions} * kMaxRegionNameBytes);
   const size_t table = RingOffsets(options.max_regions).table;
   const size_t pieces =
