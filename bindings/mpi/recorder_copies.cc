@@ -48,26 +48,25 @@ ProgramsCopy reach_of(const LoadedObject& object) {
   return asks_loader ? ProgramsCopy::kReached : ProgramsCopy::kOutOfReach;
 }
 
-void follow(const LoadedObject& copy) {
-  for_each_object([&](const LoadedObject& tool) {
-    if (!tool.is_this_library()) return;
-    tool.for_each_reference([&](const char* name, uintptr_t place, bool /*asks*/) {
-      if (!std::string_view(name).starts_with("laggard_")) return;
-      if (void* call = call_of(copy, name)) tool.rebind(place, call);
-    });
-  });
-}
-
 [[gnu::constructor(101)]] void follow_first_copy() {
-  bool is_first = true;
-  for_each_object([&](const LoadedObject& object) {
-    if (!is_first || !has_static_copy(object)) return;
-    is_first = false;
-    follow(object);
+  for_each_object([](const LoadedObject& tool) {
+    if (tool.is_this_library()) turn_to_first_copy(tool);
   });
 }
 
 }  // namespace
+
+void turn_to_first_copy(const LoadedObject& caller) {
+  bool is_first = true;
+  for_each_object([&](const LoadedObject& copy) {
+    if (!is_first || !has_static_copy(copy)) return;
+    is_first = false;
+    caller.for_each_reference([&](const char* name, uintptr_t place, bool /*asks*/) {
+      if (!std::string_view(name).starts_with("laggard_")) return;
+      if (void* call = call_of(copy, name)) caller.rebind(place, call);
+    });
+  });
+}
 
 ProgramsCopy programs_copy() {
   ProgramsCopy worst = ProgramsCopy::kNone;

@@ -5,6 +5,8 @@
 
 #include <cstdint>
 
+#include "loaded_object.h"
+
 namespace laggard::mpi {
 
 // Each is worse than the one before.
@@ -15,6 +17,8 @@ enum class ProgramsCopy : uint8_t {
 };
 
 ProgramsCopy programs_copy();
+// Has an object that links the shared recorder call the program's copy too, if there is one.
+void turn_to_first_copy(const LoadedObject& caller);
 
 // Whether the program may end steps by calls of its own.
 bool ends_own_steps();

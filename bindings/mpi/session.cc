@@ -272,9 +272,9 @@ void start(Model model) {
 
 // As it would have been, had the module come before MPI's start.
 void on_late_object(const LoadedObject& object) {
-  if (timer == nullptr || !owns_recorder || is_kokkos_tool(object) ||
-      !object.needs("liblaggard.so"))
-    return;
+  if (is_kokkos_tool(object) || !object.needs("liblaggard.so")) return;
+  turn_to_first_copy(object);
+  if (timer == nullptr || !owns_recorder) return;
   if (ends_own_steps()) laggard_expect_steps();
   bool sets_up = false;
   object.for_each_reference([&](const char* name, uintptr_t /*place*/, bool /*asks*/) {

@@ -1,13 +1,11 @@
-# Kept rows give work to the routine that calls MPI
+# Kept rows gave work to the routine that calls MPI
 
-**Found by** an independent test of the clients, by a model.
+**Found by** An independent test of the libraries and bindings, by a model.
 
-**How it showed** The agent hung for good before a program's second loop. All 8 s of `advect` in that loop were saved as work of
-`halo`, which only calls `MPI_Barrier` and is not around `advect`.
+**How it showed** After an agent hung, kept rows had 8 s of `advect` in `halo`, which does no work.
 
-**Cause** `prepare_path_file` clears the stack copies that nobody has unwound. Such a site then has a single frame, which is taken
-for the function around the whole stretch. This comes from reading the code.
+**Cause** A site whose stack nobody had unwound had one frame, which was taken for the function around the whole stretch.
 
-**Fix** It is not mended yet.
+**Fix** Once the process is gone, a stretch from or to such a site is `other work`, unless that frame is `main`. Kept rows must hold nothing of a stack, so the callers cannot be had.
 
 **Test** `tests/bugs/function_names/kept_rows_give_work_to_the_caller_of_mpi.py`.

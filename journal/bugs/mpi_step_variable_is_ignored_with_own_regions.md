@@ -1,13 +1,11 @@
-# `LAGGARD_MPI_STEP` is ignored beside a program's own regions
+# `LAGGARD_MPI_STEP` was ignored beside own regions
 
-**Found by** an independent test of the clients, by a model.
+**Found by** An independent test of the libraries and bindings, by a model.
 
-**How it showed** The manual offers the variable in place of `--mpi-step`. With it, a program with its own regions got ticks for
-its 100 steps, with no word of why.
+**How it showed** A program with regions and no steps got ticks, though the variable named its collective.
 
-**Cause** Only `start_recorder` reads the variable, and a library that was preloaded unasked skips that for such a program. The
-flag implies `--mpi`. This comes from reading the code.
+**Cause** Only the library that sets the recorder up read the variable, and it left that to a program with regions of its own.
 
-**Fix** It is not mended yet.
+**Fix** The variable makes the library take over, as the flag does, unless the program ends steps itself. A program with the static recorder is taken to, and still needs the flag.
 
 **Test** `tests/bugs/ticks/mpi_step_variable_is_ignored_with_own_regions.py`.

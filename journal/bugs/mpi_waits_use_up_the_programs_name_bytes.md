@@ -1,12 +1,11 @@
-# MPI's waits use up the program's `name_bytes`
+# MPI's waits used up the program's `name_bytes`
 
-**Found by** an independent test of the clients, by a model.
+**Found by** An independent test of the libraries and bindings, by a model.
 
-**How it showed** A program asked for 512 bytes of names and needed 480. Under `run`, about 30 of its 80 regions were refused,
-with a line that blamed the limit of 1,024.
+**How it showed** A program that had asked for room for its 80 names lost 29 regions.
 
-**Cause** `shape_for` adds entries for the tool's regions, but no bytes for their names. This comes from reading the code.
+**Cause** The ring had further entries for the MPI library's meters, but no bytes for their names.
 
-**Fix** It is not mended yet.
+**Fix** It has 4 kB more for those if the program sets `name_bytes`.
 
 **Test** `tests/bugs/in_process/mpi_waits_use_up_the_programs_name_bytes.py`.

@@ -1,12 +1,11 @@
-# `name` leaves deaths and tails unnamed
+# `name` left deaths and tails unnamed
 
-**Found by** an independent test of the clients, by a model.
+**Found by** An independent test of the libraries and bindings, by a model.
 
-**How it showed** After `laggard name`, `info` and `report` still said that a rank died in `stripped+0x11f0`, a region that the
-new trace lacks. Tails kept such names too.
+**How it showed** After `laggard name`, a rank still died in a function that had only an address.
 
-**Cause** `copy_with_names` renames regions and whereabouts, but not the `Endings` of format 4. This comes from reading the code.
+**Cause** Only the tables of regions and the whereabouts were renamed.
 
-**Fix** It is not mended yet.
+**Fix** Deaths, tails and the notes of hangs are too.
 
 **Test** `tests/bugs/function_names/name_leaves_deaths_and_tails_unnamed.py`.

@@ -1,13 +1,11 @@
-# An overwritten plug-in keeps its old names
+# A plug-in that was written over kept its old names
 
-**Found by** an independent test of the clients, by a model.
+**Found by** An independent test of the libraries and bindings, by a model.
 
-**How it showed** A program unloaded a library, copied another over it and loaded that. The 4 s of the new `mix` were saved in the
-old `advect`, as 8.0 s with an error of 0.5 s.
+**How it showed** After `dlclose`, `cp` and `dlopen`, 4 s of `mix` went to `advect`.
 
-**Cause** `Program::open` knows a file by its path and inode alone, and keeps its symbols. `cp` keeps the inode. This comes from
-reading the code.
+**Cause** A file was known by its path and inode alone.
 
-**Fix** It is not mended yet.
+**Fix** When code is mapped again, the build id in the process is compared with that of the file as it was read. Our first try failed because elfutils reads that id on first use, by when the file had changed. A file without a build id is still not told.
 
 **Test** `tests/bugs/function_names/overwritten_plug_in_keeps_its_old_names.py`.

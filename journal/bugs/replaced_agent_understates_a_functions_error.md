@@ -1,13 +1,11 @@
-# A replaced agent understates a function's error
+# A replaced agent understated a function's error
 
-**Found by** an independent test of the clients, by a model.
+**Found by** An independent test of the libraries and bindings, by a model.
 
-**How it showed** The agent hung and was killed while a function was called from a new place. Its 18 s were saved as 6.0 s, with a
-stated error of 4 to 8 s.
+**How it showed** A function was called from a new place while no agent ran. Its 18 s read as 6.0 ± 4.3 s.
 
-**Cause** `Uncertainty::report` adds a meter's unexplained time only to the functions that samples showed in that meter. A meter
-without samples adds nothing to any function inside it. This comes from reading the code.
+**Cause** A meter's unexplained time counted only for the functions that samples had shown in that meter.
 
-**Fix** It is not mended yet.
+**Fix** Time that an agent finds unexplained from before its start counts for every function of that process. That gave 5.9 ± 14.8 s.
 
 **Test** `tests/bugs/function_names/replaced_agent_understates_a_functions_error.py`.

@@ -1,13 +1,11 @@
-# A static recorder drops a plug-in's regions
+# A static recorder dropped a plug-in's regions
 
-**Found by** an independent test of the clients, by a model.
+**Found by** An independent test of the libraries and bindings, by a model.
 
-**How it showed** A program linked `liblaggard.a` and loaded a plug-in that linked `liblaggard.so`. The plug-in's region of 1 s
-was not in the trace, and nothing said so. If the plug-in called `laggard_init` too, its regions made a second trace.
+**How it showed** A program with `liblaggard.a` loaded a plug-in with `liblaggard.so`. The plug-in's regions were in no trace.
 
-**Cause** The plug-in's calls go to the shared copy of the recorder. `follow_first_copy` turns only the tools' own calls to the
-program's copy. This comes from reading the code.
+**Cause** Its calls went to a second copy of the recorder, which nobody had set up.
 
-**Fix** It is not mended yet.
+**Fix** The MPI library turns a plug-in's calls to the program's copy before its constructors run, as it does its own. Without that library, as with `--no-mpi`, they are still lost.
 
 **Test** `tests/bugs/in_process/static_recorder_drops_a_plug_ins_regions.py`.

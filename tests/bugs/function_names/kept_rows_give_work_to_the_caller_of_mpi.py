@@ -4,8 +4,7 @@
 Promise: M8, and docs/mpi-and-kokkos.md: what samples cannot place "stays with the function around it", and rows have
 the same names "if they are kept and closed later". `halo` does no work, and is not around `advect`.
 Trigger: the agent is stopped for good before the second loop. The control leaves it running.
-Cause: prepare_path_file in src/salvage/seal_host.cc clears the stack copies that nobody has unwound yet. Such a site
-then has one frame, that of the routine, which is taken for the function around the whole stretch.
+Cause: a site whose stack nobody had unwound had one frame, which was taken for the function around the whole stretch.
 """
 import os
 import signal

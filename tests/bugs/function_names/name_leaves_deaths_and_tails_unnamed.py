@@ -3,7 +3,7 @@
 
 Promise: M4, `name` names stripped programs, and D3, `info` and `report` say where a rank died.
 Trigger: the rank is killed. In the control it finishes.
-Cause: copy_with_names in src/paths/renaming.cc renames regions and whereabouts, but not the Endings of format 4.
+Cause: only the tables of regions and the whereabouts were renamed.
 """
 import re
 import subprocess

@@ -3,7 +3,7 @@
 
 Promise: M8, a rank's total in a sampled function is within `sampling_error_ns`.
 Trigger: the new file has the old one's inode. The control removes the old file first.
-Cause: Program::open in src/paths/program.cc knows a file by its path and inode alone, and keeps its symbols.
+Cause: a file was known by its path and inode alone.
 """
 from lib.programs import CONTROL, build, mpirun, run, seconds, show, verdict
 

@@ -3,8 +3,8 @@
 
 Promise: M8, and docs/mpi-and-kokkos.md: "Rows have the same names if the agent is replaced".
 Trigger: the rebuild. The control only kills the agent.
-Cause: Program::open in src/paths/program.cc falls back on /proc/PID/exe. But add_module places a file by the number of
-entries, which has not grown since the rebuilt file was tried, so the two overlap and elfutils refuses the right one.
+Cause: a file was given its addresses by the number of entries in a table that the right file did not add to, so it lay
+over the rebuilt one.
 """
 import os
 import signal

@@ -4,8 +4,7 @@
 Promise: M8, a rank's total in a sampled function is within `sampling_error_ns`.
 Trigger: the agent is stopped from 2.5 s before the second loop to its end, and then killed.
 The control leaves it running.
-Cause: Uncertainty::report in src/paths/uncertainty.cc adds a meter's unexplained time only to the functions that
-samples showed in that meter. One that had no samples at all adds nothing to any function inside it.
+Cause: a meter's unexplained time counted only for the functions that samples had shown in that meter.
 """
 import json
 import os

@@ -4,7 +4,7 @@
 Promise: M5, a program keeps its own regions, and laggard.h: `name_bytes` is the room for their names.
 Trigger: 80 regions with 480 bytes of names, in 512, are named as they are first used, and each holds an MPI call.
 The control runs with --no-mpi.
-Cause: shape_for in src/recorder/library/ring_room.cc adds entries for the tool's regions, but no bytes for their names.
+Cause: the ring had further entries for the MPI library's meters, but no bytes for their names.
 """
 from lib.programs import CONTROL, RECORDER, build, mpirun, run, seconds, verdict
 

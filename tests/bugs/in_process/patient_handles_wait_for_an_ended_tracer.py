@@ -3,8 +3,7 @@
 
 Promise: R4, no failure needs handling, and L1, the command keeps its status. `run` says that "the command goes on".
 Trigger: a SIGTERM that the program outlives, such as a warning before a time limit. The control sends none.
-Cause: laggard_recorder_has_room looks only at the ring's tail, and an agent that leaves for good neither frees the ring
-nor marks it as unwanted.
+Cause: that call looked only at what the agent had freed, and nothing told a ring that tracing was over.
 """
 # cores: shared
 import os

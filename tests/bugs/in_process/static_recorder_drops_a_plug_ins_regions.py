@@ -4,8 +4,7 @@
 Promise: R7, time goes to the innermost region, and M5, a program keeps its own regions, shared or static. The manual's
 exception is for a static recorder in a plug-in. This plug-in links the shared library.
 Trigger: the program links liblaggard.a. In the control it links liblaggard.so.
-Cause: the plug-in's calls go to a second copy of the recorder, which nobody sets up. follow_first_copy in
-bindings/mpi/recorder_copies.cc turns only the tools' own calls to the program's copy.
+Cause: its calls went to a second copy of the recorder, which nobody had set up.
 """
 from lib.programs import BUILD, CONTROL, RECORDER, build, mpirun, run, seconds, show, verdict
 

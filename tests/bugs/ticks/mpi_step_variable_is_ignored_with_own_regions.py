@@ -3,8 +3,8 @@
 
 Promise: M6. docs/mpi-and-kokkos.md#steps gives "`--mpi-step MPI_Allreduce`, or `LAGGARD_MPI_STEP=MPI_Allreduce`".
 Trigger: the variable is used. The control uses the flag.
-Cause: only start_recorder in bindings/mpi/session.cc reads the variable, and a library that `run` has preloaded unasked
-does not call it for such a program. The flag works because it implies --mpi.
+Cause: only the library that sets the recorder up read the variable, and it left that to a program with regions of its
+own.
 """
 from lib.exact_sums import lines
 from lib.programs import CONTROL, RECORDER, build, mpirun, run, verdict
