@@ -1,5 +1,7 @@
 #include "store/segment_refill.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -25,7 +27,16 @@ bool SegmentRefill::done() const {
   return std::ranges::none_of(walks_, &std::optional<Walk>::has_value);
 }
 
-void SegmentRefill::go_on(uint32_t peer) {
+std::string SegmentRefill::unread() const {
+  for (uint32_t peer = 0; peer < kStores; ++peer) {
+    const std::optional<Walk>& walk = walks_[peer];
+    if (walk && !walk->problem.empty())
+      return fmt::format("a segment of store {}: {}", peer, walk->problem);
+  }
+  return {};
+}
+
+void SegmentRefill::go_on(uint32_t peer, bool at_once) {
   Walk& walk = walks_[peer].value();
   const std::string run = walk.question.run();
   while (!walk.wanted.empty() && shelf_.holds(run, walk.wanted.front())) walk.wanted.pop_front();
@@ -33,7 +44,8 @@ void SegmentRefill::go_on(uint32_t peer) {
                       ? segment_message(SegmentMessage::BROWSE, run, walk.listed_through)
                       : segment_message(SegmentMessage::GET, run, walk.wanted.front());
   walk.question.set_serial(context_.io.random());
-  ask(peer);
+  walk.ask_at = context_.io.now() + kRetry;
+  if (at_once) ask(peer);
 }
 
 void SegmentRefill::ask(uint32_t peer) {
@@ -63,14 +75,20 @@ bool SegmentRefill::on_message(SegmentMessage& message) {
                     message.name() != walk.wanted.front()) {
     return true;
   }
-  if (is_page && message.names().empty()) {
+  if (is_page && message.names().empty() && std::exchange(walk.must_repeat, false)) {
+    walk.question.set_run(kFirstRunName);
+    walk.listed_through.clear();
+    go_on(peer, /*at_once=*/false);
+  } else if (is_page && message.names().empty()) {
     walks_[peer].reset();
   } else if (is_page) {
     walk.question.set_run(message.run());
     walk.wanted.assign(message.names().begin(), message.names().end());
     walk.listed_through = walk.wanted.back();
     go_on(peer);
-  } else if (message.bytes().empty()) {  // It was dropped meanwhile, or is damaged there.
+  } else if (message.bytes().empty()) {  // It was dropped meanwhile, is damaged there, or unread.
+    if (!message.problem().empty()) walk.problem = message.problem();
+    walk.must_repeat |= !message.problem().empty();
     walk.wanted.pop_front();
     go_on(peer);
   } else if (shelf_.holds(message.run(), message.name())) {
