@@ -97,6 +97,15 @@ OPEN = {
     "the cost of imbalance above a hidden transfer": (9500586, "cost of imbalance"),
     "a slow transfer in the next wait": (9400527, "saving: Slow communication"),
     "the peers of parts in turn": (9500838, "the others' time"),
+    "the stages of a pipeline": (731000017, "pipelines"),
+    "who has a slow link": (731000035, "slow communication"),
+    "lasting differences beneath delays in a wait, in ticks": (731000072, "saving: Lasting differences"),
+    "a slow host that hides a link for a spell": (731000103, "saving: dealt out"),
+    "a stop on a path": (731000161, "heavy ranks"),
+    "the size of stalls on a few ranks, in ticks": (731000238, "size of stalls"),
+    "teams that never meet, in widened windows": (731000258, "saving: Overloaded"),
+    "quick load in a region that seldom runs": (731000272, "unsavable"),
+    "a slow host inside a heavy stage": (731000297, "slow in all regions"),
     "a late start that is none": (9401106, "began later"),
 }
 

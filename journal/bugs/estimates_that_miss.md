@@ -44,6 +44,19 @@ led to. `causes_bench` names and prices as many causes as before, under all five
 The table's last nine rows, with the fixes for ticks and teams, took 2,500 other runs from 78 false ones to 61, and the close savings from 87.6% to 88.2%. Those runs led to most
 of them. From seed 9,600,001, which did not, all three commands went from 28 false runs of 1,000 to 26, and the close savings from 88.2% to 89.2%.
 
+Release 1.4.1 was scored beside 1.4 on the 300 runs from seed 731,000,001, which led to no fix.
+
+| | 1.4 | 1.4.1 |
+|---|---|---|
+| Runs with a false statement | 27 | 13 |
+| Large causes named | 78.9% | 89.3% |
+| Ranges that hold the truth, at the same median width of 1.22 | 84.7% | 90.8% |
+| Runs over budget that blame other ranks, of 75 | 4 | 5 |
+
+Both were scored with today's oracle, which deals work out as 1.4.1 does. The 13 runs break 15 different rules. We sorted the ranges that miss by kind, place in the list, coupling, phases and share
+of communication. Only slow links stood out, with 7 of 35 too high. Widening every range by a tenth would make 95% hold, but leave no single figure, so we did not.
+Nor is there yet one last pass that checks each sentence: pricing still follows the gate. And where the budget has cost steps their lists, even the worst stall can be missing.
+
 **Still open** A transfer that is slow on a few ranks, and wholly hidden by heavier ones, leaves the very values of a run without it. The other
 kinds that remain are `OPEN` in the test, with a seed each. The largest is delays inside a wait in ticks, which put ranks out of step just as uneven work does.
 

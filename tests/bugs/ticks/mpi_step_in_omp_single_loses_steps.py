@@ -29,5 +29,5 @@ int main(int c, char** v) {
 done = run([*mpirun(2), "./app", str(int(not CONTROL))], "--mpi-step", "MPI_Allreduce", OMP_WAIT_POLICY="passive")
 print(done.stderr)
 said = " ".join(done.stderr.split())
-wrong = "finished after step" in said and "another thread" not in said
+wrong = "finished after " in said and "another thread" not in said
 verdict(not wrong, "no rank that finishes early, or a warning", "a false early finish" if wrong else "that")
