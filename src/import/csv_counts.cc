@@ -63,7 +63,8 @@ void join_column(CsvCount& count, const ReplayOptions& options) {
         "under '{}'; leave it empty in the rows of all but one region",
         +dispute[0].line, +dispute[1].line, printable(count.name));
   }
-  rows.erase(std::ranges::unique(rows, {}, place_of).begin(), rows.end());
+  const auto repeats = [](const auto& a, const auto& b) { return place_of(a) == place_of(b); };
+  rows.erase(std::unique(rows.begin(), rows.end(), repeats), rows.end());
 }
 
 }  // namespace
