@@ -9,6 +9,6 @@ Release 1.4 does not have it.
 
 **Cause.** covers_all_lives() counts any copy of a rank, even one of a running process that ends before the log does.
 
-**Fix.** If an agent sealed any given rank while it ran, the run stays open on the stores and the file is marked.
+**Fix.** If an agent sealed any given rank while it ran, the stores take its whole steps, the run stays open there, and the file is marked.
 
 **Test.** `tests/bugs/salvage/stale_segment_passes_for_a_hosts_last_rows.py`.

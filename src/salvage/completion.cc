@@ -231,6 +231,15 @@ class Completer {
     try {
       result_.hindrance = hindrance_on_stores();
       if (!result_.hindrance.empty()) return false;
+      if (has_given_rows_ && may_go_on(rows_)) {
+        store::TakenLog log(*job_.cluster, job_.run);
+        WholeStepsOnly(log).take(rows_, /*is_vouched_for=*/true);
+        result_.hindrance =
+            "some ranks still ran when their rows were kept; their whole steps are saved, and "
+            "`close` without --rows ends the run";
+        find_remains();
+        return false;
+      }
       if (covers_all_ && may_go_on(rows_)) {
         result_.end = store::close_run(
                           *job_.cluster, job_.run,
@@ -267,8 +276,6 @@ class Completer {
     if (!result_.unread.empty()) return result_.unread;
     if (!covers_all_ && (has_given_rows_ || job_.makes_do))
       return "the rows of some ranks have not come or cannot be read, and an end there is final";
-    if (has_given_rows_ && may_go_on(rows_))
-      return "some ranks still ran when their rows were kept, and an end there is final";
     if (std::string doubt = rows_.doubt(); !doubt.empty()) return doubt;
     const auto look = job_.makes_do ? store::Look::kQuick : store::Look::kThorough;
     return store::check_health(*job_.cluster, look).can_save() ? "" : "two of them cannot write";
