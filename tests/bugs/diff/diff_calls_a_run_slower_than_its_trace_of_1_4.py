@@ -1,0 +1,37 @@
+#!/usr/bin/python3
+"""`diff` calls a program slower than itself, if release 1.4.0 made the first trace.
+
+What happens: a program takes 1 s for its steps, and 3 s in no region before its finish. Only the new trace has the
+time of that finish. `diff` takes the other's as 0 ns, and says "B is slower: it took 4 s against 1 s".
+The `diff` of 1.4.0 finds no change in the same two traces.
+
+Promise: `diff` says which run was faster, and traces of earlier releases are read rightly.
+
+Trigger: untimed output after the last step, and traces of two releases. CONTROL=1 makes both with this one.
+
+Cause: `add_tails` gives a trace without `last_finish_ns` only its tails in regions, and the other all its time.
+"""
+import json
+import os
+
+from lib.programs import CONTROL, LAGGARD, RECORDER, build, call, give_up, run, verdict
+
+PROGRAM = r"""
+#include <laggard/laggard.h>
+int main(void) {
+  laggard_init(0, 1);
+  const int solve = laggard_region("solve", LAGGARD_WORK);
+  for (int step = 0; step < 20; ++step) { laggard_begin(solve); usleep(50000); laggard_end(solve); laggard_step(); }
+  sleep(3);
+  laggard_finish();
+}"""
+first = LAGGARD if CONTROL else os.environ.get("LAGGARD_1_4") or give_up("LAGGARD_1_4 is not set")
+folder = os.path.dirname(first)
+build(PROGRAM, RECORDER[0], f"-L{folder}", f"-Wl,-rpath,{folder}", "-llaggard", out="first", compiler="cc")
+build(PROGRAM, *RECORDER, compiler="cc")
+if call([first, "run", "--out", "first.lag", "--", "./first"]).returncode:
+    give_up("the first run failed")
+run(["./app"])
+answer = json.loads(call([LAGGARD, "diff", "first.lag", "t.lag", "--json"]).stdout)
+more = (answer["b"]["total_ns"] - answer["a"]["total_ns"]) / 1e9
+verdict(answer["verdict"] != "slower" or more < 2, "no slowdown of 3 s", f"{answer['verdict']}, by {more:.2f} s")
