@@ -6,6 +6,6 @@
 
 **Cause** `drop_named_totals` drops any region whose first word is `total` and that is at least the sum of the others, however much larger.
 
-**Fix** Not mended yet.
+**Fix** Only a bare name such as `total` or `Total time (s)` is left out. One with further words is refused by name.
 
 **Test** `tests/bugs/import/region_named_total_energy_is_dropped.py`.

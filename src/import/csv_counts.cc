@@ -42,27 +42,27 @@ bool may_be_equal_blocks(const std::vector<CsvTiming>& rows) {
          std::ranges::adjacent_find(sums, differ) != sums.end();
 }
 
-// A column's numbers add up where the times do, and each region repeats that sum. But if regions
-// have unequally many rows, those are calls, and each row repeats the rank's number.
+// Rows of blocks add up where their times do, and each region repeats that sum. Rows of calls all
+// repeat their rank's number.
 void join_column(CsvCount& count, const ReplayOptions& options) {
   std::vector<CsvTiming>& rows = count.rows;
   std::ranges::stable_sort(rows, {}, place_of);
   std::vector<CsvTiming> sums = added_up(
       rows, [](const CsvTiming& of) { return std::pair(place_of(of), uint64_t{of.region}); });
-  if (const auto dispute = first_dispute(sums); dispute == sums.end()) {
-    if (sums.size() < rows.size()) {
-      options.tell(fmt::format(
-          "adding up '{}' over the rows whose times are added up; if they only repeat it, leave it "
-          "empty in all but one",
-          printable(count.name)));
-    }
-    rows = std::move(sums);
-  } else if (first_dispute(rows) != rows.end() || may_be_equal_blocks(rows)) {
+  const bool are_blocks = first_dispute(rows) != rows.end() || may_be_equal_blocks(rows);
+  if (const auto dispute = first_dispute(sums); are_blocks && dispute != sums.end()) {
     throw Error(
         "lines {} and {} have the same step and rank, but their regions have different numbers "
         "under '{}'; leave it empty in the rows of all but one region",
         +dispute[0].line, +dispute[1].line, printable(count.name));
   }
+  if (sums.size() < rows.size()) {
+    options.tell(fmt::format(
+        "{} '{}' in the rows whose times are added up; if that is wrong, give the rank's number in "
+        "one row and leave the others empty",
+        are_blocks ? "adding up" : "counting only once the repeated", printable(count.name)));
+  }
+  if (are_blocks) rows = std::move(sums);
   const auto repeats = [](const auto& a, const auto& b) { return place_of(a) == place_of(b); };
   rows.erase(std::unique(rows.begin(), rows.end(), repeats), rows.end());
 }

@@ -110,6 +110,13 @@ bool has_word_total(const std::string& name) {
   });
 }
 
+bool names_only_the_total(const std::string& name) {
+  std::vector<std::string> words = words_of(name);
+  if (unit_of_timer(name) && !words.empty()) words.pop_back();
+  std::erase(words, "time");
+  return words.size() == 1 && has_word_total(words[0]);
+}
+
 bool names_a_total(const std::string& name) {
   std::vector<std::string> words = words_of(name);
   if (!words.empty() && words[0] == "total") return true;

@@ -26,6 +26,8 @@ bool names_a_total(const std::string& name);
 bool names_a_whole_step(const std::string& name);
 // Such as "Total (s)" or "overall".
 bool has_word_total(const std::string& name);
+// Those too, but not "total_energy".
+bool names_only_the_total(const std::string& name);
 // Such as "mem (MB)", "loss", "pid" or "forward_std", which holds numbers but is no region's time.
 bool names_another_measure(const std::string& name);
 // The "w" of "power [W]", or else "". A function's "solve(int)" has no such remark.

@@ -343,6 +343,7 @@ TEST(Csv, ACountsColumnAddsUpWhereTheTimesDo) {
               ElementsAre(11, 8));
   // Calls that repeat the rank's number, and then rows that may as well be blocks.
   EXPECT_THAT(cells_of("0,0,a,1,8\n0,0,a,1,8\n0,0,b,1,8\n0,1,a,1,5\n"), ElementsAre(8, 5));
+  EXPECT_THAT(cells_of("0,0,a,1,8\n0,0,a,1,8\n0,1,a,1,5\n"), ElementsAre(8, 5));
   EXPECT_THAT([&] { cells_of("0,0,a,1,8\n0,0,a,1,8\n0,0,b,1,8\n0,1,a,1,8\n"); },
               ThrowsMessage<Error>(HasSubstr("under 'cells'")));
 }
@@ -366,6 +367,7 @@ TEST(Csv, RowsOfTotalsAreNotReadAsTimes) {
       {with_region("step_time", 4, 10), "'step_time'"},
       {with_region("step", 4, 10), "the region 'step' in the column 'ns' may be a total"},
       {with_region("total_energy", 1, 1), "'total_energy'"},
+      {with_region("total_energy", 30, 30), "'total_energy'"},
       {"step,rank,ns\n0,0,4\n0,1,2\n1,0,1\n1,1,7\n-1,0,5\n-1,1,9\n", "line 6: step -1 may be"},
       {"rank,a_ns,b_ns\n0,4,2\n1,1,7\n2,5,9\n", "line 4: rank 2 may be"}};
   expect_refusals(doubtful);

@@ -146,7 +146,7 @@ void drop_named_totals(const CsvHeader& header, const ReplayOptions& options,
     const bool fits = compares_everywhere(timings, region_of, region, covers) &&
                       (says_total || 2 * (sum_of(timings, &CsvTiming::ns) - ns) > ns);
     if (!says_total && !fits) continue;
-    if (says_total != fits)
+    if (!fits || !names_only_the_total(name))
       doubt_total(*std::ranges::find(timings, region, region_of), subject(header, regions[region]),
                   "named like one");
     options.tell(fmt::format("leaving out '{}' as a total; --no-totals says otherwise",

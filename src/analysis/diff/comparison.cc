@@ -292,8 +292,12 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
   by_busiest = std::ranges::any_of(runs, [&](const RunProfile& run) {
     return run.coarse && run.source(by_wall_clock) == WallSource::kSupposed;
   });
-  if (by_wall_clock && std::max(runs[0].after_steps_ns, runs[1].after_steps_ns) >= kWayOutNs)
-    after_steps.ns = {runs[0].after_steps_ns, runs[1].after_steps_ns};
+  // A tail lacks the time outside all regions, so it cannot be held against a finish.
+  const auto after_ns = [&](const RunProfile& of) {
+    return ends_at_finishes() ? of.to_finish_ns.value_or(0) : of.to_last_tail_ns;
+  };
+  if (by_wall_clock && std::max(after_ns(runs[0]), after_ns(runs[1])) >= kWayOutNs)
+    after_steps.ns = {after_ns(runs[0]), after_ns(runs[1])};
   TimeChange each_step;
   for (size_t side = 0; side < runs.size(); ++side) {
     const RunProfile& run = runs[side];
@@ -323,8 +327,9 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
 
 bool Comparison::exact() const {
   return !by_busiest && total.doubt_ns == 0 &&
-         std::ranges::none_of(runs, [](const RunProfile& run) {
-           return run.gap_steps > 0 || run.decoded || run.guesses_tails;
+         std::ranges::none_of(runs, [&](const RunProfile& run) {
+           return run.gap_steps > 0 || run.decoded || run.lacks_tails ||
+                  (!run.lists_all_tails && !ends_at_finishes());
          });
 }
 

@@ -55,6 +55,7 @@ struct Comparison {
     if (is_blind) return "unknown";
     return by_totals ? total.verdict() : step ? step->verdict() : "unknown";
   }
+  bool ends_at_finishes() const { return runs[0].to_finish_ns && runs[1].to_finish_ns; }
   // Whether the totals rest on no estimate for gaps, widened windows or a group.
   bool exact() const;
 

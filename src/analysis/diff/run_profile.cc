@@ -42,7 +42,6 @@ void add_tails(const query::Trace& trace, const std::vector<RankRange>& peers, R
                std::span<RunProfile::Sums> by_column) {
   const bool is_all = run.ranks == trace.ranks();
   const Endings& endings = trace.endings();
-  const bool knows_finish = is_all && endings.last_finish_ns > 0;
   std::map<uint32_t, double> of_rank_ns;
   for (const Tail& tail : endings.tails) {
     double listed_ns = 0, own_ns = 0;
@@ -53,7 +52,7 @@ void add_tails(const query::Trace& trace, const std::vector<RankRange>& peers, R
       of_rank_ns[rank] += static_cast<double>(ns);
     }
     const auto sum_ns = static_cast<double>(tail.sum_ns);
-    run.guesses_tails |= !knows_finish && sum_ns - listed_ns >= kWayOutNs;
+    run.lists_all_tails &= sum_ns - listed_ns < kWayOutNs;
     const double mean_ns = (is_all ? sum_ns : own_ns) / run.ranks;
     run.all_regions.tail_ns += mean_ns;
     run.work.tail_ns += tail.wait ? 0 : mean_ns;
@@ -65,15 +64,18 @@ void add_tails(const query::Trace& trace, const std::vector<RankRange>& peers, R
           RunProfile::Sums{.tail_ns = mean_ns});
     }
   }
-  run.guesses_tails |= !overlap(endings.lost_tails, peers).empty();
+  run.lacks_tails =
+      (!is_all && !run.lists_all_tails) || !overlap(endings.lost_tails, peers).empty();
   if (run.covered_ns.count == 0) return;  // There is no clock, or the steps end in a gap.
   const auto steps_end_ns = static_cast<double>(run.covered_ns.end());
-  double end_ns = knows_finish ? static_cast<double>(endings.last_finish_ns) : 0;
+  if (is_all && endings.last_finish_ns > 0)
+    run.to_finish_ns = std::max(static_cast<double>(endings.last_finish_ns) - steps_end_ns, 0.0);
+  double end_ns = 0;
   for (const auto& [rank, ns] : of_rank_ns) {
     const auto last_step = trace.when({0, trace.end_of({{rank, 1}})}).value_or(Range<int64_t>{});
-    if (!knows_finish) end_ns = std::max(end_ns, static_cast<double>(last_step.end()) + ns);
+    end_ns = std::max(end_ns, static_cast<double>(last_step.end()) + ns);
   }
-  run.after_steps_ns = std::max(end_ns - steps_end_ns, 0.0);
+  run.to_last_tail_ns = std::max(end_ns - steps_end_ns, 0.0);
 }
 
 Piece read_piece(const query::Trace& trace, size_t index, StepRange selected,

@@ -83,9 +83,12 @@ struct RunProfile {
   // The gaps whose length the wall clock knows.
   uint64_t timed_gap_steps = 0;
   double timed_gap_ns = 0;
-  // From the end of the last step to the last finish, if the selection goes on for so long.
-  double after_steps_ns = 0;
-  bool guesses_tails = false;  // That, or the tails' sums, rest on the longest tails alone.
+  // From the end of the last step to that of the last tail, and to the last finish if the trace has
+  // that. Both count only if the selection goes on for so long.
+  double to_last_tail_ns = 0;
+  std::optional<double> to_finish_ns;
+  bool lists_all_tails = true;  // If not, the first of those is a guess.
+  bool lacks_tails = false;     // Their sums are too low.
 
   std::vector<Unreadable> unreadable;
   std::vector<std::string> gaps;  // Those, and whatever else is missing, in words.

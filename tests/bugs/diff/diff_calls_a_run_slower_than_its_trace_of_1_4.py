@@ -9,7 +9,7 @@ Promise: `diff` says which run was faster, and traces of earlier releases are re
 
 Trigger: untimed output after the last step, and traces of two releases. CONTROL=1 makes both with this one.
 
-Cause: `add_tails` gives a trace without `last_finish_ns` only its tails in regions, and the other all its time.
+Cause: `add_tails` gave a trace without `last_finish_ns` only its tails in regions, and the other all its time.
 """
 import json
 import os

@@ -8,7 +8,7 @@ Promise: docs/spec/csv.md. Only a total is left out. A region that is only named
 
 Trigger: a region `total_...` that is larger than the others together. CONTROL=1 calls it `energy`.
 
-Cause: `drop_named_totals` takes any name whose first word is `total` as a total beyond doubt.
+Cause: `drop_named_totals` took any name whose first word is `total` as a total beyond doubt.
 """
 import os
 import random

@@ -9,7 +9,7 @@ Promise: docs/counts.md. A count tells more cells from more time for each.
 
 Trigger: several rows for each step and rank, equally many for each region. CONTROL=1 has the cells in the first only.
 
-Cause: `join_column` takes such rows for blocks, even if each rank only repeats a number of its own.
+Cause: `join_column` took such rows for blocks, even if each rank only repeats a number of its own.
 """
 import json
 import os
