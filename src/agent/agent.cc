@@ -23,7 +23,7 @@ void Agent::on_message(const net::Address& from, net::Service service, std::stri
   const auto message = open_message(service, bytes, cluster_.run);
   if (!message) return;
   if (from == cluster_.supervisor) return follow_plan(plan_.learn(message->plan()));
-  contacts_.hear_aggregator(/*answers_hello=*/!message->has_credit(), streams_);
+  contacts_.hear_aggregator(*message, streams_);
   const bool doubted = doubts_clock();
   plan_.clock().hear(message->run_clock_ns(), io_.now());
   follow_plan(plan_.learn(message->plan()));

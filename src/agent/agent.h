@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "agent/contacts.h"
-#include "agent/fresh_clock.h"
 #include "agent/leaving.h"
+#include "agent/ring_clock.h"
 #include "agent/sealing.h"
 #include "agent/stream.h"
 #include "net/cluster.h"
@@ -90,7 +90,7 @@ class Agent : public net::Node {
   std::optional<net::Time> moved_at_;  // If tiles moved of late, and nothing has been saved since.
   std::optional<net::Time> block_sent_at_;  // Since then a leaf has had the next block's last row.
 
-  FreshClock fresh_clock_;
+  RingClock fresh_clock_;
   Contacts contacts_;
   Leaving leaving_;
   Sealing sealing_;

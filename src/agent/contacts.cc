@@ -28,15 +28,20 @@ Contacts::Contacts(net::Io& io, const net::Cluster& cluster, Plan& plan)
       first_contact_(io.random() % cluster.aggregators.size()),
       hello_sent_at_(io.now() - kHelloPause),
       heard_at_(io.now() - kSuspicion),
+      tree_heard_at_(heard_at_),
       in_touch_since_(io.now()) {}
 
-void Contacts::hear_aggregator(bool answers_hello, Streams& streams) {
+void Contacts::hear_aggregator(const wire::Message& message, Streams& streams) {
+  // An aggregator that is cut off with this agent answers, but that says nothing against the leaf.
+  // While others that have a root answer too, it is cut off alone.
+  if (!message.lost_root()) tree_heard_at_ = io_.now();
+  if (io_.now() - tree_heard_at_ >= kSuspicion) in_touch_since_ = io_.now();
   if (unanswered_for() >= kSuspicion) {
     in_touch_since_ = io_.now();
     for (auto& [tile, stream] : streams) stream.cadence.hurry();
   }
   heard_at_ = io_.now();
-  if (answers_hello && std::exchange(unanswered_hellos_, 0) > 0 && !streams.empty()) {
+  if (!message.has_credit() && std::exchange(unanswered_hellos_, 0) > 0 && !streams.empty()) {
     hello_pause_ = kHeartbeat;  // That aggregator will pass on any new plan by itself.
     for (auto& [tile, stream] : streams) ++stream.hellos_answered;
   }
@@ -70,6 +75,7 @@ void Contacts::look_for_plan(const Doubts& doubts, Streams& streams) {
   if (!lost) return;
   if (!streams.empty()) plan_.learn(plan_.roused(now));
   hello.set_ranks(doubts.ranks);
+  hello.set_has_told_a_ring(!streams.empty());
   ask_next(message);
 }
 

@@ -26,7 +26,7 @@ class Contacts {
   net::Time unanswered_for() const {
     return std::min(io_.now() - heard_at_, plan_.awake_for(io_.now()));
   }
-  void hear_aggregator(bool answers_hello, Streams& streams);
+  void hear_aggregator(const wire::Message& message, Streams& streams);
   void ask_soon() { hello_pause_ = kFirstHelloPause; }
   void ask_at_once();
   bool may_ask() const { return io_.now() - hello_sent_at_ >= hello_pause_; }
@@ -51,6 +51,7 @@ class Contacts {
   net::Time hello_sent_at_;
   net::Time hello_pause_ = kHelloPause;
   net::Time heard_at_;
+  net::Time tree_heard_at_;  // From an aggregator that had not lost the root.
   net::Time in_touch_since_;
 };
 

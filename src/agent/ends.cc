@@ -43,7 +43,10 @@ bool is_done_with(Ring& ring, const wire::Credit& credit, int batch, const Plan&
   const Schedule schedule = plan.schedule();
   const bool has_only_tail = status.ending && schedule != Schedule{} &&
                              status.ending->own_steps <= schedule.begin.own_steps;
-  return LAGGARD_EXPECT(status.steps <= released || has_only_tail);
+  // Ticks after a gap count from the last saved step. A ring without a clock has no rows in them.
+  const bool ended_in_gap = status.ending && !status.ending->ns && schedule.by_clock() &&
+                            status.ending->own_steps <= schedule.first_step;
+  return LAGGARD_EXPECT(status.steps <= released || has_only_tail || ended_in_gap);
 }
 
 }  // namespace laggard::tree

@@ -8,6 +8,7 @@
 #include "agent/agent.h"
 #include "agent/ends.h"
 #include "agent/own_pace.h"
+#include "agent/standby.h"
 #include "agent/unsettled_time.h"
 #include "tree/merge.h"
 #include "tree/wire/row_packing.h"
@@ -219,6 +220,8 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
   }
   leaving_.describe(rows);
   stream.told_pressed = is_pressed(rows.pace(), schedule_);
+  if (const std::optional<Schedule> ticks = plan_.standby(); ticks && has_other_hosts())
+    *rows.mutable_standby() = standby_rows(stream, *ticks, rows, share);
   const auto read = [&](uint32_t batch, StepRange steps, std::string& into) {
     stream.sources[(batch + kRingsAhead) % statuses.size()].ring->expect_read(steps.count);
     stream.sources[batch].ring->read(steps.first, steps.end(), into);
@@ -240,6 +243,7 @@ void Agent::take_credit(const wire::Credit& credit) {
   stream.leaf_has_answered = true;
   stream.answered_at = io_.now();
   stream.needs_plan = credit.lost_root();
+  if (credit.lacks_standby()) restart_standby(stream);
   stream.in_step = credit.next_steps_size() == std::ssize(stream.sources);
   if (!stream.in_step) return follow_plan(plan_.learn(plan_.roused(io_.now())));
   for (size_t i = 0; i < stream.sources.size(); ++i) {

@@ -17,7 +17,8 @@ namespace laggard::tree {
 struct Source {
   std::shared_ptr<Ring> ring;  // With its spare stream's source, if there is one.
   uint32_t rank = 0;
-  uint64_t next_step = 0;  // The first one that the leaf lacks.
+  uint64_t next_step = 0;          // The first one that the leaf lacks.
+  uint64_t next_standby_tick = 0;  // See standby.h.
   // What the leaf was last told.
   uint64_t told_steps = 0;
   uint32_t told_table = 0;

@@ -84,6 +84,18 @@ class NamedRing final : public Ring {
     named_->ends_ns[end] = named_->translator.translate(unnamed, named_->unix_ahead_ns, rows);
   }
 
+  uint64_t standby_ticks(const Schedule& ticks) override {
+    const uint64_t held = named_ ? kSettlingNs / tick_ns_at(ticks.tick_level) : 0;
+    return std::max(ring_->standby_ticks(ticks), ticks.first_step + held) - held;
+  }
+
+  void read_standby(const Schedule& ticks, StepRange steps, std::string& rows) override {
+    if (!named_) return ring_->read_standby(ticks, steps, rows);
+    std::string unnamed;
+    ring_->read_standby(ticks, steps, unnamed);
+    named_->translator.translate(unnamed, named_->unix_ahead_ns, rows);
+  }
+
   void expect_status() override { ring_->expect_status(); }
   void expect_read(uint64_t rows) override { ring_->expect_read(rows); }
 

@@ -58,11 +58,11 @@ class ProcessRing final : public Ring {
     if (has_base && !has_clock()) told_ahead_ns_ = base_ns;
     if (!has_clock()) return;
     first_step_bytes_ = std::min(ring_->step_bytes, shape.ring_bytes);
-    if (has_base) {
-      base_ns_ = base_ns;
-      // A stray write could have left anything here, but hardly a time of this ring's life.
-      if (ring_->alive_ns <= process_->now_ns()) alive_ns_ = ring_->alive_ns;
-    }
+    if (has_base) base_ns_ = base_ns;
+    // A stray write could have left anything here, but hardly a time of this ring's life.
+    if ((has_base || ring_->base_checksum == kLeftToCalendar) &&
+        ring_->alive_ns <= process_->now_ns())
+      alive_ns_ = ring_->alive_ns;
   }
 
   RingStatus status() override {
@@ -127,6 +127,18 @@ class ProcessRing final : public Ring {
     rows_.read(first, end, names_.regions(), rows);
   }
 
+  uint64_t standby_ticks(const Schedule& ticks) override {
+    if (!base_ns_) return ticks.first_step;
+    reach_into_long_call();
+    return ticks.steps_at(known());
+  }
+
+  void read_standby(const Schedule& ticks, StepRange steps, std::string& rows) override {
+    ScheduledRows standby(pieces_, has_clock());
+    standby.follow(ticks, base_ns_.value_or(0));
+    standby.read(steps.first, steps.end(), names_.regions(), rows);
+  }
+
   void expect_status() override {
     warm_up(this, sizeof *this);
     warm_up(process_.get(), 1);
@@ -159,8 +171,10 @@ class ProcessRing final : public Ring {
     pieces_.close_open_piece(last_known_ns());
     // A later agent would place it elsewhere on the run's clock than the segment's readers do.
     if (has_clock() && !base_ns_ && process_state_ != ProcessState::kRunning &&
-        ring_->base_checksum != checksum_of_base(ring_->base_ns))
+        ring_->base_checksum != checksum_of_base(ring_->base_ns)) {
+      keep_sightings();
       keep(ring_->base_checksum, kLeftToCalendar);
+    }
     const PieceStart& start = pieces_.start();
     Unsaved unsaved{.pieces = {},
                     .has_freed = pieces_.tail() > 0,
@@ -181,6 +195,12 @@ class ProcessRing final : public Ring {
   }
 
  private:
+  // A later reader of the ring must date a death as this one does, and cannot see it for itself.
+  void keep_sightings() {
+    keep(ring_->alive_ns, alive_ns_);
+    if (process_state_ == ProcessState::kDied) keep(ring_->dead_ns, alive_ns_ + doubt_ns_);
+  }
+
   void keep_base(int64_t base_ns) {
     keep(ring_->base_ns, base_ns);
     keep(ring_->base_checksum, checksum_of_base(base_ns));
@@ -231,8 +251,8 @@ class ProcessRing final : public Ring {
 
   // On the ring's clock: no call that began before then can still book time.
   int64_t last_known_ns() const {
-    return alive_ns_ + pieces_.start().drift_ns -
-           (process_->has_timed_its_end() ? 0 : kCallMarginNs);
+    const bool is_timed = process_state_ == ProcessState::kDied && doubt_ns_ == 0;
+    return alive_ns_ + pieces_.start().drift_ns - (is_timed ? 0 : kCallMarginNs);
   }
 
   bool has_clock() const { return windows_ != Windows::kSteps; }
@@ -276,10 +296,12 @@ class ProcessRing final : public Ring {
     if (process_state_ != ProcessState::kRunning) pieces_.close_open_piece(last_known_ns());
     if (!is_ours_) return;
     free_settled_pieces();
-    if (!has_clock()) return;
-    keep(ring_->alive_ns, alive_ns_);
-    if (schedule().by_clock() && process_state_ == ProcessState::kRunning &&
-        next_call_publishes(last_known_ns()))
+    if (has_clock() || process_state_ == ProcessState::kDied) keep_sightings();
+    if (has_clock() && schedule().by_clock()) reach_into_long_call();
+  }
+
+  void reach_into_long_call() {
+    if (process_state_ == ProcessState::kRunning && next_call_publishes(last_known_ns()))
       pieces_.close_open_piece(last_known_ns());
   }
 
@@ -290,6 +312,12 @@ class ProcessRing final : public Ring {
     const int64_t called_ns = pieces_.last_call_ns() - pieces_.start().drift_ns;
     if (called_ns <= now_ns) alive_ns_ = std::max(alive_ns_, called_ns);
     doubt_ns_ = process_->has_timed_its_end() ? 0 : std::max<int64_t>(now_ns - alive_ns_, 1);
+    // A stray write would hardly leave two times in this order.
+    const int64_t seen_ns = ring_->alive_ns, dead_ns = ring_->dead_ns;
+    if (alive_ns_ <= seen_ns && seen_ns <= dead_ns && dead_ns <= alive_ns_ + doubt_ns_) {
+      alive_ns_ = seen_ns;
+      doubt_ns_ = dead_ns - seen_ns;
+    }
   }
 
   // Without room, a recorder goes on adding to its open piece. Only it knows how much of the ring
@@ -319,8 +347,10 @@ class ProcessRing final : public Ring {
     keep(ring_->released, is_behind ? pieces_.steps() : mark.own_steps);
     pieces_.free_up_to(pieces_.tail());
     if (schedule().by_clock() && may_return_to_ == released_) return;
-    if (!owes_room_ || (is_behind && pieces_.used_bytes() < step_bytes() / 4)) return;
-    rows_.cutter().release(mark);
+    if (!owes_room_ || (is_behind && pieces_.used_bytes() < pieces_.ring_bytes() / 4)) return;
+    // The step in progress stays, since it is the tail if it never ends.
+    rows_.cutter().release(is_behind && !schedule().by_clock() ? Mark{pieces_.steps(), INT64_MIN}
+                                                               : mark);
     owes_room_ = is_behind;
   }
 

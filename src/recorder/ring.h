@@ -12,6 +12,7 @@
 
 #include "model/life.h"
 #include "model/process_facts.h"
+#include "model/range.h"
 #include "model/row.h"
 #include "model/schedule.h"
 #include "recorder/unsaved.h"
@@ -97,6 +98,11 @@ class Ring {
   // Appends the rows of steps from `first` up to `end` to `rows`, leaving out dropped ones.
   // Needs released() <= first and end <= status().steps.
   virtual void read(uint64_t first, uint64_t end, std::string& rows) = 0;
+  // As status().steps and read(), for ticks that begin with the unreleased steps, while the ring
+  // goes on following those steps. Only whole ticks count. Call status() first.
+  virtual uint64_t standby_ticks(const Schedule& ticks) { return ticks.first_step; }
+  virtual void read_standby(const Schedule& /*ticks*/, StepRange /*steps*/, std::string& /*rows*/) {
+  }
   // Only hints, that status() will soon be called or the next so many rows be read. Waiting for
   // memory is most of either, and a caller with many rings can wait for several at once.
   virtual void expect_status() {}

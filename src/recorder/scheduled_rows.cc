@@ -22,6 +22,7 @@ Mark ScheduledRows::mark_of(uint64_t step) const {
 
 // A tick that a death cuts short is whole, and a step is not.
 uint64_t ScheduledRows::steps(ProcessState state, Mark known) {
+  if (!has_clock_) known.ns = 0;  // Its segment can date its end, but has no ticks for that time.
   if (state == ProcessState::kRunning) return schedule_.steps_at(known);
   const bool keeps_last_span = state == ProcessState::kFinished || has_clock_;
   const uint64_t steps = schedule_.steps_of_ended(known, has_clock_, keeps_last_span);

@@ -184,6 +184,7 @@ bool KeepingAggregator::open_rings(const std::string& name, Kept& kept) {
     return parts.overlaps(tile.first, tile.end() - 1);
   };
   if (std::ranges::any_of(processes, segment::awaits_run_clock)) {
+    want_clock();
     const bool is_missed = clock.is_started(io_.now()) &&
                            std::ranges::any_of(nodes().tiles_with_silent_ranks(), is_its_tile);
     kept.missed_since = is_missed ? std::min(kept.missed_since, io_.now()) : net::kNoDeadline;

@@ -14,6 +14,14 @@ using Role = store::Proposer::Role;
 // wake-ups.
 constexpr uint64_t kMostRowsWithoutThreads = 128 * 2 * kBlockSteps;
 
+// An agent that has told no ring the run's clock, and still asks for a fresh reading, has only one
+// that may have waited in a socket for any time. If that lags by more than restore_clock() mends, a
+// new start fits the rings' ticks better.
+bool is_stale_hearsay(const wire::Message& message, net::Time calendar) {
+  return message.hello().has_sent_ns() && !message.hello().has_told_a_ring() &&
+         message.run_clock_ns() <= kRunClockOriginNs + (calendar - kClockPatience).count();
+}
+
 }  // namespace
 
 Aggregator::Aggregator(net::Io& io, net::Cluster cluster, uint32_t index,
@@ -39,9 +47,14 @@ void Aggregator::on_message(const net::Address& from, net::Service service,
     if (was_awaited)
       failure_timeout_.note_delay(log_.heard_at() - heard_at - kHeartbeat, io_.now());
   } else if (auto message = open_message(service, bytes, cluster_.run)) {
-    plan_.clock().hear(message->run_clock_ns(), io_.now());
+    if (plan_.clock().is_started(io_.now()) || !is_stale_hearsay(*message, io_.calendar()))
+      plan_.clock().hear(message->run_clock_ns(), io_.now());
     has_heard_others_ = true;
+    if (message->has_hello_sent_ns())
+      fresh_clock_.time_round_trip(net::Time(message->hello_sent_ns()), io_.now());
     dispatch(from, std::move(*message));
+    restore_clock();
+    check_clock();
   }
   settle();
 }
@@ -95,10 +108,7 @@ void Aggregator::on_tick() {
   if (misses_root()) nodes_.on_heartbeat(0);
   // Word of the rest's end may have been lost on its way up.
   if (misses_root() && plan_.awake_for(now) < kSuspicion) to_aggregator(plan_.wire().root(), {});
-  if (flush_again_at_ && now >= *flush_again_at_) {
-    flush_again_at_.reset();
-    ask_to_flush();
-  }
+  if (stopping_) follow_flush();
   if (root_ && now >= next_heartbeat()) send_heartbeats(/*may_relay=*/true);
   settle();
 }
@@ -128,17 +138,25 @@ void Aggregator::notice_pause() {
 void Aggregator::on_stop_request() {
   notice_pause();
   stopping_ = true;
-  flush_again_at_ = io_.now() + kBeat + kLate;  // For the rows that agents are holding.
-  ask_to_flush();
+  awaits_agents_ = true;
+  // A clock that is not known yet reads zero, as does the report of an agent that was never heard.
+  flush_asked_ns_ = std::max<int64_t>(plan_.clock().ns_at(io_.now()), 1);
+  flush_through_ = std::max(flush_through_, nodes_.recorded_steps());
+  rouse();
+  reply_to_root();
   if (!leave_at_) leave_at_ = io_.now() + kStopPatience;
   settle();
 }
 
-void Aggregator::ask_to_flush() {
-  rouse();
-  flush_through_ = std::max(flush_through_, nodes_.recorded_steps());
-  flush_asked_ns_ = plan_.clock().ns_at(io_.now());
-  reply_to_root();
+// Only the agents know which steps were whole at the request to stop, so the wish grows until each
+// has reported since. A block that saves a part of them may begin a rest, in which none would.
+void Aggregator::follow_flush() {
+  const bool awaited = std::exchange(awaits_agents_, !nodes_.have_reports_since(flush_asked_ns_));
+  if ((awaited || awaits_agents_) && nodes_.recorded_steps() > flush_through_) {
+    flush_through_ = nodes_.recorded_steps();
+    reply_to_root();
+  }
+  if (!is_flushed()) rouse();
 }
 
 bool Aggregator::done() const {
@@ -146,7 +164,7 @@ bool Aggregator::done() const {
   const net::Time left = *leave_at_ - io_.now();
   if (left <= net::Time::zero()) return true;
   // If the whole job got the signal, the run is about to end, and that needs this aggregator.
-  return stopping_ && !plan_.ended() && plan_.released() >= flush_through_ &&
+  return stopping_ && !plan_.ended() && is_flushed() &&
          left <= kStopPatience - 2 * kTimeToNoticeDeath;
 }
 
@@ -159,6 +177,10 @@ void Aggregator::dispatch(const net::Address& from, wire::Message message) {
     case wire::Message::kHello:
       if (!same_owners) message.mutable_hello()->clear_unreachable_ms();
       return take_hello(from, message.hello());
+    case wire::Message::kClockAskedNs:
+      reply.set_hello_sent_ns(message.clock_asked_ns());
+      if (fresh_clock_.is_fresh()) to_peer(from, std::move(reply));
+      return;
     case wire::Message::kRows:
       return take_rows(from, std::move(*message.mutable_rows()), message.plan());
     case wire::Message::kHeartbeat:
@@ -220,7 +242,8 @@ void Aggregator::take_hello(const net::Address& from, const wire::Hello& hello) 
     reply_to_root();
   }
   wire::Message answer;
-  if (hello.has_sent_ns()) answer.set_hello_sent_ns(hello.sent_ns());
+  if (hello.has_sent_ns() && fresh_clock_.is_fresh()) answer.set_hello_sent_ns(hello.sent_ns());
+  answer.set_lost_root(misses_root());
   to_peer(from, std::move(answer));
 }
 
@@ -228,7 +251,10 @@ void Aggregator::take_heartbeat(const wire::Message& message) {
   const wire::Heartbeat& heartbeat = message.heartbeat();
   const wire::Plan& plan = message.plan();
   if (plan.epoch() != plan_.wire().epoch()) return;
-  if (heartbeat.resigns()) return root_has_gone();
+  if (heartbeat.resigns()) {
+    epoch_resigned_ = plan.epoch();
+    return root_has_gone();
+  }
   const net::Time now = io_.now();
   const bool same_root = std::exchange(epoch_heard_, plan.epoch()) == plan.epoch();
   if (same_root && heartbeat.serial() <= heartbeat_heard_) return;
@@ -276,6 +302,7 @@ void Aggregator::reply_to_root(bool only_with_news) {
   reply.set_flush_through(flush_through_);
   reply.set_flush_asked_ns(flush_asked_ns_);
   reply.set_lacks_memory(std::exchange(lacks_memory_, false));
+  reply.set_needs_clock(wants_clock_ && !plan_.clock().is_started(io_.now()));
   if (suspect_) reply.add_suspects(*suspect_);
   // Either end may be at fault, and finding out which would take as long again.
   if (const auto child =
@@ -286,8 +313,8 @@ void Aggregator::reply_to_root(bool only_with_news) {
   }
   if (wanted_footing_ && !plan_.wire().has_footing())
     *reply.mutable_wanted_footing() = *wanted_footing_;
-  const bool has_news =
-      !reply.suspects().empty() || flush_through_ > plan_.released() || reply.has_wanted_footing();
+  const bool has_news = !reply.suspects().empty() || flush_through_ > plan_.released() ||
+                        reply.has_wanted_footing() || reply.needs_clock();
   if (has_news || !only_with_news) to_aggregator(plan_.wire().root(), std::move(message));
 }
 
@@ -390,8 +417,47 @@ void Aggregator::settle() {
 // Others hear of it at once, or a successor might wait for a clock that nobody knows.
 void Aggregator::start_clock() {
   plan_.clock().start(io_.now(), io_.calendar());
+  fresh_clock_.vouch();
+  has_read_calendar_ = true;
+  wire::Plan fact;
+  fact.set_clock_starter(index_ + 1);
+  plan_.learn(fact);
   tell_others({});
   tell_listeners(/*is_failover=*/false);
+}
+
+// If all who knew the clock well have died, it lives on only as late messages told it, and no
+// longer fits the ticks that rings cut by a right calendar. The aggregator that started it can mend
+// that after a restart. Any other calendar, or one that has been set since, would put a hole in the
+// run.
+void Aggregator::restore_clock() {
+  if (has_read_calendar_ || plan_.wire().clock_starter() != index_ + 1 ||
+      !plan_.clock().is_started(io_.now()))
+    return;
+  const net::Time behind =
+      io_.calendar() - net::Time(plan_.clock().ns_at(io_.now()) - kRunClockOriginNs);
+  if (behind >= kClockPatience) return;  // A link that has healed brings its oldest message first.
+  has_read_calendar_ = true;
+  const bool has_moved = std::ranges::count(plan_.wire().moves(), cluster_.stores.size() + index_,
+                                            &wire::Move::place) > 0;
+  if (!has_moved && behind > kClocksAgree) start_clock();
+}
+
+// Its reading may come from a message that was seconds on its way, so it vouches for it to nobody
+// before the root has confirmed it. A root has nobody to ask, but soon hears all who know better.
+void Aggregator::check_clock() {
+  const net::Time now = io_.now();
+  if (fresh_clock_.is_fresh() || !plan_.clock().is_started(now)) return;
+  if (root_) {
+    if (!leads_with_clock_since_) leads_with_clock_since_ = now;
+    if (now - *leads_with_clock_since_ >= kSuspicion) fresh_clock_.vouch();
+  } else if (plan_.wire().epoch() != 0 && now >= clock_question_due_at_) {
+    leads_with_clock_since_.reset();
+    clock_question_due_at_ = now + kAggregatorTick;
+    wire::Message question;
+    question.set_clock_asked_ns(now.count());
+    if (plan_.wire().root() != index_) to_aggregator(plan_.wire().root(), std::move(question));
+  }
 }
 
 void Aggregator::follow_election() {
@@ -408,7 +474,11 @@ void Aggregator::follow_election() {
   }
   if (leads && !root_) {
     spdlog::info("now the root, in epoch {}", log_.epoch());
-    const bool follows_rival = io_.now() - epoch_learnt_at_ < kGrace;
+    // One that has stepped down on this host is no worse off than this one, and keeps its leaves.
+    const bool follows_neighbour =
+        epoch_resigned_ == plan_.wire().epoch() &&
+        share_a_host(cluster_.aggregators[plan_.wire().root()], cluster_.aggregators[index_]);
+    const bool follows_rival = io_.now() - epoch_learnt_at_ < kGrace || follows_neighbour;
     root_ = std::make_shared<Root>(io_, static_cast<Outbox&>(*this), log_, failure_timeout_,
                                    cluster_, settings_, index_, plan_, follows_rival);
     election_.won(io_.now());

@@ -15,6 +15,7 @@
 #include "tree/root/failure_timeout.h"
 #include "tree/root/root.h"
 #include "tree/run_settings.h"
+#include "tree/schedule/fresh_clock.h"
 
 namespace laggard::tree {
 
@@ -41,6 +42,8 @@ class Aggregator : public net::Node, private Outbox {
   const Plan& plan() const { return plan_; }
   OwnedNodes& nodes() { return nodes_; }
   void settle();
+  // Asks the root to start the run's clock, if nobody remembers it.
+  void want_clock() { wants_clock_ = true; }
   // Asks the root for a footing, until the plan has one.
   void want_footing(const format::Footing& footing) { wanted_footing_ = footing; }
 
@@ -55,7 +58,8 @@ class Aggregator : public net::Node, private Outbox {
   void take_heartbeat(const wire::Message& message);
   void open_spare_links();
   void reply_to_root(bool only_with_news = false);
-  void ask_to_flush();
+  void follow_flush();
+  bool is_flushed() const { return !awaits_agents_ && plan_.released() >= flush_through_; }
   void learn(const wire::Plan& plan);
   void rouse() { learn(plan_.roused(io_.now())); }
   void pass_on_rousing();
@@ -63,6 +67,8 @@ class Aggregator : public net::Node, private Outbox {
   void notice_pause();
   bool misses_root() const;
   void start_clock();
+  void check_clock();
+  void restore_clock();
   void follow_election();
   void root_has_gone();
   net::Time next_heartbeat() const;
@@ -99,18 +105,25 @@ class Aggregator : public net::Node, private Outbox {
   uint64_t epoch_heard_ = 0;
   bool root_is_deaf_ = false;  // By that heartbeat.
   net::Time epoch_learnt_at_{};
+  std::optional<uint64_t> epoch_resigned_;  // The last whose root has said that it steps down.
   std::optional<net::Time> spare_links_due_at_;
+
+  FreshClock fresh_clock_;
+  bool has_read_calendar_ = false;
+  net::Time clock_question_due_at_ = net::kAtOnce;
+  std::optional<net::Time> leads_with_clock_since_;
 
   // For the next reply to the root.
   uint32_t ranks_heard_ = 0;
   std::optional<uint32_t> suspect_;
   bool lacks_memory_ = false;
+  bool wants_clock_ = false;
   std::optional<format::Footing> wanted_footing_;
   uint64_t flush_through_ = 0;
   int64_t flush_asked_ns_ = 0;
 
   std::optional<net::Time> leave_at_;
-  std::optional<net::Time> flush_again_at_;
+  bool awaits_agents_ = false;  // Some have not reported since the request to stop.
   bool stopping_ = false;
 };
 

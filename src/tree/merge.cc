@@ -76,10 +76,19 @@ void add_silent(wire::Progress& into, uint32_t ranks, uint64_t step) {
   into.set_silent(into.silent() + ranks);
 }
 
+void add_report(wire::Progress& into, int64_t sent_ns) {
+  if (has_reports_since(into, sent_ns)) into.set_oldest_report_ns(sent_ns);
+}
+
+bool has_reports_since(const wire::Progress& progress, int64_t run_clock_ns) {
+  return !progress.has_oldest_report_ns() || progress.oldest_report_ns() >= run_clock_ns;
+}
+
 wire::Progress no_progress(RankRange ranks) {
   wire::Progress progress;
   progress.set_running(ranks.count);
   progress.set_silent(ranks.count);
+  add_report(progress, 0);
   add_ranks(*progress.mutable_holding(), ranks);
   return progress;
 }
@@ -88,6 +97,9 @@ void merge_progress(wire::Progress& into, const wire::Progress& higher) {
   add_holding(into, higher.complete(), higher.holding());
   add_dropping(into, higher.dropped_until(), higher.dropping());
   into.set_recorded(std::max(into.recorded(), higher.recorded()));
+  if (higher.has_recorded_by_running())
+    into.set_recorded_by_running(
+        std::max(into.recorded_by_running(), higher.recorded_by_running()));
   into.set_running(into.running() + higher.running());
   add_silent(into, higher.silent(), higher.silent_from());
   into.set_some_nameless(into.some_nameless() || higher.some_nameless());
@@ -103,6 +115,7 @@ void merge_progress(wire::Progress& into, const wire::Progress& higher) {
   into.set_may_drop(into.may_drop() || higher.may_drop());
   into.set_flush_through(std::max(into.flush_through(), higher.flush_through()));
   into.set_flush_asked_ns(std::max(into.flush_asked_ns(), higher.flush_asked_ns()));
+  if (higher.has_oldest_report_ns()) add_report(into, higher.oldest_report_ns());
   into.set_heartbeat(std::min(into.heartbeat(), higher.heartbeat()));
   join_own_time(*into.mutable_agents(), higher.agents());
   join_own_time(*into.mutable_aggregators(), higher.aggregators());

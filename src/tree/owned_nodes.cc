@@ -20,6 +20,10 @@ constexpr net::Time kWaveTime = kHeartbeat / 2;
 void OwnedNodes::follow_plan(Plan::Change change) {
   awake_since_ = plan_.rests() ? net::kNoDeadline : std::min(awake_since_, io_.now());
   if (!change.owners && !change.settled) return;
+  for (auto& [node, owned] : nodes_) {
+    if (owned.tile && !owned.tile->suits(plan_))
+      spares_.keep(node.index, *std::exchange(owned.tile, std::nullopt));
+  }
   spares_.follow(plan_);
   if (change.owners) reassign();
   for (auto& [node, owned] : nodes_) {
@@ -52,13 +56,12 @@ void OwnedNodes::reassign() {
         owned.children.push_back({child, no_progress(tiling.ranks_of(child)), io_.now(), {}});
         if (plan_.owner(child) != self_) below_.insert(plan_.owner(child));
       }
-      if (level == 0 && same_tiles && old.contains(node) && old[node].tile->suits(plan_)) {
+      if (level == 0 && same_tiles && old.contains(node) && old[node].tile) {
         owned.tile = std::move(old[node].tile);
         owned.tile->widen_credit(plan_.credit_steps());
         owned.answers = std::move(old[node].answers);
       } else if (level == 0) {
-        if (same_tiles && old.contains(node)) owned.tile = old[node].tile->with_longer_ticks(plan_);
-        if (!owned.tile) owned.tile.emplace(spares_.take_over(index, plan_));
+        owned.tile.emplace(spares_.take_over(index, plan_));
       }
     }
   }
@@ -99,6 +102,9 @@ wire::Credit OwnedNodes::take_rows(wire::Rows rows) {
   credit.set_tile(rows.tile());
   credit.set_serial(rows.serial());
   const auto found = nodes_.find({0, rows.tile()});
+  if (rows.has_standby() && (rows.is_spare() || found != nodes_.end()))
+    credit.set_lacks_standby(
+        !spares_.take_standby(rows.tile(), std::move(*rows.mutable_standby()), plan_, io_.now()));
   if (found == nodes_.end()) {
     if (rows.is_spare()) spares_.take(std::move(rows), plan_, io_.now(), credit);
     return credit;
@@ -336,6 +342,12 @@ std::vector<RankRange> OwnedNodes::tiles_with_silent_ranks() const {
     if (owned.tile && owned.has_silent_ranks) tiles.push_back(tiling_.ranks_of(node));
   }
   return tiles;
+}
+
+bool OwnedNodes::have_reports_since(int64_t run_clock_ns) const {
+  return std::ranges::all_of(nodes_, [&](const auto& entry) {
+    return has_reports_since(progress_of(entry.second), run_clock_ns);
+  });
 }
 
 uint64_t OwnedNodes::recorded_steps() const {

@@ -53,6 +53,8 @@ class OwnedNodes {
   void discount_pause();
   // By the rank that is furthest on, of those under the nodes here.
   uint64_t recorded_steps() const;
+  // As has_reports_since(), for all nodes here.
+  bool have_reports_since(int64_t run_clock_ns) const;
   // The tiles here that wait for rows from an agent that is not heard.
   std::vector<RankRange> tiles_with_silent_ranks() const;
 

@@ -29,10 +29,18 @@ class Application::WatchedRing : public Ring {
   WatchedRing(Application& application, const Process& process)
       : application_(application), process_(process), ring_(process.open_ring()) {}
 
-  RingStatus status() override { return ring().status(); }
+  RingStatus status() override {
+    Truth& truth = application_.processes_[process_.rank];
+    const Time now = application_.world_.now();
+    if (is_followed_ && truth.has_known_end())
+      truth.seen_dead_at = std::min(truth.seen_dead_at, now);
+    if (is_followed_ && !truth.has_known_end()) truth.seen_alive_at = now;
+    return ring().status();
+  }
   void follow(const Schedule& schedule, int64_t run_clock_ns) override {
     Time& followed_at = application_.processes_[process_.rank].followed_at;
     followed_at = std::min(followed_at, application_.world_.now());
+    is_followed_ = true;
     ring().follow(schedule, run_clock_ns);
   }
   uint64_t released() override { return ring().released(); }
@@ -59,6 +67,10 @@ class Application::WatchedRing : public Ring {
     ring().release(step);
   }
 
+  uint64_t standby_ticks(const Schedule& ticks) override { return ring().standby_ticks(ticks); }
+  void read_standby(const Schedule& ticks, StepRange steps, std::string& rows) override {
+    ring().read_standby(ticks, steps, rows);
+  }
   Unsaved unsaved() override { return ring().unsaved(); }
   std::vector<int64_t> unreleased_time() override { return ring().unreleased_time(); }
 
@@ -72,6 +84,7 @@ class Application::WatchedRing : public Ring {
   Application& application_;
   const Process& process_;
   const std::unique_ptr<Ring> ring_;
+  bool is_followed_ = false;
 };
 
 class Application::Finder : public RingFinder {

@@ -27,7 +27,9 @@ Deployment::Deployment(World& world, const Scenario& scenario)
     add_store(index, cluster.stores[index], false);
   }
   for (uint32_t index = 0; index < scenario.aggregators; ++index) {
-    cluster.aggregators.push_back(fmt::format("aggregator{}", index));
+    const uint32_t each = scenario.aggregators_on_a_host;
+    const std::string host = each == 0 ? "" : Application::host_name(index / each) + ':';
+    cluster.aggregators.push_back(fmt::format("{}aggregator{}", host, index));
     aggregators.push_back(
         &world.add(cluster.aggregators.back(), scenario.tick, [this, index](Machine& machine) {
           return std::make_unique<salvage::KeepingAggregator>(
@@ -60,6 +62,9 @@ void Deployment::let_go(uint32_t host) {
 
 void Deployment::remove_host(uint32_t host) {
   agents[host]->remove();
+  for (Machine* aggregator : aggregators) {
+    if (aggregator->address().starts_with(Application::host_name(host) + ':')) aggregator->remove();
+  }
   application.remove_host(host);
 }
 

@@ -489,5 +489,97 @@ TEST(Failover, CostsOnlyTheWorkOfTheTilesThatMove) {
   }
 }
 
+// An agent that is late finds that the old rows have been saved, and that a new rest has begun.
+TEST(Rest, LetsNoAggregatorStopBeforeTheStepsOfALateAgentAreSaved) {
+  Scenario one_host = eight_tiles(0);
+  one_host.hosts = one_host.aggregators = 1;
+  Scenario two_levels = one_host;
+  two_levels.aggregators = 3;
+  for (const Scenario& scenario : {one_host, two_levels, many_tiles(3, 0)}) {
+    for (const Time late : {0ms, 200ms, 2000ms, 5000ms}) {
+      for (Time at = 20s; at < 20s + tree::kLongBeat; at += 1100ms) {
+        Watched run(1, resting(scenario));
+        run.world.run_until(at);
+        ASSERT_TRUE(run.plan.rests());
+        Machine& aggregator = *run.deployment.aggregators[at / 1s % scenario.aggregators];
+        uint64_t saved = 0, saved_at_exit = 0;
+        run.world.on_send = [&](net::Service service, const std::string& bytes) {
+          if (const auto message = tree::open_message(service, bytes, run.deployment.cluster.run))
+            saved = std::max(saved, message->plan().saved_through());
+        };
+        aggregator.after_exit = [&] { saved_at_exit = saved; };
+        run.deployment.agents[0]->pause(late);
+        aggregator.request_stop();
+        run.world.run_until(at + tree::kStopPatience + scenario.tick);
+        EXPECT_GE(saved_at_exit, (at - kAllStarted) / 1s)
+            << scenario.aggregators << " aggregators, " << late / 1ms << " ms late at " << at / 1ms;
+      }
+    }
+  }
+}
+
+// An agent was cut off together with an aggregator, which went on answering it. As the cut heals,
+// its link to its leaf is the last to open.
+TEST(HealedCut, GetsNoHealthyLeafAccused) {
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
+    Scenario scenario = many_tiles(3, 5);
+    scenario.ranks_in_order = true;
+    Watched run(seed, scenario);
+    run.world.run_until(10s);
+    const uint32_t leaf = run.plan.owner({0, 0}), beside = run.plan.owner({0, 1});
+    const Machine* const agent = run.deployment.agents[0];
+    const auto is_inside = [&](const Machine& machine) {
+      return &machine == agent || &machine == run.deployment.aggregators[beside];
+    };
+    run.world.is_severed = [&](const Machine& from, const Machine& to) {
+      const bool is_last = &from == agent && &to == run.deployment.aggregators[leaf];
+      return is_inside(from) != is_inside(to) && run.world.now() < (is_last ? 38s : 35s);
+    };
+    bool was_absent = false;
+    run.on_message = [&](const auto&) {
+      was_absent |= std::ranges::count(run.plan.wire().absent(), leaf) > 0;
+    };
+    EXPECT_TRUE(run.ends());
+    EXPECT_FALSE(was_absent) << seed;
+  }
+}
+
+TEST(Failover, MovesATileThatOneAgentCannotReachThoughAnotherAggregatorHasLostTheRoot) {
+  Scenario scenario = many_tiles(3, 8);
+  scenario.ranks_in_order = true;
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
+    Watched run(seed, scenario);
+    run.world.run_until(20s + seed * 1s);
+    const uint32_t leaf = run.plan.owner({0, 0});
+    const auto part = [&](const Machine& one, const Machine& other) {
+      run.world.cut(one, other, 1h, false);
+      run.world.cut(other, one, 1h, false);
+    };
+    part(*run.deployment.agents[0], *run.deployment.aggregators[leaf]);
+    part(*run.deployment.root(), *run.deployment.aggregators[run.plan.owner({0, 1})]);
+    EXPECT_TRUE(run.world.run_until(run.world.now() + 5s, [&] { return run.tiles_of(leaf) == 0; }))
+        << seed;
+  }
+}
+
+TEST(Failover, TakesATileOffAHostOfManyAggregatorsThatOneAgentCannotReach) {
+  Scenario scenario = many_tiles(1, 8);
+  scenario.aggregators = 17;
+  scenario.aggregators_on_a_host = 16;
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
+    Watched run(seed, scenario);
+    run.world.run_until(20s + seed * 1s);
+    const auto is_cut = [&](const Machine& one, const Machine& other) {
+      return &one == run.deployment.agents[0] &&
+             tree::share_a_host(other.address(), run.deployment.cluster.aggregators[0]);
+    };
+    run.world.is_severed = [&](const Machine& from, const Machine& to) {
+      return is_cut(from, to) || is_cut(to, from);
+    };
+    EXPECT_TRUE(run.world.run_until(run.world.now() + 8s, [&] { return run.tiles_of(16) == 1; }))
+        << seed;
+  }
+}
+
 }  // namespace
 }  // namespace laggard::sim

@@ -55,7 +55,10 @@ struct Truth {
   int64_t last_call_ns = 0;
   int64_t end_ns = INT64_MAX;
   Time followed_at = Time::max();  // When an agent first told its ring the run's clock.
-  double fullest = 0;              // The largest share of its ring that was ever in use.
+  // By agents that follow its ring: when one last saw it alive, and when one first saw it dead.
+  Time seen_alive_at{};
+  Time seen_dead_at = Time::max() / 2;
+  double fullest = 0;  // The largest share of its ring that was ever in use.
 
   bool has_known_end() const { return state == State::kFinished || state == State::kDied; }
   // The time that it spent in each region, without additions.

@@ -47,6 +47,8 @@ struct Scenario {
   uint32_t ranks = 1;
   uint32_t hosts = 1;
   uint32_t aggregators = 1;
+  // Of roles that stay where they were started. If not zero, they share the ranks' hosts in order.
+  uint32_t aggregators_on_a_host = 0;
   uint32_t ring_rows = 1;
   bool ranks_in_order = false;  // Or else each is on any host.
   bool patient = false;         // Processes wait for room in their rings.

@@ -21,6 +21,8 @@ constexpr Time kTicksAgreeWithin = 50ms;
 constexpr double kPressedRing = 0.25;
 // Until then a ring's ticks are too short to lie across the run's by much.
 constexpr Time kLateAgent = 1s;
+// A death that is known more closely than this costs no tick.
+constexpr Time kUnseenDeath = 3400ms;
 
 int64_t spent_in(Values ns) {
   ns[kAddedRegion] = 0;
@@ -49,7 +51,8 @@ class TimedLifeCheck final : public LifeCheck {
     check_cause(window);
     apart_ =
         window.gap->cause == Cause::CLOCKS_APART ? std::optional(apart_of(window)) : std::nullopt;
-    const bool is_of_deaths = window.gap->cause == Cause::PROCESS_DIED;
+    if (window.gap->cause == Cause::PROCESS_DIED) apart_ = unseen_deaths_of(window);
+    const bool is_of_deaths = window.gap->cause == Cause::PROCESS_DIED && !apart_;
     if (is_of_deaths) charge_to_deaths(window);
     if (!is_of_deaths) next_own_step_.reset();
     follows_death_in_ticks_ = is_of_deaths && follows_tick_;
@@ -113,7 +116,7 @@ class TimedLifeCheck final : public LifeCheck {
     std::vector<Time> spent;  // By rank.
   };
 
-  // A gap of ticks that lie across the run's.
+  // A gap of ticks that lie across the run's, or that a death may have cut while no agent looked.
   struct Apart {
     StepRange steps;
     Time followed_at{};  // When the agent came to the last of the ranks that can have caused it.
@@ -363,6 +366,19 @@ class TimedLifeCheck final : public LifeCheck {
         apart.followed_at = std::max(apart.followed_at, process.followed_at);
     }
     return apart;
+  }
+
+  std::optional<Apart> unseen_deaths_of(const query::Window& window) const {
+    if (trace_.blocks()[window.block].cut() != query::Cut::kClock) return std::nullopt;
+    Apart unseen{window.steps};
+    for (const Process& process : processes_) {
+      const Time last_sign =
+          std::max(process.seen_alive_at, process.clock.time_at(process.last_call_ns));
+      if (process.state == State::kDied && names(*window.gap, process.rank) &&
+          process.seen_dead_at - last_sign > kUnseenDeath)
+        unseen.followed_at = std::max(unseen.followed_at, process.seen_dead_at);
+    }
+    return unseen.followed_at > 0s ? std::optional(unseen) : std::nullopt;
   }
 
   // The tick that is open when the agent comes spoils the two of the run's that it lies across, and

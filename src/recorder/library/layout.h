@@ -212,6 +212,7 @@ struct RingHeader {  // NOLINT(clang-analyzer-optin.performance.Padding): by who
   std::atomic<uint32_t> asked_level;  // One more than the least level, while the clock cuts.
   std::atomic<int64_t> drift_ns;      // To be taken into the ring's clock with the next piece.
   std::atomic<int64_t> alive_ns;      // When the process was last seen to run.
+  std::atomic<int64_t> dead_ns;       // When it was first known to have died, or zero.
 
   // For each level, the position after the last piece that was cut at it.
   alignas(64) std::atomic<uint64_t> level_heads[kTickLevels];

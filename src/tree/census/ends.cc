@@ -44,6 +44,7 @@ class AheadNotes {
     note.set_has_long_tail(process.has_long_tail);
     note.set_own_steps(std::max(note.own_steps(), end.own_steps()));
     if (end.has_ns()) note.set_ns(std::max(note.ns(), end.ns()));
+    note.set_unseen_until_ns(std::max(note.unseen_until_ns(), unseen_until_ns(end)));
   }
 
   void write(wire::Ends& ends) {
@@ -100,6 +101,12 @@ wire::Ends list_ends(const wire::Task& task, const TileView& tile) {
       const uint64_t step =
           std::max(process.recorded, process.has_exact_end ? 0 : tile.steps.first);
       departures[{step, died}].push_back(own);
+      if (process.end) {
+        // The end of a process without ticks has no time of its own.
+        const int64_t ns =
+            process.opened_ns ? death_of(own, process).earliest_ns : process.end->ns();
+        ends.set_last_departure_ns(std::max(ends.last_departure_ns(), ns));
+      }
       if (process.end && process.table)
         append(endings.tails, tails_of(own.first, *process.table,
                                        {process.end->tail_ns().data(),
@@ -133,6 +140,7 @@ void join_ends(wire::Ends& into, const wire::Ends& higher, uint32_t ranks) {
   add_endings(*into.mutable_endings(), format::from_message(higher.endings(), ranks), ranks);
   add_endings(*into.mutable_by_calendar(), format::from_message(higher.by_calendar(), ranks),
               ranks);
+  into.set_last_departure_ns(std::max(into.last_departure_ns(), higher.last_departure_ns()));
   into.set_launch(into.launch() + higher.launch());
 }
 

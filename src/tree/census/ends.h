@@ -5,6 +5,9 @@
 
 namespace laggard::tree {
 
+// Less time after a process's last step is only its way out, and not worth ticks.
+inline constexpr double kLongTailNs = 100e6;
+
 // A rank departs in the first record after which it has no part in any step. A census of no steps
 // also notes the ends that lie ahead, and the run's last one has all of them depart.
 wire::Ends list_ends(const wire::Task& task, const TileView& tile);

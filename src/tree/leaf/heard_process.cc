@@ -1,5 +1,9 @@
 #include "tree/leaf/heard_process.h"
 
+#include <algorithm>
+
+#include "model/endings.h"
+
 namespace laggard::tree {
 namespace {
 
@@ -20,11 +24,18 @@ format::Gap::Cause cause_of(Lack lack) {
 
 }  // namespace
 
+int64_t unseen_until_ns(const format::Life::End& end) {
+  if (!end.has_ns() || net::Time(end.doubt_ns()) <= kSilence) return 0;
+  return std::clamp<int64_t>(end.ns(), 0, kLatestDeathNs) +
+         std::min(end.doubt_ns(), kLongestLifeNs);
+}
+
 format::Gap::Cause HeardProcess::why_no_row(uint64_t step) const {
   if (const auto said = lacks.find(step); said != lacks.end()) return cause_of(said->second);
   if (state != wire::Rows::RUNNING && step >= recorded) {
     if (unreadable != Lack::kNone) return cause_of(unreadable);
-    return cuts_step && step == recorded ? format::Gap::PROCESS_DIED : format::Gap::UNKNOWN;
+    const bool may_be_cut = (cuts_step && step == recorded) || step < unseen_until;
+    return may_be_cut ? format::Gap::PROCESS_DIED : format::Gap::UNKNOWN;
   }
   return step < next_step ? format::Gap::RING_FULL : format::Gap::MISSING;
 }

@@ -16,6 +16,10 @@ namespace laggard::tree {
 
 using RegionTable = std::vector<Region>;
 
+// If nobody looked at a process for seconds around its death: the latest that it can have died, on
+// the run's clock. Otherwise zero.
+int64_t unseen_until_ns(const format::Life::End& end);
+
 struct HeardProcess {
   // What the log's roll says of it.
   enum class Listed : uint8_t {
@@ -36,6 +40,8 @@ struct HeardProcess {
   Listed listed = Listed::kNot;
   bool is_recalled = false;  // Only the roll says that it has ended.
   bool cuts_step = false;    // It died in step `recorded`, and has no row for it.
+  // Nobody saw it die, so it may have lived in the ticks from `recorded` up to this one.
+  uint64_t unseen_until = 0;
   bool has_long_tail = false;
   bool has_exact_end =
       false;  // Or else it ended under an earlier schedule, at `recorded` or before.
@@ -57,6 +63,7 @@ struct HeardProcess {
 
   // Its agent.
   net::Time heard_at{};
+  int64_t reported_ns = 0;  // When it sent its latest message, on the run's clock.
   bool agent_leaves = false;
 
   const wire::Observation& observed() const {
@@ -73,7 +80,8 @@ struct HeardProcess {
   // Whether it has no part in any step from `step` on. The time after its last row has a part in
   // the next step if it died there, or if it is long, since a change to ticks would give it rows.
   bool is_over_by(uint64_t step) const {
-    return has_known_end() && recorded + (cuts_step || has_long_tail ? 1 : 0) <= step;
+    return has_known_end() && recorded + (cuts_step || has_long_tail ? 1 : 0) <= step &&
+           unseen_until <= step;
   }
   // Why it has no row for `step`. UNKNOWN if it is absent there, so that its values are zero.
   format::Gap::Cause why_no_row(uint64_t step) const;

@@ -8,14 +8,6 @@
 namespace laggard::tree {
 namespace {
 
-bool adds_up_to(const Schedule& shorter, const Schedule& longer) {
-  return shorter.by_clock() && longer.by_clock() && longer.tick_level >= shorter.tick_level &&
-         longer.first_step >= shorter.first_step &&
-         longer.begin == shorter.mark_of(longer.first_step) &&
-         longer.first_end == shorter.mark_of(shorter.steps_at(longer.first_end)) &&
-         shorter.steps_at(longer.first_end) > longer.first_step;
-}
-
 // One rank's row of a longer tick, in the making.
 struct RowSum {
   RowHeader header{};
@@ -43,7 +35,7 @@ struct RowSum {
 
 // What the roll says of ranks is told again, since that is in the schedule's terms too.
 TileRanks TileRanks::with_longer_ticks(const Plan& plan) const {
-  TileRanks longer(ranks_, plan);
+  TileRanks longer(ranks_, plan, plan.schedule());
   const Schedule& next = longer.schedule_;
   for (size_t place = 0; place < processes_.size(); ++place) {
     const HeardProcess& before = processes_[place];
@@ -65,6 +57,7 @@ TileRanks TileRanks::with_longer_ticks(const Plan& plan) const {
               : next.steps_at(schedule_.mark_of(before.recorded - 1)) + 1;
       process.recorded = std::min(process.recorded, through_last_row);
     }
+    if (!runs) process.unseen_until = longer.ticks_through(unseen_until_ns(*before.end));
     process.has_exact_end &= process.recorded >= next.first_step;
     process.lacks.clear();
     if (!before.observation) continue;

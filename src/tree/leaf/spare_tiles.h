@@ -1,5 +1,6 @@
-// Second copies of the rows of hosts that run their own tile's leaf. If such a host is lost, this
-// aggregator inherits the tile, and its new leaf begins with those rows. One thread.
+// Rows that no leaf works on now, but that may be the only copies once a host is lost: those of
+// hosts that run their own tile's leaf, which this aggregator would inherit, and those of the
+// plan's fallback. One thread.
 #pragma once
 
 #include <map>
@@ -12,13 +13,22 @@ class SpareTiles {
  public:
   // As TileBuffer::take.
   void take(wire::Rows rows, const Plan& plan, net::Time now, wire::Credit& credit);
-  // Frees what is settled, and what the plan has made useless.
+  // The same for the ticks of the plan's standby. Returns whether it now has all up to their end.
+  bool take_standby(uint32_t tile, wire::Rows rows, const Plan& plan, net::Time now);
+  // Takes the rows of a leaf whose schedule is no longer the plan's. Call follow() next.
+  void keep(uint32_t tile, TileBuffer rows) { tiles_.emplace(tile, std::move(rows)); }
+  // Adds rows up to longer ticks, and frees what is settled or can no longer be saved.
   void follow(const Plan& plan);
-  // For a new leaf. It is empty if no rows were kept for that tile.
+  // For a new leaf. It is empty if no rows were kept for that tile by the plan's schedule.
   TileBuffer take_over(uint32_t tile, const Plan& plan);
 
  private:
-  std::map<uint32_t, TileBuffer> tiles_;
+  using Tiles = std::multimap<uint32_t, TileBuffer>;
+
+  // Makes an empty one if there is none.
+  Tiles::iterator find(uint32_t tile, const Plan& plan, const Schedule& schedule);
+
+  Tiles tiles_;  // For each tile, at most one by the plan's schedule and one by its fallback.
 };
 
 }  // namespace laggard::tree

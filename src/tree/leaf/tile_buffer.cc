@@ -29,8 +29,8 @@ std::array<int64_t, kSlabRows> lacks_of(Slab slab) {
 
 }  // namespace
 
-TileBuffer::TileBuffer(RankRange ranks, const Plan& plan)
-    : lives_(ranks, plan),
+TileBuffer::TileBuffer(RankRange ranks, const Plan& plan, const Schedule& schedule)
+    : lives_(ranks, plan, schedule),
       credit_steps_(plan.credit_steps()),
       slots_(credit_steps_ * ranks.count) {}
 

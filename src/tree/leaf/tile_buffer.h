@@ -36,7 +36,8 @@ struct TileView {
 
 class TileBuffer {
  public:
-  TileBuffer(RankRange ranks, const Plan& plan);
+  TileBuffer(RankRange ranks, const Plan& plan) : TileBuffer(ranks, plan, plan.schedule()) {}
+  TileBuffer(RankRange ranks, const Plan& plan, const Schedule& schedule);
 
   // Whether its rows are of any use under `plan`.
   bool suits(const Plan& plan) const { return lives_.schedule() == plan.schedule(); }

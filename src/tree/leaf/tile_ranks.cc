@@ -8,6 +8,7 @@
 #include "format/roll.h"
 #include "model/error.h"
 #include "model/packed_regions.h"
+#include "tree/census/ends.h"
 #include "tree/merge.h"
 #include "tree/own_time.h"
 #include "tree/wire/row_packing.h"
@@ -20,8 +21,6 @@ using Listed = HeardProcess::Listed;
 constexpr size_t kMaxHostNameBytes = 255;
 // Far more than the steps that are usually unsettled at a leaf.
 constexpr int kMostIntervals = 512;
-// Less time after a process's last step is only its way out, and not worth ticks.
-constexpr double kLongTailNs = 100e6;
 
 std::shared_ptr<const std::string> host_called(const std::string& name) {
   return std::make_shared<const std::string>(name, 0, kMaxHostNameBytes);
@@ -64,11 +63,8 @@ uint64_t launch_of(std::span<const HeardProcess> processes) {
   return sum;
 }
 
-TileRanks::TileRanks(RankRange ranks, const Plan& plan)
-    : ranks_(ranks),
-      schedule_(plan.schedule()),
-      released_(plan.released()),
-      processes_(ranks.count) {
+TileRanks::TileRanks(RankRange ranks, const Plan& plan, const Schedule& schedule)
+    : ranks_(ranks), schedule_(schedule), released_(plan.released()), processes_(ranks.count) {
   for (HeardProcess& process : processes_) process.next_step = released_;
   if (plan.wire().has_opening()) admit_only(plan.wire().opening());
 }
@@ -91,6 +87,7 @@ std::optional<std::vector<HeardProcess*>> TileRanks::hear(const wire::Rows& rows
       process->table_digest = digest_of_table(rows.tables(static_cast<int>(batch.table())));
     }
     process->heard_at = now;
+    process->reported_ns = std::max(process->reported_ns, rows.pace().sent_ns());
     process->agent_leaves = rows.flush_asked_ns() != 0;
     process->ring_rows = rows.ring_rows();
     process->dropped_until = std::clamp(batch.dropped_until(), process->dropped_until, kNever - 1);
@@ -119,6 +116,7 @@ void TileRanks::hear_life(const wire::Rows::Batch& batch, HeardProcess& process)
     const bool has_last_tick = !schedule_.is_own(process.recorded - 1) && end.has_ns() &&
                                process.recorded > schedule_.steps_at({end.own_steps(), end.ns()});
     process.cuts_step = batch.state() == wire::Rows::DIED && !has_last_tick;
+    process.unseen_until = ticks_through(unseen_until_ns(end));
     process.has_long_tail = has_long_tail(end);
     process.has_exact_end = process.recorded >= schedule_.first_step;
   }
@@ -135,6 +133,10 @@ void TileRanks::hear_life(const wire::Rows::Batch& batch, HeardProcess& process)
   process.open_region = batch.has_open_region() ? batch.open_region() : UINT32_MAX;
   process.open_for_ms = batch.open_for_ms();
   if (batch.has_observation()) observe(process, batch.observation(), released_);
+}
+
+uint64_t TileRanks::ticks_through(int64_t ns) const {
+  return schedule_.by_clock() && ns > schedule_.begin.ns ? schedule_.steps_at({0, ns}) + 1 : 0;
 }
 
 void TileRanks::hear_agent(const wire::Rows& rows, net::Time now) {
@@ -242,11 +244,12 @@ void TileRanks::list(uint32_t place, Listed listed, const format::Roll::Ahead& e
     const Mark mark{end.own_steps(), end.ns()};
     process.recorded = std::min(schedule_.steps_of_ended(mark, end.has_ns(), true), kNever - 1);
     process.cuts_step = end.died() && process.recorded <= schedule_.steps_at(mark);
+    process.unseen_until = ticks_through(end.unseen_until_ns());
     return;
   }
   // After a change to ticks, its ring may still give rows for the tail that the log already has.
   if (process.recorded > released_) voided_.push_back(place);
-  process.recorded = 0;
+  process.recorded = process.unseen_until = 0;
   process.cuts_step = false;
   process.lacks.clear();
 }
@@ -260,6 +263,10 @@ wire::Progress TileRanks::progress(net::Time now) const {
     progress.set_recorded(std::max(progress.recorded(), process.recorded));
     progress.set_running(progress.running() + runs);
     progress.set_active(progress.active() + (runs && in_touch));
+    if (runs) {
+      add_report(progress, process.reported_ns);
+      progress.set_recorded_by_running(std::max(progress.recorded_by_running(), process.recorded));
+    }
     add_silent(progress, process.owes_rows() && !in_touch, process.next_step);
     runs
         ? progress.set_ring_rows(smaller_ring(progress.ring_rows(), process.ring_rows))

@@ -17,7 +17,7 @@ uint64_t launch_of(std::span<const HeardProcess> processes);
 
 class TileRanks {
  public:
-  TileRanks(RankRange ranks, const Plan& plan);
+  TileRanks(RankRange ranks, const Plan& plan, const Schedule& schedule);
 
   // Takes all that a message says besides its rows. Returns each batch's process, which is null if
   // the rank is not this tile's or belongs to another ring. Empty if a table of regions is lacking.
@@ -55,6 +55,8 @@ class TileRanks {
   bool is_stranger(int64_t opened_unix_ns) const;
   void forget(uint32_t place);
   void hear_life(const wire::Rows::Batch& batch, HeardProcess& process) const;
+  // The end of the ticks that begin before that time. Zero if the schedule has none.
+  uint64_t ticks_through(int64_t ns) const;
   void hear_agent(const wire::Rows& rows, net::Time now);
   void list(uint32_t place, HeardProcess::Listed listed, const format::Roll::Ahead& end);
   std::shared_ptr<const RegionTable> table_for(const std::string& bytes);

@@ -63,10 +63,12 @@ void BlockClock::review_schedule(uint32_t ranks, net::Time now) {
                       .settled = at_.settled,
                       .saved_through = at_.saved_through,
                       .ranks = ranks,
+                      .most_whole = at_.most_whole,
                       .run_is_over = is_over,
                       .gives_up_on_rows = is_over || overdue_end(now) > at_.settled,
                       .is_in_debt = at_.is_in_debt,
-                      .is_hurrying = is_hurrying()});
+                      .is_hurrying = is_hurrying()},
+                     now);
   if (advice.hurry) flush_wishes_.insist_on(std::min(at_.whole_end(), advice.save_below));
   if (!advice.change) {
     if (schedule().by_clock() && at_.progress.silent() == 0 && !is_over)
@@ -156,6 +158,7 @@ std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
     if (!may_be_ending) order.share_of_loan = 1.0 / (1 + hangs_.stalls_survived());
   }
   if (!schedule().is_own(settled)) order.tick_us = tick_ns_at(schedule().tick_level) / 1000;
+  order.only_whole = keeper_.advice().only_whole;
   order.cut = keeper_.cut_for_ledger();
   order.program_steps = schedule().mark_of(end).own_steps;
   return order;

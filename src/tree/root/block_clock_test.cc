@@ -236,6 +236,22 @@ TEST_F(BlockClockTest, GivesUpNoSlowProcessForAnotherHostsSilence) {
   EXPECT_TRUE(clock_.due_block(1h + 900s)->give_up_on_late_rows);
 }
 
+TEST_F(BlockClockTest, KeepsAWishUntilEveryAgentHasReportedSince) {
+  const auto reported = [](uint64_t complete, int64_t sent_ns) {
+    wire::Progress progress = running(complete, 60);
+    add_report(progress, sent_ns);
+    return progress;
+  };
+  clock_.flush_wishes().ask(60, 100, 1s);
+  clock_.observe(reported(10, 99), 3s);
+  clock_.settle(10);
+  clock_.observe(reported(14, 100), 4s);
+  EXPECT_EQ(clock_.due_block(4s).value().steps, (StepRange{10, 4}));
+  clock_.settle(14);
+  clock_.observe(reported(18, 101), 5s);
+  EXPECT_FALSE(clock_.due_block(5s));
+}
+
 TEST_F(BlockClockTest, FlushesWhatIsWholeWithinABeatAndDoesNotChaseTheFastestRank) {
   const auto asking = [](uint64_t complete) {
     wire::Progress progress = running(complete, 60);

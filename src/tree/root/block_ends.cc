@@ -11,6 +11,7 @@
 #include "model/invariant.h"
 #include "model/limits.h"
 #include "model/sequences.h"
+#include "tree/census/ends.h"
 #include "tree/census/opening.h"
 
 namespace laggard::tree {
@@ -108,6 +109,21 @@ format::Placement hosts_of_ended(const wire::Census& census, uint32_t ranks) {
   return hosts.placement;
 }
 
+// Such a rank departs after its last step, and so lived in the time of later steps.
+bool may_have_long_tail(const Endings& endings) {
+  double ns = 0;
+  for (const Tail& tail : endings.tails)
+    ns += tail.longest.empty() ? 0 : static_cast<double>(tail.longest.front().ns);
+  return ns >= kLongTailNs;
+}
+
+// Whether the saved windows reach beyond the ends of all ranks that have departed.
+bool has_saved_past_departed(const format::Header& header, const format::Ledger& ledger) {
+  const int64_t ended_us = ledger.gap_reaches_ns() / 1000 - ledger.start_clock_ns() / 1000;
+  return ledger.saved_through() == ledger.next_step() &&
+         (header.no_clock() || std::cmp_less_equal(ended_us, ledger.elapsed_us()));
+}
+
 }  // namespace
 
 void note_ends(const format::Header& header, const wire::Census& census, uint64_t room_bytes,
@@ -116,18 +132,23 @@ void note_ends(const format::Header& header, const wire::Census& census, uint64_
   format::Ledger& ledger = *manifest.mutable_ledger();
   const wire::Ends& ends = census.ends();
   if (block.first_step() < ledger.next_step()) ledger.clear_gone_at_next_step();
+  if (has_saved_past_departed(header, ledger)) ledger.clear_gap_reaches_ns();
   if (ends.departures().empty() && ends.ahead().empty()) return;
 
   *block.mutable_departures() = ends.departures();
   add_to_roll(ends, header.ranks(), *ledger.mutable_roll());
   ledger.set_launch(ledger.launch() - ends.launch());
+  Endings endings = endings_of(census, ledger, header.ranks());
+  const bool lived_on = may_have_long_tail(endings);
   for (const format::Departure& some : ends.departures()) {
     LAGGARD_EXPECT(some.step() <= ledger.next_step());  // Windows and gaps cover the whole life.
+    if (some.step() > ledger.saved_through() || lived_on)
+      ledger.set_gap_reaches_ns(std::max(ledger.gap_reaches_ns(), ends.last_departure_ns()));
     if (some.step() < ledger.next_step()) continue;
     ledger.set_gone_at_next_step(ledger.gone_at_next_step() +
                                  count_of(format::from_runs(some.ranks(), header.ranks())));
   }
-  if (Endings endings = endings_of(census, ledger, header.ranks()); !endings.empty()) {
+  if (!endings.empty()) {
     *block.mutable_endings() =
         fitted(std::move(endings), std::max(room_bytes / kRoomForDetails, kLeastBytesForDetails));
   }

@@ -43,6 +43,15 @@ bool may_pass_widest_value(const wire::Census& census, bool is_wide) {
          all_ns >= static_cast<double>(kMaxTallyNs);
 }
 
+bool is_gap(const wire::Census::Step& step) { return step.lack() != Gap::UNKNOWN; }
+
+// How many steps come before the second run of whole ones. All, if there is none.
+uint64_t steps_before_second_run(const wire::Census& census) {
+  const auto& steps = census.steps();
+  const auto gap = std::find_if(std::ranges::find_if_not(steps, is_gap), steps.end(), is_gap);
+  return std::find_if_not(gap, steps.end(), is_gap) - steps.begin();
+}
+
 }  // namespace
 
 uint64_t BlockJob::Record::bytes() const {
@@ -148,6 +157,15 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
   };
   if (!order_.give_up_on_late_rows && std::ranges::any_of(census.steps(), is_late))
     return Failure{};
+  if (order_.only_whole) {
+    const uint64_t whole = std::ranges::find_if(census.steps(), is_gap) - census.steps().begin();
+    if (whole == 0) return NotWhole{};
+    if (whole < order_.steps.count) return start_shorter(whole);
+  }
+  if (!order_.has_counts) {
+    census.clear_counts();
+    census.set_more_counts(true);
+  }
   census_ = std::move(census);
   launch_ = launch;
   if (order_.steps.count == 0 && order_.is_last) return LastCensus{std::move(census_)};
@@ -370,6 +388,14 @@ BlockJob::Next BlockJob::give_up() {
   if (is_part()) return start_part(2 * std::max<uint64_t>(order_.steps.count, kBlockSteps));
   if (can_widen()) return too_narrow();
   if (order_.can_wait) return TooEarly{};
+  // Before any time is given up, the counts go, and then each window is tried by itself.
+  if (!census_.counts().empty()) {
+    order_.has_counts = false;
+    *this = BlockJob(header_, ledger_before_, order_);
+    return census_taking();
+  }
+  if (const uint64_t steps = steps_before_second_run(census_); steps < order_.steps.count)
+    return start_shorter(steps);
   start_manifest();
   note_gaps_and_ends(Gap::BUDGET);
   manifest_.mutable_block()->set_full_detail_bytes(fit_ ? fit_->full_detail_bytes()

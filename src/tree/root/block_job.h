@@ -37,6 +37,8 @@ struct BlockOrder {
   uint64_t last_moments_end = 0;
   bool has_crashed = false;  // They get the whole reserve, and no mere loan.
   double share_of_loan = 1;
+  bool only_whole = false;  // It ends before its first gap, whose time another schedule may save.
+  bool has_counts = true;   // Or else the budget has room only for the times.
 };
 
 class BlockJob {
@@ -57,11 +59,13 @@ class BlockJob {
   };
   // A block that can wait would take the room of the run's last.
   struct TooEarly {};
+  // The first step would be a gap, which the order forbids.
+  struct NotWhole {};
   // The answer to an order of no steps that is the last.
   struct LastCensus {
     wire::Census census;
   };
-  using Next = std::variant<wire::Task, Record, Failure, TooNarrow, TooEarly, LastCensus>;
+  using Next = std::variant<wire::Task, Record, Failure, TooNarrow, TooEarly, NotWhole, LastCensus>;
 
   // `ledger` is that of the trace so far, with the size of all its records.
   BlockJob(const format::Header& header, const format::Ledger& ledger, const BlockOrder& order);

@@ -34,7 +34,17 @@ class Displacer {
     return !std::ranges::binary_search(usual_.wire().absent(), aggregator);
   }
 
+  // Only `run` says which ranks share each aggregator's host.
+  bool knows_hosts() const { return cluster_.ranks_beside.size() == load_.size(); }
+
+  // Whether some are absent, and none has come back since the plan before.
+  bool is_failing_over() const {
+    const auto& absent = usual_.wire().absent();
+    return !absent.empty() && std::ranges::includes(absent, before_.wire().absent());
+  }
+
   bool is_beside(uint32_t aggregator, uint32_t tile) const {
+    if (!knows_hosts()) return false;
     const RankRange ranks = cluster_.ranks_beside[aggregator];
     return ranks.within(usual_.tiling().ranks_of({0, tile})).count > 0;
   }
@@ -43,10 +53,13 @@ class Displacer {
     const uint32_t usual = usual_.owner({0, tile});
     if (!before_.has_tree() || before_.tiling() != usual_.tiling()) return usual;
     const uint32_t last = before_.owner({0, tile});
-    if (is_present(last)) return displaced_.contains(tile) ? last : usual;
+    // Its leaf may have the only copy of a lost host's rows.
+    const bool stays = is_failing_over() || (knows_hosts() && displaced_.contains(tile));
+    if (is_present(last)) return stays ? last : usual;
     // The heir has a second copy of the rows of that owner's host.
     const auto heir = before_.heir(tile, cluster_.aggregators);
-    return is_beside(last, tile) && heir && is_present(*heir) ? *heir : usual;
+    const bool may_have_copy = !knows_hosts() || is_beside(last, tile);
+    return may_have_copy && heir && is_present(*heir) ? *heir : usual;
   }
 
   std::optional<uint32_t> least_busy_apart_from(uint32_t tile) const {
@@ -76,7 +89,7 @@ void displace_leaves(wire::Plan& plan, const net::Cluster& cluster, const Plan& 
   plan.clear_displaced();
   Plan usual(cluster.aggregators.size());
   usual.learn(plan);
-  if (!usual.has_tree() || cluster.ranks_beside.size() != cluster.aggregators.size()) return;
+  if (!usual.has_tree()) return;
   const std::vector<uint32_t> owners = Displacer(usual, cluster, before).owners();
   for (uint32_t tile = 0; tile < owners.size(); ++tile) {
     if (owners[tile] == usual.owner({0, tile})) continue;

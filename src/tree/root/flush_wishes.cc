@@ -18,7 +18,8 @@ void FlushWishes::observe(const Standing& at, uint64_t block_steps, net::Time no
   // A wish names the fastest rank's step. To chase that would make a block of each step of the
   // slowest. That ranks have ended is saved only with the step after their last.
   const bool has_backlog = at.whole_end() >= at.settled + block_steps;
-  if (progress.silent() == 0 && !has_backlog && now - asked_at_ >= kBeat + kHeartbeat)
+  const bool all_are_heard = progress.silent() == 0 && has_reports_since(progress, asked_ns_);
+  if (all_are_heard && !has_backlog && now - asked_at_ >= kBeat + kHeartbeat)
     through_ = std::min(through_, at.most_whole + (progress.running() < at.ranks ? 1 : 0));
   // One more block closes once all the steps that were asked for are whole.
   if (at.whole_end() >= asked_through_) insist_on(asked_through_);

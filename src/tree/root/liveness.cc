@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "tree/wire/plan.h"
+
 namespace laggard::tree {
 namespace {
 
@@ -23,9 +25,10 @@ Liveness::Liveness(uint32_t aggregators, uint32_t self, const wire::Plan& inheri
     : self_(self), changed_at_(now), began_at_(now), met_at_(now) {
   // Whatever took the old root may have taken others, and the failover has already cost time.
   const net::Time patience = inherited.epoch() == 0 ? kFirstContact : kFailure / 2;
-  peers_.assign(
-      aggregators,
-      {.heard_at = now + patience - kFailure, .unsuspected_until = now, .benched_until = now});
+  peers_.assign(aggregators, {.heard_at = now + patience - kFailure,
+                              .unsuspected_until = now,
+                              .benched_until = now,
+                              .host_suspected_until = now});
   for (const uint32_t aggregator : inherited.absent()) {
     if (aggregator < aggregators) peers_[aggregator].given_up = true;
   }
@@ -91,6 +94,16 @@ bool Liveness::suspect(uint32_t aggregator, net::Time now, std::string_view why)
   return is_news;
 }
 
+bool Liveness::suspect_link(uint32_t aggregator, std::span<const net::Address> addresses,
+                            net::Time now) {
+  if (!suspect(aggregator, now)) return false;
+  for (size_t other = 0; other < peers_.size(); ++other) {
+    if (share_a_host(addresses[other], addresses[aggregator]))
+      peers_[other].host_suspected_until = now + kExclusion;
+  }
+  return true;
+}
+
 void Liveness::discount_pause(net::Time pause) {
   for (Peer& peer : peers_) peer.heard_at += pause;
 }
@@ -110,13 +123,16 @@ bool Liveness::is_overdue(uint32_t aggregator, net::Time now) const {
   return aggregator != self_ && !peer.given_up && silence_of(peer, now) >= kOverdue;
 }
 
-std::vector<uint32_t> Liveness::unfit(net::Time now, bool with_benched) const {
+std::vector<uint32_t> Liveness::unfit(net::Time now, Unfit who) const {
   std::vector<uint32_t> absent;
   for (uint32_t aggregator = 0; aggregator < peers_.size(); ++aggregator) {
-    if (!hears(aggregator, now) || (with_benched && now < peers_[aggregator].benched_until)) {
+    const Peer& peer = peers_[aggregator];
+    if (!hears(aggregator, now) || (who >= Unfit::kBenched && now < peer.benched_until) ||
+        (who == Unfit::kOnSuspectedHost && now < peer.host_suspected_until)) {
       absent.push_back(aggregator);
     }
   }
+  if (who == Unfit::kOnSuspectedHost) return absent;
   if (absent.size() == peers_.size()) {  // Someone must work: the one suspected longest ago.
     const auto turn = [&](uint32_t index) {
       return std::pair(!hears(index, now), peers_[index].benched_until);
@@ -151,8 +167,10 @@ std::vector<uint32_t> Liveness::review(std::vector<uint32_t> absent, uint32_t ti
   for (uint32_t aggregator = 0; aggregator < peers_.size(); ++aggregator) {
     peers_[aggregator].given_up = !hears(aggregator, now);
   }
-  std::vector<uint32_t> wanted = unfit(now, true);
-  if (!can_spare(wanted.size(), tiles)) wanted = unfit(now, false);
+  std::vector<uint32_t> wanted = unfit(now, Unfit::kOnSuspectedHost);
+  if (wanted.size() == peers_.size() || !can_spare(wanted.size(), tiles))
+    wanted = unfit(now, Unfit::kBenched);
+  if (!can_spare(wanted.size(), tiles)) wanted = unfit(now, Unfit::kUnheard);
   if (!can_spare(wanted.size(), tiles)) {
     std::erase_if(wanted,
                   [&](uint32_t index) { return !std::ranges::binary_search(absent, index); });

@@ -1,6 +1,7 @@
 // The root's view of which aggregators can be given work. One thread.
 #pragma once
 
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -39,6 +40,9 @@ class Liveness {
   // news.
   bool suspect(uint32_t aggregator, net::Time now,
                std::string_view why = "is at one end of a broken link");
+  // The same for the end of a broken link. Links mostly break between hosts, so the others at its
+  // host go without nodes too, if the rest can do their work. `addresses` are the aggregators'.
+  bool suspect_link(uint32_t aggregator, std::span<const net::Address> addresses, net::Time now);
   // After a pause of this process, in which it could hear nobody.
   void discount_pause(net::Time pause);
 
@@ -62,14 +66,18 @@ class Liveness {
     bool given_up = false;  // Only a reply brings it back, not a longer timeout.
     net::Time unsuspected_until{};
     net::Time benched_until{};
+    net::Time host_suspected_until{};
     int returns = 0;
     net::Time returned_at{};
   };
 
+  // Who goes without nodes. Each takes in the one before.
+  enum class Unfit { kUnheard, kBenched, kOnSuspectedHost };
+
   static net::Time silence_of(const Peer& peer, net::Time now);
   bool hears(uint32_t aggregator, net::Time now) const;
   bool is_overdue(uint32_t aggregator, net::Time now) const;
-  std::vector<uint32_t> unfit(net::Time now, bool with_benched) const;
+  std::vector<uint32_t> unfit(net::Time now, Unfit who) const;
   bool can_spare(size_t aggregators, uint32_t tiles) const;
 
   uint32_t self_;

@@ -45,9 +45,11 @@ uint64_t Patience::overdue_end(const Standing& at, bool by_clock, uint64_t block
   // Other rings are about to overflow. Giving up an eighth of them at a time keeps records few.
   // Ticks only get longer. After an outage of all hosts, the others are just behind the first.
   const uint64_t ring = progress.ring_rows();
+  const uint64_t filled =
+      progress.has_recorded_by_running() ? progress.recorded_by_running() : progress.recorded();
   if (progress.may_drop() && progress.active() > 0 && !by_clock && returned_at_ <= now - kStall &&
-      progress.recorded() > at.settled + ring - ring / 8) {
-    end = std::max(end, progress.recorded() - (ring - ring / 4));
+      filled > at.settled + ring - ring / 8) {
+    end = std::max(end, std::min(filled - (ring - ring / 4), progress.recorded()));
   }
   return end;
 }

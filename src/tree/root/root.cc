@@ -51,7 +51,7 @@ Root::Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& t
       known_(known),
       found_a_tree_(known.has_tree()),
       announced_at_(io.now()),
-      clock_due_at_(io.now() + kClockPatience),
+      elected_at_(io.now()),
       guest_waits_until_(io.now() + kReconnection),
       liveness_(cluster.aggregators.size(), self, known.wire(), io.now(), follows_rival),
       clock_(settings, io.now()) {
@@ -64,11 +64,11 @@ Root::Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& t
       liveness_.expect_failure(index);
   }
   read_log();
-  clock_.keeper().resume();
+  clock_.keeper().resume(known.wire(), ledger_.next_step());
   if (header_ && ledger_.saved_through() == ledger_.next_step())
     clock_.patience().resume_running(ranks_not_gone() + ledger_.gone_at_next_step());
   if (log_has_lost_steps()) clock_.keeper().resume_with(schedule_of(known.wire().schedule()));
-  *plan_.mutable_schedule() = to_wire(clock_.schedule());
+  clock_.keeper().write_to(plan_);
   update_owners(false);
 }
 
@@ -204,14 +204,16 @@ void Root::update_schedule() {
   clock_.review_schedule(plan_.ranks(), io_.now());
   const Schedule& schedule = clock_.schedule();
   const bool is_new = schedule != schedule_of(plan_.schedule());
-  if (!is_new && clock_.widest_block_steps() == plan_.widest_block_steps()) return;
+  if (!is_new && clock_.widest_block_steps() == plan_.widest_block_steps() &&
+      clock_.keeper().has_standby() == plan_.fallback().is_standby())
+    return;
   if (is_new) {
     spdlog::info("from step {} on, {}", schedule.first_step,
                  schedule.by_clock() ? fmt::format("the clock cuts ticks of {} ms",
                                                    tick_ns_at(schedule.tick_level) / 1'000'000)
                                      : "the program's steps count again");
   }
-  *plan_.mutable_schedule() = to_wire(schedule);
+  clock_.keeper().write_to(plan_);
   plan_.set_widest_block_steps(clock_.widest_block_steps());
   announce_new_plan();
   // Silent ranks have had their time, and the others need only send their rows again.
@@ -412,6 +414,7 @@ void Root::follow(BlockJob::Next next) {
     return;
   }
   if (std::holds_alternative<BlockJob::TooEarly>(next)) return clock_.hangs().put_off();
+  if (std::holds_alternative<BlockJob::NotWhole>(next)) return clock_.keeper().end_rescue();
   auto* record = std::get_if<BlockJob::Record>(&next);
   if (!record) {
     retry_at_ = io_.now() + kBlockRetry;
@@ -436,6 +439,13 @@ void Root::append_exhausted() {
 
 // Rings learn the run's clock only once there is a header, so whoever writes that may start it.
 bool Root::may_start_clock() const { return io_.now() >= clock_due_at_; }
+
+// The calendar may have been set since the run's clock began. So it is started again only for rows
+// that wait for it, and not while every host that may remember it is merely silent.
+void Root::note_need_of_clock() {
+  clock_due_at_ =
+      std::min(clock_due_at_, std::max(elected_at_ + kClockPatience, io_.now() + kSilence));
+}
 
 void Root::append_header() {
   clock_due_at_ = io_.now();
@@ -496,7 +506,7 @@ void Root::append(const format::Manifest& manifest, std::string body) {
 void Root::take_reply(const wire::HeartbeatReply& reply) {
   timeout_.note_delay(liveness_.heard_from(reply.aggregator(), io_.now()), io_.now());
   for (const uint32_t suspect : reply.suspects())
-    has_suspects_ |= liveness_.suspect(suspect, io_.now());
+    has_suspects_ |= liveness_.suspect_link(suspect, cluster_.aggregators, io_.now());
   if (reply.lacks_memory()) {
     short_of_memory_ = {short_of_memory_ ? short_of_memory_->first : io_.now(), io_.now()};
     has_suspects_ |= liveness_.suspect(reply.aggregator(), io_.now(), "is short of memory");
@@ -504,6 +514,7 @@ void Root::take_reply(const wire::HeartbeatReply& reply) {
   // Every agent that runs has had the time to say when its ranks began.
   if (reply.has_wanted_footing() && io_.now() - announced_at_ >= kWaking)
     propose_footing(footing_for(reply.wanted_footing()));
+  if (reply.ranks() != 0 || reply.needs_clock()) note_need_of_clock();
   if (ranks_heard_ == 0 && reply.ranks() <= kMaxRanks) ranks_heard_ = reply.ranks();
   clock_.flush_wishes().ask(reply.flush_through(), reply.flush_asked_ns(), io_.now());
 }
@@ -515,6 +526,7 @@ void Root::take_refusal(uint32_t aggregator) {
 
 void Root::take_progress(const wire::Progress& progress) {
   leaves_roll_ = progress.roll();
+  if (progress.active() > 0 || progress.some_ended()) note_need_of_clock();
   const bool all_known = progress.silent() == 0 && !progress.some_nameless() && leaves_know_roll();
   const bool foreign =
       ledger_.placement_saved() && all_known && progress.launch() != ledger_.launch();

@@ -66,6 +66,7 @@ class Root : public std::enable_shared_from_this<Root> {
  private:
   bool is_idle() const;
   void read_log();
+  void note_need_of_clock();
   bool log_has_lost_steps() const;
   void update_owners(bool just_settled);
   void update_schedule();
@@ -104,7 +105,8 @@ class Root : public std::enable_shared_from_this<Root> {
   const bool found_a_tree_;  // Then an earlier root has saved a header.
   wire::Plan plan_;
   net::Time announced_at_;
-  net::Time clock_due_at_;
+  const net::Time elected_at_;
+  net::Time clock_due_at_ = net::kNoDeadline;
   net::Time guest_waits_until_;
   Liveness liveness_;
   BlockClock clock_;

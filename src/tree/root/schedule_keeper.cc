@@ -1,6 +1,7 @@
 #include "tree/root/schedule_keeper.h"
 
 #include "model/check.h"
+#include "tree/timing.h"
 
 namespace laggard::tree {
 
@@ -9,18 +10,86 @@ void ScheduleKeeper::note_ledger(const format::Ledger& ledger) {
   LAGGARD_CHECK(saved.ParseFromString(ledger.cut()));
   saved_schedule_ = schedule_of(saved);
   elapsed_ns_ = static_cast<int64_t>(ledger.elapsed_us()) * 1000;
+  gap_reaches_ns_ = ledger.gap_reaches_ns();
 }
 
-const Advice& ScheduleKeeper::review(Situation at) {
+void ScheduleKeeper::resume(const wire::Plan& known, uint64_t settled) {
+  const Schedule last = schedule_of(known.schedule());
+  const bool is_unsaved = last != Schedule{} && last.first_step == settled;
+  schedule_ = is_unsaved ? last : saved_schedule_;
+  if (const wire::Fallback& other = known.fallback(); known.has_fallback() && last == schedule_)
+    fallback_ = Fallback{schedule_of(other.schedule()), other.first_step(), other.whole_end(),
+                         other.is_standby()};
+}
+
+void ScheduleKeeper::write_to(wire::Plan& plan) const {
+  *plan.mutable_schedule() = to_wire(schedule_);
+  plan.clear_fallback();
+  if (!fallback_) return;
+  *plan.mutable_fallback()->mutable_schedule() = to_wire(fallback_->schedule);
+  plan.mutable_fallback()->set_first_step(fallback_->first_step);
+  plan.mutable_fallback()->set_whole_end(fallback_->whole_end);
+  plan.mutable_fallback()->set_is_standby(fallback_->is_standby);
+}
+
+const Advice& ScheduleKeeper::review(Situation at, net::Time now) {
+  if (fallback_ && fallback_->first_step != at.settled) fallback_.reset();
+  // Every new plan makes all ranks silent, so the one that has no ticks may be the last to be
+  // heard.
+  const bool may_be_unheard = at.progress.silent() > 0 && !at.gives_up_on_rows;
+  some_keep_steps_ = at.progress.pace().keeps_steps() || (some_keep_steps_ && may_be_unheard);
   at.elapsed_ns = elapsed_ns_;
+  at.gap_reaches_ns = gap_reaches_ns_;
   at.saved_schedule = saved_schedule_;
   at.budget_level = budget_level_;
-  advice_ = advise(schedule_, at);
-  if (advice_.change) {
-    LAGGARD_CHECK(advice_.change->first_step == at.settled || advice_.change == saved_schedule_);
-    schedule_ = *advice_.change;
-  }
+  at.owes_ticks = owes_ticks_ && !some_keep_steps_;
+  at.way_back = advice_.way_back;
+  advice_ = choose(at, now);
+  advice_.change ? change_to(*advice_.change, at) : review_standby(at);
   return advice_;
+}
+
+void ScheduleKeeper::review_standby(const Situation& at) {
+  if (at.most_whole > at.settled || some_keep_steps_) {
+    if (has_standby() && !schedule_.by_clock()) fallback_.reset();
+  } else if (const auto ticks =
+                 fallback_ || rescue_ ? std::nullopt : standby_ticks(schedule_, at)) {
+    fallback_ = Fallback{*ticks, at.settled, at.settled + uint64_t{2} * kBlockSteps, true};
+  }
+}
+
+Advice ScheduleKeeper::choose(const Situation& at, net::Time now) {
+  const bool has_whole_steps =
+      std::min(at.progress.complete(), at.progress.recorded()) > at.settled;
+  if (rescue_ && at.settled < rescue_->whole_end && (has_whole_steps || now < rescue_->until))
+    return {
+        .save_below = rescue_->whole_end, .hurry = true, .will_change = true, .only_whole = true};
+  const std::optional<Rescue> ended = std::exchange(rescue_, std::nullopt);
+  if (ended && ended->if_in_vain && at.settled == schedule_.first_step) return {ended->if_in_vain};
+
+  const bool is_held_up = at.progress.silent() > 0 && at.progress.silent_from() <= at.settled;
+  held_up_since_ = is_held_up ? std::optional(held_up_since_.value_or(now)) : std::nullopt;
+  // A mere outage must not cost a run its steps.
+  const bool has_steps = has_standby() && !schedule_.by_clock();
+  if (fallback_ && held_up_since_ &&
+      (at.gives_up_on_rows || (!has_steps && now - *held_up_since_ >= kHang))) {
+    rescue_ = Rescue{fallback_->whole_end, now + kSettling,
+                     has_steps ? std::optional(schedule_) : std::nullopt};
+    return {fallback_->schedule};
+  }
+  return some_keep_steps_ && !schedule_.by_clock() ? Advice() : advise(schedule_, at);
+}
+
+void ScheduleKeeper::change_to(const Schedule& next, const Situation& at) {
+  LAGGARD_CHECK(next.first_step == at.settled || next == saved_schedule_);
+  if (rescue_ || some_keep_steps_ || (fallback_ && adds_up_to(fallback_->schedule, next))) {
+    fallback_.reset();
+  } else if (!adds_up_to(schedule_, next) && at.most_whole > at.settled) {
+    fallback_ = Fallback{schedule_, at.settled, at.most_whole};
+  }
+  owes_ticks_ = rescue_ && !next.by_clock();
+  held_up_since_.reset();
+  schedule_ = next;
 }
 
 }  // namespace laggard::tree

@@ -1,5 +1,11 @@
 // Holds the run's schedule for the root, from one block's boundary to the next. A schedule needs no
-// record of its own: it counts once a block that was cut by it is saved. One thread.
+// record of its own: it counts once a block that was cut by it is saved.
+//
+// Most changes ask for all unsettled rows again, which a lost host cannot answer. So the schedule
+// before stays as a *fallback*, and if some rank stays silent, the run goes back to it for as long
+// as it takes to save the steps that were whole. While the run waits for a step that may never
+// come, the fallback is a *standby* of ticks, which is used only if rows are about to be given up.
+// One thread.
 #pragma once
 
 #include <string>
@@ -14,12 +20,18 @@ class ScheduleKeeper {
  public:
   // With each record.
   void note_ledger(const format::Ledger& ledger);
-  // For a new root: the schedule that the last saved record was cut by.
-  void resume() { schedule_ = saved_schedule_; }
+  // For a new root. It goes on with its predecessor's schedule if that begins with the unsettled
+  // steps, since the leaves' rows are cut by it, and else with that of the last saved record.
+  void resume(const wire::Plan& known, uint64_t settled);
   // If the record that had it is lost.
   void resume_with(const Schedule& schedule) { schedule_ = schedule; }
   // Follows the advice for that situation, of which it fills in what the ledger and the budget say.
-  const Advice& review(Situation at);
+  const Advice& review(Situation at, net::Time now);
+  // The next step of the fallback is not whole after all.
+  void end_rescue() { rescue_.reset(); }
+  // Sets the schedule and its fallback.
+  void write_to(wire::Plan& plan) const;
+  bool has_standby() const { return fallback_ && fallback_->is_standby; }
 
   // The budget cannot hold the present ticks, even in the widest window.
   void lengthen_ticks() { budget_level_ = std::min(schedule_.tick_level + 1, kTickLevels - 1); }
@@ -32,9 +44,33 @@ class ScheduleKeeper {
   const Advice& advice() const { return advice_; }
 
  private:
+  // As in the plan.
+  struct Fallback {
+    Schedule schedule;
+    uint64_t first_step = 0;
+    uint64_t whole_end = 0;
+    bool is_standby = false;
+  };
+  // The run has fallen back, and saves the steps that were whole.
+  struct Rescue {
+    uint64_t whole_end = 0;
+    net::Time until{};  // Rows that have not come by then are waited for no longer.
+    std::optional<Schedule> if_in_vain;  // To return to, if nothing gets saved.
+  };
+
+  void review_standby(const Situation& at);
+  Advice choose(const Situation& at, net::Time now);
+  void change_to(const Schedule& next, const Situation& at);
+
+  std::optional<Fallback> fallback_;
+  std::optional<net::Time> held_up_since_;  // By ranks that have sent no row of this schedule.
+  std::optional<Rescue> rescue_;
+  bool owes_ticks_ = false;
+  bool some_keep_steps_ = false;
   Schedule schedule_;
   Schedule saved_schedule_;
   int64_t elapsed_ns_ = 0;
+  int64_t gap_reaches_ns_ = 0;
   std::optional<uint32_t> budget_level_;  // Until it changes, the schedule has it.
   Advice advice_;
 };

@@ -50,6 +50,14 @@ Schedule schedule_of(const wire::Schedule& message) {
           .returns = message.returns()};
 }
 
+bool adds_up_to(const Schedule& shorter, const Schedule& longer) {
+  return shorter.by_clock() && longer.by_clock() && longer.tick_level >= shorter.tick_level &&
+         longer.first_step >= shorter.first_step &&
+         longer.begin == shorter.mark_of(longer.first_step) &&
+         longer.first_end == shorter.mark_of(shorter.steps_at(longer.first_end)) &&
+         shorter.steps_at(longer.first_end) > longer.first_step;
+}
+
 void join_pace(wire::Pace& into, const wire::Pace& other) {
   into.set_keeps_steps(into.keeps_steps() || other.keeps_steps());
   into.set_sent_ns(std::max(into.sent_ns(), other.sent_ns()));

@@ -17,7 +17,8 @@ constexpr int64_t kQuietRowsASecond = 200;
 constexpr int64_t kLeastTicksOfARun = 32;
 // Shorter ticks are worth a short block only if they are so many levels shorter.
 constexpr uint32_t kLevelsWorthABlock = 2;
-// The one window that leads back to steps takes in up to this much of ticks that are whole.
+// If the budget has no room for a short block, the window that leads back to steps takes in up to
+// this much of ticks that are whole.
 constexpr net::Time kMostLeadingBack = 2 * kBeat;
 
 // The floor that the root asks of the recorders. They cut longer ticks when they must.
@@ -49,7 +50,8 @@ Schedule ticks_from_here(const Schedule& schedule, const Situation& at, uint32_t
   // whose full ring has merged that step with others. So the gap goes on to one moment for all.
   const Mark saved = schedule.mark_of(at.saved_through);
   if (!schedule.by_clock() && saved.own_steps < clock.begin.own_steps) {
-    clock.begin = {saved.own_steps, tick_end(std::max(settled_ns, saved.ns), clock.tick_level)};
+    clock.begin = {saved.own_steps,
+                   tick_end(std::max({settled_ns, saved.ns, at.gap_reaches_ns}), clock.tick_level)};
   }
   // A piece that reached over the gap's end would take its part of the first tick with it.
   if (clock.begin.ns != 0 && at.saved_through < at.settled)
@@ -94,7 +96,7 @@ Advice turn_to_ticks(const Schedule& schedule, const Situation& at) {
 // A change of kind makes the leaves ask for all rows again, so it waits for silent ranks if it can.
 Advice advise_on_steps(const Schedule& schedule, const Situation& at) {
   const wire::Pace& pace = at.progress.pace();
-  if (pace.wants_clock() || pace.too_fast()) return turn_to_ticks(schedule, at);
+  if (pace.wants_clock() || pace.too_fast() || at.owes_ticks) return turn_to_ticks(schedule, at);
   if (at.progress.silent() > 0 && !at.gives_up_on_rows) return {};
   switch (judge_steps(at.progress, schedule.mark_of(at.settled).own_steps, at.run_is_over)) {
     case Verdict::kSteps:
@@ -114,6 +116,17 @@ Advice advise_on_steps(const Schedule& schedule, const Situation& at) {
   return turn_to_ticks(schedule, at);
 }
 
+// The ticks before the way back are saved first. Their rows may come seconds late, as when they
+// wait for their functions' names.
+Advice go_back_at(Mark way_back, const Schedule& schedule, const Situation& at) {
+  const uint64_t ticks_end = schedule.steps_at({0, way_back.ns - 1});
+  if (at.settled >= ticks_end) return {steps_from_here(schedule, at, way_back.own_steps)};
+  return {.save_below = ticks_end,
+          .hurry = at.progress.complete() >= ticks_end,
+          .will_change = at.progress.recorded() >= ticks_end,
+          .way_back = way_back};
+}
+
 // Each process must have ended a step since the last tick, with none merged.
 Advice return_to_steps(const Schedule& schedule, const Situation& at) {
   const wire::Pace& pace = at.progress.pace();
@@ -122,9 +135,10 @@ Advice return_to_steps(const Schedule& schedule, const Situation& at) {
   const uint64_t whole_end = std::min(at.progress.complete(), at.progress.recorded());
   const bool has_ticks_to_save =
       whole_end > at.settled + 1 + kMostLeadingBack / net::Time(tick_ns_at(schedule.tick_level));
-  if (has_ticks_to_save || pace.too_fast()) return {.hurry = !at.is_in_debt};
+  if ((has_ticks_to_save && at.is_in_debt) || pace.too_fast()) return {.hurry = !at.is_in_debt};
   if (pace.last_step_end_ns() <= begin.ns || pace.most().steps() <= begin.own_steps) return {};
-  return {steps_from_here(schedule, at, pace.most().steps())};
+  if (at.is_in_debt) return {steps_from_here(schedule, at, pace.most().steps())};
+  return go_back_at({pace.most().steps(), pace.last_step_end_ns()}, schedule, at);
 }
 
 // Ticks are as long as the longest that a recorder has cut since the settled ones, or the floor.
@@ -137,6 +151,7 @@ Advice advise_on_ticks(const Schedule& schedule, const Situation& at) {
   if (pace.tick_level() > schedule.tick_level ||
       (least > schedule.least_tick_level && (all_heard || !at.run_is_over)))
     return {ticks_from_here(schedule, at, std::max(level, schedule.tick_level))};
+  if (at.way_back && all_heard && !pace.too_fast()) return go_back_at(*at.way_back, schedule, at);
   if (!all_heard || at.run_is_over) return {};
   if (least < schedule.least_tick_level || level < schedule.tick_level)
     return {ticks_from_here(schedule, at, level)};
@@ -150,6 +165,16 @@ Advice advise_on_ticks(const Schedule& schedule, const Situation& at) {
 }
 
 }  // namespace
+
+std::optional<Schedule> standby_ticks(const Schedule& schedule, const Situation& at) {
+  const wire::Pace& pace = at.progress.pace();
+  const bool awaits_step = !schedule.by_clock() && pace.fewest_running().is_off_steps() &&
+                           net::Time(pace.sent_ns() - pace.last_step_end_ns()) >= 2 * kBeat;
+  if (!awaits_step || !pace.has_regions() || at.progress.silent() > 0 ||
+      pace.released() < at.settled)
+    return std::nullopt;
+  return ticks_from_here(schedule, at, std::max(pace.tick_level(), kUsualTickLevel));
+}
 
 Advice advise(const Schedule& schedule, const Situation& at) {
   const wire::Pace& pace = at.progress.pace();

@@ -28,6 +28,7 @@ Plan::Change Plan::learn(const wire::Plan& other) {
   const uint64_t released = std::max(plan_.released(), other.released());
   const uint64_t saved_through = std::max(plan_.saved_through(), other.saved_through());
   const int64_t note_asked_ns = std::max(plan_.note_asked_ns(), other.note_asked_ns());
+  const uint32_t clock_starter = std::max(plan_.clock_starter(), other.clock_starter());
   const bool ended = plan_.ended() || other.ended();
   if (!plan_.has_opening() && other.has_opening()) *plan_.mutable_opening() = other.opening();
   if (!plan_.has_footing() && other.has_footing()) *plan_.mutable_footing() = other.footing();
@@ -51,6 +52,7 @@ Plan::Change Plan::learn(const wire::Plan& other) {
   plan_.set_released(released);
   plan_.set_saved_through(saved_through);
   plan_.set_note_asked_ns(note_asked_ns);
+  plan_.set_clock_starter(clock_starter);
   plan_.set_ended(ended);
   return change;
 }

@@ -68,6 +68,17 @@ class Plan {
   uint64_t released() const { return plan_.released(); }
   bool ended() const { return plan_.ended(); }
   Schedule schedule() const { return schedule_of(plan_.schedule()); }
+  // Whether rows that were cut by that schedule may yet be saved in place of the present one's.
+  bool may_fall_back_to(const Schedule& other) const {
+    return plan_.has_fallback() && released() == plan_.fallback().first_step() &&
+           schedule_of(plan_.fallback().schedule()) == other;
+  }
+  // The ticks that agents send while the run waits for a step, if any.
+  std::optional<Schedule> standby() const {
+    if (!plan_.fallback().is_standby() || schedule().by_clock()) return std::nullopt;
+    const Schedule ticks = schedule_of(plan_.fallback().schedule());
+    return may_fall_back_to(ticks) ? std::optional(ticks) : std::nullopt;
+  }
   // A leaf takes rows this far past the settled steps: one block to code while the next arrives.
   uint64_t credit_steps() const {
     return uint64_t{2} * std::clamp(plan_.widest_block_steps(), kBlockSteps, kMaxWideBlockSteps);

@@ -1,0 +1,36 @@
+// Decides when a role's reading of the run's clock is of known age. Any one message may have waited
+// in a socket for seconds, so a reading counts only if it answers a question of a moment ago, and
+// comes from a role whose own reading counts. One thread.
+#pragma once
+
+#include "net/node.h"
+#include "tree/timing.h"
+
+namespace laggard::tree {
+
+class FreshClock {
+ public:
+  bool is_fresh() const { return is_fresh_; }
+  // No role has a better reading.
+  void vouch() { is_fresh_ = true; }
+
+  // Takes the answer to a question. Returns whether that has made the clock fresh.
+  bool time_round_trip(net::Time sent_at, net::Time now) {
+    if (is_fresh_) return false;
+    if (now - sent_at <= longest_round_trip_) {
+      is_fresh_ = true;
+    } else if (sent_at >= missed_at_) {
+      missed_at_ = now;
+      longest_round_trip_ *= 2;
+    }
+    return is_fresh();
+  }
+
+ private:
+  // A reading counts if its round trip was this short. That doubles with each that was not.
+  net::Time longest_round_trip_ = kClocksAgree;
+  net::Time missed_at_ = net::Time::min();
+  bool is_fresh_ = false;
+};
+
+}  // namespace laggard::tree
