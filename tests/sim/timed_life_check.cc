@@ -369,7 +369,8 @@ class TimedLifeCheck final : public LifeCheck {
   }
 
   std::optional<Apart> unseen_deaths_of(const query::Window& window) const {
-    if (trace_.blocks()[window.block].cut() != query::Cut::kClock) return std::nullopt;
+    const bool may_be_ticks = follows_tick_ || (follows_gap_ && !next_own_step_);
+    if (!may_be_ticks) return std::nullopt;
     Apart unseen{window.steps};
     for (const Process& process : processes_) {
       const Time last_sign =
