@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/packed_regions.h"
 #include "recorder/library/region_table.h"
 #include "tree/timing.h"
 
@@ -30,6 +31,18 @@ net::Time longer_than_a_step(const Pace& own) {
   return std::max(
       {net::Time(kLeastTailNs), kStepsInATail * net::Time(own.lengths.usual_ns),
        std::min(kStepsInATail * longest, std::max(kPatienceWithNextStep, 2 * longest))});
+}
+
+// A server goes on making calls, or waits for them. This one has been in one stay in a work region
+// for most of its life, as in a first step that is slow.
+bool starts_slowly(const RingStatus& status) {
+  const net::Time age(status.pace.known_ns - status.pace.opened_ns);
+  if (status.state != ProcessState::kRunning || status.pace.steps > 0 || status.open_region < 0 ||
+      age >= kPatienceWithNextStep || 2 * net::Time(status.open_for_ns) < age)
+    return false;
+  const std::vector<Region> regions = unpack_regions(status.regions);
+  return status.open_region < std::ssize(regions) &&
+         regions[status.open_region].kind == RegionKind::kWork;
 }
 
 wire::Pace::Count count_of(const RingStatus& status) {
@@ -74,6 +87,7 @@ wire::Pace pace_of(const RingStatus& status) {
   pace.set_stepless(own.steps == 0
                         ? runs && since_step >= first_step_patience
                         : fewest.is_off_steps() && busy_since_step(own) >= kPatienceWithNextStep);
+  if (fewest.is_off_steps()) pace.set_only_slow_starts(starts_slowly(status));
   if (pace.stepless()) pace.set_steps_of_stepless(own.steps);
   if (runs) {
     const bool is_stepping = since_step < kBeat + 2 * net::Time(own.lengths.usual_ns);

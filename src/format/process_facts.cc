@@ -61,6 +61,7 @@ Life::End to_message(const LifeEnd& end) {
   message.set_lived_ns(end.lived_ns);
   if (end.doubt_ns) message.set_doubt_ns(*end.doubt_ns);
   message.mutable_tail_ns()->Assign(end.tail_ns.begin(), end.tail_ns.end());
+  message.set_lost_tail(end.lost_tail);
   message.set_in_mpi_finalize(end.in_mpi_finalize);
   return message;
 }
@@ -71,6 +72,7 @@ LifeEnd from_message(const Life::End& message) {
           .lived_ns = message.lived_ns(),
           .doubt_ns = given(message.has_doubt_ns(), message.doubt_ns()),
           .tail_ns = {message.tail_ns().begin(), message.tail_ns().end()},
+          .lost_tail = message.lost_tail(),
           .in_mpi_finalize = message.in_mpi_finalize()};
 }
 

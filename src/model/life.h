@@ -25,6 +25,7 @@ struct LifeEnd {
   // The tail: its time after its last row under the present schedule, which is in no step. By place
   // in its table of regions, and empty if there is none.
   std::vector<int64_t> tail_ns{};
+  bool lost_tail = false;  // The start of it is not in there: see AfterStep for where that is kept.
   // It finished by calling that, and may be blocked there until all others call it too.
   bool in_mpi_finalize = false;
 

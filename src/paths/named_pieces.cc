@@ -1,6 +1,7 @@
 #include "paths/named_pieces.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "model/schedule.h"
@@ -79,6 +80,12 @@ class PieceNamer {
 
 void name_pieces(const Translator& translator, int64_t unix_ahead_ns, Unsaved& unsaved) {
   const PieceNamer namer(translator, unix_ahead_ns, unsaved.base_ns.value_or(0));
+  if (auto& ns = unsaved.merged_after_last_step) {
+    const auto next = std::ranges::find(unsaved.pieces, unsaved.own_steps, &LoosePiece::step);
+    const int64_t later_ns = next == unsaved.pieces.end() ? 0 : unsaved.end_ns - next->begin_ns;
+    const int64_t end_ns = unsaved.end_unix_ns - unix_ahead_ns - later_ns;
+    ns = translator.translate(*ns, end_ns - std::reduce(ns->begin(), ns->end()), end_ns);
+  }
   for (LoosePiece& piece : std::exchange(unsaved.pieces, {}))
     namer.name(std::move(piece), unsaved.pieces);
   for (size_t later = unsaved.pieces.size(); later-- > 1;) {

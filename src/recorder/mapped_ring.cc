@@ -131,7 +131,7 @@ Lack check_shape(const RingShape& shape, const IndexEntry& entry, size_t file_by
   }
   const bool is_sound = shape.rank == entry.rank && shape.ranks == entry.ranks &&
                         shape.max_regions <= kMaxRowValues &&
-                        shape.table_offset >= RingOffsets(shape.max_regions).table &&
+                        shape.table_offset >= RingOffsets(shape.max_regions).after_step &&
                         shape.table_offset <= shape.pieces_offset &&
                         shape.ring_bytes >= sizeof(PieceHeader) &&
                         ring_file_bytes(shape) == file_bytes;

@@ -31,12 +31,6 @@ Value value_at(const char* values, size_t index) {
   return value;
 }
 
-int64_t to_ns(int64_t ticks, const PieceStart& start) {
-  constexpr auto kLongest = static_cast<double>(kMaxStepNs);
-  return static_cast<int64_t>(
-      std::clamp(static_cast<double>(ticks) * start.ns_a_tick, 0.0, kLongest));
-}
-
 int64_t ticks_since(const PieceStart& start, int64_t ticks) {
   return static_cast<int64_t>(static_cast<uint64_t>(ticks) - start.ticks);
 }
@@ -137,11 +131,11 @@ void PieceReader::follow_other_reader(uint64_t head) {
 
 int64_t PieceReader::last_call_ns() const {
   const int64_t last_ticks = ring_->open.last_ticks;
-  return start_.ns + to_ns(ticks_since(start_, last_ticks), start_);
+  return start_.ns + start_.to_ns(ticks_since(start_, last_ticks));
 }
 
 int64_t PieceReader::deadline_ns() const {
-  return start_.ns + to_ns(ticks_since(start_, start_.deadline_ticks), start_);
+  return start_.ns + start_.to_ns(ticks_since(start_, start_.deadline_ticks));
 }
 
 void PieceReader::close_open_piece(int64_t ns) {
@@ -221,7 +215,7 @@ std::optional<PieceReader::Ended> PieceReader::copy_open_piece(int64_t ns, bool 
       static_cast<int64_t>(static_cast<uint64_t>(sum_of(accounts, &Account::ticks)) - busy_ticks);
   int64_t& open_ticks = accounts[account_of(region)].ticks;
   if (is_in_call && unbooked > 0 && unbooked <= open_ticks &&
-      to_ns(unbooked, start_) <= ns - last_call_ns() + kDiedInCallNs)
+      start_.to_ns(unbooked) <= ns - last_call_ns() + kDiedInCallNs)
     open_ticks -= unbooked;
   if (open.adding == OpenPiece::kGranted) complete_addition(open, accounts);
   if (ring_->open.start.checksum != start_.checksum || ring_->head.load() != head_ ||
@@ -231,7 +225,7 @@ std::optional<PieceReader::Ended> PieceReader::copy_open_piece(int64_t ns, bool 
 
   Ended ended{.header = {}, .ns = std::vector<int64_t>(regions_)};
   PieceHeader& piece = ended.header;
-  const int64_t called_ns = start_.ns + to_ns(busy_ticks, start_);
+  const int64_t called_ns = start_.ns + start_.to_ns(busy_ticks);
   piece.step = start_.step;
   piece.begin_ns = start_.ns;
   piece.end_ns = std::clamp(ns, called_ns, called_ns + kMaxStepNs);
@@ -243,13 +237,13 @@ std::optional<PieceReader::Ended> PieceReader::copy_open_piece(int64_t ns, bool 
   for (uint16_t each = 0; each < regions_; ++each) {
     const Account& account = accounts[account_of(each)];
     ended.ns[each] =
-        account.added_ns + to_ns(account.ticks, start_) + (each == region ? piece.still_ns : 0);
+        account.added_ns + start_.to_ns(account.ticks) + (each == region ? piece.still_ns : 0);
     if (ended.ns[each] != 0) piece.count = each + 1;
   }
   // The first call after the tick's end has booked the still part, and is yet to publish it.
   const int64_t late_ticks = busy_ticks - ticks_since(start_, start_.deadline_ticks);
   if (!piece.is_overdue && late_ticks > 0 && late_ticks <= open_ticks)
-    piece.still_ns += to_ns(late_ticks, start_);
+    piece.still_ns += start_.to_ns(late_ticks);
   return ended;
 }
 
@@ -267,6 +261,26 @@ bool PieceReader::close_sound_piece(int64_t ns, bool is_in_call) {
 std::vector<int64_t> PieceReader::peek_at_open_piece(int64_t ns) const {
   if (start_.position != head_) return {};
   return copy_open_piece(ns, /*is_in_call=*/true).value_or(Ended{}).ns;
+}
+
+std::optional<std::vector<int64_t>> PieceReader::merged_after_last_step() const {
+  if (shape_.table_offset < RingOffsets(shape_.max_regions).table) return std::nullopt;
+  const auto* const live = part_of<AfterStep>(ring_, RingOffsets(shape_.max_regions).after_step);
+  const AfterStep after = *live;
+  if (after.regions > shape_.max_regions || after.steps != steps_ || steps_ == 0)
+    return std::nullopt;
+  std::vector<int64_t> ns(after.bytes() / sizeof(int64_t));
+  std::memcpy(ns.data(), live, after.bytes());
+  if (after.checksum != seal_of(ns.data(), after.bytes())) return std::nullopt;
+  ns.erase(ns.begin(), ns.end() - after.regions);
+  if (after.is_open != 0) {
+    if (!open_ || open_->header.step >= steps_ || unknown_.first_ns != INT64_MAX)
+      return std::nullopt;
+    ns.resize(std::max<size_t>(ns.size(), open_->header.count));
+    for (size_t region = 0; region < open_->header.count; ++region) ns[region] += open_->ns[region];
+  }
+  if (std::ranges::any_of(ns, [](int64_t value) { return value < 0; })) return std::nullopt;
+  return ns;
 }
 
 std::optional<Piece> PieceReader::at(uint64_t position) {

@@ -20,6 +20,10 @@ class PieceReader final : public PieceSource {
   void refresh();
   bool finished() const override { return finished_; }
   void note_death() { has_died_ = true; }
+  bool ends_within_step() const override {
+    return start_.begins_step == 0 || (open_ && open_->header.count > 0);
+  }
+  std::optional<std::vector<int64_t>> merged_after_last_step() const override;
   bool has_ended() const override { return finished_ || has_died_; }
   uint64_t steps() const { return steps_; }
   // So many have ended since the open piece began, at the least.

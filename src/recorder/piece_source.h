@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "recorder/library/layout.h"
 
@@ -40,6 +41,11 @@ class PieceSource {
   virtual const PieceStart& start() const = 0;
   virtual bool finished() const = 0;
   virtual bool has_ended() const = 0;
+  // Whether the last piece, which may be open or freed, reaches past the end of the last step.
+  virtual bool ends_within_step() const = 0;
+  // If one piece holds the end of the last step and time after it: that time, by region. Empty if
+  // no piece does, or if the time is not known. See AfterStep.
+  virtual std::optional<std::vector<int64_t>> merged_after_last_step() const = 0;
 
   // The first sound piece from `position` on.
   virtual std::optional<Piece> at(uint64_t position) = 0;

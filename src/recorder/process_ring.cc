@@ -177,6 +177,8 @@ class ProcessRing final : public Ring {
     }
     const PieceStart& start = pieces_.start();
     Unsaved unsaved{.pieces = {},
+                    .ends_within_step = pieces_.ends_within_step(),
+                    .merged_after_last_step = pieces_.merged_after_last_step(),
                     .has_freed = pieces_.tail() > 0,
                     .released_steps = ring_->released,
                     .base_ns = has_clock() ? base_ns_ : told_ahead_ns_,
@@ -362,7 +364,8 @@ class ProcessRing final : public Ring {
             .ns = has_clock() ? std::optional(known().ns) : std::nullopt,
             .lived_ns = lived_ns(),
             .doubt_ns = doubt_ns_,
-            .tail_ns = rows_.tail(steps)};
+            .tail_ns = rows_.tail(steps).ns,
+            .lost_tail = rows_.tail(steps).is_lost};
   }
 
   // The inverse of laggard_ring_bytes. With wide rows in the ring, it goes by the mean of those

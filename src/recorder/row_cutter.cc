@@ -243,6 +243,15 @@ std::vector<int64_t> RowCutter::time_after(Mark begin) {
   return ns;
 }
 
+bool RowCutter::lacks_start_of(uint64_t own_step) {
+  const auto reading = std::pair(position_, passed_);
+  seek({own_step, INT64_MIN});
+  const std::optional<Piece> piece = pieces_.at(position_);
+  std::tie(position_, passed_) = reading;
+  return piece && piece->header.step == own_step ? !piece->header.begins_step
+                                                 : pieces_.ends_within_step();
+}
+
 bool RowCutter::ends_in_span_before(Mark begin, int64_t tick_ns) {
   const auto reading = std::pair(position_, passed_);
   seek(begin);

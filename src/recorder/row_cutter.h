@@ -25,6 +25,8 @@ class RowCutter {
 
   // Each region's time from `begin` on, as far as it can be read. The last is not zero.
   std::vector<int64_t> time_after(Mark begin);
+  // Whether that misses the first part of a step, which was merged with those before, or is gone.
+  bool lacks_start_of(uint64_t own_step);
 
   // Whether the last piece reaches over `begin`, and counts wholly in the span before.
   bool ends_in_span_before(Mark begin, int64_t tick_ns);

@@ -1,5 +1,7 @@
 #include "recorder/scheduled_rows.h"
 
+#include <algorithm>
+#include <functional>
 #include <utility>
 
 namespace laggard {
@@ -51,9 +53,21 @@ void ScheduledRows::read(uint64_t first, uint64_t end, size_t regions, std::stri
   }
 }
 
-const std::vector<int64_t>& ScheduledRows::tail(uint64_t steps) {
-  if (!tail_) tail_ = cutter_.time_after(mark_of(steps));
-  return *tail_;
+// A row that is no step of the program takes a merged piece whole, with its part of the tail.
+const ScheduledRows::Tail& ScheduledRows::tail(uint64_t steps) {
+  if (tail_) return *tail_;
+  Tail& tail = tail_.emplace(Tail{.ns = cutter_.time_after(mark_of(steps))});
+  if (!has_clock_ || steps == 0 || !schedule_.is_own(steps - 1) ||
+      !cutter_.lacks_start_of(mark_of(steps).own_steps))
+    return tail;
+  if (const auto start = pieces_.merged_after_last_step()) {
+    tail.ns.resize(std::max(tail.ns.size(), start->size()));
+    std::ranges::transform(*start, tail.ns, tail.ns.begin(), std::plus{});
+    while (!tail.ns.empty() && tail.ns.back() == 0) tail.ns.pop_back();
+  } else {
+    tail.is_lost = true;
+  }
+  return tail;
 }
 
 }  // namespace laggard

@@ -37,6 +37,8 @@ struct LoosePiece {
 struct Unsaved {
   std::vector<LoosePiece> pieces;
   bool ends_in_damage = false;
+  bool ends_within_step = false;  // These two are as in PieceSource.
+  std::optional<std::vector<int64_t>> merged_after_last_step{};
   bool has_freed = false;       // Earlier pieces were settled.
   uint64_t released_steps = 0;  // So many of the process's own steps were.
 

@@ -94,6 +94,9 @@ void describe(const Unsaved& unsaved, bool has_clock, stored::Process& process) 
   process.set_end_unix_ns(unsaved.end_unix_ns);
   process.set_own_steps(unsaved.own_steps);
   process.set_ends_in_damage(unsaved.ends_in_damage);
+  process.set_ends_within_step(unsaved.ends_within_step);
+  if (const auto& ns = unsaved.merged_after_last_step)
+    process.mutable_merged_after_last_step()->mutable_ns()->Assign(ns->begin(), ns->end());
   process.set_has_freed_pieces(unsaved.has_freed);
   if (unsaved.has_freed || unsaved.released_steps > 0)
     *process.mutable_freed() = freed_from(unsaved, has_clock);

@@ -58,6 +58,14 @@ bool SegmentPieces::finished() const {
   return process_.life().state() == static_cast<uint32_t>(ProcessState::kFinished);
 }
 
+std::optional<std::vector<int64_t>> SegmentPieces::merged_after_last_step() const {
+  const auto& ns = process_.merged_after_last_step().ns();
+  const auto is_in_range = [](int64_t value) { return value >= 0 && value <= kMaxStepNs; };
+  if (!process_.has_merged_after_last_step() || !std::ranges::all_of(ns, is_in_range))
+    return std::nullopt;
+  return std::vector(ns.begin(), ns.end());
+}
+
 bool SegmentPieces::has_ended() const {
   return process_.life().state() != static_cast<uint32_t>(ProcessState::kRunning);
 }

@@ -18,6 +18,8 @@ class SegmentPieces final : public PieceSource {
   uint64_t tail() const override { return tail_; }
   const PieceStart& start() const override { return start_; }
   bool finished() const override;
+  bool ends_within_step() const override { return process_.ends_within_step(); }
+  std::optional<std::vector<int64_t>> merged_after_last_step() const override;
   bool has_ended() const override;
   std::optional<Piece> at(uint64_t position) override;
   bool ends_in_damage(uint64_t position) const override;

@@ -50,7 +50,8 @@ RingStatus SegmentRing::status() {
   if (!life.has_end()) return status;
   status.ending = format::from_message(life.end());
   status.ending->own_steps = known().own_steps;
-  status.ending->tail_ns = rows_->tail(status.steps);
+  status.ending->tail_ns = rows_->tail(status.steps).ns;
+  status.ending->lost_tail = rows_->tail(status.steps).is_lost;
   if (has_clock()) status.ending->ns = known().ns;
   return status;
 }

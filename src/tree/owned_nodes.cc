@@ -41,6 +41,7 @@ void OwnedNodes::reassign() {
   below_.clear();
   above_.clear();
   heartbeat_ = 0;
+  assigned_at_ = io_.now();
   if (!plan_.has_tree()) return;
   const Tiling tiling = plan_.tiling();
   const bool same_tiles = std::exchange(tiling_, tiling) == tiling;
@@ -152,7 +153,9 @@ OwnedNodes::Child* OwnedNodes::find_child(TreeNode node) {
 
 // All but the whereabouts, which take long to gather.
 wire::Progress OwnedNodes::progress_of(const OwnedNode& owned) const {
-  if (owned.tile) return owned.tile->lives().progress(roll_call_at());
+  // The roll can tell a new leaf of an end sooner than the agent or the segment that has its tail.
+  const bool awaits_tails = io_.now() - assigned_at_ < kSilence;
+  if (owned.tile) return owned.tile->lives().progress(roll_call_at(), awaits_tails);
   wire::Progress progress = owned.children.front().progress;
   progress.clear_whereabouts();
   for (const Child& child : std::span(owned.children).subspan(1))

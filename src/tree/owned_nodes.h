@@ -116,6 +116,7 @@ class OwnedNodes {
   std::set<uint32_t> below_;
   std::set<uint32_t> above_;
   net::Time awake_since_ = net::kAtOnce;  // When it heard that the last rest would end.
+  net::Time assigned_at_{};
   uint64_t heartbeat_ = 0;
   OwnTime own_time_;
 };

@@ -5,6 +5,7 @@
 #include "query/endings.h"
 #include "sim/named_run.h"
 #include "sim/violation.h"
+#include "store/segment_names.h"
 
 namespace laggard::sim {
 namespace {
@@ -340,6 +341,68 @@ TEST(LostHost, OfALargeRunTakesThreeSecondsAtMost) {
     scenario.steps = 50;
     scenario.adapt = [at](Program& program) { program.stays[1] = {Stay::End::kLost, at}; };
     EXPECT_GE(NamedRun(0, scenario).finish().saved_steps, (at - 3s - kAllStarted) / 1s) << at / 1ms;
+  }
+}
+
+// Rank 1 ends its steps while the stores are out and its ring is full, and its life half a second
+// later. Rank 0 goes on.
+Endings endings_after_a_full_ring(Fate fate) {
+  Scenario scenario = plain_scenario(2, 2);
+  scenario.phases = {{Gait::kEqual, 14s}, {Gait::kHang, 15s}, {Gait::kEqual, 30s}};
+  scenario.rough = true;  // No other may fill a ring.
+  scenario.adapt = [fate](Program& program) {
+    for (Part& part : program.parts)
+      part = {.host = part.host,
+              .step_time = 200ms,
+              .ends_at = 30s,
+              .ring_rows = 4096,
+              .values = {},
+              .ends_with_a_call = false};
+    program.parts[1].ring_rows = 40;
+    program.parts[1].ends_at = 14500ms;
+    program.parts[1].fate = fate;
+  };
+  NamedRun run(0, scenario);
+  run.world.run_until(2s);
+  for (Machine* store : run.deployment.stores) store->crash(16s);
+  run.world.run_until(14100ms);
+  for (Process& process : run.deployment.application.processes()) process.end_step();
+  const TraceCounts counts = run.finish();
+  EXPECT_EQ(counts.clock_steps, 0);
+  EXPECT_TRUE(run.deployment.application.processes()[1].steps.back().dropped);
+  return run.trace().endings();
+}
+
+TEST(Tail, IsKeptThoughTheRingHadNoRoomForTheLastStep) {
+  for (const Fate fate : {Fate::kFinishes, Fate::kDies})
+    EXPECT_THAT(endings_after_a_full_ring(fate).lost_tails, testing::IsEmpty());
+}
+
+// Host 1's steps are saved and its end is in the roll, but its tail is only in a segment. The other
+// host ends while no aggregator runs, so a new one could end the run before it has read that.
+TEST(Tail, IsKeptThoughANewLeafLearnsOfTheEndFromTheRollFirst) {
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
+    Scenario scenario = plain_scenario(2, 2);
+    scenario.phases = {{Gait::kEqual, 3s}, {Gait::kHang, 20s}};
+    scenario.adapt = [](Program& program) {
+      for (Part& part : program.parts) {
+        part.windows = Windows::kSteps;
+        part.ends_with_a_call = false;
+        part.ends_at = part.host == 1 ? 5s : 20s;
+      }
+      program.stays[1] = {Stay::End::kGivenBack, 5s};
+    };
+    NamedRun run(seed, scenario);
+    run.world.run_until(4s);
+    for (Process& process : run.deployment.application.processes()) process.end_step();
+    run.world.run_until(19s);
+    for (Machine* aggregator : run.deployment.aggregators) aggregator->crash(2s);
+    run.world.tamper = [&](net::Service service, net::Bytes& message) {
+      if (run.world.now() < 23500ms && store::parse_segment_message(service, *message))
+        message = std::make_shared<std::string>();
+    };
+    run.finish();
+    EXPECT_THAT(run.trace().endings().lost_tails, testing::IsEmpty());
   }
 }
 

@@ -16,6 +16,7 @@
 // RingGrowth for a process with many regions.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdint>
@@ -146,6 +147,13 @@ struct PieceStart {
   // Steps are merged for haste if they are too fast, or if the clock cuts. Others become gaps.
   uint32_t in_haste;
   uint64_t hasty_head;  // The position after the last piece that merged steps for haste.
+
+  // By the rate that was known at the start. A stray write may have left any number of ticks.
+  int64_t to_ns(int64_t some_ticks) const {
+    constexpr auto kLongest = static_cast<double>(kMaxStepNs);
+    return static_cast<int64_t>(
+        std::clamp(static_cast<double>(some_ticks) * ns_a_tick, 0.0, kLongest));
+  }
 };
 
 // The piece in progress, from which the agent knows a process that makes no call for a long time.
@@ -250,6 +258,19 @@ struct RingLabels {
   char group[kNameBytes];
 };
 
+// A piece that merges steps becomes a gap. But its part after the last of their ends begins the
+// process's tail if no further step ends, so that part is also kept here, outside the ring.
+// Followed by a value for each of `regions`.
+struct AfterStep {
+  uint32_t checksum;  // Of all that follows.
+  uint16_t regions;
+  // While the piece is open, the values are what must be added to its own: none is above zero.
+  uint16_t is_open;
+  uint64_t steps;  // That had ended.
+
+  size_t bytes() const { return sizeof(AfterStep) + size_t{regions} * sizeof(int64_t); }
+};
+
 // A process's region table only grows, and has its counts too. It is a run of these, each followed
 // by its name.
 struct RegionHeader {
@@ -272,12 +293,14 @@ struct RingOffsets {
         far_marks(labels + sizeof(RingLabels)),
         levels(far_marks + (regions + 63) / 64 * sizeof(uint64_t)),
         entries(levels + kMaxProcessCounts * sizeof(CountLevel)),
-        table(entries + regions * sizeof(RegionEntry)) {}
+        after_step(entries + regions * sizeof(RegionEntry)),
+        table(after_step + sizeof(AfterStep) + regions * sizeof(int64_t)) {}
 
   size_t labels;
   size_t far_marks;  // A bit for each region past kNearRegions that has a part in the open piece.
   size_t levels;
   size_t entries;
+  size_t after_step;  // A recorder of release 1.4.0 has none, and its table begins here.
   size_t table;
 };
 static_assert(RingOffsets(100).labels <= 4096);

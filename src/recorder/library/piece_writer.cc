@@ -20,6 +20,9 @@ constexpr int64_t kLateByNs = 1000;
 constexpr uint64_t kMomentTicks = 10'000;
 // What a stray write could leave in place of a drift is far more than clocks do.
 constexpr int64_t kMostDriftAtOnceNs = 3'600'000'000'000;
+// A copy of the accounts takes up to a microsecond, which shorter steps cannot afford for a whole
+// run.
+constexpr int64_t kNsForACopy = 200'000;
 
 }  // namespace
 
@@ -104,6 +107,33 @@ LAGGARD_PUBLISHES void PieceWriter::end_tick(Still still) {
   deadline_ticks_ = open_.last_ticks + usual_rate_.to_ticks(kShortestTickNs);
 }
 
+LAGGARD_PUBLISHES void PieceWriter::add_accounts_to(AfterStep& after, int64_t sign) const {
+  auto* const values = reinterpret_cast<int64_t*>(&after + 1);
+  const uint32_t regions = regions_.size();
+  for (; after.regions < regions; ++after.regions) store_in_loop(values[after.regions], int64_t{0});
+  for_each_open(regions, [&](size_t region, const Account& open) {
+    values[region] +=
+        sign * (std::clamp<int64_t>(open.added_ns, 0, kMaxStepNs) + start_.to_ns(open.ticks));
+  });
+  after.checksum = seal_of(&after, after.bytes()) + (is_intact() ? 0 : 1);
+}
+
+// These two keep the AfterStep: as a step's end is passed over, and as its piece is published.
+LAGGARD_PUBLISHES void PieceWriter::open_after_step() {
+  AfterStep& after = after_step();
+  after = {.checksum = 0, .regions = 0, .is_open = 1, .steps = ring_.steps() + 1};
+  add_accounts_to(after, -1);
+}
+
+LAGGARD_PUBLISHES void PieceWriter::close_after_step() {
+  AfterStep& after = after_step();
+  if (after.steps != ring_.steps() || after.is_open == 0 || after.regions > regions_.size() ||
+      after.checksum != seal_of(&after, after.bytes()))
+    return;
+  after.is_open = 0;
+  add_accounts_to(after, 1);
+}
+
 // Without room, the step's end is passed over, and only the clock can still make use of its time.
 LAGGARD_PUBLISHES void PieceWriter::end_step(uint16_t region, Lack lack) {
   const Still still{region, book(region, clock_.ticks())};
@@ -113,6 +143,10 @@ LAGGARD_PUBLISHES void PieceWriter::end_step(uint16_t region, Lack lack) {
       ring_.has_room_for_step(largest_piece_bytes(), clock_cuts())) {
     return publish(Reason::kStep, still, lack);
   }
+  // While the clock cuts, the ticks hold the tail unless the root takes them back.
+  const auto passed_over = static_cast<int64_t>(ring_.steps() - start_.step);
+  if (!clock_cuts() || start_.to_ns(open_.last_ticks - start_.ticks) >= passed_over * kNsForACopy)
+    open_after_step();
   ring_.count_step();
   if (open_.last_ticks >= deadline_ticks_) end_tick(still);
 }
@@ -245,6 +279,7 @@ LAGGARD_PUBLISHES void PieceWriter::publish(Reason reason, Still still, Lack lac
     header().level_heads[start_.tick_level].store(ring_.head(), std::memory_order_relaxed);
   }
   reach(Stage::kAppended);
+  if (merged && !ends_step) close_after_step();
   if (ends_step) ring_.count_step();
   const bool was_in_haste = start_.in_haste != 0;
   note_pace(reason, piece);

@@ -141,6 +141,12 @@ class PieceWriter {
   size_t largest_piece_bytes() const { return piece_bytes(regions_.size(), true); }
   void warm_up_publishing() const;
   void end_tick(Still still);
+  AfterStep& after_step() const {
+    return *part_of<AfterStep>(ring_.header(), RingOffsets(max_regions_).after_step);
+  }
+  void open_after_step();
+  void close_after_step();
+  void add_accounts_to(AfterStep& after, int64_t sign) const;
   void publish(Reason reason, Still still, Lack lack);
   // False if a stray write has hit the accounts, or a value is out of range.
   [[nodiscard]] bool append_open(const PieceHeader& piece, TickRate rate, bool for_tick);
@@ -175,6 +181,7 @@ class PieceWriter {
   uint64_t burst_end_ = 0;   // The position after the latest burst.
   uint64_t fast_steps_ = 0;  // In a row.
   uint32_t unbalanced_ = 0;
+  uint16_t max_regions_ = header().shape.max_regions;
   Underway underway_;
 };
 

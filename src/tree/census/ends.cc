@@ -38,9 +38,11 @@ class AheadNotes {
   void add(RankRange own, const HeardProcess& process) {
     const format::Life::End& end = *process.end;
     const bool died = process.state == wire::Rows::DIED;
-    auto& [note, ranks] = notes_[{process.recorded, died, process.has_long_tail, end.has_ns()}];
+    auto& [note, ranks] =
+        notes_[{process.recorded, died, process.has_tail, process.has_long_tail, end.has_ns()}];
     ranks.push_back(own);
     note.set_died(died);
+    note.set_has_tail(process.has_tail);
     note.set_has_long_tail(process.has_long_tail);
     note.set_own_steps(std::max(note.own_steps(), end.own_steps()));
     if (end.has_ns()) note.set_ns(std::max(note.ns(), end.ns()));
@@ -55,7 +57,8 @@ class AheadNotes {
   }
 
  private:
-  std::map<std::tuple<uint64_t, bool, bool, bool>, std::pair<format::Roll::Ahead, Ranks>> notes_;
+  std::map<std::tuple<uint64_t, bool, bool, bool, bool>, std::pair<format::Roll::Ahead, Ranks>>
+      notes_;
 };
 
 void write(const Departures& departures, wire::Ends& ends) {
@@ -111,7 +114,8 @@ wire::Ends list_ends(const wire::Task& task, const TileView& tile) {
         append(endings.tails, tails_of(own.first, *process.table,
                                        {process.end->tail_ns().data(),
                                         static_cast<size_t>(process.end->tail_ns_size())}));
-      if (!process.end && process.has_long_tail) endings.lost_tails.push_back(own);
+      if (process.end ? process.end->lost_tail() : process.has_tail)
+        endings.lost_tails.push_back(own);
     } else if (tile.steps.count == 0 && process.listed == Listed::kNot) {
       ahead.add(own, process);
     } else {

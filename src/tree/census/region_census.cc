@@ -11,7 +11,7 @@
 namespace laggard::tree {
 namespace {
 
-// Later names always fold. That bounds a census, and the names that a whole trace can come to have.
+// A census lists no more than so many of the largest regions.
 constexpr int kMostListed = 4 * kMaxRegions;
 
 void add_calls(wire::Census::Region& region, uint64_t calls, uint64_t shortest_ns) {
@@ -20,6 +20,14 @@ void add_calls(wire::Census::Region& region, uint64_t calls, uint64_t shortest_n
   region.set_fewest_calls(first ? calls : std::min(region.fewest_calls(), calls));
   region.set_shortest_call_ns(first ? shortest_ns
                                     : std::min(region.shortest_call_ns(), shortest_ns));
+}
+
+// A region that holds up one rank matters, however little the others spend in it.
+void keep_largest_of(const wire::Census& census, size_t most, std::vector<int>& places) {
+  std::ranges::stable_sort(places, std::greater{},
+                           [&](int place) { return census.regions(place).most_ns(); });
+  places.resize(std::min(places.size(), most));
+  std::ranges::sort(places);
 }
 
 class RegionList {
@@ -43,12 +51,22 @@ class RegionList {
       listed.set_wait_ranks(listed.wait_ranks() + more.wait_ranks());
       listed.set_most_ns(std::max(listed.most_ns(), more.most_ns()));
       add_calls(listed, more.fewest_calls(), more.shortest_call_ns());
-    } else if (census_.regions_size() < kMostListed) {
+    } else {
       wire::Census::Region& listed = *census_.add_regions() = more;
       by_name_[listed.region().name()] = &listed;
-    } else {
-      census_.set_more_regions(true);
     }
+  }
+
+  // Those that stay keep their order.
+  void keep_largest() && {
+    if (census_.regions_size() <= kMostListed) return;
+    std::vector<int> places(census_.regions_size());
+    std::iota(places.begin(), places.end(), 0);
+    keep_largest_of(census_, kMostListed, places);
+    auto& regions = *census_.mutable_regions();
+    for (int next = 0; const int place : places) regions.SwapElements(next++, place);
+    regions.DeleteSubrange(kMostListed, regions.size() - kMostListed);
+    census_.set_more_regions(true);
   }
 
  private:
@@ -107,11 +125,13 @@ void list_regions(const TileView& tile, std::span<const RankTotals> totals, wire
   }
   RegionList list(census);
   for (const wire::Census::Region& region : in_order) list.add(region);
+  std::move(list).keep_largest();
 }
 
 void join_regions(wire::Census& into, const wire::Census& higher) {
   RegionList list(into);
   for (const wire::Census::Region& region : higher.regions()) list.add(region);
+  std::move(list).keep_largest();
   if (higher.more_regions()) into.set_more_regions(true);
 }
 
@@ -125,11 +145,7 @@ void describe_regions(const wire::Census& census, format::Block& block) {
       const std::string& name = census.regions(place).region().name();
       return name == kOtherWork || name == kOtherWaits;
     });
-    // A region that holds up one rank matters, however little the others spend in it.
-    std::ranges::stable_sort(chosen, std::greater{},
-                             [&](int place) { return census.regions(place).most_ns(); });
-    chosen.resize(std::min(chosen.size(), kMaxRegions - folds.size()));
-    std::ranges::sort(chosen);
+    keep_largest_of(census, kMaxRegions - folds.size(), chosen);
     block.set_folded(!chosen.empty());
   }
   std::vector<Region> regions;

@@ -42,6 +42,7 @@ struct HeardProcess {
   bool cuts_step = false;    // It died in step `recorded`, and has no row for it.
   // Nobody saw it die, so it may have lived in the ticks from `recorded` up to this one.
   uint64_t unseen_until = 0;
+  bool has_tail = false;
   bool has_long_tail = false;
   bool has_exact_end =
       false;  // Or else it ended under an earlier schedule, at `recorded` or before.

@@ -117,6 +117,7 @@ void TileRanks::hear_life(const wire::Rows::Batch& batch, HeardProcess& process)
                                process.recorded > schedule_.steps_at({end.own_steps(), end.ns()});
     process.cuts_step = batch.state() == wire::Rows::DIED && !has_last_tick;
     process.unseen_until = ticks_through(unseen_until_ns(end));
+    process.has_tail = !end.tail_ns().empty() || end.lost_tail();
     process.has_long_tail = has_long_tail(end);
     process.has_exact_end = process.recorded >= schedule_.first_step;
   }
@@ -239,6 +240,7 @@ void TileRanks::list(uint32_t place, Listed listed, const format::Roll::Ahead& e
   process.state = end.died() ? wire::Rows::DIED : wire::Rows::FINISHED;
   process.is_recalled = !process.end;
   process.unreadable = Lack::kNone;
+  process.has_tail = end.has_tail() || end.has_long_tail();
   process.has_long_tail = end.has_long_tail();
   if (listed == Listed::kAhead) {
     const Mark mark{end.own_steps(), end.ns()};
@@ -254,20 +256,23 @@ void TileRanks::list(uint32_t place, Listed listed, const format::Roll::Ahead& e
   process.lacks.clear();
 }
 
-wire::Progress TileRanks::progress(net::Time now) const {
+wire::Progress TileRanks::progress(net::Time now, bool awaits_tails) const {
   wire::Progress progress;
   progress.set_complete(kNever);
   for (uint32_t rank = ranks_.first; const HeardProcess& process : processes_) {
     const RankRange own{rank++, 1};
+    const bool owes_tail =
+        awaits_tails && process.listed == Listed::kAhead && process.has_tail && !process.end;
+    const bool owes = process.owes_rows() || owes_tail;
     const bool runs = process.state == wire::Rows::RUNNING, in_touch = process.is_in_touch(now);
     progress.set_recorded(std::max(progress.recorded(), process.recorded));
-    progress.set_running(progress.running() + runs);
+    progress.set_running(progress.running() + (runs || owes_tail));
     progress.set_active(progress.active() + (runs && in_touch));
     if (runs) {
       add_report(progress, process.reported_ns);
       progress.set_recorded_by_running(std::max(progress.recorded_by_running(), process.recorded));
     }
-    add_silent(progress, process.owes_rows() && !in_touch, process.next_step);
+    add_silent(progress, owes && !in_touch, process.next_step);
     runs
         ? progress.set_ring_rows(smaller_ring(progress.ring_rows(), process.ring_rows))
         : progress.set_ended_ring_rows(smaller_ring(progress.ended_ring_rows(), process.ring_rows));
@@ -279,7 +284,7 @@ wire::Progress TileRanks::progress(net::Time now) const {
       if (process.state == wire::Rows::DIED) progress.set_has_fresh_death(true);
       if (lacks_agent && process.listed == Listed::kNot) progress.set_has_only_word_of_end(true);
     }
-    if (process.owes_rows()) add_holding(progress, process.next_step, own);
+    if (owes) add_holding(progress, process.next_step, own);
     if (process.dropped_until > released_) add_dropping(progress, process.dropped_until, own);
   }
   progress.set_launch(launch_of(processes_));

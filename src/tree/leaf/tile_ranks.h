@@ -34,7 +34,8 @@ class TileRanks {
   // listed as gone.
   std::vector<uint32_t> take_voided() { return std::exchange(voided_, {}); }
 
-  wire::Progress progress(net::Time now) const;
+  // If it `awaits_tails`, a rank whose tail only its agent or its segment has counts as unheard.
+  wire::Progress progress(net::Time now, bool awaits_tails = false) const;
   RankRange ranks() const { return ranks_; }
   const Schedule& schedule() const { return schedule_; }
   uint64_t released() const { return released_; }

@@ -28,6 +28,8 @@ constexpr double kManifestBytesPerSection = 11;
 constexpr double kShareOfLargestBlock = 0.8;
 // Each part of the last moments borrows anew, and the last one matters most.
 constexpr double kLoanForEarlierParts = 0.25;
+// For itself, and for a window on each side of a death.
+constexpr uint64_t kRoomForAPart = 3;
 
 // Whether a rank's sum over the block may be more than a window can hold.
 bool may_pass_widest_value(const wire::Census& census, bool is_wide) {
@@ -204,6 +206,7 @@ size_t BlockJob::note_gaps_and_ends(Gap::Cause cause_of_whole_steps) {
 
 void BlockJob::find_room() {
   room_ = format::room_for(header_, manifest_.ledger(), order_.is_last);
+  if (order_.is_part_of_last) room_.last_resort_bytes = room_.cap_bytes;
   if (order_.last_moments_end == 0) return;
   const uint64_t all_steps =
       std::max(order_.steps.count, order_.last_moments_end - order_.steps.first);
@@ -302,6 +305,9 @@ wire::Task BlockJob::encoding() {
 }
 
 uint64_t BlockJob::allowed_bytes() const {
+  // The steps after a part that is only one window will need as much again.
+  if (is_part() && is_coarsest())
+    return std::min<uint64_t>({room_.paced_bytes, room_.cap_bytes / kRoomForAPart, kMaxBlockBytes});
   const uint64_t with_loan = order_.can_wait ? room_.early_bytes : room_.last_resort_bytes;
   return std::min<uint64_t>(is_coarsest() && !can_widen() ? with_loan : room_.paced_bytes,
                             kMaxBlockBytes);
@@ -394,8 +400,10 @@ BlockJob::Next BlockJob::give_up() {
     *this = BlockJob(header_, ledger_before_, order_);
     return census_taking();
   }
-  if (const uint64_t steps = steps_before_second_run(census_); steps < order_.steps.count)
+  if (const uint64_t steps = steps_before_second_run(census_); steps < order_.steps.count) {
+    order_.is_part_of_last = order_.is_last;
     return start_shorter(steps);
+  }
   start_manifest();
   note_gaps_and_ends(Gap::BUDGET);
   manifest_.mutable_block()->set_full_detail_bytes(fit_ ? fit_->full_detail_bytes()

@@ -37,6 +37,7 @@ struct BlockOrder {
   uint64_t last_moments_end = 0;
   bool has_crashed = false;  // They get the whole reserve, and no mere loan.
   double share_of_loan = 1;
+  bool is_part_of_last = false;  // It has the same last resort.
   bool only_whole = false;  // It ends before its first gap, whose time another schedule may save.
   bool has_counts = true;   // Or else the budget has room only for the times.
 };

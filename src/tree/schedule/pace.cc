@@ -98,6 +98,8 @@ void join_pace(wire::Pace& into, const wire::Pace& other) {
   if (other.stepless() &&
       (!into.stepless() || other.steps_of_stepless() < into.steps_of_stepless()))
     into.set_steps_of_stepless(other.steps_of_stepless());
+  if (other.has_only_slow_starts() && (!into.has_only_slow_starts() || into.only_slow_starts()))
+    into.set_only_slow_starts(other.only_slow_starts());
   into.set_wants_clock(into.wants_clock() || other.wants_clock());
   into.set_too_fast(into.too_fast() || other.too_fast());
   into.set_lasts_too_fast(into.lasts_too_fast() || other.lasts_too_fast());

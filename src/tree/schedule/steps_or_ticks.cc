@@ -64,6 +64,12 @@ bool are_coupled(const wire::Pace& pace, const Count& fewest) {
          ((most.entered() & ~fewest.entered()) != 0 && (fewest.entered() & ~most.entered()) != 0);
 }
 
+// Others of the same program have ended steps, so these ranks probably will.
+bool are_in_slow_first_step(const wire::Pace& pace) {
+  return pace.only_slow_starts() && pace.most().steps() > 0 &&
+         pace.most().program() == pace.fewest_running().program();
+}
+
 // Saving cannot wait for so long that the rings fill.
 Verdict after_watch(Seconds apart_for, const wire::Progress& progress, uint64_t unsettled) {
   const bool can_wait = apart_for < kWatchLead && unsettled <= progress.ring_rows() / 2;
@@ -99,6 +105,7 @@ Verdict judge_running(const wire::Progress& progress, uint64_t unsettled, bool r
   // A lead does not grow while the leader hangs, or has ended.
   const bool leader_goes_on =
       seconds(pace.sent_ns() - most.at_ns()) < std::max(kWatchLead, 2 * step);
+  if (are_in_slow_first_step(pace)) return Verdict::kSteps;
   if (fewest.is_off_steps()) {
     const Verdict verdict = after_watch((lead - kLeastLead) * step, progress, unsettled);
     return verdict == Verdict::kTicks || leader_goes_on ? verdict : Verdict::kSteps;
@@ -123,7 +130,8 @@ Verdict judge_steps(const wire::Progress& progress, uint64_t settled_steps, bool
   const uint64_t unsettled = pace.most().steps() - std::min(pace.most().steps(), settled_steps);
   const Verdict verdict = std::max(judge_ended(progress, unsettled, run_is_over),
                                    judge_running(progress, unsettled, run_is_over));
-  const bool has_no_steps = pace.stepless() || (run_is_over && pace.most().steps() == 0);
+  const bool has_no_steps = (pace.stepless() && (run_is_over || !are_in_slow_first_step(pace))) ||
+                            (run_is_over && pace.most().steps() == 0);
   return verdict != Verdict::kTicks && has_no_steps && pace.has_regions()
              ? Verdict::kTicksAfterMarkedSteps
              : verdict;
