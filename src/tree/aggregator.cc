@@ -137,6 +137,13 @@ net::Time Aggregator::idle_until() const {
 
 bool Aggregator::misses_root() const { return !root_ && io_.now() >= heartbeat_due_at_ + kLate; }
 
+// It would hear the other hosts no better than the root does, so it is no use as a successor.
+bool Aggregator::shares_roots_lot() const {
+  const auto is_here = std::bind_front(share_a_host, cluster_.aggregators[index_]);
+  return is_here(cluster_.aggregators[plan_.wire().root()]) &&
+         !std::ranges::all_of(cluster_.aggregators, is_here);
+}
+
 // A process that was stopped or starved must not take its own deafness for the others' silence.
 void Aggregator::notice_pause() {
   const net::Time now = io_.now();
@@ -267,7 +274,9 @@ void Aggregator::take_heartbeat(const wire::Message& message) {
   if (plan.epoch() != plan_.wire().epoch()) return;
   if (heartbeat.resigns()) {
     epoch_resigned_ = plan.epoch();
-    return root_has_gone();
+    root_has_gone();
+    if (shares_roots_lot()) election_.step_down(io_.now() + kGrace);
+    return;
   }
   const net::Time now = io_.now();
   const bool same_root = std::exchange(epoch_heard_, plan.epoch()) == plan.epoch();
@@ -280,7 +289,8 @@ void Aggregator::take_heartbeat(const wire::Message& message) {
   const net::Time longest = misses_end ? kHeartbeat : kBeat + (plan_.rests() ? kLongBeat : kBeat);
   const net::Time next_at = now + std::min<net::Time>(heartbeat.next_ms() * 1ms, longest);
   // A root that cannot hear keeps nobody from standing. If it can, the stores keep its lease.
-  const bool is_deaf = !root_ && same_root && (heartbeat.is_unanswered() || misses_end);
+  const bool is_deaf =
+      !root_ && same_root && ((heartbeat.is_unanswered() && !shares_roots_lot()) || misses_end);
   heartbeat_due_at_ = is_deaf ? std::min(heartbeat_due_at_, next_at) : next_at;
   const bool was_promised = !std::exchange(root_is_deaf_, is_deaf) && !misses_end;
   if (!root_ && !is_deaf) {
@@ -489,9 +499,7 @@ void Aggregator::follow_election() {
   if (leads && !root_) {
     spdlog::info("now the root, in epoch {}", log_.epoch());
     // One that has stepped down on this host is no worse off than this one, and keeps its leaves.
-    const bool follows_neighbour =
-        epoch_resigned_ == plan_.wire().epoch() &&
-        share_a_host(cluster_.aggregators[plan_.wire().root()], cluster_.aggregators[index_]);
+    const bool follows_neighbour = epoch_resigned_ == plan_.wire().epoch() && shares_roots_lot();
     const bool follows_rival = io_.now() - epoch_learnt_at_ < kGrace || follows_neighbour;
     root_ = std::make_shared<Root>(io_, static_cast<Outbox&>(*this), log_, failure_timeout_,
                                    cluster_, settings_, index_, plan_, follows_rival);

@@ -66,6 +66,7 @@ class Aggregator : public net::Node, private Outbox {
   void tell_listeners(bool is_failover);
   void notice_pause();
   bool misses_root() const;
+  bool shares_roots_lot() const;
   void start_clock();
   void check_clock();
   void restore_clock();

@@ -31,9 +31,10 @@ class Election {
   // For a root that is a guest or fruitless. Returns whether it has given way to another candidate.
   bool give_way(net::Time now);
   void lost(net::Time now);
+  // Ends its term or its campaign, and leaves the first turn to the others.
+  void step_down(net::Time now);
 
  private:
-  void step_down(net::Time now);
   net::Time stagger() const;
   net::Time campaign_delay(net::Time now) const;
 

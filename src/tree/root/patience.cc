@@ -35,6 +35,11 @@ net::Time Patience::date_of_ending(const wire::Progress& before, const wire::Pro
   return earlier > 0s ? heard_running_at_ - earlier : now;
 }
 
+void Patience::restart_after_giving_up(net::Time now) {
+  restart(now - (kStall - kLastRows));
+  gave_up_at_ = now;
+}
+
 uint64_t Patience::overdue_end(const Standing& at, bool by_clock, uint64_t block_steps,
                                net::Time now) const {
   const wire::Progress& progress = at.progress;
@@ -69,8 +74,10 @@ bool Patience::gave_up_on_last_rows(const wire::Progress& progress, net::Time no
   // All that can be heard have ended, and the rest are on hosts that were lost. Ranks that had
   // ended well before the last running one was heard say nothing of the job's end.
   const bool ended_since = rank_ended_at_ >= heard_running_at_ - kSilence - kBeat - kLate;
-  if (progress.silent() > 0 && progress.some_ended() && ended_since &&
-      now - active_at_ >= deadline_ && now - moved_at_ >= kStall)
+  const bool has_waited =
+      (ended_since && now - active_at_ >= deadline_) ||
+      (gave_up_at_ && progress.active() == 0 && active_at_ < *gave_up_at_ + kStall);
+  if (progress.silent() > 0 && progress.some_ended() && has_waited && now - moved_at_ >= kStall)
     return true;
   if (!told_to_end_at_) return false;
   const bool all_in_touch = progress.silent() == 0;

@@ -23,6 +23,9 @@ class Patience {
                net::Time now);
   // Nodes have moved, so rows may be late through no fault of their own.
   void restart(net::Time now) { moved_at_ = restarted_at_ = now; }
+  // The last rows had been given up, and a new schedule asks for all again. The silent ranks have
+  // had their time, and the others need only send theirs once more.
+  void restart_after_giving_up(net::Time now);
   // No row could have come until now, though no node has moved.
   void excuse_until(net::Time now) { moved_at_ = now; }
   // A block took so long to save. Agents get no credit meanwhile, so their rows are not late.
@@ -67,6 +70,7 @@ class Patience {
   net::Time heard_running_at_{};
   int64_t heard_running_ns_ = 0;  // When that word was sent.
   std::optional<net::Time> told_to_end_at_;
+  std::optional<net::Time> gave_up_at_;
 };
 
 }  // namespace laggard::tree

@@ -216,8 +216,7 @@ void Root::update_schedule() {
   clock_.keeper().write_to(plan_);
   plan_.set_widest_block_steps(clock_.widest_block_steps());
   announce_new_plan();
-  // Silent ranks have had their time, and the others need only send their rows again.
-  if (had_given_up) clock_.patience().restart(io_.now() - (kStall - kLastRows));
+  if (had_given_up) clock_.patience().restart_after_giving_up(io_.now());
 }
 
 // Nodes forget their children's progress when the plan changes, so the root does too. It starts the

@@ -8,8 +8,7 @@ time (docs/windows.md).
 Trigger: a host with no store or aggregator is lost after 40 steps of 0.5 s. The other ranks then rush through their
 remaining steps, as when each exchange returns an error at once. In the control they keep their pace.
 
-Cause: advise_on_steps (src/tree/schedule/schedule_chooser.cc) follows `too_fast` before it asks whether ranks are
-silent, and turn_to_ticks begins at the last settled step without saving the whole ones first.
+Cause: a change to ticks began at the last settled step, and leaves dropped the whole steps after it.
 """
 from lib import timetable
 from lib.cluster import CONTROL, gap_text, main

@@ -8,8 +8,7 @@ one straggler of the run is erased.
 Promises: T7 (a slow process whose agent is in touch is never given up), B3, T6.
 Trigger: ranks that keep their steps (`windows` at `steps`, or handles), one of which has finished seven eighths of
 the running ranks' ring ahead, and a step of over 10 s. CONTROL=1 gives both ranks 1,000 steps.
-Cause: src/tree/root/patience.cc, Patience::overdue_end takes `progress.recorded()` for the fill of a ring that is about
-to overflow. TileRanks::progress takes that maximum over ended ranks too, while `ring_rows` is of running ones alone.
+Cause: the root took the steps of the rank that was furthest on for the fill of a ring, even if that rank had finished.
 """
 from lib.case import CONTROL, new_folder, verdict
 from lib.orders import gaps_in, lines, trace

@@ -1,13 +1,12 @@
 #!/usr/bin/python3
-"""A rank that finishes while its ring is full loses its tail, and `lost_tails` does not name it. A known issue.
+"""A rank that finishes while its ring is full loses its tail, and `lost_tails` does not name it.
 
 Rank 0 keeps its steps and stalls, so rank 1's small ring fills. Rank 1 ends its last step, spends 0.5 s in `output` and
 finishes. Its dropped steps are a marked gap, but the 0.5 s are nowhere.
 
 Promises: D4 (the time after a rank's last step is summed exactly), B7.
 Trigger: a full ring at a rank's last step. CONTROL=1 gives the rank so few steps that they fit.
-Cause: src/recorder/library/piece_writer.cc, PieceWriter::end_step passes over the step's end, so the tail is in a piece
-of an earlier step, which RowCutter::time_after skips.
+Cause: a full ring passed over the last step's end, so the tail lay in a piece of an earlier step, which became a gap.
 """
 import os
 import subprocess

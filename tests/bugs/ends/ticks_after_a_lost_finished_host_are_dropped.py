@@ -9,8 +9,8 @@ rows are all on disk.
 
 Promises: D1 (a known end makes no later gap), T8 (a change to ticks loses no time), T13, L8.
 Trigger: one lost host, between its ranks' end and their seal. CONTROL=1 loses it after 10 s.
-Cause: advise_on_steps in src/tree/schedule/schedule_chooser.cc changes the kind without first saving whole steps that
-only a leaf holds. Then Tree::settle in src/salvage/salvage.cc gives no rows to the blocks that follow its giving up.
+Cause: a change to ticks dropped the whole steps and the end that only a leaf held, and asked the lost host for them
+again.
 """
 import time
 from pathlib import Path

@@ -10,9 +10,8 @@ gap (the brief). A process that stays in one region, or is stopped, gets ticks f
 Trigger: in ticks, a rank stays in its work and its agent is stopped for 15 s, as on a host that is out of memory. The
 rank is killed, and the agent then runs again. In the control the agent runs again two seconds before that kill.
 
-Cause: ProcessRing::note_death (src/recorder/process_ring.cc) ends the life at the earliest time of the death, and keeps
-the rest only as `doubt_ns`, for the death's line. ScheduledRows::steps and HeardProcess::why_no_row take the rank for
-absent from all ticks within that doubt, which should be a gap.
+Cause: a life ended at the earliest time of its death, and the rank counted as absent from all ticks in which it may
+still have lived.
 """
 import signal
 

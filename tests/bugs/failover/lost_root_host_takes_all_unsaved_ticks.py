@@ -9,9 +9,8 @@ longer since the last saved block. The control loses another host at the same mo
 for all of a run's first 82 s. Under `run` with two aggregators, the loss of the other one's host does the same, since
 the root then steps down and is elected again.
 
-Cause: Root::Root (src/tree/root/root.cc) calls ScheduleKeeper::resume(), which goes back to the ledger's schedule.
-The plan that it then announces has the shorter ticks, so SpareTiles::follow and OwnedNodes::reassign throw away every
-row that was cut by the old root's schedule. The lost host cannot send its rows again.
+Cause: a new root went back to the ledger's schedule, so leaves and heirs dropped the rows that were cut by its
+predecessor's longer ticks.
 """
 import re
 import time

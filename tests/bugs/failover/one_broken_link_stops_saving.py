@@ -9,9 +9,8 @@ holds (docs/spec/promises.md).
 Trigger: 16 aggregators on one host and one on another, as `run` places them with one spare host
 (docs/running.md#sizing). One compute host loses its link to the first. The control has one aggregator on each.
 
-Cause: Liveness::suspect (src/tree/root/liveness.cc) benches one aggregator at a time, for 30 s, and
-Plan::owner_among gives its tile to the next one of the same host. Each accusation takes seconds, so the first is back
-and has the tile again before the last of that host has been tried.
+Cause: the root benched one aggregator at a time for 30 s, and gave its tile to the next of the same host. The first was
+back before the last had been tried.
 """
 import re
 

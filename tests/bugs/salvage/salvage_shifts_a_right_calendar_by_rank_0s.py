@@ -8,7 +8,7 @@ rank 1's.
 Promises: T10; "All readers must place it alike" (docs/spec/segments.md).
 Trigger: rank 0's calendar is 5 s ahead, another host is cut off throughout, and `close --rows` ends the run. CONTROL=1
 lets the aggregator complete the same run from the same files.
-Cause: `choose_footing` (src/salvage/placing.cc) takes the calendar of the lowest placed rank alone.
+Cause: salvage took the distance from the calendar to the run's clock from the lowest placed rank alone.
 """
 import os
 import signal

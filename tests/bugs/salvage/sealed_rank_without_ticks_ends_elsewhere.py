@@ -7,9 +7,8 @@ it as `--rough --counts --seed 83000567`.
 Promise: a segment is read as its ring would be (docs/spec/segments.md).
 Trigger: a rank with `windows` at `steps` starts after the run has turned to ticks, and is sealed in an outage.
 CONTROL=1 leaves it `auto`.
-Cause: `ProcessRing::unsaved` (src/recorder/process_ring.cc) stores `told_ahead_ns_` as the base of a ring without a
-clock. `SegmentRing::known` adds it and `ProcessRing::known` does not, and `Schedule::steps_of_ended` counts ticks by
-that time.
+Cause: a segment dated the end of a rank without ticks on the run's clock, and counted ticks by that time. Its ring did
+not.
 """
 import os
 import subprocess

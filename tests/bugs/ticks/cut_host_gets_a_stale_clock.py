@@ -9,10 +9,8 @@ cut that heals both ways at once gives 0.1 to 0.8 s, in about one run of five, a
 
 Promises: T10 (hosts' ticks agree within about 20 ms), B5 and B7 (those ticks' values are wrong and unmarked), D3.
 Trigger: one cut of a host with an agent and an aggregator, across the start of the run. CONTROL=1 cuts nothing.
-Cause: the host's aggregator takes the run's clock from a message that TCP sends again seconds late (RunClock::hear),
-and at once answers its own agent with it. FreshClock::time_round_trip times only that last hop. FreshClock::suits would
-wait for a better reading, but ProcessRing::status gives it `clock_by_calendar_ns` only once the ring has cut ticks of
-over 80 ms.
+Cause: the agent timed only the last hop of a reading. Its own aggregator had the clock from a message that TCP had sent
+again seconds late.
 """
 import shutil
 import time

@@ -8,9 +8,8 @@ Promise: a run keeps its steps if a rank finishes early, and if it works for les
 Trigger: of four ranks with steps of 100 ms, one ends 50 steps, writes its output for 5 s and finishes. The others end
 300. In the control it finishes at once.
 
-Cause: pace_of (src/agent/own_pace.cc) dates a finished rank's count at its end and not at its last step. So
-judge_ended (src/tree/schedule/steps_or_ticks.cc) takes the lead that arose during its output for unequal steps, though
-its usual step is as long as theirs.
+Cause: a finished rank's count of steps was dated at its end, so the lead that arose during its last work looked like
+unequal steps.
 """
 from lib import timetable
 from lib.cluster import CONTROL, main

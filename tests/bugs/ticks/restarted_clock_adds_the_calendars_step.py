@@ -9,9 +9,8 @@ a quarter of the truth.
 Promises: T10 (setting a calendar changes no duration), T8 (no time is lost or doubled), A2.
 Trigger: the calendar is set, and later a new root hears no agent for 15 s. CONTROL=1 has the same faults, and sets no
 calendar.
-Cause: after kClockPatience the root starts the run's clock again from its calendar (Aggregator::start_clock), whatever
-the log says of the old one. RunClock::hear takes any reading that is ahead, so the returning agents jump, and
-ProcessRing::follow puts the rings forward by the whole jump as drift.
+Cause: a root that heard nobody for 15 s started the run's clock again from its calendar, and the returning agents
+jumped to it.
 """
 import signal
 import time

@@ -10,9 +10,8 @@ long.
 
 Promises: B3 (a lag of 3x for 200 ms stays visible), docs/windows.md (a young run's ticks are 10 to 80 ms), A4.
 Trigger: a set-up of over 3 s before the first MPI_Pcontrol. There is no fault. CONTROL=1 has a set-up of 1 s.
-Cause: return_to_steps (src/tree/schedule/schedule_chooser.cc) first saves the ticks only if over 2.56 s of them have
-reached the leaves. Those of a sampled program wait up to 3.5 s for their names (NamedRing::hold_back), and a beat more,
-and do not count. The window that leads back takes in both, and BlockClock::due_block gives it the length of one tick.
+Cause: the return to steps saved only ticks that had reached the leaves. Those of a sampled program wait up to 5 s for
+their names, and the window that leads back took them in.
 """
 from lib.programs import CONTROL, verdict
 from lib.input_reader import answer, trace

@@ -9,8 +9,8 @@ The same delay in step 5 keeps the 600 steps, with a balance of 0.67 and a savin
 Promises: docs/windows.md (a run keeps its steps if a rank "is slow in one step", and if its ranks never wait for each
 other), B3.
 Trigger: the slow step is the rank's first. There is no fault. CONTROL=1 has it in step 5.
-Cause: judge_running (src/tree/schedule/steps_or_ticks.cc) takes a rank that has ended no step yet for a server
-(`is_off_steps`), before it asks whether one slow step explains the lead.
+Cause: a rank that had ended no step was taken for a server, before anyone asked whether one slow step explains the
+lead.
 """
 from lib.programs import CONTROL, build, mpirun, run, verdict
 from lib.input_reader import answer

@@ -1,0 +1,16 @@
+# Fixes of the tree that were kept aside
+
+| Fix | Now |
+|---|---|
+| [Two broken links](two-broken-links.md), and no accusation as a cut heals | Carried over |
+| [The starter restores the clock](a-clock-that-outlives-its-starter.md), and a reading that only a paused agent has | Carried over |
+| [Rare seeds](rare-seeds.md): the ring's times of a death, ticks after a gap, a segment without ticks, ticks that are tried again and again | Carried over |
+| [A tail in a full ring](tail-in-a-full-ring.md), and a leaf that hears of an end first | Carried over, so that rings of release 1.4.0 are still read |
+| [A stopping aggregator waits for late agents](bugs/sigterm_in_a_rest_saves_old_steps.md) | Carried over |
+| A root that holds a lost host's rows does not step down | Written again: [tiles stay where they are](only-copies.md) |
+| The checker's excuse for ticks up to an unseen death (`end_stretch`) | Not needed: it hid [a bug](bugs/unseen_death_erases_the_hang_before_it.md) |
+| The checker's wider `may_be_cut_short`, `find_places` and `has_equal_steps` | Not carried over |
+| Four looks a beat at a rank in a long call, where the kernel cannot time deaths | Still to do. Such a death is dated up to 1.3 s early |
+| Drafts of rows that wait for names | Still to do. A lost host takes up to 5 s of them, as the manual says |
+| Heirs outside the leaf's rack | Still to do. A lost rack can take a whole block |
+| Fewer control messages while a rack is cut off | Not needed: it mends no wrong result |
