@@ -2,17 +2,19 @@
 
 namespace laggard::tree {
 
+// A cut link may have held a message for as long as the run has lasted.
+bool may_be_stale(int64_t behind_ns, const RingStatus& status) {
+  return behind_ns > kTicksAgreeNs && behind_ns < std::max(kClockPatience.count(), status.age_ns);
+}
+
 // If all aggregators have restarted, even the root may have the clock from a late message. To tell
 // a ring so would make a gap of all that it has cut by a right calendar, so the clock gets time to
 // catch up.
 bool RingClock::suits(const RingStatus& status, const RunClock& clock, net::Time now) {
   if (!status.awaits_run_clock) return true;
   if (!is_fresh()) return false;
-  const net::Time behind(status.clock_by_calendar_ns.value_or(0) - clock.ns_at(now));
-  // A cut link may have held that message for as long as the run has lasted.
-  const net::Time oldest_message = std::max(kClockPatience, net::Time(status.age_ns));
-  const bool may_be_stale = behind > net::Time(kTicksAgreeNs) && behind < oldest_message;
-  if (!may_be_stale) return true;
+  if (!may_be_stale(status.clock_by_calendar_ns.value_or(0) - clock.ns_at(now), status))
+    return true;
   if (!doubted_at_) doubted_at_ = now;
   return now - *doubted_at_ >= kClockPatience;
 }

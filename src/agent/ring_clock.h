@@ -19,6 +19,9 @@ class RingClock : public FreshClock {
   std::optional<net::Time> doubted_at_;  // When it was first seen to lag a ring's calendar.
 };
 
+// Whether a reading that is so far behind the ring's calendar may just have come late.
+bool may_be_stale(int64_t behind_ns, const RingStatus& status);
+
 // If every role has restarted, only the rings still know the run's clock: to within a tick.
 void hear_clock_of(const RingStatus& status, bool if_ended, net::Time now, RunClock& clock);
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "agent/ring_clock.h"
 #include "model/packed_regions.h"
 #include "segment/audit.h"
 #include "store/segment_names.h"
@@ -144,8 +145,11 @@ void Sealing::seal(std::span<Source* const> sources) {
         plan_.tiling().tile_of(rank) != plan_.tiling().tile_of(*ranks.begin());
     if (is_of_other_tile || sealer.piece_bytes() >= kUsualSegmentBytes)
       add_parcel(std::exchange(ranks, {}), sealer.seal());
-    // Even a reading of the run's clock that came late places a ring better than its calendar.
-    if (may_yet_be_placed(source->ring->status()) && plan_.clock().is_started(io_.now()))
+    // A reading of unknown age places a ring better than a calendar that no delay could explain.
+    if (const RingStatus status = source->ring->status();
+        may_yet_be_placed(status) && plan_.clock().is_started(io_.now()) &&
+        !may_be_stale(kRunClockOriginNs + io_.calendar().count() - plan_.clock().ns_at(io_.now()),
+                      status))
       source->ring->follow(plan_.schedule(), plan_.clock().ns_at(io_.now()));
     sealer.add(*source->ring);
     source->is_sealed = true;

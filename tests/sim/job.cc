@@ -4,7 +4,10 @@
 
 #include <set>
 
+#include "format/file_log.h"
 #include "launch/protocol/host_node.h"
+#include "model/error.h"
+#include "query/trace.h"
 #include "salvage/keeping_aggregator.h"
 #include "sim/clients.h"
 #include "sim/violation.h"
@@ -268,10 +271,18 @@ std::vector<const MemoryDisk*> Job::living_disks() const {
   return living;
 }
 
+static bool has_end(std::string_view log) try {
+  return query::Trace(format::open_memory_log(std::make_shared<std::string>(log))).ended();
+} catch (const Error&) {
+  return false;
+}
+
 std::string Job::longest_log() const {
   std::string longest;
   for (const MemoryDisk* disk : living_disks()) {
     const std::string_view log = disk->durable(history.path());
+    // A store that was replaced may hold more bytes, which were never committed.
+    if (log.starts_with(history.log()) && has_end(log)) return std::string(log);
     if (log.size() > longest.size() && log.starts_with(history.log())) longest = log;
   }
   return longest;

@@ -99,7 +99,7 @@ class Job {
   // all that was saved some time ago.
   bool is_repaired() const;
   std::vector<const MemoryDisk*> living_disks() const;
-  // Of those on the disks of living hosts.
+  // Of those on the disks of living hosts. One that has an end counts as the longest.
   std::string longest_log() const;
   void publish(const net::Cluster& cluster);
 
