@@ -6,6 +6,6 @@
 
 **Cause** A finished rank's count of steps was dated at its end, so the lead that arose during its last work looked like unequal steps.
 
-**Fix** The count is dated no later than one usual step after its last.
+**Fix** If its steps were as long as the others' and those go on, the run keeps its steps. Dating the count at its last step failed an older test: a rank that stays in one region until the others end has not finished early.
 
 **Test** `ticks/early_finishers_last_work_turns_to_ticks`.

@@ -76,10 +76,6 @@ wire::Pace pace_of(const RingStatus& status) {
   if (runs) fewest.set_longest_step_ns(std::max(own.lengths.longest_ns, since_step.count()));
   // One that died may have hung first, and then its steps ended when it did.
   if (!fewest.died() || fewest.is_off_steps()) fewest.set_at_ns(own.known_ns);
-  // The last work of one that has finished is no sign that its steps were longer than the others'.
-  if (status.state == ProcessState::kFinished && !fewest.is_off_steps() &&
-      own.lengths.usual_ns > 0 && since_step < kPatienceWithNextStep)
-    fewest.set_at_ns(std::min(own.known_ns, own.last_step_end_ns + own.lengths.usual_ns));
 
   // The next report may be a beat away, in which a crowded ring's ticks would double again.
   const net::Time first_step_patience =

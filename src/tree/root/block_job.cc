@@ -373,7 +373,7 @@ void BlockJob::note_cost(uint64_t value_bytes, format::Manifest& manifest) const
 
 BlockJob::Next BlockJob::take_miss(RecordSize size) {
   // Within the budget but too large for one record: fewer steps lose nothing.
-  if (size.bytes <= room_.paced_bytes && order_.steps.count > 1) {
+  if (size.bytes > kMaxBlockBytes && size.bytes <= room_.paced_bytes && order_.steps.count > 1) {
     return start_shorter(std::max<uint64_t>(
         1, order_.steps.count * kShareOfLargestBlock * kMaxBlockBytes / size.bytes));
   }

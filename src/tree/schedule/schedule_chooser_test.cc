@@ -121,11 +121,14 @@ TEST_F(ScheduleChooserTest, StepsReturnOnceSteadyAndCommonAndLaterEachTime) {
   pace_.set_steady_for_ns(2s / 1ns);
   EXPECT_FALSE(advise(ticks).change);
   pace_.set_steady_for_ns(4s / 1ns);
-  EXPECT_EQ(advise(ticks).change.value().returns, 1);
+  EXPECT_TRUE(advise(ticks).way_back && !advise(ticks).hurry && !advise(ticks).change);
   progress_.set_complete(660);
   progress_.set_recorded(660);
   EXPECT_TRUE(advise(ticks).hurry && !advise(ticks).change);
-  progress_.set_complete(60);
+  at_.settled = at_.saved_through = advise(ticks).save_below;
+  pace_.set_released(at_.settled);
+  EXPECT_EQ(at_.settled, 659);
+  EXPECT_EQ(advise(ticks).change.value().returns, 1);
   pace_.mutable_fewest_running()->set_usual_step_ns(400ms / 1ns);
   EXPECT_FALSE(advise(ticks).change);
   *pace_.mutable_fewest_running() = pace_.most();

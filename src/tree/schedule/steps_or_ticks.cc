@@ -90,7 +90,12 @@ Verdict judge_ended(const wire::Progress& progress, uint64_t unsettled, bool run
       !is_ahead(most, fewest, seconds(quickest_ns), unsettled))
     return Verdict::kSteps;
   if (run_is_over) return Verdict::kTicks;
-  return after_watch(seconds(pace.sent_ns() - fewest.at_ns()), progress, unsettled);
+  const Verdict verdict =
+      after_watch(seconds(pace.sent_ns() - fewest.at_ns()), progress, unsettled);
+  // Its steps were like the others', and they go on. So the lead arose during its last work.
+  const bool left_early =
+      !fewest.is_off_steps() && fewest.usual_step_ns() > 0 && !differ_in_pace(most, fewest);
+  return verdict == Verdict::kTicks && left_early ? Verdict::kSteps : verdict;
 }
 
 Verdict judge_running(const wire::Progress& progress, uint64_t unsettled, bool run_is_over) {
