@@ -1,13 +1,11 @@
-# `status` blames ranks while the stores hold saving up
+# While two stores are full, `status` says that a step waits for ranks that recorded it hundreds of steps ago
 
-**Found by** an independent test of the operator's tools, by a model.
+**Found by.** An independent test of the operator's tools, by a model.
 
-**How it showed** With two stores full, it said "step 152 waits for rank 0-1" of ranks that had finished all their 600
-steps. It says the same while two stores' syncs hang.
+**How it showed.** Trigger: two stores' disks fill, and the ranks go on for some hundred steps and finish.
 
-**Cause** `add_progress` in src/cli/status.cc names the ranks whose rows the leaf lacks, though the leaf has refused
-those rows for want of room.
+**Cause.** `status` named every rank whose next row had not come, though leaves take none past two unsaved blocks.
 
-**Fix** It is not mended yet.
+**Fix.** It names ranks only if the leaves would take their next row, or if some are silent.
 
-**Test** `tests/bugs/stores/status_blames_ranks_for_full_stores.py`, which is expected to fail.
+**Test.** `tests/bugs/stores/status_blames_ranks_for_full_stores.py`.

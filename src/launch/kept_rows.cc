@@ -6,11 +6,15 @@
 
 #include <algorithm>
 #include <chrono>
+#include <future>
 #include <set>
+#include <thread>
 
 #include "format/file.h"
 #include "launch/host/ring_folder.h"
+#include "launch/work_folder.h"
 #include "model/error.h"
+#include "recorder/library/clock.h"
 #include "salvage/kept_rows.h"
 #include "salvage/seal_host.h"
 
@@ -19,6 +23,11 @@ namespace {
 
 namespace fs = std::filesystem;
 using segment::Segment;
+
+// A disk that hangs for so long counts as one that fails. The job may have little time left.
+constexpr std::chrono::seconds kPatienceWithDisk(5);
+// A thread that has used so much of a core meanwhile does not hang, but has much to seal.
+constexpr int64_t kLeastWorkNs = 20'000'000;
 
 // Its identity, which is the name of its ring folders.
 std::string job_of(const wire::Launch& launch) { return fs::path(launch.spare_folder()).stem(); }
@@ -43,18 +52,58 @@ void make_own_folder(const fs::path& path, const wire::Launch& launch) {
     throw Error("cannot make a folder of its own at {}", path.string());
 }
 
+// Ranks may have begun, gone on or ended since `file` was written, or it may have been damaged. But
+// rings may also have been removed.
+bool should_replace(const fs::path& file, const std::string& bytes) {
+  const salvage::KeptRows old({file});
+  salvage::KeptRows fresh;
+  fresh.add(fresh.hold(bytes), "the rings");
+  const auto is_news = [&](const auto& entry) { return !old.has_ends_of({entry.first, 1}); };
+  return fresh.rings() >= old.rings() && std::ranges::any_of(fresh.processes(), is_news);
+}
+
 void keep_in(const fs::path& rows, const wire::Launch& launch, const std::string& host,
              const fs::path& rings) {
   fs::create_directories(rows.parent_path());
   make_own_folder(rows, launch);
-  if (fs::exists(rows / host)) return;  // From before this host's supervisor restarted.
   segment::Origin origin;
   origin.set_run(launch.run());
   origin.set_identity(launch.identity());
   origin.set_host(host);
   *origin.mutable_settings() = launch.settings();
-  salvage::write_segment_file(rows, host,
-                              salvage::seal_ring_folder(rings, origin, rows / ('.' + host)));
+  const std::string bytes = salvage::seal_ring_folder(rings, origin, rows / ('.' + host));
+  if (!fs::exists(rows / host) || should_replace(rows / host, bytes))
+    salvage::write_segment_file(rows, host, bytes);
+}
+
+// Throws what `work` throws, or Error if it stands still. Then it goes on by itself, and later
+// work on that path waits for it.
+void within_patience(const fs::path& path, const std::function<void()>& work) {
+  static std::mutex mutex;
+  static std::map<fs::path, std::shared_future<void>> latest;
+  std::unique_lock lock(mutex);
+  std::packaged_task<void()> task([earlier = latest[path], work] {
+    if (earlier.valid()) earlier.wait();
+    work();
+  });
+  const std::shared_future<void> result = task.get_future();
+  clockid_t clock{};
+  try {
+    std::thread thread(std::move(task));
+    pthread_getcpuclockid(thread.native_handle(), &clock);
+    thread.detach();
+  } catch (const std::system_error&) {  // A job at its limit of processes still keeps its rows.
+    lock.unlock();
+    return work();
+  }
+  latest[path] = result;
+  lock.unlock();
+  for (int64_t used_ns = 0; result.wait_for(kPatienceWithDisk) == std::future_status::timeout;) {
+    const int64_t before_ns = std::exchange(used_ns, clock_ns(clock));
+    if (used_ns - before_ns < kLeastWorkNs)
+      throw Error("writing {} stood still for {} s", path.string(), kPatienceWithDisk.count());
+  }
+  result.get();
 }
 
 // The folders that the job's hosts have made beside `rows`, for launches that they never heard of.
@@ -123,6 +172,7 @@ std::vector<fs::path> own_rows_folders_of(const wire::Launch& launch) {
   if (!is_own_folder(launch.spare_folder(), launch)) folders.pop_back();
   if (const fs::path last = rows_in_memory(launch); is_own_folder(last.parent_path(), launch))
     folders.push_back(last);
+  if (!launch.folder().empty()) folders.push_back(WorkFolder{launch.folder()}.agents_rows());
   std::erase_if(folders, [&](const fs::path& rows) { return !is_own_folder(rows, launch); });
   return folders;
 }
@@ -145,15 +195,17 @@ Detour keep_rows_on_disk(const wire::Launch& launch, const std::string& host,
   const std::vector<fs::path> folders = rows_folders_of(launch);
   std::string failure;
   try {
-    keep_in(folders.front(), launch, host, rings);
+    within_patience(folders.front() / host, [=] { keep_in(folders.front(), launch, host, rings); });
     return {};
   } catch (const std::exception& error) {
     failure = error.what();
   }
   const fs::path memory = rows_in_memory(launch);
   try {
-    make_spare_folder(launch);
-    keep_in(folders.back(), launch, host, rings);
+    within_patience(folders.back() / host, [=] {
+      make_spare_folder(launch);
+      keep_in(folders.back(), launch, host, rings);
+    });
     std::error_code none;
     if (!fs::equivalent(folders.back(), memory, none))
       return {fmt::format("the last rows are in {}: {}", folders.back().string(), failure)};
@@ -163,6 +215,16 @@ Detour keep_rows_on_disk(const wire::Launch& launch, const std::string& host,
   return {
       fmt::format("the last rows stay in {}, for an hour at least: {}", memory.string(), failure),
       /*is_in_memory=*/true};
+}
+
+bool has_flawed_rows_on_disk(const wire::Launch& launch, const std::string& host) {
+  std::vector<fs::path> files = own_rows_folders_of(launch);
+  for (fs::path& file : files) file /= host;
+  return std::ranges::any_of(files, [](const fs::path& file) {
+    const salvage::KeptRows rows({file});
+    return (rows.rings() == 0 || !rows.doubt().empty() || !rows.unread().empty()) &&
+           fs::exists(file);
+  });
 }
 
 void adopt_stray_rows(const wire::Launch& launch) {

@@ -112,6 +112,7 @@ class Supervisor {
   bool root_should_end() const;
   bool should_abandon() const;
   void notice_giving_back();
+  void notice_further_rows();
   bool should_keep_rows() const;
   void keep_rows();
   bool should_write() const;
@@ -155,6 +156,7 @@ class Supervisor {
   std::optional<net::Time> closed_at_;  // When it learnt that the run is ended or abandoned.
   bool knows_all_rings_ = false;  // Its host has looked since the outcome, and has no stray ones.
   Work rows_ = Work::kNotBegun;
+  bool has_run_since_keeping_ = false;  // Any of its processes.
   Work trace_ = Work::kNotBegun;
   net::Time next_whole_trace_at_ = net::kAtOnce;
   bool finished_ = false;
