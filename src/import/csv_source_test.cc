@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "model/error.h"
 #include "model/sequences.h"
 #include "model/text.h"
@@ -80,7 +82,7 @@ TEST(Csv, ATimersUnitMayStandAnywhereInItsName) {
 
 TEST(Csv, OtherMeasuresAreNotTakenForTimers) {
   for (const char* name : {"mem (MB)", "gpu %", "loss", "lr", "pid", "local_rank", "forward_std",
-                           "forward_max", "iter_total", "samples_per_s"}) {
+                           "forward_max", "iter_total", "samples_per_s", "grad_norm"}) {
     EXPECT_THAT([&] { open_csv(fmt::format("step,rank,forward,{}\n0,0,0.5,1.5\n", name), {}); },
                 ThrowsMessage<Error>(HasSubstr(fmt::format("'{}' may not be a timer", name))));
   }
@@ -195,13 +197,6 @@ TEST(Csv, ExportedNamesComeBack) {
   EXPECT_EQ(open_csv(text, {})->regions(), regions);
 }
 
-TEST(Csv, RunningTotalsAreRemarkedOn) {
-  std::string text = "step,rank,region,time_s\n";
-  for (int step = 0; step < 10; ++step) text += fmt::format("{0},0,a,{0}.5\n", step);
-  EXPECT_THAT(open_and_listen(text).second, HasSubstr("timestamps"));
-  EXPECT_EQ(open_and_listen(text + "10,0,a,1\n").second, "");
-}
-
 std::vector<std::string> names_of(const Source& source) {
   return mapped(source.regions(), [](const Region& region) { return region.name; });
 }
@@ -286,8 +281,97 @@ TEST(Csv, AColumnThatNoClockMeasuredIsNamedWhateverItIsCalled) {
   for (const std::string& text : {beside_timers("step,rank,a,b,c(int)", measured),
                                   beside_timers("step,rank,a_s,b_s,c_s", of_step),
                                   beside_timers("step,rank,a,b,c", [](int, int) { return 0.001; })})
-    EXPECT_EQ(open_csv(text, {})->regions().size(), 3);
-  EXPECT_EQ(values_of(beside_timers("step,rank,a,b,c", of_step), {.timer_columns = {"c"}})[0], 3e8);
+    EXPECT_EQ(open_csv(text, {.times = "own"})->regions().size(), 3);
+  EXPECT_EQ(values_of(beside_timers("step,rank,a,b,c", of_step),
+                      {.timer_columns = {"c"}, .times = "own"})[0],
+            3e8);
+}
+
+TEST(Csv, RunningTotalsAreRefusedUntilTheUserSaysWhatTheyAre) {
+  std::string text = "step,rank,region,ns\n";
+  for (int step = 0; step < 10; ++step) text += fmt::format("{},0,a,{}\n", step, 5 * step + 5);
+  std::string brief = "step,rank,a_ns,b_ns\n";
+  for (int row = 0; row < 8; ++row)
+    brief += fmt::format("{0},{1},{2},{2}\n", row / 4, row % 4, row / 4 + 1);
+  expect_refusals({{text, "the region 'a' in the column 'ns' only ever rises"},
+                   {brief, "the column 'a_ns' only ever rises"},
+                   {beside_timers("step,rank,a,b,stamp",
+                                  [](int step, int rank) { return 900.5 + step + 0.01 * rank; }),
+                    "the column 'stamp' only ever rises"}});
+  EXPECT_THAT(values_of(text, {.times = "running"}), ::testing::Each(5));
+  EXPECT_THAT(values_of(brief, {.times = "running"}), ::testing::Each(1));
+  EXPECT_EQ(values_of(text, {.times = "own"}).back(), 50);
+  text += "10,0,a,1\n";
+  EXPECT_EQ(open_and_listen(text).second, "");
+  EXPECT_THAT([&] { open_csv(text, {.times = "running"}); },
+              ThrowsMessage<Error>(HasSubstr("line 12: the region 'a'")));
+}
+
+// Timers that all follow their rank's load. With `parts`, the first is the sum of those.
+std::string noisy_timers(uint64_t seed, int rows, size_t timers, const std::vector<size_t>& parts) {
+  std::mt19937_64 random(seed);
+  const auto draw = [&] { return static_cast<double>(random() % 10'000) / 10'000; };
+  const auto usual = mapped(indexes(timers), [&](size_t) { return 1 + 30 * draw(); });
+  const double noise = seed % 2 == 0 ? 0.004 : 0.2;
+  std::string text = fmt::format("step,rank,t{}_ms\n", fmt::join(indexes(timers), "_ms,t"));
+  for (int row = 0; row < rows; ++row) {
+    auto ms = mapped(usual, [&](double of) { return of * (1 + row % 4) * (1 + noise * draw()); });
+    if (!parts.empty()) ms[0] = sum_of(parts, [&](size_t of) { return ms[of]; });
+    text += fmt::format("{},{},{:.4f}\n", row / 8, row % 8, fmt::join(ms, ","));
+  }
+  return text;
+}
+
+TEST(Csv, ASubtotalIsNamedAndAChanceSumIsNot) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    expect_refusals({{noisy_timers(seed, 8, 12, {2, 5, 6}), "the column 't0_ms' may be a total"},
+                     {noisy_timers(seed, 160, 40, {3, 17, 18, 25, 39}),
+                      "sum of 't3_ms', 't17_ms', 't18_ms', 't25_ms', 't39_ms'"}});
+    for (const int rows : {4, 8, 160})
+      EXPECT_NO_THROW(open_csv(noisy_timers(seed, rows, 40, {}), {})) << seed;
+  }
+}
+
+TEST(Csv, ACountsColumnAddsUpWhereTheTimesDo) {
+  const auto cells_of = [](const std::string& rows) {
+    std::vector<int64_t> line(2);
+    open_csv("step,rank,region,ms,cells\n" + rows, {.count_columns = {"cells"}})
+        ->read_count(0, 0, {0, 2}, line);
+    return line;
+  };
+  EXPECT_THAT(cells_of("0,0,a,1,8\n0,0,b,1,8\n0,0,a,1,3\n0,0,b,1,3\n0,1,a,1,8\n0,1,b,1,\n"),
+              ElementsAre(11, 8));
+  // Calls that repeat the rank's number, and then rows that may as well be blocks.
+  EXPECT_THAT(cells_of("0,0,a,1,8\n0,0,a,1,8\n0,0,b,1,8\n0,1,a,1,5\n"), ElementsAre(8, 5));
+  EXPECT_THAT([&] { cells_of("0,0,a,1,8\n0,0,a,1,8\n0,0,b,1,8\n0,1,a,1,8\n"); },
+              ThrowsMessage<Error>(HasSubstr("under 'cells'")));
+}
+
+TEST(Csv, ComponentsThatEachNumberTheirRanksAreNotMerged) {
+  expect_refusals({{"step,rank,Component,region,ms\n0,0,ice,solve,1\n0,0,ocean,solve,2\n",
+                    "the column 'Component' varies"}});
+}
+
+TEST(Csv, RowsOfTotalsAreNotReadAsTimes) {
+  const auto with_region = [](std::string_view name, int ns, int next_ns) {
+    return fmt::format("rank,region,ns\n0,{0},{1}\n0,a,1\n0,b,2\n1,{0},{2}\n1,a,5\n1,b,4\n", name,
+                       ns, next_ns);
+  };
+  const auto [source, said] = open_and_listen(with_region("Total", 3, 10));
+  EXPECT_THAT(names_of(*source), ElementsAre("a", "b"));
+  EXPECT_THAT(all_values(*source), ElementsAre(1, 2, 5, 4));
+  EXPECT_THAT(said, HasSubstr("leaving out 'Total'"));
+  const std::vector<std::pair<std::string, std::string>> doubtful = {
+      {with_region("all", 3, 9), "line 2: the region 'all' in the column 'ns' may be a total"},
+      {with_region("step_time", 4, 10), "'step_time'"},
+      {with_region("step", 4, 10), "the region 'step' in the column 'ns' may be a total"},
+      {with_region("total_energy", 1, 1), "'total_energy'"},
+      {"step,rank,ns\n0,0,4\n0,1,2\n1,0,1\n1,1,7\n-1,0,5\n-1,1,9\n", "line 6: step -1 may be"},
+      {"rank,a_ns,b_ns\n0,4,2\n1,1,7\n2,5,9\n", "line 4: rank 2 may be"}};
+  expect_refusals(doubtful);
+  EXPECT_EQ(values_of(with_region("step_time", 30, 30)).size(), 6);
+  EXPECT_EQ(values_of(with_region("step", 2, 2)).size(), 6);
+  for (const auto& of : doubtful) EXPECT_EQ(values_of(of.first, {.no_totals = true}).size(), 6);
 }
 
 TEST(Csv, SecondsAreNotAssumedWhereTheNamesMayHoldAnotherUnit) {

@@ -64,7 +64,7 @@ class TimedLifeCheck final : public LifeCheck {
   void take_saved(const query::Window& window, const query::BlockReader& reader) override {
     read_values(window, reader);
     const auto times = trace_.times(window)[0];
-    check_end_of_apart(Time(times.end_ns - times.wall_ns));
+    check_end_of_apart(Time(times.end_ns - times.wall_ns), Time(reader.block().tick_ns));
     saved_until_ = Time(times.end_ns);
     const bool by_clock = reader.block().cut() == query::Cut::kClock;
     (by_clock ? has_ticks_ : has_own_steps_) = true;
@@ -286,6 +286,13 @@ class TimedLifeCheck final : public LifeCheck {
       if (own != tail.longest.end())
         (tail.region == kRegionNames[kAddedRegion] ? sum.added_ns : sum.ns) += own->ns;
     }
+    int64_t cells = 0;
+    for (const Tail& count : trace_.endings().tail_counts) {
+      const auto own = std::ranges::find(count.longest, process.rank, &Tail::Part::rank);
+      if (own != count.longest.end()) cells += own->ns;
+    }
+    require(cells == sum.added_ns * process.cells_for_each_ns, "the tail of rank {} has {} cells",
+            process.rank, cells);
     return sum;
   }
 
@@ -385,12 +392,14 @@ class TimedLifeCheck final : public LifeCheck {
 
   // The tick that is open when the agent comes spoils the two of the run's that it lies across, and
   // no later one. `end` is on the trace's clock.
-  void check_end_of_apart(Time end) {
+  void check_end_of_apart(Time end, Time next_tick = {}) {
     const std::optional<Apart> apart = std::exchange(apart_, std::nullopt);
     if (!apart || evidence_.faults.reset_run_clock) return;
     const Time tick = (end - saved_until_) / static_cast<int64_t>(apart->steps.count);
     const Time overrun = life_of_run().first + end - apart->followed_at;
-    require(overrun <= 2 * tick + kTimesAgreeWithin,
+    // If ticks get longer after a gap, that lasts until one of the longer ones begins.
+    const Time until_longer_tick = std::max(next_tick - tick, Time{});
+    require(overrun <= 2 * tick + until_longer_tick + kTimesAgreeWithin,
             "the ticks from step {} on lie apart for {} ms after their agent came",
             apart->steps.first, overrun / 1ms);
   }

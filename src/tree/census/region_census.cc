@@ -23,11 +23,9 @@ void add_calls(wire::Census::Region& region, uint64_t calls, uint64_t shortest_n
 }
 
 // A region that holds up one rank matters, however little the others spend in it.
-void keep_largest_of(const wire::Census& census, size_t most, std::vector<int>& places) {
+void sort_by_size(const wire::Census& census, std::vector<int>& places) {
   std::ranges::stable_sort(places, std::greater{},
                            [&](int place) { return census.regions(place).most_ns(); });
-  places.resize(std::min(places.size(), most));
-  std::ranges::sort(places);
 }
 
 class RegionList {
@@ -62,7 +60,9 @@ class RegionList {
     if (census_.regions_size() <= kMostListed) return;
     std::vector<int> places(census_.regions_size());
     std::iota(places.begin(), places.end(), 0);
-    keep_largest_of(census_, kMostListed, places);
+    sort_by_size(census_, places);
+    places.resize(kMostListed);
+    std::ranges::sort(places);
     auto& regions = *census_.mutable_regions();
     for (int next = 0; const int place : places) regions.SwapElements(next++, place);
     regions.DeleteSubrange(kMostListed, regions.size() - kMostListed);
@@ -145,7 +145,16 @@ void describe_regions(const wire::Census& census, format::Block& block) {
       const std::string& name = census.regions(place).region().name();
       return name == kOtherWork || name == kOtherWaits;
     });
-    keep_largest_of(census, kMaxRegions - folds.size(), chosen);
+    sort_by_size(census, chosen);
+    // MPI's waits take no place from the program's regions, if all of those can have one.
+    const auto is_programs = [&](int place) {
+      const format::Region& region = census.regions(place).region();
+      return !region.wait() || !region.name().starts_with("MPI_");
+    };
+    if (std::ranges::count_if(chosen, is_programs) + folds.size() <= kMaxRegions)
+      std::ranges::stable_partition(chosen, is_programs);
+    chosen.resize(std::min(chosen.size(), kMaxRegions - folds.size()));
+    std::ranges::sort(chosen);
     block.set_folded(!chosen.empty());
   }
   std::vector<Region> regions;

@@ -47,9 +47,13 @@ void observe(HeardProcess& process, wire::Observation latest, uint64_t released)
   process.observation = std::make_shared<const wire::Observation>(std::move(latest));
 }
 
-bool has_long_tail(const format::Life::End& end) {
+bool has_long_tail(const HeardProcess& process) {
   double ns = 0;
-  for (const int64_t part_ns : end.tail_ns()) ns += static_cast<double>(part_ns);
+  for (size_t place = 0; const int64_t part_ns : process.end->tail_ns()) {
+    const bool is_named = process.table && place < process.table->size();
+    if (!is_named || !(*process.table)[place].is_count()) ns += static_cast<double>(part_ns);
+    ++place;
+  }
   return ns >= kLongTailNs;
 }
 
@@ -118,7 +122,7 @@ void TileRanks::hear_life(const wire::Rows::Batch& batch, HeardProcess& process)
     process.cuts_step = batch.state() == wire::Rows::DIED && !has_last_tick;
     process.unseen_until = ticks_through(unseen_until_ns(end));
     process.has_tail = !end.tail_ns().empty() || end.lost_tail();
-    process.has_long_tail = has_long_tail(end);
+    process.has_long_tail = has_long_tail(process);
     process.has_exact_end = process.recorded >= schedule_.first_step;
   }
   if (batch.state() != process.state) return;
@@ -273,6 +277,7 @@ wire::Progress TileRanks::progress(net::Time now, bool awaits_tails) const {
       progress.set_recorded_by_running(std::max(progress.recorded_by_running(), process.recorded));
     }
     add_silent(progress, owes && !in_touch, process.next_step);
+    if (owes && !in_touch) add_ranks(*progress.mutable_silent_ranks(), own);
     runs
         ? progress.set_ring_rows(smaller_ring(progress.ring_rows(), process.ring_rows))
         : progress.set_ended_ring_rows(smaller_ring(progress.ended_ring_rows(), process.ring_rows));
