@@ -1,6 +1,6 @@
 # After the stores were replaced, a root's death stops a hand-started run for good
 
-**Found by** an independent test of the operator's tools, by a model.
+**Found by** an independent test of the operator's tools, and another of the core, each by a model.
 
 **How it showed** The three stores were replaced in turn under the run, and the cluster file was brought up to date.
 When the root was killed, the other aggregator saved nothing and logged nothing. The agents' segments reached no store
