@@ -11,4 +11,7 @@ A host whose agent comes later has by then cut long ticks by its right calendar,
 
 It does so once after a restart, and only if the clock is 20 ms to 15 s behind. An agent waits 15 s for the clock to catch up. That wait had counted from its first reading, so it could be over before any tree existed. It now counts from the first doubt.
 
+At first it did so even while all others had the clock well. An independent test, by a model, then set the calendar forward by 10 s and restarted that aggregator: a run of 20 s was saved as one of 30 s.
+So the plan also says whether any ring has been told the clock, and from then on nobody restores it.
+
 If that aggregator never returns, the gap remains. No other calendar is known to be the one that the run began with.

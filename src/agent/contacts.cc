@@ -75,7 +75,6 @@ void Contacts::look_for_plan(const Doubts& doubts, Streams& streams) {
   if (!lost) return;
   if (!streams.empty()) plan_.learn(plan_.roused(now));
   hello.set_ranks(doubts.ranks);
-  hello.set_has_told_a_ring(!streams.empty());
   ask_next(message);
 }
 

@@ -76,7 +76,11 @@ void Agent::adopt_rings() {
     stream.leaf.reset();
     spare_links_due_at_ = io_.now() + kSettling;
   }
-  if (rings_ != rings_before) choose_spares();
+  if (rings_ == rings_before) return;
+  choose_spares();
+  wire::Plan fact;
+  fact.set_clock_starter(kClockIsInUse);
+  plan_.learn(fact);
 }
 
 }  // namespace laggard::tree

@@ -18,7 +18,7 @@ constexpr uint64_t kMostRowsWithoutThreads = 128 * 2 * kBlockSteps;
 // that may have waited in a socket for any time. If that lags by more than restore_clock() mends, a
 // new start fits the rings' ticks better.
 bool is_stale_hearsay(const wire::Message& message, net::Time calendar) {
-  return message.hello().has_sent_ns() && !message.hello().has_told_a_ring() &&
+  return message.hello().has_sent_ns() && message.plan().clock_starter() != kClockIsInUse &&
          message.run_clock_ns() <= kRunClockOriginNs + (calendar - kClockPatience).count();
 }
 

@@ -20,6 +20,9 @@ namespace laggard::tree {
 // Past every real step, with room to add to it.
 inline constexpr uint64_t kNever = uint64_t{1} << 62;
 
+// In place of the clock's starter, whose calendar may have been set since.
+inline constexpr uint32_t kClockIsInUse = UINT32_MAX;
+
 // Of a rest.
 inline constexpr int64_t kNoEnd = INT64_MAX;
 
