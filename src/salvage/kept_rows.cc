@@ -37,6 +37,7 @@ HostFiles list_hosts(std::vector<fs::path> folders) {
   const bool has_own = std::ranges::any_of(folders, is_own);
   HostFiles found;
   for (const fs::path& rows : folders) {
+    const auto earlier = std::ssize(found.hosts);  // Of equal copies, the first folder's is taken.
     std::error_code error;
     const fs::file_status status = fs::status(rows, error);
     if (!error && has_own && !is_own(rows)) {
@@ -54,8 +55,8 @@ HostFiles list_hosts(std::vector<fs::path> folders) {
       found.unread.push_back(
           fmt::format("cannot list {}: {}", printable(rows.string()), error.message()));
     }
+    std::sort(found.hosts.begin() + earlier, found.hosts.end());
   }
-  std::ranges::sort(found.hosts);
   return found;
 }
 
