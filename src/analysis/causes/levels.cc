@@ -58,7 +58,8 @@ void deal(const Replay& replay, size_t plane, std::span<const float> weights,
 }
 
 // A sample's planes lie in a few blocks, and load that stays through one of those need not last.
-Levels::Levels(const Replay& replay) : replay_(replay), halves_(replay.planes()) {
+Levels::Levels(const Replay& replay)
+    : replay_(replay), halves_(replay.planes()), scales_(scales_for_absence(replay)) {
   const bool one_block = replay.moment(0).block == replay.moment(replay.planes() - 1).block;
   for (size_t plane = 1; plane < replay.planes() && !replay.sample.whole(); ++plane) {
     const bool apart = one_block || replay.moment(plane).block != replay.moment(plane - 1).block;
