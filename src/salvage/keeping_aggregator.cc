@@ -245,6 +245,7 @@ bool KeepingAggregator::open_rings(const std::string& name, Kept& kept) {
   };
   if (std::ranges::any_of(processes, segment::awaits_run_clock)) {
     if (std::ranges::all_of(processes, ran)) return false;  // A later agent may place those.
+    want_clock();
     const bool is_missed = clock.is_started(io_.now()) &&
                            std::ranges::any_of(nodes().tiles_with_silent_ranks(), is_its_tile);
     kept.missed_since = is_missed ? std::min(kept.missed_since, io_.now()) : net::kNoDeadline;

@@ -20,6 +20,10 @@ constexpr net::Time kWaveTime = kHeartbeat / 2;
 void OwnedNodes::follow_plan(Plan::Change change) {
   awake_since_ = plan_.rests() ? net::kNoDeadline : std::min(awake_since_, io_.now());
   if (!change.owners && !change.settled) return;
+  for (auto& [node, owned] : nodes_) {
+    if (owned.tile && !owned.tile->suits(plan_))
+      spares_.keep(node.index, *std::exchange(owned.tile, std::nullopt));
+  }
   spares_.follow(plan_);
   if (change.owners) reassign();
   for (auto& [node, owned] : nodes_) {
@@ -37,6 +41,7 @@ void OwnedNodes::reassign() {
   below_.clear();
   above_.clear();
   heartbeat_ = 0;
+  assigned_at_ = io_.now();
   if (!plan_.has_tree()) return;
   const Tiling tiling = plan_.tiling();
   const bool same_tiles = std::exchange(tiling_, tiling) == tiling;
@@ -52,13 +57,12 @@ void OwnedNodes::reassign() {
         owned.children.push_back({child, no_progress(tiling.ranks_of(child)), io_.now(), {}});
         if (plan_.owner(child) != self_) below_.insert(plan_.owner(child));
       }
-      if (level == 0 && same_tiles && old.contains(node) && old[node].tile->suits(plan_)) {
+      if (level == 0 && same_tiles && old.contains(node) && old[node].tile) {
         owned.tile = std::move(old[node].tile);
         owned.tile->widen_credit(plan_.credit_steps());
         owned.answers = std::move(old[node].answers);
       } else if (level == 0) {
-        if (same_tiles && old.contains(node)) owned.tile = old[node].tile->with_longer_ticks(plan_);
-        if (!owned.tile) owned.tile.emplace(spares_.take_over(index, plan_));
+        owned.tile.emplace(spares_.take_over(index, plan_));
       }
     }
   }
@@ -99,6 +103,9 @@ wire::Credit OwnedNodes::take_rows(wire::Rows rows) {
   credit.set_tile(rows.tile());
   credit.set_serial(rows.serial());
   const auto found = nodes_.find({0, rows.tile()});
+  if (rows.has_standby() && (rows.is_spare() || found != nodes_.end()))
+    credit.set_lacks_standby(
+        !spares_.take_standby(rows.tile(), std::move(*rows.mutable_standby()), plan_, io_.now()));
   if (found == nodes_.end()) {
     if (rows.is_spare()) spares_.take(std::move(rows), plan_, io_.now(), credit);
     return credit;
@@ -146,7 +153,9 @@ OwnedNodes::Child* OwnedNodes::find_child(TreeNode node) {
 
 // All but the whereabouts, which take long to gather.
 wire::Progress OwnedNodes::progress_of(const OwnedNode& owned) const {
-  if (owned.tile) return owned.tile->lives().progress(roll_call_at());
+  // The roll can tell a new leaf of an end sooner than the agent or the segment that has its tail.
+  const bool awaits_tails = io_.now() - assigned_at_ < kSilence;
+  if (owned.tile) return owned.tile->lives().progress(roll_call_at(), awaits_tails);
   wire::Progress progress = owned.children.front().progress;
   progress.clear_whereabouts();
   for (const Child& child : std::span(owned.children).subspan(1))
@@ -336,6 +345,12 @@ std::vector<RankRange> OwnedNodes::tiles_with_silent_ranks() const {
     if (owned.tile && owned.has_silent_ranks) tiles.push_back(tiling_.ranks_of(node));
   }
   return tiles;
+}
+
+bool OwnedNodes::have_reports_since(int64_t run_clock_ns) const {
+  return std::ranges::all_of(nodes_, [&](const auto& entry) {
+    return has_reports_since(progress_of(entry.second), run_clock_ns);
+  });
 }
 
 const HeardProcess* OwnedNodes::process_of(uint32_t rank) const {

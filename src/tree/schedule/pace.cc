@@ -50,6 +50,14 @@ Schedule schedule_of(const wire::Schedule& message) {
           .returns = message.returns()};
 }
 
+bool adds_up_to(const Schedule& shorter, const Schedule& longer) {
+  return shorter.by_clock() && longer.by_clock() && longer.tick_level >= shorter.tick_level &&
+         longer.first_step >= shorter.first_step &&
+         longer.begin == shorter.mark_of(longer.first_step) &&
+         longer.first_end == shorter.mark_of(shorter.steps_at(longer.first_end)) &&
+         shorter.steps_at(longer.first_end) > longer.first_step;
+}
+
 void join_pace(wire::Pace& into, const wire::Pace& other) {
   into.set_keeps_steps(into.keeps_steps() || other.keeps_steps());
   into.set_sent_ns(std::max(into.sent_ns(), other.sent_ns()));
@@ -90,6 +98,8 @@ void join_pace(wire::Pace& into, const wire::Pace& other) {
   if (other.stepless() &&
       (!into.stepless() || other.steps_of_stepless() < into.steps_of_stepless()))
     into.set_steps_of_stepless(other.steps_of_stepless());
+  if (other.has_only_slow_starts() && (!into.has_only_slow_starts() || into.only_slow_starts()))
+    into.set_only_slow_starts(other.only_slow_starts());
   into.set_wants_clock(into.wants_clock() || other.wants_clock());
   into.set_too_fast(into.too_fast() || other.too_fast());
   into.set_lasts_too_fast(into.lasts_too_fast() || other.lasts_too_fast());
