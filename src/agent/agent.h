@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "agent/contacts.h"
-#include "agent/fresh_clock.h"
 #include "agent/leaving.h"
+#include "agent/ring_clock.h"
 #include "agent/sealing.h"
 #include "agent/stream.h"
 #include "net/cluster.h"
@@ -33,6 +33,7 @@ class Agent : public net::Node {
   net::Time idle_until() const override;
   void on_stop_request() override;
   bool done() const override;
+  bool has_run_ended() const { return plan_.ended(); }
 
   // The processor time of those on its host, if it can tell.
   virtual net::Time time_of_other_roles() const { return {}; }
@@ -93,7 +94,7 @@ class Agent : public net::Node {
   std::optional<net::Time> moved_at_;  // If tiles moved of late, and nothing has been saved since.
   std::optional<net::Time> block_sent_at_;  // Since then a leaf has had the next block's last row.
 
-  FreshClock fresh_clock_;
+  RingClock fresh_clock_;
   Contacts contacts_;
   Leaving leaving_;
   Sealing sealing_;

@@ -58,11 +58,11 @@ class ProcessRing final : public Ring {
     if (has_base && !has_clock()) told_ahead_ns_ = base_ns;
     if (!has_clock()) return;
     first_step_bytes_ = std::min(ring_->step_bytes, shape.ring_bytes);
-    if (has_base) {
-      base_ns_ = base_ns;
-      // A stray write could have left anything here, but hardly a time of this ring's life.
-      if (ring_->alive_ns <= process_->now_ns()) alive_ns_ = ring_->alive_ns;
-    }
+    if (has_base) base_ns_ = base_ns;
+    // A stray write could have left anything here, but hardly a time of this ring's life.
+    if ((has_base || ring_->base_checksum == kLeftToCalendar) &&
+        ring_->alive_ns <= process_->now_ns())
+      alive_ns_ = ring_->alive_ns;
   }
 
   RingStatus status() override {
@@ -127,6 +127,18 @@ class ProcessRing final : public Ring {
     rows_.read(first, end, names_.regions(), rows);
   }
 
+  uint64_t standby_ticks(const Schedule& ticks) override {
+    if (!base_ns_) return ticks.first_step;
+    reach_into_long_call();
+    return ticks.steps_at(known());
+  }
+
+  void read_standby(const Schedule& ticks, StepRange steps, std::string& rows) override {
+    ScheduledRows standby(pieces_, has_clock());
+    standby.follow(ticks, base_ns_.value_or(0));
+    standby.read(steps.first, steps.end(), names_.regions(), rows);
+  }
+
   void expect_status() override {
     warm_up(this, sizeof *this);
     warm_up(process_.get(), 1);
@@ -165,6 +177,8 @@ class ProcessRing final : public Ring {
     }
     const PieceStart& start = pieces_.start();
     Unsaved unsaved{.pieces = {},
+                    .ends_within_step = pieces_.ends_within_step(),
+                    .merged_after_last_step = pieces_.merged_after_last_step(),
                     .has_freed = pieces_.tail() > 0,
                     .released_steps = ring_->released,
                     .base_ns = has_clock() ? base_ns_ : told_ahead_ns_,
@@ -239,8 +253,8 @@ class ProcessRing final : public Ring {
 
   // On the ring's clock: no call that began before then can still book time.
   int64_t last_known_ns() const {
-    return alive_ns_ + pieces_.start().drift_ns -
-           (process_->has_timed_its_end() ? 0 : kCallMarginNs);
+    const bool is_timed = process_state_ == ProcessState::kDied && doubt_ns_ == 0;
+    return alive_ns_ + pieces_.start().drift_ns - (is_timed ? 0 : kCallMarginNs);
   }
 
   bool has_clock() const { return windows_ != Windows::kSteps; }
@@ -285,9 +299,11 @@ class ProcessRing final : public Ring {
     if (!is_ours_) return;
     free_settled_pieces();
     if (has_clock() || process_state_ == ProcessState::kDied) keep_sightings();
-    if (!has_clock()) return;
-    if (schedule().by_clock() && process_state_ == ProcessState::kRunning &&
-        next_call_publishes(last_known_ns()))
+    if (has_clock() && schedule().by_clock()) reach_into_long_call();
+  }
+
+  void reach_into_long_call() {
+    if (process_state_ == ProcessState::kRunning && next_call_publishes(last_known_ns()))
       pieces_.close_open_piece(last_known_ns());
   }
 
@@ -333,8 +349,10 @@ class ProcessRing final : public Ring {
     keep(ring_->released, is_behind ? pieces_.steps() : mark.own_steps);
     pieces_.free_up_to(pieces_.tail());
     if (schedule().by_clock() && may_return_to_ == released_) return;
-    if (!owes_room_ || (is_behind && pieces_.used_bytes() < step_bytes() / 4)) return;
-    rows_.cutter().release(mark);
+    if (!owes_room_ || (is_behind && pieces_.used_bytes() < pieces_.ring_bytes() / 4)) return;
+    // The step in progress stays, since it is the tail if it never ends.
+    rows_.cutter().release(is_behind && !schedule().by_clock() ? Mark{pieces_.steps(), INT64_MIN}
+                                                               : mark);
     owes_room_ = is_behind;
   }
 
@@ -346,7 +364,8 @@ class ProcessRing final : public Ring {
             .ns = has_clock() ? std::optional(known().ns) : std::nullopt,
             .lived_ns = lived_ns(),
             .doubt_ns = doubt_ns_,
-            .tail_ns = rows_.tail(steps)};
+            .tail_ns = rows_.tail(steps).ns,
+            .lost_tail = rows_.tail(steps).is_lost};
   }
 
   // The inverse of laggard_ring_bytes. With wide rows in the ring, it goes by the mean of those

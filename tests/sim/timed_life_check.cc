@@ -21,6 +21,8 @@ constexpr Time kTicksAgreeWithin = 50ms;
 constexpr double kPressedRing = 0.25;
 // Until then a ring's ticks are too short to lie across the run's by much.
 constexpr Time kLateAgent = 1s;
+// A death that is known more closely than this costs no tick.
+constexpr Time kUnseenDeath = 3400ms;
 
 int64_t spent_in(Values ns) {
   ns[kAddedRegion] = 0;
@@ -49,7 +51,8 @@ class TimedLifeCheck final : public LifeCheck {
     check_cause(window);
     apart_ =
         window.gap->cause == Cause::CLOCKS_APART ? std::optional(apart_of(window)) : std::nullopt;
-    const bool is_of_deaths = window.gap->cause == Cause::PROCESS_DIED;
+    if (window.gap->cause == Cause::PROCESS_DIED) apart_ = unseen_deaths_of(window);
+    const bool is_of_deaths = window.gap->cause == Cause::PROCESS_DIED && !apart_;
     if (is_of_deaths) charge_to_deaths(window);
     if (!is_of_deaths) next_own_step_.reset();
     follows_death_in_ticks_ = is_of_deaths && follows_tick_;
@@ -61,7 +64,7 @@ class TimedLifeCheck final : public LifeCheck {
   void take_saved(const query::Window& window, const query::BlockReader& reader) override {
     read_values(window, reader);
     const auto times = trace_.times(window)[0];
-    check_end_of_apart(Time(times.end_ns - times.wall_ns));
+    check_end_of_apart(Time(times.end_ns - times.wall_ns), Time(reader.block().tick_ns));
     saved_until_ = Time(times.end_ns);
     const bool by_clock = reader.block().cut() == query::Cut::kClock;
     (by_clock ? has_ticks_ : has_own_steps_) = true;
@@ -113,7 +116,7 @@ class TimedLifeCheck final : public LifeCheck {
     std::vector<Time> spent;  // By rank.
   };
 
-  // A gap of ticks that lie across the run's.
+  // A gap of ticks that lie across the run's, or that a death may have cut while no agent looked.
   struct Apart {
     StepRange steps;
     Time followed_at{};  // When the agent came to the last of the ranks that can have caused it.
@@ -140,7 +143,8 @@ class TimedLifeCheck final : public LifeCheck {
     // One that hangs before its first step is like a server, which marks none.
     const auto leaves_the_choice = [](const Process& process) {
       return process.part.windows != Windows::kClock && process.part.marks_steps &&
-             (process.has_known_end() || !process.steps.empty());
+             ((process.has_known_end() && process.part.fate != Fate::kHangs) ||
+              !process.steps.empty());
     };
     return !scenario.rough && std::ranges::all_of(scenario.phases, is_equal) &&
            std::ranges::all_of(processes_, leaves_the_choice);
@@ -372,14 +376,30 @@ class TimedLifeCheck final : public LifeCheck {
     return apart;
   }
 
+  std::optional<Apart> unseen_deaths_of(const query::Window& window) const {
+    const bool may_be_ticks = follows_tick_ || (follows_gap_ && !next_own_step_);
+    if (!may_be_ticks) return std::nullopt;
+    Apart unseen{window.steps};
+    for (const Process& process : processes_) {
+      const Time last_sign =
+          std::max(process.seen_alive_at, process.clock.time_at(process.last_call_ns));
+      if (process.state == State::kDied && names(*window.gap, process.rank) &&
+          process.seen_dead_at - last_sign > kUnseenDeath)
+        unseen.followed_at = std::max(unseen.followed_at, process.seen_dead_at);
+    }
+    return unseen.followed_at > 0s ? std::optional(unseen) : std::nullopt;
+  }
+
   // The tick that is open when the agent comes spoils the two of the run's that it lies across, and
   // no later one. `end` is on the trace's clock.
-  void check_end_of_apart(Time end) {
+  void check_end_of_apart(Time end, Time next_tick = {}) {
     const std::optional<Apart> apart = std::exchange(apart_, std::nullopt);
     if (!apart || evidence_.faults.reset_run_clock) return;
     const Time tick = (end - saved_until_) / static_cast<int64_t>(apart->steps.count);
     const Time overrun = life_of_run().first + end - apart->followed_at;
-    require(overrun <= 2 * tick + kTimesAgreeWithin,
+    // If ticks get longer after a gap, that lasts until one of the longer ones begins.
+    const Time until_longer_tick = std::max(next_tick - tick, Time{});
+    require(overrun <= 2 * tick + until_longer_tick + kTimesAgreeWithin,
             "the ticks from step {} on lie apart for {} ms after their agent came",
             apart->steps.first, overrun / 1ms);
   }

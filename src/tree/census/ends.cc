@@ -34,12 +34,15 @@ class AheadNotes {
   void add(RankRange own, const HeardProcess& process) {
     const format::Life::End& end = *process.end;
     const bool died = process.state == wire::Rows::DIED;
-    auto& [note, ranks] = notes_[{process.recorded, died, process.has_long_tail, end.has_ns()}];
+    auto& [note, ranks] =
+        notes_[{process.recorded, died, process.has_tail, process.has_long_tail, end.has_ns()}];
     ranks.push_back(own);
     note.set_died(died);
+    note.set_has_tail(process.has_tail);
     note.set_has_long_tail(process.has_long_tail);
     note.set_own_steps(std::max(note.own_steps(), end.own_steps()));
     if (end.has_ns()) note.set_ns(std::max(note.ns(), end.ns()));
+    note.set_unseen_until_ns(std::max(note.unseen_until_ns(), unseen_until_ns(end)));
   }
 
   void write(wire::Ends& ends) {
@@ -50,7 +53,8 @@ class AheadNotes {
   }
 
  private:
-  std::map<std::tuple<uint64_t, bool, bool, bool>, std::pair<format::Roll::Ahead, Ranks>> notes_;
+  std::map<std::tuple<uint64_t, bool, bool, bool, bool>, std::pair<format::Roll::Ahead, Ranks>>
+      notes_;
 };
 
 void write(const Departures& departures, wire::Ends& ends) {
@@ -104,12 +108,19 @@ wire::Ends list_ends(const wire::Task& task, const TileView& tile) {
       const uint64_t step =
           std::max(process.recorded, process.has_exact_end ? 0 : tile.steps.first);
       departures[{step, died}].push_back(own);
+      if (process.end) {
+        // The end of a process without ticks has no time of its own.
+        const int64_t ns =
+            process.opened_ns ? death_of(own, process).earliest_ns : process.end->ns();
+        ends.set_last_departure_ns(std::max(ends.last_departure_ns(), ns));
+      }
       if (process.end && process.table) {
         const std::vector tail(process.end->tail_ns().begin(), process.end->tail_ns().end());
         append(endings.tails, tails_of(own.first, *process.table, tail));
         append(endings.tail_counts, tail_counts_of(own.first, *process.table, tail));
       }
-      if (!process.end && process.has_long_tail) endings.lost_tails.push_back(own);
+      if (process.end ? process.end->lost_tail() : process.has_tail)
+        endings.lost_tails.push_back(own);
     } else if (tile.steps.count == 0 && process.listed == Listed::kNot) {
       ahead.add(own, process);
     } else {
@@ -140,6 +151,7 @@ void join_ends(wire::Ends& into, const wire::Ends& higher, uint32_t ranks) {
   add_endings(*into.mutable_endings(), format::from_message(higher.endings(), ranks), ranks);
   add_endings(*into.mutable_by_calendar(), format::from_message(higher.by_calendar(), ranks),
               ranks);
+  into.set_last_departure_ns(std::max(into.last_departure_ns(), higher.last_departure_ns()));
   into.set_launch(into.launch() + higher.launch());
 }
 

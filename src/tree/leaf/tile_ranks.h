@@ -17,7 +17,7 @@ uint64_t launch_of(std::span<const HeardProcess> processes);
 
 class TileRanks {
  public:
-  TileRanks(RankRange ranks, const Plan& plan);
+  TileRanks(RankRange ranks, const Plan& plan, const Schedule& schedule);
 
   // Takes all that a message says besides its rows. Returns each batch's process, which is null if
   // the rank is not this tile's or belongs to another ring. Empty if a table of regions is lacking.
@@ -34,7 +34,8 @@ class TileRanks {
   // listed as gone.
   std::vector<uint32_t> take_voided() { return std::exchange(voided_, {}); }
 
-  wire::Progress progress(net::Time now) const;
+  // If it `awaits_tails`, a rank whose tail only its agent or its segment has counts as unheard.
+  wire::Progress progress(net::Time now, bool awaits_tails = false) const;
   RankRange ranks() const { return ranks_; }
   const Schedule& schedule() const { return schedule_; }
   uint64_t released() const { return released_; }
@@ -55,6 +56,8 @@ class TileRanks {
   bool is_stranger(int64_t opened_unix_ns) const;
   void forget(uint32_t place);
   void hear_life(const wire::Rows::Batch& batch, HeardProcess& process) const;
+  // The end of the ticks that begin before that time. Zero if the schedule has none.
+  uint64_t ticks_through(int64_t ns) const;
   void hear_agent(const wire::Rows& rows, net::Time now);
   void list(uint32_t place, HeardProcess::Listed listed, const format::Roll::Ahead& end);
   std::shared_ptr<const RegionTable> table_for(const std::string& bytes);

@@ -28,6 +28,8 @@ constexpr double kManifestBytesPerSection = 11;
 constexpr double kShareOfLargestBlock = 0.8;
 // Each part of the last moments borrows anew, and the last one matters most.
 constexpr double kLoanForEarlierParts = 0.25;
+// For itself, and for a window on each side of a death.
+constexpr uint64_t kRoomForAPart = 3;
 
 // Whether a rank's sum over the block may be more than a window can hold.
 bool may_pass_widest_value(const wire::Census& census, bool is_wide) {
@@ -41,6 +43,15 @@ bool may_pass_widest_value(const wire::Census& census, bool is_wide) {
   for (const wire::Census::Count& count : census.counts()) widest = std::max(widest, count.most());
   return (is_wide && widest >= static_cast<double>(kMaxStepNs) * kBlockSteps) ||
          all_ns >= static_cast<double>(kMaxTallyNs);
+}
+
+bool is_gap(const wire::Census::Step& step) { return step.lack() != Gap::UNKNOWN; }
+
+// How many steps come before the second run of whole ones. All, if there is none.
+uint64_t steps_before_second_run(const wire::Census& census) {
+  const auto& steps = census.steps();
+  const auto gap = std::find_if(std::ranges::find_if_not(steps, is_gap), steps.end(), is_gap);
+  return std::find_if_not(gap, steps.end(), is_gap) - steps.begin();
 }
 
 }  // namespace
@@ -148,6 +159,15 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
   };
   if (!order_.give_up_on_late_rows && std::ranges::any_of(census.steps(), is_late))
     return Failure{};
+  if (order_.only_whole) {
+    const uint64_t whole = std::ranges::find_if(census.steps(), is_gap) - census.steps().begin();
+    if (whole == 0) return NotWhole{};
+    if (whole < order_.steps.count) return start_shorter(whole);
+  }
+  if (!order_.has_counts) {
+    census.clear_counts();
+    census.set_more_counts(true);
+  }
   census_ = std::move(census);
   launch_ = launch;
   if (order_.steps.count == 0 && order_.is_last) return LastCensus{std::move(census_)};
@@ -186,6 +206,7 @@ size_t BlockJob::note_gaps_and_ends(Gap::Cause cause_of_whole_steps) {
 
 void BlockJob::find_room() {
   room_ = format::room_for(header_, manifest_.ledger(), order_.is_last);
+  if (order_.is_part_of_last) room_.last_resort_bytes = room_.cap_bytes;
   if (order_.last_moments_end == 0) return;
   const uint64_t all_steps =
       std::max(order_.steps.count, order_.last_moments_end - order_.steps.first);
@@ -284,6 +305,9 @@ wire::Task BlockJob::encoding() {
 }
 
 uint64_t BlockJob::allowed_bytes() const {
+  // The steps after a part that is only one window will need as much again.
+  if (is_part() && is_coarsest())
+    return std::min<uint64_t>({room_.paced_bytes, room_.cap_bytes / kRoomForAPart, kMaxBlockBytes});
   const uint64_t with_loan = order_.can_wait ? room_.early_bytes : room_.last_resort_bytes;
   return std::min<uint64_t>(is_coarsest() && !can_widen() ? with_loan : room_.paced_bytes,
                             kMaxBlockBytes);
@@ -349,7 +373,7 @@ void BlockJob::note_cost(uint64_t value_bytes, format::Manifest& manifest) const
 
 BlockJob::Next BlockJob::take_miss(RecordSize size) {
   // Within the budget but too large for one record: fewer steps lose nothing.
-  if (size.bytes <= room_.paced_bytes && order_.steps.count > 1) {
+  if (size.bytes > kMaxBlockBytes && size.bytes <= room_.paced_bytes && order_.steps.count > 1) {
     return start_shorter(std::max<uint64_t>(
         1, order_.steps.count * kShareOfLargestBlock * kMaxBlockBytes / size.bytes));
   }
@@ -370,6 +394,16 @@ BlockJob::Next BlockJob::give_up() {
   if (is_part()) return start_part(2 * std::max<uint64_t>(order_.steps.count, kBlockSteps));
   if (can_widen()) return too_narrow();
   if (order_.can_wait) return TooEarly{};
+  // Before any time is given up, the counts go, and then each window is tried by itself.
+  if (!census_.counts().empty()) {
+    order_.has_counts = false;
+    *this = BlockJob(header_, ledger_before_, order_);
+    return census_taking();
+  }
+  if (const uint64_t steps = steps_before_second_run(census_); steps < order_.steps.count) {
+    order_.is_part_of_last = order_.is_last;
+    return start_shorter(steps);
+  }
   start_manifest();
   note_gaps_and_ends(Gap::BUDGET);
   manifest_.mutable_block()->set_full_detail_bytes(fit_ ? fit_->full_detail_bytes()
