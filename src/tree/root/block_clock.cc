@@ -32,7 +32,9 @@ void BlockClock::observe(const wire::Progress& progress, net::Time now) {
   patience_.observe(at_, progress, moves_on, now);
   if (recorded > before.recorded()) at_.sightings.note(recorded, now);
 
+  const bool may_drop = before.may_drop() || progress.may_drop();  // A new leaf has yet to hear.
   at_.progress = progress;
+  at_.progress.set_may_drop(may_drop);
   at_.progress.set_recorded(recorded);
   // The last blocks may be as wide as earlier ones.
   if (progress.ring_rows() == 0) at_.progress.set_ring_rows(progress.ended_ring_rows());

@@ -31,10 +31,16 @@ class Patience {
   // A block took so long to save. Agents get no credit meanwhile, so their rows are not late.
   void discount_block(net::Time took, net::Time now) {
     moved_at_ = std::min(moved_at_ + took, now);
+    block_done_at_ = now;
   }
   void end_run(net::Time now) { told_to_end_at_ = told_to_end_at_.value_or(now); }
   // For a new root: all but so many ranks had ended while the others still saved steps.
   void resume_running(uint32_t ranks) { fewest_running_ = ranks; }
+  // Its predecessor probably heard running ranks until then, which is `ns` on the run's clock.
+  void resume_hearing(net::Time at, int64_t ns) {
+    heard_running_at_ = at;
+    heard_running_ns_ = ns;
+  }
 
   // When rows last came, or could not.
   net::Time moved_at() const { return moved_at_; }
@@ -61,6 +67,7 @@ class Patience {
   bool waits_while_rings_last_;
 
   net::Time moved_at_;
+  net::Time block_done_at_ = net::kAtOnce;
   net::Time restarted_at_ = net::kAtOnce;
   net::Time returned_at_ = net::kAtOnce;  // A running rank, when none had been in touch.
   net::Time heard_holders_at_;            // When no silent rank last held the next step up.

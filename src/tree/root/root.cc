@@ -63,6 +63,8 @@ Root::Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& t
   clock_.keeper().resume(known.wire(), ledger_.next_step());
   if (header_ && ledger_.saved_through() == ledger_.next_step())
     clock_.patience().resume_running(ranks_not_gone() + ledger_.gone_at_next_step());
+  if (const net::Time at = io.now() - kSettling; known.clock().is_started(at))
+    clock_.patience().resume_hearing(at, known.clock().ns_at(at));
   if (log_has_lost_steps()) clock_.keeper().resume_with(schedule_of(known.wire().schedule()));
   clock_.keeper().write_to(plan_);
   update_owners(false);

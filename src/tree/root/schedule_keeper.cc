@@ -69,10 +69,15 @@ Advice ScheduleKeeper::choose(const Situation& at, net::Time now) {
 
   const bool is_held_up = at.progress.silent() > 0 && at.progress.silent_from() <= at.settled;
   held_up_since_ = is_held_up ? std::optional(held_up_since_.value_or(now)) : std::nullopt;
-  // A mere outage must not cost a run its steps.
-  const bool has_steps = has_standby() && !schedule_.by_clock();
-  if (fallback_ && held_up_since_ &&
-      (at.gives_up_on_rows || (!has_steps && now - *held_up_since_ >= kHang))) {
+  // A mere outage must not cost a run its steps or its short ticks. But the leaves' copies go with
+  // the aggregators, so they are saved once a role is stopping, or all that are heard have ended.
+  const bool may_be_last_chance =
+      at.is_hurrying || (at.progress.active() == 0 && at.progress.some_ended());
+  const net::Time held_up_for = now - held_up_since_.value_or(now);
+  const bool has_waited =
+      has_standby() ? may_be_last_chance && held_up_for >= kFailure : held_up_for >= kHang;
+  if (fallback_ && is_held_up && (at.gives_up_on_rows || has_waited)) {
+    const bool has_steps = has_standby() && !schedule_.by_clock();
     rescue_ = Rescue{fallback_->whole_end, now + kSettling,
                      has_steps ? std::optional(schedule_) : std::nullopt};
     return {fallback_->schedule};

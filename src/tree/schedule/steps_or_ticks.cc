@@ -23,6 +23,8 @@ constexpr uint64_t kStepsForEachOfLead = 10;
 constexpr Seconds kFarLead = 60s;
 // Ranks whose steps part may still end with equal counts, so saving waits this long to see.
 constexpr Seconds kWatchLead = 5s;
+// A rank that ends no sooner than this before the others has not finished early.
+constexpr Seconds kEndTogether = 1s;
 // Steps may get so much quicker by chance between the times of two counts.
 constexpr double kSpeedUpThatIsChance = 1.5;
 // The way back to steps takes so long a time of steady ones, and twice that after each return.
@@ -89,12 +91,13 @@ Verdict judge_ended(const wire::Progress& progress, uint64_t unsettled, bool run
   if (!pace.has_fewest_ended() || !count_tells || lead_of(most, fewest) > unsettled ||
       !is_ahead(most, fewest, seconds(quickest_ns), unsettled))
     return Verdict::kSteps;
-  if (run_is_over) return Verdict::kTicks;
+  // Its steps were like the others', and they went on. So the lead arose during its last work.
+  const bool left_early = !fewest.is_off_steps() && fewest.usual_step_ns() > 0 &&
+                          !differ_in_pace(most, fewest) &&
+                          (!run_is_over || seconds(most.at_ns() - fewest.at_ns()) >= kEndTogether);
   const Verdict verdict =
-      after_watch(seconds(pace.sent_ns() - fewest.at_ns()), progress, unsettled);
-  // Its steps were like the others', and they go on. So the lead arose during its last work.
-  const bool left_early =
-      !fewest.is_off_steps() && fewest.usual_step_ns() > 0 && !differ_in_pace(most, fewest);
+      run_is_over ? Verdict::kTicks
+                  : after_watch(seconds(pace.sent_ns() - fewest.at_ns()), progress, unsettled);
   return verdict == Verdict::kTicks && left_early ? Verdict::kSteps : verdict;
 }
 
