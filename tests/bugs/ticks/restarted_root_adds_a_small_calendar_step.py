@@ -1,0 +1,42 @@
+#!/usr/bin/python3
+"""A run of 20 s is saved as one of 30 s, if the calendar is set forward by 10 s and the first root later restarts.
+All other roles are sound, and know the run's clock all along.
+
+Promise: setting a host's calendar changes no duration (docs/windows.md#how-long-a-tick-is).
+
+Trigger: the calendar of the aggregators' hosts is set forward by under 15 s, and the root is killed and started again.
+The control has the same restart, and sets no calendar.
+
+Cause: Aggregator::restore_clock takes any lag of the run's clock behind its calendar of under 15 s for a late message,
+and starts the clock again from the calendar. All hosts jump to the later reading.
+"""
+import os
+import struct
+
+from lib import timetable
+from lib.calendars import CALENDAR
+from lib.cluster import CONTROL, gap_text, main
+
+
+def test(lab):
+    ahead = os.open("/dev/shm/calendar", os.O_WRONLY | os.O_CREAT)
+    os.write(ahead, bytes(8))
+    preload = lab.compile("calendar.so", CALENDAR, "-shared", "-fPIC")
+    lab.cluster()
+    lab.stores()
+    for index in range(3):
+        lab.aggregator(index, ["env", f"LD_PRELOAD={preload}"])
+    for host in ("h0", "h1"):
+        lab.agent(host)
+    lab.launch([(host, "n:100:200") for host in ("h0", "h1")], {"LAGGARD_WINDOWS": "clock"})
+    lab.at(6)
+    os.pwrite(ahead, struct.pack("q", 0 if CONTROL else 10 * 10**9), 0)
+    lab.at(8)
+    lab.restart_root()
+    lab.books()
+    lab.await_end()
+    seconds = timetable.info(lab)["elapsed_ns"] / 1e9
+    return abs(seconds - 20) < 1, f"expected a run of 20 s; came one of {seconds:.1f} s, with {gap_text(lab.gaps())}"
+
+
+main(test)
