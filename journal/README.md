@@ -35,6 +35,8 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [waits-by-phase](waits-by-phase.md): A wait in a shared routine is named after the phase that waited.
 - [python-from-outside](python-from-outside.md): The agent reads Python's frames.
 - [gpu-time](gpu-time.md): CUPTI or a hook on the driver, which is still to be measured.
+- [counting-changes-no-time](counting-changes-no-time.md): Counting changes no time.
+- [tail-in-a-full-ring](tail-in-a-full-ring.md): A tail is kept apart from the steps that a full ring merges.
 
 ## Compressing
 
@@ -73,6 +75,11 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [store-identity](store-identity.md): Any store serves an ended run, and a folder belongs to one cluster.
 - [crowded-stores](crowded-stores.md): A store's work for a request does not grow with its runs, and slowness causes no more requests.
 - [no-only-holder](no-only-holder.md): Leaves keep off their tiles' hosts, or a second aggregator has the rows.
+- [a-clock-that-outlives-its-starter](a-clock-that-outlives-its-starter.md): The aggregator that started the run's clock can restore it.
+- [only-copies](only-copies.md): The only copy of a lost host's rows.
+- [two-broken-links](two-broken-links.md): Two broken links stopped saving.
+- [unread-is-not-absent](unread-is-not-absent.md): Unread is not absent.
+- [whose-rows](whose-rows.md): Whose rows they are.
 
 ## Launching
 
@@ -85,6 +92,9 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [one-launch-a-run](one-launch-a-run.md): A second launch is kept out of a trace.
 - [identities](identities.md): Nothing is recognised, reused or deleted by its name.
 - [portable-builds](portable-builds.md): One tarball serves the machines that sites run.
+- [launches-of-one-name](launches-of-one-name.md): Launches of one name on different hosts.
+- [silent-hosts](silent-hosts.md): A silent host has not finished.
+- [two-races-at-a-jobs-end](two-races-at-a-jobs-end.md): Two races at a job's end.
 
 ## Disturbance and scale
 
@@ -137,6 +147,11 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [viewer-counts](viewer-counts.md): A count, or the time for each unit, is one more thing that a colour stands for.
 - [viewer-truth](viewer-truth.md): Each figure carries its bound, and ticks lie on an axis of time.
 - [blind-trial](blind-trial.md): The report's first try on situations that its authors had not seen.
+- [blame-over-budget](blame-over-budget.md): Whom a run over budget may blame.
+- [costs-on-p4est](costs-on-p4est.md): Does the cost model hold on a real adaptive mesh?.
+- [false-savings](false-savings.md): False savings, sorted by kind.
+- [savings-as-replays](savings-as-replays.md): Savings that hold under every reading and model.
+- [who-is-to-blame](who-is-to-blame.md): Blaming the right ranks.
 
 ## Checking
 
@@ -152,3 +167,11 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [fault-check-of-the-mending](fault-check-of-the-mending.md): One after the mending of 1.3, with the changed tests and the costs.
 - [fault-check-of-lives-and-segments](fault-check-of-lives-and-segments.md): One of lives, segments and salvage, and of what the answers say about deaths.
 - [less-than-the-brief](less-than-the-brief.md): What became of each place where the manual promised less than the brief.
+- [carried-over-answers](carried-over-answers.md): Earlier fixes of the answers.
+- [carried-over-figures](carried-over-figures.md): Fixes of figures that were written beside unreleased features.
+- [carried-over-launches](carried-over-launches.md): Fixes of launches from work that was not released.
+- [carried-over-rows](carried-over-rows.md): Fixes of rows and stores from the work that was set aside.
+- [carried-over-tree](carried-over-tree.md): Fixes of the tree that were kept aside.
+- [carried-over](carried-over.md): The fixes in the work that was kept aside.
+- [fuzzing-format-4](fuzzing-format-4.md): Fuzzing the parsers of release 1.4.
+- [rare-seeds](rare-seeds.md): What only one process knew.

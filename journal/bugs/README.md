@@ -5,100 +5,150 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 ## Still open
 
-- [csv_numbers_that_look_like_times](csv_numbers_that_look_like_times.md): Rows of totals, running totals and noisy measures in a CSV file are read as times.
-- [even_counts_cost_nothing](even_counts_cost_nothing.md): The exported cost of a count is zero if all ranks have equally many.
-- [replayed_death_has_a_false_place](replayed_death_has_a_false_place.md): A replayed death is said to be outside every region.
+- [calls_sleep_while_pages_move](calls_sleep_while_pages_move.md): A recording call sleeps while the kernel moves the pages that it touches.
+- [change_of_function_is_dated_wrongly](change_of_function_is_dated_wrongly.md): A change of function is dated wrongly.
+- [cold_calls_over_10_us](cold_calls_over_10_us.md): Recording calls take over 10 µs once the program's work has emptied the caches.
+- [cut_ring_kills_program](cut_ring_kills_program.md): Cutting a ring's file short kills the program with SIGBUS.
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
 - [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.
+- [full_store_keeps_a_root_that_cannot_save](full_store_keeps_a_root_that_cannot_save.md): A store with a full disk keeps a root in office that cannot save.
+- [giving_up_on_one_host_drops_the_others_rows](giving_up_on_one_host_drops_the_others_rows.md): Giving up a lost host's last steps drops later steps of the others.
 - [hung_file_holds_up_the_command](hung_file_holds_up_the_command.md): Outside a batch job, the command waits for as long as a file of the tracer's hangs.
 - [hung_wrapper_for_other_hosts](hung_wrapper_for_other_hosts.md): A wrapper that hangs on `--version` holds back a command with other hosts for 30 s.
-- [two_disks_lost](two_disks_lost.md): Saved windows vanish when a second disk is lost before the first has recovered.
-- [two_launches_mix](two_launches_mix.md): Two nameless launches that each lack a rank are mixed in one trace.
-- [short_stops_lose_their_name](short_stops_lose_their_name.md): A short stop of a rank is a stall with no reason.
-- [slowed_function_gets_less](slowed_function_gets_less.md): A small function that grows for some seconds can get well under its added time.
-- [cut_ring_kills_program](cut_ring_kills_program.md): Cutting a ring's file short kills the program with SIGBUS.
-- [restart_with_one_down](restart_with_one_down.md): With one store down, restarting another stops saving.
-- [cold_calls_over_10_us](cold_calls_over_10_us.md): Recording calls take over 10 µs once the program's work has emptied the caches.
-- [calls_sleep_while_pages_move](calls_sleep_while_pages_move.md): A recording call sleeps while the kernel moves the pages that it touches.
-- [polling_loses_over_1_percent](polling_loses_over_1_percent.md): A program that polls between tiny pieces of work loses far more than 1%.
-- [steps_lose_their_bound](steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
-- [paths_merge_before_the_first_look](paths_merge_before_the_first_look.md): Until the agent's first look, paths with one instruction and depth are one.
+- [job_array_is_turned_away_by_sound_stores](job_array_is_turned_away_by_sound_stores.md): Most jobs of an array that share one `--run` are not saved on the long-lived stores, though all three are serving.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
+- [long_cut_meets_a_deadline_that_was_not_set](long_cut_meets_a_deadline_that_was_not_set.md): A cut of over 900 s meets a deadline that nobody set.
+- [long_outage_loses_what_the_rings_held](long_outage_loses_what_the_rings_held.md): One host's long outage also loses the steps that every ring held.
+- [nearly_empty_rings_count_as_full](nearly_empty_rings_count_as_full.md): Nearly empty rings count as full if a step enters few of many regions.
+- [new_root_ends_a_live_run_for_an_old_finish](new_root_ends_a_live_run_for_an_old_finish.md): A new root ends a live run in an outage, for a finish that came long before.
+- [open_handles_die_at_exit_0](open_handles_die_at_exit_0.md): Open handles die at an exit with status 0.
+- [outage_within_the_rings_is_given_up](outage_within_the_rings_is_given_up.md): One agent's outage that the rings outlast makes a gap.
 - [own_sanitizer_defaults_abort_program](own_sanitizer_defaults_abort_program.md): A sanitized program with its own default options aborts if its script replaces `ASAN_OPTIONS`.
 - [own_stores_share_one_disk](own_stores_share_one_disk.md): A job's own stores and its trace file are only as safe as one file system.
+- [paths_merge_before_the_first_look](paths_merge_before_the_first_look.md): Until the agent's first look, paths with one instruction and depth are one.
+- [polling_loses_over_1_percent](polling_loses_over_1_percent.md): A program that polls between tiny pieces of work loses far more than 1%.
 - [programs_with_their_own_books](programs_with_their_own_books.md): Some seeded programs' traces still differ from their own books.
+- [restart_with_one_down](restart_with_one_down.md): With one store down, restarting another stops saving.
 - [rings_fill_while_links_reopen](rings_fill_while_links_reopen.md): An outage that ends a second before the rings are full can still overflow them.
+- [root_steps_down_with_a_lost_hosts_rows](root_steps_down_with_a_lost_hosts_rows.md): A sound root steps down with the only copy of a lost host's rows.
 - [run_stays_open_after_its_last_hosts](run_stays_open_after_its_last_hosts.md): A run that was started by hand stays open once its last hosts are lost.
 - [same_nameless_launches_on_hosts_are_refused](same_nameless_launches_on_hosts_are_refused.md): Two nameless launches of one command that overlap on several hosts are refused.
 - [script_cannot_signal_its_own_group](script_cannot_signal_its_own_group.md): Under `run`, a script's `kill -- -$$` finds no group.
 - [second_hang_waits_in_a_tight_budget](second_hang_waits_in_a_tight_budget.md): In a tight budget, a hang can be saved later than after 6 s.
+- [short_stops_lose_their_name](short_stops_lose_their_name.md): A short stop of a rank is a stall with no reason.
 - [signal_for_run_alone_is_late_or_lost](signal_for_run_alone_is_late_or_lost.md): A signal for `run` alone comes 0.1 s late, and SIGKILL or SIGSTOP not at all.
+- [slowed_function_gets_less](slowed_function_gets_less.md): A small function that grows for some seconds can get well under its added time.
+- [steps_lose_their_bound](steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
 - [tracer_uses_up_the_process_limit](tracer_uses_up_the_process_limit.md): The tracer's processes count towards the user's `ulimit -u`.
 - [turns_with_no_queue_go_unnamed](turns_with_no_queue_go_unnamed.md): Turns in every step get no finding if no wait shows their queue.
+- [two_disks_lost](two_disks_lost.md): Saved windows vanish when a second disk is lost before the first has recovered.
+- [two_launches_mix](two_launches_mix.md): Two nameless launches that each lack a rank are mixed in one trace.
 - [unmodified_lammps_loses_over_1_percent](unmodified_lammps_loses_over_1_percent.md): An unmodified LAMMPS loses a little over 1%.
 
 ## Saved data: stores, `close` and salvage
 
+- [agent_exits_0_with_its_rows_nowhere](agent_exits_0_with_its_rows_nowhere.md): An agent whose rows are neither on the stores nor on disk exits with 0, which tells the operator that the host may go.
+- [agents_use_up_the_stores_descriptors](agents_use_up_the_stores_descriptors.md): Agents that have sealed rows can use up the stores' descriptors.
+- [aggregators_ignore_a_file_with_one_bad_bit](aggregators_ignore_a_file_with_one_bad_bit.md): One bad bit in a host's file of rows makes all later steps of the run a gap, and the aggregator logs no warning.
 - [all_stores_out_leaves_no_trace_file](all_stores_out_leaves_no_trace_file.md): With all long-lived stores out of reach, a job got no file.
 - [backups_copied_back_in_place_are_unmarked](backups_copied_back_in_place_are_unmarked.md): Backups that were copied back into the stores' own folders were restored without a mark.
+- [backups_from_before_two_replacements_never_serve](backups_from_before_two_replacements_never_serve.md): Backups from before two replacements do not restore the stores.
 - [bad_sector_in_log_blames_sound_records](bad_sector_in_log_blames_sound_records.md): One unreadable sector of a log was told as 198 repaired records.
 - [bad_sector_keeps_cluster_down](bad_sector_keeps_cluster_down.md): One unreadable sector of a state file kept all stores down.
 - [bad_sectors_in_state_and_log_keep_store_down](bad_sectors_in_state_and_log_keep_store_down.md): Bad sectors in both files of one run kept a store down for good.
+- [brief_read_error_becomes_a_final_gap](brief_read_error_becomes_a_final_gap.md): Reads of a sound file of kept rows fail for a moment in salvage. The steps become a gap for good, with status 0 and no warning.
 - [close_at_the_jobs_out_passes_for_its_trace](close_at_the_jobs_out_passes_for_its_trace.md): A file that `close` wrote at a job's `--out` passed for its trace.
+- [close_drops_a_given_folder_of_another_owner](close_drops_a_given_folder_of_another_owner.md): `close --rows A --rows B` ignores the readable folder B if the caller owns A and not B, and says that rows "have not come".
+- [close_drops_segments_on_slow_disks](close_drops_segments_on_slow_disks.md): `close` ends a run for good without the rows that its hosts sealed on the stores, if fetching them stalls for 2 s.
+- [close_ends_a_live_job_after_an_outage](close_ends_a_live_job_after_an_outage.md): `close` ends a live job just after an outage of the stores.
+- [close_fails_to_fetch_from_one_store](close_fails_to_fetch_from_one_store.md): `close --out` exits with 1 as it fetches a closed run from the one store that is left, if that holds a segment of it.
+- [close_gives_a_job_its_namesakes_rows](close_gives_a_job_its_namesakes_rows.md): `close` makes a trace of an earlier job's rows for a later job of that name, though it is given that job's own file.
+- [close_never_asks_the_third_store_for_a_segment](close_never_asks_the_third_store_for_a_segment.md): `close` ends a run for good without any of its sealed rows, though a serving store has sound copies of them all.
 - [close_on_full_stores_blames_a_live_root](close_on_full_stores_blames_a_live_root.md): On full stores, `close` said that a killed run was still being recorded.
 - [close_rows_drops_saved_windows](close_rows_drops_saved_windows.md): `close --rows` turned saved windows into a gap, without a word.
 - [close_rows_gives_another_jobs_trace](close_rows_gives_another_jobs_trace.md): `close --rows` wrote another job's trace.
 - [close_rows_in_ticks_trusts_old_backups](close_rows_in_ticks_trusts_old_backups.md): `close --rows` trusted old backups, in ticks or once they were restored.
 - [close_rows_invents_time_for_killed_ranks](close_rows_invents_time_for_killed_ranks.md): Ranks that were killed in a container went on getting ticks.
 - [close_run_flag_ignored_with_data](close_run_flag_ignored_with_data.md): `close --run NAME --data` ignored the name.
+- [close_takes_running_ranks_rows_for_their_last](close_takes_running_ranks_rows_for_their_last.md): After a plain `close`, `close --rows` can no longer add a host's last rows, if its rank was once sealed as it ran.
+- [close_trusts_a_recovering_stores_list_of_segments](close_trusts_a_recovering_stores_list_of_segments.md): `close` ends a run for good without its sealed rows, on the word of a store that has not yet copied its segments.
 - [close_trusts_a_retired_folder](close_trusts_a_retired_folder.md): `close --data` counted a replaced store's old folder as a witness.
+- [close_with_the_jobs_file_ends_a_live_job](close_with_the_jobs_file_ends_a_live_job.md): Just after an outage of the stores, `close` with a job's own cluster file still ends that live job for good.
 - [closed_job_goes_on_untraced_in_silence](closed_job_goes_on_untraced_in_silence.md): A suspended job that was closed lost its later steps in silence.
 - [damaged_first_record_stops_kept_rows](damaged_first_record_stops_kept_rows.md): One bad bit in the only folder's first record kept `close --rows` from saving any rows.
 - [damaged_names_in_kept_rows_pass_for_whole](damaged_names_in_kept_rows_pass_for_whole.md): Damage to the files that name a program's code gave kept rows wrong names.
 - [damaged_ring_header_drops_all_kept_rows](damaged_ring_header_drops_all_kept_rows.md): One bad bit in a kept ring's header dropped all kept rows in silence.
+- [doubt_about_a_segment_outlasts_the_rings](doubt_about_a_segment_outlasts_the_rings.md): An aggregator that starts 3 s late costs steps, though the rings last 10 s, if a host was given back meanwhile.
+- [emptied_store_waits_a_minute_for_moved_peers](emptied_store_waits_a_minute_for_moved_peers.md): An emptied store waits up to a minute for peers that were replaced.
+- [end_seen_then_not](end_seen_then_not.md): One reader saw a run's end, and the next did not.
+- [failed_file_calls_cost_close_its_rows](failed_file_calls_cost_close_its_rows.md): A few failed file calls made `close` leave out the sealed rows in silence.
 - [file_from_rows_alone](file_from_rows_alone.md): A file from kept rows alone had the wrong date, and said too much about its first gap.
 - [finish_in_lost_steps_is_dated_at_their_end](finish_in_lost_steps_is_dated_at_their_end.md): A finish in steps that two lost disks took along was dated at their end.
 - [folder_without_the_run_stops_salvage](folder_without_the_run_stops_salvage.md): A folder that never had the run kept `close` from passing a damaged record.
 - [follower_outlives_a_restore](follower_outlives_a_restore.md): A follower that had read past the stores' backups waited for ever after their restore.
 - [foreign_folder_among_a_jobs_own](foreign_folder_among_a_jobs_own.md): One foreign folder among a job's own kept it from writing any trace.
 - [foreign_spare_folder_stops_salvage](foreign_spare_folder_stops_salvage.md): Another user's folder was taken for kept rows.
+- [full_disk_is_blamed_on_peers_segments](full_disk_is_blamed_on_peers_segments.md): A store whose disk has no room for a segment stays `recovering` for good after a restart, and never says why.
 - [full_stores_leave_no_trace_file](full_stores_leave_no_trace_file.md): Full long-lived stores left a job without its file.
 - [gossip_starves_recovery_on_thin_links](gossip_starves_recovery_on_thin_links.md): Gossip about thousands of runs kept a store from recovering over thin links.
 - [half_copied_rows_end_the_run](half_copied_rows_end_the_run.md): Rows that were still being copied ended the run on the stores for good.
+- [hung_file_system_keeps_no_rows_anywhere](hung_file_system_keeps_no_rows_anywhere.md): If the job's file system hangs at the end, no host keeps its rows anywhere, though each has a sound temporary folder.
+- [hung_log_is_hidden_by_other_runs](hung_log_is_hidden_by_other_runs.md): A log that hangs is not shown while another run saves.
+- [hung_stores_hold_up_a_jobs_tracer](hung_stores_hold_up_a_jobs_tracer.md): If the disks of the long-lived stores hang, a short job gets no trace at all, and a longer one loses steps.
 - [interrupted_close_leaves_its_copies](interrupted_close_leaves_its_copies.md): An interrupted `close` left its copies beside the trace.
 - [keeping_rows_trips_over_a_draft](keeping_rows_trips_over_a_draft.md): A host's rows missed the shared disk if a file vanished during their copy.
-- [late_rows_are_lost](late_rows_are_lost.md): Rows that came after a run's end on long-lived stores were lost.
-- [end_seen_then_not](end_seen_then_not.md): One reader saw a run's end, and the next did not.
-- [old_job_cannot_fail_over](old_job_cannot_fail_over.md): A job of release 1.0 could not replace a silent root on later stores.
 - [lagging_store_turns_saved_steps_into_gaps](lagging_store_turns_saved_steps_into_gaps.md): With two long-lived stores out, `run` copied the third however far behind it was.
+- [late_rows_are_lost](late_rows_are_lost.md): Rows that came after a run's end on long-lived stores were lost.
 - [listings_lose_their_output_in_silence](listings_lose_their_output_in_silence.md): `runs` and `status` exited with 0 when their output could not be written.
 - [live_backup_commits_a_lost_vote](live_backup_commits_a_lost_vote.md): A folder copied during a change of root committed a vote that was never chosen.
 - [live_backup_drops_its_last_saved_block](live_backup_drops_its_last_saved_block.md): A backup of running stores lost a block that was saved before it began.
 - [long_run_unreadable_on_slow_file_system](long_run_unreadable_on_slow_file_system.md): A long run could not be read from stores on a slow file system.
 - [lost_disk_returns_after_the_close](lost_disk_returns_after_the_close.md): A lost disk that came back after its run had gone on made the run unreadable.
 - [lost_disk_returns_to_a_run_begun_anew](lost_disk_returns_to_a_run_begun_anew.md): A lost disk that came back made a run unreadable, if the third store had never heard of it.
+- [lost_hosts_gap_names_every_rank](lost_hosts_gap_names_every_rank.md): Under `laggard run`, the gap that a lost host leaves names every rank of the job as missing.
+- [moved_aggregator_refuses_the_runs_own_segment](moved_aggregator_refuses_the_runs_own_segment.md): An aggregator that is first started at another address than planned refuses the run's own sealed rows, and they are lost.
 - [moved_stores_leave_no_trace_file](moved_stores_leave_no_trace_file.md): A job whose three stores had all moved got no file.
+- [new_run_takes_old_segments_from_the_stores](new_run_takes_old_segments_from_the_stores.md): A new run is saved with an earlier attempt's rows from the stores, and ended at once. Its own ranks are not traced.
+- [old_close_ends_a_new_run_without_its_segments](old_close_ends_a_new_run_without_its_segments.md): `close` of release 1.3 ends a run of format 4 without the rows that its hosts sealed, and no later `close` gets them.
 - [old_folder_brings_back_removed_run](old_folder_brings_back_removed_run.md): A restored folder wrecked a newer run that had a removed run's name.
+- [old_job_cannot_fail_over](old_job_cannot_fail_over.md): A job of release 1.0 could not replace a silent root on later stores.
+- [one_bad_bit_drops_all_sealed_rows_in_silence](one_bad_bit_drops_all_sealed_rows_in_silence.md): One bad bit in a segment makes `close --data` leave out every sealed step of every rank, with status 0 and no word.
 - [one_bad_bit_in_the_last_folder_gives_no_trace](one_bad_bit_in_the_last_folder_gives_no_trace.md): One damaged record in the only folder gave no trace at all.
+- [one_failed_stat_ends_a_starting_store](one_failed_stat_ends_a_starting_store.md): One failed `stat` ends a starting store.
 - [one_stale_folder_passes_for_the_whole](one_stale_folder_passes_for_the_whole.md): Without a shared disk, `run` took one stale folder for the whole run.
 - [one_store_and_two_in_the_manual](one_store_and_two_in_the_manual.md): The manual contradicted itself on what one store can do, and what its loss costs.
 - [one_uncopyable_record_keeps_stores_recovering](one_uncopyable_record_keeps_stores_recovering.md): One record without a sound copy made `status` say that nothing could be saved.
 - [out_of_reach_ticks_blame_the_rings](out_of_reach_ticks_blame_the_rings.md): Ticks that only unreachable stores had were cut out, or blamed on the rings.
+- [oversized_segment_is_silently_kept_in_memory](oversized_segment_is_silently_kept_in_memory.md): A finished rank with over 128 MiB unsaved is "sealed", but its segment goes to no store and no disk, and nothing says so.
 - [partial_copy_beside_whole_rows_makes_a_gap](partial_copy_beside_whole_rows_makes_a_gap.md): A partial copy of a host's rows spoilt the whole one beside it.
 - [printed_command_finds_its_out_taken](printed_command_finds_its_out_taken.md): The command that `run` printed refused, because the tracer had written its `--out` meanwhile.
 - [reader_stays_with_the_slow_store](reader_stays_with_the_slow_store.md): A reader stayed with the one slow store.
+- [refused_segment_keeps_a_store_recovering](refused_segment_keeps_a_store_recovering.md): A store that has refused a segment for the logs' sake stays `recovering` after a restart, on a nearly empty disk.
+- [repaired_host_cannot_replace_another_store](repaired_host_cannot_replace_another_store.md): A host whose store was replaced cannot replace another store.
+- [replacement_skips_a_segment_after_a_read_error](replacement_skips_a_segment_after_a_read_error.md): A replacement leaves out the segments that its peer fails to read for a moment.
 - [restore_at_a_restart_takes_a_reserved_name](restore_at_a_restart_takes_a_reserved_name.md): At a restart of all three stores, a backup brought a removed run back under a reserved name.
 - [restore_takes_a_reserved_name](restore_takes_a_reserved_name.md): A restored folder took the name that a live job had reserved.
 - [restored_backups_of_1_2_are_unmarked](restored_backups_of_1_2_are_unmarked.md): Backups from before the upgrade, or without their roster, were restored without a mark.
 - [restored_copy_stops_live_stores](restored_copy_stops_live_stores.md): A trial restore at other addresses made the live stores exit.
+- [restored_run_waits_for_a_host_given_back](restored_run_waits_for_a_host_given_back.md): After a restore, a running job waits for a host that was given back.
+- [rows_kept_once_lack_later_ranks](rows_kept_once_lack_later_ranks.md): A host keeps its rows only once. A rank that starts there afterwards is in no file, so every step is lost.
 - [rows_left_in_shared_memory_cannot_be_closed](rows_left_in_shared_memory_cannot_be_closed.md): With the trace's disk full, the last rows were deleted or of no use.
 - [rows_of_1_2_give_sleep_to_all_ranks](rows_of_1_2_give_sleep_to_all_ranks.md): Rows that release 1.2 kept gave every rank one rank's sleep.
 - [run_cannot_be_closed_after_two_lost_disks](run_cannot_be_closed_after_two_lost_disks.md): After two lost disks a run could not be closed, or its loss was not marked.
 - [run_deletes_rows_that_it_did_not_save](run_deletes_rows_that_it_did_not_save.md): Kept rows became a gap if the agent that read them was held up, and were then deleted.
+- [run_deletes_sound_rings_for_a_damaged_copy](run_deletes_sound_rings_for_a_damaged_copy.md): `run` takes a trace made from a damaged file of kept rows for whole, and deletes the sound rings and all kept rows.
 - [run_empties_folder_behind_a_link](run_empties_folder_behind_a_link.md): `run` emptied a folder behind another user's link.
+- [salvage_drops_whole_steps_after_a_lost_host](salvage_drops_whole_steps_after_a_lost_host.md): A lost host whose rank had finished takes the whole rest of the run with it, though every later row is on disk.
+- [salvage_forgets_who_died_first](salvage_forgets_who_died_first.md): A trace that `run` completes from kept rows does not say who died first, though the agents saw the deaths 4 s apart.
+- [salvage_shifts_a_right_calendar_by_rank_0s](salvage_shifts_a_right_calendar_by_rank_0s.md): Salvage shifts a right calendar by rank 0s.
+- [sealed_rank_without_ticks_ends_elsewhere](sealed_rank_without_ticks_ends_elsewhere.md): Sealed rank without ticks ends elsewhere.
+- [sealed_rows_of_a_run_without_a_record_are_refused](sealed_rows_of_a_run_without_a_record_are_refused.md): A run whose rows are all sealed on the stores gets no trace, if its aggregator died before the first record.
+- [second_jobs_segments_displace_the_runs_own](second_jobs_segments_displace_the_runs_own.md): `close` ends a run without the rows that its hosts sealed, if a second job was ever started under its name.
 - [secret_change_after_replacements](secret_change_after_replacements.md): Changing the secret after two replacements left all stores recovering.
+- [segments_fill_the_stores_and_stop_saving](segments_fill_the_stores_and_stop_saving.md): Segments take all the stores' room, so the log cannot grow, so the segments are never settled. Saving stops for good.
+- [segments_miss_replaced_stores](segments_miss_replaced_stores.md): Segments reach no store once all three have been replaced.
 - [sigterm_in_an_outage_deletes_whole_steps](sigterm_in_an_outage_deletes_whole_steps.md): SIGTERM during a host's outage deleted its whole steps.
 - [simulation_loses_moved_stores](simulation_loses_moved_stores.md): A simulation whose three stores had all moved got no file.
 - [simulation_on_full_stores_leaves_no_file](simulation_on_full_stores_leaves_no_file.md): A simulation that was stopped on full stores got no file.
@@ -106,18 +156,28 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [slow_link_cannot_read](slow_link_cannot_read.md): Nothing large could be read over a slow link.
 - [slow_store_delays_the_command](slow_store_delays_the_command.md): One store behind a thin link held a job's command back.
 - [snapshot_at_the_jobs_out_hides_the_live_run](snapshot_at_the_jobs_out_hides_the_live_run.md): A backup's trace at a live job's `--out` hid the job from its readers.
+- [stale_reservation_displaces_a_saved_run](stale_reservation_displaces_a_saved_run.md): An ended run vanishes after one lost disk, if an earlier job had asked for its name in vain.
+- [stale_segment_passes_for_a_hosts_last_rows](stale_segment_passes_for_a_hosts_last_rows.md): `close --rows` ends a run for good without a host's last rows, if its agent was once restarted in an outage.
+- [stalled_disk_sends_rows_out_of_reach](stalled_disk_sends_rows_out_of_reach.md): If the job's file system stalls for 40 s at the end, `run` no longer waits for the rows, and its trace lacks them.
+- [standby_aggregator_misses_replaced_stores](standby_aggregator_misses_replaced_stores.md): After the stores were replaced, a root's death stops a hand-started run for good.
+- [status_blames_ranks_for_full_stores](status_blames_ranks_for_full_stores.md): While two stores are full, `status` says that a step waits for ranks that recorded it hundreds of steps ago.
 - [status_calls_a_stopped_job_recording](status_calls_a_stopped_job_recording.md): The first `status` after a root went silent said that it was recording.
+- [status_prints_nothing_while_disks_hang](status_prints_nothing_while_disks_hang.md): While two stores' disks hang, `status --run NAME` prints nothing on standard output, with or without `--json`.
 - [status_says_full_stores_can_save](status_says_full_stores_can_save.md): `status` said that full stores can save.
 - [status_says_hanging_disks_can_save](status_says_hanging_disks_can_save.md): `status` and `runs` showed no problem while two stores' disks hung.
+- [stopping_agent_seals_nothing_of_running_ranks](stopping_agent_seals_nothing_of_running_ranks.md): An agent that gets SIGTERM in an outage leaves without the whole steps of ranks that still run, with status 0 and no word.
 - [third_replacement_never_joins](third_replacement_never_joins.md): With the first cluster file, the third store's replacement never joined.
 - [time_limit_with_stores_out_leaves_no_trace](time_limit_with_stores_out_leaves_no_trace.md): At a time limit with the stores silent, the trace came after SIGKILL.
 - [two_disks_restored_from_backups_unmarked](two_disks_restored_from_backups_unmarked.md): Two lost disks that are restored from backups took saved windows with them, unmarked.
 - [two_disks_restored_under_a_live_job](two_disks_restored_under_a_live_job.md): A job never saved again once two stores were restored under it.
 - [two_lost_disks_leave_a_store_recovering](two_lost_disks_leave_a_store_recovering.md): After two lost disks under live jobs, stores could stay `recovering` for ever.
 - [two_old_folders_close_in_silence](two_old_folders_close_in_silence.md): `close` on two backups did not say that the run may have gone on.
+- [unopenable_state_keeps_all_stores_down](unopenable_state_keeps_all_stores_down.md): One state file that cannot be opened keeps all three stores from serving.
+- [unreadable_kept_file_is_not_named](unreadable_kept_file_is_not_named.md): `close --rows` passes over a file that it may not read, names neither it nor the error, and exits 0 with those steps a gap.
 - [unreadable_state_keeps_store_down](unreadable_state_keeps_store_down.md): A store never started if neither slot of one state file could be read.
 - [unseen_ranks_outlive_their_kill](unseen_ranks_outlive_their_kill.md): Killed ranks that the tracer could not see went on getting ticks.
 - [unused_names_fill_the_stores](unused_names_fill_the_stores.md): Jobs that recorded nothing used up the stores' 10,000 runs.
+- [upgraded_store_serves_nothing_on_a_full_disk](upgraded_store_serves_nothing_on_a_full_disk.md): A store with a full disk serves nothing once it is upgraded.
 
 ## The tree: agents, aggregators and the network
 
@@ -126,11 +186,15 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [broken_link_never_reported](broken_link_never_reported.md): With two aggregators, a broken link from an agent was never reported.
 - [budgets_ticks_never_shorten](budgets_ticks_never_shorten.md): Ticks that the budget had lengthened stayed long.
 - [change_to_ticks_drops_a_drained_hosts_steps](change_to_ticks_drops_a_drained_hosts_steps.md): Giving back a host that had finished one step ahead lost the rest of the run.
+- [change_to_ticks_drops_a_lost_hosts_steps](change_to_ticks_drops_a_lost_hosts_steps.md): Change to ticks drops a lost hosts steps.
 - [climb_dated_late](climb_dated_late.md): A climb from the first step on was dated from its middle.
 - [common_outage_within_the_rings_makes_a_gap](common_outage_within_the_rings_makes_a_gap.md): An outage of all hosts that the rings outlasted made a gap as it healed.
+- [counts_cost_the_times_their_room](counts_cost_the_times_their_room.md): Counts cost the times their room.
+- [cut_host_gets_a_stale_clock](cut_host_gets_a_stale_clock.md): Cut host gets a stale clock.
 - [deaf_root_in_a_rest](deaf_root_in_a_rest.md): Saving paused for over 5 s when the root's host went deaf in a rest.
 - [deaf_root_keeps_the_lease](deaf_root_keeps_the_lease.md): A root that reached only the stores held the run for good.
 - [death_burns_budget](death_burns_budget.md): After a rank's death, records of gaps spent a small budget.
+- [death_in_a_tight_budget_loses_the_steps_before_it](death_in_a_tight_budget_loses_the_steps_before_it.md): Death in a tight budget loses the steps before it.
 - [deaths_apart_lose_a_long_tick](deaths_apart_lose_a_long_tick.md): Ranks that are killed seconds apart lose a tick that an outage has lengthened.
 - [diff_from_a_time_on_flips_verdict](diff_from_a_time_on_flips_verdict.md): Over budget, `diff --steps 7s-` calls a faster run slower.
 - [drained_host_is_waited_for](drained_host_is_waited_for.md): A drained host was waited for again, if no further step came soon.
@@ -139,6 +203,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [drained_hosts_leaf_is_lost](drained_hosts_leaf_is_lost.md): If a drained host's last rows were lost with their leaf, so were all later steps.
 - [early_finish_near_the_end_turns_to_clock](early_finish_near_the_end_turns_to_clock.md): An early finish just after a long step still turned the run to the clock.
 - [early_finish_turns_to_clock](early_finish_turns_to_clock.md): A rank that finished early after one long step turned the run to the clock.
+- [early_finishers_last_work_turns_to_ticks](early_finishers_last_work_turns_to_ticks.md): Early finishers last work turns to ticks.
 - [encoder_that_never_ends](encoder_that_never_ends.md): An encoder that never ended, or was killed for its memory, stopped saving again and again.
 - [expected_steps_starves_ticks](expected_steps_starves_ticks.md): A true --expected-steps starved a run in ticks.
 - [failure_during_a_hang](failure_during_a_hang.md): A failure during a hang put off saving the steps before it.
@@ -149,6 +214,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [finish_in_the_first_gap_is_unlisted](finish_in_the_first_gap_is_unlisted.md): Ranks that finished in a gap at the run's start were never listed as finished.
 - [finish_told_late_ends_the_run](finish_told_late_ends_the_run.md): An outage past the deadline ended a live run, if an old finish was told late.
 - [finished_after_its_last_save](finished_after_its_last_save.md): Some finished ranks were still waited for after a failover.
+- [finished_host_seals_nothing_without_a_root](finished_host_seals_nothing_without_a_root.md): An agent that has never heard the run's clock does not seal its finished ranks' rows, though all three stores serve. If its host then goes, all those steps are lost.
 - [finished_rank_changes_group](finished_rank_changes_group.md): A finished rank moves to another component after a common phase.
 - [finished_rank_stretches_the_first_tick](finished_rank_stretches_the_first_tick.md): A rank that finished with the last common step made the first tick too long.
 - [finished_ranks_are_listed_twice](finished_ranks_are_listed_twice.md): In a small budget, finished ranks were listed twice, and readers subtracted them twice.
@@ -165,6 +231,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [hang_before_a_first_step_is_unsaved](hang_before_a_first_step_is_unsaved.md): A hang in one of the first two steps is saved late.
 - [hang_unsaved_in_tight_budget](hang_unsaved_in_tight_budget.md): A hang was never saved where the budget asks for wide blocks.
 - [hanging_file_holds_up_the_job](hanging_file_holds_up_the_job.md): A file or name server that did not answer kept a batch job from starting.
+- [heir_loses_the_election_and_the_block](heir_loses_the_election_and_the_block.md): Heir loses the election and the block.
 - [host_given_back_after_its_output](host_given_back_after_its_output.md): Giving back a host that had finished its output lost the rest of the run.
 - [host_given_back_far_ahead](host_given_back_far_ahead.md): A finished host that was given back far ahead took its last steps with it.
 - [host_given_back_in_a_tight_budget](host_given_back_in_a_tight_budget.md): With small rings and a tight budget, giving back a host stops all saving.
@@ -188,11 +255,17 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [long_step_in_an_outage_halves_rings](long_step_in_an_outage_halves_rings.md): One long value among the unsaved ones halved the rings in an outage.
 - [long_steps_begin_as_ticks](long_steps_begin_as_ticks.md): A long call late in a step turned the run to the clock.
 - [long_steps_burn_budget](long_steps_burn_budget.md): Steps of over 6 s spent a tight budget on blocks of one step.
-- [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
-- [lost_hosts_ranks_are_left_out](lost_hosts_ranks_are_left_out.md): A killed job's last list leaves out a lost host's ranks without a word.
 - [losing_a_tenth_of_10000_hosts](losing_a_tenth_of_10000_hosts.md): Losing a tenth of 10,000 hosts did not finish in the simulation.
+- [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
+- [lost_host_takes_a_stepless_run](lost_host_takes_a_stepless_run.md): Lost host takes a stepless run.
+- [lost_hosts_ranks_are_left_out](lost_hosts_ranks_are_left_out.md): A killed job's last list leaves out a lost host's ranks without a word.
+- [lost_root_host_takes_all_unsaved_ticks](lost_root_host_takes_all_unsaved_ticks.md): Lost root host takes all unsaved ticks.
 - [many_hosts](many_hosts.md): The check of 1,000 machines had not passed.
+- [mpi_step_variable_is_ignored_with_own_regions](mpi_step_variable_is_ignored_with_own_regions.md): `LAGGARD_MPI_STEP` was ignored beside own regions.
+- [namesake_moves_the_runs_clock](namesake_moves_the_runs_clock.md): An aggregator of another job with the same name and secret puts a run's clock forward for good, by its calendar's error.
+- [namesakes_plan_frees_unsaved_rows](namesakes_plan_frees_unsaved_rows.md): An agent frees its unsaved rows on the word of another job's root, if that has the same name and secret and is further on.
 - [new_region_of_the_same_length_makes_a_gap](new_region_of_the_same_length_makes_a_gap.md): A region that was first named in mid-run could make sound steps a gap.
+- [one_broken_link_stops_saving](one_broken_link_stops_saving.md): One broken link stops saving.
 - [one_death_leaves_part_of_a_long_tick](one_death_leaves_part_of_a_long_tick.md): A killed rank's part of a long tick was saved beside the others' whole ones.
 - [one_long_step_halves_rings](one_long_step_halves_rings.md): One long value halved the rings for good.
 - [one_long_step_hides_the_tail](one_long_step_hides_the_tail.md): After one long step, a kill lost all the time after the last step.
@@ -202,19 +275,24 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [outage_beside_finished_ranks_ends_the_run](outage_beside_finished_ranks_ends_the_run.md): An outage past the deadline ended a live run, if other ranks had finished long before.
 - [paused_agent_gets_a_stale_clock](paused_agent_gets_a_stale_clock.md): An agent that was paused across the launch saved its ranks' time too early.
 - [planted_stalls_spared_crowds](planted_stalls_spared_crowds.md): The benchmark of stalls planted on fewer ranks than the manual covers.
+- [restarted_clock_adds_the_calendars_step](restarted_clock_adds_the_calendars_step.md): Restarted clock adds the calendars step.
 - [restarted_clock_shifts_ticks](restarted_clock_shifts_ticks.md): A host that first met a restarted root had its time saved too early.
 - [returning_aggregator_drops_a_drained_hosts_rows](returning_aggregator_drops_a_drained_hosts_rows.md): An aggregator's return dropped the rows of a host that was given back.
 - [second_deaf_root_is_late](second_deaf_root_is_late.md): A deaf root that ended its rest by itself still held up saving for 6 s.
 - [second_jobs_aggregator_takes_the_run](second_jobs_aggregator_takes_the_run.md): A second job under a live run's name took the run at its next change of root.
 - [second_sigterm_saves_nothing](second_sigterm_saves_nothing.md): A second SIGTERM with a lower mark saved nothing.
+- [set_up_and_first_steps_become_one_tick](set_up_and_first_steps_become_one_tick.md): Set up and first steps become one tick.
 - [short_memory_makes_uncodable_gaps](short_memory_makes_uncodable_gaps.md): An aggregator that was short of memory made sound steps gaps.
 - [short_tail_is_dropped](short_tail_is_dropped.md): A short piece of work between the last step and `MPI_Finalize` is in no step.
 - [sigterm_burns_budget](sigterm_burns_budget.md): One SIGTERM spent the budget on tiny blocks.
 - [sigterm_in_a_rest_saves_old_steps](sigterm_in_a_rest_saves_old_steps.md): SIGTERM to an aggregator in a rest left up to 10 s of whole steps unsaved.
+- [sigterm_leaves_late_rows_unsaved](sigterm_leaves_late_rows_unsaved.md): Sigterm leaves late rows unsaved.
 - [slow_calls_after_the_last_step_are_lost](slow_calls_after_the_last_step_are_lost.md): Long regions after the last step were lost with a kill.
 - [slow_disk_no_root](slow_disk_no_root.md): Candidates for root outbid each other for ever.
+- [slow_first_step_turns_to_ticks](slow_first_step_turns_to_ticks.md): Slow first step turns to ticks.
 - [slow_name_blocks_all_links](slow_name_blocks_all_links.md): One slow name kept a process from all named hosts.
 - [slow_rank_given_up](slow_rank_given_up.md): A slow process was given up because another host was away.
+- [slow_rank_is_given_up_for_a_finished_one](slow_rank_is_given_up_for_a_finished_one.md): Slow rank is given up for a finished one.
 - [slow_root_link_saves_nothing](slow_root_link_saves_nothing.md): A root on a link of 20 Mbit/s never saved a large block.
 - [slow_save_at_the_end_drops_steps](slow_save_at_the_end_drops_steps.md): A stall of the stores at a job's end made a final gap.
 - [slow_uplink_moves_tiles_to_and_fro](slow_uplink_moves_tiles_to_and_fro.md): A slow link from an agent was taken for a broken one.
@@ -225,9 +303,11 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [steps_stay_ticks_after_a_quick_component](steps_stay_ticks_after_a_quick_component.md): Steps did not return after a component with more steps had finished.
 - [stopped_inside_a_call](stopped_inside_a_call.md): A process that was stopped inside a recording call got no more ticks.
 - [store_outage_drops_a_drained_hosts_rows](store_outage_drops_a_drained_hosts_rows.md): An outage of two stores could drop the rows of a host that was given back.
+- [tail_is_lost_with_a_full_ring](tail_is_lost_with_a_full_ring.md): Tail is lost with a full ring.
 - [thin_link_loses_every_term](thin_link_loses_every_term.md): On a link of 2 Mbit/s no root lasted until a block was saved.
 - [throughout_with_holes](throughout_with_holes.md): A rank that was slow in three steps of four was slow "throughout".
 - [throughout_with_short_holes_in_ticks](throughout_with_short_holes_in_ticks.md): In ticks, a rank is slow "throughout" despite lulls of under half a second.
+- [ticks_after_a_lost_finished_host_are_dropped](ticks_after_a_lost_finished_host_are_dropped.md): Ticks after a lost finished host are dropped.
 - [ticks_run_away_after_an_outage](ticks_run_away_after_an_outage.md): Ticks doubled without end, and nothing was saved.
 - [ticks_stay_long_after_an_outage](ticks_stay_long_after_an_outage.md): After an outage, ticks stayed long if a rank idled or a finished host was given back.
 - [ticks_zero_after_gap](ticks_zero_after_gap.md): After a gap, working ranks were saved as zero.
@@ -236,6 +316,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [two_short_outages_pass_the_deadline](two_short_outages_pass_the_deadline.md): Outages that the rings outlasted were given up at the deadline.
 - [unconfirmed_replacement_blocks_another](unconfirmed_replacement_blocks_another.md): A store's replacement that could never start kept a lost store from being replaced.
 - [unsaved_change_to_ticks_frees_steps](unsaved_change_to_ticks_frees_steps.md): A change to ticks that was never saved cost steps, as a false `ring_full` gap.
+- [unseen_death_erases_the_hang_before_it](unseen_death_erases_the_hang_before_it.md): Unseen death erases the hang before it.
 - [wider_blocks_drop_a_drained_hosts_rows](wider_blocks_drop_a_drained_hosts_rows.md): Wider blocks made a leaf drop the rows of a host that was given back.
 - [woken_agent_spoils_rings](woken_agent_spoils_rings.md): An agent that woke beside its successor spoiled the rings.
 
@@ -245,11 +326,14 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [array_with_one_work_dir_runs_untraced](array_with_one_work_dir_runs_untraced.md): Jobs of an array with one `--work-dir` ran without a trace.
 - [background_helper_costs_the_trace](background_helper_costs_the_trace.md): A program lost its trace if its ranks started helpers that record.
 - [chained_jobs_grow_their_variables](chained_jobs_grow_their_variables.md): Jobs that submit each other made `LD_PRELOAD` grow.
+- [cleared_shared_memory_loses_the_next_launch](cleared_shared_memory_loses_the_next_launch.md): Cleared shared memory loses the next launch.
 - [command_that_tidies_up_loses_its_trace](command_that_tidies_up_loses_its_trace.md): A command that emptied the folder of `--out` lost its trace.
 - [ctrl_c_does_not_leave_loop_with_timeout](ctrl_c_does_not_leave_loop_with_timeout.md): Ctrl-C did not end a loop over `laggard run -- timeout ...`.
 - [ctrl_c_does_nothing_with_timeout](ctrl_c_does_nothing_with_timeout.md): At a terminal, `laggard run -- timeout 1h PROGRAM` ignored Ctrl-C.
+- [cut_first_host_ends_the_trace_of_running_ranks](cut_first_host_ends_the_trace_of_running_ranks.md): Cut first host ends the trace of running ranks.
 - [dead_spare_host_costs_the_trace](dead_spare_host_costs_the_trace.md): Under `mpirun --novm`, a dead spare host cost the trace.
 - [dlsym_for_a_newer_call_ends_program](dlsym_for_a_newer_call_ends_program.md): `dlsym` found wrappers of calls that the program's MPI lacks, or of no MPI at all.
+- [each_job_holds_25_ports](each_job_holds_25_ports.md): Each job holds 25 ports.
 - [earlier_recorders_are_traced](earlier_recorders_are_traced.md): The manual disagreed on earlier recorders, and on regions past the limit.
 - [early_death_of_run_strands_its_host](early_death_of_run_strands_its_host.md): If all `run` processes died just as tracing began, the host stayed for 30 minutes.
 - [early_helper_costs_the_trace](early_helper_costs_the_trace.md): Ranks with arguments of their own got no trace if they at once started a helper that records.
@@ -260,51 +344,67 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [exit_0_in_signal_handler_makes_gap](exit_0_in_signal_handler_makes_gap.md): `exit(0)` in a signal handler now and then made a gap that blamed a stray write.
 - [exit_0_on_another_thread_is_a_death](exit_0_on_another_thread_is_a_death.md): An exit with status 0 was a death unless the recording thread made it.
 - [export_none_in_small_letters_gets_no_trace](export_none_in_small_letters_gets_no_trace.md): `--export=none` in small letters got no trace.
+- [failed_launches_keep_their_ports](failed_launches_keep_their_ports.md): Failed launches keep their ports.
 - [failing_supervisor_deletes_live_rings](failing_supervisor_deletes_live_rings.md): A supervisor that met a passing error deleted the rings of running ranks.
 - [first_step_setting_overridden](first_step_setting_overridden.md): The MPI library turned a program's first steps into ticks.
 - [forked_child_hangs_without_tracer](forked_child_hangs_without_tracer.md): Without a tracer, a forked child could hang in `laggard_region`.
+- [fortran_nan_time_kills_program](fortran_nan_time_kills_program.md): Fortran NaN time kills program.
 - [genv_with_equals_gets_no_trace](genv_with_equals_gets_no_trace.md): `mpiexec -genv NAME=VALUE -hosts ...` got no trace.
 - [given_work_dir_is_open_to_others](given_work_dir_is_open_to_others.md): Others could read the logs in a `--work-dir` that the user had made.
 - [group_kill_misses_own_group](group_kill_misses_own_group.md): SIGKILL and SIGSTOP for the job's group missed a command that had taken its own.
 - [healed_host_ends_a_live_run](healed_host_ends_a_live_run.md): Without a coordinator, a host that had been cut off ended a live run.
+- [healed_host_gets_no_store_back](healed_host_gets_no_store_back.md): Healed host gets no store back.
 - [helper_of_the_same_program_costs_the_trace](helper_of_the_same_program_costs_the_trace.md): Ranks that at once start their own program again in the background got no trace.
 - [host_cut_off_before_its_launch_loses_all](host_cut_off_before_its_launch_loses_all.md): A host that was cut off just before its rank started cost the launch all its steps.
 - [host_file_for_each_program_gets_no_trace](host_file_for_each_program_gets_no_trace.md): A coupled job with a host file for each program got no trace.
 - [host_file_in_a_pipe_gets_no_trace](host_file_in_a_pipe_gets_no_trace.md): A host file in a pipe gave no trace.
 - [host_launcher_splits_paths](host_launcher_splits_paths.md): With a host launcher like ssh, a folder with a space in its name got no trace.
 - [host_outlives_its_stores](host_outlives_its_stores.md): A `laggard host` was once found alive 40 minutes after its stores had gone.
+- [host_silent_since_before_its_launch_is_not_awaited](host_silent_since_before_its_launch_is_not_awaited.md): Host silent since before its launch is not awaited.
 - [host_takes_another_users_ring_folder](host_takes_another_users_ring_folder.md): `laggard host` took a ring folder that another user had made.
+- [host_that_fails_to_start_is_never_retried](host_that_fails_to_start_is_never_retried.md): Host that fails to start is never retried.
+- [hosts_killed_between_launches_stay_dead](hosts_killed_between_launches_stay_dead.md): Hosts killed between launches stay dead.
 - [hosts_name_one_function_differently](hosts_name_one_function_differently.md): A function is divided among its callers on one host and not on another, or only from some time on.
+- [hosts_of_one_name](hosts_of_one_name.md): Two hosts of one name counted as one.
 - [hung_launcher_holds_up_the_command](hung_launcher_holds_up_the_command.md): A hung `mpirun --version` or `ompi_info` held the command back for 30 s each.
 - [hydras_variables_get_no_trace](hydras_variables_get_no_trace.md): Two of MPICH's variables left a job without a trace.
 - [ignored_stop_hangs_run_later](ignored_stop_hangs_run_later.md): `run` could stay stopped after its command had gone on.
+- [job_from_an_array_task_takes_its_parents_time](job_from_an_array_task_takes_its_parents_time.md): Job from an array task takes its parent's time.
 - [jobs_that_end_together_lose_their_traces](jobs_that_end_together_lose_their_traces.md): Jobs that ended together in one folder lost their traces to the temporary folder.
+- [kept_rows_of_a_late_starting_host_are_left_out](kept_rows_of_a_late_starting_host_are_left_out.md): Kept rows of a late starting host are left out.
 - [kept_rows_wait_for_a_clock](kept_rows_wait_for_a_clock.md): Kept rows could not be saved if one host's agent had never heard from the tree.
 - [kill_0_on_a_busy_host_ends_tracing](kill_0_on_a_busy_host_ends_tracing.md): On a very busy host, a subshell's `kill 0` could still end the tracing of later launches.
-- [later_launch_without_runs_host](later_launch_without_runs_host.md): If all `run` processes died and their host was not the job's, later launches were traced only as far as their rings held.
-- [many_hosts_pass_the_limit_of_a_word](many_hosts_pass_the_limit_of_a_word.md): Under PALS there was no trace from 3,197 hosts up.
-- [nameless_launches_get_no_trace](nameless_launches_get_no_trace.md): Two nameless launches of one size that overlapped got no trace.
-- [later_launch_after_run_has_died](later_launch_after_run_has_died.md): After all three `laggard run` processes had died, a later launch was traced only as far as its rings held.
-- [new_srun_switches_change_the_programs_arguments](new_srun_switches_change_the_programs_arguments.md): After a new switch of `srun`, the program's own `--export` was rewritten.
-- [sweep_takes_a_live_folder](sweep_takes_a_live_folder.md): After a jump of the calendar, another run swept a live job's rings.
-- [hosts_of_one_name](hosts_of_one_name.md): Two hosts of one name counted as one.
-- [old_recorder_follows_the_calendar](old_recorder_follows_the_calendar.md): With the static recorder of 1.1, a jump of the calendar stretched the run.
 - [kokkos_tool_in_an_option_drops_ours](kokkos_tool_in_an_option_drops_ours.md): A Kokkos tool in a launcher's option took the place of ours.
 - [kokkos_turns_own_steps_into_ticks](kokkos_turns_own_steps_into_ticks.md): With `--kokkos`, a program's own steps became ticks if its set-up took over 3 s.
 - [large_stack_limit_stops_the_command](large_stack_limit_stops_the_command.md): Where no thread could start, `run` refused to start the command.
+- [late_host_costs_the_whole_trace](late_host_costs_the_whole_trace.md): Late host costs the whole trace.
 - [late_module_loses_steps_and_doubles_time](late_module_loses_steps_and_doubles_time.md): A module with Laggard calls that was loaded after `MPI_Init` lost its steps, and its added times counted twice.
+- [later_launch_after_run_has_died](later_launch_after_run_has_died.md): After all three `laggard run` processes had died, a later launch was traced only as far as its rings held.
 - [later_launch_elsewhere_after_run_has_died](later_launch_elsewhere_after_run_has_died.md): After `run`'s processes had died, a later launch on other hosts was traced only as far as its rings held.
+- [later_launch_misses_replaced_stores](later_launch_misses_replaced_stores.md): A job does not follow stores that are replaced between its launches.
+- [later_launch_without_runs_host](later_launch_without_runs_host.md): If all `run` processes died and their host was not the job's, later launches were traced only as far as their rings held.
+- [launch_on_a_silent_host_vanishes](launch_on_a_silent_host_vanishes.md): Launch on a silent host vanishes.
 - [launches_of_one_name_mix](launches_of_one_name_mix.md): Two launches that began together under one name were mixed.
+- [launches_with_own_commands_on_own_hosts_are_refused](launches_with_own_commands_on_own_hosts_are_refused.md): Launches with own commands on own hosts are refused.
 - [long_script_runs_out_of_descriptors](long_script_runs_out_of_descriptors.md): Each launch cost the supervisor 11 descriptors for good.
+- [many_hosts_pass_the_limit_of_a_word](many_hosts_pass_the_limit_of_a_word.md): Under PALS there was no trace from 3,197 hosts up.
 - [mpi_finalize_ends_a_live_session](mpi_finalize_ends_a_live_session.md): `MPI_Finalize` ended the trace while an MPI session went on.
+- [mpi_waits_use_up_the_programs_name_bytes](mpi_waits_use_up_the_programs_name_bytes.md): MPI's waits used up the program's `name_bytes`.
+- [nameless_launches_get_no_trace](nameless_launches_get_no_trace.md): Two nameless launches of one size that overlapped got no trace.
 - [nameless_launches_on_hosts_get_no_trace](nameless_launches_on_hosts_get_no_trace.md): Nameless launches that overlapped on several hosts got no trace, though their commands differed.
+- [new_srun_switches_change_the_programs_arguments](new_srun_switches_change_the_programs_arguments.md): After a new switch of `srun`, the program's own `--export` was rewritten.
 - [no_trace_at_time_limit_with_cgroups](no_trace_at_time_limit_with_cgroups.md): Where Slurm tracks processes by cgroup, a program that outlived SIGTERM left no trace.
+- [old_recorder_follows_the_calendar](old_recorder_follows_the_calendar.md): With the static recorder of 1.1, a jump of the calendar stretched the run.
+- [one_failed_stat_costs_the_whole_trace](one_failed_stat_costs_the_whole_trace.md): One failed stat costs the whole trace.
 - [one_pcontrol_turns_own_steps_into_ticks](one_pcontrol_turns_own_steps_into_ticks.md): One `MPI_Pcontrol(1)` turned a program's last steps into ticks.
+- [one_silent_host_makes_all_ranks_unheard](one_silent_host_makes_all_ranks_unheard.md): One silent host makes all ranks unheard.
+- [one_srun_torchrun_for_each_host_saves_nothing](one_srun_torchrun_for_each_host_saves_nothing.md): One srun torchrun for each host saves nothing.
 - [other_signals_kill_the_job](other_signals_kill_the_job.md): A warning signal other than six known ones killed `run`, and the job with it.
 - [out_taken_before_a_late_tracer](out_taken_before_a_late_tracer.md): If `--out` appeared while the tracer was late, there was no trace.
 - [outer_timeout_never_reaches_own_group](outer_timeout_never_reaches_own_group.md): Under `timeout`, `run` swallowed the signal if its command had taken its own group.
 - [own_asan_options_abort_program](own_asan_options_abort_program.md): A sanitized program aborted under `run` if its script set `ASAN_OPTIONS`.
 - [own_group_gets_job_signal_twice](own_group_gets_job_signal_twice.md): A command with a group of its own got a signal to every process twice.
+- [patient_handles_wait_for_an_ended_tracer](patient_handles_wait_for_an_ended_tracer.md): A patient program waited for a tracer that had ended.
 - [port_range_gets_no_trace](port_range_gets_no_trace.md): With a range of ports for Open MPI's daemons, a job on several hosts got no trace.
 - [preload_for_one_program_unloads_the_other](preload_for_one_program_unloads_the_other.md): A tool that was preloaded into one program of `srun A : B` left the other untraced.
 - [programs_app_argument_is_replaced](programs_app_argument_is_replaced.md): A program's own `--app FILE` was replaced after an mpirun switch that `run` does not know.
@@ -315,6 +415,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [refused_init_ends_recording](refused_init_ends_recording.md): A `laggard_init` that was refused turned the recorder off for good.
 - [relative_hosts_get_no_trace](relative_hosts_get_no_trace.md): Hosts that were chosen by position, as in `-H +n0`, got no trace.
 - [replaced_program_stops_saving](replaced_program_stops_saving.md): A rebuild or an upgrade under a running job stopped its saving.
+- [retry_under_hydras_port_range_saves_nothing](retry_under_hydras_port_range_saves_nothing.md): Retry under Hydra's port range saves nothing.
 - [role_hangs_between_fork_and_exec](role_hangs_between_fork_and_exec.md): Under the address sanitizer, a role can hang before it starts.
 - [run_killed_before_a_late_tracer](run_killed_before_a_late_tracer.md): If `run` was killed while the tracer was late, there was no trace.
 - [scripts_coupled_srun_loses_a_program](scripts_coupled_srun_loses_a_program.md): If a script's `srun A : B` preloaded a tool into B alone, A was not traced.
@@ -330,14 +431,21 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [signal_to_the_group_arrives_twice](signal_to_the_group_arrives_twice.md): A signal to the process group reached the command twice.
 - [slow_squeue_misses_the_time_limit](slow_squeue_misses_the_time_limit.md): If `squeue` was slow, a job that trapped SIGTERM left no trace at its end.
 - [slow_tracer_holds_up_the_command](slow_tracer_holds_up_the_command.md): The command waited up to 10 s for a slow tracer, and a batch job then lost its trace.
+- [squeues_variables_end_the_trace_at_a_warning](squeues_variables_end_the_trace_at_a_warning.md): squeue's variables end the trace at a warning.
 - [srun_switches_are_misread](srun_switches_are_misread.md): After an unknown switch of `srun`, the program's own `--export` was rewritten.
 - [static_ports_stop_the_program](static_ports_stop_the_program.md): With Open MPI's static ports, the tracer's `mpirun` took them from the user's.
+- [static_recorder_drops_a_plug_ins_regions](static_recorder_drops_a_plug_ins_regions.md): A static recorder dropped a plug-in's regions.
 - [static_recorder_gets_no_waits](static_recorder_gets_no_waits.md): With the static recorder, the MPI and Kokkos libraries recorded nothing.
 - [static_recorder_splits_a_launch](static_recorder_splits_a_launch.md): With the static recorder, `--mpi` or `--kokkos` recorded each process twice.
 - [subshells_kill_0_ends_tracing](subshells_kill_0_ends_tracing.md): A subshell's `kill 0` ended the tracing of later launches.
+- [sweep_takes_a_live_folder](sweep_takes_a_live_folder.md): After a jump of the calendar, another run swept a live job's rings.
+- [system_limit_on_tls_stops_all_tracing](system_limit_on_tls_stops_all_tracing.md): System limit on TLS stops all tracing.
+- [taken_long_name_stops_the_command](taken_long_name_stops_the_command.md): A long name that is taken keeps the command from starting.
 - [taken_names_delay_the_command](taken_names_delay_the_command.md): Each earlier job of the same name held the command back by 14 ms.
 - [task_farm_loses_its_last_launches](task_farm_loses_its_last_launches.md): Launches that had no roles 42 s after their script's end were given up and deleted.
 - [torchrun_restart_loses_the_trace](torchrun_restart_loses_the_trace.md): After torchrun restarted its workers on several hosts, every step was a gap.
+- [two_stores_stay_on_one_host](two_stores_stay_on_one_host.md): Two stores stay on one host.
+- [two_torchruns_on_different_hosts_are_mixed](two_torchruns_on_different_hosts_are_mixed.md): Two torchruns on different hosts are mixed.
 - [unloaded_plug_in_counts_as_a_death](unloaded_plug_in_counts_as_a_death.md): A process that unloaded its static recorder, and exited with 0, was saved as dead.
 - [unloaded_static_recorder_crashes_exit](unloaded_static_recorder_crashes_exit.md): A plug-in with the static recorder crashed the program once it was unloaded.
 - [unreadable_cluster_file_stops_the_job](unreadable_cluster_file_stops_the_job.md): In a batch job, a cluster file that could not be read kept the program from running.
@@ -351,21 +459,24 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 ## Booking: the recorder, the MPI library and naming
 
-- [facts_that_misleading_answers_lacked](facts_that_misleading_answers_lacked.md): A rank blocked in `MPI_Finalize` was finished, a hung rank a group, and crowded threads a lost core.
-- [brief_functions_pass_their_error](brief_functions_pass_their_error.md): A function that runs for only a second or so could be off by more than its stated error.
-- [lost_core_in_a_slow_spin_is_work](lost_core_in_a_slow_spin_is_work.md): A spin that was mostly between its polls had much of a lost core booked as work.
 - [agent_keeps_soft_file_limit](agent_keeps_soft_file_limit.md): With the usual limit of open files, an agent stopped sampling some of 128 ranks.
 - [arrays_on_the_stack_blame_wrong_function](arrays_on_the_stack_blame_wrong_function.md): With MPI calls at many depths of the stack, all ranks got the host's mix of functions.
 - [background_thread_invents_idle_threads](background_thread_invents_idle_threads.md): A background thread made a third of an even OpenMP loop idle.
 - [blocked_rank_is_placed_in_main](blocked_rank_is_placed_in_main.md): A rank that blocked after queueing had part of its sleep in other functions, and "died in main".
+- [brief_functions_pass_their_error](brief_functions_pass_their_error.md): A function that runs for only a second or so could be off by more than its stated error.
+- [bytes_make_a_last_step_and_a_false_finding](bytes_make_a_last_step_and_a_false_finding.md): Bytes make a last step and a false finding.
 - [cancelled_progress_thread_hides_io](cancelled_progress_thread_hides_io.md): After a progress thread was cancelled in its nap, all blocking was `MPI on other threads`.
 - [clang_openmp_loops_share_one_name](clang_openmp_loops_share_one_name.md): Built with clang, all OpenMP loops of a program were one region.
 - [clang_programs_get_no_lines](clang_programs_get_no_lines.md): Programs that clang built had no source lines, and no inlined functions.
 - [clock_setting_loses_names](clock_setting_loses_names.md): After laggard_set("clock", "monotonic"), samples were not placed.
+- [communication_threads_bytes_are_zero](communication_threads_bytes_are_zero.md): Communication threads' bytes are zero.
 - [computing_beside_a_communication_thread_loses_its_name](computing_beside_a_communication_thread_loses_its_name.md): Beside a communication thread, computing was saved as sleep.
 - [console_script_takes_all_time](console_script_takes_all_time.md): An installed Python program has all its time in the script that starts it.
+- [count_in_a_tail_is_dropped](count_in_a_tail_is_dropped.md): Count in a tail is dropped.
+- [count_lists_shrink_after_ranks_end](count_lists_shrink_after_ranks_end.md): Count lists shrink after ranks end.
+- [count_moves_time_to_another_function](count_moves_time_to_another_function.md): Count moves time to another function.
+- [count_past_the_limit_reads_as_exact_zero](count_past_the_limit_reads_as_exact_zero.md): Count past the limit reads as exact zero.
 - [crash_in_container_invents_time](crash_in_container_invents_time.md): A crash of ranks in a container stretches the run.
-- [sleep_stays_with_an_earlier_function](sleep_stays_with_an_earlier_function.md): Sleep that moved to another function stayed with an earlier one.
 - [crowded_ranks_get_no_samples](crowded_ranks_get_no_samples.md): Where many ranks took turns on few cores, hardly a sample was taken.
 - [cxx_templates_are_named_after_return_types](cxx_templates_are_named_after_return_types.md): C++ templates were named after their return types.
 - [driver_script_takes_all_time](driver_script_takes_all_time.md): An installed Python program had all its time in the user's driver script.
@@ -373,7 +484,10 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [earlier_mpi_librarys_naps_become_work](earlier_mpi_librarys_naps_become_work.md): Naps between polls became work, if release 1.2's MPI library had recorded them.
 - [earlier_samples_called_exact](earlier_samples_called_exact.md): Readers called the sampled times in traces of releases 1.1 and 1.2 exact.
 - [early_region_number_given_twice](early_region_number_given_twice.md): A region that was named before set-up lost its number to a later one.
+- [empty_rank_gets_a_wild_speed](empty_rank_gets_a_wild_speed.md): Empty rank gets a wild speed.
 - [even_pool_is_called_uneven](even_pool_is_called_uneven.md): A pool whose threads had equal tasks was told to deal its work out evenly.
+- [facts_that_misleading_answers_lacked](facts_that_misleading_answers_lacked.md): A rank blocked in `MPI_Finalize` was finished, a hung rank a group, and crowded threads a lost core.
+- [final_output_leaves_one_rank_in_the_costs](final_output_leaves_one_rank_in_the_costs.md): Final output leaves one rank in the costs.
 - [finished_request_in_a_copy_turns_naps_into_work](finished_request_in_a_copy_turns_naps_into_work.md): A loop of polls and naps was work again, if its requests were copied or its polls lay apart.
 - [finished_request_turns_naps_into_work](finished_request_turns_naps_into_work.md): A loop of tests and naps was work, if the last request that it tested had completed.
 - [first_of_two_naps_is_work](first_of_two_naps_is_work.md): If a polling loop napped twice in a round, the first nap was work.
@@ -383,9 +497,12 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [handles_get_false_savings](handles_get_false_savings.md): Rows that were handed in faster than their times got savings of 0 ns, or of 2,432%.
 - [hung_rank_is_placed_in_the_wrong_function](hung_rank_is_placed_in_the_wrong_function.md): A hung rank was said to be in the function that is usually largest.
 - [idle_threads_of_other_jobs_take_names](idle_threads_of_other_jobs_take_names.md): Idle threads of a user's other jobs took the locked memory for samples.
+- [kept_rows_give_work_to_the_caller_of_mpi](kept_rows_give_work_to_the_caller_of_mpi.md): Kept rows gave work to the routine that calls MPI.
 - [kernel_time_loses_its_name_in_silence](kernel_time_loses_its_name_in_silence.md): For an ordinary user, time in the kernel lost its name, and nothing said why.
 - [killed_rank_died_in_main](killed_rank_died_in_main.md): A rank that was killed in a long function had sometimes "died in main".
 - [kokkos_before_mpi_gives_empty_trace](kokkos_before_mpi_gives_empty_trace.md): With `--kokkos`, starting Kokkos before MPI lost steps, waits and work.
+- [large_count_halves_the_ring](large_count_halves_the_ring.md): Large count halves the ring.
+- [large_count_in_ticks_blames_the_ring](large_count_in_ticks_blames_the_ring.md): Large count in ticks blames the ring.
 - [largest_wait_is_other_waits](largest_wait_is_other_waits.md): Beside 40 own regions, a wait that grew late got no name.
 - [last_seconds_on_a_shared_core_go_to_main](last_seconds_on_a_shared_core_go_to_main.md): On a shared core, part of a program's last function was saved as `main`.
 - [last_stretch_before_exit_gets_wrong_function](last_stretch_before_exit_gets_wrong_function.md): If an exit handler called MPI_Finalize, the end of the last function got another's name.
@@ -399,12 +516,17 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [long_poll_booked_as_work](long_poll_booked_as_work.md): Time inside MPI_Test was booked as the program's work.
 - [longjmp_turns_waits_into_work](longjmp_turns_waits_into_work.md): After a longjmp out of an MPI call, deeper calls went untimed.
 - [lost_core_between_polls_is_wait](lost_core_between_polls_is_wait.md): A rank that shared its core was shown as waiting, if it tested several requests as it computed.
+- [lost_core_in_a_slow_spin_is_work](lost_core_in_a_slow_spin_is_work.md): A spin that was mostly between its polls had much of a lost core booked as work.
 - [lost_core_mispriced](lost_core_mispriced.md): A lost core was priced too low, and stops were dated too early. It no longer shows.
+- [mean_count_passes_its_largest](mean_count_passes_its_largest.md): Mean count passes its largest.
 - [missed_ends_swallow_later_regions](missed_ends_swallow_later_regions.md): After 63 missed ends, later regions' time went to the wrong one.
 - [mpi_started_on_a_passing_thread_ends_trace](mpi_started_on_a_passing_thread_ends_trace.md): The trace ended in silence with the thread that had started MPI.
 - [mpi_step_in_omp_single_loses_steps](mpi_step_in_omp_single_loses_steps.md): With the step's collective in `omp single`, ranks ended different steps.
+- [mpi_waits_push_out_own_regions](mpi_waits_push_out_own_regions.md): MPI waits push out own regions.
+- [name_leaves_deaths_and_tails_unnamed](name_leaves_deaths_and_tails_unnamed.md): `name` left deaths and tails unnamed.
 - [name_refuses_program_with_a_space](name_refuses_program_with_a_space.md): `name` refused a program with a space in its name.
 - [nonblocking_output_is_a_wait](nonblocking_output_is_a_wait.md): Independent output was booked as waiting if it was nonblocking.
+- [one_count_uses_up_anothers_limit](one_count_uses_up_anothers_limit.md): One count uses up another's limit.
 - [one_visit_spoils_a_hosts_samples](one_visit_spoils_a_hosts_samples.md): One ill-timed look could cost a host its functions, or crash its agent.
 - [open_file_request_slows_every_poll](open_file_request_slows_every_poll.md): An outstanding nonblocking write slowed each call on many requests.
 - [openmp_barrier_between_polls_is_mpi_wait](openmp_barrier_between_polls_is_mpi_wait.md): OpenMP loops between polls were booked as waiting in MPI_Test.
@@ -412,18 +534,23 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [output_beside_a_communication_thread_loses_its_name](output_beside_a_communication_thread_loses_its_name.md): Beside a communication thread, output and computing lost time to the function that waits for it.
 - [outside_region_lost_with_mpi_library](outside_region_lost_with_mpi_library.md): laggard_outside held only until the first MPI call.
 - [overloads_blame_the_wrong_line](overloads_blame_the_wrong_line.md): A finding cites the line of a balanced function of the same name.
+- [overwritten_plug_in_keeps_its_old_names](overwritten_plug_in_keeps_its_old_names.md): A plug-in that was written over kept its old names.
+- [own_count_of_bytes_is_doubled](own_count_of_bytes_is_doubled.md): Own count of bytes is doubled.
 - [own_regions_hide_other_threads_waits](own_regions_hide_other_threads_waits.md): With regions of its own, a program's sleep for another thread's MPI call was work.
 - [past_functions_go_on_getting_time](past_functions_go_on_getting_time.md): Late in a run of many phases, functions go on getting time after their last call.
 - [pcontrol_doubles_kokkos_steps](pcontrol_doubles_kokkos_steps.md): MPI_Pcontrol ended steps although LAGGARD_KOKKOS_STEP named them.
 - [pcontrol_off_on_in_a_thread_ends_steps](pcontrol_off_on_in_a_thread_ends_steps.md): Switching profiling off and on in a helper thread lost the program's steps.
+- [persistent_sends_go_uncounted](persistent_sends_go_uncounted.md): Persistent sends go uncounted.
 - [polled_work_is_wait_after_agent_restart](polled_work_is_wait_after_agent_restart.md): Computing between polls was saved as waiting, for as long as the agent was away.
 - [polling_regions_become_other_work](polling_regions_become_other_work.md): Time in a program's own regions was saved as `other work`, if they polled.
 - [progress_thread_hides_own_regions_stall](progress_thread_hides_own_regions_stall.md): Beside a progress thread, a stall in the program's own input region was an MPI wait.
 - [progress_thread_turns_a_pools_work_into_waits](progress_thread_turns_a_pools_work_into_waits.md): Beside a progress thread, a thread pool's work was saved as waiting.
 - [python_threads_are_called_sleep](python_threads_are_called_sleep.md): Python functions on a pool's thread were saved as the main thread's sleep.
 - [reachable_static_recorder_is_refused](reachable_static_recorder_is_refused.md): `--mpi` refused a static recorder whose calls it could reach.
+- [rebuilt_program_loses_its_names](rebuilt_program_loses_its_names.md): A rebuilt program lost its names.
 - [regions_after_mpi_finalize_vanish](regions_after_mpi_finalize_vanish.md): Kokkos regions after `MPI_Finalize` were missing, with no gap.
 - [reloaded_fortran_plugin_crashes](reloaded_fortran_plugin_crashes.md): A program that loaded a Fortran plug-in again crashed under `run`.
+- [replaced_agent_understates_a_functions_error](replaced_agent_understates_a_functions_error.md): A replaced agent understated a function's error.
 - [rows_of_1_1_lose_their_names](rows_of_1_1_lose_their_names.md): Rows that release 1.1 kept lost all their names.
 - [salvage_blames_the_wrong_function](salvage_blames_the_wrong_function.md): Rows that were completed from kept rows had the wrong functions.
 - [salvages_root_reads_a_dead_cluster](salvages_root_reads_a_dead_cluster.md): `close` took 20 s, since its root read a local variable that had gone.
@@ -437,6 +564,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [skip_shifts_summed_steps](skip_shifts_summed_steps.md): With summed steps, a skipped step shifts that rank's later rows.
 - [sleep_after_polling_loop_is_wait](sleep_after_polling_loop_is_wait.md): A sleep after a loop of polls and naps was saved as waiting.
 - [sleep_elsewhere_turns_work_into_waits](sleep_elsewhere_turns_work_into_waits.md): Computing between polls was booked as waiting, if the rank blocked anywhere else.
+- [sleep_stays_with_an_earlier_function](sleep_stays_with_an_earlier_function.md): Sleep that moved to another function stayed with an earlier one.
 - [spin_through_a_region_is_work](spin_through_a_region_is_work.md): A loop that waits on MPI_Test was booked as work, if the function that polls had a region.
 - [spinning_pool_hides_other_threads_waits](spinning_pool_hides_other_threads_waits.md): Beside OpenMP workers that spin when idle, the wait for a communication thread was work.
 - [stall_beside_a_communication_thread_is_a_wait](stall_beside_a_communication_thread_is_a_wait.md): Beside a communication thread, one rank's stall was saved mostly as a wait.
@@ -453,6 +581,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [wait_in_omp_single_is_work](wait_in_omp_single_is_work.md): Waiting in MPI inside `omp single` was work, if another thread took it.
 - [wait_named_like_its_function_is_work](wait_named_like_its_function_is_work.md): An own wait with its function's name was saved as work.
 - [waiting_threads_function_gets_the_work](waiting_threads_function_gets_the_work.md): The main thread's output is saved under the function of a thread that only waits in MPI.
+- [weighted_partition_blames_a_sound_host](weighted_partition_blames_a_sound_host.md): Weighted partition blames a sound host.
 - [work_after_a_nap_vanishes](work_after_a_nap_vanishes.md): Computing between a nap and the next poll vanished from its function or region.
 - [work_after_a_polling_loop_is_wait](work_after_a_polling_loop_is_wait.md): Computing after a loop of polls and naps was booked as waiting, if a step ended first.
 - [work_after_last_step_is_dropped](work_after_last_step_is_dropped.md): Work between the last step and MPI_Finalize was missing from the trace.
@@ -476,14 +605,17 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [coupled_regions_balance](coupled_regions_balance.md): In a coupled run, `diff` and the report's JSON compared a region's ranks with those that never enter it.
 - [data_stalls_waited_for_in_step_time](data_stalls_waited_for_in_step_time.md): Rare long stalls get an all-clear if the others wait inside their work.
 - [day_and_night_priced_at_nothing](day_and_night_priced_at_nothing.md): Of two sets that are heavy in turn, fixing one saved next to nothing.
+- [death_makes_a_constant_load_move](death_makes_a_constant_load_move.md): A death made a constant load seem to move.
 - [diff_averages_a_first_gap](diff_averages_a_first_gap.md): `diff` prices a first gap at the average, though the clock knows its length.
 - [diff_by_time_is_always_same](diff_by_time_is_always_same.md): `diff` gave verdicts on totals that were only the length of what was read.
 - [diff_checkpoints_hide_slowdown](diff_checkpoints_hide_slowdown.md): `diff` missed a slowdown of 15% beside checkpoints that go by the clock.
 - [diff_drops_recorded_waits](diff_drops_recorded_waits.md): `diff` called a run faster that took half as long again.
 - [diff_ignores_stalls_in_noise](diff_ignores_stalls_in_noise.md): `diff` called equal runs different if steps stall at random.
 - [diff_in_ticks_calls_15_percent_the_same](diff_in_ticks_calls_15_percent_the_same.md): In ticks, `diff` called a run that was 15% slower the same.
+- [diff_leaves_out_the_tails](diff_leaves_out_the_tails.md): `diff` leaves out the tails.
 - [diff_mixes_two_measures](diff_mixes_two_measures.md): `diff` called the very same work 58% faster.
 - [diff_of_a_group_times_the_other](diff_of_a_group_times_the_other.md): `diff --group` times steps that only another group ran.
+- [diff_of_equal_timings_with_ends_in_a_window](diff_of_equal_timings_with_ends_in_a_window.md): `diff` of equal timings with ends in a window.
 - [diff_of_overlapping_regions](diff_of_overlapping_regions.md): `diff` gave regions' differences of several times the total's, without a word.
 - [diff_open_range_flips_verdict](diff_open_range_flips_verdict.md): Over budget, `diff --steps 100-` called a faster run slower.
 - [diff_without_a_clock_counts_finished_ranks](diff_without_a_clock_counts_finished_ranks.md): Without a clock, ranks that finish early make a run look faster.
@@ -491,6 +623,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [early_finisher_freezes_groups](early_finisher_freezes_groups.md): One rank's finish freezes the groups, and stops their copies.
 - [early_finisher_is_the_worst_straggler](early_finisher_is_the_worst_straggler.md): A rank that finishes early is listed as the worst straggler.
 - [early_teams_are_outside_any_region](early_teams_are_outside_any_region.md): Teams that were done earlier than the slowest were "outside any region".
+- [even_counts_cost_nothing](even_counts_cost_nothing.md): The exported cost of a count is zero if all ranks have equally many.
 - [even_load_is_told_as_growing](even_load_is_told_as_growing.md): A rank that was evenly slow was told as imbalance that grows and falls back.
 - [export_of_many_regions_does_not_replay](export_of_many_regions_does_not_replay.md): The CSV export of a trace with over 256 regions does not replay.
 - [exported_csv_with_na_replays_as_zeros](exported_csv_with_na_replays_as_zeros.md): An export whose empty cells became NA replays as all zeros.
@@ -513,6 +646,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [group_takes_all_cost](group_takes_all_cost.md): Savings of 288 s and 136 s stood beside an imbalance of 327 s.
 - [growing_group_figure_of_its_end](growing_group_figure_of_its_end.md): A group that slows steadily was given the figure of its end for the whole span.
 - [halves_that_swap_have_no_pattern](halves_that_swap_have_no_pattern.md): Two halves that are heavy in turn lost 30% of the run to "no pattern".
+- [hang_in_steps_gets_an_all_clear](hang_in_steps_gets_an_all_clear.md): A job that hung after its last step got an all-clear.
 - [heavy_ranks_finish_invents_an_overload](heavy_ranks_finish_invents_an_overload.md): When heavy ranks finished, all others were called overloaded from then on.
 - [hiccup_of_the_others_hides_a_stall](hiccup_of_the_others_hides_a_stall.md): Among few ranks, a long stall can go unlisted if most ranks are held up near its edge.
 - [identical_ranks_blamed](identical_ranks_blamed.md): Sixteen ranks with identical times had ten "overloaded" ones.
@@ -532,6 +666,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [lost_block_misdates_a_finish](lost_block_misdates_a_finish.md): A finish in a damaged block is dated at the block's end.
 - [lost_cores_hide_a_spell](lost_cores_hide_a_spell.md): On a busy host, a rank's spell of fourfold work got no finding.
 - [more_cells_called_slow_host](more_cells_called_slow_host.md): A host whose ranks have more cells is called a slow host.
+- [neighbours_pass_the_root_back_and_forth](neighbours_pass_the_root_back_and_forth.md): Neighbours pass the root back and forth.
 - [one_of_two_ranks_is_slow_in_the_wrong_region](one_of_two_ranks_is_slow_in_the_wrong_region.md): Of two ranks, the slow one was blamed in the wrong region, or not at all.
 - [one_stop_hides_untimed_work](one_stop_hides_untimed_work.md): Any stop or lost core hid untimed work.
 - [outage_is_told_as_damage](outage_is_told_as_damage.md): Stores that fell silent during an analysis were told as damage.
@@ -539,22 +674,32 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [own_lost_core_hides_a_spell](own_lost_core_hides_a_spell.md): A rank's spell of overload is missed if it loses its core at about that time.
 - [own_stop_hides_untimed_work](own_stop_hides_untimed_work.md): A rank's stop inside a region hid its own untimed work.
 - [parallel_pack_called_taking_turns](parallel_pack_called_taking_turns.md): A routine that all ranks run at once is said to run one after another.
+- [peers_time_after_deaths_is_wrong](peers_time_after_deaths_is_wrong.md): A finding compared ranks with a dead one.
 - [pipeline_in_ticks_is_slow_communication](pipeline_in_ticks_is_slow_communication.md): In ticks, a sweep from rank to rank was slow communication, or no finding.
 - [quick_team_is_called_overloaded](quick_team_is_called_overloaded.md): In ticks, a team that never waits and finishes first is called overloaded.
+- [rank_blocked_in_finalize_is_said_to_work](rank_blocked_in_finalize_is_said_to_work.md): A rank that was blocked in MPI_Finalize was said to work.
+- [rank_that_reads_the_input_is_a_slow_group](rank_that_reads_the_input_is_a_slow_group.md): A rank that read the input was called a slow group.
+- [rank_that_stops_is_not_the_one_that_left](rank_that_stops_is_not_the_one_that_left.md): A rank that ended the job with STOP seemed to have got furthest.
 - [rebalancing_interval_goes_by_the_last_tick](rebalancing_interval_goes_by_the_last_tick.md): In ticks, the advised interval of rebalancing was a random part of the one that was priced.
 - [region_every_few_steps_is_a_stall](region_every_few_steps_is_a_stall.md): In widened windows, a region that runs every few steps was listed as a stall.
 - [region_table_wrong_after_a_group_ends](region_table_wrong_after_a_group_ends.md): After a group had finished, the table of regions gave no imbalance to one that lost 15 s.
 - [remedies_priced_for_the_set_up](remedies_priced_for_the_set_up.md): A set-up of many quick steps took the advice to rebalance away.
 - [report_crashes_on_empty_steps](report_crashes_on_empty_steps.md): `report` died of SIGSEGV if half of the steps recorded no time.
 - [report_crashes_on_two_components](report_crashes_on_two_components.md): `report` died of SIGSEGV on some runs whose halves have regions of their own.
+- [report_of_an_ensemble_takes_minutes](report_of_an_ensemble_takes_minutes.md): The report of 2,048 groups took minutes.
 - [report_samples_miss_who_is_slow](report_samples_miss_who_is_slow.md): At 32,768 ranks the report misstated who was slow, and for how long.
+- [same_cost_each_is_not_the_same](same_cost_each_is_not_the_same.md): "At the same cost each" was said of costs that differ.
 - [saving_hides_what_it_needs](saving_hides_what_it_needs.md): A saving does not say that it needs other fixes first.
+- [saving_on_an_uneven_sheet_is_too_low](saving_on_an_uneven_sheet_is_too_low.md): A saving was one figure, and a third too low.
 - [saving_over_the_run](saving_over_the_run.md): Where the recorded times exceed the clock's, the report saved several times the run.
 - [saving_passes_cost](saving_passes_cost.md): Dealing work out was said to save more than the imbalance cost.
 - [second_phase_in_ticks_saves_nothing](second_phase_in_ticks_saves_nothing.md): In ticks, a rank that cost a fifth of the run would save at most 1%.
 - [short_tick_inflates_an_averaged_share](short_tick_inflates_an_averaged_share.md): In averaged ticks, a share of the time could be far too high.
 - [slow_checkpoint_hidden_as_periodic](slow_checkpoint_hidden_as_periodic.md): A stall of 3 s was left out as output, because it hit an output step.
+- [slow_cores_after_a_slow_host_go_unnamed](slow_cores_after_a_slow_host_go_unnamed.md): Two slow cores after a slow host got no finding.
 - [slow_group_met_seldom_is_mispriced](slow_group_met_seldom_is_mispriced.md): A slow group that the others meet only now and then, or its heavy ranks, were priced wrongly.
+- [slow_host_takes_sound_ranks_along](slow_host_takes_sound_ranks_along.md): A slow host's finding named sound ranks too.
+- [slow_hosts_in_turn_are_moving_load](slow_hosts_in_turn_are_moving_load.md): Hosts that were slow in turn were called extra work that moves.
 - [slow_link_among_three_is_turns](slow_link_among_three_is_turns.md): Among three ranks, one's slow messages were turns.
 - [slow_step_lists_single_stalls](slow_step_lists_single_stalls.md): `stragglers` lists a step that is slow on all ranks as stalls of single ranks.
 - [slow_writer_of_a_second_group_vanishes](slow_writer_of_a_second_group_vanishes.md): A checkpoint's slow writer was named only in the first group.
@@ -573,32 +718,41 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [stalls_of_one_rank_blamed_on_all](stalls_of_one_rank_blamed_on_all.md): In ticks, one rank's stalls among neighbours were often nobody's, or everybody's.
 - [stop_between_regions_saves_nothing](stop_between_regions_saves_nothing.md): A stop between two regions was priced at nothing.
 - [stop_counted_twice](stop_counted_twice.md): One stop gave two findings, which saved more than the run took.
+- [stop_hides_an_overloaded_rank](stop_hides_an_overloaded_rank.md): One stop hid another rank's overload.
 - [stop_in_wait_mispriced](stop_in_wait_mispriced.md): A stop at the end of a wait was priced at its length over the number of ranks.
 - [stride_hides_ranks](stride_hides_ranks.md): Ranks 0, 8, 16 and 24-31 were worded "one rank in 8".
+- [suspended_job_blames_a_sound_rank](suspended_job_blames_a_sound_rank.md): A suspended job was told that one rank is overloaded.
 - [suspension_is_taken_from_the_imbalance](suspension_is_taken_from_the_imbalance.md): A suspension of all ranks was taken out of the imbalance.
 - [swinging_load_underpriced](swinging_load_underpriced.md): A load that moves quickly was priced at a quarter of its cost.
 - [three_random_stalls_make_a_period](three_random_stalls_make_a_period.md): Three random stalls at even distances became periodic work.
 - [throughout_with_holes_in_ticks](throughout_with_holes_in_ticks.md): In ticks, a rank that was slow half of the time was slow "throughout".
+- [ticks_of_an_end_are_called_steps](ticks_of_an_end_are_called_steps.md): The tick of an end was called a step.
 - [totals_said_to_change_within_steps](totals_said_to_change_within_steps.md): The imbalance in a trace of one step is said to change within a few steps.
 - [turns_of_a_few_writers_counted_twice](turns_of_a_few_writers_counted_twice.md): Output in turn was also a slowdown in the barrier.
+- [two_first_deaths_hide_who_died_first](two_first_deaths_hide_who_died_first.md): Two first deaths hid who died first.
 - [uneven_checkpoint_is_called_noise](uneven_checkpoint_is_called_noise.md): A checkpoint whose size grows with the rank was told as noise.
 - [untimed_invented](untimed_invented.md): At the fifth rung, the report invented time outside any region.
 - [untimed_set_up_is_a_standstill](untimed_set_up_is_a_standstill.md): In ticks, one rank's untimed set-up was a standstill.
 - [untimed_work_among_many_is_turns](untimed_work_among_many_is_turns.md): Among many ranks, waiting for one rank's untimed work was called turns.
 - [untimed_work_called_turns](untimed_work_called_turns.md): Waiting for a rank that is slow outside any region was called "waiting as they take turns".
 - [untimed_work_in_turn_priced_at_half](untimed_work_in_turn_priced_at_half.md): Untimed work on different ranks at different times was priced at half.
+- [weights_are_credited_with_rank_0s_output](weights_are_credited_with_rank_0s_output.md): Fixed weights were credited with rank 0's output.
 - [who_was_slowest_over_budget](who_was_slowest_over_budget.md): Over budget, "Who was the slowest" gave one rank all the steps of a window, unmarked.
 - [wide_window_counts_finished_ranks](wide_window_counts_finished_ranks.md): Ranks that finish inside a window without lists invent imbalance.
+- [words_that_did_not_fit](words_that_did_not_fit.md): Sentences and captions that did not fit their facts.
 
 ## Readers: values in and out, Python and the viewer
 
 - [commented_csv_row_is_data](commented_csv_row_is_data.md): A CSV row that is commented out is counted as data.
+- [csv_milliseconds_read_as_nanoseconds](csv_milliseconds_read_as_nanoseconds.md): Whole milliseconds without a unit are read as nanoseconds.
+- [csv_numbers_that_look_like_times](csv_numbers_that_look_like_times.md): Rows of totals, running totals and noisy measures in a CSV file are read as times.
 - [damage_forgets_scattered_finished_ranks](damage_forgets_scattered_finished_ranks.md): Damage made scattered ranks that had finished look idle, and nothing said so.
 - [damaged_block_forgets_finished_ranks](damaged_block_forgets_finished_ranks.md): One flipped bit makes `report` wrong about all later, sound blocks.
 - [damaged_first_block_loses_all_hosts](damaged_first_block_loses_all_hosts.md): One flipped bit in the first block takes the hosts from the whole trace.
 - [each_step_export_fills_tmpdir](each_step_export_fills_tmpdir.md): `export --each-step` keeps a whole wide block in the temporary folder.
 - [each_step_ignores_stored_stalls](each_step_ignores_stored_stalls.md): `--each-step` does not give stored stalls exactly.
 - [empty_placement_spoils_later_blocks](empty_placement_spoils_later_blocks.md): Damage to the first two blocks made the whole trace unreadable.
+- [export_of_a_long_window_does_not_replay](export_of_a_long_window_does_not_replay.md): Export of a long window does not replay.
 - [export_writes_into_another_users_pipe](export_writes_into_another_users_pipe.md): `export` wrote into another user's pipe.
 - [exported_csv_forgets_finished_ranks](exported_csv_forgets_finished_ranks.md): An exported run replays with an overload that it never had.
 - [folded_region_reads_as_exact_zero](folded_region_reads_as_exact_zero.md): A region that a block folded reads as an exact zero.
@@ -611,8 +765,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [host_file_ignores_renumbered_ranks](host_file_ignores_renumbered_ranks.md): `--host-file` misplaces the ranks of a CSV file that lacks some.
 - [inclusive_time_goes_to_wrong_parent](inclusive_time_goes_to_wrong_parent.md): A region with two callers keeps the first as its parent.
 - [joined_csv_with_commented_headers](joined_csv_with_commented_headers.md): Joined CSV files with commented headers are all read by the first.
-- [csv_milliseconds_read_as_nanoseconds](csv_milliseconds_read_as_nanoseconds.md): Whole milliseconds without a unit are read as nanoseconds.
-- [straggler_erased](straggler_erased.md): A process that lags threefold for 200 ms is erased.
+- [largest_region_is_folded_away](largest_region_is_folded_away.md): Largest region is folded away.
 - [late_dispute_leaves_exact_totals_wrong](late_dispute_leaves_exact_totals_wrong.md): A region's kind that was settled late left earlier totals wrong, and exact.
 - [live_readers_lose_a_renamed_trace](live_readers_lose_a_renamed_trace.md): Live readers lost a run whose trace took a numbered name.
 - [live_viewer_keeps_totals_that_a_dispute_outdates](live_viewer_keeps_totals_that_a_dispute_outdates.md): A live viewer kept total work that a late change of a region's kind had outdated.
@@ -627,6 +780,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [python_child_hangs_after_a_call](python_child_hangs_after_a_call.md): A forked Python worker could hang in its first call on a trace file.
 - [python_pool_hangs_on_a_run_on_stores](python_pool_hangs_on_a_run_on_stores.md): Forked Python workers hung on a run on stores.
 - [python_refresh_goes_back_in_threads](python_refresh_goes_back_in_threads.md): With threads, Python's `refresh()` can go back to fewer steps.
+- [python_rounds_exact_sums](python_rounds_exact_sums.md): Python rounds exact sums.
 - [python_stragglers_exact_is_a_number](python_stragglers_exact_is_a_number.md): Python's `stragglers()` had numbers under `exact`, and lacked three columns.
 - [python_stragglers_hides_its_limits](python_stragglers_hides_its_limits.md): Python's `stragglers()` does not say that its list is incomplete.
 - [python_summary_counts_finished_ranks](python_summary_counts_finished_ranks.md): Readers count finished ranks as running ones with no time.
@@ -634,14 +788,21 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [python_windows_lack_columns](python_windows_lack_columns.md): Python's `windows()` lacks `step_error` and `region_errors`.
 - [quote_in_csv_comment_swallows_rows](quote_in_csv_comment_swallows_rows.md): A quoted word in a CSV comment swallows the rows after it.
 - [ranks_from_1_get_wrong_hosts](ranks_from_1_get_wrong_hosts.md): `--host-file` misplaces ranks that count from 1.
+- [replayed_death_has_a_false_place](replayed_death_has_a_false_place.md): A replayed death is said to be outside every region.
+- [replayed_export_loses_finishes_in_a_window](replayed_export_loses_finishes_in_a_window.md): Replayed export loses finishes in a window.
 - [replayed_own_regions_are_called_sampled](replayed_own_regions_are_called_sampled.md): A replayed export was taken for the samples of an earlier release.
 - [report_gives_up_after_16_damaged_blocks](report_gives_up_after_16_damaged_blocks.md): Flaws in 1% of a long trace make `report` answer nothing.
 - [rows_above_the_csv_header_are_dropped](rows_above_the_csv_header_are_dropped.md): Rows above a CSV file's header were dropped in silence.
+- [rows_of_blocks_count_one_block](rows_of_blocks_count_one_block.md): Rows of blocks count one block.
+- [run_with_many_region_names_is_unreadable](run_with_many_region_names_is_unreadable.md): A run whose ranks together name over 8,192 regions leaves a trace that no reader opens. All its saved windows vanish.
 - [slowest_order_sampled](slowest_order_sampled.md): "Slowest ranks first" can put the slowest rank last.
+- [straggler_erased](straggler_erased.md): A process that lags threefold for 200 ms is erased.
+- [subtotal_column_is_counted_twice](subtotal_column_is_counted_twice.md): Subtotal column is counted twice.
 - [timedelta_arrays_refused](timedelta_arrays_refused.md): Arrays of `timedelta64` in any unit but nanoseconds are refused.
 - [unreadable_sector_loses_whole_trace](unreadable_sector_loses_whole_trace.md): One unreadable sector makes readers refuse a whole trace.
 - [viewer_calls_folded_totals_exact](viewer_calls_folded_totals_exact.md): The viewer calls the totals of a partly folded region exact.
 - [viewer_keeps_an_outage_as_damage](viewer_keeps_an_outage_as_damage.md): The live viewer keeps a report that it made during an outage.
 - [viewer_peers_finish_in_wide_window](viewer_peers_finish_in_wide_window.md): The viewer's panel counts peers that finish inside a widened window.
+- [weights_in_ticks_misjudge_ended_ranks](weights_in_ticks_misjudge_ended_ranks.md): Weights in ticks misjudge ended ranks.
 - [wide_window_sum_is_clamped](wide_window_sum_is_clamped.md): A wide window's value is cut off at 104 days, and called exact.
 - [window_time_is_the_pointers](window_time_is_the_pointers.md): A window's panel gives the time of the step under the pointer.
