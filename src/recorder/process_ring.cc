@@ -320,6 +320,8 @@ class ProcessRing final : public Ring {
       alive_ns_ = seen_ns;
       doubt_ns_ = dead_ns - seen_ns;
     }
+    // Whoever has seen it alive and then dead knows more than any later reader will.
+    if (process_->alive_ns() != 0) keep_sightings();
   }
 
   // Without room, a recorder goes on adding to its open piece. Only it knows how much of the ring

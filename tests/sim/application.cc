@@ -32,15 +32,13 @@ class Application::WatchedRing : public Ring {
   RingStatus status() override {
     Truth& truth = application_.processes_[process_.rank];
     const Time now = application_.world_.now();
-    if (is_followed_ && truth.has_known_end())
-      truth.seen_dead_at = std::min(truth.seen_dead_at, now);
-    if (is_followed_ && !truth.has_known_end()) truth.seen_alive_at = now;
+    if (truth.has_known_end()) truth.seen_dead_at = std::min(truth.seen_dead_at, now);
+    if (!truth.has_known_end()) truth.seen_alive_at = now;
     return ring().status();
   }
   void follow(const Schedule& schedule, int64_t run_clock_ns) override {
     Time& followed_at = application_.processes_[process_.rank].followed_at;
     followed_at = std::min(followed_at, application_.world_.now());
-    is_followed_ = true;
     ring().follow(schedule, run_clock_ns);
   }
   uint64_t released() override { return ring().released(); }
@@ -84,7 +82,6 @@ class Application::WatchedRing : public Ring {
   Application& application_;
   const Process& process_;
   const std::unique_ptr<Ring> ring_;
-  bool is_followed_ = false;
 };
 
 class Application::Finder : public RingFinder {

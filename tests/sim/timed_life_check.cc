@@ -383,8 +383,11 @@ class TimedLifeCheck final : public LifeCheck {
     for (const Process& process : processes_) {
       const Time last_sign =
           std::max(process.seen_alive_at, process.clock.time_at(process.last_call_ns));
+      const bool is_saved_until_then =
+          follows_gap_ ||
+          process.clock.time_at(places_[process.rank].ns) >= last_sign - kTicksAgreeWithin;
       if (process.state == State::kDied && names(*window.gap, process.rank) &&
-          process.seen_dead_at - last_sign > kUnseenDeath)
+          is_saved_until_then && process.seen_dead_at - last_sign > kUnseenDeath)
         unseen.followed_at = std::max(unseen.followed_at, process.seen_dead_at);
     }
     return unseen.followed_at > 0s ? std::optional(unseen) : std::nullopt;
