@@ -6,6 +6,6 @@
 
 **Cause** ScheduleKeeper::choose falls back to the standby after 6 s of silence, and keeps to it for 128 ticks, even for the time after the host has come back.
 
-**Fix** Not mended yet.
+**Fix** Silence alone is no longer a reason to use a standby.
 
 **Test** `ticks/brief_outage_saves_the_standby_ticks`.

@@ -6,6 +6,6 @@
 
 **Cause** judge_ended (src/tree/schedule/steps_or_ticks.cc) chooses ticks for a run that is over, before it asks whether the rank only left early.
 
-**Fix** Not mended yet.
+**Fix** It has, if the others went on at its pace for a second or more.
 
 **Test** `ticks/early_finisher_turns_a_short_run_to_ticks`.

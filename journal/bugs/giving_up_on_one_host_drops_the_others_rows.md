@@ -10,6 +10,6 @@ orders each block up to there at once, with `give_up_on_late_rows`. `Aggregator:
 as a block is settled, and only then does `KeepingAggregator::tend` give the leaf that block's rows. Agents that are in
 touch lose steps in the same way, if their rows have 100 regions.
 
-**Fix** Not mended yet.
+**Fix** Unless a running rank is silent, it waits up to 3.5 s after each block for ended ranks that are in touch. The block in which the lost rank ends is still ordered at once.
 
 **Test** `tests/bugs/ends/giving_up_on_one_host_drops_the_others_rows.py`.

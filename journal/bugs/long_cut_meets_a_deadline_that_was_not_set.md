@@ -9,6 +9,6 @@ steps before the cut became a `missing` gap, though the rings had them. A cut of
 A new leaf that has heard no agent says false (`TileRanks::may_drop_`), so the root takes the ranks for ones that wait
 for room.
 
-**Fix** Not mended yet.
+**Fix** The root remembers that rings may drop rows.
 
 **Test** `tests/bugs/failover/long_cut_meets_a_deadline_that_was_not_set.py`.

@@ -6,6 +6,6 @@
 
 **Cause** ProcessRing::refresh keeps its sightings only in a ring that has been told the run's clock.
 
-**Fix** Not mended yet.
+**Fix** It notes it from its first look on.
 
 **Test** `ends/new_agent_forgets_a_death_before_the_first_root`.

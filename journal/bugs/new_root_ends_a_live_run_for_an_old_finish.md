@@ -10,6 +10,6 @@ fix](outage_beside_finished_ranks_ends_the_run.md) covers only finishes that are
 has heard no running rank, so `Patience::date_of_ending` dates every other ending to now, and gave_up_on_last_rows
 holds. It is the same for a rank that finished ahead of the others.
 
-**Fix** Not mended yet.
+**Fix** It supposes that running ranks were heard until 5 s before its election. A death has no date in the pace, and still counts as new.
 
 **Test** `tests/bugs/failover/new_root_ends_a_live_run_for_an_old_finish.py`.

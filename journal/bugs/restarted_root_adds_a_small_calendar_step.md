@@ -6,6 +6,6 @@
 
 **Cause** Aggregator::restore_clock takes any lag of the run's clock behind its calendar of under 15 s for a late message, and starts the clock again from the calendar. All hosts jump to the later reading.
 
-**Fix** Not mended yet.
+**Fix** It does so only while no ring has been told.
 
 **Test** `ticks/restarted_root_adds_a_small_calendar_step`.

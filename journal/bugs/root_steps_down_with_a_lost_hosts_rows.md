@@ -9,6 +9,6 @@ one of four aggregators there, 47 to 49 were.
 later. The whole steps would be saved only after 6 s. The root's neighbour wins, the tile goes with the root, and
 `OwnedNodes::reassign` (`src/tree/owned_nodes.cc`) drops the only copy of the lost host's rows.
 
-**Fix** Not mended yet.
+**Fix** A neighbour [leaves the turn to others](neighbours_pass_the_root_back_and_forth.md), and no tile leaves a working aggregator in a failover.
 
 **Test** `tests/bugs/failover/root_steps_down_with_a_lost_hosts_rows.py`.

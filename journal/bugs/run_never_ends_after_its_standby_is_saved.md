@@ -6,6 +6,6 @@
 
 **Cause** Not traced. The root saves the standby ticks and the gap after them, but no end.
 
-**Fix** Not mended yet.
+**Fix** Ranks that have ended are left out of the standby.
 
 **Test** `ends/run_never_ends_after_its_standby_is_saved`.

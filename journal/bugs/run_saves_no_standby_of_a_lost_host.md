@@ -6,6 +6,6 @@
 
 **Cause** The standby ticks are only in the leaves' memory, and are saved only once the root gives rows up. `run` completes the trace from the kept rows, which lack that host's.
 
-**Fix** Not mended yet.
+**Fix** It is also saved if a rank is silent and all others have ended. An outage at that very time now costs such a run its steps or its shorter ticks.
 
 **Test** `launch/run_saves_no_standby_of_a_lost_host`.

@@ -60,9 +60,7 @@ class ProcessRing final : public Ring {
     first_step_bytes_ = std::min(ring_->step_bytes, shape.ring_bytes);
     if (has_base) base_ns_ = base_ns;
     // A stray write could have left anything here, but hardly a time of this ring's life.
-    if ((has_base || ring_->base_checksum == kLeftToCalendar) &&
-        ring_->alive_ns <= process_->now_ns())
-      alive_ns_ = ring_->alive_ns;
+    if (ring_->alive_ns <= process_->now_ns()) alive_ns_ = ring_->alive_ns;
   }
 
   RingStatus status() override {
@@ -294,6 +292,9 @@ class ProcessRing final : public Ring {
       const PieceStart& start = pieces_.start();
       alive_ns_ = std::max({alive_ns_, process_->alive_ns(), start.ns - start.drift_ns});
       if (process_state_ == ProcessState::kDied) note_death();
+      // An agent may go before it has followed the ring, and its successor cannot look back.
+      if (has_clock() && !base_ns_ && process_->alive_ns() != 0 && alive_ns_ >= ring_->alive_ns)
+        keep_sightings();
     }
     if (process_state_ != ProcessState::kRunning) pieces_.close_open_piece(last_known_ns());
     if (!is_ours_) return;
@@ -320,8 +321,6 @@ class ProcessRing final : public Ring {
       alive_ns_ = seen_ns;
       doubt_ns_ = dead_ns - seen_ns;
     }
-    // Whoever has seen it alive and then dead knows more than any later reader will.
-    if (process_->alive_ns() != 0) keep_sightings();
   }
 
   // Without room, a recorder goes on adding to its open piece. Only it knows how much of the ring

@@ -168,8 +168,9 @@ Advice advise_on_ticks(const Schedule& schedule, const Situation& at) {
 
 std::optional<Schedule> standby_ticks(const Schedule& schedule, const Situation& at) {
   const wire::Pace& pace = at.progress.pace();
-  const bool awaits_step = !schedule.by_clock() && pace.fewest_running().is_off_steps() &&
-                           net::Time(pace.sent_ns() - pace.last_step_end_ns()) >= 2 * kBeat;
+  const bool awaits_step =
+      !schedule.by_clock() && pace.fewest_running().is_off_steps() &&
+      net::Time(pace.fewest_running().at_ns() - pace.last_step_end_ns()) >= 2 * kBeat;
   if (!awaits_step || !pace.has_regions() || at.progress.silent() > 0 ||
       pace.released() < at.settled)
     return std::nullopt;

@@ -10,10 +10,8 @@ rows, and a gap names the ranks that it lacked (docs/cluster.md).
 
 Trigger: that loss. The deadline only stands for the usual 900 s. In the control both hosts are given back.
 
-Cause: Patience::overdue_end (src/tree/root/patience.cc) gives one end for all ranks, and BlockClock::due_block orders
-each block up to there at once, with `give_up_on_late_rows`. Aggregator::settle takes the next census as soon as a block
-is settled, and only then does KeepingAggregator::tend give the leaf that block's rows. Agents that are in touch lose
-steps in the same way, if their rows have 100 regions.
+Cause: once the root gave up on rows, it ordered each further block at once, before the rows of that block could have
+been sent.
 """
 from lib.cluster import CONTROL, gap_text, main
 

@@ -7,7 +7,7 @@ Promises: such ticks are a gap only "if its agent was away for over 3.5 s at the
 
 Trigger: that restart. The control has none.
 
-Cause: ProcessRing::refresh keeps its sightings only in a ring that has been told the run's clock.
+Cause: an agent noted what it saw of a process in its ring only once it followed that ring.
 """
 from lib import timetable
 from lib.cluster import CONTROL, gap_text, main

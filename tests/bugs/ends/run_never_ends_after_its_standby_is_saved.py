@@ -6,7 +6,8 @@ Promise: silent hosts are awaited for the deadline after the others end (docs/cl
 Trigger: the lost host's rank was in a slow first step, and the deadline for its rows passes just after the other rank
 has finished. In the control that rank still runs then.
 
-Cause: not traced. The root saves the standby ticks and the gap after them, but no end.
+Cause: the standby told of finished ranks as running, so the root took their end for one that came long before the last
+word of a running rank.
 """
 from lib import timetable
 from lib.cluster import CONTROL, main, wait_for

@@ -8,8 +8,7 @@ Trigger: the leaves are cut off with the ranks, while the root still hears most 
 stay with the root. To save time the aggregators' steady clock is put forward. With REAL_WAIT=1 the script waits
 instead, with the same result.
 
-Cause: Patience::past_deadline_end (src/tree/root/patience.cc) waits for the rings only if `progress.may_drop()`. A new
-leaf that has heard no agent says false (TileRanks::may_drop_), so the root takes the ranks for ones that wait for room.
+Cause: a new leaf that had heard no agent said that its ranks wait for room, and the deadline holds for those.
 """
 import os
 

@@ -8,9 +8,7 @@ stays open, as in an outage" (docs/cluster.md#failures).
 Trigger: one host's rank finishes. The other host, which has the root, is cut off 12 s later, for longer than the
 deadline, which only stands for the usual 900 s. The control has shorter blocks, so that the finish is saved by then.
 
-Cause: Root::Root (src/tree/root/root.cc) takes only the ledger's departed ranks for earlier endings. A new root has
-heard no running rank, so Patience::date_of_ending dates every other ending to now, and gave_up_on_last_rows holds. It
-is the same for a rank that finished ahead of the others.
+Cause: a new root had heard no running rank, so it dated every unsaved finish to now, and took it for the job's end.
 """
 from lib.cluster import CONTROL, SetUp, gap_text, main, wait_for
 

@@ -7,9 +7,7 @@ Promise: a lost host takes 1.3 s of steps (CHANGELOG 1.4.0; docs/cluster.md#the-
 Trigger: two hosts have a rank and two aggregators each, and the one without the root is lost after 50 steps. In the
 control the root's host has three aggregators, so that the root still hears most.
 
-Cause: Root::is_isolated holds once the lost ranks are silent, after 3.5 s, and Election::lead steps down 0.5 s later.
-The whole steps would be saved only after 6 s. The root's neighbour wins, the tile goes with the root, and
-OwnedNodes::reassign (src/tree/owned_nodes.cc) drops the only copy of the lost host's rows.
+Cause: the root stepped down for its neighbour, and the tile moved away from the only copy of the lost host's rows.
 """
 from lib.cluster import CONTROL, SetUp, main, wait_for
 

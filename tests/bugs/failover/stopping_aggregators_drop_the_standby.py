@@ -7,8 +7,7 @@ aggregator saves what is whole on SIGTERM (docs/cluster.md#failures).
 
 Trigger: that restart. The control has none. The deadline only shortens the wait for the end.
 
-Cause: the run now waits for that step for two minutes, and its standby ticks are only in the leaves' memory.
-ScheduleKeeper::choose saves them only once rows are given up, however long the host is silent, and not for a flush.
+Cause: the standby was only in the leaves' memory, and was saved only once rows were given up.
 """
 from lib import timetable
 from lib.cluster import CONTROL, gap_text, main

@@ -7,8 +7,7 @@ Promise: while a run waits for a step, a lost host takes no more than its last s
 
 Trigger: one of three hosts is lost after 20 s of 30. In the control its rank ends steps like the others.
 
-Cause: the standby ticks are only in the leaves' memory, and are saved only once the root gives rows up. `run` completes
-the trace from the kept rows, which lack that host's.
+Cause: the standby was saved only once the root gave rows up, and `run` ends the aggregators before that.
 """
 from pathlib import Path
 

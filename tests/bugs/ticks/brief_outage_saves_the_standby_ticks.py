@@ -7,8 +7,7 @@ failure shorter than the rings costs no data (docs/cluster.md#failures).
 
 Trigger: a run without steps, and a pause that begins before its first ticks are saved. In the control it begins later.
 
-Cause: ScheduleKeeper::choose falls back to the standby after 6 s of silence, and keeps to it for 128 ticks, even for
-the time after the host has come back.
+Cause: a run that had turned to ticks fell back to its standby after 6 s of silence.
 """
 import signal
 

@@ -7,8 +7,7 @@ Promise: a run keeps its steps if a rank finishes early, and if it works for les
 
 Trigger: the others end 140 steps of 100 ms, and that rank 50. In the control the others end 250.
 
-Cause: judge_ended (src/tree/schedule/steps_or_ticks.cc) chooses ticks for a run that is over, before it asks whether
-the rank only left early.
+Cause: a run that was over turned to ticks before anyone asked whether the rank had finished early.
 """
 from lib import timetable
 from lib.cluster import CONTROL, main

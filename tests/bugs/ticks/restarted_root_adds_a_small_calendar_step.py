@@ -7,8 +7,8 @@ Promise: setting a host's calendar changes no duration (docs/windows.md#how-long
 Trigger: the calendar of the aggregators' hosts is set forward by under 15 s, and the root is killed and started again.
 The control has the same restart, and sets no calendar.
 
-Cause: Aggregator::restore_clock takes any lag of the run's clock behind its calendar of under 15 s for a late message,
-and starts the clock again from the calendar. All hosts jump to the later reading.
+Cause: the aggregator that had started the run's clock put it forward to its calendar after a restart, although rings
+had been told that clock.
 """
 import os
 import struct
