@@ -28,8 +28,10 @@ constexpr double kManifestBytesPerSection = 11;
 constexpr double kShareOfLargestBlock = 0.8;
 // Each part of the last moments borrows anew, and the last one matters most.
 constexpr double kLoanForEarlierParts = 0.25;
-// For itself, and for a window on each side of a death.
-constexpr uint64_t kRoomForAPart = 3;
+// Of all that is left. The first leaves room for one more window with the ranks' ends, and the
+// second for a window on each side of a death.
+constexpr double kMostForAWindow = 0.45;
+constexpr double kMostForAPart = 1.0 / 3;
 
 // Whether a rank's sum over the block may be more than a window can hold.
 bool may_pass_widest_value(const wire::Census& census, bool is_wide) {
@@ -305,9 +307,12 @@ wire::Task BlockJob::encoding() {
 }
 
 uint64_t BlockJob::allowed_bytes() const {
-  // The steps after a part that is only one window will need as much again.
-  if (is_part() && is_coarsest())
-    return std::min<uint64_t>({room_.paced_bytes, room_.cap_bytes / kRoomForAPart, kMaxBlockBytes});
+  // The steps after a block of one window will need as much again, so it rather takes them in.
+  if (is_coarsest() && (is_part() || can_widen())) {
+    const auto share =
+        static_cast<uint64_t>(room_.cap_bytes * (is_part() ? kMostForAPart : kMostForAWindow));
+    return std::min<uint64_t>({room_.paced_bytes, share, kMaxBlockBytes});
+  }
   const uint64_t with_loan = order_.can_wait ? room_.early_bytes : room_.last_resort_bytes;
   return std::min<uint64_t>(is_coarsest() && !can_widen() ? with_loan : room_.paced_bytes,
                             kMaxBlockBytes);

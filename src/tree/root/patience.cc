@@ -46,9 +46,8 @@ uint64_t Patience::overdue_end(const Standing& at, bool by_clock, uint64_t block
   // Rows are asked for block by block, so ended ranks that are in touch get time to send the next.
   const bool awaits_silent = progress.silent() > 0 && progress.silent_from() <= progress.complete();
   const bool may_yet_come =
-      progress.complete() < at.settled || (progress.active() == 0 && !awaits_silent);
-  if (may_yet_come && progress.running() <= progress.active() && block_done_at_ > now - kSilence)
-    return 0;
+      progress.running() == 0 && (progress.complete() < at.settled || !awaits_silent);
+  if (may_yet_come && block_done_at_ > now - kSilence) return 0;
   if (gave_up_on_last_rows(progress, now)) return progress.recorded();
   if (at.is_resting || now - moved_at_ < kStall) return 0;
 
