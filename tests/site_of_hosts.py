@@ -9,12 +9,10 @@ import contextlib
 import os
 import shlex
 import subprocess
-import time
 
 from processes import descendants_of
 from under_test import HUNG_SECONDS
 
-LEAVING_SECONDS = 12  # Less than a host takes to leave by itself, if it never hears that the job is over.
 HEAD = "head"
 
 SET_UP = r"""
@@ -166,14 +164,8 @@ class Site:
         self.run(slurm_daemons(self.folder, self.hosts, self.remote_shell, SLURM_CONF))
         self.run(f"until [ \"$(sinfo -h -t idle -o %D)\" = {len(self.hosts)} ]; do sleep 0.1; done")
 
-    def leftovers(self, expected=()):
-        """Processes of Laggard's anywhere, and its shared memory on any host. Hosts leave a moment after `run`."""
-        deadline = time.monotonic() + LEAVING_SECONDS
-        while (found := self._in_use()) != list(expected) and time.monotonic() < deadline:
-            time.sleep(0.1)
-        return found
-
-    def _in_use(self):
+    def leftovers(self):
+        """Processes of Laggard's anywhere, and its shared memory on any host."""
         memory = [self.on(host, "ls /dev/shm") for host in self.hosts] + [self.run("ls /dev/shm")]
         processes = self.run("ps -C laggard -o stat=,args= | grep -v ^Z", status=None)
         return [name for name in "".join(memory).split() if "laggard" in name] + processes.splitlines()

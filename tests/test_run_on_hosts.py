@@ -245,7 +245,7 @@ def test_rings_that_a_killed_job_left_are_removed_by_a_later_run(laggard, site, 
     old, recent, foreign = "laggard-00000000000000aa", "laggard-00000000000000bb", "laggard-mine"
     site.run(f"cd /dev/shm; mkdir {old} {recent} {foreign}; touch -d '2 hours ago' {old} {foreign}")
     site.run(f"{laggard} run --out t.lag -- true", tmp_path)
-    assert site.leftovers([recent, foreign]) == [recent, foreign]
+    assert site.leftovers() == [recent, foreign]
 
 
 def test_simulate_says_that_its_disk_is_full(laggard, site, tmp_path):
