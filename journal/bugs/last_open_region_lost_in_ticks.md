@@ -11,3 +11,8 @@ the leaf for the ticks did not wait for its rows.
 that died.
 
 **Test** `ticks/last_open_region_lost_in_ticks`; `TickTest.TimeInAnOpenRegionAfterTheLastStepIsATail`.
+
+## The script failed once more
+
+If the agent looks during the burst, before the ring is full, the first of those steps are saved as steps. The two ranks then depart there, and their 4 s are a tail.
+Release 1.4.0 does the same if the burst comes in two parts. The script is about ticks, so it now holds that agent still during the burst.

@@ -30,7 +30,11 @@ def test(lab):
         lab.signal("agent-h1", signal.SIGSTOP)
         lab.at(22)
         lab.signal("agent-h1", signal.SIGCONT)
+    # A look in the middle of the burst would save its first steps as steps, and the 4 s as a tail.
+    lab.at(17)
+    lab.signal("agent-h0", signal.SIGSTOP)
     lived = lab.books()[2]["lived_ns"] / 1e9
+    lab.signal("agent-h0", signal.SIGCONT)
     lab.await_end()
     work = sum(line["of"].get(2, 0) for line in lab.exact("work")) / 1e9
     step = next(d["step"] for d in lab.lines("info", lab.run)[0]["departures"] if d["ranks"][0]["first"] == 2)

@@ -18,7 +18,13 @@ from lib.input_reader import answer, trace
 
 trace(1 if CONTROL else 5, 300, "solve(rank == 1 && step == 50 ? 0.22 : 0.02)", "MPI_Pcontrol(2)")
 longest = max(answer("windows"), key=lambda window: window.get("wall_ns", 0))
-stalls = [stall for stall in answer("stragglers") if 1 in stall.get("ranks", []) and 0.1e9 < stall["excess_ns"] < 0.4e9]
-verdict(stalls and longest["wall_ns"] < 3e9, "rank 1's stall of 200 ms among the stragglers, and no window of 3 s",
-        f"{len(stalls)} such stalls, and window {longest['first_step']} of {longest['wall_ns'] / 1e9:.2f} s, cut by "
+# `stragglers` lists a stall in ticks only if it fills two of them, which for this one depends on their phase.
+leads = []
+for line in answer("slowest", "--total"):
+    work = dict(zip(line["ranks"], line["ns"]))
+    leads.append(work.pop(1, 0) - max(work.values(), default=0))
+stall = max(sum(leads[first:first + count]) for first in range(len(leads)) for count in range(1, 7)) / 1e9
+verdict(0.1 < stall < 0.4 and longest["wall_ns"] < 3e9,
+        "rank 1's stall of 200 ms in the exact lists, and no window of 3 s",
+        f"a lead of {stall:.2f} s, and window {longest['first_step']} of {longest['wall_ns'] / 1e9:.2f} s, cut by "
         f"{longest['cut']}, which ends with the program's step {longest['label']}")
