@@ -14,3 +14,5 @@ We weighed four ways, and built only the last.
 
 The stretches and their samples are then the same with and without counts. Each MPI call costs one more comparison. A path file is 32 kB longer, for 2,048 entries, of which a tick makes at most one.
 An agent that is away for longer than those last names the oldest rows as before. The path files of 1.4.0 lack the log, and read as if it were empty.
+
+Our first version read the open piece without asking whether there is one. A static recorder of 1.3 gives none, and the program crashed. `upgrades/earlier_recorders_run_unharmed` found that.

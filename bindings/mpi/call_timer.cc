@@ -239,7 +239,7 @@ void CallTimer::book_work(uint16_t before, const paths::Registers* caller, int64
   if (caller != nullptr) sites_.copy_stack(site_, *caller, /*matters=*/bid.meter != kNoMeter);
   if (before != kNoSite) meter_after_[before] = meter;
   if (ticks >= logged_visit_ticks_) log_visit(meter, ticks, until);
-  if (times_work_ && piece_->last_ticks > from) [[unlikely]]
+  if (times_work_ && piece_ != nullptr && piece_->last_ticks > from) [[unlikely]]
     log_stand_in(meter, from, std::min(piece_->last_ticks, until));
 }
 

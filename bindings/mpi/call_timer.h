@@ -63,7 +63,7 @@ class CallTimer {
 
   Spin spin_;
   paths::PathFile& file_;
-  const OpenPiece* const piece_;  // It may be null unless this times work.
+  const OpenPiece* const piece_;  // Null before set-up, or if the recorder is an earlier release's.
   bool times_work_;
   const int64_t logged_visit_ticks_;
   const Clock& clock_;
