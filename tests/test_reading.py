@@ -93,7 +93,7 @@ def test_every_reader_gives_the_time_and_the_kind_of_each_window(laggard, sample
 
 def test_info_names_groups_departures_disputes_and_whereabouts(laggard, samples):
     text = laggard("info", samples / "coupled.lag").stdout
-    for words in ("ocean: 40 ranks (0-19,40-59)", "ranks 36-39 finished after step 8",
+    for words in ("ocean: 40 ranks (0-19,40-59)", "ranks 36-39 finished after tick 8",
                   "rank 1 has been in solve for 90.0 s; ranks 0,2-19,40-59 wait in halo",
                   "solve  (inside step)  (cg.c:7)  (some ranks marked it as a wait)"):
         assert words in text
