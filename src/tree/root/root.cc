@@ -579,6 +579,12 @@ bool Root::is_guest() const {
 bool Root::is_fruitless() const { return jobs_undone_ > kMostJobsUndone && !appending_; }
 
 bool Root::is_isolated() const {
+  // It has just taken over from the other half, and its neighbours would leave the turn to those.
+  const auto is_here = std::bind_front(share_a_host, cluster_.aggregators[plan_.root()]);
+  if (found_a_tree_ && io_.now() - elected_at_ < kStall &&
+      int64_t{2} * plan_.absent_size() == std::ssize(cluster_.aggregators) &&
+      std::ranges::count_if(cluster_.aggregators, is_here) > 1)
+    return false;
   return !hears_most() && !liveness_.is_opening_links() && clock_.progress().silent() > 0;
 }
 

@@ -76,7 +76,10 @@ Advice ScheduleKeeper::choose(const Situation& at, net::Time now) {
   const net::Time held_up_for = now - held_up_since_.value_or(now);
   const bool has_waited =
       has_standby() ? may_be_last_chance && held_up_for >= kFailure : held_up_for >= kHang;
-  if (fallback_ && is_held_up && (at.gives_up_on_rows || has_waited)) {
+  // A run is also over while the ranks that the roll has as ended have yet to be heard again.
+  const bool gives_up =
+      at.gives_up_on_rows && (at.progress.running() > 0 || held_up_for >= kFailure);
+  if (fallback_ && is_held_up && (gives_up || has_waited)) {
     const bool has_steps = has_standby() && !schedule_.by_clock();
     rescue_ = Rescue{fallback_->whole_end, now + kSettling,
                      has_steps ? std::optional(schedule_) : std::nullopt};
