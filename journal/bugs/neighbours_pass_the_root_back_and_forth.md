@@ -7,6 +7,6 @@
 **Cause** A root that hears no more than half of the aggregators steps down, and its neighbour took a root that hears no other host for deaf. Each new root began its deadlines anew.
 
 **Fix** An aggregator on the root's host would hear no more than the root does. So it does not challenge it for that, and leaves the first turn to other hosts, and then to the root itself.
-That made a needless stepping down dearer: `failover/second_deaf_root_is_late` took 8 s under load. So a new root with neighbours that hears just half of the aggregators now stays for 10 s.
+A needless stepping down now costs 3 s and not 0.2. So, as a precaution, a new root with neighbours that hears just half of the aggregators now stays for 10 s.
 
 **Test** `OnlyCopies.AreSavedOfAProgramThatHasStoppedEndingSteps`, with two aggregators on each of two hosts.
