@@ -189,6 +189,8 @@ def play(laggard, program, kind, ending, state, rows):
 
     stores.heal()
     if rows == "late" and os.path.exists("rows"):
+        # A host keeps its rows again if a rank outlived the first copy. That first one must do.
+        shutil.rmtree(os.readlink("place"), ignore_errors=True)
         os.rename("rows", os.readlink("place"))
     command = shlex.split(said.split("  laggard ")[-1].splitlines()[0])
     done = laggard(*command, *["--if-any"] * (rows == "absent" and "--if-any" not in command), timeout=200)
