@@ -126,3 +126,15 @@ def test_what_was_once_false_is_true(seed, kind):
 @pytest.mark.parametrize("seed, kind", OPEN.values(), ids=OPEN)
 def test_the_reports_estimates_hold_in_hard_programs(seed, kind):
     assert not is_false(seed, kind)
+
+
+@pytest.mark.xfail(reason="journal/bugs/estimates_that_miss.md")
+def test_no_sound_link_is_called_slow():
+    marks = score.mark(732000029, LAGGARD, WRITER, commands=["report"], counts=True)
+    assert "sound hardware blamed" not in dict(marks.false)
+
+
+@pytest.mark.xfail(reason="journal/bugs/estimates_that_miss.md")
+def test_a_run_over_budget_blames_nobody_else():
+    marks = score.mark(731000032, LAGGARD, WRITER, commands=["report"])
+    assert [met for kind, met, _ in marks.aims if kind.startswith("nobody else")] == [True]

@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "support/trace_builder.h"
+
 namespace laggard::query {
 namespace {
 
@@ -33,6 +35,19 @@ TEST(Whereabouts, ARankThatFinishedBeforeAnyDiedIsSaidToBeFirst) {
   EXPECT_EQ(text(500, 1500), "rank 1 died in sum; rank 0 finished first, 1.00 s before any died");
   for (const auto& [finished_ms, died_ms] : {std::pair(1490, 1500), {0, 1500}, {500, 0}})
     EXPECT_EQ(text(finished_ms, died_ms), "rank 1 died in sum; rank 0 finished");
+}
+
+TEST(Whereabouts, ATraceKnowsItsSampledPlacesByTheirRegions) {
+  using enum Whereabouts::State;
+  const Trace trace =
+      TraceBuilder({.ranks = 2})
+          .add_steps({{.name = "advect", .sampling_error_ns = 1'000'000}, {"solve"}},
+                     Grid(1, 2, {0, 2}))
+          .end(format::End::INTERRUPTED,
+               {{{{0, 1}}, 1, kDead, "advect"}, {{{1, 1}}, 1, kDead, "solve"}})
+          .open();
+  EXPECT_EQ(whereabouts_text(trace.whereabouts(), 2),
+            "rank 0 died in advect (a guess from earlier samples); rank 1 died in solve");
 }
 
 TEST(Whereabouts, AReplayedDeathHasNoPlace) {
