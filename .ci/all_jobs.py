@@ -5,7 +5,7 @@ import subprocess
 import tomllib
 from pathlib import Path
 
-from kinds import CORES, FOLDER, SOURCE, Job, Kind
+from kinds import CORES, FOLDER, SANITIZED_CORES, SOURCE, Job, Kind
 
 PYTHON = "/usr/bin/python3"
 WRAPPERS = "bindings/mpi/wrappers.cc"
@@ -35,7 +35,8 @@ def builds() -> list[Job]:
 
 def suites() -> list[Job]:
     def suite(target: str, folder: str, needs: list[str], kind: Kind = Kind.SUITE) -> Job:
-        return Job(target, kind, ["make", target, f"JOBS={WORKERS}", f"WORKERS={WORKERS}"], needs,
+        jobs = len(SANITIZED_CORES) if kind is Kind.SANITIZED else WORKERS
+        return Job(target, kind, ["make", target, f"JOBS={jobs}", f"WORKERS={WORKERS}"], needs,
                    results=SOURCE / folder / "results")
 
     return [
