@@ -53,7 +53,7 @@ Release 1.4.1 was scored beside 1.4 on the 300 runs from seed 731,000,001, which
 | Ranges that hold the truth, at the same median width of 1.22 | 84.7% | 90.8% |
 | Runs over budget that blame other ranks, of 75 | 4 | 5 |
 
-Both were scored with today's oracle, which deals work out as 1.4.1 does. The 13 runs break 15 different rules. We sorted the ranges that miss by kind, place in the list, coupling, phases and share
+Both were scored with today's oracle, which deals work out as 1.4.1 does. Under its own, 1.4 has 29 false runs, and 85.6% of its ranges hold. The 13 runs break 15 different rules. We sorted the ranges that miss by kind, place in the list, coupling, phases and share
 of communication. Only slow links stood out, with 7 of 35 too high. Widening every range by a tenth would make 95% hold, but leave no single figure, so we did not.
 Nor is there yet one last pass that checks each sentence: pricing still follows the gate. And where the budget has cost steps their lists, even the worst stall can be missing.
 

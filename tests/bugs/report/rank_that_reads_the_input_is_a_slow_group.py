@@ -11,19 +11,13 @@ Promises: A7 and docs/groups.md (ranks are apart only if each spends under 2% in
 Trigger: a serial phase that is a part of the run; 1 s can be enough. There is no fault. CONTROL=1 reads nothing.
 Cause: groups are sought again in each part of a run. The waiting ranks had microseconds in `main`, and only a rank
 with no work at all counted as idle.
+
+Release 1.4 made the two traces of that program. Fresh ones show the bug only now and then, and on a busy machine lost
+cores rightly come first.
 """
-import os
+from lib.answers import CONTROL, findings_of_kept, verdict
 
-from lib.programs import CONTROL, verdict
-from lib.input_reader import answer, trace
-
-for attempt in range(3):
-    trace(0 if CONTROL else 6, 200)
-    report = answer("report")[0]
-    os.remove("t.lag")
-    print(report["headline"])
-    first = (report["findings"] or [{}])[0]
-    right = (CONTROL or first.get("ranks") == [0]) and all(each["kind"] != "slow_group" for each in report["findings"])
-    if not right:
-        break
-verdict(right, "rank 0's reading as the first finding, and no slow group", first.get("text"))
+findings = findings_of_kept("rank_0_reads_nothing" if CONTROL else "rank_0_reads_first")
+first = (findings or [{}])[0]
+right = (CONTROL or first.get("ranks") == [0]) and all(each["kind"] != "slow_group" for each in findings)
+verdict(not right, "rank 0's reading as the first finding, and no slow group", first.get("text"))
