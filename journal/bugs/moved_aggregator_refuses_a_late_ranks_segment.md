@@ -6,6 +6,6 @@
 
 **Cause** By reading: a segment with another digest of the aggregators is taken only if it began within 10 s of a ring that is heard.
 
-**Fix** Not mended yet.
+**Fix** Once the live rings have had their 5 s, it is enough that one of them began before the segment ended.
 
 **Test** `salvage/moved_aggregator_refuses_a_late_ranks_segment`.

@@ -29,11 +29,10 @@ bool ran(const segment::stored::Process& process) {
   return process.life().state() == static_cast<uint32_t>(ProcessState::kRunning);
 }
 
-// Whether a ring that is heard was opened together with its first, and before that one's end. No
-// retry's is.
+// Whether a ring that is heard was opened within `apart` of its first, and before that one's end.
+// No retry's is.
 bool began_with_any(const segment::stored::Head& head, const tree::OwnedNodes& nodes,
-                    const Tiling& tiling) {
-  constexpr int64_t kTogetherNs = 10'000'000'000;
+                    const Tiling& tiling, net::Time apart) {
   if (head.processes().empty() || head.ranks() != tiling.ranks) return false;
   const segment::stored::Process& sealed = head.processes(0);
   const auto began_with = [&](uint32_t rank) {
@@ -41,7 +40,7 @@ bool began_with_any(const segment::stored::Head& head, const tree::OwnedNodes& n
     return heard && heard->opened_unix_ns > 0 && heard->opened_unix_ns < sealed.end_unix_ns() &&
            sealed.life().incarnation() > 0 &&
            std::abs(heard->opened_unix_ns - static_cast<int64_t>(sealed.life().incarnation())) <=
-               kTogetherNs;
+               apart.count();
   };
   const RankRange own = tiling.ranks_of({0, tiling.tile_of(sealed.life().rank())});
   for (uint32_t rank = 0; rank < tiling.ranks; rank += own.contains(rank) ? 1 : tiling.tile_ranks) {
@@ -219,9 +218,10 @@ bool KeepingAggregator::may_be_of_earlier_attempt(const segment::stored::Head& h
     is_earlier |= opened_ns <= earlier_attempt_until_ns_;
   }
   if (is_earlier) return true;
-  if (began_with_any(head, nodes(), plan().tiling())) return false;
-  return io_.now() - tiles_moved_at_ < kTimeForOwnRanks ||
-         !JobMarks{.aggregators = net::digest_of(cluster().aggregators)}.may_own(head.origin());
+  if (began_with_any(head, nodes(), plan().tiling(), 10s)) return false;
+  if (io_.now() - tiles_moved_at_ < kTimeForOwnRanks) return true;
+  return !JobMarks{.aggregators = net::digest_of(cluster().aggregators)}.may_own(head.origin()) &&
+         !began_with_any(head, nodes(), plan().tiling(), net::Time::max());
 }
 
 // A process that ran when it was sealed is spoken for by any agent that has come since.

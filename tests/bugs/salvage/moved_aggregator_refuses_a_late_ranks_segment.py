@@ -4,7 +4,7 @@
 
 Promise: G1 (a host whose ranks ended may leave once its agent exits).
 Trigger: that late start. With CONTROL=1 the rank is 2 s late.
-Cause: a segment with another digest of the aggregators is taken only if it began within 10 s of a ring that is heard.
+Cause: a segment with another digest of the aggregators was taken only if it began within 10 s of a ring that is heard.
 """
 from lib import timetable
 from lib.cluster import CONTROL, SetUp, main, wait_for
