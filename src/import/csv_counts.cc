@@ -13,7 +13,7 @@ std::pair<int64_t, uint32_t> place_of(const CsvTiming& row) { return {+row.label
 
 // Leaves one row for each key, with the sum.
 std::vector<CsvTiming> added_up(std::vector<CsvTiming> rows, const auto& key_of) {
-  std::ranges::stable_sort(rows, {}, key_of);
+  std::ranges::stable_sort(rows.begin(), rows.end(), {}, key_of);
   std::vector<CsvTiming> sums;
   for (const CsvTiming& row : rows) {
     if (sums.empty() || key_of(row) != key_of(sums.back())) {

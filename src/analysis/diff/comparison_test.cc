@@ -64,7 +64,7 @@ TEST(Diff, TimeAfterTheLastStepIsPartOfTheRun) {
         .open();
   };
   constexpr int64_t kMinuteNs = 60'000'000'000;
-  const query::Trace prompt = ending_in({});
+  const query::Trace prompt = ending_in({.last_finish_ns = ending_in({}).elapsed_ns()});
   // The first is outside all regions, and the second as release 1.4.0 has it.
   for (const Endings& endings :
        {Endings{.last_finish_ns = prompt.elapsed_ns() + kMinuteNs},

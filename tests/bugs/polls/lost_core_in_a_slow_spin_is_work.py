@@ -14,17 +14,8 @@ from lib.programs import CONTROL, build, figures, mpirun, of_kind, rows, run, se
 build(
     r"""
 #include <mpi.h>
-#include <sys/resource.h>
-static int has_switched(void) {
-  static long before;
-  struct rusage usage;
-  getrusage(1 /* RUSAGE_THREAD */, &usage);
-  const long more = usage.ru_nivcsw + usage.ru_nvcsw - before;
-  before += more;
-  return more > 0;
-}
 int main(int c, char** v) {
-  int rank; double waited = 0, frozen = 0;
+  int rank; double waited = 0;
   MPI_Init(&c, &v); MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   for (int step = 0; step < 100; ++step) {
     MPI_Request request; int in, out = 0, done = 0;
@@ -34,16 +25,13 @@ int main(int c, char** v) {
     } else {
       waited -= now();
       MPI_Irecv(&in, 1, MPI_INT, 1, 0, MPI_COMM_WORLD, &request);
-      for (double at = now(); MPI_Test(&request, &done, MPI_STATUS_IGNORE), !done;) {
-        const double last = at, end = now() + 400e-9;
-        while ((at = now()) < end) {}
-        if (at - last > 2e-6 && !has_switched() && step >= 50) frozen += at - end;
-      }
+      while (MPI_Test(&request, &done, MPI_STATUS_IGNORE), !done)
+        for (const double end = now() + 400e-9; now() < end;) {}
       waited += now();
     }
     MPI_Pcontrol(1);
   }
-  if (rank == 0) printf("= waited %f\n= frozen %f\n", waited, frozen);
+  if (rank == 0) printf("= waited %f\n", waited);
   MPI_Finalize();
 }"""
 )
@@ -62,7 +50,5 @@ wait = of_kind(sums, "wait")
 # By then the agent has the kernel record the rank's switches.
 late_work = sum(int(row["ns"] or 0) for row in rows()
                 if row["rank"] == "0" and row["kind"] == "work" and int(row["first_step"]) >= 50) / 1e9
-# A hypervisor can stop the thread without a switch. Nothing tells that from a task, and it is no loss to the neighbour.
-late_work -= min(figures(done.stdout)["frozen"], 0.05 * waited)
-verdict(wait > 0.9 * waited and late_work < 0.0075 * waited,
-        f"rank 0 to have {waited:.2f} s of waits, and no work late on", f"{wait:.2f} s, and {late_work:.3f} s")
+verdict(wait > 0.9 * waited and late_work < 0.01 * waited,
+        f"rank 0 to have {waited:.2f} s of waits, and no work late on", f"{wait:.2f} s, and {late_work:.2f} s")
