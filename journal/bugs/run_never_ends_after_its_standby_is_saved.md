@@ -6,6 +6,6 @@
 
 **Cause** Not traced. The root saves the standby ticks and the gap after them, but no end.
 
-**Fix** Ranks that have ended are left out of the standby.
+**Fix** The standby tells of their ends too.
 
 **Test** `ends/run_never_ends_after_its_standby_is_saved`.

@@ -8,8 +8,7 @@
 
 namespace laggard::tree {
 
-// An end is told in the terms of a schedule, so ranks that have ended are left out. Their rows are
-// sealed.
+// The ticks of a rank that has ended hold all of its time, so it has no tail in them.
 wire::Rows standby_rows(Stream& stream, const Schedule& ticks, wire::Rows rows,
                         uint64_t most_ticks) {
   *rows.mutable_schedule() = to_wire(ticks);
@@ -17,10 +16,14 @@ wire::Rows standby_rows(Stream& stream, const Schedule& ticks, wire::Rows rows,
   std::vector<Ring*> rings;
   for (size_t place = 0; wire::Rows::Batch & usual : std::exchange(*rows.mutable_batches(), {})) {
     Source* const source = &stream.sources[place++];
-    if (usual.state() != wire::Rows::RUNNING) continue;
+    const bool runs = usual.state() == wire::Rows::RUNNING;
+    if (!runs && !usual.ending().has_ns()) continue;
     rings.push_back(source->ring.get());
     wire::Rows::Batch& batch = *rows.add_batches() = std::move(usual);
-    const uint64_t end = source->ring->standby_ticks(ticks);
+    const Mark last{batch.ending().own_steps(), batch.ending().ns()};
+    const uint64_t end = runs ? source->ring->standby_ticks(ticks)
+                              : std::max(ticks.steps_of_ended(last, true, true), ticks.first_step);
+    if (!runs) batch.mutable_ending()->clear_tail_ns();
     const uint64_t first = std::clamp(source->next_standby_tick, ticks.first_step, end);
     batch.clear_dropped_until();
     if (batch.has_observation()) batch.mutable_observation()->clear_intervals();

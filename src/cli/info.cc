@@ -151,9 +151,8 @@ std::string for_people(const query::Trace& trace, const nlohmann::ordered_json& 
   }
   if (!trace.counts().empty()) {
     line("Counts",
-         fmt::format(
-             "{}{}", fmt::join(mapped(trace.counts(), printable), ", "),
-             trace.lacks_counts() ? "; the ranks named too many, and others were left out" : ""));
+         fmt::format("{}{}", fmt::join(mapped(trace.counts(), printable), ", "),
+                     trace.lacks_counts() ? "; some blocks had no room for all counts" : ""));
   }
   line("Regions", trace.regions().size());
   for (size_t column = 0; column < trace.regions().size(); ++column) {

@@ -264,8 +264,10 @@ void check_manifests(const Source& source, const query::Trace& trace, size_t fir
       throw Error("the regions at step {} differ in name, kind or order", block.steps().first);
     }
     // Releases before format 4 played only the times.
-    // A block may also have given up all counts for the budget, if it says so.
-    const bool gave_up_counts = block.more_counts && block.shape.counts.empty();
+    // A block of the least detail may also have given up all counts for the budget, if it says so.
+    const bool gave_up_counts = block.more_counts && block.shape.counts.empty() &&
+                                !block.shape.bounds.region_ppm && !block.shape.work_steps &&
+                                !block.shape.step_shifts;
     if (block.format_version >= format::kFirstVersionWithRoll && !gave_up_counts &&
         !std::ranges::equal(block.shape.counts, source.counts, {}, {}, &CountSource::name))
       throw Error("the counts at step {} differ in name or order", block.steps().first);

@@ -1,0 +1,11 @@
+# A stall after a set-up goes unnamed
+
+**Found by** an independent test of ticks, by a model. It is what is left of [another bug](set_up_and_first_steps_become_one_tick.md).
+
+**How it showed** `stragglers` did not name a stall of 200 ms in three runs of seven, though the exact lists show it.
+
+**Cause** The stall lies in ticks of 80 ms, and is found only if it fills two of them.
+
+**Fix** Not mended yet.
+
+**Test** `ticks/stall_after_a_set_up_goes_unnamed`.
