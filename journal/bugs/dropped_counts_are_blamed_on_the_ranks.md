@@ -6,6 +6,6 @@
 
 **Cause** A block that gives up its counts for the budget is marked with `more_counts`, which readers and the specification take for over 64 names.
 
-**Fix** Not mended yet.
+**Fix** `info` says that some blocks had no room for all counts, which is true in both cases.
 
 **Test** `budget/dropped_counts_are_blamed_on_the_ranks`.

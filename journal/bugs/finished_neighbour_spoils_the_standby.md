@@ -6,6 +6,6 @@
 
 **Cause** By reading: an agent leaves ended ranks out of the standby, though it seals nothing while another of its ranks runs.
 
-**Fix** Not mended yet.
+**Fix** The standby has their ticks and their ends.
 
 **Test** `ends/finished_neighbour_spoils_the_standby`.

@@ -3,7 +3,7 @@
 
 Promise: the trace says what gave way to the budget (docs/budget.md#what-gives-way).
 Trigger: a budget so tight that a block is saved without its counts. CONTROL=1 has enough.
-Cause: such a block is marked with `more_counts`, which readers and docs/spec/format.md take for over 64 names.
+Cause: such a block is marked with `more_counts`, which `info` took for over 64 names.
 """
 # cores: shared
 from lib.programs import CONTROL, LAGGARD, call, give_up, verdict

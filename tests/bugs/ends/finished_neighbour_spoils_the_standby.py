@@ -6,7 +6,7 @@ Promise: a lost host takes no more than its last seconds (docs/windows.md#when-t
 
 Trigger: the rank that has finished is on the lost host. In the control it is on the other.
 
-Cause: an agent leaves ended ranks out of the standby, though it seals nothing while another of its ranks runs.
+Cause: an agent left ended ranks out of the standby, though it seals nothing while another of its ranks runs.
 """
 from lib import timetable
 from lib.cluster import CONTROL, gap_text, main
