@@ -50,7 +50,7 @@ And the sanitized suite, whose programs are several times slower but keep the pr
 | All builds and linters first, then all tests | Not tried. A failing test would show only after the linters |
 | **Builds, then the ordinary tests, then the sanitized suite and the linters on separate cores** | Chosen. No test shares a core with computation, and no test's load depends on what there was to build |
 
-The cost is the idle cores at the end of each stage.
+The cost is the idle cores at the end of each stage. On 24 cores, the second stage took about 16 minutes.
 
 ## Holes in the checks
 

@@ -9,30 +9,29 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [change_of_function_is_dated_wrongly](change_of_function_is_dated_wrongly.md): A change of function is dated wrongly.
 - [cold_calls_over_10_us](cold_calls_over_10_us.md): Recording calls take over 10 µs once the program's work has emptied the caches.
 - [cut_ring_kills_program](cut_ring_kills_program.md): Cutting a ring's file short kills the program with SIGBUS.
+- [death_in_an_agents_outage_costs_all_its_ticks](death_in_an_agents_outage_costs_all_its_ticks.md): Death in an agents outage costs all its ticks.
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
 - [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.
 - [full_store_keeps_a_root_that_cannot_save](full_store_keeps_a_root_that_cannot_save.md): A store with a full disk keeps a root in office that cannot save.
-- [giving_up_on_one_host_drops_the_others_rows](giving_up_on_one_host_drops_the_others_rows.md): Giving up a lost host's last steps drops later steps of the others.
 - [hung_file_holds_up_the_command](hung_file_holds_up_the_command.md): Outside a batch job, the command waits for as long as a file of the tracer's hangs.
 - [hung_wrapper_for_other_hosts](hung_wrapper_for_other_hosts.md): A wrapper that hangs on `--version` holds back a command with other hosts for 30 s.
+- [idle_tasks_split_a_torchrun_job](idle_tasks_split_a_torchrun_job.md): Idle tasks split a torchrun job.
 - [job_array_is_turned_away_by_sound_stores](job_array_is_turned_away_by_sound_stores.md): Most jobs of an array that share one `--run` are not saved on the long-lived stores, though all three are serving.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
-- [long_cut_meets_a_deadline_that_was_not_set](long_cut_meets_a_deadline_that_was_not_set.md): A cut of over 900 s meets a deadline that nobody set.
 - [long_outage_loses_what_the_rings_held](long_outage_loses_what_the_rings_held.md): One host's long outage also loses the steps that every ring held.
 - [nearly_empty_rings_count_as_full](nearly_empty_rings_count_as_full.md): Nearly empty rings count as full if a step enters few of many regions.
-- [new_root_ends_a_live_run_for_an_old_finish](new_root_ends_a_live_run_for_an_old_finish.md): A new root ends a live run in an outage, for a finish that came long before.
 - [open_handles_die_at_exit_0](open_handles_die_at_exit_0.md): Open handles die at an exit with status 0.
 - [outage_within_the_rings_is_given_up](outage_within_the_rings_is_given_up.md): One agent's outage that the rings outlast makes a gap.
 - [own_sanitizer_defaults_abort_program](own_sanitizer_defaults_abort_program.md): A sanitized program with its own default options aborts if its script replaces `ASAN_OPTIONS`.
 - [own_stores_share_one_disk](own_stores_share_one_disk.md): A job's own stores and its trace file are only as safe as one file system.
 - [paths_merge_before_the_first_look](paths_merge_before_the_first_look.md): Until the agent's first look, paths with one instruction and depth are one.
+- [pause_at_the_end_costs_all_steps](pause_at_the_end_costs_all_steps.md): Pause at the end costs all steps.
 - [polling_loses_over_1_percent](polling_loses_over_1_percent.md): A program that polls between tiny pieces of work loses far more than 1%.
 - [programs_with_their_own_books](programs_with_their_own_books.md): Some seeded programs' traces still differ from their own books.
 - [restart_with_one_down](restart_with_one_down.md): With one store down, restarting another stops saving.
 - [rings_fill_while_links_reopen](rings_fill_while_links_reopen.md): An outage that ends a second before the rings are full can still overflow them.
-- [root_steps_down_with_a_lost_hosts_rows](root_steps_down_with_a_lost_hosts_rows.md): A sound root steps down with the only copy of a lost host's rows.
 - [run_stays_open_after_its_last_hosts](run_stays_open_after_its_last_hosts.md): A run that was started by hand stays open once its last hosts are lost.
 - [same_nameless_launches_on_hosts_are_refused](same_nameless_launches_on_hosts_are_refused.md): Two nameless launches of one command that overlap on several hosts are refused.
 - [script_cannot_signal_its_own_group](script_cannot_signal_its_own_group.md): Under `run`, a script's `kill -- -$$` finds no group.
@@ -40,6 +39,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [short_stops_lose_their_name](short_stops_lose_their_name.md): A short stop of a rank is a stall with no reason.
 - [signal_for_run_alone_is_late_or_lost](signal_for_run_alone_is_late_or_lost.md): A signal for `run` alone comes 0.1 s late, and SIGKILL or SIGSTOP not at all.
 - [slowed_function_gets_less](slowed_function_gets_less.md): A small function that grows for some seconds can get well under its added time.
+- [stall_after_a_set_up_goes_unnamed](stall_after_a_set_up_goes_unnamed.md): A stall after a set-up goes unnamed.
 - [steps_lose_their_bound](steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
 - [tracer_uses_up_the_process_limit](tracer_uses_up_the_process_limit.md): The tracer's processes count towards the user's `ulimit -u`.
 - [turns_with_no_queue_go_unnamed](turns_with_no_queue_go_unnamed.md): Turns in every step get no finding if no wait shows their queue.
@@ -108,6 +108,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [lost_disk_returns_after_the_close](lost_disk_returns_after_the_close.md): A lost disk that came back after its run had gone on made the run unreadable.
 - [lost_disk_returns_to_a_run_begun_anew](lost_disk_returns_to_a_run_begun_anew.md): A lost disk that came back made a run unreadable, if the third store had never heard of it.
 - [lost_hosts_gap_names_every_rank](lost_hosts_gap_names_every_rank.md): Under `laggard run`, the gap that a lost host leaves names every rank of the job as missing.
+- [moved_aggregator_refuses_a_late_ranks_segment](moved_aggregator_refuses_a_late_ranks_segment.md): Moved aggregator refuses a late ranks segment.
 - [moved_aggregator_refuses_the_runs_own_segment](moved_aggregator_refuses_the_runs_own_segment.md): An aggregator that is first started at another address than planned refuses the run's own sealed rows, and they are lost.
 - [moved_stores_leave_no_trace_file](moved_stores_leave_no_trace_file.md): A job whose three stores had all moved got no file.
 - [new_run_takes_old_segments_from_the_stores](new_run_takes_old_segments_from_the_stores.md): A new run is saved with an earlier attempt's rows from the stores, and ended at once. Its own ranks are not traced.
@@ -183,6 +184,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 - [added_time_over_39_hours_is_ring_full](added_time_over_39_hours_is_ring_full.md): An added time that took a step past 39 hours was accepted, and the gap blamed a full ring.
 - [bad_first_partition_unnamed](bad_first_partition_unnamed.md): Ranks that differed by degrees until a first rebalance got no finding.
+- [brief_outage_saves_the_standby_ticks](brief_outage_saves_the_standby_ticks.md): Brief outage saves the standby ticks.
 - [broken_link_never_reported](broken_link_never_reported.md): With two aggregators, a broken link from an agent was never reported.
 - [budgets_ticks_never_shorten](budgets_ticks_never_shorten.md): Ticks that the budget had lengthened stayed long.
 - [change_to_ticks_drops_a_drained_hosts_steps](change_to_ticks_drops_a_drained_hosts_steps.md): Giving back a host that had finished one step ahead lost the rest of the run.
@@ -201,8 +203,10 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [drained_host_keeps_ticks_too_short](drained_host_keeps_ticks_too_short.md): In ticks, giving back a host during another's outage made a gap.
 - [drained_host_was_ahead](drained_host_was_ahead.md): The last steps of a drained host that was ahead waited in its leaf.
 - [drained_hosts_leaf_is_lost](drained_hosts_leaf_is_lost.md): If a drained host's last rows were lost with their leaf, so were all later steps.
+- [dropped_counts_are_blamed_on_the_ranks](dropped_counts_are_blamed_on_the_ranks.md): Dropped counts are blamed on the ranks.
 - [early_finish_near_the_end_turns_to_clock](early_finish_near_the_end_turns_to_clock.md): An early finish just after a long step still turned the run to the clock.
 - [early_finish_turns_to_clock](early_finish_turns_to_clock.md): A rank that finished early after one long step turned the run to the clock.
+- [early_finisher_turns_a_short_run_to_ticks](early_finisher_turns_a_short_run_to_ticks.md): Early finisher turns a short run to ticks.
 - [early_finishers_last_work_turns_to_ticks](early_finishers_last_work_turns_to_ticks.md): Early finishers last work turns to ticks.
 - [encoder_that_never_ends](encoder_that_never_ends.md): An encoder that never ended, or was killed for its memory, stopped saving again and again.
 - [expected_steps_starves_ticks](expected_steps_starves_ticks.md): A true --expected-steps starved a run in ticks.
@@ -215,6 +219,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [finish_told_late_ends_the_run](finish_told_late_ends_the_run.md): An outage past the deadline ended a live run, if an old finish was told late.
 - [finished_after_its_last_save](finished_after_its_last_save.md): Some finished ranks were still waited for after a failover.
 - [finished_host_seals_nothing_without_a_root](finished_host_seals_nothing_without_a_root.md): An agent that has never heard the run's clock does not seal its finished ranks' rows, though all three stores serve. If its host then goes, all those steps are lost.
+- [finished_neighbour_spoils_the_standby](finished_neighbour_spoils_the_standby.md): Finished neighbour spoils the standby.
 - [finished_rank_changes_group](finished_rank_changes_group.md): A finished rank moves to another component after a common phase.
 - [finished_rank_stretches_the_first_tick](finished_rank_stretches_the_first_tick.md): A rank that finished with the last common step made the first tick too long.
 - [finished_ranks_are_listed_twice](finished_ranks_are_listed_twice.md): In a small budget, finished ranks were listed twice, and readers subtracted them twice.
@@ -227,6 +232,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [flush_mark_keeps_the_clock](flush_mark_keeps_the_clock.md): A flush that was asked for in steps was chased in ticks.
 - [full_tick_room_loses_time_unmarked](full_tick_room_loses_time_unmarked.md): With the smallest rings, part of a tick's time was missing, with no gap.
 - [gap_records_burn_budget](gap_records_burn_budget.md): An outage past the deadline wrote a record each second.
+- [giving_up_on_one_host_drops_the_others_rows](giving_up_on_one_host_drops_the_others_rows.md): Giving up a lost host's last steps drops later steps of the others.
 - [groups_stay_after_a_finish](groups_stay_after_a_finish.md): Groups that form after a rank has finished are not stored, if the run had several by then.
 - [hang_before_a_first_step_is_unsaved](hang_before_a_first_step_is_unsaved.md): A hang in one of the first two steps is saved late.
 - [hang_unsaved_in_tight_budget](hang_unsaved_in_tight_budget.md): A hang was never saved where the budget asks for wide blocks.
@@ -251,6 +257,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [link_that_drops_large_packets](link_that_drops_large_packets.md): A root whose host lost large packets kept the run, and saved nothing.
 - [live_viewer_keeps_figures_of_old_groups](live_viewer_keeps_figures_of_old_groups.md): A live viewer keeps the figures of groups that have changed.
 - [lone_rank_without_steps](lone_rank_without_steps.md): With one rank of three recording and no steps, `run` took 29 s and said that rows were to come.
+- [long_cut_meets_a_deadline_that_was_not_set](long_cut_meets_a_deadline_that_was_not_set.md): A cut of over 900 s meets a deadline that nobody set.
 - [long_regions_burn_budget](long_regions_burn_budget.md): In ticks, regions of over 6 s spent a tight budget early.
 - [long_step_in_an_outage_halves_rings](long_step_in_an_outage_halves_rings.md): One long value among the unsaved ones halved the rings in an outage.
 - [long_steps_begin_as_ticks](long_steps_begin_as_ticks.md): A long call late in a step turned the run to the clock.
@@ -264,7 +271,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [mpi_step_variable_is_ignored_with_own_regions](mpi_step_variable_is_ignored_with_own_regions.md): `LAGGARD_MPI_STEP` was ignored beside own regions.
 - [namesake_moves_the_runs_clock](namesake_moves_the_runs_clock.md): An aggregator of another job with the same name and secret puts a run's clock forward for good, by its calendar's error.
 - [namesakes_plan_frees_unsaved_rows](namesakes_plan_frees_unsaved_rows.md): An agent frees its unsaved rows on the word of another job's root, if that has the same name and secret and is further on.
+- [new_agent_forgets_a_death_before_the_first_root](new_agent_forgets_a_death_before_the_first_root.md): New agent forgets a death before the first root.
 - [new_region_of_the_same_length_makes_a_gap](new_region_of_the_same_length_makes_a_gap.md): A region that was first named in mid-run could make sound steps a gap.
+- [new_root_ends_a_live_run_for_an_old_finish](new_root_ends_a_live_run_for_an_old_finish.md): A new root ends a live run in an outage, for a finish that came long before.
 - [one_broken_link_stops_saving](one_broken_link_stops_saving.md): One broken link stops saving.
 - [one_death_leaves_part_of_a_long_tick](one_death_leaves_part_of_a_long_tick.md): A killed rank's part of a long tick was saved beside the others' whole ones.
 - [one_long_step_halves_rings](one_long_step_halves_rings.md): One long value halved the rings for good.
@@ -277,7 +286,10 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [planted_stalls_spared_crowds](planted_stalls_spared_crowds.md): The benchmark of stalls planted on fewer ranks than the manual covers.
 - [restarted_clock_adds_the_calendars_step](restarted_clock_adds_the_calendars_step.md): Restarted clock adds the calendars step.
 - [restarted_clock_shifts_ticks](restarted_clock_shifts_ticks.md): A host that first met a restarted root had its time saved too early.
+- [restarted_root_adds_a_small_calendar_step](restarted_root_adds_a_small_calendar_step.md): Restarted root adds a small calendar step.
 - [returning_aggregator_drops_a_drained_hosts_rows](returning_aggregator_drops_a_drained_hosts_rows.md): An aggregator's return dropped the rows of a host that was given back.
+- [root_steps_down_with_a_lost_hosts_rows](root_steps_down_with_a_lost_hosts_rows.md): A sound root steps down with the only copy of a lost host's rows.
+- [run_never_ends_after_its_standby_is_saved](run_never_ends_after_its_standby_is_saved.md): Run never ends after its standby is saved.
 - [second_deaf_root_is_late](second_deaf_root_is_late.md): A deaf root that ended its rest by itself still held up saving for 6 s.
 - [second_jobs_aggregator_takes_the_run](second_jobs_aggregator_takes_the_run.md): A second job under a live run's name took the run at its next change of root.
 - [second_sigterm_saves_nothing](second_sigterm_saves_nothing.md): A second SIGTERM with a lower mark saved nothing.
@@ -302,6 +314,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [steps_only_rank_saved_as_zero](steps_only_rank_saved_as_zero.md): A late rank without ticks was saved as zero.
 - [steps_stay_ticks_after_a_quick_component](steps_stay_ticks_after_a_quick_component.md): Steps did not return after a component with more steps had finished.
 - [stopped_inside_a_call](stopped_inside_a_call.md): A process that was stopped inside a recording call got no more ticks.
+- [stopping_aggregators_drop_the_standby](stopping_aggregators_drop_the_standby.md): Stopping aggregators drop the standby.
 - [store_outage_drops_a_drained_hosts_rows](store_outage_drops_a_drained_hosts_rows.md): An outage of two stores could drop the rows of a host that was given back.
 - [tail_is_lost_with_a_full_ring](tail_is_lost_with_a_full_ring.md): Tail is lost with a full ring.
 - [thin_link_loses_every_term](thin_link_loses_every_term.md): On a link of 2 Mbit/s no root lasted until a block was saved.
@@ -359,6 +372,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [host_file_for_each_program_gets_no_trace](host_file_for_each_program_gets_no_trace.md): A coupled job with a host file for each program got no trace.
 - [host_file_in_a_pipe_gets_no_trace](host_file_in_a_pipe_gets_no_trace.md): A host file in a pipe gave no trace.
 - [host_launcher_splits_paths](host_launcher_splits_paths.md): With a host launcher like ssh, a folder with a space in its name got no trace.
+- [host_listed_twice_is_awaited](host_listed_twice_is_awaited.md): Host listed twice is awaited.
 - [host_outlives_its_stores](host_outlives_its_stores.md): A `laggard host` was once found alive 40 minutes after its stores had gone.
 - [host_silent_since_before_its_launch_is_not_awaited](host_silent_since_before_its_launch_is_not_awaited.md): Host silent since before its launch is not awaited.
 - [host_takes_another_users_ring_folder](host_takes_another_users_ring_folder.md): `laggard host` took a ring folder that another user had made.
@@ -384,10 +398,12 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [later_launch_misses_replaced_stores](later_launch_misses_replaced_stores.md): A job does not follow stores that are replaced between its launches.
 - [later_launch_without_runs_host](later_launch_without_runs_host.md): If all `run` processes died and their host was not the job's, later launches were traced only as far as their rings held.
 - [launch_on_a_silent_host_vanishes](launch_on_a_silent_host_vanishes.md): Launch on a silent host vanishes.
+- [launch_with_a_late_rank_is_given_up](launch_with_a_late_rank_is_given_up.md): Launch with a late rank is given up.
 - [launches_of_one_name_mix](launches_of_one_name_mix.md): Two launches that began together under one name were mixed.
 - [launches_with_own_commands_on_own_hosts_are_refused](launches_with_own_commands_on_own_hosts_are_refused.md): Launches with own commands on own hosts are refused.
 - [long_script_runs_out_of_descriptors](long_script_runs_out_of_descriptors.md): Each launch cost the supervisor 11 descriptors for good.
 - [many_hosts_pass_the_limit_of_a_word](many_hosts_pass_the_limit_of_a_word.md): Under PALS there was no trace from 3,197 hosts up.
+- [master_with_two_names_splits_its_launch](master_with_two_names_splits_its_launch.md): Master with two names splits its launch.
 - [mpi_finalize_ends_a_live_session](mpi_finalize_ends_a_live_session.md): `MPI_Finalize` ended the trace while an MPI session went on.
 - [mpi_waits_use_up_the_programs_name_bytes](mpi_waits_use_up_the_programs_name_bytes.md): MPI's waits used up the program's `name_bytes`.
 - [nameless_launches_get_no_trace](nameless_launches_get_no_trace.md): Two nameless launches of one size that overlapped got no trace.
@@ -417,7 +433,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [replaced_program_stops_saving](replaced_program_stops_saving.md): A rebuild or an upgrade under a running job stopped its saving.
 - [retry_under_hydras_port_range_saves_nothing](retry_under_hydras_port_range_saves_nothing.md): Retry under Hydra's port range saves nothing.
 - [role_hangs_between_fork_and_exec](role_hangs_between_fork_and_exec.md): Under the address sanitizer, a role can hang before it starts.
+- [rounds_of_a_wrapper_are_saved_crosswise](rounds_of_a_wrapper_are_saved_crosswise.md): Rounds of a wrapper are saved crosswise.
 - [run_killed_before_a_late_tracer](run_killed_before_a_late_tracer.md): If `run` was killed while the tracer was late, there was no trace.
+- [run_saves_no_standby_of_a_lost_host](run_saves_no_standby_of_a_lost_host.md): Run saves no standby of a lost host.
 - [scripts_coupled_srun_loses_a_program](scripts_coupled_srun_loses_a_program.md): If a script's `srun A : B` preloaded a tool into B alone, A was not traced.
 - [scripts_own_kill_0_ends_tracing](scripts_own_kill_0_ends_tracing.md): A script's own `kill 0` ended the tracing of later launches.
 - [scripts_srun_drops_users_preload](scripts_srun_drops_users_preload.md): A script's `srun --export=ALL,LD_PRELOAD=LIB` lost LIB.
@@ -429,6 +447,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [signal_by_mpirun_words_is_swallowed](signal_by_mpirun_words_is_swallowed.md): `pkill -f 'mpirun -np 2'` did not reach Open MPI's mpirun.
 - [signal_by_pidof_is_swallowed](signal_by_pidof_is_swallowed.md): A signal to the processes of Laggard's executable never reached the command.
 - [signal_to_the_group_arrives_twice](signal_to_the_group_arrives_twice.md): A signal to the process group reached the command twice.
+- [slow_login_splits_a_launch_of_hydra](slow_login_splits_a_launch_of_hydra.md): Slow login splits a launch of hydra.
 - [slow_squeue_misses_the_time_limit](slow_squeue_misses_the_time_limit.md): If `squeue` was slow, a job that trapped SIGTERM left no trace at its end.
 - [slow_tracer_holds_up_the_command](slow_tracer_holds_up_the_command.md): The command waited up to 10 s for a slow tracer, and a batch job then lost its trace.
 - [squeues_variables_end_the_trace_at_a_warning](squeues_variables_end_the_trace_at_a_warning.md): squeue's variables end the trace at a warning.
@@ -444,8 +463,10 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [taken_names_delay_the_command](taken_names_delay_the_command.md): Each earlier job of the same name held the command back by 14 ms.
 - [task_farm_loses_its_last_launches](task_farm_loses_its_last_launches.md): Launches that had no roles 42 s after their script's end were given up and deleted.
 - [torchrun_restart_loses_the_trace](torchrun_restart_loses_the_trace.md): After torchrun restarted its workers on several hosts, every step was a gap.
+- [torchruns_two_seconds_apart_are_refused](torchruns_two_seconds_apart_are_refused.md): Torchruns two seconds apart are refused.
 - [two_stores_stay_on_one_host](two_stores_stay_on_one_host.md): Two stores stay on one host.
 - [two_torchruns_on_different_hosts_are_mixed](two_torchruns_on_different_hosts_are_mixed.md): Two torchruns on different hosts are mixed.
+- [two_torchruns_with_local_masters_are_mixed](two_torchruns_with_local_masters_are_mixed.md): Two torchruns with local masters are mixed.
 - [unloaded_plug_in_counts_as_a_death](unloaded_plug_in_counts_as_a_death.md): A process that unloaded its static recorder, and exited with 0, was saved as dead.
 - [unloaded_static_recorder_crashes_exit](unloaded_static_recorder_crashes_exit.md): A plug-in with the static recorder crashed the program once it was unloaded.
 - [unreadable_cluster_file_stops_the_job](unreadable_cluster_file_stops_the_job.md): In a batch job, a cluster file that could not be read kept the program from running.
@@ -608,6 +629,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [death_makes_a_constant_load_move](death_makes_a_constant_load_move.md): A death made a constant load seem to move.
 - [diff_averages_a_first_gap](diff_averages_a_first_gap.md): `diff` prices a first gap at the average, though the clock knows its length.
 - [diff_by_time_is_always_same](diff_by_time_is_always_same.md): `diff` gave verdicts on totals that were only the length of what was read.
+- [diff_calls_a_run_slower_than_its_trace_of_1_4](diff_calls_a_run_slower_than_its_trace_of_1_4.md): Diff calls a run slower than its trace of 1.4.
 - [diff_checkpoints_hide_slowdown](diff_checkpoints_hide_slowdown.md): `diff` missed a slowdown of 15% beside checkpoints that go by the clock.
 - [diff_drops_recorded_waits](diff_drops_recorded_waits.md): `diff` called a run faster that took half as long again.
 - [diff_ignores_stalls_in_noise](diff_ignores_stalls_in_noise.md): `diff` called equal runs different if steps stall at random.
@@ -788,6 +810,8 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [python_windows_lack_columns](python_windows_lack_columns.md): Python's `windows()` lacks `step_error` and `region_errors`.
 - [quote_in_csv_comment_swallows_rows](quote_in_csv_comment_swallows_rows.md): A quoted word in a CSV comment swallows the rows after it.
 - [ranks_from_1_get_wrong_hosts](ranks_from_1_get_wrong_hosts.md): `--host-file` misplaces ranks that count from 1.
+- [region_named_total_energy_is_dropped](region_named_total_energy_is_dropped.md): Region named total_energy is dropped.
+- [repeated_calls_multiply_a_count](repeated_calls_multiply_a_count.md): Repeated calls multiply a count.
 - [replayed_death_has_a_false_place](replayed_death_has_a_false_place.md): A replayed death is said to be outside every region.
 - [replayed_export_loses_finishes_in_a_window](replayed_export_loses_finishes_in_a_window.md): Replayed export loses finishes in a window.
 - [replayed_own_regions_are_called_sampled](replayed_own_regions_are_called_sampled.md): A replayed export was taken for the samples of an earlier release.

@@ -38,10 +38,12 @@ stays for those cases, and the manual states the limit.
 In those two cases no rule can be right. A task of 4 ms between two polls and a loss of the core for 4 ms give the process the same readings of its clock. The scheduler's total of queueing
 does not say in which pause it lay. The thread's own processor clock would, but reading it is a system call, which recording promises not to make.
 
-**The test was wrong on a busy virtual machine.** It failed 9 of 30 runs there, with two builds alike. We guessed that switches took over 150 µs, but a bare spin showed at most 8 ms of those in 2 s.
-It also showed 3 to 72 ms of pauses with no switch at all, which nothing in the guest tells from a task. The program now adds those up itself, and they are subtracted.
+**The test is unsteady on a busy virtual machine.** It failed 9 of 30 runs there, with two builds alike. We guessed that switches took over 150 µs, but a bare spin showed at most 8 ms of those in 2 s.
+It also showed 3 to 72 ms of pauses with no switch at all, which nothing in the guest tells from a task. We tried a script whose program adds those up itself, and subtracted them.
 That also excuses ordinary interrupts, so the limit went from 1% to 0.75%. Counting only pauses over 50 µs left 3 failures in 40. With all over 2 µs, 40 of 40 runs pass, the worst at 13 ms
 of 30 allowed, and release 1.3 fails 7 of 10. In a storm of such pauses the credit books some as waits, so the figure fell as low as -25 ms.
 
 **Measured again for 1.4.1,** on cores that other work sometimes used. Release 1.3 failed 6 of 18 runs, and 8 of 10 with the old script. So the script shows the bug only now and then.
 This release failed 2 of 34, with 84 and 100 ms of work, and 3 of 10 with the old script. Release 1.4.0 passed all of 16 runs, as did this one in turn with it. We suspect the other work, and did not establish that.
+
+A review found that script looser at worst, 5.75% against 1%, so the old one stays. On three cores of its own it passed 20 of 20 runs.

@@ -87,8 +87,8 @@ class Ring {
  public:
   virtual ~Ring() = default;
 
-  // Its texts last until the next call of anything here. It writes nothing to the ring before the
-  // first follow() or release(), so that others than the agent may look.
+  // Its texts last until the next call of anything here. Before the first follow() or release() it
+  // notes in the ring only when it saw the process, so that others than the agent may look.
   virtual RingStatus status() = 0;
   // Cuts all that is not released by `schedule`, and notes what the run's clock shows now. Until it
   // is called, the steps are the program's own.

@@ -143,7 +143,8 @@ class TimedLifeCheck final : public LifeCheck {
     // One that hangs before its first step is like a server, which marks none.
     const auto leaves_the_choice = [](const Process& process) {
       return process.part.windows != Windows::kClock && process.part.marks_steps &&
-             (process.has_known_end() || !process.steps.empty());
+             ((process.has_known_end() && process.part.fate != Fate::kHangs) ||
+              !process.steps.empty());
     };
     return !scenario.rough && std::ranges::all_of(scenario.phases, is_equal) &&
            std::ranges::all_of(processes_, leaves_the_choice);

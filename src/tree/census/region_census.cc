@@ -152,7 +152,7 @@ void describe_regions(const wire::Census& census, format::Block& block) {
       return !region.wait() || !region.name().starts_with("MPI_");
     };
     if (std::ranges::count_if(chosen, is_programs) + folds.size() <= kMaxRegions)
-      std::ranges::stable_partition(chosen, is_programs);
+      std::stable_partition(chosen.begin(), chosen.end(), is_programs);
     chosen.resize(std::min(chosen.size(), kMaxRegions - folds.size()));
     std::ranges::sort(chosen);
     block.set_folded(!chosen.empty());

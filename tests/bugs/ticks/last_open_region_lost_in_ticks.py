@@ -1,9 +1,9 @@
 #!/usr/bin/python3
-"""With NO fault, ticks are saved as zero for a rank that was still in a region, and it is said to have finished.
+"""Ticks are saved as zero for a rank that was still in a region, and it is said to have finished.
 
 Trigger: all ranks end 30 steps inside a region that stays open (LAGGARD_SCOPE, laggard_begin_lasting or
 laggard_outside). Two stay in it for 4 s more and finish. The others go on without steps, and then end
-thousands at once, so the run turns to ticks.
+thousands at once, so the run turns to ticks. Their agent is held still during that burst.
 CONTROL=1 has the two add a time after their last step, which keeps them off that list.
 """
 import os
