@@ -20,3 +20,15 @@ These pages say what became of each fix: [rows](carried-over-rows.md), [the tree
 | The manual's contradictions on relinking, the order of an upgrade, a finished rank, the causes of gaps and the command's start | Written again |
 | The manual's new layout, and the tests that run its examples | Not needed for a fix. Its other rewordings were not compared one by one |
 | Fuzzers of segments, old rows and the stores' messages | Still to do. They share code with the features' fuzzers |
+
+## What the fixes cost
+
+Releases 1.4.0 and 1.4.1 ran [the same 2,048 steps of 32,768 ranks](../docs/performance.md#queries) in turn, three times each, on an idle machine with 32 cores.
+
+| | 1.4.0 | 1.4.1 |
+|---|---|---|
+| Simulating, saving and verifying | 9.2 to 10.6 s | 9.1 to 9.4 s |
+| The trace | 12.64 MB | 12.64 MB |
+| `report` on 8 cores | 4.2 to 4.3 s | 6.7 to 6.9 s |
+
+We keep the slower report, since it says something false in half as many runs. The cost of a recording call and the job's slowdown were not measured again.
