@@ -71,6 +71,16 @@ void preload(launch::Launcher launcher, launch::Arguments& command, launch::Vari
   launch::keep_preloads(launcher, command, ours);
 }
 
+// The address sanitizer otherwise refuses to run after any preloaded library.
+void calm_sanitizer(launch::Launcher launcher, launch::Arguments& command, launch::Variables& variables) {
+  const std::string ours = "verify_asan_link_order=0", assignment = "ASAN_OPTIONS=";
+  variables["ASAN_OPTIONS"] = beginning_with(ours, "ASAN_OPTIONS");
+  launch::change_assignments(launcher, command, [&](std::string word) {
+    if (word.starts_with(assignment)) word.insert(assignment.size(), ours + ':');
+    return word;
+  });
+}
+
 // Debian 12's Kokkos knows only the second variable. Later ones refuse to run unless both agree, so
 // what a launcher's option or `env` assigns to either counts as if it had been set here.
 void add_kokkos_tool(launch::Launcher launcher, launch::Arguments& command,
@@ -113,8 +123,7 @@ launch::Variables variables_for(const Flags& flags, launch::Launcher launcher,
   if ((asked_for_mpi || (!flags.no_mpi && !LAGGARD_SANITIZED)) && can_preload()) {
     preload(launcher, command, variables);
     variables["LAGGARD_MPI"] = asked_for_mpi ? "on" : "auto";
-    // The address sanitizer otherwise refuses to run after any preloaded library.
-    variables["ASAN_OPTIONS"] = beginning_with("verify_asan_link_order=0", "ASAN_OPTIONS");
+    calm_sanitizer(launcher, command, variables);
   }
   if (flags.kokkos) add_kokkos_tool(launcher, command, variables);
   if (flags.mpi_bytes) variables["LAGGARD_MPI_BYTES"] = "yes";

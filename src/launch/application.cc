@@ -1,5 +1,6 @@
 #include "launch/application.h"
 
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -30,6 +31,8 @@ constexpr auto kDeafToCtrlC = 1s;
 // So long the command waits for the tracer, so that it can run unchanged if that fails. Rows wait
 // in their rings for one that is later.
 constexpr auto kLatestStart = 1s;
+// Outside a batch job a bad file is refused, which is worth a longer wait.
+constexpr auto kLatestRefusal = 3s;
 // A tracer that is still not ready is told of so long after the start, and given up so long after
 // the end.
 constexpr auto kSlowPreparation = 10s;
@@ -38,6 +41,15 @@ void add_users_settings(Variables& variables) {
   for (const auto& [name, value] : environment()) {
     if (name.starts_with("LAGGARD_")) variables.emplace(name, value);
   }
+}
+
+// The kernel counts the tracer's processes and threads with the command's.
+void make_room_for_tracer() {
+  constexpr rlim_t kTracersTasks = 64;
+  rlimit limit{};
+  getrlimit(RLIMIT_NPROC, &limit);
+  limit.rlim_cur += std::min(kTracersTasks, limit.rlim_max - limit.rlim_cur);
+  setrlimit(RLIMIT_NPROC, &limit);
 }
 
 // Without the coordinator, only the disk can tell.
@@ -143,8 +155,8 @@ class Application {
     preparation_.emplace(options.tracer, launcher, instrumented, rings);
     bool is_over = false;
     with_usual_signals([&] {
-      if (!in_batch_job()) preparation_->wait_for_checks();  // There it refuses if they fail.
-      is_over = preparation_->is_over_within(kLatestStart);
+      is_over = (in_batch_job() || preparation_->is_checked_within(kLatestRefusal)) &&
+                preparation_->is_over_within(kLatestStart);
     });
     if (is_over) take_preparation();
     process_.emplace(held.release());
@@ -246,6 +258,9 @@ class Application {
 
 }  // namespace
 
-int run_application(const ApplicationOptions& options) { return Application(options).run(); }
+int run_application(const ApplicationOptions& options) {
+  make_room_for_tracer();
+  return Application(options).run();
+}
 
 }  // namespace laggard::launch

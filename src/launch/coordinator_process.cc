@@ -119,7 +119,7 @@ class CoordinatorProcess {
         ended_at = loop_.now();
       }
       revive_hosts();
-      is_hopeless = is_hopeless || !hosts_may_come();
+      is_hopeless = is_hopeless || !hosts_may_come(ended_at.has_value());
     };
     const auto is_over = [&] { return coordinator_.over() || is_hopeless; };
     platform_.drive(coordinator_, signals_, chores, [&] { return ended_at || is_over(); });
@@ -154,12 +154,13 @@ class CoordinatorProcess {
  private:
   void revive_hosts() {
     std::optional<Arguments> missed = coordinator_.missed_hosts();
-    if (coordinator_.absent_hosts() > 0 && coordinator_.hosts_have_joined()) {
+    const bool any_has_joined = coordinator_.host_count() > 0;
+    if ((coordinator_.absent_hosts() > 0 && coordinator_.hosts_have_joined()) || (!any_has_joined && all_have_failed_)) {
       missed->clear();
     } else if (missed->empty()) {
       missed.reset();
     }
-    launchers_.tend(missed, coordinator_.calls_for_hosts(), loop_.now());
+    launchers_.tend(missed, any_has_joined, coordinator_.calls_for_hosts(), loop_.now());
     if (missed || !coordinator_.hosts_have_joined()) keep_secret_for_hosts();
   }
 
@@ -223,7 +224,7 @@ class CoordinatorProcess {
     return complaint.empty() ? "" : fmt::format(" ({})", complaint);
   }
 
-  bool hosts_may_come() {
+  bool hosts_may_come(bool application_has_ended) {
     const bool is_late = loop_.now() - started_at_ >= kCountedHostsJoin;
     if (coordinator_.host_count() > 0) {
       if (is_late && !std::exchange(told_of_delay_, true) && !coordinator_.has_rings()) {
@@ -238,6 +239,16 @@ class CoordinatorProcess {
     if ((has_failed || is_late) && !std::exchange(tried_parts_, true))
       launchers_.add(options_.launchers_of_parts);
     if (has_failed && launchers_.all_have_ended()) {
+      if (!std::exchange(all_have_failed_, true) && !application_has_ended) {
+        say("the agents' launcher {}: {}; trying again while the command runs",
+            ending->description(), complaint_in(launcher_log_));
+      }
+      told_of_delay_ = true;
+      if (!application_has_ended) return true;
+      if (!std::exchange(had_last_try_, true)) {  // The rows are still in their rings.
+        launchers_.add({options_.host_launcher});
+        return true;
+      }
       say("tracing has stopped, because the agents' launcher {}: {}; see {}", ending->description(),
           complaint_in(launcher_log_), log);
       return false;
@@ -371,6 +382,8 @@ class CoordinatorProcess {
   net::Time next_look_at_secret_ = started_at_ + kProbe;
   bool told_of_delay_ = false;
   bool tried_parts_ = false;
+  bool all_have_failed_ = false;  // All launchers had, at some time before any host joined.
+  bool had_last_try_ = false;
 };
 
 }  // namespace

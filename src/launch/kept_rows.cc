@@ -11,10 +11,13 @@
 #include <thread>
 
 #include "format/file.h"
+#include "launch/host/launch_files.h"
 #include "launch/host/ring_folder.h"
 #include "launch/work_folder.h"
 #include "model/error.h"
+#include "model/sequences.h"
 #include "recorder/library/clock.h"
+#include "recorder/ring.h"
 #include "salvage/kept_rows.h"
 #include "salvage/seal_host.h"
 
@@ -70,6 +73,8 @@ void keep_in(const fs::path& rows, const wire::Launch& launch, const std::string
   origin.set_run(launch.run());
   origin.set_identity(launch.identity());
   origin.set_host(host);
+  origin.set_launch_depth(launch_depth(rings));
+  origin.set_earlier_namesakes(earlier_namesakes(rings));
   *origin.mutable_settings() = launch.settings();
   const std::string bytes = salvage::seal_ring_folder(rings, origin, rows / ('.' + host));
   if (!fs::exists(rows / host) || should_replace(rows / host, bytes))
@@ -131,8 +136,9 @@ std::chrono::nanoseconds opening_of(const segment::stored::Head& head) {
   return std::chrono::nanoseconds(head.processes(0).life().incarnation());
 }
 
-// Hydra's port, torchrun's id and the user's own name may be those of another launch too.
-bool names_one_launch(const std::string& name) {
+// Hydra's port, torchrun's id and the user's own name may also be those of launches on
+// other hosts. These are of one command, though each of its tasks may run several programs.
+bool names_one_command(const std::string& name) {
   return name.starts_with("SLURM_STEP_ID=") || name.starts_with("FLUX_JOB_ID=") ||
          name.starts_with("PALS_APID=") || name.starts_with("PMIX_NAMESPACE=") ||
          name.starts_with("I_MPI_HYDRA_UUID=");
@@ -147,8 +153,29 @@ bool ran_together(const segment::stored::Head& one, const segment::stored::Head&
          (one.origin().launch_name().empty() ? kBeginTogether : std::max(kBeginTogether, lived));
 }
 
-// None, unless they have the launch's name and size, and are just the ranks that it lacks. If that
-// name may repeat, they must also have run with it.
+// For most of the shorter life of their first processes.
+bool lived_together(const segment::stored::Head& one, const segment::stored::Head& other) {
+  const auto life_of = [](const segment::stored::Head& head) {
+    return std::chrono::nanoseconds(head.processes(0).life().end().lived_ns());
+  };
+  const auto shared = std::min(opening_of(one) + life_of(one), opening_of(other) + life_of(other)) -
+                      std::max(opening_of(one), opening_of(other));
+  return 2 * shared > std::min(life_of(one), life_of(other));
+}
+
+// Zero if the stray rows are of another launch than `own`, and else more for better evidence.
+int fit_of(const segment::stored::Head& stray, const segment::stored::Head& own) {
+  const auto kind_of = [](const segment::stored::Head& head) {
+    const segment::Origin& origin = head.origin();
+    return std::tuple(head.ranks(), origin.launch_name(), origin.launch_port(), origin.launch_depth());
+  };
+  if (stray.processes().empty() || kind_of(stray) != kind_of(own)) return 0;
+  const bool has_same_turn = stray.origin().earlier_namesakes() == own.origin().earlier_namesakes();
+  if (names_one_command(own.origin().launch_name())) return has_same_turn;
+  return 2 * lived_together(stray, own) + (has_same_turn && ran_together(stray, own));
+}
+
+// Each host's best fit. None, unless those are just the ranks that the launch lacks.
 std::vector<fs::path> hosts_that_complete(const std::vector<fs::path>& own,
                                           const std::vector<fs::path>& strays) {
   if (own.empty() || strays.empty()) return {};
@@ -159,17 +186,17 @@ std::vector<fs::path> hosts_that_complete(const std::vector<fs::path>& own,
     for (const auto& process : head.processes()) ranks.insert(process.life().rank());
   };
   for (const fs::path& host : own) add_ranks(Segment::of_file(host)->head());
+  const auto heads = mapped(strays, [](const fs::path& host) { return Segment::of_file(host)->head(); });
+  std::map<std::string, int> best_fits;
+  for (const segment::stored::Head& head : heads) {
+    int& best = best_fits.try_emplace(head.origin().host(), 1).first->second;
+    best = std::max(best, fit_of(head, first));
+  }
   std::vector<fs::path> hosts;
-  for (const fs::path& host : strays) {
-    const segment::stored::Head head = Segment::of_file(host)->head();
-    if (head.processes().empty() || head.ranks() != first.ranks() ||
-        head.origin().launch_name() != first.origin().launch_name() ||
-        head.origin().launch_port() != first.origin().launch_port() ||
-        !(names_one_launch(first.origin().launch_name()) || ran_together(first, head))) {
-      continue;
-    }
-    hosts.push_back(host);
-    add_ranks(head);
+  for (size_t index = 0; index < strays.size(); ++index) {
+    if (fit_of(heads[index], first) < best_fits.at(heads[index].origin().host())) continue;
+    hosts.push_back(strays[index]);
+    add_ranks(heads[index]);
   }
   const bool is_whole =
       ranks.size() == first.ranks() && std::ranges::adjacent_find(ranks) == ranks.end();

@@ -30,8 +30,8 @@ class Preparation {
   Preparation& operator=(const Preparation&) = delete;
   ~Preparation();
 
-  // Until it is over, or all that is left is to reserve the run's name.
-  void wait_for_checks() const { checked_.wait(); }
+  // It is over, or all that is left is to reserve the run's name.
+  bool is_checked_within(std::chrono::nanoseconds patience) const { return checked_.wait_for(patience) == std::future_status::ready; }
   bool is_over_within(std::chrono::nanoseconds patience) const;
   // Once, when it is over. Throws Error if the tracer cannot start.
   ReadyTracer take();

@@ -60,8 +60,7 @@ struct BareHost final : launch::Platform {
       set.set_parent(folder.parent);
       set.set_is_of_world(folder.is_of_world);
       set.set_name(folder.name);
-      if (!folder.master.empty()) set.add_master(folder.master);
-      set.set_step(folder.master);  // Each master's job has its own.
+      set.set_master(folder.master);
       for (const Rank& rank : folder.ranks) launch::add_rank(*set.mutable_span(), rank.number);
       if (folder.worker_started_at) {
         set.set_name("torch-job");
@@ -453,6 +452,25 @@ TEST_P(Coordinator, AwaitsAHostThatIsLateSilentOrDeadInAnyPhase) {
       testing::GTEST_FLAG(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
   for (uint64_t seed = batch * kSeeds; seed < (batch + 1) * kSeeds; ++seed)
     require_all_rows_despite_a_silent_host(seed, GetParam());
+}
+
+// Launches that lack a rank would take all ports. Each must still get its last rank, however late.
+TEST_P(Coordinator, KeepsPortsForWholeLaunchesAndGivesUpNoLateRank) {
+  constexpr uint32_t kLacking = 20;
+  spdlog::set_level(spdlog::level::off);
+  Script script(0, GetParam());
+  for (BareHost& host : script.hosts) host.most_ports = 0;
+  BareHost& host = script.hosts[0];
+  host.most_ports = 62;
+  const auto start = [&](uint32_t launch, uint32_t size) {
+    const Rank first = {launch, 0, host.machine->now(), host.machine->now() + 1s};
+    host.folders.push_back({.size = size, .ranks = {first}, .name = fmt::format("step{}", launch)});
+    script.wait(10s);
+  };
+  for (uint32_t launch = 1; launch <= kLacking; ++launch) start(launch, 2);
+  start(kLacking + 1, 1);
+  EXPECT_EQ(host.memory.owners().at(kLacking), kLacking + 1);
+  EXPECT_EQ(std::ranges::count(host.folders, false, &Folder::is_closed), kLacking);
 }
 
 TEST_P(Coordinator, TellsHostsOfOneNameApart) {

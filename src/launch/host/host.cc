@@ -57,7 +57,7 @@ constexpr int kLauncherStops = SIGQUIT;
 [[noreturn]] void supervise(const HostOptions& options, const std::string& secret, pid_t guard,
                             const std::string& last_failure) {
   SignalCatcher signals;
-  RingFolder rings(options.rings);
+  RingFolder rings(options.rings, options.start);
   if (rings.is_gone()) _exit(0);
 
   const std::string name = boost::asio::ip::host_name();

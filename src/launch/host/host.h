@@ -20,6 +20,7 @@ struct HostOptions {
   std::filesystem::path logs;
   std::string interface;
   std::string ports;    // As PortRange::parse takes them.
+  std::string start;  // The same for all that one run of a launcher has started. Else empty.
   bool revive = false;  // Do nothing, unless this host was in the job and has lost both processes.
   bool coordinate = false;  // Be the coordinator instead, from the notes on standard input.
 };

@@ -9,6 +9,7 @@
 #include "launch/outcome.h"
 #include "launch/process/console.h"
 #include "launch/protocol/timing.h"
+#include "launch/site/interface.h"
 #include "launch/work_folder.h"
 #include "recorder/library/ring_file.h"
 #include "recorder/mapped_ring.h"
@@ -150,6 +151,24 @@ net::Address HostPlatform::reserve_address() {
   }
 }
 
+std::vector<std::string> HostPlatform::ip_addresses() {
+  try {
+    return addresses_of_this_host();
+  } catch (const Error&) {  // The coordinator knows the one that it listens on.
+    return {};
+  }
+}
+
+// Nothing waits for it at the end, since a name server may hang.
+std::optional<std::vector<std::string>> HostPlatform::look_up(const std::string& name) {
+  if (const auto [known, is_new] = looked_up_.try_emplace(name); !is_new) return known->second;
+  const auto found = std::make_shared<std::vector<std::string>>();
+  net::offload_fallible(
+      loop_, [=] { *found = addresses_of_name(name); },
+      [=, this](const std::string&) { looked_up_[name] = *found; });
+  return std::nullopt;
+}
+
 // Someone has cleared the shared memory, so recorders number their folders from the first again.
 // The ring sets so far keep their places, and the rings that are mapped.
 void HostPlatform::renew_ring_folder() {
@@ -227,7 +246,7 @@ void HostPlatform::add_ring(RingSet& set, std::unique_ptr<Ring> ring) {
   seen.set_rings(seen.rings() + 1);
   add_rank(*seen.mutable_span(), status.rank);
   set.running.push_back({std::move(ring), opened_at});
-  if (seen.rings() == 1) read_master(set.folder, seen);
+  read_master(set.folder, net::split_address(loop_.listening_address()).host, seen);
 }
 
 void HostPlatform::close_ring_set(uint32_t ring_set) {

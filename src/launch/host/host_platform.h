@@ -47,6 +47,8 @@ class HostPlatform final : public Platform, private net::Node {
   net::Address reserve_address() override;
   std::vector<wire::RingSet> look_at_rings() override;
   uint32_t idle_tasks() override { return rings_->waiting(); }
+  std::vector<std::string> ip_addresses() override;
+  std::optional<std::vector<std::string>> look_up(const std::string& name) override;
   void close_ring_set(uint32_t ring_set) override;
   void run_roles(const wire::Launch& launch, const std::vector<Duty>& duties) override;
   void release(const wire::Launch& launch, std::optional<uint32_t> ring_set) override;
@@ -107,6 +109,7 @@ class HostPlatform final : public Platform, private net::Node {
   wire::Memory memory_;
   std::vector<RingSet> ring_sets_;
   std::map<uint32_t, Roles> roles_;  // By launch.
+  std::map<std::string, std::optional<std::vector<std::string>>> looked_up_;
   std::string complaint_;
   unsigned background_jobs_ = 0;
 };

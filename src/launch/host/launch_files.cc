@@ -6,12 +6,12 @@
 #include <tuple>
 #include <vector>
 
-#include "launch/protocol/evidence.h"
 #include "launch/site/interface.h"
 #include "model/sequences.h"
 #include "paths/layout.h"
 #include "recorder/library/layout.h"
 #include "recorder/library/ring_file.h"
+#include "recorder/ring.h"
 
 namespace laggard::launch {
 namespace {
@@ -78,14 +78,28 @@ void read_signs(const fs::path& folder, wire::RingSet& set) {
   set.set_command(text_of(kOtherCommandsName).empty() ? text_of(kCommandName) : "");
 }
 
-void read_master(const fs::path& folder, wire::RingSet& set) {
+uint32_t earlier_namesakes(const fs::path& folder) {
+  const auto kind_of = [](const fs::path& one) {
+    std::error_code absent;
+    std::string launch = fs::read_symlink(one / kLaunchName, absent);
+    if (launch.starts_with(kClosedPrefix)) launch.erase(0, sizeof kClosedPrefix - 1);
+    return std::pair(launch, fs::is_symlink(one / kWorldName, absent));
+  };
+  const auto kind = kind_of(folder);
+  uint32_t count = 0;
+  for (int number = std::atoi(folder.filename().c_str()) - 1; number > 0; --number)
+    count += kind_of(launch_folder(folder.parent_path(), number)) == kind;
+  return count;
+}
+
+// Without torchrun, a script may give "localhost" to all ranks of a program that never calls there.
+void read_master(const fs::path& folder, const std::string& ip_address, wire::RingSet& set) {
   std::error_code absent;
-  const std::string master = fs::read_symlink(folder / kMasterName, absent);
-  if (absent) return;
-  set.add_master(master);
-  const std::vector<std::string> own = names_of_this_host();
-  if (std::ranges::any_of(own, std::bind_front(may_name_one_host, master)))
-    set.mutable_master()->Add(own.begin(), own.end());
+  set.set_master(fs::read_symlink(folder / kMasterName, absent));
+  if (!means_own_host(set.master())) return;
+  const bool is_master =
+      set.port() != 0 && (set.span().first() == 0 || set.has_worker_started_ns());
+  set.set_master(is_master ? ip_address : "");
 }
 
 std::optional<std::chrono::nanoseconds> age_of_workers(const fs::path& folder) {

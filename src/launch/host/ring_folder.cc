@@ -25,9 +25,6 @@ namespace fs = std::filesystem;
 // Long enough that a folder which a recorder has made cannot still be waiting for its host's lock.
 constexpr std::time_t kAbandonedSeconds = 3600;
 
-// It has a mark for each process that waits to hold the folder.
-constexpr const char* kWaitingName = "waiting";
-
 bool is_ring_folder(const fs::path& path) {
   static const std::regex own_name("laggard-[0-9a-f]{16}");
   return path.parent_path() == kSharedMemory &&
@@ -73,7 +70,7 @@ void sweep_abandoned() {
 
 }  // namespace
 
-RingFolder::RingFolder(fs::path path) : path_(std::move(path)) {
+RingFolder::RingFolder(fs::path path, const std::string& start) : path_(std::move(path)), waiting_name_("waiting" + start) {
   check(path_);
   hold();
   sweep_abandoned();
@@ -91,8 +88,8 @@ void RingFolder::hold() {
   close(std::exchange(lock_, folder));
   if (flock(lock_, LOCK_EX | LOCK_NB) == 0) return;
   // Its parent is the launcher's task, which may start it again.
-  const std::string mark = fmt::format("{}/{}", kWaitingName, getppid());
-  mkdirat(lock_, kWaitingName, S_IRWXU);
+  const std::string mark = fmt::format("{}/{}", waiting_name_, getppid());
+  mkdirat(lock_, waiting_name_.c_str(), S_IRWXU);
   mkdirat(lock_, mark.c_str(), S_IRWXU);
   while (flock(lock_, LOCK_EX) != 0 && errno == EINTR) continue;
   unlinkat(lock_, mark.c_str(), AT_REMOVEDIR);
@@ -101,7 +98,7 @@ void RingFolder::hold() {
 uint32_t RingFolder::waiting() const {
   uint32_t count = 0;
   std::error_code none;
-  for (fs::directory_iterator mark(path_ / kWaitingName, none), end; mark != end;
+  for (fs::directory_iterator mark(path_ / waiting_name_, none), end; mark != end;
        mark.increment(none))
     ++count;
   return count;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
 
 namespace laggard::launch {
 
@@ -13,8 +14,8 @@ class RingFolder {
  public:
   // Makes the folder unless a recorder has, and waits until no other process holds it. Its path
   // must be one from fresh_path(), since all that it holds will be removed. Throws Error on
-  // failure.
-  explicit RingFolder(std::filesystem::path path);
+  // failure. See HostOptions for `start`.
+  explicit RingFolder(std::filesystem::path path, const std::string& start = {});
   RingFolder(const RingFolder&) = delete;
   RingFolder& operator=(const RingFolder&) = delete;
   ~RingFolder();
@@ -34,7 +35,7 @@ class RingFolder {
   bool is_gone() const;
   // Makes and holds it again, like the constructor.
   void hold();
-  // How many other processes wait to hold it.
+  // How many other processes of the same start wait to hold it.
   uint32_t waiting() const;
   // The job is over, so it goes, unless it was left behind. Nothing else removes it.
   void finish() const;
@@ -45,6 +46,7 @@ class RingFolder {
 
  private:
   std::filesystem::path path_;
+  std::string waiting_name_;  // It has a mark for each process that waits to hold the folder.
   int lock_ = -1;
   int reasons_to_stay_ = 0;
 };

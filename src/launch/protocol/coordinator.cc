@@ -34,6 +34,7 @@ Coordinator::Coordinator(net::Io& io, Platform& platform, CoordinatorOptions opt
       platform_(platform),
       options_(std::move(options)),
       crews_(io, options_.lone_hosts),
+      masters_(std::bind_front(&Platform::look_up, &platform)),
       roll_called_at_(io.now()) {
   if (!options_.stores.empty()) lasting_stores_.emplace(io, options_.stores, options_.first.run());
   for (const wire::LaunchNote& note : options_.recalled) recall(note);
@@ -60,9 +61,18 @@ void Coordinator::on_message(const net::Address& from, net::Service service,
 void Coordinator::take_arrival(const net::Address& from, const wire::Arrival& arrival) {
   const wire::Seating seating = crews_.take_arrival(arrival);
   tell_seating(from, seating);
+  masters_.add_alias(seating.host(), arrival.host());
+  for (const std::string& address : arrival.ip_addresses())
+    masters_.add_alias(seating.host(), address);
   // A foreman is not replaced on one host's word, since that host may be the one that was cut off.
   if (arrival.seating().foreman() == seating.foreman() && !crews_.at(seating.crew()).asked_at)
     give_orders(seating.crew(), true);
+}
+
+// Hosts do not arrive again at a coordinator that has restarted.
+void Coordinator::learn_address(const std::string& host, const net::Address& supervisor) {
+  masters_.add_alias(host, host);
+  masters_.add_alias(host, supervisor.substr(0, supervisor.rfind(':')));
 }
 
 void Coordinator::tell_seating(const net::Address& to, wire::Seating seating) {
@@ -77,6 +87,8 @@ void Coordinator::take_muster(const net::Address& from, wire::Muster muster) {
   if (!crews_.hear_foreman(from, muster)) return tell_seating(from, muster.seating());
   const std::string name = muster.seating().crew();
   launched_ = std::max(launched_, muster.launched());
+  for (const wire::Muster::Nominee& host : muster.nominees())
+    learn_address(host.host(), host.supervisor());
   if (!muster.complaint().empty() && complaints_.size() < kMostComplaints &&
       complaints_.insert(muster.complaint()).second) {
     platform_.say(printable(fmt::format("on {}, {}", muster.complainer(), muster.complaint())));
@@ -212,22 +224,36 @@ void Coordinator::on_tick() {
   advance();
 }
 
+bool Coordinator::is_due(uint32_t number) const {
+  const Launch& launch = launches_[number - 1];
+  const net::Time patience = application_ended_at_ ? kRingsAppear : kLateRingsAppear;
+  return !launch.supervisor && is_traceable(number) && !is_put_off(launch) &&
+         (!launch.takes_rings() || io_.now() - launch.grew_at >= patience);
+}
+
+bool Coordinator::is_put_off(const Launch& launch) const {
+  return launch.found_no_ports_to_spare && launch.takes_rings() && !application_ended_at_ &&
+         !terminated_at_;
+}
+
 // Those that still run come first, since their rings are filling.
 void Coordinator::assign_those_due() {
   if (!hosts_have_joined()) return;
-  const net::Time patience = application_ended_at_ ? kRingsAppear : kLateRingsAppear;
   std::vector<uint32_t> due;
   for (uint32_t number = 1; number <= launches_.size(); ++number) {
-    const Launch& launch = launches_[number - 1];
-    if (!launch.supervisor && is_traceable(number) &&
-        (launch.set.rings() >= launch.set.ranks() || io_.now() - launch.grew_at >= patience)) {
-      due.push_back(number);
-    }
+    if (is_due(number)) due.push_back(number);
   }
   std::stable_partition(due.begin(), due.end(),
                         [&](uint32_t number) { return runs(launches_[number - 1]); });
   bool has_news = false;
   for (const uint32_t number : due) {
+    Launch& launch = launches_[number - 1];
+    launch.found_no_ports_to_spare = launch.takes_rings() && !stands_in() && !has_ports_to_spare();
+    if (is_put_off(launch)) {
+      platform_.say(fmt::format("launch {}: only {} of its {} ranks have recorded so far", number,
+                                launch.set.rings(), launch.set.ranks()));
+      continue;
+    }
     std::optional<wire::Assignment> assignment = assignment_for(number);
     if (!assignment) continue;
     if (!std::exchange(has_news, true)) call_roll_through_launches();
@@ -259,6 +285,7 @@ void Coordinator::tend(uint32_t number) {
   // Rows prove that a host lives. Only without them is it worth asking which host is missing.
   const tree::wire::Status* root = supervisor.prober() ? supervisor.prober()->root() : nullptr;
   const bool hears_all = supervisor.finished() || (root && root->progress().silent() == 0);
+  if (supervisor.has_word_of_silence() && io_.now() - roll_called_at_ >= kVacancy) call_roll();
   if ((!hears_all || application_ended_at_) &&
       io_.now() - roll_called_at_ >= roll_call_interval(crews_.hosts()))
     call_roll();
@@ -266,7 +293,7 @@ void Coordinator::tend(uint32_t number) {
 
 // Its processes have ended, the script has gone on to another launch since, and every host has
 // looked in vain for its other ranks. Those may yet start, so it is given up only if a host has no
-// ports left for another launch.
+// ports left for another launch, and no whole launch will give any back.
 bool Coordinator::has_failed_to_start(uint32_t number) const {
   const Launch& launch = launches_[number - 1];
   const Launch& latest = launches_.back();
@@ -275,6 +302,10 @@ bool Coordinator::has_failed_to_start(uint32_t number) const {
                                 !launch.set.has_worker_started_ns();
   const bool is_in_the_way = lacked_offers_at_ >= io_.now() - kProbe;
   if (!is_in_the_way || runs(launch) || is_of_same_start || absent_hosts() > 0) return false;
+  const auto will_give_back = [](const Launch& other) {
+    return other.supervisor && !other.supervisor->finished() && !other.takes_rings();
+  };
+  if (std::ranges::any_of(launches_, will_give_back)) return false;
   const Span span = span_of(launch);
   const net::Time ended_at = std::max(span.alive_at, span.grew_at);
   const net::Time due_at = ended_at + kLateRingsAppear;
@@ -295,7 +326,7 @@ bool Coordinator::is_between_launches() const {
 net::Time Coordinator::idle_until() const {
   net::Time until = net::kNoDeadline;
   for (const Launch& launch : launches_) {
-    if (launch.is_foreign) continue;
+    if (launch.is_foreign || is_put_off(launch)) continue;
     if (!launch.supervisor) return net::kAtOnce;
     if (!launch.supervisor->finished()) until = std::min(until, launch.supervisor->idle_until());
   }
@@ -337,7 +368,11 @@ void Coordinator::advance() {
 
 bool Coordinator::hosts_have_joined() const {
   const net::Time quiet = io_.now() - crews_.joined_at();
-  if (crews_.hosts() == 0) return quiet >= kFirstHostJoins;
+  // A launcher that has failed gets a last try after the application.
+  if (crews_.hosts() == 0) {
+    return quiet >= kFirstHostJoins &&
+           (!application_ended_at_ || io_.now() - *application_ended_at_ >= kCountedHostsJoin);
+  }
   // A stand-in hears nothing from the hosts of a launch that is calm.
   if (stands_in())
     return has_heard_heir_ && (quiet >= kUncountedHostsJoin || crews_.hosts() == launched_);
@@ -362,17 +397,19 @@ std::vector<std::string> Coordinator::hosts_with_unsaved_rows() const {
       [&](const std::string& name, const Crew&) { return seats_with_unsaved_rows(name); });
 }
 
-// A host that was lost before a launch began could not tell of its rings.
+// A host that is lost cannot tell of a launch that begins on it. But Open MPI starts nothing if any
+// host is dead, so those that a running launch needs come first.
 std::vector<std::string> Coordinator::missed_hosts() const {
-  const auto lacks_rings = [](const Launch& launch) {
-    return launch.supervisor && !launch.supervisor->assignment().ended() && launch.takes_rings();
+  const auto lacks_rings = [&](const Launch& launch) {
+    return is_put_off(launch) || (launch.supervisor && !launch.supervisor->assignment().ended() && launch.takes_rings());
   };
-  const bool needs_all = !application_ended_at_ &&
-                         (is_between_launches() || std::ranges::any_of(launches_, lacks_rings));
-  return crews_.names_of([&](const std::string& name, const Crew& crew) {
+  std::vector<std::string> needed = crews_.names_of([&](const std::string& name, const Crew& crew) {
     const Seats missed = crews_.missed_of(crew);
-    return needs_all || missed.none() ? missed : missed & seats_with_unsaved_rows(name);
+    return missed.none() ? missed : missed & seats_with_unsaved_rows(name);
   });
+  const bool may_need_any = needed.empty() || is_between_launches() || std::ranges::any_of(launches_, lacks_rings);
+  if (application_ended_at_ || !may_need_any) return needed;
+  return crews_.names_of([&](const std::string&, const Crew& crew) { return crews_.missed_of(crew); });
 }
 
 size_t Coordinator::calls_for_hosts() const {

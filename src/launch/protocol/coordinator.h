@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "launch/protocol/crews.h"
+#include "launch/protocol/evidence.h"
 #include "launch/protocol/lasting_stores.h"
 #include "launch/protocol/layout.h"
 #include "launch/protocol/supervisor.h"
@@ -67,7 +68,7 @@ class Coordinator final : public net::Node {
   size_t host_count() const { return crews_.hosts(); }
   bool hosts_have_joined() const;  // Or the rest are no longer waited for.
   bool has_rings() const { return !launches_.empty() || !strays().empty(); }
-  // Those that are out of touch, unless a launch runs that has no need of them.
+  // Those that are out of touch, and may have rows or yet get some.
   std::vector<std::string> missed_hosts() const;
   // How many of those that the launcher was to start have never joined.
   size_t absent_hosts() const { return launched_ - std::min<size_t>(launched_, crews_.tasks()); }
@@ -113,6 +114,7 @@ class Coordinator final : public net::Node {
     wire::Launch outline;  // Its supervisor's launch as of the last note, without the aggregators.
     Warnings warnings;
     bool may_be_mixed = false;
+    bool found_no_ports_to_spare = false;
     bool is_foreign = false;  // A stand-in knows only that an earlier coordinator gave its number.
     std::optional<std::pair<uint32_t, uint64_t>> remembered;  // Its rings and its digest then.
 
@@ -140,6 +142,7 @@ class Coordinator final : public net::Node {
   };
 
   void take_arrival(const net::Address& from, const wire::Arrival& arrival);
+  void learn_address(const std::string& host, const net::Address& supervisor);
   void tell_seating(const net::Address& to, wire::Seating seating);
   void take_muster(const net::Address& from, wire::Muster muster);
   void give_orders(const std::string& name, bool wants_hello = false);
@@ -151,6 +154,8 @@ class Coordinator final : public net::Node {
   bool is_between_launches() const;
   bool all_rings_are_known() const;
   bool is_traceable(uint32_t number) const;
+  bool is_due(uint32_t number) const;
+  bool is_put_off(const Launch& launch) const;  // Until it is whole, or the job ends.
   void assign_those_due();
   void advance();
   bool most_were_warned(net::Time since) const;
@@ -161,6 +166,7 @@ class Coordinator final : public net::Node {
   bool have_all_nominated();
   Nominees nominees(bool even_of_silent_crews = false) const;
   std::vector<net::Address> free_offers(const Nominee& nominee) const;
+  bool has_ports_to_spare() const;
   bool has_turn(const Launch& launch) const;
   Allocation allocation_of(const Launch& launch, const Nominees& hosts) const;
   std::optional<Placement> place_roles(const Launch& launch, const Nominees& all);
@@ -181,6 +187,7 @@ class Coordinator final : public net::Node {
   std::vector<Stray> strays() const;
   bool place_strays();  // Returns whether none is left.
   const Crew::Part& part_of(const Stray& stray) const;
+  bool awaits_look_up(const Stray& stray);
   uint32_t owner_for(const Stray& stray);
   bool may_take(const Launch& launch, const Stray& stray) const;
   static bool may_have_changed_hosts(const Launch& one, const Launch& other);
@@ -198,6 +205,7 @@ class Coordinator final : public net::Node {
   const CoordinatorOptions options_;
   std::optional<LastingStores> lasting_stores_;
   Crews crews_;
+  Masters masters_;
   std::deque<Launch> launches_;             // Launch 1 comes first.
   std::map<net::Address, uint32_t> taken_;  // Of the hosts' offers, with the latest taker.
   std::set<std::string> complaints_;
@@ -207,6 +215,7 @@ class Coordinator final : public net::Node {
   net::Time ticked_at_{};
   net::Time wanted_offers_at_{};
   net::Time lacked_offers_at_ = net::kAtOnce;
+  std::optional<net::Time> looking_up_since_;
   std::optional<net::Time> terminated_at_;
   std::optional<net::Time> application_ended_at_;
   bool has_news_ = true;  // Of the hosts' rings, some of which it has yet to act on.

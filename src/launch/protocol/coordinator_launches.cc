@@ -96,6 +96,7 @@ bool Coordinator::place_strays() {
       }
       return false;
     }
+    if (awaits_look_up(stray)) return false;
     Crew& crew = crews_.at(stray.crew);
     Crew::Part& part = crew.parts[stray.part];
     part.owner = owner_for(stray);
@@ -105,6 +106,19 @@ bool Coordinator::place_strays() {
     give_orders(stray.crew);
   }
   return true;
+}
+
+bool Coordinator::awaits_look_up(const Stray& stray) {
+  const wire::RingSet& set = part_of(stray).set;
+  bool awaits = false;
+  for (const Launch& launch : launches_) {
+    if (set.master().empty() || kind_of(launch.set) != kind_of(set)) continue;
+    for (const auto& [crew, member] : launch.members) {
+      for (const wire::RingSet& its : member.sets) awaits |= masters_.awaits_look_up(its, set);
+    }
+  }
+  looking_up_since_ = awaits ? std::optional(looking_up_since_.value_or(io_.now())) : std::nullopt;
+  return awaits && io_.now() - *looking_up_since_ < kNameServerAnswers;
 }
 
 bool Coordinator::is_named(const wire::RingSet& set) const {
@@ -118,7 +132,7 @@ bool Coordinator::may_take(const Launch& launch, const Stray& stray) const {
   for (const auto& [crew, member] : launch.members) {
     if (crew == stray.crew && (member.seats & part_of(stray).seats).any()) return false;
     for (const wire::RingSet& its : member.sets) {
-      if (are_of_different_launches(its, set)) return false;
+      if (are_of_different_launches(its, set, masters_)) return false;
     }
   }
   if (runs(launch)) return true;
@@ -202,7 +216,7 @@ Coordinator::Verdict Coordinator::judge(const Launch& first, const Launch& secon
   };
   if (holds_of_all_sets(first, [&](const wire::RingSet& set) {
         return holds_of_all_sets(second, [&](const wire::RingSet& its) {
-          return meet_at_different_hosts(set, its) ||
+          return masters_.differ(set, its) ||
                  (!set.step().empty() && !its.step().empty() && set.step() != its.step());
         });
       })) {

@@ -15,6 +15,10 @@ namespace {
 // would use up a host's descriptors and memory.
 constexpr int kMostStartingAtOnce = 16;
 
+// Once launches that lack rings have so many roles on a host, further ones wait. That leaves about
+// half of the least range of ports.
+constexpr size_t kEnoughIdleRoles = 24;
+
 // Each crew nominates so many times its share of the roles, so that some may lack ports,
 constexpr size_t kNomineesForEachRole = 2;
 // and at least so many, which are enough for all stores if the spare hosts are in one crew.
@@ -69,6 +73,19 @@ std::vector<net::Address> Coordinator::free_offers(const Nominee& nominee) const
     const auto taker = taken_.find(offer);
     return taker == taken_.end() || std::ranges::count(nominee.host->finished(), taker->second) > 0;
   });
+}
+
+// A launch that lacks rings saves no step, and may wait for them as long as the job runs.
+bool Coordinator::has_ports_to_spare() const {
+  std::map<std::string, size_t> held;
+  for (const Launch& launch : launches_) {
+    if (!launch.supervisor || launch.supervisor->finished() || !launch.takes_rings()) continue;
+    const wire::Assignment& assignment = launch.supervisor->assignment();
+    for (uint32_t place = 0; place < place_count(assignment); ++place) {
+      if (++held[latest_in(assignment, place).host()] >= kEnoughIdleRoles) return false;
+    }
+  }
+  return true;
 }
 
 bool Coordinator::has_turn(const Launch& launch) const {

@@ -1,23 +1,16 @@
 #include "launch/protocol/evidence.h"
 
 #include <algorithm>
-#include <boost/algorithm/string/predicate.hpp>
-#include <boost/asio/ip/address.hpp>
-#include <cctype>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <set>
 
 #include "launch/protocol/timing.h"
 
 namespace laggard::launch {
 namespace {
 
-enum class Spelling { kAnyHosts, kName, kIpv4, kIpv6 };
-
-Spelling spelling_of(const std::string& host) {
-  boost::system::error_code is_name;
-  const boost::asio::ip::address address = boost::asio::ip::make_address(host, is_name);
-  if (is_name) return host.starts_with("localhost") ? Spelling::kAnyHosts : Spelling::kName;
-  if (address.is_loopback() || address.is_unspecified()) return Spelling::kAnyHosts;
-  return address.is_v4() ? Spelling::kIpv4 : Spelling::kIpv6;
+bool are_known_to_differ(const std::string& one, const std::string& other) {
+  return !one.empty() && !other.empty() && one != other;
 }
 
 bool precedes(const wire::RingSet& earlier, const wire::RingSet& later) {
@@ -28,23 +21,6 @@ bool precedes(const wire::RingSet& earlier, const wire::RingSet& later) {
 }
 
 }  // namespace
-
-bool may_name_one_host(const std::string& one, const std::string& other) {
-  if (one.size() > other.size()) return may_name_one_host(other, one);
-  return boost::istarts_with(other, one) &&
-         std::isalnum(static_cast<unsigned char>(other[one.size()])) == 0;
-}
-
-bool meet_at_different_hosts(const wire::RingSet& one, const wire::RingSet& other) {
-  if (one.master().empty() || other.master().empty()) return false;
-  const auto answers_to = [](const wire::RingSet& set, const std::string& name) {
-    return std::ranges::any_of(
-        set.master(), [&](const std::string& own) { return may_name_one_host(own, name); });
-  };
-  const Spelling spelling = spelling_of(one.master(0));
-  return spelling != Spelling::kAnyHosts && spelling == spelling_of(other.master(0)) &&
-         !answers_to(one, other.master(0)) && !answers_to(other, one.master(0));
-}
 
 bool share_a_rank(const wire::RingSet& one, const wire::RingSet& other) {
   const auto last_of = [](const wire::RankSpan& span) { return span.first() + span.count() - 1; };
@@ -60,13 +36,42 @@ bool follow_each_other(const wire::RingSet& one, const wire::RingSet& other) {
          (precedes(one, other) || precedes(other, one));
 }
 
-bool are_of_different_launches(const wire::RingSet& one, const wire::RingSet& other) {
-  const auto differ = [](const std::string& ones, const std::string& others) {
-    return !ones.empty() && !others.empty() && ones != others;
-  };
-  return share_a_rank(one, other) || follow_each_other(one, other) ||
-         differ(one.step(), other.step()) ||
-         (differ(one.command(), other.command()) && meet_at_different_hosts(one, other));
+void Masters::add_alias(const std::string& host, const std::string& name_or_address) {
+  std::string& owner = hosts_.emplace(boost::to_lower_copy(name_or_address), host).first->second;
+  if (owner != host) owner.clear();
+}
+
+std::string Masters::host_called(const std::string& alias) const {
+  const auto found = hosts_.find(boost::to_lower_copy(alias));
+  return found != hosts_.end() ? found->second : "";
+}
+
+std::optional<std::string> Masters::host_of(const std::string& master) const {
+  if (std::string host = host_called(master); !host.empty()) return host;
+  const std::optional<std::vector<std::string>> addresses = look_up_(master);
+  if (!addresses) return std::nullopt;
+  std::set<std::string> hosts;
+  for (const std::string& address : *addresses) hosts.insert(host_called(address));
+  hosts.erase("");
+  return hosts.size() == 1 ? *hosts.begin() : "";
+}
+
+bool Masters::awaits_look_up(const wire::RingSet& one, const wire::RingSet& other) const {
+  return are_known_to_differ(one.master(), other.master()) &&
+         !(host_of(one.master()) && host_of(other.master()));
+}
+
+bool Masters::differ(const wire::RingSet& one, const wire::RingSet& other) const {
+  if (!are_known_to_differ(one.master(), other.master())) return false;
+  const std::string ones = host_of(one.master()).value_or("");
+  const std::string others = host_of(other.master()).value_or("");
+  return ones.empty() || others.empty() ? are_known_to_differ(one.step(), other.step())
+                                        : ones != others;
+}
+
+bool are_of_different_launches(const wire::RingSet& one, const wire::RingSet& other,
+                               const Masters& masters) {
+  return share_a_rank(one, other) || follow_each_other(one, other) || masters.differ(one, other);
 }
 
 }  // namespace laggard::launch

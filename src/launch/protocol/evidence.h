@@ -1,23 +1,47 @@
 // What shows that two hosts' ring sets are of different launches, though their launcher gives both
-// the same name and size. Pure functions.
+// the same name and size. One thread.
 #pragma once
 
+#include <functional>
+#include <map>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "launch/launch.pb.h"
 
 namespace laggard::launch {
 
-// As "n1", "N1.example.org" and "n1-ib" may.
-bool may_name_one_host(const std::string& one, const std::string& other);
-// Each host may spell the master in its own way, so a name and an address prove nothing.
-bool meet_at_different_hosts(const wire::RingSet& one, const wire::RingSet& other);
 // As far as their lowest and highest ranks tell.
 bool share_a_rank(const wire::RingSet& one, const wire::RingSet& other);
 // One's processes had all ended before the launcher began to start the other's.
 bool follow_each_other(const wire::RingSet& one, const wire::RingSet& other);
 
-// A host can have unrelated names, so the masters count only if the commands differ too.
-bool are_of_different_launches(const wire::RingSet& one, const wire::RingSet& other);
+// Which of the job's hosts is the master of a ring set. A host can have unrelated names and
+// addresses, and each process may use another.
+class Masters {
+ public:
+  // The addresses of a name. Absent while the answer is awaited.
+  using LookUp = std::function<std::optional<std::vector<std::string>>(const std::string& name)>;
+
+  explicit Masters(LookUp look_up) : look_up_(std::move(look_up)) {}
+
+  void add_alias(const std::string& host, const std::string& name_or_address);
+  // Whether the next function would answer without a look-up that it needs. It starts that.
+  bool awaits_look_up(const wire::RingSet& one, const wire::RingSet& other) const;
+  // Where either master is no known host, both the spellings and Slurm's steps must differ.
+  bool differ(const wire::RingSet& one, const wire::RingSet& other) const;
+
+ private:
+  std::string host_called(const std::string& alias) const;
+  // Empty if it is no one host, and absent while that is being looked up.
+  std::optional<std::string> host_of(const std::string& master) const;
+
+  LookUp look_up_;
+  std::map<std::string, std::string> hosts_;  // By alias. Empty for one that several hosts have.
+};
+
+bool are_of_different_launches(const wire::RingSet& one, const wire::RingSet& other,
+                               const Masters& masters);
 
 }  // namespace laggard::launch

@@ -155,8 +155,12 @@ bool HostNode::is_rescued(uint32_t ring_set) const {
 }
 
 void HostNode::tell_coordinator() {
-  const std::optional<wire::Message> message = crew_.take_message();
+  std::optional<wire::Message> message = crew_.take_message();
   if (!message) return;
+  if (message->has_arrival()) {
+    for (const std::string& address : platform_.ip_addresses())
+      message->mutable_arrival()->add_ip_addresses(address);
+  }
   post(io_, self_.coordinator, *message);
   dialled_.insert(self_.coordinator);
   // A stand-in answers only if the coordinator is dead for good.

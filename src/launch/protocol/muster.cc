@@ -41,7 +41,8 @@ bool may_join(const Part& part, const Part& later) {
   const bool goes_by_name = !set.name().empty() && !set.has_twins() && !next.has_twins();
   return set.rings() + next.rings() <= set.ranks() && next.began_ns() <= set.alive_ns() &&
          net::Time(next.began_ns() - set.began_ns()) < kRingsAppear &&
-         (goes_by_name || set.command() == next.command()) && !are_of_different_launches(set, next);
+         (goes_by_name || set.command() == next.command()) && set.master() == next.master() &&
+ !share_a_rank(set, next) && !follow_each_other(set, next);
 }
 
 void join(Part& part, const Part& later) {
@@ -56,7 +57,7 @@ void join(Part& part, const Part& later) {
     for (const uint32_t rank : {span.first(), span.first() + span.count() - 1})
       add_rank(*set.mutable_span(), rank);
   }
-  if (later.set.master_size() > set.master_size()) *set.mutable_master() = later.set.master();
+  if (set.master().empty()) set.set_master(later.set.master());
   set.clear_parent();  // Processes on two hosts have no parent in common.
   if (set.command() != later.set.command()) set.clear_command();
   if (set.program() != later.set.program()) set.clear_program();

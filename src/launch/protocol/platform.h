@@ -4,6 +4,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,8 +20,14 @@ class Platform {
   virtual net::Address reserve_address() = 0;
   // This host's ring folders, in an order that only grows.
   virtual std::vector<wire::RingSet> look_at_rings() = 0;
-  // How many more supervisors wait behind this one, as where a list has this host several times.
+  // How many more supervisors its launcher has started here, as where a list repeats this host.
   virtual uint32_t idle_tasks() { return 0; }
+  // This host's, but loopback's.
+  virtual std::vector<std::string> ip_addresses() { return {}; }
+  // Those that a host's name stands for. Absent until the name server has answered.
+  virtual std::optional<std::vector<std::string>> look_up(const std::string& /*name*/) {
+    return std::vector<std::string>();
+  }
   // No further ring may join that folder.
   virtual void close_ring_set(uint32_t ring_set) = 0;
   // Keeps these processes of the launch running, and no others.

@@ -107,7 +107,8 @@ net::Time Supervisor::idle_until() const {
 // A process that was stopped or starved must not take its own deafness for the others' silence.
 void Supervisor::notice_pause() {
   const net::Time pause = io_.now() - std::max(std::exchange(awake_at_, io_.now()), idle_until());
-  reports_.forget_silent(io_.now() - in_touch_for(beat()));
+  if (reports_.forget_silent(io_.now() - in_touch_for(beat())))
+    bereft_until_ = io_.now() + kVacancy + in_touch_for(beat());
   if (pause < 2 * kProbe) return;
   if (prober_) prober_->discount_pause(pause);
   for (net::Time* since : {&coordinator_heard_at_, &running_at_, &needed_at_}) *since += pause;
@@ -424,6 +425,7 @@ uint32_t Supervisor::own_signs() const {
   return circumstances_.processes | (circumstances_.terminated_at ? wire::NONE : wire::UNWARNED) |
          (own_aggregators_.empty() && !circumstances_.terminated_at ? wire::UNBURDENED
                                                                     : wire::NONE) |
+         (awake_at_ < bereft_until_ ? wire::BEREFT : wire::NONE) |
          (awake_at_ < agent_is_lost_until_ ? wire::ASTRAY : wire::NONE) |
          (circumstances_.ring_set && rows_ != Work::kDone ? wire::UNKEPT : wire::NONE);
 }
@@ -431,9 +433,10 @@ uint32_t Supervisor::own_signs() const {
 // Signs only go up and word of a running process only down, or they could go round for ever.
 uint32_t Supervisor::signs() const {
   uint32_t signs = own_signs();
-  if (watches()) return signs;
+  // The stores' hosts hear all others themselves, and the coordinator needs only this one.
+  const uint32_t passed_on = watches() ? uint32_t{wire::BEREFT} : UINT32_MAX;
   for (const SupervisorReports::Sender& sender : reports_.senders()) {
-    if (sender.report.is_upward() && !sender.report.watches()) signs |= sender.report.signs();
+    if (sender.report.is_upward() && !sender.report.watches()) signs |= sender.report.signs() & passed_on;
   }
   return signs;
 }

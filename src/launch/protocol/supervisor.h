@@ -67,6 +67,8 @@ class Supervisor {
   bool finished() const { return finished_; }
   // The launch runs and is saved, and no place is in question.
   bool is_calm() const;
+  // Some host has stopped reporting. This lasts for over kVacancy.
+  bool has_word_of_silence() const { return !finished_ && reports_.any(wire::BEREFT); }
   // As in net::Node.
   net::Time idle_until() const;
 
@@ -141,6 +143,7 @@ class Supervisor {
   size_t reach_ = 1;  // How many of its ancestors are among those. The watchers follow the last.
   net::Time reached_at_{};
   net::Time agent_is_lost_until_ = net::kAtOnce;
+  net::Time bereft_until_ = net::kAtOnce;
   uint32_t reported_signs_ = 0;
   net::Cluster published_;
 

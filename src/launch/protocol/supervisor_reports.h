@@ -25,8 +25,9 @@ class SupervisorReports {
     sender = {std::move(report), from, now};
   }
 
-  void forget_silent(net::Time since) {
-    std::erase_if(senders_, [&](const auto& entry) { return entry.second.heard_at <= since; });
+  // Returns whether there were any.
+  bool forget_silent(net::Time since) {
+    return std::erase_if(senders_, [&](const auto& entry) { return entry.second.heard_at <= since; }) > 0;
   }
 
   auto senders() const { return boost::adaptors::values(senders_); }

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "model/error.h"
+#include "model/sequences.h"
 
 namespace laggard::launch {
 namespace {
@@ -48,21 +49,32 @@ std::string address_of_interface(const std::string& name) {
     throw Error("{} has no network interface {}that is up", ip::host_name(),
                 name.empty() ? name : fmt::format("{} ", name));
   }
-  boost::asio::io_context context;
-  boost::system::error_code unknown_name;
-  for (const auto& entry : ip::tcp::resolver(context).resolve(ip::host_name(), "", unknown_name)) {
-    const ip::address named = entry.endpoint().address();
-    if (std::ranges::count(own, named) > 0) return named.to_string();
+  for (const std::string& named : addresses_of_name(ip::host_name())) {
+    if (std::ranges::count(own, ip::make_address(named)) > 0) return named;
   }
   return own.front().to_string();
 }
 
 }  // namespace
 
-std::vector<std::string> names_of_this_host() {
-  std::vector<std::string> names = {ip::host_name()};
-  for (const ip::address& address : own_addresses("")) names.push_back(address.to_string());
-  return names;
+std::vector<std::string> addresses_of_this_host() {
+  return mapped(own_addresses(""), [](const ip::address& address) { return address.to_string(); });
+}
+
+std::vector<std::string> addresses_of_name(const std::string& name) {
+  boost::asio::io_context context;
+  boost::system::error_code unknown_name;
+  std::vector<std::string> addresses;
+  for (const auto& entry : ip::tcp::resolver(context).resolve(name, "", unknown_name))
+    addresses.push_back(entry.endpoint().address().to_string());
+  return addresses;
+}
+
+bool means_own_host(const std::string& name_or_address) {
+  boost::system::error_code is_name;
+  const ip::address address = ip::make_address(name_or_address, is_name);
+  return is_name ? name_or_address.starts_with("localhost")
+                 : address.is_loopback() || address.is_unspecified();
 }
 
 Listening listening_on(const std::string& interface) {

@@ -13,8 +13,12 @@ struct Listening {
   std::string complaint;  // Why it is not on the interface that was asked for. Else empty.
 };
 
-// This host's name, and its addresses but loopback's. Throws Error on failure.
-std::vector<std::string> names_of_this_host();
+// All but loopback's. Throws Error on failure.
+std::vector<std::string> addresses_of_this_host();
+// None if the name is unknown. It may wait for a name server.
+std::vector<std::string> addresses_of_name(const std::string& name);
+// As "localhost" does, on whichever host.
+bool means_own_host(const std::string& name_or_address);
 
 // A wrong name costs no trace: it falls back on the usual interface, and then on loopback.
 Listening listening_on(const std::string& interface);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <random>
 #include <utility>
 
 #include "launch/process/console.h"
@@ -14,11 +15,11 @@ namespace {
 
 constexpr size_t kManyLaunchers = 8;
 
-Arguments words_of(const HostLauncher& launcher, const MemoryFile& host_file) {
+Arguments words_of(const HostLauncher& launcher, const MemoryFile& host_file, const Arguments& command) {
   Arguments words = launcher.words;
   if (!launcher.hosts.empty())
     std::ranges::replace(words, HostLauncher::kHostFile, host_file.path_for_others().string());
-  return words;
+  return join(join(words, command), {"--start", std::to_string(std::random_device()())});
 }
 
 }  // namespace
@@ -26,7 +27,7 @@ Arguments words_of(const HostLauncher& launcher, const MemoryFile& host_file) {
 Launchers::Started::Started(const HostLauncher& launcher, const Arguments& command,
                             const std::filesystem::path& log)
     : host_file(fmt::format("{}\n", fmt::join(launcher.hosts, "\n"))),
-      process(Process::start_detached(join(words_of(launcher, host_file), command), "/dev/null",
+      process(Process::start_detached(words_of(launcher, host_file, command), "/dev/null",
                                       log)) {}
 
 Launchers::Launchers(Launcher launcher, Arguments host_command, std::filesystem::path log)
@@ -35,8 +36,8 @@ Launchers::Launchers(Launcher launcher, Arguments host_command, std::filesystem:
       log_(std::move(log)),
       first_(launcher_({}), command_, log_) {}
 
-void Launchers::tend(const std::optional<Arguments>& missed, size_t occasion, net::Time now) {
-  std::erase_if(later_, [](Started& launcher) { return launcher.process.poll().has_value(); });
+void Launchers::tend(const std::optional<Arguments>& missed, bool any_has_joined, size_t occasion, net::Time now) {
+  std::erase_if(later_, std::mem_fn(&Started::has_ended));
   const bool is_new = std::exchange(occasion_, occasion) != occasion;
   if (!missed) return next_try_at_.reset();
   // Launchers that hang on a dead host must not pile up with a script's launches.
@@ -47,7 +48,9 @@ void Launchers::tend(const std::optional<Arguments>& missed, size_t occasion, ne
   if (now < *next_try_at_) return;
   patience_ = std::min(2 * patience_, kRarestRevival);
   next_try_at_ = now + patience_;
-  start_later(launcher_(*missed), join(command_, {"--revive"}));
+  HostLauncher launcher = launcher_(*missed);
+  if (!launcher.later_words.empty()) launcher.words = launcher.later_words;
+  start_later(launcher, any_has_joined ? join(command_, {"--revive"}) : command_);
 }
 
 void Launchers::add(const std::vector<HostLauncher>& launchers) {
@@ -63,8 +66,7 @@ void Launchers::start_later(const HostLauncher& launcher, const Arguments& comma
 }
 
 bool Launchers::all_have_ended() {
-  tend(std::nullopt, occasion_, {});
-  return first_ending() && later_.empty();
+  return first_ending() && std::ranges::all_of(later_, &Started::has_ended);
 }
 
 void Launchers::terminate() const {

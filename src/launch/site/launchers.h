@@ -23,7 +23,7 @@ class Launchers {
 
   // Call it on every tick. `missed` is absent if no host is, and empty if nobody knows which. Tries
   // come ever more rarely, and are brought forward whenever `occasion` changes.
-  void tend(const std::optional<Arguments>& missed, size_t occasion, net::Time now);
+  void tend(const std::optional<Arguments>& missed, bool any_has_joined, size_t occasion, net::Time now);
   // Starts the host command once more, after each of `launchers`. On each host the first to come
   // serves, and another only waits.
   void add(const std::vector<HostLauncher>& launchers);
@@ -35,6 +35,8 @@ class Launchers {
   struct Started {
     Started(const HostLauncher& launcher, const Arguments& command,
             const std::filesystem::path& log);
+
+    bool has_ended() { return process.poll().has_value(); }
 
     const MemoryFile host_file;
     Process process;

@@ -176,15 +176,40 @@ Arguments hosts_of_hydras_programs(const std::vector<LauncherOption>& options) {
   return several ? Arguments(hosts.begin(), hosts.end()) : Arguments();
 }
 
-// The command's own start reads that file too. A script may start any launcher that it names.
-Launcher kind_of_file(const std::filesystem::path& path) {
+std::string contents_of(const std::filesystem::path& path) {
   std::ostringstream file;
   file << std::ifstream(path).rdbuf();
-  const std::string_view bytes = file.view();
-  const auto has = [&](const char* text) { return bytes.find(text) != std::string_view::npos; };
+  return std::move(file).str();
+}
+
+Launcher kind_of_executable(const std::string& bytes) {
+  const auto has = [&](const char* text) { return bytes.find(text) != std::string::npos; };
   if (!bytes.starts_with(ELFMAG)) return Launcher::kUnsupported;
   if (has("libopen-pal.so") || has("PRTE_MCA_schizo_proxy")) return Launcher::kOpenMpi;
   return has("HYDRA") ? Launcher::kHydra : Launcher::kUnsupported;
+}
+
+// Only of a script that uses its arguments once, in `exec PROGRAM ... "$@"`. If it may change the
+// PATH, the program must not depend on that.
+Launcher kind_of_wrapper(const std::string& script) {
+  constexpr size_t kLongest = 8192;  // The library's matcher recurses for each character.
+  static const std::regex arguments(R"(\$\{?[@*])");
+  static const std::regex start(R"(\bexec +(/[-+./\w]+|[-+.\w]+) [^\n;&|]*"\$@")");
+  static const std::regex may_change_path(R"(\b(PATH|eval|ml|module|source|spack|conda)\b|[\s;&|]\.\s)");
+  std::smatch program;
+  if (script.size() > kLongest ||
+      std::distance(std::sregex_iterator(script.begin(), script.end(), arguments), {}) != 1 ||
+      !std::regex_search(script, program, start) ||
+      (!program.str(1).starts_with('/') && std::regex_search(script, may_change_path))) {
+    return Launcher::kUnsupported;
+  }
+  return kind_of_executable(contents_of(find_program(program.str(1))));
+}
+
+// The command's own start reads that file too.
+Launcher kind_of_file(const std::filesystem::path& path) {
+  const std::string bytes = contents_of(path);
+  return bytes.starts_with("#!") ? kind_of_wrapper(bytes) : kind_of_executable(bytes);
 }
 
 }  // namespace

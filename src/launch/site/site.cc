@@ -78,7 +78,7 @@ HostLauncher once_on_each_host(Launcher launcher, const Arguments& command, cons
   }
   // Flux may run inside a Slurm job. Where it runs alone, srun is often a script that calls it.
   if (in_flux_instance() && !(launcher == Launcher::kSrun && in_slurm_job())) return {flux_exec()};
-  if (in_slurm_job()) return {slurm_side_step()};
+  if (in_slurm_job()) return {slurm_side_step(), {}, later_slurm_side_step()};
   if (launcher == Launcher::kSrun) {
     throw Error("this srun would get nodes of its own; start laggard inside sbatch or salloc");
   }

@@ -33,6 +33,7 @@ struct HostLauncher {
 
   Arguments words = {};
   Arguments hosts = {};
+  Arguments later_words = {};  // For any try but the first, if they differ.
 
   bool empty() const { return words.empty(); }
 };

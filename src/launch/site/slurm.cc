@@ -151,6 +151,16 @@ Arguments slurm_side_step() {
   return words;
 }
 
+// A step that asks for more waits for ever. A range of nodes would do without the question, but it
+// crashes the controller of Slurm 22.05. Of two options, srun takes the last.
+Arguments later_slurm_side_step() {
+  if (std::atoi(variable("SLURM_HET_SIZE").c_str()) > 1) return slurm_side_step();
+  return {"sh", "-c",
+          fmt::format(R"(n=$(timeout 5 {}); exec {} ${{n:+--nodes=$n --ntasks=$n}} "$@")",
+                      shell_line(question_about_job("%D")), shell_line(slurm_side_step())),
+          "sh"};
+}
+
 // The address is the switches from the top down and then the node, with periods between. A node's
 // name may have periods too, so the pattern tells how many of the parts are switches.
 std::string slurm_rack() {

@@ -11,6 +11,8 @@ namespace laggard::launch {
 
 // A step with one task on every node of the job, beside the application's steps.
 Arguments slurm_side_step();
+// The same for the nodes that the job still has when it is run.
+Arguments later_slurm_side_step();
 
 // In a task of that step, the switches above this host. Empty unless Slurm knows the topology.
 std::string slurm_rack();
