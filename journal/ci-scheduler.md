@@ -95,6 +95,8 @@ In the first, clang-tidy used 242 core-minutes, and the sanitized, tarball, aarc
 | The viewer's two tests of a live run, with sanitizers | On a busy machine they waited 120 s in vain for the new page to come to rest, which it need not while the run outgrows its server. They now wait for what they check |
 | `agent_keeps_soft_file_limit`, later | Its set-up failed once, since mpirun said that a rank had exited without `MPI_Finalize`. We believe that mpirun, beside 128 ranks on three cores, had not yet read that rank's word, but did not reproduce it. The script now tells mpirun not to check that. Its own checks are the same |
 | `test_a_launch_that_comes_when_the_whole_tracer_has_gone_says_so` | It failed once with sanitizers. It took the killed tracer for gone when its command lines were empty, but a process frees its memory before its locks. It now waits until they are zombies. The cause was found by reading |
+| `exit_0_in_signal_handler_makes_gap` | It failed once, for [a real race in the recorder](bugs/finish_after_a_pause_makes_gap.md) |
+| `rank_blocked_in_finalize_is_said_to_work` | It failed once, since [the answer was wrong where mpirun died first](bugs/wait_that_returns_at_the_kill_is_work.md) |
 | Scripts that use mpi4py | They failed on a fresh machine, since no list had that package |
 
 Of the open scripts, those that depend on timing are marked `sometimes`, and only they may pass. To repeat each of

@@ -206,6 +206,11 @@ def own_rebalancing(read: Reading, period: str, cost: str) -> None:
         read.near("cost of a rebalance", cost, read.program.even[:, 0, :2].sum(1).max(), 0.3)
 
 
+@says(r"moves from rank to rank when rebalance runs, about every {L}", clause=True)
+def moves_at_a_rebalance(read: Reading, period: str) -> None:
+    own_rebalancing(read, period, "")
+
+
 @says(r"^No other interval would save much")
 def no_other_interval(read: Reading) -> None:
     now = read.program.interval

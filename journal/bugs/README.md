@@ -8,19 +8,23 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [calls_sleep_while_pages_move](calls_sleep_while_pages_move.md): A recording call sleeps while the kernel moves the pages that it touches.
 - [change_of_function_is_dated_wrongly](change_of_function_is_dated_wrongly.md): A change of function is dated wrongly.
 - [cold_calls_over_10_us](cold_calls_over_10_us.md): Recording calls take over 10 µs once the program's work has emptied the caches.
+- [communication_threads_bytes_are_zero](communication_threads_bytes_are_zero.md): Communication threads' bytes are zero.
 - [cut_ring_kills_program](cut_ring_kills_program.md): Cutting a ring's file short kills the program with SIGBUS.
 - [death_in_an_agents_outage_costs_all_its_ticks](death_in_an_agents_outage_costs_all_its_ticks.md): Death in an agents outage costs all its ticks.
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
 - [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.
+- [five_seconds_on_slow_or_starved_hosts](five_seconds_on_slow_or_starved_hosts.md): Saving took over 5 s to resume where links open slowly or cores are starved.
 - [full_store_keeps_a_root_that_cannot_save](full_store_keeps_a_root_that_cannot_save.md): A store with a full disk keeps a root in office that cannot save.
 - [hung_file_holds_up_the_command](hung_file_holds_up_the_command.md): Outside a batch job, the command waits for as long as a file of the tracer's hangs.
 - [hung_wrapper_for_other_hosts](hung_wrapper_for_other_hosts.md): A wrapper that hangs on `--version` holds back a command with other hosts for 30 s.
 - [idle_tasks_split_a_torchrun_job](idle_tasks_split_a_torchrun_job.md): Idle tasks split a torchrun job.
 - [job_array_is_turned_away_by_sound_stores](job_array_is_turned_away_by_sound_stores.md): Most jobs of an array that share one `--run` are not saved on the long-lived stores, though all three are serving.
+- [large_count_in_ticks_blames_the_ring](large_count_in_ticks_blames_the_ring.md): Large count in ticks blames the ring.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
 - [long_outage_loses_what_the_rings_held](long_outage_loses_what_the_rings_held.md): One host's long outage also loses the steps that every ring held.
+- [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
 - [nearly_empty_rings_count_as_full](nearly_empty_rings_count_as_full.md): Nearly empty rings count as full if a step enters few of many regions.
 - [open_handles_die_at_exit_0](open_handles_die_at_exit_0.md): Open handles die at an exit with status 0.
 - [outage_within_the_rings_is_given_up](outage_within_the_rings_is_given_up.md): One agent's outage that the rings outlast makes a gap.
@@ -30,7 +34,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [pause_at_the_end_costs_all_steps](pause_at_the_end_costs_all_steps.md): Pause at the end costs all steps.
 - [polling_loses_over_1_percent](polling_loses_over_1_percent.md): A program that polls between tiny pieces of work loses far more than 1%.
 - [programs_with_their_own_books](programs_with_their_own_books.md): Some seeded programs' traces still differ from their own books.
+- [repeated_calls_multiply_a_count](repeated_calls_multiply_a_count.md): Repeated calls multiply a count.
 - [restart_with_one_down](restart_with_one_down.md): With one store down, restarting another stops saving.
+- [restored_run_waits_for_a_host_given_back](restored_run_waits_for_a_host_given_back.md): After a restore, a running job waits for a host that was given back.
 - [rings_fill_while_links_reopen](rings_fill_while_links_reopen.md): An outage that ends a second before the rings are full can still overflow them.
 - [run_stays_open_after_its_last_hosts](run_stays_open_after_its_last_hosts.md): A run that was started by hand stays open once its last hosts are lost.
 - [same_nameless_launches_on_hosts_are_refused](same_nameless_launches_on_hosts_are_refused.md): Two nameless launches of one command that overlap on several hosts are refused.
@@ -40,7 +46,10 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [signal_for_run_alone_is_late_or_lost](signal_for_run_alone_is_late_or_lost.md): A signal for `run` alone comes 0.1 s late, and SIGKILL or SIGSTOP not at all.
 - [slowed_function_gets_less](slowed_function_gets_less.md): A small function that grows for some seconds can get well under its added time.
 - [stall_after_a_set_up_goes_unnamed](stall_after_a_set_up_goes_unnamed.md): A stall after a set-up goes unnamed.
+- [static_recorder_drops_a_plug_ins_regions](static_recorder_drops_a_plug_ins_regions.md): A static recorder dropped a plug-in's regions.
 - [steps_lose_their_bound](steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
+- [stopping_aggregators_drop_the_standby](stopping_aggregators_drop_the_standby.md): Stopping aggregators drop the standby.
+- [subtotal_column_is_counted_twice](subtotal_column_is_counted_twice.md): Subtotal column is counted twice.
 - [tracer_uses_up_the_process_limit](tracer_uses_up_the_process_limit.md): The tracer's processes count towards the user's `ulimit -u`.
 - [turns_with_no_queue_go_unnamed](turns_with_no_queue_go_unnamed.md): Turns in every step get no finding if no wait shows their queue.
 - [two_disks_lost](two_disks_lost.md): Saved windows vanish when a second disk is lost before the first has recovered.
@@ -133,7 +142,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [restore_takes_a_reserved_name](restore_takes_a_reserved_name.md): A restored folder took the name that a live job had reserved.
 - [restored_backups_of_1_2_are_unmarked](restored_backups_of_1_2_are_unmarked.md): Backups from before the upgrade, or without their roster, were restored without a mark.
 - [restored_copy_stops_live_stores](restored_copy_stops_live_stores.md): A trial restore at other addresses made the live stores exit.
-- [restored_run_waits_for_a_host_given_back](restored_run_waits_for_a_host_given_back.md): After a restore, a running job waits for a host that was given back.
 - [rows_kept_once_lack_later_ranks](rows_kept_once_lack_later_ranks.md): A host keeps its rows only once. A rank that starts there afterwards is in no file, so every step is lost.
 - [rows_left_in_shared_memory_cannot_be_closed](rows_left_in_shared_memory_cannot_be_closed.md): With the trace's disk full, the last rows were deleted or of no use.
 - [rows_of_1_2_give_sleep_to_all_ranks](rows_of_1_2_give_sleep_to_all_ranks.md): Rows that release 1.2 kept gave every rank one rank's sleep.
@@ -212,6 +220,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [expected_steps_starves_ticks](expected_steps_starves_ticks.md): A true --expected-steps starved a run in ticks.
 - [failure_during_a_hang](failure_during_a_hang.md): A failure during a hang put off saving the steps before it.
 - [final_output_stretches_the_run](final_output_stretches_the_run.md): Steps that lay beside a finished rank's were added to the run's length.
+- [finish_after_a_pause_makes_gap](finish_after_a_pause_makes_gap.md): `exit(0)` in a signal handler just after a pause made a gap.
 - [finish_before_a_change_is_unlisted](finish_before_a_change_is_unlisted.md): A rank that finished just before a change of schedule was never listed as finished.
 - [finish_in_a_gap_is_unlisted_in_a_small_budget](finish_in_a_gap_is_unlisted_in_a_small_budget.md): In a small budget, ranks that finished in a gap were never listed.
 - [finish_in_a_gap_lists_others_again](finish_in_a_gap_lists_others_again.md): In a small budget, a rank that ends unheard has earlier ones listed again.
@@ -227,7 +236,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [finished_ranks_ring_limits_the_others](finished_ranks_ring_limits_the_others.md): A finished rank's small ring made a short outage a gap.
 - [finished_ranks_tail_turns_the_end_to_ticks](finished_ranks_tail_turns_the_end_to_ticks.md): A rank that finished early after its output turned the others' last steps into ticks.
 - [first_tick_after_a_gap_is_partial](first_tick_after_a_gap_is_partial.md): The first long tick after a gap lacked seconds of a rank's time, unmarked.
-- [five_seconds_on_slow_or_starved_hosts](five_seconds_on_slow_or_starved_hosts.md): Saving took over 5 s to resume where links open slowly or cores are starved.
 - [flood_of_stalls_takes_the_room_of_lone_ones](flood_of_stalls_takes_the_room_of_lone_ones.md): In a run of several tiles, stalls that recur took the room that is kept for lone ones.
 - [flush_mark_keeps_the_clock](flush_mark_keeps_the_clock.md): A flush that was asked for in steps was chased in ticks.
 - [full_tick_room_loses_time_unmarked](full_tick_room_loses_time_unmarked.md): With the smallest rings, part of a tick's time was missing, with no gap.
@@ -263,7 +271,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [long_steps_begin_as_ticks](long_steps_begin_as_ticks.md): A long call late in a step turned the run to the clock.
 - [long_steps_burn_budget](long_steps_burn_budget.md): Steps of over 6 s spent a tight budget on blocks of one step.
 - [losing_a_tenth_of_10000_hosts](losing_a_tenth_of_10000_hosts.md): Losing a tenth of 10,000 hosts did not finish in the simulation.
-- [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
 - [lost_host_takes_a_stepless_run](lost_host_takes_a_stepless_run.md): Lost host takes a stepless run.
 - [lost_hosts_ranks_are_left_out](lost_hosts_ranks_are_left_out.md): A killed job's last list leaves out a lost host's ranks without a word.
 - [lost_root_host_takes_all_unsaved_ticks](lost_root_host_takes_all_unsaved_ticks.md): Lost root host takes all unsaved ticks.
@@ -314,7 +321,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [steps_only_rank_saved_as_zero](steps_only_rank_saved_as_zero.md): A late rank without ticks was saved as zero.
 - [steps_stay_ticks_after_a_quick_component](steps_stay_ticks_after_a_quick_component.md): Steps did not return after a component with more steps had finished.
 - [stopped_inside_a_call](stopped_inside_a_call.md): A process that was stopped inside a recording call got no more ticks.
-- [stopping_aggregators_drop_the_standby](stopping_aggregators_drop_the_standby.md): Stopping aggregators drop the standby.
 - [store_outage_drops_a_drained_hosts_rows](store_outage_drops_a_drained_hosts_rows.md): An outage of two stores could drop the rows of a host that was given back.
 - [tail_is_lost_with_a_full_ring](tail_is_lost_with_a_full_ring.md): Tail is lost with a full ring.
 - [thin_link_loses_every_term](thin_link_loses_every_term.md): On a link of 2 Mbit/s no root lasted until a block was saved.
@@ -453,7 +459,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [squeues_variables_end_the_trace_at_a_warning](squeues_variables_end_the_trace_at_a_warning.md): squeue's variables end the trace at a warning.
 - [srun_switches_are_misread](srun_switches_are_misread.md): After an unknown switch of `srun`, the program's own `--export` was rewritten.
 - [static_ports_stop_the_program](static_ports_stop_the_program.md): With Open MPI's static ports, the tracer's `mpirun` took them from the user's.
-- [static_recorder_drops_a_plug_ins_regions](static_recorder_drops_a_plug_ins_regions.md): A static recorder dropped a plug-in's regions.
 - [static_recorder_gets_no_waits](static_recorder_gets_no_waits.md): With the static recorder, the MPI and Kokkos libraries recorded nothing.
 - [static_recorder_splits_a_launch](static_recorder_splits_a_launch.md): With the static recorder, `--mpi` or `--kokkos` recorded each process twice.
 - [subshells_kill_0_ends_tracing](subshells_kill_0_ends_tracing.md): A subshell's `kill 0` ended the tracing of later launches.
@@ -490,7 +495,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [clang_openmp_loops_share_one_name](clang_openmp_loops_share_one_name.md): Built with clang, all OpenMP loops of a program were one region.
 - [clang_programs_get_no_lines](clang_programs_get_no_lines.md): Programs that clang built had no source lines, and no inlined functions.
 - [clock_setting_loses_names](clock_setting_loses_names.md): After laggard_set("clock", "monotonic"), samples were not placed.
-- [communication_threads_bytes_are_zero](communication_threads_bytes_are_zero.md): Communication threads' bytes are zero.
 - [computing_beside_a_communication_thread_loses_its_name](computing_beside_a_communication_thread_loses_its_name.md): Beside a communication thread, computing was saved as sleep.
 - [console_script_takes_all_time](console_script_takes_all_time.md): An installed Python program has all its time in the script that starts it.
 - [count_in_a_tail_is_dropped](count_in_a_tail_is_dropped.md): Count in a tail is dropped.
@@ -523,7 +527,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [killed_rank_died_in_main](killed_rank_died_in_main.md): A rank that was killed in a long function had sometimes "died in main".
 - [kokkos_before_mpi_gives_empty_trace](kokkos_before_mpi_gives_empty_trace.md): With `--kokkos`, starting Kokkos before MPI lost steps, waits and work.
 - [large_count_halves_the_ring](large_count_halves_the_ring.md): Large count halves the ring.
-- [large_count_in_ticks_blames_the_ring](large_count_in_ticks_blames_the_ring.md): Large count in ticks blames the ring.
 - [largest_wait_is_other_waits](largest_wait_is_other_waits.md): Beside 40 own regions, a wait that grew late got no name.
 - [last_seconds_on_a_shared_core_go_to_main](last_seconds_on_a_shared_core_go_to_main.md): On a shared core, part of a program's last function was saved as `main`.
 - [last_stretch_before_exit_gets_wrong_function](last_stretch_before_exit_gets_wrong_function.md): If an exit handler called MPI_Finalize, the end of the last function got another's name.
@@ -758,6 +761,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [untimed_work_among_many_is_turns](untimed_work_among_many_is_turns.md): Among many ranks, waiting for one rank's untimed work was called turns.
 - [untimed_work_called_turns](untimed_work_called_turns.md): Waiting for a rank that is slow outside any region was called "waiting as they take turns".
 - [untimed_work_in_turn_priced_at_half](untimed_work_in_turn_priced_at_half.md): Untimed work on different ranks at different times was priced at half.
+- [wait_that_returns_at_the_kill_is_work](wait_that_returns_at_the_kill_is_work.md): A wait that returned as the job was killed counted as work.
 - [weights_are_credited_with_rank_0s_output](weights_are_credited_with_rank_0s_output.md): Fixed weights were credited with rank 0's output.
 - [who_was_slowest_over_budget](who_was_slowest_over_budget.md): Over budget, "Who was the slowest" gave one rank all the steps of a window, unmarked.
 - [wide_window_counts_finished_ranks](wide_window_counts_finished_ranks.md): Ranks that finish inside a window without lists invent imbalance.
@@ -811,7 +815,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [quote_in_csv_comment_swallows_rows](quote_in_csv_comment_swallows_rows.md): A quoted word in a CSV comment swallows the rows after it.
 - [ranks_from_1_get_wrong_hosts](ranks_from_1_get_wrong_hosts.md): `--host-file` misplaces ranks that count from 1.
 - [region_named_total_energy_is_dropped](region_named_total_energy_is_dropped.md): Region named total_energy is dropped.
-- [repeated_calls_multiply_a_count](repeated_calls_multiply_a_count.md): Repeated calls multiply a count.
 - [replayed_death_has_a_false_place](replayed_death_has_a_false_place.md): A replayed death is said to be outside every region.
 - [replayed_export_loses_finishes_in_a_window](replayed_export_loses_finishes_in_a_window.md): Replayed export loses finishes in a window.
 - [replayed_own_regions_are_called_sampled](replayed_own_regions_are_called_sampled.md): A replayed export was taken for the samples of an earlier release.
@@ -821,7 +824,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [run_with_many_region_names_is_unreadable](run_with_many_region_names_is_unreadable.md): A run whose ranks together name over 8,192 regions leaves a trace that no reader opens. All its saved windows vanish.
 - [slowest_order_sampled](slowest_order_sampled.md): "Slowest ranks first" can put the slowest rank last.
 - [straggler_erased](straggler_erased.md): A process that lags threefold for 200 ms is erased.
-- [subtotal_column_is_counted_twice](subtotal_column_is_counted_twice.md): Subtotal column is counted twice.
 - [timedelta_arrays_refused](timedelta_arrays_refused.md): Arrays of `timedelta64` in any unit but nanoseconds are refused.
 - [unreadable_sector_loses_whole_trace](unreadable_sector_loses_whole_trace.md): One unreadable sector makes readers refuse a whole trace.
 - [viewer_calls_folded_totals_exact](viewer_calls_folded_totals_exact.md): The viewer calls the totals of a partly folded region exact.

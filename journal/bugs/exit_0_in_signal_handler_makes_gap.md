@@ -12,3 +12,5 @@ told from a stray write. Publishing notes how far it has come, which costs seven
 
 **Test** `exit_0_in_signal_handler_makes_gap.py`. `AFinishInTheMiddleOfAnyCallLosesNothing` single-steps three calls and
 interrupts them at 64 places. It also passed when it tried nearly every instruction, which takes over a minute.
+
+The script later failed once in CI, for [another cause](finish_after_a_pause_makes_gap.md).

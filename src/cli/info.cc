@@ -132,9 +132,7 @@ std::string for_people(const query::Trace& trace, const nlohmann::ordered_json& 
   if (!trace.hang_note().empty())
     line("In a hang",
          "since the last saved step, " + query::tails_text({.tails = trace.hang_note()}));
-  if (!trace.whereabouts().empty())
-    line("At the end", query::whereabouts_text(trace.whereabouts(), trace.ranks(),
-                                               /*is_replayed=*/!trace.has_clock()));
+  if (!trace.whereabouts().empty()) line("At the end", query::whereabouts_text(trace));
   line("Values", bounds_text(trace));
   line("Size", stored_text(trace));
   if (facts.contains("bytes_on_all_stores")) {

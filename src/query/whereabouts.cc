@@ -36,7 +36,7 @@ std::string lead_text(const Whereabouts& finished, const std::vector<Whereabouts
              : "";
 }
 
-std::string clause(const Whereabouts& some, bool is_replayed) {
+std::string clause(const Whereabouts& some, bool is_replayed, std::span<const Tail> tails) {
   const auto verb = [&](const char* one, const char* many) { return some.count == 1 ? one : many; };
   const std::string ranks = ranks_text(some.ranks, some.count);
   const bool notable = some.shortest_ms >= kNotableMs;
@@ -48,7 +48,13 @@ std::string clause(const Whereabouts& some, bool is_replayed) {
       if (some.region.empty()) return ranks + " finished";
       return fmt::format("{} {} called {}", ranks, verb("has", "have"), printable(some.region));
     case State::kDead:
-      return is_replayed ? ranks + " died" : fmt::format("{} died {}{}", ranks, place, after);
+      if (is_replayed) return ranks + " died";
+      if (const Whereabouts before = last_long_stay(some, tails); before.region != some.region) {
+        return fmt::format("{} died {}, after waiting {} in {}", ranks, place,
+                           duration_text(static_cast<double>(before.shortest_ms) * 1e6),
+                           printable(before.region));
+      }
+      return fmt::format("{} died {}{}", ranks, place, after);
     case State::kStopped:
       return fmt::format("{} {} stopped {}{}", ranks, verb("is", "are"), place, after);
     case State::kRunning:
@@ -75,7 +81,25 @@ std::string place_text(const std::string& region, bool is_guess) {
   return "in " + printable(region) + (is_guess ? " (a guess from earlier samples)" : "");
 }
 
-std::string places_text(std::vector<Whereabouts> all, bool is_replayed) {
+Whereabouts last_long_stay(Whereabouts some, std::span<const Tail> tails) {
+  if (some.state != State::kDead || some.wait || some.longest_ms >= kNotableMs) return some;
+  for (const Tail& tail : tails) {
+    const auto own = filtered(tail.longest, [&](const Tail::Part& part) {
+      return part.ns >= kNotableMs * 1'000'000 &&
+             !overlap(some.ranks, std::vector<RankRange>{{part.rank, 1}}).empty();
+    });
+    if (!tail.wait || own.empty() || own.size() != some.count) continue;
+    some.region = tail.region;
+    some.wait = true;
+    some.shortest_ms = own.back().ns / 1'000'000;
+    some.longest_ms = own.front().ns / 1'000'000;
+    break;
+  }
+  return some;
+}
+
+std::string places_text(std::vector<Whereabouts> all, bool is_replayed,
+                        std::span<const Tail> tails) {
   std::ranges::stable_sort(all, {}, [](const Whereabouts& some) {
     return std::tuple(some.state == State::kFinished, some.count, some.wait);
   });
@@ -83,7 +107,8 @@ std::string places_text(std::vector<Whereabouts> all, bool is_replayed) {
   uint32_t elsewhere = 0;
   for (const Whereabouts& some : all) {
     if (clauses.size() + 1 < kMostClauses || &some == &all.back()) {
-      clauses.push_back(clause(some, is_replayed) + (is_replayed ? "" : lead_text(some, all)));
+      clauses.push_back(clause(some, is_replayed, tails) +
+                        (is_replayed ? "" : lead_text(some, all)));
     } else {
       elsewhere += some.count;
     }
@@ -92,10 +117,10 @@ std::string places_text(std::vector<Whereabouts> all, bool is_replayed) {
   return fmt::format("{}", fmt::join(clauses, "; "));
 }
 
-std::string whereabouts_text(const std::vector<Whereabouts>& some, uint32_t ranks,
-                             bool is_replayed) {
+std::string whereabouts_text(const std::vector<Whereabouts>& some, uint32_t ranks, bool is_replayed,
+                             std::span<const Tail> tails) {
   const uint32_t listed = sum_of(some, &Whereabouts::count);
-  if (listed >= ranks) return places_text(some, is_replayed);
+  if (listed >= ranks) return places_text(some, is_replayed, tails);
   std::vector<RankRange> named;
   for (const Whereabouts& place : some) append(named, place.ranks);
   std::vector<RankRange> others;
@@ -109,7 +134,12 @@ std::string whereabouts_text(const std::vector<Whereabouts>& some, uint32_t rank
   const std::string unknown = count_of(others) == ranks - listed
                                   ? ranks_text(others, ranks - listed)
                                   : count_text(ranks - listed, "rank");
-  return fmt::format("{}; nothing is known of {}", places_text(some, is_replayed), unknown);
+  return fmt::format("{}; nothing is known of {}", places_text(some, is_replayed, tails), unknown);
+}
+
+std::string whereabouts_text(const Trace& trace) {
+  return whereabouts_text(trace.whereabouts(), trace.ranks(), /*is_replayed=*/!trace.has_clock(),
+                          trace.endings().tails);
 }
 
 bool says_anything(const std::vector<Whereabouts>& all) {

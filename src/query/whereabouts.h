@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "model/block_shape.h"
+#include "model/endings.h"
 #include "model/process_facts.h"
 
 namespace laggard::query {
@@ -24,10 +25,15 @@ std::string place_text(const std::string& region, bool is_guess);
 
 // "rank 1 has been in solve for 90.0 s; 511 ranks wait in MPI_Allreduce". The fewest come first,
 // since the ranks that differ are the ones to look at. A replay cannot say where one died.
-std::string places_text(std::vector<Whereabouts> all, bool is_replayed = false);
+std::string places_text(std::vector<Whereabouts> all, bool is_replayed = false,
+                        std::span<const Tail> tails = {});
 // The same for a whole run's list, with those of its `ranks` that it lacks, such as a lost host's.
 std::string whereabouts_text(const std::vector<Whereabouts>& some, uint32_t ranks,
-                             bool is_replayed = false);
+                             bool is_replayed = false, std::span<const Tail> tails = {});
+std::string whereabouts_text(const Trace& trace);
+// A blocked call often returns as its job is torn down. This is the long wait that all of `some`
+// had left just before they died, or else `some` itself.
+Whereabouts last_long_stay(Whereabouts some, std::span<const Tail> tails);
 // False if all are running, in no region, and have only just been seen to move.
 bool says_anything(const std::vector<Whereabouts>& all);
 nlohmann::ordered_json describe_whereabouts(const std::vector<Whereabouts>& all);

@@ -390,6 +390,28 @@ TEST_F(TickTest, ATimeThatAStoppedProcessWasAddingGoesToTheTickInWhichItGoesOn) 
               ElementsAre(Pair(20, 1260), Pair(0, 1280), Pair(0, 1280), Pair(7, 1180)));
 }
 
+// The call reads the clock, books the 35 ms, and reads it again to publish them.
+TEST_F(TickTest, AFinishAmidTheCallThatEndsALongStayKeepsItsTicks) {
+  for (const bool ends_step : {false, true}) {
+    make_ring(30'000);
+    spend(0, 3);
+    recorder_->begin(1, /*lasting=*/true);
+    now_ns += 35 * kMs;
+    std::string left;  // The handler exits, so the interrupted call never goes on.
+    const size_t bytes = memory_.size() * sizeof(RingHeader);
+    after_next_reading = [&] {
+      after_next_reading = [&] {
+        recorder_->finish();
+        left.assign(reinterpret_cast<const char*>(memory_.data()), bytes);
+      };
+    };
+    ends_step ? recorder_->step(/*within=*/true) : recorder_->end(1);
+    ASSERT_EQ(left.copy(reinterpret_cast<char*>(memory_.data()), bytes), bytes);
+    EXPECT_THAT(values(*ring_cut_by(ticks(0)), 0, 4),
+                ElementsAre(Pair(3, 7), Pair(0, 10), Pair(0, 10), Pair(0, 8)));
+  }
+}
+
 TEST_F(TickTest, ATimeThatWasGrantedCountsOnceHoweverFarItsCallGot) {
   for (const int stores : {0, 1, 2}) {
     make_ring(30'000);

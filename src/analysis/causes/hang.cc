@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "query/selection.h"
+#include "query/whereabouts.h"
 
 namespace laggard::analysis {
 namespace {
@@ -161,11 +162,14 @@ std::optional<Explanation> explain_hang_after_steps(const query::Trace& trace, c
     Account& account = found.account;
     const double count =
         group ? count_of(overlap(some.ranks, trace.groups()[*group].ranks)) : some.count;
+    const Whereabouts stay = query::last_long_stay(some, trace.endings().tails);
+    const double waited_ns = stay.wait && !has_ended(some) ? stay.shortest_ms * kNsPerMs : 0;
+    const double share_ns = std::max(ns - waited_ns, 0.0) * count / ranks;
     (some.state == State::kFinished ? account.finished_ns
      : has_ended(some)              ? account.dead_ns
      : some.region.empty()          ? account.untimed_ns
-                                    : account.work_ns) += ns * count / ranks;
-    account.hung_ns = std::max(account.hung_ns - ns * count / ranks, 0.0);
+                                    : account.work_ns) += share_ns;
+    account.hung_ns = std::max(account.hung_ns - share_ns, 0.0);
   }
   return found;
 }

@@ -174,9 +174,7 @@ std::vector<std::string> notes(const Report& report) {
   if (const std::string deaths = query::deaths_text(trace); !deaths.empty())
     found.push_back(fmt::format("By the run's clock, {}.", deaths));
   if (!trace.whereabouts().empty())
-    found.push_back(fmt::format("At the end, {}.",
-                                query::whereabouts_text(trace.whereabouts(), trace.ranks(),
-                                                        /*is_replayed=*/!trace.has_clock())));
+    found.push_back(fmt::format("At the end, {}.", query::whereabouts_text(trace)));
   std::vector<std::string> departures;
   for (const Departure& departure : trace.departures()) {
     const StepRange steps = report.series.steps;

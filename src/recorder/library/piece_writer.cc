@@ -138,7 +138,7 @@ LAGGARD_PUBLISHES void PieceWriter::close_after_step() {
 
 // Without room, the step's end is passed over, and only the clock can still make use of its time.
 LAGGARD_PUBLISHES void PieceWriter::end_step(uint16_t region, Lack lack) {
-  const Still still{region, book(region, clock_.ticks())};
+  const Still still = book_still(region, clock_.ticks());
   if (open_.last_ticks >= deadline_ticks_) warm_up_publishing();
   ring_.grow_if_allowed();
   if (!follows_ticks() || !ring_.is_wanted() ||
@@ -205,11 +205,22 @@ void PieceWriter::complete_booking() {
   complete_addition(open_, accounts());
 }
 
+// A call has booked time past the tick's end, and not published it. Only as the still part of a
+// piece can that time be shared among its ticks.
+void PieceWriter::complete_tick() {
+  if (open_.last_ticks < deadline_ticks_) return;
+  const uint16_t region = underway_.still_region;
+  const int64_t late_ticks = open_.last_ticks - deadline_ticks_ + usual_rate_.to_ticks(kLateByNs);
+  if (account_of(region) < accounts().size())
+    end_tick({region, std::min(late_ticks, account(region).ticks)});
+}
+
 bool PieceWriter::complete_last_call(uint16_t region) {
   ring_.complete_growth();
   const Stage stage = underway_.stage.exchange(Stage::kNone);
   if (stage != Stage::kAppending && stage != Stage::kAppended) {
     complete_booking();
+    complete_tick();
     return false;
   }
   ring_.mend();
@@ -218,8 +229,9 @@ bool PieceWriter::complete_last_call(uint16_t region) {
     if (ends_step && ring_.steps() == underway_.steps) ring_.count_step();
     start_.begins_step = ends_step;
     start_piece(underway_.end_ns + start_.drift_ns, clock_.unix_ns(), clock_.read_both());
-  } else if (ends_step) {
-    end_step(region, Lack::kNone);
+  } else {
+    complete_tick();
+    if (ends_step) end_step(region, Lack::kNone);
   }
   return ends_step;
 }

@@ -28,10 +28,9 @@ class PieceWriter {
 
   // Gives `region` the time since the last charge.
   void charge(uint16_t region, int64_t now_ticks) {
-    const int64_t still_ticks = book(region, now_ticks);
-    if (now_ticks >= deadline_ticks_) [[unlikely]] {
-      end_tick({region, still_ticks});
-    }
+    if (now_ticks >= deadline_ticks_) [[unlikely]]
+      return end_tick(book_still(region, now_ticks));
+    book(region, now_ticks);
   }
 
   // See laggard_lend.
@@ -93,6 +92,7 @@ class PieceWriter {
   struct Underway {
     std::atomic<Stage> stage = Stage::kNone;
     bool ends_step = false;
+    uint16_t still_region = kNoRegion;
     uint64_t head = 0;
     uint64_t steps = 0;
     int64_t end_ns = 0;
@@ -133,6 +133,12 @@ class PieceWriter {
       lend(nullptr);
     return book_own(region, now_ticks);
   }
+  // For a call that may go on to publish.
+  Still book_still(uint16_t region, int64_t now_ticks) {
+    underway_.still_region = region;
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    return {region, book(region, now_ticks)};
+  }
   int64_t book_own(int region, int64_t now_ticks) {
     const int64_t ticks = now_ticks - open_.last_ticks;
     open_account(static_cast<uint16_t>(region)).ticks += ticks;
@@ -162,6 +168,7 @@ class PieceWriter {
   int64_t timed_until() const;
   bool is_intact() const;
   void complete_booking();
+  void complete_tick();
   bool is_too_fast(int64_t step_ns) const;
   void note_pace(Reason reason, const PieceHeader& piece);
   uint32_t next_tick_level(int64_t now_ns) const;
