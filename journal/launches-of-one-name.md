@@ -10,7 +10,7 @@ with one run id were saved crosswise, and an `mpiexec` that got the last one's p
 | Require one command | Not built. Coupled programs have several, and so have ranks with an argument of their own |
 | **Keep the name, and weigh the other evidence** | Chosen. It is in `src/launch/protocol/evidence.h`. Earlier recorders leave less of it, and their launches are joined as before |
 
-Two folders are of different launches if their steps differ, if their masters and their commands do,
+Two folders are of different launches if their masters are different hosts,
 if they share their lowest or highest rank, or if one's
 processes had ended before the launcher began to start the other's. 
 Whole namesakes that began together on different hosts are refused, unless their masters, commands
@@ -24,6 +24,18 @@ or programs tell them apart.
 | A launch with the same command comes first | Saved a wrapper's two rounds crosswise | `rounds_of_a_wrapper_are_saved_crosswise` |
 | A program that is linked with MPI counts as an MPI's | Split one that never starts MPI, after a slow login | `slow_login_splits_a_launch_of_hydra` |
 
-**What is left.** Hosts that have different commands and also unrelated names for one master split a launch.
-`LAGGARD_LAUNCH_NAME` joins it again. Under a repeated port of Hydra's, a program without MPI may still fill the empty
+Their replacements split jobs too, since a step or a spelling only hints at a launch:
+[different steps](bugs/idle_tasks_split_a_torchrun_job.md), and
+[different spellings beside different commands](bugs/hosts_with_own_commands_split_a_torchrun_job.md).
+The proof is the master's host, where only one job can have the port.
+
+| How to know that host | Verdict |
+|---|---|
+| Compare the addresses that the names have | Not built. A host with two networks has two |
+| Take rank 0's host | Not built. Two hosts without rank 0 could not be compared |
+| **Look the name up among all addresses of the job's hosts** | Chosen. Only the coordinator asks a name server, and only if two spellings differ |
+
+**What is left.** A coordinator that has restarted knows only the names and first addresses of the hosts that musters
+nominate. For any other master, the spellings and the steps must both differ.
+Under a repeated port of Hydra's, a program without MPI may still fill the empty
 place of a launch that failed.

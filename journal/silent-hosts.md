@@ -16,8 +16,9 @@ launches. `Coordinator::has_heard_all_hosts` says that this is so of every host 
 | **It starts one wherever there is a ring folder that nobody holds** | Chosen. A recorder makes that folder, so a host that never joined is started once it has a rank |
 
 Each try wakes every host and uses a step of Slurm's, so the pauses double from 2 s to 5 minutes. A new launch and the
-command's end bring the next try forward. A spare host that dies beside a calm launch is not missed until that ends, since
-a roll call would wake all hosts. A second launch that runs on it alone is traced as far as its rings hold.
+command's end bring the next try forward. That left out [a spare host that never joined](bugs/spare_host_that_fails_to_start_stays_dead.md),
+so the second option now holds while the command runs, and the third after that. A host that dies beside a calm launch is
+[missed by its parent](bugs/dead_spare_tracer_waits_for_a_launchs_end.md).
 
 ## The end
 

@@ -16,9 +16,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.
 - [five_seconds_on_slow_or_starved_hosts](five_seconds_on_slow_or_starved_hosts.md): Saving took over 5 s to resume where links open slowly or cores are starved.
 - [full_store_keeps_a_root_that_cannot_save](full_store_keeps_a_root_that_cannot_save.md): A store with a full disk keeps a root in office that cannot save.
-- [hung_file_holds_up_the_command](hung_file_holds_up_the_command.md): Outside a batch job, the command waits for as long as a file of the tracer's hangs.
-- [hung_wrapper_for_other_hosts](hung_wrapper_for_other_hosts.md): A wrapper that hangs on `--version` holds back a command with other hosts for 30 s.
-- [idle_tasks_split_a_torchrun_job](idle_tasks_split_a_torchrun_job.md): Idle tasks split a torchrun job.
 - [job_array_is_turned_away_by_sound_stores](job_array_is_turned_away_by_sound_stores.md): Most jobs of an array that share one `--run` are not saved on the long-lived stores, though all three are serving.
 - [large_count_in_ticks_blames_the_ring](large_count_in_ticks_blames_the_ring.md): Large count in ticks blames the ring.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
@@ -28,7 +25,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [nearly_empty_rings_count_as_full](nearly_empty_rings_count_as_full.md): Nearly empty rings count as full if a step enters few of many regions.
 - [open_handles_die_at_exit_0](open_handles_die_at_exit_0.md): Open handles die at an exit with status 0.
 - [outage_within_the_rings_is_given_up](outage_within_the_rings_is_given_up.md): One agent's outage that the rings outlast makes a gap.
-- [own_sanitizer_defaults_abort_program](own_sanitizer_defaults_abort_program.md): A sanitized program with its own default options aborts if its script replaces `ASAN_OPTIONS`.
 - [own_stores_share_one_disk](own_stores_share_one_disk.md): A job's own stores and its trace file are only as safe as one file system.
 - [paths_merge_before_the_first_look](paths_merge_before_the_first_look.md): Until the agent's first look, paths with one instruction and depth are one.
 - [pause_at_the_end_costs_all_steps](pause_at_the_end_costs_all_steps.md): Pause at the end costs all steps.
@@ -41,6 +37,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [run_stays_open_after_its_last_hosts](run_stays_open_after_its_last_hosts.md): A run that was started by hand stays open once its last hosts are lost.
 - [same_nameless_launches_on_hosts_are_refused](same_nameless_launches_on_hosts_are_refused.md): Two nameless launches of one command that overlap on several hosts are refused.
 - [script_cannot_signal_its_own_group](script_cannot_signal_its_own_group.md): Under `run`, a script's `kill -- -$$` finds no group.
+- [scripts_sanitizer_options_abort_program](scripts_sanitizer_options_abort_program.md): A sanitized program with its own default options aborts if its script replaces `ASAN_OPTIONS`.
 - [second_hang_waits_in_a_tight_budget](second_hang_waits_in_a_tight_budget.md): In a tight budget, a hang can be saved later than after 6 s.
 - [short_stops_lose_their_name](short_stops_lose_their_name.md): A short stop of a rank is a stall with no reason.
 - [signal_for_run_alone_is_late_or_lost](signal_for_run_alone_is_late_or_lost.md): A signal for `run` alone comes 0.1 s late, and SIGKILL or SIGSTOP not at all.
@@ -350,7 +347,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [ctrl_c_does_not_leave_loop_with_timeout](ctrl_c_does_not_leave_loop_with_timeout.md): Ctrl-C did not end a loop over `laggard run -- timeout ...`.
 - [ctrl_c_does_nothing_with_timeout](ctrl_c_does_nothing_with_timeout.md): At a terminal, `laggard run -- timeout 1h PROGRAM` ignored Ctrl-C.
 - [cut_first_host_ends_the_trace_of_running_ranks](cut_first_host_ends_the_trace_of_running_ranks.md): Cut first host ends the trace of running ranks.
+- [cut_hosts_rows_go_into_the_next_programs_trace](cut_hosts_rows_go_into_the_next_programs_trace.md): A cut-off host's rows were saved in the next program's trace.
 - [dead_spare_host_costs_the_trace](dead_spare_host_costs_the_trace.md): Under `mpirun --novm`, a dead spare host cost the trace.
+- [dead_spare_tracer_waits_for_a_launchs_end](dead_spare_tracer_waits_for_a_launchs_end.md): A tracer that died on a spare host stayed dead while a launch ran.
 - [dlsym_for_a_newer_call_ends_program](dlsym_for_a_newer_call_ends_program.md): `dlsym` found wrappers of calls that the program's MPI lacks, or of no MPI at all.
 - [each_job_holds_25_ports](each_job_holds_25_ports.md): Each job holds 25 ports.
 - [earlier_recorders_are_traced](earlier_recorders_are_traced.md): The manual disagreed on earlier recorders, and on regions past the limit.
@@ -383,13 +382,19 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [host_silent_since_before_its_launch_is_not_awaited](host_silent_since_before_its_launch_is_not_awaited.md): Host silent since before its launch is not awaited.
 - [host_takes_another_users_ring_folder](host_takes_another_users_ring_folder.md): `laggard host` took a ring folder that another user had made.
 - [host_that_fails_to_start_is_never_retried](host_that_fails_to_start_is_never_retried.md): Host that fails to start is never retried.
+- [host_that_returns_empty_loses_the_next_launch](host_that_returns_empty_loses_the_next_launch.md): A host that came back with empty shared memory lost the next launch.
 - [hosts_killed_between_launches_stay_dead](hosts_killed_between_launches_stay_dead.md): Hosts killed between launches stay dead.
 - [hosts_name_one_function_differently](hosts_name_one_function_differently.md): A function is divided among its callers on one host and not on another, or only from some time on.
 - [hosts_of_one_name](hosts_of_one_name.md): Two hosts of one name counted as one.
+- [hosts_with_own_commands_split_a_torchrun_job](hosts_with_own_commands_split_a_torchrun_job.md): Hosts with their own commands and names for the master split a torchrun job.
+- [hung_file_holds_up_the_command](hung_file_holds_up_the_command.md): Outside a batch job, the command waited for as long as a file of the tracer's hung.
 - [hung_launcher_holds_up_the_command](hung_launcher_holds_up_the_command.md): A hung `mpirun --version` or `ompi_info` held the command back for 30 s each.
+- [hung_wrapper_for_other_hosts](hung_wrapper_for_other_hosts.md): A wrapper that hung on `--version` held back a command with other hosts for 30 s.
 - [hydras_variables_get_no_trace](hydras_variables_get_no_trace.md): Two of MPICH's variables left a job without a trace.
+- [idle_tasks_split_a_torchrun_job](idle_tasks_split_a_torchrun_job.md): Idle tasks split a torchrun job.
 - [ignored_stop_hangs_run_later](ignored_stop_hangs_run_later.md): `run` could stay stopped after its command had gone on.
 - [job_from_an_array_task_takes_its_parents_time](job_from_an_array_task_takes_its_parents_time.md): Job from an array task takes its parent's time.
+- [job_that_a_rank_submits_runs_untraced](job_that_a_rank_submits_runs_untraced.md): A job that a rank had submitted ran untraced.
 - [jobs_that_end_together_lose_their_traces](jobs_that_end_together_lose_their_traces.md): Jobs that ended together in one folder lost their traces to the temporary folder.
 - [kept_rows_of_a_late_starting_host_are_left_out](kept_rows_of_a_late_starting_host_are_left_out.md): Kept rows of a late starting host are left out.
 - [kept_rows_wait_for_a_clock](kept_rows_wait_for_a_clock.md): Kept rows could not be saved if one host's agent had never heard from the tree.
@@ -405,15 +410,18 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [later_launch_without_runs_host](later_launch_without_runs_host.md): If all `run` processes died and their host was not the job's, later launches were traced only as far as their rings held.
 - [launch_on_a_silent_host_vanishes](launch_on_a_silent_host_vanishes.md): Launch on a silent host vanishes.
 - [launch_with_a_late_rank_is_given_up](launch_with_a_late_rank_is_given_up.md): Launch with a late rank is given up.
+- [launcher_that_fails_once_is_not_retried](launcher_that_fails_once_is_not_retried.md): A launcher that failed on every host was not run again.
 - [launches_of_one_name_mix](launches_of_one_name_mix.md): Two launches that began together under one name were mixed.
 - [launches_with_own_commands_on_own_hosts_are_refused](launches_with_own_commands_on_own_hosts_are_refused.md): Launches with own commands on own hosts are refused.
 - [long_script_runs_out_of_descriptors](long_script_runs_out_of_descriptors.md): Each launch cost the supervisor 11 descriptors for good.
+- [lost_spare_node_kills_the_tracer_everywhere](lost_spare_node_kills_the_tracer_everywhere.md): A dead spare node killed the tracer on all others.
 - [many_hosts_pass_the_limit_of_a_word](many_hosts_pass_the_limit_of_a_word.md): Under PALS there was no trace from 3,197 hosts up.
 - [master_with_two_names_splits_its_launch](master_with_two_names_splits_its_launch.md): Master with two names splits its launch.
 - [mpi_finalize_ends_a_live_session](mpi_finalize_ends_a_live_session.md): `MPI_Finalize` ended the trace while an MPI session went on.
 - [mpi_waits_use_up_the_programs_name_bytes](mpi_waits_use_up_the_programs_name_bytes.md): MPI's waits used up the program's `name_bytes`.
 - [nameless_launches_get_no_trace](nameless_launches_get_no_trace.md): Two nameless launches of one size that overlapped got no trace.
 - [nameless_launches_on_hosts_get_no_trace](nameless_launches_on_hosts_get_no_trace.md): Nameless launches that overlapped on several hosts got no trace, though their commands differed.
+- [new_coordinator_forgets_an_absent_host](new_coordinator_forgets_an_absent_host.md): A restarted coordinator forgot a host that had never joined.
 - [new_srun_switches_change_the_programs_arguments](new_srun_switches_change_the_programs_arguments.md): After a new switch of `srun`, the program's own `--export` was rewritten.
 - [no_trace_at_time_limit_with_cgroups](no_trace_at_time_limit_with_cgroups.md): Where Slurm tracks processes by cgroup, a program that outlived SIGTERM left no trace.
 - [old_recorder_follows_the_calendar](old_recorder_follows_the_calendar.md): With the static recorder of 1.1, a jump of the calendar stretched the run.
@@ -426,6 +434,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [outer_timeout_never_reaches_own_group](outer_timeout_never_reaches_own_group.md): Under `timeout`, `run` swallowed the signal if its command had taken its own group.
 - [own_asan_options_abort_program](own_asan_options_abort_program.md): A sanitized program aborted under `run` if its script set `ASAN_OPTIONS`.
 - [own_group_gets_job_signal_twice](own_group_gets_job_signal_twice.md): A command with a group of its own got a signal to every process twice.
+- [own_sanitizer_defaults_abort_program](own_sanitizer_defaults_abort_program.md): A sanitized program with its own default options aborted if the command set `ASAN_OPTIONS`.
 - [patient_handles_wait_for_an_ended_tracer](patient_handles_wait_for_an_ended_tracer.md): A patient program waited for a tracer that had ended.
 - [port_range_gets_no_trace](port_range_gets_no_trace.md): With a range of ports for Open MPI's daemons, a job on several hosts got no trace.
 - [preload_for_one_program_unloads_the_other](preload_for_one_program_unloads_the_other.md): A tool that was preloaded into one program of `srun A : B` left the other untraced.
@@ -453,9 +462,11 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [signal_by_mpirun_words_is_swallowed](signal_by_mpirun_words_is_swallowed.md): `pkill -f 'mpirun -np 2'` did not reach Open MPI's mpirun.
 - [signal_by_pidof_is_swallowed](signal_by_pidof_is_swallowed.md): A signal to the processes of Laggard's executable never reached the command.
 - [signal_to_the_group_arrives_twice](signal_to_the_group_arrives_twice.md): A signal to the process group reached the command twice.
+- [slow_batch_systems_signal_arrives_twice](slow_batch_systems_signal_arrives_twice.md): A slow batch system's signal reached the command twice.
 - [slow_login_splits_a_launch_of_hydra](slow_login_splits_a_launch_of_hydra.md): Slow login splits a launch of hydra.
 - [slow_squeue_misses_the_time_limit](slow_squeue_misses_the_time_limit.md): If `squeue` was slow, a job that trapped SIGTERM left no trace at its end.
 - [slow_tracer_holds_up_the_command](slow_tracer_holds_up_the_command.md): The command waited up to 10 s for a slow tracer, and a batch job then lost its trace.
+- [spare_host_that_fails_to_start_stays_dead](spare_host_that_fails_to_start_stays_dead.md): A spare host whose tracer failed to start never got one.
 - [squeues_variables_end_the_trace_at_a_warning](squeues_variables_end_the_trace_at_a_warning.md): squeue's variables end the trace at a warning.
 - [srun_switches_are_misread](srun_switches_are_misread.md): After an unknown switch of `srun`, the program's own `--export` was rewritten.
 - [static_ports_stop_the_program](static_ports_stop_the_program.md): With Open MPI's static ports, the tracer's `mpirun` took them from the user's.
@@ -469,6 +480,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [task_farm_loses_its_last_launches](task_farm_loses_its_last_launches.md): Launches that had no roles 42 s after their script's end were given up and deleted.
 - [torchrun_restart_loses_the_trace](torchrun_restart_loses_the_trace.md): After torchrun restarted its workers on several hosts, every step was a gap.
 - [torchruns_two_seconds_apart_are_refused](torchruns_two_seconds_apart_are_refused.md): Torchruns two seconds apart are refused.
+- [tracer_stays_dead_once_a_node_is_down](tracer_stays_dead_once_a_node_is_down.md): No tracer was started again once Slurm had taken a node away.
+- [tracer_uses_up_the_soft_process_limit](tracer_uses_up_the_soft_process_limit.md): The tracer used up a job's soft `ulimit -u`.
+- [two_programs_of_a_step_lose_a_cut_hosts_rows](two_programs_of_a_step_lose_a_cut_hosts_rows.md): Two programs of one step lost a cut-off host's rows.
 - [two_stores_stay_on_one_host](two_stores_stay_on_one_host.md): Two stores stay on one host.
 - [two_torchruns_on_different_hosts_are_mixed](two_torchruns_on_different_hosts_are_mixed.md): Two torchruns on different hosts are mixed.
 - [two_torchruns_with_local_masters_are_mixed](two_torchruns_with_local_masters_are_mixed.md): Two torchruns with local masters are mixed.
@@ -479,6 +493,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [untraced_job_loses_its_asan_option](untraced_job_loses_its_asan_option.md): A batch job that ran untraced lost its own `verify_asan_link_order=0`.
 - [unused_second_mpi_kills_program](unused_second_mpi_kills_program.md): A Python program died under `run` if one of its modules was linked with another MPI.
 - [users_preload_is_dropped](users_preload_is_dropped.md): `srun --export=ALL,LD_PRELOAD=LIB` ran the ranks without the library.
+- [warning_while_slurm_is_silent_ends_the_trace](warning_while_slurm_is_silent_ends_the_trace.md): A warning ended the trace if Slurm was silent.
 - [work_before_laggard_finish_is_dropped](work_before_laggard_finish_is_dropped.md): Work after the last step was missing if `laggard_finish` came before `MPI_Finalize`.
 - [work_in_an_exit_handler_is_dropped](work_in_an_exit_handler_is_dropped.md): If an exit handler or a global's destructor called `MPI_Finalize`, its time was lost.
 - [work_in_finalize_callbacks_is_dropped](work_in_finalize_callbacks_is_dropped.md): Work in `MPI_Finalize`'s callbacks was missing, with no gap.

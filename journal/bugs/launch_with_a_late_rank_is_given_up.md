@@ -1,13 +1,17 @@
 # Launch with a late rank is given up
 
-**Found by** An independent test of the fixes to launches, by a model.
+**Found by** An independent test of the fixes to launches, by a model. No release had this bug.
 
-**How it showed** A step of srun that still runs is taken to have failed, because one rank has ended and another has yet
-to start. It gets two traces without a step. That takes 5 s if other launches wait for offers of ports, and otherwise 5
-min.
+**How it showed** A step of srun that still ran was taken to have failed, because one rank had ended and another had yet
+to start. It got two traces without a step.
 
-**Cause** A launch that lacked ranks was given up when a host was merely behind with its offers, or after 5 minutes.
+**Cause** A launch that lacked ranks was given up to free its ports: at first whenever a host was behind with its
+offers, and then whenever one had run out.
 
-**Fix** It is given up only once a host has really run out of ports. No release had this bug.
+**Fix** Such launches can save no step, so they no longer use up the ports. Once they have 24 roles on a host, further
+ones get none until they are whole or the job ends, and their rows wait in the rings. One is given up only if a whole
+launch finds ports on no host, and no other whole launch has any to give back. That takes other jobs in the same range
+of ports.
 
-**Test** `launch/launch_with_a_late_rank_is_given_up`.
+**Test** `launch/launch_with_a_late_rank_is_given_up`, and `KeepsPortsForWholeLaunchesAndGivesUpNoLateRank` in the
+simulation.

@@ -6,6 +6,6 @@
 
 **Cause** Two unrelated names of a master were taken for proof of two launches.
 
-**Fix** The commands must differ too.
+**Fix** The names must stand for [different hosts of the job](../launches-of-one-name.md).
 
 **Test** `launch/master_with_two_names_splits_its_launch`.

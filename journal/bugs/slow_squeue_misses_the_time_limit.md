@@ -8,7 +8,7 @@
 silence for a no.
 
 **Fix** It asks without waiting, and again after a failure. The 15 s count from the signal. If no answer has come by
-then and most hosts have had SIGTERM, that is the end. A mere warning then ends the trace early, which loses less than
-no trace.
+then and most hosts have had SIGTERM, it
+[writes the trace as far as it goes](warning_while_slurm_is_silent_ends_the_trace.md).
 
 **Test** `slow_squeue_misses_the_time_limit.py`, which failed before.

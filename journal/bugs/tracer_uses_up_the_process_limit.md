@@ -7,7 +7,7 @@ but its rows could only be kept.
 
 **Cause** The kernel counts all of a user's processes and threads together, and a run on one host has about 15.
 
-**Still open** Any tracer takes at least one, and nothing tells how many the command will want. Raising the command's soft limit was
-not tried: it would change what the program sees, and cannot pass the hard one.
+**Still open** Any tracer takes at least one, and nothing tells how many the command will want.
+[A soft limit is raised](tracer_uses_up_the_soft_process_limit.md), but nothing can pass the hard one.
 
 **Test** `tracer_uses_up_the_process_limit.py`, which is expected to fail.

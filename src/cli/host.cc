@@ -29,6 +29,7 @@ void define(CLI::App& app, launch::HostOptions& options) {
   add_value(app, "--ports", "A-B", options.ports, "The ports to listen on");
   app.add_flag("--revive", options.revive, "Exit at once unless this host has lost its supervisor");
   app.add_option("--join-process", options.coordinators_process)->group("");
+  app.add_flag("--anew", options.anew)->group("");
   app.add_option("--start", options.start)->group("");
   app.add_flag("--coordinate", options.coordinate)->group("");  // A supervisor gives it.
   app.footer("`laggard run` starts this on each host of a job. In paths, %20 is a space.");

@@ -72,7 +72,8 @@ void preload(launch::Launcher launcher, launch::Arguments& command, launch::Vari
 }
 
 // The address sanitizer otherwise refuses to run after any preloaded library.
-void calm_sanitizer(launch::Launcher launcher, launch::Arguments& command, launch::Variables& variables) {
+void calm_sanitizer(launch::Launcher launcher, launch::Arguments& command,
+                    launch::Variables& variables) {
   const std::string ours = "verify_asan_link_order=0", assignment = "ASAN_OPTIONS=";
   variables["ASAN_OPTIONS"] = beginning_with(ours, "ASAN_OPTIONS");
   launch::change_assignments(launcher, command, [&](std::string word) {

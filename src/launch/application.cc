@@ -18,6 +18,7 @@
 #include "launch/process/signal_relay.h"
 #include "launch/protocol/timing.h"
 #include "launch/site/mpirun.h"
+#include "query/trace.h"
 #include "store/client.h"
 
 namespace laggard::launch {
@@ -55,7 +56,8 @@ void make_room_for_tracer() {
 // Without the coordinator, only the disk can tell.
 bool is_written(const wire::Launch& launch) {
   return launch.assignment().has_outcome() ||
-         store::is_trace_of(launch.out(), launch.run(), launch.identity());
+         (store::is_trace_of(launch.out(), launch.run(), launch.identity()) &&
+          query::Trace::open_file(launch.out()).ended());
 }
 
 // Until there is a coordinator and its standby, this child does all anew if `laggard run` is

@@ -118,7 +118,7 @@ class CoordinatorProcess {
         coordinator_.on_application_end();
         ended_at = loop_.now();
       }
-      revive_hosts();
+      revive_hosts(ended_at.has_value());
       is_hopeless = is_hopeless || !hosts_may_come(ended_at.has_value());
     };
     const auto is_over = [&] { return coordinator_.over() || is_hopeless; };
@@ -152,15 +152,16 @@ class CoordinatorProcess {
   }
 
  private:
-  void revive_hosts() {
+  void revive_hosts(bool application_has_ended) {
     std::optional<Arguments> missed = coordinator_.missed_hosts();
     const bool any_has_joined = coordinator_.host_count() > 0;
-    if ((coordinator_.absent_hosts() > 0 && coordinator_.hosts_have_joined()) || (!any_has_joined && all_have_failed_)) {
+    if ((coordinator_.absent_hosts() > 0 && coordinator_.hosts_have_joined()) ||
+        (!any_has_joined && all_have_failed_)) {
       missed->clear();
     } else if (missed->empty()) {
       missed.reset();
     }
-    launchers_.tend(missed, any_has_joined, coordinator_.calls_for_hosts(), loop_.now());
+    launchers_.tend(missed, application_has_ended, coordinator_.calls_for_hosts(), loop_.now());
     if (missed || !coordinator_.hosts_have_joined()) keep_secret_for_hosts();
   }
 
@@ -190,7 +191,7 @@ class CoordinatorProcess {
         !loop_.run_until(coordinator_, all_are_kept, kProbe) && has_time() && !late_hosts().empty();
     if (has_waited) say("waiting for the rows of {}", late_hosts());
     while (has_time() && !loop_.run_until(coordinator_, all_are_kept, kHostTick)) {
-      revive_hosts();
+      revive_hosts(/*application_has_ended=*/true);
       platform_.tend();
     }
     if (!late_hosts().empty() && job_will_end) {

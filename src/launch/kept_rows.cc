@@ -167,7 +167,8 @@ bool lived_together(const segment::stored::Head& one, const segment::stored::Hea
 int fit_of(const segment::stored::Head& stray, const segment::stored::Head& own) {
   const auto kind_of = [](const segment::stored::Head& head) {
     const segment::Origin& origin = head.origin();
-    return std::tuple(head.ranks(), origin.launch_name(), origin.launch_port(), origin.launch_depth());
+    return std::tuple(head.ranks(), origin.launch_name(), origin.launch_port(),
+                      origin.launch_depth());
   };
   if (stray.processes().empty() || kind_of(stray) != kind_of(own)) return 0;
   const bool has_same_turn = stray.origin().earlier_namesakes() == own.origin().earlier_namesakes();
@@ -186,7 +187,8 @@ std::vector<fs::path> hosts_that_complete(const std::vector<fs::path>& own,
     for (const auto& process : head.processes()) ranks.insert(process.life().rank());
   };
   for (const fs::path& host : own) add_ranks(Segment::of_file(host)->head());
-  const auto heads = mapped(strays, [](const fs::path& host) { return Segment::of_file(host)->head(); });
+  const auto heads =
+      mapped(strays, [](const fs::path& host) { return Segment::of_file(host)->head(); });
   std::map<std::string, int> best_fits;
   for (const segment::stored::Head& head : heads) {
     int& best = best_fits.try_emplace(head.origin().host(), 1).first->second;

@@ -1,5 +1,7 @@
 #include "launch/outcome.h"
 
+#include <fcntl.h>
+
 #include <functional>
 #include <utility>
 
@@ -71,11 +73,17 @@ class TraceWriter {
   // Throws, and leaves no file, unless the trace is whole.
   void write_whole() {
     if (launch_.out().empty()) return write_anew({});
-    write_under_free_name(launch_.out(), std::bind_front(&TraceWriter::is_own, this),
-                          [&](const fs::path& draft) {
-                            write_anew(draft);
-                            check(draft);
-                          });
+    write_file(launch_.out(), [&](const fs::path& draft) {
+      write_anew(draft);
+      check(draft);
+    });
+  }
+
+  void write_interim() {
+    if (launch_.out().empty()) return;
+    write_file(launch_.out(), [&](const fs::path& draft) {
+      store::save_trace_file(cluster_, launch_.run(), draft);
+    });
   }
 
  private:
@@ -129,14 +137,37 @@ class TraceWriter {
            query::Trace::open_file(trace).state() != "closed";
   }
 
+  bool is_interim(const fs::path& trace) const {
+    return is_own(trace) && !query::Trace::open_file(trace).ended();
+  }
+
+  // An interim trace is the only file that is ever replaced.
+  fs::path write_file(const fs::path& wanted, const std::function<void(const fs::path&)>& write) {
+    const auto is_own_trace = std::bind_front(&TraceWriter::is_own, this);
+    fs::path out = take_name(
+        wanted, [&](const fs::path& path) { return first_free(path) == path || is_own(path); });
+    if (!is_interim(out)) return write_under_free_name(wanted, is_own_trace, write);
+    const fs::path draft = private_name(out);
+    std::error_code is_gone;
+    try {
+      write(draft);
+      if (is_interim(out)) fs::rename(draft, out);
+    } catch (const std::exception&) {
+      fs::remove(draft, is_gone);
+      throw;
+    }
+    fs::remove(draft, is_gone);
+    format::File(fs::absolute(out).parent_path(), O_RDONLY).sync();
+    return out;
+  }
+
   // Another host may be quicker, at any moment.
   fs::path write_unless_written(const fs::path& wanted) {
     if (wanted.empty()) {
       write_anew(wanted);
       return wanted;
     }
-    return write_under_free_name(wanted, std::bind_front(&TraceWriter::is_own, this),
-                                 std::bind_front(&TraceWriter::write_anew, this));
+    return write_file(wanted, std::bind_front(&TraceWriter::write_anew, this));
   }
 
   void write_anew(const fs::path& out) {
@@ -222,6 +253,10 @@ class TraceWriter {
 
 wire::Outcome write_trace_of(const wire::Launch& launch, const fs::path& secret_file) {
   return TraceWriter(launch, secret_file).write();
+}
+
+void write_interim_trace_of(const wire::Launch& launch, const fs::path& secret_file) {
+  TraceWriter(launch, secret_file).write_interim();
 }
 
 wire::Outcome write_whole_trace_of(const wire::Launch& launch, const fs::path& secret_file) {

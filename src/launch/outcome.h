@@ -19,4 +19,7 @@ wire::Outcome write_whole_trace_of(const wire::Launch& launch,
 std::string how_to_complete(const wire::Launch& launch, const std::filesystem::path& out,
                             bool with_agents_rows = false);
 
+// As Platform::write_interim_trace. Throws if it fails.
+void write_interim_trace_of(const wire::Launch& launch, const std::filesystem::path& secret_file);
+
 }  // namespace laggard::launch

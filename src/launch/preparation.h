@@ -31,7 +31,9 @@ class Preparation {
   ~Preparation();
 
   // It is over, or all that is left is to reserve the run's name.
-  bool is_checked_within(std::chrono::nanoseconds patience) const { return checked_.wait_for(patience) == std::future_status::ready; }
+  bool is_checked_within(std::chrono::nanoseconds patience) const {
+    return checked_.wait_for(patience) == std::future_status::ready;
+  }
   bool is_over_within(std::chrono::nanoseconds patience) const;
   // Once, when it is over. Throws Error if the tracer cannot start.
   ReadyTracer take();

@@ -77,7 +77,8 @@ constexpr int kLauncherStops = SIGQUIT;
   CoordinatorReviver reviver(options, log);
   StandInKeeper stand_in(options, log);
   HostNode node(loop, platform,
-                {name, loop.listening_address(), options.coordinator, rings.machine(), own_rack()},
+                {name, loop.listening_address(), options.coordinator, rings.machine(), own_rack(),
+                 rings.inode()},
                 launched_count(), memory);
 
   std::optional<Process> new_guard;
@@ -130,7 +131,8 @@ void serve_host(const HostOptions& options) {
   net::split_address(options.coordinator);
   PortRange::parse(options.ports);
   RingFolder::check(options.rings);
-  if (options.revive && !RingFolder::is_unheld(options.rings)) return;
+  const bool is_new = options.anew && !std::filesystem::exists(options.rings);
+  if (options.revive && !is_new && !RingFolder::is_unheld(options.rings)) return;
   const std::string secret = read_secret(options.secret_file);
   const pid_t guard = getpid();
   std::string failure;

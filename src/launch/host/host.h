@@ -20,8 +20,9 @@ struct HostOptions {
   std::filesystem::path logs;
   std::string interface;
   std::string ports;    // As PortRange::parse takes them.
-  std::string start;  // The same for all that one run of a launcher has started. Else empty.
+  std::string start;    // The same for all that one run of a launcher has started. Else empty.
   bool revive = false;  // Do nothing, unless this host was in the job and has lost both processes.
+  bool anew = false;    // With that, it also serves a host that has no ring folder.
   bool coordinate = false;  // Be the coordinator instead, from the notes on standard input.
 };
 

@@ -184,6 +184,12 @@ void HostPlatform::renew_ring_folder() {
   }
 }
 
+void HostPlatform::skip_ring_sets(uint32_t count) {
+  for (uint32_t index = 0; index < count; ++index)
+    forget_folder(*ring_sets_.emplace(ring_sets_.begin()));
+  memory_.set_cleared_ring_sets(cleared_sets() + count);
+}
+
 void HostPlatform::forget_folder(RingSet& set) const {
   set.folder = rings_->path() / "cleared";
   set.finder.reset();
@@ -360,6 +366,16 @@ void HostPlatform::write_whole_trace(const wire::Launch& launch,
         }
       },
       [outcome, done = std::move(done)](const std::string&) { done(*outcome); });
+}
+
+void HostPlatform::write_interim_trace(const wire::Launch& launch,
+                                       const std::function<void()>& done) {
+  in_background([launch, secret = secret_.path()] { write_interim_trace_of(launch, secret); },
+                [launch, done](const std::string& failure) {
+                  if (!failure.empty())
+                    launch::say("{}. {}", failure, how_to_complete(launch, launch.out()));
+                  done();
+                });
 }
 
 void HostPlatform::rescue(const wire::Launch& launch, uint32_t ring_set,

@@ -46,6 +46,7 @@ class HostPlatform final : public Platform, private net::Node {
 
   net::Address reserve_address() override;
   std::vector<wire::RingSet> look_at_rings() override;
+  void skip_ring_sets(uint32_t count) override;
   uint32_t idle_tasks() override { return rings_->waiting(); }
   std::vector<std::string> ip_addresses() override;
   std::optional<std::vector<std::string>> look_up(const std::string& name) override;
@@ -59,6 +60,7 @@ class HostPlatform final : public Platform, private net::Node {
   void write_trace(const wire::Launch& launch, std::function<void(wire::Outcome)> done) override;
   void write_whole_trace(const wire::Launch& launch,
                          std::function<void(std::optional<wire::Outcome>)> done) override;
+  void write_interim_trace(const wire::Launch& launch, const std::function<void()>& done) override;
   void rescue(const wire::Launch& launch, uint32_t ring_set, std::function<void()> done) override;
   void tidy(const wire::Launch& launch, std::optional<uint32_t> ring_set) override;
   void say(const std::string& text) override;

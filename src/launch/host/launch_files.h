@@ -15,7 +15,8 @@ void read_signs(const std::filesystem::path& folder, wire::RingSet& set);
 // How many earlier launches on this host differ from the folder's in nothing that a launcher tells.
 uint32_t earlier_namesakes(const std::filesystem::path& folder);
 // Reads the set's `master`. Other hosts know this one by `ip_address`.
-void read_master(const std::filesystem::path& folder, const std::string& ip_address, wire::RingSet& set);
+void read_master(const std::filesystem::path& folder, const std::string& ip_address,
+                 wire::RingSet& set);
 // How long ago torchrun started the folder's processes. Empty under any other launcher.
 std::optional<std::chrono::nanoseconds> age_of_workers(const std::filesystem::path& folder);
 

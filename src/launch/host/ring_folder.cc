@@ -70,7 +70,8 @@ void sweep_abandoned() {
 
 }  // namespace
 
-RingFolder::RingFolder(fs::path path, const std::string& start) : path_(std::move(path)), waiting_name_("waiting" + start) {
+RingFolder::RingFolder(fs::path path, const std::string& start)
+    : path_(std::move(path)), waiting_name_("waiting" + start) {
   check(path_);
   hold();
   sweep_abandoned();
@@ -134,6 +135,12 @@ uint64_t RingFolder::machine() const {
   struct stat status = {};
   fstat(lock_, &status);
   return format::checksum(fmt::format("{} {}", boot, status.st_dev));
+}
+
+uint64_t RingFolder::inode() const {
+  struct stat status = {};
+  fstat(lock_, &status);
+  return status.st_ino;
 }
 
 bool RingFolder::is_gone() const {

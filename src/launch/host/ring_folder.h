@@ -31,6 +31,7 @@ class RingFolder {
   const std::filesystem::path& path() const { return path_; }
   // The same for just those hosts that share this memory.
   uint64_t machine() const;
+  uint64_t inode() const;
   // Whether it has been removed, as by the process that held it before.
   bool is_gone() const;
   // Makes and holds it again, like the constructor.

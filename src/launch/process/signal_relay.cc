@@ -8,6 +8,7 @@
 #include <thread>
 #include <utility>
 
+#include "launch/site/site.h"
 #include "model/error.h"
 #include "recorder/library/process.h"
 
@@ -18,6 +19,9 @@ using namespace std::chrono_literals;
 
 // A command that takes a group of its own does so at its start, and nothing tells of it.
 constexpr auto kFirstLookAtGroup = 20ms;
+// A batch system's daemon may lose its core between two processes. A second signal would make
+// mpirun abort without a checkpoint, which is worse than a late one.
+constexpr auto kBusySenderReachesAll = 1000ms;
 constexpr auto kLookAtStoppedCommand = 500ms;
 
 bool is_job_control_stop(int number) {
@@ -105,7 +109,9 @@ std::vector<int> SignalRelay::tend() {
         return is_asked_to_stop_ ? earlier == SIGCONT : is_job_control_stop(earlier);
       });
     }
-    if (command_ != nullptr) held_.push_back({*signal, now + kSenderReachesAll});
+    if (command_ != nullptr)
+      held_.push_back(
+          {*signal, now + (in_batch_job() ? kBusySenderReachesAll : kSenderReachesAll)});
   }
   if (command_ == nullptr) return numbers;
   settle();

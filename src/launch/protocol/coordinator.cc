@@ -195,6 +195,29 @@ bool Coordinator::most_were_warned(net::Time since) const {
   return 2 * sum_of(crews_.all(), warned) > crews_.hosts();
 }
 
+// The job may be about to be killed, or the signal may have been a warning. A copy of what is saved
+// suits both. If that would lack steps, only an end gets them on disk in time.
+void Coordinator::settle_doubt() {
+  if (!most_were_warned(*doubted_since_)) return on_word_of_job(false);
+  const auto is_over = [](const Launch& launch) {
+    return launch.is_foreign || (launch.supervisor && (launch.supervisor->finished() ||
+                                                       launch.supervisor->assignment().ended()));
+  };
+  const bool may_go_on = !application_ended_at_ && !terminated_at_ && strays().empty() &&
+                         std::ranges::all_of(launches_, [&](const Launch& launch) {
+                           return is_over(launch) || (launch.supervisor &&
+                                                      launch.supervisor->can_write_interim_trace());
+                         });
+  on_word_of_job(!may_go_on);
+  if (!may_go_on) return;
+  platform_.say(
+      "Slurm does not say why the job has had SIGTERM, so the trace is written as far as it goes, "
+      "and again at the end");
+  for (Launch& launch : launches_) {
+    if (!is_over(launch)) launch.supervisor->write_interim_trace();
+  }
+}
+
 void Coordinator::on_application_end() {
   if (application_ended_at_) return;
   application_ended_at_ = io_.now();
@@ -203,8 +226,7 @@ void Coordinator::on_application_end() {
 
 void Coordinator::on_tick() {
   ticked_at_ = io_.now();
-  if (doubted_since_ && io_.now() - *doubted_since_ >= kGraceAfterSigterm)
-    on_word_of_job(most_were_warned(*doubted_since_));
+  if (doubted_since_ && io_.now() - *doubted_since_ >= kGraceAfterSigterm) settle_doubt();
   if (terminated_at_ && io_.now() - *terminated_at_ >= kGraceAfterSigterm) on_application_end();
   if (io_.now() >= next_rousing_at_ && crews_.take_scattering()) call_roll_through_launches();
   appoint_heir();
@@ -271,7 +293,12 @@ void Coordinator::tend(uint32_t number) {
 
   Supervisor& supervisor = *launch.supervisor;
   if (lasting_stores_) lasting_stores_->learn(supervisor.assignment());
-  supervisor.on_tick({.ring_set = {}, .processes = wire::NONE, .terminated_at = terminated_at_});
+  const bool may_be_killed = doubted_since_ && io_.now() - *doubted_since_ >= kSignalReachesAll &&
+                             most_were_warned(*doubted_since_);
+  supervisor.on_tick({.ring_set = {},
+                      .processes = wire::NONE,
+                      .terminated_at = terminated_at_,
+                      .may_be_killed = may_be_killed});
   if (launch.takes_rings() && (has_heard_all_hosts() || has_failed_to_start(number))) {
     supervisor.announce([](wire::Assignment& news) { news.set_lacks_ranks(true); });
     for (const auto& [crew, member] : launch.members) give_orders(crew);  // They close its folders.
@@ -401,15 +428,18 @@ std::vector<std::string> Coordinator::hosts_with_unsaved_rows() const {
 // host is dead, so those that a running launch needs come first.
 std::vector<std::string> Coordinator::missed_hosts() const {
   const auto lacks_rings = [&](const Launch& launch) {
-    return is_put_off(launch) || (launch.supervisor && !launch.supervisor->assignment().ended() && launch.takes_rings());
+    return is_put_off(launch) ||
+           (launch.supervisor && !launch.supervisor->assignment().ended() && launch.takes_rings());
   };
   std::vector<std::string> needed = crews_.names_of([&](const std::string& name, const Crew& crew) {
     const Seats missed = crews_.missed_of(crew);
     return missed.none() ? missed : missed & seats_with_unsaved_rows(name);
   });
-  const bool may_need_any = needed.empty() || is_between_launches() || std::ranges::any_of(launches_, lacks_rings);
+  const bool may_need_any =
+      needed.empty() || is_between_launches() || std::ranges::any_of(launches_, lacks_rings);
   if (application_ended_at_ || !may_need_any) return needed;
-  return crews_.names_of([&](const std::string&, const Crew& crew) { return crews_.missed_of(crew); });
+  return crews_.names_of(
+      [&](const std::string&, const Crew& crew) { return crews_.missed_of(crew); });
 }
 
 size_t Coordinator::calls_for_hosts() const {

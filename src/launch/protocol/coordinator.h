@@ -57,8 +57,8 @@ class Coordinator final : public net::Node {
   void on_stop_request() override;
   void on_application_end();
   // Whether to ask if the job is ending, since some host has had SIGTERM. It is seldom true,
-  // however many hosts there are. Without a word within kGraceAfterSigterm, it is if most of them
-  // had one.
+  // however many hosts there are. Without a word within kGraceAfterSigterm, it provides for either
+  // if most of them had one.
   bool take_warning();
   void on_word_of_job(bool is_ending);
 
@@ -158,6 +158,7 @@ class Coordinator final : public net::Node {
   bool is_put_off(const Launch& launch) const;  // Until it is whole, or the job ends.
   void assign_those_due();
   void advance();
+  void settle_doubt();
   bool most_were_warned(net::Time since) const;
 
   // In coordinator_places.cc.

@@ -112,6 +112,7 @@ Allocation Coordinator::allocation_of(const Launch& launch, const Nominees& host
 std::optional<Coordinator::Placement> Coordinator::place_roles(const Launch& launch,
                                                                const Nominees& all) {
   const uint32_t tiles = tiles_of(launch);
+  bool some_have_run_out = false;
   for (Allocation hosts = allocation_of(launch, all);
        !hosts.busy.empty() || !hosts.spare.empty();) {
     Placement placement = {place_stores(hosts), {}};
@@ -133,12 +134,12 @@ std::optional<Coordinator::Placement> Coordinator::place_roles(const Launch& lau
     if (io_.now() - std::max(launch.grew_at, wanted_offers_at_) < kRingsAppear) break;
     // A host that is only behind with its hellos still lists the addresses that have been taken.
     for (const auto& [name, need] : lacking) {
-      if (std::cmp_less(all.at(name).host->offers().ports_size(), need))
-        lacked_offers_at_ = io_.now();
+      some_have_run_out |= std::cmp_less(all.at(name).host->offers().ports_size(), need);
     }
     for (std::vector<std::string>* names : {&hosts.busy, &hosts.spare})
       std::erase_if(*names, [&](const std::string& name) { return lacking.contains(name); });
   }
+  if (some_have_run_out && !launch.takes_rings()) lacked_offers_at_ = io_.now();
   return std::nullopt;
 }
 

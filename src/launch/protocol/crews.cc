@@ -58,6 +58,18 @@ void Crews::enter(const std::string& host, const Seated& seated) {
   crews_.at(*seated.crew).names[seated.seat] = &seated_.insert_or_assign(host, seated).first->first;
 }
 
+// The answer stays the same for one folder, whose supervisor may have had no room to note it.
+uint32_t Crews::lost_ring_sets(const std::string& host, uint64_t ring_folder) {
+  const Seated& seated = seated_.at(host);
+  uint32_t count = 0;
+  for (const auto& [ring_set, owners] : crews_.at(*seated.crew).shares) {
+    for (const auto& [launch, seats] : owners) {
+      if (seats[seated.seat]) count = ring_set + 1;
+    }
+  }
+  return lost_ring_sets_.try_emplace({host, ring_folder}, count).first->second;
+}
+
 wire::Seating Crews::take_arrival(const wire::Arrival& arrival) {
   wire::Seating seating = arrival.seating();
   if (!arrival.has_seating()) {
@@ -69,6 +81,7 @@ wire::Seating Crews::take_arrival(const wire::Arrival& arrival) {
     seating.set_host(host);
     seating.set_crew(*seated_.at(host).crew);
     seating.set_seat(seated_.at(host).seat);
+    seating.set_lost_ring_sets(lost_ring_sets(host, arrival.ring_folder()));
   }
   Crew& crew = crews_[seating.crew()];
   if (crew.foreman.empty()) crew.foreman = seating.foreman();

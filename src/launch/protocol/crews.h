@@ -104,6 +104,7 @@ class Crews {
 
   Seated seat(const std::string& host, uint64_t machine);
   void enter(const std::string& host, const Seated& seated);
+  uint32_t lost_ring_sets(const std::string& host, uint64_t ring_folder);
   void add_seats(Crew& crew, const Seats& seats);
   net::Time foremans_silence(const Crew& crew) const;
 
@@ -111,6 +112,7 @@ class Crews {
   const uint32_t lone_hosts_;
   std::map<std::string, Crew> crews_;
   std::map<std::string, Seated> seated_;  // By the host's name.
+  std::map<std::pair<std::string, uint64_t>, uint32_t> lost_ring_sets_;
   Seated last_seated_;
   uint32_t seats_left_ = 0;  // In that one's crew.
   size_t hosts_ = 0;

@@ -40,7 +40,9 @@ bool differ(wire::RingSet one, wire::RingSet other) {
   return verdict;
 }
 
-bool differ(const char* one, const char* other) { return differ(meeting_at(one), meeting_at(other)); }
+bool differ(const char* one, const char* other) {
+  return differ(meeting_at(one), meeting_at(other));
+}
 
 TEST(Evidence, DifferentMastersPartLaunches) {
   EXPECT_TRUE(differ("n0", "n2"));
@@ -50,7 +52,8 @@ TEST(Evidence, DifferentMastersPartLaunches) {
 }
 
 TEST(Evidence, SpellingsOfOneMasterDoNot) {
-  for (const char* spelling : {"n1", "N1.example.org", "n1-ib", "fast-one", "localhost", "192.0.2.1", "::1", "172.17.0.1", "slow"})
+  for (const char* spelling : {"n1", "N1.example.org", "n1-ib", "fast-one", "localhost",
+                               "192.0.2.1", "::1", "172.17.0.1", "slow"})
     EXPECT_FALSE(differ("n1", spelling)) << spelling;
   EXPECT_FALSE(differ("0.0.0.0", "192.0.2.1"));
   EXPECT_FALSE(differ("198.51.100.1", "192.0.2.1"));

@@ -54,7 +54,9 @@ void HostNode::on_message(const net::Address& from, net::Service service, std::s
 
 void HostNode::take_seating(const wire::Seating& seating) {
   if (seating.is_of_stand_in() && !follows_stand_in()) follow_stand_in();
+  const bool is_first = crew_.seating().crew().empty();
   if (!crew_.take_seating(seating)) return;
+  if (is_first) platform_.skip_ring_sets(seating.lost_ring_sets());
   self_.host = seating.host();
   remembered_.clear();
   last_hello_.clear();
@@ -158,6 +160,7 @@ void HostNode::tell_coordinator() {
   std::optional<wire::Message> message = crew_.take_message();
   if (!message) return;
   if (message->has_arrival()) {
+    message->mutable_arrival()->set_ring_folder(self_.ring_folder);
     for (const std::string& address : platform_.ip_addresses())
       message->mutable_arrival()->add_ip_addresses(address);
   }

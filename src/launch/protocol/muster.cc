@@ -42,7 +42,7 @@ bool may_join(const Part& part, const Part& later) {
   return set.rings() + next.rings() <= set.ranks() && next.began_ns() <= set.alive_ns() &&
          net::Time(next.began_ns() - set.began_ns()) < kRingsAppear &&
          (goes_by_name || set.command() == next.command()) && set.master() == next.master() &&
- !share_a_rank(set, next) && !follow_each_other(set, next);
+         !share_a_rank(set, next) && !follow_each_other(set, next);
 }
 
 void join(Part& part, const Part& later) {

@@ -20,6 +20,8 @@ class Platform {
   virtual net::Address reserve_address() = 0;
   // This host's ring folders, in an order that only grows.
   virtual std::vector<wire::RingSet> look_at_rings() = 0;
+  // Puts so many empty ones before those. Only before any is in a launch.
+  virtual void skip_ring_sets(uint32_t /*count*/) {}
   // How many more supervisors its launcher has started here, as where a list repeats this host.
   virtual uint32_t idle_tasks() { return 0; }
   // This host's, but loopback's.
@@ -47,6 +49,12 @@ class Platform {
   // Otherwise it has no outcome, and the host's log says how to complete it.
   virtual void write_whole_trace(const wire::Launch& launch,
                                  std::function<void(std::optional<wire::Outcome>)> done) = 0;
+  // Copies what the stores have saved so far. Any later trace of the launch takes that file's
+  // place.
+  virtual void write_interim_trace(const wire::Launch& /*launch*/,
+                                   const std::function<void()>& done) {
+    done();
+  }
   // For a launch that never got roles: keeps the rows, and writes the trace if they are the last.
   virtual void rescue(const wire::Launch& launch, uint32_t ring_set,
                       std::function<void()> done) = 0;

@@ -42,7 +42,8 @@ void Prober::probe(bool end_run) {
   plan_.learn(plan_of(assignment));  // It goes with the questions, and from there to all.
   tree::wire::Message message;
   message.mutable_ask()->set_end_run(end_run);
-  message.mutable_ask()->set_rouses(assignment.ending());
+  message.mutable_ask()->set_rouses(assignment.ending() || flushes_);
+  message.mutable_ask()->set_flushes(flushes_);
   const tree::wire::Plan& plan = plan_.wire();
   for (uint32_t index = 0; index < count; ++index) {
     const net::Address& address = assignment.aggregators(index).address();

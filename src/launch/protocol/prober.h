@@ -29,6 +29,8 @@ class Prober {
   // Asks the stores, the root and the aggregators that it misses. While the root is silent, it asks
   // a few more each time. Tells the root to end the run if `end_run`.
   void probe(bool end_run);
+  // Whether its questions also have the root save all whole steps at once.
+  void set_flushing(bool flushes) { flushes_ = flushes; }
   // The stores' hosts get a report with each probe, and their silence is counted like a role's.
   void heard_from(const net::Address& address);
   // After a pause of this process, in which it could hear nobody.
@@ -87,6 +89,7 @@ class Prober {
   net::Time committed_at_;
   std::bitset<kStores> stores_with_end_;
   std::string store_problem_;
+  bool flushes_ = false;
 };
 
 }  // namespace laggard::launch

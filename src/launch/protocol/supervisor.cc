@@ -353,6 +353,7 @@ void Supervisor::watch() {
     watching_since_ = coordinator_heard_at_ = running_at_ = io_.now();
   }
   reports_.note(self_.address, own_report(), io_.now());
+  prober_->set_flushing(circumstances_.may_be_killed);
   prober_->probe(root_should_end());
   prober_->heard_from(self_.address);
   if (closed_at_ || assignment().ended() || assignment().abandoned()) return;
@@ -436,7 +437,8 @@ uint32_t Supervisor::signs() const {
   // The stores' hosts hear all others themselves, and the coordinator needs only this one.
   const uint32_t passed_on = watches() ? uint32_t{wire::BEREFT} : UINT32_MAX;
   for (const SupervisorReports::Sender& sender : reports_.senders()) {
-    if (sender.report.is_upward() && !sender.report.watches()) signs |= sender.report.signs() & passed_on;
+    if (sender.report.is_upward() && !sender.report.watches())
+      signs |= sender.report.signs() & passed_on;
   }
   return signs;
 }

@@ -24,6 +24,7 @@ struct Identity {
   net::Address coordinator;
   uint64_t machine = 0;
   uint32_t rack = 0;
+  uint64_t ring_folder = 0;  // As in wire::Arrival.
 
   bool coordinates() const { return address == coordinator; }
 };
@@ -36,6 +37,7 @@ struct Circumstances {
   std::optional<net::Time> terminated_at;  // When it got SIGTERM.
   net::Time welcomed_at{};                 // When it last knew the coordinator to be there.
   bool has_stray_rings = false;            // It has yet to hear which launch some are of.
+  bool may_be_killed = false;              // Most hosts have had SIGTERM, and nobody says why.
 };
 
 class Supervisor {
@@ -54,6 +56,9 @@ class Supervisor {
   void take_as_published() { published_ = cluster_of(launch_); }
   // The application is over.
   void end(bool is_hurried);
+  // For a job that may be about to be killed, or may go on. It can only while all is being saved.
+  bool can_write_interim_trace() const;
+  void write_interim_trace();
 
   const wire::Launch& launch() const { return launch_; }
   const wire::Assignment& assignment() const { return launch_.assignment(); }

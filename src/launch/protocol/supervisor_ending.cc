@@ -161,6 +161,18 @@ void Supervisor::write_trace() {
   });
 }
 
+bool Supervisor::can_write_interim_trace() const {
+  const tree::wire::Status* root = prober_ ? prober_->root() : nullptr;
+  return trace_ == Work::kNotBegun && root && root->has_header() &&
+         root->progress().silent() == 0 && root->saving_ms() * 1ms < kUnanswered;
+}
+
+// The last one waits for it, lest this take its place.
+void Supervisor::write_interim_trace() {
+  trace_ = Work::kBegun;
+  platform_.write_interim_trace(launch_, [this] { trace_ = Work::kNotBegun; });
+}
+
 // Without the coordinator and two stores' hosts, nobody may decide that the run is over.
 bool Supervisor::is_stranded() const {
   return !self_.coordinates() && contacts_.contains(self_.coordinator) &&

@@ -27,7 +27,8 @@ class SupervisorReports {
 
   // Returns whether there were any.
   bool forget_silent(net::Time since) {
-    return std::erase_if(senders_, [&](const auto& entry) { return entry.second.heard_at <= since; }) > 0;
+    return std::erase_if(senders_,
+                         [&](const auto& entry) { return entry.second.heard_at <= since; }) > 0;
   }
 
   auto senders() const { return boost::adaptors::values(senders_); }

@@ -60,7 +60,8 @@ inline constexpr net::Time kUncountedHostsJoin = 1500ms;
 inline constexpr net::Time kFirstHostJoins = 20s;
 // A new launch waits so long for each host to say whether it has an earlier one.
 inline constexpr net::Time kRollCall = 1500ms;
-// It waits so long to hear which host its master's name stands for. A resolver tries again after 5 s.
+// It waits so long to hear which host its master's name stands for. A resolver tries again after 5
+// s.
 inline constexpr net::Time kNameServerAnswers = 6s;
 // How closely the coordinator can set two hosts' clocks against each other, on a busy network.
 inline constexpr net::Time kClocksAgree = 50ms;

@@ -15,7 +15,8 @@ namespace {
 
 constexpr size_t kManyLaunchers = 8;
 
-Arguments words_of(const HostLauncher& launcher, const MemoryFile& host_file, const Arguments& command) {
+Arguments words_of(const HostLauncher& launcher, const MemoryFile& host_file,
+                   const Arguments& command) {
   Arguments words = launcher.words;
   if (!launcher.hosts.empty())
     std::ranges::replace(words, HostLauncher::kHostFile, host_file.path_for_others().string());
@@ -27,8 +28,7 @@ Arguments words_of(const HostLauncher& launcher, const MemoryFile& host_file, co
 Launchers::Started::Started(const HostLauncher& launcher, const Arguments& command,
                             const std::filesystem::path& log)
     : host_file(fmt::format("{}\n", fmt::join(launcher.hosts, "\n"))),
-      process(Process::start_detached(words_of(launcher, host_file, command), "/dev/null",
-                                      log)) {}
+      process(Process::start_detached(words_of(launcher, host_file, command), "/dev/null", log)) {}
 
 Launchers::Launchers(Launcher launcher, Arguments host_command, std::filesystem::path log)
     : launcher_(std::move(launcher)),
@@ -36,7 +36,8 @@ Launchers::Launchers(Launcher launcher, Arguments host_command, std::filesystem:
       log_(std::move(log)),
       first_(launcher_({}), command_, log_) {}
 
-void Launchers::tend(const std::optional<Arguments>& missed, bool any_has_joined, size_t occasion, net::Time now) {
+void Launchers::tend(const std::optional<Arguments>& missed, bool application_has_ended,
+                     size_t occasion, net::Time now) {
   std::erase_if(later_, std::mem_fn(&Started::has_ended));
   const bool is_new = std::exchange(occasion_, occasion) != occasion;
   if (!missed) return next_try_at_.reset();
@@ -49,8 +50,11 @@ void Launchers::tend(const std::optional<Arguments>& missed, bool any_has_joined
   patience_ = std::min(2 * patience_, kRarestRevival);
   next_try_at_ = now + patience_;
   HostLauncher launcher = launcher_(*missed);
-  if (!launcher.later_words.empty()) launcher.words = launcher.later_words;
-  start_later(launcher, any_has_joined ? join(command_, {"--revive"}) : command_);
+  if (launcher.later_words != nullptr)
+    launcher.words = launcher.later_words(duration_cast<std::chrono::seconds>(patience_));
+  Arguments command = join(command_, {"--revive"});
+  if (!application_has_ended) command.emplace_back("--anew");
+  start_later(launcher, command);
 }
 
 void Launchers::add(const std::vector<HostLauncher>& launchers) {

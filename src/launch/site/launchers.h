@@ -23,7 +23,8 @@ class Launchers {
 
   // Call it on every tick. `missed` is absent if no host is, and empty if nobody knows which. Tries
   // come ever more rarely, and are brought forward whenever `occasion` changes.
-  void tend(const std::optional<Arguments>& missed, bool any_has_joined, size_t occasion, net::Time now);
+  void tend(const std::optional<Arguments>& missed, bool application_has_ended, size_t occasion,
+            net::Time now);
   // Starts the host command once more, after each of `launchers`. On each host the first to come
   // serves, and another only waits.
   void add(const std::vector<HostLauncher>& launchers);

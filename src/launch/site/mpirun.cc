@@ -195,7 +195,8 @@ Launcher kind_of_wrapper(const std::string& script) {
   constexpr size_t kLongest = 8192;  // The library's matcher recurses for each character.
   static const std::regex arguments(R"(\$\{?[@*])");
   static const std::regex start(R"(\bexec +(/[-+./\w]+|[-+.\w]+) [^\n;&|]*"\$@")");
-  static const std::regex may_change_path(R"(\b(PATH|eval|ml|module|source|spack|conda)\b|[\s;&|]\.\s)");
+  static const std::regex may_change_path(
+      R"(\b(PATH|eval|ml|module|source|spack|conda)\b|[\s;&|]\.\s)");
   std::smatch program;
   if (script.size() > kLongest ||
       std::distance(std::sregex_iterator(script.begin(), script.end(), arguments), {}) != 1 ||

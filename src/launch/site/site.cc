@@ -73,12 +73,16 @@ Launcher launcher_of(const Arguments& command, bool has_hosts) {
 }
 
 HostLauncher once_on_each_host(Launcher launcher, const Arguments& command, const Arguments& some) {
-  if (launched_count() > 1 && !is_set("SLURM_PTY_PORT")) {
+  const auto counts_this_process = [](const char* name) {
+    return std::atoi(variable(name).c_str()) > 1 && !came_with_slurm_job(name);
+  };
+  const auto count = std::ranges::find_if(kCountVariables, is_set);
+  if (count != kCountVariables.end() && counts_this_process(*count) && !is_set("SLURM_PTY_PORT")) {
     throw Error("the launcher goes inside: laggard run --out T.lag -- mpirun ... (or srun ...)");
   }
   // Flux may run inside a Slurm job. Where it runs alone, srun is often a script that calls it.
   if (in_flux_instance() && !(launcher == Launcher::kSrun && in_slurm_job())) return {flux_exec()};
-  if (in_slurm_job()) return {slurm_side_step(), {}, later_slurm_side_step()};
+  if (in_slurm_job()) return {slurm_side_step(), {}, later_slurm_side_step};
   if (launcher == Launcher::kSrun) {
     throw Error("this srun would get nodes of its own; start laggard inside sbatch or salloc");
   }

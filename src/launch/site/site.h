@@ -33,7 +33,8 @@ struct HostLauncher {
 
   Arguments words = {};
   Arguments hosts = {};
-  Arguments later_words = {};  // For any try but the first, if they differ.
+  // For any try but the first, if they differ. They leave out hosts that are silent for so long.
+  Arguments (*later_words)(std::chrono::seconds patience) = nullptr;
 
   bool empty() const { return words.empty(); }
 };

@@ -6,7 +6,9 @@
 #include <array>
 #include <boost/algorithm/string.hpp>
 #include <cstdlib>
+#include <fstream>
 #include <regex>
+#include <sstream>
 
 #include "launch/process/question.h"
 #include "launch/site/assignments.h"
@@ -31,7 +33,10 @@ Arguments without_options_from_environment() {
   for (const auto& entry : environment()) {
     const std::string& name = entry.first;
     const auto leads = [&](const char* prefix) { return name.starts_with(prefix); };
-    if ((leads("SLURM_") || leads("SRUN_")) && std::ranges::none_of(kKeptPrefixes, leads)) {
+    // The hosts would take the size of the launch that submitted the job for their own number.
+    const bool is_size = name == "OMPI_COMM_WORLD_SIZE" || name == "PMI_SIZE";
+    if ((leads("SLURM_") || leads("SRUN_") || is_size) &&
+        std::ranges::none_of(kKeptPrefixes, leads)) {
       words.push_back("--unset=" + name);
     }
   }
@@ -151,14 +156,33 @@ Arguments slurm_side_step() {
   return words;
 }
 
-// A step that asks for more waits for ever. A range of nodes would do without the question, but it
-// crashes the controller of Slurm 22.05. Of two options, srun takes the last.
-Arguments later_slurm_side_step() {
+// A step that asks for more nodes than are left waits for ever, and one with a dead node is killed
+// on all. A range of nodes crashes the controller of Slurm 22.05. Of two options, srun takes the
+// last.
+Arguments later_slurm_side_step(std::chrono::seconds patience) {
+  constexpr const char* kScript = R"(count=$(timeout 5 {0})
+nodes=$(timeout -s KILL {2} {1} ${{count:+--nodes=$count --ntasks=$count}} \
+  sh -c 'echo laggard-node=$SLURMD_NODENAME' | sed -n s/^laggard-node=//p)
+[ -z "$nodes" ] || count=$(echo "$nodes" | wc -l)
+nodes=$(echo "$nodes" | paste -sd,)
+exec {1} ${{count:+--nodes=$count --ntasks=$count}} ${{nodes:+--nodelist=$nodes}} "$@")";
   if (std::atoi(variable("SLURM_HET_SIZE").c_str()) > 1) return slurm_side_step();
   return {"sh", "-c",
-          fmt::format(R"(n=$(timeout 5 {}); exec {} ${{n:+--nodes=$n --ntasks=$n}} "$@")",
-                      shell_line(question_about_job("%D")), shell_line(slurm_side_step())),
+          fmt::format(kScript, shell_line(question_about_job("%D")), shell_line(slurm_side_step()),
+                      patience.count()),
           "sh"};
+}
+
+// Slurm runs its own copy of the script, under this name.
+bool came_with_slurm_job(const std::string& name) {
+  const auto words_of_task = [](const char* part) {
+    std::ostringstream text;
+    text << '\0'
+         << std::ifstream(fmt::format("/proc/{}/{}", variable("SLURM_TASK_PID"), part)).rdbuf();
+    return text.str();
+  };
+  return boost::contains(words_of_task("cmdline"), "/slurm_script") &&
+         boost::contains(words_of_task("environ"), '\0' + name + '=');
 }
 
 // The address is the switches from the top down and then the node, with periods between. A node's

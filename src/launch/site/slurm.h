@@ -11,8 +11,10 @@ namespace laggard::launch {
 
 // A step with one task on every node of the job, beside the application's steps.
 Arguments slurm_side_step();
-// The same for the nodes that the job still has when it is run.
-Arguments later_slurm_side_step();
+// The same for the nodes that the job still has, and that start a task within `patience`.
+Arguments later_slurm_side_step(std::chrono::seconds patience);
+// Whether the batch script around this process had that variable from whoever submitted it.
+bool came_with_slurm_job(const std::string& name);
 
 // In a task of that step, the switches above this host. Empty unless Slurm knows the topology.
 std::string slurm_rack();

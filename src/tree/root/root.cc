@@ -542,6 +542,10 @@ void Root::take_progress(const wire::Progress& progress) {
 }
 
 wire::Status Root::take_request(const wire::Ask& ask) {
+  if (ask.flushes()) {
+    clock_.flush_wishes().insist_on(clock_.progress().complete());
+    clock_due_at_ = net::kAtOnce;
+  }
   if (ask.end_run()) {
     clock_.patience().end_run(io_.now());
     clock_due_at_ = guest_waits_until_ = net::kAtOnce;
