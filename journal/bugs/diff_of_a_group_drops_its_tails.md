@@ -6,6 +6,6 @@
 
 **Cause** `add_tails` has only that list. It sets `lacks_tails`, but that only clears `exact` in the JSON: the verdict and the notes ignore it, though the sum shows how much is unlisted. This comes from reading the code.
 
-**Fix** It is still open.
+**Fix** Where other ranks fill a list, the group's tail there is at most the list's last entry and the unlisted sum. That bound is doubt in the verdict, and a note gives it. The trace has no more: it keeps no tails by group.
 
 **Test** `tests/bugs/diff/diff_of_a_group_drops_its_tails.py`.

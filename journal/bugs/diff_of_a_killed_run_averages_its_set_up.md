@@ -6,6 +6,6 @@
 
 **Cause** `Comparison` divides each run's time by its own number of steps, so the same set-up weighs five times as much in B. `steps_are_alike` holds for any run that was cut short. This comes from reading the code.
 
-**Fix** It is still open.
+**Fix** The longer run is averaged over the steps that the killed one got to.
 
 **Test** `tests/bugs/diff/diff_of_a_killed_run_averages_its_set_up.py`.

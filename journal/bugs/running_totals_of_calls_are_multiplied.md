@@ -6,6 +6,6 @@
 
 **Cause** `CsvSource` adds up the rows of calls before `remove_totals` takes their differences. This comes from reading the code.
 
-**Fix** It is still open.
+**Fix** The file is refused, with the two lines. The rows could be readings of one timer, or a total for each block, and over few steps the numbers do not tell which.
 
 **Test** `tests/bugs/import/running_totals_of_calls_are_multiplied.py`.

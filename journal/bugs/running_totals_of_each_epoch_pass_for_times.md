@@ -6,6 +6,6 @@
 
 **Cause** `check_none_is_running` clears a timer at its first fall, even where the file says that a new epoch begins. `take_differences` knows of no epochs either. This comes from reading the code.
 
-**Fix** It is still open.
+**Fix** One class follows the timers for both the check and the differences. A fall as an epoch begins is a reset.
 
 **Test** `tests/bugs/import/running_totals_of_each_epoch_pass_for_times.py`.

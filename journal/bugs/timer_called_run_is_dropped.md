@@ -6,6 +6,6 @@
 
 **Cause** `find_csv_header` gives a column an optional role by its name alone, even if it holds fractions and tells no two rows apart. This comes from reading the code.
 
-**Fix** It is still open.
+**Fix** In a file with a column for each timer, such a column is a timer if it has a fraction or a unit. `run` and `program` with several whole numbers are refused by name.
 
 **Test** `tests/bugs/import/timer_called_run_is_dropped.py`.

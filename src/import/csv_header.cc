@@ -234,6 +234,12 @@ CsvHeader find_csv_header(std::string_view text, const ReplayOptions& options) {
     if (role != kTime || !header.has_timer_columns())
       header.places[role] = choose(best, Role(role), choices, options);
   }
+  for (const Role role : {kHost, kThread}) {
+    std::optional<size_t>& place = header.places[role];
+    if (place && header.has_timer_columns() && !choices[role] && options.timer_columns.empty() &&
+        holds_times(text, header, *place))
+      place.reset();
+  }
   header.count_places = filtered(indexes(header.cells.size()), [&](size_t place) {
     return is_among(header.cells[place], options.count_columns);
   });

@@ -87,6 +87,14 @@ bool Epochs::count_on(std::span<CsvTiming> timings) const {
   return std::ranges::any_of(shifts, [](int64_t shift) { return shift != 0; });
 }
 
+std::vector<int64_t> Epochs::first_labels(std::span<const CsvTiming> timings) const {
+  std::vector<int64_t> firsts(size(), kLargestLabel);
+  for (const size_t row : indexes(of_timing_.size()))
+    firsts[of_timing_[row]] = std::min<int64_t>(firsts[of_timing_[row]], timings[row].label);
+  std::ranges::sort(firsts);
+  return firsts;
+}
+
 Restarts::Restarts(std::span<const CsvTiming> timings) {
   if (std::ranges::is_sorted(timings, {}, [](const CsvTiming& row) { return +row.label; })) return;
   std::unordered_map<uint32_t, int64_t> label_of_rank;

@@ -21,6 +21,8 @@ class Epochs {
   // If the steps of the epochs overlap, makes each epoch's count on from the one before, and
   // returns true.
   bool count_on(std::span<CsvTiming> timings) const;
+  // The first step of each, in rising order.
+  std::vector<int64_t> first_labels(std::span<const CsvTiming> timings) const;
   size_t size() const { return names_.size(); }
   // A column called "epoch" may also hold the seconds since 1970.
   bool are_timestamps() const;

@@ -84,6 +84,8 @@ void check_are_calls(std::string_view text, const CsvTable& table, const Restart
   const auto told_to_add = [&](Role role) {
     return header.is_chosen[role] && !header.places[role];
   };
+  if (options.times == "running" && !told_to_add(kThread))
+    refuse("their times are running totals", "keep only the last if they show one timer", "thread");
   if (!told_to_add(kEpoch) && !told_to_add(kThread) && restarts.lie_between(first, second)) {
     refuse_for_lack_of(fmt::format("the column '{}' starts again between them",
                                    printable(header.cells[*header.places[kStep]])),
@@ -99,7 +101,7 @@ class CsvSource final : public Source {
         timings_(std::move(table.timings)) {
     tell_of_reading(table, options);
     add_up_calls(text, table, options);
-    remove_totals(table.header, options, regions_, timings_);
+    remove_totals(table, options, regions_, timings_);
     if (regions_.size() > kMaxRegions) fold_regions(options);
     ranks_in_file = number_ranks(options);
     take_hosts(table, options);

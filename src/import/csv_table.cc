@@ -73,9 +73,10 @@ class Reading {
       throw Error("there are no rows after the header on line {}", header_.line);
     check_commented_regions();
     if (header_.has_timer_columns() && options_.timer_columns.empty()) timer_check_.finish();
-    if ((header_.is_chosen[kEpoch] || !epochs_.are_timestamps()) &&
-        epochs_.count_on(table_.timings))
-      table_.epochs_counted_on = epochs_.size();
+    if (header_.is_chosen[kEpoch] || !epochs_.are_timestamps()) {
+      if (epochs_.count_on(table_.timings)) table_.epochs_counted_on = epochs_.size();
+      table_.epoch_starts = epochs_.first_labels(table_.timings);
+    }
     const double scale = bare_line_ == 0 ? 1 : assume_unit();
     for (CsvTiming& timing : table_.timings) {
       if (table_.regions[timing.region].is_count()) continue;

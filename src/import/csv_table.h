@@ -41,10 +41,11 @@ struct CsvTable {
   CsvHeader header;
   // With the counts, in order of first appearance. An export may have too many.
   std::vector<Region> regions;
-  std::vector<CsvTiming> timings;  // In the file's order, and never empty.
-  std::string assumed_unit;        // If neither the file nor the options name one.
-  std::string several_threads;     // The name of the column of threads or trials, if it varies.
-  size_t epochs_counted_on = 0;    // Their number, if the labels are not the file's own steps.
+  std::vector<CsvTiming> timings;     // In the file's order, and never empty.
+  std::string assumed_unit;           // If neither the file nor the options name one.
+  std::string several_threads;        // The name of the column of threads or trials, if it varies.
+  size_t epochs_counted_on = 0;       // Their number, if the labels are not the file's own steps.
+  std::vector<int64_t> epoch_starts;  // Labels, in rising order.
   std::map<int64_t, CsvWindow> windows;  // By label.
   std::unordered_map<uint32_t, int64_t>
       finishing_labels;                     // By rank: the first that it did not run.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "import/csv_names.h"
 #include "import/csv_number.h"
@@ -107,6 +108,29 @@ std::vector<size_t> chosen_places(const CsvHeader& header, const ReplayOptions& 
 
 bool is_sum(double ns, double others_ns) {
   return std::abs(others_ns - ns) <= kRoundingOfSums * ns;
+}
+
+bool holds_times(std::string_view text, const CsvHeader& header, size_t place) {
+  bool has_time = false;
+  std::set<double> numbers;
+  for_each_csv_row(text, header.delimiter, [&](const CsvRow& row) {
+    if (row.line <= header.line || place >= row.cells.size()) return true;
+    std::optional<CsvNumber> read = parse_csv_number(row.cells[place], '.');
+    if (!read) read = parse_csv_number(row.cells[place], ',');
+    if (read && (read->unit.empty() || ns_per_unit(read->unit))) {
+      has_time |= !read->unit.empty() || read->value != std::floor(read->value);
+      numbers.insert(read->value);
+    }
+    return row.line < header.line + kRowsThatShowText;
+  });
+  const std::string& name = header.cells[place];
+  if (!has_time && numbers.size() > 1 && is_among(name, {"run", "program"})) {
+    throw Error(
+        "line {}: the column '{}' may be a timer, or may number the runs; leave it out with "
+        "--ignore-columns, or name all timers with --timer-columns",
+        header.line, printable(name));
+  }
+  return has_time;
 }
 
 std::vector<size_t> find_text_places(std::string_view text, const CsvHeader& header) {

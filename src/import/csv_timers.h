@@ -16,6 +16,10 @@ inline constexpr size_t kLeastMembersWithSum = 3;
 // Allows for the rounding of a file's times.
 bool is_sum(double ns, double others_ns);
 
+// Whether a column that is named like a host's or a thread's is a timer, by its first rows. Throws
+// an Error if it could be either.
+bool holds_times(std::string_view text, const CsvHeader& header, size_t place);
+
 // Of the columns that have no role, those with text and no number in the first rows.
 std::vector<size_t> find_text_places(std::string_view text, const CsvHeader& header);
 

@@ -32,30 +32,63 @@ std::string subject(const CsvHeader& header, const Region& region) {
                      printable(header.cells[header.times[0].place]));
 }
 
+// Follows each rank's timers from step to step. One may be reset as an epoch begins.
+class Rises {
+ public:
+  struct Rise {
+    double ns;  // From zero in either of these cases.
+    bool is_first;
+    bool was_reset;
+  };
+
+  explicit Rises(std::span<const int64_t> epoch_starts) : epoch_starts_(epoch_starts) {}
+
+  Rise to(const CsvTiming& timing) {
+    const Latest now = {timing.ns, std::ranges::upper_bound(epoch_starts_, step_of(timing)) -
+                                       epoch_starts_.begin()};
+    const auto [latest, is_first] = latest_.try_emplace(series_of(timing), Latest{0, now.epoch});
+    const Latest before = std::exchange(latest->second, now);
+    const bool was_reset = now.epoch != before.epoch && now.ns < before.ns;
+    return {now.ns - (was_reset ? 0 : before.ns), is_first, was_reset};
+  }
+
+ private:
+  struct Latest {
+    double ns;
+    ptrdiff_t epoch;
+  };
+
+  std::span<const int64_t> epoch_starts_;
+  std::unordered_map<int64_t, Latest> latest_;
+};
+
 // How one region's times change from step to step, over all ranks.
 struct Course {
   uint64_t rows = 0;
   uint64_t ranks = 0;
   uint64_t rises = 0;
+  uint64_t resets = 0;
   bool falls = false;
   double first_ns = 0;
   double last_ns = 0;
 
-  bool only_rises() const { return !falls && 2 * rises >= rows; }
+  // Where epochs have a step or two, any timer falls only as one begins.
+  bool only_rises() const { return !falls && 2 * rises >= rows && rises > 2 * resets; }
 };
 
-void check_none_is_running(const CsvHeader& header, std::span<const Region> regions,
+void check_none_is_running(const CsvTable& table, std::span<const Region> regions,
                            std::span<const CsvTiming> timings) {
+  const CsvHeader& header = table.header;
   std::vector<Course> courses(regions.size());
-  std::unordered_map<int64_t, double> latest_ns;
+  Rises rises(table.epoch_starts);
   for (const CsvTiming& timing : timings) {
     Course& course = courses[timing.region];
     if (course.falls) continue;
-    const auto [latest, is_first] = latest_ns.try_emplace(series_of(timing), 0);
-    const double rise_ns = timing.ns - std::exchange(latest->second, timing.ns);
+    const auto [rise_ns, is_first, was_reset] = rises.to(timing);
     ++course.rows;
     course.ranks += is_first ? 1 : 0;
-    course.rises += !is_first && rise_ns > 0 ? 1 : 0;
+    course.rises += !is_first && !was_reset && rise_ns > 0 ? 1 : 0;
+    course.resets += was_reset ? 1 : 0;
     course.falls = rise_ns < 0;
     course.first_ns += is_first ? timing.ns : 0;
     course.last_ns += rise_ns;
@@ -76,15 +109,14 @@ void check_none_is_running(const CsvHeader& header, std::span<const Region> regi
       header.has_timer_columns() ? ", or leave it out with --ignore-columns" : "");
 }
 
-void take_differences(const CsvHeader& header, std::span<const Region> regions,
+void take_differences(const CsvTable& table, std::span<const Region> regions,
                       std::span<CsvTiming> timings) {
-  std::unordered_map<int64_t, double> latest_ns;
+  Rises rises(table.epoch_starts);
   for (CsvTiming& timing : timings) {
-    const double before_ns = std::exchange(latest_ns[series_of(timing)], timing.ns);
-    timing.ns -= before_ns;
+    timing.ns = rises.to(timing).ns;
     if (timing.ns < 0) {
       throw Error("line {}: {} falls here, so it is no running total", +timing.line,
-                  subject(header, regions[timing.region]));
+                  subject(table.header, regions[timing.region]));
     }
   }
 }
@@ -175,14 +207,15 @@ void check_none_is_subtotal(const CsvHeader& header, std::span<const Region> reg
 
 }  // namespace
 
-void remove_totals(const CsvHeader& header, const ReplayOptions& options,
+void remove_totals(const CsvTable& table, const ReplayOptions& options,
                    std::vector<Region>& regions, std::vector<CsvTiming>& timings) {
-  if (options.times == "running") take_differences(header, regions, timings);
+  const CsvHeader& header = table.header;
+  if (options.times == "running") take_differences(table, regions, timings);
   if (header.exported()) return;
   // Columns of timers were checked for totals as they were read.
   const bool may_have_total_region = !options.no_totals && !header.has_timer_columns();
   if (may_have_total_region) drop_named_totals(header, options, regions, timings);
-  if (options.times.empty()) check_none_is_running(header, regions, timings);
+  if (options.times.empty()) check_none_is_running(table, regions, timings);
   if (const CsvTiming* row = may_have_total_region ? find_sum(timings, region_of) : nullptr)
     doubt_total(*row, subject(header, regions[row->region]), "the sum of the other regions");
   if (options.no_totals) return;

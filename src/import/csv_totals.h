@@ -11,7 +11,7 @@ namespace laggard::importer {
 
 // Leaves each time once. The timings are one for each step, rank and region, and in that order.
 // Throws an Error that names the column or the rows in doubt, and the flag that settles it.
-void remove_totals(const CsvHeader& header, const ReplayOptions& options,
+void remove_totals(const CsvTable& table, const ReplayOptions& options,
                    std::vector<Region>& regions, std::vector<CsvTiming>& timings);
 
 }  // namespace laggard::importer

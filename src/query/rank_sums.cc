@@ -62,9 +62,16 @@ class Progress {
   bool has_ticks(const Window& window) const {
     return window.saved() && trace_.block(window.block).cut() == Cut::kClock;
   }
+  // Work after the last end of a step makes one more, in which the other ranks missed nothing.
+  bool ends_in_output() const {
+    return std::ranges::any_of(trace_.departures(), [&](const Departure& of) {
+      return !of.died && of.step + 1 == trace_.steps();
+    });
+  }
   // That of its first steps.
   double length_of(const Window& window, uint64_t steps) const {
     if (has_ticks(window)) return wall_ns(trace_.times(window).first(steps));
+    if (steps > 0 && window.steps.first + steps == trace_.steps() && ends_in_output()) --steps;
     return window.saved() ? own_step_ns_ * static_cast<double>(steps) : 0;
   }
   double at(uint64_t step) const {
@@ -88,7 +95,8 @@ void make_up_for_absence(const Trace& trace, const Selection& selection,
   const Progress progress(trace, trace.windows(selection.steps));
   for (size_t place = 0; const uint32_t rank : selection.rank_list()) {
     const double own = progress.of_rank(rank);
-    sums_ns[place++] *= own > 0 ? progress.whole() / own : 0;
+    if (own < progress.whole()) sums_ns[place] *= own > 0 ? progress.whole() / own : 0;
+    ++place;
   }
 }
 

@@ -181,6 +181,22 @@ bool steps_are_alike(const RunProfile& a, const RunProfile& b) {
   return alike(a_ns, b_ns) || alike(a_ns * a.ranks, b_ns * b.ranks) || !totals_are_alike(a, b);
 }
 
+// The average of the steps that the other run got to, if that was cut short before this one's end.
+// Otherwise a set-up, or any other phase, would weigh more in one of them.
+std::optional<double> shared_step_ns(const RunProfile& run, const RunProfile& other,
+                                     WallSource source) {
+  if (!other.cut_short || other.covered.first != run.covered.first ||
+      other.covered.end() >= run.covered.end())
+    return std::nullopt;
+  double ns = 0, steps = 0;
+  for (const RunProfile::Row& row : run.rows) {
+    if (row.steps.first >= other.covered.end()) break;
+    ns += time_of(row, source);
+    steps += static_cast<double>(row.steps.count);
+  }
+  return steps > 0 ? std::optional(ns / steps) : std::nullopt;
+}
+
 auto named(std::vector<RegionChange>& regions, const std::string& name) {
   return std::ranges::find(regions, name, [](const RegionChange& of) { return of.region.name; });
 }
@@ -311,6 +327,11 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
                              ? (ns + run.timed_gap_ns) / (run.saved_steps + run.timed_gap_steps)
                              : ns / run.saved_steps;
     total.ns[side] = each_step.ns[side] * run.steps() + after_steps.ns[side];
+    total.doubt_ns += run.unlisted_tail_ns;
+    if (!by_busiest) {
+      each_step.ns[side] = shared_step_ns(run, runs[1 - side], run.source(by_wall_clock))
+                               .value_or(each_step.ns[side]);
+    }
     if (!by_wall_clock) {
       total.ns[side] += after_steps.ns[side] = run.all_regions.tail_ns;
       const double doubt_ns = by_busiest ? 0 : sum_of(run.rows, &RunProfile::Row::doubt_ns);

@@ -132,6 +132,11 @@ Section notes_section(const Comparison& comparison) {
     };
     for (const std::string& gap : run.gaps) note(gap);
     if (run.gap_steps > 0) note("Its regions' totals count each step in a gap as an average one.");
+    if (run.unlisted_tail_ns > 0) {
+      note(fmt::format(
+          "The group may have gone on for up to {} more: other ranks fill the lists of tails.",
+          duration_text(run.unlisted_tail_ns)));
+    }
     if (run.decoded) note("A group's figures are estimates, from decoded values.");
     if (-comparison.outside.ns[side] > kTellingOverlap * comparison.total.ns[side])
       note("Its regions overlap, so they and their differences come to more than the total.");

@@ -43,16 +43,22 @@ void add_tails(const query::Trace& trace, const std::vector<RankRange>& peers, R
   const bool is_all = run.ranks == trace.ranks();
   const Endings& endings = trace.endings();
   std::map<uint32_t, double> of_rank_ns;
+  double unlisted_ns = 0;
   for (const Tail& tail : endings.tails) {
     double listed_ns = 0, own_ns = 0;
+    uint32_t own_ranks = 0;
     for (const auto [rank, ns] : tail.longest) {
       listed_ns += static_cast<double>(ns);
       if (overlap(peers, {{rank, 1}}).empty()) continue;
       own_ns += static_cast<double>(ns);
       of_rank_ns[rank] += static_cast<double>(ns);
+      ++own_ranks;
     }
     const auto sum_ns = static_cast<double>(tail.sum_ns);
     run.lists_all_tails &= sum_ns - listed_ns < kWayOutNs;
+    if (own_ranks == 0)
+      unlisted_ns += std::min<double>(sum_ns - listed_ns,
+                                      tail.longest.empty() ? tail.sum_ns : tail.longest.back().ns);
     const double mean_ns = (is_all ? sum_ns : own_ns) / run.ranks;
     run.all_regions.tail_ns += mean_ns;
     run.work.tail_ns += tail.wait ? 0 : mean_ns;
@@ -64,6 +70,7 @@ void add_tails(const query::Trace& trace, const std::vector<RankRange>& peers, R
           RunProfile::Sums{.tail_ns = mean_ns});
     }
   }
+  if (!is_all && unlisted_ns >= kWayOutNs) run.unlisted_tail_ns = unlisted_ns;
   run.lacks_tails =
       (!is_all && !run.lists_all_tails) || !overlap(endings.lost_tails, peers).empty();
   if (run.covered_ns.count == 0) return;  // There is no clock, or the steps end in a gap.

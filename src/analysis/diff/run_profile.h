@@ -89,6 +89,7 @@ struct RunProfile {
   std::optional<double> to_finish_ns;
   bool lists_all_tails = true;  // If not, the first of those is a guess.
   bool lacks_tails = false;     // Their sums are too low.
+  double unlisted_tail_ns = 0;  // A group's longest tail may be longer by so much.
 
   std::vector<Unreadable> unreadable;
   std::vector<std::string> gaps;  // Those, and whatever else is missing, in words.
