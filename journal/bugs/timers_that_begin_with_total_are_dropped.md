@@ -6,6 +6,6 @@
 
 **Cause** `without_totals` in csv_timers.cc goes by a name's first word alone. region_named_total_energy_is_dropped was mended only for rows. This comes from reading the code.
 
-**Fix** It is still open.
+**Fix** A total with a further word of its own is refused by name, unless the timers make up half to all of it. Refusing by the name alone failed: `Total T_USED` is a true total.
 
 **Test** `tests/bugs/import/timers_that_begin_with_total_are_dropped.py`.

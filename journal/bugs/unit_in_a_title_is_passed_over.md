@@ -6,6 +6,6 @@
 
 **Cause** `take_title` heeds only units under a second, and `words_of` does not split at `=` or `:`. This comes from reading the code.
 
-**Fix** It is still open.
+**Fix** A title is also split at `=` and `:`, and any unit but seconds makes `replay` ask for `--time-unit`.
 
 **Test** `tests/bugs/import/unit_in_a_title_is_passed_over.py`.

@@ -251,7 +251,7 @@ CsvHeader find_csv_header(std::string_view text, const ReplayOptions& options) {
           "and --timer-columns reads a column for each timer",
           header.line);
     header.text_places = find_text_places(text, header);
-    header.times = find_timers(header, options);
+    header.times = find_timers(text, header, options);
     return header;
   }
   header.times = {{*header.places[kTime], choose_unit(header, options)}};

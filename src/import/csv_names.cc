@@ -127,6 +127,20 @@ bool names_a_total(const std::string& name) {
          (names_a_timer(name) && std::ranges::count(kWholes, words[0]) > 0);
 }
 
+bool names_the_total_of_a_part(const std::string& name) {
+  const auto is_general = [](const std::string& word) {
+    return has_word_total(word) || names_the_time(word) || names_the_time(word + "time") ||
+           word == "in" || word == "per" || std::ranges::count(kWholes, word) > 0;
+  };
+  return has_word_total(name) && !std::ranges::all_of(words_of(name), is_general);
+}
+
+bool title_names_a_unit(std::string title) {
+  std::ranges::replace_if(title, boost::is_any_of("=:#"), ' ');
+  return unit_of_timer(title).value_or(kNsPerSecond) != kNsPerSecond ||
+         plain_name(title).ends_with("unitmin") || title.ends_with(" in min");
+}
+
 bool names_a_whole_step(const std::string& name) {
   const std::vector<std::string> words = words_of(name);
   return words.size() == 1 && (words[0] == "timestep" || std::ranges::count(kWholes, words[0]) > 0);

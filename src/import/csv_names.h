@@ -22,6 +22,10 @@ bool names_a_statistic(const std::string& name);
 bool names_a_timer(const std::string& name);
 // Such as "Total (s)", "step_time" or "mean", which is made from the other columns.
 bool names_a_total(const std::string& name);
+// Such as "total_comm_s", which may be all of one timer. Not so "total wall time".
+bool names_the_total_of_a_part(const std::string& name);
+// Whether a title such as "Timings in minutes" or "# unit=ms" has another unit than seconds.
+bool title_names_a_unit(std::string title);
 // Such as "step", "Iteration" or "timestep", which may enclose the other regions.
 bool names_a_whole_step(const std::string& name);
 // Such as "Total (s)" or "overall".

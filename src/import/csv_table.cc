@@ -113,7 +113,7 @@ class Reading {
   // Sorting a file moves its header down. But a table of settings may stand above it too.
   void take_title(Cells cells) {
     for (const std::string_view text : cells) {
-      if (unit_in_name(std::string(text)).value_or(1e9) < 1e9) title_with_unit_ = line_;
+      if (title_names_a_unit(std::string(text))) title_with_unit_ = line_;
     }
     const auto is_number = [&](std::optional<size_t> place) {
       return is_csv_number(cell(cells, place));

@@ -53,6 +53,34 @@ std::vector<size_t> without_totals(const CsvHeader& header, const ReplayOptions&
   return places;
 }
 
+std::optional<CsvNumber> number_at(const CsvRow& row, size_t place) {
+  if (place >= row.cells.size()) return std::nullopt;
+  const std::optional<CsvNumber> read = parse_csv_number(row.cells[place], '.');
+  return read ? read : parse_csv_number(row.cells[place], ',');
+}
+
+// Such a column is only a total if the timers make up most of it, and no more.
+void check_totals_of_parts(std::string_view text, const CsvHeader& header,
+                           std::span<const size_t> timers) {
+  for (const size_t place : header.spare_places) {
+    const std::string& name = header.cells[place];
+    if (!names_the_total_of_a_part(name) || std::ranges::count(timers, place) > 0) continue;
+    double ns = 0, timers_ns = 0;
+    for_each_csv_row(text, header.delimiter, [&](const CsvRow& row) {
+      if (row.line <= header.line) return true;
+      const auto ns_at = [&](size_t at) {
+        return number_at(row, at).value_or(CsvNumber{}).value *
+               unit_of_timer(header.cells[at]).value_or(unit_of_timer(name).value_or(1));
+      };
+      ns += ns_at(place);
+      timers_ns += sum_of(timers, ns_at);
+      return row.line < header.line + kRowsThatShowText;
+    });
+    if (ns > 0 && !is_sum(ns, timers_ns) && (timers_ns > ns || 2 * timers_ns < ns))
+      doubt_timer(header, name, "it is named like a total, but is not that of the other columns");
+  }
+}
+
 // Beside "data_time" and "advect (ms)", a bare "loss" is hardly a time.
 void check_names(const CsvHeader& header, const std::vector<std::string>& names) {
   const auto the_time = std::ranges::find_if(names, names_the_time);
@@ -114,9 +142,8 @@ bool holds_times(std::string_view text, const CsvHeader& header, size_t place) {
   bool has_time = false;
   std::set<double> numbers;
   for_each_csv_row(text, header.delimiter, [&](const CsvRow& row) {
-    if (row.line <= header.line || place >= row.cells.size()) return true;
-    std::optional<CsvNumber> read = parse_csv_number(row.cells[place], '.');
-    if (!read) read = parse_csv_number(row.cells[place], ',');
+    if (row.line <= header.line) return true;
+    const std::optional<CsvNumber> read = number_at(row, place);
     if (read && (read->unit.empty() || ns_per_unit(read->unit))) {
       has_time |= !read->unit.empty() || read->value != std::floor(read->value);
       numbers.insert(read->value);
@@ -150,11 +177,13 @@ std::vector<size_t> find_text_places(std::string_view text, const CsvHeader& hea
                   [&](size_t place) { return has_text[place] && !has_number[place]; });
 }
 
-std::vector<CsvColumnOfTimes> find_timers(const CsvHeader& header, const ReplayOptions& options) {
+std::vector<CsvColumnOfTimes> find_timers(std::string_view text, const CsvHeader& header,
+                                          const ReplayOptions& options) {
   const bool chosen = !options.timer_columns.empty();
   const std::vector<size_t> places =
       chosen ? chosen_places(header, options) : without_totals(header, options);
   if (places.empty()) throw Error("line {}: no column holds a timer", header.line);
+  if (!chosen) check_totals_of_parts(text, header, places);
   if (!chosen)
     check_names(header, mapped(places, [&](size_t place) { return header.cells[place]; }));
   return mapped(places, [&](size_t place) {

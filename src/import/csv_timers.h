@@ -24,7 +24,8 @@ bool holds_times(std::string_view text, const CsvHeader& header, size_t place);
 std::vector<size_t> find_text_places(std::string_view text, const CsvHeader& header);
 
 // Goes by the names of the columns that have no role.
-std::vector<CsvColumnOfTimes> find_timers(const CsvHeader& header, const ReplayOptions& options);
+std::vector<CsvColumnOfTimes> find_timers(std::string_view text, const CsvHeader& header,
+                                          const ReplayOptions& options);
 
 // Throws an Error if the timers' names leave room for a unit, so that seconds must not be assumed.
 void check_names_lack_unit(const CsvHeader& header);
