@@ -8,7 +8,8 @@
 job's end.
 
 **Fix** The root saves all whole steps, and the coordinator copies them into the trace's file, which the final trace
-replaces. If the job is killed instead, that file reads as unfinished. If saving is stuck at that moment too, the run is
+replaces. If the job is killed instead, that file stays.
+A plain copy without an end was tried first, but readers exit with 1 on that. If saving is stuck at that moment too, the run is
 still ended, since only that gets the rows on disk in time.
 
 **Test** `signals/warning_while_slurm_is_silent_ends_the_trace`.

@@ -18,7 +18,6 @@
 #include "launch/process/signal_relay.h"
 #include "launch/protocol/timing.h"
 #include "launch/site/mpirun.h"
-#include "query/trace.h"
 #include "store/client.h"
 
 namespace laggard::launch {
@@ -57,7 +56,7 @@ void make_room_for_tracer() {
 bool is_written(const wire::Launch& launch) {
   return launch.assignment().has_outcome() ||
          (store::is_trace_of(launch.out(), launch.run(), launch.identity()) &&
-          query::Trace::open_file(launch.out()).ended());
+          !is_interim_trace(launch, launch.out()));
 }
 
 // Until there is a coordinator and its standby, this child does all anew if `laggard run` is

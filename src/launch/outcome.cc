@@ -42,6 +42,13 @@ std::vector<fs::path> store_folders_of(const wire::Launch& launch) {
   return folders;
 }
 
+// Its existence tells an interim trace from a final one, or from one that the user has made.
+fs::path interim_mark(const wire::Launch& launch, const fs::path& trace) {
+  std::error_code absent;
+  return WorkFolder{launch.folder()}.logs() /
+         fmt::format("interim-{}", fs::file_size(trace, absent));
+}
+
 class TraceWriter {
  public:
   TraceWriter(const wire::Launch& launch, const fs::path& secret_file)
@@ -79,10 +86,18 @@ class TraceWriter {
     });
   }
 
+  // The run stays open on the stores.
   void write_interim() {
     if (launch_.out().empty()) return;
     write_file(launch_.out(), [&](const fs::path& draft) {
-      store::save_trace_file(cluster_, launch_.run(), draft);
+      salvage::complete_run({.run = launch_.run(),
+                             .identity = launch_.identity(),
+                             .folders = store_folders_of(launch_),
+                             .cluster = cluster_,
+                             .out = draft,
+                             .makes_do = true},
+                            KeptRows());
+      fs::create_directories(interim_mark(launch_, draft));
     });
   }
 
@@ -137,15 +152,14 @@ class TraceWriter {
            query::Trace::open_file(trace).state() != "closed";
   }
 
-  bool is_interim(const fs::path& trace) const {
-    return is_own(trace) && !query::Trace::open_file(trace).ended();
-  }
+  bool is_interim(const fs::path& trace) const { return is_interim_trace(launch_, trace); }
 
   // An interim trace is the only file that is ever replaced.
   fs::path write_file(const fs::path& wanted, const std::function<void(const fs::path&)>& write) {
     const auto is_own_trace = std::bind_front(&TraceWriter::is_own, this);
-    fs::path out = take_name(
-        wanted, [&](const fs::path& path) { return first_free(path) == path || is_own(path); });
+    fs::path out = take_name(wanted, [&](const fs::path& path) {
+      return first_free(path) == path || is_interim(path) || is_own(path);
+    });
     if (!is_interim(out)) return write_under_free_name(wanted, is_own_trace, write);
     const fs::path draft = private_name(out);
     std::error_code is_gone;
@@ -253,6 +267,11 @@ class TraceWriter {
 
 wire::Outcome write_trace_of(const wire::Launch& launch, const fs::path& secret_file) {
   return TraceWriter(launch, secret_file).write();
+}
+
+bool is_interim_trace(const wire::Launch& launch, const fs::path& trace) {
+  return store::is_trace_of(trace, launch.run(), launch.identity()) &&
+         format::has_appeared(interim_mark(launch, trace));
 }
 
 void write_interim_trace_of(const wire::Launch& launch, const fs::path& secret_file) {

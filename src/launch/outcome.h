@@ -21,5 +21,6 @@ std::string how_to_complete(const wire::Launch& launch, const std::filesystem::p
 
 // As Platform::write_interim_trace. Throws if it fails.
 void write_interim_trace_of(const wire::Launch& launch, const std::filesystem::path& secret_file);
+bool is_interim_trace(const wire::Launch& launch, const std::filesystem::path& trace);
 
 }  // namespace laggard::launch
