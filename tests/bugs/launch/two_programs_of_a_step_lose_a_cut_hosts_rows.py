@@ -5,7 +5,7 @@ beside the trace, but both traces have only gaps, also after the printed `close`
 Promise: L8, the trace follows from the kept rows, and the printed `close` completes it.
 Trigger: a firewall on n2 drops the tracer's ports from before the first program. CONTROL=1 has the same firewall, and
 an srun for each program.
-Cause: `hosts_that_complete` finds both of the host's files under the step's name, so has its rank twice, and takes none.
+Cause: `hosts_that_complete` finds both of the host's files under the step's name, has its rank twice, and takes none.
 """
 import time
 from pathlib import Path
