@@ -37,7 +37,7 @@ net::Time longer_than_a_step(const Pace& own) {
 // for most of its life, as in a first step that is slow.
 bool starts_slowly(const RingStatus& status) {
   const net::Time age(status.pace.known_ns - status.pace.opened_ns);
-  if (status.state != ProcessState::kRunning || status.pace.steps > 0 || status.open_region < 0 ||
+  if (status.state == ProcessState::kFinished || status.pace.steps > 0 || status.open_region < 0 ||
       age >= kPatienceWithNextStep || 2 * net::Time(status.open_for_ns) < age)
     return false;
   const std::vector<Region> regions = unpack_regions(status.regions);
@@ -73,7 +73,8 @@ wire::Pace pace_of(const RingStatus& status) {
   const net::Time since_step(own.known_ns - own.last_step_end_ns);
   wire::Pace::Count& fewest = runs ? *pace.mutable_fewest_running() : *pace.mutable_fewest_ended();
   fewest = *pace.mutable_most() = count_of(status);
-  if (runs) fewest.set_longest_step_ns(std::max(own.lengths.longest_ns, since_step.count()));
+  if (!fewest.died())
+    fewest.set_longest_step_ns(std::max(own.lengths.longest_ns, since_step.count()));
   // One that died may have hung first, and then its steps ended when it did.
   if (!fewest.died() || fewest.is_off_steps()) fewest.set_at_ns(own.known_ns);
 

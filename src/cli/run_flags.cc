@@ -65,7 +65,7 @@ void add_run_flags(CLI::App& app, tree::RunSettings& settings) {
   add_number(app, "--block-seconds", 1, kYearSeconds, settings.block_seconds,
              "Save a shorter block after this long [120]");
   add_number(app, "--deadline-seconds", 1, kYearSeconds, settings.deadline_seconds,
-             "Give up on missing rows after this long [when the rings are nearly full]")
+             "Give up on missing rows after this long [only once the other ranks end]")
       ->each([&settings](const std::string&) { settings.waits_while_rings_last = false; });
   add_number(app, "--tile-ranks", 1, 8192, settings.tile_ranks,
              "Ranks in a tile [1024, or 2048 from 32768 ranks up]");

@@ -32,6 +32,8 @@ constexpr net::Time kFirstBackoff = milliseconds(100);
 constexpr int kMostDoublings = 5;
 // To start again would only make a slow disk sync another promise.
 constexpr net::Time kLongestSync = std::chrono::seconds(30);
+// Longer than any disk that works takes for a record.
+constexpr net::Time kStuck = std::chrono::seconds(8);
 // A store answers each part of a piece, so on a thin link both ends still hear from each other.
 constexpr uint64_t kPartBytes = 64 << 10;
 
@@ -63,6 +65,9 @@ struct Link {
   // know who leads.
   uint64_t piece_serial = 0;
   uint64_t lease_serial = 0;
+  // The furthest that it has come in this append: records committed, and voted for, and bytes
+  // taken.
+  std::array<uint64_t, 3> furthest{};
 };
 
 }  // namespace
@@ -163,6 +168,12 @@ struct Proposer::State {
   void note_status(const Status& status, std::optional<uint64_t> promised_before) {
     Link& link = links[status.index()];
     link.heard_at = io.now();
+    const std::array<uint64_t, 3> place{status.state().committed().records(),
+                                        records_with_vote(status.state()), status.received()};
+    if (place > link.furthest) {
+      link.furthest = place;
+      moved_at = io.now();
+    }
     const uint64_t promised = status.state().promised();
     const bool has_risen = promised > promised_before.value_or(promised);
     if (phase != Phase::kPolling || !(has_risen || status.promising())) return;
@@ -390,6 +401,7 @@ struct Proposer::State {
   Phase phase = Phase::kIdle;
   net::Time phase_since{};
   net::Time challenged_at = net::kAtOnce;
+  net::Time moved_at{};  // When the append began, or a store last got further with it.
   int lost_records = 0;
   int failed_rounds = 0;  // Its own and its rivals', in this campaign.
   net::Time backoff = kFirstBackoff;
@@ -485,6 +497,7 @@ void Proposer::discount_pause(net::Time pause) {
   if (state_->phase <= Phase::kPolling) return;
   for (Link& link : state_->links) link.heard_at += pause;
   state_->phase_since += pause;
+  state_->moved_at += pause;
 }
 
 void Proposer::campaign(net::Time head_start) {
@@ -542,7 +555,16 @@ void Proposer::append(std::string_view manifest, std::string body, bool last) {
                     state.io.now() + kHeadStart};
   state.excuse_silence();
   state.appending = true;
+  state.moved_at = state.io.now();
+  for (Link& link : state.links) link.furthest = {};
   for (uint32_t store = 0; store < kStores; ++store) state.feed(store);
+}
+
+bool Proposer::is_stuck() const {
+  const net::Time since = state_->io.now() - std::max(kStuck, 2 * state_->patience);
+  return state_->appending && state_->moved_at <= since &&
+         std::ranges::any_of(state_->links,
+                             [&](const Link& link) { return link.heard_at <= since; });
 }
 
 bool Proposer::appending() const { return state_->appending; }

@@ -61,6 +61,9 @@ class Proposer final : public net::Node, public LogWriter {
   // the role is still kLeading. A `body` with room for the whole record is not copied.
   void append(std::string_view manifest, std::string body, bool last) override;
   bool appending() const override;
+  // Whether the record has long got no further, while some store does not answer. Another may be
+  // unable to write, and a different leader may reach the silent one.
+  bool is_stuck() const;
   // Finds out now, and not with the next record, whether it still has two stores.
   void check_stores();
 

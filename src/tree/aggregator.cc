@@ -110,7 +110,8 @@ void Aggregator::on_tick() {
   follow_election();
   if (root_) {
     root_->on_tick();
-    election_.lead(root_->is_isolated(), root_->hears_most(), plan_.ended(), now);
+    election_.lead(root_->is_isolated() || log_.is_stuck(), root_->hears_most(), plan_.ended(),
+                   now);
     if (root_->is_guest() && election_.give_way(now)) {
       spdlog::error("the run '{}' is another job's; each launch needs a new name", cluster_.run);
     } else if (root_->is_fruitless() && election_.give_way(now)) {
@@ -341,7 +342,8 @@ void Aggregator::reply_to_root(bool only_with_news) {
   if (wanted_footing_ && !plan_.wire().has_footing())
     *reply.mutable_wanted_footing() = *wanted_footing_;
   const bool has_news = !reply.suspects().empty() || flush_through_ > plan_.released() ||
-                        reply.has_wanted_footing() || reply.needs_clock();
+                        (stopping_ && plan_.wire().has_fallback()) || reply.has_wanted_footing() ||
+                        reply.needs_clock();
   if (has_news || !only_with_news) to_aggregator(plan_.wire().root(), std::move(message));
 }
 

@@ -85,16 +85,15 @@ def two_stores(trial, run):
 
 
 def longer_than_rings(trial):
-    """First all aggregators are out, so that recorders drop rows. Then one agent is, and the others must go on."""
+    """First all aggregators are out, so that recorders drop rows. Then one agent is, which costs no more."""
     run = FullRun(trial, trial.draw, steps=400, block_steps=16, ring_rows=96)
     run.sleep_until_step(40)
     run.excuse(["ring_full"], first_step=run.progress()[1] + 96)
     trial.endure("all aggregators", all_aggregators(trial, run), 130)
     agent = trial.draw.choice(run.agents)
-    run.excuse(["missing"], run.ranks_of(agent))
     with faults.cut_off(trial, agent):
         trial.sleep(130)
-        trial.require(run.progress()[1] > run.progress()[0], "stuck: no gap was marked while the agent was out")
+        trial.require(run.progress()[1] == run.progress()[0], "needless gap: rows that the rings hold were given up")
     trial.heal("an agent")
 
 

@@ -11,7 +11,7 @@ laggard_test(simulation_test
                      failover_test.cc launches_test.cc log_test.cc simulation_test.cc
                      lost_hosts_test.cc many_hosts_test.cc own_leaf_test.cc prober_test.cc replacements_test.cc
                      ends_test.cc job_ends_test.cc ticks_test.cc segments_test.cc uncodable_test.cc
-                     only_copies_test.cc
+                     only_copies_test.cc outages_test.cc
              LIBRARIES laggard_sim)
 
 # Sanitizers make a seed some twenty times slower.
@@ -35,6 +35,7 @@ add_test(NAME simulation.rough_counts COMMAND simulation --rough --counts --coun
 add_test(NAME simulation.no_deadline COMMAND simulation --no-deadline --count ${seeds_per_test})
 add_test(NAME simulation.rough_no_deadline
          COMMAND simulation --rough --no-deadline --count ${seeds_per_test})
+add_test(NAME simulation.rough_seed_92001443 COMMAND simulation --rough --seed 92001443)
 # Each once found a rare fault. A seed's run changes with the simulation, so named tests guard those faults.
 foreach(seed 51316 3001836 3014792 78000449 700079599 700084320 700094897 880011700 910046128)
   add_test(NAME simulation.seed_${seed} COMMAND simulation --seed ${seed})

@@ -168,8 +168,6 @@ void Application::hand_in_row(Process& process) {
   if (random.one_in(2'000))
     hosts_[process.host].clock.calendar_ahead += random.between(0h, 2h) - 1h;
   process.hand_in(ns);
-  const uint64_t released = strides_[process.rank].released;
-  deepest_backlog_ = std::max(deepest_backlog_, step + 1 - std::min(step, released));
 }
 
 // All timed processes act at the same moments, as ranks do that wait for each other.

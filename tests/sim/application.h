@@ -51,7 +51,6 @@ class Application {
   bool has_open_ends() const;
   uint64_t longest_steps() const;
   // The most rows that any ring has ever held or dropped past its released step.
-  uint64_t deepest_backlog() const { return deepest_backlog_; }
 
   static std::string host_name(uint32_t host) { return "host" + std::to_string(host); }
 
@@ -84,7 +83,6 @@ class Application {
     uint64_t count = 0;
   };
   std::vector<Stride> strides_;
-  uint64_t deepest_backlog_ = 0;
 };
 
 }  // namespace laggard::sim

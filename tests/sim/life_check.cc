@@ -11,15 +11,22 @@ constexpr Time kLostWithAHost = 3s;
 }  // namespace
 
 bool Evidence::may_be_cut_short() const {
-  const auto outlasts_faults = [&](uint32_t rank) {
-    const Process& process = processes()[rank];
-    return !process.has_known_end() || process.clock.time_at(process.end_ns) > faults.ended_at;
-  };
+  const Time deadline = std::chrono::seconds(scenario.settings.deadline_seconds);
+  // All of its ranks have, or all but those that start more than the deadline after that.
   const auto has_ended = [&](const Host& host) {
-    return !host.ranks.empty() && std::ranges::none_of(host.ranks, outlasts_faults);
+    std::optional<Time> ended_at;
+    Time next_start = Time::max();
+    for (const uint32_t rank : host.ranks) {
+      const Process& process = processes()[rank];
+      if (process.has_known_end() && process.clock.time_at(process.end_ns) <= faults.ended_at) {
+        ended_at = std::max(ended_at.value_or(0s), process.clock.time_at(process.end_ns));
+      } else {
+        next_start = std::min(next_start, process.part.starts_at);
+      }
+    }
+    return ended_at && *ended_at + deadline < next_start;
   };
-  return std::chrono::seconds(scenario.settings.deadline_seconds) < faults.ended_at &&
-         std::ranges::any_of(application.hosts(), has_ended);
+  return deadline < faults.ended_at && std::ranges::any_of(application.hosts(), has_ended);
 }
 
 bool Evidence::has_true_times() const {

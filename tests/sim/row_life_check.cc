@@ -99,9 +99,7 @@ class RowLifeCheck final : public LifeCheck {
     if (is_true) return;
     require(gap.cause == Cause::MISSING, "step {} is a gap for a false reason: {}", step,
             gap.reason());
-    const bool rings_filled = evidence_.application.deepest_backlog() > scenario.ring_rows * 3 / 4;
-    require(is_lacking || may_have_gone || (rings_filled && !scenario.patient) ||
-                evidence_.is_overdue(first_ended),
+    require(is_lacking || may_have_gone || evidence_.is_overdue(first_ended),
             "step {} was given up although its rows could have waited", step);
   }
 

@@ -17,7 +17,7 @@ using State = Truth::State;
 
 // Half a tick of rounding on each of two hosts, a tick of drift, and a message's way.
 constexpr Time kTicksAgreeWithin = 50ms;
-// Rows are not given up for the sake of a ring that is emptier than this.
+// A ring that is emptier than this drops no row.
 constexpr double kPressedRing = 0.25;
 // Until then a ring's ticks are too short to lie across the run's by much.
 constexpr Time kLateAgent = 1s;
@@ -38,6 +38,13 @@ int64_t added_until(const Process& process, int64_t ns) {
 
 int64_t last_step_end_ns(const Process& process) {
   return process.steps.empty() ? process.start_ns : process.steps.back().end_ns;
+}
+
+// The manual promises steps only for one stay of under two minutes in a work region.
+bool hangs_like_a_server(const Process& process) {
+  return process.part.fate == Fate::kHangs &&
+         (process.calls.empty() || process.calls.back().region == kWaitRegion ||
+          Time(process.end_ns - process.start_ns) >= 2min);
 }
 
 class TimedLifeCheck final : public LifeCheck {
@@ -140,11 +147,10 @@ class TimedLifeCheck final : public LifeCheck {
   bool has_equal_steps() const {
     const Scenario& scenario = evidence_.scenario;
     const auto is_equal = [](Phase phase) { return phase.gait == Phase::Gait::kEqual; };
-    // One that hangs before its first step is like a server, which marks none.
+    // One that hangs before its first step is like a server, unless it is killed there at its work.
     const auto leaves_the_choice = [](const Process& process) {
       return process.part.windows != Windows::kClock && process.part.marks_steps &&
-             ((process.has_known_end() && process.part.fate != Fate::kHangs) ||
-              !process.steps.empty());
+             ((process.has_known_end() && !hangs_like_a_server(process)) || !process.steps.empty());
     };
     return !scenario.rough && std::ranges::all_of(scenario.phases, is_equal) &&
            std::ranges::all_of(processes_, leaves_the_choice);
@@ -358,10 +364,8 @@ class TimedLifeCheck final : public LifeCheck {
     if (is_true && (gap.cause != Cause::RING_FULL || may_fill)) return;
     require(gap.cause == Cause::MISSING, "step {} is a gap for a false reason: {}",
             window.steps.first, gap.reason());
-    const bool rings_filled = std::ranges::any_of(
-        processes_, [](const Process& each) { return each.fullest >= kPressedRing; });
     const bool has_late_ranks = !evidence_.has_true_times();
-    require(may_fill && (rings_filled || evidence_.is_overdue(reached()) ||
+    require(may_fill && (evidence_.is_overdue(reached()) ||
                          (has_late_ranks && evidence_.scenario.settings.deadline_seconds < 900)),
             "step {} was given up although its rows could have waited", window.steps.first);
   }

@@ -60,7 +60,7 @@ uint64_t choose_ring_bytes(const Source& source, const SimulationOptions& option
       source.steps() / (options.recording.settings.budget_bytes / window_bytes + 1);
   rows = std::max(rows,
                   std::min({4 * window_steps, uint64_t{2} * kMaxWideBlockSteps, affordable / 4}));
-  // The root starts to hurry when a ring is nearly full, so leave room even in a short run.
+  // A block has at most half a ring, so leave room even in a short run.
   return bytes_for(std::min(rows, 2 * source.steps() + 16));
 }
 

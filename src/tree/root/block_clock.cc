@@ -10,6 +10,8 @@ namespace {
 
 // A leaf holds two blocks. With 40 regions, this many rows are 200 MB.
 constexpr uint64_t kMostRowsInATile = 1'000'000;
+// From the end of the ranks that are heard. `laggard run` gives the others 30 s.
+constexpr net::Time kBeforeAbandonment = 20s;
 
 }  // namespace
 
@@ -69,7 +71,8 @@ void BlockClock::review_schedule(uint32_t ranks, net::Time now) {
                       .run_is_over = is_over,
                       .gives_up_on_rows = is_over || overdue_end(now) > at_.settled,
                       .is_in_debt = at_.is_in_debt,
-                      .is_hurrying = is_hurrying()},
+                      .is_hurrying = is_hurrying(),
+                      .copies_may_go = copies_may_go(now)},
                      now);
   if (advice.hurry) flush_wishes_.insist_on(std::min(at_.whole_end(), advice.save_below));
   if (!advice.change) {
@@ -85,6 +88,15 @@ void BlockClock::review_schedule(uint32_t ranks, net::Time now) {
   flush_wishes_.forget_steps();
   hangs_.forget_steps(now);
   patience_.excuse_until(now);
+}
+
+bool BlockClock::copies_may_go(net::Time now) const {
+  if (heard_of_stop_at_ > now - kFailure) return true;
+  const wire::Progress& progress = at_.progress;
+  if (!is_supervised_ || progress.active() > 0 || !progress.some_ended()) return false;
+  // Steps are worth the wait, unless the job was killed and has only seconds left.
+  const bool has_steps = !schedule().by_clock() && progress.recorded() > at_.settled;
+  return !has_steps || progress.died() || now - patience_.active_at() >= kBeforeAbandonment;
 }
 
 void BlockClock::widen_to(uint64_t steps) {
@@ -164,6 +176,17 @@ std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
   order.cut = keeper_.cut_for_ledger();
   order.program_steps = schedule().mark_of(end).own_steps;
   return order;
+}
+
+// A leaf holds two blocks, so after a gap of that length it has no row of a rank that stayed
+// silent.
+uint64_t BlockClock::unheard_end(net::Time now) const {
+  const wire::Progress& progress = at_.progress;
+  const uint64_t held_steps = uint64_t{2} * std::max(widest_block_steps_, kBlockSteps);
+  const bool lacks_all = progress.running() > progress.active() && progress.silent() > 0 &&
+                         progress.silent_from() <= at_.settled &&
+                         at_.settled >= at_.saved_through + held_steps;
+  return lacks_all ? std::min(overdue_end(now), keeper_.advice().save_below) : 0;
 }
 
 // A block takes about as long however few steps it has. So a run that has fallen behind joins short

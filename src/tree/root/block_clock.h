@@ -29,6 +29,9 @@ class BlockClock {
 
   void observe(const wire::Progress& progress, net::Time now);
   void set_resting(bool is_resting) { at_.is_resting = is_resting; }
+  void note_stopping_aggregator(net::Time now) { heard_of_stop_at_ = now; }
+  // `laggard run` kills the aggregators of a run that cannot end, without a request to stop.
+  void set_supervised(bool is_supervised) { is_supervised_ = is_supervised; }
   // Every step below is saved or marked as a gap.
   void settle(uint64_t steps);
   // With each record. `is_in_debt` if the budget's pace has no room to spare for another like it.
@@ -50,6 +53,9 @@ class BlockClock {
   uint64_t full_block_steps() const;
 
   std::optional<BlockOrder> due_block(net::Time now) const;
+  // The end of the overdue steps that are known to lack the rows of a silent rank, without a
+  // census.
+  uint64_t unheard_end(net::Time now) const;
   // Whether a block is to close early, as soon as its steps are whole.
   bool is_hurrying() const { return flush_wishes_.is_pending(at_) || hangs_.wants_ticks(at_); }
   bool run_is_over(net::Time now) const { return patience_.run_is_over(at_, now); }
@@ -57,12 +63,14 @@ class BlockClock {
   bool is_time_for_last_cut(net::Time now) const;
 
  private:
+  // Whether the leaves, with their copies of a silent host's rows, may soon be gone.
+  bool copies_may_go(net::Time now) const;
   // The most that a block can have.
   uint64_t most_block_steps() const;
   // Of a full block, or of several if they are long overdue.
   uint64_t backlog_end(net::Time now) const;
   uint64_t overdue_end(net::Time now) const {
-    return patience_.overdue_end(at_, schedule().by_clock(), full_block_steps(), now);
+    return patience_.overdue_end(at_, full_block_steps(), now);
   }
 
   const RunSettings settings_;
@@ -72,6 +80,8 @@ class BlockClock {
   FlushWishes flush_wishes_;
   ScheduleKeeper keeper_;
 
+  bool is_supervised_ = false;
+  net::Time heard_of_stop_at_ = net::kAtOnce;
   uint64_t least_block_steps_ = 0;
   uint32_t widest_block_steps_ = 0;
   bool in_outage_ = false;    // A silent agent has held everything up for as long as a hang would.

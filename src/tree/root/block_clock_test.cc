@@ -25,13 +25,16 @@ class BlockClockTest : public testing::Test {
   BlockClock clock_{RunSettings{.waits_while_rings_last = false}, 0s};
 };
 
-TEST(BlockClock, WithoutADeadlineWaitsForASilentHostWhileTheRingsLast) {
+TEST(BlockClock, WithoutADeadlineWaitsForASilentHostHoweverFullTheRings) {
   BlockClock clock(RunSettings{}, 0s);
   clock.observe(running(0, 2, 1), 1s);
   clock.observe(running(0, 890, 1), 1h);
   EXPECT_FALSE(clock.due_block(2h));
-  clock.observe(running(0, 900, 1), 2h);
-  EXPECT_TRUE(clock.due_block(2h).value().give_up_on_late_rows);
+  clock.observe(running(0, 9000, 1), 2h);
+  EXPECT_FALSE(clock.due_block(3h));
+  clock.observe(running(128, 9000), 3h);
+  EXPECT_EQ(clock.due_block(3h).value().steps, (StepRange{0, 64}));
+  EXPECT_FALSE(clock.due_block(3h).value().give_up_on_late_rows);
 }
 
 TEST(BlockClock, GivesAllHostsTimeToReturnOnceTheFirstHas) {
@@ -39,7 +42,7 @@ TEST(BlockClock, GivesAllHostsTimeToReturnOnceTheFirstHas) {
   clock.observe(running(0, 2, 4), 1s);
   clock.observe(running(0, 900, 3), 1h);
   EXPECT_FALSE(clock.due_block(1h + 9s));
-  EXPECT_TRUE(clock.due_block(1h + 10s).value().give_up_on_late_rows);
+  EXPECT_FALSE(clock.due_block(2h));
 }
 
 TEST(BlockClock, JoinsShortBlocksOnceItIsTenSecondsBehind) {
@@ -179,14 +182,15 @@ TEST_F(BlockClockTest, WaitsForeverForASlowProcessButNotForASilentHost) {
   EXPECT_TRUE(clock_.due_block(901s)->give_up_on_late_rows);
 }
 
-TEST_F(BlockClockTest, GivesUpRowsOnlyWhenRingsAreNearlyFullAndNothingMoves) {
+TEST_F(BlockClockTest, GivesUpRowsOnlyAtTheDeadlineAndWhenNothingMoves) {
   clock_.observe(running(0, 890, 1), 1s);
   EXPECT_FALSE(clock_.due_block(60s));
   clock_.observe(running(0, 1024, 1), 60s);
-  EXPECT_TRUE(clock_.due_block(60s)->give_up_on_late_rows);
-  // After an outage every ring is full, and its agent must get the time to reconnect.
-  clock_.patience().restart(60s);
-  EXPECT_FALSE(clock_.due_block(60s + kStall - 1ms));
+  EXPECT_FALSE(clock_.due_block(900s));
+  EXPECT_TRUE(clock_.due_block(901s).value().give_up_on_late_rows);
+  // After an outage every agent must get the time to reconnect.
+  clock_.patience().restart(901s);
+  EXPECT_FALSE(clock_.due_block(901s + kStall - 1ms));
 }
 
 TEST_F(BlockClockTest, NeverGivesUpForRingsThatWait) {

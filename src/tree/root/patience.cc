@@ -10,8 +10,6 @@ void Patience::observe(const Standing& before, const wire::Progress& progress, b
   if (moves_on || progress.silent() == 0 ||
       progress.silent_from() > std::max(progress.complete(), before.settled))
     heard_holders_at_ = now;
-  if (progress.active() > 0 && before.progress.active() == 0 && before.progress.silent() > 0)
-    returned_at_ = now;
   if (progress.active() > 0 || !progress.some_ended()) active_at_ = now;
   if (progress.active() > 0) {
     heard_running_at_ = now;
@@ -40,8 +38,9 @@ void Patience::restart_after_giving_up(net::Time now) {
   gave_up_at_ = now;
 }
 
-uint64_t Patience::overdue_end(const Standing& at, bool by_clock, uint64_t block_steps,
-                               net::Time now) const {
+// Full rings are no reason. Those of a silent host keep their oldest rows and drop the newest, so
+// to make room in the others would save no later step, and lose those that all of them still hold.
+uint64_t Patience::overdue_end(const Standing& at, uint64_t block_steps, net::Time now) const {
   const wire::Progress& progress = at.progress;
   // Rows are asked for block by block, so ended ranks that are in touch get time to send the next.
   const bool awaits_silent = progress.silent() > 0 && progress.silent_from() <= progress.complete();
@@ -50,18 +49,7 @@ uint64_t Patience::overdue_end(const Standing& at, bool by_clock, uint64_t block
   if (may_yet_come && block_done_at_ > now - kSilence) return 0;
   if (gave_up_on_last_rows(progress, now)) return progress.recorded();
   if (at.is_resting || now - moved_at_ < kStall) return 0;
-
-  uint64_t end = past_deadline_end(at, block_steps, now);
-  // Other rings are about to overflow. Giving up an eighth of them at a time keeps records few.
-  // Ticks only get longer. After an outage of all hosts, the others are just behind the first.
-  const uint64_t ring = progress.ring_rows();
-  const uint64_t filled =
-      progress.has_recorded_by_running() ? progress.recorded_by_running() : progress.recorded();
-  if (progress.may_drop() && progress.active() > 0 && !by_clock && returned_at_ <= now - kStall &&
-      filled > at.settled + ring - ring / 8) {
-    end = std::max(end, std::min(filled - (ring - ring / 4), progress.recorded()));
-  }
-  return end;
+  return past_deadline_end(at, block_steps, now);
 }
 
 // A process that is merely slow, with its agent in touch, is what the trace is for: no deadline.

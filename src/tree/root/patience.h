@@ -45,6 +45,7 @@ class Patience {
   // When rows last came, or could not.
   net::Time moved_at() const { return moved_at_; }
   net::Time restarted_at() const { return restarted_at_; }
+  net::Time active_at() const { return active_at_; }
   bool is_told_to_end() const { return told_to_end_at_.has_value(); }
   bool was_told_to_end_by(net::Time time) const {
     return told_to_end_at_ && *told_to_end_at_ <= time;
@@ -52,8 +53,7 @@ class Patience {
 
   // The end of the steps that may wait no longer for their missing rows. A gap that goes on is
   // given up in parts that double, up to `block_steps`, since each record takes from the budget.
-  uint64_t overdue_end(const Standing& at, bool by_clock, uint64_t block_steps,
-                       net::Time now) const;
+  uint64_t overdue_end(const Standing& at, uint64_t block_steps, net::Time now) const;
   // Whether no step will be recorded beyond those that the root has heard of.
   bool run_is_over(const Standing& at, net::Time now) const;
 
@@ -69,9 +69,8 @@ class Patience {
   net::Time moved_at_;
   net::Time block_done_at_ = net::kAtOnce;
   net::Time restarted_at_ = net::kAtOnce;
-  net::Time returned_at_ = net::kAtOnce;  // A running rank, when none had been in touch.
-  net::Time heard_holders_at_;            // When no silent rank last held the next step up.
-  net::Time active_at_;  // When a running rank was last in touch, or none had ended.
+  net::Time heard_holders_at_;  // When no silent rank last held the next step up.
+  net::Time active_at_;         // When a running rank was last in touch, or none had ended.
   uint32_t fewest_running_ = UINT32_MAX;
   net::Time rank_ended_at_ = net::kAtOnce;
   net::Time heard_running_at_{};

@@ -53,6 +53,7 @@ Root::Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& t
       clock_(settings, io.now()) {
   plan_.set_epoch(log.epoch());
   plan_.set_root(self);
+  clock_.set_supervised(!identity_.empty());
   const std::vector<net::Address>& all = cluster.aggregators;
   const net::Address& old_root = all[known.wire().root()];
   for (uint32_t index = 0; known.wire().epoch() != 0 && index < all.size(); ++index) {
@@ -246,6 +247,10 @@ void Root::start_next() {
     append_footing(*footing_);
   } else if (!exhausted_ && progress.dropped_until() >= ledger_.next_step() + kLongGapSteps) {
     append_gap(progress.dropped_until(), format::Gap::RING_FULL, progress.dropping());
+  } else if (const uint64_t end = exhausted_ || !leaves_know_roll() ? 0 : clock_.unheard_end(now);
+             end >= ledger_.next_step() + kLongGapSteps) {
+    // Its last block has a census, which finds the ranks that have ended meanwhile.
+    append_gap(end - kBlockSteps, format::Gap::MISSING, progress.silent_ranks());
   } else if (const auto order = exhausted_ ? std::nullopt : clock_.due_block(now)) {
     start_block(*order);
   } else if (clock_.run_is_over(now) || header_->ranks() == 0) {
@@ -516,6 +521,7 @@ void Root::take_reply(const wire::HeartbeatReply& reply) {
     propose_footing(footing_for(reply.wanted_footing()));
   if (reply.ranks() != 0 || reply.needs_clock()) note_need_of_clock();
   if (ranks_heard_ == 0 && reply.ranks() <= kMaxRanks) ranks_heard_ = reply.ranks();
+  if (reply.flush_asked_ns() != 0) clock_.note_stopping_aggregator(io_.now());
   clock_.flush_wishes().ask(reply.flush_through(), reply.flush_asked_ns(), io_.now());
 }
 

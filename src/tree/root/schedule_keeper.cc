@@ -70,12 +70,10 @@ Advice ScheduleKeeper::choose(const Situation& at, net::Time now) {
   const bool is_held_up = at.progress.silent() > 0 && at.progress.silent_from() <= at.settled;
   held_up_since_ = is_held_up ? std::optional(held_up_since_.value_or(now)) : std::nullopt;
   // A mere outage must not cost a run its steps or its short ticks. But the leaves' copies go with
-  // the aggregators, so they are saved once a role is stopping, or all that are heard have ended.
-  const bool may_be_last_chance =
-      at.is_hurrying || (at.progress.active() == 0 && at.progress.some_ended());
+  // the aggregators, so they are saved once one of those is stopping.
   const net::Time held_up_for = now - held_up_since_.value_or(now);
   const bool has_waited =
-      has_standby() ? may_be_last_chance && held_up_for >= kFailure : held_up_for >= kHang;
+      has_standby() ? at.copies_may_go && held_up_for >= kFailure : held_up_for >= kHang;
   // A run is also over while the ranks that the roll has as ended have yet to be heard again.
   const bool gives_up =
       at.gives_up_on_rows && (at.progress.running() > 0 || held_up_for >= kFailure);

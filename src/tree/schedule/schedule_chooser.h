@@ -24,6 +24,7 @@ struct Situation {
   bool gives_up_on_rows = false;  // So those of silent ranks are not worth waiting for.
   bool is_in_debt = false;        // One more block now would pass the budget's pace.
   bool is_hurrying = false;
+  bool copies_may_go = false;      // The aggregators may soon be gone.
   bool owes_ticks = false;         // The run had turned to them before it fell back.
   std::optional<Mark> way_back{};  // As in the last advice.
 };

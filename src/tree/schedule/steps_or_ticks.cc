@@ -52,6 +52,11 @@ bool is_ahead(const Count& most, const Count& fewest, Seconds step, uint64_t uns
          (lead - 1) * step > kSpeedUpThatIsChance * later;
 }
 
+// What one long step has cost `fewest`, and not `most`.
+int64_t stall_ns(const Count& most, const Count& fewest) {
+  return std::max<int64_t>(fewest.longest_step_ns() - most.longest_step_ns(), 0);
+}
+
 bool differ_in_pace(const Count& one, const Count& other) {
   const auto [shorter_ns, longer_ns] = std::minmax({one.usual_step_ns(), other.usual_step_ns()});
   return longer_ns - shorter_ns >= longer_ns / static_cast<int64_t>(kStepsForEachOfLead);
@@ -67,9 +72,9 @@ bool are_coupled(const wire::Pace& pace, const Count& fewest) {
 }
 
 // Others of the same program have ended steps, so these ranks probably will.
-bool are_in_slow_first_step(const wire::Pace& pace) {
+bool are_in_slow_first_step(const wire::Pace& pace, const Count& fewest) {
   return pace.only_slow_starts() && pace.most().steps() > 0 &&
-         pace.most().program() == pace.fewest_running().program();
+         pace.most().program() == fewest.program();
 }
 
 // Saving cannot wait for so long that the rings fill.
@@ -84,16 +89,21 @@ Verdict judge_ended(const wire::Progress& progress, uint64_t unsettled, bool run
   const wire::Pace& pace = progress.pace();
   const Count &most = pace.most(), &fewest = pace.fewest_ended();
   // One that was killed might have gone on to the same count.
-  const bool count_tells = !fewest.died() || fewest.is_off_steps() || are_coupled(pace, fewest);
+  const bool count_tells =
+      !fewest.died() ||
+      (fewest.is_off_steps() ? !are_in_slow_first_step(pace, fewest) : are_coupled(pace, fewest));
   const int64_t quickest_ns = most.quickest_step_ns() > 0
                                   ? std::min(most.quickest_step_ns(), most.usual_step_ns())
                                   : most.usual_step_ns();
   if (!pace.has_fewest_ended() || !count_tells || lead_of(most, fewest) > unsettled ||
       !is_ahead(most, fewest, seconds(quickest_ns), unsettled))
     return Verdict::kSteps;
-  // Its steps were like the others', and they went on. So the lead arose during its last work.
-  const bool left_early = !fewest.is_off_steps() && fewest.usual_step_ns() > 0 &&
-                          !differ_in_pace(most, fewest) &&
+  // The lead arose during its last work, and the others went on. They may be quicker without it.
+  Count before_last_work = fewest;
+  before_last_work.set_at_ns(fewest.at_ns() - stall_ns(most, fewest));
+  const bool kept_up = !differ_in_pace(most, fewest) ||
+                       !is_ahead(most, before_last_work, seconds(quickest_ns), unsettled);
+  const bool left_early = !fewest.is_off_steps() && fewest.usual_step_ns() > 0 && kept_up &&
                           (!run_is_over || seconds(most.at_ns() - fewest.at_ns()) >= kEndTogether);
   const Verdict verdict =
       run_is_over ? Verdict::kTicks
@@ -113,15 +123,14 @@ Verdict judge_running(const wire::Progress& progress, uint64_t unsettled, bool r
   // A lead does not grow while the leader hangs, or has ended.
   const bool leader_goes_on =
       seconds(pace.sent_ns() - most.at_ns()) < std::max(kWatchLead, 2 * step);
-  if (are_in_slow_first_step(pace)) return Verdict::kSteps;
+  if (are_in_slow_first_step(pace, fewest)) return Verdict::kSteps;
   if (fewest.is_off_steps()) {
     const Verdict verdict = after_watch((lead - kLeastLead) * step, progress, unsettled);
     return verdict == Verdict::kTicks || leader_goes_on ? verdict : Verdict::kSteps;
   }
 
   // One that is slow in a single step is what steps are for.
-  const Seconds stall =
-      seconds(std::max<int64_t>(fewest.longest_step_ns() - most.longest_step_ns(), 0));
+  const Seconds stall = seconds(stall_ns(most, fewest));
   const double unexplained = static_cast<double>(lead - kLeastLead) - stall / step;
   if (!are_coupled(pace, fewest) || unexplained < 0 || other_step <= step) return Verdict::kSteps;
   if (unexplained >= kBlockSteps && unexplained * step >= kFarLead) return Verdict::kTicks;
@@ -138,8 +147,9 @@ Verdict judge_steps(const wire::Progress& progress, uint64_t settled_steps, bool
   const uint64_t unsettled = pace.most().steps() - std::min(pace.most().steps(), settled_steps);
   const Verdict verdict = std::max(judge_ended(progress, unsettled, run_is_over),
                                    judge_running(progress, unsettled, run_is_over));
-  const bool has_no_steps = (pace.stepless() && (run_is_over || !are_in_slow_first_step(pace))) ||
-                            (run_is_over && pace.most().steps() == 0);
+  const bool has_no_steps =
+      (pace.stepless() && (run_is_over || !are_in_slow_first_step(pace, pace.fewest_running()))) ||
+      (run_is_over && pace.most().steps() == 0);
   return verdict != Verdict::kTicks && has_no_steps && pace.has_regions()
              ? Verdict::kTicksAfterMarkedSteps
              : verdict;

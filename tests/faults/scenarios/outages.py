@@ -49,8 +49,6 @@ def outages_longer_than_rings(trial):
     run.excuse(["ring_full"])
     for what, fault in [("aggregators", killed(trial, *run.aggregators)), ("agents", paused(trial, *run.agents)),
                         ("two stores", cut_off(trial, *trial.stores[1:]))]:
-        if what == "agents":
-            run.excuse(["missing"])
         with fault:
             run.wait_for_drops(60)
         trial.heal(f"{what} out for longer than the rings")
@@ -59,11 +57,10 @@ def outages_longer_than_rings(trial):
 @scenario
 def agent_out_longer_than_rings(trial):
     run = trial.start_run(ring_rows=400)
-    run.excuse(["missing"], run.host_ranks[0])
-    run.excuse(["ring_full"])
     for kind in [killed, cut_off]:
+        run.excuse(["ring_full"], first_step=run.progress()[1] + 400)
         with kind(trial, run.agents[0]):
-            run.wait_until_settled(run.step_now() + 100)
+            run.wait_for_drops(20)
             with killed(trial, run.root()):
                 trial.sleep(3)
         trial.heal(f"an agent {kind.__name__} for longer than the rings")

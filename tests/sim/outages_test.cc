@@ -1,0 +1,115 @@
+// A host that is silent may be lost or only away. Nothing is given up that it could still bring.
+#include "sim/named_run.h"
+
+namespace laggard::sim {
+namespace {
+
+using Gait = Phase::Gait;
+
+Scenario rows_on_two_hosts(uint64_t steps) {
+  Scenario scenario = plain_scenario(2, 2);
+  scenario.ring_rows = 200;
+  scenario.steps = steps;
+  return scenario;
+}
+
+Scenario with_slow_first_step(uint32_t ranks, const std::function<void(Program&)>& adapt) {
+  Scenario scenario = plain_scenario(ranks, 2);
+  scenario.phases = {{Gait::kHang, 12s}, {Gait::kEqual, 17s}};
+  scenario.adapt = [adapt](Program& program) {
+    for (Part& part : program.parts) part.first_step_seconds = 120;
+    adapt(program);
+  };
+  return scenario;
+}
+
+TEST(Outage, OfOneAgentWithinTheRingsCostsNothing) {
+  NamedRun run(0, rows_on_two_hosts(400));
+  run.world.run_until(14s);
+  run.deployment.agents[1]->pause(36s);
+  EXPECT_EQ(run.finish().gap_steps, 0);
+}
+
+TEST(Outage, OfOneAgentCostsOnlyWhatDidNotFitTheRings) {
+  NamedRun run(0, rows_on_two_hosts(800));
+  run.world.run_until(14s);
+  run.deployment.agents[1]->pause(500 * run.scenario.step_time);
+  EXPECT_NEAR(run.finish().gap_steps, 500 - run.scenario.ring_rows, 20);
+}
+
+TEST(Outage, ThatNeverEndsIsMarkedInFewRecords) {
+  Scenario scenario = plain_scenario(2, 2);
+  scenario.step_time = 20ms;
+  scenario.phases = {{Gait::kEqual, 200s}};
+  scenario.adapt = [](Program& program) { program.stays[1] = {Stay::End::kLost, 2s}; };
+  NamedRun run(0, scenario);
+  EXPECT_GT(run.finish().gap_steps, 2 * scenario.ring_rows);
+  EXPECT_LT(run.trace().heads().size(), 16);
+}
+
+TEST(Outage, FromASlowFirstStepUntilAfterTheEndCostsNoStep) {
+  NamedRun run(0, with_slow_first_step(2, [](Program&) {}));
+  run.world.run_until(9s);
+  run.deployment.agents[1]->pause(1min);
+  const TraceCounts counts = run.finish();
+  EXPECT_GT(counts.saved_steps, 20);
+  EXPECT_EQ(counts.clock_steps + counts.gap_steps, 0);
+}
+
+TEST(Outage, InASlowFirstStepCostsNoStepThoughAnotherAgentStops) {
+  NamedRun run(0, with_slow_first_step(2, [](Program&) {}));
+  run.world.run_until(9s);
+  run.deployment.agents[1]->pause(20s);
+  run.world.run_until(15s);
+  run.deployment.agents[0]->request_stop();
+  EXPECT_EQ(run.finish().clock_steps, 0);
+}
+
+TEST(Outage, ThatNeverEndsKeepsTheStandbyThroughARestartOfTheAggregators) {
+  Scenario scenario = with_slow_first_step(2, [](Program& program) {
+    program.stays[1] = {Stay::End::kLost, 20s};
+  });
+  scenario.phases = {{Gait::kNoSteps, 60s}};
+  NamedRun run(0, scenario);
+  run.world.run_until(35s);
+  for (Machine* aggregator : run.deployment.aggregators) aggregator->request_stop();
+  EXPECT_GE(run.finish().saved_steps, 13);
+}
+
+TEST(Hang, InAFirstStepCostsTheOthersNoStepThoughTheJobIsKilled) {
+  int at_work = 0;
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    Scenario scenario = with_slow_first_step(4, [](Program& program) {
+      program.parts[3].ends_at = 560ms;
+      program.parts[3].fate = Fate::kHangs;
+    });
+    scenario.step_time = 1s;
+    scenario.phases = {{Gait::kEqual, 20s}};
+    NamedRun run(seed, scenario);
+    run.world.run_until(30s);
+    const Process& hung = run.deployment.application.processes()[3];
+    if (hung.calls.empty() || hung.calls.back().region == kWaitRegion) continue;
+    ++at_work;
+    run.deployment.application.kill();
+    EXPECT_EQ(run.check(run.deployment.salvage()).clock_steps, 0) << seed;
+  }
+  EXPECT_GT(at_work, 0);
+}
+
+TEST(Root, GivesWayIfOneOfTheTwoStoresThatItReachesCannotWrite) {
+  for (const auto health : {MemoryDisk::Health::kFull, MemoryDisk::Health::kFailingWrites}) {
+    Scenario scenario = rows_on_two_hosts(400);
+    scenario.settings.block_steps = 8;
+    NamedRun run(0, scenario);
+    run.world.run_until(10s);
+    const auto& stores = run.deployment.stores;
+    stores[0]->disk->health = health;
+    run.world.cut(*run.deployment.root(), *stores[1], 1h, false);
+    run.world.cut(*stores[1], *run.deployment.root(), 1h, false);
+    run.world.run_until(30s);
+    EXPECT_GT(run.deployment.run_history.owed().settled_steps, 130);
+  }
+}
+
+}  // namespace
+}  // namespace laggard::sim
