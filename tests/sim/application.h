@@ -50,7 +50,6 @@ class Application {
   // Whether only a user can end the run, since some process will never be seen to end.
   bool has_open_ends() const;
   uint64_t longest_steps() const;
-  // The most rows that any ring has ever held or dropped past its released step.
 
   static std::string host_name(uint32_t host) { return "host" + std::to_string(host); }
 
