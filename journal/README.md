@@ -76,6 +76,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [crowded-stores](crowded-stores.md): A store's work for a request does not grow with its runs, and slowness causes no more requests.
 - [no-only-holder](no-only-holder.md): Leaves keep off their tiles' hosts, or a second aggregator has the rows.
 - [a-clock-that-outlives-its-starter](a-clock-that-outlives-its-starter.md): The aggregator that started the run's clock can restore it.
+- [full-rings](full-rings.md): Full rings are no reason to give rows up.
 - [only-copies](only-copies.md): The only copy of a lost host's rows.
 - [two-broken-links](two-broken-links.md): Two broken links stopped saving.
 - [unread-is-not-absent](unread-is-not-absent.md): Unread is not absent.

@@ -15,7 +15,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
 - [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.
 - [five_seconds_on_slow_or_starved_hosts](five_seconds_on_slow_or_starved_hosts.md): Saving took over 5 s to resume where links open slowly or cores are starved.
-- [full_store_keeps_a_root_that_cannot_save](full_store_keeps_a_root_that_cannot_save.md): A store with a full disk keeps a root in office that cannot save.
 - [hung_file_holds_up_the_command](hung_file_holds_up_the_command.md): Outside a batch job, the command waits for as long as a file of the tracer's hangs.
 - [hung_wrapper_for_other_hosts](hung_wrapper_for_other_hosts.md): A wrapper that hangs on `--version` holds back a command with other hosts for 30 s.
 - [idle_tasks_split_a_torchrun_job](idle_tasks_split_a_torchrun_job.md): Idle tasks split a torchrun job.
@@ -23,15 +22,11 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [large_count_in_ticks_blames_the_ring](large_count_in_ticks_blames_the_ring.md): Large count in ticks blames the ring.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
-- [long_outage_loses_what_the_rings_held](long_outage_loses_what_the_rings_held.md): One host's long outage also loses the steps that every ring held.
 - [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
-- [nearly_empty_rings_count_as_full](nearly_empty_rings_count_as_full.md): Nearly empty rings count as full if a step enters few of many regions.
 - [open_handles_die_at_exit_0](open_handles_die_at_exit_0.md): Open handles die at an exit with status 0.
-- [outage_within_the_rings_is_given_up](outage_within_the_rings_is_given_up.md): One agent's outage that the rings outlast makes a gap.
 - [own_sanitizer_defaults_abort_program](own_sanitizer_defaults_abort_program.md): A sanitized program with its own default options aborts if its script replaces `ASAN_OPTIONS`.
 - [own_stores_share_one_disk](own_stores_share_one_disk.md): A job's own stores and its trace file are only as safe as one file system.
 - [paths_merge_before_the_first_look](paths_merge_before_the_first_look.md): Until the agent's first look, paths with one instruction and depth are one.
-- [pause_at_the_end_costs_all_steps](pause_at_the_end_costs_all_steps.md): Pause at the end costs all steps.
 - [polling_loses_over_1_percent](polling_loses_over_1_percent.md): A program that polls between tiny pieces of work loses far more than 1%.
 - [programs_with_their_own_books](programs_with_their_own_books.md): Some seeded programs' traces still differ from their own books.
 - [repeated_calls_multiply_a_count](repeated_calls_multiply_a_count.md): Repeated calls multiply a count.
@@ -48,7 +43,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [stall_after_a_set_up_goes_unnamed](stall_after_a_set_up_goes_unnamed.md): A stall after a set-up goes unnamed.
 - [static_recorder_drops_a_plug_ins_regions](static_recorder_drops_a_plug_ins_regions.md): A static recorder dropped a plug-in's regions.
 - [steps_lose_their_bound](steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
-- [stopping_aggregators_drop_the_standby](stopping_aggregators_drop_the_standby.md): Stopping aggregators drop the standby.
 - [subtotal_column_is_counted_twice](subtotal_column_is_counted_twice.md): Subtotal column is counted twice.
 - [tracer_uses_up_the_process_limit](tracer_uses_up_the_process_limit.md): The tracer's processes count towards the user's `ulimit -u`.
 - [turns_with_no_queue_go_unnamed](turns_with_no_queue_go_unnamed.md): Turns in every step get no finding if no wait shows their queue.
@@ -197,6 +191,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [budgets_ticks_never_shorten](budgets_ticks_never_shorten.md): Ticks that the budget had lengthened stayed long.
 - [change_to_ticks_drops_a_drained_hosts_steps](change_to_ticks_drops_a_drained_hosts_steps.md): Giving back a host that had finished one step ahead lost the rest of the run.
 - [change_to_ticks_drops_a_lost_hosts_steps](change_to_ticks_drops_a_lost_hosts_steps.md): Change to ticks drops a lost hosts steps.
+- [checker_expects_a_rank_that_had_not_started](checker_expects_a_rank_that_had_not_started.md): The simulation's checker expects a run to wait for a rank that has not started.
 - [climb_dated_late](climb_dated_late.md): A climb from the first step on was dated from its middle.
 - [common_outage_within_the_rings_makes_a_gap](common_outage_within_the_rings_makes_a_gap.md): An outage of all hosts that the rings outlasted made a gap as it healed.
 - [counts_cost_the_times_their_room](counts_cost_the_times_their_room.md): Counts cost the times their room.
@@ -238,6 +233,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [first_tick_after_a_gap_is_partial](first_tick_after_a_gap_is_partial.md): The first long tick after a gap lacked seconds of a rank's time, unmarked.
 - [flood_of_stalls_takes_the_room_of_lone_ones](flood_of_stalls_takes_the_room_of_lone_ones.md): In a run of several tiles, stalls that recur took the room that is kept for lone ones.
 - [flush_mark_keeps_the_clock](flush_mark_keeps_the_clock.md): A flush that was asked for in steps was chased in ticks.
+- [full_store_keeps_a_root_that_cannot_save](full_store_keeps_a_root_that_cannot_save.md): A store with a full disk keeps a root in office that cannot save.
 - [full_tick_room_loses_time_unmarked](full_tick_room_loses_time_unmarked.md): With the smallest rings, part of a tick's time was missing, with no gap.
 - [gap_records_burn_budget](gap_records_burn_budget.md): An outage past the deadline wrote a record each second.
 - [giving_up_on_one_host_drops_the_others_rows](giving_up_on_one_host_drops_the_others_rows.md): Giving up a lost host's last steps drops later steps of the others.
@@ -266,6 +262,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [live_viewer_keeps_figures_of_old_groups](live_viewer_keeps_figures_of_old_groups.md): A live viewer keeps the figures of groups that have changed.
 - [lone_rank_without_steps](lone_rank_without_steps.md): With one rank of three recording and no steps, `run` took 29 s and said that rows were to come.
 - [long_cut_meets_a_deadline_that_was_not_set](long_cut_meets_a_deadline_that_was_not_set.md): A cut of over 900 s meets a deadline that nobody set.
+- [long_outage_loses_what_the_rings_held](long_outage_loses_what_the_rings_held.md): One host's long outage also loses the steps that every ring held.
 - [long_regions_burn_budget](long_regions_burn_budget.md): In ticks, regions of over 6 s spent a tight budget early.
 - [long_step_in_an_outage_halves_rings](long_step_in_an_outage_halves_rings.md): One long value among the unsaved ones halved the rings in an outage.
 - [long_steps_begin_as_ticks](long_steps_begin_as_ticks.md): A long call late in a step turned the run to the clock.
@@ -278,6 +275,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [mpi_step_variable_is_ignored_with_own_regions](mpi_step_variable_is_ignored_with_own_regions.md): `LAGGARD_MPI_STEP` was ignored beside own regions.
 - [namesake_moves_the_runs_clock](namesake_moves_the_runs_clock.md): An aggregator of another job with the same name and secret puts a run's clock forward for good, by its calendar's error.
 - [namesakes_plan_frees_unsaved_rows](namesakes_plan_frees_unsaved_rows.md): An agent frees its unsaved rows on the word of another job's root, if that has the same name and secret and is further on.
+- [nearly_empty_rings_count_as_full](nearly_empty_rings_count_as_full.md): Nearly empty rings count as full if a step enters few of many regions.
 - [new_agent_forgets_a_death_before_the_first_root](new_agent_forgets_a_death_before_the_first_root.md): New agent forgets a death before the first root.
 - [new_region_of_the_same_length_makes_a_gap](new_region_of_the_same_length_makes_a_gap.md): A region that was first named in mid-run could make sound steps a gap.
 - [new_root_ends_a_live_run_for_an_old_finish](new_root_ends_a_live_run_for_an_old_finish.md): A new root ends a live run in an outage, for a finish that came long before.
@@ -289,6 +287,8 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [one_slow_step_turns_to_clock](one_slow_step_turns_to_clock.md): One stall of a rank that nobody waited for turned the run to the clock.
 - [only_block_keeps_room_for_another](only_block_keeps_room_for_another.md): A run's only block keeps room for a last one.
 - [outage_beside_finished_ranks_ends_the_run](outage_beside_finished_ranks_ends_the_run.md): An outage past the deadline ended a live run, if other ranks had finished long before.
+- [outage_within_the_rings_is_given_up](outage_within_the_rings_is_given_up.md): One agent's outage that the rings outlast makes a gap.
+- [pause_at_the_end_costs_all_steps](pause_at_the_end_costs_all_steps.md): Pause at the end costs all steps.
 - [paused_agent_gets_a_stale_clock](paused_agent_gets_a_stale_clock.md): An agent that was paused across the launch saved its ranks' time too early.
 - [planted_stalls_spared_crowds](planted_stalls_spared_crowds.md): The benchmark of stalls planted on fewer ranks than the manual covers.
 - [restarted_clock_adds_the_calendars_step](restarted_clock_adds_the_calendars_step.md): Restarted clock adds the calendars step.
@@ -308,6 +308,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [sigterm_leaves_late_rows_unsaved](sigterm_leaves_late_rows_unsaved.md): Sigterm leaves late rows unsaved.
 - [slow_calls_after_the_last_step_are_lost](slow_calls_after_the_last_step_are_lost.md): Long regions after the last step were lost with a kill.
 - [slow_disk_no_root](slow_disk_no_root.md): Candidates for root outbid each other for ever.
+- [slow_early_finisher_turns_to_ticks](slow_early_finisher_turns_to_ticks.md): An early finisher's last work still turns a run to ticks if the others' steps get quicker without it.
 - [slow_first_step_turns_to_ticks](slow_first_step_turns_to_ticks.md): Slow first step turns to ticks.
 - [slow_name_blocks_all_links](slow_name_blocks_all_links.md): One slow name kept a process from all named hosts.
 - [slow_rank_given_up](slow_rank_given_up.md): A slow process was given up because another host was away.
@@ -321,6 +322,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [steps_only_rank_saved_as_zero](steps_only_rank_saved_as_zero.md): A late rank without ticks was saved as zero.
 - [steps_stay_ticks_after_a_quick_component](steps_stay_ticks_after_a_quick_component.md): Steps did not return after a component with more steps had finished.
 - [stopped_inside_a_call](stopped_inside_a_call.md): A process that was stopped inside a recording call got no more ticks.
+- [stopping_aggregators_drop_the_standby](stopping_aggregators_drop_the_standby.md): Stopping aggregators drop the standby.
 - [store_outage_drops_a_drained_hosts_rows](store_outage_drops_a_drained_hosts_rows.md): An outage of two stores could drop the rows of a host that was given back.
 - [tail_is_lost_with_a_full_ring](tail_is_lost_with_a_full_ring.md): Tail is lost with a full ring.
 - [thin_link_loses_every_term](thin_link_loses_every_term.md): On a link of 2 Mbit/s no root lasted until a block was saved.

@@ -9,6 +9,6 @@ a pause of both agents left 4,220.
 **Cause** `Patience::overdue_end` (`src/tree/root/patience.cc`) gives up the oldest steps to make room for the newest,
 while the silent host's recorders keep the oldest and drop the newest. So no step of the outage is whole.
 
-**Fix** Not mended yet.
+**Fix** Full rings are [no longer a reason](../full-rings.md) to give rows up.
 
-**Test** `tests/bugs/failover/long_outage_loses_what_the_rings_held.py`.
+**Test** `tests/bugs/failover/long_outage_loses_what_the_rings_held.py`; `Outage.OfOneAgentCostsOnlyWhatDidNotFitTheRings`.

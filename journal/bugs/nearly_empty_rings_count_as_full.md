@@ -9,6 +9,6 @@ became a `missing` gap, though all were in the rings.
 region, while `RingWriter::append` stores only those that were entered. `Patience::overdue_end` goes by that figure, and
 not by the bytes that are in use.
 
-**Fix** Not mended yet.
+**Fix** Full rings are [no longer a reason](../full-rings.md) to give rows up.
 
 **Test** `tests/bugs/failover/nearly_empty_rings_count_as_full.py`.

@@ -9,6 +9,6 @@ pause of both agents cost nothing.
 eighths of a ring past the saved steps. That can save no later step, since the silent host's ring fills just as soon and
 nobody frees it. So a longer outage loses the whole ring's worth of steps too, besides those that did not fit.
 
-**Fix** Not mended yet.
+**Fix** Full rings are [no longer a reason](../full-rings.md) to give rows up.
 
-**Test** `tests/bugs/failover/outage_within_the_rings_is_given_up.py`.
+**Test** `tests/bugs/failover/outage_within_the_rings_is_given_up.py`; `Outage.OfOneAgentWithinTheRingsCostsNothing`.

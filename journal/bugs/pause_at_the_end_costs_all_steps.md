@@ -6,6 +6,8 @@
 
 **Cause** By reading: the root takes up the standby as soon as all ranks that it hears have ended, and cannot go back to steps.
 
-**Fix** Not mended yet.
+**Fix** The standby is taken up only when rows are given up, or the aggregators that hold it are about to go (`BlockClock::copies_may_go`). An agent that stops, or
+a rank that ends, endangers no copy. But `laggard run` kills its aggregators 30 s after the command, so there a silent host gets 20 s from the others' end.
+A rank that hangs at its work in its first step and is then killed no longer counts as a server either, so the others keep their steps.
 
-**Test** `ticks/pause_at_the_end_costs_all_steps`.
+**Test** `ticks/pause_at_the_end_costs_all_steps`; `Outage.FromASlowFirstStepUntilAfterTheEndCostsNoStep`, `Hang.InAFirstStepCostsTheOthersNoStepThoughTheJobIsKilled`.

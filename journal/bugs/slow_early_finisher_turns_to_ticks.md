@@ -6,6 +6,6 @@
 
 **Cause** `left_early` in steps_or_ticks.cc needs its usual step to be within 10% of the others' latest, and not of theirs at that time. This comes from reading the code.
 
-**Fix** It is still open.
+**Fix** A finished rank's last work counts as one long step. If that explains the others' lead, it has finished early, whatever their pace is since.
 
 **Test** `tests/bugs/ticks/slow_early_finisher_turns_to_ticks.py`.

@@ -6,6 +6,6 @@
 
 **Cause** The run now waits for that step for two minutes, and its standby ticks are only in the leaves' memory. ScheduleKeeper::choose saves them only once rows are given up, however long the host is silent, and not for a flush.
 
-**Fix** It is also saved if a rank is silent while a role asks for a flush. In a run in which no rank has ended a step, a stopping aggregator asks for none, so the standby still goes with it.
+**Fix** It is also saved if a rank is silent while an aggregator is stopping. A first fix went by requests for a flush, which a run without any step never has.
 
-**Test** `failover/stopping_aggregators_drop_the_standby`.
+**Test** `failover/stopping_aggregators_drop_the_standby`; `Outage.ThatNeverEndsKeepsTheStandbyThroughARestartOfTheAggregators`.
