@@ -12,9 +12,12 @@ and the tracer's processes run in few moments of it. So the cost is the sum of t
 
 `control` is the first part for an untraced run, at a traced one's moments. It should be near zero. `processor` is the
 time of all the tracer's threads, which the first part would be if every rank waited for all of it.
+It is also given by role, with the wake-ups in a second. The benchmark fails if the mean slowdown passes 1%.
 """
 
 import argparse
+import collections
+import contextlib
 import os
 import re
 import subprocess
@@ -35,6 +38,7 @@ RANKS = len(os.sched_getaffinity(0))
 REBUILD_STEPS = 20
 MARGINS_MS = (12, 36)  # A delay shows in the step under way, and takes eight steps to reach rank 0 from the furthest.
 NEARBY_MS = 300
+LIMIT_PERCENT = 1
 SAMPLE_SECONDS = 21e-6  # The most that one with its stack was seen to take.
 
 
@@ -42,6 +46,7 @@ SAMPLE_SECONDS = 21e-6  # The most that one with its stack was seen to take.
 class Run:
     ends: Array  # Of rank 0's steps, in Unix time.
     interrupts_a_second: float
+    roles: dict[int, str]  # By thread.
 
     @property
     def seconds(self) -> float:
@@ -60,6 +65,16 @@ def timer_interrupts() -> int:
     return sum(int(counts[core]) for core in os.sched_getaffinity(0))
 
 
+def roles_of_threads() -> dict[int, str]:
+    roles = {}
+    for task in Path("/proc").glob("[0-9]*/task/*"):
+        with contextlib.suppress(OSError, IndexError):
+            if (task / "comm").read_text() == "laggard\n":
+                is_main = task.name == task.parts[2]
+                roles[int(task.name)] = (task / "cmdline").read_text().split("\0")[1] + ("" if is_main else "'s others")
+    return roles
+
+
 def run_lammps(before: list[Any], steps: int) -> Run:
     Path("in.liquid").write_text(INPUT.read_text().split("\nrun")[0] + f"""
 fix ends all print 1 "$(cpu:%.6f)" file ends screen no
@@ -68,27 +83,28 @@ run {steps}
     command = [*before, "mpirun.openmpi", "--allow-run-as-root", "--use-hwthread-cpus", "--bind-to", "hwthread", "-n",
                RANKS, "lmp", "-in", "in.liquid", "-log", "none", "-var", "ranks", RANKS]
     with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
-        (start, first), (end, last) = [(time.monotonic(), timer_interrupts()) for line in process.stdout or []
-                                       if re.match(rb"\s*Step|Loop time", line)]
+        (start, first, early), (end, last, late) = [
+            (time.monotonic(), timer_interrupts(), roles_of_threads())
+            for line in process.stdout or [] if re.match(rb"\s*Step|Loop time", line)]
     ends = np.loadtxt("ends")
-    return Run(ends - ends[-1] + Path("ends").stat().st_mtime, (last - first) / (end - start))
+    return Run(ends - ends[-1] + Path("ends").stat().st_mtime, (last - first) / (end - start), early | late)
 
 
 def perf_script(*flags: str) -> list[str]:
     return subprocess.check_output(["perf", "script", "-i", "perf.data", *flags], text=True).splitlines()
 
 
-def tracer_slices(run: Run) -> Array:
-    """Their beginnings and ends, in milliseconds of the run."""
-    slices, since = [], {}
+def tracer_slices(run: Run) -> dict[str, Array]:
+    """Their beginnings and ends, in milliseconds of the run, by role."""
+    slices, since = collections.defaultdict(list), {}
     for line in perf_script("--show-switch-events", "-F", "comm,tid,time"):
         if found := re.match(r"\s*laggard\s+(\d+)\s+([\d.]+): PERF_RECORD_SWITCH (IN|OUT)", line):
             thread, now = found[1], float(found[2]) - run.ends[0]
             if found[3] == "IN":
                 since[thread] = now
             elif thread in since and now > 0 and since[thread] < run.seconds:
-                slices.append((max(since.pop(thread), 0), now))
-    return 1e3 * np.array(slices)
+                slices[run.roles.get(int(thread), "passing")].append((max(since.pop(thread), 0), now))
+    return {role: 1e3 * np.array(own) for role, own in sorted(slices.items())}
 
 
 def missing_percent(run: Run, slices: Array) -> float:
@@ -129,7 +145,10 @@ def main() -> None:
         for _ in range(options.rounds):
             run = run_lammps([*watch, *under_tracer(laggard, trace)], options.steps)
             check_traced(laggard, trace)
-            slices = tracer_slices(run)
+            by_role = tracer_slices(run)
+            slices = np.concatenate(list(by_role.values()))
+            print(", ".join(f"{role} {np.diff(own).sum() / run.seconds / 10:.2f}% ({len(own) / run.seconds:.0f})"
+                            for role, own in by_role.items()))
             beside = missing_percent(run, slices)
             samples = 100 * SAMPLE_SECONDS * (run.interrupts_a_second - plain.interrupts_a_second)
             totals.append(beside + samples + wrappers)
@@ -137,6 +156,8 @@ def main() -> None:
                   f" control {missing_percent(plain, slices):+.2f}%,"
                   f" processor {np.diff(slices).sum() / run.seconds / 10:.2f}%", flush=True)
     print(f"untraced {plain.seconds:.1f} s; slowdown {interval(np.array(totals), '%')}, and {once_ms:.0f} ms once")
+    if np.mean(totals) > LIMIT_PERCENT:
+        raise SystemExit(f"that is over the limit of {LIMIT_PERCENT}%")
 
 
 if __name__ == "__main__":

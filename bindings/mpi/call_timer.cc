@@ -9,7 +9,9 @@
 #include <utility>
 
 #include "laggard/tool.h"
+#include "outermost_call.h"
 #include "recorder/library/descriptor.h"
+#include "timing_code.h"
 
 namespace laggard::mpi {
 
@@ -55,6 +57,8 @@ int64_t queued_ns() {
 
 }  // namespace
 
+constinit decltype(timing_places) timing_places{};
+
 CallTimer::CallTimer(const OwnPathFile& file, bool times_work)
     : spin_(file.clock(), file.rate()),
       file_(file.contents()),
@@ -67,13 +71,49 @@ CallTimer::CallTimer(const OwnPathFile& file, bool times_work)
       sites_(file_, stack_),
       meters_(file, kMostMeters) {
   std::ranges::fill(meter_after_, kNoMeter);
+  list_timing_places();
   file_.queued_before_ns = queued_ns();
   if (times_work_) open_work(laggard_now().ticks);
 }
 
-[[gnu::flatten]] void CallTimer::enter(const Call& call) {
+void CallTimer::list_timing_places() const {
+  const auto code = [](auto* function) { return reinterpret_cast<const void*>(function); };
+  const std::array<const void*, std::size(timing_places)> places = {
+      this,
+      &changed_at_,
+      code(begin_call),
+      code(laggard_now),
+      code(laggard_switch),
+      __start_laggard_timing,
+      file_.meters,
+      __stop_laggard_timing,
+      piece_ != nullptr ? static_cast<const void*>(&piece_->depth) : this,
+      &outermost,
+      &files_,
+      &meters_,
+      meter_after_,
+      &file_.now,
+      file_.sites,
+      file_.return_addresses};
+  std::ranges::copy(places, timing_places.begin());
+}
+
+// The sites of one loop have numbers in a row, so the next one's entries lie beside the last one's.
+[[gnu::noinline]] LAGGARD_TIMES void CallTimer::warm_up_all() const {
+  if (site_ != kNoSite) {
+    sites_.warm_up_near(site_);
+    meters_.warm_up_near(site_);
+    warm_up(&meter_after_[site_], 1);
+  }
+  warm_up_timing_code();
+  warm_up(&file_.visits[file_.visits_logged.load(kRelaxed) % paths::kVisits], 1);
+  if (site_ != kNoSite) sites_.warm_up_callers_near(site_);
+}
+
+[[gnu::flatten]] LAGGARD_TIMES void CallTimer::enter(const Call& call) {
   auto [now, innermost] = laggard_now();
   if (now == 0) return;
+  warm_up_if_cold(now);
   if (spin_.is_on()) [[unlikely]] {
     end_spin();
     innermost = laggard_now().innermost;
@@ -101,11 +141,12 @@ CallTimer::CallTimer(const OwnPathFile& file, bool times_work)
   open_call(call.number, now);
 }
 
-[[gnu::flatten]] void CallTimer::leave(bool polled_in_vain) {
+[[gnu::flatten]] LAGGARD_TIMES void CallTimer::leave(bool polled_in_vain) {
   end_spin();
   if (!is_in_call_) return;
   const int64_t now = laggard_now().ticks;
   if (now == 0) return;
+  warm_up_if_cold(now);
   loop_.end_call(polled_in_vain, now);
   offer_to_path(now - changed_at_, now);
   meters_.count_visit(*call_bid_, now - changed_at_, now);
@@ -121,7 +162,7 @@ void CallTimer::start_spin() {
     spin_.start(repeated_, meters_.region(call_bid_->meter), *piece);
 }
 
-void CallTimer::book_spin(const Spin::Ending& ending) {
+[[gnu::noinline]] void CallTimer::book_spin(const Spin::Ending& ending) {
   const int64_t until = ending.polls.until;
   loop_.note_repeats(ending.polls);
   meters_.count_repeats(*call_bid_, ending.polls.polls, until - changed_at_, until);
@@ -161,7 +202,7 @@ void CallTimer::end_nap(bool has_slept) {
 }
 
 // The recorder gives the step its time for good, so the meter must be the work's own by then.
-void CallTimer::before_step(const paths::Registers& caller) {
+[[gnu::flatten]] LAGGARD_TIMES void CallTimer::before_step(const paths::Registers& caller) {
   end_spin();
   if (is_in_call_) return;
   loop_.end();
@@ -204,7 +245,7 @@ bool CallTimer::is_timed_in(int innermost, int64_t now) {
 }
 
 // Returns the innermost region that is left.
-int CallTimer::forget_call(int64_t now, int innermost) {
+[[gnu::noinline]] int CallTimer::forget_call(int64_t now, int innermost) {
   is_in_call_ = false;
   loop_.end();
   if (within_ == kNoRegion || innermost != begun_region_) return innermost;
@@ -213,8 +254,9 @@ int CallTimer::forget_call(int64_t now, int innermost) {
   return within_;
 }
 
-void CallTimer::book_gap(uint16_t before, const paths::Registers* caller, int64_t idle_ticks,
-                         int64_t now) {
+[[gnu::noinline]] LAGGARD_TIMES void CallTimer::book_gap(uint16_t before,
+                                                         const paths::Registers* caller,
+                                                         int64_t idle_ticks, int64_t now) {
   past_region_ = -1;
   if (idle_ticks == 0) return book_work(before, caller, changed_at_, now);
   const int64_t idle_until = std::max(now - loop_.worked_after_idle(), changed_at_);
@@ -229,8 +271,9 @@ void CallTimer::book_gap(uint16_t before, const paths::Registers* caller, int64_
   book_work(before, caller, idle_until, now);
 }
 
-void CallTimer::book_work(uint16_t before, const paths::Registers* caller, int64_t from,
-                          int64_t until) {
+[[gnu::noinline]] LAGGARD_TIMES void CallTimer::book_work(uint16_t before,
+                                                          const paths::Registers* caller,
+                                                          int64_t from, int64_t until) {
   if (within_ != kNoRegion) return;
   const int64_t ticks = until - from;
   MeterTable::Bid& bid = meters_.bid_of({.before = before, .after = site_});
@@ -292,6 +335,7 @@ void CallTimer::open_work(int64_t now) {
 bool CallTimer::end_stretch(const paths::Registers& caller, int64_t least_ticks) {
   const auto [now, innermost] = laggard_now();
   if (now == 0 || !times_work_ || innermost >= 0 || now - changed_at_ < least_ticks) return false;
+  warm_up_if_cold(now);
   within_ = kNoRegion;
   const uint16_t before = std::exchange(site_, sites_.find(caller, site_));
   book_gap(before, &caller, 0, now);

@@ -37,6 +37,12 @@ class CallTimer {
   bool leave_work_to_program(const paths::Registers& caller);
 
  private:
+  void list_timing_places() const;
+  void warm_up_all() const;
+  void warm_up_if_cold(int64_t now) const {
+    if (now - changed_at_ > kCoolingTicks) [[unlikely]]
+      warm_up_all();
+  }
   void start_spin();
   // Makes up the books, as if its polls had all come through here.
   void end_spin() {

@@ -4,6 +4,8 @@
 #include <iterator>
 #include <tuple>
 
+#include "timing_code.h"
+
 namespace laggard::mpi {
 namespace {
 
@@ -28,12 +30,13 @@ MeterTable::MeterTable(const OwnPathFile& file, uint32_t most_meters)
       first_price_ticks_(file.rate().to_ticks(kFirstPriceNs)) {}
 
 // When all nearby places are taken, the bid that has offered the least of late gives way.
-MeterTable::Bid& MeterTable::search(paths::Purpose purpose) {
+LAGGARD_TIMES MeterTable::Bid& MeterTable::search(paths::Purpose purpose) {
   const auto worth = [](const Bid& bid) {
     return std::tuple(bid.meter != kNoMeter, bid.used, bid.epoch, bid.ticks);
   };
   const uint32_t start = hash_of(purpose);
   Bid* poorest = &bids_[home_of(purpose)];
+#pragma GCC unroll 1
   for (uint32_t step = 0; step < kLongestSearch; ++step) {
     Bid& bid = bids_[(start + step) % std::size(bids_)];
     if (bid.used && bid.purpose == purpose) return bid;
@@ -42,27 +45,27 @@ MeterTable::Bid& MeterTable::search(paths::Purpose purpose) {
   return *poorest = {.purpose = purpose, .used = true};
 }
 
-int16_t MeterTable::shared_meter(paths::Activity activity) {
+LAGGARD_TIMES int16_t MeterTable::shared_meter(paths::Activity activity) {
   int16_t& meter = shared_meters_[static_cast<int>(activity)];
   if (meter == kNoMeter) meter = add_meter({.activity = activity});
   return meter;
 }
 
-bool MeterTable::earns_meter(Bid& bid, int64_t ticks, int64_t now) const {
+LAGGARD_TIMES bool MeterTable::earns_meter(Bid& bid, int64_t ticks, int64_t now) const {
   const auto epoch = static_cast<uint32_t>(now >> epoch_shift_);
   bid.ticks = (bid.epoch == epoch ? bid.ticks : 0) + ticks;
   bid.epoch = epoch;
   return bid.ticks >= price_ticks_;
 }
 
-bool MeterTable::offer_for_detail(Bid& bid, int64_t ticks, int64_t now) {
+LAGGARD_TIMES bool MeterTable::offer_for_detail(Bid& bid, int64_t ticks, int64_t now) {
   if (earns_meter(bid, ticks, now) && bid.ticks >= first_price_ticks_ && has_room())
     bid.meter = add_meter(bid.purpose);
   return bid.meter != kNoMeter;
 }
 
 // Samples name the work in a shared meter, but nothing would name a call there.
-int16_t MeterTable::award(paths::Purpose purpose) {
+LAGGARD_NAMES int16_t MeterTable::award(paths::Purpose purpose) {
   if (has_room()) return add_meter(purpose);
   if (purpose.activity != paths::Activity::kCall) return kNoMeter;
   purpose.after = paths::kNoSite;
@@ -72,7 +75,7 @@ int16_t MeterTable::award(paths::Purpose purpose) {
   return used_ + std::size(shared_meters_) < paths::kSignpost ? add_meter(purpose) : kNoMeter;
 }
 
-int16_t MeterTable::add_meter(paths::Purpose purpose) {
+[[gnu::noinline]] LAGGARD_NAMES int16_t MeterTable::add_meter(paths::Purpose purpose) {
   const uint32_t meter = used_;
   file_.meters[meter].purpose = purpose;
   file_.meters[meter].shortest_ticks.store(INT64_MAX, std::memory_order_relaxed);

@@ -9,6 +9,7 @@
 
 #include "hash.h"
 #include "path_file.h"
+#include "recorder/library/warm_up.h"
 
 namespace laggard::mpi {
 
@@ -66,6 +67,10 @@ class MeterTable {
   void count_repeats(Bid& bid, int64_t visits, int64_t ticks, int64_t now) {
     paths::Meter& meter = file_.meters[add_time(bid, ticks, now)];
     meter.visits.store(meter.visits.load(kRelaxed) + visits, kRelaxed);
+  }
+
+  [[gnu::always_inline]] void warm_up_near(uint16_t site) const {
+    warm_up(&bids_[size_t{kBidsOfSite} * site], sizeof(Bid) * 2 * kBidsOfSite);
   }
 
   // The recorder's number for a meter.

@@ -7,6 +7,7 @@
 
 #include "address.h"
 #include "bytes_sent.h"
+#include "timing_code.h"
 
 namespace laggard::mpi {
 
@@ -24,7 +25,7 @@ bool is_nested_in_spin(uint64_t callers_sp) {
   return false;
 }
 
-void begin_call(const Call& call) {
+LAGGARD_TIMES void begin_call(const Call& call) {
   if (timer != nullptr) {
     timer->enter(call);
     if (counts_bytes) book_bytes();
@@ -33,7 +34,7 @@ void begin_call(const Call& call) {
   }
 }
 
-void end_call(bool polled_in_vain) {
+LAGGARD_TIMES void end_call(bool polled_in_vain) {
   if (timer != nullptr) return timer->leave(polled_in_vain);
   if (const OwnPathFile* file = path_file) outermost.other_thread.leave(*file, polled_in_vain);
 }
@@ -43,7 +44,8 @@ void give_up_call() {
   end_call(/*polled_in_vain=*/false);
 }
 
-void before_step() {
+LAGGARD_TIMES void before_step() {
+  if (timer != nullptr) warm_up_timing_places();
   if (timer != nullptr) timer->before_step({CALLER_WORDS()});
   if (counts_bytes) book_bytes();
 }

@@ -16,6 +16,7 @@
 #include "laggard/tool.h"
 #include "recorder/library/descriptor.h"
 #include "recorder/library/process.h"
+#include "recorder/library/warm_up.h"
 
 namespace laggard::mpi {
 namespace {
@@ -78,6 +79,7 @@ bool OwnPathFile::create(const char* folder) {
   is_shared_ = memory != nullptr;
   if (!is_shared_) memory = map_unnamed(kBytes);
   if (memory == nullptr) return false;
+  if (is_shared_) laggard_guard_file(memory, kBytes);
 
   std::strncpy(name_, std::strrchr(path_, '/') + 1, sizeof name_ - 1);
   save_maps();
@@ -93,7 +95,7 @@ bool OwnPathFile::create(const char* folder) {
   return true;
 }
 
-int OwnPathFile::try_region(uint32_t meter, bool is_wait) const {
+[[gnu::flatten]] LAGGARD_NAMES int OwnPathFile::try_region(uint32_t meter, bool is_wait) const {
   char name[paths::kPathFileNameBytes + sizeof "?255"] = {paths::kMeterMark};
   std::to_chars(std::copy_n(name_, paths::kPathFileNameBytes, name + 1), name + sizeof name, meter);
   return laggard_try_region(name, is_wait ? LAGGARD_WAIT : LAGGARD_WORK);

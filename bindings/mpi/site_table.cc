@@ -6,6 +6,8 @@
 
 #include "address.h"
 #include "hash.h"
+#include "laggard/tool.h"
+#include "timing_code.h"
 
 namespace laggard::mpi {
 
@@ -17,6 +19,17 @@ namespace {
 constexpr int kLongestSearch = 96;
 constexpr int kAddressBits = 48;  // Of a ReturnAddress.
 
+// Not memcpy, which a sanitizer in the program would stop at the first guard zone.
+// NOLINTNEXTLINE(readability-non-const-parameter)
+void copy_words(const uint64_t* from, size_t count, uint64_t* to) {
+#ifdef __x86_64__
+  // It writes whole lines, and so need not fetch them first.
+  asm volatile("rep movsq" : "+S"(from), "+D"(to), "+c"(count) : : "memory");
+#else
+  for (size_t word = 0; word < count; ++word) store_in_loop(to[word], from[word]);
+#endif
+}
+
 }  // namespace
 
 SiteTable::SiteTable(paths::PathFile& file, OwnStack& stack) : file_(file), stack_(stack) {
@@ -24,7 +37,7 @@ SiteTable::SiteTable(paths::PathFile& file, OwnStack& stack) : file_(file), stac
   std::ranges::fill(site_of_pc_, kNoSite);
 }
 
-uint16_t SiteTable::find(const paths::Registers& caller, uint16_t previous) {
+LAGGARD_TIMES uint16_t SiteTable::find(const paths::Registers& caller, uint16_t previous) {
   const uint64_t sp = stack_.has_reached(caller.sp) ? caller.sp : 0;
   if (previous == kNoSite) return search(caller.pc, sp);
   uint16_t& guess = links_[previous].last_successor;
@@ -33,7 +46,7 @@ uint16_t SiteTable::find(const paths::Registers& caller, uint16_t previous) {
 }
 
 // The agent has written the return addresses. Whatever they say, this reads only the own stack.
-bool SiteTable::matches(uint16_t site, uint64_t pc, uint64_t sp) const {
+LAGGARD_TIMES bool SiteTable::matches(uint16_t site, uint64_t pc, uint64_t sp) const {
   const paths::Site& known = file_.sites[site];
   if (known.pc != pc || known.sp != sp) return false;
   const uint64_t count = known.return_addresses.load(std::memory_order_acquire);
@@ -50,8 +63,10 @@ bool SiteTable::matches(uint16_t site, uint64_t pc, uint64_t sp) const {
   return differences << (64 - kAddressBits) == 0;
 }
 
-uint16_t SiteTable::search(uint64_t pc, uint64_t sp) {
+LAGGARD_TIMES uint16_t SiteTable::search(uint64_t pc, uint64_t sp) {
   uint16_t& bucket = buckets_[hash(pc ^ (sp << 20), kBucketBits)];
+  uint16_t& alike = site_of_pc_[hash(pc, kBucketBits)];
+  warm_up(&alike, 1);
   int tries = 0;
   for (uint16_t site = bucket; site != kNoSite; site = links_[site].next_in_bucket) {
     if (matches(site, pc, sp)) return site;
@@ -59,10 +74,17 @@ uint16_t SiteTable::search(uint64_t pc, uint64_t sp) {
   }
 
   if (used_ == paths::kMaxSites) return kNoSite;
+  // A copy of the stack and a meter are likely to follow.
+  const uint32_t copied = file_.stacks_copied.load(std::memory_order_relaxed);
+  warm_up_pages(&file_.stacks[copied % paths::kStackCopies], sizeof(paths::StackCopy));
+  if (sp != 0)
+    warm_up_pages(pointer_at<const char>(sp),
+                  std::min<uint64_t>(stack_.end() - sp, paths::kStackCopyBytes));
+  warm_up_naming_code();
+  laggard_expect_name();
   const uint16_t site = used_++;
   file_.sites[site].pc = pc;
   file_.sites[site].sp = sp;
-  uint16_t& alike = site_of_pc_[hash(pc, kBucketBits)];
   if (alike == kNoSite || file_.sites[alike].pc != pc) alike = site;
   links_[site] = {.next_in_bucket = bucket,
                   .first_alike = alike,
@@ -73,7 +95,8 @@ uint16_t SiteTable::search(uint64_t pc, uint64_t sp) {
   return bucket = site;
 }
 
-void SiteTable::try_to_copy_stack(uint16_t site, const paths::Registers& caller, bool matters) {
+LAGGARD_TIMES void SiteTable::try_to_copy_stack(uint16_t site, const paths::Registers& caller,
+                                                bool matters) {
   const uint32_t copied = file_.stacks_copied.load(std::memory_order_relaxed);
   const uint32_t waiting = copied - file_.stacks_unwound.load(std::memory_order_acquire);
   if (waiting >= (matters ? paths::kStackCopies : paths::kStackCopies / 2)) return;
@@ -85,9 +108,7 @@ void SiteTable::try_to_copy_stack(uint16_t site, const paths::Registers& caller,
   copy.registers = caller;
   copy.site = site;
   copy.bytes = static_cast<uint32_t>(bytes);
-  // Not memcpy, which a sanitizer in the program would stop at the first guard zone.
-  const auto* stack = pointer_at<const volatile uint64_t>(caller.sp);
-  for (uint64_t word = 0; word < bytes / sizeof *stack; ++word) copy.stack[word] = stack[word];
+  copy_words(pointer_at<const uint64_t>(caller.sp), bytes / sizeof(uint64_t), copy.stack);
   file_.stacks_copied.store(copied + 1, std::memory_order_release);
 }
 

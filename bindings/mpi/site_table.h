@@ -4,6 +4,7 @@
 
 #include "own_stack.h"
 #include "paths/layout.h"
+#include "recorder/library/warm_up.h"
 
 namespace laggard::mpi {
 
@@ -16,6 +17,16 @@ class SiteTable {
   uint16_t find(const paths::Registers& caller, uint16_t previous);
 
   bool is_empty() const { return used_ == 0; }
+
+  // The second reads what the first has asked for.
+  [[gnu::always_inline]] void warm_up_near(uint16_t site) const {
+    warm_up(&links_[site], 1);
+    warm_up(&file_.sites[site], 3 * sizeof(paths::Site));
+  }
+  [[gnu::always_inline]] void warm_up_callers_near(uint16_t site) const {
+    const uint32_t first = file_.sites[site].first_return_address % paths::kMaxReturnAddresses;
+    warm_up(&file_.return_addresses[first], paths::kMaxFrames * sizeof(paths::ReturnAddress));
+  }
 
   void count_call(uint16_t site) {
     if (site == paths::kNoSite) return;

@@ -13,6 +13,7 @@
 #include "next_symbol.h"
 #include "outermost_call.h"
 #include "session.h"
+#include "timing_code.h"
 
 namespace laggard::mpi {
 namespace {
@@ -85,6 +86,7 @@ Requests requests_of(CallNumber number, const Arguments& arguments) {
 template <typename Forward>
 [[gnu::always_inline]] inline int as_timed(Call call, const Arguments& arguments, Word found,
                                            Forward forward) {
+  if (timer != nullptr) warm_up_timing_places();
   if (is_nested(call.caller.sp)) return forward();
   const auto number = static_cast<CallNumber>(call.number);
   const bool has_requests = takes_one_request(number) || takes_requests(number);

@@ -47,6 +47,9 @@ typedef struct laggard_loan {
  * `until_ticks`, and ends the loan. NULL makes no new one. */
 LAGGARD_API void laggard_lend(laggard_loan* loan);
 
+/* Any thread: if the file that is mapped there is cut short, the lost pages read as zeros. */
+LAGGARD_API void laggard_guard_file(void* memory, size_t bytes);
+
 /* Any thread: the ring's OpenPiece, or null before set-up. It stays in place. */
 LAGGARD_API void* laggard_live_piece(void);
 
@@ -65,6 +68,9 @@ LAGGARD_API void laggard_expect_no_steps(void);
 
 /* After set-up: takes that back. */
 LAGGARD_API void laggard_expect_steps(void);
+
+/* Before set-up: the program names no regions of its own, so no memory is taken ahead for them. */
+LAGGARD_API void laggard_expect_no_regions(void);
 
 /* Before set-up: the process has started MPI, so all others of its launch are alive. */
 LAGGARD_API void laggard_join_world(void);
@@ -85,6 +91,9 @@ LAGGARD_API void laggard_make_room(void);
 /* Like laggard_region after set-up, but it never waits or complains. LAGGARD_FULL may also mean
  * that another thread is naming a region. */
 LAGGARD_API int laggard_try_region(const char* name, int kind);
+
+/* That call is likely to follow at once, so what it needs is fetched into the caches. */
+LAGGARD_API void laggard_expect_name(void);
 
 /* Like laggard_count, for the one count that laggard_make_room has room for. */
 LAGGARD_API int laggard_tools_count(const char* name);

@@ -9,6 +9,7 @@
 
 #include "laggard/laggard.h"
 #include "model/error.h"
+#include "recorder/library/open_handles.h"
 #include "recorder/library/ring_file.h"
 
 namespace laggard::simulate {
@@ -137,6 +138,7 @@ class Producer {
         return laggard_recorder_close(std::exchange(recorder, nullptr));
       auto* const dying = reinterpret_cast<Recorder*>(std::exchange(recorder, nullptr));
       dying->ring()->finished = RingHeader::kPlayedDeath;
+      forget_handle(dying);
       return close_recorder(dying);
     }
     while (production_.patient() && laggard_recorder_has_room(recorder) == 0) {

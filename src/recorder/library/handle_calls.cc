@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "laggard/laggard.h"
+#include "recorder/library/open_handles.h"
 #include "recorder/library/ring_file.h"
 
 namespace {
@@ -19,9 +20,13 @@ Recorder* usable(const laggard_recorder* handle) {
 int laggard_recorder_open(const laggard_options* options, laggard_recorder** handle) {
   if (handle == nullptr) return LAGGARD_INVALID;
   Recorder* recorder = nullptr;
-  const int result = laggard::open_recorder(options != nullptr ? *options : laggard_options{},
-                                            /*is_handle=*/true, /*tools_regions=*/0,
-                                            /*early=*/{}, &recorder);
+  int result = laggard::open_recorder(options != nullptr ? *options : laggard_options{},
+                                      /*is_handle=*/true, /*tools_regions=*/0,
+                                      /*early=*/{}, &recorder);
+  if (result == LAGGARD_OK && !laggard::note_open_handle(recorder)) {
+    laggard::close_recorder(std::exchange(recorder, nullptr));
+    result = LAGGARD_SYSTEM;
+  }
   *handle = reinterpret_cast<laggard_recorder*>(recorder);
   return result;
 }
@@ -94,7 +99,8 @@ int laggard_recorder_has_room(const laggard_recorder* handle) {
 }
 
 void laggard_recorder_close(laggard_recorder* handle) {
-  if (Recorder* recorder = usable(handle)) {
+  if (Recorder* recorder = usable(handle);
+      recorder != nullptr && laggard::forget_handle(recorder)) {
     recorder->finish();
     laggard::close_recorder(recorder);
   }

@@ -17,4 +17,6 @@ namespace laggard {
   return static_cast<uint32_t>((XXH3_64bits(bytes, size) ^ seed * kGoldenRatio) >> 32);
 }
 
+LAGGARD_PUBLISHES void warm_up_checksum() { warm_up(XXH3_kSecret, sizeof XXH3_kSecret); }
+
 }  // namespace laggard

@@ -22,6 +22,8 @@ void (*leave_recording)() = nullptr;
 void (*finish_recording)() = nullptr;
 bool (*recording_goes_on)() = nullptr;  // Null once the finish cannot wait.
 bool is_put_off = false;
+void (*finish_after_exit)() = nullptr;
+bool is_exit_good = false;
 pid_t process = 0;
 pthread_key_t threads_end;
 bool has_key = false;
@@ -46,6 +48,15 @@ void at_exit(int status, void* /*unused*/) {
   recording_goes_on = nullptr;
   if (is_put_off && on_exit(at_exit, nullptr) != 0) at_exit(0, nullptr);
 }
+
+// The low number puts it after a plug-in's own destructors and handlers.
+[[gnu::destructor(101)]] void finish_after_all() {
+  if (!is_exit_good) return;
+  if (is_in_plug_in() || on_exit([](int, void*) { finish_after_exit(); }, nullptr) != 0)
+    finish_after_exit();
+}
+
+void note_exit(int status, void* /*unused*/) { is_exit_good = status == 0; }
 
 #ifdef LAGGARD_STATIC
 const char* file_name(const char* path) {
@@ -83,11 +94,7 @@ bool is_after_a_dlopen() {
 }
 
 // A handler of on_exit would outlive its code.
-void watch_exit_from_plug_in() {
-  void (*const handler)(void*, int) = [](void* /*unused*/, int status) {
-    at_exit(status, nullptr);
-    if (has_key) pthread_key_delete(threads_end);
-  };
+void watch_exit_from_plug_in(void (*handler)(void*, int status)) {
   __cxa_atexit(reinterpret_cast<void (*)(void*)>(reinterpret_cast<void (*)()>(handler)), nullptr,
                &__dso_handle);
 }
@@ -106,6 +113,15 @@ bool is_in_plug_in() {
 #endif
 }
 
+void after_good_exit(void (*finish)()) {
+  finish_after_exit = finish;
+#ifdef LAGGARD_STATIC
+  if (is_in_plug_in())
+    return watch_exit_from_plug_in([](void* unused, int status) { note_exit(status, unused); });
+#endif
+  on_exit(note_exit, nullptr);
+}
+
 void review_exit() {
   if (is_put_off) at_exit(0, nullptr);
 }
@@ -118,7 +134,12 @@ void watch_ends(void (*leave)(), void (*finish)(), bool (*goes_on)()) {
       pthread_key_create(&threads_end, [](void* /*unused*/) { call_alone(leave_recording); }) == 0;
   if (has_key) pthread_setspecific(threads_end, &threads_end);
 #ifdef LAGGARD_STATIC
-  if (is_in_plug_in()) return watch_exit_from_plug_in();
+  if (is_in_plug_in()) {
+    return watch_exit_from_plug_in([](void* /*unused*/, int status) {
+      at_exit(status, nullptr);
+      if (has_key) pthread_key_delete(threads_end);
+    });
+  }
 #endif
   recording_goes_on = goes_on;
   on_exit(at_exit, nullptr);

@@ -1,4 +1,4 @@
-// Tells the process's own recorder of the ends that it must know about. Any thread.
+// Tells recorders of the ends that they must know about. Any thread.
 #pragma once
 
 namespace laggard {
@@ -13,5 +13,9 @@ bool is_in_plug_in();
 void watch_ends(void (*leave)(), void (*finish)(), bool (*goes_on)());
 // Call this when `goes_on` may have ceased to hold. A finish that has waited then comes at once.
 void review_exit();
+
+// Has `finish` called after exit(0) has run the program's handlers and destructors, or when this
+// copy is unloaded. Call this once.
+void after_good_exit(void (*finish)());
 
 }  // namespace laggard

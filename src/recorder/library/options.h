@@ -22,9 +22,10 @@ struct Options {
   uint64_t ring_bytes = 0;  // Zero for as much as suits the host, like `name_bytes`.
   uint32_t name_bytes = 0;
   EarlyNames early{};
-  // Whether the ring takes memory as regions are named, and not all at set-up, and how much.
+  // Whether the ring gets longer as regions are named, and by how much.
   bool grows = false;
   uint64_t most_growth = 0;
+  bool has_all_memory = false;  // From the start. Otherwise naming takes it, in the kernel.
   // Sums save bytes, but hide imbalance that moves from step to step. Raise it where each time step
   // is marked several times. See journal/recorder-rules.md.
   uint32_t sum_steps = 1;
@@ -56,6 +57,7 @@ bool copy_name(std::string_view name, char (&place)[RingLabels::kNameBytes]);
 // What a tool has said before set-up.
 struct ToolsWord {
   bool expects_no_steps = false;
+  bool expects_no_regions = false;
   bool is_in_world = false;
 };
 extern constinit ToolsWord tools_word;

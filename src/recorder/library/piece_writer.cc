@@ -1,10 +1,16 @@
 #include "recorder/library/piece_writer.h"
 
+#include <sys/auxv.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "recorder/library/tick_level.h"
 #include "recorder/library/warm_up.h"
+
+// What the compiler calls to divide TickRate's numbers.
+// NOLINTNEXTLINE(bugprone-reserved-identifier, readability-identifier-naming)
+extern "C" unsigned __int128 __udivti3(unsigned __int128, unsigned __int128);
 
 namespace laggard {
 namespace {
@@ -35,8 +41,9 @@ PieceWriter::PieceWriter(RingHeader* ring, const RegionTable& regions, const Clo
       accounts_(part_of<Account>(ring, RingOffsets::kAccounts)),
       far_marks_(part_of<uint64_t>(ring, RingOffsets(ring->shape.max_regions).far_marks)),
       clock_(clock),
-      counted_before_(
-          part_of<uint64_t>(ring, RingOffsets(ring->shape.max_regions).counted_before)) {
+      counted_before_(part_of<uint64_t>(ring, RingOffsets(ring->shape.max_regions).counted_before)),
+      // NOLINTNEXTLINE(performance-no-int-to-ptr)
+      kernels_clock_(reinterpret_cast<const void*>(getauxval(AT_SYSINFO_EHDR))) {
   const Clock::Reading now = clock_.read_both();
   open_.last_ticks = now.ticks;
   start_.begins_step = 1;
@@ -92,8 +99,19 @@ void PieceWriter::add_now(uint16_t region, int64_t ns, uint16_t current) {
   adding.store(OpenPiece::kIdle, std::memory_order_release);
 }
 
+LAGGARD_PUBLISHES void PieceWriter::warm_up_pages() const {
+  laggard::warm_up_pages(__start_laggard_publishing,
+                         __stop_laggard_publishing - __start_laggard_publishing);
+  warm_up_function(clock_gettime);
+  warm_up_function(__udivti3);
+  warm_up(kernels_clock_, 1);
+  warm_up(ring_.next_place(), 1);
+  warm_up_checksum();
+}
+
 LAGGARD_PUBLISHES void PieceWriter::warm_up_publishing() const {
   const uint32_t near = std::min(regions_.size(), kNearRegions);
+  warm_up_pages();
   warm_up(ring_.header(), RingOffsets(near).labels);
   warm_up(ring_.next_place(), piece_bytes(near, false));
   warm_up_publishing_code();
@@ -109,7 +127,7 @@ LAGGARD_PUBLISHES void PieceWriter::end_tick(Still still) {
   deadline_ticks_ = open_.last_ticks + usual_rate_.to_ticks(kShortestTickNs);
 }
 
-LAGGARD_PUBLISHES void PieceWriter::add_accounts_to(AfterStep& after, int64_t sign) const {
+void PieceWriter::add_accounts_to(AfterStep& after, int64_t sign) const {
   auto* const values = reinterpret_cast<int64_t*>(&after + 1);
   const uint32_t regions = regions_.size();
   for (; after.regions < regions; ++after.regions) store_in_loop(values[after.regions], int64_t{0});
@@ -121,13 +139,13 @@ LAGGARD_PUBLISHES void PieceWriter::add_accounts_to(AfterStep& after, int64_t si
 }
 
 // These two keep the AfterStep: as a step's end is passed over, and as its piece is published.
-LAGGARD_PUBLISHES void PieceWriter::open_after_step() {
+[[gnu::noinline]] void PieceWriter::open_after_step() {
   AfterStep& after = after_step();
   after = {.checksum = 0, .regions = 0, .is_open = 1, .steps = ring_.steps() + 1};
   add_accounts_to(after, -1);
 }
 
-LAGGARD_PUBLISHES void PieceWriter::close_after_step() {
+[[gnu::noinline]] void PieceWriter::close_after_step() {
   AfterStep& after = after_step();
   if (after.steps != ring_.steps() || after.is_open == 0 || after.regions > regions_.size() ||
       after.checksum != seal_of(&after, after.bytes()))
@@ -139,7 +157,7 @@ LAGGARD_PUBLISHES void PieceWriter::close_after_step() {
 // Without room, the step's end is passed over, and only the clock can still make use of its time.
 LAGGARD_PUBLISHES void PieceWriter::end_step(uint16_t region, Lack lack) {
   const Still still{region, book(region, clock_.ticks())};
-  if (open_.last_ticks >= deadline_ticks_) warm_up_publishing();
+  if (open_.last_ticks - start_.ticks > kCoolingTicks) warm_up_publishing();
   ring_.grow_if_allowed();
   if (!follows_ticks() || !ring_.is_wanted() ||
       ring_.has_room_for_step(largest_piece_bytes(), clock_cuts())) {
@@ -171,7 +189,7 @@ void PieceWriter::finish(uint16_t region, bool ends_step, Lack lack) {
 
 // A stray write to the start's time would scale every value. The agent's copy is the second
 // witness.
-LAGGARD_PUBLISHES void PieceWriter::mend_start() {
+[[gnu::always_inline]] inline void PieceWriter::mend_start() {
   const PieceStart& copy = open_.start;
   if (copy.ns == start_.ns && copy.drift_ns == start_.drift_ns) return;
   if (copy.checksum != seal_of(&copy, sizeof copy)) return;
@@ -179,18 +197,18 @@ LAGGARD_PUBLISHES void PieceWriter::mend_start() {
   start_.drift_ns = copy.drift_ns;
 }
 
-LAGGARD_PUBLISHES int64_t PieceWriter::open_sum(int64_t Account::*field) const {
+int64_t PieceWriter::open_sum(int64_t Account::*field) const {
   auto sum = static_cast<uint64_t>(account(kNoRegion).*field);
   for_each_open(regions_.size(),
                 [&](size_t, const Account& open) { sum += static_cast<uint64_t>(open.*field); });
   return static_cast<int64_t>(sum);
 }
 
-LAGGARD_PUBLISHES int64_t PieceWriter::timed_until() const {
+int64_t PieceWriter::timed_until() const {
   return static_cast<int64_t>(static_cast<uint64_t>(open_sum(&Account::ticks)) + start_.ticks);
 }
 
-LAGGARD_PUBLISHES bool PieceWriter::is_intact() const {
+[[gnu::noinline]] bool PieceWriter::is_intact() const {
   return timed_until() == open_.last_ticks && open_sum(&Account::added_ns) == open_.added_ns;
 }
 
@@ -297,13 +315,13 @@ LAGGARD_PUBLISHES void PieceWriter::publish(Reason reason, Still still, Lack lac
 }
 
 // Between two pieces, since the agent may already have read the open one.
-LAGGARD_PUBLISHES int64_t PieceWriter::take_drift() {
+[[gnu::always_inline]] inline int64_t PieceWriter::take_drift() {
   const int64_t drift_ns = header().drift_ns.load(std::memory_order_relaxed);
   if (drift_ns <= start_.drift_ns || drift_ns - start_.drift_ns > kMostDriftAtOnceNs) return 0;
   return drift_ns - std::exchange(start_.drift_ns, drift_ns);
 }
 
-LAGGARD_PUBLISHES bool PieceWriter::is_too_fast(int64_t step_ns) const {
+[[gnu::always_inline]] inline bool PieceWriter::is_too_fast(int64_t step_ns) const {
   const auto rows = static_cast<int64_t>(header().step_bytes / piece_bytes(regions_.size(), false));
   return step_ns < std::max(kShortestTickNs, kLeastRingNs / std::max<int64_t>(rows, 1));
 }
@@ -383,7 +401,7 @@ LAGGARD_PUBLISHES void PieceWriter::start_piece(int64_t ns, int64_t unix_ns, Clo
   show_start();
 }
 
-LAGGARD_PUBLISHES void PieceWriter::show_start() {
+[[gnu::always_inline]] inline void PieceWriter::show_start() {
   start_.checksum = seal_of(&start_, sizeof start_);
   std::atomic_thread_fence(std::memory_order_release);
   open_.start = start_;

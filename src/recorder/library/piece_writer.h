@@ -26,6 +26,10 @@ class PieceWriter {
   ClockSource clock_source() const { return clock_.source(); }
   int64_t ticks() const { return clock_.ticks(); }
 
+  bool is_due(int64_t now_ticks) const { return now_ticks >= deadline_ticks_; }
+  // Those that a publication needs.
+  void warm_up_pages() const;
+
   // Gives `region` the time since the last charge.
   void charge(uint16_t region, int64_t now_ticks) {
     const int64_t still_ticks = book(region, now_ticks);
@@ -194,6 +198,7 @@ class PieceWriter {
   uint16_t max_regions_ = header().shape.max_regions;
   Underway underway_;
   uint64_t* counted_before_;  // By each count's place: its number in the step's earlier pieces.
+  const void* kernels_clock_;  // See vdso(7).
 };
 
 }  // namespace laggard

@@ -127,7 +127,10 @@ void finish() {
   if (threads == nullptr) return;
   Recorder* const recorder = threads->exchange(nullptr);
   stage = Stage::kOver;
-  if (threads != &threads_recorder) recorder->await_last_call();
+  if (threads != &threads_recorder) {
+    Recorder::await_short_calls();
+    recorder->await_publication();
+  }
   if (recorder->has_levels_without_steps())
     complain("a count that is set counts once a step, and no step ended; use laggard_count_add");
   recorder->finish();
@@ -182,8 +185,10 @@ int set_count_early(int count, int64_t n) {
 }
 
 // Losing an end of step would shift all later ones, so that is worth a message.
-Recorder* recording_for_step() {
+[[gnu::always_inline]] inline Recorder* recording_for_step() {
   Recorder* const recording = own_recorder();
+  warm_up_function(before_step != nullptr ? before_step : laggard_step);
+  if (recording != nullptr) recording->warm_up_pages();
   if (recording == nullptr && stage == Stage::kRecording) {
     complain("ignored an end of step on another thread than the one that called laggard_init");
   }
@@ -230,7 +235,7 @@ int laggard_size(void) {
   return recording != nullptr ? recording->size() : LAGGARD_OFF;
 }
 
-int laggard_region(const char* name, int kind) {
+LAGGARD_NAMES int laggard_region(const char* name, int kind) {
   using namespace laggard;
   const RegionTable* table = regions;
   if (table == nullptr) return LAGGARD_OFF;
@@ -247,7 +252,7 @@ int laggard_region(const char* name, int kind) {
   return region;
 }
 
-LAGGARD_PUBLISHES void laggard_begin(int region) {
+LAGGARD_RECORDS void laggard_begin(int region) {
   auto* const recording = own_recorder();
   if (recording != nullptr) recording->begin(region, /*lasting=*/false);
 }
@@ -257,7 +262,7 @@ void laggard_begin_lasting(int region) {
   if (recording != nullptr) recording->begin(region, /*lasting=*/true);
 }
 
-LAGGARD_PUBLISHES void laggard_end(int region) {
+LAGGARD_RECORDS void laggard_end(int region) {
   auto* const recording = own_recorder();
   if (recording != nullptr) recording->end(region);
 }
@@ -308,7 +313,7 @@ void laggard_label(int64_t label) {
   if (recording != nullptr) recording->set_label(label);
 }
 
-LAGGARD_PUBLISHES void laggard_step(void) {
+LAGGARD_RECORDS void laggard_step(void) {
   if (laggard::Recorder* recorder = laggard::recording_for_step()) recorder->step(/*within=*/false);
 }
 
@@ -320,29 +325,31 @@ void laggard_finish(void) {
   if (own_recorder() != nullptr) laggard::finish();
 }
 
-LAGGARD_PUBLISHES laggard_moment laggard_now(void) {
+LAGGARD_RECORDS laggard_moment laggard_now(void) {
   auto* const recording = own_recorder();
   if (recording == nullptr) return {0, LAGGARD_OFF};
-  return {recording->ticks(), recording->innermost()};
+  const int64_t ticks = recording->ticks();
+  recording->warm_up_for(ticks);
+  return {ticks, recording->innermost()};
 }
 
-LAGGARD_PUBLISHES void laggard_switch(int past, int next, int64_t ticks) {
+LAGGARD_RECORDS void laggard_switch(int past, int next, int64_t ticks) {
   auto* const recording = own_recorder();
   if (recording != nullptr) recording->switch_outside(past, next, ticks);
 }
 
-LAGGARD_PUBLISHES void laggard_enter(int region) {
+LAGGARD_RECORDS void laggard_enter(int region) {
   auto* const recording = own_recorder();
   if (recording != nullptr && recording->is_region(region))
     recording->enter(region, /*lasting=*/true);
 }
 
-LAGGARD_PUBLISHES void laggard_leave(int region) {
+LAGGARD_RECORDS void laggard_leave(int region) {
   auto* const recording = own_recorder();
   if (recording != nullptr) recording->leave(region);
 }
 
-LAGGARD_PUBLISHES void laggard_hold(int64_t ticks) {
+LAGGARD_RECORDS void laggard_hold(int64_t ticks) {
   auto* const recording = own_recorder();
   if (recording != nullptr) recording->hold(ticks);
 }
@@ -356,6 +363,8 @@ void laggard_lend(laggard_loan* loan) {
   auto* const recording = own_recorder();
   if (recording != nullptr) recording->lend(loan);
 }
+
+void laggard_guard_file(void* memory, size_t bytes) { laggard::guard_file(memory, bytes, nullptr); }
 
 void* laggard_live_piece(void) { return laggard::open_piece; }
 
@@ -377,6 +386,11 @@ int laggard_counts_cycles(void) {
 void laggard_expect_no_steps(void) {
   const laggard::ChangeLock lock;
   laggard::tools_word.expects_no_steps = true;
+}
+
+void laggard_expect_no_regions(void) {
+  const laggard::ChangeLock lock;
+  laggard::tools_word.expects_no_regions = true;
 }
 
 void laggard_expect_steps(void) {
@@ -422,7 +436,16 @@ int laggard_tools_count(const char* name) {
                                                most_counts = kMaxProcessCounts);
 }
 
-int laggard_try_region(const char* name, int kind) {
+LAGGARD_RECORDS void laggard_expect_name(void) {
+  using namespace laggard;
+  warm_up(&changes, 1);
+  warm_up(&regions, 1);
+  warm_up_function(pthread_mutex_trylock);
+  warm_up_function(pthread_mutex_unlock);
+  if (Recorder* const recording = own_recorder()) recording->regions().warm_up_naming();
+}
+
+LAGGARD_NAMES int laggard_try_region(const char* name, int kind) {
   using namespace laggard;
   if (stage != Stage::kRecording) return LAGGARD_OFF;
   RegionTable& table = *regions;

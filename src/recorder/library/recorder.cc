@@ -9,19 +9,40 @@
 #include "recorder/library/c_library.h"
 
 namespace laggard {
+namespace {
+
+constexpr useconds_t kPauseUs = 2000;
+
+template <ClockSource kClock>
+void leave_scrap(void* page) {
+  Recorder::create_scrap(page, kClock)->ring()->forsaken = RingHeader::kFinished;
+}
+
+}  // namespace
 
 // Code is mapped in on first use too, the C library's included. So record one step into scrap.
 void Recorder::prepare_process(ClockSource clock) {
   in_forked_children([] { ++forks_; });
-  Options options;
-  options.ring_bytes = 256;
-  options.max_regions = options.name_bytes = 1;
   alignas(RingHeader) char scrap[4096] = {};
-  Recorder* recorder = create(scrap, shape_for(options, 0), options, Clock(clock), 0);
+  Recorder* recorder = create_scrap(scrap, clock);
   recorder->regions_.find_or_add("a", LAGGARD_WORK);
   recorder->begin(recorder->regions_.find("a", /*is_count=*/false), /*lasting=*/false);
   recorder->add(0, kMaxStepNs / 2);
   recorder->finish();
+}
+
+Recorder* Recorder::create_scrap(void* page, ClockSource clock) {
+  Options options;
+  options.ring_bytes = 256;
+  options.max_regions = options.name_bytes = 1;
+  return create(page, shape_for(options, 0), options, Clock(clock), 0);
+}
+
+void Recorder::guard() {
+  guarded_file_ = guard_file(ring(), ring_file_bytes(ring()->shape),
+                             clock_source() == ClockSource::kCycleCounter
+                                 ? leave_scrap<ClockSource::kCycleCounter>
+                                 : leave_scrap<ClockSource::kMonotonic>);
 }
 
 Recorder* Recorder::create(void* memory, const RingShape& shape, const Options& options,
@@ -51,6 +72,7 @@ Recorder::Recorder(RingHeader* ring, const Options& options, const Clock& clock)
           {part_of<char>(ring, ring->shape.table_offset), first_table_bytes(ring->shape, options)},
           &ring->table_bytes, part_of<Account>(ring, RingOffsets::kAccounts)),
       levels_(part_of<CountLevel>(ring, RingOffsets(options.max_regions).levels)),
+      has_all_memory_(options.has_all_memory),
       first_step_bytes_(options.ring_bytes == 0 ? ring->step_bytes : 0),
       most_growth_(std::min<uint64_t>(options.most_growth, most_growth(ring->shape)) /
                    RingGrowth::kUnit * RingGrowth::kUnit),
@@ -59,7 +81,7 @@ Recorder::Recorder(RingHeader* ring, const Options& options, const Clock& clock)
       pieces_(ring, regions_, clock, row_label_) {}
 
 // Without the memory a name is refused, or the ring lasts through a shorter outage.
-void Recorder::make_room() {
+LAGGARD_NAMES void Recorder::make_room() {
   if (regions_.size() < kNearRegions) return;
   const int reason = errno;
   const RingShape& shape = ring()->shape;
@@ -73,7 +95,8 @@ void Recorder::make_room() {
   const uint32_t growth =
       std::min(growth_for(regions_.size() + 1, first_step_bytes_), most_growth_);
   if (growth > allowed &&
-      take_memory(part_of<char>(ring(), first_file_bytes(shape) + allowed), growth - allowed))
+      (has_all_memory_ ||
+       take_memory(part_of<char>(ring(), first_file_bytes(shape) + allowed), growth - allowed)))
     pieces_.ring().allow_growth(growth);
   errno = reason;
 }
@@ -110,7 +133,7 @@ void Recorder::end_other_than_innermost(int region) {
   forget_too_deep();
 }
 
-void Recorder::forget_too_deep() {
+[[gnu::noinline]] void Recorder::forget_too_deep() {
   pieces_.count_unbalanced(std::exchange(too_deep_, 0));
   for (int region = 0; regions_.has(region); ++region) account(region).was_begun_too_deep = false;
 }
@@ -175,7 +198,7 @@ void Recorder::begin_step() {
   carried_ = current() != kNoRegion;
 }
 
-void Recorder::step(bool within) {
+[[gnu::flatten]] LAGGARD_PUBLISHES void Recorder::step(bool within) {
   if (!within) close_forgotten_regions();
   count_levels();
   if (++summed_steps_ == sum_steps_) {
@@ -211,11 +234,11 @@ int Recorder::step_with(std::span<const int64_t> ns) {
 
 // Calls take microseconds, and nothing marks the short ones. One that has lost its core for longer
 // is completed by the finish.
-void Recorder::await_last_call() const {
-  constexpr useconds_t kPauseUs = 2000;
+void Recorder::await_short_calls() { usleep(kPauseUs); }
+
+void Recorder::await_publication() const {
   constexpr int kMostPauses = 100;
-  for (int pauses = 0; pauses == 0 || (pauses < kMostPauses && pieces_.is_publishing()); ++pauses)
-    usleep(kPauseUs);
+  for (int pauses = 0; pauses < kMostPauses && pieces_.is_publishing(); ++pauses) usleep(kPauseUs);
 }
 
 void Recorder::finish() {

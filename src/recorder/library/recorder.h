@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <span>
 
+#include "recorder/library/cut_files.h"
 #include "recorder/library/options.h"
 #include "recorder/library/piece_writer.h"
 #include "recorder/library/ring_room.h"
@@ -22,9 +23,18 @@ class Recorder {
   // `memory` has the ring_file_bytes of `shape`, all zero.
   static Recorder* create(void* memory, const RingShape& shape, const Options& options,
                           const Clock& clock, uint64_t clock_identity);
+  // One that nobody reads, and that lies wholly in `page`, which is all zero.
+  static Recorder* create_scrap(void* page, ClockSource clock);
+
+  // If its file is cut short, scrap takes its place.
+  void guard();
+  GuardedFile* guarded_file() const { return guarded_file_; }
 
   // False in a forked child, which shares the parent's memory here and must leave it alone.
-  bool is_ours() const { return forks_at_open_ == forks_; }
+  bool is_ours() const { return forks_at_open_.load(std::memory_order_relaxed) == forks_; }
+  // From now on it is not ours either, so no further call of a handle's reaches it.
+  void retire() { forks_at_open_ = ~forks_; }
+  bool is_retired() const { return forks_at_open_ == ~forks_; }
 
   RingHeader* ring() const { return pieces_.ring().header(); }
   int rank() const { return static_cast<int>(ring()->shape.rank); }
@@ -50,11 +60,12 @@ class Recorder {
   }
 
   void end(int region) {
-    if (current() != region || open_.depth == 0 || too_deep_ != 0) [[unlikely]] {
+    const uint32_t depth = open_.depth;
+    if (current() != region || depth == 0 || too_deep_ != 0) [[unlikely]] {
       return end_other_than_innermost(region);
     }
     charge_until_now();
-    --open_.depth;
+    open_.depth = depth - 1;
   }
 
   // The same two, as of the last charge.
@@ -73,10 +84,11 @@ class Recorder {
     fresh_ = true;
   }
   void leave(int region) {
-    if (current() != region || open_.depth == 0 || too_deep_ != 0) [[unlikely]] {
+    const uint32_t depth = open_.depth;
+    if (current() != region || depth == 0 || too_deep_ != 0) [[unlikely]] {
       return end_other_than_innermost(region);
     }
-    --open_.depth;
+    open_.depth = depth - 1;
   }
 
   ClockSource clock_source() const { return pieces_.clock_source(); }
@@ -126,13 +138,21 @@ class Recorder {
   int step_with(std::span<const int64_t> ns);
   void skip();
   void finish();
-  // For another thread that is to finish, once this one can begin no further call.
-  void await_last_call() const;
+  // Another thread that is to finish calls both, once this one can begin no further call.
+  static void await_short_calls();
+  void await_publication() const;
 
   bool has_room() {
     pieces_.ring().grow_if_allowed();
     return pieces_.ring().has_room(piece_bytes(regions_.size(), true)) ||
            ring()->forsaken.load(std::memory_order_relaxed) == RingHeader::kFinished;
+  }
+
+  void warm_up_pages() const { pieces_.warm_up_pages(); }
+  // For a tool that is about to book the time until then.
+  void warm_up_for(int64_t now_ticks) const {
+    if (pieces_.is_due(now_ticks)) [[unlikely]]
+      warm_up_pages();
   }
 
   // For a program that plays many processes, whose recorders have left the caches by their turns.
@@ -173,7 +193,7 @@ class Recorder {
   OpenPiece& open_;
   RegionTable regions_;
   CountLevel* levels_;
-  uint32_t forks_at_open_ = forks_;
+  std::atomic<uint32_t> forks_at_open_ = forks_;
   uint32_t too_deep_ = 0;    // Open regions past kMaxDepth. They count as their parent.
   uint32_t set_levels_ = 0;  // A bit for each of `levels_` that is in use,
   uint32_t due_levels_ = 0;  // and for each that this step has yet to count.
@@ -183,6 +203,7 @@ class Recorder {
   bool carried_ = false;     // A region was already running at the last row.
   bool has_own_outside_ = false;
   bool has_counted_ = false;  // A count was added since the last row.
+  bool has_all_memory_;
   uint16_t held_ticks_ = 0;
   uint16_t held_region_ = 0;
   uint32_t first_step_bytes_;  // As growth_for() takes it.
@@ -192,6 +213,7 @@ class Recorder {
   int64_t label_ = 0;
   int64_t row_label_ = 0;  // That of the first of the summed steps.
   PieceWriter pieces_;
+  GuardedFile* guarded_file_ = nullptr;
 };
 
 }  // namespace laggard

@@ -4,6 +4,7 @@
 
 #include "laggard/laggard.h"
 #include "model/limits.h"
+#include "recorder/library/warm_up.h"
 
 namespace laggard {
 namespace {
@@ -16,13 +17,13 @@ std::string_view checked(const char* name) {
 
 }  // namespace
 
-uint32_t hash_of_name(std::string_view name) {
+LAGGARD_NAMES uint32_t hash_of_name(std::string_view name) {
   uint32_t hash = 0;
   for (const char letter : name) hash = hash * 33 + static_cast<uint8_t>(letter);
   return hash;
 }
 
-int RegionTable::find(const char* name, bool is_count) const {
+[[gnu::noinline]] LAGGARD_NAMES int RegionTable::find(const char* name, bool is_count) const {
   const std::string_view wanted = checked(name);
   const uint32_t hash = hash_of_name(wanted);
   for (uint32_t region = 0, end = size(); region < end; ++region) {
@@ -33,7 +34,7 @@ int RegionTable::find(const char* name, bool is_count) const {
   return LAGGARD_INVALID;
 }
 
-int RegionTable::find_or_add(const char* name, int kind, uint32_t most) {
+LAGGARD_NAMES int RegionTable::find_or_add(const char* name, int kind, uint32_t most) {
   if (const int known = find(name, /*is_count=*/false); known >= 0) return known;
   const std::string_view text = checked(name);
   if (text.empty() || (kind != LAGGARD_WORK && kind != LAGGARD_WAIT)) return LAGGARD_INVALID;
@@ -45,6 +46,14 @@ int RegionTable::find_or_add_count(const char* name, uint32_t most) {
   const std::string_view text = checked(name);
   if (text.empty()) return LAGGARD_INVALID;
   return counts_ < most ? append(text, RegionKind::kCount) : LAGGARD_FULL;
+}
+
+LAGGARD_RECORDS void RegionTable::warm_up_naming() const {
+  warm_up_function(strnlen);
+  warm_up_function(std::memcpy);
+  warm_up(bytes_ + used_bytes_->load(std::memory_order_relaxed), 1);
+  warm_up_naming_code();
+  warm_up(entries_.data(), (size() + 1) * sizeof(RegionEntry));
 }
 
 void RegionTable::copy_from(const RegionTable& other) {
@@ -63,7 +72,7 @@ std::string_view RegionTable::name_of(uint32_t region) const {
   return {&bytes_[entries_[region].offset + sizeof(RegionHeader)], header_of(region).name_bytes};
 }
 
-int RegionTable::append(std::string_view name, RegionKind kind) {
+[[gnu::noinline]] LAGGARD_NAMES int RegionTable::append(std::string_view name, RegionKind kind) {
   const uint32_t region = size();
   const uint32_t offset = used_bytes_->load(std::memory_order_relaxed);
   const RegionHeader header{kind, static_cast<uint8_t>(name.size())};

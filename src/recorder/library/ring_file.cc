@@ -282,12 +282,16 @@ RingShape settle_shape(Options& options, uint64_t room_bytes) {
   constexpr uint64_t kLeastRoomToGrow = uint64_t{2} << 20;
   constexpr uint64_t kRoomForARegion = 512;
   constexpr uint32_t kFewestRegions = 256;
+  // What may never be needed must leave MPI its shared memory.
+  constexpr uint64_t kPlenty = 4;
   options.max_regions += options.tools_regions;
   const RingShape shape = shape_for(options, room_bytes);
   if (!options.grows) return shape;
   const bool may_be_long = may_write(ring_file_bytes(shape));
   if (room_bytes >= kLeastRoomToGrow && may_be_long) {
     options.most_growth = room_bytes - std::min<uint64_t>(room_bytes, first_file_bytes(shape));
+    options.has_all_memory = !options.is_handle && !tools_word.expects_no_regions &&
+                             room_bytes >= kPlenty * ring_file_bytes(shape);
     return shape;
   }
   const uint64_t regions = std::clamp<uint64_t>(may_be_long ? room_bytes / kRoomForARegion : 0,
@@ -310,11 +314,12 @@ int fill(const Descriptor& folder, const Descriptor& file, Options options, Reco
   if (memory == MAP_FAILED) return LAGGARD_SYSTEM;
   int result = reserve(file, memory, 0, shape.table_offset + first_table_bytes(shape, options));
   if (result == LAGGARD_OK)
-    result = reserve(file, memory, shape.pieces_offset, first_file_bytes(shape));
+    result = reserve(file, memory, shape.pieces_offset,
+                     first_file_bytes(shape) + first_growth_bytes(shape, options));
   if (result == LAGGARD_OK) {
     Recorder* made = Recorder::create(memory, shape, options, clock, host().clock_identity);
     result = announce(folder, {shape.rank, shape.ranks});
-    if (result == LAGGARD_OK) *recorder = made;
+    if (result == LAGGARD_OK) (*recorder = made)->guard();
   }
   if (result != LAGGARD_OK) munmap(memory, bytes);
   return result;
@@ -397,6 +402,7 @@ int open_recorder(const laggard_options& given, bool is_handle, uint32_t tools_r
 }
 
 void close_recorder(Recorder* recorder) {
+  stop_guarding(recorder->guarded_file());
   munmap(recorder->ring(), ring_file_bytes(recorder->ring()->shape));
 }
 

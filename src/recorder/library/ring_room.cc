@@ -75,9 +75,15 @@ RingShape shape_for(const Options& options, uint64_t room_bytes) {
 uint32_t first_table_bytes(const RingShape& shape, const Options& options) {
   const uint32_t all = shape.pieces_offset - shape.table_offset;
   const uint64_t near = kNearRegions * (sizeof(RegionHeader) + kMaxRegionNameBytes);
-  if (!options.grows) return all;
+  if (!options.grows || options.has_all_memory) return all;
   return std::min<uint64_t>(
       all, round_up(std::max<uint64_t>(near, options.early.bytes), 8) + kSpareTableBytes);
+}
+
+uint32_t first_growth_bytes(const RingShape& shape, const Options& options) {
+  if (!options.has_all_memory) return 0;
+  const uint32_t step_bytes = options.ring_bytes == 0 ? step_bytes_of(shape, options) : 0;
+  return std::min<size_t>(growth_for(shape.max_regions + 1, step_bytes), most_growth(shape));
 }
 
 uint32_t growth_for(uint32_t entries, uint32_t step_bytes) {

@@ -1,6 +1,5 @@
 // How much shared memory a ring takes: at set-up, and as its process names more regions. The file
-// has holes for the rest, so a process with few regions pays nothing for the limit. One thread at a
-// time.
+// has holes for the rest. One thread at a time.
 #pragma once
 
 #include <cstdint>
@@ -16,6 +15,8 @@ RingShape shape_for(const Options& options, uint64_t room_bytes);
 uint32_t step_bytes_of(const RingShape& shape, const Options& options);
 // The part of the region table that has memory from the start.
 uint32_t first_table_bytes(const RingShape& shape, const Options& options);
+// Likewise of the room to grow.
+uint32_t first_growth_bytes(const RingShape& shape, const Options& options);
 // By how much a ring should have grown once its table has so many entries. `step_bytes` is its room
 // for steps at set-up, or zero if the user chose that.
 uint32_t growth_for(uint32_t entries, uint32_t step_bytes);

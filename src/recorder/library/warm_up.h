@@ -7,14 +7,23 @@
 #include <cstdint>
 
 #define LAGGARD_PUBLISHES [[gnu::section("laggard_publishing")]]
+// The calls that most often lead there lie just beside it.
+#define LAGGARD_RECORDS [[gnu::section("laggard_recording")]]
+// Likewise for the code that names a region.
+#define LAGGARD_NAMES [[gnu::section("laggard_naming")]]
 
-// The linker defines these two.
+// The linker defines these.
 // NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming)
 extern "C" [[gnu::visibility("hidden")]] const char __start_laggard_publishing[];
 extern "C" [[gnu::visibility("hidden")]] const char __stop_laggard_publishing[];
+extern "C" [[gnu::visibility("hidden")]] const char __start_laggard_naming[];
+extern "C" [[gnu::visibility("hidden")]] const char __stop_laggard_naming[];
 // NOLINTEND(bugprone-reserved-identifier, readability-identifier-naming)
 
 namespace laggard {
+
+// In fewer ticks of either clock, the program's work cannot empty the caches.
+inline constexpr int64_t kCoolingTicks = 1'000'000;
 
 [[gnu::always_inline]] inline void warm_up(const void* begin, size_t bytes) {
   constexpr size_t kLineBytes = 64;
@@ -22,6 +31,22 @@ namespace laggard {
     __builtin_prefetch(static_cast<const char*>(begin) + at);
   }
 }
+
+// Finding a cold page takes as long as three of its lines, but several are found at once.
+[[gnu::always_inline]] inline void warm_up_pages(const void* begin, size_t bytes) {
+  constexpr size_t kPageBytes = 4096;
+  for (size_t at = 0; at < bytes; at += kPageBytes) warm_up(static_cast<const char*>(begin) + at, 1);
+  warm_up(static_cast<const char*>(begin) + bytes - 1, 1);
+}
+
+template <typename Function>
+[[gnu::always_inline]] inline void warm_up_function(Function* function) {
+  constexpr size_t kFirstBytes = 128;
+  warm_up(reinterpret_cast<const void*>(function), kFirstBytes);
+}
+
+// The constants of checksum_of.
+void warm_up_checksum();
 
 // A plain loop would become a call of memset or memcpy, whose cold code takes a microsecond each.
 template <typename Word>
@@ -31,6 +56,10 @@ template <typename Word>
 
 [[gnu::always_inline]] inline void warm_up_publishing_code() {
   warm_up(__start_laggard_publishing, __stop_laggard_publishing - __start_laggard_publishing);
+}
+
+[[gnu::always_inline]] inline void warm_up_naming_code() {
+  warm_up(__start_laggard_naming, __stop_laggard_naming - __start_laggard_naming);
 }
 
 }  // namespace laggard
