@@ -39,6 +39,9 @@ constexpr size_t kFewProcesses = 10;
 constexpr size_t kMostThinning = 4;
 // Each sample of a Python process also wakes the agent.
 constexpr unsigned kPythonWeight = 4;
+// For one of a passing thread, the agent must also open a sampler. They count for this much once
+// the first seconds have shown what such threads do.
+constexpr size_t kPassingWeight = 4;
 
 // A few processes whose time is in doubt are sampled closely: one sample in each period.
 constexpr size_t kMostClose = 4;
@@ -110,16 +113,15 @@ class Watches {
   // Returns how long the next can wait.
   int64_t peek() {
     bool is_due = false;
+    int64_t glance_ns = kRarePeekNs;
     size_t unusual = 0;
     std::vector<WatchedProcess*> sleepers;
     for (WatchedProcess& process : processes_) {
       if (process.tell_paths_apart()) new_path_ns_ = now_ns();
       if (process.needs_peeks_at_threads()) process.peek_at_threads();
       is_due |= process.needs_peeks_at_threads();
-      if (process.collector().has_passing_threads()) {
-        process.collector().glance();
-        is_due = true;
-      }
+      if (process.collector().has_passing_threads())
+        glance_ns = std::min(glance_ns, process.collector().glance());
       if (process.sleeps() && std::ranges::count(close_, &process) > 0) {
         process.collector().peek();
         is_due = true;
@@ -134,8 +136,9 @@ class Watches {
     // Even ones would keep step with some programs.
     peek_spread_ = std::fmod(peek_spread_ + std::numbers::phi, 1);
     if (is_due) return std::llround((0.5 + peek_spread_) * kPeekNs);
+    glance_ns = std::max(glance_ns, kPeekNs / 2) + std::llround(peek_spread_ * kPeekNs);
     // Of several paths that are taken for one, the next shows only when the last is known.
-    return std::clamp(now_ns() - new_path_ns_, kPeekNs, kRarePeekNs);
+    return std::min(glance_ns, std::clamp(now_ns() - new_path_ns_, kPeekNs, kRarePeekNs));
   }
   bool need_peeks() const {
     return std::ranges::any_of(processes_, [](const WatchedProcess& process) {
@@ -157,11 +160,15 @@ class Watches {
     close_ns_ = close_ns_ * std::exp(-passed_ns / kMinuteNs) +
                 passed_ns * static_cast<double>(close_.size());
     const double least_doubt = kLeastDoubt * std::exp2(close_ns_ / kCloseNsPerDoubling);
+    const auto fillings = static_cast<size_t>(1 + (now_ns() - started_ns_) / kFillingNs);
+    const auto weight_of = [&](WatchedProcess& process) {
+      return process.collector().has_passing_threads() ? std::bit_floor<unsigned>(std::min(fillings, kPassingWeight)) : 1;
+    };
     unsigned threads = 0;
     double unqueued = 0;
     const std::vector<WatchedProcess*> were_close = std::exchange(close_, {});
     for (WatchedProcess& process : processes_) {
-      threads += process.collector().working_threads() +
+      threads += weight_of(process) * process.collector().working_threads() +
                  (process.collector().runs_python() ? kPythonWeight - 1 : 0);
       unqueued += process.share_unqueued();
       close_.push_back(&process);
@@ -176,7 +183,6 @@ class Watches {
       ++count;
     close_.resize(count);
 
-    const auto fillings = static_cast<size_t>(1 + (now_ns() - started_ns_) / kFillingNs);
     const size_t thinning =
         std::min({fillings, 1 + processes_.size() / kFewProcesses, kMostThinning});
     host_.thin_period_ns = kPeriodNs *
@@ -193,7 +199,7 @@ class Watches {
                        ? 0
                        : std::min(kPeriodNs * kFirstPeriods, host_.thin_period_ns / 4));
       const bool is_close = std::ranges::find(close_, &process) != close_.end();
-      process.sample_every(is_close ? close_period_ns : thin_ns);
+      process.sample_every(is_close ? std::max(close_period_ns, kPeriodNs * weight_of(process) * weight_of(process)) : thin_ns);
     }
   }
 

@@ -101,14 +101,14 @@ bool SampleCollector::misses_threads() const {
 }
 
 // A thread that queues for a core is where it will be when it gets one.
-void SampleCollector::glance() {
+int64_t SampleCollector::glance() {
   const int64_t now_ns = clock_ns(CLOCK_MONOTONIC);
-  if (now_ns - glanced_ns_ < period_ns()) return;
+  if (now_ns - glanced_ns_ < period_ns()) return glanced_ns_ + period_ns() - now_ns;
   const double due = samples_due(
       std::max(std::exchange(glanced_ns_, now_ns), now_ns - period_ns() - kLatestGlanceNs), now_ns);
   log_.refresh();
   take_glimpses();
-  if (log_.purpose().activity == Activity::kCall) return;
+  if (log_.purpose().activity == Activity::kCall) return period_ns();
 
   const std::vector<int> passing = threads_without_sampler();
   const size_t chosen = std::min(passing.size(), kMostGlimpsed);
@@ -124,6 +124,7 @@ void SampleCollector::glance() {
     }
     passing_team_ = std::lerp(passing_team_, static_cast<double>(passing.size()), kWeightOfGlimpse);
   }
+  return period_ns();
 }
 
 void SampleCollector::take_glimpses() {

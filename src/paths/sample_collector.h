@@ -30,8 +30,9 @@ class SampleCollector {
   // does. The place counts as that `kind` of evidence.
   bool peek(ByName Evidence::*kind = &Evidence::blocked);
   // A thread's own sampler comes too late if the thread lasts for less than a look. So while
-  // threads come and go, this takes single samples of those that run. Call it often then.
-  void glance();
+  // threads come and go, this takes single samples of those that run. It returns how long
+  // it is until the next are due.
+  int64_t glance();
   bool has_passing_threads() const;
 
   // The main thread's samples since the last call, if another has called MPI.
