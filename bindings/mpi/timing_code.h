@@ -1,4 +1,5 @@
-// The code that every timed call runs lies together, for the reason in warm_up.h. The recording thread only.
+// The code that every timed call runs lies together, for the reason in warm_up.h. The recording
+// thread only.
 #pragma once
 
 #include <array>

@@ -73,9 +73,10 @@ class Reading {
       throw Error("there are no rows after the header on line {}", header_.line);
     check_commented_regions();
     if (header_.has_timer_columns() && options_.timer_columns.empty()) timer_check_.finish();
-    if ((header_.is_chosen[kEpoch] || !epochs_.are_timestamps()) &&
-        epochs_.count_on(table_.timings))
-      table_.epochs_counted_on = epochs_.size();
+    if (header_.is_chosen[kEpoch] || !epochs_.are_timestamps()) {
+      if (epochs_.count_on(table_.timings)) table_.epochs_counted_on = epochs_.size();
+      table_.epoch_starts = epochs_.first_labels(table_.timings);
+    }
     const double scale = bare_line_ == 0 ? 1 : assume_unit();
     for (CsvTiming& timing : table_.timings) {
       if (table_.regions[timing.region].is_count()) continue;
@@ -112,7 +113,7 @@ class Reading {
   // Sorting a file moves its header down. But a table of settings may stand above it too.
   void take_title(Cells cells) {
     for (const std::string_view text : cells) {
-      if (unit_in_name(std::string(text)).value_or(1e9) < 1e9) title_with_unit_ = line_;
+      if (title_names_a_unit(std::string(text))) title_with_unit_ = line_;
     }
     const auto is_number = [&](std::optional<size_t> place) {
       return is_csv_number(cell(cells, place));

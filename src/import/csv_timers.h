@@ -16,11 +16,16 @@ inline constexpr size_t kLeastMembersWithSum = 3;
 // Allows for the rounding of a file's times.
 bool is_sum(double ns, double others_ns);
 
+// Whether a column that is named like a host's or a thread's is a timer, by its first rows. Throws
+// an Error if it could be either.
+bool holds_times(std::string_view text, const CsvHeader& header, size_t place);
+
 // Of the columns that have no role, those with text and no number in the first rows.
 std::vector<size_t> find_text_places(std::string_view text, const CsvHeader& header);
 
 // Goes by the names of the columns that have no role.
-std::vector<CsvColumnOfTimes> find_timers(const CsvHeader& header, const ReplayOptions& options);
+std::vector<CsvColumnOfTimes> find_timers(std::string_view text, const CsvHeader& header,
+                                          const ReplayOptions& options);
 
 // Throws an Error if the timers' names leave room for a unit, so that seconds must not be assumed.
 void check_names_lack_unit(const CsvHeader& header);

@@ -162,7 +162,9 @@ class Watches {
     const double least_doubt = kLeastDoubt * std::exp2(close_ns_ / kCloseNsPerDoubling);
     const auto fillings = static_cast<size_t>(1 + (now_ns() - started_ns_) / kFillingNs);
     const auto weight_of = [&](WatchedProcess& process) {
-      return process.collector().has_passing_threads() ? std::bit_floor<unsigned>(std::min(fillings, kPassingWeight)) : 1;
+      return process.collector().has_passing_threads()
+                 ? std::bit_floor<unsigned>(std::min(fillings, kPassingWeight))
+                 : 1;
     };
     unsigned threads = 0;
     double unqueued = 0;
@@ -199,7 +201,9 @@ class Watches {
                        ? 0
                        : std::min(kPeriodNs * kFirstPeriods, host_.thin_period_ns / 4));
       const bool is_close = std::ranges::find(close_, &process) != close_.end();
-      process.sample_every(is_close ? std::max(close_period_ns, kPeriodNs * weight_of(process) * weight_of(process)) : thin_ns);
+      process.sample_every(
+          is_close ? std::max(close_period_ns, kPeriodNs * weight_of(process) * weight_of(process))
+                   : thin_ns);
     }
   }
 

@@ -32,10 +32,9 @@ class PieceWriter {
 
   // Gives `region` the time since the last charge.
   void charge(uint16_t region, int64_t now_ticks) {
-    const int64_t still_ticks = book(region, now_ticks);
-    if (now_ticks >= deadline_ticks_) [[unlikely]] {
-      end_tick({region, still_ticks});
-    }
+    if (now_ticks >= deadline_ticks_) [[unlikely]]
+      return end_tick(book_still(region, now_ticks));
+    book(region, now_ticks);
   }
 
   // See laggard_lend.
@@ -97,6 +96,7 @@ class PieceWriter {
   struct Underway {
     std::atomic<Stage> stage = Stage::kNone;
     bool ends_step = false;
+    uint16_t still_region = kNoRegion;
     uint64_t head = 0;
     uint64_t steps = 0;
     int64_t end_ns = 0;
@@ -137,6 +137,12 @@ class PieceWriter {
       lend(nullptr);
     return book_own(region, now_ticks);
   }
+  // For a call that may go on to publish.
+  Still book_still(uint16_t region, int64_t now_ticks) {
+    underway_.still_region = region;
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    return {region, book(region, now_ticks)};
+  }
   int64_t book_own(int region, int64_t now_ticks) {
     const int64_t ticks = now_ticks - open_.last_ticks;
     open_account(static_cast<uint16_t>(region)).ticks += ticks;
@@ -166,6 +172,7 @@ class PieceWriter {
   int64_t timed_until() const;
   bool is_intact() const;
   void complete_booking();
+  void complete_tick();
   bool is_too_fast(int64_t step_ns) const;
   void note_pace(Reason reason, const PieceHeader& piece);
   uint32_t next_tick_level(int64_t now_ns) const;
@@ -197,7 +204,7 @@ class PieceWriter {
   uint32_t unbalanced_ = 0;
   uint16_t max_regions_ = header().shape.max_regions;
   Underway underway_;
-  uint64_t* counted_before_;  // By each count's place: its number in the step's earlier pieces.
+  uint64_t* counted_before_;   // By each count's place: its number in the step's earlier pieces.
   const void* kernels_clock_;  // See vdso(7).
 };
 

@@ -35,7 +35,8 @@ inline constexpr int64_t kCoolingTicks = 1'000'000;
 // Finding a cold page takes as long as three of its lines, but several are found at once.
 [[gnu::always_inline]] inline void warm_up_pages(const void* begin, size_t bytes) {
   constexpr size_t kPageBytes = 4096;
-  for (size_t at = 0; at < bytes; at += kPageBytes) warm_up(static_cast<const char*>(begin) + at, 1);
+  for (size_t at = 0; at < bytes; at += kPageBytes)
+    warm_up(static_cast<const char*>(begin) + at, 1);
   warm_up(static_cast<const char*>(begin) + bytes - 1, 1);
 }
 
