@@ -33,7 +33,7 @@ Past the first 128, a bit for each region says whether the open piece has entere
 
 The first version broke the promise of 10 µs. It went over the accounts twice to check their sums, once to choose the coding, once to write and once to clear. Now one pass checks them and writes the usual coding on trust.
 
-Naming a region that takes two pages lasts about 24 µs at the 99th percentile on this virtual machine, which is more than a recording call may. A program that cannot afford that once for each region should name them before its steps.
+Naming a region that takes two pages lasts about 24 µs at the 99th percentile on this virtual machine, which is more than a recording call may. So a process now [takes that memory at set-up](bugs/naming_a_late_region_takes_over_10_us.md) after all, where there is plenty.
 
 ## The tree
 

@@ -1,7 +1,9 @@
 """The recorder inside real programs. src/recorder's own tests hold its rules."""
 
+import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import tempfile
@@ -67,6 +69,40 @@ def test_recording_stays_out_of_the_kernel_whatever_the_agent_does(tmp_path, wai
         run.communicate(timeout=HUNG_SECONDS)
     assert verdict == "0\n"
     assert call(LAGGARD, "windows", tmp_path / "t.lag", "--json").stdout.count('"saved"') == 500
+
+
+def test_naming_every_region_stays_out_of_the_kernel(tmp_path, rings):
+    if shutil.disk_usage(rings).free < 256 << 20:
+        pytest.skip("shared memory is short")
+    call(build(tmp_path, "cc", PROGRAMS / "quiet.c", *RECORDER), 5000, "names", LAGGARD_RINGS=rings)
+
+
+def test_a_call_after_long_work_touches_little(tmp_path, rings):
+    """With empty caches, its time follows from these counts. See journal/bugs/cold_calls_over_10_us.md."""
+    mpi = build(tmp_path, "cc", PROGRAMS / "empty_mpi.c", "-shared", "-fPIC")
+    program = build(tmp_path, "cc", PROGRAMS / "counted_calls.c", *RECORDER[:3], "-Wl,-z,now,--no-as-needed",
+                    "-llaggard_mpi", "-llaggard", mpi)
+    mark = " S 70000000,1"
+    script = f'valgrind --tool=lackey --trace-mem=yes --log-fd=1 "$0" | sed -n "/^{mark}/,\\$p"'
+    counts = []
+    for text in call("sh", "-c", script, program, LAGGARD_RINGS=rings).stdout.split(mark)[1::2]:
+        places = [int(place, 16) for place in re.findall(r"(\w+),", text)]
+        counts.append((len({place // 4096 for place in places}), len({place // 64 for place in places}),
+                       text.count("I")))
+    assert len(counts) == 20
+    # Pages, cache lines and instructions. The least is that of a known site, with no second tick ending amid the call.
+    for what, own, limits in [("end", counts[0:15:3], (20, 200, 5000)), ("step", counts[1:15:3], (36, 320, 12000)),
+                              ("MPI", counts[2:15:3], (40, 330, 13000)), ("name", counts[15:], (22, 100, 3500))]:
+        least = [min(column) for column in zip(*own)]
+        assert all(count <= limit for count, limit in zip(least, limits)), (what, least)
+
+
+@pytest.mark.parametrize("status, dead", [(0, 0), (1, 2)])
+def test_an_exit_finishes_open_handles(tmp_path, status, dead):
+    program = build(tmp_path, "cc", PROGRAMS / "open_handles.c", *RECORDER, "-pthread")
+    call(LAGGARD, "run", "--out", tmp_path / "t.lag", "--", program, status, status=status)
+    info = json.loads(call(LAGGARD, "info", tmp_path / "t.lag", "--json").stdout)
+    assert (info["steps"], info["gap_steps"], len(info["deaths"])) == (6, 0, dead)
 
 
 def test_full_tmpfs_is_a_harmless_failure(tmp_path):

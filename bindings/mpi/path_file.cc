@@ -79,7 +79,6 @@ bool OwnPathFile::create(const char* folder) {
   is_shared_ = memory != nullptr;
   if (!is_shared_) memory = map_unnamed(kBytes);
   if (memory == nullptr) return false;
-  if (is_shared_) laggard_guard_file(memory, kBytes);
 
   std::strncpy(name_, std::strrchr(path_, '/') + 1, sizeof name_ - 1);
   save_maps();

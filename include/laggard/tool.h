@@ -47,9 +47,6 @@ typedef struct laggard_loan {
  * `until_ticks`, and ends the loan. NULL makes no new one. */
 LAGGARD_API void laggard_lend(laggard_loan* loan);
 
-/* Any thread: if the file that is mapped there is cut short, the lost pages read as zeros. */
-LAGGARD_API void laggard_guard_file(void* memory, size_t bytes);
-
 /* Any thread: the ring's OpenPiece, or null before set-up. It stays in place. */
 LAGGARD_API void* laggard_live_piece(void);
 

@@ -26,7 +26,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [long_outage_loses_what_the_rings_held](long_outage_loses_what_the_rings_held.md): One host's long outage also loses the steps that every ring held.
 - [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
 - [nearly_empty_rings_count_as_full](nearly_empty_rings_count_as_full.md): Nearly empty rings count as full if a step enters few of many regions.
-- [open_handles_die_at_exit_0](open_handles_die_at_exit_0.md): Open handles die at an exit with status 0.
 - [outage_within_the_rings_is_given_up](outage_within_the_rings_is_given_up.md): One agent's outage that the rings outlast makes a gap.
 - [own_sanitizer_defaults_abort_program](own_sanitizer_defaults_abort_program.md): A sanitized program with its own default options aborts if its script replaces `ASAN_OPTIONS`.
 - [own_stores_share_one_disk](own_stores_share_one_disk.md): A job's own stores and its trace file are only as safe as one file system.
@@ -421,6 +420,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [one_pcontrol_turns_own_steps_into_ticks](one_pcontrol_turns_own_steps_into_ticks.md): One `MPI_Pcontrol(1)` turned a program's last steps into ticks.
 - [one_silent_host_makes_all_ranks_unheard](one_silent_host_makes_all_ranks_unheard.md): One silent host makes all ranks unheard.
 - [one_srun_torchrun_for_each_host_saves_nothing](one_srun_torchrun_for_each_host_saves_nothing.md): One srun torchrun for each host saves nothing.
+- [open_handles_die_at_exit_0](open_handles_die_at_exit_0.md): Open handles die at an exit with status 0.
 - [other_signals_kill_the_job](other_signals_kill_the_job.md): A warning signal other than six known ones killed `run`, and the job with it.
 - [out_taken_before_a_late_tracer](out_taken_before_a_late_tracer.md): If `--out` appeared while the tracer was late, there was no trace.
 - [outer_timeout_never_reaches_own_group](outer_timeout_never_reaches_own_group.md): Under `timeout`, `run` swallowed the signal if its command had taken its own group.
@@ -549,6 +549,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [mpi_waits_push_out_own_regions](mpi_waits_push_out_own_regions.md): MPI waits push out own regions.
 - [name_leaves_deaths_and_tails_unnamed](name_leaves_deaths_and_tails_unnamed.md): `name` left deaths and tails unnamed.
 - [name_refuses_program_with_a_space](name_refuses_program_with_a_space.md): `name` refused a program with a space in its name.
+- [naming_a_late_region_takes_over_10_us](naming_a_late_region_takes_over_10_us.md): Naming a region past the 128th took over 10 µs.
 - [nonblocking_output_is_a_wait](nonblocking_output_is_a_wait.md): Independent output was booked as waiting if it was nonblocking.
 - [one_count_uses_up_anothers_limit](one_count_uses_up_anothers_limit.md): One count uses up another's limit.
 - [one_visit_spoils_a_hosts_samples](one_visit_spoils_a_hosts_samples.md): One ill-timed look could cost a host its functions, or crash its agent.
@@ -561,6 +562,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [overwritten_plug_in_keeps_its_old_names](overwritten_plug_in_keeps_its_old_names.md): A plug-in that was written over kept its old names.
 - [own_count_of_bytes_is_doubled](own_count_of_bytes_is_doubled.md): Own count of bytes is doubled.
 - [own_regions_hide_other_threads_waits](own_regions_hide_other_threads_waits.md): With regions of its own, a program's sleep for another thread's MPI call was work.
+- [passing_threads_cost_over_1_percent](passing_threads_cost_over_1_percent.md): Threads that last one step made the tracer take over 1% of a core.
 - [past_functions_go_on_getting_time](past_functions_go_on_getting_time.md): Late in a run of many phases, functions go on getting time after their last call.
 - [pcontrol_doubles_kokkos_steps](pcontrol_doubles_kokkos_steps.md): MPI_Pcontrol ended steps although LAGGARD_KOKKOS_STEP named them.
 - [pcontrol_off_on_in_a_thread_ends_steps](pcontrol_off_on_in_a_thread_ends_steps.md): Switching profiling off and on in a helper thread lost the program's steps.

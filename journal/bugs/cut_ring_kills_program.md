@@ -17,8 +17,15 @@ commoner than a cut ring, so it was not kept.
 By fcntl(2), only a memfd can be sealed against shrinking. [That was tried too](../../experiments/launches-and-signals), with
 a link to its descriptor in the folder. The cut did no harm, and all 300 steps were saved. But a memfd dies with its last
 descriptor, so a rank that ends before its agent is up, or while that restarts, loses all its unsaved steps. A plain
-program of five steps got a trace with none. A handler for SIGBUS
-would take a signal from the program. Checking the size first is a system call in each recording call, and still a race.
+program of five steps got a trace with none.
+
+[A handler for SIGBUS](../../experiments/bus-error-handler) was the third design. It puts an empty page in place of each that
+is lost, with a scrap recorder in the first, and passes every other SIGBUS on. A program in a tight loop of calls survived 600 of
+600 cuts, and its own faults and its own handler worked as before. But the manual promises that the libraries handle no signal,
+and the suite checks that. Every traced program would see a handler that it had not set, to save the few whose private files someone
+empties. A handler that is set later undoes it. And the steps were lost all the same: the trace said that the rank had died. So it was not kept.
+
+We know of nothing else to try. Checking the size first is a system call in each recording call, and still a race.
 Taking away the right to write stops neither root nor the owner's `chmod`.
 
 **Test** `cut_ring_kills_program.py`, which is expected to fail.

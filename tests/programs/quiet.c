@@ -1,9 +1,10 @@
 /* Proves that recording makes no system call, allocation or page fault after set-up.
  *
- *     quiet STEPS [fork] [pause]
+ *     quiet STEPS [fork] [pause] [names]
  *
  * `fork` forks first, which write-protects all private memory. `pause` prints "ready" after set-up
- * and waits for a line. A system call kills it with SIGSYS.
+ * and waits for a line. `names`, as the last, has each step name a new region. A system call kills
+ * it with SIGSYS.
  */
 #define _GNU_SOURCE
 #include <laggard/laggard.h>
@@ -29,6 +30,11 @@ static __attribute__((noinline)) void touch_own_memory(void) {
   volatile char stack[1024];
   for (size_t i = 0; i < sizeof stack; ++i) stack[i] = 0;
   allocations = 0;
+}
+
+static void name_region(int number) {
+  const char name[] = {(char)('a' + number / 32), (char)('A' + number % 32), 0};
+  if (laggard_region(name, LAGGARD_WORK) < 0) _exit(12);
 }
 
 static void record_step(int step) {
@@ -62,12 +68,16 @@ int main(int argc, char** argv) {
     if (strcmp(argv[i], "fork") == 0 && fork() == 0) _exit(0);
   }
   wait(NULL);
+  const int names = strcmp(argv[argc - 1], "names") == 0 ? 1024 - kRegions : 0;
 
   forbid_system_calls();
   page_faults();
   touch_own_memory();
   const long faults_before = page_faults();
-  for (int step = 0; step < steps; ++step) record_step(step);
+  for (int step = 0; step < steps; ++step) {
+    if (step < names) name_region(step);
+    record_step(step);
+  }
   const int faulted = page_faults() != faults_before;
   laggard_finish();
   _exit(faulted ? 10 : allocations != 0 ? 11 : 0);

@@ -364,8 +364,6 @@ void laggard_lend(laggard_loan* loan) {
   if (recording != nullptr) recording->lend(loan);
 }
 
-void laggard_guard_file(void* memory, size_t bytes) { laggard::guard_file(memory, bytes, nullptr); }
-
 void* laggard_live_piece(void) { return laggard::open_piece; }
 
 void laggard_before_steps(void (*hook)(void)) { laggard::before_step = hook; }

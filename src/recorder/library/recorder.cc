@@ -13,36 +13,20 @@ namespace {
 
 constexpr useconds_t kPauseUs = 2000;
 
-template <ClockSource kClock>
-void leave_scrap(void* page) {
-  Recorder::create_scrap(page, kClock)->ring()->forsaken = RingHeader::kFinished;
-}
-
 }  // namespace
 
 // Code is mapped in on first use too, the C library's included. So record one step into scrap.
 void Recorder::prepare_process(ClockSource clock) {
   in_forked_children([] { ++forks_; });
+  Options options;
+  options.ring_bytes = 256;
+  options.max_regions = options.name_bytes = 1;
   alignas(RingHeader) char scrap[4096] = {};
-  Recorder* recorder = create_scrap(scrap, clock);
+  Recorder* recorder = create(scrap, shape_for(options, 0), options, Clock(clock), 0);
   recorder->regions_.find_or_add("a", LAGGARD_WORK);
   recorder->begin(recorder->regions_.find("a", /*is_count=*/false), /*lasting=*/false);
   recorder->add(0, kMaxStepNs / 2);
   recorder->finish();
-}
-
-Recorder* Recorder::create_scrap(void* page, ClockSource clock) {
-  Options options;
-  options.ring_bytes = 256;
-  options.max_regions = options.name_bytes = 1;
-  return create(page, shape_for(options, 0), options, Clock(clock), 0);
-}
-
-void Recorder::guard() {
-  guarded_file_ = guard_file(ring(), ring_file_bytes(ring()->shape),
-                             clock_source() == ClockSource::kCycleCounter
-                                 ? leave_scrap<ClockSource::kCycleCounter>
-                                 : leave_scrap<ClockSource::kMonotonic>);
 }
 
 Recorder* Recorder::create(void* memory, const RingShape& shape, const Options& options,

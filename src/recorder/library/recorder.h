@@ -8,7 +8,6 @@
 #include <cstdint>
 #include <span>
 
-#include "recorder/library/cut_files.h"
 #include "recorder/library/options.h"
 #include "recorder/library/piece_writer.h"
 #include "recorder/library/ring_room.h"
@@ -23,12 +22,6 @@ class Recorder {
   // `memory` has the ring_file_bytes of `shape`, all zero.
   static Recorder* create(void* memory, const RingShape& shape, const Options& options,
                           const Clock& clock, uint64_t clock_identity);
-  // One that nobody reads, and that lies wholly in `page`, which is all zero.
-  static Recorder* create_scrap(void* page, ClockSource clock);
-
-  // If its file is cut short, scrap takes its place.
-  void guard();
-  GuardedFile* guarded_file() const { return guarded_file_; }
 
   // False in a forked child, which shares the parent's memory here and must leave it alone.
   bool is_ours() const { return forks_at_open_.load(std::memory_order_relaxed) == forks_; }
@@ -60,12 +53,11 @@ class Recorder {
   }
 
   void end(int region) {
-    const uint32_t depth = open_.depth;
-    if (current() != region || depth == 0 || too_deep_ != 0) [[unlikely]] {
+    if (current() != region || open_.depth == 0 || too_deep_ != 0) [[unlikely]] {
       return end_other_than_innermost(region);
     }
     charge_until_now();
-    open_.depth = depth - 1;
+    --open_.depth;
   }
 
   // The same two, as of the last charge.
@@ -84,11 +76,10 @@ class Recorder {
     fresh_ = true;
   }
   void leave(int region) {
-    const uint32_t depth = open_.depth;
-    if (current() != region || depth == 0 || too_deep_ != 0) [[unlikely]] {
+    if (current() != region || open_.depth == 0 || too_deep_ != 0) [[unlikely]] {
       return end_other_than_innermost(region);
     }
-    open_.depth = depth - 1;
+    --open_.depth;
   }
 
   ClockSource clock_source() const { return pieces_.clock_source(); }
@@ -213,7 +204,6 @@ class Recorder {
   int64_t label_ = 0;
   int64_t row_label_ = 0;  // That of the first of the summed steps.
   PieceWriter pieces_;
-  GuardedFile* guarded_file_ = nullptr;
 };
 
 }  // namespace laggard

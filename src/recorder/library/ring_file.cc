@@ -319,7 +319,7 @@ int fill(const Descriptor& folder, const Descriptor& file, Options options, Reco
   if (result == LAGGARD_OK) {
     Recorder* made = Recorder::create(memory, shape, options, clock, host().clock_identity);
     result = announce(folder, {shape.rank, shape.ranks});
-    if (result == LAGGARD_OK) (*recorder = made)->guard();
+    if (result == LAGGARD_OK) *recorder = made;
   }
   if (result != LAGGARD_OK) munmap(memory, bytes);
   return result;
@@ -402,7 +402,6 @@ int open_recorder(const laggard_options& given, bool is_handle, uint32_t tools_r
 }
 
 void close_recorder(Recorder* recorder) {
-  stop_guarding(recorder->guarded_file());
   munmap(recorder->ring(), ring_file_bytes(recorder->ring()->shape));
 }
 

@@ -1,0 +1,14 @@
+# Threads that last one step made the tracer take over 1% of a core
+
+**Found by** measurements of [the fix that names their work](short_lived_threads_are_called_sleep.md).
+
+**How it showed** Two ranks that start two threads in each step cost the tracer up to 4.6% of a core on a busy machine.
+
+**Cause** Such threads were sampled as often as lasting ones. But each of their samples needs a sampler of its own. Opening and closing those was 40% of the
+agent's time, mostly spent waiting for the thread's core to answer. The agent also woke 43 times a second, whether a sample was due or not.
+
+**Fix** It wakes when one is due. The samples get half as frequent after 5 s, and a quarter after 15 s. The stated errors follow the number of samples.
+
+**Cost** In a long run, such functions' errors are about twice as wide.
+
+**Test** `bench/recorder/limits.py`, which fails above 1%.
