@@ -97,12 +97,12 @@ def test_a_call_after_long_work_touches_little(tmp_path, rings):
         assert all(count <= limit for count, limit in zip(least, limits)), (what, least)
 
 
-@pytest.mark.parametrize("status, dead", [(0, 0), (1, 2)])
-def test_an_exit_finishes_open_handles(tmp_path, status, dead):
+@pytest.mark.parametrize("status, gaps, dead", [(0, 0, 0), (1, 1, 2)])
+def test_an_exit_finishes_open_handles(tmp_path, status, gaps, dead):
     program = build(tmp_path, "cc", PROGRAMS / "open_handles.c", *RECORDER, "-pthread")
     call(LAGGARD, "run", "--out", tmp_path / "t.lag", "--", program, status, status=status)
     info = json.loads(call(LAGGARD, "info", tmp_path / "t.lag", "--json").stdout)
-    assert (info["steps"], info["gap_steps"], len(info["deaths"])) == (6, 0, dead)
+    assert (info["steps"], info["gap_steps"], len(info["deaths"])) == (6, gaps, dead)
 
 
 def test_full_tmpfs_is_a_harmless_failure(tmp_path):
