@@ -6,6 +6,6 @@
 
 **Cause** `fit` looks for a slope of time over units. Every busy rank fills its ticks, so there is none, and all time passes for fixed. `speeds_of` then divides a tick by a tick. This comes from reading the code.
 
-**Fix** It is still open.
+**Fix** Where every rank works through most ticks, even times do not speak against a cost for each unit. The time then goes to the only count that could own it, and is in `unsure_ns`.
 
 **Test** `tests/bugs/counts/busy_ranks_in_ticks_all_have_speed_1.py`.

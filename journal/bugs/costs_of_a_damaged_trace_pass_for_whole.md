@@ -6,6 +6,6 @@
 
 **Cause** `costs_as_json` uses the readers of the report, which pass over unreadable blocks, and does not ask what they left out. This comes from reading the code.
 
-**Fix** It is still open.
+**Fix** The export stops at damage in the blocks that it reads, and names it, as the other exports do.
 
 **Test** `tests/bugs/counts/costs_of_a_damaged_trace_pass_for_whole.py`.

@@ -6,6 +6,6 @@
 
 **Cause** `mean_line` in count_sample.cc gives all planes the same weight, whether they hold one step or 64. The fit and the report's figures for each unit use it too. This comes from reading the code.
 
-**Fix** It is still open.
+**Fix** Each plane weighs as many steps as it stands for.
 
 **Test** `tests/bugs/counts/one_stall_makes_a_rank_slow_over_budget.py`.

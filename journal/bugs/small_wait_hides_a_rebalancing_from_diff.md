@@ -6,6 +6,6 @@
 
 **Cause** `diff` takes the mean process's sums as soon as any wait is recorded, even if that is far less than the busiest process's work. This comes from reading the code.
 
-**Fix** It is still open.
+**Fix** Where the busiest rank's work is a tenth longer than the mean rank's sums, that work is the total. It is the same at every width of window.
 
 **Test** `tests/bugs/diff/small_wait_hides_a_rebalancing_from_diff.py`.

@@ -6,6 +6,6 @@
 
 **Cause** `common_planes` drops all planes after most ranks have left, up to three quarters of the run, for the speeds as well as the fit. It was meant for a final output. This comes from reading the code.
 
-**Fix** It is still open.
+**Fix** The speeds use every plane in which the remaining ranks still count, but for the run's last. The fit still uses the common planes.
 
 **Test** `tests/bugs/counts/speeds_stop_where_most_ranks_end.py`.

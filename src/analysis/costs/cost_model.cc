@@ -42,6 +42,8 @@ struct Points {
   // lacks of others, since a balancer that weighs both gives it fewer of those.
   std::span<const std::vector<double>> insists;
   size_t repeats = 1;  // The points in which one miss can come back.
+  // Ranks that never wait fill every tick, so their times are even whatever a unit costs.
+  bool fills_ticks = false;
   std::vector<double> weights = std::vector<double>(ns.size(), 1);
 
   Points for_count(size_t count) const {
@@ -136,7 +138,7 @@ std::optional<Cost> in_proportion(const Points& all, size_t count, const Cost& r
   Cost cost = {0, std::vector<double>(points.units.size())};
   cost.unit_ns[count] = rival.unit_ns[count] + rival.fixed_ns / median(units);
   const bool holds = std::ranges::max(units) < kEvenRatio * std::ranges::min(units) ||
-                     points.gain_ns(rival, cost) == 0;
+                     points.fills_ticks || points.gain_ns(rival, cost) == 0;
   return holds ? std::optional(cost) : std::nullopt;
 }
 
@@ -227,6 +229,19 @@ Cost fit(Points points, std::vector<size_t> candidates) {
   return cost;
 }
 
+bool fills_ticks(const CountSample& counts, const Peers& peers, std::span<const size_t> planes) {
+  const Input& input = counts.input;
+  const auto is_filled = [&](size_t plane) {
+    const Moment& moment = input.series.moments[input.sample.moment_of(plane)];
+    const std::vector<uint32_t> ranks = counts.staying({&plane, 1}, peers.ranks);
+    return moment.by_clock && !ranks.empty() &&
+           kEvenRatio * std::ranges::min(counts.ns(work_columns(input.trace), {&plane, 1}, ranks)) >
+               moment.wall_ns / moment.steps.count;
+  };
+  const auto some = thinned<size_t>(planes, kFewestPlanes);
+  return 2 * std::ranges::count_if(some, is_filled) > std::ssize(some);
+}
+
 }  // namespace
 
 std::span<const size_t> common_planes(const CountSample& counts, const Peers& peers) {
@@ -242,6 +257,7 @@ std::vector<Cost> fit_costs(const CountSample& counts, const Peers& peers) {
   const query::Trace& trace = counts.input.trace;
   const std::span all = common_planes(counts, peers);
   const size_t eras = std::min({all.size(), kMostEras, kEnoughPoints / peers.ranks.size() + 1});
+  const bool is_busy = fills_ticks(counts, peers, all);
   const auto era = [&](size_t i) {
     return all.first((i + 1) * all.size() / eras).subspan(i * all.size() / eras);
   };
@@ -281,7 +297,7 @@ std::vector<Cost> fit_costs(const CountSample& counts, const Peers& peers) {
     auto ns = in_eras([&](auto planes, const auto& own) {
       return counts.ns({&column, 1}, planes, own);
     });
-    return fit({std::move(ns), units, says, insists, std::min(eras, peers.ranks.size())},
+    return fit({std::move(ns), units, says, insists, std::min(eras, peers.ranks.size()), is_busy},
                candidates);
   });
 }

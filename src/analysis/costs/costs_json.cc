@@ -60,10 +60,28 @@ std::optional<double> speed_of(double expected_ns, double ns, double error_ns) {
   return ns > error_ns && least > 1 ? std::optional(least) : std::nullopt;
 }
 
+// Those that stay after most have left are measured for as long as they count. The very last step
+// may be a final output.
+std::span<const size_t> counted_planes(const CountSample& counts, const Peers& peers) {
+  const std::span all(counts.planes());
+  const size_t common = common_planes(counts, peers).size();
+  const auto has_units = [&](size_t plane) {
+    const std::vector<uint32_t> ranks = counts.staying({&plane, 1}, peers.ranks);
+    return sum_of(indexes(counts.counts()), [&](size_t count) {
+             return counts.input.trace.counts()[count] == kBytesSent
+                        ? 0
+                        : sum(counts.units(count, {&plane, 1}, ranks));
+           }) > 0;
+  };
+  size_t end = std::max(common, all.size() - 1);
+  while (end > common && !has_units(all[end - 1])) --end;
+  return all.first(end);
+}
+
 // Of the peers whose speed shows. Each goes by the planes in which it ran.
 std::map<uint32_t, double> speeds_of(const CountSample& counts, const Cost& cost,
                                      std::span<const size_t> columns, const Peers& peers) {
-  const std::span all = common_planes(counts, peers);
+  const std::span all = counted_planes(counts, peers);
   std::map<size_t, std::vector<uint32_t>> by_planes;
   for (const uint32_t rank : peers.ranks) {
     const auto end = std::ranges::partition_point(all, [&](size_t plane) {
@@ -97,6 +115,8 @@ std::string costs_as_json(const query::Trace& trace, const query::Selection& sel
   const Sample sample(trace, series, {});
   const std::vector<Peers> groups = find_peers(trace, series, sample, selection.group);
   const CountSample counts({trace, series, sample, groups});
+  if (!series.unreadable.empty()) throw Error("{}", series.unreadable[0].complaint);
+  if (!counts.damage().empty()) throw Error("{}", counts.damage());
   if (counts.planes().empty()) throw Error("the selected steps have no counts");
   Json all = Json::array();
   for (const Peers& peers : groups) {

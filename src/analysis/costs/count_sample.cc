@@ -17,11 +17,14 @@ constexpr size_t kLeastBlocks = 3;
 // More blocks than this add nothing to a mean.
 constexpr size_t kMostBlocks = 16;
 
-std::vector<double> mean_line(std::span<const size_t> planes, size_t size, const auto& line_of) {
+// A plane may stand for one step, or for a whole window.
+std::vector<double> mean_line(const Sample& sample, std::span<const size_t> planes, size_t size,
+                              const auto& line_of) {
   std::vector<double> means(size);
+  const double steps = sum_of(planes, [&](size_t of) { return sample.weight(of); });
   for (const size_t plane : planes) {
     const std::vector<float> line = line_of(plane);
-    for (size_t i = 0; i < size; ++i) means[i] += line[i] / static_cast<double>(planes.size());
+    for (size_t i = 0; i < size; ++i) means[i] += line[i] * sample.weight(plane) / steps;
   }
   return means;
 }
@@ -86,19 +89,21 @@ CountSample::CountSample(const Input& input)
       }
     };
     // Damaged counts cost only their own block.
-    if (query::Attempts().run(decode, block)) append(planes_, planes);
+    query::Attempts attempts;
+    if (attempts.run(decode, block)) append(planes_, planes);
+    if (damage_.empty()) damage_ = attempts.problem();
   }
 }
 
 std::vector<double> CountSample::units(size_t count, std::span<const size_t> planes,
                                        std::span<const uint32_t> ranks) const {
-  return mean_line(planes, ranks.size(),
+  return mean_line(input.sample, planes, ranks.size(),
                    [&](size_t plane) { return gather(line(plane, count), ranks); });
 }
 
 std::vector<double> CountSample::errors(size_t count, std::span<const size_t> planes,
                                         std::span<const uint32_t> ranks) const {
-  return mean_line(planes, ranks.size(), [&](size_t plane) {
+  return mean_line(input.sample, planes, ranks.size(), [&](size_t plane) {
     const Line& line = lines_[plane * counts() + count];
     return mapped(ranks, [&](uint32_t of) { return line.units[of] > line.tenth ? 0 : line.error; });
   });
@@ -106,13 +111,14 @@ std::vector<double> CountSample::errors(size_t count, std::span<const size_t> pl
 
 double CountSample::usual_units(size_t count, std::span<const size_t> planes,
                                 std::span<const uint32_t> ranks) const {
-  return middle(units(count, planes, ranks)) +
-         mean(mapped(planes, [&](size_t of) { return lines_[of * counts() + count].shortage; }));
+  return middle(units(count, planes, ranks)) + mean_line(input.sample, planes, 1, [&](size_t of) {
+           return std::vector{lines_[of * counts() + count].shortage};
+         })[0];
 }
 
 std::vector<double> CountSample::ns(std::span<const size_t> columns, std::span<const size_t> planes,
                                     std::span<const uint32_t> ranks) const {
-  return mean_line(planes, ranks.size(),
+  return mean_line(input.sample, planes, ranks.size(),
                    [&](size_t plane) { return input.sample.totals(plane, columns, ranks); });
 }
 

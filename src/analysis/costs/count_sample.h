@@ -2,6 +2,7 @@
 #pragma once
 
 #include <span>
+#include <string>
 #include <vector>
 
 #include "analysis/sample/input.h"
@@ -19,6 +20,8 @@ class CountSample {
   size_t counts() const { return input.trace.counts().size(); }
   // Those that have counts, rising.
   const std::vector<size_t>& planes() const { return planes_; }
+  // Why the counts of a block were left out. Empty if none were.
+  const std::string& damage() const { return damage_; }
   // Each rank's number in one step.
   std::span<const float> line(size_t plane, size_t count) const {
     return lines_[plane * counts() + count].units;
@@ -49,6 +52,7 @@ class CountSample {
 
   std::vector<size_t> planes_;
   std::vector<Line> lines_;
+  std::string damage_;
 };
 
 }  // namespace laggard::analysis

@@ -322,6 +322,11 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
     if (by_busiest) {
       const double seen_ns = std::exchange(ns, busiest_rank_ns(side == 0 ? a : b, run.selected));
       is_blind |= run.has_waits && seen_ns > kLikeWork * ns;
+    } else if (run.source(by_wall_clock) == WallSource::kSums && run.unreadable.empty() &&
+               run.work.among_running.max_ns > kLikeWork * ns) {
+      // A run is no shorter than one rank's work. If the sums say so, they lack most of the waits.
+      const double busiest_ns = busiest_rank_ns(side == 0 ? a : b, run.selected);
+      if (busiest_ns > kLikeWork * ns) ns = busiest_ns;
     }
     each_step.ns[side] = by_wall_clock
                              ? (ns + run.timed_gap_ns) / (run.saved_steps + run.timed_gap_steps)
