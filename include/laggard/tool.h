@@ -66,6 +66,9 @@ LAGGARD_API void laggard_expect_no_steps(void);
 /* After set-up: takes that back. */
 LAGGARD_API void laggard_expect_steps(void);
 
+/* Before set-up: the program names no regions of its own, so no memory is taken ahead for them. */
+LAGGARD_API void laggard_expect_no_regions(void);
+
 /* Before set-up: the process has started MPI, so all others of its launch are alive. */
 LAGGARD_API void laggard_join_world(void);
 
@@ -85,6 +88,9 @@ LAGGARD_API void laggard_make_room(void);
 /* Like laggard_region after set-up, but it never waits or complains. LAGGARD_FULL may also mean
  * that another thread is naming a region. */
 LAGGARD_API int laggard_try_region(const char* name, int kind);
+
+/* That call is likely to follow at once, so what it needs is fetched into the caches. */
+LAGGARD_API void laggard_expect_name(void);
 
 /* Like laggard_count, for the one count that laggard_make_room has room for. */
 LAGGARD_API int laggard_tools_count(const char* name);
