@@ -8,9 +8,10 @@
  *     }
  *     laggard_finish();
  *
- * After set-up no call waits, allocates or enters the kernel, except to name a region past the
- * 128th. Every call is harmless before set-up, after the finish, in a forked child and when no
- * tracer is running.
+ * After set-up no call waits, allocates or enters the kernel. Only where shared memory is short, or
+ * with a handle that has no max_regions, does naming a region past the 128th take memory. Every
+ * call is harmless before set-up, after the finish, in a forked child and when no tracer is
+ * running.
  *
  * Threads: the time of the thread that called laggard_init counts. Any thread may name regions; all
  * other calls do nothing on other threads. A handle belongs to one thread at a time.
@@ -159,7 +160,8 @@ LAGGARD_API void laggard_recorder_skip(laggard_recorder* recorder);
 /* Not zero if the next row will fit, whatever its values. */
 LAGGARD_API int laggard_recorder_has_room(const laggard_recorder* recorder);
 
-/* Finishes, and frees the handle. Its rows stay in the ring until they are saved. */
+/* Finishes, and frees the handle. Its rows stay in the ring until they are saved. An exit with
+ * status 0 finishes the handles that are still open. */
 LAGGARD_API void laggard_recorder_close(laggard_recorder* recorder);
 
 /* The ring_bytes with which there is room for `rows` rows of `regions` values up to `largest_ns`.

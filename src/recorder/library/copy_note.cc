@@ -44,6 +44,8 @@ extern "C" [[gnu::visibility("hidden"), gnu::used]] void* laggard_find_call(cons
     CALL(counts_cycles),
     CALL(expect_no_steps),
     CALL(expect_steps),
+    CALL(expect_no_regions),
+    CALL(expect_name),
     CALL(join_world),
     CALL(launched_size),
     CALL(turn_to_clock),

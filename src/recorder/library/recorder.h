@@ -24,7 +24,10 @@ class Recorder {
                           const Clock& clock, uint64_t clock_identity);
 
   // False in a forked child, which shares the parent's memory here and must leave it alone.
-  bool is_ours() const { return forks_at_open_ == forks_; }
+  bool is_ours() const { return forks_at_open_.load(std::memory_order_relaxed) == forks_; }
+  // From now on it is not ours either, so no further call of a handle's reaches it.
+  void retire() { forks_at_open_ = ~forks_; }
+  bool is_retired() const { return forks_at_open_ == ~forks_; }
 
   RingHeader* ring() const { return pieces_.ring().header(); }
   int rank() const { return static_cast<int>(ring()->shape.rank); }
@@ -126,13 +129,21 @@ class Recorder {
   int step_with(std::span<const int64_t> ns);
   void skip();
   void finish();
-  // For another thread that is to finish, once this one can begin no further call.
-  void await_last_call() const;
+  // Another thread that is to finish calls both, once this one can begin no further call.
+  static void await_short_calls();
+  void await_publication() const;
 
   bool has_room() {
     pieces_.ring().grow_if_allowed();
     return pieces_.ring().has_room(piece_bytes(regions_.size(), true)) ||
            ring()->forsaken.load(std::memory_order_relaxed) == RingHeader::kFinished;
+  }
+
+  void warm_up_pages() const { pieces_.warm_up_pages(); }
+  // For a tool that is about to book the time until then.
+  void warm_up_for(int64_t now_ticks) const {
+    if (pieces_.is_due(now_ticks)) [[unlikely]]
+      warm_up_pages();
   }
 
   // For a program that plays many processes, whose recorders have left the caches by their turns.
@@ -173,7 +184,7 @@ class Recorder {
   OpenPiece& open_;
   RegionTable regions_;
   CountLevel* levels_;
-  uint32_t forks_at_open_ = forks_;
+  std::atomic<uint32_t> forks_at_open_ = forks_;
   uint32_t too_deep_ = 0;    // Open regions past kMaxDepth. They count as their parent.
   uint32_t set_levels_ = 0;  // A bit for each of `levels_` that is in use,
   uint32_t due_levels_ = 0;  // and for each that this step has yet to count.
@@ -183,6 +194,7 @@ class Recorder {
   bool carried_ = false;     // A region was already running at the last row.
   bool has_own_outside_ = false;
   bool has_counted_ = false;  // A count was added since the last row.
+  bool has_all_memory_;
   uint16_t held_ticks_ = 0;
   uint16_t held_region_ = 0;
   uint32_t first_step_bytes_;  // As growth_for() takes it.
