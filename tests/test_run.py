@@ -393,14 +393,16 @@ def test_a_programs_arguments_that_assign_our_variables_stay_as_they_are(laggard
     assert done.stdout.split() == words and "set that variable before" in done.stderr
 
 
-def test_a_file_that_never_answers_holds_up_neither_a_batch_job_nor_a_signal(laggard, tmp_path, wait_until):
+def test_a_file_that_never_answers_holds_up_neither_a_job_nor_a_signal(laggard, tmp_path, wait_until):
     os.mkfifo(tmp_path / "stores.json")
     words = ["run", "--cluster", "stores.json", "--", "echo", "ran"]
     waiting = laggard.start(*words)
-    done = laggard(*words, env=os.environ | {"PBS_NODEFILE": "/dev/null"})
-    assert done.stdout == "ran\n" and "have not answered, so there is no trace" in done.stderr
+    wait_until(lambda: len(descendants_of(waiting.pid)) >= 2)  # The held command and the standby.
     waiting.terminate()
     assert laggard.finish(waiting, status=-signal.SIGTERM).stdout == ""
+    jobs = [laggard.start(*words, env=os.environ | job) for job in ({}, {"PBS_NODEFILE": "/dev/null"})]
+    for done in map(laggard.finish, jobs):
+        assert done.stdout == "ran\n" and "have not answered, so there is no trace" in done.stderr
 
 
 def test_jobs_that_take_one_name_at_once_each_get_their_own_run(laggard, stores):
