@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "agent/own_pace.h"
 #include "agent/ring_clock.h"
 #include "model/packed_regions.h"
 #include "model/sequences.h"
@@ -84,7 +85,8 @@ void Sealing::tend(std::span<Source> newcomers, Streams& streams, const Leaving&
   }
   const bool is_time = is_time_to_seal(sources, exit_at);
   std::erase_if(sources, [&](const Source* source) {
-    return source->is_done || (runs(source) && !leaving.awaits_running_ranks());
+    return source->is_done || (runs(source) && !leaving.awaits_running_ranks() &&
+                               !has_time_without_rows(source->ring->status(), plan_.schedule()));
   });
   if (exit_at) seal_running(filtered(sources, runs), *exit_at);
   std::set<uint32_t> unsettled;
@@ -133,6 +135,10 @@ void Sealing::seal_running(const std::vector<Source*>& sources, net::Time exit_a
   has_sealed_running_ranks_ = true;
 }
 
+bool has_time_without_rows(const RingStatus& ring, const Schedule& schedule) {
+  return (!schedule.by_clock() || ring.awaits_run_clock) && pace_of(ring).most().is_off_steps();
+}
+
 net::Time turn_to_seal(const RingStatus& ring, uint64_t saved_steps) {
   const uint64_t unsaved_steps =
       std::min<uint64_t>(ring.steps - std::min(ring.steps, saved_steps), ring.capacity_rows);
@@ -153,8 +159,9 @@ bool Sealing::is_time_to_seal(std::span<Source* const> sources, std::optional<ne
 }
 
 bool Sealing::awaits_disk() const {
-  return keep_on_disk_ && (has_unsealed_ || owes_running_ranks_ ||
-                           !std::ranges::all_of(parcels_, &Parcel::has_tried_disk));
+  const auto is_awaited = [this](const Parcel& one) { return io_.now() < one.awaits_disk_until; };
+  return keep_on_disk_ &&
+         (has_unsealed_ || owes_running_ranks_ || std::ranges::any_of(parcels_, is_awaited));
 }
 
 bool Sealing::has_rows_at_risk() const {
@@ -278,12 +285,13 @@ void Sealing::on_message(const net::Address& from, net::Service service, std::st
 void Sealing::write_to_disk(Parcel& parcel) {
   if (!keep_on_disk_) return;
   parcel.disk_due_at.reset();
+  parcel.awaits_disk_until = std::min(parcel.awaits_disk_until, io_.now() + kTimeForDisk);
   net::offload_fallible(
       io_, [keep = keep_on_disk_, name = parcel.name, bytes = parcel.bytes] { keep(name, *bytes); },
       [this, name = parcel.name](const std::string& failure) {
         const auto written = std::ranges::find(parcels_, name, &Parcel::name);
         if (written == parcels_.end()) return;
-        written->has_tried_disk = true;
+        written->awaits_disk_until = net::kAtOnce;
         written->is_on_disk = failure.empty();
         if (failure.empty()) return;
         spdlog::error("segment {} is neither on two stores nor on disk: {}", name, failure);

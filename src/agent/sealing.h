@@ -26,6 +26,9 @@ using KeepOnDisk = std::function<void(const std::string& name, const std::string
 // hosts take turns in the order of their ranks, each supposing that all have as many unsaved steps.
 net::Time turn_to_seal(const RingStatus& ring, uint64_t saved_steps);
 
+// Whether a process has spent time that is in no step, and that ticks have yet to make rows of.
+bool has_time_without_rows(const RingStatus& ring, const Schedule& schedule);
+
 class Sealing {
  public:
   Sealing(net::Io& io, const net::Cluster& cluster, const Plan& plan, const std::string& host,
@@ -37,8 +40,8 @@ class Sealing {
   // As of the last tend(): whether every ended process is settled, or sealed on two stores.
   bool has_handed_over() const { return !has_unsealed_ && parcels_.empty(); }
 
-  // Whether an exit now would lose rows that the disk may yet take. A pause or a slow disk can
-  // carry an agent past the end of its patience.
+  // Whether an exit now would lose rows that the disk may yet take. A pause can carry an agent past
+  // the end of its patience, and the disk then still gets kTimeForDisk.
   bool awaits_disk() const;
   // Whether any sealed row is neither settled, nor on two stores, nor on disk.
   bool has_rows_at_risk() const;
@@ -55,7 +58,7 @@ class Sealing {
     net::Time due_at{};
     net::Time pause{};
     std::set<uint32_t> refusals{};  // By these stores.
-    bool has_tried_disk = false;
+    net::Time awaits_disk_until = net::kNoDeadline;
     bool is_on_disk = false;
     std::optional<net::Time> disk_due_at{};  // Empty once it is there, or on its way.
   };

@@ -14,6 +14,7 @@
 #include "net/event_loop.h"
 #include "paths/named_rings.h"
 #include "recorder/mapped_ring.h"
+#include "salvage/in_child.h"
 #include "salvage/seal_host.h"
 #include "store/client.h"
 
@@ -29,12 +30,21 @@ struct Flags {
   uint64_t poll_ms = 100;
 };
 
+std::atomic<int> writes_under_way = 0;
+struct WriteUnderWay {
+  WriteUnderWay() { ++writes_under_way; }
+  ~WriteUnderWay() { --writes_under_way; }
+};
+
 tree::KeepOnDisk keeper_for(const net::Cluster& cluster, const Flags& flags) {
   const std::filesystem::path folder =
       std::filesystem::absolute(flags.rows.empty() ? usual_rows_folder(cluster) : flags.rows);
   return [folder](const std::string& name, const std::string& segment) {
-    std::filesystem::create_directories(folder);
-    salvage::write_segment_file(folder, name, segment);
+    const WriteUnderWay under_way;
+    salvage::do_in_lasting_child([&] {
+      std::filesystem::create_directories(folder);
+      salvage::write_segment_file(folder, name, segment);
+    });
     spdlog::warn(
         "two stores did not take the last rows, so they are in {}; the aggregators read them "
         "if that is their --rows too, and else give that folder to `laggard close --rows`",
@@ -110,12 +120,15 @@ int run_agent(const Flags& flags) {
   loop.serve(agent);
   if (agent.has_run_ended()) forsake_rings(flags.rings);
   if (agent.has_failed()) {
-    throw Error(
-        "some rows are neither on two stores nor on disk, but only in {}; start an agent "
-        "again before this host goes",
+    fmt::print(
+        stderr,
+        "laggard: some rows are neither on two stores nor on disk, but only in {}; start an agent "
+        "again before this host goes\n",
         flags.rings.string());
   }
-  return 0;
+  const int status = agent.has_failed() ? 1 : 0;
+  if (writes_under_way > 0) _exit(status);  // The loop would wait for them.
+  return status;
 }
 
 void define(CLI::App& app, Flags& flags) {

@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "model/error.h"
 #include "store/client.h"
+#include "store/segment_client.h"
 
 namespace laggard::cli {
 namespace {
@@ -65,9 +66,22 @@ void print_tables(const store::Health& found) {
   }
 }
 
+// All of a run's rows may have been sealed before it saved a record.
+void add_runs_without_records(const net::Cluster& cluster, store::Health& found) {
+  for (const store::StoreHealth& health : found.stores) {
+    if (health.state == store::StoreHealth::State::kUnreachable) continue;
+    for (const std::string& name : store::runs_with_segments(cluster, health.address)) {
+      const auto later = std::ranges::lower_bound(found.runs, name, {}, &store::RunListing::name);
+      if (later == found.runs.end() || later->name != name)
+        found.runs.insert(later, store::RunListing{.name = name});
+    }
+  }
+}
+
 int list(const Flags& flags) {
-  const store::Health found =
+  store::Health found =
       store::check_health(flags.cluster.cluster(), store::Look::kThorough, store::Runs::all());
+  add_runs_without_records(flags.cluster.cluster(), found);
   flags.json ? print_json(found) : print_tables(found);
   if (!found.can_read()) {
     std::fflush(stdout);

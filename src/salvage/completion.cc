@@ -120,12 +120,20 @@ class Closer {
 
   // As store::GoOn.
   bool go_on(store::LogWriter& log, bool is_vouched_for) {
+    const size_t sealed_ranks = rows().rings();
     rows().keep_to(marks_of(log, run_, cluster_));
     const bool covers_all = covers_all_lives(rows(), log);
     flaw_ = needed_but_unread(rows(), covers_all);
     if (!flaw_.empty() && (is_final_ || !log.last_saved())) {
       throw Error("run {} stays open, because some of its rows could not be read: {}. Try again",
                   run_, flaw_);
+    }
+    if (!log.last_saved() && sealed_ranks > 0 && !has_segments()) {
+      throw Error(
+          "run {} has no saved step, and the rows of that name on the stores were sealed for "
+          "another cluster file. If they are this job's and its aggregators have moved since, "
+          "close it with a file that has only `stores` and `secret_file`",
+          run_);
     }
     if (!covers_all && !log.last_saved()) {
       throw Error("run {} has no saved step, and the stores have the rows of only {} of {} ranks",

@@ -48,19 +48,9 @@ void say(int pipe, Word::Kind kind, std::string_view bytes = {}) {
   write_all(pipe, bytes);
 }
 
-// It logs nothing, since another thread of the parent may have held the logger's lock.
-[[noreturn]] void be_child(int pipe, const store::LogWriter& log, const Continuation& go_on,
-                           bool follows_a_crash) {
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  spdlog::default_logger_raw()->set_level(spdlog::level::off);
+[[noreturn]] void tell_outcome(int pipe, const std::function<void()>& work) {
   try {
-    store::ContinuedLog own([pipe](std::string_view record) { say(pipe, Word::kRecord, record); },
-                            log.epoch());
-    for (const auto& head : {log.first_saved(), log.last_saved()}) {
-      if (head) own.note(*head);
-    }
-    tree::CrashGuard guard = tree::CrashGuard::without_mark(follows_a_crash);
-    go_on(own, &guard);
+    work();
     say(pipe, Word::kDone);
   } catch (const Stuck& stuck) {
     say(pipe, Word::kStuck, stuck.what());
@@ -72,15 +62,31 @@ void say(int pipe, Word::Kind kind, std::string_view bytes = {}) {
   _exit(0);
 }
 
+// It logs nothing, since another thread of the parent may have held the logger's lock.
+[[noreturn]] void be_child(int pipe, const store::LogWriter& log, const Continuation& go_on,
+                           bool follows_a_crash) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  spdlog::default_logger_raw()->set_level(spdlog::level::off);
+  tell_outcome(pipe, [&] {
+    store::ContinuedLog own([pipe](std::string_view record) { say(pipe, Word::kRecord, record); },
+                            log.epoch());
+    for (const auto& head : {log.first_saved(), log.last_saved()}) {
+      if (head) own.note(*head);
+    }
+    tree::CrashGuard guard = tree::CrashGuard::without_mark(follows_a_crash);
+    go_on(own, &guard);
+  });
+}
+
 class Child {
  public:
-  Child(const store::LogWriter& log, const Continuation& go_on, bool follows_a_crash) {
+  explicit Child(const std::function<void(int pipe)>& live_and_exit) {
     const net::Standstill standstill;
     std::array<int, 2> ends{};
     if (pipe2(ends.data(), O_CLOEXEC) != 0) return;
     pipe_ = ends[0];
     id_ = fork();
-    if (id_ == 0) be_child(ends[1], log, go_on, follows_a_crash);
+    if (id_ == 0) live_and_exit(ends[1]);
     close(ends[1]);
   }
   Child(const Child&) = delete;
@@ -122,9 +128,30 @@ class Child {
 
 }  // namespace
 
+// The child must not keep a connection, a lock or the log of a process that has gone.
+void do_in_lasting_child(const std::function<void()>& work) {
+  Child child([&](int pipe) {
+    sigset_t all;
+    sigfillset(&all);
+    sigprocmask(SIG_SETMASK, &all, nullptr);
+    tell_outcome(pipe, [&] {
+      const std::vector<std::filesystem::path> open_ones(
+          std::filesystem::directory_iterator("/proc/self/fd"), {});
+      for (const std::filesystem::path& link : open_ones) {
+        if (const int descriptor = std::stoi(link.filename()); descriptor != pipe)
+          close(descriptor);
+      }
+      work();
+    });
+  });
+  if (!child.exists()) return work();
+  store::ContinuedLog no_log;
+  if (!child.pass_records_to(no_log)) throw Error("the process that wrote it was killed");
+}
+
 void continue_in_child(store::LogWriter& log, const Continuation& go_on) {
   for (std::optional<uint64_t> crashed_at;;) {
-    Child child(log, go_on, crashed_at.has_value());
+    Child child([&](int pipe) { be_child(pipe, log, go_on, crashed_at.has_value()); });
     // A job at its limit of processes still gets its trace.
     if (!child.exists()) return go_on(log, nullptr);
     if (child.pass_records_to(log)) return;

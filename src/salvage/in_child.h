@@ -16,4 +16,8 @@ using Continuation = std::function<void(store::LogWriter&, tree::CrashGuard*)>;
 // what the child throws, and Error if it is killed, or crashes twice at one record.
 void continue_in_child(store::LogWriter& log, const Continuation& go_on);
 
+// Throws Error if `work` does. A process cannot end while a thread of it hangs in a disk, but it
+// can while its child does. That child goes on with `work`.
+void do_in_lasting_child(const std::function<void()>& work);
+
 }  // namespace laggard::salvage

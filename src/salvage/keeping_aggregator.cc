@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "agent/ends.h"
+#include "agent/sealing.h"
 #include "model/error.h"
 #include "salvage/own_copies.h"
 #include "salvage/sealed_rows.h"
@@ -244,7 +245,6 @@ bool KeepingAggregator::open_rings(const std::string& name, Kept& kept) {
     return parts.overlaps(tile.first, tile.end() - 1);
   };
   if (std::ranges::any_of(processes, segment::awaits_run_clock)) {
-    if (std::ranges::all_of(processes, ran)) return false;  // A later agent may place those.
     want_clock();
     const bool is_missed = clock.is_started(io_.now()) &&
                            std::ranges::any_of(nodes().tiles_with_silent_ranks(), is_its_tile);
@@ -282,7 +282,9 @@ bool KeepingAggregator::serve(const std::string& name, Kept& kept) {
     if (ring->state() != ProcessState::kRunning || is_needed(*ring, kept)) {
       tiles[tile].push_back(ring.get());
     } else {
-      done += status_under(plan(), *ring).steps <= plan().released();
+      const RingStatus status = status_under(plan(), *ring);
+      const bool owes_a_row = tree::has_time_without_rows(status, plan().schedule());
+      done += status.steps + (owes_a_row ? 1 : 0) <= plan().released();
     }
   }
   for (const auto& [tile, rings] : tiles) {

@@ -94,6 +94,17 @@ class Folder : public Disk {
     return facts.f_blocks == 0 ? UINT64_MAX : uint64_t{facts.f_bavail} * facts.f_frsize;
   }
 
+  bool has_room(const std::string& path, uint64_t bytes) override {
+    make_segments_folder();
+    const int descriptor =
+        ::open((root_ / path).c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600);
+    if (descriptor < 0) format::fail_to("create", root_ / path);
+    int error = posix_fallocate(descriptor, 0, static_cast<off_t>(bytes));
+    if (::close(descriptor) != 0) error = errno;
+    remove(path);
+    return error != ENOSPC && error != EDQUOT;
+  }
+
   void write(const std::string& path, uint64_t offset, std::string_view bytes) override {
     if (path.starts_with(kSegmentsFolder)) make_segments_folder();
     File file(root_ / path, O_WRONLY | O_CREAT | O_NOFOLLOW);

@@ -32,6 +32,8 @@ class Disk {
   virtual void evict(const std::string& path, uint64_t offset, uint64_t bytes) = 0;
   virtual FileTimes times(const std::string&) { return {}; }
   virtual uint64_t free_bytes() { return UINT64_MAX; }
+  // Finds out by making a file of that size at `path`, and removing it. So it sees quotas too.
+  virtual bool has_room(const std::string& /*path*/, uint64_t /*bytes*/) { return true; }
 
   // Creates the file if it is missing.
   virtual void write(const std::string& path, uint64_t offset, std::string_view bytes) = 0;

@@ -28,6 +28,8 @@ constexpr net::Time kSlowestByte = std::chrono::microseconds(20);
 constexpr net::Time kFirstListPause = std::chrono::seconds(1);
 constexpr net::Time kLongestListPause = std::chrono::seconds(16);
 
+constexpr net::Time kTimeForPredecessor = std::chrono::seconds(3);
+
 // How closely any file system stamps one write as a write and as a change.
 constexpr uint64_t kTimesAgreeNs = 1'000'000'000;
 
@@ -145,9 +147,19 @@ void Membership::hear_as_applicant(const Gossip& gossip) {
   if (knows_all && context_.directory.member(other).address() == own_address()) {
     retirement_ = fmt::format("{} is the address of store {}, which has not been replaced",
                               in_quotes(own_address()), other);
-  } else if (!peers_[other].members.empty()) {
+  } else if (!peers_[other].members.empty() && !leaves_place_for_now()) {
     claim();
   }
+}
+
+// While a peer recovers a lost folder, the store that has this place may hold the only copy of a
+// window. So that one is not retired until it has stopped answering.
+bool Membership::leaves_place_for_now() {
+  const bool is_needed = std::ranges::any_of(peers_, &Peer::is_refilled) && !synced_.restored() &&
+                         context_.options.replace_alone && !context_.options.predecessor.empty();
+  if (!is_needed) return false;
+  if (!claim_after_) claim_after_ = context_.io.now() + kTimeForPredecessor;
+  return context_.io.now() < *claim_after_;
 }
 
 void Membership::claim() {
@@ -208,6 +220,8 @@ Membership::Holdings Membership::on_gossip(const net::Address& from, const Gossi
       is_from_applicant(gossip) ? gossip.applicants().at(sender).substr(0, kMaxAddressBytes) : "";
   peer.was_restored |= gossip.restored();
   peer.was_blank |= gossip.blank();
+  peer.is_refilled =
+      gossip.recovering() && (gossip.blank() || gossip.restored() || gossip.filling());
   peer.has_lost_link = false;
   if (!claim_) {
     hear_as_applicant(gossip);
@@ -235,9 +249,12 @@ Membership::Holdings Membership::on_gossip(const net::Address& from, const Gossi
   return Holdings::kConfirming;
 }
 
-void Membership::on_word_of_predecessor(const Gossip& gossip) {
-  if (!claim_ && is_well_formed(gossip.index(), gossip.members()))
-    context_.directory.learn(gossip.members());
+void Membership::on_word_of_predecessor(const Report& report) {
+  const Gossip& gossip = report.holdings();
+  if (claim_ || !is_well_formed(gossip.index(), gossip.members())) return;
+  context_.directory.learn(gossip.members());
+  if (gossip.index() == self_ && report.serving() && !report.cannot_write() && !report.is_held_up())
+    claim_after_ = context_.io.now() + kTimeForPredecessor;
 }
 
 void Membership::on_link_lost(const net::Address& address) {
@@ -363,8 +380,9 @@ void Membership::announce() {
   announce_at_ = context_.io.now() + (!joined_     ? kJoiningInterval
                                       : recovered_ ? kGossipInterval
                                                    : kRecoveringInterval);
-  const net::Address& predecessor = context_.options.predecessor;
-  if (!claim_ && !predecessor.empty() && predecessor != own_address()) {
+  for (const net::Address& predecessor :
+       std::set{context_.options.predecessor, context_.directory.member(self_).address()}) {
+    if (claim_ || predecessor.empty() || predecessor == own_address()) continue;
     Message message;
     message.mutable_report_request()->mutable_listing();
     send(context_.io, predecessor, message);

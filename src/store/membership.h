@@ -49,7 +49,7 @@ class Membership {
   // After that: whether it is from a peer's latest incarnation.
   bool is_current(const Gossip& gossip) const;
   // The store that it is to replace knows where the other two are.
-  void on_word_of_predecessor(const Gossip& gossip);
+  void on_word_of_predecessor(const Report& report);
   // A peer whose connection has ended may come back empty, and then knows of no replacement.
   void on_link_lost(const net::Address& address);
   // Call once the holdings have been taken, and on every tick.
@@ -96,6 +96,8 @@ class Membership {
     // What it has said of its folder since this store started.
     bool was_restored = false;
     bool was_blank = false;
+    bool is_refilled =
+        false;  // In its latest gossip, it has yet to recover an empty or old folder.
     bool has_lost_link = false;  // Since it last spoke.
     bool is_shunned = false;     // Both it and this store are replacements that are being filled.
     Members members;             // In its latest gossip, if it has sent any.
@@ -107,6 +109,7 @@ class Membership {
   bool is_applicant() const;
   bool are_all_restored(const Gossip& replacements) const;
   void hear_as_applicant(const Gossip& gossip);
+  bool leaves_place_for_now();
   void claim();
   Roster wanted() const;
   bool is_synced() const;
@@ -138,6 +141,7 @@ class Membership {
 
   bool replacing_ = false;
   std::optional<Member> claim_;
+  std::optional<net::Time> claim_after_;                 // See leaves_place_for_now().
   std::array<net::Address, kStores> fellow_applicants_;  // That it is to fill itself from.
   std::array<Peer, kStores> peers_;
   bool joined_ = false;

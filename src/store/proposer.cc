@@ -470,6 +470,12 @@ net::Time Proposer::heard_at() const {
 
 net::Time Proposer::challenged_at() const { return state_->challenged_at; }
 
+bool Proposer::waits_for_rival() const {
+  return state_->phase == Phase::kPolling && state_->quorum.any([this](const Status& status) {
+    return status.led() && status.state().promised() != state_->epoch;
+  });
+}
+
 void Proposer::expect_stores_at(const std::vector<net::Address>& stores) {
   state_->excuse_silence();
   for (uint32_t store = 0; store < kStores; ++store)

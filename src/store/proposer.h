@@ -32,6 +32,8 @@ class Proposer final : public net::Node, public LogWriter {
   net::Time heard_at() const;
   // When a store last said that another wants to lead.
   net::Time challenged_at() const;
+  // Whether it has to wait, because a store follows another leader.
+  bool waits_for_rival() const;
   // Only a leader hears of replacements from the stores, and it may have to start over.
   void expect_stores_at(const std::vector<net::Address>& stores);
   const Directory& stores() const;

@@ -24,6 +24,13 @@ bool is_of_a_run(const std::filesystem::path& file) {
          is_run_name(file.stem().string());
 }
 
+bool opens(Disk& disk, const std::string& path) try {
+  disk.read(path, 0, 0);
+  return true;
+} catch (const format::DiskFault&) {
+  return false;
+}
+
 // Reads heads along a log. Each call of the disk may take milliseconds, as on a network file
 // system, so it reads ahead, and is spent after a number that bounds the time of one answer.
 class HeadWalk {
@@ -64,7 +71,7 @@ std::set<std::string> list_runs(Disk& disk) {
   return runs;
 }
 
-std::map<std::string, std::string> sync_runs(Disk& disk) {
+std::map<std::string, std::string> sync_runs(Disk& disk, Unreadable unreadable) {
   std::vector<std::string> paths;
   for (const std::string& file : disk.list(kRunsFolder)) {
     if (is_of_a_run(file)) paths.push_back(std::string(kRunsFolder) + "/" + file);
@@ -72,11 +79,17 @@ std::map<std::string, std::string> sync_runs(Disk& disk) {
   std::map<std::string, std::string> denials;
   std::mutex mutex;
   disk.for_all(paths, [&](const std::string& path) {
+    const auto leave_unread = [&](const Error& why) {
+      const std::lock_guard lock(mutex);
+      denials[std::filesystem::path(path).stem()] = why.what();
+    };
     try {
       disk.sync(path);
     } catch (const format::Denied& denial) {
-      const std::lock_guard lock(mutex);
-      denials[std::filesystem::path(path).stem()] = denial.what();
+      leave_unread(denial);
+    } catch (const format::DiskFault& fault) {
+      if (unreadable == Unreadable::kThrows || opens(disk, path)) throw;
+      leave_unread(fault);
     }
   });
   if (!paths.empty()) disk.sync(kRunsFolder);

@@ -16,8 +16,8 @@ namespace laggard::store {
 // The names of the runs in a data folder.
 std::set<std::string> list_runs(Disk& disk);
 // A process that was killed may have left writes that are not yet synced. Returns the runs that
-// have a file which this process may not open, each with the reason.
-std::map<std::string, std::string> sync_runs(Disk& disk);
+// have a file which this process may not open, or has long failed to, each with the reason.
+std::map<std::string, std::string> sync_runs(Disk& disk, Unreadable unreadable);
 
 struct LoadedRun {
   RunState state;

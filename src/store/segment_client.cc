@@ -49,10 +49,16 @@ class Asker final : public net::Node {
     auto message =
         service == net::Service::kStore ? SegmentMessage() : parse_segment_message(service, bytes);
     if (service == net::Service::kStore &&
-        parse(bytes).value_or(Message()).status().serial() != question_.serial())
+        (question_.kind() == SegmentMessage::GET ||
+         parse(bytes).value_or(Message()).status().serial() != question_.serial()))
       return;
-    if (message && message->name() == question_.name() && awaited_.erase(from) > 0)
+    if (message && (service == net::Service::kStore || is_answer(*message)) &&
+        awaited_.erase(from) > 0)
       answers[from] = *std::move(message);
+  }
+  bool is_answer(const SegmentMessage& message) const {
+    return question_.kind() == SegmentMessage::BROWSE ? message.serial() == question_.serial()
+                                                      : message.name() == question_.name();
   }
   void on_gone(const net::Address& peer) override { awaited_.erase(peer); }
   void on_tick() override {
@@ -65,7 +71,7 @@ class Asker final : public net::Node {
 
   void send_to(const net::Address& store) {
     send(loop_, store, question_);
-    if (question_.kind() != SegmentMessage::LIST) return;
+    if (question_.kind() == SegmentMessage::GET) return;
     Message look;
     look.mutable_ask()->set_run(question_.run());
     look.mutable_ask()->set_intent(Ask::LOOK);
@@ -159,6 +165,23 @@ class SegmentFetcher {
 };
 
 }  // namespace
+
+std::vector<std::string> runs_with_segments(const net::Cluster& cluster,
+                                            const net::Address& store) {
+  constexpr const char* kAfterAllNames = "~";
+  std::vector<std::string> runs;
+  Asker asker(cluster);
+  for (SegmentMessage question = segment_message(SegmentMessage::BROWSE, kFirstRunName);;) {
+    question.set_serial(runs.size() + 1);
+    asker.begin(question);
+    asker.ask(store);
+    asker.wait_until([] { return false; }, kShortWait);
+    const SegmentMessage& page = asker.answers[store];
+    if (page.names().empty()) return runs;
+    runs.push_back(page.run());
+    question = segment_message(SegmentMessage::BROWSE, page.run(), kAfterAllNames);
+  }
+}
 
 std::vector<std::string> fetch_segments(
     const net::Cluster& cluster, const std::string& run, net::Time patience,

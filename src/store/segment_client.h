@@ -20,4 +20,7 @@ inline constexpr const char* kTooFewLists = "no two serving stores listed their 
     const std::function<bool(const SegmentName&)>& is_wanted,
     const std::function<void(const std::string& name, std::string bytes)>& take);
 
+// The runs of which `store` has segments, as far as it answers.
+std::vector<std::string> runs_with_segments(const net::Cluster& cluster, const net::Address& store);
+
 }  // namespace laggard::store

@@ -13,6 +13,8 @@ namespace laggard::store {
 
 // A segment travels in one message.
 inline constexpr size_t kMaxSegmentBytes = net::kMaxMessageBytes - 4096;
+// No run's name comes before this one.
+inline constexpr const char* kFirstRunName = "0";
 
 // "FIRST-LAST-CHECKSUM". So a list tells whose rows each has, and any copy can be checked.
 struct SegmentName {

@@ -10,8 +10,6 @@ namespace {
 
 // After so much silence a question is repeated, and a segment that the disk refused is tried again.
 constexpr net::Time kRetry = std::chrono::milliseconds(500);
-// No run's name comes before this one.
-constexpr const char* kFirstRunName = "0";
 
 }  // namespace
 

@@ -45,18 +45,36 @@ uint64_t SegmentRoom::owed_to(const Logs& logs) {
   return owed;
 }
 
+uint64_t SegmentRoom::held_bytes() const {
+  uint64_t held = 0;
+  for (const std::string& file : disk_.list(kSegmentsFolder))
+    held += disk_.size(fmt::format("{}/{}", kSegmentsFolder, file));
+  return held;
+}
+
+// A quota may not show in the free bytes. The logs must be left what they are owed, or as much as
+// the segments take. It tries for half as much again as it holds, so that it seldom has to.
+void SegmentRoom::try_room(const std::string& path, uint64_t bytes, uint64_t owed_bytes) {
+  const uint64_t held = held_bytes();
+  for (tried_bytes_ = std::max(bytes, held / 2); tried_bytes_ >= bytes;
+       tried_bytes_ = tried_bytes_ > bytes ? std::max(bytes, tried_bytes_ / 4) : 0) {
+    if (disk_.has_room(path, tried_bytes_ + std::min(owed_bytes, held + tried_bytes_))) return;
+  }
+  throw Error("no room for a segment of {} bytes: the logs may need the rest of the quota", bytes);
+}
+
 void SegmentRoom::write(const std::string& path, std::string_view bytes, const Logs& logs) {
   const std::scoped_lock lock(mutex_);
   const uint64_t free = disk_.free_bytes(), owed = owed_to(logs);
   if (free < owed + bytes.size()) {
-    uint64_t held = 0;
-    for (const std::string& file : disk_.list(kSegmentsFolder))
-      held += disk_.size(fmt::format("{}/{}", kSegmentsFolder, file));
+    const uint64_t held = held_bytes();
     if (held + bytes.size() > room_for_segments(free + held, owed)) {
       throw Error("no room for a segment of {} bytes: {} are free, and the logs may need {}",
                   bytes.size(), free, owed);
     }
   }
+  if (owed > 0 && tried_bytes_ < bytes.size()) try_room(path, bytes.size(), owed);
+  tried_bytes_ -= std::min<uint64_t>(tried_bytes_, bytes.size());
   disk_.write(path, 0, bytes);
 }
 

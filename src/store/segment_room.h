@@ -30,10 +30,13 @@ class SegmentRoom {
   };
 
   uint64_t owed_to(const Logs& logs);
+  uint64_t held_bytes() const;
+  void try_room(const std::string& path, uint64_t bytes, uint64_t owed_bytes);
 
   Disk& disk_;
   std::mutex mutex_;  // Two segments must not both count on the same room.
   std::map<std::string, Budget> budgets_;
+  uint64_t tried_bytes_ = 0;  // So many more were found to leave the logs their room.
 };
 
 }  // namespace laggard::store

@@ -32,7 +32,8 @@ Store::Store(net::Io& io, Disk& disk, StoreOptions options)
       watches_(io),
       segments_(context_, membership_, replicas_),
       segment_refill_(context_, segments_) {
-  const std::map<std::string, std::string> denials = sync_runs(disk);
+  const std::map<std::string, std::string> denials =
+      sync_runs(disk, context_.options.unreadable_state);
   for (const std::string& run : list_runs(disk)) {
     Replica& replica = replicas_.find_or_add(run);
     denials.contains(run) ? replica.leave_unread(denials.at(run)) : replica.load();
@@ -80,7 +81,7 @@ void Store::on_message(const net::Address& from, net::Service service, std::stri
   if (message->has_data()) on_data(from, *message->mutable_data());
   if (message->has_gossip()) on_gossip(from, message->gossip(), /*is_page=*/false);
   if (message->has_page()) on_gossip(from, message->page(), /*is_page=*/true);
-  if (message->has_report()) membership_.on_word_of_predecessor(message->report().holdings());
+  if (message->has_report()) membership_.on_word_of_predecessor(message->report());
   if (message->has_report_request()) on_report_request(from, message->report_request());
   if (message->has_health_request()) reporter_.send_health(from);
 }

@@ -47,7 +47,7 @@ bool TakenLog::wait_for(const std::function<bool()>& is_done) {
   for (int rounds = 0; !loop_.run_until(proposer_, is_done, kRound); ++rounds) {
     const Health health = check_health(cluster_, Look::kThorough, Runs::named(run_));
     if (rounds == kMostRounds || !health.may_save()) return false;
-    if (!leads() && health.run(run_).has_root && proposer_.epoch() == 0) return false;
+    if (proposer_.waits_for_rival()) return false;
   }
   listened_at_ = loop_.now();
   return true;

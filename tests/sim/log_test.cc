@@ -47,8 +47,10 @@ class Log : public testing::Test {
     for (uint32_t index = 0; index < store::kStores; ++index) {
       const store::StoreOptions options{
           .index = index, .stores = addresses_, .piece_bytes = piece_bytes};
-      Machine& machine = world_.add(addresses_[index], 1s, [options](Machine& self) {
-        return std::make_unique<store::Store>(self, *self.disk, options);
+      Machine& machine = world_.add(addresses_[index], 1s, [this, options](Machine& self) {
+        store::StoreOptions own = options;
+        own.unreadable_state = unreadable_;
+        return std::make_unique<store::Store>(self, *self.disk, own);
       });
       machine.disk = std::make_unique<MemoryDisk>(world_.random);
       machine.start();
@@ -88,7 +90,8 @@ class Log : public testing::Test {
   }
 
   const std::vector<net::Address> addresses_ = {"a", "b", "c"};
-  std::string run_ = "run";  // Of the next writer.
+  std::string run_ = "run";                                    // Of the next writer.
+  store::Unreadable unreadable_ = store::Unreadable::kThrows;  // For the next store that starts.
   World world_;
 };
 
@@ -336,6 +339,78 @@ TEST_F(DeniedFiles, AreAwaitedByAStoreThatHasLostItsDisk) {
   EXPECT_TRUE(writer(next).leads());
   EXPECT_GE(writer(next).records(), saved_);
   EXPECT_EQ(problem_of(1), "");
+}
+
+// As when a host that was given up comes back without its disk, and starts its usual command.
+TEST_F(Log, AReplacementDoesNotRetireTheOnlyHolderOfSavedRecords) {
+  Machine& leader = add_writer();
+  wait(1s);
+  store(1).disk->health = MemoryDisk::Health::kFull;
+  wait(3s);
+  const uint64_t saved = writer(leader).records();
+  leader.crash(1h);
+  store(0).crash(1s);
+  store(0).disk->restore({});
+  store(0).work_takes = store(1).work_takes = 2s;
+  wait(4s);
+  store(1).disk->health = MemoryDisk::Health::kGood;
+  Machine& returned = world_.add("d", 100ms, [](Machine& self) {
+    return std::make_unique<store::Store>(
+        self, *self.disk,
+        store::StoreOptions{
+            .index = 2, .stores = {"a", "b", "d"}, .replace = true, .predecessor = "c"});
+  });
+  returned.disk = std::make_unique<MemoryDisk>(world_.random);
+  returned.start();
+  wait(20s);
+  store(0).work_takes = store(1).work_takes = 0s;
+  wait(20s);
+  const Machine& next = add_writer();
+  writer(next).has_records = false;
+  wait(20s);
+  EXPECT_GE(writer(next).records(), saved);
+  EXPECT_TRUE(static_cast<store::Store*>(returned.node())->serving());
+}
+
+TEST_F(Log, AStoreServesOtherRunsBesideAFileThatNeverOpens) {
+  struct FaultyDisk : MemoryDisk {
+    using MemoryDisk::MemoryDisk;
+    static const std::string& opened(const std::string& path) {
+      if (path == "runs/run.log") throw format::DiskFault("cannot open {}", path);
+      return path;
+    }
+    void sync(const std::string& path) override { MemoryDisk::sync(opened(path)); }
+    std::string read(const std::string& path, uint64_t offset, uint64_t bytes) override {
+      return MemoryDisk::read(opened(path), offset, bytes);
+    }
+  };
+  Machine& first = add_writer();
+  wait(2s);
+  first.crash(1h);
+  auto disk = std::make_unique<FaultyDisk>(world_.random);
+  disk->restore(store(2).disk->image());
+  store(2).crash(1s);
+  store(2).disk = std::move(disk);
+  unreadable_ = store::Unreadable::kIsLost;
+  wait(10s);
+  EXPECT_TRUE(problem_of(2).starts_with("cannot open runs/run.log"));
+  store(0).crash(1h);
+  run_ = "other";
+  const Machine& next = add_writer();
+  wait(5s);
+  EXPECT_TRUE(saves_undisturbed(next));
+}
+
+// So `close` gives up at once, though it had begun to take the run when its root came back.
+TEST_F(Log, ACandidateThatWasOutbidKnowsThatItWaitsForARival) {
+  Machine& first = add_writer();
+  wait(1s);
+  EXPECT_FALSE(writer(first).proposer.waits_for_rival());
+  first.pause(10s);
+  const Machine& second = add_writer();
+  wait(12s);
+  EXPECT_TRUE(writer(first).proposer.waits_for_rival());
+  EXPECT_FALSE(writer(second).proposer.waits_for_rival());
 }
 
 // Stores 0 and 1 come back with the disks of their first second, in either order.

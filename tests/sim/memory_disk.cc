@@ -42,7 +42,9 @@ uint64_t MemoryDisk::size(const std::string& path) {
 
 std::string MemoryDisk::read(const std::string& path, uint64_t offset, uint64_t bytes) {
   begin_call(false);
-  if (health == Health::kFailing && fails()) throw Error("cannot read {}", path);
+  if ((health == Health::kFailing && fails()) ||
+      (fails_on_segments && folder_of(path) == store::kSegmentsFolder))
+    throw Error("cannot read {}", path);
   const std::string& contents = existing(path).cached;
   return contents.substr(std::min(offset, contents.size()), bytes);
 }

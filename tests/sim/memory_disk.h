@@ -45,6 +45,7 @@ class MemoryDisk : public store::Disk {
 
   Health health = Health::kGood;
   bool ignores_syncs = false;
+  bool fails_on_segments = false;  // Every read of one.
 
  private:
   struct Write {

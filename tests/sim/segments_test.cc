@@ -250,6 +250,76 @@ TEST(Segment, GoesFromAStoreThatWasOutUntilTheRunHadEnded) {
   EXPECT_EQ(stores_with_segments(run.deployment), 0);
 }
 
+TEST(Segment, LeavesTheLogsHalfOfAQuotaThatTheFreeBytesDoNotShow) {
+  struct DiskWithQuota : MemoryDisk {
+    using MemoryDisk::MemoryDisk;
+    bool has_room(const std::string&, uint64_t bytes) override { return bytes <= left; }
+    uint64_t left = 100'000;
+  };
+  NamedRun run(0, host_far_ahead());
+  run.world.run_until(30s);
+  DiskWithQuota disk(run.world.random);
+  disk.restore(run.deployment.stores[0]->disk->image());
+  for (const std::string& file : disk.list("segments")) disk.remove("segments/" + file);
+  const store::SegmentRoom::Logs logs{
+      {"tide", store::RunFiles(disk, "tide").load().state.committed()}};
+  store::SegmentRoom room(disk);
+  const auto fill = [&] {
+    for (; disk.left > 0; disk.left -= 1000)
+      room.write(fmt::format("segments/{}", disk.left), std::string(1000, 'x'), logs);
+  };
+  EXPECT_THROW(fill(), Error);
+  EXPECT_EQ(disk.left, 50'000);
+}
+
+// Unread is not absent. The new aggregators need the segment, and no store can give it for a
+// minute.
+TEST(Segment, IsAwaitedWhileEveryReadOfItFailsOrIsSlow) {
+  for (const bool is_slow : {false, true}) {
+    NamedRun run(0, host_far_ahead());
+    ASSERT_TRUE(run.run_until_gone(1));
+    const auto hinder = [&](bool on) {
+      for (Machine* store : run.deployment.stores) {
+        store->disk->fails_on_segments = on && !is_slow;
+        store->work_takes = on && is_slow ? 3s : 0s;
+      }
+    };
+    hinder(true);
+    restart_aggregators(run.deployment);
+    run.world.run_until(run.world.now() + 1min);
+    hinder(false);
+    EXPECT_EQ(run.finish().saved_steps, run.scenario.steps) << is_slow;
+  }
+}
+
+// Its rings are the older ones, and the run's own host is not heard at first.
+TEST(Segment, ThatASecondJobOfTheSameNameLeftOnTheStoresIsNotRead) {
+  NamedRun other(1, host_far_ahead());
+  ASSERT_TRUE(other.run_until_gone(1));
+  MemoryDisk::Image segments = other.deployment.stores[0]->disk->image();
+  std::erase_if(segments, [](const auto& file) { return !file.first.starts_with("segments/"); });
+  ASSERT_FALSE(segments.empty());
+
+  NamedRun run(0, host_far_ahead());
+  for (Host& host : run.deployment.application.hosts()) host.clock.calendar_ahead += 24h;
+  for (Machine* store : run.deployment.stores) store->disk->restore(segments);
+  run.deployment.agents[1]->crash(30s);
+  EXPECT_EQ(run.finish().saved_steps, run.scenario.steps);
+}
+
+TEST(Salvage, SavesARunWhoseAggregatorsDiedBeforeItsFirstRecord) {
+  Scenario scenario = plain_scenario(2, 2);
+  scenario.steps = 50;
+  scenario.adapt = [](Program& program) {
+    for (const uint32_t host : {0, 1}) program.stays[host] = {Stay::End::kGivenBack, 1s};
+  };
+  NamedRun run(0, scenario);
+  for (Machine* aggregator : run.deployment.aggregators) aggregator->remove();
+  ASSERT_TRUE(run.run_until_gone(0) && run.run_until_gone(1));
+  ASSERT_TRUE(run.deployment.run_history.log().empty());
+  EXPECT_EQ(run.check(run.deployment.salvage()).saved_steps, scenario.steps);
+}
+
 // A batch system kills what is left of a host 30 s after the signal.
 TEST(Segment, IsOnDiskBeforeAJobsHostIsTakenBack) {
   World world(0, NamedRun::logs());
