@@ -289,6 +289,7 @@ bool KeepingAggregator::serve(const std::string& name, Kept& kept) {
   }
   for (const auto& [tile, rings] : tiles) {
     tree::wire::Rows rows = name_ranks(rings, plan(), plan().clock().ns_at(io_.now()));
+    rows.set_serial(tree::kSerialOfSegments);
     const tree::wire::Credit credit = nodes().take_rows(rows);
     for (int batch = 0; batch < credit.next_steps_size(); ++batch)
       done += tree::is_done_with(*rings[batch], credit, batch, plan());

@@ -14,6 +14,9 @@
 
 namespace laggard::tree {
 
+// Of rows that an aggregator reads from a segment. No agent gets as far.
+inline constexpr uint64_t kSerialOfSegments = UINT64_MAX;
+
 using RegionTable = std::vector<Region>;
 
 // If nobody looked at a process for seconds around its death: the latest that it can have died, on
@@ -64,7 +67,8 @@ struct HeardProcess {
 
   // Its agent.
   net::Time heard_at{};
-  int64_t reported_ns = 0;  // When it sent its latest message, on the run's clock.
+  bool was_heard_from_segment = false;  // Which is no sign that it still runs.
+  int64_t reported_ns = 0;              // When it sent its latest message, on the run's clock.
   bool agent_leaves = false;
 
   const wire::Observation& observed() const {

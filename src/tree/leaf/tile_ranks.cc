@@ -91,6 +91,7 @@ std::optional<std::vector<HeardProcess*>> TileRanks::hear(const wire::Rows& rows
       process->table_digest = digest_of_table(rows.tables(static_cast<int>(batch.table())));
     }
     process->heard_at = now;
+    process->was_heard_from_segment = rows.serial() == kSerialOfSegments;
     process->reported_ns = std::max(process->reported_ns, rows.pace().sent_ns());
     process->agent_leaves = rows.flush_asked_ns() != 0;
     process->ring_rows = rows.ring_rows();
@@ -271,7 +272,7 @@ wire::Progress TileRanks::progress(net::Time now, bool awaits_tails) const {
     const bool runs = process.state == wire::Rows::RUNNING, in_touch = process.is_in_touch(now);
     progress.set_recorded(std::max(progress.recorded(), process.recorded));
     progress.set_running(progress.running() + (runs || owes_tail));
-    progress.set_active(progress.active() + (runs && in_touch));
+    progress.set_active(progress.active() + (runs && in_touch && !process.was_heard_from_segment));
     if (runs) {
       add_report(progress, process.reported_ns);
       progress.set_recorded_by_running(std::max(progress.recorded_by_running(), process.recorded));
