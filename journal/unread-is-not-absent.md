@@ -20,4 +20,11 @@ Unread rows are needed unless every rank has an end in the log, or a sound copy 
 **Cost.** `close` waits 2 s for a paused third store, and up to 30 s for a segment. A job waits 2 s for each, and leaves the rest to `close`.
 A segment that a store can never read again blocks the end until the operator removes that file.
 
-**Not built.** Deleting still goes by the trace's marks, and not by a comparison of each row with the log. A stopped agent waits for a disk that hangs, so it can outstay its 8 s.
+**Checked since.** `salvage/any_failed_file_call_of_close` and `salvage/any_failed_file_call_of_run` fail each file call
+in turn, in about 1,000 tries each, and found nothing. The second runs a healthy job, so it does not reach the calls
+that keep rows. Kept rows are now [compared with the trace's gaps](bugs/rows_that_a_root_gave_up_are_ignored.md) before
+they go.
+
+**Not built.** Rings and the stores' segments still go once a root has settled their steps, also as a `missing` gap. To
+keep them would let a host that returns after the deadline fill that gap, but every lost host would leave the others'
+segments on the stores for good.

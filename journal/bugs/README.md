@@ -21,6 +21,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [idle_tasks_split_a_torchrun_job](idle_tasks_split_a_torchrun_job.md): Idle tasks split a torchrun job.
 - [job_array_is_turned_away_by_sound_stores](job_array_is_turned_away_by_sound_stores.md): Most jobs of an array that share one `--run` are not saved on the long-lived stores, though all three are serving.
 - [large_count_in_ticks_blames_the_ring](large_count_in_ticks_blames_the_ring.md): Large count in ticks blames the ring.
+- [late_aggregators_never_find_a_sealed_run](late_aggregators_never_find_a_sealed_run.md): Late aggregators never find a run that is all sealed.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
 - [long_outage_loses_what_the_rings_held](long_outage_loses_what_the_rings_held.md): One host's long outage also loses the steps that every ring held.
@@ -83,6 +84,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [close_takes_running_ranks_rows_for_their_last](close_takes_running_ranks_rows_for_their_last.md): After a plain `close`, `close --rows` can no longer add a host's last rows, if its rank was once sealed as it ran.
 - [close_trusts_a_recovering_stores_list_of_segments](close_trusts_a_recovering_stores_list_of_segments.md): `close` ends a run for good without its sealed rows, on the word of a store that has not yet copied its segments.
 - [close_trusts_a_retired_folder](close_trusts_a_retired_folder.md): `close --data` counted a replaced store's old folder as a witness.
+- [close_waits_a_minute_for_a_root_that_is_back](close_waits_a_minute_for_a_root_that_is_back.md): `close` waits a minute before it refuses a run whose root came back.
 - [close_with_the_jobs_file_ends_a_live_job](close_with_the_jobs_file_ends_a_live_job.md): Just after an outage of the stores, `close` with a job's own cluster file still ends that live job for good.
 - [closed_job_goes_on_untraced_in_silence](closed_job_goes_on_untraced_in_silence.md): A suspended job that was closed lost its later steps in silence.
 - [damaged_first_record_stops_kept_rows](damaged_first_record_stops_kept_rows.md): One bad bit in the only folder's first record kept `close --rows` from saving any rows.
@@ -93,8 +95,10 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [end_seen_then_not](end_seen_then_not.md): One reader saw a run's end, and the next did not.
 - [failed_file_calls_cost_close_its_rows](failed_file_calls_cost_close_its_rows.md): A few failed file calls made `close` leave out the sealed rows in silence.
 - [file_from_rows_alone](file_from_rows_alone.md): A file from kept rows alone had the wrong date, and said too much about its first gap.
+- [file_that_never_opens_keeps_its_store_down](file_that_never_opens_keeps_its_store_down.md): One run's file that never opens keeps its store from starting.
 - [finish_in_lost_steps_is_dated_at_their_end](finish_in_lost_steps_is_dated_at_their_end.md): A finish in steps that two lost disks took along was dated at their end.
 - [folder_without_the_run_stops_salvage](folder_without_the_run_stops_salvage.md): A folder that never had the run kept `close` from passing a damaged record.
+- [follower_hangs_after_a_restore](follower_hangs_after_a_restore.md): A follower hangs after a restore.
 - [follower_outlives_a_restore](follower_outlives_a_restore.md): A follower that had read past the stores' backups waited for ever after their restore.
 - [foreign_folder_among_a_jobs_own](foreign_folder_among_a_jobs_own.md): One foreign folder among a job's own kept it from writing any trace.
 - [foreign_spare_folder_stops_salvage](foreign_spare_folder_stops_salvage.md): Another user's folder was taken for kept rows.
@@ -102,6 +106,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [full_stores_leave_no_trace_file](full_stores_leave_no_trace_file.md): Full long-lived stores left a job without its file.
 - [gossip_starves_recovery_on_thin_links](gossip_starves_recovery_on_thin_links.md): Gossip about thousands of runs kept a store from recovering over thin links.
 - [half_copied_rows_end_the_run](half_copied_rows_end_the_run.md): Rows that were still being copied ended the run on the stores for good.
+- [hanging_rows_disk_holds_the_agent](hanging_rows_disk_holds_the_agent.md): A hanging disk for `--rows` keeps a stopped agent from leaving.
 - [hung_file_system_keeps_no_rows_anywhere](hung_file_system_keeps_no_rows_anywhere.md): If the job's file system hangs at the end, no host keeps its rows anywhere, though each has a sound temporary folder.
 - [hung_log_is_hidden_by_other_runs](hung_log_is_hidden_by_other_runs.md): A log that hangs is not shown while another run saves.
 - [hung_stores_hold_up_a_jobs_tracer](hung_stores_hold_up_a_jobs_tracer.md): If the disks of the long-lived stores hang, a short job gets no trace at all, and a longer one loses steps.
@@ -136,6 +141,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [reader_stays_with_the_slow_store](reader_stays_with_the_slow_store.md): A reader stayed with the one slow store.
 - [refused_segment_keeps_a_store_recovering](refused_segment_keeps_a_store_recovering.md): A store that has refused a segment for the logs' sake stays `recovering` after a restart, on a nearly empty disk.
 - [repaired_host_cannot_replace_another_store](repaired_host_cannot_replace_another_store.md): A host whose store was replaced cannot replace another store.
+- [replacement_retires_the_only_holder](replacement_retires_the_only_holder.md): A replacement retires a sound store while another recovers from it.
 - [replacement_skips_a_segment_after_a_read_error](replacement_skips_a_segment_after_a_read_error.md): A replacement leaves out the segments that its peer fails to read for a moment.
 - [restore_at_a_restart_takes_a_reserved_name](restore_at_a_restart_takes_a_reserved_name.md): At a restart of all three stores, a backup brought a removed run back under a reserved name.
 - [restore_takes_a_reserved_name](restore_takes_a_reserved_name.md): A restored folder took the name that a live job had reserved.
@@ -144,10 +150,13 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [rows_kept_once_lack_later_ranks](rows_kept_once_lack_later_ranks.md): A host keeps its rows only once. A rank that starts there afterwards is in no file, so every step is lost.
 - [rows_left_in_shared_memory_cannot_be_closed](rows_left_in_shared_memory_cannot_be_closed.md): With the trace's disk full, the last rows were deleted or of no use.
 - [rows_of_1_2_give_sleep_to_all_ranks](rows_of_1_2_give_sleep_to_all_ranks.md): Rows that release 1.2 kept gave every rank one rank's sleep.
+- [rows_that_a_root_gave_up_are_ignored](rows_that_a_root_gave_up_are_ignored.md): Kept rows that a root had given up were ignored, and deleted.
 - [run_cannot_be_closed_after_two_lost_disks](run_cannot_be_closed_after_two_lost_disks.md): After two lost disks a run could not be closed, or its loss was not marked.
 - [run_deletes_rows_that_it_did_not_save](run_deletes_rows_that_it_did_not_save.md): Kept rows became a gap if the agent that read them was held up, and were then deleted.
 - [run_deletes_sound_rings_for_a_damaged_copy](run_deletes_sound_rings_for_a_damaged_copy.md): `run` takes a trace made from a damaged file of kept rows for whole, and deletes the sound rings and all kept rows.
 - [run_empties_folder_behind_a_link](run_empties_folder_behind_a_link.md): `run` emptied a folder behind another user's link.
+- [run_with_only_segments_is_not_found](run_with_only_segments_is_not_found.md): `runs` and `close` deny a run that has only segments.
+- [running_ranks_sealed_without_a_clock_are_never_read](running_ranks_sealed_without_a_clock_are_never_read.md): Running ranks that were sealed without the clock are never read.
 - [salvage_drops_whole_steps_after_a_lost_host](salvage_drops_whole_steps_after_a_lost_host.md): A lost host whose rank had finished takes the whole rest of the run with it, though every later row is on disk.
 - [salvage_forgets_who_died_first](salvage_forgets_who_died_first.md): A trace that `run` completes from kept rows does not say who died first, though the agents saw the deaths 4 s apart.
 - [salvage_shifts_a_right_calendar_by_rank_0s](salvage_shifts_a_right_calendar_by_rank_0s.md): Salvage shifts a right calendar by rank 0s.
@@ -155,6 +164,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [sealed_rows_of_a_run_without_a_record_are_refused](sealed_rows_of_a_run_without_a_record_are_refused.md): A run whose rows are all sealed on the stores gets no trace, if its aggregator died before the first record.
 - [second_jobs_segments_displace_the_runs_own](second_jobs_segments_displace_the_runs_own.md): `close` ends a run without the rows that its hosts sealed, if a second job was ever started under its name.
 - [secret_change_after_replacements](secret_change_after_replacements.md): Changing the secret after two replacements left all stores recovering.
+- [segments_fill_a_hidden_quota](segments_fill_a_hidden_quota.md): Segments fill a quota that `df` does not show.
 - [segments_fill_the_stores_and_stop_saving](segments_fill_the_stores_and_stop_saving.md): Segments take all the stores' room, so the log cannot grow, so the segments are never settled. Saving stops for good.
 - [segments_miss_replaced_stores](segments_miss_replaced_stores.md): Segments reach no store once all three have been replaced.
 - [sigterm_in_an_outage_deletes_whole_steps](sigterm_in_an_outage_deletes_whole_steps.md): SIGTERM during a host's outage deleted its whole steps.
@@ -174,6 +184,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [status_says_full_stores_can_save](status_says_full_stores_can_save.md): `status` said that full stores can save.
 - [status_says_hanging_disks_can_save](status_says_hanging_disks_can_save.md): `status` and `runs` showed no problem while two stores' disks hung.
 - [stopping_agent_seals_nothing_of_running_ranks](stopping_agent_seals_nothing_of_running_ranks.md): An agent that gets SIGTERM in an outage leaves without the whole steps of ranks that still run, with status 0 and no word.
+- [stopping_agent_seals_nothing_of_stepless_ranks](stopping_agent_seals_nothing_of_stepless_ranks.md): A stopping agent seals nothing of a rank without steps, and exits with 0.
 - [third_replacement_never_joins](third_replacement_never_joins.md): With the first cluster file, the third store's replacement never joined.
 - [time_limit_with_stores_out_leaves_no_trace](time_limit_with_stores_out_leaves_no_trace.md): At a time limit with the stores silent, the trace came after SIGKILL.
 - [two_disks_restored_from_backups_unmarked](two_disks_restored_from_backups_unmarked.md): Two lost disks that are restored from backups took saved windows with them, unmarked.

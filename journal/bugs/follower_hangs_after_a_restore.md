@@ -8,6 +8,7 @@ That also came once without a pause.
 
 **Cause** Not confirmed. It seems to read on from its old offset, and to take the failure for an outage.
 
-**Fix** Not mended yet.
+**Fix** The guess was right: a mark cannot tell whether a longer log continues it. If no store gives the next record,
+the reader now fetches the header of its last one, and fails if that is another.
 
 **Test** `tests/bugs/stores/follower_hangs_after_a_restore.py`.

@@ -9,6 +9,8 @@ once they are stopped.
 **Cause** `KeepingAggregator::tend` (`src/salvage/keeping_aggregator.cc`) looks for segments only once the plan has a
 tree, and the root learns the number of ranks only from an agent.
 
-**Fix** Not mended yet.
+**Fix** None. An aggregator that starts before its own ranks sees just the same if an earlier attempt has left rows
+under that name. To take them would [save the wrong attempt](../whose-rows.md), and end the run before the retry had
+begun. Nothing is lost: `runs` lists the run, and `close` saves it.
 
 **Test** `tests/bugs/salvage/late_aggregators_never_find_a_sealed_run.py`.

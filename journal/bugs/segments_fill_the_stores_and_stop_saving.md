@@ -10,6 +10,6 @@ does not end. Trigger: 24 hosts finish 1,500 steps ahead of the last one, and th
 **Fix.** A store refuses a segment that would take the rest of a growing run's budget, and the agent writes it to
 `--rows`. Evicting segments was rejected, since they were confirmed and their hosts may have gone. Always reserving the
 budget was too: the default of 1 GB would shut segments out of every small disk. There they get half of the room at
-most. A quota that `statvfs` does not show is not seen.
+most. See also [quotas](segments_fill_a_hidden_quota.md).
 
 **Test.** `tests/bugs/stores/segments_fill_the_stores_and_stop_saving.py`.

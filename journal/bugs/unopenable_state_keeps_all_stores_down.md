@@ -12,7 +12,7 @@ store exits on any error but those that `fail_to` in src/format/file.cc calls a 
 peers count that as its lost disk. One whose own folder is empty or old waits for those files, since they may have the
 only copy of a record. Replacing the file was rejected: a wrong owner is likely to hit all three stores alike, and would
 then destroy sound states. A store also keeps trying to start after ESTALE or EROFS, and neither counts as damage. A
-file that gives EIO for good when it is opened, rather than read, still holds up the start until it is removed.
+file that gives EIO for good when it is opened, rather than read, [was mended later](file_that_never_opens_keeps_its_store_down.md).
 `DeniedFiles` in the simulation has the cases of safety.
 
 **Test** `tests/bugs/stores/unopenable_state_keeps_all_stores_down.py`.

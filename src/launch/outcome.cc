@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "format/file.h"
+#include "format/file_log.h"
 #include "launch/free_name.h"
 #include "launch/kept_rows.h"
 #include "launch/protocol/assignment.h"
@@ -142,8 +143,10 @@ class TraceWriter {
   void write_anew(const fs::path& out) {
     if (launch_.assignment().ended()) {
       try {
-        if (!out.empty()) store::save_trace_file(cluster_, launch_.run(), out);
-        return;
+        if (out.empty()) return;
+        if (!own_rows_folders_of(launch_).empty())
+          require_kept_rows_in(*store::open_live_log(cluster_, launch_.run()));
+        return store::save_trace_file(cluster_, launch_.run(), out);
       } catch (const Error&) {  // Folders may have it, or one store.
       }
     }
@@ -163,14 +166,21 @@ class TraceWriter {
   // What was written is read back.
   void check(const fs::path& file) const {
     if (file.empty()) {
-      return require_whole(query::Trace(store::open_live_log(cluster_, launch_.run())),
-                           launch_.identity());
+      const std::shared_ptr log = store::open_live_log(cluster_, launch_.run());
+      require_whole(query::Trace(log), launch_.identity());
+      return require_kept_rows_in(*log);
     }
     const query::Trace trace = query::Trace::open_file(file);
     const std::vector<std::string> damage =
         query::find_damage(trace, query::Thoroughness::kChecksums);
     if (!damage.empty()) throw Error("the trace was damaged as it was written: {}", damage.front());
     require_whole(trace, launch_.identity());
+    require_kept_rows_in(*format::open_file_log(file));
+  }
+
+  void require_kept_rows_in(format::LogSource& trace) const {
+    const std::vector<fs::path> folders = own_rows_folders_of(launch_);
+    if (!folders.empty()) salvage::require_rows_in(trace, [&] { return KeptRows(folders); });
   }
 
   // If another host has written the trace, only the stores can tell how the run stands there.
@@ -194,7 +204,7 @@ class TraceWriter {
 
   // The stores take neither rows after an end, nor those of only some ranks.
   bool may_need_a_file() const {
-    if (launch_.assignment().ended()) return false;
+    if (launch_.assignment().ended()) return !own_rows_folders_of(launch_).empty();
     try {
       return launch_.assignment().lost_its_log() ||
              !KeptRows(own_rows_folders_of(launch_)).are_of_all_ranks();

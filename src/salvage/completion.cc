@@ -322,7 +322,10 @@ class Completer {
     };
     const bool may_have_rows = rows_.rings() > 0 || !rows_.unread().empty();
     const store::Closed closed =
-        store::write_trace_file(*remains_, job_.out, may_have_rows ? go_on : store::GoOn());
+        store::write_trace_file(*remains_, job_.out, may_have_rows ? go_on : store::GoOn(),
+                                std::bind_front(can_fill_gap, std::cref(rows_)));
+    if (!closed.had_ended && result_.on_stores == OnStores::kHadEnded)
+      result_.on_stores = OnStores::kClosed;
     if (closed.had_ended && rows_.rings() > 0) result_.on_stores = OnStores::kHadEnded;
     result_.end = closed.end;
   }

@@ -33,7 +33,7 @@ struct Completed {
     kEnded,     // With the rows, or there are no lasting stores.
     kHadEnded,  // By its root, so the rows were of no use.
     kOpen,      // It still takes them.
-    kClosed,    // By `close`, so only a file can have them.
+    kClosed,    // Without them, so only a file can have them.
   };
 
   size_t rings = 0;       // So many ranks had rows.

@@ -3,6 +3,7 @@
 #include "model/check.h"
 #include "model/error.h"
 #include "salvage/salvage.h"
+#include "store/continued_log.h"
 #include "store/remains.h"
 #include "tree/schedule/pace.h"
 
@@ -16,6 +17,10 @@ constexpr const char* kLacksRows =
 format::Manifest manifest_or_none(const std::optional<format::RecordHead>& head,
                                   const std::string& run) {
   return head ? store::manifest_of(*head, run) : format::Manifest();
+}
+
+bool gives_up_rows(const format::Manifest& manifest) {
+  return std::ranges::count(manifest.block().gaps(), format::Gap::MISSING, &format::Gap::cause) > 0;
 }
 
 // Writes into each new record what the trace may lack. Only the end changes in size.
@@ -100,6 +105,32 @@ std::string needed_but_unread(const KeptRows& rows, bool covers_all) {
 void salvage_and_mark(const KeptRows& rows, bool is_vouched_for, store::LogWriter& log) {
   MarkingLog marking(rows, is_vouched_for, log);
   salvage(rows, marking);
+}
+
+// Rows without the run's identity may be another attempt's, and must replace nothing.
+bool can_fill_gap(const KeptRows& rows, store::LogWriter& log, const format::Manifest& next) {
+  if (!gives_up_rows(next) || !log.first_saved()) return false;
+  const std::string identity = manifest_or_none(log.first_saved(), rows.run()).header().identity();
+  const auto is_sure = [&](const auto& entry) {
+    return rows.has_ends_of({entry.first, 1}) &&
+           entry.second.segment->origin().identity() == identity;
+  };
+  return std::ranges::all_of(rows.processes(), is_sure) && !rings_know_more(rows, log) &&
+         covers_all_lives(rows, log);
+}
+
+void require_rows_in(format::LogSource& trace, const std::function<KeptRows()>& read_rows) {
+  std::optional<KeptRows> rows;
+  store::ContinuedLog log;
+  for (const format::RecordHead& head : trace.heads(0)) {
+    if (const format::Manifest next = store::manifest_of(head, ""); gives_up_rows(next)) {
+      if (!rows) rows = read_rows();
+      if (!rows->unread().empty())
+        throw Error("the trace lacks steps, and some kept rows cannot be read: {}", rows->unread());
+      if (can_fill_gap(*rows, log, next)) throw Error("the trace lacks steps whose rows were kept");
+    }
+    log.note(head);
+  }
 }
 
 std::vector<std::string> doubts_about(const format::End& end) {

@@ -1,7 +1,8 @@
 // The one rule for whether a trace is whole. It is whole only if it has this run's identity, all
 // that the stores saved, on the word of two current ones or of an end, and every rank's last rows.
 // A trace that may lack either says so in its end. Kept rows and stores' folders are deleted only
-// on the strength of an outcome that is `verified`, which takes require_whole().
+// on the strength of an outcome that is `verified`, which takes require_whole() and
+// require_rows_in().
 #pragma once
 
 #include <string>
@@ -25,6 +26,14 @@ std::string needed_but_unread(const KeptRows& rows, bool covers_all);
 // As salvage(), and writes into the trace what it may lack. `is_vouched_for` if two stores say that
 // nothing was saved after `log`.
 void salvage_and_mark(const KeptRows& rows, bool is_vouched_for, store::LogWriter& log);
+
+// Whether `next` gives up on steps after `log`, though these rows have all that any rank recorded
+// from there on. Salvage can then make that record, and all later ones, anew.
+bool can_fill_gap(const KeptRows& rows, store::LogWriter& log, const format::Manifest& next);
+
+// Throws Error unless each kept row is in a saved window of `trace`, or in a gap that the rows
+// cannot fill. It calls `read_rows` only if the trace has given up on any.
+void require_rows_in(format::LogSource& trace, const std::function<KeptRows()>& read_rows);
 
 // One sentence for each thing that a trace with this end may lack.
 std::vector<std::string> doubts_about(const format::End& end);

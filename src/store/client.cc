@@ -35,12 +35,7 @@ class LiveLog : public format::LogSource {
     std::unique_ptr<Session> session = borrow();
     const Mark seen = known_mark(UINT64_MAX);
     const Mark saved = session->find_saved();
-    if (!leads_to(seen, saved)) {
-      throw Error(
-          "the stores no longer hold all that was read of run {}: it was removed, or they lost "
-          "their disks or were restored; open it anew for what they have",
-          run_);
-    }
+    if (!leads_to(seen, saved)) fail_for_lost_records();
     std::vector<format::RecordHead> heads;
     for (Mark from = known_mark(first); from.records() < saved.records();) {
       const auto take = [&](std::vector<format::RecordHead> more, const Mark& to) {
@@ -50,8 +45,13 @@ class LiveLog : public format::LogSource {
         }
         from = to;
       };
-      session->read(from.records(),
-                    [&](LogReader& reader) { reader.read_heads(from, saved, take); });
+      try {
+        session->read(from.records(),
+                      [&](LogReader& reader) { reader.read_heads(from, saved, take); });
+      } catch (const format::Unanswered&) {
+        if (from.records() > 0 && has_another_record_at(*session, from)) fail_for_lost_records();
+        throw;
+      }
     }
     give_back(std::move(session));
     return heads;
@@ -80,6 +80,28 @@ class LiveLog : public format::LogSource {
     Mark after;
     uint64_t body_bytes;
   };
+
+  [[noreturn]] void fail_for_lost_records() const {
+    throw Error(
+        "the stores no longer hold all that was read of run {}: it was removed, or they lost "
+        "their disks or were restored; open it anew for what they have",
+        run_);
+  }
+
+  // A log that was restored may since have grown past a reader's place.
+  bool has_another_record_at(Session& session, const Mark& mark) const {
+    const uint64_t offset = mark.bytes() - mark.last_bytes();
+    std::optional<format::RecordHeader> header;
+    const auto take = [&](std::string& bytes) {
+      header = format::read_header(bytes);
+      return true;
+    };
+    session.read(mark.records(), [&](LogReader& reader) {
+      reader.fetcher().fetch(read_request(run_, Read::RANGE, offset, offset + sizeof *header),
+                             take);
+    });
+    return !header || header->self != mark.chain();
+  }
 
   // Each thread reads through a session of its own. One that has thrown is not given back.
   std::unique_ptr<Session> borrow() {

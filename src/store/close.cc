@@ -57,12 +57,17 @@ Closed close_run(const net::Cluster& cluster, const std::string& run, const GoOn
   return end_log(log, run, !session.reader().may_lack_records(), go_on);
 }
 
-Closed write_trace_file(Remains& remains, const std::filesystem::path& out, const GoOn& go_on) {
+Closed write_trace_file(Remains& remains, const std::filesystem::path& out, const GoOn& go_on,
+                        const GivesWay& gives_way) {
   format::NewFile file(out);
   ContinuedLog log([&](std::string_view record) { file.append(record); });
   std::optional<bool> had_rows;
   bool is_doubted = false;
+  bool has_given_way = false;
   remains.read([&](Remains::Record& record) {
+    has_given_way = has_given_way ||
+                    (gives_way && record.damage_before.empty() && gives_way(log, record.manifest));
+    if (has_given_way) return;
     if (go_on && record.manifest.end().how() == format::End::CLOSED) {
       is_doubted = record.manifest.end().may_lack_windows();
       had_rows = go_on(log, !is_doubted);

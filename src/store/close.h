@@ -35,7 +35,10 @@ Closed close_run(const net::Cluster& cluster, const std::string& run, const GoOn
                  const std::function<bool()>& has_rows = {});
 
 // Writes a new trace file with all of `remains`, and an end. With `go_on`, an end that `close` made
-// gives way to any rows that have come after it.
-Closed write_trace_file(Remains& remains, const std::filesystem::path& out, const GoOn& go_on = {});
+// gives way to any rows that have come after it. So does the first record that `gives_way`, which
+// is told the log before it, and so do all later ones.
+using GivesWay = std::function<bool(LogWriter& log, const format::Manifest& next)>;
+Closed write_trace_file(Remains& remains, const std::filesystem::path& out, const GoOn& go_on = {},
+                        const GivesWay& gives_way = {});
 
 }  // namespace laggard::store

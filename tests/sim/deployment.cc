@@ -69,13 +69,18 @@ void Deployment::remove_host(uint32_t host) {
 }
 
 // A host is given back once its agent has stopped as it was asked to. One that is killed meanwhile
-// is started and asked again.
+// is started and asked again. So is one that fails, which it may only while its disk holds it up.
 void Deployment::ask_to_stop(uint32_t host, uint64_t asked_life) {
   if (application.hosts()[host].left_at) return;
   Machine& agent = *agents[host];
   if (agent.node() && agent.life() != asked_life) {
     asked_life = agent.life();
-    agent.after_exit = [this, host] {
+    const auto has_failed = std::make_shared<bool>();
+    agent.after_event = [&agent, has_failed] {
+      *has_failed = static_cast<const tree::Agent*>(agent.node())->leaves_rows_at_risk();
+    };
+    agent.after_exit = [this, host, &agent, has_failed] {
+      if (*has_failed && agent.unfinished_work > 0) return;
       require_custody(application, host, run_history, sound_disks());
       remove_host(host);
     };

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "salvage/salvage.h"
+#include "salvage/wholeness.h"
 #include "sim/job.h"
 #include "sim/named_run.h"
 #include "store/segment_shelf.h"
@@ -318,6 +319,28 @@ TEST(Salvage, SavesARunWhoseAggregatorsDiedBeforeItsFirstRecord) {
   ASSERT_TRUE(run.run_until_gone(0) && run.run_until_gone(1));
   ASSERT_TRUE(run.deployment.run_history.log().empty());
   EXPECT_EQ(run.check(run.deployment.salvage()).saved_steps, scenario.steps);
+}
+
+TEST(Salvage, FindsKeptRowsThatARootGaveUp) {
+  Scenario scenario = plain_scenario(2, 2);
+  scenario.steps = 50;
+  scenario.settings.deadline_seconds = 30;
+  NamedRun run(0, scenario);
+  run.world.run_until(3s);
+  run.deployment.agents[1]->remove();
+  run.world.run_until(15s);
+  segment::Origin origin;
+  origin.set_run("tide");
+  origin.set_identity(run.trace().header().identity());
+  const std::array segments{run.deployment.application.seal_rings(0, origin),
+                            run.deployment.application.seal_rings(1, origin)};
+  const auto log =
+      format::open_memory_log(std::make_shared<std::string>(run.deployment.finish_run()));
+  salvage::KeptRows rows;
+  rows.add(rows.hold(segments[0]), "host 0");
+  EXPECT_NO_THROW(salvage::require_rows_in(*log, [&] { return rows; }));
+  rows.add(rows.hold(segments[1]), "host 1");
+  EXPECT_THROW(salvage::require_rows_in(*log, [&] { return rows; }), Error);
 }
 
 // A batch system kills what is left of a host 30 s after the signal.

@@ -52,6 +52,7 @@ void Machine::hang_up(const net::Address& peer) { world_.hang_up(*this, peer); }
 
 void Machine::offload(std::function<void()> work, std::function<void()> done) {
   ++offloads;
+  ++unfinished_work;
   const auto later = [this](Time least, std::function<void()> event) {
     const Weather& weather = world_.weather;
     world_.after(
@@ -60,13 +61,17 @@ void Machine::offload(std::function<void()> work, std::function<void()> done) {
   };
   later(work_takes, [this, later, work = std::move(work), done = std::move(done)] {
     timed(work);
-    later({}, done);
+    later({}, [this, done] {
+      --unfinished_work;
+      done();
+    });
   });
 }
 
 void Machine::start() {
   if (node_ || is_removed_) return;
   ++life_;
+  unfinished_work = 0;
   world_.label_log(address_);
   spdlog::info("starts");
   try {

@@ -59,6 +59,7 @@ class Machine final : public net::Io {
 
   std::unique_ptr<MemoryDisk> disk;  // Stores have one.
   bool loses_power_on_halt = false;
+  uint32_t unfinished_work = 0;  // Offloaded in its latest life.
   bool restarts_after_exit = true;
   std::function<void()> after_event;
   std::function<void()> after_exit;  // Of its own accord.
