@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "agent/agent.h"
 #include "salvage/keeping_aggregator.h"
 #include "sim/clients.h"
 #include "sim/remains.h"

@@ -18,7 +18,8 @@ def case(laggard):
     program = laggard.build_program()
 
     def attempt(folder, faulty):
-        done = laggard("run", "--no-mpi", "--out", "tide.lag", "--", "env", "-u", "LD_PRELOAD", program, 2, STEPS, -1, 5,
+        done = laggard("run", "--no-mpi", "--out", "tide.lag", "--", "env", "-u", "LD_PRELOAD",
+                       program, 2, STEPS, -1, 5,
                        cwd=folder, env={**faulty, "TMPDIR": str(folder), "LAGGARD_WINDOWS": "steps"})
         if done.returncode and done.stderr and not (folder / "rings").exists():
             return None

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""A root gives up on a host at its deadline, and ends the run. All hosts' rows are on disk, yet `close --rows` says that
-the run "takes no more rows", and writes the trace with the gap.
+"""A root gives up on a host at its deadline, and ends the run. All hosts' rows are on disk, yet `close --rows` says
+that the run "takes no more rows", and writes the trace with the gap.
 
 Promise: a node that is cut off costs time, not data (README.md).
 Trigger: one host's file reaches the common folder only after the deadline. With CONTROL=1 it is there from the start.
