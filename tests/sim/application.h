@@ -50,8 +50,6 @@ class Application {
   // Whether only a user can end the run, since some process will never be seen to end.
   bool has_open_ends() const;
   uint64_t longest_steps() const;
-  // The most rows that any ring has ever held or dropped past its released step.
-  uint64_t deepest_backlog() const { return deepest_backlog_; }
 
   static std::string host_name(uint32_t host) { return "host" + std::to_string(host); }
 
@@ -84,7 +82,6 @@ class Application {
     uint64_t count = 0;
   };
   std::vector<Stride> strides_;
-  uint64_t deepest_backlog_ = 0;
 };
 
 }  // namespace laggard::sim

@@ -28,7 +28,7 @@ def case(laggard):
             second = laggard(*shlex.split(advice[1]), cwd=folder)
         return all(len(laggard.saved_steps(trace)) != STEPS for trace in folder.glob("tide*.lag")) and (done, second)
 
-    return fail_each_call(attempt, [(EIO, 1), (EIO, 3)], at_once=4)
+    return fail_each_call(attempt, [(EIO, 1), (EIO, 3)], at_once=8)
 
 
 main(case)
