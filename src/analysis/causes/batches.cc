@@ -107,7 +107,10 @@ std::vector<size_t> uneven_in_ticks(const Replay& replay,
 
 Causes find_uneven_batches(const Replay& replay) {
   const std::optional<Pipeline> pipeline = replay.model().pipeline();
-  if (!pipeline || replay.groups.size() > 1) return {};
+  // Ticks show batches so faintly that the wrong stages make up some.
+  if (!pipeline || replay.groups.size() > 1 ||
+      (replay.series.in_ticks() && !replay.reproduces_waits()))
+    return {};
   const auto pipelines = ranks_by_pipeline(*pipeline, replay.sample.ranks());
   std::vector<size_t> columns = filtered(replay.phases.pace_columns(), [&](size_t of) {
     return pipelines.size() > 1 && !is_wait(replay.trace, of);

@@ -80,6 +80,8 @@ Causes find_differences(const Replay& replay);
 bool is_grade(const Replay& replay, const Cause& differences, const Cause& set);
 // The imbalance that is left beside the `known` causes, if that is large.
 Causes find_remainder(const Replay& replay, std::span<const Cause> known);
+// Takes its region away unless that is still the most uneven in the replay.
+void check_remainder(const Replay& replay, Finding& remainder);
 
 // No sharp line parts a cause from the noise and from the other causes around it, so a finding's
 // words can be read in several ways.

@@ -204,6 +204,18 @@ bool is_slower_in_all(const Replay& replay, const Claim& claim, const Readings& 
   });
 }
 
+// The mean of a slow host and an overloaded one is slower in all too.
+bool is_each_slower_in_all(const Replay& replay, const Claim& claim, const Readings& planes) {
+  const std::vector<uint32_t>& host_of = replay.trace.hosts().of_rank;
+  std::map<uint32_t, std::vector<uint32_t>> hosts;
+  for (const uint32_t rank : claim.ranks)
+    hosts[host_of.empty() ? 0 : host_of[rank]].push_back(rank);
+  if (hosts.size() > kMostCauses) return is_slower_in_all(replay, claim, planes);
+  return std::ranges::all_of(hosts, [&](const auto& host) {
+    return is_slower_in_all(replay, {claim.column, host.second, claim.peers}, planes);
+  });
+}
+
 // How many hosts a finding's ranks fill, if they fill all of theirs. A rank that has a host to
 // itself fills it whatever the cause, so that counts only if its delay is in no one region.
 size_t count_filled_hosts(const query::Trace& trace, const Finding& finding) {
@@ -232,7 +244,7 @@ Kind kind_of_set(const Replay& replay, const Finding& finding, const Readings& p
                             return pipeline.stage_of(of) == pipeline.stage_of(finding.ranks[0]);
                           });
   return finding.steady && hosts > 0 && few && !is_a_stage &&
-                 is_slower_in_all(replay, *finding.claim, thinned<Reading>(planes, kFewPlanes))
+                 is_each_slower_in_all(replay, *finding.claim, thinned<Reading>(planes, kFewPlanes))
              ? Kind::kSlowHost
              : Kind::kOverloaded;
 }
@@ -394,9 +406,13 @@ void check_regions(const Replay& replay, const Readings& planes, Cause& cause) {
 // Whether some of the ranks have next to none of the excess in these planes.
 bool has_late_ranks(const Replay& replay, const Claim& claim, std::span<const Reading> readings) {
   const Readings some = thinned(readings, kFewestPlanes);
+  // Another cause's stall in one of the planes must not decide it.
+  const auto usual_ns = [](const Readings& of) { return median(mapped(of, &Reading::excess_ns)); };
   const auto is_late = [&](uint32_t rank) {
-    return excess_of(read(replay, {claim.column, {rank}, thinned<uint32_t>(claim.peers, kFewRanks)},
-                          some)) < 2 * kLargeLoss * excess_of(some);
+    const Readings own =
+        read(replay, {claim.column, {rank}, thinned<uint32_t>(claim.peers, kFewRanks)}, some);
+    return excess_of(own) < 2 * kLargeLoss * excess_of(some) &&
+           usual_ns(own) < kBorneOut * usual_ns(some);
   };
   return std::ranges::any_of(thinned<uint32_t>(claim.ranks, kFewestPlanes), is_late);
 }
@@ -515,9 +531,13 @@ bool has_slow_transfers(const Replay& replay, const Finding& finding, const Read
   // Those that wait for a slower rank's work are not slow themselves. The model has ruled that out
   // if it told their transfers from the rest of the wait. But with the wrong partners it blames a
   // heavy rank's neighbours, which fill no host.
-  const bool may_share_a_link = has_stages || replay.trace.hosts().of_rank.empty() ||
-                                !on_whole_hosts(replay.trace, finding.ranks).empty();
-  if (may_share_a_link && std::ranges::count(replay.phases.slack, finding.column) > 0) return true;
+  const bool has_a_host = has_stages || replay.trace.hosts().of_rank.empty() ||
+                          !on_whole_hosts(replay.trace, finding.ranks).empty();
+  if (has_a_host && std::ranges::count(replay.phases.slack, finding.column) > 0) return true;
+  // Widened windows hide the stalls for which scattered ranks may have waited.
+  if (replay.is_summed() && !replay.reproduces_waits() && finding.ranks.size() > 1 &&
+      !may_share_a_link(replay.trace, finding.ranks))
+    return false;
   const auto late_ns = [&](const Reading& of) { return replay.load(of.plane, {}).imbalance_ns(); };
   return quantile(mapped(readings, late_ns), kYardstickQuantile) <
          kNearlyAlways * finding.excess_ns;

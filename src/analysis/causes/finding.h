@@ -43,9 +43,10 @@ struct Saving {
   Saving holding(const Saving& other) const {
     return {ns, std::min(least_ns, other.least_ns), std::max(most_ns, other.most_ns)};
   }
-  // A figure that was too high is no surer for being cut, so its foot shrinks with it.
+  // A figure that passes a measured limit comes from a wrong model, which may be off by as much
+  // again below the limit.
   Saving at_most(double top_ns) const {
-    const double foot_ns = ns > top_ns && ns > 0 ? least_ns * top_ns / ns : least_ns;
+    const double foot_ns = ns > top_ns && ns > 0 ? least_ns * std::pow(top_ns / ns, 2) : least_ns;
     return {std::min(ns, top_ns), std::min(foot_ns, top_ns), std::min(most_ns, top_ns)};
   }
   // Another figure, with as much room on either side.

@@ -50,6 +50,17 @@ bool is_scrap(const Replay& replay, const Cause& cause, double most_ns) {
          finding.lost_ns < (ticks ? 2 : 0.7) * kLargeLoss * most_ns;
 }
 
+// In ticks, each visit of an overloaded rank to its region looks like a stall.
+bool repeats_an_overload(const Finding& stalls, std::span<const Finding> all) {
+  return stalls.kind == Kind::kStalls && !stalls.ranks.empty() &&
+         std::ranges::any_of(all, [&](const Finding& of) {
+           const auto shared = filtered(stalls.ranks, [&](uint32_t i) { return of.names(i); });
+           return of.kind == Kind::kOverloaded && of.column == stalls.column &&
+                  shared.size() >= kNearlyAll * stalls.ranks.size() &&
+                  stalls.steps.within(of.steps).count >= kNearlyAll * stalls.steps.count;
+         });
+}
+
 }  // namespace
 
 Habit habit_of(const Replay& replay, const Peers& peers, Where where,
@@ -136,6 +147,10 @@ void confirm(const Replay& replay, std::vector<Cause>& causes) {
     finding = {
         .kind = Kind::kLingering, .steps = finding.steps, .touched_steps = finding.touched_steps};
     return !alone;
+  });
+  if (!replay.series.in_ticks()) return;
+  std::erase_if(causes, [all = mapped(causes, &Cause::finding)](const Cause& of) {
+    return !of.finding.claim && repeats_an_overload(of.finding, all);
   });
 }
 

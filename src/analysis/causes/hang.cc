@@ -15,6 +15,8 @@ using Places = std::vector<Whereabouts>;
 // its longest steps.
 constexpr int64_t kLeastHangMs = 2'000;
 constexpr double kLeastHangSteps = 2;
+// Ranks that spend less of their time in polls may be working in between.
+constexpr double kLeastOfPolls = 0.8;
 constexpr int64_t kNsPerMs = 1'000'000;
 
 // A rank in MPI_Finalize will join no other wait.
@@ -58,17 +60,90 @@ bool reaches_the_end(const query::Trace& trace, const Series& series) {
 }
 
 // From the last saved step to the last death, if there was one.
-std::optional<int64_t> lived_on_ns(const query::Trace& trace) {
-  const std::vector<Death>& deaths = trace.endings().deaths;
+std::optional<int64_t> lived_on_ns(const query::Trace& trace, std::span<const Death> deaths) {
   if (deaths.empty()) return std::nullopt;
   const auto time_ns = [](const Death& of) { return of.latest_ns.value_or(of.earliest_ns); };
   return std::ranges::max(mapped(deaths, time_ns)) - trace.elapsed_ns();
 }
 
+std::vector<RankRange> ranks_in(const query::Trace& trace, std::optional<size_t> group) {
+  return group ? trace.groups()[*group].ranks : std::vector<RankRange>{{0, trace.ranks()}};
+}
+
+// The most that one of these ranks can have. The tail's list must not be empty.
+int64_t longest_ns(const Tail& tail, const std::vector<RankRange>& ranks) {
+  int64_t unlisted_ns = tail.sum_ns;
+  for (const auto [rank, ns] : tail.longest) {
+    if (!overlap(ranks, {{rank, 1}}).empty()) return ns;
+    unlisted_ns -= ns;
+  }
+  return std::min(unlisted_ns, tail.longest.back().ns);
+}
+
+bool have_finished(const query::Trace& trace, const std::vector<RankRange>& ranks) {
+  return sum_of(trace.whereabouts(), [&](const Whereabouts& of) {
+           return of.state == State::kFinished ? count_of(overlap(of.ranks, ranks)) : 0;
+         }) == count_of(ranks);
+}
+
 // The first step holds the set-up, which does not come again.
-double longest_step_ns(const Series& series) {
-  return std::ranges::max(mapped(std::span(series.moments).subspan(series.moments.size() > 1),
-                                 [](const Moment& of) { return of.wall_ns / of.steps.count; }));
+double longest_step_ns(const query::Trace& trace, const Series& series) {
+  const uint64_t first = series.moments[0].steps.first + (series.saved_steps > 1 ? 1 : 0);
+  const Range<size_t> blocks = trace.blocks(series.steps);
+  double ns = 0;
+  for (const size_t block : indexes(blocks.first, blocks.end())) {
+    for (const query::StepTime& time : trace.block(block).times)
+      ns = std::max<double>(ns, time.step >= first ? time.wall_ns : 0);
+  }
+  return ns;
+}
+
+// Whether there are ranks that do not wait, and all of them still pass from region to region. An
+// endless loop may well pass from one sampled function to another.
+bool still_move(const Places& all) {
+  const Places busy =
+      filtered(all, [](const Whereabouts& of) { return !of.wait && of.state != State::kFinished; });
+  return !busy.empty() && std::ranges::all_of(busy, [](const Whereabouts& of) {
+    return !of.is_sampled && 2 * of.longest_ms < kLeastHangMs;
+  });
+}
+
+// For how long, before `first`, some rank waited while another stayed in the region that is the
+// busiest from there on. A stretch at the run's start is its set-up, which does not come again.
+double longest_like_ns(const query::Trace& trace, const Series& series, size_t first) {
+  const Series end = series.slice({first, series.moments.size() - first});
+  if (end.work.max_ns <= end.wall_ns / 2) return 0;
+  const std::array columns = {largest_column(trace, end, false), largest_column(trace, end, true)};
+  double longest_ns = 0, stretch_ns = 0, other_ns = 0;
+  for (size_t i = 0; i < first; ++i) {
+    const double wall_ns = series.moments[i].wall_ns;
+    const auto is_full = [&](std::optional<size_t> of) {
+      return of && series.load_of(i, of).max_ns > kNearlyWhole * wall_ns;
+    };
+    if (std::ranges::all_of(columns, is_full)) {
+      stretch_ns += wall_ns;
+      continue;
+    }
+    if (other_ns > kLeastSpellNs) longest_ns = std::max(longest_ns, stretch_ns);
+    stretch_ns = 0;
+    other_ns += wall_ns;
+  }
+  return longest_ns;
+}
+
+// Ranks that poll leave their wait again and again. If it has most of the `after_ns` since the last
+// step, they have been waiting for all that it has.
+Places with_polls(const query::Trace& trace, double after_ns, Places all) {
+  if (still_move(all)) return all;
+  for (const Tail& tail : flattened<Tail>({trace.endings().tails, trace.hang_note()})) {
+    for (Whereabouts& some : all) {
+      if (!some.wait || some.region != tail.region || tail.longest.empty()) continue;
+      const int64_t ns = std::min(tail.sum_ns / std::max(some.count, 1U), tail.longest[0].ns);
+      if (static_cast<double>(ns) > kLeastOfPolls * after_ns)
+        some.shortest_ms = std::max(some.shortest_ms, ns / kNsPerMs);
+    }
+  }
+  return all;
 }
 
 // That of most of the ranks.
@@ -86,8 +161,12 @@ std::optional<size_t> find_hang(const query::Trace& trace, const Series& series)
     return trace.time_of(of.steps.first).begin_ns() < trace.elapsed_ns() - ns;
   });
   // Where steps go on to the end, the hang is in none of them.
-  if (first == series.moments.end() || !first->by_clock) return std::nullopt;
-  return first - series.moments.begin();
+  if (first == series.moments.end() || !first->by_clock || still_move(last_places(trace, series)))
+    return std::nullopt;
+  const size_t place = first - series.moments.begin();
+  if (static_cast<double>(ns) < kLeastHangSteps * longest_like_ns(trace, series, place))
+    return std::nullopt;
+  return place;
 }
 
 Explanation explain_hang(const query::Trace& trace, const Series& series, size_t ranks) {
@@ -108,25 +187,36 @@ Explanation explain_hang(const query::Trace& trace, const Series& series, size_t
   return found;
 }
 
-double time_after_steps_ns(const query::Trace& trace, const Series& series) {
+double time_after_steps_ns(const query::Trace& trace, const Series& series,
+                           std::optional<size_t> group) {
   if (!reaches_the_end(trace, series)) return 0;
-  int64_t ns = lived_on_ns(trace).value_or(0);
-  for (const Tail& tail : flattened<Tail>({trace.endings().tails, trace.hang_note()}))
-    ns = std::max(ns, tail.longest.empty() ? tail.sum_ns / trace.ranks() : tail.longest[0].ns);
+  const std::vector<RankRange> own = ranks_in(trace, group);
+  const bool is_all = count_of(own) == trace.ranks();
+  const auto is_own = [&](const auto& of) { return is_all || !overlap(of.ranks, own).empty(); };
+  const Endings& endings = trace.endings();
+  int64_t ns = lived_on_ns(trace, filtered(endings.deaths, is_own)).value_or(0);
+  // Only this has the time outside all regions. It does not say whose finish it was.
+  if (is_all) ns = std::max(ns, endings.last_finish_ns - trace.elapsed_ns());
+  for (const Tail& tail : flattened<Tail>({endings.tails, trace.hang_note()}))
+    ns = std::max(ns, tail.longest.empty() ? tail.sum_ns / trace.ranks() : longest_ns(tail, own));
   for (const Whereabouts& some : series.in_ticks() ? Places() : last_places(trace, series))
-    ns = std::max(ns, some.longest_ms * kNsPerMs);
+    ns = std::max(ns, is_own(some) ? some.longest_ms * kNsPerMs : 0);
   return static_cast<double>(std::max<int64_t>(ns, 0));
 }
 
 std::optional<Explanation> explain_hang_after_steps(const query::Trace& trace, const Series& series,
                                                     std::optional<size_t> group) {
   if (!reaches_the_end(trace, series) || series.in_ticks()) return std::nullopt;
-  const Places all = last_places(trace, series);
+  if (have_finished(trace, ranks_in(trace, group))) return std::nullopt;
+  const Places all =
+      with_polls(trace, time_after_steps_ns(trace, series, {}), last_places(trace, series));
   // Ranks that were ahead began to wait during the last steps of the others.
   const bool have_all_ended = std::ranges::count(all, State::kRunning, &Whereabouts::state) == 0;
   const auto ns = static_cast<double>(std::min(
-      hung_for_ns(all), have_all_ended ? lived_on_ns(trace).value_or(INT64_MAX) : INT64_MAX));
-  if (ns < std::max<double>(kLeastHangMs * kNsPerMs, kLeastHangSteps * longest_step_ns(series)))
+      hung_for_ns(all),
+      have_all_ended ? lived_on_ns(trace, trace.endings().deaths).value_or(INT64_MAX) : INT64_MAX));
+  if (ns <
+      std::max<double>(kLeastHangMs * kNsPerMs, kLeastHangSteps * longest_step_ns(trace, series)))
     return std::nullopt;
 
   const uint64_t end = series.moments.back().steps.end();
@@ -156,7 +246,7 @@ std::optional<Explanation> explain_hang_after_steps(const query::Trace& trace, c
   finding.had_ended = std::ranges::all_of(filtered(all, std::not_fn(waits)), has_ended);
 
   Explanation found = {{{end, 0}, ns}, {.hung_ns = ns}, {finding}};
-  const double ranks = group ? count_of(trace.groups()[*group].ranks) : trace.ranks();
+  const double ranks = count_of(ranks_in(trace, group));
   for (const Whereabouts& some : trace.whereabouts()) {
     if (some.wait && !has_ended(some)) continue;
     Account& account = found.account;

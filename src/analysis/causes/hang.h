@@ -16,7 +16,8 @@ Explanation explain_hang(const query::Trace& trace, const Series& series, size_t
 
 // The longest that any rank is known to have gone on after its last saved step. Zero unless the
 // series reaches the trace's end.
-double time_after_steps_ns(const query::Trace& trace, const Series& series);
+double time_after_steps_ns(const query::Trace& trace, const Series& series,
+                           std::optional<size_t> group);
 
 // A hang that fills that time, and so is in no moment. Its part has no steps.
 std::optional<Explanation> explain_hang_after_steps(const query::Trace& trace, const Series& series,

@@ -6,6 +6,7 @@
 #include "analysis/causes/dealing.h"
 #include "analysis/causes/hidden.h"
 #include "analysis/causes/selector.h"
+#include "analysis/patterns/structure.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {
@@ -170,8 +171,8 @@ std::vector<Price> take_in_turn(Replay& replay, std::span<const Cause> causes,
 }
 
 // Gives each value's excess to one cause at most, and drops those that get too little. Returns the
-// rest with the removals of their words.
-Causes share_out(const Replay& all, Causes& causes) {
+// others with the removals of their words, and places the `rest` by what those leave.
+Causes share_out(const Replay& all, Causes& causes, std::span<Cause> rest) {
   for (;;) {
     Replay left = all;
     Causes told = take_as_told(left, causes, Reach::kAsSeen);
@@ -181,7 +182,11 @@ Causes share_out(const Replay& all, Causes& causes) {
       return told[i].plain || of.is_interference() ||
              2 * of.lost_ns >= kLeastSaving * all.series.recorded_ns;
     });
-    if (kept.size() == told.size()) return told;
+    if (kept.size() == told.size()) {
+      for (Cause& of : rest.first(told.empty() ? 0 : rest.size()))
+        check_remainder(left, of.finding);
+      return told;
+    }
     causes = in_order(std::move(causes), kept);
   }
 }
@@ -215,6 +220,16 @@ void take_unnamed_transfers(Replay& replay, std::span<const Cause> causes) {
                    [](size_t, size_t, std::span<float> ns) { std::ranges::fill(ns, 0.0F); });
 }
 
+// Whether its ranks may only pass a delay on, so that mending them saves nothing. Several ranks
+// that share no link may all be waiting for one, and in ticks ranks that are kept out of step seem
+// to stall.
+bool may_be_anothers(const Replay& replay, const Finding& finding) {
+  if (finding.kind == Kind::kSlowCommunication)
+    return finding.ranks.size() > 1 && on_whole_hosts(replay.trace, finding.ranks).empty();
+  return finding.kind == Kind::kStalls && replay.series.in_ticks() && !finding.claim &&
+         !finding.ranks.empty();
+}
+
 // The causes are in the order in which to fix them.
 std::vector<Price> price_as_read(Replay replay, std::span<const Cause> causes,
                                  std::span<const Fix> fixes, Reach reach) {
@@ -226,7 +241,9 @@ std::vector<Price> price_as_read(Replay replay, std::span<const Cause> causes,
 }  // namespace
 
 bool may_be_rhythm(const Replay& replay, const Finding& finding) {
-  return replay.series.in_ticks() && finding.kind == Kind::kMovingLoad;
+  return replay.series.in_ticks() &&
+         (finding.kind == Kind::kMovingLoad ||
+          (finding.kind == Kind::kGrowsToRegrid && !finding.regrid_column));
 }
 
 void drop_slight_causes(Replay& replay, std::vector<Cause>& causes) {
@@ -244,7 +261,7 @@ Leftover price(const Replay& all, std::vector<Cause>& causes) {
   std::vector<Cause> rest = filtered(causes, is_rest);
   std::erase_if(causes, is_rest);
 
-  Causes told = share_out(all, causes);
+  Causes told = share_out(all, causes, rest);
   const std::vector<size_t> order = best_order(all, told);
   told = in_order(std::move(told), order);
   Replay left = all;
@@ -262,7 +279,7 @@ Leftover price(const Replay& all, std::vector<Cause>& causes) {
     Finding& finding = cause.finding;
     Price& price = prices[i++];
 
-    if (may_be_rhythm(all, finding)) price.in_turn.least_ns = 0;
+    if (may_be_rhythm(all, finding) || may_be_anothers(all, finding)) price.in_turn.least_ns = 0;
     // Whatever was joined to it, its steps cannot take less than none.
     const double most_ns = finding.is_interference() ? finding.work_ns * finding.touched_steps
                            : cause.must_be_shared || is_of_load(finding)

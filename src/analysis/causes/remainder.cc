@@ -42,6 +42,14 @@ Cause lasting_differences(const Replay& replay) {
       filtered(peers.ranks, [&](uint32_t of) { return 2 * excess[of] >= most_ns; });
   cause.finding.lost_ns = levels.saving(Weights::kOneForEachPhase).ns;
   name_region(replay.trace, excess_by_column(replay, peers, cause.finding.ranks), cause.finding);
+  // One weight for each phase cannot even out a region that most steps skip.
+  if (const Where column = cause.finding.column;
+      column && !replay.series.in_ticks() && !is_wait(replay.trace, *column) &&
+      2 * replay.planes_with(column).size() <= replay.planes()) {
+    const std::vector<double> ns = replay.sample.over_run({&*column, 1}, peers.ranks);
+    cause.finding.lost_ns = std::max(cause.finding.lost_ns,
+                                     std::min(std::ranges::max(ns) - mean(ns), replay.uneven_ns()));
+  }
   return cause;
 }
 
@@ -90,8 +98,9 @@ std::vector<double> uneven_by_column(const Replay& replay) {
   });
 }
 
-bool changes_each_step(const Replay& replay, const Peers& peers) {
-  const std::vector<double> slowest = replay.by_plane([&](size_t plane) {
+// In the steps in which the most uneven region ran.
+bool changes_each_step(const Replay& replay, const Peers& peers, size_t main) {
+  const std::vector<double> slowest = mapped(replay.planes_with(main), [&](size_t plane) {
     const std::vector<float> totals = replay.read(plane, std::nullopt, peers.ranks);
     return static_cast<double>(std::ranges::max_element(totals) - totals.begin());
   });
@@ -135,6 +144,17 @@ bool is_grade(const Replay& replay, const Cause& differences, const Cause& set) 
          lower_ns - others_ns <= (1 - kNearlyAlways) * median(own);
 }
 
+void check_remainder(const Replay& replay, Finding& remainder) {
+  if (!remainder.column && !remainder.top_column) return;
+  const std::vector<double> by_column = uneven_by_column(replay);
+  for (Where* place : {&remainder.column, &remainder.top_column}) {
+    const auto uneven_ns = [&](size_t column) { return by_column[column]; };
+    if (*place && sum_of(columns_in(replay.trace, *place), uneven_ns) <
+                      kNearlyAlways * std::ranges::max(by_column))
+      place->reset();
+  }
+}
+
 Causes find_remainder(const Replay& replay, std::span<const Cause> known) {
   // Differences by degrees have no removal, so they are still in the replay.
   const double left_ns = replay.uneven_ns() - sum_of(known, [](const Cause& of) {
@@ -153,7 +173,7 @@ Causes find_remainder(const Replay& replay, std::span<const Cause> known) {
                         });
   if (left_ns < kLargeLoss * replay.series.recorded_ns && !is_plain) return {};
   const bool is_noise = std::ranges::count(known, Kind::kStalls, &Cause::kind) == 0 &&
-                        changes_each_step(replay, peers);
+                        changes_each_step(replay, peers, main);
   if (left_ns < kLargeLoss * replay.series.recorded_ns && Band(replay, peers, main).lingers())
     return {};
   Cause cause = new_cause(replay,

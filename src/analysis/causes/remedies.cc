@@ -195,9 +195,15 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
                          quickest_saving_ns(replay, remedies.uneven_ns)});
   remedies.unsavable_ns = std::max(
       std::min(all.least_ns, remedies.uneven_ns) - std::max(savable_ns, weights.most_ns), 0.0);
-  // A window does not show how quickly load changes, nor loose ranks what each change cost.
-  const bool is_noise = any([](const Finding& of) { return of.kind == Finding::Kind::kNoise; });
-  if (replay.is_summed() || !(replay.has_barriers() || is_noise)) remedies.unsavable_ns = 0;
+  // A window does not show how quickly load changes, nor loose ranks what each change cost. Of
+  // theirs, only what was found to be noise is that quick.
+  if (replay.is_summed()) remedies.unsavable_ns = 0;
+  if (!replay.has_barriers()) {
+    const double noise_ns = sum_of(causes, [](const Cause& of) {
+      return of.kind() == Finding::Kind::kNoise ? of.finding.lost_ns : 0;
+    });
+    remedies.unsavable_ns = std::min(remedies.unsavable_ns, noise_ns);
+  }
   // Noise that lingers gives rebalancing a little, of a loss that it mostly cannot touch.
   const double left_ns = remedies.uneven_ns - weights.ns;
   const double needed_ns = moves
@@ -222,12 +228,15 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
   const bool doubted = (replay.series.in_ticks() && !moves && !rebalances) ||
                        any([&](const Finding& of) { return may_be_rhythm(replay, of); });
   // It is no surer than the saving of even work.
-  const double sure_ns = replay.series.in_ticks() || rebalances ? ns : all.least_ns;
+  const bool is_played = !replay.series.in_ticks() && !rebalances;
+  const double sure_ns = is_played ? all.least_ns * std::min(ns / all.ns, 1.0) : ns;
+  const double lucky_ns =
+      std::max({kMostOfPlayed * ns, unlucky_ns, is_played ? all.moved_to(ns).most_ns : 0});
   remedies.advised = {
       std::min(ns, unlucky_ns / kLeastOfPlayed),
       doubted || sure_ns < kLeastFoot * ns ? 0
                                            : std::min({kLeastOfPlayed * ns, unlucky_ns, sure_ns}),
-      std::clamp(replay.waited_ns(), ns, std::max(kMostOfPlayed * ns, doubted ? all.most_ns : 0))};
+      std::clamp(replay.waited_ns(), ns, std::max(lucky_ns, doubted ? all.most_ns : 0))};
   return remedies;
 }
 

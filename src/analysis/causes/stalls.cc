@@ -30,6 +30,8 @@ constexpr size_t kRanksOfNoise = 48;
 // are spells of their own.
 constexpr size_t kFewestPeers = 9;
 constexpr size_t kFewestStays = 8;
+// Wider spans around a stall still show this share of it.
+constexpr double kLeastKept = 0.6;
 
 struct Stall {
   uint32_t plane = 0;
@@ -225,8 +227,15 @@ std::vector<Stay> long_stays_in(const Replay& replay, const Peers& peers, size_t
            !std::ranges::all_of(indexes(planes.first + 1, planes.end() - 1), is_full)))
         continue;
       // Ranks that are far out of step are all ahead of the middle one, each in its turn.
-      const double usual_ns = median(mapped(few, [&](size_t of) { return lead_ns(of, reach); }));
-      if (lead_ns(place, reach) - usual_ns < kNearlyAlways * ns) continue;
+      const auto kept_ns = [&](size_t beside) {
+        return lead_ns(place, beside) -
+               median(mapped(few, [&](size_t of) { return lead_ns(of, beside); }));
+      };
+      // Any one span may happen to begin and end where that is in their favour.
+      if (kept_ns(reach) < kNearlyAlways * ns ||
+          mean(mapped(thinned<uint32_t>(all_but({}, width), kFewestStays),
+                      [&](size_t more) { return kept_ns(reach + 1 + more); })) < kLeastKept * ns)
+        continue;
       own.push_back(
           {mapped(indexes(planes.first, planes.end()),
                   [&](size_t of) {

@@ -132,6 +132,12 @@ std::optional<Cost> in_proportion(const Points& all, size_t count, const Cost& r
     return points.weights[i] * points.units[count][i] > 0;
   });
   if (places.empty()) return std::nullopt;
+  // Whoever has no units would then take no time.
+  const auto empty = filtered(boost::irange<uint32_t>(points.ns.size()),
+                              [&](size_t i) { return points.units[count][i] == 0; });
+  if (empty.size() >= places.size() &&
+      2 * median(pick(points.ns, empty)) > median(pick(points.ns, places)))
+    return std::nullopt;
   const std::vector<double> units = pick(points.units[count], places);
   Cost cost = {0, std::vector<double>(points.units.size())};
   cost.unit_ns[count] = rival.unit_ns[count] + rival.fixed_ns / median(units);
@@ -276,13 +282,23 @@ std::vector<Cost> fit_costs(const CountSample& counts, const Peers& peers) {
   const auto candidates = filtered(indexes(units.size()), [&](size_t count) {
     return trace.counts()[count] != kBytesSent && sum(units[count]) > 0;
   });
+  // A region is not a count's if most of the ranks with many units spend next to no time there.
+  const std::vector<uint32_t> staying = counts.staying(all, peers.ranks);
+  const auto holders = mapped(indexes(counts.counts()), [&](size_t count) {
+    return staying.empty() ? staying : ranks_over(counts.units(count, all, staying), 0.5);
+  });
+  const auto may_bear = [&](size_t count, const std::vector<double>& ns) {
+    const std::vector<double> theirs_ns = pick(ns, holders[count]);
+    return median(theirs_ns) >= kLeastShare * mean(theirs_ns);
+  };
   return query::parallel_map(trace.regions().size(), [&](size_t column) {
     if (is_wait(trace, column)) return Cost{0, std::vector<double>(units.size())};
     auto ns = in_eras([&](auto planes, const auto& own) {
       return counts.ns({&column, 1}, planes, own);
     });
+    const std::vector<double> own_ns = counts.ns({&column, 1}, all, staying);
     return fit({std::move(ns), units, says, insists, std::min(eras, peers.ranks.size())},
-               candidates);
+               filtered(candidates, [&](size_t of) { return may_bear(of, own_ns); }));
   });
 }
 

@@ -182,7 +182,11 @@ class Judge {
   }
 
   std::optional<Reason> reason_of(const Finding& finding) const {
-    const std::vector<size_t> planes = planes_of(finding);
+    std::vector<size_t> planes = planes_of(finding);
+    // The counts of the window in which they left are of only a part of it.
+    while (!planes.empty() && !finding.ranks.empty() &&
+           counts_.staying(planes, finding.ranks).empty())
+      planes.pop_back();
     if (planes.empty()) return std::nullopt;
     if (finding.kind == Kind::kStalls && !finding.claim)
       return reason_of_lead(lead_of_stalls(finding, planes), finding);

@@ -10,7 +10,6 @@
 #include "model/text.h"
 #include "query/figures.h"
 #include "query/parallel.h"
-#include "query/rank_sums.h"
 
 namespace laggard::analysis {
 namespace {
@@ -26,13 +25,8 @@ struct Piece {
 // its steps are alike. If ranks wait for each other, those that stay longest have its true length.
 void measure_by_last_ranks(const query::Trace& trace, std::optional<size_t> group,
                            RunProfile::Row& row) {
-  query::Selection last = query::Selection::all(trace);
-  if (group) last.ranks = trace.groups()[*group].ranks;
-  last.steps = row.steps;
-  const uint64_t end = std::min(row.steps.end(), trace.end_of(last.ranks));
-  last.ranks = trace.presence().among(last.ranks, end - 1);
   double& ns = row.all_regions.among_running.mean_ns;
-  const double last_ns = mean(query::sum_by_rank(trace, last));
+  const double last_ns = time_of_last_ranks_ns(trace, row.steps, group);
   row.doubt_ns = std::abs(last_ns - ns) + 1;
   if (group || trace.groups().size() == 1) ns = last_ns;
 }

@@ -94,4 +94,12 @@ std::vector<uint32_t> on_whole_hosts(const query::Trace& trace, std::span<const 
   });
 }
 
+bool may_share_a_link(const query::Trace& trace, std::span<const uint32_t> ranks) {
+  const std::vector<uint32_t>& hosts = trace.hosts().of_rank;
+  if (hosts.empty()) return true;
+  std::vector<size_t> others(trace.hosts().names.size());
+  for (const uint32_t host : hosts) ++others[host];
+  return std::ranges::any_of(ranks, [&](uint32_t rank) { return --others[hosts[rank]] == 0; });
+}
+
 }  // namespace laggard::analysis

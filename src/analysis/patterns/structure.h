@@ -32,5 +32,7 @@ std::array<std::vector<uint32_t>, 2> placement_of(const query::Trace& trace,
 
 // Those of the ranks whose hosts have no other, and enough for that to be no accident.
 std::vector<uint32_t> on_whole_hosts(const query::Trace& trace, std::span<const uint32_t> ranks);
+// False only if the hosts are known, and the ranks fill none.
+bool may_share_a_link(const query::Trace& trace, std::span<const uint32_t> ranks);
 
 }  // namespace laggard::analysis

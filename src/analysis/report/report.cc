@@ -8,6 +8,7 @@
 #include "analysis/costs/reasons.h"
 #include "analysis/fit/noise.h"
 #include "analysis/patterns/statistics.h"
+#include "analysis/report/audit.h"
 #include "analysis/report/sums.h"
 #include "analysis/sample/overlap.h"
 #include "analysis/sample/workers.h"
@@ -80,8 +81,15 @@ void measure_longest_rank(const query::Trace& trace, const Sample& sample, Serie
   const double error_ns = kLeastSaving * std::ranges::max(mapped(series.regions, &Load::max_ns)) *
                           std::sqrt(4.0 * sample.columns() / sample.planes());
   // Neighbours end together as a rule, so how they differ shows the error too. The mean is exact.
-  const double chance =
-      std::min(chance_deviations(ranks.size()) * jitter(ratios), 0.75 * kLeastSaving);
+  const double scatter = chance_deviations(ranks.size()) * jitter(ratios);
+  const double bound_ns = sum_over(sample.planes(), [&](size_t plane) {
+    return sample.weight(plane) *
+           sum_over(sample.columns(), [&](size_t of) { return sample.error_ns(plane, of); });
+  });
+  if (std::ranges::max(ratios) - std::max(mean(ratios), exact_mean) <
+      std::min({scatter, bound_ns / series.wall_ns, kLeastExcess}))
+    return;
+  const double chance = std::min(scatter, 0.75 * kLeastSaving);
   // Decoding drops small values, as the exact mean shows, but hardly those of the longest rank,
   // which the lists hold. A widened window may count those twice, so there the ranks just below it
   // tell more.
@@ -223,7 +231,7 @@ void add_time_after_steps(Report& report) {
   const std::optional<Explanation> hang =
       explain_hang_after_steps(report.trace, report.series, report.group);
   if (!hang || report.series.work.max_ns == 0) {
-    report.left_out_ns = time_after_steps_ns(report.trace, report.series);
+    report.left_out_ns = time_after_steps_ns(report.trace, report.series, report.group);
     return;
   }
   report.series.wall_ns += hang->part.wall_ns;
@@ -272,6 +280,7 @@ Report::Report(const query::Trace& trace, const query::Selection& selection, con
   }
   tables.get();
   add_time_after_steps(*this);
+  audit(sample, *this);
 
   columns = filtered(work_columns(trace),
                      [&](size_t of) { return loads[of].max_ns > 0 && selection.has_column(of); });

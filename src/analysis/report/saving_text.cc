@@ -157,11 +157,12 @@ std::string remedies_text(const Report& report) {
                         saving_text(report, of.advised));
     const double added =
         of.saved_steps * (1.0 / of.advice->steps - (own.period == 0 ? 0 : 1.0 / own.period));
-    text += own.cost_ns ? "."
-            : of.advised.least_ns == 0
-                ? " less its own cost."
-                : fmt::format(" less its own cost, and pays if one rebalance takes under {}.",
-                              duration_text(of.advice->saved_ns / added));
+    text +=
+        own.cost_ns ? "."
+        : of.advised.least_ns == 0
+            ? " less its own cost."
+            : fmt::format(" less its own cost, and pays if one rebalance takes under {}.",
+                          duration_text(std::min(of.advised.ns, 2 * of.advised.least_ns) / added));
   }
   // Ticks do not show what changes from step to step.
   if (of.unsavable_ns >= least_ns && !report.series.in_ticks())

@@ -68,11 +68,14 @@ void add_steps(const Report& report, std::vector<Unseen>& all) {
 
 void add_tails(const Report& report, std::vector<Unseen>& all) {
   if (!leaves_time_out(report)) return;
+  const bool finished = report.trace.state() == "finished" && report.trace.whereabouts().empty();
   all.push_back(
-      {"tails", fmt::format("Processes went on for up to {} after their last saved steps, and may "
-                            "have hung. No figure here has that time; `laggard info` says where "
-                            "they were.",
-                            duration_text(report.left_out_ns))});
+      {"tails",
+       fmt::format(
+           "Processes went on for up to {} after their last saved steps{}. No "
+           "figure here has that time; `laggard info` {}.",
+           duration_text(report.left_out_ns), finished ? "" : ", and may have hung",
+           finished ? "has any of it that they spent in regions" : "says where they were")});
 }
 
 }  // namespace

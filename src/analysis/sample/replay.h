@@ -164,6 +164,7 @@ class Replay {
   double unplayed_ns() const { return bounds_.unplayed_ns; }
   double hidden_ns() const { return bounds_.hidden_ns; }
   double doubt() const { return bounds_.doubt; }
+  bool reproduces_waits() const { return bounds_.reproduces_waits; }
   bool follows_work() const { return bounds_.follows_work; }
   bool has_barriers() const { return bounds_.has_barriers; }
   double horizon() const { return bounds_.horizon; }

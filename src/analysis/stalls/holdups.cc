@@ -14,6 +14,8 @@ constexpr int64_t kLeastWaitNs = 1'000;
 // Under this share of their usual work, ranks are held up. Under this share of a region's time,
 // busy ticks are rare.
 constexpr double kSeldom = 0.25;
+// A lead of under this share of a tick is no part of the stall beside it.
+constexpr double kLeastEdge = 0.1;
 // What a rank does so often within so many ticks is its habit.
 constexpr size_t kHabitTimes = 3;
 constexpr uint64_t kHabitTicks = 32;
@@ -67,6 +69,7 @@ void Holdups::add(const query::Trace& trace, const query::Block& block, const Ta
     const Busy in_all(tallies.total_work(plane), whole_ns, running);
     double waits_ns = 0;
     std::map<uint32_t, Spell> spells;
+    Spell lead;
     for (size_t region = 0; region < tallies.regions(); ++region) {
       const Tally& tally = tallies.at(plane, region);
       if (block.shape.regions[region].kind == RegionKind::kWait) {
@@ -78,6 +81,12 @@ void Holdups::add(const query::Trace& trace, const query::Block& block, const Ta
       time.all_ns += static_cast<double>(tally.sum_ns);
       time.busy_ns += static_cast<double>(tally.sum_ns - (here.few ? here.others_ns : 0));
       if (tally.max_ns() >= whole_ns) time.busy_ticks.push_back(tick);
+      if (tally.max_ns() > 0 && running > 1) {
+        const auto [rank, ns] = tally.slowest()[0];
+        const int64_t others_ns = (static_cast<int64_t>(tally.sum_ns) - ns) / (running - 1);
+        if (ns - others_ns > lead.excess_ns())
+          lead = {tick, rank, block.columns[region], ns, others_ns};
+      }
       // Samples may spread a stall over several functions. It is then named after the largest.
       for (const auto& [rank, ns] : tally.slowest()) {
         if ((!here.has(rank) && !in_all.has(rank)) || ns <= spells[rank].ns) continue;
@@ -91,8 +100,21 @@ void Holdups::add(const query::Trace& trace, const query::Block& block, const Ta
       if (spell.ns > 0) busy_.push_back(spell);
     }
     // Ranks that have finished record nothing, and are not held up.
-    ticks_[tick.first] = {whole_ns, (in_all.others_ns + 1) / (in_all.others_ns + 1 + waits_ns)};
+    ticks_[tick.first] = {whole_ns, (in_all.others_ns + 1) / (in_all.others_ns + 1 + waits_ns),
+                          lead};
   }
+}
+
+Spell Holdups::with_edges(const Spell& hold) const {
+  std::vector<Spell> parts = {hold};
+  for (const uint64_t step : {hold.steps.first - 1, hold.steps.end()}) {
+    const auto found = ticks_.find(step);
+    if (found == ticks_.end()) continue;
+    const Tick& tick = found->second;
+    if (tick.lead.who() == hold.who() && tick.lead.excess_ns() > kLeastEdge * tick.whole_ns)
+      parts.push_back(tick.lead);
+  }
+  return joined(std::move(parts))[0];
 }
 
 std::vector<Spell> Holdups::find(uint32_t ranks) {
@@ -122,8 +144,13 @@ std::vector<Spell> Holdups::find(uint32_t ranks) {
     size_t held = 0;
     for (uint64_t i = 0; i < count; ++i)
       held += ticks_[first + i].others_share < held_share ? 1 : 0;
-    if (stays || (!brief && !common && count >= least && 2 * held > count))
+    if (stays || (!brief && !common && count >= least && 2 * held > count)) {
       stalls.emplace_back(hold).usual_ns += (hold.ns - hold.usual_ns) * habit / count;
+    } else if (rare && habit == 0 && held == count &&
+               with_edges(hold).excess_ns() >= 2 * ticks_[first].whole_ns) {
+      // It is as long as two ticks, but does not begin where one does.
+      stalls.push_back(with_edges(hold));
+    }
   }
   return stalls;
 }

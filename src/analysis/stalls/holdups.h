@@ -22,6 +22,7 @@ class Holdups {
   struct Tick {
     int64_t whole_ns = 0;     // A rank that works so long is busy.
     double others_share = 0;  // How much of their time the others worked.
+    Spell lead = {};          // Whoever was furthest over the others in any one region.
   };
   // The time of all ranks in one region, and the part of it in which that alone kept them busy.
   struct RegionTime {
@@ -29,6 +30,9 @@ class Holdups {
     double busy_ns = 0;
     std::vector<StepRange> busy_ticks;
   };
+
+  // With the ticks on either side that it fills only in part.
+  Spell with_edges(const Spell& hold) const;
 
   std::map<uint64_t, Tick> ticks_;
   std::map<uint32_t, RegionTime> regions_;  // By column.

@@ -548,6 +548,24 @@ TEST(Stragglers, InTicksAStallIsFoundThoughMostRanksGoOn) {
   EXPECT_EQ(found[0].excess_ns(), 210'000'000);
 }
 
+TEST(Stragglers, InTicksAStallOfTwoTicksMayFillOnlyOne) {
+  for (const double others_ms : {20, 60}) {
+    Grid grid(300, 7, {0, 4});
+    fill(grid, {0, 300}, {0, 4}, 95);
+    fill(grid, {149, 3}, {0, 4}, others_ms);
+    fill(grid, {150, 1}, {0, 4}, 0);
+    fill(grid, {149, 3}, {1, 1}, 98);
+    fill(grid, {150, 1}, {1, 1}, 100);
+    const std::vector<Episode> found = episodes_of(grid, {.tick_ns = 100'000'000});
+    if (others_ms == 60) {
+      EXPECT_THAT(found, IsEmpty());
+      continue;
+    }
+    ASSERT_THAT(found, ElementsAre(is({149, 3}, {1, 1})));
+    EXPECT_EQ(found[0].excess_ns(), 256'000'000);
+  }
+}
+
 TEST(Stragglers, InTicksAFinishMakesNoStallOfTheRest) {
   Grid grid(300, 7, {0, 3});
   for (size_t tick = 0; tick < 299; ++tick) {

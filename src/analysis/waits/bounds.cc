@@ -16,6 +16,8 @@ constexpr float kLoosePull = 0.05F;
 // Decoding moves a saving by this share, and ticks, which cut the steps anywhere, by the second.
 constexpr double kDoubtOfSteps = 0.03;
 constexpr double kDoubtOfTicks = 0.1;
+// No trace shows a pipeline's batches, nor how its work divides into forward and backward.
+constexpr double kDoubtOfSchedule = 0.12;
 // However badly a model fits, the ranks with most work are still waited for.
 constexpr double kMostDoubt = 0.4;
 // Hidden delays may mask a cause or belong to it. Beneath far larger ones, its saving is off by
@@ -169,8 +171,11 @@ Saving Bounds::widened(const Saving& played) const {
   const double own_doubt =
       std::max(doubt, kDoubtBeneathHidden * hidden_ns / (hidden_ns + played.ns + 1));
   const double least_ns = (1 - own_doubt) * played.least_ns;
-  return {played.ns, std::max(safe_share * least_ns, least_ns - unsafe_ns),
-          played.most_ns / (1 - own_doubt)};
+  const double most_ns = played.most_ns / (1 - own_doubt);
+  return {played.ns,
+          std::min(std::max(safe_share * least_ns, least_ns - unsafe_ns),
+                   std::max(least_ns / 2, least_ns - misplaced_ns)),
+          most_ns + std::min(most_ns, misplaced_ns) / 2};
 }
 
 Bounds find_bounds(const Replay& replay, const Waits& waits) {
@@ -192,6 +197,7 @@ Bounds find_bounds(const Replay& replay, const Waits& waits) {
   const WaitModel& model = bounds.models[0];
   const std::vector<uint32_t> ranks = ranks_of(replay.groups);
   const double played_ns = replay.play_ns(model, replay.weights());
+  bounds.reproduces_waits = waits.are_reproduced;
   bounds.has_barriers = model.has_barriers();
   bounds.horizon =
       series.in_ticks()
@@ -213,12 +219,15 @@ Bounds find_bounds(const Replay& replay, const Waits& waits) {
   const double left_ns = std::max(series.recorded_ns, longest_ns) - played_ns;
   bounds.unplayed_ns = std::max(left_ns - steady_ns, 0.0);
   if (series.in_ticks() || replay.is_summed()) bounds.hidden_ns = std::max(left_ns, 0.0);
-  const double off_ns = series.in_ticks() ? bounds.unplayed_ns / 2
-                                          : waits.misfit_ns * replay.counted_steps() *
-                                                (replay.is_summed() ? kMisfitOfModel : 1);
-  bounds.doubt = std::min(
-      (series.in_ticks() ? kDoubtOfTicks : kDoubtOfSteps) + off_ns / (bounds.waited_ns + 1),
-      kMostDoubt);
+  const auto over_run = [&](double ns) {
+    return ns * replay.counted_steps() * (replay.is_summed() ? kMisfitOfModel : 1);
+  };
+  const double off_ns = series.in_ticks() ? bounds.unplayed_ns / 2 : over_run(waits.misfit_ns);
+  const double least_doubt = model.pipeline()    ? kDoubtOfSchedule
+                             : series.in_ticks() ? kDoubtOfTicks
+                                                 : kDoubtOfSteps;
+  bounds.doubt = std::min(least_doubt + off_ns / (bounds.waited_ns + 1), kMostDoubt);
+  bounds.misplaced_ns = series.in_ticks() ? off_ns : over_run(waits.misplaced_ns);
   allow_for_hidden_transfers(replay, left_ns, bounds);
   // If more is played than was recorded, some ranks end later, and transfers may be why.
   if (series.in_ticks()) {

@@ -14,6 +14,7 @@ class Replay;
 struct Bounds {
   std::vector<WaitModel> models;  // The likeliest first.
   // These are of the likeliest.
+  bool reproduces_waits = false;
   bool has_barriers = true;
   double horizon = 1;  // In how many planes all ranks meet once.
                        // By the mean rank, which is the most that dealing work out can save.
@@ -26,6 +27,9 @@ struct Bounds {
   double transfers_ns = 0;
   // How far off it is, as a share of the waiting, and so of any saving.
   double doubt = 0;
+  // The waiting that it gives to the wrong ranks or the wrong waits. Whatever truly causes that may
+  // set the pace once a fix is made.
+  double misplaced_ns = 0;
   // One rank's slow transfer can look like a transfer that all have. It then sets the pace, and
   // less work saves nothing. This share of a saving is safe from that, and all but so many
   // nanoseconds of it.

@@ -6,6 +6,7 @@
 #include "analysis/causes/finding.h"
 #include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
+#include "analysis/patterns/structure.h"
 #include "analysis/sample/workers.h"
 #include "query/parallel.h"
 
@@ -34,6 +35,8 @@ constexpr double kPartOfLink = 0.45;
 constexpr double kWorseFit = 1.5;
 // A ladder of an earlier wait, or a finer one, must leave less than this share of the misfit.
 constexpr double kBetterFit = 0.92;
+// The true schedule misses a typical rank's end by less than this share of the ladder.
+constexpr double kMostMisfitOfLadder = 0.2;
 // So many ladders of each wait are played, those with the most stages.
 constexpr size_t kMostLadders = 2;
 // What ranks take without a slow link, even if most have one.
@@ -159,10 +162,16 @@ class Finder {
     const Line ends = by_stage(pipeline_, heads_, recorded_ends(means_));
     const double ladder_ns = std::min<double>(ladder.ns, ends.front() - ends.back());
     if (!follows_each_step(ladder_ns)) return Stages{std::nullopt, ladder.ns, misfit_ns()};
-    Waits found = {.phases = roles_, .models = {}, .are_reproduced = true};
+    Waits found = {.phases = roles_, .models = {}};
     find_slow_stages(found.transfers);
     find_slow_joins(found.transfers);
+    // A link serves a whole host. What other ranks seem to lose is the schedule's error.
+    std::erase_if(found.transfers, [&](const SlowTransfers& of) {
+      return !may_share_a_link(input_.trace, of.ranks);
+    });
     found.trades = find_trades();
+    found.misplaced_ns = misfit_ns();
+    found.are_reproduced = found.misplaced_ns < kMostMisfitOfLadder * ladder_ns;
     found.models = {model(found.transfers)};
     return Stages{std::move(found), ladder_ns, misfit_ns()};
   }

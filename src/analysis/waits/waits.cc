@@ -20,6 +20,8 @@ namespace {
 constexpr double kClearlyLess = 0.92;
 // Decoding alone leaves this share of a step.
 constexpr double kLeastMisfit = 0.012;
+// The errors of a step's several waits, each by itself, add up to so many times that.
+constexpr double kErrorsOfWaits = 1.5;
 // It also makes models that are equally true differ by this share of that.
 constexpr double kChanceMisfit = 0.4;
 // A model reproduces the waits if it is off by no more than decoding, or by this share of them.
@@ -351,6 +353,8 @@ Waits follow(const Input& input, const Phases& roles, std::vector<SlowTransfers>
   waits.are_reproduced = learner.reproduces(fits[0]);
   waits.by_wait = std::move(by_wait);
   waits.misfit_ns = std::max(fits[0].pooled_ns - decoding_misfit_ns(input), 0.0);
+  waits.misplaced_ns =
+      std::max(fits[0].misfit_ns - kErrorsOfWaits * decoding_misfit_ns(input), 0.0);
 
   // In ticks, waves of waiting that go out from a heavy rank look like slow transfers.
   if (waits.are_reproduced && links.empty() && !input.series.in_ticks())

@@ -25,6 +25,9 @@ struct Waits {
   // Whether the first model gives each rank's recorded waits.
   bool are_reproduced = false;
   double misfit_ns = 0;  // By how much more than decoding explains it is off in a step.
+  // The same for each wait by itself. Errors that cancel in a step's sum still put the waiting in
+  // the wrong place.
+  double misplaced_ns = 0;
   std::vector<Trade> trades = {};
   // The best model that has a meeting for each wait, even if a plainer one refutes it.
   std::optional<WaitModel> by_wait = {};

@@ -1,0 +1,11 @@
+# A sound run in ticks that meets its time limit is called a hang, if one rank was idle
+
+**Found by** an independent test of the readers, by a model.
+
+**How it showed** Three ranks go through `solve` and `mix` 30 times a second, while an I/O server waits for their next output. All are killed after 7 s. `report` says "Hang: ranks 1-3 did not come out of solve from 0:00.042 on ... Fixing it would save" 100%. A slow rank that still steps while the others wait in their last barrier gets the same sentence.
+
+**Cause** `hung_for_ns` in hang.cc looks only at the ranks that wait. It does not ask whether the others had made calls meanwhile, though the whereabouts and the ticks both show it. This comes from reading the code.
+
+**Fix** It is still open.
+
+**Test** `tests/bugs/report/idle_server_makes_a_killed_run_a_hang.py`.

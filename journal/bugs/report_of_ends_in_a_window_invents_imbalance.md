@@ -1,0 +1,11 @@
+# If heavy ranks stay while others end inside a widened window, the report's lower bound of the imbalance is false
+
+**Found by** an independent test of the readers, by a model.
+
+**How it showed** Eight ranks have equal work in every step. Six finish after 100 steps, and the other two take over their work. With that inside a widened window, `report` says that "the true imbalance is at least" many times what the same timings have at full detail, and its wall time is too short. `diff` of the two traces has the right total.
+
+**Cause** `ranks_in_mean` divides a window's sum by the ranks of its average step, which holds only if its steps are alike. `diff` was mended for that, and the report was not. This comes from reading the code.
+
+**Fix** It is still open.
+
+**Test** `tests/bugs/finished_ranks/report_of_ends_in_a_window_invents_imbalance.py`.

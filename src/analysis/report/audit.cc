@@ -1,0 +1,121 @@
+#include "analysis/report/audit.h"
+
+#include <algorithm>
+
+#include "analysis/causes/causes.h"
+#include "analysis/costs/cost_model.h"
+#include "query/parallel.h"
+
+namespace laggard::analysis {
+namespace {
+
+// A path's ranks lie at least this share as far over the mean as the heaviest ones do.
+constexpr double kLeastOfHeaviest = 0.6;
+
+struct Auditor {
+  const query::Trace& trace;
+  const Series& series;
+  const Sample& sample;
+
+  std::vector<size_t> planes_in(StepRange steps) const {
+    return filtered(indexes(sample.planes()), [&](size_t of) {
+      return series.moments[sample.moment_of(of)].steps.overlaps(steps);
+    });
+  }
+
+  // "Throughout" needs each quarter to show the named ranks ahead. A claim has measured that.
+  void check_steadiness(std::span<const uint32_t> peers, Finding& finding) const {
+    if (finding.kind != Kind::kStalls || finding.claim || finding.ranks.empty()) return;
+    const std::vector<size_t> planes = planes_in(finding.steps);
+    const std::vector<size_t> columns = columns_in(trace, finding.column);
+    const auto excess_ns = query::parallel_map(planes.size(), [&](size_t i) {
+      return mean(sample.totals(planes[i], columns, finding.ranks)) -
+             mean(sample.totals(planes[i], columns, peers));
+    });
+    const size_t quarter = planes.size() / 4;
+    for (size_t i = 0; i < 4 && quarter > 0 && finding.touched_steps == finding.steps.count; ++i)
+      finding.steady &=
+          mean(std::span(excess_ns).subspan(i * quarter, quarter)) >= kBorneOut * mean(excess_ns);
+  }
+
+  // "For 3 steps in every 20" needs the exact longest times to be higher in just those steps.
+  void check_rhythm(Finding& finding) const {
+    if (finding.kind != Kind::kStalls || finding.claim || finding.shape != Shape::kPeriodic ||
+        finding.steps_a_period() == 1 || series.is_unlisted())
+      return;
+    std::array<std::vector<double>, 2> longest_ns;  // By whether it is said to be touched.
+    for (const size_t i : indexes(series.moment_from(finding.steps.first),
+                                  series.moment_from(finding.steps.end()))) {
+      const uint64_t place = (series.moments[i].steps.first - finding.steps.first) % finding.period;
+      longest_ns[place < finding.steps_a_period()].push_back(
+          series.load_of(i, finding.column).max_ns);
+    }
+    if (median(longest_ns[1]) - median(longest_ns[0]) < kBorneOut * finding.excess_ns)
+      std::tie(finding.shape, finding.period) = std::pair(Shape::kScattered, 0);
+  }
+
+  // A stop was found in one step, but stands for all of its window.
+  void check_path(std::span<const uint32_t> peers, Finding& finding) const {
+    if (series.in_ticks()) return;
+    const std::vector<size_t> columns = columns_in(trace, finding.column);
+    std::erase_if(finding.path, [&](const Claim& stop) {
+      const std::vector<size_t> planes = planes_in(stop.steps[0]);
+      if (planes.size() < 2) return false;
+      std::vector<float> all = sample.totals(planes[0], columns, peers, planes.size());
+      std::ranges::sort(all, std::greater{});
+      return mean(sample.totals(planes[0], columns, stop.ranks, planes.size())) - mean(all) <
+             kLeastOfHeaviest * (mean(first_of(all, stop.ranks.size())) - mean(all));
+    });
+  }
+};
+
+// The ranks that do the same job as the finding's.
+std::vector<uint32_t> peers_of(const Report& report, const Finding& finding) {
+  const std::vector<uint32_t>& own = finding.path.empty() ? finding.ranks : finding.path[0].ranks;
+  for (const GroupLoad& group : report.groups) {
+    if (std::ranges::includes(group.ranks, own)) return group.ranks;
+  }
+  return report.group ? rank_list(report.trace.groups()[*report.group].ranks)
+                      : all_but({}, report.trace.ranks());
+}
+
+// More units at the same cost cannot take far more than that many times as long. The claim is
+// against the peers' mean and the count against their middle, which idle peers set apart.
+void check_count(Finding& finding) {
+  if (!finding.claim || !finding.reason) return;
+  const Reason& reason = *finding.reason;
+  if (reason.is_slower || reason.added_ns > 0 || reason.unit_ns == 0 || reason.times == 0) return;
+  if (finding.claim->ns >
+      std::max(kEvenRatio * reason.times, 2 * reason.times - 1) * finding.claim->peers_ns)
+    finding.reason = Reason{};
+}
+
+// What a finding says of those above and below it.
+void check_neighbours(std::span<Finding> findings, size_t place) {
+  Finding& finding = findings[place];
+  finding.masked &= std::ranges::any_of(findings.subspan(place + 1),
+                                        [](const Finding& of) { return of.saving().most_ns > 0; });
+  // Work that runs in turn takes as long whoever does it.
+  const auto runs_it_in_turn = [&](const Finding& of) {
+    return of.kind == Kind::kTurns && of.column && of.column == finding.column;
+  };
+  if (finding.alone && finding.is_dealt_out() &&
+      std::ranges::any_of(findings.first(place), runs_it_in_turn))
+    finding.alone = Saving{};
+}
+
+}  // namespace
+
+void audit(const Sample& sample, Report& report) {
+  const Auditor auditor = {report.trace, report.series, sample};
+  for (size_t place = 0; Finding & finding : report.findings) {
+    const std::vector<uint32_t> peers = peers_of(report, finding);
+    auditor.check_rhythm(finding);
+    auditor.check_steadiness(peers, finding);
+    auditor.check_path(peers, finding);
+    check_count(finding);
+    check_neighbours(report.findings, place++);
+  }
+}
+
+}  // namespace laggard::analysis

@@ -1,0 +1,20 @@
+#!/usr/bin/python3
+"""A time that rank 0 adds after its last step is told as that rank running on alone.
+
+Four ranks take 100 steps of 20 ms and finish together. Just before, rank 0 adds 1.5 s that it measured on its GPU.
+`report` says "30% idle after finishing" and "rank 0 ran on for 1.50 s after the others had finished ... Fixing it
+would save 916 ms (40%)". By the clock that step took no time.
+
+Promise: A2, docs/reading.md: `finished` is exact with a clock.
+Trigger: the added time. CONTROL=1 has none.
+Cause: Not traced. That step seems to get the length of its regions, and the whole run is then scaled down to the
+clock.
+"""
+from lib.programs import CONTROL, verdict
+from lib.sleepers import findings, traces
+
+ADD = 'if (step == STEPS - 1 && rank == 0) laggard_add(laggard_region("gpu", LAGGARD_WORK), 1500000000);'
+[trace] = traces('WORK("solve", 0.02) BARRIER laggard_step();' + ("" if CONTROL else ADD),
+                 ranks=4, steps=100, marks=False)
+kinds = [found["kind"] for found in findings(trace)]
+verdict("runs_on" not in kinds, "no rank that ran on", kinds)
