@@ -72,6 +72,21 @@ std::string places_of(const Wave& wave, const Trace& trace) {
   return fmt::format(" ({})", fmt::join(parts, ", "));
 }
 
+// A death in lost steps has no time, but came before those of ranks that ended a later saved step.
+std::vector<RankRange> died_before_timed_deaths(const Trace& trace) {
+  const auto timed = merged(flattened(mapped(trace.endings().deaths, &Death::ranks)));
+  const auto is_timed = [&](const Departure& of) { return !overlap(of.ranks, timed).empty(); };
+  const auto next = std::ranges::find_if(trace.departures(), is_timed);
+  if (next == trace.departures().end()) return {};
+  std::vector<RankRange> ranks;
+  for (const Departure& of : std::span(trace.departures().begin(), next)) {
+    if (of.died && of.step < next->step &&
+        std::ranges::any_of(trace.windows({of.step, next->step - of.step}), &Window::saved))
+      append(ranks, of.ranks);
+  }
+  return merged(std::move(ranks));
+}
+
 }  // namespace
 
 std::string deaths_text(const Trace& trace) {
@@ -79,9 +94,10 @@ std::string deaths_text(const Trace& trace) {
   if (!trace.has_clock()) return "";
   const std::vector<Wave> waves = waves_of(trace.endings().deaths);
   std::vector<std::string> clauses;
+  if (const std::vector<RankRange> first = died_before_timed_deaths(trace); !first.empty())
+    clauses.push_back(ranks_text(first, count_of(first)) + " died first, at a time that was lost");
   for (const Wave& wave : waves) {
-    const bool is_first = clauses.empty();
-    const char* const order = waves.size() == 1 ? "" : is_first ? " first," : " later,";
+    const char* const order = !clauses.empty() ? " later," : waves.size() > 1 ? " first," : "";
     const Death all = as_one(wave);
     clauses.push_back(fmt::format("{} died{} {}, {}{}", who_of(all), order, place_of(all, trace),
                                   time_of(all), places_of(wave, trace)));

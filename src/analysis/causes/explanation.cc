@@ -104,8 +104,8 @@ Explanation explain(const Input& input) {
                                          [](const Meeting& of) { return of.work.empty(); });
   if (!replay.has_barriers())
     found.part.horizon_steps = replay.horizon() * series.saved_steps / replay.planes();
-  found.part.stages = replay.model().pipeline().value_or(Pipeline()).stages;
-  found.part.knows_stages = replay.reproduces_waits();
+  if (replay.reproduces_waits())
+    found.part.stages = replay.model().pipeline().value_or(Pipeline()).stages;
   found.account = take_account(replay);
   find_causes(replay, found);
   return found;

@@ -15,8 +15,7 @@ struct Part {
   std::optional<size_t> column = {};  // Its largest work region.
   double horizon_steps = 1;
   size_t phases = 1;
-  uint32_t stages = 1;        // Of its pipelines.
-  bool knows_stages = false;  // A schedule of so many gives the recorded waits.
+  uint32_t stages = 1;  // Of its pipelines, if a schedule of so many gives the recorded waits.
 };
 
 struct Explanation {

@@ -61,6 +61,21 @@ bool repeats_an_overload(const Finding& stalls, std::span<const Finding> all) {
          });
 }
 
+// Ranks that wait longer just while others have more work, and by no more than that, are waiting
+// for those. Over a whole run that is no coincidence, so there a host of theirs speaks for a link.
+bool waits_for_a_load(const Replay& replay, const Finding& link, std::span<const Finding> all) {
+  if (link.kind != Kind::kSlowCommunication || link.ranks.size() == 1) return false;
+  const bool lasts = link.steps.count >= kNearlyWhole * replay.series.steps.count;
+  if (lasts && may_share_a_link(replay.trace, link.ranks)) return false;
+  return std::ranges::any_of(all, [&](const Finding& of) {
+    return (of.kind == Kind::kOverloaded || of.kind == Kind::kSlowHost) &&
+           link.steps.within(of.steps).count >=
+               kNotablyLess * std::max(link.steps.count, of.steps.count) &&
+           kNearlyAlways * link.excess_ns < of.excess_ns &&
+           std::ranges::none_of(of.ranks, [&](uint32_t rank) { return link.names(rank); });
+  });
+}
+
 }  // namespace
 
 Habit habit_of(const Replay& replay, const Peers& peers, Where where,
@@ -148,9 +163,9 @@ void confirm(const Replay& replay, std::vector<Cause>& causes) {
         .kind = Kind::kLingering, .steps = finding.steps, .touched_steps = finding.touched_steps};
     return !alone;
   });
-  if (!replay.series.in_ticks()) return;
-  std::erase_if(causes, [all = mapped(causes, &Cause::finding)](const Cause& of) {
-    return !of.finding.claim && repeats_an_overload(of.finding, all);
+  std::erase_if(causes, [&, all = mapped(causes, &Cause::finding)](const Cause& of) {
+    return waits_for_a_load(replay, of.finding, all) ||
+           (replay.series.in_ticks() && !of.finding.claim && repeats_an_overload(of.finding, all));
   });
 }
 

@@ -86,16 +86,17 @@ bool have_finished(const query::Trace& trace, const std::vector<RankRange>& rank
          }) == count_of(ranks);
 }
 
-// The first step holds the set-up, which does not come again.
-double longest_step_ns(const query::Trace& trace, const Series& series) {
-  const uint64_t first = series.moments[0].steps.first + (series.saved_steps > 1 ? 1 : 0);
-  const Range<size_t> blocks = trace.blocks(series.steps);
-  double ns = 0;
-  for (const size_t block : indexes(blocks.first, blocks.end())) {
-    for (const query::StepTime& time : trace.block(block).times)
-      ns = std::max<double>(ns, time.step >= first ? time.wall_ns : 0);
-  }
-  return ns;
+// The first step holds the set-up, which does not come again. All that a widened window took beyond
+// the pace of those beside it may be one step's.
+double longest_step_ns(const Series& series) {
+  const auto moments = std::span(series.moments).subspan(series.moments.size() > 1);
+  const auto pace_ns = [&](size_t i) { return moments[i].wall_ns / moments[i].steps.count; };
+  return std::ranges::max(mapped(indexes(moments.size()), [&](size_t i) {
+    const double usual_ns =
+        std::min({pace_ns(i - (i > 0)), pace_ns(i), pace_ns(std::min(i + 1, moments.size() - 1))});
+    return std::max(moments[i].wall_ns, moments[i].work.max_ns) -
+           (moments[i].steps.count - 1.0) * usual_ns;
+  }));
 }
 
 // Whether there are ranks that do not wait, and all of them still pass from region to region. An
@@ -215,8 +216,7 @@ std::optional<Explanation> explain_hang_after_steps(const query::Trace& trace, c
   const auto ns = static_cast<double>(std::min(
       hung_for_ns(all),
       have_all_ended ? lived_on_ns(trace, trace.endings().deaths).value_or(INT64_MAX) : INT64_MAX));
-  if (ns <
-      std::max<double>(kLeastHangMs * kNsPerMs, kLeastHangSteps * longest_step_ns(trace, series)))
+  if (ns < std::max<double>(kLeastHangMs * kNsPerMs, kLeastHangSteps * longest_step_ns(series)))
     return std::nullopt;
 
   const uint64_t end = series.moments.back().steps.end();

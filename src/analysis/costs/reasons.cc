@@ -72,6 +72,9 @@ class Judge {
           },
           [&](const Sides& sides) { return reason_of_slowness(sides, work); });
     }
+  }
+
+  void add_hidden_links() {
     if (transfers_.empty()) return;
     add_each(
         Unit::kHost,
@@ -97,8 +100,10 @@ class Judge {
 
   bool is_named(uint32_t rank, bool with_reason = false) const {
     return std::ranges::any_of(findings_, [&](const Finding& of) {
-      // A slow group has all of its ranks, and so sets none apart from its peers.
-      return of.kind != Kind::kSlowGroup && of.names(rank) && (of.reason || !with_reason);
+      // A slow group has all of its ranks, and so sets none apart from its peers. And ranks that
+      // run on were not slow while the others were there.
+      return of.kind != Kind::kSlowGroup && of.kind != Kind::kRunsOn && of.names(rank) &&
+             (of.reason || !with_reason);
     });
   }
 
@@ -182,11 +187,7 @@ class Judge {
   }
 
   std::optional<Reason> reason_of(const Finding& finding) const {
-    std::vector<size_t> planes = planes_of(finding);
-    // The counts of the window in which they left are of only a part of it.
-    while (!planes.empty() && !finding.ranks.empty() &&
-           counts_.staying(planes, finding.ranks).empty())
-      planes.pop_back();
+    const std::vector<size_t> planes = planes_of(finding);
     if (planes.empty()) return std::nullopt;
     if (finding.kind == Kind::kStalls && !finding.claim)
       return reason_of_lead(lead_of_stalls(finding, planes), finding);
@@ -419,8 +420,10 @@ void add_reasons(const Input& input, std::vector<Finding>& findings) {
   const CountSample counts(input);
   if (counts.planes().empty()) return;
   std::vector<SlowTransfers> transfers;
+  bool knows_partners = false;
   if (std::ranges::count(input.trace.counts(), kBytesSent) > 0) {
     const Waits waits = learn_waits(input);
+    knows_partners = waits.are_reproduced;
     transfers =
         find_slow_links(input, waits.by_wait.value_or(waits.models[0]).meetings, Hidden::kIncluded)
             .transfers;
@@ -429,6 +432,8 @@ void add_reasons(const Input& input, std::vector<Finding>& findings) {
     Judge judge(counts, peers, transfers, findings);
     judge.explain_findings();
     judge.add_outliers();
+    // Otherwise a host may only be waiting for a partner that the model lacks.
+    if (knows_partners) judge.add_hidden_links();
   }
 }
 

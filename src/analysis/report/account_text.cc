@@ -197,13 +197,13 @@ std::vector<std::string> notes(const Report& report) {
       text += fmt::format(" Communication itself took {} to {}.", percent_text(least_ns / wall_ns),
                           percent_text(account.communication_ns / wall_ns));
   }
-  const auto longest = std::ranges::max_element(report.parts, {}, &Part::wall_ns);
-  if (stages_of(report) > 1 && longest->knows_stages)
+  if (stages_of(report) > 1)
     found.push_back(fmt::format(
         "The processes form pipelines of {} stages, which are idle while they fill and drain.",
         stages_of(report)));
   // Short waits are lost in the error of decoding, and do not show whom they were for. Nor do the
   // sums of many steps.
+  const auto longest = std::ranges::max_element(report.parts, {}, &Part::wall_ns);
   if (longest != report.parts.end() && !report.series.is_unlisted() &&
       longest->horizon_steps > 1 + kNearlyAlways &&
       2 * (wall_ns - account.work_ns) > kLargeLoss * wall_ns)
