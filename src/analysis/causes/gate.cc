@@ -50,6 +50,32 @@ bool is_scrap(const Replay& replay, const Cause& cause, double most_ns) {
          finding.lost_ns < (ticks ? 2 : 0.7) * kLargeLoss * most_ns;
 }
 
+// In ticks, each visit of an overloaded rank to its region looks like a stall.
+bool repeats_an_overload(const Finding& stalls, std::span<const Finding> all) {
+  return stalls.kind == Kind::kStalls && !stalls.ranks.empty() &&
+         std::ranges::any_of(all, [&](const Finding& of) {
+           const auto shared = filtered(stalls.ranks, [&](uint32_t i) { return of.names(i); });
+           return of.kind == Kind::kOverloaded && of.column == stalls.column &&
+                  shared.size() >= kNearlyAll * stalls.ranks.size() &&
+                  stalls.steps.within(of.steps).count >= kNearlyAll * stalls.steps.count;
+         });
+}
+
+// Ranks that wait longer just while others have more work, and by no more than that, are waiting
+// for those. Over a whole run that is no coincidence, so there a host of theirs speaks for a link.
+bool waits_for_a_load(const Replay& replay, const Finding& link, std::span<const Finding> all) {
+  if (link.kind != Kind::kSlowCommunication || link.ranks.size() == 1) return false;
+  const bool lasts = link.steps.count >= kNearlyWhole * replay.series.steps.count;
+  if (lasts && may_share_a_link(replay.trace, link.ranks)) return false;
+  return std::ranges::any_of(all, [&](const Finding& of) {
+    return (of.kind == Kind::kOverloaded || of.kind == Kind::kSlowHost) &&
+           link.steps.within(of.steps).count >=
+               kNotablyLess * std::max(link.steps.count, of.steps.count) &&
+           kNearlyAlways * link.excess_ns < of.excess_ns &&
+           std::ranges::none_of(of.ranks, [&](uint32_t rank) { return link.names(rank); });
+  });
+}
+
 }  // namespace
 
 Habit habit_of(const Replay& replay, const Peers& peers, Where where,
@@ -136,6 +162,10 @@ void confirm(const Replay& replay, std::vector<Cause>& causes) {
     finding = {
         .kind = Kind::kLingering, .steps = finding.steps, .touched_steps = finding.touched_steps};
     return !alone;
+  });
+  std::erase_if(causes, [&, all = mapped(causes, &Cause::finding)](const Cause& of) {
+    return waits_for_a_load(replay, of.finding, all) ||
+           (replay.series.in_ticks() && !of.finding.claim && repeats_an_overload(of.finding, all));
   });
 }
 
