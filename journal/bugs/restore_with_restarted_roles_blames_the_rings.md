@@ -1,0 +1,14 @@
+# After a restore, restarted roles blame the rings
+
+**Found by** an independent test of the core, by a model.
+
+**How it showed** All stores were restored from backups under a running job, whose agents and aggregators restarted too.
+The windows that the backups lacked became a `ring_full` gap that named all ranks, in steps and in ticks. The rings were
+nearly empty, and the true cause is `out_of_reach`.
+
+**Cause** `Root::log_has_lost_steps` (`src/tree/root/root.cc`) goes by the plan that roles remember. Only salvage asks
+the rings what they have freed, and to the tree a freed row looks like a dropped one.
+
+**Fix** Not mended yet.
+
+**Test** `tests/bugs/stores/restore_with_restarted_roles_blames_the_rings.py`.
