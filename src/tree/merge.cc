@@ -98,9 +98,6 @@ void merge_progress(wire::Progress& into, const wire::Progress& higher) {
   add_holding(into, higher.complete(), higher.holding());
   add_dropping(into, higher.dropped_until(), higher.dropping());
   into.set_recorded(std::max(into.recorded(), higher.recorded()));
-  if (higher.has_recorded_by_running())
-    into.set_recorded_by_running(
-        std::max(into.recorded_by_running(), higher.recorded_by_running()));
   into.set_running(into.running() + higher.running());
   add_silent(into, higher.silent(), higher.silent_from());
   if (higher.has_silent_ranks()) add_ranks(*into.mutable_silent_ranks(), higher.silent_ranks());

@@ -44,6 +44,7 @@ class Application {
   void remove_host(uint32_t host);
   // Every process dies now, as at a time limit.
   void kill();
+  void set_calendar(uint32_t host, Time by) { hosts_.at(host).clock.calendar_ahead += by; }
 
   // Whether every process has recorded all that it ever will.
   bool stopped() const;

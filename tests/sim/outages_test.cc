@@ -78,6 +78,20 @@ TEST(Outage, ThatNeverEndsKeepsTheStandbyThroughARestartOfTheAggregators) {
   EXPECT_GE(run.finish().saved_steps, 13);
 }
 
+TEST(Outage, ThatBeginsAfterMinutesWithoutAStepTakesOnlyItsLastTicks) {
+  Scenario scenario = with_slow_first_step(2, [](Program& program) {
+    for (Part& part : program.parts) {
+      part.first_step_seconds = 600;
+      part.ring_rows = 20'000;
+    }
+    program.stays[1] = {Stay::End::kLost, 250s};
+  });
+  scenario.phases = {{Gait::kNoSteps, 260s}};
+  NamedRun run(0, scenario);
+  run.finish();
+  EXPECT_GE(Time(run.trace().elapsed_ns()) / 1s, 244);
+}
+
 TEST(Hang, InAFirstStepCostsTheOthersNoStepThoughTheJobIsKilled) {
   int at_work = 0;
   for (uint64_t seed = 0; seed < 6; ++seed) {

@@ -273,10 +273,7 @@ wire::Progress TileRanks::progress(net::Time now, bool awaits_tails) const {
     progress.set_recorded(std::max(progress.recorded(), process.recorded));
     progress.set_running(progress.running() + (runs || owes_tail));
     progress.set_active(progress.active() + (runs && in_touch && !process.was_heard_from_segment));
-    if (runs) {
-      add_report(progress, process.reported_ns);
-      progress.set_recorded_by_running(std::max(progress.recorded_by_running(), process.recorded));
-    }
+    if (runs) add_report(progress, process.reported_ns);
     add_silent(progress, owes && !in_touch, process.next_step);
     if (owes && !in_touch) add_ranks(*progress.mutable_silent_ranks(), own);
     runs

@@ -72,7 +72,8 @@ void BlockClock::review_schedule(uint32_t ranks, net::Time now) {
                       .gives_up_on_rows = is_over || overdue_end(now) > at_.settled,
                       .is_in_debt = at_.is_in_debt,
                       .is_hurrying = is_hurrying(),
-                      .copies_may_go = copies_may_go(now)},
+                      .copies_may_go = copies_may_go(now),
+                      .tracer_stops = tracer_stops(now)},
                      now);
   if (advice.hurry) flush_wishes_.insist_on(std::min(at_.whole_end(), advice.save_below));
   if (!advice.change) {
@@ -88,6 +89,12 @@ void BlockClock::review_schedule(uint32_t ranks, net::Time now) {
   flush_wishes_.forget_steps();
   hangs_.forget_steps(now);
   patience_.excuse_until(now);
+}
+
+bool BlockClock::tracer_stops(net::Time now) const {
+  const int64_t asked_ns = at_.progress.flush_asked_ns();
+  return heard_of_stop_at_ > now - kFailure && asked_ns > 0 &&
+         net::Time(std::max(at_.progress.pace().sent_ns(), asked_ns) - asked_ns) < kStopPatience;
 }
 
 bool BlockClock::copies_may_go(net::Time now) const {

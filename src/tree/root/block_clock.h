@@ -65,6 +65,7 @@ class BlockClock {
  private:
   // Whether the leaves, with their copies of a silent host's rows, may soon be gone.
   bool copies_may_go(net::Time now) const;
+  bool tracer_stops(net::Time now) const;
   // The most that a block can have.
   uint64_t most_block_steps() const;
   // Of a full block, or of several if they are long overdue.

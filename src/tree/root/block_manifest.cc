@@ -175,7 +175,10 @@ std::vector<format::StepTime> time_steps(const wire::Census& census, const forma
                                  census.some_gone() || tick_ns != 0 ? latest_ns : kLongestNs);
     const bool adds_up = measured_ns > 0 && skipped == 0;
     if (ledger.start_unix_ms() == 0) {
-      const int64_t since_start_ns = adds_up ? measured_ns : age_ns;
+      // A lateness that is too small to count in the first step still lies after the start.
+      const bool is_made_up = tick_ns == 0 && age_ns > found.since_open_ns();
+      const int64_t since_start_ns =
+          adds_up ? std::max(measured_ns, is_made_up ? age_ns : 0) : age_ns;
       ledger.set_start_unix_ms((found.end_unix_ns() - since_start_ns) / 1'000'000);
     }
     const int64_t passed_ns = adds_up ? measured_ns : std::max(age_ns - elapsed_ns, measured_ns);

@@ -205,7 +205,7 @@ void Root::update_schedule() {
   const Schedule& schedule = clock_.schedule();
   const bool is_new = schedule != schedule_of(plan_.schedule());
   if (!is_new && clock_.widest_block_steps() == plan_.widest_block_steps() &&
-      clock_.keeper().has_standby() == plan_.fallback().is_standby())
+      clock_.keeper().has_standby_of(plan_))
     return;
   if (is_new) {
     spdlog::info("from step {} on, {}", schedule.first_step,

@@ -32,6 +32,12 @@ void ScheduleKeeper::write_to(wire::Plan& plan) const {
   plan.mutable_fallback()->set_is_standby(fallback_->is_standby);
 }
 
+bool ScheduleKeeper::has_standby_of(const wire::Plan& plan) const {
+  if (!fallback_ || !fallback_->is_standby) return !plan.fallback().is_standby();
+  return plan.fallback().is_standby() &&
+         fallback_->schedule == schedule_of(plan.fallback().schedule());
+}
+
 const Advice& ScheduleKeeper::review(Situation at, net::Time now) {
   if (fallback_ && fallback_->first_step != at.settled) fallback_.reset();
   // Every new plan makes all ranks silent, so the one that has no ticks may be the last to be
@@ -42,7 +48,8 @@ const Advice& ScheduleKeeper::review(Situation at, net::Time now) {
   at.gap_reaches_ns = gap_reaches_ns_;
   at.saved_schedule = saved_schedule_;
   at.budget_level = budget_level_;
-  at.owes_ticks = owes_ticks_ && !some_keep_steps_;
+  // No step will come for a tracer that stops.
+  at.owes_ticks = (owes_ticks_ || (at.tracer_stops && has_standby())) && !some_keep_steps_;
   at.way_back = advice_.way_back;
   advice_ = choose(at, now);
   advice_.change ? change_to(*advice_.change, at) : review_standby(at);
@@ -52,10 +59,12 @@ const Advice& ScheduleKeeper::review(Situation at, net::Time now) {
 void ScheduleKeeper::review_standby(const Situation& at) {
   if (at.most_whole > at.settled || some_keep_steps_) {
     if (has_standby() && !schedule_.by_clock()) fallback_.reset();
-  } else if (const auto ticks =
-                 fallback_ || rescue_ ? std::nullopt : standby_ticks(schedule_, at)) {
-    fallback_ = Fallback{*ticks, at.settled, at.settled + uint64_t{2} * kBlockSteps, true};
+    return;
   }
+  const std::optional<Schedule> ticks = rescue_ ? std::nullopt : standby_ticks(schedule_, at);
+  if (ticks &&
+      (!fallback_ || (has_standby() && ticks->tick_level > fallback_->schedule.tick_level)))
+    fallback_ = Fallback{*ticks, at.settled, at.settled + uint64_t{2} * kBlockSteps, true};
 }
 
 Advice ScheduleKeeper::choose(const Situation& at, net::Time now) {

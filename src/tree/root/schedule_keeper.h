@@ -32,6 +32,7 @@ class ScheduleKeeper {
   // Sets the schedule and its fallback.
   void write_to(wire::Plan& plan) const;
   bool has_standby() const { return fallback_ && fallback_->is_standby; }
+  bool has_standby_of(const wire::Plan& plan) const;
 
   // The budget cannot hold the present ticks, even in the widest window.
   void lengthen_ticks() { budget_level_ = std::min(schedule_.tick_level + 1, kTickLevels - 1); }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/limits.h"
 #include "tree/schedule/steps_or_ticks.h"
 #include "tree/timing.h"
 
@@ -20,6 +21,8 @@ constexpr uint32_t kLevelsWorthABlock = 2;
 // If the budget has no room for a short block, the window that leads back to steps takes in up to
 // this much of ticks that are whole.
 constexpr net::Time kMostLeadingBack = 2 * kBeat;
+// A leaf holds two blocks, and longer ticks take a few beats to reach it.
+constexpr uint64_t kMostStandbyTicks = uint64_t{2} * kBlockSteps - 4;
 
 // The floor that the root asks of the recorders. They cut longer ticks when they must.
 uint32_t least_level(const Schedule& schedule, const Situation& at) {
@@ -169,12 +172,17 @@ Advice advise_on_ticks(const Schedule& schedule, const Situation& at) {
 std::optional<Schedule> standby_ticks(const Schedule& schedule, const Situation& at) {
   const wire::Pace& pace = at.progress.pace();
   const bool awaits_step =
-      !schedule.by_clock() && pace.fewest_running().is_off_steps() &&
+      !schedule.by_clock() &&
+      (pace.fewest_running().is_off_steps() || pace.fewest_running().is_overdue()) &&
       net::Time(pace.fewest_running().at_ns() - pace.last_step_end_ns()) >= 2 * kBeat;
   if (!awaits_step || !pace.has_regions() || at.progress.silent() > 0 ||
       pace.released() < at.settled)
     return std::nullopt;
-  return ticks_from_here(schedule, at, std::max(pace.tick_level(), kUsualTickLevel));
+  Schedule ticks = ticks_from_here(schedule, at, std::max(pace.tick_level(), kUsualTickLevel));
+  while (ticks.steps_at({0, pace.sent_ns()}) > at.settled + kMostStandbyTicks &&
+         ticks.tick_level + 1 < kTickLevels)
+    ticks = ticks_from_here(schedule, at, ticks.tick_level + 1);
+  return ticks;
 }
 
 Advice advise(const Schedule& schedule, const Situation& at) {
