@@ -110,8 +110,8 @@ void BlockClock::widen_to(uint64_t steps) {
   }
 }
 
-void BlockClock::allow_shorter_ticks() {
-  if (schedule().by_clock() && least_block_steps_ == 0) keeper_.shorten_ticks();
+void BlockClock::allow_shorter_ticks(uint32_t halvings) {
+  if (schedule().by_clock() && least_block_steps_ == 0) keeper_.shorten_ticks(halvings);
 }
 
 // A ring must be able to hold one block while the next is recorded.

@@ -44,7 +44,7 @@ class BlockClock {
   // The budget has room for the next block only if it has so many steps, or any number if zero.
   void widen_to(uint64_t steps);
   // The pace has much room to spare.
-  void allow_shorter_ticks();
+  void allow_shorter_ticks(uint32_t halvings);
   // For a new root, with the length of its predecessor's last block. A root that goes deaf closes
   // one early, and the rest of that block's steps should not wait for a whole new one.
   void inherit_block(uint64_t steps) { in_outage_ = steps < full_block_steps(); }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <bit>
+
 #include "format/first_record.h"
 #include "format/manifest.h"
 #include "format/record.h"
@@ -26,6 +28,7 @@ constexpr int kMostJobsUndone = 5;
 // A shorter gap goes through the tree block by block, which finds all the ranks that it lacks.
 constexpr uint64_t kLongGapSteps = uint64_t{16} * kBlockSteps;
 // With room for so many more like the last, ticks that the budget has lengthened are halved.
+// Each four times that room halves them once more.
 constexpr uint64_t kRecordsForShorterTicks = 8;
 // 10 s. A ring whose agent was never answered has seldom cut longer ticks.
 constexpr uint32_t kFootingLevel = kUsualTickLevel + 3;
@@ -96,7 +99,7 @@ void Root::read_log() {
       (paced - std::min(paced, ledger_.bytes_before())) / log_.last_saved()->header.record_bytes();
   clock_.note_ledger(ledger_, spare_records == 0);
   if (spare_records >= kRecordsForShorterTicks && last.block().section_bytes_size() > 0)
-    clock_.allow_shorter_ticks();
+    clock_.allow_shorter_ticks((std::bit_width(spare_records / kRecordsForShorterTicks) + 1) / 2);
   if (const auto opening = opening_of(ledger_)) *plan_.mutable_opening() = *opening;
   if (ledger_.has_footing()) footing_ = *plan_.mutable_footing() = ledger_.footing();
 

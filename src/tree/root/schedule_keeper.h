@@ -36,7 +36,9 @@ class ScheduleKeeper {
   // The budget cannot hold the present ticks, even in the widest window.
   void lengthen_ticks() { budget_level_ = std::min(schedule_.tick_level + 1, kTickLevels - 1); }
   // It can hold shorter ones than it last asked for.
-  void shorten_ticks() { budget_level_ = std::max(schedule_.least_tick_level, 1U) - 1; }
+  void shorten_ticks(uint32_t halvings) {
+    budget_level_ = std::max(schedule_.least_tick_level, halvings) - halvings;
+  }
 
   const Schedule& schedule() const { return schedule_; }
   std::string cut_for_ledger() const { return to_wire(schedule_).SerializeAsString(); }
