@@ -6,6 +6,6 @@
 
 **Cause** `check_are_calls` looks at that column only where two rows have the same region. This comes from reading the code.
 
-**Fix** It is still open.
+**Fix** A rank that has two names in such a column is refused, whatever its regions.
 
 **Test** `tests/bugs/import/components_with_own_regions_are_merged.py`.

@@ -6,6 +6,6 @@
 
 **Cause** `choose` in csv_header.cc takes only the first column that has one of the names of a thread, and 1.4.1 added four names. This comes from reading the code.
 
-**Fix** It is still open.
+**Fix** Every column that is named like a thread is watched.
 
 **Test** `tests/bugs/import/constant_column_hides_the_threads.py`.

@@ -6,6 +6,6 @@
 
 **Cause** `common_planes` returns all planes if most peers leave in the first quarter, even if none stays. `fit_costs` then has no era that any rank fills. This comes from reading the code.
 
-**Fix** It is still open.
+**Fix** The planes in which no peer is left no longer count as part of its run.
 
 **Test** `tests/bugs/counts/group_that_ends_early_costs_nothing.py`.

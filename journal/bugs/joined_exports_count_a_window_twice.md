@@ -6,6 +6,6 @@
 
 **Cause** `add_up_calls` treats an exported file like any other. This comes from reading the code.
 
-**Fix** It is still open.
+**Fix** An export has no calls, so a repeated row is refused with both lines.
 
 **Test** `tests/bugs/import/joined_exports_count_a_window_twice.py`.

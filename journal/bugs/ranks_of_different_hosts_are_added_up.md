@@ -6,6 +6,6 @@
 
 **Cause** `check_are_calls` does not ask whether two rows of one step, rank and region name different hosts. This comes from reading the code.
 
-**Fix** It is still open.
+**Fix** Rows are not added up if a rank has two hosts. The file is refused, with the column.
 
 **Test** `tests/bugs/import/ranks_of_different_hosts_are_added_up.py`.

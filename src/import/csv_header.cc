@@ -234,12 +234,16 @@ CsvHeader find_csv_header(std::string_view text, const ReplayOptions& options) {
     if (role != kTime || !header.has_timer_columns())
       header.places[role] = choose(best, Role(role), choices, options);
   }
+  const auto is_timer = [&](Role role, size_t place) {
+    return header.has_timer_columns() && !choices[role] && options.timer_columns.empty() &&
+           holds_times(text, header, place);
+  };
   for (const Role role : {kHost, kThread}) {
-    std::optional<size_t>& place = header.places[role];
-    if (place && header.has_timer_columns() && !choices[role] && options.timer_columns.empty() &&
-        holds_times(text, header, *place))
+    if (std::optional<size_t>& place = header.places[role]; place && is_timer(role, *place))
       place.reset();
   }
+  header.thread_places =
+      filtered(best.places[kThread], [&](size_t place) { return !is_timer(kThread, place); });
   header.count_places = filtered(indexes(header.cells.size()), [&](size_t place) {
     return is_among(header.cells[place], options.count_columns);
   });

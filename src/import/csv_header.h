@@ -33,6 +33,7 @@ struct CsvHeader {
   std::vector<size_t> spare_places;      // Of the columns that have a name but no role.
   std::vector<size_t> text_places;  // Those of them that hold text, in a file of timers' columns.
   std::vector<size_t> count_places;
+  std::vector<size_t> thread_places;  // Several columns may have that role.
   // Only in an exported trace: the steps that a row covers, and why it holds no value.
   std::optional<size_t> steps;
   std::optional<size_t> gap;

@@ -79,6 +79,16 @@ void check_are_calls(std::string_view text, const CsvTable& table, const Restart
     refuse(fmt::format("the column '{}' varies", printable(table.several_threads)),
            "keep the rows of one", "thread");
   }
+  if (table.has_rank_on_two_hosts) {
+    refuse(fmt::format("a rank has several hosts in the column '{}'",
+                       printable(header.cells[header.places[kHost].value_or(0)])),
+           "number the ranks through all hosts", "host");
+  }
+  if (header.exported()) {
+    throw Error(
+        "lines {} and {} hold the same window of an exported trace; delete the rows that repeat",
+        +first.line, +second.line);
+  }
   if (!header.places[kStep] && !header.is_chosen[kStep])
     refuse_for_lack_of("no column is named step", "step");
   const auto told_to_add = [&](Role role) {

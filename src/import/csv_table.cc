@@ -196,10 +196,25 @@ class Reading {
     for (size_t count = 0; const size_t place : header_.count_places)
       take_count(cells, cell(cells, place), {label, count_columns_[count++], 0, rank, line_});
     if (header_.places[kHost]) take_host(rank, cell(cells, kHost));
-    if (!header_.places[kThread]) return;
-    if (!first_thread_) first_thread_ = cell(cells, kThread);
-    if (first_thread_ != cell(cells, kThread))
-      table_.several_threads = header_.cells[*header_.places[kThread]];
+    for (const size_t place : header_.thread_places) take_thread(place, rank, cell(cells, place));
+  }
+
+  // Programs that run side by side may each number their ranks from 0, and share no region.
+  void take_thread(size_t place, uint32_t rank, std::string_view text) {
+    const std::string& name = header_.cells[place];
+    const auto [found, is_new] = threads_.try_emplace(place);
+    Threads& seen = found->second;
+    if (is_new)
+      seen = {std::string(text),
+              is_among(name, {"component", "participant", "executable", "program"})};
+    if (seen.first != text) table_.several_threads = name;
+    if (!seen.are_programs || text.empty()) return;
+    const std::string& own = seen.of_rank.try_emplace(rank, text).first->second;
+    if (own == text) return;
+    fail(
+        "the column '{}' varies for rank {}, from '{}' to '{}', so that may be two processes; "
+        "number them apart, or add them all up with --column thread=",
+        printable(name), rank, printable(own), printable(text));
   }
 
   void add(Cells cells, const CsvTiming& timing) {
@@ -305,6 +320,7 @@ class Reading {
     try {
       const uint32_t host = table_.hosts.place_of(name);
       const uint32_t first = table_.host_of_rank.try_emplace(rank, host).first->second;
+      table_.has_rank_on_two_hosts = first != host;
       if (first != host)
         throw Error("rank {} is on both '{}' and '{}'", rank, table_.hosts.names()[first], name);
     } catch (const Error& error) {
@@ -422,7 +438,12 @@ class Reading {
   const std::pair<const int64_t, CsvWindow>* last_window_ = nullptr;
   std::pair<uint32_t, std::string> last_host_;  // Its rank and cell.
   uint64_t line_ = 0;
-  std::optional<std::string> first_thread_;
+  struct Threads {
+    std::string first;
+    bool are_programs = false;
+    std::unordered_map<uint32_t, std::string> of_rank = {};
+  };
+  std::map<size_t, Threads> threads_;  // By place.
   std::string failure_;
   std::string first_ambiguity_;
   uint64_t unit_line_ = 0;        // The last line whose time has a unit,

@@ -43,7 +43,7 @@ struct CsvTable {
   std::vector<Region> regions;
   std::vector<CsvTiming> timings;     // In the file's order, and never empty.
   std::string assumed_unit;           // If neither the file nor the options name one.
-  std::string several_threads;        // The name of the column of threads or trials, if it varies.
+  std::string several_threads;        // The name of a column of threads or trials that varies.
   size_t epochs_counted_on = 0;       // Their number, if the labels are not the file's own steps.
   std::vector<int64_t> epoch_starts;  // Labels, in rising order.
   std::map<int64_t, CsvWindow> windows;  // By label.
@@ -53,6 +53,7 @@ struct CsvTable {
 
   HostNames hosts;
   std::unordered_map<uint32_t, uint32_t> host_of_rank;
+  bool has_rank_on_two_hosts = false;
   std::string doubt_on_hosts;  // Why the column cannot be that of the ranks' hosts.
 };
 

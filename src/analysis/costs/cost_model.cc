@@ -251,11 +251,14 @@ bool fills_ticks(const CountSample& counts, const Peers& peers, std::span<const 
 }  // namespace
 
 std::span<const size_t> common_planes(const CountSample& counts, const Peers& peers) {
-  const std::span all(counts.planes());
-  const auto end = std::ranges::partition_point(all, [&](size_t plane) {
-    return 2 * counts.staying({&plane, 1}, peers.ranks).size() > peers.ranks.size();
-  });
-  const std::span common(all.begin(), end);
+  const auto with_over = [&](size_t ranks) {
+    const auto end = std::ranges::partition_point(counts.planes(), [&](size_t plane) {
+      return counts.staying({&plane, 1}, peers.ranks).size() > ranks;
+    });
+    return std::span(counts.planes().begin(), end);
+  };
+  const std::span common = with_over(peers.ranks.size() / 2), all = with_over(0);
+  if (all.empty()) return counts.planes();
   return common.size() >= kLeastCommonShare * all.size() ? common : all;
 }
 
