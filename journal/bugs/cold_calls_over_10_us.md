@@ -7,10 +7,47 @@
 
 **Cause** Such a call touches some 25 cold pages, and at a new site it also copies up to 16 KB of stack.
 
-**Still open** No new attempt was made. [Asking for all pages at once](../inside-the-process.md#what-a-call-costs) had gained only
-10 to 15%. The copy cannot move to the agent, which may not be allowed to read the rank's memory. With the MPI library, a step's
-end now also ends a stretch, which adds to it: it took 6 to 10 µs before, under another load.
+**The floor** On a busy virtual machine with a Xeon (model 207), after writing through 128 MB:
 
-A later run, at a load of 130, gave 6.7 µs for `laggard_end`, 13.4 for `laggard_step`, 7.3 for a wrapper and 13.6 at a new site.
+| Bare operation | Median µs |
+|---|---|
+| One load | 0.55 |
+| Loads from 8 far pages, one after another; all at once | 3.1; 0.7 |
+| 24 far pages at once | 1.4 |
+| Fetching 16 KB of lines; copying them | 1.6; 2.7 |
+| `clock_gettime` | 1.1 to 2.3 |
 
-**Test** `tests/bugs/call_cost/cold_calls_over_10_us.py`, which is expected to fail.
+Readings inside a `laggard_end` that ends a tick showed 1.4 µs before the publication begins, 2.3 for fetching its 18 KB of code, 1.3 for the clock,
+0.5 for the compiler's division routine on a page of its own, and 0.8 for all the rest. A first call at a site can need all of that, the wrapper's own 13 KB
+of code, a new meter and a copy of the stack.
+
+**What was built**
+
+| Design | Gain |
+|---|---|
+| The wrappers' common code lies together, and is fetched at once after long work | None by itself |
+| Fetching into the second cache and not the first | None, or a loss of 0.7 µs. Not kept |
+| Not fetching the code | A loss of 0.7 to 1.8 µs. Not kept |
+| Compiling with `-Os`, which left 8.7 KB | A loss of 1.5 µs. `-O2` made no clear difference. Not kept |
+| Fetching the pages of the kernel's clock data | None that showed. Not kept |
+| Fetching all of a stack before it is copied | A loss of 1.7 µs. Not kept |
+| Rare functions leave the publishing code, now 14 KB, and the division routine is fetched too | About 1 µs of `laggard_end` |
+| A wrapper first asks for all its pages. A new site asks for what naming needs, and copies with `rep movsq` | See below |
+
+These are medians of four runs each, side by side on that machine at a load of 47. MPI's own 1.4 µs are included.
+
+| µs | Before | After |
+|---|---|---|
+| `laggard_end` | 6.5 to 7.0 | 6.0 to 6.5 |
+| `laggard_step` | 9.6 to 10.3 | 8.8 to 9.9 |
+| An MPI call | 10.7 to 11.9 | 9.5 to 11.2 |
+| The first at a site, with 16 KB of stack | 17.2 to 18.8 | 14.9 to 16.3 |
+
+**Wrong guess** We took the number of pages for the cause. The processor already overlaps much of that, and the bytes of code count as much.
+
+**Still open** The first call at a site passes the limit in the median, and on a loaded machine others do at the 90th percentile. Fetching ahead has no more to give.
+A bare prototype with one page of code and one of data took 1.3 to 2.7 µs, and 6.7 to 10.5 with a copy of 16 KB. So what is left to try is a recorder that only appends
+raw readings, and leaves the clock's rate, the coding and the checksums to the agent. That needs a new layout of the ring. A stack would have to come in parts, over several visits,
+since the agent may not be allowed to read the rank's memory.
+
+**Test** `tests/bugs/call_cost/cold_calls_over_10_us.py`, which is expected to fail. `test_a_call_after_long_work_touches_little` bounds each call's pages, lines and instructions.

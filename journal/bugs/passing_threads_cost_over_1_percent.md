@@ -9,6 +9,8 @@ agent's time, mostly spent waiting for the thread's core to answer. The agent al
 
 **Fix** It wakes when one is due. The samples get half as frequent after 5 s, and a quarter after 15 s. The stated errors follow the number of samples.
 
-**Cost** In a long run, such functions' errors are about twice as wide.
+The naming thread went from 0.95% of a core and 60 wake-ups a second to 0.34% and 12, in one run each on a busy machine. All of the tracer then took 0.79%. A run's first 15 s still cost over 1%.
+
+**Cost** In a long run, such functions' errors are about twice as wide: 5.8 s against 3.3 in a run of 38 s.
 
 **Test** `bench/recorder/limits.py`, which fails above 1%.

@@ -28,4 +28,18 @@ Timing only some polls cannot be right: a long poll or long work would hide amon
 read and could catch it costs more than the counter. Even a wrapper that does nothing passes 1%. Polls from several places in
 turn, those of other threads, and on x86-64 those under another clock than the counter still take the long way.
 
+On a Xeon (model 207) the short way does fall off the cliff, and the loop loses 160 to 230%. There any reading of the clock does. These stand-ins ran on three ranks,
+with rounds of 117 to 134 ns.
+
+| Around each poll | Loss |
+|---|---|
+| Two readings of the cycle counter | 115 to 135% |
+| One | 82 to 98% |
+| A flag that is set and cleared, the least that sees the poll return | 3.6 to 5.5% |
+| A count and a jump to MPI, with a reading every 1,024th time | 0.4 to 0.9% |
+| A count and a jump | 0.1 to 1.6% |
+
+So no wrapper that sees a poll's answer or its length keeps 1%, and a jump has no slack. With a jump, only samples could tell a long poll from long work, and a thread has
+at most 26 a second. A stall of 200 ms would then be an estimate where it is now exact, and unknown where samples are refused. That is why it was not built into the library.
+
 **Test** `tests/bugs/call_cost/polling_loses_over_1_percent.py`, which is expected to fail.

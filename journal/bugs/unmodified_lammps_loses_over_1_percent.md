@@ -16,4 +16,10 @@ While the host held cores back, one run gave 3.2%, and one of release 1.2 gave 1
 
 **Still open.** The fixes of booking and naming cost about 0.3% in all, and were kept.
 
-**Test.** That benchmark. It needs all cores and a quiet machine, so the suite does not run it.
+The benchmark now gives each role's time. In a run of 36 s on a quiet host of 32 cores, LAMMPS lost 1.22%: 0.86 to the tracer's processes, 0.18 to samples and 0.18 to the wrappers.
+The naming thread took 0.56% of a core, the aggregators 0.29, the agent's own thread 0.28 and all others 0.13. While the host held cores back, each took 1.5 to 6 times as much, and the loss was 1.78%.
+
+Ticks that grow until the run makes 50 rows a second, and not 200, were tried in one run. It lost 1.42% on a slightly busier host, so they gained nothing that showed, and were not kept.
+What is left to try is to split the naming and the agent's look over the ranks' cores. In a trial with made-up work on eight cores, that cut the loss from 0.72 to 0.13 of the work.
+
+**Test.** That benchmark. It needs all cores and a quiet machine, so the suite does not run it. It fails above 1%.
