@@ -10,6 +10,6 @@ lost that time too, though its agent had sealed it.
 (`src/agent/own_pace.cc`) puts off for ten times the longest step so far. `judge_running` goes by the same flag when
 rows are given up.
 
-**Fix** Not mended yet.
+**Fix** The standby begins after ten usual steps of calls, or 5 s, whatever the longest step was. Only the turn to ticks still allows for that step to come again.
 
 **Test** `tests/bugs/ends/one_long_step_puts_off_the_standby.py`.

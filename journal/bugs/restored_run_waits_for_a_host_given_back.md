@@ -15,4 +15,4 @@ somewhere within it. Their tails and the details of deaths stay lost. The roll w
 with every message of every agent. So the bug remains if the root that writes the gap has been restarted since that
 heartbeat, or never got it.
 
-**Test** `tests/bugs/stores/restored_run_waits_for_a_host_given_back.py`.
+**Test** `tests/bugs/stores/restored_run_waits_for_a_host_given_back.py`. `stores/restored_run_with_a_new_root_waits_for_a_host` shows what remains.

@@ -10,6 +10,6 @@ warning.
 role asks for one, and the root neither turns to ticks nor takes up the standby. [The agents seal
 nothing](stopping_agent_seals_nothing_of_stepless_ranks.md) either.
 
-**Fix** Not mended yet.
+**Fix** A run that has a standby turns to ticks once an aggregator and an agent are both stopping, and the roles then ask for those. Either alone may be a mere restart, which must not cost the run its steps.
 
 **Test** `tests/bugs/ends/sigterm_saves_nothing_of_a_stepless_run.py`.

@@ -1,6 +1,7 @@
 // The same rings give the same ticks, whether their agents send them, an aggregator reads them from
 // a segment, or they are salvaged.
 #include "sim/named_run.h"
+#include "sim/value_check.h"
 
 namespace laggard::sim {
 namespace {
