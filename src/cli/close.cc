@@ -6,6 +6,7 @@
 #include "format/new_file.h"
 #include "launch/free_name.h"
 #include "launch/recording.h"
+#include "launch/stray_rows.h"
 #include "model/error.h"
 #include "model/text.h"
 #include "salvage/completion.h"
@@ -36,6 +37,8 @@ void warn(const std::string& text) { fmt::print(stderr, "laggard: warning: {}\n"
 int complete(Flags flags) {
   using OnStores = salvage::Completed::OnStores;
   salvage::KeptRows rows(flags.rows);
+  for (auto& [file, bytes] : launch::stray_rows_that_complete(flags.rows))
+    rows.add(rows.hold(std::move(bytes)), file);
   if (!flags.if_any && rows.rings() == 0 && !rows.unread().empty())
     throw Error("{}", rows.unread());
   if (flags.run.empty()) flags.run = rows.run();

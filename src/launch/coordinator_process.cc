@@ -154,9 +154,11 @@ class CoordinatorProcess {
  private:
   void revive_hosts(bool application_has_ended) {
     std::optional<Arguments> missed = coordinator_.missed_hosts();
+    const bool waits_for_nodes = options_.host_launcher.later_words != nullptr &&
+                                 loop_.now() - started_at_ >= kCountedHostsJoin;
     const bool any_has_joined = coordinator_.host_count() > 0;
     if ((coordinator_.absent_hosts() > 0 && coordinator_.hosts_have_joined()) ||
-        (!any_has_joined && all_have_failed_)) {
+        (!any_has_joined && (all_have_failed_ || waits_for_nodes))) {
       missed->clear();
     } else if (missed->empty()) {
       missed.reset();

@@ -7,15 +7,14 @@
 #include <algorithm>
 #include <chrono>
 #include <future>
-#include <set>
 #include <thread>
 
 #include "format/file.h"
 #include "launch/host/launch_files.h"
 #include "launch/host/ring_folder.h"
+#include "launch/stray_rows.h"
 #include "launch/work_folder.h"
 #include "model/error.h"
-#include "model/sequences.h"
 #include "recorder/library/clock.h"
 #include "recorder/ring.h"
 #include "salvage/kept_rows.h"
@@ -25,7 +24,6 @@ namespace laggard::launch {
 namespace {
 
 namespace fs = std::filesystem;
-using segment::Segment;
 
 // A disk that hangs for so long counts as one that fails. The job may have little time left.
 constexpr std::chrono::seconds kPatienceWithDisk(5);
@@ -116,93 +114,6 @@ void within_patience(const fs::path& path, const std::function<void()>& work) {
     if (used_ns - before_ns < kLeastWorkNs) throw Standstill(path, result);
   }
   result.get();
-}
-
-// The folders that the job's hosts have made beside `rows`, for launches that they never heard of.
-std::vector<fs::path> stray_rows_beside(const fs::path& rows, const wire::Launch& launch) {
-  const std::string start = launch.identity().substr(0, launch.identity().find('-')) + '-';
-  const std::string end = fmt::format(".{}.rows", job_of(launch));
-  std::vector<fs::path> folders;
-  for (const fs::path& path : fs::directory_iterator(rows.parent_path())) {
-    const std::string name = path.filename();
-    if (path != rows && name.starts_with(start) && name.ends_with(end) &&
-        is_own_folder(path, launch))
-      folders.push_back(path);
-  }
-  return folders;
-}
-
-std::chrono::nanoseconds opening_of(const segment::stored::Head& head) {
-  return std::chrono::nanoseconds(head.processes(0).life().incarnation());
-}
-
-// Hydra's port, torchrun's id and the user's own name may also be those of launches on
-// other hosts. These are of one command, though each of its tasks may run several programs.
-bool names_one_command(const std::string& name) {
-  return name.starts_with("SLURM_STEP_ID=") || name.starts_with("FLUX_JOB_ID=") ||
-         name.starts_with("PALS_APID=") || name.starts_with("PMIX_NAMESPACE=") ||
-         name.starts_with("I_MPI_HYDRA_UUID=");
-}
-
-// By their first processes: they began together, or have a name and one began in the other's life.
-bool ran_together(const segment::stored::Head& one, const segment::stored::Head& other) {
-  constexpr std::chrono::nanoseconds kBeginTogether = std::chrono::seconds(10);
-  if (opening_of(other) < opening_of(one)) return ran_together(other, one);
-  const std::chrono::nanoseconds lived(one.processes(0).life().end().lived_ns());
-  return opening_of(other) - opening_of(one) <=
-         (one.origin().launch_name().empty() ? kBeginTogether : std::max(kBeginTogether, lived));
-}
-
-// For most of the shorter life of their first processes.
-bool lived_together(const segment::stored::Head& one, const segment::stored::Head& other) {
-  const auto life_of = [](const segment::stored::Head& head) {
-    return std::chrono::nanoseconds(head.processes(0).life().end().lived_ns());
-  };
-  const auto shared = std::min(opening_of(one) + life_of(one), opening_of(other) + life_of(other)) -
-                      std::max(opening_of(one), opening_of(other));
-  return 2 * shared > std::min(life_of(one), life_of(other));
-}
-
-// Zero if the stray rows are of another launch than `own`, and else more for better evidence.
-int fit_of(const segment::stored::Head& stray, const segment::stored::Head& own) {
-  const auto kind_of = [](const segment::stored::Head& head) {
-    const segment::Origin& origin = head.origin();
-    return std::tuple(head.ranks(), origin.launch_name(), origin.launch_port(),
-                      origin.launch_depth());
-  };
-  if (stray.processes().empty() || kind_of(stray) != kind_of(own)) return 0;
-  const bool has_same_turn = stray.origin().earlier_namesakes() == own.origin().earlier_namesakes();
-  if (names_one_command(own.origin().launch_name())) return has_same_turn;
-  return 2 * lived_together(stray, own) + (has_same_turn && ran_together(stray, own));
-}
-
-// Each host's best fit. None, unless those are just the ranks that the launch lacks.
-std::vector<fs::path> hosts_that_complete(const std::vector<fs::path>& own,
-                                          const std::vector<fs::path>& strays) {
-  if (own.empty() || strays.empty()) return {};
-  const segment::stored::Head first = Segment::of_file(own.front())->head();
-  if (first.processes().empty()) return {};
-  std::multiset<uint32_t> ranks;
-  const auto add_ranks = [&](const segment::stored::Head& head) {
-    for (const auto& process : head.processes()) ranks.insert(process.life().rank());
-  };
-  for (const fs::path& host : own) add_ranks(Segment::of_file(host)->head());
-  const auto heads =
-      mapped(strays, [](const fs::path& host) { return Segment::of_file(host)->head(); });
-  std::map<std::string, int> best_fits;
-  for (const segment::stored::Head& head : heads) {
-    int& best = best_fits.try_emplace(head.origin().host(), 1).first->second;
-    best = std::max(best, fit_of(head, first));
-  }
-  std::vector<fs::path> hosts;
-  for (size_t index = 0; index < strays.size(); ++index) {
-    if (fit_of(heads[index], first) < best_fits.at(heads[index].origin().host())) continue;
-    hosts.push_back(strays[index]);
-    add_ranks(heads[index]);
-  }
-  const bool is_whole =
-      ranks.size() == first.ranks() && std::ranges::adjacent_find(ranks) == ranks.end();
-  return is_whole ? hosts : std::vector<fs::path>();
 }
 
 }  // namespace
@@ -302,14 +213,8 @@ void adopt_stray_rows(const wire::Launch& launch) {
   const fs::path rows = rows_folders_of(launch).front();
   if (!is_own_folder(rows, launch)) return;
   try {
-    for (const fs::path& host :
-         hosts_that_complete(salvage::hosts_in(own_rows_folders_of(launch)),
-                             salvage::hosts_in(stray_rows_beside(rows, launch)))) {
-      const Segment::Shared stray = Segment::of_file(host);
-      segment::Origin origin = stray->origin();
-      origin.set_run(launch.run());
-      origin.set_identity(launch.identity());
-      salvage::write_segment_file(rows, host.filename(), segment::with_origin(*stray, origin));
+    for (const auto& [host, bytes] : stray_rows_that_complete(own_rows_folders_of(launch))) {
+      salvage::write_segment_file(rows, host.filename(), bytes);
       fs::remove(host);
       rmdir(host.parent_path().c_str());  // Only once it is empty.
     }

@@ -24,6 +24,7 @@ CoordinatorOptions coordinator_options(const wire::Job& job, LaunchNotes& notes)
           .aggregator_count = job.aggregator_count(),
           .launched = job.launched(),
           .process = getpid(),
+          .is_in_batch_job = in_batch_job(),
           .advice_on_unheard_ranks = job.advice_on_unheard_ranks(),
           .environment = {job.environment().begin(), job.environment().end()},
           .bequest = has_heir ? std::optional(job) : std::nullopt,

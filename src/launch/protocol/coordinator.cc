@@ -303,7 +303,7 @@ void Coordinator::tend(uint32_t number) {
     supervisor.announce([](wire::Assignment& news) { news.set_lacks_ranks(true); });
     for (const auto& [crew, member] : launch.members) give_orders(crew);  // They close its folders.
   }
-  if (application_ended_at_ || supervisor.assignment().lacks_ranks())
+  if ((application_ended_at_ && !outlives_command(launch)) || supervisor.assignment().lacks_ranks())
     supervisor.end(terminated_at_ || supervisor.assignment().lacks_ranks());
   for (const std::string& warning : launch.warnings.review(
            supervisor, lacks_rings ? options_.advice_on_unheard_ranks : "", io_.now())) {
@@ -316,6 +316,17 @@ void Coordinator::tend(uint32_t number) {
   if ((!hears_all || application_ended_at_) &&
       io_.now() - roll_called_at_ >= roll_call_interval(crews_.hosts()))
     call_roll();
+}
+
+// SIGTERM may end a script at once, while its ranks go on to a checkpoint. Word of that signal may
+// come a moment after the script's end.
+bool Coordinator::outlives_command(const Launch& launch) const {
+  const Prober* prober = launch.supervisor->prober();
+  if (!runs(launch) || !prober || !prober->root() || prober->root()->progress().active() == 0)
+    return false;
+  if (terminated_at_) return io_.now() - *terminated_at_ < kGraceAfterSigterm;
+  const net::Time patience = warned_at_ || doubted_since_ ? kAbandonInAHurry : kUnanswered;
+  return io_.now() - *application_ended_at_ < patience;
 }
 
 // Its processes have ended, the script has gone on to another launch since, and every host has
@@ -395,10 +406,11 @@ void Coordinator::advance() {
 
 bool Coordinator::hosts_have_joined() const {
   const net::Time quiet = io_.now() - crews_.joined_at();
-  // A launcher that has failed gets a last try after the application.
+  // The hosts may come after the application, whose rows are still in their rings.
   if (crews_.hosts() == 0) {
+    const net::Time patience = options_.is_in_batch_job ? kLastRoles : kCountedHostsJoin;
     return quiet >= kFirstHostJoins &&
-           (!application_ended_at_ || io_.now() - *application_ended_at_ >= kCountedHostsJoin);
+           (!application_ended_at_ || io_.now() - *application_ended_at_ >= patience);
   }
   // A stand-in hears nothing from the hosts of a launch that is calm.
   if (stands_in())
@@ -435,11 +447,24 @@ std::vector<std::string> Coordinator::missed_hosts() const {
     const Seats missed = crews_.missed_of(crew);
     return missed.none() ? missed : missed & seats_with_unsaved_rows(name);
   });
-  const bool may_need_any =
-      needed.empty() || is_between_launches() || std::ranges::any_of(launches_, lacks_rings);
-  if (application_ended_at_ || !may_need_any) return needed;
-  return crews_.names_of(
-      [&](const std::string&, const Crew& crew) { return crews_.missed_of(crew); });
+  const bool needs_all = is_between_launches() || std::ranges::any_of(launches_, lacks_rings);
+  if (application_ended_at_ || (!needs_all && !needed.empty())) return needed;
+  std::vector<std::string> all =
+      crews_.names_of([&](const std::string&, const Crew& crew) { return crews_.missed_of(crew); });
+  if (!needs_all && !all.empty() && std::ranges::any_of(launches_, awaits_a_move)) return {};
+  return all;
+}
+
+// Its roles leave a spare host that has failed, before that gets a tracer again.
+bool Coordinator::awaits_a_move(const Launch& launch) {
+  const Prober* prober = launch.supervisor ? launch.supervisor->prober() : nullptr;
+  if (!prober || launch.supervisor->finished()) return false;
+  const wire::Assignment& assignment = launch.supervisor->assignment();
+  for (uint32_t place = 0; place < place_count(assignment); ++place) {
+    const net::Time silence = prober->silence_of(holder_of(assignment, place).address());
+    if (silence >= kUnanswered && silence < 3 * kVacancy) return true;
+  }
+  return false;
 }
 
 size_t Coordinator::calls_for_hosts() const {

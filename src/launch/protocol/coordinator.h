@@ -32,6 +32,7 @@ struct CoordinatorOptions {
   uint32_t aggregator_count = 0;  // If zero, it follows from the launch's size.
   uint32_t launched = 0;          // How many hosts there are, or zero if only they can tell.
   int64_t process = 0;            // Its own number.
+  bool is_in_batch_job = false;
   uint32_t fan_in = kHostFanIn;
   uint32_t lone_hosts = kLoneHosts;
   uint32_t least_resting_ranks = tree::RunSettings{}.least_resting_ranks;
@@ -150,6 +151,8 @@ class Coordinator final : public net::Node {
   void call_roll_through_launches();
   Seats seats_with_unsaved_rows(const std::string& crew) const;
   void tend(uint32_t number);
+  bool outlives_command(const Launch& launch) const;
+  static bool awaits_a_move(const Launch& launch);
   bool has_failed_to_start(uint32_t number) const;
   bool is_between_launches() const;
   bool all_rings_are_known() const;
@@ -190,6 +193,8 @@ class Coordinator final : public net::Node {
   const Crew::Part& part_of(const Stray& stray) const;
   bool awaits_look_up(const Stray& stray);
   uint32_t owner_for(const Stray& stray);
+  bool may_be_of_next_round(const Launch& launch, const Stray& stray) const;
+  bool has_gone_on_to(const Launch& launch, const Stray& stray) const;
   bool may_take(const Launch& launch, const Stray& stray) const;
   static bool may_have_changed_hosts(const Launch& one, const Launch& other);
   bool is_named(const wire::RingSet& set) const;

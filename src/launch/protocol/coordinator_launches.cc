@@ -96,7 +96,10 @@ bool Coordinator::place_strays() {
       }
       return false;
     }
-    if (awaits_look_up(stray)) return false;
+    const auto may_go_on = [&](const Launch& launch) {
+      return io_.now() - stray.began_at < kRingsAppear && may_be_of_next_round(launch, stray);
+    };
+    if (awaits_look_up(stray) || std::ranges::any_of(launches_, may_go_on)) return false;
     Crew& crew = crews_.at(stray.crew);
     Crew::Part& part = crew.parts[stray.part];
     part.owner = owner_for(stray);
@@ -125,6 +128,30 @@ bool Coordinator::is_named(const wire::RingSet& set) const {
   return !set.name().empty() && !options_.environment.contains(format::checksum(set.name()));
 }
 
+// Several ranks ran one command and ended, and then the stray began with another. It may be a late
+// rank with arguments of its own, or one whose last round failed before it recorded.
+bool Coordinator::may_be_of_next_round(const Launch& launch, const Stray& stray) const {
+  const wire::RingSet& set = part_of(stray).set;
+  if (!launch.takes_rings() || launch.set.rings() < 2 || kind_of(launch.set) != kind_of(set) ||
+      set.command().empty())
+    return false;
+  const Span span = span_of(launch);
+  const std::string command = span.command.value_or("");
+  return !command.empty() && command != set.command() && !runs(launch) &&
+         span.alive_at < stray.began_at + kClocksAgree;
+}
+
+// Whether some host of the launch has gone on to the stray's command.
+bool Coordinator::has_gone_on_to(const Launch& launch, const Stray& stray) const {
+  const wire::RingSet& set = part_of(stray).set;
+  return std::ranges::any_of(launch.members, [&](const auto& entry) {
+    return std::ranges::any_of(crews_.at(entry.first).parts, [&](const Crew::Part& part) {
+      return (part.seats & entry.second.seats).any() && part.set.command() == set.command() &&
+             kind_of(part.set) == kind_of(set);
+    });
+  });
+}
+
 // Without a name, a launch that lacks some rings is over once its processes are, as for a recorder.
 bool Coordinator::may_take(const Launch& launch, const Stray& stray) const {
   const wire::RingSet& set = part_of(stray).set;
@@ -136,6 +163,7 @@ bool Coordinator::may_take(const Launch& launch, const Stray& stray) const {
     }
   }
   if (runs(launch)) return true;
+  if (may_be_of_next_round(launch, stray) && has_gone_on_to(launch, stray)) return false;
   // All of an MPI's processes are alive when one begins, so those were a wrapper's tools.
   if (set.is_of_world() && !launch.set.is_of_world()) return false;
   const Span span = span_of(launch);
