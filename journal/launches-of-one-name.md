@@ -36,6 +36,7 @@ The proof is the master's host, where only one job can have the port.
 | **Look the name up among all addresses of the job's hosts** | Chosen. Only the coordinator asks a name server, and only if two spellings differ |
 
 **What is left.** A coordinator that has restarted knows only the names and first addresses of the hosts that musters
-nominate. For any other master, the spellings and the steps must both differ.
+nominate. For any other master, the spellings must differ, and so must
+[the steps or the commands](bugs/master_that_resolves_to_loopback_mixes_jobs.md).
 Under a repeated port of Hydra's, a program without MPI may still fill the empty
 place of a launch that failed.

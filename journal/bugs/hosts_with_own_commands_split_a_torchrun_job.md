@@ -6,7 +6,7 @@
 
 **Cause** Masters were compared by their spelling, once the commands differed.
 
-**Fix** The coordinator finds [which of the job's hosts each name stands for](../launches-of-one-name.md). Commands no
-longer count.
+**Fix** The coordinator finds [which of the job's hosts each name stands for](../launches-of-one-name.md).
+Commands count only where it finds none.
 
 **Test** `launch/hosts_with_own_commands_split_a_torchrun_job`, and `evidence_test.cc`.

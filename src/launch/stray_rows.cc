@@ -80,7 +80,9 @@ bool ran_together(const Head& one, const Head& other) {
 // For most of the shorter life of their first processes.
 bool lived_together(const Head& one, const Head& other) {
   const auto life_of = [](const Head& head) {
-    return std::chrono::nanoseconds(head.processes(0).life().end().lived_ns());
+    constexpr std::chrono::nanoseconds kStillRuns = std::chrono::years(1);
+    const std::chrono::nanoseconds lived(head.processes(0).life().end().lived_ns());
+    return lived.count() > 0 ? lived : kStillRuns;
   };
   const auto shared = std::min(opening_of(one) + life_of(one), opening_of(other) + life_of(other)) -
                       std::max(opening_of(one), opening_of(other));
@@ -96,8 +98,13 @@ int fit_of(const Head& stray, const Head& own) {
   };
   if (stray.processes().empty() || kind_of(stray) != kind_of(own)) return 0;
   const bool has_same_turn = stray.origin().earlier_namesakes() == own.origin().earlier_namesakes();
-  if (names_one_command(own.origin().launch_name())) return has_same_turn;
-  return 2 * lived_together(stray, own) + (has_same_turn && ran_together(stray, own));
+  if (names_one_command(own.origin().launch_name())) return has_same_turn ? 1 : 0;
+  // Either host may have had no part in an earlier namesake.
+  const bool may_be_earlier =
+      stray.origin().earlier_namesakes() < own.origin().earlier_namesakes() &&
+      opening_of(stray) < opening_of(own);
+  const int by_turn = !ran_together(stray, own) || may_be_earlier ? 0 : has_same_turn ? 2 : 1;
+  return lived_together(stray, own) ? by_turn + 3 : by_turn;
 }
 
 }  // namespace

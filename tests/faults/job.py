@@ -117,6 +117,13 @@ class Job:
             lines.append(f"{shlex.join(words)} < {self.folder / host} &\n")
         return "".join(lines) + f"wait; touch {self.folder}/ended; exit {EXIT_STATUS}\n"
 
+    def keep_launcher_from(self, host):
+        """Or a host whose processes are killed would get new ones, and not be lost."""
+        lines = (self.folder / "launch").read_text().splitlines(keepends=True)
+        draft = self.folder / "launch.new"
+        draft.write_text("".join(line for line in lines if shlex.join(self.site.on(host)) not in line))
+        draft.rename(self.folder / "launch")
+
     def watched(self):
         """Starts a reader that has only the cluster file to go by, and waits until steps are saved."""
         self.trial.wait_until("there is a cluster file", self.file.exists)

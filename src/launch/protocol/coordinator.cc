@@ -293,7 +293,8 @@ void Coordinator::tend(uint32_t number) {
 
   Supervisor& supervisor = *launch.supervisor;
   if (lasting_stores_) lasting_stores_->learn(supervisor.assignment());
-  const bool may_be_killed = doubted_since_ && io_.now() - *doubted_since_ >= kSignalReachesAll &&
+  const bool may_be_killed = doubted_since_ &&
+                             io_.now() - *doubted_since_ >= kGraceAfterSigterm - kMissed &&
                              most_were_warned(*doubted_since_);
   supervisor.on_tick({.ring_set = {},
                       .processes = wire::NONE,

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "launch/protocol/timing.h"
+#include "launch/site/interface.h"
 
 namespace laggard::launch {
 namespace {
@@ -53,6 +54,8 @@ std::optional<std::string> Masters::host_of(const std::string& master) const {
   std::set<std::string> hosts;
   for (const std::string& address : *addresses) hosts.insert(host_called(address));
   hosts.erase("");
+  // A host's own name may stand for a loopback address there.
+  if (hosts.empty()) return host_called(master.substr(0, master.find('.')));
   return hosts.size() == 1 ? *hosts.begin() : "";
 }
 
@@ -65,8 +68,10 @@ bool Masters::differ(const wire::RingSet& one, const wire::RingSet& other) const
   if (!are_known_to_differ(one.master(), other.master())) return false;
   const std::string ones = host_of(one.master()).value_or("");
   const std::string others = host_of(other.master()).value_or("");
-  return ones.empty() || others.empty() ? are_known_to_differ(one.step(), other.step())
-                                        : ones != others;
+  if (!ones.empty() && !others.empty()) return ones != others;
+  return !means_own_host(one.master()) && !means_own_host(other.master()) &&
+         (are_known_to_differ(one.step(), other.step()) ||
+          are_known_to_differ(one.command(), other.command()));
 }
 
 bool are_of_different_launches(const wire::RingSet& one, const wire::RingSet& other,

@@ -29,7 +29,8 @@ class Masters {
   void add_alias(const std::string& host, const std::string& name_or_address);
   // Whether the next function would answer without a look-up that it needs. It starts that.
   bool awaits_look_up(const wire::RingSet& one, const wire::RingSet& other) const;
-  // Where either master is no known host, both the spellings and Slurm's steps must differ.
+  // Where either master is no known host, the spellings must differ, and so must Slurm's steps or
+  // the commands.
   bool differ(const wire::RingSet& one, const wire::RingSet& other) const;
 
  private:

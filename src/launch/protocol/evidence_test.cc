@@ -47,13 +47,14 @@ bool differ(const char* one, const char* other) {
 TEST(Evidence, DifferentMastersPartLaunches) {
   EXPECT_TRUE(differ("n0", "n2"));
   EXPECT_TRUE(differ("n1", "n10"));
+  EXPECT_TRUE(differ("n0.example.org", "n2.example.org"));
   EXPECT_TRUE(differ("192.0.2.1", "192.0.2.12"));
   EXPECT_TRUE(differ("fast-one", "192.0.2.12"));
 }
 
 TEST(Evidence, SpellingsOfOneMasterDoNot) {
-  for (const char* spelling : {"n1", "N1.example.org", "n1-ib", "fast-one", "localhost",
-                               "192.0.2.1", "::1", "172.17.0.1", "slow"})
+  for (const char* spelling :
+       {"n1", "N1.example.org", "n1-ib", "fast-one", "localhost", "192.0.2.1", "::1"})
     EXPECT_FALSE(differ("n1", spelling)) << spelling;
   EXPECT_FALSE(differ("0.0.0.0", "192.0.2.1"));
   EXPECT_FALSE(differ("198.51.100.1", "192.0.2.1"));
@@ -64,6 +65,8 @@ TEST(Evidence, StepsCountOnlyBesideMastersThatCannotBeCompared) {
   EXPECT_FALSE(differ(meeting_at("n1", "1"), meeting_at("fast-one", "2")));
   EXPECT_FALSE(differ(meeting_at("unknown", "1"), meeting_at("unknown", "2")));
   EXPECT_TRUE(differ(meeting_at("n1", "1"), meeting_at("unknown", "2")));
+  for (const char* unknown : {"unknown", "172.17.0.1", "slow"})
+    EXPECT_FALSE(masters_of_a_job().differ(meeting_at("n1"), meeting_at(unknown))) << unknown;
 }
 
 TEST(Evidence, OnlyDifferentSpellingsAwaitTheNameServer) {

@@ -95,8 +95,9 @@ void Supervisor::on_tick(const Circumstances& circumstances) {
 
 bool Supervisor::is_calm() const {
   return !assignment().ending() && !assignment().ended() && !assignment().abandoned() &&
-         !is_outline(assignment()) && !circumstances_.terminated_at && missed_.empty() &&
-         !replacement_place() && (self_.coordinates() || hears_running()) &&
+         !is_outline(assignment()) && !circumstances_.terminated_at &&
+         !circumstances_.may_be_killed && missed_.empty() && !replacement_place() &&
+         (self_.coordinates() || hears_running()) &&
          (watches() ? prober_ && prober_->finds_all_well() : !unanswered_since_);
 }
 

@@ -15,6 +15,7 @@ from lib.batch_jobs import saved_steps, torchrun
 
 def scenario(site):
     site.must("./rsh n0 ip address add 192.0.2.110/24 dev eth0; echo 192.0.2.110 fast-a >> hosts")
+    site.must("mkdir -p met/n0:29500; ln -s n0:29500 met/fast-a:29500")  # Where the stand-ins for torchrun meet.
     site.start_slurm()
     Path("node").write_text(f"""[ $SLURM_LOCALID = 0 ] || exit 0
         exec {torchrun()} --nnodes 2 --node-rank $1 --master-addr $2 --rdzv-id $SLURM_JOB_ID \

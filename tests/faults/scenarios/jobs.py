@@ -39,6 +39,7 @@ SCENARIOS.update({"job_storm": partial(storm, local=False), "job_storm_on_one_ho
 def job_loses_every_spare_host(trial):
     site, job = start(trial)
     for host in trial.draw.sample(SPARE, len(SPARE)):
+        job.keep_launcher_from(host)
         site.destroy(host)
         job.wait_for_repair(host)
     job.says("has moved to")

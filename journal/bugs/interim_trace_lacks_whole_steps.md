@@ -1,0 +1,11 @@
+# The interim trace lacked the last seconds
+
+**Found by** An independent test of the fixes to launches, by a model. No release had this bug.
+
+**How it showed** It had 129 to 142 of 180 whole steps.
+
+**Cause** The coordinator asked the root to save them only on a calm launch's long beat.
+
+**Fix** It asks twice a second in the last 3 s.
+
+**Test** `signals/interim_trace_lacks_whole_steps`.
