@@ -35,6 +35,8 @@ The proof is the master's host, where only one job can have the port.
 | Take rank 0's host | Not built. Two hosts without rank 0 could not be compared |
 | **Look the name up among all addresses of the job's hosts** | Chosen. Only the coordinator asks a name server, and only if two spellings differ |
 
+Seven scripts on torchrun passed once against the real one, which `TORCHRUN` names.
+
 **What is left.** A coordinator that has restarted knows only the names and first addresses of the hosts that musters
 nominate. For any other master, the spellings must differ, and so must
 [the steps or the commands](bugs/master_that_resolves_to_loopback_mixes_jobs.md).

@@ -380,10 +380,12 @@ void HostPlatform::write_interim_trace(const wire::Launch& launch,
 
 void HostPlatform::rescue(const wire::Launch& launch, uint32_t ring_set,
                           std::function<void()> done) {
-  keep_rows(launch, ring_set, [=, this, ranks = ring_sets_.at(ring_set).seen.ranks()] {
+  keep_rows(launch, ring_set, [=, this, seen = ring_sets_.at(ring_set).seen] {
     in_background(
         [=, secret = secret_.path()] {
-          const bool is_whole = salvage::KeptRows(own_rows_folders_of(launch)).rings() >= ranks;
+          const bool is_whole =
+              !seen.running() &&
+              salvage::KeptRows(own_rows_folders_of(launch)).rings() >= seen.ranks();
           launch::say("a launch came after the coordinator's end. {}",
                       is_whole ? write_trace_of(launch, secret).problem()
                                : how_to_complete(launch, launch.out()));

@@ -209,9 +209,13 @@ void HostNode::rescue_orphans(const std::vector<wire::RingSet>& rings) {
     const net::Time asked_at = succession_.stand_in().empty() || terminated_at_
                                    ? welcomed_at_
                                    : std::max(welcomed_at_, net::Time(set.began_ns()));
-    const bool is_due = !set.running() && io_.now() - asked_at >= kKeepRows;
-    has_orphans_ |= !is_rescued(index) && !(set.running() && terminated_at_);
+    const bool may_be_killed = terminated_at_ && io_.now() - *terminated_at_ >= kGraceAfterSigterm;
+    const bool is_due = (!set.running() || may_be_killed) && io_.now() - asked_at >= kKeepRows;
+    if (!set.running() && is_rescued(index) && rescued_early_.erase(index) > 0)
+      orphans_.erase(index);
+    has_orphans_ |= !is_rescued(index);
     if (!is_due || !orphans_.try_emplace(index, false).second) continue;
+    if (set.running()) rescued_early_.insert(index);
     const bool name_is_its_own =
         !set.name().empty() && std::ranges::count(rings, set.name(), &wire::RingSet::name) == 1;
     const uint64_t digest =

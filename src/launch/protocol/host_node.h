@@ -70,6 +70,7 @@ class HostNode final : public net::Node {
   wire::Launch first_;                          // From which the others get their names.
   std::map<uint32_t, bool> orphans_;            // By ring set, whether its rescue is done.
   bool has_orphans_ = false;                    // Some of them have yet to be rescued.
+  std::set<uint32_t> rescued_early_;  // While processes ran, so it is done again at their end.
   std::vector<net::Address> offers_;
   bool offers_more_ = false;  // Than a small launch needs. Other jobs may share the range of ports.
   std::set<uint32_t> given_back_;     // Launches whose addresses may be offered again.
