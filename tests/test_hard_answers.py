@@ -1,8 +1,10 @@
 """Situations that `report` and `stragglers` once got wrong, or still do, with savings worked out by hand."""
 
+import subprocess
+
 import numpy as np
 import pytest
-from under_test import SANITIZED
+from under_test import BUILD, SANITIZED, SOURCE
 
 STILL_OPEN = pytest.mark.xfail(reason="journal/bugs/estimates_that_miss.md")
 
@@ -118,6 +120,37 @@ def test_the_saving_of_weights_is_close_for_load_in_a_small_spot(laggard):
     saved_ns = wall_ns(before) - wall_ns(work(np.searchsorted(weights, weights[-1] * np.arange(4) / 4)))
     remedies = report(laggard, before)["remedies"]
     assert pytest.approx(saved_ns, rel=0.2) in (remedies["weights_ns"], remedies["spot_weights_ns"])
+
+
+def test_dealing_out_fills_the_lightest_rank_first(laggard):
+    work = noisy(np.tile(np.array([100.0, 100, 50, 5])[:, None], (200, 1, 1)))
+    told = report(laggard, work)
+    saved_ns = sum(finding["dealt_out_ns"] or finding["lost_ns"] for finding in told["findings"])
+    assert saved_ns == pytest.approx(wall_ns(work) - 1e6 * work.mean(1).sum(), rel=0.2)
+
+
+@pytest.mark.xfail(reason="journal/load-goes-on-elsewhere.md")
+def test_a_front_that_is_one_rank_wide_makes_no_stalls(laggard):
+    step, rank = np.ogrid[:128, :64]
+    assert laggard.json("stragglers", trace(laggard, noisy(20 + 80.0 * (step // 2 == rank))[:, :, None])) == []
+
+
+@pytest.mark.xfail(reason="journal/bugs/turns_with_no_queue_go_unnamed.md")
+@pytest.mark.parametrize("name", ["between_barriers", "at_a_lock_in_ticks"])
+def test_turns_with_no_queue_are_named(laggard, name):
+    [told] = laggard.json("report", SOURCE / f"tests/bugs/lib/traces/four_ranks_{name}.lag")
+    assert "turns" in [finding["kind"] for finding in told["findings"]]
+
+
+@pytest.mark.xfail(reason="journal/bugs/stall_after_a_set_up_goes_unnamed.md")
+@pytest.mark.skipif(not (BUILD / "clocked_trace").exists(), reason="the benchmarks were not built")
+def test_a_stall_of_one_tick_is_listed(laggard):
+    work = np.full((200, 4), 310_000_000)
+    work[100] = [0, 320_000_000, 0, 0]
+    np.save(laggard.folder / "t.npy", np.stack([work, 320_000_000 - work], 2))
+    subprocess.run([BUILD / "clocked_trace", "t.npy", "--out", "t.lag", "--region-names", "solve,wait",
+                    "--wait-regions", "wait", "--tick-ns", "320000000"], cwd=laggard.folder, check=True)
+    assert [stall["ranks"] for stall in laggard.json("stragglers", "t.lag")] == [[1]]
 
 
 def test_a_stall_from_the_first_step_is_listed_in_a_short_run(laggard):

@@ -84,6 +84,16 @@ MENDED = {
     "a slowdown that is another's stalls": (9500993, "saving: Slowdown"),
     "the wall time without a clock": (9200357, "wall time"),
     "a better interval in widened windows": (9500147, "no other interval"),
+    "ranks that end apart, in ticks": (9200093, "saving: Overloaded"),
+    "a slow transfer in the next wait": (9400527, "saving: Slow communication"),
+    "the stages of a pipeline": (731000017, "pipelines"),
+    "lasting differences beneath delays in a wait, in ticks": (731000072, "saving: Lasting differences"),
+    "a slow host that hides a link for a spell": (731000103, "saving: dealt out"),
+    "a stop on a path": (731000161, "heavy ranks"),
+    "the size of stalls on a few ranks, in ticks": (731000238, "size of stalls"),
+    "quick load in a region that seldom runs": (731000272, "unsavable"),
+    "a slow host inside a heavy stage": (731000297, "slow in all regions"),
+    "a late start that is none": (9401106, "began later"),
 }
 OPEN = {
     "another wall time without a clock": (7300307, "wall time"),
@@ -91,22 +101,12 @@ OPEN = {
     "weights in ticks": (9200208, "saving: fixed weights"),
     "weights where a phase is not seen": (9200577, "saving: fixed weights"),
     "rebalancing of load that comes and goes": (9200314, "saving: rebalancing"),
-    "ranks that end apart, in ticks": (9200093, "saving: Overloaded"),
     "ranks that end apart, with a clock": (9200498, "saving: Untimed work"),
     "weights that save a little": (9200987, "weights save nothing"),
     "the cost of imbalance above a hidden transfer": (9500586, "cost of imbalance"),
-    "a slow transfer in the next wait": (9400527, "saving: Slow communication"),
     "the peers of parts in turn": (9500838, "the others' time"),
-    "the stages of a pipeline": (731000017, "pipelines"),
     "who has a slow link": (731000035, "slow communication"),
-    "lasting differences beneath delays in a wait, in ticks": (731000072, "saving: Lasting differences"),
-    "a slow host that hides a link for a spell": (731000103, "saving: dealt out"),
-    "a stop on a path": (731000161, "heavy ranks"),
-    "the size of stalls on a few ranks, in ticks": (731000238, "size of stalls"),
     "teams that never meet, in widened windows": (731000258, "saving: Overloaded"),
-    "quick load in a region that seldom runs": (731000272, "unsavable"),
-    "a slow host inside a heavy stage": (731000297, "slow in all regions"),
-    "a late start that is none": (9401106, "began later"),
 }
 
 
@@ -128,7 +128,6 @@ def test_the_reports_estimates_hold_in_hard_programs(seed, kind):
     assert not is_false(seed, kind)
 
 
-@pytest.mark.xfail(reason="journal/bugs/estimates_that_miss.md")
 def test_no_sound_link_is_called_slow():
     marks = score.mark(732000029, LAGGARD, WRITER, commands=["report"], counts=True)
     assert "sound hardware blamed" not in dict(marks.false)

@@ -41,11 +41,12 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [second_hang_waits_in_a_tight_budget](second_hang_waits_in_a_tight_budget.md): In a tight budget, a hang can be saved later than after 6 s.
 - [short_stops_lose_their_name](short_stops_lose_their_name.md): A short stop of a rank is a stall with no reason.
 - [signal_for_run_alone_is_late_or_lost](signal_for_run_alone_is_late_or_lost.md): A signal for `run` alone comes 0.1 s late, and SIGKILL or SIGSTOP not at all.
+- [slow_host_among_even_ranks_goes_unnamed](slow_host_among_even_ranks_goes_unnamed.md): A slow host with less work is not found if the other ranks have equally many cells.
 - [slowed_function_gets_less](slowed_function_gets_less.md): A small function that grows for some seconds can get well under its added time.
-- [stall_after_a_set_up_goes_unnamed](stall_after_a_set_up_goes_unnamed.md): A stall after a set-up goes unnamed.
 - [static_recorder_drops_a_plug_ins_regions](static_recorder_drops_a_plug_ins_regions.md): A static recorder dropped a plug-in's regions.
 - [steps_lose_their_bound](steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
 - [subtotal_column_is_counted_twice](subtotal_column_is_counted_twice.md): Subtotal column is counted twice.
+- [time_added_at_the_end_is_running_on](time_added_at_the_end_is_running_on.md): A time that rank 0 adds after its last step is told as that rank running on alone.
 - [tracer_uses_up_the_process_limit](tracer_uses_up_the_process_limit.md): The tracer's processes count towards the user's `ulimit -u`.
 - [turns_with_no_queue_go_unnamed](turns_with_no_queue_go_unnamed.md): Turns in every step get no finding if no wait shows their queue.
 - [two_disks_lost](two_disks_lost.md): Saved windows vanish when a second disk is lost before the first has recovered.
@@ -633,10 +634,13 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [checkpoints_in_ticks_are_told_as_growth](checkpoints_in_ticks_are_told_as_growth.md): In ticks, a regular checkpoint was imbalance that grows, or still several findings.
 - [checkpoints_in_ticks_fall_apart](checkpoints_in_ticks_fall_apart.md): In ticks, one rank's regular checkpoint was five or six findings.
 - [commented_out_region_is_counted](commented_out_region_is_counted.md): A region whose rows are all commented out is counted in silence.
+- [count_of_one_rank_blames_anothers_hardware](count_of_one_rank_blames_anothers_hardware.md): A count that only rank 0 states makes another rank "Slower", and is given the cost of all work.
 - [coupled_regions_balance](coupled_regions_balance.md): In a coupled run, `diff` and the report's JSON compared a region's ranks with those that never enter it.
 - [data_stalls_waited_for_in_step_time](data_stalls_waited_for_in_step_time.md): Rare long stalls get an all-clear if the others wait inside their work.
 - [day_and_night_priced_at_nothing](day_and_night_priced_at_nothing.md): Of two sets that are heavy in turn, fixing one saved next to nothing.
+- [death_in_lost_steps_makes_another_the_first](death_in_lost_steps_makes_another_the_first.md): A death in lost steps makes another the first.
 - [death_makes_a_constant_load_move](death_makes_a_constant_load_move.md): A death made a constant load seem to move.
+- [decoding_error_is_idle_after_finishing](decoding_error_is_idle_after_finishing.md): Without a clock, the error of decoding lengthens the run and is told as "idle after finishing".
 - [diff_averages_a_first_gap](diff_averages_a_first_gap.md): `diff` prices a first gap at the average, though the clock knows its length.
 - [diff_by_time_is_always_same](diff_by_time_is_always_same.md): `diff` gave verdicts on totals that were only the length of what was read.
 - [diff_calls_a_run_slower_than_its_trace_of_1_4](diff_calls_a_run_slower_than_its_trace_of_1_4.md): Diff calls a run slower than its trace of 1.4.
@@ -654,7 +658,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [drift_blamed_twice](drift_blamed_twice.md): Drifting ranks were named again as "the heaviest of the rest".
 - [early_finisher_freezes_groups](early_finisher_freezes_groups.md): One rank's finish freezes the groups, and stops their copies.
 - [early_finisher_is_the_worst_straggler](early_finisher_is_the_worst_straggler.md): A rank that finishes early is listed as the worst straggler.
+- [early_finishers_lose_their_nature](early_finishers_lose_their_nature.md): Of a host that finishes early, `report` cannot tell more work from a slower machine, though the counts do.
 - [early_teams_are_outside_any_region](early_teams_are_outside_any_region.md): Teams that were done earlier than the slowest were "outside any region".
+- [empty_ranks_make_half_the_others_heavy](empty_ranks_make_half_the_others_heavy.md): Beside a few empty ranks, a finding says that ranks took 21% longer for 1.05 times the cells at the same cost.
 - [even_counts_cost_nothing](even_counts_cost_nothing.md): The exported cost of a count is zero if all ranks have equally many.
 - [even_load_is_told_as_growing](even_load_is_told_as_growing.md): A rank that was evenly slow was told as imbalance that grows and falls back.
 - [export_of_many_regions_does_not_replay](export_of_many_regions_does_not_replay.md): The CSV export of a trace with over 256 regions does not replay.
@@ -664,6 +670,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [final_output_counts_as_work_of_all](final_output_counts_as_work_of_all.md): One rank's output after the others had finished was booked as the work of all.
 - [finish_leaves_half_heavy](finish_leaves_half_heavy.md): Light ranks were named in an overload because they completed a pattern.
 - [finish_makes_stalls_of_the_rest_in_ticks](finish_makes_stalls_of_the_rest_in_ticks.md): In ticks, steady ranks were listed as stalled once another had finished.
+- [finished_group_gets_anothers_hang](finished_group_gets_anothers_hang.md): `report --group` gives a group that had finished the hang of another group.
 - [finished_group_has_a_slowdown](finished_group_has_a_slowdown.md): `report --group` called the life of a group that ends early a slowdown.
 - [finished_group_makes_the_other_slow](finished_group_makes_the_other_slow.md): After one group had finished, the other was a "slow group".
 - [finished_group_stands_still](finished_group_stands_still.md): A report on steps after a group's end invents a standstill.
@@ -678,17 +685,20 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [group_takes_all_cost](group_takes_all_cost.md): Savings of 288 s and 136 s stood beside an imbalance of 327 s.
 - [growing_group_figure_of_its_end](growing_group_figure_of_its_end.md): A group that slows steadily was given the figure of its end for the whole span.
 - [halves_that_swap_have_no_pattern](halves_that_swap_have_no_pattern.md): Two halves that are heavy in turn lost 30% of the run to "no pattern".
+- [hang_in_polls_has_no_finding](hang_in_polls_has_no_finding.md): A hang has no finding if the other ranks wait by polling.
 - [hang_in_steps_gets_an_all_clear](hang_in_steps_gets_an_all_clear.md): A job that hung after its last step got an all-clear.
 - [heavy_ranks_finish_invents_an_overload](heavy_ranks_finish_invents_an_overload.md): When heavy ranks finished, all others were called overloaded from then on.
 - [hiccup_of_the_others_hides_a_stall](hiccup_of_the_others_hides_a_stall.md): Among few ranks, a long stall can go unlisted if most ranks are held up near its edge.
 - [identical_ranks_blamed](identical_ranks_blamed.md): Sixteen ranks with identical times had ten "overloaded" ones.
 - [idle_rank_counted_twice](idle_rank_counted_twice.md): With an idle rank, the same waiting was both a finding and "a further" loss.
+- [idle_server_makes_a_killed_run_a_hang](idle_server_makes_a_killed_run_a_hang.md): A sound run in ticks that meets its time limit is called a hang, if one rank was idle.
 - [imbalance_may_cost_nothing_beside_a_sure_saving](imbalance_may_cost_nothing_beside_a_sure_saving.md): The imbalance might have cost nothing, above a finding that surely saved 12%.
 - [joint_lag_vanishes_from_its_regions](joint_lag_vanishes_from_its_regions.md): `stragglers --regions` misses a stall that is part of a lag in several regions.
 - [land_tiles](land_tiles.md): An ocean with land lost 34% to imbalance that never changes, and got "No process or host stands out".
 - [larger_periodic_output_called_stragglers](larger_periodic_output_called_stragglers.md): Regular checkpoints were listed as stalls beside smaller output.
 - [last_stage_is_worth_its_whole_head](last_stage_is_worth_its_whole_head.md): A balanced pipeline's last stage is worth all the time of its extra region.
 - [lasting_differences_at_scale](lasting_differences_at_scale.md): At 32,768 ranks, lasting differences of 6% were "no pattern".
+- [lasting_load_of_a_periodic_region_is_called_noise](lasting_load_of_a_periodic_region_is_called_noise.md): Lasting differences in a region that runs every tenth step are called noise.
 - [late_output_dated_from_step_0](late_output_dated_from_step_0.md): Periodic work that begins late or stops early was told as lasting the whole run.
 - [late_spell](late_spell.md): Two causes at one time were joined into one false claim.
 - [long_regrids_hide_the_growth_in_ticks](long_regrids_hide_the_growth_in_ticks.md): In ticks, growth until a long regrid was only uneven steps.
@@ -703,12 +713,14 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [one_stop_hides_untimed_work](one_stop_hides_untimed_work.md): Any stop or lost core hid untimed work.
 - [outage_is_told_as_damage](outage_is_told_as_damage.md): Stores that fell silent during an analysis were told as damage.
 - [output_in_three_regions_called_stragglers](output_in_three_regions_called_stragglers.md): Regular output that runs through three regions fills the list of stragglers.
+- [overload_in_long_steps_is_told_as_late_stalls](overload_in_long_steps_is_told_as_late_stalls.md): In ticks, a rank that is 20% overloaded in every step of a second is told as stalls, at half their cost.
 - [own_lost_core_hides_a_spell](own_lost_core_hides_a_spell.md): A rank's spell of overload is missed if it loses its core at about that time.
 - [own_stop_hides_untimed_work](own_stop_hides_untimed_work.md): A rank's stop inside a region hid its own untimed work.
 - [parallel_pack_called_taking_turns](parallel_pack_called_taking_turns.md): A routine that all ranks run at once is said to run one after another.
 - [peers_time_after_deaths_is_wrong](peers_time_after_deaths_is_wrong.md): A finding compared ranks with a dead one.
 - [pipeline_in_ticks_is_slow_communication](pipeline_in_ticks_is_slow_communication.md): In ticks, a sweep from rank to rank was slow communication, or no finding.
 - [quick_team_is_called_overloaded](quick_team_is_called_overloaded.md): In ticks, a team that never waits and finishes first is called overloaded.
+- [rank_0s_output_is_blamed_on_its_hardware](rank_0s_output_is_blamed_on_its_hardware.md): With a count of cells, rank 0's output is told as slower cells and blamed on the hardware.
 - [rank_blocked_in_finalize_is_said_to_work](rank_blocked_in_finalize_is_said_to_work.md): A rank that was blocked in MPI_Finalize was said to work.
 - [rank_that_reads_the_input_is_a_slow_group](rank_that_reads_the_input_is_a_slow_group.md): A rank that read the input was called a slow group.
 - [rank_that_stops_is_not_the_one_that_left](rank_that_stops_is_not_the_one_that_left.md): A rank that ended the job with STOP seemed to have got furthest.
@@ -719,6 +731,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [report_crashes_on_empty_steps](report_crashes_on_empty_steps.md): `report` died of SIGSEGV if half of the steps recorded no time.
 - [report_crashes_on_two_components](report_crashes_on_two_components.md): `report` died of SIGSEGV on some runs whose halves have regions of their own.
 - [report_of_an_ensemble_takes_minutes](report_of_an_ensemble_takes_minutes.md): The report of 2,048 groups took minutes.
+- [report_of_ends_in_a_window_invents_imbalance](report_of_ends_in_a_window_invents_imbalance.md): If heavy ranks stay while others end inside a widened window, the report's lower bound of the imbalance is false.
 - [report_samples_miss_who_is_slow](report_samples_miss_who_is_slow.md): At 32,768 ranks the report misstated who was slow, and for how long.
 - [same_cost_each_is_not_the_same](same_cost_each_is_not_the_same.md): "At the same cost each" was said of costs that differ.
 - [saving_hides_what_it_needs](saving_hides_what_it_needs.md): A saving does not say that it needs other fixes first.
@@ -740,6 +753,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [small_pipeline_gets_an_all_clear](small_pipeline_gets_an_all_clear.md): A sweep over fewer than eight ranks got no finding.
 - [small_shares_of_many_hide_a_regions_imbalance](small_shares_of_many_hide_a_regions_imbalance.md): Many ranks' small shares of a region hid the imbalance of the few that work there.
 - [staggered_ends_priced_at_half](staggered_ends_priced_at_half.md): Ranks that finish at different times were priced at half.
+- [stall_after_a_set_up_goes_unnamed](stall_after_a_set_up_goes_unnamed.md): A stall after a set-up goes unnamed.
 - [stall_before_a_finish_unlisted](stall_before_a_finish_unlisted.md): A stall that falls back just before its rank finishes is not listed.
 - [stall_from_step_0_unlisted](stall_from_step_0_unlisted.md): A stall in the first 20 steps was not listed.
 - [stall_in_short_step_missed](stall_in_short_step_missed.md): A threefold stall was not listed if the steps around it were longer for every rank.
@@ -759,10 +773,13 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [three_random_stalls_make_a_period](three_random_stalls_make_a_period.md): Three random stalls at even distances became periodic work.
 - [throughout_with_holes_in_ticks](throughout_with_holes_in_ticks.md): In ticks, a rank that was slow half of the time was slow "throughout".
 - [ticks_of_an_end_are_called_steps](ticks_of_an_end_are_called_steps.md): The tick of an end was called a step.
+- [time_limit_in_an_output_is_a_hang_in_ticks](time_limit_in_an_output_is_a_hang_in_ticks.md): In ticks, a time limit that falls into an ordinary output is called a hang.
+- [time_limit_in_an_output_is_a_hang_over_budget](time_limit_in_an_output_is_a_hang_over_budget.md): In a tight budget, a time limit that falls into an ordinary output is called a hang.
 - [totals_said_to_change_within_steps](totals_said_to_change_within_steps.md): The imbalance in a trace of one step is said to change within a few steps.
 - [turns_of_a_few_writers_counted_twice](turns_of_a_few_writers_counted_twice.md): Output in turn was also a slowdown in the barrier.
 - [two_first_deaths_hide_who_died_first](two_first_deaths_hide_who_died_first.md): Two first deaths hid who died first.
 - [uneven_checkpoint_is_called_noise](uneven_checkpoint_is_called_noise.md): A checkpoint whose size grows with the rank was told as noise.
+- [untimed_end_gets_an_all_clear](untimed_end_gets_an_all_clear.md): `report` says that a run of 7 s took 2 s and was well balanced, if it ends outside every region.
 - [untimed_invented](untimed_invented.md): At the fifth rung, the report invented time outside any region.
 - [untimed_set_up_is_a_standstill](untimed_set_up_is_a_standstill.md): In ticks, one rank's untimed set-up was a standstill.
 - [untimed_work_among_many_is_turns](untimed_work_among_many_is_turns.md): Among many ranks, waiting for one rank's untimed work was called turns.

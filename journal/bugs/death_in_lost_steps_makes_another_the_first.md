@@ -8,6 +8,6 @@
 **Cause** `note_lost_ends` (`src/tree/root/block_ends.cc`) lists the departure without a time, and readers choose the
 first death among those that have one.
 
-**Fix** Not mended yet.
+**Fix** A death without a time is told first, "at a time that was lost", if a saved step lies between it and the first death that has one.
 
 **Test** `tests/bugs/stores/death_in_lost_steps_makes_another_the_first.py`.

@@ -4,8 +4,8 @@
 
 **How it showed** Ranks 12-15 have twice the cells and take twice the time, until they finish after 100 steps of 300. Their finding has no `nature` and no word of the cells. A rank that took twice as long for the same cells gets "Overloaded ... move some of that work".
 
-**Cause** Not traced. `reason_of` in reasons.cc keeps only ranks that stay to the last plane of the claim. This comes from reading the code.
+**Cause** The peers of a finding were the ranks that no finding names, and "Running on alone" named all the others.
 
-**Fix** It is still open.
+**Fix** Ranks that only ran on remain peers.
 
 **Test** `tests/bugs/counts/early_finishers_lose_their_nature.py`.

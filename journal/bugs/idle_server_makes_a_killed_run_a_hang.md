@@ -4,8 +4,8 @@
 
 **How it showed** Three ranks go through `solve` and `mix` 30 times a second, while an I/O server waits for their next output. All are killed after 7 s. `report` says "Hang: ranks 1-3 did not come out of solve from 0:00.042 on ... Fixing it would save" 100%. A slow rank that still steps while the others wait in their last barrier gets the same sentence.
 
-**Cause** `hung_for_ns` in hang.cc looks only at the ranks that wait. It does not ask whether the others had made calls meanwhile, though the whereabouts and the ticks both show it. This comes from reading the code.
+**Cause** `hung_for_ns` in hang.cc looks only at the ranks that wait. It does not ask whether the others had made calls meanwhile, though the whereabouts and the ticks both show it.
 
-**Fix** It is still open.
+**Fix** In ticks, there is no hang if all ranks that do not wait entered their regions within the last second. That does not hold for sampled functions, between which an endless loop may pass. An endless loop through marked regions is now told as uneven work, since nothing sets it apart from progress.
 
 **Test** `tests/bugs/report/idle_server_makes_a_killed_run_a_hang.py`.

@@ -4,8 +4,8 @@
 
 **How it showed** Rank 0 alone writes output every ten steps. The finding has the `nature` `slower`: "It had 1.00 times the cells, and took 101 us for each against 0 ns. ... Next, see whether that follows the hardware". The exported costs give that sound rank the speed 0.69.
 
-**Cause** `fit` takes the mean over all ranks for the fixed cost of a region that only one rank enters, and `without_needless_fixed_part` then gives that to the only count. `reason_of_slowness` takes any such cost for a bearing. This comes from reading the code.
+**Cause** `fit` takes the mean over all ranks for the fixed cost of a region that only one rank enters, and `without_needless_fixed_part` then gives that to the only count. `reason_of_slowness` takes any such cost for a bearing.
 
-**Fix** It is still open.
+**Fix** A count can own a region's time only if the middle one of the ranks with many units spends time there.
 
 **Test** `tests/bugs/counts/rank_0s_output_is_blamed_on_its_hardware.py`.

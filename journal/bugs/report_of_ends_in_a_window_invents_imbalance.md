@@ -4,8 +4,8 @@
 
 **How it showed** Eight ranks have equal work in every step. Six finish after 100 steps, and the other two take over their work. With that inside a widened window, `report` says that "the true imbalance is at least" many times what the same timings have at full detail, and its wall time is too short. `diff` of the two traces has the right total.
 
-**Cause** `ranks_in_mean` divides a window's sum by the ranks of its average step, which holds only if its steps are alike. `diff` was mended for that, and the report was not. This comes from reading the code.
+**Cause** `ranks_in_mean` divides a window's sum by the ranks of its average step, which holds only if its steps are alike. `diff` was mended for that, and the report was not.
 
-**Fix** It is still open.
+**Fix** `report` shares the measure of `diff`: the ranks that stayed longest have the window's true length, and that gives the number by which its sums are divided. It is decoded, so it counts only if it differs by over 6% from the count by steps. The viewer, `windows` and Python still go by steps.
 
 **Test** `tests/bugs/finished_ranks/report_of_ends_in_a_window_invents_imbalance.py`.

@@ -4,8 +4,8 @@
 
 **How it showed** One host of eight takes twice as long for a cell, and a balancer has given it half as many. If the other ranks' cells differ by 3%, `report` has "Slow host with less work" in 8 runs of 8. If they differ by 0.5% or less, as after any good partition, it has no finding in 16 of 16. The exported costs do have that speed.
 
-**Cause** The cost of even cells is marked in `unsure_ns`, and `reason_of_slowness` then gives no reason for ranks that have fewer. That has not been traced further. This comes from reading the code.
+**Cause** With even cells on all other ranks, only that host could show whether time depends on the cells, and it takes as long with half as many.
 
-**Fix** It is still open.
+**Fix** It is still open. A sound host with half as many of a count that costs nothing leaves the very same values, so dropping the test of `unsure_ns` would blame sound hardware.
 
 **Test** `tests/bugs/counts/slow_host_among_even_ranks_goes_unnamed.py`.

@@ -4,8 +4,8 @@
 
 **How it showed** Four ranks take 100 steps of 20 ms and finish together. Just before, rank 0 adds 1.5 s that it measured on its GPU. `report` says "30% idle after finishing" and "rank 0 ran on for 1.50 s after the others had finished ... Fixing it would save 916 ms (40%)". By the clock that step took no time.
 
-**Cause** Not traced. That step seems to get the length of its regions, and the whole run is then scaled down to the clock. This comes from reading the code.
+**Cause** The added time makes the regions hold more than the clock, so the run is explained by its sums and then scaled down as a whole. The last step thus gets a length that it never had.
 
-**Fix** It is still open.
+**Fix** It is still open, and was not tried. Each step would have to be scaled to its own length.
 
 **Test** `tests/bugs/report/time_added_at_the_end_is_running_on.py`.

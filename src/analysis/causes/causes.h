@@ -62,6 +62,9 @@ Causes find_slow_ranks(const Replay& replay);
 Causes find_plain_spells(const Replay& replay, std::span<const Cause> known);
 // In ticks, the delays of one rank that pass from neighbour to neighbour.
 Causes find_source_of_delays(const Replay& replay);
+// In ticks far shorter than a step, an overloaded rank is ahead only at each step's end. If that is
+// about as often as ranks wait, this makes one overload of its stalls. All must have been put back.
+void join_lags_of_every_step(const Replay& replay, std::vector<Cause>& causes);
 // Stalls on any ranks, in ticks so short that a step takes up to `reach` on either side of one.
 Causes find_stalls_across_ticks(const Replay& replay, size_t reach, bool load_moves);
 // Two groups that work one after another.

@@ -108,6 +108,7 @@ Selection select_causes(Replay& replay) {
   admit_differences(replay, causes);
   admit_all(find_remainder(replay, causes));
   for (const Cause& cause : causes) replay.put_back(cause);
+  join_lags_of_every_step(replay, causes);
   confirm(replay, causes);
   return selection;
 }

@@ -6,6 +6,7 @@
 #include "analysis/causes/causes.h"
 #include "analysis/patterns/statistics.h"
 #include "analysis/sample/passed_delays.h"
+#include "analysis/sample/ticks.h"
 
 namespace laggard::analysis {
 namespace {
@@ -188,6 +189,55 @@ Causes find_source_of_delays(const Replay& replay) {
     values[0] = std::min<float>(values[0], mean(replay.read(plane, column, found->others)));
   });
   return {cause};
+}
+
+void join_lags_of_every_step(const Replay& replay, std::vector<Cause>& causes) {
+  const auto is_lag = [&](const Cause& cause) {
+    const Finding& of = cause.finding;
+    return (of.kind == Kind::kStalls || of.kind == Kind::kOverloaded) && of.ranks.size() == 1 &&
+           of.column && !is_wait(replay.trace, *of.column) &&
+           (of.shape == Shape::kScattered || of.shape == Shape::kPeriodic) &&
+           of.touched_steps <= kYardstickQuantile * replay.counted_steps();
+  };
+  const auto first = std::ranges::find_if(causes, is_lag);
+  if (first == causes.end() || !replay.series.in_ticks() || !replay.sample.whole()) return;
+  const Finding lag = first->finding;
+  const size_t column = lag.column.value();
+  const std::vector<double> leads_ns =
+      replay.by_plane([&, others = others_than(*first->peers, lag.ranks)](size_t plane) {
+        const std::span<const float> line = replay.recorded.line(plane, column);
+        return line[lag.ranks[0]] - median(gather(line, others));
+      });
+  const auto lags = query::ranges_of(filtered(replay.all_planes(), [&](size_t of) {
+    return 2 * leads_ns[of] * replay.moment(of).steps.count > replay.moment(of).wall_ns;
+  }));
+  // Ticks in which nobody waits at all lie inside a step.
+  const auto has_a_wait = [&, all = replay.trace.columns_of_kind(RegionKind::kWait)](size_t plane) {
+    return std::ranges::any_of(all, [&](size_t of) { return replay.load(plane, of).max_ns > 0; });
+  };
+  const size_t steps = query::ranges_of(filtered(replay.all_planes(), has_a_wait)).size();
+  const double excess_ns = dot(leads_ns, replay.weights());
+  // A region that the peers hardly run is a chore, such as output.
+  if (steps <= kMostCauses || excess_ns <= 0 || excess_ns > replay.series.regions[column].mean_ns ||
+      std::min(lags.size(), steps) < kNearlyAll * std::max(lags.size(), steps))
+    return;
+
+  Cause cause = new_cause(replay,
+                          {.ranks = lag.ranks,
+                           .column = column,
+                           .excess_ns = excess_ns / replay.counted_steps(),
+                           .work_ns = replay.series.work.mean_ns / replay.series.saved_steps,
+                           .lost_ns = excess_ns},
+                          first->peers, {lag.ranks, {}, {column}});
+  cause.sharers = cause.peers->ranks.size();
+  cause.excess_ns = cause.stalled_ns = excess_ns;
+  replay.measure(cause.removals[0], [&](size_t plane, size_t, std::span<float> values) {
+    values[0] = std::min<float>(values[0], replay.yardstick_ns(plane, column, *cause.peers));
+  });
+  std::erase_if(causes, [&](const Cause& of) {
+    return is_lag(of) && of.finding.ranks == lag.ranks && of.finding.column == column;
+  });
+  causes.push_back(std::move(cause));
 }
 
 Causes find_plain_spells(const Replay& replay, std::span<const Cause> known) {

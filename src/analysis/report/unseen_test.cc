@@ -44,6 +44,13 @@ query::Trace hung(bool has_left) {
       .open();
 }
 
+TEST(Unseen, ALagAtTheEndOfEachLongStepIsAnOverload) {
+  const Answer answer(
+      Program(8, 15).add({"solve"}, some({2, 1}, 1200, 1000)).barrier().trace_in_ticks(80));
+  ASSERT_THAT(answer.kinds(), ElementsAre(Kind::kOverloaded));
+  EXPECT_GT(answer.finding().saving().most_ns, 2.7e9);
+}
+
 // Four even ranks end 60 steps of 40 ms, and are killed so much later.
 query::Trace killed_after_steps(int64_t ms, std::vector<Whereabouts> places) {
   constexpr int64_t kDone = 60;

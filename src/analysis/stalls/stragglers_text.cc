@@ -96,7 +96,7 @@ std::vector<std::string> describe_limits(const Stragglers& found) {
   }
   if (found.ticks > 0) {
     sentences.push_back(
-        fmt::format("In {} of the clock, a stall cannot be found unless it fills two or more.",
+        fmt::format("In {} of the clock, a stall cannot be found unless it is as long as two.",
                     count_text(found.ticks, "tick")));
   }
   if (found.overfull_steps > 0) {

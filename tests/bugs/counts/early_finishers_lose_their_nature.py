@@ -8,7 +8,7 @@ move some of that work".
 Promise: C5, docs/counts.md: `nature` is null only if the counts explain 30 to 70% of the excess, or have no
 bearing.
 Trigger: those ranks finish early. With CONTROL=1 they do not.
-Cause: Not traced. `reason_of` in reasons.cc keeps only ranks that stay to the last plane of the claim.
+Cause: The peers of a finding were the ranks that no finding names, and "Running on alone" named all the others.
 """
 import numpy as np
 

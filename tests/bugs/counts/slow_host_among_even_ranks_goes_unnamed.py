@@ -8,8 +8,8 @@ any good partition, it has no finding in 16 of 16. The exported costs do have th
 Promise: C6, docs/counts.md: "a host that takes at least 15% longer for each unit, and that a balancer has given
 less".
 Trigger: even cells. With CONTROL=1 they differ by 3%.
-Cause: The cost of even cells is marked in `unsure_ns`, and `reason_of_slowness` then gives no reason for ranks that
-have fewer. That has not been traced further.
+Cause: With even cells on all other ranks, only that host could show whether time depends on the cells, and it takes
+as long with half as many.
 """
 import numpy as np
 

@@ -8,8 +8,8 @@ cost "with the time after processes had finished". With 40 steady regions and no
 Promise: A2, docs/reading.md: without a clock the wall time is "the processes' own sums"; `finished` is time "after
 a process's own end".
 Trigger: more than ten ranks, so that values are not exact. CONTROL=1 has ten.
-Cause: The wall time seems to be the largest of the ranks' decoded sums, and `take_account` books all that passes
-the mean as `finished`, even within the error bound.
+Cause: Without a clock the run lasts as long as its longest decoded rank, less a fixed 0.5%. One long step has an
+error of up to 2%, which nothing averages out.
 """
 import numpy as np
 

@@ -8,8 +8,8 @@ came in 24 of 40 draws, of 8 or 64 ranks.
 
 Promise: A3, docs/reading.md: "Every claim is measured on the values first".
 Trigger: the period. CONTROL=1 spreads the same work over all steps.
-Cause: Not traced. If no heavy set of ranks is split off, what is left seems to be worded as `kNoise` without a test
-in that region.
+Cause: Lasting differences were priced by one weight for each phase, which does harm in the steps that skip the
+region. And the test for noise looked at all steps, nine in ten of which had only noise.
 """
 import numpy as np
 

@@ -9,8 +9,8 @@ the start, and costs 3 s.
 Promise: A3, A8, docs/reading.md: in ticks the range "reaches from ranks that seldom meet to ranks that meet in
 every tick".
 Trigger: the clock cuts the run. CONTROL=1 marks the steps.
-Cause: Not traced. The finding begins where the ticks double to 80 ms, so each lag seems to count as a stall once it
-fills only two or three.
+Cause: All ranks fill the ticks alike until a step's end, so the lag shows as a few scattered ticks. Those that the
+search for stalls took were priced by what stood above their own low band.
 """
 from lib.programs import verdict
 from lib.sleepers import findings, traces

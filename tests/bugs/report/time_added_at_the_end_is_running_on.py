@@ -7,8 +7,8 @@ would save 916 ms (40%)". By the clock that step took no time.
 
 Promise: A2, docs/reading.md: `finished` is exact with a clock.
 Trigger: the added time. CONTROL=1 has none.
-Cause: Not traced. That step seems to get the length of its regions, and the whole run is then scaled down to the
-clock.
+Cause: The added time makes the regions hold more than the clock, so the run is explained by its sums and then
+scaled down as a whole. The last step thus gets a length that it never had.
 """
 from lib.programs import CONTROL, verdict
 from lib.sleepers import findings, traces

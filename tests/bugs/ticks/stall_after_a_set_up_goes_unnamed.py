@@ -3,7 +3,7 @@
 
 Promise: B3 (a lag of 3x for 200 ms stays visible).
 Trigger: that set-up, which turns the run to ticks for some seconds. CONTROL=1 has a set-up of 1 s.
-Cause: the stall lies in ticks of 80 ms, and is found only if it fills two of them.
+Cause: the stall lies in ticks of 80 ms, and was found only if it filled two of them.
 """
 from lib.programs import CONTROL, verdict
 from lib.input_reader import answer, trace
