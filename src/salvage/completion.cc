@@ -120,12 +120,20 @@ class Closer {
 
   // As store::GoOn.
   bool go_on(store::LogWriter& log, bool is_vouched_for) {
+    const size_t sealed_ranks = rows().rings();
     rows().keep_to(marks_of(log, run_, cluster_));
     const bool covers_all = covers_all_lives(rows(), log);
     flaw_ = needed_but_unread(rows(), covers_all);
     if (!flaw_.empty() && (is_final_ || !log.last_saved())) {
       throw Error("run {} stays open, because some of its rows could not be read: {}. Try again",
                   run_, flaw_);
+    }
+    if (!log.last_saved() && sealed_ranks > 0 && !has_segments()) {
+      throw Error(
+          "run {} has no saved step, and the rows of that name on the stores were sealed for "
+          "another cluster file. If they are this job's and its aggregators have moved since, "
+          "close it with a file that has only `stores` and `secret_file`",
+          run_);
     }
     if (!covers_all && !log.last_saved()) {
       throw Error("run {} has no saved step, and the stores have the rows of only {} of {} ranks",
@@ -314,7 +322,10 @@ class Completer {
     };
     const bool may_have_rows = rows_.rings() > 0 || !rows_.unread().empty();
     const store::Closed closed =
-        store::write_trace_file(*remains_, job_.out, may_have_rows ? go_on : store::GoOn());
+        store::write_trace_file(*remains_, job_.out, may_have_rows ? go_on : store::GoOn(),
+                                std::bind_front(can_fill_gap, std::cref(rows_)));
+    if (!closed.had_ended && result_.on_stores == OnStores::kHadEnded)
+      result_.on_stores = OnStores::kClosed;
     if (closed.had_ended && rows_.rings() > 0) result_.on_stores = OnStores::kHadEnded;
     result_.end = closed.end;
   }
