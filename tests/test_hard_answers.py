@@ -131,8 +131,8 @@ def test_dealing_out_fills_the_lightest_rank_first(laggard):
 
 @pytest.mark.xfail(reason="journal/load-goes-on-elsewhere.md")
 def test_a_front_that_is_one_rank_wide_makes_no_stalls(laggard):
-    step, rank = np.ogrid[:128, :64]
-    assert laggard.json("stragglers", trace(laggard, noisy(20 + 80.0 * (step // 2 == rank))[:, :, None])) == []
+    step, rank = np.ogrid[:128, :128]
+    assert laggard.json("stragglers", trace(laggard, noisy(20 + 80.0 * (step == rank))[:, :, None])) == []
 
 
 @pytest.mark.xfail(reason="journal/bugs/turns_with_no_queue_go_unnamed.md")
