@@ -756,6 +756,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [rank_that_stops_is_not_the_one_that_left](rank_that_stops_is_not_the_one_that_left.md): A rank that ended the job with STOP seemed to have got furthest.
 - [rebalancing_interval_goes_by_the_last_tick](rebalancing_interval_goes_by_the_last_tick.md): In ticks, the advised interval of rebalancing was a random part of the one that was priced.
 - [region_every_few_steps_is_a_stall](region_every_few_steps_is_a_stall.md): In widened windows, a region that runs every few steps was listed as a stall.
+- [region_of_a_minority_is_a_sure_fixed_cost](region_of_a_minority_is_a_sure_fixed_cost.md): A region that under half of the ranks run, at 20 us a cell, is exported as a sure fixed cost of every rank.
 - [region_table_wrong_after_a_group_ends](region_table_wrong_after_a_group_ends.md): After a group had finished, the table of regions gave no imbalance to one that lost 15 s.
 - [remedies_priced_for_the_set_up](remedies_priced_for_the_set_up.md): A set-up of many quick steps took the advice to rebalance away.
 - [report_crashes_on_empty_steps](report_crashes_on_empty_steps.md): `report` died of SIGSEGV if half of the steps recorded no time.

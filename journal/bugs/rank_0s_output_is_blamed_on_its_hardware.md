@@ -6,6 +6,6 @@
 
 **Cause** `fit` takes the mean over all ranks for the fixed cost of a region that only one rank enters, and `without_needless_fixed_part` then gives that to the only count. `reason_of_slowness` takes any such cost for a bearing.
 
-**Fix** A count can own a region's time only if the middle one of the ranks with many units spends time there.
+**Fix** A count cannot own a region that only one, or one in eight, of the ranks with many units runs. And no rank is slower than peers that hardly run its region.
 
 **Test** `tests/bugs/counts/rank_0s_output_is_blamed_on_its_hardware.py`.

@@ -31,6 +31,9 @@ constexpr double kDecodingShare = 0.02;
 // If most ranks leave before this share of a run, the others are the run.
 constexpr double kLeastCommonShare = 0.25;
 
+// Output is left to one rank in this many, or in more.
+constexpr size_t kFewestForWriter = 8;
+
 // Some ranks' mean steps in one era after another.
 struct Points {
   std::vector<double> ns;
@@ -298,14 +301,16 @@ std::vector<Cost> fit_costs(const CountSample& counts, const Peers& peers) {
   const auto candidates = filtered(indexes(units.size()), [&](size_t count) {
     return trace.counts()[count] != kBytesSent && sum(units[count]) > 0;
   });
-  // A region is not a count's if most of the ranks with many units spend next to no time there.
+  // A region is not a count's if only one or a few of the ranks with many units run it.
   const std::vector<uint32_t> staying = counts.staying(all, peers.ranks);
   const auto holders = mapped(indexes(counts.counts()), [&](size_t count) {
     return staying.empty() ? staying : ranks_over(counts.units(count, all, staying), 0.5);
   });
   const auto may_bear = [&](size_t count, const std::vector<double>& ns) {
     const std::vector<double> theirs_ns = pick(ns, holders[count]);
-    return median(theirs_ns) >= kLeastShare * mean(theirs_ns);
+    return median(theirs_ns) >= kLeastShare * mean(theirs_ns) ||
+           ranks_over(theirs_ns, kLeastShare).size() >
+               std::max<size_t>(theirs_ns.size() / kFewestForWriter, 1);
   };
   return query::parallel_map(trace.regions().size(), [&](size_t column) {
     if (is_wait(trace, column)) return Cost{0, std::vector<double>(units.size())};

@@ -313,7 +313,9 @@ class Judge {
       double due = most_ns[i++] / usually_expected_ns;
       if (std::ranges::max(cost.unsure_ns) > (1 - kLittle) * usually_expected_ns)
         due = std::max(due, 1.0);
-      if (ns < (1 + kLeastExcess) * due * usual_ns) return std::nullopt;
+      // Peers that hardly run the region give no speed to compare with.
+      if (ns < (1 + kLeastExcess) * due * usual_ns || usual_ns < kLeastExcess * ns)
+        return std::nullopt;
     }
     return measure(sides, columns, main_count(cost, sides), true);
   }
