@@ -14,6 +14,7 @@ namespace {
 
 // A signal's handler may exit while its own thread holds this.
 pthread_mutex_t changes = PTHREAD_ERRORCHECK_MUTEX_INITIALIZER_NP;
+pid_t process = 0;
 void* handles = nullptr;  // See tsearch(3).
 
 int compare(const void* one, const void* other) {
@@ -40,7 +41,8 @@ void finish(Recorder& handle) {
 
 // The rings stay mapped, because other threads may go on calling.
 void finish_all() {
-  if (pthread_mutex_lock(&changes) != 0) return;
+  // A child of _Fork, vfork or clone has run no handler.
+  if (getpid() != process || pthread_mutex_lock(&changes) != 0) return;
   if (handles != nullptr) {
     for_each_handle<retire>();
     Recorder::await_short_calls();
@@ -54,7 +56,9 @@ void finish_all() {
 bool note_open_handle(Recorder* handle) {
   static pthread_once_t once = PTHREAD_ONCE_INIT;
   pthread_once(&once, [] {
+    process = getpid();
     in_forked_children([] {
+      process = getpid();
       // Another thread may have been amid a change.
       if (pthread_mutex_trylock(&changes) != 0) handles = nullptr;
       changes = PTHREAD_ERRORCHECK_MUTEX_INITIALIZER_NP;
