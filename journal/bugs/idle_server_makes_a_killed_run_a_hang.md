@@ -6,6 +6,6 @@
 
 **Cause** `hung_for_ns` in hang.cc looks only at the ranks that wait. It does not ask whether the others had made calls meanwhile, though the whereabouts and the ticks both show it.
 
-**Fix** In ticks, there is no hang if all ranks that do not wait entered their regions within the last second. That does not hold for sampled functions, between which an endless loop may pass. An endless loop through marked regions is now told as uneven work, since nothing sets it apart from progress.
+**Fix** In ticks, there is no hang if the ranks that wait have always done so, and all others entered their regions within the last second. If the waiting is new it is a hang, but those others "did not join them". A slow rank that steps on while the rest wait in their last barrier reads so too, since nothing tells it from an endless loop.
 
 **Test** `tests/bugs/report/idle_server_makes_a_killed_run_a_hang.py`.

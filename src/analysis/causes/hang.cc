@@ -109,27 +109,33 @@ bool still_move(const Places& all) {
   });
 }
 
-// For how long, before `first`, some rank waited while another stayed in the region that is the
-// busiest from there on. A stretch at the run's start is its set-up, which does not come again.
-double longest_like_ns(const query::Trace& trace, const Series& series, size_t first) {
+// The longest stretch before `first` that is like the ticks from there on: as many ranks wait, and
+// unless the others `move`, one stays in the same region. A stretch at the run's start is its
+// set-up, which does not come again. Empty if the run was hardly ever otherwise.
+std::optional<double> longest_like_ns(const query::Trace& trace, const Series& series, size_t first,
+                                      bool move) {
   const Series end = series.slice({first, series.moments.size() - first});
-  if (end.work.max_ns <= end.wall_ns / 2) return 0;
-  const std::array columns = {largest_column(trace, end, false), largest_column(trace, end, true)};
+  if (end.work.max_ns <= end.wall_ns / 2 && !move) return 0;
+  const auto waiting = [](const auto& of) {
+    return (of.recorded_ns - of.work.mean_ns) / (of.wall_ns + 1);
+  };
+  const std::optional<size_t> work = largest_column(trace, end, false);
+  const std::optional<size_t> wait = largest_column(trace, end, true);
   double longest_ns = 0, stretch_ns = 0, other_ns = 0;
   for (size_t i = 0; i < first; ++i) {
-    const double wall_ns = series.moments[i].wall_ns;
+    const Moment& moment = series.moments[i];
     const auto is_full = [&](std::optional<size_t> of) {
-      return of && series.load_of(i, of).max_ns > kNearlyWhole * wall_ns;
+      return of && series.load_of(i, of).max_ns > kNearlyWhole * moment.wall_ns;
     };
-    if (std::ranges::all_of(columns, is_full)) {
-      stretch_ns += wall_ns;
+    if (is_full(wait) && (move || is_full(work)) && waiting(moment) > kNearlyWhole * waiting(end)) {
+      stretch_ns += moment.wall_ns;
       continue;
     }
     if (other_ns > kLeastSpellNs) longest_ns = std::max(longest_ns, stretch_ns);
     stretch_ns = 0;
-    other_ns += wall_ns;
+    other_ns += moment.wall_ns;
   }
-  return longest_ns;
+  return other_ns > kLeastSpellNs ? std::optional(longest_ns) : std::nullopt;
 }
 
 // Ranks that poll leave their wait again and again. If it has most of the `after_ns` since the last
@@ -162,10 +168,12 @@ std::optional<size_t> find_hang(const query::Trace& trace, const Series& series)
     return trace.time_of(of.steps.first).begin_ns() < trace.elapsed_ns() - ns;
   });
   // Where steps go on to the end, the hang is in none of them.
-  if (first == series.moments.end() || !first->by_clock || still_move(last_places(trace, series)))
-    return std::nullopt;
+  if (first == series.moments.end() || !first->by_clock) return std::nullopt;
   const size_t place = first - series.moments.begin();
-  if (static_cast<double>(ns) < kLeastHangSteps * longest_like_ns(trace, series, place))
+  const bool move = still_move(last_places(trace, series));
+  // Ranks that have always waited, beside others that go on, are only idle.
+  if (const std::optional<double> usual_ns = longest_like_ns(trace, series, place, move);
+      usual_ns ? static_cast<double>(ns) < kLeastHangSteps * *usual_ns : move)
     return std::nullopt;
   return place;
 }
@@ -179,11 +187,12 @@ Explanation explain_hang(const query::Trace& trace, const Series& series, size_t
                      .steps = series.steps,
                      .touched_steps = series.saved_steps,
                      .lost_ns = series.wall_ns};
-  const bool any_works = series.work.max_ns > series.wall_ns / 2;
-  finding.column = largest_column(trace, series, !any_works);
+  const bool is_stuck =
+      series.work.max_ns > series.wall_ns / 2 && !still_move(last_places(trace, series));
+  finding.column = largest_column(trace, series, !is_stuck);
   finding.had_ended = present(trace, series.steps.end() - 1, finding.ranks).empty();
-  found.part.column = any_works ? finding.column : std::nullopt;
-  if (any_works) finding.top_column = largest_column(trace, series, true);
+  found.part.column = is_stuck ? finding.column : std::nullopt;
+  if (is_stuck) finding.top_column = largest_column(trace, series, true);
   found.findings = {finding};
   return found;
 }

@@ -215,7 +215,12 @@ void join_lags_of_every_step(const Replay& replay, std::vector<Cause>& causes) {
   const auto has_a_wait = [&, all = replay.trace.columns_of_kind(RegionKind::kWait)](size_t plane) {
     return std::ranges::any_of(all, [&](size_t of) { return replay.load(plane, of).max_ns > 0; });
   };
-  const size_t steps = query::ranges_of(filtered(replay.all_planes(), has_a_wait)).size();
+  const std::vector<uint32_t> waiting = filtered(replay.all_planes(), has_a_wait);
+  // The short ticks at a run's start lie inside even short steps.
+  if (2 * sum_of(waiting, [&](size_t of) { return replay.moment(of).wall_ns; }) >
+      replay.series.wall_ns)
+    return;
+  const size_t steps = query::ranges_of(waiting).size();
   const double excess_ns = dot(leads_ns, replay.weights());
   // A region that the peers hardly run is a chore, such as output.
   if (steps <= kMostCauses || excess_ns <= 0 || excess_ns > replay.series.regions[column].mean_ns ||
