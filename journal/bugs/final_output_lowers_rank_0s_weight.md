@@ -6,6 +6,6 @@
 
 **Cause** `make_up_for_absence` in rank_sums.cc takes the others for ranks that ended early, and credits them with a whole step for the one that the finish made. This comes from reading the code.
 
-**Fix** Nobody is credited with the run's last step if a rank finished just before it.
+**Fix** Nobody is credited with the run's last step if a rank finished just before it, and it lacks most of the work of the step before.
 
 **Test** `tests/bugs/readers/final_output_lowers_rank_0s_weight.py`.

@@ -8,6 +8,8 @@
 
 **Fix** An agent that has not looked for three beats reads the scheduler's counts at once. A process that was running before, and has had no more time since than the edges of that absence explain, was stopped with it. A stop of ranks in different regions names no region, and the waiting in it is `held`.
 
+The script later failed once on one crowded core. By reading: a rank that mostly sleeps was allowed some 30 ms awake, and queueing for a core as all went on counted as awake. Only time on a core is now compared.
+
 **What it cannot tell** A suspension of under 3.84 s is not seen. A process that falls asleep within a beat or two of its paused agent, and sleeps for as long, is taken for stopped.
 
 **Test** `tests/bugs/report/suspended_job_blames_a_sound_rank.py`, and `Watched.AProcessThatStoodStillForAsLongAsItsAgentWasStoppedWithIt` and the test after it.

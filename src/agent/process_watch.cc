@@ -73,8 +73,9 @@ void ProcessWatch::sample(const RingStatus& status, net::Time absence, net::Time
   has_lost_time_ = is_interval(sample.off_core, now - from);
   const bool was_stopped = stopped_;
   stopped_ = finds_stop(sample, status, now - from);
-  const net::Time suspended = suspension(sample.awake, now - from, absence);
-  awake_share_ = 1.0 * sample.awake / std::max(now - from - suspended, kSamplePause);
+  const net::Time suspended = suspension(sample, now - from, absence);
+  running_share_ =
+      1.0 * (sample.awake - sample.off_core) / std::max(now - from - suspended, kSamplePause);
   if (was_stopped || (!stopped_ && suspended == 0s)) {
     return note_loss({from, now, sample.off_core, was_stopped ? asleep : 0s}, status.steps);
   }
@@ -91,9 +92,14 @@ void ProcessWatch::sample(const RingStatus& status, net::Time absence, net::Time
 
 // A scheduler suspends a job together with its agent, which then sees no process in that state. But
 // a process that fell still just when the agent did, and for just as long, was stopped with it.
-net::Time ProcessWatch::suspension(net::Time awake, net::Time length, net::Time absence) const {
-  if (absence < kLeastAbsence || awake >= awake_share_ * (length - absence + 2 * kBeat)) return 0s;
-  return std::min(length - std::chrono::round<net::Time>(awake / awake_share_), absence);
+// All queue for their cores as they go on, so only the time on a core is held against the usual.
+net::Time ProcessWatch::suspension(const SchedulerCounts::Sample& sample, net::Time length,
+                                   net::Time absence) const {
+  const net::Time running = sample.awake - sample.off_core, edges = length - absence + 2 * kBeat;
+  if (absence < kLeastAbsence || running >= running_share_ * edges || sample.off_core >= edges)
+    return 0s;
+  return std::min({length - std::chrono::round<net::Time>(running / running_share_),
+                   length - sample.awake, absence});
 }
 
 // A process's state costs several times as much to read as its counts, so only a suspect's is.

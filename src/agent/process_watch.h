@@ -43,7 +43,8 @@ class ProcessWatch {
 
   // The agent has not looked for `absence`.
   void sample(const RingStatus& status, net::Time absence, net::Time now);
-  net::Time suspension(net::Time awake, net::Time length, net::Time absence) const;
+  net::Time suspension(const SchedulerCounts::Sample& sample, net::Time length,
+                       net::Time absence) const;
   bool is_unusually_quiet(const RingStatus& status) const;
   bool finds_stop(const SchedulerCounts::Sample& sample, const RingStatus& status,
                   net::Time length);
@@ -62,7 +63,7 @@ class ProcessWatch {
   // The most that it was found to sleep between two samples, and to make no call, with no stop.
   double usual_sleep_share_ = 0;
   net::Time usual_silence_{};
-  double awake_share_ = 0;  // Between the last two samples.
+  double running_share_ = 0;  // Between the last two samples.
   Schedule schedule_;
   net::Time clock_ahead_{};
   bool stopped_ = false;

@@ -65,12 +65,16 @@ void check_totals_of_parts(std::string_view text, const CsvHeader& header,
   for (const size_t place : header.spare_places) {
     const std::string& name = header.cells[place];
     if (!names_the_total_of_a_part(name) || std::ranges::count(timers, place) > 0) continue;
+    // Beside timers with units, a column without one is a total or another measure.
+    if (!names_a_timer(name) && unit_of_timer(header.cells[timers[0]])) continue;
+    const double bare_ns =
+        unit_of_timer(name).value_or(unit_of_timer(header.cells[timers[0]]).value_or(1));
     double ns = 0, timers_ns = 0;
     for_each_csv_row(text, header.delimiter, [&](const CsvRow& row) {
       if (row.line <= header.line) return true;
       const auto ns_at = [&](size_t at) {
         return number_at(row, at).value_or(CsvNumber{}).value *
-               unit_of_timer(header.cells[at]).value_or(unit_of_timer(name).value_or(1));
+               unit_of_timer(header.cells[at]).value_or(bare_ns);
       };
       ns += ns_at(place);
       timers_ns += sum_of(timers, ns_at);
@@ -139,6 +143,10 @@ bool is_sum(double ns, double others_ns) {
 }
 
 bool holds_times(std::string_view text, const CsvHeader& header, size_t place) {
+  if (std::ranges::any_of(header.cells, [](const std::string& cell) {
+        return unit_of_timer(cell) && !names_a_total(cell);
+      }))
+    return false;  // It would have a unit too.
   bool has_time = false;
   std::set<double> numbers;
   for_each_csv_row(text, header.delimiter, [&](const CsvRow& row) {

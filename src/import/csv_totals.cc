@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 #include <unordered_map>
 
 #include "import/csv_names.h"
@@ -32,7 +33,8 @@ std::string subject(const CsvHeader& header, const Region& region) {
                      printable(header.cells[header.times[0].place]));
 }
 
-// Follows each rank's timers from step to step. One may be reset as an epoch begins.
+// Follows each rank's timers from step to step. They may be reset as an epoch begins, and then some
+// of that rank's fall.
 class Rises {
  public:
   struct Rise {
@@ -41,15 +43,22 @@ class Rises {
     bool was_reset;
   };
 
-  explicit Rises(std::span<const int64_t> epoch_starts) : epoch_starts_(epoch_starts) {}
+  Rises(std::span<const int64_t> epoch_starts, std::span<const CsvTiming> timings)
+      : epoch_starts_(epoch_starts) {
+    if (epoch_starts.size() < 2) return;
+    for (const CsvTiming& timing : timings) {
+      const Latest before = move_to(timing).first;
+      if (epoch_of(timing) != before.epoch && timing.ns < before.ns)
+        resets_.emplace(epoch_of(timing), rank_of(timing));
+    }
+    latest_.clear();
+  }
 
   Rise to(const CsvTiming& timing) {
-    const Latest now = {timing.ns, std::ranges::upper_bound(epoch_starts_, step_of(timing)) -
-                                       epoch_starts_.begin()};
-    const auto [latest, is_first] = latest_.try_emplace(series_of(timing), Latest{0, now.epoch});
-    const Latest before = std::exchange(latest->second, now);
-    const bool was_reset = now.epoch != before.epoch && now.ns < before.ns;
-    return {now.ns - (was_reset ? 0 : before.ns), is_first, was_reset};
+    const auto [before, is_first] = move_to(timing);
+    const bool was_reset =
+        epoch_of(timing) != before.epoch && resets_.contains({epoch_of(timing), rank_of(timing)});
+    return {timing.ns - (was_reset ? 0 : before.ns), is_first, was_reset};
   }
 
  private:
@@ -58,7 +67,18 @@ class Rises {
     ptrdiff_t epoch;
   };
 
+  ptrdiff_t epoch_of(const CsvTiming& timing) const {
+    return std::ranges::upper_bound(epoch_starts_, step_of(timing)) - epoch_starts_.begin();
+  }
+  // Returns the timer's reading before, and whether it had none.
+  std::pair<Latest, bool> move_to(const CsvTiming& timing) {
+    const Latest now = {timing.ns, epoch_of(timing)};
+    const auto [latest, is_first] = latest_.try_emplace(series_of(timing), Latest{0, now.epoch});
+    return {std::exchange(latest->second, now), is_first};
+  }
+
   std::span<const int64_t> epoch_starts_;
+  std::set<std::pair<ptrdiff_t, int64_t>> resets_;  // Epochs and ranks.
   std::unordered_map<int64_t, Latest> latest_;
 };
 
@@ -73,14 +93,17 @@ struct Course {
   double last_ns = 0;
 
   // Where epochs have a step or two, any timer falls only as one begins.
-  bool only_rises() const { return !falls && 2 * rises >= rows && rises > 2 * resets; }
+  bool only_rises() const {
+    return !falls && 2 * rises >= rows && rises > 2 * resets &&
+           (resets == 0 || last_ns >= kLeastGrowth * first_ns);
+  }
 };
 
 void check_none_is_running(const CsvTable& table, std::span<const Region> regions,
                            std::span<const CsvTiming> timings) {
   const CsvHeader& header = table.header;
   std::vector<Course> courses(regions.size());
-  Rises rises(table.epoch_starts);
+  Rises rises(table.epoch_starts, timings);
   for (const CsvTiming& timing : timings) {
     Course& course = courses[timing.region];
     if (course.falls) continue;
@@ -90,7 +113,7 @@ void check_none_is_running(const CsvTable& table, std::span<const Region> region
     course.rises += !is_first && !was_reset && rise_ns > 0 ? 1 : 0;
     course.resets += was_reset ? 1 : 0;
     course.falls = rise_ns < 0;
-    course.first_ns += is_first ? timing.ns : 0;
+    course.first_ns += is_first || was_reset ? timing.ns : 0;
     course.last_ns += rise_ns;
   }
   const bool all_grow =
@@ -111,7 +134,7 @@ void check_none_is_running(const CsvTable& table, std::span<const Region> region
 
 void take_differences(const CsvTable& table, std::span<const Region> regions,
                       std::span<CsvTiming> timings) {
-  Rises rises(table.epoch_starts);
+  Rises rises(table.epoch_starts, timings);
   for (CsvTiming& timing : timings) {
     timing.ns = rises.to(timing).ns;
     if (timing.ns < 0) {

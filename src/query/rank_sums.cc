@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <mutex>
 #include <numeric>
 
@@ -27,6 +28,39 @@ std::vector<double> sum_tile(const Trace& trace, const Selection& selection,
                          sums_ns[i] += times * static_cast<double>(line[i]);
                      });
   return sums_ns;
+}
+
+// The most that a rank worked in each column in one step. Empty unless that has a saved window of
+// its own.
+std::map<size_t, int64_t> most_work_ns(const Trace& trace, uint64_t step) {
+  const Window& window = trace.windows({step, 1})[0];
+  std::map<size_t, int64_t> most;
+  if (!window.saved() || window.steps.count > 1) return most;
+  const BlockReader reader(trace, window.block);
+  const std::vector<StepRange>& planes = reader.block().shape.windows;
+  const size_t plane = std::ranges::find(planes, window.steps) - planes.begin();
+  for (size_t region = 0; const size_t column : reader.block().columns) {
+    const int64_t ns = reader.summary().windows.at(plane, region++).max_ns();
+    if (trace.regions()[column].kind == RegionKind::kWork) most[column] = ns;
+  }
+  return most;
+}
+
+// Work after the last end of a step makes one more, in which the other ranks missed nothing. It
+// lacks most of the work of the step before.
+bool ends_in_output(const Trace& trace) {
+  const auto just_left = [&](const Departure& of) {
+    return !of.died && of.step + 1 == trace.steps();
+  };
+  if (trace.steps() < 2 || std::ranges::none_of(trace.departures(), just_left)) return false;
+  std::map<size_t, int64_t> last = most_work_ns(trace, trace.steps() - 1);
+  if (last.empty()) return false;
+  int64_t usual_ns = 0, shared_ns = 0;
+  for (const auto& [column, ns] : most_work_ns(trace, trace.steps() - 2)) {
+    usual_ns += ns;
+    shared_ns += std::min(ns, last[column]);
+  }
+  return 2 * shared_ns < usual_ns;
 }
 
 // How much of the saved run has passed at each of its steps. A tick counts by its length, which
@@ -62,16 +96,10 @@ class Progress {
   bool has_ticks(const Window& window) const {
     return window.saved() && trace_.block(window.block).cut() == Cut::kClock;
   }
-  // Work after the last end of a step makes one more, in which the other ranks missed nothing.
-  bool ends_in_output() const {
-    return std::ranges::any_of(trace_.departures(), [&](const Departure& of) {
-      return !of.died && of.step + 1 == trace_.steps();
-    });
-  }
   // That of its first steps.
   double length_of(const Window& window, uint64_t steps) const {
     if (has_ticks(window)) return wall_ns(trace_.times(window).first(steps));
-    if (steps > 0 && window.steps.first + steps == trace_.steps() && ends_in_output()) --steps;
+    if (steps > 0 && window.steps.first + steps == trace_.steps() && ends_in_output_) --steps;
     return window.saved() ? own_step_ns_ * static_cast<double>(steps) : 0;
   }
   double at(uint64_t step) const {
@@ -84,6 +112,8 @@ class Progress {
 
   const Trace& trace_;
   std::span<const Window> windows_;
+  bool ends_in_output_ =
+      !windows_.empty() && windows_.back().steps.end() == trace_.steps() && ends_in_output(trace_);
   double own_step_ns_ = 1;
   std::vector<double> before_ = {0};  // For each window, and for the end.
 };
