@@ -39,6 +39,11 @@ def test_the_neighbours_of_a_heavy_host_have_no_slow_link():
     assert marks.false == [] and marks.true > 0
 
 
+def test_diff_takes_the_mean_of_teams_that_end_apart():
+    marks = score.mark(741000126, LAGGARD, WRITER, commands=["diff"])
+    assert marks.false == [] and marks.true > 0
+
+
 @pytest.mark.xfail(reason="journal/the-last-pass.md")
 @pytest.mark.parametrize("seed, kind", OPEN.values(), ids=OPEN)
 def test_what_is_still_false(seed, kind):

@@ -676,6 +676,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [diff_averages_a_first_gap](diff_averages_a_first_gap.md): `diff` prices a first gap at the average, though the clock knows its length.
 - [diff_by_time_is_always_same](diff_by_time_is_always_same.md): `diff` gave verdicts on totals that were only the length of what was read.
 - [diff_calls_a_run_slower_than_its_trace_of_1_4](diff_calls_a_run_slower_than_its_trace_of_1_4.md): Diff calls a run slower than its trace of 1.4.
+- [diff_calls_the_busiest_of_teams_the_mean](diff_calls_the_busiest_of_teams_the_mean.md): `diff` called the busiest of several teams the mean process.
 - [diff_checkpoints_hide_slowdown](diff_checkpoints_hide_slowdown.md): `diff` missed a slowdown of 15% beside checkpoints that go by the clock.
 - [diff_drops_recorded_waits](diff_drops_recorded_waits.md): `diff` called a run faster that took half as long again.
 - [diff_ignores_stalls_in_noise](diff_ignores_stalls_in_noise.md): `diff` called equal runs different if steps stall at random.

@@ -55,7 +55,7 @@ Release 1.4.1 was scored beside 1.4 on the 300 runs from seed 731,000,001, which
 
 Both were scored with today's oracle, which deals work out as 1.4.1 does. Under its own, 1.4 has 29 false runs, and 85.6% of its ranges hold. The 13 runs break 15 different rules. We sorted the ranges that miss by kind, place in the list, coupling, phases and share
 of communication. Only slow links stood out, with 7 of 35 too high. Widening every range by a tenth would make 95% hold, but leave no single figure, so we did not.
-Nor is there yet one last pass that checks each sentence: pricing still follows the gate. And where the budget has cost steps their lists, even the worst stall can be missing.
+[A last pass and wider ranges](../the-last-pass.md) came after these figures. Where the budget has cost steps their lists, even the worst stall can be missing.
 
 **Still open** A transfer that is slow on a few ranks, and wholly hidden by heavier ones, leaves the very values of a run without it. The other
 kinds that remain are `OPEN` in the test, with a seed each. The largest is delays inside a wait in ticks, which put ranks out of step just as uneven work does.
@@ -76,4 +76,4 @@ lies inside a rank. The programs of the blind trials are lost, and five were reb
 budget, of the spot, and of noise that lingers.
 
 **Test** `test_what_was_once_false_is_true` in `tests/test_oracle.py`, whose every case fails without the fixes, and
-`test_the_reports_estimates_hold_in_hard_programs`, which is expected to fail.
+`test_the_reports_estimates_hold_in_hard_programs`, which is expected to fail. `tests/test_oracle_last_pass.py` has more of both.

@@ -142,6 +142,20 @@ double busiest_rank_ns(const ComparedRun& run, StepRange steps) {
   return std::ranges::max(query::sum_by_rank(run.trace, work));
 }
 
+// Whether the ranks' waits make up for much of their uneven work. No wait is missing then, and
+// the sums differ because teams that never meet ended apart.
+bool has_teams(const ComparedRun& run, StepRange steps) {
+  constexpr double kLeastMadeUp = 0.1;
+  const auto range_ns = [&](RegionKind kind) {
+    query::Selection own = run.selection;
+    own.steps = steps;
+    own.columns = run.trace.columns_of_kind(kind);
+    const auto [least_ns, most_ns] = std::ranges::minmax(query::sum_by_rank(run.trace, own));
+    return most_ns - least_ns;
+  };
+  return range_ns(RegionKind::kWait) > kLeastMadeUp * range_ns(RegionKind::kWork);
+}
+
 // A range of steps takes whole windows. Each run gets the steps that the other's windows add too.
 RunProfile profile_of(const ComparedRun& run, const ComparedRun& other) {
   query::Selection selection = run.selection;
@@ -326,7 +340,8 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
                run.work.among_running.max_ns > kLikeWork * ns) {
       // A run is no shorter than one rank's work. If the sums say so, they lack most of the waits.
       const double busiest_ns = busiest_rank_ns(side == 0 ? a : b, run.selected);
-      if (busiest_ns > kLikeWork * ns) ns = busiest_ns;
+      if (busiest_ns > kLikeWork * ns && !has_teams(side == 0 ? a : b, run.selected))
+        ns = busiest_ns;
     }
     each_step.ns[side] = by_wall_clock
                              ? (ns + run.timed_gap_ns) / (run.saved_steps + run.timed_gap_steps)

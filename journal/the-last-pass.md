@@ -1,0 +1,60 @@
+# The last pass, and ranges that follow the misfit
+
+**The problem.** About one run in twenty of the oracle had a false sentence, and 8% of the ranges missed the truth. Findings were priced, merged and cut after the gate had tested them. A range's width came from the misfit of a step's
+summed waits, in which errors cancel, and a pipeline's model claimed to have none.
+
+We read most of the 81 false runs among 1,580, from the seeds 731,000,001 and 732,000,001. No cause had more than a tenth of them.
+
+## What tells that a range will miss
+
+Of 1,355 savings in single steps at full detail:
+
+| The model | Savings | Missed |
+|---|---|---|
+| Each wait is off by under twice what decoding explains | 872 | 4% |
+| By two to five times | 143 | 11% |
+| By more | 27 | 56%, nearly all too high |
+| A pipeline | 306 | 13% |
+
+The place in the list, the number of groups and barriers told next to nothing. The large misses were slow links that no finding named, which set the pace once the named cause was gone.
+
+| Widening, tried on those savings | Hold | Single figures |
+|---|---|---|
+| None | 92.0% | 63% |
+| 0.3% of the run on all | 93.1% | 45% |
+| Half of the transfers that were found but not believed | 93.0% | 61% |
+| A quarter of the unplayed time | 93.7% | 45% |
+| Each wait's misfit, beyond 1.5 times that of decoding | 93.5% | 57% |
+
+We took the last, and gave pipelines 12% and their own misfit. The foot falls to half at most, or any program with irregular neighbours would get "at most". Unbelieved transfers were left out, since ranks that start
+apart would make them too. A saving that passes a measured limit is still cut there, but its foot now falls by as much again.
+
+## The last pass
+
+`report/audit.cc` runs after all else. It tests "throughout" and the rhythm of stalls, each stop of a path over its whole window, a count against its claim, and what a finding says of those above and below it.
+It only takes clauses away. A finding that went would spoil the prices below it, so tests that drop one stay in the gate: waiting that another's load explains, and stalls that repeat an overload.
+So it does not test every sentence, and claims are not measured a second time.
+
+| Tried | Result |
+|---|---|
+| Naming a rank only if it passes the stored error | Not built. In 7 of the first 10 runs that blamed more ranks over budget, all of those ranks had a true cause |
+| A stall in ticks must keep its lead over wider spans | Mended ranks that a link keeps out of step, but not teams that drift apart |
+| A pipeline's stages are told only if the schedule misses by under a fifth of the ladder | Four wrong ones missed by 0.24 to 1.1. Of 14 right ones, 13 missed by 0.1 at most |
+| Rebalancing takes on the doubt of even work | Mended none of three runs |
+
+## Results
+
+On the 1,000 runs from seed 741,000,001, with all three commands:
+
+| | Before | After |
+|---|---|---|
+| Runs with a false statement | 40 | 30 |
+| Large causes named | 88.1% | 88.2% |
+| Ranges that hold | 94.3% | 96.2% |
+| A range's top over its foot, in the median | 1.22 | 1.25 |
+| Savings that are close, which needs a range within twofold | 70% | 61% |
+
+These runs led to one fix only, of [a new fault in `diff`](bugs/diff_calls_the_busiest_of_teams_the_mean.md) that made 8 more false. On 550 of the runs that we had read, 26 false ones became 9. So mending kind by kind carries over poorly, and will not reach the aim of 10 in 1,000.
+
+Some of the 30 are likely true. The oracle compares slow links with a median that they set themselves if they serve over half of a group, and takes moving load for stalls when it tests their period.
+Nine of the 30 break only those two rules. Of eleven such runs that we read among the others, nine had just the planted ranks or period. The rules were left as they are.
