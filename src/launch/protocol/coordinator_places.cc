@@ -15,6 +15,10 @@ namespace {
 // would use up a host's descriptors and memory.
 constexpr int kMostStartingAtOnce = 16;
 
+// Once launches that lack rings have so many roles on a host, further ones wait. That leaves about
+// half of the least range of ports.
+constexpr size_t kEnoughIdleRoles = 24;
+
 // Each crew nominates so many times its share of the roles, so that some may lack ports,
 constexpr size_t kNomineesForEachRole = 2;
 // and at least so many, which are enough for all stores if the spare hosts are in one crew.
@@ -71,6 +75,19 @@ std::vector<net::Address> Coordinator::free_offers(const Nominee& nominee) const
   });
 }
 
+// A launch that lacks rings saves no step, and may wait for them as long as the job runs.
+bool Coordinator::has_ports_to_spare() const {
+  std::map<std::string, size_t> held;
+  for (const Launch& launch : launches_) {
+    if (!launch.supervisor || launch.supervisor->finished() || !launch.takes_rings()) continue;
+    const wire::Assignment& assignment = launch.supervisor->assignment();
+    for (uint32_t place = 0; place < place_count(assignment); ++place) {
+      if (++held[latest_in(assignment, place).host()] >= kEnoughIdleRoles) return false;
+    }
+  }
+  return true;
+}
+
 bool Coordinator::has_turn(const Launch& launch) const {
   const auto is_starting = [&](const Launch& other) {
     return other.supervisor && !other.supervisor->finished() &&
@@ -95,6 +112,7 @@ Allocation Coordinator::allocation_of(const Launch& launch, const Nominees& host
 std::optional<Coordinator::Placement> Coordinator::place_roles(const Launch& launch,
                                                                const Nominees& all) {
   const uint32_t tiles = tiles_of(launch);
+  bool some_have_run_out = false;
   for (Allocation hosts = allocation_of(launch, all);
        !hosts.busy.empty() || !hosts.spare.empty();) {
     Placement placement = {place_stores(hosts), {}};
@@ -116,12 +134,12 @@ std::optional<Coordinator::Placement> Coordinator::place_roles(const Launch& lau
     if (io_.now() - std::max(launch.grew_at, wanted_offers_at_) < kRingsAppear) break;
     // A host that is only behind with its hellos still lists the addresses that have been taken.
     for (const auto& [name, need] : lacking) {
-      if (std::cmp_less(all.at(name).host->offers().ports_size(), need))
-        lacked_offers_at_ = io_.now();
+      some_have_run_out |= std::cmp_less(all.at(name).host->offers().ports_size(), need);
     }
     for (std::vector<std::string>* names : {&hosts.busy, &hosts.spare})
       std::erase_if(*names, [&](const std::string& name) { return lacking.contains(name); });
   }
+  if (some_have_run_out && !launch.takes_rings()) lacked_offers_at_ = io_.now();
   return std::nullopt;
 }
 
