@@ -25,6 +25,10 @@ in turn, in about 1,000 tries each, and found nothing. The second runs a healthy
 that keep rows. Kept rows are now [compared with the trace's gaps](bugs/rows_that_a_root_gave_up_are_ignored.md) before
 they go.
 
+The simulation's named `Segment` tests have slow, failing and damaged reads, a second job of one name, and a death
+before the first record. One of them fails if a store forgets a segment that it cannot read, twelve if a segment goes
+before it is settled, and two if its identity is not checked. The random seeds draw no second job.
+
 **Not built.** Rings and the stores' segments still go once a root has settled their steps, also as a `missing` gap. To
 keep them would let a host that returns after the deadline fill that gap, but every lost host would leave the others'
 segments on the stores for good.

@@ -34,7 +34,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [programs_with_their_own_books](programs_with_their_own_books.md): Some seeded programs' traces still differ from their own books.
 - [repeated_calls_multiply_a_count](repeated_calls_multiply_a_count.md): Repeated calls multiply a count.
 - [restart_with_one_down](restart_with_one_down.md): With one store down, restarting another stops saving.
+- [restarted_root_waits_for_a_host_given_back](restarted_root_waits_for_a_host_given_back.md): After a restore, a restarted root waits for a host that was given back.
 - [restored_run_waits_for_a_host_given_back](restored_run_waits_for_a_host_given_back.md): After a restore, a running job waits for a host that was given back.
+- [retry_with_a_late_host_takes_old_rows](retry_with_a_late_host_takes_old_rows.md): A retry whose host is late takes that host's rows of the attempt before.
 - [rings_fill_while_links_reopen](rings_fill_while_links_reopen.md): An outage that ends a second before the rings are full can still overflow them.
 - [run_stays_open_after_its_last_hosts](run_stays_open_after_its_last_hosts.md): A run that was started by hand stays open once its last hosts are lost.
 - [same_nameless_launches_on_hosts_are_refused](same_nameless_launches_on_hosts_are_refused.md): Two nameless launches of one command that overlap on several hosts are refused.
@@ -172,6 +174,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [slow_link_cannot_read](slow_link_cannot_read.md): Nothing large could be read over a slow link.
 - [slow_store_delays_the_command](slow_store_delays_the_command.md): One store behind a thin link held a job's command back.
 - [snapshot_at_the_jobs_out_hides_the_live_run](snapshot_at_the_jobs_out_hides_the_live_run.md): A backup's trace at a live job's `--out` hid the job from its readers.
+- [stale_kept_rows_keep_a_whole_run_open](stale_kept_rows_keep_a_whole_run_open.md): Stale kept rows keep a whole run open.
 - [stale_reservation_displaces_a_saved_run](stale_reservation_displaces_a_saved_run.md): An ended run vanishes after one lost disk, if an earlier job had asked for its name in vain.
 - [stale_segment_passes_for_a_hosts_last_rows](stale_segment_passes_for_a_hosts_last_rows.md): `close --rows` ends a run for good without a host's last rows, if its agent was once restarted in an outage.
 - [stalled_disk_sends_rows_out_of_reach](stalled_disk_sends_rows_out_of_reach.md): If the job's file system stalls for 40 s at the end, `run` no longer waits for the rows, and its trace lacks them.

@@ -8,6 +8,6 @@ step. Where other ranks had died, it also said that the trace lacked its last st
 
 **Cause** `may_go_on` (`src/salvage/salvage.cc`) counts a rank that ran when it was sealed, even if the log has its end.
 
-**Fix** Not mended yet.
+**Fix** A copy of a rank whose end is in the log's roll counts as final.
 
 **Test** `tests/bugs/salvage/stale_kept_rows_keep_a_whole_run_open.py`.

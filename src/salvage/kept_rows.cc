@@ -204,7 +204,8 @@ Segment::Shared KeptRows::hold(std::string bytes) {
 
 bool KeptRows::has_ends_of(RankRange ranks) const {
   const auto is_final = [](const auto& entry) {
-    return entry.second.stored().life().has_end() && entry.second.doubt.empty();
+    return (entry.second.is_settled || entry.second.stored().life().has_end()) &&
+           entry.second.doubt.empty();
   };
   return std::count_if(processes().lower_bound(ranks.first), processes().lower_bound(ranks.end()),
                        is_final) == ranks.count;

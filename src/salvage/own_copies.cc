@@ -4,6 +4,7 @@
 #include <tuple>
 #include <vector>
 
+#include "format/roll.h"
 #include "store/remains.h"
 #include "tree/census/opening.h"
 
@@ -60,10 +61,12 @@ JobMarks JobMarks::of(const store::LogWriter& log, const std::string& run) {
   if (!log.first_saved() || !log.last_saved()) return {};
   const format::Header header = store::manifest_of(*log.first_saved(), run).header();
   const bool is_salvaged = header.aggregators() == net::digest_of({kSalvagingAggregator});
+  const format::Ledger ledger = store::manifest_of(*log.last_saved(), run).ledger();
   return {.identity = header.identity(),
           .aggregators = is_salvaged ? 0 : header.aggregators(),
           .ranks = header.ranks(),
-          .opening = tree::opening_of(store::manifest_of(*log.last_saved(), run).ledger())};
+          .opening = tree::opening_of(ledger),
+          .gone = format::gone_ranks(ledger.roll(), header.ranks())};
 }
 
 // Aggregators may be started anew at other addresses, so the opening is the better test.
@@ -97,6 +100,10 @@ std::map<uint32_t, KeptProcess> choose_copies(std::span<const KeptProcess> copie
     if (copy->segment->head().ranks() != surest.head().ranks()) continue;
     const auto [known, is_new] = best.emplace(rank_of(copy), *copy);
     if (!is_new && worth_of(copy, job) > worth_of(&known->second, job)) known->second = *copy;
+  }
+  for (const RankRange gone : job.gone) {
+    for (auto one = best.lower_bound(gone.first); one != best.lower_bound(gone.end()); ++one)
+      one->second.is_settled = true;
   }
   return best;
 }

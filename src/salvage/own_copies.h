@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 
+#include "model/range.h"
 #include "net/cluster.h"
 #include "segment/segment.h"
 #include "store/log_writer.h"
@@ -28,6 +29,7 @@ struct JobMarks {
   uint32_t aggregators = 0;  // See net::digest_of().
   uint32_t ranks = 0;
   std::optional<tree::wire::Opening> opening{};
+  std::vector<RankRange> gone{};  // The log has their ends, and all their rows.
 };
 
 struct KeptProcess {
@@ -35,7 +37,8 @@ struct KeptProcess {
   size_t place = 0;
   // Why it is not to be trusted in full, if so. A sound copy may yet come.
   std::string doubt{};
-  bool is_given = true;  // By the user or the job, and not just found on a store.
+  bool is_given = true;     // By the user or the job, and not just found on a store.
+  bool is_settled = false;  // The log has its end, whatever this copy says.
 
   const segment::stored::Process& stored() const {
     return segment->head().processes(static_cast<int>(place));

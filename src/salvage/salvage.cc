@@ -249,7 +249,7 @@ bool covers_all_lives(const KeptRows& rows, store::LogWriter& log) try {
 bool may_go_on(const KeptRows& rows) {
   return std::ranges::any_of(rows.processes(), [](const auto& entry) {
     return entry.second.stored().life().state() == static_cast<uint32_t>(ProcessState::kRunning) &&
-           entry.second.segment->origin().aggregators() != 0;
+           entry.second.segment->origin().aggregators() != 0 && !entry.second.is_settled;
   });
 }
 
