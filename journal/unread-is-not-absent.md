@@ -22,8 +22,8 @@ A segment that a store can never read again blocks the end until the operator re
 
 **Checked since.** `salvage/any_failed_file_call_of_close` and `salvage/any_failed_file_call_of_run` fail each file call
 in turn, in about 1,000 tries each, and found nothing. The second runs a healthy job, so it does not reach the calls
-that keep rows. Kept rows are now [compared with the trace's gaps](bugs/rows_that_a_root_gave_up_are_ignored.md) before
-they go.
+that keep rows. Those were tried once apart, with full stores: 122 tries, none wrong. Kept rows are now [compared with
+the trace's gaps](bugs/rows_that_a_root_gave_up_are_ignored.md) before they go.
 
 The simulation's named `Segment` tests have slow, failing and damaged reads, a second job of one name, and a death
 before the first record. One of them fails if a store forgets a segment that it cannot read, twelve if a segment goes
