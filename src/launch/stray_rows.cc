@@ -77,13 +77,15 @@ bool ran_together(const Head& one, const Head& other) {
          (one.origin().launch_name().empty() ? kBeginTogether : std::max(kBeginTogether, lived));
 }
 
-// For most of the shorter life of their first processes.
+// Of its first process.
+std::chrono::nanoseconds life_of(const Head& head) {
+  constexpr std::chrono::nanoseconds kStillRuns = std::chrono::years(1);
+  const std::chrono::nanoseconds lived(head.processes(0).life().end().lived_ns());
+  return lived.count() > 0 ? lived : kStillRuns;
+}
+
+// For most of the shorter life.
 bool lived_together(const Head& one, const Head& other) {
-  const auto life_of = [](const Head& head) {
-    constexpr std::chrono::nanoseconds kStillRuns = std::chrono::years(1);
-    const std::chrono::nanoseconds lived(head.processes(0).life().end().lived_ns());
-    return lived.count() > 0 ? lived : kStillRuns;
-  };
   const auto shared = std::min(opening_of(one) + life_of(one), opening_of(other) + life_of(other)) -
                       std::max(opening_of(one), opening_of(other));
   return 2 * shared > std::min(life_of(one), life_of(other));
@@ -99,6 +101,7 @@ int fit_of(const Head& stray, const Head& own) {
   if (stray.processes().empty() || kind_of(stray) != kind_of(own)) return 0;
   const bool has_same_turn = stray.origin().earlier_namesakes() == own.origin().earlier_namesakes();
   if (names_one_command(own.origin().launch_name())) return has_same_turn ? 1 : 0;
+  if (opening_of(stray) + life_of(stray) < opening_of(own)) return 0;
   // Either host may have had no part in an earlier namesake.
   const bool may_be_earlier =
       stray.origin().earlier_namesakes() < own.origin().earlier_namesakes() &&

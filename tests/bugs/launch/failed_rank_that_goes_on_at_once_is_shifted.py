@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""Each task of an srun runs three cases in turn, without MPI. One rank's first case fails before it records, and it goes
-straight on. Its second case is saved in the first case's trace, and its third in the second's, unmarked.
+"""Each task of an srun runs three cases in turn, without MPI. One rank's first case fails before it records, and it
+goes straight on. Its second case is saved in the first case's trace, and its third in the second's, unmarked.
 
 Promise: B5, the ten slowest are exact; L3, each launch gets its own trace.
 Trigger: rank 2 lacks the input of the first case. CONTROL=1 gives it that.
