@@ -87,16 +87,18 @@ In the first, clang-tidy used 242 core-minutes, and the sanitized, tarball, aarc
 |---|---|
 | `kernel_time_loses_its_name_in_silence` | It failed 5 runs of 8 beside two busy loops on two cores, and [the answer was indeed wrong](bugs/kernel_time_loses_its_name_in_silence.md) |
 | The viewer's tests of a killed run | They passed 24 times of 24 under that load. But they listed the run's processes once, so one that started or ended meanwhile would survive or raise an error. They now stop processes until none is new |
-| `checkpoints_in_ticks_fall_apart`, `background_thread_invents_idle_threads`, `salvage_blames_the_wrong_function`, `agent_keeps_soft_file_limit` | No failure in 7, 6, 6 and 3 runs on two cores beside one to four busy loops. No cause was found. Each has a lane |
-| `budgets_ticks_never_shorten` | Its set-up failed in 4 runs of 46. Ticks grow once two full blocks have passed the pace. On the one grid, a small ring's ticks can be 80 ms from the start, and two such blocks end after 16.2 s, but the trigger lasted 15. With 20 s it passed 40 of 40, and the ticks have further to shorten |
+| `checkpoints_in_ticks_fall_apart`, `background_thread_invents_idle_threads`, `salvage_blames_the_wrong_function`, `agent_keeps_soft_file_limit` | No failure in 7, 6, 6 and 3 runs on two cores beside one to four busy loops. No cause was found. Each has a lane. Later each passed 30 of 30, on cores that builds and other tests used too |
+| `budgets_ticks_never_shorten` | Its set-up failed in 4 runs of 46. Ticks grow once two full blocks have passed the pace. On the one grid, a small ring's ticks can be 80 ms from the start, and two such blocks end after 16.2 s, but the trigger lasted 15. With 20 s it passed 40 of 40, and the ticks have further to shorten. It then failed once in 30, since [they shortened too slowly](bugs/budgets_ticks_never_shorten.md) |
 | `storm_with_one_tile@298435` | A store never caught up, since its disk was still full. The harness had deleted its ballast, and a power cut 0.2 s later undid that: the file was in the disk's image. A revived disk now drops ballast that was deleted. The faults, their timing and the checks are the same, and the seed is a fixed case |
 | `second_deaf_root_is_late` | Run 30 at a time, 16 missed their second block and 3 were merely late, though three whole runs of CI had passed. We first suspected the credits without a plan, but an older build failed too. A new root took a record with no steps for a block that was closed early, and saved a needless short one, which moved the ends of all later blocks. With the root mended, 14 of 14 passed. The script is unchanged |
-| `status_says_hanging_disks_can_save` | It failed once, after 7 s, though a store calls its disk held up only after 10. Its wait had ended at the first failing `status`, probably in a moment without a root. It now waits for the disk's problem too, with the same limit and checks |
+| `status_says_hanging_disks_can_save` | It failed once, after 7 s, though a store calls its disk held up only after 10. Its wait had ended at the first failing `status`, probably in a moment without a root. It now waits for the disk's problem too, with the same limit and checks, and passed 30 of 30 |
 | The viewer's two tests of a live run, with sanitizers | On a busy machine they waited 120 s in vain for the new page to come to rest, which it need not while the run outgrows its server. They now wait for what they check |
 | `agent_keeps_soft_file_limit`, later | Its set-up failed once, since mpirun said that a rank had exited without `MPI_Finalize`. We believe that mpirun, beside 128 ranks on three cores, had not yet read that rank's word, but did not reproduce it. The script now tells mpirun not to check that. Its own checks are the same |
 | `test_a_launch_that_comes_when_the_whole_tracer_has_gone_says_so` | It failed once with sanitizers. It took the killed tracer for gone when its command lines were empty, but a process frees its memory before its locks. It now waits until they are zombies. The cause was found by reading |
 | `exit_0_in_signal_handler_makes_gap` | It failed once, for [a real race in the recorder](bugs/finish_after_a_pause_makes_gap.md) |
 | `rank_blocked_in_finalize_is_said_to_work` | It failed once, since [the answer was wrong where mpirun died first](bugs/wait_that_returns_at_the_kill_is_work.md) |
+| `suspended_job_blames_a_sound_rank` | It failed once on one crowded core, and [the answer was wrong](bugs/suspended_job_blames_a_sound_rank.md) |
+| `counts_cost_the_times_their_room`, `each_step_export_fills_tmpdir` | Each compresses a large run, and timed out with a part of one core. CI gives them all the shared cores |
 | Scripts that use mpi4py | They failed on a fresh machine, since no list had that package |
 
 Of the open scripts, those that depend on timing are marked `sometimes`, and only they may pass. To repeat each of

@@ -199,9 +199,7 @@ bool steps_are_alike(const RunProfile& a, const RunProfile& b) {
 // Otherwise a set-up, or any other phase, would weigh more in one of them.
 std::optional<double> shared_step_ns(const RunProfile& run, const RunProfile& other,
                                      WallSource source) {
-  if (!other.cut_short || other.covered.first != run.covered.first ||
-      other.covered.end() >= run.covered.end())
-    return std::nullopt;
+  if (!run.outlasts(other)) return std::nullopt;
   double ns = 0, steps = 0;
   for (const RunProfile::Row& row : run.rows) {
     if (row.steps.first >= other.covered.end()) break;

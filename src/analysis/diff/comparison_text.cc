@@ -137,6 +137,10 @@ Section notes_section(const Comparison& comparison) {
           "The group may have gone on for up to {} more: other ranks fill the lists of tails.",
           duration_text(run.unlisted_tail_ns)));
     }
+    if (const RunProfile& other = comparison.runs[1 - side];
+        comparison.step && !comparison.by_busiest && run.outlasts(other))
+      note(fmt::format("Its average step is of the first {}, which the other run got to.",
+                       count_text(other.steps(), "step")));
     if (run.decoded) note("A group's figures are estimates, from decoded values.");
     if (-comparison.outside.ns[side] > kTellingOverlap * comparison.total.ns[side])
       note("Its regions overlap, so they and their differences come to more than the total.");

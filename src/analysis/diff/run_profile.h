@@ -46,6 +46,10 @@ struct RunProfile {
   RunProfile(const query::Trace& trace, const query::Selection& selection, std::string name);
 
   uint64_t steps() const { return saved_steps + gap_steps; }
+  bool outlasts(const RunProfile& other) const {
+    return other.cut_short && other.covered.first == covered.first &&
+           other.covered.end() < covered.end();
+  }
   // Where either run lacks a clock, neither's is used.
   WallSource source(bool other_has_clock) const {
     if (has_wall_clock && other_has_clock) return WallSource::kClock;
