@@ -14,6 +14,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
 - [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.
+- [failed_rank_that_goes_on_at_once_is_shifted](failed_rank_that_goes_on_at_once_is_shifted.md): A rank whose case fails, and that goes on at once, is saved in the wrong cases.
 - [five_seconds_on_slow_or_starved_hosts](five_seconds_on_slow_or_starved_hosts.md): Saving took over 5 s to resume where links open slowly or cores are starved.
 - [full_store_keeps_a_root_that_cannot_save](full_store_keeps_a_root_that_cannot_save.md): A store with a full disk keeps a root in office that cannot save.
 - [host_lost_with_its_leaf_takes_the_block](host_lost_with_its_leaf_takes_the_block.md): A host that is lost with its leaf takes the whole unsaved block.
@@ -24,8 +25,11 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [large_count_in_ticks_blames_the_ring](large_count_in_ticks_blames_the_ring.md): Large count in ticks blames the ring.
 - [late_aggregators_never_find_a_sealed_run](late_aggregators_never_find_a_sealed_run.md): Late aggregators never find a run that is all sealed.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
+- [launch_on_a_cut_host_is_traced_twice](launch_on_a_cut_host_is_traced_twice.md): A launch on a host that is cut off for 20 s is traced twice.
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
 - [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
+- [lost_host_of_two_takes_the_open_block](lost_host_of_two_takes_the_open_block.md): In a job of two hosts, losing the one with two stores takes the whole open block.
+- [child_without_fork_handlers_finishes_handles](child_without_fork_handlers_finishes_handles.md): A child of _Fork, vfork or clone that calls exit(0) finishes its parent's handles, whose later rows are lost.
 - [open_handles_die_at_exit_0](open_handles_die_at_exit_0.md): Open handles die at an exit with status 0.
 - [nearly_empty_rings_count_as_full](nearly_empty_rings_count_as_full.md): Nearly empty rings count as full if a step enters few of many regions.
 - [outage_within_the_rings_is_given_up](outage_within_the_rings_is_given_up.md): One agent's outage that the rings outlast makes a gap.
@@ -36,7 +40,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [repeated_calls_multiply_a_count](repeated_calls_multiply_a_count.md): Repeated calls multiply a count.
 - [restart_with_one_down](restart_with_one_down.md): With one store down, restarting another stops saving.
 - [restore_with_restarted_roles_blames_the_rings](restore_with_restarted_roles_blames_the_rings.md): After a restore, restarted roles blame the rings.
+- [restarted_root_waits_for_a_host_given_back](restarted_root_waits_for_a_host_given_back.md): After a restore, a restarted root waits for a host that was given back.
 - [restored_run_waits_for_a_host_given_back](restored_run_waits_for_a_host_given_back.md): After a restore, a running job waits for a host that was given back.
+- [retry_with_a_late_host_takes_old_rows](retry_with_a_late_host_takes_old_rows.md): A retry whose host is late takes that host's rows of the attempt before.
 - [rings_fill_while_links_reopen](rings_fill_while_links_reopen.md): An outage that ends a second before the rings are full can still overflow them.
 - [run_stays_open_after_its_last_hosts](run_stays_open_after_its_last_hosts.md): A run that was started by hand stays open once its last hosts are lost.
 - [same_nameless_launches_on_hosts_are_refused](same_nameless_launches_on_hosts_are_refused.md): Two nameless launches of one command that overlap on several hosts are refused.
@@ -46,11 +52,14 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [short_outage_makes_ticks_of_minutes](short_outage_makes_ticks_of_minutes.md): With small rings, a short outage makes a tick of minutes.
 - [short_stops_lose_their_name](short_stops_lose_their_name.md): A short stop of a rank is a stall with no reason.
 - [signal_for_run_alone_is_late_or_lost](signal_for_run_alone_is_late_or_lost.md): A signal for `run` alone comes 0.1 s late, and SIGKILL or SIGSTOP not at all.
+- [slow_host_among_even_ranks_goes_unnamed](slow_host_among_even_ranks_goes_unnamed.md): A slow host with less work is not found if the other ranks have equally many cells.
 - [slowed_function_gets_less](slowed_function_gets_less.md): A small function that grows for some seconds can get well under its added time.
+- [spare_hosts_write_no_trace_of_a_lost_host](spare_hosts_write_no_trace_of_a_lost_host.md): Spare hosts write no trace when the host with `run` and all ranks is lost.
 - [stall_after_a_set_up_goes_unnamed](stall_after_a_set_up_goes_unnamed.md): A stall after a set-up goes unnamed.
 - [static_recorder_drops_a_plug_ins_regions](static_recorder_drops_a_plug_ins_regions.md): A static recorder dropped a plug-in's regions.
 - [steps_lose_their_bound](steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
 - [subtotal_column_is_counted_twice](subtotal_column_is_counted_twice.md): Subtotal column is counted twice.
+- [time_added_at_the_end_is_running_on](time_added_at_the_end_is_running_on.md): A time that rank 0 adds after its last step is told as that rank running on alone.
 - [tracer_uses_up_the_process_limit](tracer_uses_up_the_process_limit.md): The tracer's processes count towards the user's `ulimit -u`.
 - [turns_with_no_queue_go_unnamed](turns_with_no_queue_go_unnamed.md): Turns in every step get no finding if no wait shows their queue.
 - [two_disks_lost](two_disks_lost.md): Saved windows vanish when a second disk is lost before the first has recovered.
@@ -175,6 +184,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [slow_link_cannot_read](slow_link_cannot_read.md): Nothing large could be read over a slow link.
 - [slow_store_delays_the_command](slow_store_delays_the_command.md): One store behind a thin link held a job's command back.
 - [snapshot_at_the_jobs_out_hides_the_live_run](snapshot_at_the_jobs_out_hides_the_live_run.md): A backup's trace at a live job's `--out` hid the job from its readers.
+- [stale_kept_rows_keep_a_whole_run_open](stale_kept_rows_keep_a_whole_run_open.md): Stale kept rows keep a whole run open.
 - [stale_reservation_displaces_a_saved_run](stale_reservation_displaces_a_saved_run.md): An ended run vanishes after one lost disk, if an earlier job had asked for its name in vain.
 - [stale_segment_passes_for_a_hosts_last_rows](stale_segment_passes_for_a_hosts_last_rows.md): `close --rows` ends a run for good without a host's last rows, if its agent was once restarted in an outage.
 - [stalled_disk_sends_rows_out_of_reach](stalled_disk_sends_rows_out_of_reach.md): If the job's file system stalls for 40 s at the end, `run` no longer waits for the rows, and its trace lacks them.
@@ -373,6 +383,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [ctrl_c_does_not_leave_loop_with_timeout](ctrl_c_does_not_leave_loop_with_timeout.md): Ctrl-C did not end a loop over `laggard run -- timeout ...`.
 - [ctrl_c_does_nothing_with_timeout](ctrl_c_does_nothing_with_timeout.md): At a terminal, `laggard run -- timeout 1h PROGRAM` ignored Ctrl-C.
 - [cut_first_host_ends_the_trace_of_running_ranks](cut_first_host_ends_the_trace_of_running_ranks.md): Cut first host ends the trace of running ranks.
+- [cut_host_keeps_no_rows_at_a_cancel](cut_host_keeps_no_rows_at_a_cancel.md): A cut-off host kept no rows when its job was cancelled.
+- [cut_host_that_missed_a_launch_loses_the_next](cut_host_that_missed_a_launch_loses_the_next.md): A cut-off host that had no part in one launch lost the next.
+- [cut_hosts_rows_go_into_a_namesake_on_other_hosts](cut_hosts_rows_go_into_a_namesake_on_other_hosts.md): A cut-off host's rows were saved in a namesake on other hosts.
 - [cut_hosts_rows_go_into_the_next_programs_trace](cut_hosts_rows_go_into_the_next_programs_trace.md): A cut-off host's rows were saved in the next program's trace.
 - [dead_spare_host_costs_the_trace](dead_spare_host_costs_the_trace.md): Under `mpirun --novm`, a dead spare host cost the trace.
 - [dead_spare_tracer_waits_for_a_launchs_end](dead_spare_tracer_waits_for_a_launchs_end.md): A tracer that died on a spare host stayed dead while a launch ran.
@@ -388,6 +401,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [exit_0_in_signal_handler_makes_gap](exit_0_in_signal_handler_makes_gap.md): `exit(0)` in a signal handler now and then made a gap that blamed a stray write.
 - [exit_0_on_another_thread_is_a_death](exit_0_on_another_thread_is_a_death.md): An exit with status 0 was a death unless the recording thread made it.
 - [export_none_in_small_letters_gets_no_trace](export_none_in_small_letters_gets_no_trace.md): `--export=none` in small letters got no trace.
+- [failed_case_shifts_a_rank_into_other_cases](failed_case_shifts_a_rank_into_other_cases.md): A failed case shifted one rank into the other cases' traces.
 - [failed_launches_keep_their_ports](failed_launches_keep_their_ports.md): Failed launches keep their ports.
 - [failing_supervisor_deletes_live_rings](failing_supervisor_deletes_live_rings.md): A supervisor that met a passing error deleted the rings of running ranks.
 - [first_step_setting_overridden](first_step_setting_overridden.md): The MPI library turned a program's first steps into ticks.
@@ -419,8 +433,10 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [hydras_variables_get_no_trace](hydras_variables_get_no_trace.md): Two of MPICH's variables left a job without a trace.
 - [idle_tasks_split_a_torchrun_job](idle_tasks_split_a_torchrun_job.md): Idle tasks split a torchrun job.
 - [ignored_stop_hangs_run_later](ignored_stop_hangs_run_later.md): `run` could stay stopped after its command had gone on.
+- [interim_trace_lacks_whole_steps](interim_trace_lacks_whole_steps.md): The interim trace lacked the last seconds.
 - [job_from_an_array_task_takes_its_parents_time](job_from_an_array_task_takes_its_parents_time.md): Job from an array task takes its parent's time.
 - [job_that_a_rank_submits_runs_untraced](job_that_a_rank_submits_runs_untraced.md): A job that a rank had submitted ran untraced.
+- [job_that_has_lost_a_node_gets_no_trace](job_that_has_lost_a_node_gets_no_trace.md): A new `run` in a job that had lost a node got no trace.
 - [jobs_that_end_together_lose_their_traces](jobs_that_end_together_lose_their_traces.md): Jobs that ended together in one folder lost their traces to the temporary folder.
 - [kept_rows_of_a_late_starting_host_are_left_out](kept_rows_of_a_late_starting_host_are_left_out.md): Kept rows of a late starting host are left out.
 - [kept_rows_wait_for_a_clock](kept_rows_wait_for_a_clock.md): Kept rows could not be saved if one host's agent had never heard from the tree.
@@ -438,10 +454,12 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [launch_with_a_late_rank_is_given_up](launch_with_a_late_rank_is_given_up.md): Launch with a late rank is given up.
 - [launcher_that_fails_once_is_not_retried](launcher_that_fails_once_is_not_retried.md): A launcher that failed on every host was not run again.
 - [launches_of_one_name_mix](launches_of_one_name_mix.md): Two launches that began together under one name were mixed.
+- [launches_race_for_a_cut_hosts_rows](launches_race_for_a_cut_hosts_rows.md): Launches raced for a cut-off host's rows.
 - [launches_with_own_commands_on_own_hosts_are_refused](launches_with_own_commands_on_own_hosts_are_refused.md): Launches with own commands on own hosts are refused.
 - [long_script_runs_out_of_descriptors](long_script_runs_out_of_descriptors.md): Each launch cost the supervisor 11 descriptors for good.
 - [lost_spare_node_kills_the_tracer_everywhere](lost_spare_node_kills_the_tracer_everywhere.md): A dead spare node killed the tracer on all others.
 - [many_hosts_pass_the_limit_of_a_word](many_hosts_pass_the_limit_of_a_word.md): Under PALS there was no trace from 3,197 hosts up.
+- [master_that_resolves_to_loopback_mixes_jobs](master_that_resolves_to_loopback_mixes_jobs.md): Two jobs were refused if a master's name stood for a loopback address.
 - [master_with_two_names_splits_its_launch](master_with_two_names_splits_its_launch.md): Master with two names splits its launch.
 - [mpi_finalize_ends_a_live_session](mpi_finalize_ends_a_live_session.md): `MPI_Finalize` ended the trace while an MPI session went on.
 - [mpi_waits_use_up_the_programs_name_bytes](mpi_waits_use_up_the_programs_name_bytes.md): MPI's waits used up the program's `name_bytes`.
@@ -455,6 +473,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [one_pcontrol_turns_own_steps_into_ticks](one_pcontrol_turns_own_steps_into_ticks.md): One `MPI_Pcontrol(1)` turned a program's last steps into ticks.
 - [one_silent_host_makes_all_ranks_unheard](one_silent_host_makes_all_ranks_unheard.md): One silent host makes all ranks unheard.
 - [one_srun_torchrun_for_each_host_saves_nothing](one_srun_torchrun_for_each_host_saves_nothing.md): One srun torchrun for each host saves nothing.
+- [child_without_fork_handlers_finishes_handles](child_without_fork_handlers_finishes_handles.md): A child of _Fork, vfork or clone that calls exit(0) finishes its parent's handles, whose later rows are lost.
 - [open_handles_die_at_exit_0](open_handles_die_at_exit_0.md): Open handles die at an exit with status 0.
 - [other_signals_kill_the_job](other_signals_kill_the_job.md): A warning signal other than six known ones killed `run`, and the job with it.
 - [out_taken_before_a_late_tracer](out_taken_before_a_late_tracer.md): If `--out` appeared while the tracer was late, there was no trace.
@@ -465,6 +484,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [patient_handles_wait_for_an_ended_tracer](patient_handles_wait_for_an_ended_tracer.md): A patient program waited for a tracer that had ended.
 - [port_range_gets_no_trace](port_range_gets_no_trace.md): With a range of ports for Open MPI's daemons, a job on several hosts got no trace.
 - [preload_for_one_program_unloads_the_other](preload_for_one_program_unloads_the_other.md): A tool that was preloaded into one program of `srun A : B` left the other untraced.
+- [printed_close_lacks_a_late_hosts_rows](printed_close_lacks_a_late_hosts_rows.md): The printed `close` left out a late host's rows.
 - [programs_app_argument_is_replaced](programs_app_argument_is_replaced.md): A program's own `--app FILE` was replaced after an mpirun switch that `run` does not know.
 - [programs_of_one_name_are_one_group](programs_of_one_name_are_one_group.md): Two programs whose files had one name were one group.
 - [quoted_none_cuts_export_list](quoted_none_cuts_export_list.md): A quoted value with `none` in it cut `srun --export` short.
@@ -478,6 +498,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [rounds_of_a_wrapper_are_saved_crosswise](rounds_of_a_wrapper_are_saved_crosswise.md): Rounds of a wrapper are saved crosswise.
 - [run_killed_before_a_late_tracer](run_killed_before_a_late_tracer.md): If `run` was killed while the tracer was late, there was no trace.
 - [run_saves_no_standby_of_a_lost_host](run_saves_no_standby_of_a_lost_host.md): Run saves no standby of a lost host.
+- [script_ends_the_trace_of_ranks_that_go_on](script_ends_the_trace_of_ranks_that_go_on.md): A script's death ended the trace of ranks that went on after SIGTERM.
 - [scripts_coupled_srun_loses_a_program](scripts_coupled_srun_loses_a_program.md): If a script's `srun A : B` preloaded a tool into B alone, A was not traced.
 - [scripts_own_kill_0_ends_tracing](scripts_own_kill_0_ends_tracing.md): A script's own `kill 0` ended the tracing of later launches.
 - [scripts_srun_drops_users_preload](scripts_srun_drops_users_preload.md): A script's `srun --export=ALL,LD_PRELOAD=LIB` lost LIB.
@@ -507,6 +528,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [task_farm_loses_its_last_launches](task_farm_loses_its_last_launches.md): Launches that had no roles 42 s after their script's end were given up and deleted.
 - [torchrun_restart_loses_the_trace](torchrun_restart_loses_the_trace.md): After torchrun restarted its workers on several hosts, every step was a gap.
 - [torchruns_two_seconds_apart_are_refused](torchruns_two_seconds_apart_are_refused.md): Torchruns two seconds apart are refused.
+- [tracer_late_on_all_hosts_is_not_awaited](tracer_late_on_all_hosts_is_not_awaited.md): A tracer that was late on all hosts was not awaited.
 - [tracer_stays_dead_once_a_node_is_down](tracer_stays_dead_once_a_node_is_down.md): No tracer was started again once Slurm had taken a node away.
 - [tracer_uses_up_the_soft_process_limit](tracer_uses_up_the_soft_process_limit.md): The tracer used up a job's soft `ulimit -u`.
 - [two_programs_of_a_step_lose_a_cut_hosts_rows](two_programs_of_a_step_lose_a_cut_hosts_rows.md): Two programs of one step lost a cut-off host's rows.
@@ -670,13 +692,17 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [checkpoints_in_ticks_are_told_as_growth](checkpoints_in_ticks_are_told_as_growth.md): In ticks, a regular checkpoint was imbalance that grows, or still several findings.
 - [checkpoints_in_ticks_fall_apart](checkpoints_in_ticks_fall_apart.md): In ticks, one rank's regular checkpoint was five or six findings.
 - [commented_out_region_is_counted](commented_out_region_is_counted.md): A region whose rows are all commented out is counted in silence.
+- [count_of_one_rank_blames_anothers_hardware](count_of_one_rank_blames_anothers_hardware.md): A count that only rank 0 states makes another rank "Slower", and is given the cost of all work.
 - [coupled_regions_balance](coupled_regions_balance.md): In a coupled run, `diff` and the report's JSON compared a region's ranks with those that never enter it.
 - [data_stalls_waited_for_in_step_time](data_stalls_waited_for_in_step_time.md): Rare long stalls get an all-clear if the others wait inside their work.
 - [day_and_night_priced_at_nothing](day_and_night_priced_at_nothing.md): Of two sets that are heavy in turn, fixing one saved next to nothing.
+- [death_in_lost_steps_makes_another_the_first](death_in_lost_steps_makes_another_the_first.md): A death in lost steps makes another the first.
 - [death_makes_a_constant_load_move](death_makes_a_constant_load_move.md): A death made a constant load seem to move.
+- [decoding_error_is_idle_after_finishing](decoding_error_is_idle_after_finishing.md): Without a clock, the error of decoding lengthens the run and is told as "idle after finishing".
 - [diff_averages_a_first_gap](diff_averages_a_first_gap.md): `diff` prices a first gap at the average, though the clock knows its length.
 - [diff_by_time_is_always_same](diff_by_time_is_always_same.md): `diff` gave verdicts on totals that were only the length of what was read.
 - [diff_calls_a_run_slower_than_its_trace_of_1_4](diff_calls_a_run_slower_than_its_trace_of_1_4.md): Diff calls a run slower than its trace of 1.4.
+- [diff_calls_the_busiest_of_teams_the_mean](diff_calls_the_busiest_of_teams_the_mean.md): `diff` called the busiest of several teams the mean process.
 - [diff_checkpoints_hide_slowdown](diff_checkpoints_hide_slowdown.md): `diff` missed a slowdown of 15% beside checkpoints that go by the clock.
 - [diff_drops_recorded_waits](diff_drops_recorded_waits.md): `diff` called a run faster that took half as long again.
 - [diff_ignores_stalls_in_noise](diff_ignores_stalls_in_noise.md): `diff` called equal runs different if steps stall at random.
@@ -691,7 +717,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [drift_blamed_twice](drift_blamed_twice.md): Drifting ranks were named again as "the heaviest of the rest".
 - [early_finisher_freezes_groups](early_finisher_freezes_groups.md): One rank's finish freezes the groups, and stops their copies.
 - [early_finisher_is_the_worst_straggler](early_finisher_is_the_worst_straggler.md): A rank that finishes early is listed as the worst straggler.
+- [early_finishers_lose_their_nature](early_finishers_lose_their_nature.md): Of a host that finishes early, `report` cannot tell more work from a slower machine, though the counts do.
 - [early_teams_are_outside_any_region](early_teams_are_outside_any_region.md): Teams that were done earlier than the slowest were "outside any region".
+- [empty_ranks_make_half_the_others_heavy](empty_ranks_make_half_the_others_heavy.md): Beside a few empty ranks, a finding says that ranks took 21% longer for 1.05 times the cells at the same cost.
 - [even_counts_cost_nothing](even_counts_cost_nothing.md): The exported cost of a count is zero if all ranks have equally many.
 - [even_load_is_told_as_growing](even_load_is_told_as_growing.md): A rank that was evenly slow was told as imbalance that grows and falls back.
 - [export_of_many_regions_does_not_replay](export_of_many_regions_does_not_replay.md): The CSV export of a trace with over 256 regions does not replay.
@@ -701,6 +729,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [final_output_counts_as_work_of_all](final_output_counts_as_work_of_all.md): One rank's output after the others had finished was booked as the work of all.
 - [finish_leaves_half_heavy](finish_leaves_half_heavy.md): Light ranks were named in an overload because they completed a pattern.
 - [finish_makes_stalls_of_the_rest_in_ticks](finish_makes_stalls_of_the_rest_in_ticks.md): In ticks, steady ranks were listed as stalled once another had finished.
+- [finished_group_gets_anothers_hang](finished_group_gets_anothers_hang.md): `report --group` gives a group that had finished the hang of another group.
 - [finished_group_has_a_slowdown](finished_group_has_a_slowdown.md): `report --group` called the life of a group that ends early a slowdown.
 - [finished_group_makes_the_other_slow](finished_group_makes_the_other_slow.md): After one group had finished, the other was a "slow group".
 - [finished_group_stands_still](finished_group_stands_still.md): A report on steps after a group's end invents a standstill.
@@ -715,17 +744,21 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [group_takes_all_cost](group_takes_all_cost.md): Savings of 288 s and 136 s stood beside an imbalance of 327 s.
 - [growing_group_figure_of_its_end](growing_group_figure_of_its_end.md): A group that slows steadily was given the figure of its end for the whole span.
 - [halves_that_swap_have_no_pattern](halves_that_swap_have_no_pattern.md): Two halves that are heavy in turn lost 30% of the run to "no pattern".
+- [hang_in_polls_has_no_finding](hang_in_polls_has_no_finding.md): A hang has no finding if the other ranks wait by polling.
 - [hang_in_steps_gets_an_all_clear](hang_in_steps_gets_an_all_clear.md): A job that hung after its last step got an all-clear.
+- [hangs_in_ticks_pass_for_overloads](hangs_in_ticks_pass_for_overloads.md): In ticks, three kinds of hang and a periodic stall were told as overloads.
 - [heavy_ranks_finish_invents_an_overload](heavy_ranks_finish_invents_an_overload.md): When heavy ranks finished, all others were called overloaded from then on.
 - [hiccup_of_the_others_hides_a_stall](hiccup_of_the_others_hides_a_stall.md): Among few ranks, a long stall can go unlisted if most ranks are held up near its edge.
 - [identical_ranks_blamed](identical_ranks_blamed.md): Sixteen ranks with identical times had ten "overloaded" ones.
 - [idle_rank_counted_twice](idle_rank_counted_twice.md): With an idle rank, the same waiting was both a finding and "a further" loss.
+- [idle_server_makes_a_killed_run_a_hang](idle_server_makes_a_killed_run_a_hang.md): A sound run in ticks that meets its time limit is called a hang, if one rank was idle.
 - [imbalance_may_cost_nothing_beside_a_sure_saving](imbalance_may_cost_nothing_beside_a_sure_saving.md): The imbalance might have cost nothing, above a finding that surely saved 12%.
 - [joint_lag_vanishes_from_its_regions](joint_lag_vanishes_from_its_regions.md): `stragglers --regions` misses a stall that is part of a lag in several regions.
 - [land_tiles](land_tiles.md): An ocean with land lost 34% to imbalance that never changes, and got "No process or host stands out".
 - [larger_periodic_output_called_stragglers](larger_periodic_output_called_stragglers.md): Regular checkpoints were listed as stalls beside smaller output.
 - [last_stage_is_worth_its_whole_head](last_stage_is_worth_its_whole_head.md): A balanced pipeline's last stage is worth all the time of its extra region.
 - [lasting_differences_at_scale](lasting_differences_at_scale.md): At 32,768 ranks, lasting differences of 6% were "no pattern".
+- [lasting_load_of_a_periodic_region_is_called_noise](lasting_load_of_a_periodic_region_is_called_noise.md): Lasting differences in a region that runs every tenth step are called noise.
 - [late_output_dated_from_step_0](late_output_dated_from_step_0.md): Periodic work that begins late or stops early was told as lasting the whole run.
 - [late_spell](late_spell.md): Two causes at one time were joined into one false claim.
 - [long_regrids_hide_the_growth_in_ticks](long_regrids_hide_the_growth_in_ticks.md): In ticks, growth until a long regrid was only uneven steps.
@@ -740,22 +773,26 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [one_stop_hides_untimed_work](one_stop_hides_untimed_work.md): Any stop or lost core hid untimed work.
 - [outage_is_told_as_damage](outage_is_told_as_damage.md): Stores that fell silent during an analysis were told as damage.
 - [output_in_three_regions_called_stragglers](output_in_three_regions_called_stragglers.md): Regular output that runs through three regions fills the list of stragglers.
+- [overload_in_long_steps_is_told_as_late_stalls](overload_in_long_steps_is_told_as_late_stalls.md): In ticks, a rank that is 20% overloaded in every step of a second is told as stalls, at half their cost.
 - [own_lost_core_hides_a_spell](own_lost_core_hides_a_spell.md): A rank's spell of overload is missed if it loses its core at about that time.
 - [own_stop_hides_untimed_work](own_stop_hides_untimed_work.md): A rank's stop inside a region hid its own untimed work.
 - [parallel_pack_called_taking_turns](parallel_pack_called_taking_turns.md): A routine that all ranks run at once is said to run one after another.
 - [peers_time_after_deaths_is_wrong](peers_time_after_deaths_is_wrong.md): A finding compared ranks with a dead one.
 - [pipeline_in_ticks_is_slow_communication](pipeline_in_ticks_is_slow_communication.md): In ticks, a sweep from rank to rank was slow communication, or no finding.
 - [quick_team_is_called_overloaded](quick_team_is_called_overloaded.md): In ticks, a team that never waits and finishes first is called overloaded.
+- [rank_0s_output_is_blamed_on_its_hardware](rank_0s_output_is_blamed_on_its_hardware.md): With a count of cells, rank 0's output is told as slower cells and blamed on the hardware.
 - [rank_blocked_in_finalize_is_said_to_work](rank_blocked_in_finalize_is_said_to_work.md): A rank that was blocked in MPI_Finalize was said to work.
 - [rank_that_reads_the_input_is_a_slow_group](rank_that_reads_the_input_is_a_slow_group.md): A rank that read the input was called a slow group.
 - [rank_that_stops_is_not_the_one_that_left](rank_that_stops_is_not_the_one_that_left.md): A rank that ended the job with STOP seemed to have got furthest.
 - [rebalancing_interval_goes_by_the_last_tick](rebalancing_interval_goes_by_the_last_tick.md): In ticks, the advised interval of rebalancing was a random part of the one that was priced.
 - [region_every_few_steps_is_a_stall](region_every_few_steps_is_a_stall.md): In widened windows, a region that runs every few steps was listed as a stall.
+- [region_of_a_minority_is_a_sure_fixed_cost](region_of_a_minority_is_a_sure_fixed_cost.md): A region that under half of the ranks run, at 20 us a cell, is exported as a sure fixed cost of every rank.
 - [region_table_wrong_after_a_group_ends](region_table_wrong_after_a_group_ends.md): After a group had finished, the table of regions gave no imbalance to one that lost 15 s.
 - [remedies_priced_for_the_set_up](remedies_priced_for_the_set_up.md): A set-up of many quick steps took the advice to rebalance away.
 - [report_crashes_on_empty_steps](report_crashes_on_empty_steps.md): `report` died of SIGSEGV if half of the steps recorded no time.
 - [report_crashes_on_two_components](report_crashes_on_two_components.md): `report` died of SIGSEGV on some runs whose halves have regions of their own.
 - [report_of_an_ensemble_takes_minutes](report_of_an_ensemble_takes_minutes.md): The report of 2,048 groups took minutes.
+- [report_of_ends_in_a_window_invents_imbalance](report_of_ends_in_a_window_invents_imbalance.md): If heavy ranks stay while others end inside a widened window, the report's lower bound of the imbalance is false.
 - [report_samples_miss_who_is_slow](report_samples_miss_who_is_slow.md): At 32,768 ranks the report misstated who was slow, and for how long.
 - [same_cost_each_is_not_the_same](same_cost_each_is_not_the_same.md): "At the same cost each" was said of costs that differ.
 - [saving_hides_what_it_needs](saving_hides_what_it_needs.md): A saving does not say that it needs other fixes first.
@@ -777,6 +814,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [small_pipeline_gets_an_all_clear](small_pipeline_gets_an_all_clear.md): A sweep over fewer than eight ranks got no finding.
 - [small_shares_of_many_hide_a_regions_imbalance](small_shares_of_many_hide_a_regions_imbalance.md): Many ranks' small shares of a region hid the imbalance of the few that work there.
 - [staggered_ends_priced_at_half](staggered_ends_priced_at_half.md): Ranks that finish at different times were priced at half.
+- [stall_after_a_set_up_goes_unnamed](stall_after_a_set_up_goes_unnamed.md): A stall after a set-up goes unnamed.
 - [stall_before_a_finish_unlisted](stall_before_a_finish_unlisted.md): A stall that falls back just before its rank finishes is not listed.
 - [stall_from_step_0_unlisted](stall_from_step_0_unlisted.md): A stall in the first 20 steps was not listed.
 - [stall_in_short_step_missed](stall_in_short_step_missed.md): A threefold stall was not listed if the steps around it were longer for every rank.
@@ -796,10 +834,13 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [three_random_stalls_make_a_period](three_random_stalls_make_a_period.md): Three random stalls at even distances became periodic work.
 - [throughout_with_holes_in_ticks](throughout_with_holes_in_ticks.md): In ticks, a rank that was slow half of the time was slow "throughout".
 - [ticks_of_an_end_are_called_steps](ticks_of_an_end_are_called_steps.md): The tick of an end was called a step.
+- [time_limit_in_an_output_is_a_hang_in_ticks](time_limit_in_an_output_is_a_hang_in_ticks.md): In ticks, a time limit that falls into an ordinary output is called a hang.
+- [time_limit_in_an_output_is_a_hang_over_budget](time_limit_in_an_output_is_a_hang_over_budget.md): In a tight budget, a time limit that falls into an ordinary output is called a hang.
 - [totals_said_to_change_within_steps](totals_said_to_change_within_steps.md): The imbalance in a trace of one step is said to change within a few steps.
 - [turns_of_a_few_writers_counted_twice](turns_of_a_few_writers_counted_twice.md): Output in turn was also a slowdown in the barrier.
 - [two_first_deaths_hide_who_died_first](two_first_deaths_hide_who_died_first.md): Two first deaths hid who died first.
 - [uneven_checkpoint_is_called_noise](uneven_checkpoint_is_called_noise.md): A checkpoint whose size grows with the rank was told as noise.
+- [untimed_end_gets_an_all_clear](untimed_end_gets_an_all_clear.md): `report` says that a run of 7 s took 2 s and was well balanced, if it ends outside every region.
 - [untimed_invented](untimed_invented.md): At the fifth rung, the report invented time outside any region.
 - [untimed_set_up_is_a_standstill](untimed_set_up_is_a_standstill.md): In ticks, one rank's untimed set-up was a standstill.
 - [untimed_work_among_many_is_turns](untimed_work_among_many_is_turns.md): Among many ranks, waiting for one rank's untimed work was called turns.

@@ -100,10 +100,11 @@ bool BlockClock::tracer_stops(net::Time now) const {
 bool BlockClock::copies_may_go(net::Time now) const {
   if (heard_of_stop_at_ > now - kFailure) return true;
   const wire::Progress& progress = at_.progress;
-  if (!is_supervised_ || progress.active() > 0 || !progress.some_ended()) return false;
+  if (progress.active() > 0 || !progress.some_ended()) return false;
   // Steps are worth the wait, unless the job was killed and has only seconds left.
   const bool has_steps = !schedule().by_clock() && progress.recorded() > at_.settled;
-  return !has_steps || progress.died() || now - patience_.active_at() >= kBeforeAbandonment;
+  return !has_steps ||
+         (is_supervised_ && (progress.died() || now - patience_.active_at() >= kBeforeAbandonment));
 }
 
 void BlockClock::widen_to(uint64_t steps) {
