@@ -274,6 +274,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [host_given_back_in_a_tight_budget](host_given_back_in_a_tight_budget.md): With small rings and a tight budget, giving back a host stops all saving.
 - [idle_block_crashes_the_root](idle_block_crashes_the_root.md): Over budget, a block in which no rank was in any region killed every root.
 - [kill_in_an_outage_loses_a_long_tick](kill_in_an_outage_loses_a_long_tick.md): A kill during an outage lost far more than 2.6 s.
+- [killed_aggregator_drops_the_standby](killed_aggregator_drops_the_standby.md): A killed aggregator drops the standby of a run that is over.
 - [killed_run_loses_its_last_ticks](killed_run_loses_its_last_ticks.md): A run in ticks that was killed while it hung lost its last second or two.
 - [killed_stranger_ends_run](killed_stranger_ends_run.md): A second job under a live run's name could end the run, or keep it from ending.
 - [lag_hides_its_parts](lag_hides_its_parts.md): A region that tripled was not named, if other regions of that rank rose with it.

@@ -9,6 +9,6 @@ aggregator was killed and restarted 10 s later, and the whole run became a gap. 
 deadline, by default for 900 s after all other ranks have ended without a step. So a job script that kills its roles
 loses it too.
 
-**Fix** None yet: it is open.
+**Fix** Once all ranks that are heard have ended without a further step, no steps are at stake, so the standby is saved at once however the roles were started.
 
 **Test** `tests/bugs/failover/killed_aggregator_drops_the_standby.py`.

@@ -6,7 +6,7 @@
 
 **Cause** By reading: the root takes up the standby as soon as all ranks that it hears have ended, and cannot go back to steps.
 
-**Fix** The standby is taken up only when rows are given up, or the aggregators that hold it are about to go (`BlockClock::copies_may_go`). An agent that stops, or
+**Fix** Where there are steps to lose, the standby is taken up only when rows are given up, or the aggregators that hold it are about to go (`BlockClock::copies_may_go`). An agent that stops, or
 a rank that ends, endangers no copy. But `laggard run` kills its aggregators 30 s after the command, so there a silent host gets 20 s from the others' end.
 A rank that hangs at its work in its first step and is then killed no longer counts as a server either, so the others keep their steps.
 
