@@ -122,6 +122,11 @@ def test_the_saving_of_weights_is_close_for_load_in_a_small_spot(laggard):
     assert pytest.approx(saved_ns, rel=0.2) in (remedies["weights_ns"], remedies["spot_weights_ns"])
 
 
+def test_an_idle_server_that_is_killed_last_makes_no_hang(laggard):
+    [told] = laggard.json("report", SOURCE / "tests/bugs/lib/traces/ticks_with_late_server.lag")
+    assert "standstill" not in [finding["kind"] for finding in told["findings"]]
+
+
 def test_dealing_out_fills_the_lightest_rank_first(laggard):
     work = noisy(np.tile(np.array([100.0, 100, 50, 5])[:, None], (200, 1, 1)))
     told = report(laggard, work)

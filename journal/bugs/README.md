@@ -697,6 +697,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [early_finishers_lose_their_nature](early_finishers_lose_their_nature.md): Of a host that finishes early, `report` cannot tell more work from a slower machine, though the counts do.
 - [early_teams_are_outside_any_region](early_teams_are_outside_any_region.md): Teams that were done earlier than the slowest were "outside any region".
 - [empty_ranks_make_half_the_others_heavy](empty_ranks_make_half_the_others_heavy.md): Beside a few empty ranks, a finding says that ranks took 21% longer for 1.05 times the cells at the same cost.
+- [endless_loop_in_ticks_is_an_overload](endless_loop_in_ticks_is_an_overload.md): An endless loop in ticks is told as an overload.
 - [even_counts_cost_nothing](even_counts_cost_nothing.md): The exported cost of a count is zero if all ranks have equally many.
 - [even_load_is_told_as_growing](even_load_is_told_as_growing.md): A rank that was evenly slow was told as imbalance that grows and falls back.
 - [export_of_many_regions_does_not_replay](export_of_many_regions_does_not_replay.md): The CSV export of a trace with over 256 regions does not replay.
@@ -721,6 +722,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [group_takes_all_cost](group_takes_all_cost.md): Savings of 288 s and 136 s stood beside an imbalance of 327 s.
 - [growing_group_figure_of_its_end](growing_group_figure_of_its_end.md): A group that slows steadily was given the figure of its end for the whole span.
 - [halves_that_swap_have_no_pattern](halves_that_swap_have_no_pattern.md): Two halves that are heavy in turn lost 30% of the run to "no pattern".
+- [hang_beside_an_idle_server_is_an_overload](hang_beside_an_idle_server_is_an_overload.md): A hang beside an idle server is told as an overload.
 - [hang_in_polls_has_no_finding](hang_in_polls_has_no_finding.md): A hang has no finding if the other ranks wait by polling.
 - [hang_in_steps_gets_an_all_clear](hang_in_steps_gets_an_all_clear.md): A job that hung after its last step got an all-clear.
 - [hangs_in_ticks_pass_for_overloads](hangs_in_ticks_pass_for_overloads.md): In ticks, three kinds of hang and a periodic stall were told as overloads.

@@ -109,6 +109,16 @@ bool still_move(const Places& all) {
   });
 }
 
+// The same in ticks. A job's ranks are not killed at quite one time, so those count too that died
+// a few ticks before the last.
+bool moved_to_the_end(const query::Trace& trace) {
+  return still_move(filtered(trace.whereabouts(), [&](const Whereabouts& of) {
+    const auto life = trace.when({0, trace.end_of(of.ranks)});
+    return of.state != State::kDead ||
+           (life && trace.elapsed_ns() - life->end() < kLeastHangMs * kNsPerMs);
+  }));
+}
+
 // The longest stretch before `first` that is like the ticks from there on: as many ranks wait, and
 // unless the others `move`, one stays in the same region. A stretch at the run's start is its
 // set-up, which does not come again. Empty if the run was hardly ever otherwise.
@@ -170,7 +180,7 @@ std::optional<size_t> find_hang(const query::Trace& trace, const Series& series)
   // Where steps go on to the end, the hang is in none of them.
   if (first == series.moments.end() || !first->by_clock) return std::nullopt;
   const size_t place = first - series.moments.begin();
-  const bool move = still_move(last_places(trace, series));
+  const bool move = moved_to_the_end(trace);
   // Ranks that have always waited, beside others that go on, are only idle.
   if (const std::optional<double> usual_ns = longest_like_ns(trace, series, place, move);
       usual_ns ? static_cast<double>(ns) < kLeastHangSteps * *usual_ns : move)
@@ -187,8 +197,7 @@ Explanation explain_hang(const query::Trace& trace, const Series& series, size_t
                      .steps = series.steps,
                      .touched_steps = series.saved_steps,
                      .lost_ns = series.wall_ns};
-  const bool is_stuck =
-      series.work.max_ns > series.wall_ns / 2 && !still_move(last_places(trace, series));
+  const bool is_stuck = series.work.max_ns > series.wall_ns / 2 && !moved_to_the_end(trace);
   finding.column = largest_column(trace, series, !is_stuck);
   finding.had_ended = present(trace, series.steps.end() - 1, finding.ranks).empty();
   found.part.column = is_stuck ? finding.column : std::nullopt;
