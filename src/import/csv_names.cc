@@ -137,6 +137,9 @@ bool names_the_total_of_a_part(const std::string& name) {
 
 bool title_names_a_unit(std::string title) {
   std::ranges::replace_if(title, boost::is_any_of("=:#"), ' ');
+  // Such as "Simulated 24 hours".
+  if (unit_of_timer(title) > kNsPerSecond && std::ranges::any_of(title, boost::is_digit()))
+    return false;
   return unit_of_timer(title).value_or(kNsPerSecond) != kNsPerSecond ||
          plain_name(title).ends_with("unitmin") || title.ends_with(" in min");
 }

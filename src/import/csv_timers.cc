@@ -61,14 +61,15 @@ std::optional<CsvNumber> number_at(const CsvRow& row, size_t place) {
 
 // Such a column is only a total if the timers make up most of it, and no more.
 void check_totals_of_parts(std::string_view text, const CsvHeader& header,
-                           std::span<const size_t> timers) {
+                           std::span<const size_t> timers, const ReplayOptions& options) {
   for (const size_t place : header.spare_places) {
     const std::string& name = header.cells[place];
     if (!names_the_total_of_a_part(name) || std::ranges::count(timers, place) > 0) continue;
     // Beside timers with units, a column without one is a total or another measure.
     if (!names_a_timer(name) && unit_of_timer(header.cells[timers[0]])) continue;
-    const double bare_ns =
-        unit_of_timer(name).value_or(unit_of_timer(header.cells[timers[0]]).value_or(1));
+    const double bare_ns = ns_per_unit(options.time_unit)
+                               .value_or(unit_of_timer(name).value_or(
+                                   unit_of_timer(header.cells[timers[0]]).value_or(1)));
     double ns = 0, timers_ns = 0;
     for_each_csv_row(text, header.delimiter, [&](const CsvRow& row) {
       if (row.line <= header.line) return true;
@@ -191,7 +192,7 @@ std::vector<CsvColumnOfTimes> find_timers(std::string_view text, const CsvHeader
   const std::vector<size_t> places =
       chosen ? chosen_places(header, options) : without_totals(header, options);
   if (places.empty()) throw Error("line {}: no column holds a timer", header.line);
-  if (!chosen) check_totals_of_parts(text, header, places);
+  if (!chosen) check_totals_of_parts(text, header, places, options);
   if (!chosen)
     check_names(header, mapped(places, [&](size_t place) { return header.cells[place]; }));
   return mapped(places, [&](size_t place) {

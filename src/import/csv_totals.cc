@@ -34,7 +34,7 @@ std::string subject(const CsvHeader& header, const Region& region) {
 }
 
 // Follows each rank's timers from step to step. They may be reset as an epoch begins, and then some
-// of that rank's fall.
+// of them fall.
 class Rises {
  public:
   struct Rise {
@@ -49,15 +49,14 @@ class Rises {
     for (const CsvTiming& timing : timings) {
       const Latest before = move_to(timing).first;
       if (epoch_of(timing) != before.epoch && timing.ns < before.ns)
-        resets_.emplace(epoch_of(timing), rank_of(timing));
+        resets_.insert(epoch_of(timing));
     }
     latest_.clear();
   }
 
   Rise to(const CsvTiming& timing) {
     const auto [before, is_first] = move_to(timing);
-    const bool was_reset =
-        epoch_of(timing) != before.epoch && resets_.contains({epoch_of(timing), rank_of(timing)});
+    const bool was_reset = epoch_of(timing) != before.epoch && resets_.contains(epoch_of(timing));
     return {timing.ns - (was_reset ? 0 : before.ns), is_first, was_reset};
   }
 
@@ -78,7 +77,7 @@ class Rises {
   }
 
   std::span<const int64_t> epoch_starts_;
-  std::set<std::pair<ptrdiff_t, int64_t>> resets_;  // Epochs and ranks.
+  std::set<ptrdiff_t> resets_;  // Epochs.
   std::unordered_map<int64_t, Latest> latest_;
 };
 

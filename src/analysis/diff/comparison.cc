@@ -338,8 +338,10 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
                run.work.among_running.max_ns > kLikeWork * ns) {
       // A run is no shorter than one rank's work. If the sums say so, they lack most of the waits.
       const double busiest_ns = busiest_rank_ns(side == 0 ? a : b, run.selected);
-      if (busiest_ns > kLikeWork * ns && !has_teams(side == 0 ? a : b, run.selected))
+      if (busiest_ns > kLikeWork * ns && !has_teams(side == 0 ? a : b, run.selected)) {
         ns = busiest_ns;
+        lacks_waits = true;
+      }
     }
     each_step.ns[side] = by_wall_clock
                              ? (ns + run.timed_gap_ns) / (run.saved_steps + run.timed_gap_steps)
@@ -365,7 +367,7 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
 }
 
 bool Comparison::exact() const {
-  return !by_busiest && total.doubt_ns == 0 &&
+  return !by_busiest && !lacks_waits && total.doubt_ns == 0 &&
          std::ranges::none_of(runs, [&](const RunProfile& run) {
            return run.gap_steps > 0 || run.decoded || run.lacks_tails ||
                   (!run.lists_all_tails && !ends_at_finishes());

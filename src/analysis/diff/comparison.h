@@ -64,9 +64,10 @@ struct Comparison {
   // A run that was cut short has no total worth comparing, and nor have ranges of other steps.
   bool by_totals = false;
   TimeChange total;
-  TimeChange after_steps;   // The part of that from the last step to the last finish.
-  bool by_busiest = false;  // It is the busiest rank's work, since single steps are unknown.
-  bool is_blind = false;    // One run is known to have taken far longer than that.
+  TimeChange after_steps;    // The part of that from the last step to the last finish.
+  bool by_busiest = false;   // It is the busiest rank's work, since single steps are unknown.
+  bool is_blind = false;     // One run is known to have taken far longer than that.
+  bool lacks_waits = false;  // It is that work in one run at least, since the sums are far less.
   // An average step. Empty unless a step means the same in both runs.
   std::optional<TimeChange> step;
   // The largest change first: of the mean process or, for work, of the slowest.

@@ -145,14 +145,15 @@ Section notes_section(const Comparison& comparison) {
     if (-comparison.outside.ns[side] > kTellingOverlap * comparison.total.ns[side])
       note("Its regions overlap, so they and their differences come to more than the total.");
   }
-  notes.lines.push_back(
-      fmt::format("The total is {}. A difference of up to {} counts as noise; repeat a run to see "
-                  "if yours vary more.",
-                  comparison.by_wall_clock ? "wall time"
-                  : comparison.by_busiest
-                      ? "the busiest process's work, because widened windows hide single steps"
-                      : "the time that regions recorded",
-                  percent_text(comparison.total.noise_ns / std::max(comparison.total.ns[0], 1.0))));
+  notes.lines.push_back(fmt::format(
+      "The total is {}. A difference of up to {} counts as noise; repeat a run to see "
+      "if yours vary more.",
+      comparison.by_wall_clock ? "wall time"
+      : comparison.by_busiest
+          ? "the busiest process's work, because widened windows hide single steps"
+      : comparison.lacks_waits ? "the busiest process's work where most waits are missing"
+                               : "the time that regions recorded",
+      percent_text(comparison.total.noise_ns / std::max(comparison.total.ns[0], 1.0))));
   return notes;
 }
 
@@ -191,13 +192,14 @@ Json region_json(const RegionChange& change) {
 std::string describe_verdict(const Comparison& comparison) {
   const auto& [a, b] = comparison.runs;
   const bool by_step = comparison.decided_by_step();
-  const std::string times =
-      by_step ? "a step takes " + against_text(comparison.step->ns)
-              : fmt::format("{} took {}",
-                            comparison.by_wall_clock || !(a.has_waits && b.has_waits)
-                                ? "it"
-                                : "the mean process",
-                            against_text(comparison.total.ns));
+  const std::string times = by_step
+                                ? "a step takes " + against_text(comparison.step->ns)
+                                : fmt::format("{} took {}",
+                                              comparison.by_wall_clock || comparison.lacks_waits ||
+                                                      !(a.has_waits && b.has_waits)
+                                                  ? "it"
+                                                  : "the mean process",
+                                              against_text(comparison.total.ns));
   std::string text = comparison.verdict() == "unknown"
                          ? fmt::format("Which run is faster is unknown: for B, {}.", times)
                      : comparison.verdict() == "same"
