@@ -118,6 +118,8 @@ int close(const Flags& given) {
     fmt::print(
         "These folders are copies, so it lacks any steps that were saved after they were made.\n");
   }
+  if (closed.end.may_lack_rows() && closed.damage.empty())
+    warn("the run went on after its last saved step, but some ranks' rows of that are lacking");
   if (closed.damage.empty()) return 0;
   warn(closed.damage);
   return 1;

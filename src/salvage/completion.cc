@@ -139,7 +139,8 @@ class Closer {
       throw Error("run {} has no saved step, and the stores have the rows of only {} of {} ranks",
                   run_, rows().rings(), rows().ranks());
     }
-    if (!covers_all) return !flaw_.empty();
+    const auto is_settled = [](const auto& entry) { return entry.second.is_settled; };
+    if (!covers_all) return !flaw_.empty() || !std::ranges::all_of(rows().processes(), is_settled);
     if (flaw_.empty()) flaw_ = rows().doubt();
     try {
       is_final_&& may_go_on(rows()) ? WholeStepsOnly(log).take(rows(), is_vouched_for)
