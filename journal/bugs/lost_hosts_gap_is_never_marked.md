@@ -10,6 +10,8 @@ a gap that names the lost rank.
 steps that it knows of. `Closer::go_on` (`src/salvage/completion.cc`) passes over the other rank's segment if
 `!covers_all`, and does not set `may_lack_rows`.
 
-**Fix** None yet: it is open.
+**Fix** If the stores have unsaved rows of only some ranks, `close` marks the end as lacking rows, and warns. It writes
+no gap, so that the segments stay, and a file can still be made if the other host returns. The mark does not name the
+lost rank.
 
 **Test** `tests/bugs/ends/lost_hosts_gap_is_never_marked.py`.
