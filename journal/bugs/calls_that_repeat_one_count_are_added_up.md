@@ -1,0 +1,11 @@
+# Calls that repeat one count are added up
+
+**Found by** An independent test of the fixes to figures, by a model.
+
+**How it shows** All ranks have 1,000 cells, and each row of a call repeats that. `replay` saves 2,000 or 3,000 for a rank.
+
+**Cause** Such rows have the same numbers as those of [equal blocks](repeated_calls_multiply_a_count.md), which must be added up.
+
+**Fix** Open. Only a refusal of both kinds of file would be right for each.
+
+**Test** `tests/bugs/import/calls_that_repeat_one_count_are_added_up.py`.
