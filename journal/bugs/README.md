@@ -14,6 +14,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
 - [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.
+- [failed_rank_that_goes_on_at_once_is_shifted](failed_rank_that_goes_on_at_once_is_shifted.md): A rank whose case fails, and that goes on at once, is saved in the wrong cases.
 - [five_seconds_on_slow_or_starved_hosts](five_seconds_on_slow_or_starved_hosts.md): Saving took over 5 s to resume where links open slowly or cores are starved.
 - [full_store_keeps_a_root_that_cannot_save](full_store_keeps_a_root_that_cannot_save.md): A store with a full disk keeps a root in office that cannot save.
 - [hung_file_holds_up_the_command](hung_file_holds_up_the_command.md): Outside a batch job, the command waits for as long as a file of the tracer's hangs.
@@ -23,8 +24,10 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [large_count_in_ticks_blames_the_ring](large_count_in_ticks_blames_the_ring.md): Large count in ticks blames the ring.
 - [late_aggregators_never_find_a_sealed_run](late_aggregators_never_find_a_sealed_run.md): Late aggregators never find a run that is all sealed.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
+- [launch_on_a_cut_host_is_traced_twice](launch_on_a_cut_host_is_traced_twice.md): A launch on a host that is cut off for 20 s is traced twice.
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
 - [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
+- [lost_host_of_two_takes_the_open_block](lost_host_of_two_takes_the_open_block.md): In a job of two hosts, losing the one with two stores takes the whole open block.
 - [child_without_fork_handlers_finishes_handles](child_without_fork_handlers_finishes_handles.md): A child of _Fork, vfork or clone that calls exit(0) finishes its parent's handles, whose later rows are lost.
 - [open_handles_die_at_exit_0](open_handles_die_at_exit_0.md): Open handles die at an exit with status 0.
 - [nearly_empty_rings_count_as_full](nearly_empty_rings_count_as_full.md): Nearly empty rings count as full if a step enters few of many regions.
@@ -48,6 +51,8 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [signal_for_run_alone_is_late_or_lost](signal_for_run_alone_is_late_or_lost.md): A signal for `run` alone comes 0.1 s late, and SIGKILL or SIGSTOP not at all.
 - [slow_host_among_even_ranks_goes_unnamed](slow_host_among_even_ranks_goes_unnamed.md): A slow host with less work is not found if the other ranks have equally many cells.
 - [slowed_function_gets_less](slowed_function_gets_less.md): A small function that grows for some seconds can get well under its added time.
+- [spare_hosts_write_no_trace_of_a_lost_host](spare_hosts_write_no_trace_of_a_lost_host.md): Spare hosts write no trace when the host with `run` and all ranks is lost.
+- [stall_after_a_set_up_goes_unnamed](stall_after_a_set_up_goes_unnamed.md): A stall after a set-up goes unnamed.
 - [static_recorder_drops_a_plug_ins_regions](static_recorder_drops_a_plug_ins_regions.md): A static recorder dropped a plug-in's regions.
 - [steps_lose_their_bound](steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
 - [subtotal_column_is_counted_twice](subtotal_column_is_counted_twice.md): Subtotal column is counted twice.
@@ -122,6 +127,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [long_run_unreadable_on_slow_file_system](long_run_unreadable_on_slow_file_system.md): A long run could not be read from stores on a slow file system.
 - [lost_disk_returns_after_the_close](lost_disk_returns_after_the_close.md): A lost disk that came back after its run had gone on made the run unreadable.
 - [lost_disk_returns_to_a_run_begun_anew](lost_disk_returns_to_a_run_begun_anew.md): A lost disk that came back made a run unreadable, if the third store had never heard of it.
+- [lost_hosts_gap_is_never_marked](lost_hosts_gap_is_never_marked.md): A lost host's gap is never marked.
 - [lost_hosts_gap_names_every_rank](lost_hosts_gap_names_every_rank.md): Under `laggard run`, the gap that a lost host leaves names every rank of the job as missing.
 - [moved_aggregator_refuses_a_late_ranks_segment](moved_aggregator_refuses_a_late_ranks_segment.md): Moved aggregator refuses a late ranks segment.
 - [moved_aggregator_refuses_the_runs_own_segment](moved_aggregator_refuses_the_runs_own_segment.md): An aggregator that is first started at another address than planned refuses the run's own sealed rows, and they are lost.
@@ -371,6 +377,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [ctrl_c_does_not_leave_loop_with_timeout](ctrl_c_does_not_leave_loop_with_timeout.md): Ctrl-C did not end a loop over `laggard run -- timeout ...`.
 - [ctrl_c_does_nothing_with_timeout](ctrl_c_does_nothing_with_timeout.md): At a terminal, `laggard run -- timeout 1h PROGRAM` ignored Ctrl-C.
 - [cut_first_host_ends_the_trace_of_running_ranks](cut_first_host_ends_the_trace_of_running_ranks.md): Cut first host ends the trace of running ranks.
+- [cut_host_keeps_no_rows_at_a_cancel](cut_host_keeps_no_rows_at_a_cancel.md): A cut-off host kept no rows when its job was cancelled.
+- [cut_host_that_missed_a_launch_loses_the_next](cut_host_that_missed_a_launch_loses_the_next.md): A cut-off host that had no part in one launch lost the next.
+- [cut_hosts_rows_go_into_a_namesake_on_other_hosts](cut_hosts_rows_go_into_a_namesake_on_other_hosts.md): A cut-off host's rows were saved in a namesake on other hosts.
 - [cut_hosts_rows_go_into_the_next_programs_trace](cut_hosts_rows_go_into_the_next_programs_trace.md): A cut-off host's rows were saved in the next program's trace.
 - [dead_spare_host_costs_the_trace](dead_spare_host_costs_the_trace.md): Under `mpirun --novm`, a dead spare host cost the trace.
 - [dead_spare_tracer_waits_for_a_launchs_end](dead_spare_tracer_waits_for_a_launchs_end.md): A tracer that died on a spare host stayed dead while a launch ran.
@@ -386,6 +395,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [exit_0_in_signal_handler_makes_gap](exit_0_in_signal_handler_makes_gap.md): `exit(0)` in a signal handler now and then made a gap that blamed a stray write.
 - [exit_0_on_another_thread_is_a_death](exit_0_on_another_thread_is_a_death.md): An exit with status 0 was a death unless the recording thread made it.
 - [export_none_in_small_letters_gets_no_trace](export_none_in_small_letters_gets_no_trace.md): `--export=none` in small letters got no trace.
+- [failed_case_shifts_a_rank_into_other_cases](failed_case_shifts_a_rank_into_other_cases.md): A failed case shifted one rank into the other cases' traces.
 - [failed_launches_keep_their_ports](failed_launches_keep_their_ports.md): Failed launches keep their ports.
 - [failing_supervisor_deletes_live_rings](failing_supervisor_deletes_live_rings.md): A supervisor that met a passing error deleted the rings of running ranks.
 - [first_step_setting_overridden](first_step_setting_overridden.md): The MPI library turned a program's first steps into ticks.
@@ -417,8 +427,10 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [hydras_variables_get_no_trace](hydras_variables_get_no_trace.md): Two of MPICH's variables left a job without a trace.
 - [idle_tasks_split_a_torchrun_job](idle_tasks_split_a_torchrun_job.md): Idle tasks split a torchrun job.
 - [ignored_stop_hangs_run_later](ignored_stop_hangs_run_later.md): `run` could stay stopped after its command had gone on.
+- [interim_trace_lacks_whole_steps](interim_trace_lacks_whole_steps.md): The interim trace lacked the last seconds.
 - [job_from_an_array_task_takes_its_parents_time](job_from_an_array_task_takes_its_parents_time.md): Job from an array task takes its parent's time.
 - [job_that_a_rank_submits_runs_untraced](job_that_a_rank_submits_runs_untraced.md): A job that a rank had submitted ran untraced.
+- [job_that_has_lost_a_node_gets_no_trace](job_that_has_lost_a_node_gets_no_trace.md): A new `run` in a job that had lost a node got no trace.
 - [jobs_that_end_together_lose_their_traces](jobs_that_end_together_lose_their_traces.md): Jobs that ended together in one folder lost their traces to the temporary folder.
 - [kept_rows_of_a_late_starting_host_are_left_out](kept_rows_of_a_late_starting_host_are_left_out.md): Kept rows of a late starting host are left out.
 - [kept_rows_wait_for_a_clock](kept_rows_wait_for_a_clock.md): Kept rows could not be saved if one host's agent had never heard from the tree.
@@ -436,10 +448,12 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [launch_with_a_late_rank_is_given_up](launch_with_a_late_rank_is_given_up.md): Launch with a late rank is given up.
 - [launcher_that_fails_once_is_not_retried](launcher_that_fails_once_is_not_retried.md): A launcher that failed on every host was not run again.
 - [launches_of_one_name_mix](launches_of_one_name_mix.md): Two launches that began together under one name were mixed.
+- [launches_race_for_a_cut_hosts_rows](launches_race_for_a_cut_hosts_rows.md): Launches raced for a cut-off host's rows.
 - [launches_with_own_commands_on_own_hosts_are_refused](launches_with_own_commands_on_own_hosts_are_refused.md): Launches with own commands on own hosts are refused.
 - [long_script_runs_out_of_descriptors](long_script_runs_out_of_descriptors.md): Each launch cost the supervisor 11 descriptors for good.
 - [lost_spare_node_kills_the_tracer_everywhere](lost_spare_node_kills_the_tracer_everywhere.md): A dead spare node killed the tracer on all others.
 - [many_hosts_pass_the_limit_of_a_word](many_hosts_pass_the_limit_of_a_word.md): Under PALS there was no trace from 3,197 hosts up.
+- [master_that_resolves_to_loopback_mixes_jobs](master_that_resolves_to_loopback_mixes_jobs.md): Two jobs were refused if a master's name stood for a loopback address.
 - [master_with_two_names_splits_its_launch](master_with_two_names_splits_its_launch.md): Master with two names splits its launch.
 - [mpi_finalize_ends_a_live_session](mpi_finalize_ends_a_live_session.md): `MPI_Finalize` ended the trace while an MPI session went on.
 - [mpi_waits_use_up_the_programs_name_bytes](mpi_waits_use_up_the_programs_name_bytes.md): MPI's waits used up the program's `name_bytes`.
@@ -464,6 +478,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [patient_handles_wait_for_an_ended_tracer](patient_handles_wait_for_an_ended_tracer.md): A patient program waited for a tracer that had ended.
 - [port_range_gets_no_trace](port_range_gets_no_trace.md): With a range of ports for Open MPI's daemons, a job on several hosts got no trace.
 - [preload_for_one_program_unloads_the_other](preload_for_one_program_unloads_the_other.md): A tool that was preloaded into one program of `srun A : B` left the other untraced.
+- [printed_close_lacks_a_late_hosts_rows](printed_close_lacks_a_late_hosts_rows.md): The printed `close` left out a late host's rows.
 - [programs_app_argument_is_replaced](programs_app_argument_is_replaced.md): A program's own `--app FILE` was replaced after an mpirun switch that `run` does not know.
 - [programs_of_one_name_are_one_group](programs_of_one_name_are_one_group.md): Two programs whose files had one name were one group.
 - [quoted_none_cuts_export_list](quoted_none_cuts_export_list.md): A quoted value with `none` in it cut `srun --export` short.
@@ -477,6 +492,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [rounds_of_a_wrapper_are_saved_crosswise](rounds_of_a_wrapper_are_saved_crosswise.md): Rounds of a wrapper are saved crosswise.
 - [run_killed_before_a_late_tracer](run_killed_before_a_late_tracer.md): If `run` was killed while the tracer was late, there was no trace.
 - [run_saves_no_standby_of_a_lost_host](run_saves_no_standby_of_a_lost_host.md): Run saves no standby of a lost host.
+- [script_ends_the_trace_of_ranks_that_go_on](script_ends_the_trace_of_ranks_that_go_on.md): A script's death ended the trace of ranks that went on after SIGTERM.
 - [scripts_coupled_srun_loses_a_program](scripts_coupled_srun_loses_a_program.md): If a script's `srun A : B` preloaded a tool into B alone, A was not traced.
 - [scripts_own_kill_0_ends_tracing](scripts_own_kill_0_ends_tracing.md): A script's own `kill 0` ended the tracing of later launches.
 - [scripts_srun_drops_users_preload](scripts_srun_drops_users_preload.md): A script's `srun --export=ALL,LD_PRELOAD=LIB` lost LIB.
@@ -506,6 +522,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [task_farm_loses_its_last_launches](task_farm_loses_its_last_launches.md): Launches that had no roles 42 s after their script's end were given up and deleted.
 - [torchrun_restart_loses_the_trace](torchrun_restart_loses_the_trace.md): After torchrun restarted its workers on several hosts, every step was a gap.
 - [torchruns_two_seconds_apart_are_refused](torchruns_two_seconds_apart_are_refused.md): Torchruns two seconds apart are refused.
+- [tracer_late_on_all_hosts_is_not_awaited](tracer_late_on_all_hosts_is_not_awaited.md): A tracer that was late on all hosts was not awaited.
 - [tracer_stays_dead_once_a_node_is_down](tracer_stays_dead_once_a_node_is_down.md): No tracer was started again once Slurm had taken a node away.
 - [tracer_uses_up_the_soft_process_limit](tracer_uses_up_the_soft_process_limit.md): The tracer used up a job's soft `ulimit -u`.
 - [two_programs_of_a_step_lose_a_cut_hosts_rows](two_programs_of_a_step_lose_a_cut_hosts_rows.md): Two programs of one step lost a cut-off host's rows.

@@ -6,6 +6,7 @@
 #include "format/new_file.h"
 #include "launch/free_name.h"
 #include "launch/recording.h"
+#include "launch/stray_rows.h"
 #include "model/error.h"
 #include "model/text.h"
 #include "salvage/completion.h"
@@ -36,6 +37,8 @@ void warn(const std::string& text) { fmt::print(stderr, "laggard: warning: {}\n"
 int complete(Flags flags) {
   using OnStores = salvage::Completed::OnStores;
   salvage::KeptRows rows(flags.rows);
+  for (auto& [file, bytes] : launch::stray_rows_that_complete(flags.rows))
+    rows.add(rows.hold(std::move(bytes)), file);
   if (!flags.if_any && rows.rings() == 0 && !rows.unread().empty())
     throw Error("{}", rows.unread());
   if (flags.run.empty()) flags.run = rows.run();
@@ -115,6 +118,8 @@ int close(const Flags& given) {
     fmt::print(
         "These folders are copies, so it lacks any steps that were saved after they were made.\n");
   }
+  if (closed.end.may_lack_rows() && closed.damage.empty())
+    warn("the run went on after its last saved step, but some ranks' rows of that are lacking");
   if (closed.damage.empty()) return 0;
   warn(closed.damage);
   return 1;

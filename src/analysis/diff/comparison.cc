@@ -199,9 +199,7 @@ bool steps_are_alike(const RunProfile& a, const RunProfile& b) {
 // Otherwise a set-up, or any other phase, would weigh more in one of them.
 std::optional<double> shared_step_ns(const RunProfile& run, const RunProfile& other,
                                      WallSource source) {
-  if (!other.cut_short || other.covered.first != run.covered.first ||
-      other.covered.end() >= run.covered.end())
-    return std::nullopt;
+  if (!run.outlasts(other)) return std::nullopt;
   double ns = 0, steps = 0;
   for (const RunProfile::Row& row : run.rows) {
     if (row.steps.first >= other.covered.end()) break;
@@ -340,8 +338,10 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
                run.work.among_running.max_ns > kLikeWork * ns) {
       // A run is no shorter than one rank's work. If the sums say so, they lack most of the waits.
       const double busiest_ns = busiest_rank_ns(side == 0 ? a : b, run.selected);
-      if (busiest_ns > kLikeWork * ns && !has_teams(side == 0 ? a : b, run.selected))
+      if (busiest_ns > kLikeWork * ns && !has_teams(side == 0 ? a : b, run.selected)) {
         ns = busiest_ns;
+        lacks_waits = true;
+      }
     }
     each_step.ns[side] = by_wall_clock
                              ? (ns + run.timed_gap_ns) / (run.saved_steps + run.timed_gap_steps)
@@ -367,7 +367,7 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
 }
 
 bool Comparison::exact() const {
-  return !by_busiest && total.doubt_ns == 0 &&
+  return !by_busiest && !lacks_waits && total.doubt_ns == 0 &&
          std::ranges::none_of(runs, [&](const RunProfile& run) {
            return run.gap_steps > 0 || run.decoded || run.lacks_tails ||
                   (!run.lists_all_tails && !ends_at_finishes());

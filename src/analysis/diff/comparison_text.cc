@@ -137,18 +137,23 @@ Section notes_section(const Comparison& comparison) {
           "The group may have gone on for up to {} more: other ranks fill the lists of tails.",
           duration_text(run.unlisted_tail_ns)));
     }
+    if (const RunProfile& other = comparison.runs[1 - side];
+        comparison.step && !comparison.by_busiest && run.outlasts(other))
+      note(fmt::format("Its average step is of the first {}, which the other run got to.",
+                       count_text(other.steps(), "step")));
     if (run.decoded) note("A group's figures are estimates, from decoded values.");
     if (-comparison.outside.ns[side] > kTellingOverlap * comparison.total.ns[side])
       note("Its regions overlap, so they and their differences come to more than the total.");
   }
-  notes.lines.push_back(
-      fmt::format("The total is {}. A difference of up to {} counts as noise; repeat a run to see "
-                  "if yours vary more.",
-                  comparison.by_wall_clock ? "wall time"
-                  : comparison.by_busiest
-                      ? "the busiest process's work, because widened windows hide single steps"
-                      : "the time that regions recorded",
-                  percent_text(comparison.total.noise_ns / std::max(comparison.total.ns[0], 1.0))));
+  notes.lines.push_back(fmt::format(
+      "The total is {}. A difference of up to {} counts as noise; repeat a run to see "
+      "if yours vary more.",
+      comparison.by_wall_clock ? "wall time"
+      : comparison.by_busiest
+          ? "the busiest process's work, because widened windows hide single steps"
+      : comparison.lacks_waits ? "the busiest process's work where most waits are missing"
+                               : "the time that regions recorded",
+      percent_text(comparison.total.noise_ns / std::max(comparison.total.ns[0], 1.0))));
   return notes;
 }
 
@@ -187,13 +192,14 @@ Json region_json(const RegionChange& change) {
 std::string describe_verdict(const Comparison& comparison) {
   const auto& [a, b] = comparison.runs;
   const bool by_step = comparison.decided_by_step();
-  const std::string times =
-      by_step ? "a step takes " + against_text(comparison.step->ns)
-              : fmt::format("{} took {}",
-                            comparison.by_wall_clock || !(a.has_waits && b.has_waits)
-                                ? "it"
-                                : "the mean process",
-                            against_text(comparison.total.ns));
+  const std::string times = by_step
+                                ? "a step takes " + against_text(comparison.step->ns)
+                                : fmt::format("{} took {}",
+                                              comparison.by_wall_clock || comparison.lacks_waits ||
+                                                      !(a.has_waits && b.has_waits)
+                                                  ? "it"
+                                                  : "the mean process",
+                                              against_text(comparison.total.ns));
   std::string text = comparison.verdict() == "unknown"
                          ? fmt::format("Which run is faster is unknown: for B, {}.", times)
                      : comparison.verdict() == "same"
