@@ -14,7 +14,7 @@
 | The agent takes the memory ahead | Hundreds of names come within a millisecond, often before there is an agent. And each page would still cost a step a fault |
 | A thread takes it | The libraries start none |
 
-**Cost** A program with regions of its own has a ring of 8.2 MB a rank, where release 1.4.0 had 1.4 MB for up to 150 regions. An unmodified one is as before.
+**Cost** A program with regions of its own has a ring of 10.2 MB a rank (8.2 without the MPI library), where release 1.4.0 had 1.4 MB for up to 150 regions. An unmodified one is as before.
 
 **Left** Naming takes the memory as before if all ranks' rings would fill over an eighth of the free shared memory, since MPI needs that too. So it does for a
 module that an unmodified program loads late, and for a handle without `max_regions`, of which a program may have 65,000.

@@ -20,6 +20,15 @@ The benchmark now gives each role's time. In a run of 36 s on a quiet host of 32
 The naming thread took 0.56% of a core, the aggregators 0.29, the agent's own thread 0.28 and all others 0.13. While the host held cores back, each took 1.5 to 6 times as much, and the loss was 1.78%.
 
 Ticks that grow until the run makes 50 rows a second, and not 200, were tried in one run. It lost 1.42% on a slightly busier host, so they gained nothing that showed, and were not kept.
-What is left to try is to split the naming and the agent's look over the ranks' cores. In a trial with made-up work on eight cores, that cut the loss from 0.72 to 0.13 of the work.
+
+[Two more designs](../../experiments/naming-on-many-cores) then ran in turn on such a host, three times each. The untraced controls lay within 0.3% of zero.
+
+| Design | Loss | Of that, to the tracer's processes |
+|---|---|---|
+| Those longer ticks, and naming on every other beat | 0.92, 1.02 and 1.15% | 0.53 to 0.76% |
+| The naming thread moves to the next core after every 300 µs of work | 0.53, 0.81 and 1.05% | 0.19 to 0.66% |
+
+The second takes more processor time, but the ranks' small delays overlap. It is the one to go on with, also for the agent's own look and the coding. It is not in the product yet:
+its worst run still passes 1%, and the scores for naming were not run with it. It also must not leave a spare core, or queue on each core of a crowded host.
 
 **Test.** That benchmark. It needs all cores and a quiet machine, so the suite does not run it. It fails above 1%.
