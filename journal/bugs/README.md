@@ -242,6 +242,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [encoder_that_never_ends](encoder_that_never_ends.md): An encoder that never ended, or was killed for its memory, stopped saving again and again.
 - [expected_steps_starves_ticks](expected_steps_starves_ticks.md): A true --expected-steps starved a run in ticks.
 - [failure_during_a_hang](failure_during_a_hang.md): A failure during a hang put off saving the steps before it.
+- [fallback_that_is_a_gap_is_tried_for_ever](fallback_that_is_a_gap_is_tried_for_ever.md): A fallback that begins with a gap is tried for ever.
 - [final_output_stretches_the_run](final_output_stretches_the_run.md): Steps that lay beside a finished rank's were added to the run's length.
 - [finish_after_a_pause_makes_gap](finish_after_a_pause_makes_gap.md): `exit(0)` in a signal handler just after a pause made a gap.
 - [finish_before_a_change_is_unlisted](finish_before_a_change_is_unlisted.md): A rank that finished just before a change of schedule was never listed as finished.

@@ -102,7 +102,8 @@ bool BlockClock::copies_may_go(net::Time now) const {
   const wire::Progress& progress = at_.progress;
   if (progress.active() > 0 || !progress.some_ended()) return false;
   // Steps are worth the wait, unless the job was killed and has only seconds left.
-  const bool has_steps = !schedule().by_clock() && progress.recorded() > at_.settled;
+  const bool has_steps = !schedule().by_clock() &&
+                         progress.pace().most().steps() > schedule().mark_of(at_.settled).own_steps;
   return !has_steps ||
          (is_supervised_ && (progress.died() || now - patience_.active_at() >= kBeforeAbandonment));
 }

@@ -40,9 +40,33 @@ TEST(BlockClock, WithoutADeadlineWaitsForASilentHostHoweverFullTheRings) {
 TEST(BlockClock, GivesAllHostsTimeToReturnOnceTheFirstHas) {
   BlockClock clock(RunSettings{}, 0s);
   clock.observe(running(0, 2, 4), 1s);
-  clock.observe(running(0, 900, 3), 1h);
-  EXPECT_FALSE(clock.due_block(1h + 9s));
+  wire::Progress progress = running(0, 900, 3);
+  clock.observe(progress, 1h);
   EXPECT_FALSE(clock.due_block(2h));
+  clock.observe(progress, 2h);
+  progress.set_running(3);
+  progress.set_active(0);
+  progress.set_some_ended(true);
+  clock.observe(progress, 2h + 1s);
+  EXPECT_FALSE(clock.due_block(2h + 899s));
+  EXPECT_TRUE(clock.due_block(2h + 900s).value().give_up_on_late_rows);
+}
+
+TEST(BlockClock, FallsBackOnlyOnceToStepsThatProveNotToBeWhole) {
+  BlockClock clock(RunSettings{}, 0s);
+  int changes = 0;
+  for (net::Time now = 1s; now < 1min; now += 1s) {
+    const bool by_clock = clock.schedule().by_clock();
+    wire::Progress progress = running(by_clock ? 0 : 10, 20, 1);
+    progress.set_silent_from(progress.complete());
+    progress.mutable_pace()->mutable_most()->set_steps(20);
+    progress.mutable_pace()->set_too_fast(true);
+    clock.observe(progress, now);
+    if (!by_clock) clock.keeper().end_rescue();
+    clock.review_schedule(4, now);
+    changes += clock.schedule().by_clock() != by_clock ? 1 : 0;
+  }
+  EXPECT_EQ(changes, 3);
 }
 
 TEST(BlockClock, JoinsShortBlocksOnceItIsTenSecondsBehind) {

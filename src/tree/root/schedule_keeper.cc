@@ -97,7 +97,9 @@ Advice ScheduleKeeper::choose(const Situation& at, net::Time now) {
 
 void ScheduleKeeper::change_to(const Schedule& next, const Situation& at) {
   LAGGARD_CHECK(next.first_step == at.settled || next == saved_schedule_);
-  if (rescue_ || some_keep_steps_ || (fallback_ && adds_up_to(fallback_->schedule, next))) {
+  // Steps that were fallen back to have had their turn. Another would put off the run's end again.
+  if (rescue_ || owes_ticks_ || some_keep_steps_ ||
+      (fallback_ && adds_up_to(fallback_->schedule, next))) {
     fallback_.reset();
   } else if (!adds_up_to(schedule_, next) && at.most_whole > at.settled) {
     fallback_ = Fallback{schedule_, at.settled, at.most_whole};
