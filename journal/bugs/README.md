@@ -178,6 +178,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [sigterm_in_an_outage_deletes_whole_steps](sigterm_in_an_outage_deletes_whole_steps.md): SIGTERM during a host's outage deleted its whole steps.
 - [simulation_loses_moved_stores](simulation_loses_moved_stores.md): A simulation whose three stores had all moved got no file.
 - [simulation_on_full_stores_leaves_no_file](simulation_on_full_stores_leaves_no_file.md): A simulation that was stopped on full stores got no file.
+- [slow_disk_and_dead_store_unseat_the_root](slow_disk_and_dead_store_unseat_the_root.md): A slow disk and a dead store unseat each root.
 - [slow_disks_cannot_close](slow_disks_cannot_close.md): `close` gave up on sound stores with slow disks.
 - [slow_link_cannot_read](slow_link_cannot_read.md): Nothing large could be read over a slow link.
 - [slow_store_delays_the_command](slow_store_delays_the_command.md): One store behind a thin link held a job's command back.

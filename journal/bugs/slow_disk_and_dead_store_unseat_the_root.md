@@ -8,6 +8,7 @@ logged a saved block. Release 1.4.0 keeps its root and saves two.
 **Cause** By reading: `Proposer::is_stuck` (`src/store/proposer.cc`) allows a record 8 s while any store is silent,
 though `kLongestSync` allows one sync 30 s.
 
-**Fix** None yet: it is open.
+**Fix** A store's status says whether its writes fail. Only then does a root give way after 8 s. Otherwise it waits 60
+s, so a disk that hangs beside a broken link holds up saving for that long.
 
 **Test** `tests/bugs/stores/slow_disk_and_dead_store_unseat_the_root.py`.

@@ -32,7 +32,7 @@ constexpr net::Time kFirstBackoff = milliseconds(100);
 constexpr int kMostDoublings = 5;
 // To start again would only make a slow disk sync another promise.
 constexpr net::Time kLongestSync = std::chrono::seconds(30);
-// Longer than any disk that works takes for a record.
+// With a store whose writes fail. One that may only be slow gets the time for both its syncs.
 constexpr net::Time kStuck = std::chrono::seconds(8);
 // A store answers each part of a piece, so on a thin link both ends still hear from each other.
 constexpr uint64_t kPartBytes = 64 << 10;
@@ -567,7 +567,8 @@ void Proposer::append(std::string_view manifest, std::string body, bool last) {
 }
 
 bool Proposer::is_stuck() const {
-  const net::Time since = state_->io.now() - std::max(kStuck, 2 * state_->patience);
+  const net::Time allowed = state_->quorum.any(&Status::cannot_write) ? kStuck : 2 * kLongestSync;
+  const net::Time since = state_->io.now() - std::max(allowed, 2 * state_->patience);
   return state_->appending && state_->moved_at <= since &&
          std::ranges::any_of(state_->links,
                              [&](const Link& link) { return link.heard_at <= since; });

@@ -161,6 +161,7 @@ void Store::send_status(const net::Address& to, const std::string& run, uint64_t
   status.set_piece_bytes(context_.options.piece_bytes);
   const Replica* replica = replicas_.find(run);
   status.set_ready(ready(replica));
+  status.set_cannot_write(!context_.disk_problem().empty());
   if (replica) replica->describe(status);
   send(context_.io, to, message);
 }
