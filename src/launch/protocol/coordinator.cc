@@ -208,6 +208,8 @@ void Coordinator::settle_doubt() {
                            return is_over(launch) || (launch.supervisor &&
                                                       launch.supervisor->can_write_interim_trace());
                          });
+  // The last steps of the grace need some beats to reach the root, and be saved.
+  if (may_go_on && io_.now() - *doubted_since_ < kGraceAfterSigterm + kHostBeat) return;
   on_word_of_job(!may_go_on);
   if (!may_go_on) return;
   platform_.say(
@@ -293,8 +295,7 @@ void Coordinator::tend(uint32_t number) {
 
   Supervisor& supervisor = *launch.supervisor;
   if (lasting_stores_) lasting_stores_->learn(supervisor.assignment());
-  const bool may_be_killed = doubted_since_ &&
-                             io_.now() - *doubted_since_ >= kGraceAfterSigterm - kMissed &&
+  const bool may_be_killed = doubted_since_ && io_.now() - *doubted_since_ >= kGraceAfterSigterm &&
                              most_were_warned(*doubted_since_);
   supervisor.on_tick({.ring_set = {},
                       .processes = wire::NONE,
