@@ -9,6 +9,7 @@ import signal
 import subprocess
 import sys
 import termios
+import time
 from pathlib import Path
 
 import pytest
@@ -396,10 +397,12 @@ def test_a_programs_arguments_that_assign_our_variables_stay_as_they_are(laggard
 def test_a_file_that_never_answers_holds_up_neither_a_job_nor_a_signal(laggard, tmp_path, wait_until):
     os.mkfifo(tmp_path / "stores.json")
     words = ["run", "--cluster", "stores.json", "--", "echo", "ran"]
-    waiting = laggard.start(*words)
+    began, waiting = time.monotonic(), laggard.start(*words[:-2], "sleep", "1000")
     wait_until(lambda: len(descendants_of(waiting.pid)) >= 2)  # The held command and the standby.
     waiting.terminate()
-    assert laggard.finish(waiting, status=-signal.SIGTERM).stdout == ""
+    may_have_started = time.monotonic() - began > 2.5  # Then the signal ends the command instead.
+    status = laggard.finish(waiting, status=None).returncode
+    assert status == -signal.SIGTERM or (may_have_started and status == 128 + signal.SIGTERM)
     jobs = [laggard.start(*words, env=os.environ | job) for job in ({}, {"PBS_NODEFILE": "/dev/null"})]
     for done in map(laggard.finish, jobs):
         assert done.stdout == "ran\n" and "have not answered, so there is no trace" in done.stderr
