@@ -7,6 +7,7 @@
 **Cause** The call had the kernel give the ring [two more pages](../many-regions.md).
 
 **Fix** A process takes the memory for all 1,024 regions at set-up. The ring still gets longer only as regions are named, so steps touch no more of it than before.
+In three alternating runs on a quiet host, the 99th percentile was 0.9 to 1.8 µs, against 22 to 144 µs for release 1.4.0.
 
 | Not chosen | Why |
 |---|---|

@@ -9,7 +9,8 @@ agent's time, mostly spent waiting for the thread's core to answer. The agent al
 
 **Fix** It wakes when one is due. The samples get half as frequent after 5 s, and a quarter after 15 s. The stated errors follow the number of samples.
 
-The naming thread went from 0.95% of a core and 60 wake-ups a second to 0.34% and 12, in one run each on a busy machine. All of the tracer then took 0.79%. A run's first 15 s still cost over 1%.
+The naming thread went from 0.95% of a core and 60 wake-ups a second to 0.34% and 12, in one run each on a busy machine.
+In three alternating runs on a quiet host, all of the tracer took 0.78 to 0.93%, and that of release 1.4.0 took 1.60 to 1.73%. So there is little slack. A run's first 15 s still cost over 1%.
 
 **Cost** In a long run, such functions' errors are about twice as wide: 5.8 s against 3.3 in a run of 38 s.
 
