@@ -5,7 +5,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 ## Still open
 
+- [balanced_fast_host_gets_speed_1](balanced_fast_host_gets_speed_1.md): Where a balancer has made up for a fast host, the exported costs give all ranks the speed 1.
 - [calls_sleep_while_pages_move](calls_sleep_while_pages_move.md): A recording call sleeps while the kernel moves the pages that it touches.
+- [calls_that_repeat_one_count_are_added_up](calls_that_repeat_one_count_are_added_up.md): Calls that repeat one count are added up.
 - [change_of_function_is_dated_wrongly](change_of_function_is_dated_wrongly.md): A change of function is dated wrongly.
 - [cold_calls_over_10_us](cold_calls_over_10_us.md): Recording calls take over 10 µs once the program's work has emptied the caches.
 - [communication_threads_bytes_are_zero](communication_threads_bytes_are_zero.md): Communication threads' bytes are zero.
@@ -13,34 +15,30 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [death_in_an_agents_outage_costs_all_its_ticks](death_in_an_agents_outage_costs_all_its_ticks.md): Death in an agents outage costs all its ticks.
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
+- [enclosing_timer_is_counted_twice](enclosing_timer_is_counted_twice.md): An enclosing timer is counted twice.
 - [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.
 - [failed_rank_that_goes_on_at_once_is_shifted](failed_rank_that_goes_on_at_once_is_shifted.md): A rank whose case fails, and that goes on at once, is saved in the wrong cases.
 - [five_seconds_on_slow_or_starved_hosts](five_seconds_on_slow_or_starved_hosts.md): Saving took over 5 s to resume where links open slowly or cores are starved.
-- [full_store_keeps_a_root_that_cannot_save](full_store_keeps_a_root_that_cannot_save.md): A store with a full disk keeps a root in office that cannot save.
 - [host_lost_with_its_leaf_takes_the_block](host_lost_with_its_leaf_takes_the_block.md): A host that is lost with its leaf takes the whole unsaved block.
-- [hung_file_holds_up_the_command](hung_file_holds_up_the_command.md): Outside a batch job, the command waits for as long as a file of the tracer's hangs.
-- [hung_wrapper_for_other_hosts](hung_wrapper_for_other_hosts.md): A wrapper that hangs on `--version` holds back a command with other hosts for 30 s.
-- [idle_tasks_split_a_torchrun_job](idle_tasks_split_a_torchrun_job.md): Idle tasks split a torchrun job.
+- [hung_wrapper_for_other_hosts](hung_wrapper_for_other_hosts.md): A wrapper that hung on `--version` held back a command with other hosts for 30 s.
 - [job_array_is_turned_away_by_sound_stores](job_array_is_turned_away_by_sound_stores.md): Most jobs of an array that share one `--run` are not saved on the long-lived stores, though all three are serving.
 - [large_count_in_ticks_blames_the_ring](large_count_in_ticks_blames_the_ring.md): Large count in ticks blames the ring.
 - [late_aggregators_never_find_a_sealed_run](late_aggregators_never_find_a_sealed_run.md): Late aggregators never find a run that is all sealed.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
 - [launch_on_a_cut_host_is_traced_twice](launch_on_a_cut_host_is_traced_twice.md): A launch on a host that is cut off for 20 s is traced twice.
+- [launch_with_a_late_rank_is_given_up](launch_with_a_late_rank_is_given_up.md): Launch with a late rank is given up.
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
 - [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
 - [lost_host_of_two_takes_the_open_block](lost_host_of_two_takes_the_open_block.md): In a job of two hosts, losing the one with two stores takes the whole open block.
-- [child_without_fork_handlers_finishes_handles](child_without_fork_handlers_finishes_handles.md): A child of _Fork, vfork or clone that calls exit(0) finishes its parent's handles, whose later rows are lost.
-- [open_handles_die_at_exit_0](open_handles_die_at_exit_0.md): Open handles die at an exit with status 0.
-- [nearly_empty_rings_count_as_full](nearly_empty_rings_count_as_full.md): Nearly empty rings count as full if a step enters few of many regions.
-- [outage_within_the_rings_is_given_up](outage_within_the_rings_is_given_up.md): One agent's outage that the rings outlast makes a gap.
 - [own_stores_share_one_disk](own_stores_share_one_disk.md): A job's own stores and its trace file are only as safe as one file system.
+- [passing_threads_cost_over_1_percent](passing_threads_cost_over_1_percent.md): Threads that last one step made the tracer take over 1% of a core.
 - [paths_merge_before_the_first_look](paths_merge_before_the_first_look.md): Until the agent's first look, paths with one instruction and depth are one.
 - [polling_loses_over_1_percent](polling_loses_over_1_percent.md): A program that polls between tiny pieces of work loses far more than 1%.
 - [programs_with_their_own_books](programs_with_their_own_books.md): Some seeded programs' traces still differ from their own books.
 - [repeated_calls_multiply_a_count](repeated_calls_multiply_a_count.md): Repeated calls multiply a count.
 - [restart_with_one_down](restart_with_one_down.md): With one store down, restarting another stops saving.
-- [restore_with_restarted_roles_blames_the_rings](restore_with_restarted_roles_blames_the_rings.md): After a restore, restarted roles blame the rings.
 - [restarted_root_waits_for_a_host_given_back](restarted_root_waits_for_a_host_given_back.md): After a restore, a restarted root waits for a host that was given back.
+- [restore_with_restarted_roles_blames_the_rings](restore_with_restarted_roles_blames_the_rings.md): After a restore, restarted roles blame the rings.
 - [restored_run_waits_for_a_host_given_back](restored_run_waits_for_a_host_given_back.md): After a restore, a running job waits for a host that was given back.
 - [retry_with_a_late_host_takes_old_rows](retry_with_a_late_host_takes_old_rows.md): A retry whose host is late takes that host's rows of the attempt before.
 - [rings_fill_while_links_reopen](rings_fill_while_links_reopen.md): An outage that ends a second before the rings are full can still overflow them.
@@ -60,11 +58,13 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [steps_lose_their_bound](steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
 - [subtotal_column_is_counted_twice](subtotal_column_is_counted_twice.md): Subtotal column is counted twice.
 - [time_added_at_the_end_is_running_on](time_added_at_the_end_is_running_on.md): A time that rank 0 adds after its last step is told as that rank running on alone.
+- [tracer_stays_dead_once_a_node_is_down](tracer_stays_dead_once_a_node_is_down.md): No tracer was started again once Slurm had taken a node away.
 - [tracer_uses_up_the_process_limit](tracer_uses_up_the_process_limit.md): The tracer's processes count towards the user's `ulimit -u`.
 - [turns_with_no_queue_go_unnamed](turns_with_no_queue_go_unnamed.md): Turns in every step get no finding if no wait shows their queue.
 - [two_disks_lost](two_disks_lost.md): Saved windows vanish when a second disk is lost before the first has recovered.
 - [two_launches_mix](two_launches_mix.md): Two nameless launches that each lack a rank are mixed in one trace.
 - [unmodified_lammps_loses_over_1_percent](unmodified_lammps_loses_over_1_percent.md): An unmodified LAMMPS loses a little over 1%.
+- [warning_while_slurm_is_silent_ends_the_trace](warning_while_slurm_is_silent_ends_the_trace.md): A warning ended the trace if Slurm was silent.
 
 ## Saved data: stores, `close` and salvage
 
@@ -382,6 +382,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [array_with_one_work_dir_runs_untraced](array_with_one_work_dir_runs_untraced.md): Jobs of an array with one `--work-dir` ran without a trace.
 - [background_helper_costs_the_trace](background_helper_costs_the_trace.md): A program lost its trace if its ranks started helpers that record.
 - [chained_jobs_grow_their_variables](chained_jobs_grow_their_variables.md): Jobs that submit each other made `LD_PRELOAD` grow.
+- [child_without_fork_handlers_finishes_handles](child_without_fork_handlers_finishes_handles.md): A child of _Fork, vfork or clone that calls exit(0) finishes its parent's handles, whose later rows are lost.
 - [cleared_shared_memory_loses_the_next_launch](cleared_shared_memory_loses_the_next_launch.md): Cleared shared memory loses the next launch.
 - [command_that_tidies_up_loses_its_trace](command_that_tidies_up_loses_its_trace.md): A command that emptied the folder of `--out` lost its trace.
 - [ctrl_c_does_not_leave_loop_with_timeout](ctrl_c_does_not_leave_loop_with_timeout.md): Ctrl-C did not end a loop over `laggard run -- timeout ...`.
@@ -433,7 +434,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [hosts_with_own_commands_split_a_torchrun_job](hosts_with_own_commands_split_a_torchrun_job.md): Hosts with their own commands and names for the master split a torchrun job.
 - [hung_file_holds_up_the_command](hung_file_holds_up_the_command.md): Outside a batch job, the command waited for as long as a file of the tracer's hung.
 - [hung_launcher_holds_up_the_command](hung_launcher_holds_up_the_command.md): A hung `mpirun --version` or `ompi_info` held the command back for 30 s each.
-- [hung_wrapper_for_other_hosts](hung_wrapper_for_other_hosts.md): A wrapper that hung on `--version` held back a command with other hosts for 30 s.
 - [hydras_variables_get_no_trace](hydras_variables_get_no_trace.md): Two of MPICH's variables left a job without a trace.
 - [idle_tasks_split_a_torchrun_job](idle_tasks_split_a_torchrun_job.md): Idle tasks split a torchrun job.
 - [ignored_stop_hangs_run_later](ignored_stop_hangs_run_later.md): `run` could stay stopped after its command had gone on.
@@ -455,7 +455,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [later_launch_misses_replaced_stores](later_launch_misses_replaced_stores.md): A job does not follow stores that are replaced between its launches.
 - [later_launch_without_runs_host](later_launch_without_runs_host.md): If all `run` processes died and their host was not the job's, later launches were traced only as far as their rings held.
 - [launch_on_a_silent_host_vanishes](launch_on_a_silent_host_vanishes.md): Launch on a silent host vanishes.
-- [launch_with_a_late_rank_is_given_up](launch_with_a_late_rank_is_given_up.md): Launch with a late rank is given up.
 - [launcher_that_fails_once_is_not_retried](launcher_that_fails_once_is_not_retried.md): A launcher that failed on every host was not run again.
 - [launches_of_one_name_mix](launches_of_one_name_mix.md): Two launches that began together under one name were mixed.
 - [launches_race_for_a_cut_hosts_rows](launches_race_for_a_cut_hosts_rows.md): Launches raced for a cut-off host's rows.
@@ -477,7 +476,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [one_pcontrol_turns_own_steps_into_ticks](one_pcontrol_turns_own_steps_into_ticks.md): One `MPI_Pcontrol(1)` turned a program's last steps into ticks.
 - [one_silent_host_makes_all_ranks_unheard](one_silent_host_makes_all_ranks_unheard.md): One silent host makes all ranks unheard.
 - [one_srun_torchrun_for_each_host_saves_nothing](one_srun_torchrun_for_each_host_saves_nothing.md): One srun torchrun for each host saves nothing.
-- [child_without_fork_handlers_finishes_handles](child_without_fork_handlers_finishes_handles.md): A child of _Fork, vfork or clone that calls exit(0) finishes its parent's handles, whose later rows are lost.
 - [open_handles_die_at_exit_0](open_handles_die_at_exit_0.md): Open handles die at an exit with status 0.
 - [other_signals_kill_the_job](other_signals_kill_the_job.md): A warning signal other than six known ones killed `run`, and the job with it.
 - [out_taken_before_a_late_tracer](out_taken_before_a_late_tracer.md): If `--out` appeared while the tracer was late, there was no trace.
@@ -533,7 +531,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [torchrun_restart_loses_the_trace](torchrun_restart_loses_the_trace.md): After torchrun restarted its workers on several hosts, every step was a gap.
 - [torchruns_two_seconds_apart_are_refused](torchruns_two_seconds_apart_are_refused.md): Torchruns two seconds apart are refused.
 - [tracer_late_on_all_hosts_is_not_awaited](tracer_late_on_all_hosts_is_not_awaited.md): A tracer that was late on all hosts was not awaited.
-- [tracer_stays_dead_once_a_node_is_down](tracer_stays_dead_once_a_node_is_down.md): No tracer was started again once Slurm had taken a node away.
 - [tracer_uses_up_the_soft_process_limit](tracer_uses_up_the_soft_process_limit.md): The tracer used up a job's soft `ulimit -u`.
 - [two_programs_of_a_step_lose_a_cut_hosts_rows](two_programs_of_a_step_lose_a_cut_hosts_rows.md): Two programs of one step lost a cut-off host's rows.
 - [two_stores_stay_on_one_host](two_stores_stay_on_one_host.md): Two stores stay on one host.
@@ -546,7 +543,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [untraced_job_loses_its_asan_option](untraced_job_loses_its_asan_option.md): A batch job that ran untraced lost its own `verify_asan_link_order=0`.
 - [unused_second_mpi_kills_program](unused_second_mpi_kills_program.md): A Python program died under `run` if one of its modules was linked with another MPI.
 - [users_preload_is_dropped](users_preload_is_dropped.md): `srun --export=ALL,LD_PRELOAD=LIB` ran the ranks without the library.
-- [warning_while_slurm_is_silent_ends_the_trace](warning_while_slurm_is_silent_ends_the_trace.md): A warning ended the trace if Slurm was silent.
 - [work_before_laggard_finish_is_dropped](work_before_laggard_finish_is_dropped.md): Work after the last step was missing if `laggard_finish` came before `MPI_Finalize`.
 - [work_in_an_exit_handler_is_dropped](work_in_an_exit_handler_is_dropped.md): If an exit handler or a global's destructor called `MPI_Finalize`, its time was lost.
 - [work_in_finalize_callbacks_is_dropped](work_in_finalize_callbacks_is_dropped.md): Work in `MPI_Finalize`'s callbacks was missing, with no gap.
@@ -630,7 +626,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [overwritten_plug_in_keeps_its_old_names](overwritten_plug_in_keeps_its_old_names.md): A plug-in that was written over kept its old names.
 - [own_count_of_bytes_is_doubled](own_count_of_bytes_is_doubled.md): Own count of bytes is doubled.
 - [own_regions_hide_other_threads_waits](own_regions_hide_other_threads_waits.md): With regions of its own, a program's sleep for another thread's MPI call was work.
-- [passing_threads_cost_over_1_percent](passing_threads_cost_over_1_percent.md): Threads that last one step made the tracer take over 1% of a core.
 - [past_functions_go_on_getting_time](past_functions_go_on_getting_time.md): Late in a run of many phases, functions go on getting time after their last call.
 - [pcontrol_doubles_kokkos_steps](pcontrol_doubles_kokkos_steps.md): MPI_Pcontrol ended steps although LAGGARD_KOKKOS_STEP named them.
 - [pcontrol_off_on_in_a_thread_ends_steps](pcontrol_off_on_in_a_thread_ends_steps.md): Switching profiling off and on in a helper thread lost the program's steps.
@@ -713,7 +708,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [diff_in_ticks_calls_15_percent_the_same](diff_in_ticks_calls_15_percent_the_same.md): In ticks, `diff` called a run that was 15% slower the same.
 - [diff_leaves_out_the_tails](diff_leaves_out_the_tails.md): `diff` leaves out the tails.
 - [diff_mixes_two_measures](diff_mixes_two_measures.md): `diff` called the very same work 58% faster.
+- [diff_of_a_group_drops_its_tails](diff_of_a_group_drops_its_tails.md): `diff --group` leaves out a group's tails if ten other ranks have longer ones, and its verdict flips.
 - [diff_of_a_group_times_the_other](diff_of_a_group_times_the_other.md): `diff --group` times steps that only another group ran.
+- [diff_of_a_killed_run_averages_its_set_up](diff_of_a_killed_run_averages_its_set_up.md): `diff` calls a killed run slower though each of its steps is twice as fast.
 - [diff_of_equal_timings_with_ends_in_a_window](diff_of_equal_timings_with_ends_in_a_window.md): `diff` of equal timings with ends in a window.
 - [diff_of_overlapping_regions](diff_of_overlapping_regions.md): `diff` gave regions' differences of several times the total's, without a word.
 - [diff_open_range_flips_verdict](diff_open_range_flips_verdict.md): Over budget, `diff --steps 100-` called a faster run slower.
@@ -790,6 +787,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [rank_blocked_in_finalize_is_said_to_work](rank_blocked_in_finalize_is_said_to_work.md): A rank that was blocked in MPI_Finalize was said to work.
 - [rank_that_reads_the_input_is_a_slow_group](rank_that_reads_the_input_is_a_slow_group.md): A rank that read the input was called a slow group.
 - [rank_that_stops_is_not_the_one_that_left](rank_that_stops_is_not_the_one_that_left.md): A rank that ended the job with STOP seemed to have got furthest.
+- [rank_with_one_step_less_gets_a_low_weight](rank_with_one_step_less_gets_a_low_weight.md): Ranks with the same work in every step get unequal weights if one of them finishes exactly one step early.
 - [rebalancing_interval_goes_by_the_last_tick](rebalancing_interval_goes_by_the_last_tick.md): In ticks, the advised interval of rebalancing was a random part of the one that was priced.
 - [region_every_few_steps_is_a_stall](region_every_few_steps_is_a_stall.md): In widened windows, a region that runs every few steps was listed as a stall.
 - [region_of_a_minority_is_a_sure_fixed_cost](region_of_a_minority_is_a_sure_fixed_cost.md): A region that under half of the ranks run, at 20 us a cell, is exported as a sure fixed cost of every rank.
@@ -819,8 +817,8 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [slowdown_of_all_that_were_quicker](slowdown_of_all_that_were_quicker.md): "All processes took longer" was said of steps in which a quarter were quicker.
 - [small_pipeline_gets_an_all_clear](small_pipeline_gets_an_all_clear.md): A sweep over fewer than eight ranks got no finding.
 - [small_shares_of_many_hide_a_regions_imbalance](small_shares_of_many_hide_a_regions_imbalance.md): Many ranks' small shares of a region hid the imbalance of the few that work there.
+- [small_wait_hides_a_rebalancing_from_diff](small_wait_hides_a_rebalancing_from_diff.md): One small wait in a replayed file makes `diff` miss a rebalancing that `report` puts at a third of the run.
 - [staggered_ends_priced_at_half](staggered_ends_priced_at_half.md): Ranks that finish at different times were priced at half.
-- [stall_after_a_set_up_goes_unnamed](stall_after_a_set_up_goes_unnamed.md): A stall after a set-up goes unnamed.
 - [stall_before_a_finish_unlisted](stall_before_a_finish_unlisted.md): A stall that falls back just before its rank finishes is not listed.
 - [stall_from_step_0_unlisted](stall_from_step_0_unlisted.md): A stall in the first 20 steps was not listed.
 - [stall_in_short_step_missed](stall_in_short_step_missed.md): A threefold stall was not listed if the steps around it were longer for every rank.
@@ -860,7 +858,11 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 ## Readers: values in and out, Python and the viewer
 
+- [busy_ranks_in_ticks_all_have_speed_1](busy_ranks_in_ticks_all_have_speed_1.md): In ticks, ranks that never wait all get the speed 1, and their units cost nothing.
 - [commented_csv_row_is_data](commented_csv_row_is_data.md): A CSV row that is commented out is counted as data.
+- [components_with_own_regions_are_merged](components_with_own_regions_are_merged.md): Components that number their ranks from 0 are merged without a word, if their regions differ.
+- [constant_column_hides_the_threads](constant_column_hides_the_threads.md): A column `program` or `run` before `thread` lets the threads' times be added up.
+- [costs_of_a_damaged_trace_pass_for_whole](costs_of_a_damaged_trace_pass_for_whole.md): `export --format costs` leaves out damaged blocks without a word, and exits with 0.
 - [csv_milliseconds_read_as_nanoseconds](csv_milliseconds_read_as_nanoseconds.md): Whole milliseconds without a unit are read as nanoseconds.
 - [csv_numbers_that_look_like_times](csv_numbers_that_look_like_times.md): Rows of totals, running totals and noisy measures in a CSV file are read as times.
 - [damage_forgets_scattered_finished_ranks](damage_forgets_scattered_finished_ranks.md): Damage made scattered ranks that had finished look idle, and nothing said so.
@@ -872,20 +874,24 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [export_of_a_long_window_does_not_replay](export_of_a_long_window_does_not_replay.md): Export of a long window does not replay.
 - [export_writes_into_another_users_pipe](export_writes_into_another_users_pipe.md): `export` wrote into another user's pipe.
 - [exported_csv_forgets_finished_ranks](exported_csv_forgets_finished_ranks.md): An exported run replays with an overload that it never had.
+- [final_output_lowers_rank_0s_weight](final_output_lowers_rank_0s_weight.md): A brief final output lowers the exported weight of the rank that writes it.
 - [folded_region_reads_as_exact_zero](folded_region_reads_as_exact_zero.md): A region that a block folded reads as an exact zero.
 - [follower_gives_up](follower_gives_up.md): `--follow` exits if it starts during an outage, or with a time still to come.
 - [follower_refuses_a_later_region](follower_refuses_a_later_region.md): `--follow --regions` fails if the first block lacks that region.
 - [follower_waits_after_the_end](follower_waits_after_the_end.md): `--follow` waits for 30 minutes if the run ends before `--steps`.
 - [goto_group_all](goto_group_all.md): Go-to offers "group all" on a run without groups.
 - [goto_range_in_words](goto_range_in_words.md): Go-to reads "steps 100 to 199" as step 100.
+- [group_that_ends_early_costs_nothing](group_that_ends_early_costs_nothing.md): A group that finishes early in a run gets the cost 0 for its cells.
 - [group_that_finishes_in_a_wide_window](group_that_finishes_in_a_wide_window.md): A group that finishes inside a widened window is given more time than any of its ranks had.
 - [host_file_ignores_renumbered_ranks](host_file_ignores_renumbered_ranks.md): `--host-file` misplaces the ranks of a CSV file that lacks some.
 - [inclusive_time_goes_to_wrong_parent](inclusive_time_goes_to_wrong_parent.md): A region with two callers keeps the first as its parent.
 - [joined_csv_with_commented_headers](joined_csv_with_commented_headers.md): Joined CSV files with commented headers are all read by the first.
+- [joined_exports_count_a_window_twice](joined_exports_count_a_window_twice.md): Joined exports of steps 0-99 and 100- replay with the window between them counted twice.
 - [largest_region_is_folded_away](largest_region_is_folded_away.md): Largest region is folded away.
 - [late_dispute_leaves_exact_totals_wrong](late_dispute_leaves_exact_totals_wrong.md): A region's kind that was settled late left earlier totals wrong, and exact.
 - [live_readers_lose_a_renamed_trace](live_readers_lose_a_renamed_trace.md): Live readers lost a run whose trace took a numbered name.
 - [live_viewer_keeps_totals_that_a_dispute_outdates](live_viewer_keeps_totals_that_a_dispute_outdates.md): A live viewer kept total work that a late change of a region's kind had outdated.
+- [one_stall_makes_a_rank_slow_over_budget](one_stall_makes_a_rank_slow_over_budget.md): In a tight budget, one stall gives a sound rank a far too low speed in the exported costs.
 - [order_made_before_its_steps_is_kept](order_made_before_its_steps_is_kept.md): The live viewer kept an order by slowness that it made before its steps were saved.
 - [page_hides_imbalance_after_a_group_ends](page_hides_imbalance_after_a_group_ends.md): After a group had finished, the viewer gave no imbalance to a region that lost 15 s.
 - [pair_drops_doubts](pair_drops_doubts.md): The page for two traces drops the doubts of `diff`.
@@ -905,17 +911,25 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [python_windows_lack_columns](python_windows_lack_columns.md): Python's `windows()` lacks `step_error` and `region_errors`.
 - [quote_in_csv_comment_swallows_rows](quote_in_csv_comment_swallows_rows.md): A quoted word in a CSV comment swallows the rows after it.
 - [ranks_from_1_get_wrong_hosts](ranks_from_1_get_wrong_hosts.md): `--host-file` misplaces ranks that count from 1.
+- [ranks_of_different_hosts_are_added_up](ranks_of_different_hosts_are_added_up.md): Rows of one rank number on different hosts are added up as calls of one process.
 - [region_named_total_energy_is_dropped](region_named_total_energy_is_dropped.md): Region named total_energy is dropped.
 - [replayed_death_has_a_false_place](replayed_death_has_a_false_place.md): A replayed death is said to be outside every region.
 - [replayed_export_loses_finishes_in_a_window](replayed_export_loses_finishes_in_a_window.md): Replayed export loses finishes in a window.
 - [replayed_own_regions_are_called_sampled](replayed_own_regions_are_called_sampled.md): A replayed export was taken for the samples of an earlier release.
 - [report_gives_up_after_16_damaged_blocks](report_gives_up_after_16_damaged_blocks.md): Flaws in 1% of a long trace make `report` answer nothing.
+- [reset_total_that_does_not_fall_loses_time](reset_total_that_does_not_fall_loses_time.md): With `--times running`, a timer that is reset at each epoch loses its first step's time unless it falls there.
 - [rows_above_the_csv_header_are_dropped](rows_above_the_csv_header_are_dropped.md): Rows above a CSV file's header were dropped in silence.
 - [rows_of_blocks_count_one_block](rows_of_blocks_count_one_block.md): Rows of blocks count one block.
 - [run_with_many_region_names_is_unreadable](run_with_many_region_names_is_unreadable.md): A run whose ranks together name over 8,192 regions leaves a trace that no reader opens. All its saved windows vanish.
+- [running_totals_of_calls_are_multiplied](running_totals_of_calls_are_multiplied.md): With `--times running`, a timer that has three rows in a step gets three times its time.
+- [running_totals_of_each_epoch_pass_for_times](running_totals_of_each_epoch_pass_for_times.md): Running totals that begin anew with each epoch are read as the steps' own times.
 - [slowest_order_sampled](slowest_order_sampled.md): "Slowest ranks first" can put the slowest rank last.
+- [speeds_stop_where_most_ranks_end](speeds_stop_where_most_ranks_end.md): Once most ranks have finished, the rest of the run counts in no exported speed.
 - [straggler_erased](straggler_erased.md): A process that lags threefold for 200 ms is erased.
 - [timedelta_arrays_refused](timedelta_arrays_refused.md): Arrays of `timedelta64` in any unit but nanoseconds are refused.
+- [timer_called_run_is_dropped](timer_called_run_is_dropped.md): A column of times that is called `run` is dropped from a CSV file, and no note names it.
+- [timers_that_begin_with_total_are_dropped](timers_that_begin_with_total_are_dropped.md): Columns such as `total_compute_s` are left out as totals, though their values say that they are none.
+- [unit_in_a_title_is_passed_over](unit_in_a_title_is_passed_over.md): A title that gives the unit as `unit=ms` or as minutes is passed over, and the times are read as seconds.
 - [unreadable_sector_loses_whole_trace](unreadable_sector_loses_whole_trace.md): One unreadable sector makes readers refuse a whole trace.
 - [viewer_calls_folded_totals_exact](viewer_calls_folded_totals_exact.md): The viewer calls the totals of a partly folded region exact.
 - [viewer_keeps_an_outage_as_damage](viewer_keeps_an_outage_as_damage.md): The live viewer keeps a report that it made during an outage.
