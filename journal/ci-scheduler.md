@@ -99,6 +99,7 @@ In the first, clang-tidy used 242 core-minutes, and the sanitized, tarball, aarc
 | `rank_blocked_in_finalize_is_said_to_work` | It failed once, since [the answer was wrong where mpirun died first](bugs/wait_that_returns_at_the_kill_is_work.md) |
 | `suspended_job_blames_a_sound_rank` | It failed once on one crowded core, and [the answer was wrong](bugs/suspended_job_blames_a_sound_rank.md) |
 | `counts_cost_the_times_their_room`, `each_step_export_fills_tmpdir` | Each compresses a large run, and timed out with a part of one core. CI gives them all the shared cores |
+| `test_a_rank_that_is_blocked_in_mpi_finalize_is_said_to_have_called_it` | It hung once. Both ranks were dead, and a backtrace showed mpirun in `PMIx_server_finalize`, joining a thread that waited for a lock. It passed once mpirun was killed. The test, and `lib.hanging_job`, now kill an mpirun that outlives its ranks. Their checks are the same |
 | Scripts that use mpi4py | They failed on a fresh machine, since no list had that package |
 
 Of the open scripts, those that depend on timing are marked `sometimes`, and only they may pass. To repeat each of

@@ -1,5 +1,6 @@
 """`laggard run` with no flags names the slow code of a program that knows nothing of Laggard."""
 
+import contextlib
 import json
 import os
 import signal
@@ -8,7 +9,7 @@ import sys
 
 import pytest
 from applications import MAY_SAMPLE, MPIRUN, PROGRAMS, Trace, build, call
-from processes import roles_of
+from processes import children_of, roles_of
 from under_test import HUNG_SECONDS, LAGGARD, unsanitized
 
 pytestmark = unsanitized
@@ -270,6 +271,12 @@ def test_a_rank_that_is_blocked_in_mpi_finalize_is_said_to_have_called_it(tmp_pa
             wait_until(lambda: "rank 1 has called MPI_Finalize" in " ".join(
                 call(*status, cwd=tmp_path, status=None).stdout.split()))
         finally:
+            launchers = [pid for pid, words in children_of(run.pid).items() if words[0].endswith("mpirun.openmpi")]
             run.terminate()
+            # Open MPI's mpirun can deadlock once it has killed a rank that was in MPI_Finalize.
+            for pid in launchers:
+                wait_until(lambda pid=pid: not children_of(pid))
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGKILL)
     places = Trace.of_file(tmp_path / "t.lag").read("info")[0]["whereabouts"]
     assert {place["region"] for place in places} == {"MPI_Finalize", "MPI_Allreduce in sum_up"}

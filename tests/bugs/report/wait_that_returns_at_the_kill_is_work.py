@@ -15,7 +15,8 @@ import re
 from lib.programs import CONTROL, verdict
 from lib.hanging_job import hung_run
 
-_, text = hung_run("MPI_Finalize(); exit(1)", ("timeout", "--foreground", "-s", "TERM" if CONTROL else "KILL", "13"))
+limit = "timeout", "--foreground", "-k", "10", "-s", "TERM" if CONTROL else "KILL", "13"
+_, text = hung_run("MPI_Finalize(); exit(1)", limit)
 work = re.search(r"([\d.]+)% work", text)
 is_named = re.search(r"At the end, [^;]*rank 2 [^;]*MPI_Finalize", text)
 # The steps are a tenth of the run, and rank 2's part of the hang is over a fifth.
