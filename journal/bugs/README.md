@@ -30,6 +30,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
 - [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
 - [lost_host_of_two_takes_the_open_block](lost_host_of_two_takes_the_open_block.md): In a job of two hosts, losing the one with two stores takes the whole open block.
+- [lost_hosts_gap_is_never_marked](lost_hosts_gap_is_never_marked.md): A lost host's gap is never marked.
 - [own_stores_share_one_disk](own_stores_share_one_disk.md): A job's own stores and its trace file are only as safe as one file system.
 - [passing_threads_cost_over_1_percent](passing_threads_cost_over_1_percent.md): Threads that last one step made the tracer take over 1% of a core.
 - [paths_merge_before_the_first_look](paths_merge_before_the_first_look.md): Until the agent's first look, paths with one instruction and depth are one.
@@ -127,7 +128,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [long_run_unreadable_on_slow_file_system](long_run_unreadable_on_slow_file_system.md): A long run could not be read from stores on a slow file system.
 - [lost_disk_returns_after_the_close](lost_disk_returns_after_the_close.md): A lost disk that came back after its run had gone on made the run unreadable.
 - [lost_disk_returns_to_a_run_begun_anew](lost_disk_returns_to_a_run_begun_anew.md): A lost disk that came back made a run unreadable, if the third store had never heard of it.
-- [lost_hosts_gap_is_never_marked](lost_hosts_gap_is_never_marked.md): A lost host's gap is never marked.
 - [lost_hosts_gap_names_every_rank](lost_hosts_gap_names_every_rank.md): Under `laggard run`, the gap that a lost host leaves names every rank of the job as missing.
 - [moved_aggregator_refuses_a_late_ranks_segment](moved_aggregator_refuses_a_late_ranks_segment.md): Moved aggregator refuses a late ranks segment.
 - [moved_aggregator_refuses_the_runs_own_segment](moved_aggregator_refuses_the_runs_own_segment.md): An aggregator that is first started at another address than planned refuses the run's own sealed rows, and they are lost.

@@ -136,7 +136,7 @@ bool names_the_total_of_a_part(const std::string& name) {
 }
 
 bool title_names_a_unit(std::string title) {
-  std::ranges::replace_if(title, boost::is_any_of("=:#"), ' ');
+  for (const char mark : {'=', ':', '#'}) std::ranges::replace(title, mark, ' ');
   // Such as "Simulated 24 hours".
   if (unit_of_timer(title) > kNsPerSecond && std::ranges::any_of(title, boost::is_digit()))
     return false;
