@@ -91,6 +91,22 @@ def test_any_store_that_has_a_runs_end_serves_it_alone(stores, laggard, wait_unt
         stores.kill(index)
 
 
+def test_a_reader_that_is_paused_past_its_timeout_takes_the_end_that_it_has_heard(stores, laggard, wait_until):
+    trace = stores.record("tide")
+    stores.await_three_copies()
+    for index in range(3):
+        stores.kill(index)
+    stores.start(0)
+    wait_until(lambda: stores.listing("store")[0]["state"] == "recovering")
+    closing = laggard.start("close", "tide", "--out", "alone.lag", "--cluster", "cluster.json")
+    time.sleep(3)  # One store will do after 4 s, and the reader gives up after 5.
+    closing.send_signal(signal.SIGSTOP)
+    time.sleep(3)
+    closing.send_signal(signal.SIGCONT)
+    laggard.finish(closing)
+    assert (laggard.folder / "alone.lag").read_bytes() == trace
+
+
 def test_another_clusters_folder_is_refused_and_left_alone(stores, laggard):
     trace = stores.record("tide")
     stores.await_three_copies()

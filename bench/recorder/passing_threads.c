@@ -10,6 +10,7 @@ static void* advect(void* unused) {
   volatile double sum = 0;
   for (const double end = MPI_Wtime() + 0.02; MPI_Wtime() < end;)
     for (int i = 0; i < 300; ++i) sum += i;
+  (void)sum;
   return unused;
 }
 

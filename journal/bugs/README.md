@@ -320,6 +320,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [outage_within_the_rings_is_given_up](outage_within_the_rings_is_given_up.md): One agent's outage that the rings outlast makes a gap.
 - [pause_at_the_end_costs_all_steps](pause_at_the_end_costs_all_steps.md): Pause at the end costs all steps.
 - [paused_agent_gets_a_stale_clock](paused_agent_gets_a_stale_clock.md): An agent that was paused across the launch saved its ranks' time too early.
+- [paused_reader_drops_the_end_it_heard](paused_reader_drops_the_end_it_heard.md): A paused reader dropped the end that it had heard.
 - [planted_stalls_spared_crowds](planted_stalls_spared_crowds.md): The benchmark of stalls planted on fewer ranks than the manual covers.
 - [rank_under_a_second_late_shifts_calendar_times](rank_under_a_second_late_shifts_calendar_times.md): A rank that is under a second late shifts all calendar times.
 - [restarted_clock_adds_the_calendars_step](restarted_clock_adds_the_calendars_step.md): Restarted clock adds the calendars step.

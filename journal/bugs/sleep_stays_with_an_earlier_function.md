@@ -20,4 +20,6 @@ brings the close peeks back. The checks are also counted, as samples are, so the
 With 16 functions of 1.3 s, each got between 0.35 and 3.24 s in four runs, where most had got nothing. On a host with 128 sleeping ranks each is checked only every 8 s, so a move is found that much
 later. We did not measure what the checks cost the program.
 
+The script later failed once in CI: the last function had 1.84 ± 0.69 s for 2.60. In 40 more runs its miss reached 1.0 times its error. The count of peeks was itself up to 0.57 s short, since it does not show just when sleep moved. That stretch is now part of the error by chance. In 40 runs the worst miss was then 0.55 times its error, and the median error grew from 2.4 to 3.2 s. The times are no better.
+
 **Test** `tests/bugs/function_names/sleep_stays_with_an_earlier_function.py`, and `UncertaintyTest.TakesInSleepThatChecksHaveFoundElsewhere`.

@@ -41,11 +41,29 @@ void SampledTime::add(const Evidence& evidence, double ns) {
   double peeks = 0;
   for (const auto& [name, more] : places) peeks += more;
   if (peeks < 1 || !(period_ns > 0)) return;
+  ByName shares;
+  for (const auto& [name, own] : places) shares[name] = own / peeks;
+  note_moves(std::move(shares));
   const double worth = std::exchange(unplaced_sleep_ns_, 0) / period_ns / peeks;
   for (const auto& [name, own] : places) {
     if (name != nullptr)
       count(counted_as(name), counted_as(name) == name ? own * worth : 0, own * worth);
   }
+}
+
+void SampledTime::note_moves(ByName shares) {
+  ByName changes = std::exchange(sleep_shares_, std::move(shares));
+  if (changes.empty()) return;
+  for (const auto& [name, share] : sleep_shares_) changes[name] -= share;
+  for (const auto& [name, change] : changes) {
+    if (2 * std::abs(change) >= 1)
+      moved_sleep_ns_[name] = std::max(moved_sleep_ns(name), unplaced_sleep_ns_);
+  }
+}
+
+double SampledTime::moved_sleep_ns(Name* name) const {
+  const auto found = moved_sleep_ns_.find(name);
+  return found != moved_sleep_ns_.end() ? found->second : 0;
 }
 
 ByName shares_by_function(const Split& split, Names& names) {
@@ -116,8 +134,9 @@ void Uncertainty::report(Names& names, const SampledTime& sampled) const {
   }
   for (const auto& [name, tally] : tallies_) {
     const double unseen_ns = kErrors * kErrors * tally.period_ns / (tally.ns + 1);
-    const double chance_ns =
-        std::min(std::hypot(kErrors * std::sqrt(tally.variance), unseen_ns), tally.ns);
+    const double chance_ns = std::min(
+        std::hypot(kErrors * std::sqrt(tally.variance), unseen_ns, sampled.moved_sleep_ns(name)),
+        tally.ns);
     double open_ns = tally.range_ns;
     for (const auto& [meter, ns] : unexplained_ns_) open_ns += tally.meters[meter] ? ns : 0;
     if (name->region.kind == RegionKind::kWork) open_ns = std::max(open_ns, unwatched_ns_);

@@ -25,10 +25,16 @@ class SampledTime {
   const std::unordered_map<Name*, Bounds>& by_name() const { return by_name_; }
   // Since the last peek. The next ones will stand for it.
   double unplaced_sleep_ns() const { return unplaced_sleep_ns_; }
+  // Where most of the sleep moved to or from a function, the peeks do not show just when.
+  double moved_sleep_ns(Name* name) const;
 
  private:
+  void note_moves(ByName shares);
+
   std::unordered_map<Name*, Bounds> by_name_;
   double unplaced_sleep_ns_ = 0;
+  ByName sleep_shares_;  // By the latest peeks.
+  ByName moved_sleep_ns_;
 };
 
 // The shares of `split` in the terms of SampledTime.

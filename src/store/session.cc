@@ -15,8 +15,10 @@ constexpr int kReadRounds = 3;
 }  // namespace
 
 bool Session::wait(net::Time timeout) {
-  return loop_.run_until(
-      reader_, [this] { return !reader_.busy(); }, timeout);
+  const auto is_done = [this] { return !reader_.busy(); };
+  // This process may have stood still past the timeout, with answers that suffice by now.
+  if (!loop_.run_until(reader_, is_done, timeout)) reader_.on_tick();
+  return is_done();
 }
 
 // As the next root would. Stores whose root lives turn it down.
