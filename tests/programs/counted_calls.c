@@ -15,7 +15,7 @@ static volatile char* const kMark = (char*)0x70000000;
 int main(int argc, char** argv) {
   char name[32];
   int region = 0;
-  mmap((void*)kMark, 1, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
+  (void)mmap((void*)kMark, 1, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
   MPI_Init(&argc, &argv);
   for (int number = 0; number < 200; ++number) {
     snprintf(name, sizeof name, "region %d", number);
