@@ -23,8 +23,8 @@ def scenario(site):
                          f"'./stepper 5 1; touch {name}.began; until [ -f {name}.json ]; do sleep 0.1; done'",
                          f"{name}.said")
         if not CONTROL:
-            if not until(Path(f"{name}.began").exists, 6):  # `run` may hold it for 3 s.
-                return False, "expected the command to start within 6 s; it did not"
+            if not until(Path(f"{name}.began").exists, 4):  # `run` may hold it for 3 s.
+                return False, "expected the command to start within 4 s; it did not"
             site.must(answer)
         run.wait(60)
     came = refused, site.saved("good.lag"), "bad.json" in Path("bad.said").read_text()
