@@ -1,5 +1,7 @@
 #include "bytes_sent.h"
 
+#include <sys/mman.h>
+
 #include <utility>
 
 #include "address.h"
@@ -25,16 +27,41 @@ LAGGARD_NEXT_SYMBOL(fortran_type_size, "pmpi_type_size_x_");
 constinit int count = LAGGARD_OFF;
 constinit std::atomic<int64_t> unbooked_bytes = 0;
 
-// Ten thousand requests nearly always fit, also if each has a handle for Fortran and one for C. One
-// that finds no slot goes uncounted.
-constexpr int kSlotBits = 15;
+// A request that finds no slot in one table goes to the next, which is four times as large. The
+// first nearly always holds ten thousand, and the last more than MPI has memory for.
+constexpr int kFirstSlotBits = 15;
 constexpr size_t kNearSlots = 32;
-constinit PersistentSend persistent_sends[(1 << kSlotBits) + kNearSlots];
-constinit std::atomic<bool> has_persistent_sends = false;
+constinit std::atomic<PersistentSend*> tables[8];
 
-std::span<PersistentSend> slots_near(uint32_t request) {
-  if (!has_persistent_sends.load(std::memory_order_relaxed) || request == 0) return {};
-  return {&persistent_sends[request * kGoldenRatio >> (64 - kSlotBits)], kNearSlots};
+int slot_bits(size_t table) { return kFirstSlotBits + 2 * static_cast<int>(table); }
+
+// Empty until that table has been made.
+std::span<PersistentSend> slots_near(uint32_t request, size_t table) {
+  PersistentSend* const slots = table < std::size(tables) ? tables[table].load() : nullptr;
+  if (slots == nullptr || request == 0) return {};
+  return {&slots[request * kGoldenRatio >> (64 - slot_bits(table))], kNearSlots};
+}
+
+// Unless it is there. False if there is no memory for it.
+bool make_table(size_t table) {
+  if (tables[table] != nullptr) return true;
+  const size_t bytes = ((size_t{1} << slot_bits(table)) + kNearSlots) * sizeof(PersistentSend);
+  void* const memory =
+      mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) return false;
+  if (PersistentSend* none = nullptr;
+      !tables[table].compare_exchange_strong(none, static_cast<PersistentSend*>(memory)))
+    munmap(memory, bytes);
+  return true;
+}
+
+PersistentSend* find(uint32_t request) {
+  for (size_t table = 0; !slots_near(request, table).empty(); ++table) {
+    for (PersistentSend& slot : slots_near(request, table)) {
+      if (slot.request.load(std::memory_order_relaxed) == request) return &slot;
+    }
+  }
+  return nullptr;
 }
 
 int64_t bytes_of(const Message& message) {
@@ -64,10 +91,13 @@ void add(int64_t bytes) {
 
 void remember(uint32_t request, int64_t bytes) {
   forget_request(request);
-  for (PersistentSend& slot : slots_near(request)) {
-    if (uint32_t free = 0; slot.request.compare_exchange_strong(free, request)) {
-      slot.bytes = bytes;
-      return;
+  for (size_t table = 0; request != 0 && table < std::size(tables) && make_table(table); ++table) {
+    for (PersistentSend& slot : slots_near(request, table)) {
+      if (uint32_t free = 0;
+          slot.request == 0 && slot.request.compare_exchange_strong(free, request)) {
+        slot.bytes = bytes;
+        return;
+      }
     }
   }
 }
@@ -82,18 +112,14 @@ void start_counting_bytes() {
 void count_sending(const Message& message) { add(bytes_of(message)); }
 
 void note_persistent_send(const Message& message, uint32_t request) {
-  has_persistent_sends = true;
   remember(request, bytes_of(message));
 }
 
 StartingSends::StartingSends(const Requests& requests) : requests_(requests) {
   for (int place = requests.count; place-- > 0;) {
-    const uint32_t request = requests[place];
-    for (PersistentSend& slot : slots_near(request)) {
-      if (slot.request.load(std::memory_order_relaxed) != request) continue;
-      slot.place = place;
-      slot.next_in_call = std::exchange(first_, &slot);
-      break;
+    if (PersistentSend* const slot = find(requests[place])) {
+      slot->place = place;
+      slot->next_in_call = std::exchange(first_, slot);
     }
   }
 }
@@ -114,9 +140,7 @@ void StartingSends::count() const {
 }
 
 void forget_request(uint32_t request) {
-  for (PersistentSend& slot : slots_near(request)) {
-    if (slot.request.load(std::memory_order_relaxed) == request) slot.request = 0;
-  }
+  if (PersistentSend* const slot = find(request)) slot->request = 0;
 }
 
 void book_bytes() { add(0); }

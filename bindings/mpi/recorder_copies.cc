@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstdio>
-#include <cstring>
 #include <string_view>
 
 #include "laggard/tool.h"
@@ -22,10 +21,7 @@ bool has_static_copy(const LoadedObject& object) {
 void* call_of(const LoadedObject& object, const char* name) {
   const char* const place =
       object.after_note({reinterpret_cast<const char*>(&kNote), sizeof kNote});
-  if (place == nullptr) return nullptr;
-  int32_t distance = 0;
-  std::memcpy(&distance, place, sizeof distance);
-  return pointer_at<FindCall>(reinterpret_cast<uintptr_t>(place) + distance)(name);
+  return place != nullptr ? find_call_after(place)(name) : nullptr;
 }
 
 // Where this library's calls go now.

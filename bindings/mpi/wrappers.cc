@@ -58,15 +58,6 @@ constexpr bool takes_requests(CallNumber number) {
   return is_by_value ? reinterpret_cast<Word>(&arguments.first) : arguments.first;
 }
 
-// Call this before MPI, which may clear a handle. Its low 32 bits tell it from others.
-[[gnu::always_inline]] inline Word subject_of(CallNumber number, const Arguments& arguments) {
-  if (!takes_one_request(number)) return takes_requests(number) ? arguments.second : 0;
-  uint32_t handle = 0;
-  if (const Word place = place_of_request(number, arguments))
-    __builtin_memcpy(&handle, pointer_at<const char>(place), sizeof handle);
-  return handle;
-}
-
 Requests requests_of(CallNumber number, const Arguments& arguments) {
   const auto [language, first, second] = arguments;
   if (takes_one_request(number)) return {place_of_request(number, arguments), first != 0 ? 1 : 0};
@@ -74,6 +65,27 @@ Requests requests_of(CallNumber number, const Arguments& arguments) {
   const int count =
       language == Language::kC ? static_cast<int>(first) : *pointer_at<const int>(first);
   return {second, bytes != 0 && second != 0 ? count : 0, bytes};
+}
+
+// A program may poll copies of its requests, so their place tells only what their handles do not.
+[[gnu::noinline]] Word subject_of_several(const Requests& requests) {
+  constexpr int kMostRead = 16;
+  Word subject = requests.count == 0 || requests.count > kMostRead ? requests.first : 0;
+  for (int place = 0; place < std::min(requests.count, kMostRead); ++place)
+    subject = subject * kGoldenRatio + requests[place];
+  return subject;
+}
+
+// Call this before MPI, which may clear a handle. Its low 32 bits tell it from others.
+[[gnu::always_inline]] inline Word subject_of(CallNumber number, const Arguments& arguments) {
+  if (!takes_one_request(number)) {
+    const bool polls_several = takes_requests(number) && (number < kWaitall || number > kWaitsome);
+    return polls_several ? subject_of_several(requests_of(number, arguments)) : 0;
+  }
+  uint32_t handle = 0;
+  if (const Word place = place_of_request(number, arguments))
+    __builtin_memcpy(&handle, pointer_at<const char>(place), sizeof handle);
+  return handle;
 }
 
 // `found` points to a flag or a count. In both languages zero means that nothing had come.

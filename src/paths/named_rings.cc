@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "model/packed_regions.h"
+#include "paths/core_rounds.h"
 #include "paths/gpu_use.h"
 #include "paths/layout.h"
 #include "paths/named_pieces.h"
@@ -53,6 +54,7 @@ class NamedRing final : public Ring {
     status.regions = gpu_use_.marked(status.regions, status.pid, status.age_ns);
     if (!named_ && status.regions.size() != plain_bytes_) look_for_meters(status);
     if (named_) {
+      take_turns_on_cores();
       learn_names(status);
       hold_back(status);
       named_->unix_ahead_ns = status.unix_ahead_ns;
@@ -79,6 +81,7 @@ class NamedRing final : public Ring {
 
   void read(uint64_t first, uint64_t end, std::string& rows) override {
     if (!named_) return ring_->read(first, end, rows);
+    take_turns_on_cores();
     std::string unnamed;
     ring_->read(first, end, unnamed);
     named_->ends_ns[end] = named_->translator.translate(unnamed, named_->unix_ahead_ns, rows);

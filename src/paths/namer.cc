@@ -14,6 +14,7 @@
 #include <utility>
 
 #include "model/packed_regions.h"
+#include "paths/core_rounds.h"
 #include "paths/note.h"
 #include "paths/watched_process.h"
 
@@ -93,14 +94,14 @@ class Watches {
 
   // Returns how long the next look can wait.
   int64_t look() {
-    for (WatchedProcess& process : processes_) process.look();
-    for (WatchedProcess& process : processes_) process.name_meters();
+    for_each_process(&WatchedProcess::look);
+    for_each_process(&WatchedProcess::name_meters);
     int64_t wait_ns = kLongestBeatNs;
     for (WatchedProcess& process : processes_) wait_ns = std::min(wait_ns, process.hand_over());
     if (const SharedList& regions = host_.names.regions();
         std::exchange(noted_regions_, regions) != regions && !processes_.empty())
       write_note(regions_note_, pack_regions(*regions));
-    for (WatchedProcess& process : processes_) process.save_history();
+    for_each_process(&WatchedProcess::save_history);
     processes_.remove_if([](const WatchedProcess& process) { return process.has_ended(); });
     choose_periods();
     if (now_ns() >= save_at_ns_) {
@@ -147,6 +148,13 @@ class Watches {
   }
 
  private:
+  void for_each_process(void (WatchedProcess::*work)()) {
+    for (WatchedProcess& process : processes_) {
+      take_turns_on_cores();
+      (process.*work)();
+    }
+  }
+
   // Sleep can move to another function while visits stay as long, which no sample would show.
   void check_on(std::span<WatchedProcess* const> sleepers) {
     if (now_ns() - checked_ns_ < kRarePeekNs / 2) return;

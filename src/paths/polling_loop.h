@@ -19,7 +19,7 @@ struct Call {
   uint8_t number;  // Its place in kCallNames.
   CallKind kind;
   Registers caller;
-  uint64_t subject = 0;  // The request that a poll asks about, or where several lie.
+  uint64_t subject = 0;  // Stands for the requests that a poll asks about.
 
   bool is_poll() const { return kind == CallKind::kPoll || kind == CallKind::kSync; }
 };

@@ -5,6 +5,7 @@
 #include <elf.h>
 
 #include <cstdint>
+#include <cstring>
 
 namespace laggard {
 
@@ -18,5 +19,12 @@ struct CopyNote {
   Elf64_Nhdr header = {.n_namesz = 8, .n_descsz = sizeof(int32_t), .n_type = 3};
   char name[8] = "laggard";
 };
+
+inline FindCall* find_call_after(const char* notes_end) {
+  int32_t distance = 0;
+  std::memcpy(&distance, notes_end, sizeof distance);
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  return reinterpret_cast<FindCall*>(reinterpret_cast<uintptr_t>(notes_end) + distance);
+}
 
 }  // namespace laggard

@@ -4,6 +4,7 @@
 #include "laggard/laggard.h"
 #include "recorder/library/open_handles.h"
 #include "recorder/library/ring_file.h"
+#include "recorder/library/supervisor_watch.h"
 
 namespace {
 
@@ -95,7 +96,8 @@ int laggard_recorder_row(laggard_recorder* handle, const int64_t* ns, size_t cou
 // A handle that records nothing always has room, so that no caller waits for ever.
 int laggard_recorder_has_room(const laggard_recorder* handle) {
   Recorder* recorder = usable(handle);
-  return recorder == nullptr || recorder->has_room();
+  return recorder == nullptr || recorder->has_room() ||
+         (recorder->ring()->shape.patient != 0 && laggard::is_supervisor_gone_for_good());
 }
 
 void laggard_recorder_close(laggard_recorder* handle) {

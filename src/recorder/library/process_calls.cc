@@ -10,6 +10,7 @@
 #include "laggard/tool.h"
 #include "recorder/library/c_library.h"
 #include "recorder/library/life_cycle.h"
+#include "recorder/library/programs_calls.h"
 #include "recorder/library/ring_file.h"
 #include "recorder/library/warm_up.h"
 
@@ -201,6 +202,11 @@ int set_count_early(int count, int64_t n) {
 
 using laggard::own_recorder;
 
+// A call that records reads no more memory for this.
+#define PASS_ON(name, ...)                                                  \
+  if (own_recorder() == nullptr && laggard::programs_calls.name != nullptr) \
+  return laggard::programs_calls.name(__VA_ARGS__)
+
 int laggard_init(int rank, int size) {
   laggard_options options{};
   options.rank = rank;
@@ -209,6 +215,7 @@ int laggard_init(int rank, int size) {
 }
 
 int laggard_init_with(const laggard_options* options) {
+  PASS_ON(init_with, options);
   using namespace laggard;
   if (stage == Stage::kOver) return LAGGARD_OFF;
   const ChangeLock lock;
@@ -217,6 +224,7 @@ int laggard_init_with(const laggard_options* options) {
 }
 
 int laggard_set(const char* name, const char* value) {
+  PASS_ON(set, name, value);
   using namespace laggard;
   Recorder* const recording = own_recorder();
   if (recording != nullptr) return recording->set(name, value);
@@ -226,16 +234,19 @@ int laggard_set(const char* name, const char* value) {
 }
 
 int laggard_rank(void) {
+  PASS_ON(rank);
   auto* const recording = own_recorder();
   return recording != nullptr ? recording->rank() : LAGGARD_OFF;
 }
 
 int laggard_size(void) {
+  PASS_ON(size);
   auto* const recording = own_recorder();
   return recording != nullptr ? recording->size() : LAGGARD_OFF;
 }
 
 LAGGARD_NAMES int laggard_region(const char* name, int kind) {
+  PASS_ON(region, name, kind);
   using namespace laggard;
   const RegionTable* table = regions;
   if (table == nullptr) return LAGGARD_OFF;
@@ -253,26 +264,31 @@ LAGGARD_NAMES int laggard_region(const char* name, int kind) {
 }
 
 LAGGARD_RECORDS void laggard_begin(int region) {
+  PASS_ON(begin, region);
   auto* const recording = own_recorder();
   if (recording != nullptr) recording->begin(region, /*lasting=*/false);
 }
 
 void laggard_begin_lasting(int region) {
+  PASS_ON(begin_lasting, region);
   auto* const recording = own_recorder();
   if (recording != nullptr) recording->begin(region, /*lasting=*/true);
 }
 
 LAGGARD_RECORDS void laggard_end(int region) {
+  PASS_ON(end, region);
   auto* const recording = own_recorder();
   if (recording != nullptr) recording->end(region);
 }
 
 void laggard_outside(int region) {
+  PASS_ON(outside, region);
   auto* const recording = own_recorder();
   if (recording != nullptr) recording->set_outside(region);
 }
 
 int laggard_add(int region, int64_t ns) {
+  PASS_ON(add, region, ns);
   auto* const recording = own_recorder();
   if (recording == nullptr) return LAGGARD_OFF;
   const int result = recording->add(region, ns);
@@ -283,6 +299,7 @@ int laggard_add(int region, int64_t ns) {
 }
 
 int laggard_count(const char* name) {
+  PASS_ON(count, name);
   using namespace laggard;
   const RegionTable* table = regions;
   if (table == nullptr) return LAGGARD_OFF;
@@ -298,30 +315,36 @@ int laggard_count(const char* name) {
 }
 
 int laggard_count_set(int count, int64_t n) {
+  PASS_ON(count_set, count, n);
   auto* const recording = own_recorder();
   return recording != nullptr ? laggard::counted(recording->set_count(count, n))
                               : laggard::set_count_early(count, n);
 }
 
 int laggard_count_add(int count, int64_t n) {
+  PASS_ON(count_add, count, n);
   auto* const recording = own_recorder();
   return recording != nullptr ? laggard::counted(recording->add_count(count, n)) : LAGGARD_OFF;
 }
 
 void laggard_label(int64_t label) {
+  PASS_ON(label, label);
   auto* const recording = own_recorder();
   if (recording != nullptr) recording->set_label(label);
 }
 
 LAGGARD_RECORDS void laggard_step(void) {
+  PASS_ON(step);
   if (laggard::Recorder* recorder = laggard::recording_for_step()) recorder->step(/*within=*/false);
 }
 
 void laggard_step_within(void) {
+  PASS_ON(step_within);
   if (laggard::Recorder* recorder = laggard::recording_for_step()) recorder->step(/*within=*/true);
 }
 
 void laggard_finish(void) {
+  PASS_ON(finish);
   if (own_recorder() != nullptr) laggard::finish();
 }
 

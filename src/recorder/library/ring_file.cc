@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <pthread.h>
-#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -18,6 +17,7 @@
 #include "recorder/library/c_library.h"
 #include "recorder/library/descriptor.h"
 #include "recorder/library/ring_lock.h"
+#include "recorder/library/supervisor_watch.h"
 
 // NOLINTNEXTLINE(readability-identifier-naming): null in a program without MPI.
 extern "C" [[gnu::weak, gnu::visibility("default")]] int PMPI_Initialized(int* has_started);
@@ -328,11 +328,7 @@ int fill(const Descriptor& folder, const Descriptor& file, Options options, Reco
 // Under `laggard run` nobody else may be left to say so. A supervisor that is only late has yet to
 // leave its file.
 void warn_if_supervisor_is_gone(const char* folder_path) {
-  const Descriptor folder(open_folder(folder_path));
-  if (faccessat(folder.get(), kSupervisorName, F_OK, 0) != 0 ||
-      flock(folder.get(), LOCK_SH | LOCK_NB) != 0) {
-    return;
-  }
+  if (!is_supervisor_gone(folder_path)) return;
   std::fputs("laggard: the tracer has ended on this host, so this launch may go untraced\n",
              stderr);
 }
@@ -398,6 +394,7 @@ int open_recorder(const laggard_options& given, bool is_handle, uint32_t tools_r
     result = create_in(path, options, recorder);
   }
   if (result == LAGGARD_OK && options.rank == 0) warn_if_supervisor_is_gone(options.folder);
+  if (result == LAGGARD_OK && given.patient != 0) watch_supervisor(options.folder);
   return result;
 }
 

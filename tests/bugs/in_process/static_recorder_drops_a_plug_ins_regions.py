@@ -29,7 +29,9 @@ int main(int argc, char** argv) {
   }
   MPI_Finalize();
 }""", *(RECORDER if CONTROL else [RECORDER[0], f"{BUILD}/liblaggard.a"]))
-print(run([*mpirun(2), "./app"]).stderr)
-sums = seconds(0)
-show(sums)
-verdict(sums["ice", "work"] > 0.9, "1 s in ice", f"{sums['ice', 'work']:.2f} s")
+in_ice = {}
+for name, flags in {"default": [], "no-mpi": ["--no-mpi"]}.items():
+    print(run([*mpirun(2), "./app"], *flags, out=f"{name}.lag").stderr)
+    show(sums := seconds(0, f"{name}.lag"))
+    in_ice[name] = round(sums["ice", "work"], 2)
+verdict(min(in_ice.values()) > 0.9, "1 s in ice", in_ice)

@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """A loop of polls and naps is all work if its last request has completed, and the polls do not differ by address.
 
-Trigger: plain use: the loop asks about each of two requests, and naps. It does so in three ways: with
-MPI_Request_get_status, on a copy of each handle, and with 2 us between the tests, as in Python.
-CONTROL=1 calls MPI_Test on the requests in place.
+Trigger: plain use: the loop asks about each of two requests, and naps. It does so in four ways: with
+MPI_Request_get_status, on a copy of each handle, with MPI_Testall on one, and with 2 us between the tests,
+as in Python. CONTROL=1 calls MPI_Test on the requests in place.
 """
 from lib.programs import CONTROL, build, figures, mpirun, of_kind, run, seconds, show, verdict
 
@@ -11,6 +11,7 @@ IN_PLACE = "MPI_Test(requests + i, &done, MPI_STATUS_IGNORE);"
 WAYS = {
     "status": "MPI_Request_get_status(requests[i], &done, MPI_STATUS_IGNORE);",
     "copy": "MPI_Request one = requests[i]; MPI_Test(&one, &done, MPI_STATUS_IGNORE); requests[i] = one;",
+    "array": "MPI_Request one = requests[i]; MPI_Testall(1, &one, &done, MPI_STATUSES_IGNORE); requests[i] = one;",
     "gap": IN_PLACE + "for (double end = now() + 2e-6; now() < end;) {}",
 }
 PROGRAM = r"""
