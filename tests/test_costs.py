@@ -132,6 +132,18 @@ def test_a_fast_host_keeps_its_speed(laggard):
     assert exported(laggard, 190 * cells / speeds, cells=cells)["speeds"] == pytest.approx(speeds, rel=0.07)
 
 
+@pytest.mark.parametrize("fast", [range(8), range(64)], ids=["one host", "half of the hosts"])
+def test_hosts_that_were_given_work_by_their_speed_keep_it(laggard, fast):
+    cells = CELLS * np.random.default_rng(2).uniform(0.97, 1.03, RANKS) * times(3, fast)
+    speeds = exported(laggard, 190 * cells / times(3, fast), cells=cells)["speeds"]
+    assert np.divide(speeds, np.median(speeds[64:])) == pytest.approx(times(3, fast), rel=0.12)
+
+
+def test_a_balanced_host_among_equal_counts_is_slow_only_by_supposition(laggard):
+    [found] = findings(laggard, 190 * CELLS, cells=CELLS * times(0.5, SLOW))
+    assert (found["ranks"], found["doubtful"]) == (list(SLOW), True) and "if the cells take time" in found["text"]
+
+
 def test_equal_cells_on_all_ranks_have_their_cost_marked_as_unsure(laggard):
     group = exported(laggard, 190 * CELLS, cells=CELLS, probes=np.arange(RANKS) % 7)
     assert group["unit_ns"] == pytest.approx({"cells": 190, "probes": 0}, rel=0.02)

@@ -5,7 +5,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 ## Still open
 
-- [balanced_fast_host_gets_speed_1](balanced_fast_host_gets_speed_1.md): Where a balancer has made up for a fast host, the exported costs give all ranks the speed 1.
 - [calls_sleep_while_pages_move](calls_sleep_while_pages_move.md): A recording call sleeps while the kernel moves the pages that it touches.
 - [calls_that_repeat_one_count_are_added_up](calls_that_repeat_one_count_are_added_up.md): Calls that repeat one count are added up.
 - [change_of_function_is_dated_wrongly](change_of_function_is_dated_wrongly.md): A change of function is dated wrongly.
@@ -49,13 +48,11 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [short_outage_makes_ticks_of_minutes](short_outage_makes_ticks_of_minutes.md): With small rings, a short outage makes a tick of minutes.
 - [short_stops_lose_their_name](short_stops_lose_their_name.md): A short stop of a rank is a stall with no reason.
 - [signal_for_run_alone_is_late_or_lost](signal_for_run_alone_is_late_or_lost.md): A signal for `run` alone comes 0.1 s late, and SIGKILL or SIGSTOP not at all.
-- [slow_host_among_even_ranks_goes_unnamed](slow_host_among_even_ranks_goes_unnamed.md): A slow host with less work is not found if the other ranks have equally many cells.
 - [slowed_function_gets_less](slowed_function_gets_less.md): A small function that grows for some seconds can get well under its added time.
 - [spare_hosts_write_no_trace_of_a_lost_host](spare_hosts_write_no_trace_of_a_lost_host.md): Spare hosts write no trace when the host with `run` and all ranks is lost.
 - [stall_after_a_set_up_goes_unnamed](stall_after_a_set_up_goes_unnamed.md): A stall after a set-up goes unnamed.
 - [static_recorder_drops_a_plug_ins_regions](static_recorder_drops_a_plug_ins_regions.md): A static recorder dropped a plug-in's regions.
 - [steps_lose_their_bound](steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
-- [time_added_at_the_end_is_running_on](time_added_at_the_end_is_running_on.md): A time that rank 0 adds after its last step is told as that rank running on alone.
 - [tracer_stays_dead_once_a_node_is_down](tracer_stays_dead_once_a_node_is_down.md): No tracer was started again once Slurm had taken a node away.
 - [tracer_uses_up_the_process_limit](tracer_uses_up_the_process_limit.md): The tracer's processes count towards the user's `ulimit -u`.
 - [turns_with_no_queue_go_unnamed](turns_with_no_queue_go_unnamed.md): Turns in every step get no finding if no wait shows their queue.
@@ -681,6 +678,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [analysis_crash_ends_its_host](analysis_crash_ends_its_host.md): A crash of the analysis ended the viewer, or the Python program that asked for it.
 - [async_checkpoint](async_checkpoint.md): An uneven checkpoint that cost 5.3% had "no pattern".
 - [bad_link_beside_other_causes](bad_link_beside_other_causes.md): A bad link is not named beside other causes, and over budget takes in their victims.
+- [balanced_fast_host_gets_speed_1](balanced_fast_host_gets_speed_1.md): Where a balancer has made up for a fast host, the exported costs give all ranks the speed 1.
 - [barrier_is_taken_for_the_gpus_wait](barrier_is_taken_for_the_gpus_wait.md): With a GPU's times added, the barrier was left out instead of the GPU's wait.
 - [break_even_counts_gap](break_even_counts_gap.md): A gap lowered what one rebalance may cost.
 - [change_at_halfway_is_missed](change_at_halfway_is_missed.md): An overload that began exactly halfway was missed or misdated.
@@ -705,8 +703,10 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [diff_drops_recorded_waits](diff_drops_recorded_waits.md): `diff` called a run faster that took half as long again.
 - [diff_ignores_stalls_in_noise](diff_ignores_stalls_in_noise.md): `diff` called equal runs different if steps stall at random.
 - [diff_in_ticks_calls_15_percent_the_same](diff_in_ticks_calls_15_percent_the_same.md): In ticks, `diff` called a run that was 15% slower the same.
+- [diff_leaves_out_a_hang](diff_leaves_out_a_hang.md): `diff` gives a hung run 2 s where `report` says 11 s.
 - [diff_leaves_out_the_tails](diff_leaves_out_the_tails.md): `diff` leaves out the tails.
 - [diff_mixes_two_measures](diff_mixes_two_measures.md): `diff` called the very same work 58% faster.
+- [diff_of_a_group_calls_an_untimed_end_exact](diff_of_a_group_calls_an_untimed_end_exact.md): `diff --group` calls a total exact that lacks an end in no region.
 - [diff_of_a_group_drops_its_tails](diff_of_a_group_drops_its_tails.md): `diff --group` leaves out a group's tails if ten other ranks have longer ones, and its verdict flips.
 - [diff_of_a_group_times_the_other](diff_of_a_group_times_the_other.md): `diff --group` times steps that only another group ran.
 - [diff_of_a_killed_run_averages_its_set_up](diff_of_a_killed_run_averages_its_set_up.md): `diff` calls a killed run slower though each of its steps is twice as fast.
@@ -807,6 +807,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [slow_checkpoint_hidden_as_periodic](slow_checkpoint_hidden_as_periodic.md): A stall of 3 s was left out as output, because it hit an output step.
 - [slow_cores_after_a_slow_host_go_unnamed](slow_cores_after_a_slow_host_go_unnamed.md): Two slow cores after a slow host got no finding.
 - [slow_group_met_seldom_is_mispriced](slow_group_met_seldom_is_mispriced.md): A slow group that the others meet only now and then, or its heavy ranks, were priced wrongly.
+- [slow_host_among_even_ranks_goes_unnamed](slow_host_among_even_ranks_goes_unnamed.md): A slow host with less work is not found if the other ranks have equally many cells.
 - [slow_host_takes_sound_ranks_along](slow_host_takes_sound_ranks_along.md): A slow host's finding named sound ranks too.
 - [slow_hosts_in_turn_are_moving_load](slow_hosts_in_turn_are_moving_load.md): Hosts that were slow in turn were called extra work that moves.
 - [slow_link_among_three_is_turns](slow_link_among_three_is_turns.md): Among three ranks, one's slow messages were turns.
@@ -837,6 +838,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [three_random_stalls_make_a_period](three_random_stalls_make_a_period.md): Three random stalls at even distances became periodic work.
 - [throughout_with_holes_in_ticks](throughout_with_holes_in_ticks.md): In ticks, a rank that was slow half of the time was slow "throughout".
 - [ticks_of_an_end_are_called_steps](ticks_of_an_end_are_called_steps.md): The tick of an end was called a step.
+- [time_added_at_the_end_is_running_on](time_added_at_the_end_is_running_on.md): A time that rank 0 adds after its last step is told as that rank running on alone.
 - [time_limit_in_an_output_is_a_hang_in_ticks](time_limit_in_an_output_is_a_hang_in_ticks.md): In ticks, a time limit that falls into an ordinary output is called a hang.
 - [time_limit_in_an_output_is_a_hang_over_budget](time_limit_in_an_output_is_a_hang_over_budget.md): In a tight budget, a time limit that falls into an ordinary output is called a hang.
 - [totals_said_to_change_within_steps](totals_said_to_change_within_steps.md): The imbalance in a trace of one step is said to change within a few steps.

@@ -6,6 +6,6 @@
 
 **Cause** With even cells on all other ranks, only that host could show whether time depends on the cells, and it takes as long with half as many.
 
-**Fix** It is still open. A sound host with half as many of a count that costs nothing leaves the very same values, so dropping the test of `unsure_ns` would blame sound hardware.
+**Fix** A whole host that takes as long with far fewer units is slower for each, whatever part of the time is fixed. The one other reading is that the units cost nothing, which leaves the very same values. So the host is named only if no other count could own the time, the sentence says what it supposes, and the JSON has `doubtful`.
 
-**Test** `tests/bugs/counts/slow_host_among_even_ranks_goes_unnamed.py`.
+**Test** `tests/bugs/counts/slow_host_among_even_ranks_goes_unnamed.py`, and `test_a_balanced_host_among_equal_counts_is_slow_only_by_supposition`.

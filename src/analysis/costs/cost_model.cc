@@ -1,9 +1,12 @@
 #include "analysis/costs/cost_model.h"
 
 #include <cmath>
+#include <map>
+#include <utility>
 
 #include "analysis/patterns/pattern.h"
 #include "analysis/patterns/statistics.h"
+#include "analysis/patterns/structure.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {
@@ -238,6 +241,34 @@ Cost fit(Points points, std::vector<size_t> candidates) {
   return cost;
 }
 
+// The ranks of the hosts with the usual units. Empty unless whole hosts differ, and no one's ranks.
+std::vector<uint32_t> on_usual_hosts(const CountSample& counts, size_t count,
+                                     std::span<const size_t> planes,
+                                     std::span<const uint32_t> ranks) {
+  const std::vector<uint32_t>& host_of = counts.input.trace.hosts().of_rank;
+  if (host_of.empty() || ranks.empty()) return {};
+  std::map<uint32_t, std::vector<uint32_t>> by_host;
+  for (const uint32_t rank : ranks) by_host[host_of[rank]].push_back(rank);
+  std::vector<double> levels;
+  for (const auto& [host, own] : by_host) {
+    const auto [least, most] = std::ranges::minmax(counts.units(count, planes, own));
+    const double error = std::ranges::max(counts.errors(count, planes, own));
+    if (own.size() < kLeastStructure || least <= error ||
+        most - error > kEvenRatio * (least + error))
+      return {};
+    levels.push_back((least + most) / 2);
+  }
+  std::vector<double> sorted = levels;
+  std::ranges::sort(sorted);
+  const double usual = sorted[sorted.size() / 2];
+  std::vector<uint32_t> like;
+  for (size_t i = 0; const auto& [host, own] : by_host) {
+    const double level = levels[i++];
+    if (level < kEvenRatio * usual && usual < kEvenRatio * level) append(like, own);
+  }
+  return like.size() < ranks.size() ? like : std::vector<uint32_t>();
+}
+
 bool fills_ticks(const CountSample& counts, const Peers& peers, std::span<const size_t> planes) {
   const Input& input = counts.input;
   const auto is_filled = [&](size_t plane) {
@@ -324,6 +355,25 @@ std::vector<Cost> fit_costs(const CountSample& counts, const Peers& peers) {
     return fit({std::move(ns), units, says, insists, std::min(eras, peers.ranks.size()), is_busy},
                filtered(candidates, [&](size_t of) { return may_bear(of, own_ns); }));
   });
+}
+
+void allow_for_balanced_hosts(const CountSample& counts, const Peers& peers,
+                              std::span<Cost> costs) {
+  const auto has_a_count = [](const Cost& of) { return sum(of.unit_ns) + sum(of.unsure_ns) > 0; };
+  if (std::ranges::any_of(costs, has_a_count)) return;
+  const std::span planes = common_planes(counts, peers);
+  const auto like = mapped(indexes(counts.counts()), [&](size_t count) {
+    return counts.input.trace.counts()[count] == kBytesSent
+               ? std::vector<uint32_t>()
+               : on_usual_hosts(counts, count, planes, counts.staying(planes, peers.ranks));
+  });
+  const auto owners = filtered(indexes(like.size()), [&](size_t of) { return !like[of].empty(); });
+  for (Cost& cost : costs) {
+    for (const size_t count : owners) cost.unsure_ns[count] = cost.fixed_ns;
+    if (owners.size() != 1) continue;
+    cost.unit_ns[owners[0]] =
+        std::exchange(cost.fixed_ns, 0) / median(counts.units(owners[0], planes, like[owners[0]]));
+  }
 }
 
 std::vector<double> expected_ns(const CountSample& counts, const Cost& cost,

@@ -28,6 +28,10 @@ std::span<const size_t> common_planes(const CountSample& counts, const Peers& pe
 // By column. A wait costs nothing.
 std::vector<Cost> fit_costs(const CountSample& counts, const Peers& peers);
 
+// Hosts that were given work by their speed take equally long, which hides what a unit costs. So if
+// no count has any time, one in which whole hosts differ gets it all, as unsure.
+void allow_for_balanced_hosts(const CountSample& counts, const Peers& peers, std::span<Cost> costs);
+
 // That of some columns together.
 Cost cost_of(std::span<const Cost> costs, std::span<const size_t> columns);
 

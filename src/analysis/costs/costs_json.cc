@@ -120,7 +120,8 @@ std::string costs_as_json(const query::Trace& trace, const query::Selection& sel
   if (counts.planes().empty()) throw Error("the selected steps have no counts");
   Json all = Json::array();
   for (const Peers& peers : groups) {
-    const std::vector<Cost> costs = fit_costs(counts, peers);
+    std::vector<Cost> costs = fit_costs(counts, peers);
+    allow_for_balanced_hosts(counts, peers, costs);
     const Cost total = cost_of(costs, columns);
     const auto ranks = filtered(peers.ranks, [&](uint32_t of) { return selection.has_rank(of); });
     Json group = cost_json(trace, peers.name, total);

@@ -20,6 +20,7 @@ struct Reason {
   double peers_unit_ns = 0;
   // Where more work is not simply more units at the peers' cost: what each further one takes.
   double added_ns = 0;
+  bool is_supposed = false;  // The trace cannot show that the units cost any time.
 
   // A finding of any but the first kind has nothing but its reason: no claim, and no saving.
   enum class Scope : uint8_t {

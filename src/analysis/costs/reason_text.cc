@@ -39,6 +39,12 @@ std::string units_text(const query::Trace& trace, const Reason& reason) {
                          : fmt::format("at the same {} each", cost_text(reason.peers_unit_ns)));
 }
 
+std::string proviso_text(const query::Trace& trace, const Reason& reason) {
+  if (!reason.is_supposed) return "";
+  return fmt::format("if the {} take time, which the others' equal counts cannot show, then ",
+                     printable(trace.counts()[reason.count.value()]));
+}
+
 std::string_view title_of(const Reason& reason) {
   if (reason.scope == Reason::Scope::kMadeUpFor) return "Slow host with less work";
   if (reason.scope == Reason::Scope::kHidden)

@@ -70,7 +70,10 @@ class Judge {
                                    [](double ns, double due_ns) { return ns / (due_ns + 1); });
             return line;
           },
-          [&](const Sides& sides) { return reason_of_slowness(sides, work); });
+          [&](const Sides& sides) {
+            const std::optional<Reason> sure = reason_of_slowness(sides, work);
+            return sure || unit != Unit::kHost ? sure : reason_of_balanced_host(sides, work);
+          });
     }
   }
 
@@ -318,6 +321,25 @@ class Judge {
         return std::nullopt;
     }
     return measure(sides, columns, main_count(cost, sides), true);
+  }
+
+  // Equal counts on all other ranks cannot show what a unit costs. But a whole host that takes as
+  // long with far fewer is slower, whatever part of the time is fixed, unless they cost nothing.
+  std::optional<Reason> reason_of_balanced_host(const Sides& sides,
+                                                std::span<const size_t> columns) const {
+    const std::optional<size_t> count = main_count(cost_of(costs_, columns), sides);
+    if (!count || sides.ranks.size() < kLeastStructure || !with_more(sides, false).empty())
+      return std::nullopt;
+    const double most = std::ranges::max(counts_.units(*count, sides.planes, sides.ranks)) +
+                        std::ranges::max(counts_.errors(*count, sides.planes, sides.ranks));
+    const double usual_ns = middle(counts_.ns(columns, sides.planes, sides.others));
+    if (kEvenRatio * most > counts_.usual_units(*count, sides.planes, sides.others) ||
+        std::ranges::min(counts_.ns(columns, sides.planes, sides.ranks)) <
+            (1 - kLeastExcess) * usual_ns)
+      return std::nullopt;
+    Reason reason = measure(sides, columns, count, true);
+    reason.is_supposed = true;
+    return reason;
   }
 
   std::optional<Reason> reason_of_wait(const Sides& sides) const {

@@ -17,6 +17,8 @@ void add_reasons(const Input& input, std::vector<Finding>& findings);
 // Such as "had 1.50 times the cells, at the same 190 ns each". The reason must have a count and
 // ranks.
 std::string units_text(const query::Trace& trace, const Reason& reason);
+// What goes before those words, if they rest on a guess.
+std::string proviso_text(const query::Trace& trace, const Reason& reason);
 // That of a finding which has nothing but its reason.
 std::string_view title_of(const Reason& reason);
 // With a space before it. Empty if there are no figures to give.

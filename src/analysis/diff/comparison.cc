@@ -299,7 +299,7 @@ void sort_by_change(std::vector<RegionChange>& regions, const std::array<RunProf
 }  // namespace
 
 std::string_view TimeChange::verdict() const {
-  if (std::abs(change_ns()) <= noise_ns) return "same";
+  if (std::abs(change_ns()) <= noise_ns) return unseen_ns > noise_ns ? "unknown" : "same";
   if (std::abs(change_ns()) <= noise_ns + doubt_ns) return "unknown";
   return change_ns() < 0 ? "faster" : "slower";
 }
@@ -322,7 +322,7 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
   });
   // A tail lacks the time outside all regions, so it cannot be held against a finish.
   const auto after_ns = [&](const RunProfile& of) {
-    return ends_at_finishes() ? of.to_finish_ns.value_or(0) : of.to_last_tail_ns;
+    return of.hung_ns + (ends_at_finishes() ? of.to_finish_ns.value_or(0) : of.to_last_tail_ns);
   };
   if (by_wall_clock && std::max(after_ns(runs[0]), after_ns(runs[1])) >= kWayOutNs)
     after_steps.ns = {after_ns(runs[0]), after_ns(runs[1])};
@@ -347,7 +347,7 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
                              ? (ns + run.timed_gap_ns) / (run.saved_steps + run.timed_gap_steps)
                              : ns / run.saved_steps;
     total.ns[side] = each_step.ns[side] * run.steps() + after_steps.ns[side];
-    total.doubt_ns += run.unlisted_tail_ns;
+    total.doubt_ns += std::max(run.unlisted_tail_ns, run.untimed_end_ns);
     if (!by_busiest) {
       each_step.ns[side] = shared_step_ns(run, runs[1 - side], run.source(by_wall_clock))
                                .value_or(each_step.ns[side]);
@@ -361,6 +361,7 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
     outside.ns[side] = std::round(total.ns[side] - run.total_ns(run.all_regions));
   }
   const double noise = noise_share(runs, by_wall_clock);
+  total.unseen_ns = std::abs(runs[0].untimed_end_ns - runs[1].untimed_end_ns);
   total.noise_ns = noise * total.ns[0];
   each_step.noise_ns = noise * each_step.ns[0];
   if (steps_are_alike(runs[0], runs[1])) step = each_step;
@@ -369,7 +370,7 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
 bool Comparison::exact() const {
   return !by_busiest && !lacks_waits && total.doubt_ns == 0 &&
          std::ranges::none_of(runs, [&](const RunProfile& run) {
-           return run.gap_steps > 0 || run.decoded || run.lacks_tails ||
+           return run.gap_steps > 0 || run.decoded || run.lacks_tails || run.may_end_untimed ||
                   (!run.lists_all_tails && !ends_at_finishes());
          });
 }

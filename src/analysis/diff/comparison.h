@@ -17,8 +17,9 @@ namespace laggard::analysis {
 // A time in run A and in run B.
 struct TimeChange {
   std::array<double, 2> ns = {};
-  double noise_ns = 0;  // A difference up to this is no change.
-  double doubt_ns = 0;  // By so much more, the traces may not show the true one.
+  double noise_ns = 0;   // A difference up to this is no change.
+  double doubt_ns = 0;   // By so much more, the traces may not show the true one.
+  double unseen_ns = 0;  // Time after the steps that one run may have, and the other not.
 
   double change_ns() const { return ns[1] - ns[0]; }
   // Of B against A: "faster", "slower", "same" or "unknown".

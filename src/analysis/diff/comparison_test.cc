@@ -80,6 +80,44 @@ TEST(Diff, TimeAfterTheLastStepIsPartOfTheRun) {
   }
 }
 
+TEST(Diff, AnEndInNoRegionMayBeThatOfEitherGroup) {
+  const auto ending_at = [](int64_t finish_ns) {
+    return query::TraceBuilder({.ranks = 4})
+        .set_groups({{"ice", {{0, 2}}}, {"ocean", {{2, 2}}}})
+        .depart({{{0, 4}}, 160}, {.last_finish_ns = finish_ns})
+        .add_steps(Model::regions(), Model{.ranks = 4, .steps = 160, .spread = 0.01}.grid())
+        .end()
+        .open();
+  };
+  const query::Trace prompt = ending_at(ending_at(0).elapsed_ns());
+  const query::Trace late = ending_at(prompt.elapsed_ns() + 60'000'000'000);
+  query::Selection ice = query::Selection::all(prompt);
+  ice.group = 0;
+  EXPECT_TRUE(Comparison({prompt, ice, "a"}, {prompt, ice, "b"}).exact());
+  const Comparison changed({prompt, ice, "a"}, {late, ice, "b"});
+  EXPECT_FALSE(changed.exact());
+  EXPECT_EQ(changed.verdict(), "unknown");
+}
+
+TEST(Diff, AHangAfterTheLastStepIsInTheTotal) {
+  using State = Whereabouts::State;
+  constexpr int64_t kHangMs = 90'000;
+  const auto ended = [](format::End::How how, const std::vector<Whereabouts>& places) {
+    return query::TraceBuilder({.ranks = 32, .tile_ranks = 16})
+        .add_steps(Model::regions(), kCalm.grid())
+        .end(how, places)
+        .open();
+  };
+  const std::string wait = Model::regions().back().name;
+  const query::Trace whole = ended(format::End::FINISHED, {});
+  const query::Trace hung = ended(format::End::INTERRUPTED,
+                                  {{{{0, 31}}, 31, State::kDead, wait, true, kHangMs, kHangMs},
+                                   {{{31, 1}}, 1, State::kDead, "work0", false, kHangMs, kHangMs}});
+  const Comparison changed = compare(whole, hung);
+  EXPECT_NEAR(changed.total.change_ns(), kHangMs * 1e6, 1);
+  EXPECT_THAT(describe_verdict(changed), HasSubstr("B hung for"));
+}
+
 TEST(Diff, TheRegionsChangesAddUpToTheTotal) {
   Grid before = kCalm.grid();
   slow_down(before, {0, 160}, {0, 32}, {1, 1}, 3);

@@ -137,6 +137,11 @@ Section notes_section(const Comparison& comparison) {
           "The group may have gone on for up to {} more: other ranks fill the lists of tails.",
           duration_text(run.unlisted_tail_ns)));
     }
+    if (run.untimed_end_ns > run.unlisted_tail_ns) {
+      note(fmt::format(
+          "The group may have gone on for up to {} more: some process did so in no region.",
+          duration_text(run.untimed_end_ns)));
+    }
     if (const RunProfile& other = comparison.runs[1 - side];
         comparison.step && !comparison.by_busiest && run.outlasts(other))
       note(fmt::format("Its average step is of the first {}, which the other run got to.",
@@ -213,6 +218,10 @@ std::string describe_verdict(const Comparison& comparison) {
                                        : "Neither run was seen to");
   } else if (!comparison.by_totals) {
     text += " The selection is not the same steps in both, so the totals say only how long it is.";
+  }
+  for (size_t side = 0; side < 2; ++side) {
+    if (const double ns = comparison.runs[side].hung_ns; ns > 0)
+      text += fmt::format(" {} hung for {} after its last step.", "AB"[side], duration_text(ns));
   }
   if (comparison.is_blind)
     text += " That is only the busiest process's work, which is all that one trace can tell.";

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "analysis/causes/hang.h"
 #include "analysis/patterns/statistics.h"
 #include "analysis/sample/workers.h"
 #include "model/error.h"
@@ -43,9 +44,9 @@ void add_tails(const query::Trace& trace, const std::vector<RankRange>& peers, R
     uint32_t own_ranks = 0;
     for (const auto [rank, ns] : tail.longest) {
       listed_ns += static_cast<double>(ns);
+      of_rank_ns[rank] += static_cast<double>(ns);
       if (overlap(peers, {{rank, 1}}).empty()) continue;
       own_ns += static_cast<double>(ns);
-      of_rank_ns[rank] += static_cast<double>(ns);
       ++own_ranks;
     }
     const auto sum_ns = static_cast<double>(tail.sum_ns);
@@ -71,12 +72,28 @@ void add_tails(const query::Trace& trace, const std::vector<RankRange>& peers, R
   const auto steps_end_ns = static_cast<double>(run.covered_ns.end());
   if (is_all && endings.last_finish_ns > 0)
     run.to_finish_ns = std::max(static_cast<double>(endings.last_finish_ns) - steps_end_ns, 0.0);
-  double end_ns = 0;
+  double end_ns = steps_end_ns;
+  auto all_end_ns = static_cast<double>(trace.elapsed_ns());
   for (const auto& [rank, ns] : of_rank_ns) {
     const auto last_step = trace.when({0, trace.end_of({{rank, 1}})}).value_or(Range<int64_t>{});
-    end_ns = std::max(end_ns, static_cast<double>(last_step.end()) + ns);
+    const double own_ns = static_cast<double>(last_step.end()) + ns;
+    all_end_ns = std::max(all_end_ns, own_ns);
+    if (!overlap(peers, {{rank, 1}}).empty()) end_ns = std::max(end_ns, own_ns);
   }
-  run.to_last_tail_ns = std::max(end_ns - steps_end_ns, 0.0);
+  run.to_last_tail_ns = end_ns - steps_end_ns;
+  // The trace does not say whose finish was the last, nor when the others were.
+  const auto finish_ns = static_cast<double>(endings.last_finish_ns);
+  run.may_end_untimed = !is_all && finish_ns - end_ns >= kWayOutNs;
+  if (!is_all && finish_ns - all_end_ns >= kWayOutNs) run.untimed_end_ns = finish_ns - end_ns;
+}
+
+// As the report counts it.
+double hang_after_steps_ns(const query::Trace& trace, const RunProfile& run,
+                           std::optional<size_t> group) {
+  const Series series = read_series(
+      trace, run.selected, [](size_t, const Summary&) {}, run.unreadable);
+  const std::optional<Explanation> hang = explain_hang_after_steps(trace, series, group);
+  return hang ? hang->part.wall_ns : 0;
 }
 
 Piece read_piece(const query::Trace& trace, size_t index, StepRange selected,
@@ -207,6 +224,7 @@ RunProfile::RunProfile(const query::Trace& trace, const query::Selection& select
     leave_out_other_groups(trace, selected, unreadable, by_column);
   if (reaches_end && !cut_short && selection.steps.count > selected.count)
     add_tails(trace, peers, *this, by_column);
+  if (cut_short && has_wall_clock) hung_ns = hang_after_steps_ns(trace, *this, only);
   if (selection.columns.size() < by_column.size()) regions.clear();  // Those of tails alone.
   for (const size_t column : selection.columns) {
     if (by_column[column].among_running.max_ns > 0 || by_column[column].tail_ns > 0)

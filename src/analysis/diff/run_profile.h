@@ -94,6 +94,11 @@ struct RunProfile {
   bool lists_all_tails = true;  // If not, the first of those is a guess.
   bool lacks_tails = false;     // Their sums are too low.
   double unlisted_tail_ns = 0;  // A group's longest tail may be longer by so much.
+  // Whether other ranks went on after a group's last tail, so that it may have done so in no
+  // region.
+  bool may_end_untimed = false;
+  double untimed_end_ns = 0;  // For how long, if no step or tail explains the last finish.
+  double hung_ns = 0;         // Of a run that was cut short: a hang after its last step.
 
   std::vector<Unreadable> unreadable;
   std::vector<std::string> gaps;  // Those, and whatever else is missing, in words.

@@ -220,6 +220,11 @@ std::vector<std::string> caveats(const Report& report) {
         "The regions hold more time than passed on the clock, by about that in {}. It is taken for "
         "work that was added as well, and counts once.",
         names_text(trace, report.doubled_waits)));
+  if (report.added_ns > 0)
+    found.push_back(fmt::format(
+        "The last step holds {} that did not pass on the clock then. The tables have that time, "
+        "but the shares above and the findings leave it out.",
+        duration_text(report.added_ns)));
   if (report.clock_share < 1)
     found.push_back(fmt::format(
         "The regions hold {} times as much time as passed on the clock, so the shares above and "

@@ -437,7 +437,8 @@ FindingText describe(const Report& report, const Finding& finding) {
   if (finding.reason && finding.reason->scope != Reason::Scope::kFinding) {
     text.title = title_of(*finding.reason);
     text.sentences =
-        fmt::format("{}: {} {}.", text.title, text.who, units_text(report.trace, *finding.reason));
+        fmt::format("{}: {}{} {}.", text.title, proviso_text(report.trace, *finding.reason),
+                    text.who, units_text(report.trace, *finding.reason));
     return text;
   }
   text.sentences =

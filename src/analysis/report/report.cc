@@ -26,6 +26,9 @@ constexpr double kLastRanks = 0.98;
 // Decoding makes the longest rank seem longer by about this share.
 constexpr double kErrorOfLongest = 0.005;
 
+// If steps last less than this share of what they hold, their times were not taken on this clock.
+constexpr double kLeastShareOfClock = 0.25;
+
 void note_groups(const Sample& sample, const std::vector<Peers>& groups, Report& report) {
   for (const Peers& peers : groups) {
     Load& work = report.groups.emplace_back(GroupLoad{peers.name, peers.ranks, {}}).work;
@@ -226,6 +229,45 @@ void explain_run(const Series& series, Sample& sample, Report& report) {
   add_reasons({trace, series, sample, groups}, report.findings);
 }
 
+// Regions may hold more time than passed on the clock.
+void explain_on_clock(const Series& series, Sample& sample, Report& report) {
+  const bool overlaps = sum_of(series.regions, &Load::mean_ns) > (1 + kLargeLoss) * series.wall_ns;
+  if (overlaps) report.doubled_waits = waits_beside_work(report.trace, series, sample);
+  if (!report.doubled_waits.empty()) {
+    explain_run(without_waits(series, report.doubled_waits, sample), sample, report);
+  } else if (overlaps) {
+    const Series recorded = by_sums(series);
+    report.clock_share = series.wall_ns / recorded.wall_ns;
+    explain_run(recorded, sample, report);
+  } else {
+    explain_run(series, sample, report);
+  }
+}
+
+// Totals that are added at the end, such as a GPU's, took no time in that step. Scaling the whole
+// run to the clock would give the step a length that it never had.
+bool ends_with_added_time(const Series& series) {
+  if (series.source != WallSource::kClock || series.moments.size() < 2) return false;
+  const auto share = [](const Moment& of) { return of.wall_ns / (of.recorded_ns + 1); };
+  const Moment& last = series.moments.back();
+  const double usual = median(mapped(series.moments, share));
+  return usual > kLeastShareOfClock && share(last) < kLargeLoss * usual &&
+         last.recorded_ns > kLargeLoss * series.wall_ns &&
+         last.wall_ns < kLeastSaving * series.wall_ns;
+}
+
+// That step is in the tables of regions, but in no finding.
+void explain_without_last_step(const Sample& sample, Report& report) {
+  const Series& series = report.series;
+  const size_t last = series.moments.size() - 1;
+  Sample values(sample, series, {0, last});
+  explain_on_clock(series.slice({0, last}), values, report);
+  for (const size_t column : indexes(report.loads.size()))
+    report.loads[column] += series.load_of(last, column);
+  report.account.untimed_ns += series.moments[last].wall_ns;
+  report.added_ns = series.moments[last].recorded_ns;
+}
+
 // A hang there counts in the run's length. Any other such time is only said to be left out.
 void add_time_after_steps(Report& report) {
   const std::optional<Explanation> hang =
@@ -267,16 +309,10 @@ Report::Report(const query::Trace& trace, const query::Selection& selection, con
     ranks = find_culprits(trace, series, Unit::kRank);
     hosts = find_culprits(trace, series, Unit::kHost);
   });
-  const bool overlaps = sum_of(series.regions, &Load::mean_ns) > (1 + kLargeLoss) * series.wall_ns;
-  if (overlaps) doubled_waits = waits_beside_work(trace, series, sample);
-  if (!doubled_waits.empty()) {
-    explain_run(without_waits(series, doubled_waits, sample), sample, *this);
-  } else if (overlaps) {
-    const Series recorded = by_sums(series);
-    clock_share = series.wall_ns / recorded.wall_ns;
-    explain_run(recorded, sample, *this);
+  if (ends_with_added_time(series)) {
+    explain_without_last_step(sample, *this);
   } else {
-    explain_run(series, sample, *this);
+    explain_on_clock(series, sample, *this);
   }
   tables.get();
   add_time_after_steps(*this);

@@ -115,6 +115,7 @@ Json finding_json(const Report& report, const Finding& finding) {
           {"nature",
            finding.reason ? Json(finding.reason->is_slower ? "slower" : "more_work") : Json()},
           {"per_unit", per_unit_json(report.trace, finding.reason.value_or(Reason{}))},
+          {"doubtful", finding.is_doubtful || finding.reason.value_or(Reason{}).is_supposed},
           {"claim", claim_json(report.trace, finding.claim)},
           {"path", array_of(finding.path, stop_json)},
           {"stay_steps", or_null(finding.stay_steps > 0, std::round(finding.stay_steps))},

@@ -51,6 +51,24 @@ TEST(Unseen, ALagAtTheEndOfEachLongStepIsAnOverload) {
   EXPECT_GT(answer.finding().saving().most_ns, 2.7e9);
 }
 
+TEST(Unseen, TimeThatIsAddedAtTheEndGivesTheLastStepNoLength) {
+  constexpr size_t kDone = 60;
+  Grid grid(kDone + 1, 2, {0, 4});
+  for (size_t step = 0; step < kDone; ++step) std::ranges::fill(grid.line(step, 0), kTickNs);
+  grid.line(kDone, 1)[0] = 40 * kTickNs;
+  std::vector<int64_t> walls_ns(kDone, kTickNs);
+  walls_ns.push_back(kTickNs / 1000);
+  const Answer answer(query::TraceBuilder({.ranks = 4})
+                          .depart({{{1, 3}}, kDone})
+                          .add_steps({{"solve"}, {"gpu"}}, grid, {.wall_ns = walls_ns})
+                          .end()
+                          .open());
+  EXPECT_THAT(answer.kinds(), ElementsAre()) << answer.page();
+  EXPECT_EQ(answer.report.account.finished_ns, 0);
+  EXPECT_NEAR(answer.report.added_ns, 40 * kTickNs, 1);
+  EXPECT_NEAR(answer.report.loads[1].max_ns, 40 * kTickNs, kTickNs);
+}
+
 // Four even ranks end 60 steps of 40 ms, and are killed so much later.
 query::Trace killed_after_steps(int64_t ms, std::vector<Whereabouts> places) {
   constexpr int64_t kDone = 60;
