@@ -8,6 +8,7 @@
 
 **Fix.** Whole numbers without a unit are refused, with the flag that gives it. Times with fractions are still
 seconds, and `replay` says so: that is what timers print, and refusing them would turn away most files that work
-today, among them a user's own example, which has a bare `duration` column.
+today, among them a user's own example, which has a bare `duration` column. But if a step would then take over 10 s, the file is refused too: so many
+milliseconds are commoner. Steps of under 10 ms, and totals without steps, still look like seconds.
 
-**Test.** `tests/bugs/import/csv_milliseconds_read_as_nanoseconds.py`.
+**Test.** `tests/bugs/import/csv_milliseconds_read_as_nanoseconds.py`, and `Csv.SecondsAreNotAssumedOfLongSteps`.

@@ -42,6 +42,16 @@ bool may_be_equal_blocks(const std::vector<CsvTiming>& rows) {
          std::ranges::adjacent_find(sums, differ) != sums.end();
 }
 
+// A rank keeps its blocks for some steps, while a solver needs other numbers of calls all the time.
+bool mostly_changes(std::vector<CsvTiming> sums) {
+  std::ranges::stable_sort(sums, {}, [](const CsvTiming& of) { return +of.rank; });
+  int64_t more_changes = 0;
+  for (size_t i = 1; i < sums.size(); ++i) {
+    if (sums[i].rank == sums[i - 1].rank) more_changes += sums[i].ns != sums[i - 1].ns ? 2 : -1;
+  }
+  return more_changes > 0;
+}
+
 // Rows of blocks add up where their times do, and each region repeats that sum. Rows of calls all
 // repeat their rank's number.
 void join_column(CsvCount& count, const ReplayOptions& options) {
@@ -49,7 +59,14 @@ void join_column(CsvCount& count, const ReplayOptions& options) {
   std::ranges::stable_sort(rows, {}, place_of);
   std::vector<CsvTiming> sums = added_up(
       rows, [](const CsvTiming& of) { return std::pair(place_of(of), uint64_t{of.region}); });
-  const bool are_blocks = first_dispute(rows) != rows.end() || may_be_equal_blocks(rows);
+  const bool differ = first_dispute(rows) != rows.end();
+  const bool are_blocks = differ || may_be_equal_blocks(rows);
+  if (are_blocks && !differ && mostly_changes(added_up(rows, place_of))) {
+    throw Error(
+        "the rows that repeat one number under '{}' may be mesh blocks or calls; give the rank's "
+        "number in one row and leave the others empty",
+        printable(count.name));
+  }
   if (const auto dispute = first_dispute(sums); are_blocks && dispute != sums.end()) {
     throw Error(
         "lines {} and {} have the same step and rank, but their regions have different numbers "

@@ -18,6 +18,8 @@ namespace {
 
 constexpr size_t kRanksShown = 4;
 constexpr size_t kTimersShown = 20;
+// Steps of more seconds than this are rarer than those of as many milliseconds.
+constexpr double kLongestBareStep = 10;
 constexpr size_t kMostNamed = kMaxRegions - 2;  // Beside the two that others are folded into.
 
 int64_t label_of(const CsvTiming& timing) { return timing.label; }
@@ -47,6 +49,22 @@ void tell_of_reading(const CsvTable& table, const ReplayOptions& options) {
     options.tell(
         fmt::format("reading the times as {}; --time-unit says otherwise", table.assumed_unit));
   }
+}
+
+void check_may_be_seconds(const CsvHeader& header, std::span<const CsvTiming> timings) {
+  double ns = 0;
+  std::set<int64_t> steps;
+  for (const CsvTiming& timing : timings) {
+    if (timing.rank != timings[0].rank) continue;
+    ns += timing.ns;
+    steps.insert(label_of(timing));
+  }
+  const double seconds = ns / 1e9 / static_cast<double>(steps.size());
+  if (steps.empty() || seconds <= kLongestBareStep) return;
+  throw Error(
+      "line {}: the times under '{}' have no unit, and a step of {:.4g} may as well be "
+      "milliseconds as seconds; give --time-unit",
+      header.line, printable(header.cells[header.times[0].place]), seconds);
 }
 
 // Two rows of one step, rank and region are calls, unless something else may tell them apart.
@@ -112,6 +130,8 @@ class CsvSource final : public Source {
     tell_of_reading(table, options);
     add_up_calls(text, table, options);
     remove_totals(table, options, regions_, timings_);
+    if (!table.assumed_unit.empty() && table.header.places[kStep])
+      check_may_be_seconds(table.header, timings_);
     if (regions_.size() > kMaxRegions) fold_regions(options);
     ranks_in_file = number_ranks(options);
     take_hosts(table, options);

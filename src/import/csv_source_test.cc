@@ -308,7 +308,8 @@ TEST(Csv, RunningTotalsAreRefusedUntilTheUserSaysWhatTheyAre) {
 }
 
 // Timers that all follow their rank's load. With `parts`, the first is the sum of those.
-std::string noisy_timers(uint64_t seed, int rows, size_t timers, const std::vector<size_t>& parts) {
+std::string noisy_timers(uint64_t seed, int rows, size_t timers, const std::vector<size_t>& parts,
+                         double own_ms = 0) {
   std::mt19937_64 random(seed);
   const auto draw = [&] { return static_cast<double>(random() % 10'000) / 10'000; };
   const auto usual = mapped(indexes(timers), [&](size_t) { return 1 + 30 * draw(); });
@@ -316,7 +317,7 @@ std::string noisy_timers(uint64_t seed, int rows, size_t timers, const std::vect
   std::string text = fmt::format("step,rank,t{}_ms\n", fmt::join(indexes(timers), "_ms,t"));
   for (int row = 0; row < rows; ++row) {
     auto ms = mapped(usual, [&](double of) { return of * (1 + row % 4) * (1 + noise * draw()); });
-    if (!parts.empty()) ms[0] = sum_of(parts, [&](size_t of) { return ms[of]; });
+    if (!parts.empty()) ms[0] = own_ms + sum_of(parts, [&](size_t of) { return ms[of]; });
     text += fmt::format("{},{},{:.4f}\n", row / 8, row % 8, fmt::join(ms, ","));
   }
   return text;
@@ -330,6 +331,27 @@ TEST(Csv, ASubtotalIsNamedAndAChanceSumIsNot) {
     for (const int rows : {4, 8, 160})
       EXPECT_NO_THROW(open_csv(noisy_timers(seed, rows, 40, {}), {})) << seed;
   }
+}
+
+TEST(Csv, ATimerThatEnclosesOthersIsNamed) {
+  for (uint64_t seed = 1; seed < 40; seed += 2) {
+    expect_refusals({{noisy_timers(seed, 160, 12, {2, 5, 6}, 4), "'t2_ms', 't5_ms', 't6_ms' in"}});
+  }
+}
+
+TEST(Csv, ASteadyTimerDoesNotEncloseWorkAndItsWait) {
+  std::mt19937_64 random(1);
+  const auto draw = [&] { return static_cast<double>(random() % 10'000) / 10'000; };
+  std::string text = "step,rank,work_ms,wait_ms,steady_ms\n";
+  for (int step = 0; step < 200; ++step) {
+    const double load = 1 + step / 100.0, slowest = 10 + 0.5 * draw();
+    for (int rank = 0; rank < 8; ++rank) {
+      const double work = 6 + 4 * draw();
+      text += fmt::format("{},{},{:.4f},{:.4f},{:.4f}\n", step, rank, load * work,
+                          load * (slowest - work), load * (12 + 0.1 * draw()));
+    }
+  }
+  EXPECT_NO_THROW(open_csv(text, {}));
 }
 
 TEST(Csv, ACountsColumnAddsUpWhereTheTimesDo) {
@@ -346,6 +368,22 @@ TEST(Csv, ACountsColumnAddsUpWhereTheTimesDo) {
   EXPECT_THAT(cells_of("0,0,a,1,8\n0,0,a,1,8\n0,1,a,1,5\n"), ElementsAre(8, 5));
   EXPECT_THAT([&] { cells_of("0,0,a,1,8\n0,0,a,1,8\n0,0,b,1,8\n0,1,a,1,8\n"); },
               ThrowsMessage<Error>(HasSubstr("under 'cells'")));
+}
+
+TEST(Csv, EqualCountsAreNotAddedUpWhereTheirRowsComeAndGo) {
+  std::string text = "step,rank,solve_ms,cells\n";
+  for (int row = 0; row < 80; ++row) {
+    for (int call = 0; call <= row % 3; ++call)
+      text += fmt::format("{},{},5.{},1000\n", row / 4, row % 4, row % 7);
+  }
+  EXPECT_THAT([&] { open_csv(text, {.count_columns = {"cells"}}); },
+              ThrowsMessage<Error>(HasSubstr("under 'cells' may be mesh blocks or calls")));
+}
+
+TEST(Csv, SecondsAreNotAssumedOfLongSteps) {
+  const std::string text = "step,rank,region,duration\n0,0,a,12.5\n0,0,b,3.5\n";
+  expect_refusals({{text, "under 'duration' have no unit"}});
+  EXPECT_THAT(values_of(text, {.time_unit = "s"}), ElementsAre(12.5e9, 3.5e9));
 }
 
 TEST(Csv, ComponentsThatEachNumberTheirRanksAreNotMerged) {

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numbers>
 #include <numeric>
+#include <unordered_map>
 
 #include "import/csv_timers.h"
 #include "model/sequences.h"
@@ -110,16 +111,23 @@ class Fit {
   std::vector<Axis> axes_;
 };
 
-// How much the ratio of two times varies.
+Column less_its_mean(Column column) {
+  const double mean = std::reduce(column.begin(), column.end()) / std::ssize(column);
+  for (double& value : column) value -= mean;
+  return column;
+}
+
+// How much a figure varies.
 class Wobble {
  public:
-  void add(double ns, double whole_ns) {
-    const double change = ns / whole_ns - mean_;
+  void add(double figure) {
+    const double change = figure - mean_;
     mean_ += change / ++rows_;
-    squares_ += change * (ns / whole_ns - mean_);
+    squares_ += change * (figure - mean_);
   }
   double rows() const { return rows_; }
-  double deviation() const { return std::sqrt(squares_ / rows_); }
+  double variance() const { return squares_ / rows_; }
+  double deviation() const { return std::sqrt(variance()); }
 
  private:
   double rows_ = 0;
@@ -127,27 +135,86 @@ class Wobble {
   double squares_ = 0;
 };
 
-// The parts come largest first.
-bool holds(std::span<const CsvTiming> timings, size_t regions, const Subtotal& sum) {
+// How much of a figure's wobble no straight line in another explains.
+class Scatter {
+ public:
+  void add(double figure, double other) {
+    own_.add(figure);
+    other_.add(other);
+    difference_.add(figure - other);
+  }
+  double deviation() const {
+    const double shared = (own_.variance() + other_.variance() - difference_.variance()) / 2;
+    const double explained = other_.variance() > 0 ? shared * shared / other_.variance() : 0;
+    return std::sqrt(std::max(own_.variance() - explained, 0.0));
+  }
+
+ private:
+  Wobble own_, other_, difference_;
+};
+
+struct Times {
+  double ns = 0;
+  double parts_ns = 0;
+  double largest_ns = 0;  // Of the first part.
+};
+
+bool covers(const Subtotal& sum, double ns, double parts_ns) {
+  return is_sum(ns, parts_ns) || (sum.has_own_time && ns > parts_ns);
+}
+
+// Visits the rows in which the subtotal has time. False if any row contradicts it.
+bool for_rows_of(std::span<const CsvTiming> timings, size_t regions, const Subtotal& sum,
+                 const auto& visit) {
   std::vector<bool> is_part(regions);
   for (const size_t part : sum.parts) is_part[part] = true;
-  Wobble of_all, of_largest;
-  const bool adds_up = for_all_rows(timings, [&](Row row) {
-    double ns = 0, parts_ns = 0, largest_ns = 0;
+  return for_all_rows(timings, [&](Row row) {
+    Times times;
     for (const CsvTiming& timing : row) {
-      if (timing.region == sum.region) ns = timing.ns;
-      if (timing.region == sum.parts[0]) largest_ns = timing.ns;
-      if (is_part[timing.region]) parts_ns += timing.ns;
+      if (timing.region == sum.region) times.ns = timing.ns;
+      if (timing.region == sum.parts[0]) times.largest_ns = timing.ns;
+      if (is_part[timing.region]) times.parts_ns += timing.ns;
     }
-    if (ns > 0) {
-      of_all.add(parts_ns, ns);
-      of_largest.add(largest_ns, ns);
-    }
-    return is_sum(ns, parts_ns);
+    if (times.ns > 0) visit(static_cast<uint32_t>(row[0].rank), times);
+    return covers(sum, times.ns, times.parts_ns);
   });
-  if (!adds_up || of_all.rows() < kLeastMembersWithSum) return false;
-  const double closeness = std::min(std::pow(kChance, 1 / (of_all.rows() - 1)), kLeastCloseness);
-  return of_all.deviation() + kNothing < closeness * of_largest.deviation();
+}
+
+double closeness_for(double free_rows) {
+  return std::min(std::pow(kChance, 1 / free_rows), kLeastCloseness);
+}
+
+// The parts come largest first.
+bool is_their_sum(std::span<const CsvTiming> timings, size_t regions, const Subtotal& sum) {
+  Wobble of_all, of_largest;
+  const bool adds_up = for_rows_of(timings, regions, sum, [&](uint32_t, const Times& of) {
+    of_all.add(of.parts_ns / of.ns);
+    of_largest.add(of.largest_ns / of.ns);
+  });
+  return adds_up && of_all.rows() >= kLeastMembersWithSum &&
+         of_all.deviation() + kNothing < closeness_for(of_all.rows() - 1) * of_largest.deviation();
+}
+
+// Work and the wait for it are steady together, as any balanced timer is. So the timer must also
+// take up the parts' changes from a rank's step to its next.
+bool encloses_them(std::span<const CsvTiming> timings, size_t regions, const Subtotal& sum) {
+  Scatter of_all, of_largest;
+  Wobble own_change, parts_change;
+  std::unordered_map<uint32_t, Times> last_of_rank;
+  std::optional<Times> last;
+  const bool covers_all = for_rows_of(timings, regions, sum, [&](uint32_t rank, const Times& of) {
+    of_all.add(of.parts_ns, of.ns);
+    of_largest.add(of.largest_ns, of.ns);
+    Times& before = last_of_rank.try_emplace(rank, last.value_or(of)).first->second;
+    parts_change.add(of.parts_ns - before.parts_ns);
+    own_change.add(of.ns - of.parts_ns - (before.ns - before.parts_ns));
+    last = before = of;
+  });
+  if (!covers_all || own_change.rows() <= kLeastMembersWithSum) return false;
+  const double closeness = closeness_for(own_change.rows() - 2);
+  // Scatters are roots of differences, so their rounding is the root of ours.
+  return of_all.deviation() + std::sqrt(kNothing) * last->ns < closeness * of_largest.deviation() &&
+         own_change.deviation() < closeness * parts_change.deviation();
 }
 
 // Tries `parts` with each set of `more`, until one is accepted.
@@ -174,17 +241,18 @@ std::optional<Subtotal> find_subtotal(std::span<const CsvTiming> timings, size_t
       filtered(indexes(regions), [&](size_t of) { return sums_ns[of] > 0; });
   std::ranges::stable_sort(order, {}, size_of);
 
-  Fit fit;
+  Fit fit, fit_of_changes;
   std::vector<size_t> smaller;
   for (const size_t region : order) {
     const Column& column = columns[region];
     Subtotal sum = {region, fit.add(region, column)};
     const auto is_found = [&] {
       for (const size_t row : indexes(column.size())) {
-        if (!is_sum(column[row], sum_of(sum.parts, [&](size_t of) { return columns[of][row]; })))
-          return false;
+        const double parts_ns = sum_of(sum.parts, [&](size_t of) { return columns[of][row]; });
+        if (!covers(sum, column[row], parts_ns)) return false;
       }
-      return sum.parts.size() > 1 && holds(timings, regions, sum);
+      return sum.parts.size() > 1 &&
+             (sum.has_own_time ? encloses_them : is_their_sum)(timings, regions, sum);
     };
     bool found = is_found();
     if (!found && column.size() - std::ranges::count(column, 0) < 2 * regions) {
@@ -195,6 +263,10 @@ std::optional<Subtotal> find_subtotal(std::span<const CsvTiming> timings, size_t
       std::ranges::stable_sort(near, std::greater{}, size_of);
       sum.parts.clear();
       found = any_set(near, sums_ns, sums_ns[region], 0, sum.parts, is_found);
+    }
+    if (!found) {
+      sum = {region, fit_of_changes.add(region, less_its_mean(column)), true};
+      found = is_found();
     }
     if (found) {
       std::ranges::sort(sum.parts);

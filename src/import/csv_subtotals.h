@@ -1,5 +1,5 @@
-// Finds a timer of a CSV file that is the sum of some others, as a parent is of its children. Pure
-// functions.
+// Finds a timer of a CSV file that holds the time of some others, as a parent does of its children.
+// Pure functions.
 #pragma once
 
 #include <optional>
@@ -13,6 +13,7 @@ namespace laggard::importer {
 struct Subtotal {
   size_t region;
   std::vector<size_t> parts;  // At least two, rising.
+  bool has_own_time = false;  // It is more than their sum.
 };
 
 // The timings are one for each step, rank and region, and in that order.

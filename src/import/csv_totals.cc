@@ -216,8 +216,9 @@ void check_none_is_subtotal(const CsvHeader& header, std::span<const Region> reg
   const std::optional<Subtotal> sum = find_subtotal(timings, regions.size());
   if (!sum) return;
   const auto name_of = [&](size_t part) { return printable(regions[part].name); };
-  const std::string why =
-      fmt::format("the sum of '{}'", fmt::join(mapped(sum->parts, name_of), "', '"));
+  const std::string why = fmt::format(
+      "{} '{}'", sum->has_own_time ? "in step with, and over, the sum of" : "the sum of",
+      fmt::join(mapped(sum->parts, name_of), "', '"));
   const std::string what = subject(header, regions[sum->region]);
   if (!header.has_timer_columns())
     doubt_total(*std::ranges::find(timings, sum->region, region_of), what, why);
