@@ -763,6 +763,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [lasting_load_of_a_periodic_region_is_called_noise](lasting_load_of_a_periodic_region_is_called_noise.md): Lasting differences in a region that runs every tenth step are called noise.
 - [late_output_dated_from_step_0](late_output_dated_from_step_0.md): Periodic work that begins late or stops early was told as lasting the whole run.
 - [late_spell](late_spell.md): Two causes at one time were joined into one false claim.
+- [lists_of_ends_in_a_window_invent_imbalance](lists_of_ends_in_a_window_invent_imbalance.md): The viewer and Python invent an imbalance where ranks end inside a widened window.
 - [long_regrids_hide_the_growth_in_ticks](long_regrids_hide_the_growth_in_ticks.md): In ticks, growth until a long regrid was only uneven steps.
 - [long_run_blames_wrong_rank](long_run_blames_wrong_rank.md): In a long run of few ranks, one rank got the stalls of all the others.
 - [long_run_dilutes_output_step](long_run_dilutes_output_step.md): In a long run, rank 0's output step was told as several steps of a fraction of its length.

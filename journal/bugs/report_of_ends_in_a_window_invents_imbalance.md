@@ -6,6 +6,6 @@
 
 **Cause** `ranks_in_mean` divides a window's sum by the ranks of its average step, which holds only if its steps are alike. `diff` was mended for that, and the report was not.
 
-**Fix** `report` shares the measure of `diff`: the ranks that stayed longest have the window's true length, and that gives the number by which its sums are divided. It is decoded, so it counts only if it differs by over 6% from the count by steps. The viewer, `windows` and Python still go by steps.
+**Fix** `report` shares the measure of `diff`: the ranks that stayed longest have the window's true length, and that gives the number by which its sums are divided. It is decoded, so it counts only if it differs by over 6% from the count by steps. [The other readers](lists_of_ends_in_a_window_invent_imbalance.md) followed.
 
 **Test** `tests/bugs/finished_ranks/report_of_ends_in_a_window_invents_imbalance.py`.

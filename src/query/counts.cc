@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "query/lists.h"
+#include "query/means.h"
 #include "query/parallel.h"
 #include "query/row_writer.h"
 
@@ -91,7 +92,7 @@ void for_each_list_of_counts(const Trace& trace, std::span<const Window> windows
   const CountTallies& all = reader.summary().counts;
   const auto visit_plane = [&](StepRange steps, const Tallies& tallies, size_t plane, bool finest) {
     const double running = plane < tallies.planes()
-                               ? ranks_in_mean(trace, steps, {}, tallies, plane)
+                               ? ranks_by_steps(trace, steps, {}, tallies, plane)
                                : trace.mean_running(steps);
     for (const size_t count : counts) {
       visit({.steps = steps,

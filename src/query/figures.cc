@@ -122,23 +122,6 @@ Summary summarize_group(const Trace& trace, const BlockReader& reader, const Sel
 
 }  // namespace
 
-double mean_among(const Trace& trace, const std::vector<RankRange>& ranks, StepRange steps,
-                  double sum_ns) {
-  return sum_ns / std::max(trace.mean_running_among(ranks, steps), 1.0);
-}
-
-double ranks_in_mean(const Trace& trace, StepRange steps, std::optional<size_t> group,
-                     const Tallies& tallies, size_t plane) {
-  double ranks = trace.mean_running(steps, group);
-  const double at_first = steps.count == 1 ? ranks : trace.running_ranks(steps.first, group);
-  for (size_t region = 0; ranks < at_first && region <= tallies.regions(); ++region) {
-    const Tally& tally = tallies.at(plane, region);
-    if (tally.max_ns() > 0)
-      ranks = std::max(ranks, static_cast<double>(tally.sum_ns) / tally.max_ns());
-  }
-  return std::min(ranks, at_first);
-}
-
 Summary settled_summary(const Trace& trace, size_t block) {
   return trace.has_outdated_totals(block) ? Figures(trace, block, {}).summary()
                                           : read_summary(trace, block);

@@ -13,16 +13,6 @@ namespace laggard::query {
 // Then no tile need be decoded, and a group's figures are exact too.
 inline bool lists_hold_every_rank(const Trace& trace) { return trace.ranks() <= kSlowest; }
 
-// The mean of a sum that only `ranks` have a part in, over those that ran in its average step.
-double mean_among(const Trace& trace, const std::vector<RankRange>& ranks, StepRange steps,
-                  double sum_ns);
-
-// What turns the sums of one plane of tallies, which covers `steps`, into means: the ranks that ran
-// in its average step. Where ranks left after doing most of the work, it is as many more as keep
-// each mean within its maximum.
-double ranks_in_mean(const Trace& trace, StepRange steps, std::optional<size_t> group,
-                     const Tallies& tallies, size_t plane);
-
 // A block's summary over all ranks, with total work by the kinds that the trace has settled on.
 Summary settled_summary(const Trace& trace, size_t block);
 

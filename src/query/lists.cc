@@ -1,4 +1,5 @@
 #include "query/lists.h"
+#include "query/means.h"
 
 namespace laggard::query {
 

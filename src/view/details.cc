@@ -12,6 +12,7 @@
 #include "model/text.h"
 #include "query/describe.h"
 #include "query/endings.h"
+#include "query/means.h"
 #include "query/whereabouts.h"
 
 namespace laggard::view {

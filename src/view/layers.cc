@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "query/means.h"
 #include "query/step_shares.h"
 
 namespace laggard::view {

@@ -6,6 +6,7 @@
 
 #include "model/sequences.h"
 #include "query/describe.h"
+#include "query/means.h"
 
 namespace laggard::view {
 namespace {

@@ -9,6 +9,7 @@
 #include "model/error.h"
 #include "model/text.h"
 #include "query/figures.h"
+#include "query/means.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {
@@ -26,7 +27,7 @@ struct Piece {
 void measure_by_last_ranks(const query::Trace& trace, std::optional<size_t> group,
                            RunProfile::Row& row) {
   double& ns = row.all_regions.among_running.mean_ns;
-  const double last_ns = time_of_last_ranks_ns(trace, row.steps, group);
+  const double last_ns = query::last_ranks_in(trace, row.steps, group).mean_ns;
   row.doubt_ns = std::abs(last_ns - ns) + 1;
   if (group || trace.groups().size() == 1) ns = last_ns;
 }
@@ -92,7 +93,7 @@ Piece read_piece(const query::Trace& trace, size_t index, StepRange selected,
     RunProfile::Row row = {by_step ? StepRange{time->step, 1} : block.shape.windows[index]};
     for (uint64_t i = 0; i < row.steps.count; ++i) row.clock_ns += (time++)->wall_ns;
     if (!selected.overlaps(row.steps)) continue;
-    const double running = query::ranks_in_mean(trace, row.steps, group, tallies, index);
+    const double running = query::ranks_by_steps(trace, row.steps, group, tallies, index);
     // A rank that has finished counts as idle. One that died has no time that could be compared.
     const double dead = sum_of(trace.departures(), [&](const Departure& of) -> double {
       if (!of.died || of.step > row.steps.first) return 0;

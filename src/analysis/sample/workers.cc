@@ -2,6 +2,7 @@
 
 #include "analysis/patterns/statistics.h"
 #include "query/figures.h"
+#include "query/means.h"
 
 namespace laggard::analysis {
 namespace {

@@ -11,8 +11,8 @@
 #include "model/sequences.h"
 #include "query/block_reader.h"
 #include "query/figures.h"
+#include "query/means.h"
 #include "query/parallel.h"
-#include "query/rank_sums.h"
 
 namespace laggard::analysis {
 namespace {
@@ -40,27 +40,6 @@ void measure(const query::Trace& trace, const Tallies& tallies, Moment& moment,
   }
 }
 
-// Where ranks leave inside a window, those of its average step give the mean only if its steps are
-// alike. If ranks wait for each other, those that stay longest have the window's true length.
-double ranks_in(const query::Trace& trace, const Tallies& tallies, const Moment& moment) {
-  const double ranks = query::ranks_in_mean(trace, moment.steps, {}, tallies, moment.tally_row);
-  if (moment.steps.count == 1) return ranks;
-  const double at_first = trace.running_ranks(moment.steps.first);
-  if (trace.mean_running(moment.steps) >= at_first || trace.groups().size() > 1 ||
-      trace.columns_of_kind(RegionKind::kWait).empty())
-    return ranks;
-  const double sum_ns = sum_of(indexes(tallies.regions()), [&](size_t of) {
-    return static_cast<double>(tallies.at(moment.tally_row, of).sum_ns);
-  });
-  const Tally& work = tallies.total_work(moment.tally_row);
-  const double by_time =
-      std::min(std::max(sum_ns / (time_of_last_ranks_ns(trace, moment.steps, {}) + 1),
-                        static_cast<double>(work.sum_ns) / (work.max_ns() + 1.0)),
-               at_first);
-  // That length is decoded, so a small difference is its error.
-  return by_time >= 1 && std::abs(by_time - ranks) > 2 * kLeastExcess * ranks ? by_time : ranks;
-}
-
 // What one block adds. Workers prepare these, so that joining them in order is quick.
 Series piece_of(const query::Trace& trace, size_t index, const Summary& summary, StepRange steps) {
   const query::Block& block = trace.block(index);
@@ -80,7 +59,8 @@ Series piece_of(const query::Trace& trace, size_t index, const Summary& summary,
       moment.block = index;
       moment.window_row = row;
       moment.tally_row = by_step ? step_row : row;
-      moment.running_ranks = ranks_in(trace, summary.finest(), moment);
+      moment.running_ranks =
+          query::ranks_in_mean(trace, moment.steps, {}, summary.finest(), moment.tally_row);
       moment.by_clock = block.cut() == query::Cut::kClock;
       for (const query::StepTime& time : std::span(block.times).subspan(step_row, length))
         moment.wall_ns += time.wall_ns;
@@ -107,16 +87,6 @@ bool lacks_waits(const Series& series) {
 }
 
 }  // namespace
-
-double time_of_last_ranks_ns(const query::Trace& trace, StepRange steps,
-                             std::optional<size_t> group) {
-  query::Selection last = query::Selection::all(trace);
-  if (group) last.ranks = trace.groups()[*group].ranks;
-  last.steps = steps;
-  const uint64_t end = std::min(steps.end(), trace.end_of(last.ranks));
-  last.ranks = trace.presence().among(last.ranks, end - 1);
-  return mean(query::sum_by_rank(trace, last));
-}
 
 uint32_t newcomers(const Moment& earlier, const Moment& later) {
   return std::ranges::count_if(later.slowest(), [&](const RankValue& entry) {

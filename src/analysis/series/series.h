@@ -90,10 +90,6 @@ Series read_series(const query::Trace& trace, StepRange steps,
                    const std::function<void(size_t block, const Summary&)>& visit,
                    std::span<const Unreadable> left_out = {});
 
-// The mean of all that those ranks recorded in some steps which stayed longest in them.
-double time_of_last_ranks_ns(const query::Trace& trace, StepRange steps,
-                             std::optional<size_t> group);
-
 // How many of the later moment's slowest ranks were not among the earlier one's.
 uint32_t newcomers(const Moment& earlier, const Moment& later);
 
