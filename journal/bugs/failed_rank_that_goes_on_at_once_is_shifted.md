@@ -6,8 +6,15 @@
 
 **Cause** Its second case runs beside the others' first, under one name.
 
-**Still open** At that moment it looks like a rank with arguments of its own. Only the next launch shows the shift, and
-by then steps are saved. Refusing both launches then was not tried. [With a barrier between the
-cases](failed_case_shifts_a_rank_into_other_cases.md) it is mended.
+**Fix** At that moment it looks like a rank with arguments of its own, and the launch cannot wait, since that may run for
+hours. The next turn shows the shift: the others go on to that rank's command, and it to a third. So hosts now tell which
+ranks have which command. The mixed trace is renamed to `T.lag.mixed`, since it is the only copy of its rows, and `run` says why.
+Later turns go by their commands, so the third case is whole. A first version kept only the next turn apart; in the simulation,
+a host's third turn then filled a place in the second.
 
-**Test** `launch/failed_rank_that_goes_on_at_once_is_shifted`, which is expected to fail.
+**What is left** The second case has no step, since that rank's rows went into the first. If the rank shares a host, or the job has over 32 hosts,
+the later cases have none either. Cases with one command leave no evidence, nor do two ranks: `model $((rank + turn))` looks the same.
+A job in which most ranks really do take over one rank's command loses its traces' names.
+
+**Test** `launch/failed_rank_that_goes_on_at_once_is_shifted`, and `LeavesNoTraceWithARankThatIsATurnAhead` and
+`TracesEachTurnOfRanksWithCommandsOfTheirOwn` in the simulation.

@@ -7,6 +7,7 @@
 
 #include "format/file.h"
 #include "format/file_log.h"
+#include "format/new_file.h"
 #include "launch/free_name.h"
 #include "launch/kept_rows.h"
 #include "launch/protocol/assignment.h"
@@ -286,6 +287,16 @@ bool is_interim_trace(const wire::Launch& launch, const fs::path& trace) {
 
 void write_interim_trace_of(const wire::Launch& launch, const fs::path& secret_file) {
   TraceWriter(launch, secret_file).write_interim();
+}
+
+fs::path set_trace_aside(const wire::Launch& launch) {
+  const fs::path trace = launch.assignment().outcome().trace();
+  if (!format::has_appeared(trace) || !store::is_trace_of(trace, launch.run(), launch.identity()))
+    return {};
+  fs::path moved = take_name(trace.string() + ".mixed",
+                             [&](const fs::path& path) { return format::give_name(trace, path); });
+  fs::remove(trace);
+  return moved;
 }
 
 wire::Outcome write_whole_trace_of(const wire::Launch& launch, const fs::path& secret_file) {

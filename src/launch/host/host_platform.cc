@@ -251,6 +251,7 @@ void HostPlatform::add_ring(RingSet& set, std::unique_ptr<Ring> ring) {
   seen.set_ranks(status.ranks);
   seen.set_rings(seen.rings() + 1);
   add_rank(*seen.mutable_span(), status.rank);
+  read_command(set.folder, status.rank, seen);
   set.running.push_back({std::move(ring), opened_at});
   read_master(set.folder, net::split_address(loop_.listening_address()).host, seen);
 }
@@ -375,6 +376,16 @@ void HostPlatform::write_interim_trace(const wire::Launch& launch,
                   if (!failure.empty())
                     launch::say("{}. {}", failure, how_to_complete(launch, launch.out()));
                   done();
+                });
+}
+
+void HostPlatform::set_aside(const wire::Launch& launch,
+                             const std::function<void(const std::string&)>& done) {
+  const auto moved = std::make_shared<fs::path>();
+  in_background([=] { *moved = set_trace_aside(launch); },
+                [=](const std::string& failure) {
+                  if (!failure.empty()) return done("Its file could not be renamed: " + failure);
+                  done(moved->empty() ? "" : "Its file is now " + moved->string());
                 });
 }
 

@@ -233,10 +233,12 @@ void Coordinator::on_tick() {
   if (io_.now() >= next_rousing_at_ && crews_.take_scattering()) call_roll_through_launches();
   appoint_heir();
   if (lasting_stores_ && is_between_launches()) lasting_stores_->ask_if_due();
-  if (has_news_) {
+  const bool had_news = has_news_;
+  if (had_news) {
     has_news_ = !place_strays();
     has_news_ |= !find_mixed_launches();
   }
+  if (had_news || application_ended_at_) find_shifted_launches();
   assign_those_due();
   for (uint32_t number = 1; number <= launches_.size(); ++number) tend(number);
   // A host that has died tells of no launch, and is missed only if it is asked.
@@ -301,6 +303,7 @@ void Coordinator::tend(uint32_t number) {
                       .processes = wire::NONE,
                       .terminated_at = terminated_at_,
                       .may_be_killed = may_be_killed});
+  if (launch.shift == Launch::Shift::kFound && supervisor.finished()) set_aside(number);
   if (launch.takes_rings() && (has_heard_all_hosts() || has_failed_to_start(number))) {
     supervisor.announce([](wire::Assignment& news) { news.set_lacks_ranks(true); });
     for (const auto& [crew, member] : launch.members) give_orders(crew);  // They close its folders.
@@ -401,6 +404,7 @@ void Coordinator::advance() {
   for (uint32_t number = 1; number <= launches_.size(); ++number) {
     const std::optional<Supervisor>& supervisor = launches_[number - 1].supervisor;
     if (supervisor ? !supervisor->finished() : is_traceable(number)) return;
+    if (launches_[number - 1].shift == Launch::Shift::kSettingAside) return;
   }
   over_ = true;
   call_roll();
@@ -476,7 +480,10 @@ size_t Coordinator::calls_for_hosts() const {
 std::vector<wire::Launch> Coordinator::launches() const {
   std::vector<wire::Launch> assigned;
   for (const Launch& launch : launches_) {
-    if (launch.supervisor) assigned.push_back(launch.supervisor->launch());
+    if (!launch.supervisor) continue;
+    assigned.push_back(launch.supervisor->launch());
+    if (launch.shift == Launch::Shift::kSetAside)
+      assigned.back().mutable_assignment()->mutable_outcome()->clear_trace();
   }
   return assigned;
 }

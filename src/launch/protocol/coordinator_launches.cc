@@ -8,6 +8,7 @@
 #include "format/record.h"
 #include "launch/protocol/coordinator.h"
 #include "launch/protocol/evidence.h"
+#include "launch/protocol/turns.h"
 #include "model/limits.h"
 
 namespace laggard::launch {
@@ -48,6 +49,11 @@ void Coordinator::count_rings(const std::string& name) {
     if (std::ranges::any_of(member.sets, &wire::RingSet::is_of_world))
       launch.set.set_is_of_world(true);
     launch.set.set_rings(launch.set.rings() + rings - std::exchange(member.rings, rings));
+    launch.set.clear_commands();
+    for (const auto& [crew, each] : launch.members) {
+      for (const wire::RingSet& set : each.sets)
+        add_commands(*launch.set.mutable_commands(), set.commands());
+    }
     launch.grew_at = io_.now();
     if (launch.supervisor && launch.set.rings() == launch.set.ranks()) call_roll();  // It is whole.
   }
@@ -170,11 +176,69 @@ bool Coordinator::may_take(const Launch& launch, const Stray& stray) const {
   return is_named(set) || stray.began_at <= std::max(span.alive_at, span.grew_at + kRingsAppear);
 }
 
+bool Coordinator::may_be_earlier_turn(const Launch& launch, const wire::RingSet& set) const {
+  return has_odd_ranks(launch.set.commands()) && kind_of(launch.set) == kind_of(set) &&
+         is_named(set) && !launch.set.is_of_world() && !set.is_of_world() &&
+         !set.has_worker_started_ns();
+}
+
+// Once some ranks are known to be a turn ahead, the later turns go by their commands.
+bool Coordinator::would_shift(uint32_t number, const Stray& stray) {
+  const wire::RingSet& set = part_of(stray).set;
+  Commands joined = launches_[number - 1].set.commands();
+  add_commands(joined, set.commands());
+  for (uint32_t before = 1; before < number && joined.size() > 1; ++before) {
+    Launch& earlier = launches_[before - 1];
+    if (!may_be_earlier_turn(earlier, set)) continue;
+    if (lead_of_odd_ranks(earlier.set.commands(), joined) == Lead::kShown)
+      earlier.shift = std::max(earlier.shift, Launch::Shift::kFound);
+    if (earlier.shift != Launch::Shift::kNone) return true;
+  }
+  return false;
+}
+
+// For ranks that share a host or a crew with the others, and for those that had no further turn.
+void Coordinator::find_shifted_launches() {
+  constexpr int kNextTurns = 3;  // Those that are ahead may have opened launches of their own.
+  const bool is_last_word = application_ended_at_ && all_rings_are_known();
+  std::set<Kind> out_of_step;
+  for (auto launch = launches_.begin(); launch != launches_.end(); ++launch) {
+    const wire::RingSet& set = launch->set;
+    if (set.commands_size() < 2) continue;
+    bool is_shifted = set.rings() == set.ranks() && out_of_step.contains(kind_of(set));
+    int left =
+        launch->shift == Launch::Shift::kNone && has_odd_ranks(set.commands()) ? kNextTurns : 0;
+    for (auto next = std::next(launch); next != launches_.end() && left > 0; ++next) {
+      if (!may_be_earlier_turn(*launch, next->set)) continue;
+      --left;
+      const Lead lead = lead_of_odd_ranks(set.commands(), next->set.commands());
+      is_shifted |= lead == Lead::kShown || (lead == Lead::kOthersFollowed && is_last_word &&
+                                             next->set.rings() < next->set.ranks());
+    }
+    if (is_shifted) launch->shift = std::max(launch->shift, Launch::Shift::kFound);
+    if (launch->shift != Launch::Shift::kNone) out_of_step.insert(kind_of(set));
+  }
+}
+
+// Its rings have been read and freed by then, so the file is the only copy of their rows.
+void Coordinator::set_aside(uint32_t number) {
+  Launch& launch = launches_[number - 1];
+  launch.shift = Launch::Shift::kSettingAside;
+  platform_.set_aside(launch.supervisor->launch(), [this, number](const std::string& where) {
+    launches_[number - 1].shift = Launch::Shift::kSetAside;
+    platform_.say(fmt::format(
+        "launch {} has no trace, because some of its ranks ran the next launch's command, as after "
+        "a failure before they recorded; do not trust anything saved of it. To tell the launches "
+        "apart, give each a LAGGARD_LAUNCH_NAME of its own. {}",
+        number, where));
+  });
+}
+
 // Two launches may have the same name and size, but the first has all its rings before the second.
 uint32_t Coordinator::owner_for(const Stray& stray) {
   const wire::RingSet& set = part_of(stray).set;
   for (uint32_t number = 1; number <= launches_.size(); ++number) {
-    if (may_take(launches_[number - 1], stray)) return number;
+    if (may_take(launches_[number - 1], stray) && !would_shift(number, stray)) return number;
   }
   Launch& launch = launches_.emplace_back();
   launch.set = set;

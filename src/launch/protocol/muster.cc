@@ -12,6 +12,7 @@
 #include "launch/protocol/layout.h"
 #include "launch/protocol/seats.h"
 #include "launch/protocol/timing.h"
+#include "launch/protocol/turns.h"
 #include "model/sequences.h"
 
 namespace laggard::launch {
@@ -60,6 +61,7 @@ void join(Part& part, const Part& later) {
   if (set.master().empty()) set.set_master(later.set.master());
   set.clear_parent();  // Processes on two hosts have no parent in common.
   if (set.command() != later.set.command()) set.clear_command();
+  add_commands(*set.mutable_commands(), later.set.commands());
   if (set.program() != later.set.program()) set.clear_program();
 }
 

@@ -165,8 +165,11 @@ void leave_signs(const Descriptor& folder, const Options& options) {
     agree_on(folder, kOtherParentsName, "yes");
   char command[16];
   std::snprintf(command, sizeof command, "%08x", digest_of_command());
-  if (agree_on(folder, kCommandName, command) != LAGGARD_OK)
-    agree_on(folder, kOtherCommandsName, "yes");
+  if (agree_on(folder, kCommandName, command) == LAGGARD_OK) return;
+  agree_on(folder, kOtherCommandsName, "yes");
+  char own[sizeof kCommandName + 16];
+  std::snprintf(own, sizeof own, "%s.%" PRIu32, kCommandName, static_cast<uint32_t>(options.rank));
+  if (!is_in_world()) agree_on(folder, own, command);
 }
 
 // Empty if there is no such ring, or it has been freed.
