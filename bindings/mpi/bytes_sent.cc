@@ -81,8 +81,9 @@ int64_t bytes_of(const Message& message) {
 }
 
 void add(int64_t bytes) {
-  if (timer == nullptr) {
-    unbooked_bytes += bytes;
+  if (laggard_live_piece() == nullptr) return;  // Recording has not begun.
+  if (laggard_rank() < 0) {                     // Or not on this thread.
+    if (bytes != 0) unbooked_bytes += bytes;
     return;
   }
   if (unbooked_bytes.load(std::memory_order_relaxed) != 0) bytes += unbooked_bytes.exchange(0);

@@ -38,7 +38,7 @@ bool FileRequests::are_all_of(const Requests& requests) {
     const uint32_t handle = requests[place];
     Slot* slot =
         handle != 0 && of_hash_[hash(handle, kSlotBits)] != 0 ? find(handle, handle) : nullptr;
-    has_others |= slot == nullptr && handle != null_;
+    has_others |= slot == nullptr && handle != null_ && handle != 0;
     if (slot == nullptr || slot->place >= 0) continue;  // A program may give one request twice.
     *slot = {handle, place, in_call_};
     in_call_ = slot;
@@ -50,7 +50,7 @@ void FileRequests::forget_completed(const Requests& requests) {
   for (; in_call_ != nullptr; in_call_ = in_call_->next_in_call) {
     const uint32_t handle = requests[std::exchange(in_call_->place, -1)];
     if (handle == in_call_->handle) continue;
-    null_ = handle;
+    if (handle != 0) null_ = handle;
     --of_hash_[hash(std::exchange(in_call_->handle, 0), kSlotBits)];
     --used_;
   }

@@ -18,6 +18,7 @@ struct Requests {
 class FileRequests {
  public:
   bool is_empty() const { return used_ == 0; }
+  void set_null(uint32_t handle) { null_ = handle; }
   void add(uint32_t handle);
 
   // Call these around a call that may complete or free the requests. The first says whether there
@@ -37,7 +38,7 @@ class FileRequests {
   Slot* find(uint32_t handle, uint32_t wanted);
 
   int used_ = 0;
-  uint32_t null_ = 0;  // What MPI last left in place of one.
+  uint32_t null_ = 0;  // MPI_REQUEST_NULL. Fortran's may be zero instead.
   Slot* in_call_ = nullptr;
   uint8_t of_hash_[1 << kSlotBits] = {};  // How many there are. It spares most searches.
   Slot slots_[1 << kSlotBits];

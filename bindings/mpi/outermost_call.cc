@@ -28,10 +28,10 @@ bool is_nested_in_spin(uint64_t callers_sp) {
 LAGGARD_TIMES void begin_call(const Call& call) {
   if (timer != nullptr) {
     timer->enter(call);
-    if (counts_bytes) book_bytes();
   } else if (const OwnPathFile* file = path_file) {
     outermost.other_thread.enter(*file, call);
   }
+  if (counts_bytes) book_bytes();
 }
 
 LAGGARD_TIMES void end_call(bool polled_in_vain) {

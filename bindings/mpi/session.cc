@@ -86,6 +86,12 @@ Word self_beside(Word world) {
   return is_number ? world + 1 : reinterpret_cast<Word>(find_symbol("ompi_mpi_comm_self"));
 }
 
+uint32_t null_request_beside(Word world) {
+  if (world == kMpichWorld) return 0x2c000000;
+  if (world == kStandardWorld) return 0x180;
+  return static_cast<uint32_t>(reinterpret_cast<Word>(find_symbol("ompi_request_null")));
+}
+
 // A tool may define both names, as Darshan does. But only MPI's own library has PMPI_Comm_rank too.
 bool has_tool_before_finalize() {
   const auto address_of = [](const char* name) {
@@ -194,8 +200,9 @@ void close_books(const paths::Registers& caller) {
 
 // The program finishes, or exits, before MPI_Finalize. A signal's handler may do so amid a call.
 void before_finish() {
-  if (timer != nullptr && outermost.frame == nullptr && !is_in_spin())
-    close_books({CALLER_WORDS()});
+  if (outermost.frame != nullptr || is_in_spin()) return;
+  if (counts_bytes) book_bytes();
+  if (timer != nullptr && owns_recorder) close_books({CALLER_WORDS()});
 }
 
 void stop_timing() {
@@ -213,15 +220,18 @@ void start_timing(const char* folder) {
   if (memory == nullptr || !own_file.create(folder)) return;
 
   timer = new (memory) CallTimer(own_file, /*times_work=*/owns_recorder);
-  if (const Word handle = world())
+  if (const Word handle = world()) {
     request_bytes = handle == kMpichWorld ? sizeof(int) : sizeof(Word);
+    timer->files().set_null(null_request_beside(handle));
+  }
   all_ranks = laggard_size();
   path_file = &own_file;
   // It tells a heavy halo from a bad link. It is off because it adds just over 5% to a trace in
   // ticks. Turn it on if some ranks' transfers are slow. See journal/bytes-sent.md.
   if (strcasecmp(variable("LAGGARD_MPI_BYTES", "no"), "yes") == 0) start_counting_bytes();
   laggard_before_steps(before_step);
-  if (owns_recorder) laggard_before_finish(before_finish);  // It also puts off an exit's finish.
+  // It also puts off an exit's finish.
+  if (owns_recorder || counts_bytes) laggard_before_finish(before_finish);
   in_forked_children(stop_timing);
 }
 
@@ -284,7 +294,7 @@ void on_late_object(const LoadedObject& object) {
   });
   if (sets_up && yields_recorder && timer->leave_work_to_program({CALLER_WORDS()})) {
     owns_recorder = pcontrol_ends_steps = false;
-    laggard_before_finish(nullptr);
+    if (!counts_bytes) laggard_before_finish(nullptr);
   }
 }
 

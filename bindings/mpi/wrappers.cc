@@ -28,7 +28,10 @@ enum CallNumber : uint8_t {
 };
 
 constexpr CallKind kind_of_wait(CallNumber number) {
-  return number >= kAccumulate && number <= kWin_wait ? CallKind::kOneSided : CallKind::kOther;
+  if (number >= kWin_allocate && number <= kWin_wait) return CallKind::kOnWindow;
+  const bool reads = (number >= kCompare_and_swap && number <= kGet_accumulate) ||
+                     number == kRget || number == kRget_accumulate;
+  return reads ? CallKind::kRemoteRead : CallKind::kOther;
 }
 
 // The first two, which say what a call waits for.

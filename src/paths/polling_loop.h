@@ -12,8 +12,9 @@
 
 namespace laggard::paths {
 
-// kSync is a poll that does not say whether it found anything.
-enum class CallKind : uint8_t { kPoll, kSync, kOneSided, kOther };
+// kSync is a poll that does not say whether it found anything. kRemoteRead starts to read another
+// process's memory, and kOnWindow is a call such as a lock or a flush.
+enum class CallKind : uint8_t { kPoll, kSync, kRemoteRead, kOnWindow, kOther };
 
 struct Call {
   uint8_t number;  // Its place in kCallNames.
@@ -68,9 +69,13 @@ class PollingLoop {
       idle = idle_part_of(gap, now);
       follows_soon_ = idle > 0 || has_napped_ || gap <= longest_delay();
     } else {
-      // With one-sided calls, a program polls another's memory.
-      if (call.kind == CallKind::kOneSided && kind_ == call.kind && gap <= spin_gap_) idle = gap;
+      // A program polls another's memory by reads that it completes one by one, and with no write.
+      const bool reads = call.kind == CallKind::kRemoteRead;
+      const bool goes_on = has_read_ && (call.kind == CallKind::kOnWindow ||
+                                         (reads && kind_ == CallKind::kOnWindow));
+      if (goes_on && gap <= spin_gap_) idle = gap;
       end();
+      has_read_ = reads || goes_on;
     }
     kind_ = call.kind;
     pc_ = call.caller.pc;
@@ -161,7 +166,7 @@ class PollingLoop {
   int64_t longest_idle_gap() const { return is_in_vain_ ? spin_gap_ : 0; }
 
   void end() {
-    is_in_vain_ = follows_soon_ = false;
+    is_in_vain_ = follows_soon_ = has_read_ = false;
     kind_ = CallKind::kOther;
     known_nap_ = {};
     last_rounds_nap_ = 0;
@@ -223,6 +228,7 @@ class PollingLoop {
   bool follows_soon_ = false;  // It is a poll, and came soon or after a nap.
   bool is_in_vain_ = false;
   bool has_paused_ = false;
+  bool has_read_ = false;  // Another's memory, with only calls on its window since.
 
   uint64_t open_subject_ = 0;  // Of the last poll that found nothing.
   PastNap known_nap_;          // This loop has made it between two polls.

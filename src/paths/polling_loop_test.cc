@@ -36,6 +36,25 @@ TEST_F(PollingLoopTest, WorkBetweenPollsIsNeverWaiting) {
   EXPECT_EQ(idle_ns_, 0);
 }
 
+TEST_F(PollingLoopTest, OnlyReadsThatAreCompletedOneByOnePollAnothersMemory) {
+  const auto idle_in_rounds_of = [&](std::initializer_list<CallKind> round) {
+    loop_.end();
+    idle_ns_ = 0;
+    for (int rounds = 0; rounds < 10; ++rounds) {
+      for (const CallKind kind : round) {
+        now_ += 100;
+        call(kind, /*in_vain=*/false);
+      }
+    }
+    return idle_ns_;
+  };
+  using enum CallKind;
+  EXPECT_EQ(idle_in_rounds_of({kRemoteRead, kOnWindow}), 1900);
+  EXPECT_EQ(idle_in_rounds_of({kOnWindow, kRemoteRead, kOnWindow}), 2800);
+  EXPECT_EQ(idle_in_rounds_of({kRemoteRead}), 0);
+  EXPECT_EQ(idle_in_rounds_of({kOnWindow, kOther, kOnWindow}), 0);
+}
+
 TEST_F(PollingLoopTest, OfWorkAndANapOnlyTheNapIsWaiting) {
   for (int piece = 0; piece < 100; ++piece) {
     poll();

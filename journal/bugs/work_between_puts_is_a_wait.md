@@ -1,0 +1,14 @@
+# Work between calls of MPI_Put is a wait
+
+**Found by** an independent test of the clients and connectors, by a model.
+
+**How it showed** A rank worked for half a microsecond before each `MPI_Put`, and had five times as many as its peer. Of
+its 2.0 s of work, 0.26 s were saved as work and the rest as `MPI_Put`. The report named no overloaded rank, and said
+that the ranks take turns.
+
+**Cause** `PollingLoop::begin_call` (`src/paths/polling_loop.h`) takes any gap of under 1 us between two one-sided calls
+for a poll of another rank's memory, also where the calls only write. The manual does not list that as waiting.
+
+**Fix** None yet: it is open.
+
+**Test** `tests/bugs/polls/work_between_puts_is_a_wait.py`.
