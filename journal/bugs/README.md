@@ -5,6 +5,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 ## Still open
 
+- [blocking_between_polls_is_work](blocking_between_polls_is_work.md): A loop of polls that rests in a plain `read` is booked as work.
 - [calls_sleep_while_pages_move](calls_sleep_while_pages_move.md): A recording call sleeps while the kernel moves the pages that it touches.
 - [calls_that_repeat_one_count_are_added_up](calls_that_repeat_one_count_are_added_up.md): Calls that repeat one count are added up.
 - [change_of_function_is_dated_wrongly](change_of_function_is_dated_wrongly.md): A change of function is dated wrongly.
@@ -30,6 +31,8 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
 - [lost_host_of_two_takes_the_open_block](lost_host_of_two_takes_the_open_block.md): In a job of two hosts, losing the one with two stores takes the whole open block.
 - [lost_hosts_gap_is_never_marked](lost_hosts_gap_is_never_marked.md): A lost host's gap is never marked.
+- [mpi_step_variable_is_ignored_in_fortran](mpi_step_variable_is_ignored_in_fortran.md): LAGGARD_MPI_STEP is ignored in Fortran.
+- [output_beside_a_message_is_a_wait](output_beside_a_message_is_a_wait.md): Output is a wait if one `MPI_Waitall` covers it and a message.
 - [own_stores_share_one_disk](own_stores_share_one_disk.md): A job's own stores and its trace file are only as safe as one file system.
 - [passing_threads_cost_over_1_percent](passing_threads_cost_over_1_percent.md): Threads that last one step made the tracer take over 1% of a core.
 - [paths_merge_before_the_first_look](paths_merge_before_the_first_look.md): Until the agent's first look, paths with one instruction and depth are one.
@@ -51,7 +54,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [slowed_function_gets_less](slowed_function_gets_less.md): A small function that grows for some seconds can get well under its added time.
 - [spare_hosts_write_no_trace_of_a_lost_host](spare_hosts_write_no_trace_of_a_lost_host.md): Spare hosts write no trace when the host with `run` and all ranks is lost.
 - [stall_after_a_set_up_goes_unnamed](stall_after_a_set_up_goes_unnamed.md): A stall after a set-up goes unnamed.
-- [static_recorder_drops_a_plug_ins_regions](static_recorder_drops_a_plug_ins_regions.md): A static recorder dropped a plug-in's regions.
 - [steps_lose_their_bound](steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
 - [tracer_stays_dead_once_a_node_is_down](tracer_stays_dead_once_a_node_is_down.md): No tracer was started again once Slurm had taken a node away.
 - [tracer_uses_up_the_process_limit](tracer_uses_up_the_process_limit.md): The tracer's processes count towards the user's `ulimit -u`.
@@ -480,6 +482,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [own_group_gets_job_signal_twice](own_group_gets_job_signal_twice.md): A command with a group of its own got a signal to every process twice.
 - [own_sanitizer_defaults_abort_program](own_sanitizer_defaults_abort_program.md): A sanitized program with its own default options aborted if the command set `ASAN_OPTIONS`.
 - [patient_handles_wait_for_an_ended_tracer](patient_handles_wait_for_an_ended_tracer.md): A patient program waited for a tracer that had ended.
+- [test_counts_the_kernels_own_page_fault](test_counts_the_kernels_own_page_fault.md): A test took the kernel's own page fault for the recorder's.
+- [patient_handles_wait_for_a_killed_tracer](patient_handles_wait_for_a_killed_tracer.md): A patient program waited for ever for a tracer that was killed.
+- [static_recorder_drops_a_plug_ins_regions](static_recorder_drops_a_plug_ins_regions.md): A static recorder dropped a plug-in's regions.
 - [port_range_gets_no_trace](port_range_gets_no_trace.md): With a range of ports for Open MPI's daemons, a job on several hosts got no trace.
 - [preload_for_one_program_unloads_the_other](preload_for_one_program_unloads_the_other.md): A tool that was preloaded into one program of `srun A : B` left the other untraced.
 - [printed_close_lacks_a_late_hosts_rows](printed_close_lacks_a_late_hosts_rows.md): The printed `close` left out a late host's rows.
@@ -574,6 +579,8 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [facts_that_misleading_answers_lacked](facts_that_misleading_answers_lacked.md): A rank blocked in `MPI_Finalize` was finished, a hung rank a group, and crowded threads a lost core.
 - [final_output_leaves_one_rank_in_the_costs](final_output_leaves_one_rank_in_the_costs.md): Final output leaves one rank in the costs.
 - [finished_request_in_a_copy_turns_naps_into_work](finished_request_in_a_copy_turns_naps_into_work.md): A loop of polls and naps was work again, if its requests were copied or its polls lay apart.
+- [output_beside_a_null_request_is_a_wait](output_beside_a_null_request_is_a_wait.md): Output beside a null request is a wait.
+- [work_between_puts_is_a_wait](work_between_puts_is_a_wait.md): Work between calls of MPI_Put is a wait.
 - [finished_request_turns_naps_into_work](finished_request_turns_naps_into_work.md): A loop of tests and naps was work, if the last request that it tested had completed.
 - [first_of_two_naps_is_work](first_of_two_naps_is_work.md): If a polling loop napped twice in a round, the first nap was work.
 - [fortran_names_do_not_compile](fortran_names_do_not_compile.md): Fortran that follows the manual does not compile.
@@ -626,6 +633,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [pcontrol_doubles_kokkos_steps](pcontrol_doubles_kokkos_steps.md): MPI_Pcontrol ended steps although LAGGARD_KOKKOS_STEP named them.
 - [pcontrol_off_on_in_a_thread_ends_steps](pcontrol_off_on_in_a_thread_ends_steps.md): Switching profiling off and on in a helper thread lost the program's steps.
 - [persistent_sends_go_uncounted](persistent_sends_go_uncounted.md): Persistent sends go uncounted.
+- [solver_threads_bytes_are_zero](solver_threads_bytes_are_zero.md): A solver thread's bytes are zero.
+- [own_finish_loses_other_threads_bytes](own_finish_loses_other_threads_bytes.md): A program's own finish loses its other threads' bytes.
+- [many_persistent_sends_go_uncounted](many_persistent_sends_go_uncounted.md): Most of 100,000 persistent sends went uncounted.
 - [polled_work_is_wait_after_agent_restart](polled_work_is_wait_after_agent_restart.md): Computing between polls was saved as waiting, for as long as the agent was away.
 - [polling_regions_become_other_work](polling_regions_become_other_work.md): Time in a program's own regions was saved as `other work`, if they polled.
 - [progress_thread_hides_own_regions_stall](progress_thread_hides_own_regions_stall.md): Beside a progress thread, a stall in the program's own input region was an MPI wait.

@@ -9,6 +9,6 @@ with a `Status`, or a NumPy call between two tests.
 `MPI_Request_get_status` does not say and a copy hides. And the loop went on only if the next poll came within a microsecond.
 
 **Fix** A single request is known by its handle, read before the call. That adds a load and a test to `MPI_Test`. The next poll
-may come as late as a timed wait may, after 300 µs. Arrays of requests are still known by their place.
+may come as late as a timed wait may, after 300 µs. An array is known by its first 16 handles, and by its place too if it has more.
 
 **Test** `tests/bugs/polls/finished_request_in_a_copy_turns_naps_into_work.py`.

@@ -8,6 +8,6 @@ unused `MPI_REQUEST_NULL`. All of the output was saved as a wait, so nobody work
 **Cause** `FileRequests` (`bindings/mpi/file_requests.cc`) learns the null handle only when a file's request has been
 completed. Until then `are_all_of` takes it for a message.
 
-**Fix** None yet: it is open.
+**Fix** The null handle is known from the start, for each of the three families of binary interfaces.
 
 **Test** `tests/bugs/polls/output_beside_a_null_request_is_a_wait.py`.

@@ -8,6 +8,6 @@
 **Cause** `start_timing` (`bindings/mpi/session.cc`) sets `laggard_before_finish` only if the library owns the recorder.
 Otherwise it books the bytes in `MPI_Finalize`, when recording is over.
 
-**Fix** None yet: it is open.
+**Fix** While bytes are counted, the hook is set in any program. It closes the books only where the library owns the recorder.
 
 **Test** `tests/bugs/counts/own_finish_loses_other_threads_bytes.py`.

@@ -15,6 +15,10 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#if __has_include(<sys/rseq.h>)
+#include <sys/rseq.h>
+#endif
+
 #include "quiet.h"
 
 enum { kRegions = 40 };
@@ -30,6 +34,10 @@ static __attribute__((noinline)) void touch_own_memory(void) {
   volatile char stack[1024];
   for (size_t i = 0; i < sizeof stack; ++i) stack[i] = 0;
   allocations = 0;
+#ifdef RSEQ_SIG
+  /* The kernel writes there when the thread moves to another core. See rseq(2). */
+  ((volatile struct rseq*)((char*)__builtin_thread_pointer() + __rseq_offset))->rseq_cs = 0;
+#endif
 }
 
 static void name_region(int number) {
