@@ -20,6 +20,12 @@ inline constexpr double kAlike = 0.05;
 // Fewer samples than this name nothing.
 inline constexpr double kFewestSamples = 3;
 
+// Where the main thread ran at one moment.
+struct Seen {
+  int64_t at_ns;
+  Name* name;
+};
+
 // The samples of some visits to one stretch.
 struct Evidence {       // NOLINT(bugprone-exception-escape): moving a flat_map cannot throw.
   double expected = 0;  // How many the main thread would have had if it never slept.

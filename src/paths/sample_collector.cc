@@ -348,6 +348,15 @@ bool SampleCollector::peek(ByName Evidence::*kind) {
   return true;
 }
 
+std::vector<Seen> SampleCollector::seen_in(const Span& span) const {
+  std::vector<Seen> seen;
+  for (const Sample& sample : samples_) {
+    if (sample.kind == &Evidence::running && lies_in(span, sample))
+      seen.push_back({sample.at_ns, sample.name});
+  }
+  return seen;
+}
+
 void SampleCollector::move_samples(const Span& span, bool is_repeated, Evidence& evidence) {
   evidence.threads = team_;
   std::vector<double> phases;

@@ -41,6 +41,8 @@ class SampleCollector {
   void note_behind(const ThreadWatch::Behind& behind);
   // How much of it lies in those visits of a meter that lie within the span. Forgets that.
   double take_behind_ns(const Span& span);
+  // The main thread's samples in them, in order.
+  std::vector<Seen> seen_in(const Span& span) const;
   // Adds the samples in those visits of a meter that lie within the span, and forgets them.
   // If a visit `is_repeated` and they have kept step with it, all of `evidence` counts for less.
   void move_samples(const Span& span, bool is_repeated, Evidence& evidence);

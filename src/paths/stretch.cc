@@ -19,6 +19,8 @@ constexpr double kScantSamples = 50;
 // A process's past is what many of its spells were like. With this lead it gives way in a minute.
 constexpr double kLongestLeadNs = kWeightOfDeparted * 60e9;
 constexpr double kChangeBeyondChance = 3;
+// New functions have taken the old ones' place, if chance explains their samples this seldom.
+constexpr double kChanceOfStrangers = 1e-4;
 // Fewer samples than this cannot show that visits of the usual length hold other work.
 constexpr double kTellingSamples = 12;
 // But they can show that it is not that of others, who have a name so many times more seldom.
@@ -131,6 +133,33 @@ bool Spell::is_other_work(const Evidence& later) const {
   seen.visit_ns = so_far.visit_ns;
   ByName changes = judge(so_far, seen, 0).changes;
   return !changes.empty() && !changes.contains(nullptr);
+}
+
+// By Good and Turing, a sample has a new name about as often as the earlier ones have a name of
+// their own.
+std::optional<size_t> Spell::find_new_work(std::span<const Seen> later) {
+  ByName known = evidence.running;
+  for (Name* name : strangers) known[name] -= 1;
+  size_t first = later.size();
+  while (first > 0 && later[first - 1].name != nullptr && known[later[first - 1].name] < 0.5)
+    --first;
+  if (first > 0) {
+    known = evidence.running;
+    strangers.clear();
+  }
+  for (const Seen& sample : later.first(first)) known[sample.name] += 1;
+  for (const Seen& sample : later.subspan(first)) strangers.push_back(sample.name);
+  double all = 1;
+  double single = 1;
+  for (const auto& [name, count] : known) {
+    all += count;
+    single += count < 1.5 ? count : 0;
+  }
+  const auto count = static_cast<double>(strangers.size());
+  const bool is_sure = first < later.size() && count >= kFewestSamples &&
+                       std::pow(single / all, count) < kChanceOfStrangers;
+  if (is_sure || count >= kTellingSamples) strangers.clear();
+  return is_sure ? std::optional(first) : std::nullopt;
 }
 
 // This is Boyer and Moore's vote, with each spell's time as its voices. Those against count less,

@@ -33,6 +33,7 @@ struct Spell {  // NOLINT(bugprone-exception-escape): moving a flat_map cannot t
   Stretch* stretch = nullptr;
   SharedSplit split{};  // As it was last named, like the next.
   double unexplained = 0;
+  std::vector<Name*> strangers{};  // Its latest samples, as far as none before had their names.
 
   // The share of `ns` that was waiting for another thread's MPI call.
   double share_behind() const;
@@ -44,6 +45,9 @@ struct Spell {  // NOLINT(bugprone-exception-escape): moving a flat_map cannot t
   std::optional<size_t> find_change(std::span<const Span> later, double least_ns) const;
   // Whether those samples cannot be of this spell's work, however long the visits were.
   bool is_other_work(const Evidence& later) const;
+  // The first of the later samples from which on all are of functions that this spell has not had,
+  // if they are too many for chance. Otherwise they are kept as its `strangers`.
+  std::optional<size_t> find_new_work(std::span<const Seen> later);
   // Keeps this spell as the most common kind of those that have ended.
   void remember(const Spell& ended, int64_t now_ns);
 };

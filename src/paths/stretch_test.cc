@@ -70,6 +70,26 @@ TEST_P(StretchTest, EqualProcessesGetEqualShares) {
   EXPECT_LT(estimate(0).doubt.unnamed, 0.03);
 }
 
+TEST_P(StretchTest, NewWorkIsDatedByItsFirstSample) {
+  run_evenly(20);
+  Spell& spell = own_[0].second;
+  Name* const rain = names_.intern({{"rain"}});
+  const auto look = [&](std::initializer_list<Name*> names) {
+    std::vector<Seen> seen;
+    for (Name* name : names) seen.push_back({now_ns_++, name});
+    const std::optional<size_t> first = spell.find_new_work(seen);
+    for (Name* name : names) spell.evidence.running[name] += first ? 0 : 1;
+    return first;
+  };
+  EXPECT_EQ(look({mixing_, mixing_, mixing_, mixing_}), std::nullopt);
+  EXPECT_EQ(look({dynamics_, mixing_, rain, rain, rain}), 2);
+  // A look may end just after the change.
+  EXPECT_EQ(look({dynamics_, rain, rain}), std::nullopt);
+  EXPECT_EQ(look({rain}), 0);
+  // A function that has only joined the others replaces none.
+  EXPECT_EQ(look({rain, dynamics_, rain, rain}), std::nullopt);
+}
+
 // That is what noise does: a slow core, or a neighbour, hits all of a process's stretches.
 TEST_P(StretchTest, ABurstOfNoiseChangesNoShare) {
   run_evenly(120);

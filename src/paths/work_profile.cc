@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 namespace laggard::paths {
@@ -247,6 +248,23 @@ void WorkProfile::note_replaced_code() {
   }
 }
 
+// The change lay somewhere between the last old sample and the first new one.
+std::optional<size_t> WorkProfile::find_new_work(uint16_t meter, std::vector<Span>& own) {
+  Use& use = uses_[meter];
+  const std::vector<Seen> seen = collector_.seen_in({meter, credited_ns_, log_.present().begin_ns});
+  const std::optional<size_t> first = use.present.find_new_work(seen);
+  if (!first) return {};
+  own = log_.visits_from(next_visit_, std::bitset<kMaxMeters>().set(meter));
+  std::erase_if(own, [&](const Span& visit) { return stands_out(visit); });
+  if (static_cast<double>(own.size()) < kWellLogged * use.recent_visits) return {};
+  const int64_t at_ns =
+      *first > 0 ? std::midpoint(seen[*first - 1].at_ns, seen[*first].at_ns) : credited_ns_;
+  const auto visit = std::ranges::lower_bound(own, at_ns, {}, &Span::end_ns);
+  // Within one visit, one function follows another anyway.
+  if (visit == own.end() || seen.back().at_ns <= visit->end_ns) return {};
+  return visit - own.begin();
+}
+
 void WorkProfile::credit_usual_visits(uint16_t meter, std::span<const Span> logged) {
   Use& use = uses_[meter];
   Spell& spell = use.present;
@@ -273,9 +291,14 @@ void WorkProfile::credit_usual_visits(uint16_t meter, std::span<const Span> logg
   std::ranges::copy_if(logged.first(changed_[meter] ? logged.size() : 0), std::back_inserter(own),
                        [&](const Span& visit) { return visit.meter == meter; });
   Spell before{{meter, credited_ns_, credited_ns_}};
-  if (static_cast<double>(own.size()) < kWellLogged * use.recent_visits) {
-    if (spell.differs(use.recent_ns, use.recent_visits, least_ns_)) begin_spell(use, credited_ns_);
-  } else if (const std::optional<size_t> first = spell.find_change(own, least_ns_)) {
+  std::optional<size_t> first;
+  if (static_cast<double>(own.size()) >= kWellLogged * use.recent_visits) {
+    first = spell.find_change(own, least_ns_);
+  } else if (spell.differs(use.recent_ns, use.recent_visits, least_ns_)) {
+    begin_spell(use, credited_ns_);
+  }
+  if (!first) first = find_new_work(meter, own);
+  if (first) {
     for (const Span& visit : std::span(own).first(*first)) before.ns += visit.ns();
     before.visits = static_cast<double>(*first);
     before.span.end_ns = own[*first].begin_ns;

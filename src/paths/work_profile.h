@@ -76,6 +76,9 @@ class WorkProfile {
   Span new_part_of(Span visit) const;
   void add_long_visit(Span visit, Stretch& stretch, bool goes_on);
   void begin_spell(Use& use, int64_t at_ns);
+  // The first of this look's usual visits that holds other functions, though it lasts as long. Then
+  // `own` has them all.
+  std::optional<size_t> find_new_work(uint16_t meter, std::vector<Span>& own);
   void credit_usual_visits(uint16_t meter, std::span<const Span> logged);
 
   const PathFile& file_;
