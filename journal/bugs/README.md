@@ -25,7 +25,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [large_count_in_ticks_blames_the_ring](large_count_in_ticks_blames_the_ring.md): Large count in ticks blames the ring.
 - [late_aggregators_never_find_a_sealed_run](late_aggregators_never_find_a_sealed_run.md): Late aggregators never find a run that is all sealed.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
-- [launch_on_a_cut_host_is_traced_twice](launch_on_a_cut_host_is_traced_twice.md): A launch on a host that is cut off for 20 s is traced twice.
 - [launch_with_a_late_rank_is_given_up](launch_with_a_late_rank_is_given_up.md): Launch with a late rank is given up.
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
 - [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
@@ -51,7 +50,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [signal_for_run_alone_is_late_or_lost](signal_for_run_alone_is_late_or_lost.md): A signal for `run` alone comes 0.1 s late, and SIGKILL or SIGSTOP not at all.
 - [slow_host_among_even_ranks_goes_unnamed](slow_host_among_even_ranks_goes_unnamed.md): A slow host with less work is not found if the other ranks have equally many cells.
 - [slowed_function_gets_less](slowed_function_gets_less.md): A small function that grows for some seconds can get well under its added time.
-- [spare_hosts_write_no_trace_of_a_lost_host](spare_hosts_write_no_trace_of_a_lost_host.md): Spare hosts write no trace when the host with `run` and all ranks is lost.
 - [stall_after_a_set_up_goes_unnamed](stall_after_a_set_up_goes_unnamed.md): A stall after a set-up goes unnamed.
 - [static_recorder_drops_a_plug_ins_regions](static_recorder_drops_a_plug_ins_regions.md): A static recorder dropped a plug-in's regions.
 - [steps_lose_their_bound](steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
@@ -391,6 +389,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [cut_host_that_missed_a_launch_loses_the_next](cut_host_that_missed_a_launch_loses_the_next.md): A cut-off host that had no part in one launch lost the next.
 - [cut_hosts_rows_go_into_a_namesake_on_other_hosts](cut_hosts_rows_go_into_a_namesake_on_other_hosts.md): A cut-off host's rows were saved in a namesake on other hosts.
 - [cut_hosts_rows_go_into_the_next_programs_trace](cut_hosts_rows_go_into_the_next_programs_trace.md): A cut-off host's rows were saved in the next program's trace.
+- [dead_node_of_a_heterogeneous_job_kills_the_tracer](dead_node_of_a_heterogeneous_job_kills_the_tracer.md): A dead node of a heterogeneous job killed each new tracer.
 - [dead_spare_host_costs_the_trace](dead_spare_host_costs_the_trace.md): Under `mpirun --novm`, a dead spare host cost the trace.
 - [dead_spare_tracer_waits_for_a_launchs_end](dead_spare_tracer_waits_for_a_launchs_end.md): A tracer that died on a spare host stayed dead while a launch ran.
 - [dlsym_for_a_newer_call_ends_program](dlsym_for_a_newer_call_ends_program.md): `dlsym` found wrappers of calls that the program's MPI lacks, or of no MPI at all.
@@ -453,6 +452,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [later_launch_elsewhere_after_run_has_died](later_launch_elsewhere_after_run_has_died.md): After `run`'s processes had died, a later launch on other hosts was traced only as far as its rings held.
 - [later_launch_misses_replaced_stores](later_launch_misses_replaced_stores.md): A job does not follow stores that are replaced between its launches.
 - [later_launch_without_runs_host](later_launch_without_runs_host.md): If all `run` processes died and their host was not the job's, later launches were traced only as far as their rings held.
+- [launch_on_a_cut_host_is_traced_twice](launch_on_a_cut_host_is_traced_twice.md): A launch on a host that is cut off for 20 s is traced twice.
 - [launch_on_a_silent_host_vanishes](launch_on_a_silent_host_vanishes.md): Launch on a silent host vanishes.
 - [launcher_that_fails_once_is_not_retried](launcher_that_fails_once_is_not_retried.md): A launcher that failed on every host was not run again.
 - [launches_of_one_name_mix](launches_of_one_name_mix.md): Two launches that began together under one name were mixed.
@@ -494,6 +494,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [refused_init_ends_recording](refused_init_ends_recording.md): A `laggard_init` that was refused turned the recorder off for good.
 - [relative_hosts_get_no_trace](relative_hosts_get_no_trace.md): Hosts that were chosen by position, as in `-H +n0`, got no trace.
 - [replaced_program_stops_saving](replaced_program_stops_saving.md): A rebuild or an upgrade under a running job stopped its saving.
+- [retries_use_up_a_jobs_steps](retries_use_up_a_jobs_steps.md): Retries on a dead host could use up a job's steps.
 - [retry_under_hydras_port_range_saves_nothing](retry_under_hydras_port_range_saves_nothing.md): Retry under Hydra's port range saves nothing.
 - [role_hangs_between_fork_and_exec](role_hangs_between_fork_and_exec.md): Under the address sanitizer, a role can hang before it starts.
 - [rounds_of_a_wrapper_are_saved_crosswise](rounds_of_a_wrapper_are_saved_crosswise.md): Rounds of a wrapper are saved crosswise.
@@ -516,6 +517,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [slow_squeue_misses_the_time_limit](slow_squeue_misses_the_time_limit.md): If `squeue` was slow, a job that trapped SIGTERM left no trace at its end.
 - [slow_tracer_holds_up_the_command](slow_tracer_holds_up_the_command.md): The command waited up to 10 s for a slow tracer, and a batch job then lost its trace.
 - [spare_host_that_fails_to_start_stays_dead](spare_host_that_fails_to_start_stays_dead.md): A spare host whose tracer failed to start never got one.
+- [spare_hosts_write_no_trace_of_a_lost_host](spare_hosts_write_no_trace_of_a_lost_host.md): Spare hosts write no trace when the host with `run` and all ranks is lost.
 - [squeues_variables_end_the_trace_at_a_warning](squeues_variables_end_the_trace_at_a_warning.md): squeue's variables end the trace at a warning.
 - [srun_switches_are_misread](srun_switches_are_misread.md): After an unknown switch of `srun`, the program's own `--export` was rewritten.
 - [static_ports_stop_the_program](static_ports_stop_the_program.md): With Open MPI's static ports, the tracer's `mpirun` took them from the user's.
@@ -529,6 +531,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [task_farm_loses_its_last_launches](task_farm_loses_its_last_launches.md): Launches that had no roles 42 s after their script's end were given up and deleted.
 - [torchrun_restart_loses_the_trace](torchrun_restart_loses_the_trace.md): After torchrun restarted its workers on several hosts, every step was a gap.
 - [torchruns_two_seconds_apart_are_refused](torchruns_two_seconds_apart_are_refused.md): Torchruns two seconds apart are refused.
+- [tracer_killed_just_before_a_cancel](tracer_killed_just_before_a_cancel.md): A tracer that was killed just before `scancel` took the last steps.
 - [tracer_late_on_all_hosts_is_not_awaited](tracer_late_on_all_hosts_is_not_awaited.md): A tracer that was late on all hosts was not awaited.
 - [tracer_uses_up_the_soft_process_limit](tracer_uses_up_the_soft_process_limit.md): The tracer used up a job's soft `ulimit -u`.
 - [two_programs_of_a_step_lose_a_cut_hosts_rows](two_programs_of_a_step_lose_a_cut_hosts_rows.md): Two programs of one step lost a cut-off host's rows.

@@ -6,7 +6,7 @@
 
 **Cause** The host writes the trace by itself, and later tells the coordinator of the launch all the same.
 
-**Still open** The host chose that file's number alone and does not tell whether the trace is whole, so the coordinator
-cannot rely on it. A second copy loses nothing.
+**Fix** The host tells the coordinator of a trace that it has verified, and that becomes the launch's outcome. Long-lived
+stores still get the run, but no second file is written. A cut that heals while the host is writing still gives two equal files.
 
-**Test** `launch/launch_on_a_cut_host_is_traced_twice`, which is expected to fail.
+**Test** `launch/launch_on_a_cut_host_is_traced_twice`.

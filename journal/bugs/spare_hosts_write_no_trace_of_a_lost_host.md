@@ -7,7 +7,7 @@ those.
 
 **Cause** The stores' hosts end a run at SIGTERM only on word of some process, running or ended.
 
-**Still open** They see the same if they are given back while the ranks' hosts are cut off, and an end would then cost
-the later steps. They could write an interim trace instead, which was not tried.
+**Fix** They see the same if they are given back while the ranks' hosts are cut off, and an end would then cost the later
+steps. So they have the root save all whole steps, and write an interim trace, which any later one replaces.
 
-**Test** `launch/spare_hosts_write_no_trace_of_a_lost_host`, which is expected to fail.
+**Test** `launch/spare_hosts_write_no_trace_of_a_lost_host`.

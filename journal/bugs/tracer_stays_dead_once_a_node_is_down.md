@@ -7,6 +7,6 @@
 **Cause** Each retry asked for as many nodes as the job had at first, and waited for ever.
 
 **Fix** A retry asks `squeue` for their number. `--nodes=1-4` without `--ntasks` was tried first, and crashed the
-controller of Slurm 22.05. A heterogeneous job still asks for all its nodes.
+controller of Slurm 22.05. [A heterogeneous job](dead_node_of_a_heterogeneous_job_kills_the_tracer.md) was mended later.
 
 **Test** `launch/tracer_stays_dead_once_a_node_is_down`.

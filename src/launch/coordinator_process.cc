@@ -163,6 +163,7 @@ class CoordinatorProcess {
     } else if (missed->empty()) {
       missed.reset();
     }
+    if (coordinator_.misses_a_killed_host()) launchers_.hurry(loop_.now());
     launchers_.tend(missed, application_has_ended, coordinator_.calls_for_hosts(), loop_.now());
     if (missed || !coordinator_.hosts_have_joined()) keep_secret_for_hosts();
   }

@@ -556,6 +556,24 @@ TEST_P(Coordinator, AwaitsAHostThatIsLateSilentOrDeadInAnyPhase) {
     require_all_rows_despite_a_silent_host(seed, GetParam());
 }
 
+TEST_P(Coordinator, NoticesAKilledHostAtOnce) {
+  spdlog::set_level(spdlog::level::off);
+  for (uint64_t seed = 0; seed < 3 * kHosts; ++seed) {
+    SCOPED_TRACE(seed);
+    Script script(seed, GetParam());
+    auto& coordinator = static_cast<launch::Coordinator&>(*script.coordinator->node());
+    const auto is_noticed = [&] { return coordinator.misses_a_killed_host(); };
+    BareHost& victim = script.hosts[seed % kHosts];
+    script.launch(kHosts, 0, 0s, 1h);
+    script.wait(5s);
+    victim.machine->crash(launch::kHostTick);  // Its guard starts another.
+    EXPECT_FALSE(script.world.run_until(script.world.now() + 15s, is_noticed));
+    victim.machine->crash(1000h);
+    EXPECT_TRUE(script.world.run_until(script.world.now() + 1s, is_noticed));
+    EXPECT_EQ(coordinator.missed_hosts(), std::vector{victim.name});
+  }
+}
+
 // Launches that lack a rank would take all ports. Each must still get its last rank, however late.
 TEST_P(Coordinator, KeepsPortsForWholeLaunchesAndGivesUpNoLateRank) {
   constexpr uint32_t kLacking = 20;

@@ -392,16 +392,20 @@ void HostPlatform::set_aside(const wire::Launch& launch,
 void HostPlatform::rescue(const wire::Launch& launch, uint32_t ring_set,
                           std::function<void()> done) {
   keep_rows(launch, ring_set, [=, this, seen = ring_sets_.at(ring_set).seen] {
+    const auto outcome = std::make_shared<wire::Outcome>();
     in_background(
         [=, secret = secret_.path()] {
           const bool is_whole =
               !seen.running() &&
               salvage::KeptRows(own_rows_folders_of(launch)).rings() >= seen.ranks();
+          if (is_whole) *outcome = write_trace_of(launch, secret);
           launch::say("a launch came after the coordinator's end. {}",
-                      is_whole ? write_trace_of(launch, secret).problem()
-                               : how_to_complete(launch, launch.out()));
+                      is_whole ? outcome->problem() : how_to_complete(launch, launch.out()));
         },
-        [done](const std::string&) { done(); });
+        [=, this](const std::string&) {
+          if (outcome->verified()) ring_sets_.at(ring_set).seen.set_rescued_trace(outcome->trace());
+          done();
+        });
   });
 }
 

@@ -87,6 +87,7 @@ class HostPlatform final : public Platform, private net::Node {
   void on_message(const net::Address& from, net::Service service, std::string_view bytes) override {
     node_->on_message(from, service, bytes);
   }
+  void on_gone(const net::Address& peer) override { node_->on_gone(peer); }
   void on_tick() override;
   net::Time idle_until() const override;
 

@@ -376,7 +376,7 @@ net::Time Coordinator::idle_until() const {
   if (until == net::kNoDeadline) until = ticked_at_ + kHostBeat;  // For its process's own chores.
   if (lasting_stores_ && is_between_launches()) until = std::min(until, lasting_stores_->due_at());
   const bool is_ending = warned_at_ || doubted_since_ || terminated_at_ || application_ended_at_;
-  return has_news_ || is_ending ? net::kAtOnce : until;
+  return has_news_ || is_ending || crews_.may_find_killed() ? net::kAtOnce : until;
 }
 
 // Each host has looked at its rings since the application ended, or is not waited for.
@@ -450,15 +450,26 @@ std::vector<std::string> Coordinator::missed_hosts() const {
            (launch.supervisor && !launch.supervisor->assignment().ended() && launch.takes_rings());
   };
   std::vector<std::string> needed = crews_.names_of([&](const std::string& name, const Crew& crew) {
-    const Seats missed = crews_.missed_of(crew);
+    const Seats missed = crews_.missed_of(crew) | crews_.killed_of(crew);
     return missed.none() ? missed : missed & seats_with_unsaved_rows(name);
   });
   const bool needs_all = is_between_launches() || std::ranges::any_of(launches_, lacks_rings);
   if (application_ended_at_ || (!needs_all && !needed.empty())) return needed;
-  std::vector<std::string> all =
-      crews_.names_of([&](const std::string&, const Crew& crew) { return crews_.missed_of(crew); });
+  std::vector<std::string> all = crews_.names_of([&](const std::string& name, const Crew& crew) {
+    return crews_.missed_of(crew) | killed_with_rows(name);
+  });
   if (!needs_all && !all.empty() && std::ranges::any_of(launches_, awaits_a_move)) return {};
   return all;
+}
+
+Seats Coordinator::killed_with_rows(const std::string& crew) const {
+  const Seats killed = crews_.killed_of(crews_.at(crew));
+  return killed.none() ? killed : killed & seats_with_unsaved_rows(crew);
+}
+
+bool Coordinator::misses_a_killed_host() const {
+  return std::ranges::any_of(
+      crews_.all(), [&](const auto& entry) { return killed_with_rows(entry.first).any(); });
 }
 
 // Its roles leave a spare host that has failed, before that gets a tracer again.
@@ -482,6 +493,10 @@ std::vector<wire::Launch> Coordinator::launches() const {
   for (const Launch& launch : launches_) {
     if (!launch.supervisor) continue;
     assigned.push_back(launch.supervisor->launch());
+    if (assigned.back().out().empty() && assigned.back().assignment().has_outcome()) {
+      if (const std::string trace = rescued_trace_of(launch); !trace.empty())
+        assigned.back().mutable_assignment()->mutable_outcome()->set_trace(trace);
+    }
     if (launch.shift == Launch::Shift::kSetAside)
       assigned.back().mutable_assignment()->mutable_outcome()->clear_trace();
   }

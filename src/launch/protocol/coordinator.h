@@ -52,6 +52,7 @@ class Coordinator final : public net::Node {
   Coordinator(net::Io& io, Platform& platform, CoordinatorOptions options);
 
   void on_message(const net::Address& from, net::Service service, std::string_view bytes) override;
+  void on_gone(const net::Address& peer) override { crews_.on_gone(peer); }
   void on_tick() override;
   net::Time idle_until() const override;
   // The job got SIGTERM: its application has kGraceAfterSigterm left.
@@ -71,6 +72,8 @@ class Coordinator final : public net::Node {
   bool has_rings() const { return !launches_.empty() || !strays().empty(); }
   // Those that are out of touch, and may have rows or yet get some.
   std::vector<std::string> missed_hosts() const;
+  // Some of those has rows that may not be saved, and its tracer has just been killed.
+  bool misses_a_killed_host() const;
   // How many of those that the launcher was to start have never joined.
   size_t absent_hosts() const { return launched_ - std::min<size_t>(launched_, crews_.tasks()); }
   // It rises whenever there is a new reason to think that a missing host has rings.
@@ -152,6 +155,7 @@ class Coordinator final : public net::Node {
   void call_roll();
   void call_roll_through_launches();
   Seats seats_with_unsaved_rows(const std::string& crew) const;
+  Seats killed_with_rows(const std::string& crew) const;
   void tend(uint32_t number);
   bool outlives_command(const Launch& launch) const;
   static bool awaits_a_move(const Launch& launch);
@@ -177,6 +181,7 @@ class Coordinator final : public net::Node {
   Allocation allocation_of(const Launch& launch, const Nominees& hosts) const;
   std::optional<Placement> place_roles(const Launch& launch, const Nominees& all);
   std::optional<wire::Assignment> assignment_for(uint32_t number);  // It must then be started.
+  static std::string rescued_trace_of(const Launch& launch);
   std::optional<wire::Assignment> without_roles(uint32_t number) const;
   void start(uint32_t number, wire::Assignment assignment);
   net::Address take_offer(const Nominee& nominee, uint32_t number);

@@ -143,8 +143,27 @@ std::optional<Coordinator::Placement> Coordinator::place_roles(const Launch& lau
   return std::nullopt;
 }
 
+// Its hosts were silent for so long that they wrote it themselves.
+std::string Coordinator::rescued_trace_of(const Launch& launch) {
+  if (launch.may_be_mixed || launch.set.rings() != launch.set.ranks()) return {};
+  for (const auto& [crew, member] : launch.members) {
+    for (const wire::RingSet& set : member.sets) {
+      if (!set.rescued_trace().empty()) return set.rescued_trace();
+    }
+  }
+  return {};
+}
+
 std::optional<wire::Assignment> Coordinator::assignment_for(uint32_t number) {
   const Launch& launch = launches_[number - 1];
+  if (const std::string trace = rescued_trace_of(launch);
+      !trace.empty() && options_.stores.empty()) {
+    std::optional<wire::Assignment> settled = without_roles(number);
+    if (!settled) return settled;
+    settled->mutable_outcome()->set_trace(trace);
+    settled->mutable_outcome()->set_verified(true);
+    return settled;
+  }
   const bool is_late = application_ended_at_ && io_.now() - *application_ended_at_ >=
                                                     (terminated_at_ ? kRollCall : kLastRoles);
   if (io_.now() - launch.grew_at < kRingsAppear && !have_all_nominated()) return std::nullopt;
@@ -202,6 +221,7 @@ void Coordinator::start(uint32_t number, wire::Assignment assignment) {
   assigned.set_hosts(std::max<size_t>(crews_.hosts(), launched_));
   assigned.set_has_long_beat(launch.set.ranks() >= options_.least_resting_ranks);
   assigned.set_lasting_stores(!options_.stores.empty());
+  if (!rescued_trace_of(launch).empty()) assigned.clear_out();  // Only the stores lack it.
   if (lasting_stores_) write_moves(lasting_stores_->directory(), assignment);
   *assigned.mutable_assignment() = std::move(assignment);
   launch.assigned_at = io_.now();

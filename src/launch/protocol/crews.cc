@@ -110,6 +110,7 @@ bool Crews::hear_foreman(const net::Address& from, const wire::Muster& muster) {
   crew.heard_at = now;
   crew.reply_to = from;
   crew.asked_at.reset();
+  crew.gone_at.reset();
   add_seats(crew, seats_of(muster.heard()));
   if (muster.idle_tasks() > crew.idle_tasks)
     idle_tasks_ += muster.idle_tasks() - std::exchange(crew.idle_tasks, muster.idle_tasks());
@@ -139,6 +140,21 @@ bool Crews::take_muster(wire::Muster muster) {
   muster.clear_parts();
   crew.muster = std::move(muster);
   return true;
+}
+
+void Crews::on_gone(const net::Address& peer) {
+  for (auto& [name, crew] : crews_) {
+    if (crew.reply_to != peer || crew.gone_at) continue;
+    crew.gone_at = io_.now();
+    suspects_until_ = io_.now() + 2 * kGuardRestarts;
+  }
+}
+
+Seats Crews::killed_of(const Crew& crew) const {
+  Seats killed = seats_of(crew.muster.killed());
+  if (crew.gone_at && seems_killed(io_.now() - *crew.gone_at))
+    killed.set(crew.muster.seating().seat() % kMostSeats);
+  return killed;
 }
 
 void Crews::recall(const std::string& name, const wire::Share& share) {

@@ -44,6 +44,7 @@ struct Crew {
   net::Time behind{};                  // The foreman's clock.
   net::Time looked_at = net::kAtOnce;  // Each host that is waited for has seen its rings since.
   std::optional<net::Time> asked_at;   // Since when it owes a muster.
+  std::optional<net::Time> gone_at;    // When the foreman's connection ended.
   net::Time warned_at = net::kAtOnce;  // When it last told of a SIGTERM,
   uint32_t warned = 0;                 // and of how many hosts'.
 
@@ -66,6 +67,7 @@ class Crews {
   // Returns whether it counts. It does not if it was overtaken, or joins ring sets that have got
   // different launches since.
   bool take_muster(wire::Muster muster);
+  void on_gone(const net::Address& peer);
   // From the notes of an earlier coordinator.
   void recall(const std::string& name, const wire::Share& share);
 
@@ -84,6 +86,10 @@ class Crews {
   bool is_gathering(const Crew& crew) const;
   // Those of its hosts that are out of touch.
   Seats missed_of(const Crew& crew) const;
+  // Those whose processes seem to have just been killed.
+  Seats killed_of(const Crew& crew) const;
+  // Some host's connection has ended so lately that it is yet to be taken for that.
+  bool may_find_killed() const { return io_.now() < suspects_until_; }
   // Whether some crew's hosts must be roused to find their foreman, since this was last asked.
   bool take_scattering();
   // In order. For a host whose name only an earlier coordinator knew, its crew's first stands.
@@ -118,6 +124,7 @@ class Crews {
   size_t hosts_ = 0;
   size_t idle_tasks_ = 0;
   net::Time joined_at_;
+  net::Time suspects_until_ = net::kAtOnce;
   std::map<std::string, uint64_t> roused_in_;  // The term in which a crew's hosts last were.
 };
 

@@ -23,6 +23,7 @@ void Foreman::take_hello(const net::Address& from, wire::Hello hello) {
   member.heard_at = now;
   member.reply_to = from;
   member.asked_at.reset();
+  member.gone_at.reset();
   if (hello.terminated_ns() != 0 && hello.terminated_ns() != member.hello.terminated_ns())
     member.warned_at = now;
   if (hello.complaint() != member.hello.complaint()) member.complained_at = now;
@@ -32,6 +33,14 @@ void Foreman::take_hello(const net::Address& from, wire::Hello hello) {
   wire::Message message;
   message.set_receipt(true);
   post(io_, from, message);
+}
+
+void Foreman::on_gone(const net::Address& peer) {
+  for (auto& [seat, member] : members_) {
+    if (member.reply_to != peer || member.gone_at) continue;
+    member.gone_at = io_.now();
+    next_silence_at_ = std::min(next_silence_at_, io_.now() + kGuardRestarts);
+  }
 }
 
 std::optional<wire::Muster> Foreman::take_muster() {
@@ -50,6 +59,10 @@ std::optional<wire::Muster> Foreman::take_muster() {
     for (const net::Time limit : {kRollCall, kMissed}) {
       if (member.asked_at && member.silence(now) < limit)
         next_silence_at_ = std::min(next_silence_at_, *member.asked_at + limit);
+    }
+    for (const net::Time limit : {kGuardRestarts, kVacancy}) {
+      if (member.gone_at && now - *member.gone_at < limit)
+        next_silence_at_ = std::min(next_silence_at_, *member.gone_at + limit);
     }
   }
   wire::Muster muster = muster_of(all, std::max(orders_.nominees(), 1U), now);

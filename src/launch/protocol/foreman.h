@@ -17,6 +17,7 @@ class Foreman {
 
   // `from` is empty for its own host's.
   void take_hello(const net::Address& from, wire::Hello hello);
+  void on_gone(const net::Address& peer);
   // Sends the other hosts their welcomes, and returns that of its own, once that has said hello.
   std::optional<wire::Welcome> take_orders(wire::Orders orders);
   // The muster to send now, if there is news and the last was long enough ago.
@@ -47,7 +48,7 @@ class Foreman {
   std::vector<Seats> share_seats_;  // Of each share in those.
   bool has_news_ = false;
   net::Time next_muster_at_ = net::kAtOnce;
-  net::Time next_silence_at_ = net::kNoDeadline;  // When a host will be late, or missed.
+  net::Time next_silence_at_ = net::kNoDeadline;  // When a host will be late, missed or killed.
   std::optional<net::Time> unanswered_since_;
 };
 

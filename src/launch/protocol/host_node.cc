@@ -52,6 +52,10 @@ void HostNode::on_message(const net::Address& from, net::Service service, std::s
   tell_coordinator();
 }
 
+void HostNode::on_gone(const net::Address& peer) {
+  if (crew_.foreman()) crew_.foreman()->on_gone(peer);
+}
+
 void HostNode::take_seating(const wire::Seating& seating) {
   if (seating.is_of_stand_in() && !follows_stand_in()) follow_stand_in();
   const bool is_first = crew_.seating().crew().empty();

@@ -21,6 +21,7 @@ class HostNode final : public net::Node {
            const wire::Memory& memory);
 
   void on_message(const net::Address& from, net::Service service, std::string_view bytes) override;
+  void on_gone(const net::Address& peer) override;
   void on_tick() override;
   net::Time idle_until() const override;
   // It goes on, because the signal may be for this host alone, and the job may yet need it.

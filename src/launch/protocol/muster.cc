@@ -59,6 +59,7 @@ void join(Part& part, const Part& later) {
       add_rank(*set.mutable_span(), rank);
   }
   if (set.master().empty()) set.set_master(later.set.master());
+  if (set.rescued_trace().empty()) set.set_rescued_trace(later.set.rescued_trace());
   set.clear_parent();  // Processes on two hosts have no parent in common.
   if (set.command() != later.set.command()) set.clear_command();
   add_commands(*set.mutable_commands(), later.set.commands());
@@ -215,7 +216,7 @@ void add_name(wire::Muster& muster, const wire::Hello& hello) {
 wire::Muster muster_of(Members members, uint32_t nominees, net::Time now) {
   wire::Muster muster;
   muster.set_clock_ns(now.count());
-  Seats heard, late, missed, final;
+  Seats heard, late, missed, killed, final;
   std::vector<const CrewMember*> awaited;
   for (const CrewMember* member : members) {
     const uint32_t seat = member->hello.seat();
@@ -224,11 +225,13 @@ wire::Muster muster_of(Members members, uint32_t nominees, net::Time now) {
     missed[seat] = member->silence(now) >= kMissed;
     final[seat] = member->hello.is_final();
     if (!late[seat]) awaited.push_back(member);
-    if (missed[seat]) add_name(muster, member->hello);
+    killed[seat] = member->gone_at && seems_killed(now - *member->gone_at);
+    if (missed[seat] || killed[seat]) add_name(muster, member->hello);
   }
   muster.set_heard(to_wire(heard));
   muster.set_late(to_wire(late));
   muster.set_missed(to_wire(missed));
+  muster.set_killed(to_wire(killed));
   muster.set_final(to_wire(final));
   add_parts(muster, members);
   add_what_holds_of_all(muster, awaited, now);

@@ -17,6 +17,7 @@ struct CrewMember {
   net::Time heard_at{};
   net::Time behind{};                  // Its clock, by the quickest of its recent hellos.
   std::optional<net::Time> asked_at;   // Since when it owes a hello.
+  std::optional<net::Time> gone_at;    // When its connection ended, if it has not spoken since.
   std::optional<net::Time> warned_at;  // When it last told of a new SIGTERM.
   net::Time complained_at{};           // When its complaint last changed.
   std::vector<uint32_t> owners;        // The launch of each ring set, or zero.

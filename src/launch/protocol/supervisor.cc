@@ -354,7 +354,7 @@ void Supervisor::watch() {
     watching_since_ = coordinator_heard_at_ = running_at_ = io_.now();
   }
   reports_.note(self_.address, own_report(), io_.now());
-  prober_->set_flushing(circumstances_.may_be_killed);
+  prober_->set_flushing(circumstances_.may_be_killed || interim_at_);
   prober_->probe(root_should_end());
   prober_->heard_from(self_.address);
   if (closed_at_ || assignment().ended() || assignment().abandoned()) return;
@@ -362,6 +362,7 @@ void Supervisor::watch() {
     withdraw_rivals();
     replacer_.invite(*prober_);
   }
+  notice_desertion();
   notice_ending();
 }
 

@@ -118,6 +118,7 @@ class Supervisor {
 
   // In supervisor_ending.cc.
   void notice_ending();
+  void notice_desertion();
   bool root_should_end() const;
   bool should_abandon() const;
   void notice_giving_back();
@@ -163,6 +164,8 @@ class Supervisor {
   std::optional<net::Time> ending_at_;
   std::optional<net::Time> given_back_at_;  // It has had SIGTERM, and its processes have ended.
   bool has_had_sigterm_ = false;
+  std::optional<net::Time>
+      interim_at_;                      // When one is due, since the job may be about to be killed.
   std::optional<net::Time> closed_at_;  // When it learnt that the run is ended or abandoned.
   bool knows_all_rings_ = false;  // Its host has looked since the outcome, and has no stray ones.
   Work rows_ = Work::kNotBegun;

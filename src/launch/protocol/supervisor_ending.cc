@@ -53,6 +53,22 @@ void Supervisor::notice_ending() {
   if (is_hurried || now - alive_at >= kEndsWithoutCoordinator) end(is_hurried);
 }
 
+// All hosts that are in touch have had SIGTERM, and none has ranks or the coordinator. Either those
+// hosts are lost and the job is being killed, or they are cut off and these are given back. A copy
+// of what is saved suits both.
+void Supervisor::notice_desertion() {
+  const net::Time now = io_.now();
+  const std::optional<uint32_t> store = store_place();
+  if (!store || now - coordinator_heard_at_ < in_touch_for(beat()) ||
+      reports_.any(wire::UNWARNED) || reports_.any(wire::RUNNING) || reports_.any(wire::ENDED)) {
+    return interim_at_.reset();
+  }
+  if (!interim_at_) interim_at_ = now + kHostBeat + *store * kBetweenWriters;
+  if (now < *interim_at_ || trace_ != Work::kNotBegun) return;
+  interim_at_ = net::kNoDeadline;
+  write_interim_trace();
+}
+
 void Supervisor::end(bool is_hurried) {
   announce([=](wire::Assignment& news) {
     news.set_ending(true);

@@ -73,6 +73,13 @@ inline net::Time vacancy_after(uint64_t generation) { return kVacancy + generati
 // The launcher is run again once a host has been missed so long, and ever more rarely.
 inline constexpr net::Time kRevive = 2s;
 inline constexpr net::Time kRarestRevival = 5min;
+// But a batch job that is cancelled starts nothing more, so the first try comes at once for a host
+// whose connection has ended so long ago. By then its guard would have started a new supervisor.
+// Connections also end for other reasons, so that sign lapses.
+inline constexpr net::Time kGuardRestarts = 500ms;
+inline bool seems_killed(net::Time since_connection_ended) {
+  return since_connection_ended >= kGuardRestarts && since_connection_ended < kVacancy;
+}
 inline constexpr net::Time kInvitationRetry = 3s;
 // The user hears of a trouble that has lasted so long.
 inline constexpr net::Time kWorthTelling = 3s;

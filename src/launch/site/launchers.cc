@@ -14,6 +14,8 @@ namespace laggard::launch {
 namespace {
 
 constexpr size_t kManyLaunchers = 8;
+// Slurm allows a job only so many steps, 40,000 by default, and a script may need most of them.
+constexpr size_t kManyTries = 32;
 
 Arguments words_of(const HostLauncher& launcher, const MemoryFile& host_file,
                    const Arguments& command) {
@@ -40,13 +42,19 @@ void Launchers::tend(const std::optional<Arguments>& missed, bool application_ha
                      size_t occasion, net::Time now) {
   std::erase_if(later_, std::mem_fn(&Started::has_ended));
   const bool is_new = std::exchange(occasion_, occasion) != occasion;
-  if (!missed) return next_try_at_.reset();
+  if (!missed) {
+    tries_ = 0;
+    return next_try_at_.reset();
+  }
   // Launchers that hang on a dead host must not pile up with a script's launches.
-  if (!next_try_at_ || (is_new && later_.size() < kManyLaunchers)) {
+  const bool may_try_more =
+      later_.size() < kManyLaunchers && (tries_ < kManyTries || application_has_ended);
+  if (!next_try_at_ || (is_new && may_try_more)) {
     patience_ = kRevive;
     next_try_at_ = std::min(next_try_at_.value_or(net::kNoDeadline), now + patience_);
   }
   if (now < *next_try_at_) return;
+  ++tries_;
   patience_ = std::min(2 * patience_, kRarestRevival);
   next_try_at_ = now + patience_;
   HostLauncher launcher = launcher_(*missed);
@@ -55,6 +63,13 @@ void Launchers::tend(const std::optional<Arguments>& missed, bool application_ha
   Arguments command = join(command_, {"--revive"});
   if (!application_has_ended) command.emplace_back("--anew");
   start_later(launcher, command);
+}
+
+// A host that is killed again and again must not use up the job's steps either.
+void Launchers::hurry(net::Time now) {
+  if (tries_ > 0 || now < hurried_at_ + kVacancy) return;
+  next_try_at_ = hurried_at_ = now;
+  patience_ = kRevive;
 }
 
 void Launchers::add(const std::vector<HostLauncher>& launchers) {

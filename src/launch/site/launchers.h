@@ -25,6 +25,8 @@ class Launchers {
   // come ever more rarely, and are brought forward whenever `occasion` changes.
   void tend(const std::optional<Arguments>& missed, bool application_has_ended, size_t occasion,
             net::Time now);
+  // Unless it has tried since a host was missed, the next call of that does.
+  void hurry(net::Time now);
   // Starts the host command once more, after each of `launchers`. On each host the first to come
   // serves, and another only waits.
   void add(const std::vector<HostLauncher>& launchers);
@@ -53,6 +55,8 @@ class Launchers {
   std::optional<net::Time> next_try_at_;
   size_t occasion_ = 0;
   net::Time patience_ = kRevive;
+  size_t tries_ = 0;  // Since no host was missed.
+  net::Time hurried_at_ = net::kAtOnce;
 };
 
 }  // namespace laggard::launch

@@ -56,6 +56,21 @@ Arguments one_task_a_node(const std::string& count_variable) {
           "--input=none", "--export=ALL"};
 }
 
+struct Component {
+  std::string suffix;  // Of the job's number, in squeue's lines.
+  Arguments options;
+};
+
+std::vector<Component> components_of_job() {
+  const int count = std::atoi(variable("SLURM_HET_SIZE").c_str());
+  if (count < 2) return {{"", one_task_a_node("SLURM_JOB_NUM_NODES")}};
+  return mapped(indexes(count), [](size_t index) {
+    return Component{fmt::format("+{}", index),
+                     join({fmt::format("--het-group={}", index)},
+                          one_task_a_node(fmt::format("SLURM_JOB_NUM_NODES_HET_GROUP_{}", index)))};
+  });
+}
+
 // srun's own, of those whose list `matters`. Each is as if its list were a word of its own.
 std::vector<LauncherOption> export_options(const Arguments& command, const auto& matters) {
   const std::vector<const char*> words = mapped(command, &std::string::c_str);
@@ -143,34 +158,36 @@ Arguments question_about_job(const std::string& field) {
 
 }  // namespace
 
+// Each component runs the command that follows the last one.
 Arguments slurm_side_step() {
   Arguments words = join(without_options_from_environment(), {"srun"});
-  const int components = std::atoi(variable("SLURM_HET_SIZE").c_str());
-  if (components < 2) return join(words, one_task_a_node("SLURM_JOB_NUM_NODES"));
-  // Each component runs the command that follows the last one.
-  for (int index = 0; index < components; ++index) {
-    if (index > 0) words.emplace_back(":");
-    words.push_back(fmt::format("--het-group={}", index));
-    words = join(words, one_task_a_node(fmt::format("SLURM_JOB_NUM_NODES_HET_GROUP_{}", index)));
+  for (const Component& component : components_of_job()) {
+    if (words.back() != "srun") words.emplace_back(":");
+    append(words, component.options);
   }
   return words;
 }
 
 // A step that asks for more nodes than are left waits for ever, and one with a dead node is killed
 // on all. A range of nodes crashes the controller of Slurm 22.05. Of two options, srun takes the
-// last.
+// last. A component of which no node answers is left out, unless all are like that.
 Arguments later_slurm_side_step(std::chrono::seconds patience) {
-  constexpr const char* kScript = R"(count=$(timeout 5 {0})
-nodes=$(timeout -s KILL {2} {1} ${{count:+--nodes=$count --ntasks=$count}} \
+  constexpr const char* kForEach = R"sh(count=$(timeout 5 {0} | sed -n 's/.*{4}=//p')
+options="{2} ${{count:+--nodes=$count --ntasks=$count}}"
+all="${{all:+$all : }}$options"
+nodes=$(timeout -s KILL {3} {1} $options \
   sh -c 'echo laggard-node=$SLURMD_NODENAME' | sed -n s/^laggard-node=//p)
-[ -z "$nodes" ] || count=$(echo "$nodes" | wc -l)
-nodes=$(echo "$nodes" | paste -sd,)
-exec {1} ${{count:+--nodes=$count --ntasks=$count}} ${{nodes:+--nodelist=$nodes}} "$@")";
-  if (std::atoi(variable("SLURM_HET_SIZE").c_str()) > 1) return slurm_side_step();
-  return {"sh", "-c",
-          fmt::format(kScript, shell_line(question_about_job("%D")), shell_line(slurm_side_step()),
-                      patience.count()),
-          "sh"};
+count=$(echo "$nodes" | wc -l)
+options="$options --nodes=$count --ntasks=$count --nodelist=$(echo "$nodes" | paste -sd,)"
+[ -z "$nodes" ] || living="${{living:+$living : }}$options"
+)sh";
+  const std::string srun = shell_line(join(without_options_from_environment(), {"srun"}));
+  std::string script = "all= living=\n";
+  for (const Component& component : components_of_job()) {
+    script += fmt::format(kForEach, shell_line(question_about_job("%i=%D")), srun,
+                          fmt::join(component.options, " "), patience.count(), component.suffix);
+  }
+  return {"sh", "-c", fmt::format(R"({}exec {} ${{living:-$all}} "$@")", script, srun), "sh"};
 }
 
 // Slurm runs its own copy of the script, under this name.

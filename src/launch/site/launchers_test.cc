@@ -1,0 +1,43 @@
+#include "launch/site/launchers.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+namespace laggard::launch {
+namespace {
+
+class Revivals : public testing::Test {
+ protected:
+  // One tick at which a host is missed.
+  void miss(size_t occasion, net::Time now) {
+    launchers_.tend(Arguments{"n1"}, false, occasion, now);
+    while (!launchers_.all_have_ended()) std::this_thread::sleep_for(1ms);
+  }
+
+  int tries_ = -1;  // The first start is none.
+  Launchers launchers_{[this](const Arguments&) {
+                         ++tries_;
+                         return HostLauncher{{"true"}};
+                       },
+                       {},
+                       "/dev/null"};
+};
+
+TEST_F(Revivals, TakeFewOfTheStepsOfALongScriptWithADeadHost) {
+  constexpr int kLaunches = 2000;
+  for (int second = 0; second < 3 * kLaunches; ++second) miss(second / 3, second * 1s);
+  EXPECT_GT(tries_, 30);
+  EXPECT_LT(tries_, 70);
+}
+
+TEST_F(Revivals, ComeAtOnceForAKilledHostButOnlyOnce) {
+  for (net::Time now = 0s; now < kRevive; now += kHostTick) {
+    launchers_.hurry(now);
+    miss(0, now);
+    EXPECT_EQ(tries_, 1);
+  }
+}
+
+}  // namespace
+}  // namespace laggard::launch
