@@ -12,7 +12,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [cold_calls_over_10_us](cold_calls_over_10_us.md): Recording calls take over 10 µs once the program's work has emptied the caches.
 - [communication_threads_bytes_are_zero](communication_threads_bytes_are_zero.md): Communication threads' bytes are zero.
 - [cut_ring_kills_program](cut_ring_kills_program.md): Cutting a ring's file short kills the program with SIGBUS.
-- [death_in_an_agents_outage_costs_all_its_ticks](death_in_an_agents_outage_costs_all_its_ticks.md): Death in an agents outage costs all its ticks.
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
 - [enclosing_timer_is_counted_twice](enclosing_timer_is_counted_twice.md): An enclosing timer is counted twice.
@@ -371,6 +370,8 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [two_short_outages_pass_the_deadline](two_short_outages_pass_the_deadline.md): Outages that the rings outlasted were given up at the deadline.
 - [unconfirmed_replacement_blocks_another](unconfirmed_replacement_blocks_another.md): A store's replacement that could never start kept a lost store from being replaced.
 - [unsaved_change_to_ticks_frees_steps](unsaved_change_to_ticks_frees_steps.md): A change to ticks that was never saved cost steps, as a false `ring_full` gap.
+- [death_in_an_agents_outage_costs_all_its_ticks](death_in_an_agents_outage_costs_all_its_ticks.md): A death in an agent's outage cost all ranks the ticks until it was back.
+- [last_gap_adds_no_time](last_gap_adds_no_time.md): A run that ended in a gap was told as shorter than it was.
 - [unseen_death_erases_the_hang_before_it](unseen_death_erases_the_hang_before_it.md): Unseen death erases the hang before it.
 - [wider_blocks_drop_a_drained_hosts_rows](wider_blocks_drop_a_drained_hosts_rows.md): Wider blocks made a leaf drop the rows of a host that was given back.
 - [woken_agent_spoils_rings](woken_agent_spoils_rings.md): An agent that woke beside its successor spoiled the rings.

@@ -6,6 +6,10 @@
 
 **Cause** Until their block is saved, rows are only in their ring and in one aggregator's memory.
 
-**Fix** None yet. Where racks are known, a tile's leaf could lie in another.
+**Fix** Where Slurm tells `run` the racks, a tile's heir is in another rack than its leaf, and all hosts in the leaf's rack send it their rows too. The tile goes to that heir when the leaf
+fails, and stays there even beside its own ranks. To keep each leaf out of its tile's racks was not built, since a tile may cover them all.
+Those hosts send each row twice. What that costs the program was not measured.
 
-**Test** `ends/host_lost_with_its_leaf_takes_the_block`.
+**Still open** Two hosts that are lost together for another reason, or in a rack that is not known. Every host would have to send each row twice, and three losses would do it again.
+
+**Test** `OwnLeaf.AnyOneRackTakesOnlyItsLastSteps`. `ends/host_lost_with_its_leaf_takes_the_block` shows what is open.

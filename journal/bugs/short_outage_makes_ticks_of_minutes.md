@@ -10,6 +10,14 @@ later took 90 s with them, and their agents exited with 0.
 piece that takes several of those multiplies the tick by 8 or more. A tick's end is chosen when it begins, and stays
 when the ring is freed.
 
-**Fix** Not mended yet.
+**Fix** None. That ring has room for five pieces. These ways were thought through, and not built:
+
+| Option | Why not |
+|---|---|
+| At most double a tick for each piece | Five pieces then last 40 s, and a longer outage is a gap where it is now one window |
+| Give ticks the room of steps that are not marked | It helps only runs that can never return to steps, and a tick still lasts about as long as the outage |
+| End the open piece once the ring is freed | Nothing is freed, since the earlier pieces lie in the same long tick |
+| End it when the agent says that saving works | The smallest tick around a piece of 20 s is 82 s or more half of the time, since ticks end on multiples of their length |
+| The same, and one window up to a moment that the root names | It would work. It needs a new message to the recorders, and pieces whose level is fixed only at their end |
 
 **Test** `tests/bugs/ticks/short_outage_makes_ticks_of_minutes.py`.

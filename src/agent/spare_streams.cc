@@ -1,5 +1,6 @@
-// The part of the agent that sees to it that its own host is never the only holder of rows that it
-// has sent. If a tile's leaf runs here, they also go to the aggregator that would inherit the tile.
+// The part of the agent that sees to it that its own host or rack is never the only holder of rows
+// that it has sent. If a tile's leaf runs there, they also go to the aggregator that would inherit
+// the tile.
 
 #include "agent/agent.h"
 
@@ -10,10 +11,14 @@ void Agent::choose_spares() {
   const net::Address own = cluster_.supervisor.empty() ? host_ + ':' : cluster_.supervisor;
   Streams before = std::exchange(spares_, {});
   for (const auto& [tile, stream] : streams_) {
-    if (!plan_.has_tree() || !share_a_host(own, cluster_.aggregators[plan_.owner({0, tile})]))
-      continue;
-    const std::optional<uint32_t> heir = plan_.heir(tile, cluster_.aggregators);
-    if (!heir) continue;
+    if (!plan_.has_tree()) continue;
+    const uint32_t leaf = plan_.owner({0, tile});
+    const bool is_here = share_a_host(own, cluster_.aggregators[leaf]);
+    const bool is_in_rack =
+        leaf < cluster_.racks.size() && cluster_.racks[leaf] == cluster_.own_rack;
+    if (!is_here && !is_in_rack) continue;
+    const std::optional<uint32_t> heir = plan_.heir(tile, cluster_);
+    if (!heir || (!is_here && !cluster_.are_in_two_racks(leaf, *heir))) continue;
     Stream& spare = spares_[tile];
     if (Stream& old = before[tile];
         old.leaf == heir && old.sources.size() == stream.sources.size()) {

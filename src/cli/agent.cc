@@ -7,9 +7,11 @@
 #include <boost/asio/ip/host_name.hpp>
 #include <fstream>
 
+#include "agent/death_witness.h"
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
 #include "cli/freed_memory.h"
+#include "launch/process/process.h"
 #include "model/error.h"
 #include "net/event_loop.h"
 #include "paths/named_rings.h"
@@ -104,10 +106,21 @@ class EndAwareAgent final : public tree::Agent {
   const std::shared_ptr<std::atomic<bool>> ended_ = std::make_shared<std::atomic<bool>>(false);
 };
 
+// A supervisor is a witness itself.
+std::optional<launch::Process> start_witness(const net::Cluster& cluster, const Flags& flags) try {
+  if (!cluster.supervisor.empty()) return std::nullopt;
+  return launch::Process::fork_detached(
+      [&, agent = getpid()] { tree::witness_deaths(flags.rings, agent); });
+} catch (const Error& error) {
+  spdlog::warn("a death will cost ticks if this agent is away then: {}", error.what());
+  return std::nullopt;
+}
+
 int run_agent(const Flags& flags) {
   keep_freed_memory(16 << 20);    // A few messages.
   net::allow_many_descriptors();  // Each thread of each rank has a sampler.
   const net::Cluster cluster = flags.cluster.cluster_with_run();
+  std::optional<launch::Process> witness = start_witness(cluster, flags);
   net::EventLoop loop({.secret = net::read_secret_file(cluster.secret_file),
                        .listen = {},
                        .tick = std::chrono::milliseconds(flags.poll_ms)});
@@ -118,6 +131,7 @@ int run_agent(const Flags& flags) {
     agent.set_host_of(std::stoul(rank), host);
   }
   loop.serve(agent);
+  if (witness && !agent.has_run_ended()) witness->let_go();
   if (agent.has_run_ended()) forsake_rings(flags.rings);
   if (agent.has_failed()) {
     fmt::print(

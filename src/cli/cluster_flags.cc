@@ -17,6 +17,8 @@ void ClusterFlags::add_to(CLI::App& app) {
   add_value(app, "--run", "NAME", flags_.run, "The run's name on the stores");
   app.add_option("--run-identity", flags_.run_identity)->group("");  // From `run` to its roles.
   app.add_option("--supervisor", flags_.supervisor)->group("");
+  app.add_option("--racks", flags_.racks)->delimiter(',')->group("");
+  app.add_option("--own-rack", flags_.own_rack)->group("");
 }
 
 net::Cluster ClusterFlags::cluster() const {
@@ -33,6 +35,8 @@ net::Cluster ClusterFlags::cluster() const {
   }
   if (!flags_.run_identity.empty()) cluster.run_identity = flags_.run_identity;
   cluster.supervisor = flags_.supervisor;
+  cluster.racks = flags_.racks;
+  cluster.own_rack = flags_.own_rack;
 
   if (cluster.stores.size() != 3) {
     throw Error("a cluster needs three stores, not {}: give --cluster or --stores",

@@ -64,9 +64,9 @@ std::string stored_text(const query::Trace& trace) {
 
 std::string time_text(const query::Trace& trace, const nlohmann::ordered_json& facts) {
   if (!trace.has_clock()) return "not recorded";
-  const int64_t last_ms = facts["last_unix_ms"];
-  return fmt::format("{}, {} to {}", duration_text(trace.elapsed_ns()),
-                     local_time(last_ms - trace.elapsed_ns() / 1'000'000), local_time(last_ms));
+  const int64_t first_ms = facts["last_unix_ms"].get<int64_t>() - trace.elapsed_ns() / 1'000'000;
+  return fmt::format("{}, {} to {}", duration_text(trace.length_ns()), local_time(first_ms),
+                     local_time(first_ms + trace.length_ns() / 1'000'000));
 }
 
 std::string departures_text(const query::Trace& trace) {

@@ -26,6 +26,13 @@ struct Cluster {
   // Under `laggard run`, for each aggregator: from the lowest rank on its host to the highest. Only
   // aggregators are told.
   std::vector<RankRange> ranks_beside = {};
+  // Under `laggard run`, digests of the names of each aggregator's rack, and of this host's.
+  std::vector<uint32_t> racks = {};
+  uint32_t own_rack = 0;
+
+  bool are_in_two_racks(size_t aggregator, size_t other) const {
+    return racks.size() == aggregators.size() && racks[aggregator] != racks[other];
+  }
 };
 
 struct HostAndPort {

@@ -163,7 +163,7 @@ Json describe_trace(const Trace& trace) {
       {"unstated_sampling_errors", trace.has_unstated_errors()},
       {"groups", describe_groups(trace)},
       {"steps", trace.steps()},
-      {"elapsed_ns", timed ? Json(trace.elapsed_ns()) : Json()},
+      {"elapsed_ns", timed ? Json(trace.length_ns()) : Json()},
       {"tracer_ns", trace.tracer_ns() > 0 ? Json(trace.tracer_ns()) : Json()},
       {"cuts", describe_cuts(trace)},
       {"saved_steps", steps.saved},

@@ -180,6 +180,8 @@ void Trace::take(const format::RecordHead& head) {
     processes_.take(manifest, head.header.version, 0);
     if (manifest.has_end()) {
       end_ = manifest.end();
+      ended_after_ns_ = static_cast<int64_t>(
+          std::min<uint64_t>(manifest.ledger().elapsed_us(), INT64_MAX / 1000) * 1000);
       processes_.place_the_dead(regions_);
       processes_.mark_sampled_places(regions_);
     }

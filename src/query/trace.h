@@ -125,6 +125,11 @@ class Trace {
   bool has_clock() const { return !header_.no_clock(); }
   // From the run's start to the end of its last saved step.
   int64_t elapsed_ns() const { return blocks_.empty() ? 0 : blocks_.back()->times.back().end_ns; }
+  // The same, with a gap in which the run ended.
+  int64_t length_ns() const {
+    const bool ends_in_gap = !windows_.empty() && !windows_.back().saved();
+    return std::max(elapsed_ns(), ends_in_gap ? ended_after_ns_ : 0);
+  }
   // The most that the tracer may have taken from one core in that time. Zero if unknown.
   int64_t tracer_ns() const { return blocks_.empty() ? 0 : blocks_.back()->tracer_ns; }
   uint32_t ranks() const { return header_.ranks(); }
@@ -241,6 +246,7 @@ class Trace {
   uint32_t format_version_ = 0;
   uint64_t stored_bytes_ = 0;
   std::optional<format::End> end_;
+  int64_t ended_after_ns_ = 0;
   bool exhausted_ = false;
   bool rests_on_calendars_ = false;
   std::vector<Region> regions_;

@@ -15,6 +15,8 @@ namespace {
 // calls, is asked about more.
 constexpr int64_t kUsualWatchNs = 1'000'000'000;
 constexpr int64_t kCloseWatchNs = 90'000'000;
+// An agent that has not seen a process for so long is away.
+constexpr int64_t kUnwatchedNs = 2'000'000'000;
 // A call that read the clock before a tick's end has so long to book its time.
 constexpr int64_t kCallMarginNs = 5'000'000;
 // A recorder that has no room for a tick's piece tries again after so long.
@@ -192,6 +194,23 @@ class ProcessRing final : public Ring {
       position = piece->end_position;
     }
     return unsaved;
+  }
+
+  // A ring that a kill has left looks the same whether its process hung first or not.
+  bool witness() override {
+    if (!has_clock() || ring_->dead_ns != 0) return false;
+    if (process_state_ == ProcessState::kRunning) {
+      const bool ended = process_->has_ended(0) || ring_->finished != 0;
+      process_->time_its_end();
+      alive_ns_ = std::max(alive_ns_, process_->alive_ns());
+      if (ended) refresh();
+    }
+    if (process_state_ == ProcessState::kFinished) return false;
+    const int64_t seen_ns = ring_->alive_ns;
+    if (seen_ns != witnessed_ns_ && process_->now_ns() - seen_ns < kUnwatchedNs) return true;
+    keep_sightings();
+    witnessed_ns_ = alive_ns_;
+    return process_state_ == ProcessState::kRunning;
   }
 
  private:
@@ -469,8 +488,9 @@ class ProcessRing final : public Ring {
   uint32_t first_step_bytes_;
   int64_t pid_ = 0;
   ProcessState process_state_ = ProcessState::kRunning;
-  int64_t alive_ns_ = 0;  // On the process's monotonic clock.
-  int64_t doubt_ns_ = 0;  // As in LifeEnd.
+  int64_t alive_ns_ = 0;                 // On the process's monotonic clock.
+  int64_t doubt_ns_ = 0;                 // As in LifeEnd.
+  std::optional<int64_t> witnessed_ns_;  // What witness() last noted.
 
   bool is_ours_ = false;  // To write to.
   std::optional<int64_t> base_ns_;

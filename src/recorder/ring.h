@@ -116,6 +116,9 @@ class Ring {
   virtual std::vector<int64_t> unreleased_time() { return {}; }
   // For a segment, once the process has ended and has its final names. It frees nothing.
   virtual Unsaved unsaved() { return {}; }
+  // For another than the agent, to call every second or so. While no agent looks, it notes in the
+  // ring until when the process lived. Returns whether a further call may have anything to note.
+  virtual bool witness() { return false; }
 };
 
 class RingFinder {

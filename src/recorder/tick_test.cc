@@ -107,6 +107,29 @@ class TickTest : public testing::Test {
 
 using testing::Pair;
 
+TEST_F(TickTest, AWitnessDatesADeathWhileTheAgentIsAway) {
+  for (const int64_t hang_ms : {0, 8000}) {
+    make_ring(30'000);
+    const auto witness =
+        read_ring({std::shared_ptr<void>(), memory_.data()}, shape_, std::make_shared<Probe>());
+    spend(0, 500);
+    ring_cut_by(ticks(7))->status();
+    spend(0, 500);
+    for (int64_t ms = 0; ms < hang_ms; ms += 500, now_ns += 500 * kMs)
+      ASSERT_TRUE(witness->witness());
+    ASSERT_TRUE(witness->witness());
+    last_seen_ns = now_ns;
+    do now_ns += 500 * kMs;
+    while (witness->witness());
+
+    now_ns += 15'000 * kMs;
+    last_seen_ns = 0;  // A new agent knows only what the ring says.
+    const LifeEnd end = ring_cut_by(ticks(7))->status().ending.value();
+    EXPECT_EQ(end.lived_ns / kMs, 1000 + hang_ms);
+    EXPECT_LE(end.doubt_ns.value() / kMs, 500);
+  }
+}
+
 TEST_F(TickTest, TheSameTimeReadsAsStepsOrAsTicks) {
   spend(0, 13);
   spend(1, 4);

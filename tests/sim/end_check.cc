@@ -72,9 +72,28 @@ void check_death(const Evidence& evidence, const Death& death, const Process& pr
           death.earliest_ns / 1'000'000, death.latest_ns.value_or(0) / 1'000'000);
 }
 
+// A last gap counts in the run's length.
+void check_length(const Evidence& evidence) {
+  const query::Trace& trace = evidence.trace;
+  const Faults& faults = evidence.faults;
+  if (trace.block_count() == 0 || trace.windows().back().saved() || !evidence.has_true_times() ||
+      faults.moved_clocks || faults.reset_run_clock || !trace.has_clock() ||
+      trace.end()->how() == format::End::CLOSED)
+    return;
+  Time last{};
+  for (const Process& process : evidence.processes()) {
+    if (process.state == State::kRunning || evidence.host_of(process).is_lost()) return;
+    last = std::max(last, process.clock.time_at(process.end_ns));
+  }
+  require(Time(trace.length_ns()) <= std::max(last, Time(trace.elapsed_ns())) + kTimesAgreeWithin ||
+              evidence.may_be_cut_short(),
+          "the run took {} ms, not {}", last / 1ms, trace.length_ns() / 1'000'000);
+}
+
 }  // namespace
 
 void check_ends(const Evidence& evidence) {
+  check_length(evidence);
   check_departures(evidence);
   check_places_of_the_dead(evidence);
   std::set<uint32_t> dead;

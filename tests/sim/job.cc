@@ -81,6 +81,7 @@ std::vector<launch::wire::RingSet> JobHost::look_at_rings() {
 void JobHost::run_roles(const launch::wire::Launch& launch, const std::vector<Duty>& duties) {
   cluster_ = launch::cluster_of(launch);
   cluster_.supervisor = name;
+  cluster_.own_rack = rack;
   for (auto& [address, role] : roles_) {
     if (role.running && std::ranges::count(duties, role.duty.address, &Duty::address) == 0)
       stop(role);

@@ -39,6 +39,24 @@ TEST(Outage, OfOneAgentCostsOnlyWhatDidNotFitTheRings) {
   EXPECT_NEAR(counts.gap_steps, 500 - run.scenario.ring_rows, 20);
 }
 
+TEST(Outage, ThatLeavesALastGapDoesNotShortenTheRun) {
+  Scenario scenario = plain_scenario(1, 1);
+  scenario.phases = {{Gait::kEqual, 20s}};
+  scenario.adapt = [](Program& program) {
+    program.parts[0].windows = Windows::kSteps;
+    program.parts[0].ring_rows = 30;
+  };
+  NamedRun run(0, scenario);
+  run.world.run_until(3s);
+  run.deployment.agents[0]->pause(20s);
+  check_trace(run.deployment.finish_run(23s), run.scenario, run.deployment.application,
+              {.ended_at = 23s});
+  const query::Trace trace = run.trace();
+  ASSERT_FALSE(trace.windows().back().saved());
+  EXPECT_LT(Time(trace.elapsed_ns()), 15s);
+  EXPECT_NEAR(trace.length_ns() / 1e9, 20, 0.5);
+}
+
 TEST(Outage, ThatNeverEndsIsMarkedInFewRecords) {
   Scenario scenario = plain_scenario(2, 2);
   scenario.step_time = 20ms;

@@ -37,21 +37,21 @@ Scenario scenario_for(Layout layout) {
   return scenario;
 }
 
-class OwnLeaf : public testing::TestWithParam<Layout> {};
-
-TEST_P(OwnLeaf, AnyOneHostTakesOnlyItsLastSteps) {
+void lose_each_in_turn(Layout layout, uint32_t hosts_in_rack) {
   spdlog::set_level(spdlog::level::off);
   constexpr Time kLostAt = 45s;
-  for (uint32_t lost = 0; lost < kHosts; ++lost) {
+  for (uint32_t lost = 0; lost < kHosts / hosts_in_rack; ++lost) {
     SCOPED_TRACE(lost);
     World world(lost, false);
-    Scenario scenario = scenario_for(GetParam());
+    Scenario scenario = scenario_for(layout);
     scenario.loses_host = true;
     scenario.adapt = [&](Program& program) {
       for (Stay& stay : program.stays) stay = {};
-      program.stays[lost] = {Stay::End::kLost, kLostAt};
+      std::fill_n(&program.stays[lost * hosts_in_rack], hosts_in_rack,
+                  Stay{Stay::End::kLost, kLostAt});
     };
-    Job job(world, scenario, 0);
+    Job job(world, scenario, 0,
+            hosts_in_rack > 1 ? JobShape{.hosts_in_rack = hosts_in_rack} : JobShape{});
     job.application.on_leaving = [&](uint32_t host) {
       job.hosts[host].cut_until = 1000h;
       job.hosts[host].destroy();
@@ -65,6 +65,11 @@ TEST_P(OwnLeaf, AnyOneHostTakesOnlyItsLastSteps) {
               kLostAt / 1s - kMostStepsLost);
   }
 }
+
+class OwnLeaf : public testing::TestWithParam<Layout> {};
+
+TEST_P(OwnLeaf, AnyOneHostTakesOnlyItsLastSteps) { lose_each_in_turn(GetParam(), 1); }
+TEST_P(OwnLeaf, AnyOneRackTakesOnlyItsLastSteps) { lose_each_in_turn(GetParam(), 2); }
 
 // One tile on all hosts, also with more aggregators; several, each on all hosts; several, each on
 // its own hosts.

@@ -9,7 +9,6 @@
 #include <thread>
 #include <utility>
 
-#include "format/record.h"
 #include "launch/host/coordinator_reviver.h"
 #include "launch/host/host_platform.h"
 #include "launch/host/stand_in_keeper.h"
@@ -41,11 +40,6 @@ std::string read_secret(const std::filesystem::path& path) {
     }
     std::this_thread::sleep_for(kBetweenTries);
   }
-}
-
-uint32_t own_rack() {
-  const std::string name = slurm_rack();
-  return name.empty() ? 0 : static_cast<uint32_t>(format::checksum(name));
 }
 
 // A launcher that gives up sends SIGTERM to the process that it started, which passes it on as

@@ -4,12 +4,14 @@
 
 #include <fstream>
 
+#include "format/record.h"
 #include "launch/host/launch_files.h"
 #include "launch/kept_rows.h"
 #include "launch/outcome.h"
 #include "launch/process/console.h"
 #include "launch/protocol/timing.h"
 #include "launch/site/interface.h"
+#include "launch/site/slurm.h"
 #include "launch/work_folder.h"
 #include "recorder/library/ring_file.h"
 #include "recorder/mapped_ring.h"
@@ -41,6 +43,14 @@ std::string ranks_beside_flag(const wire::Launch& launch) {
   return fmt::format("--ranks-beside={}", fmt::join(words, ","));
 }
 
+// From these, agents and aggregators agree on each tile's heir.
+Arguments rack_flags(const wire::Launch& launch) {
+  const std::vector<uint32_t> racks = cluster_of(launch).racks;
+  if (racks.empty()) return {};
+  return {fmt::format("--racks={}", fmt::join(racks, ",")),
+          fmt::format("--own-rack={}", own_rack())};
+}
+
 std::vector<net::Address> addresses_of(const wire::Launch& launch) {
   const wire::Assignment& assignment = launch.assignment();
   std::vector<net::Address> addresses;
@@ -52,6 +62,11 @@ std::vector<net::Address> addresses_of(const wire::Launch& launch) {
 }
 
 }  // namespace
+
+uint32_t own_rack() {
+  const std::string name = slurm_rack();
+  return name.empty() ? 0 : static_cast<uint32_t>(format::checksum(name));
+}
 
 HostPlatform::HostPlatform(net::EventLoop& loop, std::string host, const std::string& secret,
                            RingFolder* rings, PortRange ports)
@@ -212,6 +227,7 @@ std::vector<wire::RingSet> HostPlatform::look_at_rings() {
     } catch (const std::exception& error) {
       complain(error.what());
     }
+    std::erase_if(set.witnessed, [](const auto& ring) { return !ring->witness(); });
     for (; !set.running.empty(); set.running.pop_back()) {
       const auto& [ring, opened_at] = set.running.back();
       const RingStatus status = ring->status();
@@ -251,7 +267,7 @@ void HostPlatform::add_ring(RingSet& set, std::unique_ptr<Ring> ring) {
   seen.set_ranks(status.ranks);
   seen.set_rings(seen.rings() + 1);
   add_rank(*seen.mutable_span(), status.rank);
-  set.running.push_back({std::move(ring), opened_at});
+  set.witnessed.push_back(set.running.emplace_back(Running{std::move(ring), opened_at}).ring);
   read_master(set.folder, net::split_address(loop_.listening_address()).host, seen);
 }
 
@@ -275,10 +291,12 @@ Role HostPlatform::role_for(const wire::Launch& launch, const Duty& duty) {
   } else if (duty.role == Duty::Role::kAggregator) {
     append(flags, launch.settings());
     flags.push_back(ranks_beside_flag(launch));
+    append(flags, rack_flags(launch));
     flags = join(flags, {"--rows", rows_folders_of(launch).front()});
     role = folder.aggregator(flags, duty.index);
   } else {
     flags.push_back("--supervisor=" + loop_.listening_address());
+    append(flags, rack_flags(launch));
     role = folder.agent(flags, host_, ring_sets_.at(duty.index).folder);
     role.log = folder.logs() / fmt::format("agent-{}.log", host_);  // NFS cannot share appends.
   }

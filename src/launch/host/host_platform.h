@@ -20,6 +20,9 @@
 
 namespace laggard::launch {
 
+// A digest of this host's rack's name. Zero if the batch system does not tell.
+uint32_t own_rack();
+
 class HostPlatform final : public Platform, private net::Node {
  public:
   // For its event loop.
@@ -68,7 +71,7 @@ class HostPlatform final : public Platform, private net::Node {
 
  private:
   struct Running {
-    std::unique_ptr<Ring> ring;
+    std::shared_ptr<Ring> ring;
     net::Time opened_at;
   };
 
@@ -80,6 +83,7 @@ class HostPlatform final : public Platform, private net::Node {
     bool is_closed = false;
     bool has_kept_rows = false;
     uint32_t kept_ended_rings = 0;  // How many it had then, if none of them ran.
+    std::vector<std::shared_ptr<Ring>> witnessed{};
   };
 
   void on_message(const net::Address& from, net::Service service, std::string_view bytes) override {

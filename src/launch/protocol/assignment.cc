@@ -149,6 +149,7 @@ net::Cluster cluster_of(const wire::Launch& launch) {
   cluster.aggregators = mapped(launch.assignment().aggregators(), &wire::Place::address);
   for (const wire::Place& place : launch.assignment().aggregators())
     cluster.ranks_beside.push_back(ranks_of(place.ranks_beside()));
+  cluster.racks = mapped(launch.assignment().aggregators(), &wire::Place::rack);
   return cluster;
 }
 
@@ -162,6 +163,7 @@ tree::wire::Plan plan_of(const wire::Assignment& assignment) {
     move.set_generation(holder.generation());
     move.set_address(holder.address());
     if (place < kStores) continue;
+    move.set_rack(holder.rack());
     move.mutable_ranks_beside()->set_first(holder.ranks_beside().first());
     move.mutable_ranks_beside()->set_count(holder.ranks_beside().count());
   }

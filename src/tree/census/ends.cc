@@ -100,6 +100,10 @@ wire::Ends list_ends(const wire::Task& task, const TileView& tile) {
   Endings endings, by_calendar;
   for (uint32_t rank = tile.ranks.first; const HeardProcess& process : tile.processes) {
     const RankRange own{rank++, 1};
+    // For the run's length: see note_length().
+    if (task.census().is_last() && process.state == wire::Rows::RUNNING &&
+        !process.was_heard_from_segment)
+      ends.set_last_departure_ns(std::max(ends.last_departure_ns(), process.reported_ns));
     if (!process.has_known_end() || process.listed == Listed::kGone) continue;
     const bool died = process.state == wire::Rows::DIED;
     if (task.census().is_last() || process.is_over_by(tile.steps.end())) {

@@ -183,6 +183,18 @@ void note_lost_ends(const format::Header& header, const format::Ledger& lost,
   ledger.set_start_clock_ns(lost.start_clock_ns());
 }
 
+void note_length(const wire::Census& census, const format::Ledger& before, format::Ledger& last) {
+  if (last.saved_through() == last.next_step()) return;
+  const auto reach = [&](int64_t ns, int64_t start_ns) {
+    if (start_ns <= 0 || ns <= start_ns) return;
+    const uint64_t us = std::min(ns - start_ns, kLongestLifeNs) / 1000;
+    last.set_elapsed_us(std::max(last.elapsed_us(), us));
+  };
+  reach(before.gap_reaches_ns(), before.start_clock_ns());
+  if (census.has_first_start_ns())
+    reach(census.ends().last_departure_ns(), start_of_run(census, before));
+}
+
 void note_last_ends(const format::Header& header, const wire::Census& census,
                     const format::Ledger& before, format::Manifest& manifest) {
   const auto room_bytes = [&] {

@@ -15,6 +15,10 @@ void note_ends(const format::Header& header, const wire::Census& census, uint64_
 void note_lost_ends(const format::Header& header, const format::Ledger& lost,
                     format::Manifest& manifest);
 
+// No saved step follows a last gap to bridge it. So the `last` ledger, of the record that ends the
+// run, gets the time of the last that was known of any rank. The census may be empty.
+void note_length(const wire::Census& census, const format::Ledger& before, format::Ledger& last);
+
 // As note_ends(), for the record that ends a run, in what is left of the budget. `before` is the
 // ledger of the trace so far.
 void note_last_ends(const format::Header& header, const wire::Census& census,

@@ -20,7 +20,8 @@ class Displacer {
     std::vector<uint32_t> owners, exposed;
     for (uint32_t tile = 0; tile < usual_.tiling().tiles(); ++tile) {
       owners.push_back(first_choice(tile));
-      is_beside(owners.back(), tile) ? exposed.push_back(tile) : void(++load_[owners.back()]);
+      const bool moves = is_beside(owners.back(), tile) && !may_keep_lost_rows(owners.back(), tile);
+      moves ? exposed.push_back(tile) : void(++load_[owners.back()]);
     }
     for (const uint32_t tile : exposed) {
       owners[tile] = least_busy_apart_from(tile).value_or(owners[tile]);
@@ -56,10 +57,22 @@ class Displacer {
     // Its leaf may have the only copy of a lost host's rows.
     const bool stays = is_failing_over() || (knows_hosts() && displaced_.contains(tile));
     if (is_present(last)) return stays ? last : usual;
-    // The heir has a second copy of the rows of that owner's host.
-    const auto heir = before_.heir(tile, cluster_.aggregators);
-    const bool may_have_copy = !knows_hosts() || is_beside(last, tile);
-    return may_have_copy && heir && is_present(*heir) ? *heir : usual;
+    // The heir has a second copy of the rows of that owner's host and rack.
+    const auto heir = before_.heir(tile, cluster_);
+    if (!heir || !is_present(*heir)) return usual;
+    return !knows_hosts() || is_beside(last, tile) || cluster_.are_in_two_racks(last, *heir)
+               ? *heir
+               : usual;
+  }
+
+  // Whether that aggregator may have the only copy of the rows of a rack that has just been lost.
+  bool may_keep_lost_rows(uint32_t aggregator, uint32_t tile) const {
+    if (!is_failing_over() || !before_.has_tree() || before_.tiling() != usual_.tiling())
+      return false;
+    const uint32_t last = before_.owner({0, tile});
+    const auto heir = before_.heir(tile, cluster_);
+    return heir && cluster_.are_in_two_racks(last, *heir) &&
+           (aggregator == last || aggregator == heir);
   }
 
   std::optional<uint32_t> least_busy_apart_from(uint32_t tile) const {

@@ -489,6 +489,7 @@ void Root::append_end() {
   *manifest.mutable_ledger() = format::ledger_at_the_end(manifest.ledger());
   const bool finished = progress.running() == 0 && !progress.died();
   manifest.mutable_end()->set_how(finished ? format::End::FINISHED : format::End::INTERRUPTED);
+  note_length(last_census_.value_or(wire::Census{}), ledger_, *manifest.mutable_ledger());
   if (last_census_) note_last_ends(*header_, *last_census_, ledger_, manifest);
   format::copy_header_if_due(*header_, manifest);
   if (!finished) note_whereabouts(progress, *header_, manifest);

@@ -94,6 +94,7 @@ void Plan::relocate(net::Cluster& cluster) const {
       cluster.aggregators[index] = move.address();
       if (index < cluster.ranks_beside.size())
         cluster.ranks_beside[index] = {move.ranks_beside().first(), move.ranks_beside().count()};
+      if (index < cluster.racks.size()) cluster.racks[index] = move.rack();
     }
   }
 }
@@ -170,13 +171,18 @@ uint32_t Plan::owner_among(uint32_t tile, std::span<const uint32_t> present) con
                                                      : present[(tile + 1) % present.size()];
 }
 
-std::optional<uint32_t> Plan::heir(uint32_t tile, std::span<const net::Address> addresses) const {
-  const net::Address& lost = addresses[owner({0, tile})];
-  const std::vector<uint32_t> left =
-      filtered(present_, [&](uint32_t index) { return !share_a_host(addresses[index], lost); });
+std::optional<uint32_t> Plan::heir(uint32_t tile, const net::Cluster& cluster) const {
+  const uint32_t lost = owner({0, tile});
+  const bool loses_rack = std::ranges::any_of(
+      present_, [&](uint32_t index) { return cluster.are_in_two_racks(index, lost); });
+  const auto is_left = [&](uint32_t index) {
+    return loses_rack ? cluster.are_in_two_racks(index, lost)
+                      : !share_a_host(cluster.aggregators[index], cluster.aggregators[lost]);
+  };
+  const std::vector<uint32_t> left = filtered(present_, is_left);
   if (left.empty()) return std::nullopt;
   // A run's only tile goes with the root, and the first that is left stands for root first.
-  const bool follows_root = tiling().tiles() == 1 && share_a_host(addresses[plan_.root()], lost);
+  const bool follows_root = tiling().tiles() == 1 && !is_left(plan_.root());
   return follows_root ? left.front() : owner_among(tile, left);
 }
 

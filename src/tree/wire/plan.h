@@ -58,9 +58,9 @@ class Plan {
   bool has_tree() const { return plan_.ranks() != 0; }
   Tiling tiling() const { return {plan_.ranks(), plan_.tile_ranks(), plan_.fan_in()}; }
   uint32_t owner(TreeNode node) const;
-  // Who would get the tile if the host of its owner were lost. None if no other host has an
-  // aggregator. `addresses` are the aggregators'.
-  std::optional<uint32_t> heir(uint32_t tile, std::span<const net::Address> addresses) const;
+  // Who would get the tile if its owner's rack were lost, or its host if no other rack has an
+  // aggregator. None if no other host has one.
+  std::optional<uint32_t> heir(uint32_t tile, const net::Cluster& cluster) const;
   // Those that would stand for root first.
   std::vector<uint32_t> successors() const;
   // Who would get the node if its owner alone failed.

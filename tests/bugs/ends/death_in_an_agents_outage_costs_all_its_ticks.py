@@ -7,7 +7,7 @@ Promises: a death costs only the step that it cuts short, and the others stay tr
 
 Trigger: a rank that makes calls every 100 ms dies 1 s into an outage of 15 s. In the control it dies 1 s before that.
 
-Cause: unseen_until_ns (src/tree/leaf/heard_process.cc) makes a gap of all ticks in which the rank may have hung.
+Cause: only the agent looked at the process, and a gap is made of all ticks in which a rank may have hung.
 """
 from lib import timetable
 from lib.cluster import CONTROL, gap_text, main

@@ -28,7 +28,7 @@ def test(lab):
     if not CONTROL:
         lab.start("aggregator0")
     lab.await_end()
-    elapsed = lab.lines("info", lab.run)[0]["elapsed_ns"] / 1e9
+    elapsed = lab.saved_until()
     worked = [sum(line["of"].get(rank, 0) for line in lab.exact("work")) / 1e9 for rank in range(RANKS)]
     return (
         all(lived - 2.6 < seconds < lived + 0.5 for seconds in [elapsed, *worked]),

@@ -25,7 +25,7 @@ def test(lab):
         lab.ranks[rank] = subprocess.Popen(words, stdout=subprocess.PIPE, env=env)
     lab.books()
     lab.await_end()
-    seconds = lab.lines("info", lab.run)[0]["elapsed_ns"] / 1e9
+    seconds = lab.saved_until()
     return abs(seconds - 18) < 1, f"expected a run of 18 s; got {seconds:.1f} s"
 
 

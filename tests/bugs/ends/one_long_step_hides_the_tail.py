@@ -31,7 +31,7 @@ def test(lab):
         rank.wait()
     lab.await_end()
     info = lab.lines("info", lab.run)[0]
-    seconds = (info["elapsed_ns"] + sum(min(tail["ns"]) for tail in info["tails"] if tail["region"] == "work")) / 1e9
+    seconds = lab.saved_until() + sum(min(tail["ns"]) for tail in info["tails"] if tail["region"] == "work") / 1e9
     return lived - 2.7 < seconds < lived + 1, f"expected {lived} s less 2.6 at most; got {seconds:.1f} s"
 
 

@@ -41,7 +41,7 @@ def test(lab):
             lab.start(name)
     lived = max(book["lived_ns"] for book in lab.books()) / 1e9
     lab.await_end()
-    gaps, elapsed = lab.gaps(), (lab.lines("info", lab.run)[0]["elapsed_ns"] or 0) / 1e9
+    gaps, elapsed = lab.gaps(), lab.saved_until()
     return not gaps and elapsed > lived - 1, (
         f"expected all {lived:.0f} s of the live run, none of whose ranks died; got {elapsed:.1f} s and"
         f" {gap_text(gaps)}"

@@ -48,7 +48,7 @@ def test(lab):
     for i in range(3):
         print(*re.findall(r"\S+ info: ((?:from step|now the root|settled)[^(\n]*)", lab.log(f"aggregator{i}"))[-5:],
               sep="\n")
-    saved = (timetable.info(lab)["elapsed_ns"] or 0) / 1e9
+    saved = lab.saved_until()
     return saved >= lost_at - 4, (f"expected ticks up to two ticks and a beat before the loss at {lost_at:.1f} s; "
                                   f"came ticks up to {saved:.1f} s")
 

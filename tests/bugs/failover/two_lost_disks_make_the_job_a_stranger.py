@@ -30,7 +30,7 @@ def test(lab):
         lab.start(f"store{index}")
     lab.books()
     has_ended = wait_for(lab.has_ended, 20, 0.5)
-    seconds = (lab.lines("info", lab.run)[0]["elapsed_ns"] or 0) / 1e9
+    seconds = lab.saved_until()
     return has_ended and seconds > 24, (
         f"expected a run of 25 s that ends; got {seconds:.1f} s, {gap_text(lab.gaps())}, ended: {has_ended}, "
         f"taken for another launch: {'another launch' in lab.log('aggregator0')}"

@@ -333,6 +333,10 @@ class Lab:
     def windows(self):
         return self.lines("windows", self.run)
 
+    def saved_until(self):
+        """The seconds from the run's start to the end of its last saved window."""
+        return max((w["begin_ns"] + w["wall_ns"] for w in self.windows() if w["state"] == "saved"), default=0) / 1e9
+
     def settled(self):
         return max((w["first_step"] + w["steps"] for w in self.windows()), default=0)
 

@@ -35,7 +35,7 @@ def test(lab):
     lab.restart_root()
     lab.books()
     lab.await_end()
-    seconds = timetable.info(lab)["elapsed_ns"] / 1e9
+    seconds = lab.saved_until()
     return abs(seconds - 20) < 1, f"expected a run of 20 s; came one of {seconds:.1f} s, with {gap_text(lab.gaps())}"
 
 

@@ -51,7 +51,7 @@ def test(lab):
         process.kill()
         process.wait()
     wait_for(lab.has_ended, 15, 0.5)
-    elapsed = lab.lines("info", lab.run)[0]["elapsed_ns"] / 1e9
+    elapsed = lab.saved_until()
     return (
         elapsed > lived - 4,
         f"expected all but the last 2.6 s of {lived:.1f} s; got {elapsed:.1f} s, then {gap_text(lab.gaps())}",
