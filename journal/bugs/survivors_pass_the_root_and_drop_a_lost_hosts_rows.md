@@ -1,0 +1,15 @@
+# Survivors pass the root and drop a lost host's rows
+
+**Found by** an independent test of the core, by a model.
+
+**How it showed** Three hosts had a rank each, and one, one and two aggregators. The last was lost after 50 steps, and
+none was saved, 5 times of 5. The two survivors took the root from each other every 2 to 7 s. With one aggregator on
+the lost host, 48 to 50 were saved.
+
+**Cause** The root hears two of four and misses a rank, so `Root::is_isolated` holds, and it steps down before the
+steps are saved. Its successor begins by giving up the old root (the constructor of `Liveness`), so the leaf moves off
+a working aggregator and drops the only copy.
+
+**Fix** None yet. It is open.
+
+**Test** `tests/bugs/failover/survivors_pass_the_root_and_drop_a_lost_hosts_rows.py`.
