@@ -10,6 +10,7 @@ the lost host, 48 to 50 were saved.
 steps are saved. Its successor begins by giving up the old root (the constructor of `Liveness`), so the leaf moves off
 a working aggregator and drops the only copy.
 
-**Fix** None yet. It is open.
+**Fix** A root that would step down while its leaves have rows of silent ranks first saves the whole steps, and stays up to 10 s for that.
+If all absent aggregators share a host or a rack, it also stays for 2 s after it has moved their tiles, until the other agents have found the heirs.
 
-**Test** `tests/bugs/failover/survivors_pass_the_root_and_drop_a_lost_hosts_rows.py`.
+**Test** `tests/bugs/failover/survivors_pass_the_root_and_drop_a_lost_hosts_rows.py`; `OwnLeaf.AnyOneRackTakesOnlyItsLastSteps`.

@@ -11,6 +11,7 @@ Agent::Agent(net::Io& io, net::Cluster cluster, std::string host,
     : io_(io),
       cluster_(std::move(cluster)),
       host_(std::move(host)),
+      own_addresses_{cluster_.supervisor.empty() ? host_ + ':' : cluster_.supervisor},
       finder_(std::move(finder)),
       plan_(cluster_.aggregators.size()),
       last_serial_(io.random() >> 1),
@@ -35,6 +36,7 @@ void Agent::on_message(const net::Address& from, net::Service service, std::stri
     contacts_.ask_at_once();
     look_for_plan();
   }
+  learn_own_address(from);
   if (message->has_credit()) take_credit(message->credit());
 }
 

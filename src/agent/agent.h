@@ -38,6 +38,9 @@ class Agent : public net::Node {
   // The processor time of those on its host, if it can tell.
   virtual net::Time time_of_other_roles() const { return {}; }
 
+  // Whether an aggregator that has just answered is on this host, whatever its address calls that.
+  virtual bool is_local(const net::Address& /*aggregator*/) const { return false; }
+
   // For a replay, whose hosts are only names. Other ranks are on the agent's own.
   void set_host_of(uint32_t rank, std::string host) { other_hosts_[rank] = std::move(host); }
 
@@ -64,6 +67,7 @@ class Agent : public net::Node {
 
   // In spare_streams.cc.
   void choose_spares();
+  void learn_own_address(const net::Address& aggregator);
 
   // In sending.cc.
   void poll(uint32_t tile, Stream& stream);
@@ -78,6 +82,8 @@ class Agent : public net::Node {
   net::Io& io_;
   net::Cluster cluster_;
   const std::string host_;
+  // As aggregators on this host would have them, but for the port.
+  std::vector<net::Address> own_addresses_;
   std::map<uint32_t, std::string> other_hosts_;  // By rank.
   const std::unique_ptr<RingFinder> finder_;
   Plan plan_;

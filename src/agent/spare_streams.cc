@@ -2,18 +2,35 @@
 // that it has sent. If a tile's leaf runs there, they also go to the aggregator that would inherit
 // the tile.
 
+#include <algorithm>
+#include <functional>
+
 #include "agent/agent.h"
 
 namespace laggard::tree {
+namespace {
+
+bool is_among(const std::vector<net::Address>& hosts, const net::Address& address) {
+  return std::ranges::any_of(hosts, std::bind_front(share_a_host, std::string_view(address)));
+}
+
+}  // namespace
+
+// A supervisor listens at its host's address. Without one, the cluster file may call this host
+// anything.
+void Agent::learn_own_address(const net::Address& aggregator) {
+  if (!cluster_.supervisor.empty() || is_among(own_addresses_, aggregator) || !is_local(aggregator))
+    return;
+  own_addresses_.push_back(aggregator);
+  choose_spares();
+}
 
 void Agent::choose_spares() {
-  // A supervisor listens at its host's address. Without one, only the host's name is known.
-  const net::Address own = cluster_.supervisor.empty() ? host_ + ':' : cluster_.supervisor;
   Streams before = std::exchange(spares_, {});
   for (const auto& [tile, stream] : streams_) {
     if (!plan_.has_tree()) continue;
     const uint32_t leaf = plan_.owner({0, tile});
-    const bool is_here = share_a_host(own, cluster_.aggregators[leaf]);
+    const bool is_here = is_among(own_addresses_, cluster_.aggregators[leaf]);
     const bool is_in_rack =
         leaf < cluster_.racks.size() && cluster_.racks[leaf] == cluster_.own_rack;
     if (!is_here && !is_in_rack) continue;

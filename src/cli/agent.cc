@@ -58,7 +58,7 @@ tree::KeepOnDisk keeper_for(const net::Cluster& cluster, const Flags& flags) {
 // ever more rarely, since in an outage thousands of agents do so.
 class EndAwareAgent final : public tree::Agent {
  public:
-  EndAwareAgent(net::Io& io, const net::Cluster& cluster, const Flags& flags)
+  EndAwareAgent(net::EventLoop& io, const net::Cluster& cluster, const Flags& flags)
       : Agent(io, cluster, flags.host.empty() ? boost::asio::ip::host_name() : flags.host,
               paths::with_named_code(watch_ring_folder(flags.rings), flags.rings),
               keeper_for(cluster, flags)),
@@ -94,13 +94,14 @@ class EndAwareAgent final : public tree::Agent {
     return total;
   }
 
+  bool is_local(const net::Address& aggregator) const override { return io_.is_local(aggregator); }
   bool done() const override { return *ended_ || Agent::done(); }
   bool has_failed() const { return !*ended_ && leaves_rows_at_risk(); }
 
  private:
   static constexpr net::Time kFirstQuestion = std::chrono::seconds(8);
 
-  net::Io& io_;
+  net::EventLoop& io_;
   const net::Cluster& cluster_;
   net::Time next_question_ = kFirstQuestion;
   const std::shared_ptr<std::atomic<bool>> ended_ = std::make_shared<std::atomic<bool>>(false);

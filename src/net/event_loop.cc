@@ -283,6 +283,11 @@ Time EventLoop::sending_at(const Address& peer) {
   return found == impl_->links_.end() ? kAtOnce : found->second->sending_at();
 }
 
+bool EventLoop::is_local(const Address& peer) const {
+  const auto found = impl_->links_.find(peer);
+  return found != impl_->links_.end() && found->second->is_local();
+}
+
 void EventLoop::offload_brief(std::function<void()> work, std::function<void()> done) {
   work();
   asio::post(impl_->context_, std::move(done));

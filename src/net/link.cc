@@ -209,6 +209,14 @@ Time Link::sending_at() {
   return std::chrono::steady_clock::now().time_since_epoch() - info.tcpi_last_ack_recv * 1ms;
 }
 
+// The kernel reaches an address of its own from that very address.
+bool Link::is_local() const {
+  error_code error;
+  const asio::ip::address own = socket_.local_endpoint(error).address();
+  const asio::ip::address other = socket_.remote_endpoint(error).address();
+  return open_ && !error && (other == own || other.is_loopback());
+}
+
 void Link::write_next() {
   if (!writing_.empty() || broken_) return;
   if (open_) encrypt_queue();

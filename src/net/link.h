@@ -46,6 +46,8 @@ class Link : public std::enable_shared_from_this<Link> {
   // As in Io, by the steady clock.
   Time receiving_at() const { return receiving_at_; }
   Time sending_at();
+  // Whether it is open, and both of its ends are on this host.
+  bool is_local() const;
   // When bytes last came, or a large message last made headway.
   Time used_at() { return std::max(used_at_, sending_at()); }
 

@@ -42,9 +42,13 @@ TEST(Outage, OfOneAgentCostsOnlyWhatDidNotFitTheRings) {
 TEST(Outage, ThatLeavesALastGapDoesNotShortenTheRun) {
   Scenario scenario = plain_scenario(1, 1);
   scenario.phases = {{Gait::kEqual, 20s}};
+  scenario.rough = true;  // Its ring may fill.
   scenario.adapt = [](Program& program) {
-    program.parts[0].windows = Windows::kSteps;
-    program.parts[0].ring_rows = 30;
+    program.parts[0] = {.step_time = 200ms,
+                        .ends_at = 20s,
+                        .ring_rows = 30,
+                        .values = {},
+                        .windows = Windows::kSteps};
   };
   NamedRun run(0, scenario);
   run.world.run_until(3s);

@@ -6,6 +6,7 @@
 #include "format/file_log.h"
 #include "query/trace.h"
 #include "sim/job.h"
+#include "sim/named_run.h"
 #include "sim/trace_check.h"
 #include "tree/wire/plan.h"
 
@@ -38,11 +39,11 @@ Scenario scenario_for(Layout layout) {
 }
 
 void lose_each_in_turn(Layout layout, uint32_t hosts_in_rack) {
-  spdlog::set_level(spdlog::level::off);
+  spdlog::set_level(NamedRun::logs() ? spdlog::level::debug : spdlog::level::off);
   constexpr Time kLostAt = 45s;
   for (uint32_t lost = 0; lost < kHosts / hosts_in_rack; ++lost) {
     SCOPED_TRACE(lost);
-    World world(lost, false);
+    World world(lost, NamedRun::logs());
     Scenario scenario = scenario_for(layout);
     scenario.loses_host = true;
     scenario.adapt = [&](Program& program) {

@@ -141,6 +141,7 @@ void Root::advance() {
     update_owners(true);
   }
   if (retry_at_ && io_.now() >= *retry_at_) retry_at_.reset();
+  save_copies_before_leaving();
   // Until a step is saved, nothing tells a guest's ranks from those of the job that began the run.
   if (is_guest() && !ledger_.placement_saved() && io_.now() < guest_waits_until_) return;
   if (!appending_ && !job_ && plan_.ranks() != 0 && !exhausted_ && !plan_.ended() &&
@@ -178,13 +179,23 @@ bool Root::is_calm() const {
   return is_idle() && (!header_ || tree::is_calm(clock_, io_.now()));
 }
 
+// A leaf may have the only copy of the rows of a silent host, which may be lost.
+bool Root::keeps_rows_of_silent() const {
+  return clock_.progress().silent() > 0 && clock_.progress().silent_from() > ledger_.next_step();
+}
+
+// Half of the aggregators may have gone with those hosts, and a successor would move the leaves.
+void Root::save_copies_before_leaving() {
+  if (!keeps_rows_of_silent() || !hears_too_few()) return saves_copies_until_.reset();
+  if (saves_copies_until_) return;
+  saves_copies_until_ = io_.now() + kStall;
+  clock_.flush_wishes().insist_on(clock_.progress().complete());
+}
+
 void Root::update_owners(bool just_settled) {
   liveness_.set_timeout(timeout_.at(io_.now()));
-  // A leaf may have the only copy of the rows of a silent host, which may be lost.
-  const bool keeps_rows =
-      clock_.progress().silent() > 0 && clock_.progress().silent_from() > ledger_.next_step();
   const bool good_moment =
-      !job_ && !keeps_rows && (just_settled || has_time_for_moves(clock_, io_.now()));
+      !job_ && !keeps_rows_of_silent() && (just_settled || has_time_for_moves(clock_, io_.now()));
   const Tiling tiling = header_ ? format::tiling_of(*header_) : Tiling{};
   liveness_.set_settling(resending_time(tiling.ranks));
   has_suspects_ = false;
@@ -592,7 +603,23 @@ bool Root::is_guest() const {
 
 bool Root::is_fruitless() const { return jobs_undone_ > kMostJobsUndone && !appending_; }
 
+// The absent aggregators are several, and may have been lost with one host or rack.
+bool Root::misses_one_place() const {
+  const auto& absent = plan_.absent();
+  return absent.size() > 1 && std::ranges::all_of(absent, [&](uint32_t index) {
+           return cluster_.are_in_two_racks(absent[0], plan_.root())
+                      ? !cluster_.are_in_two_racks(absent[0], index)
+                      : share_a_host(cluster_.aggregators[absent[0]], cluster_.aggregators[index]);
+         });
+}
+
 bool Root::is_isolated() const {
+  // Until the other agents have found the heirs, nothing shows that those have copies.
+  if (misses_one_place() && io_.now() - announced_at_ < kBeat + kOverdue) return false;
+  return hears_too_few() && io_.now() >= saves_copies_until_.value_or(net::kAtOnce);
+}
+
+bool Root::hears_too_few() const {
   // It has just taken over from the other half, and its neighbours would leave the turn to those.
   const auto is_here = std::bind_front(share_a_host, cluster_.aggregators[plan_.root()]);
   if (found_a_tree_ && io_.now() - elected_at_ < kStall &&

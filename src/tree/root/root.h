@@ -93,6 +93,10 @@ class Root : public std::enable_shared_from_this<Root> {
   void append_header();
   void end_run();
   void append_end();
+  bool keeps_rows_of_silent() const;
+  bool hears_too_few() const;
+  bool misses_one_place() const;
+  void save_copies_before_leaving();
   void append(const format::Manifest& manifest, std::string body = {});
   format::Manifest manifest_at(uint64_t next_step) const;
 
@@ -143,6 +147,7 @@ class Root : public std::enable_shared_from_this<Root> {
   std::optional<Span> short_of_memory_;  // When aggregators said so, since the last saved step.
   BlockTimes times_;
   std::optional<net::Time> retry_at_;
+  std::optional<net::Time> saves_copies_until_;  // It does not count as isolated until then.
 };
 
 }  // namespace laggard::tree
