@@ -82,7 +82,9 @@ void check_length(const Evidence& evidence) {
     return;
   Time last{};
   for (const Process& process : evidence.processes()) {
-    if (process.state == State::kRunning || evidence.host_of(process).is_lost()) return;
+    if (process.state == State::kRunning || process.part.fate == Fate::kHangs ||
+        evidence.host_of(process).is_lost())
+      return;
     last = std::max(last, process.clock.time_at(process.end_ns));
   }
   require(Time(trace.length_ns()) <= std::max(last, Time(trace.elapsed_ns())) + kTimesAgreeWithin ||
