@@ -10,6 +10,7 @@ others, with no gap and no mark, 5 times of 5. Links with a steady delay of 0.3 
 delay. `RingClock::suits` (`src/agent/ring_clock.cc`) doubts it for 15 s, and then puts the ring back by that much,
 although its calendar lies within the round trip.
 
-**Fix** None yet. It is open.
+**Fix** The run's clock lies between a reading and that plus its round trip. If the host's calendar lies there too, it is taken instead.
+A host with both a slow link and a wrong calendar is still placed only to within its round trip, since nothing tells how that divides between the two ways.
 
 **Test** `tests/bugs/ticks/congested_link_shifts_a_hosts_ticks.py`.

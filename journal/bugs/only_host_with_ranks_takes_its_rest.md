@@ -9,6 +9,6 @@ a second host, 24.0 and 23.1 s were.
 **Cause** `Agent::has_other_hosts` asks only whether there are ranks elsewhere, not aggregators. Without any, the agent
 sends neither its rows on each beat of a rest nor the ticks of the standby.
 
-**Fix** None yet. It is open.
+**Fix** An aggregator on another host counts too. Such a host now sends on each beat, as those of any larger job do.
 
 **Test** `tests/bugs/ends/only_host_with_ranks_takes_its_rest.py`.

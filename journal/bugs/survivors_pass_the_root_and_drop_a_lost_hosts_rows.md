@@ -12,5 +12,6 @@ a working aggregator and drops the only copy.
 
 **Fix** A root that would step down while its leaves have rows of silent ranks first saves the whole steps, and stays up to 10 s for that.
 If all absent aggregators share a host or a rack, it also stays for 2 s after it has moved their tiles, until the other agents have found the heirs.
+The passing also kept a run from ending, since each root began its deadline anew. An aggregator now steps down a second time only after some root has heard most, or for a rival.
 
-**Test** `tests/bugs/failover/survivors_pass_the_root_and_drop_a_lost_hosts_rows.py`; `OwnLeaf.AnyOneRackTakesOnlyItsLastSteps`.
+**Test** `tests/bugs/failover/survivors_pass_the_root_and_drop_a_lost_hosts_rows.py`; `OwnLeaf.AnyOneRackTakesOnlyItsLastSteps`; `HalfOfTheHosts`.

@@ -52,7 +52,6 @@ class Agent : public net::Node {
 
  private:
   bool has_running_ranks() const;
-  bool has_other_hosts() const { return rings_ < plan_.wire().ranks(); }
   int64_t run_clock_ns() const { return plan_.clock().ns_at(io_.now()); }
   net::Time clock_ahead() const { return net::Time(run_clock_ns()) - io_.now(); }
   void follow_plan(Plan::Change change);
@@ -66,6 +65,7 @@ class Agent : public net::Node {
   bool doubts_clock() const;
 
   // In spare_streams.cc.
+  bool has_other_hosts() const;
   void choose_spares();
   void learn_own_address(const net::Address& aggregator);
 

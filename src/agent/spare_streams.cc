@@ -25,6 +25,14 @@ void Agent::learn_own_address(const net::Address& aggregator) {
   choose_spares();
 }
 
+// With ranks or an aggregator, so that the run would outlive this one.
+bool Agent::has_other_hosts() const {
+  const auto is_here = [&](const net::Address& address) {
+    return is_among(own_addresses_, address);
+  };
+  return rings_ < plan_.wire().ranks() || !std::ranges::all_of(cluster_.aggregators, is_here);
+}
+
 void Agent::choose_spares() {
   Streams before = std::exchange(spares_, {});
   for (const auto& [tile, stream] : streams_) {

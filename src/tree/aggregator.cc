@@ -66,7 +66,7 @@ void Aggregator::on_message(const net::Address& from, net::Service service,
       plan_.clock().hear(message->run_clock_ns(), io_.now());
     has_heard_others_ = true;
     if (message->has_hello_sent_ns())
-      fresh_clock_.time_round_trip(net::Time(message->hello_sent_ns()), io_.now());
+      fresh_clock_.time_round_trip(net::Time(message->hello_sent_ns()), io_, plan_.clock());
     dispatch(from, std::move(*message));
     restore_clock();
     check_clock();
@@ -298,7 +298,10 @@ void Aggregator::take_heartbeat(const wire::Message& message) {
   if (!root_ && !is_deaf) {
     if (same_root && was_promised) failure_timeout_.note_delay(delay, now);
     failure_timeout_.adopt(heartbeat.timeout_ms() * 1ms, now);
-    election_.heard_root(plan.root(), heartbeat_due_at_, now);
+    // A root's first plan does not show yet whom it misses.
+    election_.heard_root(now - epoch_learnt_at_ >= kSuspicion &&
+                             2 * plan.absent_size() < std::ssize(cluster_.aggregators),
+                         heartbeat_due_at_, now);
   }
   if (heartbeat.relayed()) tell_below(message);
   reply_to_root(heartbeat.relayed() && plan_.has_nodes(index_));
@@ -393,7 +396,7 @@ void Aggregator::pass_on_rousing() {
   if (nodes_.above().empty()) to_aggregator(plan_.wire().root(), {});
   if (heartbeat_due_at_ <= io_.now() + kHeartbeat) return;
   heartbeat_due_at_ = io_.now() + kHeartbeat;
-  election_.heard_root(plan_.wire().root(), heartbeat_due_at_, io_.now());
+  election_.heard_root(/*does_better=*/false, heartbeat_due_at_, io_.now());
 }
 
 // In a large run the root speaks to all only when something is amiss, so that its load does not

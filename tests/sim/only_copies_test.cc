@@ -71,5 +71,23 @@ TEST_P(OnlyCopies, AreSavedOfAProgramThatHasStoppedEndingSteps) {
 INSTANTIATE_TEST_SUITE_P(ByHand, OnlyCopies,
                          testing::Values(Layout{2, 1}, Layout{3, 1}, Layout{2, 2}, Layout{3, 3}));
 
+// The survivors hear only half of the aggregators, but neither would do better than the other.
+TEST(HalfOfTheHosts, TakeOnlyTheirLastSecondsAndTheRunEnds) {
+  for (uint32_t first = 0; first < 3; ++first) {
+    Scenario scenario = plain_scenario(8, 4);
+    scenario.aggregators = 4;
+    scenario.aggregators_on_a_host = 1;
+    scenario.settings.deadline_seconds = 70;
+    scenario.phases = {{Gait::kEqual, 30s}};
+    scenario.adapt = [=](Program& program) {
+      program.stays[first + 1] = program.stays[(first + 1) % 3 + 1] = {Stay::End::kLost, 10s};
+    };
+    NamedRun run(first, scenario);
+    run.finish();
+    EXPECT_GE(Time(run.trace().elapsed_ns()) / 1ms, (10s - kMostLost) / 1ms);
+    EXPECT_LT(run.world.now() / 1s, 200);
+  }
+}
+
 }  // namespace
 }  // namespace laggard::sim

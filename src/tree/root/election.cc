@@ -27,9 +27,9 @@ void Election::root_has_died(net::Time now) {
   campaign_at_ = std::min(campaign_at_, now + stagger());
 }
 
-void Election::heard_root(uint32_t root, net::Time next_heartbeat_at, net::Time now) {
+void Election::heard_root(bool does_better, net::Time next_heartbeat_at, net::Time now) {
   campaign_at_ = std::max(next_heartbeat_at - kHeartbeat, now) + campaign_delay(now);
-  stepped_down_in_vain_ = stepped_down_in_vain_ && root == index_;
+  stepped_down_in_vain_ = stepped_down_in_vain_ && !does_better;
   // A campaign that may already have fenced the root gets the time to win, or neither would lead.
   if (log_.role() == Role::kCampaigning && !concede_at_) concede_at_ = now + kGrace;
 }
@@ -59,7 +59,7 @@ void Election::lead(bool isolated, bool hears_most, bool run_has_ended, net::Tim
     return;
   }
   if (!isolated_since_) isolated_since_ = now;
-  // If nobody took over the last time, the others were dead, and a poor root is better than none.
+  // If nobody did better the last time, the others were dead, and a poor root is better than none.
   // One that has come since gets a turn, but ever more rarely, as it may be no better off.
   const bool has_new_rival = log_.challenged_at() >= now - kSuspicion && now >= next_turn_at_;
   const bool too_long = now - *isolated_since_ >= kGrace + timeout_.at(now) - kFailure;

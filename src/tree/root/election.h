@@ -19,7 +19,8 @@ class Election {
   void discount_pause(net::Time pause) { campaign_at_ += pause; }
 
   // While this aggregator is not the root:
-  void heard_root(uint32_t root, net::Time next_heartbeat_at, net::Time now);
+  // That root `does_better` if it is another, and has most aggregators in its tree.
+  void heard_root(bool does_better, net::Time next_heartbeat_at, net::Time now);
   // That renewed the root's lease, so those who stood sooner would only lose their order.
   void saw_record(net::Time now) { lost(now); }
   void root_has_died(net::Time now);
@@ -45,7 +46,7 @@ class Election {
   net::Time won_at_{};
   std::optional<net::Time> concede_at_;
   std::optional<net::Time> isolated_since_;
-  // It stepped down for being isolated, and no other root has been heard since.
+  // It stepped down for being isolated, and no root that hears most has been heard since.
   bool stepped_down_in_vain_ = false;
   net::Time between_turns_{};
   net::Time next_turn_at_{};  // For another, if it stays isolated.

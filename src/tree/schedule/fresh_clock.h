@@ -4,6 +4,7 @@
 #pragma once
 
 #include "net/node.h"
+#include "tree/schedule/run_clock.h"
 #include "tree/timing.h"
 
 namespace laggard::tree {
@@ -15,10 +16,16 @@ class FreshClock {
   void vouch() { is_fresh_ = true; }
 
   // Takes the answer to a question. Returns whether that has made the clock fresh.
-  bool time_round_trip(net::Time sent_at, net::Time now) {
+  // The answer may be late by all of a long round trip. A calendar that lies within that is the
+  // better guess, and cannot be so far ahead that the way back would show it.
+  bool time_round_trip(net::Time sent_at, net::Io& io, RunClock& clock) {
     if (is_fresh_) return false;
-    if (now - sent_at <= longest_round_trip_) {
+    const net::Time now = io.now(), trip = now - sent_at;
+    if (trip <= longest_round_trip_) {
       is_fresh_ = true;
+      const int64_t by_calendar_ns = kRunClockOriginNs + io.calendar().count();
+      if (trip > kClocksAgree && net::Time(by_calendar_ns - clock.ns_at(now)) <= trip)
+        clock.hear(by_calendar_ns, now);
     } else if (sent_at >= missed_at_) {
       missed_at_ = now;
       longest_round_trip_ *= 2;
