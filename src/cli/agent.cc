@@ -7,9 +7,11 @@
 #include <boost/asio/ip/host_name.hpp>
 #include <fstream>
 
+#include "agent/death_witness.h"
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
 #include "cli/freed_memory.h"
+#include "launch/process/process.h"
 #include "model/error.h"
 #include "net/event_loop.h"
 #include "paths/named_rings.h"
@@ -56,7 +58,7 @@ tree::KeepOnDisk keeper_for(const net::Cluster& cluster, const Flags& flags) {
 // ever more rarely, since in an outage thousands of agents do so.
 class EndAwareAgent final : public tree::Agent {
  public:
-  EndAwareAgent(net::Io& io, const net::Cluster& cluster, const Flags& flags)
+  EndAwareAgent(net::EventLoop& io, const net::Cluster& cluster, const Flags& flags)
       : Agent(io, cluster, flags.host.empty() ? boost::asio::ip::host_name() : flags.host,
               paths::with_named_code(watch_ring_folder(flags.rings), flags.rings),
               keeper_for(cluster, flags)),
@@ -92,22 +94,34 @@ class EndAwareAgent final : public tree::Agent {
     return total;
   }
 
+  bool is_local(const net::Address& aggregator) const override { return io_.is_local(aggregator); }
   bool done() const override { return *ended_ || Agent::done(); }
   bool has_failed() const { return !*ended_ && leaves_rows_at_risk(); }
 
  private:
   static constexpr net::Time kFirstQuestion = std::chrono::seconds(8);
 
-  net::Io& io_;
+  net::EventLoop& io_;
   const net::Cluster& cluster_;
   net::Time next_question_ = kFirstQuestion;
   const std::shared_ptr<std::atomic<bool>> ended_ = std::make_shared<std::atomic<bool>>(false);
 };
 
+// A supervisor is a witness itself.
+std::optional<launch::Process> start_witness(const net::Cluster& cluster, const Flags& flags) try {
+  if (!cluster.supervisor.empty()) return std::nullopt;
+  return launch::Process::fork_detached(
+      [&, agent = getpid()] { tree::witness_deaths(flags.rings, agent); });
+} catch (const Error& error) {
+  spdlog::warn("a death will cost ticks if this agent is away then: {}", error.what());
+  return std::nullopt;
+}
+
 int run_agent(const Flags& flags) {
   keep_freed_memory(16 << 20);    // A few messages.
   net::allow_many_descriptors();  // Each thread of each rank has a sampler.
   const net::Cluster cluster = flags.cluster.cluster_with_run();
+  std::optional<launch::Process> witness = start_witness(cluster, flags);
   net::EventLoop loop({.secret = net::read_secret_file(cluster.secret_file),
                        .listen = {},
                        .tick = std::chrono::milliseconds(flags.poll_ms)});
@@ -118,6 +132,7 @@ int run_agent(const Flags& flags) {
     agent.set_host_of(std::stoul(rank), host);
   }
   loop.serve(agent);
+  if (witness && !agent.has_run_ended()) witness->let_go();
   if (agent.has_run_ended()) forsake_rings(flags.rings);
   if (agent.has_failed()) {
     fmt::print(
