@@ -42,3 +42,4 @@ nominate. For any other master, the spellings must differ, and so must
 [the steps or the commands](bugs/master_that_resolves_to_loopback_mixes_jobs.md).
 Under a repeated port of Hydra's, a program without MPI may still fill the empty
 place of a launch that failed.
+`launch/torchruns_with_unknown_masters_are_refused` and `launch/unknown_name_of_a_master_splits_its_job` are expected to fail.

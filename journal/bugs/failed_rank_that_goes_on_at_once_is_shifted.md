@@ -17,4 +17,4 @@ the later cases have none either. Cases with one command leave no evidence, nor 
 A job in which most ranks really do take over one rank's command loses its traces' names.
 
 **Test** `launch/failed_rank_that_goes_on_at_once_is_shifted`, and `LeavesNoTraceWithARankThatIsATurnAhead` and
-`TracesEachTurnOfRanksWithCommandsOfTheirOwn` in the simulation.
+`TracesEachTurnOfRanksWithCommandsOfTheirOwn` in the simulation. `launch/rank_that_is_a_turn_ahead_costs_the_next_case` is expected to fail.

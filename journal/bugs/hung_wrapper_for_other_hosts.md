@@ -11,4 +11,4 @@ changed where that is found, the program's file tells its kind. Any other wrappe
 `ompi_info` beside unusual settings. Starting without the answer was tried: behind a wrapper that took 3 s, a run on two
 hosts then got no trace at all.
 
-**Test** `launch/hung_wrapper_for_other_hosts`.
+**Test** `launch/hung_wrapper_for_other_hosts`. `launch/hung_wrapper_without_exec_delays_the_command` is expected to fail.

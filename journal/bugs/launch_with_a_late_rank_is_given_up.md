@@ -14,4 +14,4 @@ launch finds ports on no host, and no other whole launch has any to give back. T
 of ports.
 
 **Test** `launch/launch_with_a_late_rank_is_given_up`, and `KeepsPortsForWholeLaunchesAndGivesUpNoLateRank` in the
-simulation.
+simulation. `launch/late_rank_loses_its_launch_to_others_ports` is expected to fail.

@@ -9,7 +9,7 @@ job's end.
 
 **Fix** The root saves all whole steps, and the coordinator copies them into the trace's file, which the final trace
 replaces. If the job is killed instead, that file stays.
-A plain copy without an end was tried first, but readers exit with 1 on that. If saving is stuck at that moment too, the run is
-still ended, since only that gets the rows on disk in time.
+A plain copy without an end was tried first, but readers exit with 1 on that. [With saving stuck too](warning_in_an_outage_ends_the_trace.md),
+it was mended later.
 
 **Test** `signals/warning_while_slurm_is_silent_ends_the_trace`.

@@ -98,7 +98,7 @@ class TraceWriter {
                              .cluster = cluster_,
                              .out = draft,
                              .makes_do = true},
-                            KeptRows());
+                            KeptRows(own_rows_folders_of(launch_)));
       fs::create_directories(interim_mark(launch_, draft));
     });
   }

@@ -87,6 +87,7 @@ void merge_outline(wire::Assignment& assignment, const wire::Assignment& other) 
   assignment.set_ended(assignment.ended() || other.ended());
   assignment.set_abandoned(assignment.abandoned() || other.abandoned());
   assignment.set_roll_call_ns(std::max(assignment.roll_call_ns(), other.roll_call_ns()));
+  assignment.set_copy_rows_ns(std::max(assignment.copy_rows_ns(), other.copy_rows_ns()));
   if (other.has_outcome() &&
       (!assignment.has_outcome() || merit(other.outcome()) > merit(assignment.outcome()))) {
     *assignment.mutable_outcome() = other.outcome();

@@ -196,7 +196,7 @@ bool Coordinator::most_were_warned(net::Time since) const {
 }
 
 // The job may be about to be killed, or the signal may have been a warning. A copy of what is saved
-// suits both. If that would lack steps, only an end gets them on disk in time.
+// and of the rows that are not, suits both.
 void Coordinator::settle_doubt() {
   if (!most_were_warned(*doubted_since_)) return on_word_of_job(false);
   const auto is_over = [](const Launch& launch) {
@@ -205,8 +205,7 @@ void Coordinator::settle_doubt() {
   };
   const bool may_go_on = !application_ended_at_ && !terminated_at_ && strays().empty() &&
                          std::ranges::all_of(launches_, [&](const Launch& launch) {
-                           return is_over(launch) || (launch.supervisor &&
-                                                      launch.supervisor->can_write_interim_trace());
+                           return is_over(launch) || launch.supervisor;
                          });
   // The last steps of the grace need some beats to reach the root, and be saved.
   if (may_go_on && io_.now() - *doubted_since_ < kGraceAfterSigterm + kHostBeat) return;
@@ -216,7 +215,7 @@ void Coordinator::settle_doubt() {
       "Slurm does not say why the job has had SIGTERM, so the trace is written as far as it goes, "
       "and again at the end");
   for (Launch& launch : launches_) {
-    if (!is_over(launch)) launch.supervisor->write_interim_trace();
+    if (!is_over(launch)) launch.supervisor->plan_interim_trace();
   }
 }
 

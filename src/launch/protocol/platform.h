@@ -49,8 +49,8 @@ class Platform {
   // Otherwise it has no outcome, and the host's log says how to complete it.
   virtual void write_whole_trace(const wire::Launch& launch,
                                  std::function<void(std::optional<wire::Outcome>)> done) = 0;
-  // Copies what the stores have saved so far. Any later trace of the launch takes that file's
-  // place.
+  // Copies what the stores have saved and the hosts have kept so far. Any later trace of the launch
+  // takes that file's place.
   virtual void write_interim_trace(const wire::Launch& /*launch*/,
                                    const std::function<void()>& done) {
     done();

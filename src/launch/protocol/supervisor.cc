@@ -96,8 +96,8 @@ void Supervisor::on_tick(const Circumstances& circumstances) {
 bool Supervisor::is_calm() const {
   return !assignment().ending() && !assignment().ended() && !assignment().abandoned() &&
          !is_outline(assignment()) && !circumstances_.terminated_at &&
-         !circumstances_.may_be_killed && missed_.empty() && !replacement_place() &&
-         (self_.coordinates() || hears_running()) &&
+         interim_at_ == net::kNoDeadline && !circumstances_.may_be_killed && missed_.empty() &&
+         !replacement_place() && (self_.coordinates() || hears_running()) &&
          (watches() ? prober_ && prober_->finds_all_well() : !unanswered_since_);
 }
 
@@ -280,7 +280,9 @@ void Supervisor::advance() {
   notice_giving_back();
   notice_further_rows();
   if (should_keep_rows()) keep_rows();
+  copy_rows();
   if (should_write()) write_trace();
+  if (io_.now() >= interim_at_ && trace_ == Work::kNotBegun && !closed_at_) write_interim_trace();
   if (is_stranded() && io_.now() >= next_whole_trace_at_) write_whole_trace();
   finish();
 }
@@ -354,7 +356,7 @@ void Supervisor::watch() {
     watching_since_ = coordinator_heard_at_ = running_at_ = io_.now();
   }
   reports_.note(self_.address, own_report(), io_.now());
-  prober_->set_flushing(circumstances_.may_be_killed || interim_at_);
+  prober_->set_flushing(circumstances_.may_be_killed || is_deserted_);
   prober_->probe(root_should_end());
   prober_->heard_from(self_.address);
   if (closed_at_ || assignment().ended() || assignment().abandoned()) return;

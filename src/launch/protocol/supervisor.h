@@ -56,9 +56,8 @@ class Supervisor {
   void take_as_published() { published_ = cluster_of(launch_); }
   // The application is over.
   void end(bool is_hurried);
-  // For a job that may be about to be killed, or may go on. It can only while all is being saved.
-  bool can_write_interim_trace() const;
-  void write_interim_trace();
+  // For a job that may be about to be killed, or may go on.
+  void plan_interim_trace();
 
   const wire::Launch& launch() const { return launch_; }
   const wire::Assignment& assignment() const { return launch_.assignment(); }
@@ -127,6 +126,8 @@ class Supervisor {
   void keep_rows();
   bool should_write() const;
   void write_trace();
+  void copy_rows();
+  void write_interim_trace();
   bool is_stranded() const;
   void write_whole_trace();
   void finish();
@@ -164,9 +165,10 @@ class Supervisor {
   std::optional<net::Time> ending_at_;
   std::optional<net::Time> given_back_at_;  // It has had SIGTERM, and its processes have ended.
   bool has_had_sigterm_ = false;
-  std::optional<net::Time>
-      interim_at_;                      // When one is due, since the job may be about to be killed.
-  std::optional<net::Time> closed_at_;  // When it learnt that the run is ended or abandoned.
+  bool is_deserted_ = false;
+  net::Time interim_at_ = net::kNoDeadline;  // When an interim trace is due.
+  int64_t copied_rows_ns_ = 0;               // The latest such wish that it has met.
+  std::optional<net::Time> closed_at_;       // When it learnt that the run is ended or abandoned.
   bool knows_all_rings_ = false;  // Its host has looked since the outcome, and has no stray ones.
   Work rows_ = Work::kNotBegun;
   bool has_run_since_keeping_ = false;  // Any of its processes.

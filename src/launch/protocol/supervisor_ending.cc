@@ -59,14 +59,11 @@ void Supervisor::notice_ending() {
 void Supervisor::notice_desertion() {
   const net::Time now = io_.now();
   const std::optional<uint32_t> store = store_place();
-  if (!store || now - coordinator_heard_at_ < in_touch_for(beat()) ||
-      reports_.any(wire::UNWARNED) || reports_.any(wire::RUNNING) || reports_.any(wire::ENDED)) {
-    return interim_at_.reset();
-  }
-  if (!interim_at_) interim_at_ = now + kHostBeat + *store * kBetweenWriters;
-  if (now < *interim_at_ || trace_ != Work::kNotBegun) return;
-  interim_at_ = net::kNoDeadline;
-  write_interim_trace();
+  const bool is_deserted = store && now - coordinator_heard_at_ >= in_touch_for(beat()) &&
+                           !reports_.any(wire::UNWARNED) && !reports_.any(wire::RUNNING) &&
+                           !reports_.any(wire::ENDED);
+  if (std::exchange(is_deserted_, is_deserted) == is_deserted) return;
+  interim_at_ = is_deserted ? now + kHostBeat + *store * kBetweenWriters : net::kNoDeadline;
 }
 
 void Supervisor::end(bool is_hurried) {
@@ -177,14 +174,27 @@ void Supervisor::write_trace() {
   });
 }
 
-bool Supervisor::can_write_interim_trace() const {
+// If the stores lack steps, the hosts first copy those to disk.
+void Supervisor::plan_interim_trace() {
   const tree::wire::Status* root = prober_ ? prober_->root() : nullptr;
-  return trace_ == Work::kNotBegun && root && root->has_header() &&
-         root->progress().silent() == 0 && root->saving_ms() * 1ms < kUnanswered;
+  const bool all_is_saved = root && root->has_header() && root->progress().silent() == 0 &&
+                            root->saving_ms() * 1ms < kUnanswered;
+  interim_at_ = io_.now() + (all_is_saved ? 0s : kMissed);
+  if (!all_is_saved)
+    announce([&](wire::Assignment& news) { news.set_copy_rows_ns(io_.now().count()); });
+}
+
+// That does not count as keeping them, since the processes go on.
+void Supervisor::copy_rows() {
+  if (!circumstances_.ring_set || rows_are_safe(assignment()) ||
+      std::exchange(copied_rows_ns_, assignment().copy_rows_ns()) == assignment().copy_rows_ns())
+    return;
+  platform_.keep_rows(launch_, *circumstances_.ring_set, [] {});
 }
 
 // The last one waits for it, lest this take its place.
 void Supervisor::write_interim_trace() {
+  interim_at_ = net::kNoDeadline;
   trace_ = Work::kBegun;
   platform_.write_interim_trace(launch_, [this] { trace_ = Work::kNotBegun; });
 }
