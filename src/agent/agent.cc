@@ -24,6 +24,7 @@ void Agent::on_message(const net::Address& from, net::Service service, std::stri
   if (!message || plan_.is_of_another_job(message->plan())) return;
   if (from == cluster_.supervisor) return follow_plan(plan_.learn(message->plan()));
   contacts_.hear_aggregator(*message, streams_);
+  if (message->has_ledger()) roll_.hear(message->ledger());
   const bool doubted = doubts_clock();
   plan_.clock().hear(message->run_clock_ns(), io_.now());
   follow_plan(plan_.learn(message->plan()));
@@ -78,7 +79,15 @@ void Agent::on_stop_request() {
 }
 
 bool Agent::done() const {
-  return plan_.ended() || (leaving_.is_done(sealing_.has_handed_over()) && !sealing_.awaits_disk());
+  return has_nothing_to_keep() || (plan_.ended() && sealing_.has_handed_over()) ||
+         (leaving_.is_done(sealing_.has_handed_over()) && !sealing_.awaits_disk());
+}
+
+void Agent::hear_of_end_without_rows() {
+  wire::Plan fact;
+  fact.set_ended(true);
+  fact.set_keeps_rows(true);
+  follow_plan(plan_.learn(fact));
 }
 
 bool Agent::has_running_ranks() const {
@@ -104,6 +113,8 @@ void Agent::recut() {
 }
 
 void Agent::follow_plan(Plan::Change change) {
+  sealing_.keep_given_up_rows(newcomers_, streams_);
+  if (plan_.ended() && !leaving_.has_begun()) leaving_.begin();
   if (change.addresses) plan_.relocate(cluster_);
   if (change.owners && plan_.schedule() != schedule_) recut();
   if (change.owners) adopt_rings();

@@ -18,6 +18,7 @@
 #include "tree/own_time.h"
 #include "tree/timing.h"
 #include "tree/wire/plan.h"
+#include "tree/wire/roll_memory.h"
 
 namespace laggard::tree {
 
@@ -42,13 +43,16 @@ class Agent : public net::Node {
   void set_host_of(uint32_t rank, std::string host) { other_hosts_[rank] = std::move(host); }
 
   // Once it is done: whether its host must stay, because only the rings have some rows.
-  bool leaves_rows_at_risk() const { return !plan_.ended() && sealing_.has_rows_at_risk(); }
+  bool leaves_rows_at_risk() const { return !has_nothing_to_keep() && sealing_.has_rows_at_risk(); }
+  // The stores say that the run has ended without the last rows of some hosts.
+  void hear_of_end_without_rows();
 
   // How long no aggregator has answered, outside a rest.
   net::Time unanswered_for() const { return contacts_.unanswered_for(); }
 
  private:
   bool has_running_ranks() const;
+  bool has_nothing_to_keep() const { return plan_.ended() && !plan_.wire().keeps_rows(); }
   bool has_other_hosts() const { return rings_ < plan_.wire().ranks(); }
   int64_t run_clock_ns() const { return plan_.clock().ns_at(io_.now()); }
   net::Time clock_ahead() const { return net::Time(run_clock_ns()) - io_.now(); }
@@ -81,6 +85,7 @@ class Agent : public net::Node {
   std::map<uint32_t, std::string> other_hosts_;  // By rank.
   const std::unique_ptr<RingFinder> finder_;
   Plan plan_;
+  RollMemory roll_;
   OwnTime own_time_;
   Schedule schedule_;              // The plan's, once the rings follow it.
   std::vector<Source> newcomers_;  // Found before the tiles and the run's clock were known.

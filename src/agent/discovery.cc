@@ -31,6 +31,7 @@ void Agent::find_rings() {
         hear_clock_of(source.ring->status(), /*if_ended=*/true, io_.now(), plan_.clock());
     }
   }
+  sealing_.keep_given_up_rows(newcomers_, streams_);
   adopt_rings();
   // The tree may be slow to form, and the scheduler's counts do not say when a loss was.
   for (Source& source : newcomers_) source.watch.look(source.ring->status(), true, io_.now());

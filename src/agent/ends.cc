@@ -31,6 +31,17 @@ void describe_end(const RingStatus& status, const Schedule& schedule, uint64_t r
   if (schedule != Schedule{}) forget_count(pace);
 }
 
+uint64_t freed_until(const RingStatus& status, const Schedule& schedule, uint64_t released) {
+  const int64_t freed_ns = status.pace.unreleased_ns;
+  const Mark settled = schedule.mark_of(released);
+  if (schedule.by_clock()) {
+    return freed_ns > std::max(settled.ns, status.pace.opened_ns)
+               ? schedule.steps_at({0, freed_ns - 1}) + 1
+               : 0;
+  }
+  return status.freed_steps > settled.own_steps ? schedule.steps_at({status.freed_steps, 0}) : 0;
+}
+
 // That the steps after its last are settled proves nothing: they may have been given up unheard.
 bool is_done_with(Ring& ring, const wire::Credit& credit, int batch, const Plan& plan) {
   const uint64_t released = plan.released();

@@ -17,4 +17,8 @@ void describe_end(const RingStatus& status, const Schedule& schedule, uint64_t r
 // it is of another launch. The steps below `released` are settled.
 bool is_done_with(Ring& ring, const wire::Credit& credit, int batch, const Plan& plan);
 
+// If the ring has freed steps that are not settled, because the stores have lost them: their end.
+// Otherwise zero.
+uint64_t freed_until(const RingStatus& status, const Schedule& schedule, uint64_t released);
+
 }  // namespace laggard::tree

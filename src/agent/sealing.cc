@@ -49,6 +49,15 @@ bool may_yet_be_placed(const RingStatus& status) {
 
 bool runs(const Source* source) { return source->ring->status().state == ProcessState::kRunning; }
 
+std::vector<Source*> all_sources(std::span<Source> newcomers, Streams& streams) {
+  std::vector<Source*> sources;
+  for (auto& [tile, stream] : streams) {
+    for (Source& source : stream.sources) sources.push_back(&source);
+  }
+  for (Source& source : newcomers) sources.push_back(&source);
+  return sources;
+}
+
 }  // namespace
 
 Sealing::Sealing(net::Io& io, const net::Cluster& cluster, const Plan& plan,
@@ -73,11 +82,7 @@ void Sealing::tend(std::span<Source> newcomers, Streams& streams, const Leaving&
     return all_ended_at_.reset();
   }
 
-  std::vector<Source*> sources;
-  for (auto& [tile, stream] : streams) {
-    for (Source& source : stream.sources) sources.push_back(&source);
-  }
-  for (Source& source : newcomers) sources.push_back(&source);
+  std::vector<Source*> sources = all_sources(newcomers, streams);
   // On a slow link, the copies of a segment would crowd out the rows that are still on their way.
   for (const auto& [tile, stream] : streams) {
     if (all_ended_at_ && stream.leaf && stream.waiting_since)
@@ -92,8 +97,9 @@ void Sealing::tend(std::span<Source> newcomers, Streams& streams, const Leaving&
   std::set<uint32_t> unsettled;
   for (const Source* source : sources) unsettled.insert(source->ring->status().rank);
   std::erase_if(parcels_, [&](const Parcel& parcel) {
-    return std::ranges::none_of(parcel.ranks,
-                                [&](uint32_t rank) { return unsettled.contains(rank); });
+    return !plan_.wire().keeps_rows() && std::ranges::none_of(parcel.ranks, [&](uint32_t rank) {
+      return unsettled.contains(rank);
+    });
   });
 
   // A process that waits for room is no real one, and its host is not taken away unasked.
@@ -123,6 +129,16 @@ void Sealing::tend(std::span<Source> newcomers, Streams& streams, const Leaving&
     if ((is_last_chance || is_refused) && parcel.disk_due_at && io_.now() >= *parcel.disk_due_at)
       write_to_disk(parcel);
   }
+}
+
+void Sealing::keep_given_up_rows(std::span<Source> newcomers, Streams& streams) {
+  if (!plan_.wire().keeps_rows()) return;
+  std::vector<Source*> sources = all_sources(newcomers, streams);
+  std::erase_if(sources, [](const Source* source) {
+    return source->is_done || source->is_sealed || runs(source);
+  });
+  seal(sources);
+  for (Source* source : sources) source->is_sealed = true;
 }
 
 // Their rings may go with the host, and no other agent may come. A supervisor keeps them itself.

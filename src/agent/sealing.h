@@ -35,6 +35,8 @@ class Sealing {
           KeepOnDisk keep_on_disk);
 
   void tend(std::span<Source> newcomers, Streams& streams, const Leaving& leaving);
+  // Call it before any ring is released. It does nothing unless the plan `keeps_rows`.
+  void keep_given_up_rows(std::span<Source> newcomers, Streams& streams);
   void on_message(const net::Address& from, net::Service service, std::string_view bytes);
   net::Time idle_until() const;
   // As of the last tend(): whether every ended process is settled, or sealed on two stores.

@@ -104,6 +104,8 @@ void Agent::poll(uint32_t tile, Stream& stream) {
       (source++)->next_step += batch.steps();
   }
   message.mutable_rows()->set_is_spare(stream.is_spare);
+  message.mutable_rows()->set_roll_step(roll_.step());
+  if (!stream.in_step && roll_.step() > 0) *message.mutable_ledger() = roll_.ledger();
   *message.mutable_rows()->mutable_own_time() =
       own_time_.read(io_.processor_time(), plan_.released(), time_of_other_roles());
   post(io_, cluster_.aggregators[leaf], cluster_.run, plan_, std::move(message));
@@ -201,6 +203,7 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
     describe_life(status, in_full, batch);
     batch.set_recorded(status.steps);
     batch.set_dropped_until(status.dropped_until);
+    batch.set_freed_until(freed_until(status, schedule_, plan_.released()));
     batch.set_unreadable(static_cast<uint32_t>(status.unreadable));
     source.watch.describe(status, plan_.released(), stream.in_step, in_full, now, batch);
     if (batch.has_observation()) add_calls(source.ring->calls(), *batch.mutable_observation());

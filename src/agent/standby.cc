@@ -26,6 +26,7 @@ wire::Rows standby_rows(Stream& stream, const Schedule& ticks, wire::Rows rows,
     if (!runs) batch.mutable_ending()->clear_tail_ns();
     const uint64_t first = std::clamp(source->next_standby_tick, ticks.first_step, end);
     batch.clear_dropped_until();
+    batch.clear_freed_until();
     if (batch.has_observation()) batch.mutable_observation()->clear_intervals();
     batch.set_recorded(end);
     batch.set_first_step(first);

@@ -17,6 +17,7 @@
 #include "salvage/in_child.h"
 #include "salvage/seal_host.h"
 #include "store/client.h"
+#include "store/remains.h"
 
 namespace laggard::cli {
 namespace {
@@ -64,13 +65,21 @@ class EndAwareAgent final : public tree::Agent {
         cluster_(cluster) {}
 
   void on_tick() override {
+    if (*answer_ == Answer::kEndedWithoutRows) hear_of_end_without_rows();
     Agent::on_tick();
     if (unanswered_for() < kFirstQuestion) next_question_ = kFirstQuestion;
     if (unanswered_for() < next_question_) return;
     next_question_ =
         unanswered_for() + std::min<net::Time>(unanswered_for(), std::chrono::minutes(5));
-    const auto ask = [cluster = cluster_, ended = ended_] {
-      if (store::look_up_run(cluster, cluster.run).ended) *ended = true;
+    const auto ask = [cluster = cluster_, answer = answer_] {
+      const store::RunListing run = store::look_up_run(cluster, cluster.run);
+      if (!run.ended) return;
+      const auto has_lack = [&] {
+        const auto last = store::open_live_log(cluster, cluster.run)->heads(run.records - 1);
+        return store::wants_later_rows(store::manifest_of(last.at(0), cluster.run).end());
+      };
+      *answer =
+          cluster.supervisor.empty() && has_lack() ? Answer::kEndedWithoutRows : Answer::kEnded;
     };
     net::offload_fallible(io_, ask, [](const std::string& failure) {
       if (!failure.empty()) spdlog::warn("cannot ask the stores: {}", failure);
@@ -92,16 +101,17 @@ class EndAwareAgent final : public tree::Agent {
     return total;
   }
 
-  bool done() const override { return *ended_ || Agent::done(); }
-  bool has_failed() const { return !*ended_ && leaves_rows_at_risk(); }
+  bool done() const override { return *answer_ == Answer::kEnded || Agent::done(); }
+  bool has_failed() const { return *answer_ != Answer::kEnded && leaves_rows_at_risk(); }
 
  private:
+  enum class Answer { kOpen, kEnded, kEndedWithoutRows };
   static constexpr net::Time kFirstQuestion = std::chrono::seconds(8);
 
   net::Io& io_;
   const net::Cluster& cluster_;
   net::Time next_question_ = kFirstQuestion;
-  const std::shared_ptr<std::atomic<bool>> ended_ = std::make_shared<std::atomic<bool>>(false);
+  const std::shared_ptr<std::atomic<Answer>> answer_ = std::make_shared<std::atomic<Answer>>();
 };
 
 int run_agent(const Flags& flags) {
@@ -118,7 +128,7 @@ int run_agent(const Flags& flags) {
     agent.set_host_of(std::stoul(rank), host);
   }
   loop.serve(agent);
-  if (agent.has_run_ended()) forsake_rings(flags.rings);
+  if (agent.has_run_ended() && !agent.has_failed()) forsake_rings(flags.rings);
   if (agent.has_failed()) {
     fmt::print(
         stderr,

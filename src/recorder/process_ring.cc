@@ -72,6 +72,7 @@ class ProcessRing final : public Ring {
     status.steps = rows_.steps(process_state_, known());
     status.capacity_rows = capacity_rows();
     status.dropped_until = dropped_until(status.capacity_rows);
+    status.freed_steps = freed_steps_;
     status.patient = shape_.patient != 0;
     status.regions = names_.packed_regions();
     status.opened_unix_ns = shape_.opened_unix_ns;
@@ -477,6 +478,7 @@ class ProcessRing final : public Ring {
   std::optional<int64_t> told_ahead_ns_;  // In its place without ticks, only to date the opening.
   int64_t drift_ns_ = 0;
   uint64_t released_ = 0;
+  const uint64_t freed_steps_ = ring_->released;
   // Ticks after a gap pass over some time, which a new root wants until one of them is saved.
   std::optional<uint64_t> may_return_to_;
   bool owes_room_ = false;  // Pieces before that may not all be freed.

@@ -58,6 +58,7 @@ struct RingStatus {
   int64_t lived_ns = 0;  // From its opening until it was last known for certain to be alive.
 
   uint64_t dropped_until = 0;  // If not zero, all rows from released() up to here were dropped.
+  uint64_t freed_steps = 0;    // So many of its own were released, by this agent or an earlier one.
   uint64_t ready_steps = UINT64_MAX;  // Rows from here on will soon have better names.
   Lack unreadable = Lack::kNone;      // If the whole ring is, which also counts as having died.
   int64_t pid = 0;                // Zero for a handle, or if the number would mean another here.

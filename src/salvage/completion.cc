@@ -64,37 +64,6 @@ void add_from_stores(const net::Cluster& cluster, net::Time patience, bool needs
   }
 }
 
-// Takes records up to the first that gives up on any row. After the end that `close` then makes, a
-// file can still have the rows that come later.
-class WholeStepsOnly final : public store::LogWriter {
- public:
-  explicit WholeStepsOnly(store::LogWriter& log) : log_(log) {}
-
-  void take(const KeptRows& rows, bool is_vouched_for) try {
-    salvage_and_mark(rows, is_vouched_for, *this);
-  } catch (const Enough&) {
-    return;
-  }
-
-  uint64_t epoch() const override { return log_.epoch(); }
-  const std::optional<format::RecordHead>& first_saved() const override {
-    return log_.first_saved();
-  }
-  const std::optional<format::RecordHead>& last_saved() const override { return log_.last_saved(); }
-  bool appending() const override { return log_.appending(); }
-  void append(std::string_view bytes, std::string body, bool last) override {
-    const format::Block block = store::manifest_of({{}, std::string(bytes)}, "").block();
-    if (last || std::ranges::count(block.gaps(), format::Gap::MISSING, &format::Gap::cause) > 0)
-      throw Enough();
-    log_.append(bytes, std::move(body), false);
-  }
-
- private:
-  struct Enough : std::exception {};
-
-  store::LogWriter& log_;
-};
-
 // Without a record, only the job's own cluster file can say whose rows are meant.
 JobMarks marks_of(const store::LogWriter& log, const std::string& run,
                   const net::Cluster& cluster) {
@@ -103,8 +72,17 @@ JobMarks marks_of(const store::LogWriter& log, const std::string& run,
           .aggregators = cluster.aggregators.empty() ? 0 : net::digest_of(cluster.aggregators)};
 }
 
-// Ends a run with no other rows than its stores' segments. Those count only if they cover all
-// ranks.
+// As store::GivesWay. The gaps that `close` marks free no row, so any rows may try to do better.
+bool gives_way_to(KeptRows& rows, const net::Cluster& cluster, store::LogWriter& log,
+                  const format::Manifest& next, bool leads_to_close) {
+  if (!gives_up_rows(next)) return false;
+  rows.keep_to(marks_of(log, rows.run(), cluster));
+  return can_fill_gap(rows, log, next) ||
+         (leads_to_close && rows.rings() > 0 && !rings_know_more(rows, log));
+}
+
+// Ends a run with no other rows than its stores' segments. If those lack a rank, their steps are a
+// gap that names it.
 class Closer {
  public:
   // `gather` adds the segments. An end that `is_final` is refused while any of them is unread.
@@ -140,15 +118,29 @@ class Closer {
                   run_, rows().rings(), rows().ranks());
     }
     const auto is_settled = [](const auto& entry) { return entry.second.is_settled; };
-    if (!covers_all) return !flaw_.empty() || !std::ranges::all_of(rows().processes(), is_settled);
-    if (flaw_.empty()) flaw_ = rows().doubt();
+    if (!covers_all && std::ranges::all_of(rows().processes(), is_settled)) return !flaw_.empty();
+    if (covers_all && flaw_.empty()) flaw_ = rows().doubt();
+    const Reach reach = !covers_all                      ? Reach::kGaps
+                        : is_final_ && may_go_on(rows()) ? Reach::kWholeSteps
+                                                         : Reach::kEnd;
     try {
-      is_final_&& may_go_on(rows()) ? WholeStepsOnly(log).take(rows(), is_vouched_for)
-                                    : salvage_and_mark(rows(), is_vouched_for, log);
+      salvage_and_mark(rows(), is_vouched_for, log, reach);
     } catch (const Stuck& stuck) {  // The end that follows says that it may lack rows.
       flaw_ = stuck.what();
     }
     return true;
+  }
+
+  store::Closed write_file(store::Remains& remains, const fs::path& out) {
+    const auto go_on = [&](store::LogWriter& log, bool is_vouched_for) {
+      if (!log.last_saved() && !remains.damage().empty()) throw Error("{}", remains.damage());
+      return this->go_on(log, is_vouched_for);
+    };
+    const auto gives_way = [&](store::LogWriter& log, const format::Manifest& next,
+                               bool leads_to_close) {
+      return gives_up_rows(next) && gives_way_to(rows(), cluster_, log, next, leads_to_close);
+    };
+    return with_flaw(store::write_trace_file(remains, out, go_on, gives_way));
   }
 
   store::Closed with_flaw(store::Closed closed) const {
@@ -242,7 +234,7 @@ class Completer {
       if (!result_.hindrance.empty()) return false;
       if (has_given_rows_ && may_go_on(rows_)) {
         store::TakenLog log(*job_.cluster, job_.run);
-        WholeStepsOnly(log).take(rows_, /*is_vouched_for=*/true);
+        salvage_and_mark(rows_, /*is_vouched_for=*/true, log, Reach::kWholeSteps);
         result_.hindrance =
             "some ranks still ran when their rows were kept; their whole steps are saved, and "
             "`close` without --rows ends the run";
@@ -253,7 +245,7 @@ class Completer {
         result_.end = store::close_run(
                           *job_.cluster, job_.run,
                           [&](auto& log, bool is_vouched_for) {
-                            WholeStepsOnly(log).take(rows_, is_vouched_for);
+                            salvage_and_mark(rows_, is_vouched_for, log, Reach::kWholeSteps);
                             return true;
                           },
                           [] { return true; })
@@ -322,9 +314,9 @@ class Completer {
       return true;
     };
     const bool may_have_rows = rows_.rings() > 0 || !rows_.unread().empty();
-    const store::Closed closed =
-        store::write_trace_file(*remains_, job_.out, may_have_rows ? go_on : store::GoOn(),
-                                std::bind_front(can_fill_gap, std::cref(rows_)));
+    const store::Closed closed = store::write_trace_file(
+        *remains_, job_.out, may_have_rows ? go_on : store::GoOn(),
+        std::bind_front(gives_way_to, std::ref(rows_), job_.cluster.value_or(net::Cluster())));
     if (!closed.had_ended && result_.on_stores == OnStores::kHadEnded)
       result_.on_stores = OnStores::kClosed;
     if (closed.had_ended && rows_.rings() > 0) result_.on_stores = OnStores::kHadEnded;
@@ -355,9 +347,9 @@ store::Closed close_on_stores(const net::Cluster& cluster, const std::string& ru
       closer.with_flaw(store::close_run(cluster, run, std::bind_front(&Closer::go_on, &closer),
                                         [&] { return closer.may_have_segments(); }));
   if (out.empty()) return closed;
-  // An earlier `close` may have gone without the segments. A file can still have them.
+  // A root or an earlier `close` may have gone without the segments. A file can still have them.
   Closer again(run, std::bind_front(gather, false), /*is_final=*/false);
-  if (!closed.had_ended || closed.end.how() != format::End::CLOSED || !again.has_segments()) {
+  if (!closed.had_ended || !store::wants_later_rows(closed.end) || !again.has_segments()) {
     store::save_trace_file(cluster, run, out);
     return closed;
   }
@@ -365,9 +357,9 @@ store::Closed close_on_stores(const net::Cluster& cluster, const std::string& ru
   remains.look_in_folders(run, "");
   if (const std::string silence = remains.look_on_stores(cluster); !silence.empty())
     throw Error("{}", silence);
-  closed = store::write_trace_file(remains, out, std::bind_front(&Closer::go_on, &again));
+  closed = again.write_file(remains, out);
   closed.had_ended = true;
-  return again.with_flaw(closed);
+  return closed;
 }
 
 store::Closed close_from_folders(const std::vector<fs::path>& folders, std::string run,
@@ -379,11 +371,7 @@ store::Closed close_from_folders(const std::vector<fs::path>& folders, std::stri
   Closer closer(run, std::bind_front(add_from_folders, folders), /*is_final=*/false);
   if (remains.furthest().records() == 0 && !closer.may_have_segments())
     throw Error("these folders hold nothing saved of run {}", run);
-  const auto go_on = [&](store::LogWriter& log, bool is_vouched_for) {
-    if (!log.last_saved() && !remains.damage().empty()) throw Error("{}", remains.damage());
-    return closer.go_on(log, is_vouched_for);
-  };
-  return closer.with_flaw(store::write_trace_file(remains, out, go_on));
+  return closer.write_file(remains, out);
 }
 
 }  // namespace laggard::salvage

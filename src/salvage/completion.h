@@ -50,9 +50,9 @@ struct Completed {
 // saves one there only with the rows of all ranks, after all that those stores hold.
 Completed complete_run(const Completion& completion, KeptRows rows);
 
-// These two end a run after what its stores hold. That includes their segments, if those cover
-// every rank that had not ended. The first is as store::close_run(), but refuses while a segment
-// that it may need cannot be read. It also writes the trace to `out`, unless that is empty.
+// These two end a run after what its stores hold. That includes their segments, which make a gap if
+// they lack a rank that had not ended. The first is as store::close_run(), but refuses while a
+// segment that it may need cannot be read. It also writes the trace to `out`, unless that is empty.
 store::Closed close_on_stores(const net::Cluster& cluster, const std::string& run,
                               const std::filesystem::path& out = {});
 // Writes a new trace file from one to three data folders, which are not changed. `run` may be empty

@@ -104,6 +104,7 @@ bool KeepingAggregator::is_of_this_run(const segment::stored::Origin& origin) co
 // One that is of no use is kept unopened, so that it is not fetched again and again.
 void KeepingAggregator::keep(const std::string& name, std::string bytes) {
   Kept& kept = kept_[name] = {std::make_shared<const std::string>(std::move(bytes))};
+  note_age(name, 0s);
   serve_at_ = net::kAtOnce;
   try {
     kept.segment = segment::Segment::of_bytes(kept.bytes);
@@ -115,6 +116,11 @@ void KeepingAggregator::keep(const std::string& name, std::string bytes) {
   }
 }
 
+void KeepingAggregator::note_age(const std::string& name, net::Time age) {
+  net::Time& since = held_since_.try_emplace(name, io_.now()).first->second;
+  since = std::min(since, io_.now() - age);
+}
+
 // A store that was out, has lost its disk or has been replaced gets its copy from here.
 void KeepingAggregator::take_listing(const net::Address& from, const SegmentMessage& listing) {
   const bool is_current = store::learn_roster(listing, directory_);
@@ -123,6 +129,8 @@ void KeepingAggregator::take_listing(const net::Address& from, const SegmentMess
     const auto parts = store::SegmentName::parse(name);
     if (parts && !kept_.contains(name) && owns_any(*parts)) wanted_[name].push_back(from);
   }
+  for (int place = 0; place < std::min(listing.names_size(), listing.held_ms_size()); ++place)
+    note_age(listing.names(place), std::min<uint64_t>(listing.held_ms(place), UINT32_MAX) * 1ms);
   fetch_more();
   if (!is_current) return;
   size_t under_way = io_.sending_at(from) > io_.now() - kAskingPause ? kMostUnderWay : 0;
@@ -176,6 +184,7 @@ void KeepingAggregator::look_for_segments() {
   const std::vector<RankRange> silent_tiles = nodes().tiles_with_silent_ranks();
   if (find_on_disk_ && !silent_tiles.empty()) {
     for (FoundSegment& found : find_on_disk_(silent_tiles)) {
+      note_age(found.name, found.age);
       if (!kept_.contains(found.name)) keep(found.name, std::move(found.bytes));
     }
   }
@@ -204,9 +213,18 @@ void KeepingAggregator::ask_for_footing(const segment::Segment& segment) {
   if (footing) want_footing(*footing);
 }
 
+// Only lengths of time enter into this, so no host's calendar can mislead it.
+bool KeepingAggregator::was_sealed_before_launch(const std::string& name) const {
+  const net::Time now = io_.now();
+  if (!plan().clock().is_started(now)) return false;
+  return plan().clock().ns_at(now) - (now - held_since_.at(name) + tree::kLate) / 1ns <
+         launched_ns();
+}
+
 // Its agent never heard a plan, so it may be of an attempt whose aggregators did not start. Once a
 // step is saved, the leaves know the run's own rings.
-bool KeepingAggregator::may_be_of_earlier_attempt(const segment::stored::Head& head) {
+bool KeepingAggregator::may_be_of_earlier_attempt(const std::string& name,
+                                                  const segment::stored::Head& head) {
   if (!head.origin().identity().empty() || plan().wire().has_opening()) return false;
   bool is_earlier = false;
   for (const segment::stored::Process& sealed : head.processes()) {
@@ -218,7 +236,7 @@ bool KeepingAggregator::may_be_of_earlier_attempt(const segment::stored::Head& h
     }
     is_earlier |= opened_ns <= earlier_attempt_until_ns_;
   }
-  if (is_earlier) return true;
+  if (is_earlier || was_sealed_before_launch(name)) return true;
   if (began_with_any(head, nodes(), plan().tiling(), 10s)) return false;
   if (io_.now() - tiles_moved_at_ < kTimeForOwnRanks) return true;
   return !JobMarks{.aggregators = net::digest_of(cluster().aggregators)}.may_own(head.origin()) &&
@@ -238,7 +256,7 @@ bool KeepingAggregator::is_needed(segment::SegmentRing& running, const Kept& kep
 // time to be heard.
 bool KeepingAggregator::open_rings(const std::string& name, Kept& kept) {
   if (!kept.segment) return false;
-  const bool is_doubted = may_be_of_earlier_attempt(kept.segment->head());
+  const bool is_doubted = may_be_of_earlier_attempt(name, kept.segment->head());
   const auto& processes = kept.segment->head().processes();
   const tree::RunClock& clock = plan().clock();
   const auto is_its_tile = [parts = store::SegmentName::parse(name).value()](RankRange tile) {
@@ -296,7 +314,7 @@ bool KeepingAggregator::serve(const std::string& name, Kept& kept) {
     if (add_rows(rings, plan(), credit, rows)) nodes().take_rows(std::move(rows));
   }
   if (!tiles.empty()) kept.served_at = io_.now();
-  if (done == kept.rings.size()) {
+  if (done == kept.rings.size() && !plan().wire().keeps_rows()) {
     spdlog::info("segment {} is settled", name);
     tell_stores(store::segment_message(SegmentMessage::DROP, cluster().run, name));
     return false;

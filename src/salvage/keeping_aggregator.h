@@ -47,12 +47,14 @@ class KeepingAggregator final : public tree::Aggregator {
   void take(const net::Address& from, store::SegmentMessage message);
   void keep(const std::string& name, std::string bytes);
   bool is_of_this_run(const segment::stored::Origin& origin) const;
+  void note_age(const std::string& name, net::Time age);
   void take_listing(const net::Address& from, const store::SegmentMessage& listing);
   void fetch_more();
   void tend();
   void look_for_segments();
   void ask_for_footing(const segment::Segment& segment);
-  bool may_be_of_earlier_attempt(const segment::stored::Head& head);
+  bool was_sealed_before_launch(const std::string& name) const;
+  bool may_be_of_earlier_attempt(const std::string& name, const segment::stored::Head& head);
   bool is_needed(segment::SegmentRing& running, const Kept& kept);
   bool open_rings(const std::string& name, Kept& kept);
   // Returns whether it is still needed here.
@@ -67,6 +69,7 @@ class KeepingAggregator final : public tree::Aggregator {
   std::map<std::string, Kept> kept_;                         // By name, like the next two.
   std::map<std::string, std::vector<net::Address>> wanted_;  // With the stores that listed it.
   std::set<std::string> fetching_;
+  std::map<std::string, net::Time> held_since_;  // Here, on a store or in a folder.
   Occasion occasion_;
   net::Time tiles_moved_at_{};
   int64_t earlier_attempt_until_ns_ = INT64_MIN;  // See end_of_attempt().

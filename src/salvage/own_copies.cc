@@ -76,6 +76,11 @@ bool JobMarks::may_own(const segment::stored::Origin& origin) const {
          origin.aggregators() == aggregators;
 }
 
+bool JobMarks::surely_owns(const KeptProcess& copy) const {
+  return has_identity(&copy) ? copy.segment->origin().identity() == identity
+                             : opening && opened_ns(&copy) != 0 && !is_stranger(&copy, *this);
+}
+
 int64_t end_of_attempt(const segment::stored::Process& process, int64_t later_unix_ns) {
   return std::max<int64_t>(process.life().incarnation(),
                            std::min(process.end_unix_ns(), later_unix_ns - 1));

@@ -18,12 +18,15 @@ namespace laggard::salvage {
 // The one aggregator of a log that salvage began.
 inline constexpr const char* kSalvagingAggregator = "here";
 
+struct KeptProcess;
+
 // What is known of the job. Any of it may be empty.
 struct JobMarks {
   static JobMarks of(const store::LogWriter& log, const std::string& run);
 
   // For a segment whose agent never learnt the run's identity, that is only likely.
   bool may_own(const segment::stored::Origin& origin) const;
+  bool surely_owns(const KeptProcess& copy) const;
 
   std::string identity{};
   uint32_t aggregators = 0;  // See net::digest_of().

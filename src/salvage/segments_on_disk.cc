@@ -59,6 +59,10 @@ class Search {
       warn_once(fmt::format("{} is damaged, so some steps will be gaps", path.string()));
       if (++looks_at_damage_[segment.name] < kLooksAtDamage) return;
     }
+    std::error_code error;
+    const fs::file_time_type written_at = fs::last_write_time(path, error);
+    if (error) throw Error("{}", error.message());
+    segment.age = fs::file_time_type::clock::now() - written_at;
     found.push_back(std::move(segment));
     ranks_to_give_[path].clear();
   } catch (const Error& error) {

@@ -1,6 +1,7 @@
 // Finds the segments that hosts have left in folders, for a live run that misses those hosts.
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <functional>
 #include <span>
@@ -18,7 +19,8 @@ struct FoundSegment {
 
   std::string name;  // As on the stores.
   std::string bytes;
-  bool is_damaged = false;  // Some of its pieces are.
+  bool is_damaged = false;         // Some of its pieces are.
+  std::chrono::nanoseconds age{};  // Of its file.
 };
 
 bool has_any_rank(const segment::Segment& segment, std::span<const RankRange> ranks);

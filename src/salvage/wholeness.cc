@@ -19,15 +19,14 @@ format::Manifest manifest_or_none(const std::optional<format::RecordHead>& head,
   return head ? store::manifest_of(*head, run) : format::Manifest();
 }
 
-bool gives_up_rows(const format::Manifest& manifest) {
-  return std::ranges::count(manifest.block().gaps(), format::Gap::MISSING, &format::Gap::cause) > 0;
-}
-
 // Writes into each new record what the trace may lack. Only the end changes in size.
 class MarkingLog final : public store::LogWriter {
  public:
-  MarkingLog(const KeptRows& rows, bool is_vouched_for, store::LogWriter& log)
+  struct Enough : std::exception {};
+
+  MarkingLog(const KeptRows& rows, bool is_vouched_for, store::LogWriter& log, Reach reach)
       : log_(log),
+        reach_(reach),
         run_(rows.run()),
         may_lack_windows_(rows.have_freed_anything() &&
                           (!is_vouched_for || rings_know_more(rows, log))),
@@ -46,6 +45,8 @@ class MarkingLog final : public store::LogWriter {
   void append(std::string_view bytes, std::string body, bool last) override {
     format::Manifest manifest;
     LAGGARD_CHECK(manifest.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
+    if (last ? reach_ != Reach::kEnd : reach_ == Reach::kWholeSteps && gives_up_rows(manifest))
+      throw Enough();
     if (manifest.has_block()) mark_gaps(*manifest.mutable_block());
     if (manifest.has_end()) mark_end(manifest, body.size());
     log_.append(manifest.SerializeAsString(), std::move(body), last);
@@ -78,6 +79,7 @@ class MarkingLog final : public store::LogWriter {
   }
 
   store::LogWriter& log_;
+  const Reach reach_;
   const std::string run_;
   const bool may_lack_windows_;
   const bool lacks_ranks_;
@@ -87,6 +89,10 @@ class MarkingLog final : public store::LogWriter {
 };
 
 }  // namespace
+
+bool gives_up_rows(const format::Manifest& manifest) {
+  return std::ranges::count(manifest.block().gaps(), format::Gap::MISSING, &format::Gap::cause) > 0;
+}
 
 bool rings_know_more(const KeptRows& rows, const store::LogWriter& log) {
   const format::Manifest last = manifest_or_none(log.last_saved(), rows.run());
@@ -102,18 +108,20 @@ std::string needed_but_unread(const KeptRows& rows, bool covers_all) {
   return covers_all && std::ranges::all_of(rows.processes(), is_final) ? "" : rows.unread();
 }
 
-void salvage_and_mark(const KeptRows& rows, bool is_vouched_for, store::LogWriter& log) {
-  MarkingLog marking(rows, is_vouched_for, log);
+void salvage_and_mark(const KeptRows& rows, bool is_vouched_for, store::LogWriter& log,
+                      Reach reach) try {
+  MarkingLog marking(rows, is_vouched_for, log, reach);
   salvage(rows, marking);
+} catch (const MarkingLog::Enough&) {
+  return;
 }
 
-// Rows without the run's identity may be another attempt's, and must replace nothing.
+// Rows that may be another attempt's must replace nothing.
 bool can_fill_gap(const KeptRows& rows, store::LogWriter& log, const format::Manifest& next) {
   if (!gives_up_rows(next) || !log.first_saved()) return false;
-  const std::string identity = manifest_or_none(log.first_saved(), rows.run()).header().identity();
+  const JobMarks job = JobMarks::of(log, rows.run());
   const auto is_sure = [&](const auto& entry) {
-    return rows.has_ends_of({entry.first, 1}) &&
-           entry.second.segment->origin().identity() == identity;
+    return rows.has_ends_of({entry.first, 1}) && job.surely_owns(entry.second);
   };
   return std::ranges::all_of(rows.processes(), is_sure) && !rings_know_more(rows, log) &&
          covers_all_lives(rows, log);

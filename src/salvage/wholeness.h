@@ -23,9 +23,20 @@ bool rings_know_more(const KeptRows& rows, const store::LogWriter& log);
 // ended for good. `covers_all` is the result of covers_all_lives().
 std::string needed_but_unread(const KeptRows& rows, bool covers_all);
 
+// How far salvage goes. After an end that `close` makes in its place, a file can still have the
+// rows that come later.
+enum class Reach {
+  kWholeSteps,  // Up to the first record that gives up on any row.
+  kGaps,        // Up to the end.
+  kEnd,
+};
+
 // As salvage(), and writes into the trace what it may lack. `is_vouched_for` if two stores say that
 // nothing was saved after `log`.
-void salvage_and_mark(const KeptRows& rows, bool is_vouched_for, store::LogWriter& log);
+void salvage_and_mark(const KeptRows& rows, bool is_vouched_for, store::LogWriter& log,
+                      Reach reach = Reach::kEnd);
+
+bool gives_up_rows(const format::Manifest& manifest);
 
 // Whether `next` gives up on steps after `log`, though these rows have all that any rank recorded
 // from there on. Salvage can then make that record, and all later ones, anew.

@@ -1,5 +1,8 @@
 #include "store/close.h"
 
+#include <utility>
+#include <vector>
+
 #include "format/budget.h"
 #include "format/new_file.h"
 #include "model/error.h"
@@ -64,20 +67,38 @@ Closed write_trace_file(Remains& remains, const std::filesystem::path& out, cons
   std::optional<bool> had_rows;
   bool is_doubted = false;
   bool has_given_way = false;
-  remains.read([&](Remains::Record& record) {
-    has_given_way = has_given_way ||
-                    (gives_way && record.damage_before.empty() && gives_way(log, record.manifest));
+  const auto take = [&](const Remains::Record& record, bool leads_to_close) {
+    has_given_way = has_given_way || (gives_way && record.damage_before.empty() &&
+                                      gives_way(log, record.manifest, leads_to_close));
     if (has_given_way) return;
     if (go_on && record.manifest.end().how() == format::End::CLOSED) {
-      is_doubted = record.manifest.end().may_lack_windows();
       had_rows = go_on(log, !is_doubted);
       if (*had_rows) return;
     }
-    file.append(
-        record.damage_before);  // It stays as it is, and readers take what they can from it.
+    // Damage stays as it is, and readers take what they can from it.
+    file.append(record.damage_before);
     file.append(record.bytes);
     log.note(record.head);
+  };
+  std::vector<std::pair<Remains::Record, std::string>> held;  // With its bytes.
+  const auto take_held = [&](bool leads_to_close) {
+    for (auto& [record, bytes] : std::exchange(held, {})) {
+      record.bytes = bytes;
+      take(record, leads_to_close);
+    }
+  };
+  remains.read([&](Remains::Record& record) {
+    if (record.manifest.has_block() && record.head.header.body_bytes == 0 &&
+        record.damage_before.empty()) {
+      held.emplace_back(record, record.bytes);
+      return;
+    }
+    const bool is_close = record.manifest.end().how() == format::End::CLOSED;
+    is_doubted = is_close && record.manifest.end().may_lack_windows();
+    take_held(is_close);
+    take(record, /*leads_to_close=*/false);
   });
+  take_held(/*leads_to_close=*/false);
   if (!log.last_saved() && !go_on && !remains.damage().empty()) throw Error("{}", remains.damage());
   const GoOn go_on_once = had_rows ? [&](LogWriter&, bool) { return *had_rows; } : go_on;
   Closed closed = end_log(log, remains.run(), remains.is_vouched_for() && !is_doubted, go_on_once);

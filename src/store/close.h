@@ -24,6 +24,11 @@ struct Closed {
   std::string damage;           // See Remains::damage(). The file has what is left.
 };
 
+// Whether rows that come after this end can still go into a file, which needs the segments too.
+inline bool wants_later_rows(const format::End& end) {
+  return end.how() == format::End::CLOSED || end.may_lack_rows();
+}
+
 // Appends what it can to a log that has no end, perhaps up to one. `is_vouched_for` if two stores
 // say that nothing else was saved. Returns whether there were rows to append, saved or not.
 using GoOn = std::function<bool(LogWriter& log, bool is_vouched_for)>;
@@ -36,8 +41,10 @@ Closed close_run(const net::Cluster& cluster, const std::string& run, const GoOn
 
 // Writes a new trace file with all of `remains`, and an end. With `go_on`, an end that `close` made
 // gives way to any rows that have come after it. So does the first record that `gives_way`, which
-// is told the log before it, and so do all later ones.
-using GivesWay = std::function<bool(LogWriter& log, const format::Manifest& next)>;
+// is told the log before it, and so do all later ones. It `leads_to_close` if no window lies
+// between it and such an end.
+using GivesWay =
+    std::function<bool(LogWriter& log, const format::Manifest& next, bool leads_to_close)>;
 Closed write_trace_file(Remains& remains, const std::filesystem::path& out, const GoOn& go_on = {},
                         const GivesWay& gives_way = {});
 

@@ -6,6 +6,7 @@
 
 #include "format/trace.pb.h"
 #include "model/error.h"
+#include "store/close.h"
 #include "store/run_files.h"
 
 namespace laggard::store {
@@ -23,15 +24,14 @@ std::string draft_path(const std::string& run, const std::string& name) {
   return segment_path(kDraftMark + run, name);
 }
 
-// After an end that `close` made, kept rows may still go into a file, which needs the segments too.
-bool was_ended_by_root(Disk& disk, const std::string& run, const Mark& end) {
+bool has_ended_whole(Disk& disk, const std::string& run, const Mark& end) {
   const std::string record =
       RunFiles(disk, run).read_records(end.bytes() - end.last_bytes(), end.bytes(), 1);
   std::string_view rest = record;
   const std::optional<format::RecordHead> head = take_head(rest);
   format::Manifest manifest;
   return head && manifest.ParseFromString(head->manifest) && manifest.has_end() &&
-         manifest.end().how() != format::End::CLOSED;
+         !wants_later_rows(manifest.end());
 }
 
 }  // namespace
@@ -56,7 +56,8 @@ SegmentShelf::SegmentShelf(Context& context, const Membership& membership, const
       membership_(membership),
       replicas_(replicas),
       room_(std::make_shared<SegmentRoom>(context.disk)),
-      held_(list_segments(context.disk)) {
+      held_(list_segments(context.disk)),
+      started_at_(context.io.now()) {
   if (!held_.empty()) context_.disk.sync(kSegmentsFolder);
   for (const auto& [run, names] : std::map(held_)) {
     if (run.starts_with(kDraftMark)) drop_all(run);
@@ -134,8 +135,16 @@ void SegmentShelf::answer_list(const net::Address& from, const SegmentMessage& q
   listing.set_last_rank(question.last_rank());
   if (const auto run = held_.find(question.run()); run != held_.end()) {
     for (const std::string& name : run->second) {
-      if (SegmentName::parse(name).value().overlaps(question.first_rank(), question.last_rank()))
-        holds(run->first, name) ? listing.add_names(name) : listing.add_damaged_names(name);
+      if (!SegmentName::parse(name).value().overlaps(question.first_rank(), question.last_rank()))
+        continue;
+      if (!holds(run->first, name)) {
+        listing.add_damaged_names(name);
+        continue;
+      }
+      const auto came = came_at_.find(segment_path(run->first, name));
+      const net::Time since = came == came_at_.end() ? started_at_ : came->second;
+      listing.add_names(name);
+      listing.add_held_ms((context_.io.now() - since) / std::chrono::milliseconds(1));
     }
   }
   answer(from, std::move(listing));
@@ -147,7 +156,7 @@ void SegmentShelf::sweep(const std::function<Mark(const std::string& run)>& comm
     const Mark end = committed(run);
     if (!end.ended() || !swept_.insert(run).second) continue;
     const auto is_settled = std::make_shared<bool>(false);
-    context_.read([=, &disk = context_.disk] { *is_settled = was_ended_by_root(disk, run, end); },
+    context_.read([=, &disk = context_.disk] { *is_settled = has_ended_whole(disk, run, end); },
                   [=, this](bool) { *is_settled ? drop_all(run) : void(); });
   }
 }
@@ -211,7 +220,8 @@ void SegmentShelf::put(const std::shared_ptr<Job>& job) {
       spdlog::warn("store {} refuses segments: {}", context_.options.index, failure);
     if (is_synced) {
       damaged_.erase(segment_path(message.run(), message.name()));
-      held_[message.run()].insert(message.name());
+      if (held_[message.run()].insert(message.name()).second)
+        came_at_[segment_path(message.run(), message.name())] = context_.io.now();
       swept_.erase(message.run());
     }
     if (job->done) {
@@ -260,6 +270,7 @@ void SegmentShelf::drop(const std::shared_ptr<Job>& job) {
 
 void SegmentShelf::forget(const SegmentMessage& message) {
   damaged_.erase(segment_path(message.run(), message.name()));
+  came_at_.erase(segment_path(message.run(), message.name()));
   held_[message.run()].erase(message.name());
   if (!held_[message.run()].empty()) return;
   held_.erase(message.run());

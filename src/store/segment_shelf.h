@@ -34,8 +34,8 @@ class SegmentShelf {
   bool holds(const std::string& run, const std::string& name) const;
   // Stores a peer's copy, and tells `done` whether that worked. False if it cannot begin now.
   bool keep(SegmentMessage copy, std::function<void(bool)> done);
-  // Drops the segments of the runs that a root has ended, in case word of that did not come.
-  // `committed` gives a run's commit mark.
+  // Drops the segments of the runs that have ended with all their rows, in case word of that did
+  // not come. `committed` gives a run's commit mark.
   void sweep(const std::function<Mark(const std::string& run)>& committed);
 
  private:
@@ -65,8 +65,10 @@ class SegmentShelf {
   const std::shared_ptr<SegmentRoom> room_;
   std::string problem_;
   std::map<std::string, std::set<std::string>> held_;  // Synced. By run.
-  std::set<std::string> damaged_;                      // The paths of some of those.
-  std::set<std::string> swept_;                        // Ended runs that have been looked at.
+  std::map<std::string, net::Time> came_at_;           // By path, unless it was here at the start.
+  const net::Time started_at_;
+  std::set<std::string> damaged_;  // The paths of some of those.
+  std::set<std::string> swept_;    // Ended runs that have been looked at.
   std::deque<Job> waiting_;
   std::set<std::string> busy_;  // The paths that have a job, waiting or running.
   size_t waiting_bytes_ = 0;

@@ -193,6 +193,10 @@ bool Aggregator::done() const {
 
 void Aggregator::dispatch(const net::Address& from, wire::Message message) {
   learn(message.plan());
+  if (message.has_ledger()) {
+    roll_.hear(message.ledger());
+    if (root_) root_->recall(roll_.ledger());
+  }
   const bool same_owners = plan_.has_tree() && plan_.has_same_owners(message.plan());
   const auto is_top = [&](const wire::Node& node) { return node_of(node) == plan_.tiling().top(); };
   wire::Message reply;
@@ -240,13 +244,15 @@ void Aggregator::dispatch(const net::Address& from, wire::Message message) {
 void Aggregator::take_rows(const net::Address& from, wire::Rows rows,
                            const wire::Plan& agents_plan) {
   listeners_[from] = io_.now();
-  const bool needs_credit = !rows.needs_no_credit() || misses_root();
+  const bool lacks_roll = rows.roll_step() < roll_.step();
+  const bool needs_credit = !rows.needs_no_credit() || misses_root() || lacks_roll;
   std::vector<uint64_t> ends;
   for (const wire::Rows::Batch& batch : rows.batches())
     ends.push_back(batch.first_step() + batch.steps());
   wire::Message reply;
   wire::Credit& credit = *reply.mutable_credit() = nodes_.take_rows(std::move(rows));
   credit.set_lost_root(misses_root());
+  if (lacks_roll) *reply.mutable_ledger() = roll_.ledger();
   if (!needs_credit && std::ranges::equal(ends, credit.next_steps())) return;
   if (agents_plan.SerializeAsString() != plan_.wire().SerializeAsString())
     return to_peer(from, std::move(reply));
@@ -303,8 +309,13 @@ void Aggregator::take_heartbeat(const wire::Message& message) {
   if (heartbeat.relayed()) tell_below(message);
   reply_to_root(heartbeat.relayed() && plan_.has_nodes(index_));
   suspect_.reset();
-  if (heartbeat.has_ledger() && heartbeat.ledger().next_step() >= ledger_heard_.next_step())
-    ledger_heard_ = heartbeat.ledger();
+  launched_ns_ = heartbeat.launched_ns();
+  if (heartbeat.has_ledger()) roll_.hear(heartbeat.ledger());
+  if (heartbeat.wants_ledger() && roll_.step() > 0) {
+    wire::Message answer;
+    *answer.mutable_ledger() = roll_.ledger();
+    to_aggregator(plan.root(), std::move(answer));
+  }
   if (heartbeat.has_roll()) nodes_.take_roll(heartbeat.roll());
   nodes_.on_heartbeat(heartbeat.serial());
   if (spare_links_due_at_ && now >= *spare_links_due_at_) open_spare_links();
@@ -508,7 +519,7 @@ void Aggregator::follow_election() {
     const bool follows_rival = io_.now() - epoch_learnt_at_ < kGrace || follows_neighbour;
     root_ = std::make_shared<Root>(io_, static_cast<Outbox&>(*this), log_, failure_timeout_,
                                    cluster_, settings_, index_, plan_, follows_rival);
-    root_->recall(ledger_heard_);
+    root_->recall(roll_.ledger());
     election_.won(io_.now());
   }
 }
@@ -553,6 +564,8 @@ void Aggregator::send_heartbeats(bool may_relay) {
   message.mutable_heartbeat()->set_is_unanswered(may_relay &&
                                                  (!was_heard || hears_only_own_host()));
   if (root_->take_news_of_roll()) *message.mutable_heartbeat()->mutable_ledger() = root_->ledger();
+  message.mutable_heartbeat()->set_wants_ledger(root_->may_lack_ends());
+  message.mutable_heartbeat()->set_launched_ns(root_->launched_ns());
   if (!root_->leaves_know_roll())
     *message.mutable_heartbeat()->mutable_roll() = root_->ledger().roll();
   for (uint32_t index = 0; index < cluster_.aggregators.size(); ++index) {

@@ -16,6 +16,7 @@
 #include "tree/root/root.h"
 #include "tree/run_settings.h"
 #include "tree/schedule/fresh_clock.h"
+#include "tree/wire/roll_memory.h"
 
 namespace laggard::tree {
 
@@ -46,6 +47,8 @@ class Aggregator : public net::Node, private Outbox {
   void want_clock() { wants_clock_ = true; }
   // Asks the root for a footing, until the plan has one.
   void want_footing(const format::Footing& footing) { wanted_footing_ = footing; }
+  // As in the latest heartbeat.
+  int64_t launched_ns() const { return launched_ns_; }
 
  private:
   void to_aggregator(uint32_t index, wire::Message message) override;
@@ -91,7 +94,8 @@ class Aggregator : public net::Node, private Outbox {
   store::Proposer log_;
   Election election_;
   std::shared_ptr<Root> root_;
-  format::Ledger ledger_heard_;  // The latest that a heartbeat had.
+  RollMemory roll_;
+  int64_t launched_ns_ = INT64_MAX;
   std::deque<wire::Message> to_self_;
   // Agents and commands that were heard of late, which get each new plan at once.
   std::map<net::Address, net::Time> listeners_;

@@ -80,6 +80,11 @@ void add_report(wire::Progress& into, int64_t sent_ns) {
   if (has_reports_since(into, sent_ns)) into.set_oldest_report_ns(sent_ns);
 }
 
+void add_opened(wire::Progress& into, int64_t opened_ns) {
+  if (!into.has_first_opened_ns() || opened_ns < into.first_opened_ns())
+    into.set_first_opened_ns(opened_ns);
+}
+
 bool has_reports_since(const wire::Progress& progress, int64_t run_clock_ns) {
   return !progress.has_oldest_report_ns() || progress.oldest_report_ns() >= run_clock_ns;
 }
@@ -115,6 +120,7 @@ void merge_progress(wire::Progress& into, const wire::Progress& higher) {
   into.set_flush_through(std::max(into.flush_through(), higher.flush_through()));
   into.set_flush_asked_ns(std::max(into.flush_asked_ns(), higher.flush_asked_ns()));
   if (higher.has_oldest_report_ns()) add_report(into, higher.oldest_report_ns());
+  if (higher.has_first_opened_ns()) add_opened(into, higher.first_opened_ns());
   into.set_heartbeat(std::min(into.heartbeat(), higher.heartbeat()));
   join_own_time(*into.mutable_agents(), higher.agents());
   join_own_time(*into.mutable_aggregators(), higher.aggregators());

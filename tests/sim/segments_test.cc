@@ -308,6 +308,73 @@ TEST(Segment, ThatASecondJobOfTheSameNameLeftOnTheStoresIsNotRead) {
   EXPECT_EQ(run.finish().saved_steps, run.scenario.steps);
 }
 
+// Host 1 leaves its rows on the stores while no aggregator runs.
+MemoryDisk::Image segments_of_an_attempt() {
+  NamedRun attempt(1, host_far_ahead());
+  for (Machine* aggregator : attempt.deployment.aggregators) aggregator->remove();
+  EXPECT_TRUE(attempt.run_until_gone(1));
+  MemoryDisk::Image segments = attempt.deployment.stores[0]->disk->image();
+  std::erase_if(segments, [](const auto& file) { return !file.first.starts_with("segments/"); });
+  EXPECT_FALSE(segments.empty());
+  return segments;
+}
+
+TEST(Segment, OfAnEarlierAttemptDoesNotStandInForALateHostWhateverTheCalendarsSay) {
+  for (const Time ahead : {Time(1s), Time(24h)}) {
+    const MemoryDisk::Image segments = segments_of_an_attempt();
+    Scenario scenario = host_far_ahead();
+    scenario.adapt = [adapt = scenario.adapt](Program& program) {
+      adapt(program);
+      for (Part& part : program.parts) part.starts_at = 1s;
+    };
+    NamedRun run(0, scenario);
+    for (Host& host : run.deployment.application.hosts()) host.clock.calendar_ahead += ahead;
+    for (Machine* store : run.deployment.stores) store->disk->restore(segments);
+    run.deployment.agents[1]->crash(2min);
+    EXPECT_EQ(run.finish().saved_steps, run.scenario.steps);
+  }
+}
+
+// The first host has gone before the second one's rank begins.
+TEST(Segment, FromBeforeTheLaunchIsTakenBeforeARingFillsOrTheRootGivesUp) {
+  for (const uint32_t ring_rows : {600, 4096}) {
+    Scenario scenario = host_far_ahead();
+    scenario.ring_rows = ring_rows;
+    scenario.settings.deadline_seconds = 200;
+    scenario.adapt = [adapt = scenario.adapt](Program& program) {
+      adapt(program);
+      program.parts[0].starts_at = 30s;
+    };
+    NamedRun run(0, scenario);
+    for (Machine* aggregator : run.deployment.aggregators) aggregator->crash(20s);
+    run.world.run_until(5min);
+    EXPECT_EQ(run.finish().saved_steps, run.scenario.steps) << ring_rows;
+  }
+}
+
+// The root gives up on host 1, which is heard again while the aggregators still linger.
+TEST(Segment, StaysIfTheRootGaveUpOnItsStepsAndTheLateHostAddsItsOwn) {
+  Scenario scenario = plain_scenario(2, 2);
+  scenario.steps = 50;
+  scenario.settings.deadline_seconds = 30;
+  NamedRun run(0, scenario);
+  run.world.run_until(3s);
+  run.deployment.agents[1]->crash(1h);
+  const auto log =
+      format::open_memory_log(std::make_shared<std::string>(run.deployment.finish_run()));
+  EXPECT_TRUE(run.trace().end()->may_lack_rows());
+  run.deployment.agents[1]->revive();
+  run.world.run_until(run.world.now() + 1min);
+  for (Machine* store : run.deployment.stores) {
+    salvage::KeptRows rows;
+    for (const auto& [path, bytes] : store->disk->image()) {
+      if (path.starts_with("segments/")) rows.add(rows.hold(bytes), path);
+    }
+    EXPECT_THAT([&] { salvage::require_rows_in(*log, [&] { return rows; }); },
+                testing::ThrowsMessage<Error>(testing::HasSubstr("whose rows were kept")));
+  }
+}
+
 TEST(Salvage, SavesARunWhoseAggregatorsDiedBeforeItsFirstRecord) {
   Scenario scenario = plain_scenario(2, 2);
   scenario.steps = 50;

@@ -39,7 +39,8 @@ format::Gap::Cause HeardProcess::why_no_row(uint64_t step) const {
     const bool may_be_cut = (cuts_step && step == recorded) || step < unseen_until;
     return may_be_cut ? format::Gap::PROCESS_DIED : format::Gap::UNKNOWN;
   }
-  return step < next_step ? format::Gap::RING_FULL : format::Gap::MISSING;
+  if (step >= next_step) return format::Gap::MISSING;
+  return step < freed_until ? format::Gap::OUT_OF_REACH : format::Gap::RING_FULL;
 }
 
 }  // namespace laggard::tree

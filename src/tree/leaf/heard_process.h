@@ -60,6 +60,7 @@ struct HeardProcess {
   uint64_t next_step = 0;  // Earlier steps have a row here, were dropped, or are settled.
   uint64_t recorded = 0;
   uint64_t dropped_until = 0;
+  uint64_t freed_until = 0;        // For stores that have lost those steps since.
   std::map<uint64_t, Lack> lacks;  // By step, for rows that came without values.
   uint32_t table_digest = 0;       // As it was last sent.
   std::shared_ptr<const RegionTable> table;

@@ -96,6 +96,7 @@ std::optional<std::vector<HeardProcess*>> TileRanks::hear(const wire::Rows& rows
     process->agent_leaves = rows.flush_asked_ns() != 0;
     process->ring_rows = rows.ring_rows();
     process->dropped_until = std::clamp(batch.dropped_until(), process->dropped_until, kNever - 1);
+    process->freed_until = batch.freed_until();
     may_drop_ |= rows.may_drop();
     flush_through_ = std::max(flush_through_, rows.flush_through());
     flush_asked_ns_ = std::max(flush_asked_ns_, rows.flush_asked_ns());
@@ -288,7 +289,9 @@ wire::Progress TileRanks::progress(net::Time now, bool awaits_tails) const {
       if (lacks_agent && process.listed == Listed::kNot) progress.set_has_only_word_of_end(true);
     }
     if (owes) add_holding(progress, process.next_step, own);
-    if (process.dropped_until > released_) add_dropping(progress, process.dropped_until, own);
+    if (process.dropped_until > released_ && process.freed_until <= released_)
+      add_dropping(progress, process.dropped_until, own);
+    if (process.opened_ns) add_opened(progress, *process.opened_ns);
   }
   progress.set_launch(launch_of(processes_));
   progress.set_roll(roll_digest_);

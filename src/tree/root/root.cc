@@ -108,14 +108,47 @@ void Root::read_log() {
   if (last.has_block() && !header_was_read && ledger_.next_step() > block.first_step())
     clock_.inherit_block(ledger_.next_step() - block.first_step());
   if (!block.gaps().empty()) last_gap_ = *block.gaps().rbegin();
+  follows_lost_steps_ |=
+      std::ranges::count(block.gaps(), format::Gap::OUT_OF_REACH, &format::Gap::cause) > 0;
+  follows_lost_steps_ &= ledger_.saved_through() < ledger_.next_step();
   plan_.set_saved_through(ledger_.saved_through());
   plan_.set_released(exhausted_ ? kNever : ledger_.next_step());
   plan_.set_ended(last.has_end());
+  if (identity_.empty() && last.end().may_lack_rows()) plan_.set_keeps_rows(true);
 }
 
 // Rows are freed only once they are saved, so two stores have lost their disks since.
 bool Root::log_has_lost_steps() const {
   return !exhausted_ && known_.released() > ledger_.next_step();
+}
+
+bool Root::may_lack_ends() const { return follows_lost_steps_ && misses_ranks(); }
+
+bool Root::recalls_lost_ends() const {
+  if (!may_lack_ends() || exhausted_ || recalled_.next_step() > ledger_.next_step()) return false;
+  const auto listed = format::gone_ranks(ledger_.roll(), header_->ranks());
+  const auto recalled = format::gone_ranks(recalled_.roll(), header_->ranks());
+  return without(listed, recalled).empty() && !without(recalled, listed).empty();
+}
+
+void Root::append_lost_ends() {
+  format::Manifest manifest = manifest_at(ledger_.next_step());
+  manifest.mutable_block()->set_first_step(ledger_.next_step());
+  note_lost_ends(*header_, recalled_, manifest);
+  follow(BlockJob::Record{manifest, {}});
+}
+
+// Ranks may also run one after another. So rows from before the launch are taken after all, in time
+// for their steps to be neither dropped by a ring nor given up.
+int64_t Root::launched_ns() const {
+  const wire::Progress& progress = clock_.progress();
+  const net::Time patience =
+      std::max<net::Time>(std::chrono::seconds(settings_.deadline_seconds), kStall) - kStall / 2;
+  const bool is_crowded = progress.ring_rows() > 0 &&
+                          progress.recorded() >= ledger_.next_step() + progress.ring_rows() / 2;
+  if (is_crowded || clock_.patience().is_told_to_end() || io_.now() - elected_at_ >= patience)
+    return 0;
+  return progress.first_opened_ns();
 }
 
 void Root::advance() {
@@ -240,12 +273,17 @@ void Root::start_next() {
   const net::Time now = io_.now();
   const wire::Progress& progress = clock_.progress();
   times_ = BlockTimes(now);
+  // `laggard run` sees to the rows of its hosts itself.
+  if (header_ && identity_.empty() && !exhausted_ && misses_ranks() && clock_.run_is_over(now))
+    plan_.set_keeps_rows(true);
   if (!header_) {
     if (ranks_heard_ != 0 || clock_.run_is_over(now)) append_header();
   } else if (log_has_lost_steps()) {
     spdlog::error("the stores have lost what was saved from step {} on", ledger_.next_step());
     known_.released() == kNever ? append_exhausted()
                                 : append_gap(known_.released(), format::Gap::OUT_OF_REACH, {});
+  } else if (recalls_lost_ends()) {
+    append_lost_ends();
   } else if (footing_ && !plan_.has_footing()) {
     append_footing(*footing_);
   } else if (!exhausted_ && progress.dropped_until() >= ledger_.next_step() + kLongGapSteps) {
@@ -489,6 +527,9 @@ void Root::append_end() {
   *manifest.mutable_ledger() = format::ledger_at_the_end(manifest.ledger());
   const bool finished = progress.running() == 0 && !progress.died();
   manifest.mutable_end()->set_how(finished ? format::End::FINISHED : format::End::INTERRUPTED);
+  manifest.mutable_end()->set_may_lack_rows(
+      (plan_.keeps_rows() || known_.wire().keeps_rows()) &&
+      (misses_ranks() || ledger_.saved_through() < ledger_.next_step()));
   if (last_census_) note_last_ends(*header_, *last_census_, ledger_, manifest);
   format::copy_header_if_due(*header_, manifest);
   if (!finished) note_whereabouts(progress, *header_, manifest);

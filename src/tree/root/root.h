@@ -44,6 +44,10 @@ class Root : public std::enable_shared_from_this<Root> {
   bool take_news_of_roll() { return std::exchange(told_roll_, roll_digest_) != roll_digest_; }
   // A ledger that an earlier root saved, and that the stores may have lost since.
   void recall(const format::Ledger& ledger) { recalled_ = ledger; }
+  // Whether ranks are silent whose ends may have been among the records that the stores lost.
+  bool may_lack_ends() const;
+  // As in a heartbeat.
+  int64_t launched_ns() const;
 
   // Whether no other run's clock can exist, or one that may is no longer worth waiting for.
   bool may_start_clock() const;
@@ -72,6 +76,8 @@ class Root : public std::enable_shared_from_this<Root> {
   void read_log();
   void note_need_of_clock();
   bool log_has_lost_steps() const;
+  bool recalls_lost_ends() const;
+  void append_lost_ends();
   void update_owners(bool just_settled);
   void update_schedule();
   void update_rest(bool just_settled);
@@ -128,6 +134,7 @@ class Root : public std::enable_shared_from_this<Root> {
   std::optional<format::Footing> footing_;
   bool exhausted_ = false;
   bool appending_ = false;
+  bool follows_lost_steps_ = false;  // No step has been saved since their gap.
   bool told_of_other_launch_ = false;
   std::optional<format::Gap> last_gap_;
 

@@ -30,6 +30,7 @@ Plan::Change Plan::learn(const wire::Plan& other) {
   const int64_t note_asked_ns = std::max(plan_.note_asked_ns(), other.note_asked_ns());
   const uint32_t clock_starter = std::max(plan_.clock_starter(), other.clock_starter());
   const bool ended = plan_.ended() || other.ended();
+  const bool keeps_rows = plan_.keeps_rows() || other.keeps_rows();
   if (!plan_.has_opening() && other.has_opening()) *plan_.mutable_opening() = other.opening();
   if (!plan_.has_footing() && other.has_footing()) *plan_.mutable_footing() = other.footing();
   if (change.owners) {
@@ -54,6 +55,7 @@ Plan::Change Plan::learn(const wire::Plan& other) {
   plan_.set_note_asked_ns(note_asked_ns);
   plan_.set_clock_starter(clock_starter);
   plan_.set_ended(ended);
+  plan_.set_keeps_rows(keeps_rows);
   return change;
 }
 

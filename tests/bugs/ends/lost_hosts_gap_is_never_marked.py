@@ -35,8 +35,8 @@ def test(lab):
     lab.roles["aggregator0"].wait()
     require(lambda: lab.ask("close", lab.run).returncode == 0, 15, "the run's end")
     gaps = lab.gaps()
-    is_told = bool(gaps) or "without some hosts" in lab.ask("info", lab.run).stdout
-    return is_told, f"expected a gap or a warning; came {lab.settled()} of {STEPS} steps, and {gap_text(gaps)}"
+    is_told = any(gap["reason"] == "missing" and gap["missing_ranks"] == [{"first": 1, "count": 1}] for gap in gaps)
+    return is_told, f"expected a gap that names rank 1; came {lab.settled()} of {STEPS} steps, and {gap_text(gaps)}"
 
 
 main(test)
