@@ -77,8 +77,10 @@ bool gives_way_to(KeptRows& rows, const net::Cluster& cluster, store::LogWriter&
                   const format::Manifest& next, bool leads_to_close) {
   if (!gives_up_rows(next)) return false;
   rows.keep_to(marks_of(log, rows.run(), cluster));
-  return can_fill_gap(rows, log, next) ||
-         (leads_to_close && rows.rings() > 0 && !rings_know_more(rows, log));
+  if (!can_fill_gap(rows, log, next))
+    return leads_to_close && rows.rings() > 0 && !rings_know_more(rows, log);
+  rows = rows.only_best();  // The gap explains what was freed after they were sealed.
+  return true;
 }
 
 // Ends a run with no other rows than its stores' segments. If those lack a rank, their steps are a
@@ -176,7 +178,7 @@ class Completer {
   Completed complete() {
     if (!job_.out.empty()) format::NewFile::check(job_.out);  // Before the run is ended.
     find_remains();
-    if (!remains_->furthest().ended() || has_given_rows_) {
+    if (!remains_->furthest().ended() || has_given_rows_ || !job_.makes_do) {
       add_from_folders(job_.folders, rows_);
       if (job_.cluster && silence_.empty())
         add_from_stores(*job_.cluster, job_.makes_do ? kPatienceOfJob : kPatienceOfPerson,
@@ -223,7 +225,10 @@ class Completer {
     if (remains_->furthest().ended()) {
       const auto end = query::Trace(store::open_live_log(*job_.cluster, job_.run)).end();
       const bool was_closed = end && end->how() == format::End::CLOSED;
-      result_.on_stores = was_closed && has_given_rows_ ? OnStores::kClosed : OnStores::kHadEnded;
+      result_.on_stores =
+          was_closed && (has_given_rows_ || (rows_.rings() > 0 && !job_.out.empty()))
+              ? OnStores::kClosed
+              : OnStores::kHadEnded;
       result_.hindrance =
           "it was closed there without them; only a file, with --out, can have them";
       return false;
@@ -241,21 +246,17 @@ class Completer {
         find_remains();
         return false;
       }
-      if (covers_all_ && may_go_on(rows_)) {
-        result_.end = store::close_run(
-                          *job_.cluster, job_.run,
-                          [&](auto& log, bool is_vouched_for) {
-                            salvage_and_mark(rows_, is_vouched_for, log, Reach::kWholeSteps);
-                            return true;
-                          },
-                          [] { return true; })
-                          .end;
-      } else if (covers_all_) {
+      if (covers_all_ && !may_go_on(rows_)) {
         store::TakenLog log(*job_.cluster, job_.run, /*is_own_job=*/job_.makes_do);
         if (!log.last_saved() || log.last_saved()->header.last == 0) salvage(rows_, log);
       } else {
-        result_.rings = 0;
-        store::close_run(*job_.cluster, job_.run);
+        Closer closer(
+            job_.run, [this](KeptRows& rows) { rows = rows_; }, /*is_final=*/true, *job_.cluster);
+        result_.end =
+            store::close_run(*job_.cluster, job_.run, std::bind_front(&Closer::go_on, &closer),
+                             [this] { return covers_all_; })
+                .end;
+        if (!covers_all_) result_.rings = 0;
       }
       if (!job_.out.empty()) store::save_trace_file(*job_.cluster, job_.run, job_.out);
     } catch (const Error& error) {

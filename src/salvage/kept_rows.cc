@@ -148,6 +148,16 @@ const std::map<uint32_t, KeptRows::Process>& KeptRows::processes() const {
   return *chosen_;
 }
 
+KeptRows KeptRows::only_best() const {
+  KeptRows best = *this;
+  best.copies_.clear();
+  for (const auto& [rank, kept] : processes()) {
+    best.copies_.push_back(kept);
+    best.copies_.back().is_settled = false;
+  }
+  return best;
+}
+
 uint32_t KeptRows::ranks() const {
   return processes().empty() ? 0 : processes().begin()->second.segment->head().ranks();
 }

@@ -49,6 +49,8 @@ class KeptRows {
   void note_unread(std::string why) { unread_.push_back(std::move(why)); }
 
   const std::map<uint32_t, Process>& processes() const;  // By rank.
+  // Without the other copies, and so without their word of what the rings have freed since.
+  KeptRows only_best() const;
   size_t rings() const { return processes().size(); }
   uint32_t ranks() const;  // Of the launch.
   bool are_of_all_ranks() const { return rings() > 0 && rings() >= ranks(); }

@@ -46,13 +46,14 @@ void drop_earlier_attempts(Copies& copies) {
   });
 }
 
-// A host may have sealed a rank while it ran, and again after its end. As in a leaf, the older of
+// A host may have sealed a rank while it ran, and again after its end, and once more after its ring
+// was freed. As in a leaf, the older of
 // two rings keeps a rank.
 auto worth_of(const KeptProcess* copy, const JobMarks& job) {
   const segment::stored::Process& process = copy->stored();
   return std::tuple(!is_stranger(copy, job), opened_ns(copy) != 0, ~opened_ns(copy),
                     process.life().has_end(), copy->doubt.empty(), process.own_steps(),
-                    process.end_ns());
+                    process.life().has_end() ? process.piece_bytes() : 0, process.end_ns());
 }
 
 }  // namespace

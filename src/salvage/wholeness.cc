@@ -123,8 +123,8 @@ bool can_fill_gap(const KeptRows& rows, store::LogWriter& log, const format::Man
   const auto is_sure = [&](const auto& entry) {
     return rows.has_ends_of({entry.first, 1}) && job.surely_owns(entry.second);
   };
-  return std::ranges::all_of(rows.processes(), is_sure) && !rings_know_more(rows, log) &&
-         covers_all_lives(rows, log);
+  return std::ranges::all_of(rows.processes(), is_sure) &&
+         !rings_know_more(rows.only_best(), log) && covers_all_lives(rows, log);
 }
 
 void require_rows_in(format::LogSource& trace, const std::function<KeptRows()>& read_rows) {

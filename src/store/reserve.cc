@@ -1,7 +1,9 @@
-// A name is reserved by a promise that a store gives only if it has never given one for that run.
-// Two sets of two stores share one, so at most one job gets two such promises.
+// A name is reserved by a promise that a store gives only if it has never given one for that run,
+// and has no segment of it. Two sets of two stores share one, so at most one job gets two such
+// promises.
 #include "store/client.h"
 #include "store/quorum.h"
+#include "store/segment_names.h"
 #include "store/session.h"
 
 namespace laggard::store {
@@ -14,12 +16,19 @@ constexpr net::Time kAskInterval = std::chrono::milliseconds(50);
 class Reserver : public net::Node {
  public:
   Reserver(net::Io& io, const net::Cluster& cluster)
-      : directory_(cluster.stores),
+      : io_(io),
+        run_(cluster.run),
+        directory_(cluster.stores),
         quorum_(io, directory_, cluster.run),
         epoch_(number_after(0, io.random())),
         identity_(identity_digest(cluster.run_identity)) {}
 
-  void on_message(const net::Address&, net::Service, std::string_view bytes) override {
+  void on_message(const net::Address&, net::Service service, std::string_view bytes) override {
+    if (service != net::Service::kStore) {
+      const auto listing = parse_segment_message(service, bytes);
+      taken_ |= listing && listing->names_size() + listing->damaged_names_size() > 0;
+      return;
+    }
     const std::optional<Message> message = parse(bytes);
     if (!message || !message->has_status() || !quorum_.on_status(message->status())) return;
     const RunState& state = message->status().state();
@@ -32,8 +41,12 @@ class Reserver : public net::Node {
     ask.set_intent(Ask::RESERVE);
     ask.set_epoch(epoch_);
     ask.set_reserved_for(identity_);
+    SegmentMessage list = segment_message(SegmentMessage::LIST, run_);
+    list.set_last_rank(UINT32_MAX);
     for (uint32_t store = 0; store < kStores; ++store) {
-      if (quorum_.is_due(store, kAskInterval)) quorum_.ask(store, ask);
+      if (!quorum_.is_due(store, kAskInterval)) continue;
+      send(io_, directory_.address(store), list);
+      quorum_.ask(store, ask);
     }
   }
 
@@ -44,6 +57,8 @@ class Reserver : public net::Node {
   }
 
  private:
+  net::Io& io_;
+  const std::string run_;
   Directory directory_;
   Quorum quorum_;
   const uint64_t epoch_;

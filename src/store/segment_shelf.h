@@ -28,6 +28,7 @@ class SegmentShelf {
   // It has all that its peers had when it started.
   void note_refilled() { is_refilled_ = true; }
   bool is_empty() const { return held_.empty(); }
+  bool has_any(const std::string& run) const { return held_.contains(run); }
   // Why the last segment could not be stored. Empty if it could.
   const std::string& problem() const { return problem_; }
   // Unless that copy has been found damaged.

@@ -130,6 +130,8 @@ void Store::note_recovery() {
 void Store::on_ask(const net::Address& from, Ask& ask) {
   const std::string& run = ask.run();
   if (!is_run_name(run)) return;
+  // All of a run's rows may have been sealed before its first record.
+  if (ask.intent() == Ask::RESERVE && segments_.has_any(run)) ask.set_intent(Ask::LOOK);
   Replica* replica = replicas_.find(run);
   const bool only_looks = ask.intent() == Ask::LOOK || ask.intent() == Ask::CANVASS;
   const bool changes = !only_looks || ask.chosen().records() > 0;
