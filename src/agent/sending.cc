@@ -105,7 +105,7 @@ void Agent::poll(uint32_t tile, Stream& stream) {
   }
   message.mutable_rows()->set_is_spare(stream.is_spare);
   message.mutable_rows()->set_roll_step(roll_.step());
-  if (!stream.in_step && roll_.step() > 0) *message.mutable_ledger() = roll_.ledger();
+  if (stream.leaf_lacks_roll) *message.mutable_ledger() = roll_.ledger();
   *message.mutable_rows()->mutable_own_time() =
       own_time_.read(io_.processor_time(), plan_.released(), time_of_other_roles());
   post(io_, cluster_.aggregators[leaf], cluster_.run, plan_, std::move(message));
@@ -246,6 +246,7 @@ void Agent::take_credit(const wire::Credit& credit) {
   stream.leaf_has_answered = true;
   stream.answered_at = io_.now();
   stream.needs_plan = credit.lost_root();
+  stream.leaf_lacks_roll = credit.lacks_roll();
   if (credit.lacks_standby()) restart_standby(stream);
   stream.in_step = credit.next_steps_size() == std::ssize(stream.sources);
   if (!stream.in_step) return follow_plan(plan_.learn(plan_.roused(io_.now())));

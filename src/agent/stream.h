@@ -38,6 +38,7 @@ struct Stream {
   bool in_step = false;  // The leaf has answered the last message, so rows are worth sending.
   bool leaf_has_answered = false;
   bool needs_plan = false;  // The leaf has died, or lost the root.
+  bool leaf_lacks_roll = false;
   bool told_pressed = false;
   bool resends = false;  // The tile has moved, and the next block waits for its rows.
   // By this leaf or an earlier one.

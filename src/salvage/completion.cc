@@ -51,10 +51,15 @@ std::set<std::string> add_from_folders(const std::vector<fs::path>& folders, Kep
 
 void add_from_stores(const net::Cluster& cluster, net::Time patience, bool needs_two_lists,
                      KeptRows& rows) {
-  if (rows.rings() > 0 && rows.has_ends_of({0, rows.ranks()})) return;
+  // Rows of roles that were started by hand may turn out to be an earlier attempt's.
+  const bool are_sure = std::ranges::none_of(rows.processes(), [](const auto& entry) {
+    return entry.second.segment->origin().aggregators() != 0;
+  });
+  if (are_sure && rows.rings() > 0 && rows.has_ends_of({0, rows.ranks()})) return;
   // Of two segments with the same ranks, either may be a namesake's.
-  const auto is_wanted = [before = rows](const store::SegmentName& name) {
-    return !before.has_ends_of({name.first_rank, name.last_rank - name.first_rank + 1});
+  const auto is_wanted = [are_sure, before = rows](const store::SegmentName& name) {
+    return !are_sure ||
+           !before.has_ends_of({name.first_rank, name.last_rank - name.first_rank + 1});
   };
   const auto take = [&](const std::string& name, std::string bytes) {
     rows.add_from_store([&] { return rows.hold(std::move(bytes)); }, "the stores' segment " + name);
@@ -285,6 +290,12 @@ class Completer {
 
   void weigh_rows(store::LogWriter& log) {
     rows_.keep_to(marks_of(log, job_.run, job_.cluster.value_or(net::Cluster())));
+    if (!job_.makes_do && rows_.has_only_strangers_given()) {
+      throw Error(
+          "these rows are of another launch than run {}, though of the same name; close it without "
+          "--rows",
+          job_.run);
+    }
     covers_all_ = covers_all_lives(rows_, log);
     result_.rings = rows_.rings();
     result_.unread = needed_but_unread(rows_, covers_all_);

@@ -188,6 +188,7 @@ void KeepingAggregator::look_for_segments() {
       if (!kept_.contains(found.name)) keep(found.name, std::move(found.bytes));
     }
   }
+  if (awaits_opening() && !kept_.empty()) ends = {0, plan().tiling().ranks - 1};
   for (const RankRange ranks : silent_tiles) ends.insert({ranks.first, ranks.end() - 1});
   for (const auto& [name, kept] : kept_) {
     const store::SegmentName parts = store::SegmentName::parse(name).value();
@@ -213,20 +214,30 @@ void KeepingAggregator::ask_for_footing(const segment::Segment& segment) {
   if (footing) want_footing(*footing);
 }
 
-// Only lengths of time enter into this, so no host's calendar can mislead it.
-bool KeepingAggregator::was_sealed_before_launch(const std::string& name) const {
+// Only lengths of time enter into this, so no host's calendar can mislead it. While no ring is
+// heard, the launch may be yet to come, and would be mixed with segments that lack some ranks.
+bool KeepingAggregator::may_precede_launch(const std::string& name) const {
+  if (launched_ns() == INT64_MAX) {
+    if (plan().released() > 0) return false;  // The log may have the other ranks' ends.
+    std::vector<RankRange> sealed;
+    for (const auto& [other, since] : held_since_) {
+      if (const auto parts = store::SegmentName::parse(other))
+        sealed.push_back({parts->first_rank, parts->last_rank - parts->first_rank + 1});
+    }
+    return !without({{0, plan().tiling().ranks}}, merged(std::move(sealed))).empty();
+  }
   const net::Time now = io_.now();
-  if (!plan().clock().is_started(now)) return false;
-  return plan().clock().ns_at(now) - (now - held_since_.at(name) + tree::kLate) / 1ns <
-         launched_ns();
+  return plan().clock().is_started(now) &&
+         plan().clock().ns_at(now) - (now - held_since_.at(name) + tree::kLate) / 1ns <
+             launched_ns();
 }
 
-// Its agent never heard a plan, so it may be of an attempt whose aggregators did not start. Once a
-// step is saved, the leaves know the run's own rings.
+// Among roles that were started by hand, a retry inherits the identity of an attempt that saved no
+// step. Once one is saved, the leaves know the run's own rings.
 bool KeepingAggregator::may_be_of_earlier_attempt(const std::string& name,
                                                   const segment::stored::Head& head) {
-  if (!head.origin().identity().empty() || plan().wire().has_opening()) return false;
-  bool is_earlier = false;
+  if (!awaits_opening()) return false;
+  bool is_earlier = false, was_heard = false;
   for (const segment::stored::Process& sealed : head.processes()) {
     const tree::HeardProcess* heard = nodes().process_of(sealed.life().rank());
     const int64_t opened_ns = sealed.life().incarnation();
@@ -234,12 +245,15 @@ bool KeepingAggregator::may_be_of_earlier_attempt(const std::string& name,
       earlier_attempt_until_ns_ =
           std::max(earlier_attempt_until_ns_, end_of_attempt(sealed, heard->opened_unix_ns));
     }
+    was_heard |= heard && opened_ns != 0 && heard->opened_unix_ns == opened_ns;
     is_earlier |= opened_ns <= earlier_attempt_until_ns_;
   }
-  if (is_earlier || was_sealed_before_launch(name)) return true;
+  if (was_heard) return false;
+  if (is_earlier || may_precede_launch(name)) return true;
   if (began_with_any(head, nodes(), plan().tiling(), 10s)) return false;
   if (io_.now() - tiles_moved_at_ < kTimeForOwnRanks) return true;
-  return !JobMarks{.aggregators = net::digest_of(cluster().aggregators)}.may_own(head.origin()) &&
+  return head.origin().identity().empty() &&
+         !JobMarks{.aggregators = net::digest_of(cluster().aggregators)}.may_own(head.origin()) &&
          !began_with_any(head, nodes(), plan().tiling(), net::Time::max());
 }
 

@@ -53,7 +53,10 @@ class KeepingAggregator final : public tree::Aggregator {
   void tend();
   void look_for_segments();
   void ask_for_footing(const segment::Segment& segment);
-  bool was_sealed_before_launch(const std::string& name) const;
+  bool awaits_opening() const {
+    return cluster().run_identity.empty() && !plan().wire().has_opening();
+  }
+  bool may_precede_launch(const std::string& name) const;
   bool may_be_of_earlier_attempt(const std::string& name, const segment::stored::Head& head);
   bool is_needed(segment::SegmentRing& running, const Kept& kept);
   bool open_rings(const std::string& name, Kept& kept);

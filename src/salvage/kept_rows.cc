@@ -158,6 +158,13 @@ KeptRows KeptRows::only_best() const {
   return best;
 }
 
+bool KeptRows::has_only_strangers_given() const {
+  return std::ranges::any_of(copies_, &Process::is_given) &&
+         std::ranges::all_of(copies_, [this](const Process& copy) {
+           return !copy.is_given || job_.is_stranger(copy);
+         });
+}
+
 uint32_t KeptRows::ranks() const {
   return processes().empty() ? 0 : processes().begin()->second.segment->head().ranks();
 }

@@ -53,6 +53,8 @@ class KeptRows {
   KeptRows only_best() const;
   size_t rings() const { return processes().size(); }
   uint32_t ranks() const;  // Of the launch.
+  // Whether some were given, and the log shows each of them to be of another launch.
+  bool has_only_strangers_given() const;
   bool are_of_all_ranks() const { return rings() > 0 && rings() >= ranks(); }
   // Whether each of those ranks has its end here, and is beyond doubt.
   bool has_ends_of(RankRange ranks) const;

@@ -18,15 +18,16 @@ int64_t opened_ns(const KeptProcess* copy) { return copy->stored().life().incarn
 uint32_t rank_of(const KeptProcess* copy) { return copy->stored().life().rank(); }
 bool has_identity(const KeptProcess* copy) { return !copy->segment->origin().identity().empty(); }
 
-bool is_stranger(const KeptProcess* copy, const JobMarks& job) {
-  const int64_t ns = opened_ns(copy);
-  return job.opening && ns != 0 && (ns < job.opening->first_ns() || ns > job.opening->last_ns());
+// Roles that were started by hand take the identity from any attempt's header.
+bool may_be_retried(const KeptProcess* copy) {
+  return !has_identity(copy) || copy->segment->origin().aggregators() != 0;
 }
 
-// Rows that were given stay, so that whoever gave the wrong ones is told.
 void drop_other_jobs(Copies& copies, const JobMarks& job) {
   std::erase_if(copies, [&](const KeptProcess* copy) {
-    return !copy->is_given && (!job.may_own(copy->segment->origin()) || is_stranger(copy, job) ||
+    if (job.is_stranger(*copy)) return true;
+    // Other rows that were given stay, so that whoever gave the wrong ones is told.
+    return !copy->is_given && (!job.may_own(copy->segment->origin()) ||
                                (job.ranks != 0 && copy->segment->head().ranks() != job.ranks));
   });
 }
@@ -38,21 +39,21 @@ void drop_earlier_attempts(Copies& copies) {
   int64_t until_ns = INT64_MIN;
   for (const KeptProcess* copy : copies) {
     const int64_t later_ns = latest_ns[rank_of(copy)];
-    if (!has_identity(copy) && opened_ns(copy) != 0 && opened_ns(copy) < later_ns)
+    if (may_be_retried(copy) && opened_ns(copy) != 0 && opened_ns(copy) < later_ns)
       until_ns = std::max(until_ns, end_of_attempt(copy->stored(), later_ns));
   }
   std::erase_if(copies, [&](const KeptProcess* copy) {
-    return !has_identity(copy) && opened_ns(copy) <= until_ns;
+    return may_be_retried(copy) && opened_ns(copy) <= until_ns;
   });
 }
 
 // A host may have sealed a rank while it ran, and again after its end, and once more after its ring
 // was freed. As in a leaf, the older of
 // two rings keeps a rank.
-auto worth_of(const KeptProcess* copy, const JobMarks& job) {
+auto worth_of(const KeptProcess* copy) {
   const segment::stored::Process& process = copy->stored();
-  return std::tuple(!is_stranger(copy, job), opened_ns(copy) != 0, ~opened_ns(copy),
-                    process.life().has_end(), copy->doubt.empty(), process.own_steps(),
+  return std::tuple(opened_ns(copy) != 0, ~opened_ns(copy), process.life().has_end(),
+                    copy->doubt.empty(), process.own_steps(),
                     process.life().has_end() ? process.piece_bytes() : 0, process.end_ns());
 }
 
@@ -77,9 +78,14 @@ bool JobMarks::may_own(const segment::stored::Origin& origin) const {
          origin.aggregators() == aggregators;
 }
 
+bool JobMarks::is_stranger(const KeptProcess& copy) const {
+  const int64_t ns = opened_ns(&copy);
+  return opening && ns != 0 && (ns < opening->first_ns() || ns > opening->last_ns());
+}
+
 bool JobMarks::surely_owns(const KeptProcess& copy) const {
   return has_identity(&copy) ? copy.segment->origin().identity() == identity
-                             : opening && opened_ns(&copy) != 0 && !is_stranger(&copy, *this);
+                             : opening && opened_ns(&copy) != 0 && !is_stranger(copy);
 }
 
 int64_t end_of_attempt(const segment::stored::Process& process, int64_t later_unix_ns) {
@@ -92,10 +98,10 @@ std::map<uint32_t, KeptProcess> choose_copies(std::span<const KeptProcess> copie
   for (const KeptProcess& copy : copies) own.push_back(&copy);
   drop_other_jobs(own, job);
   if (own.empty()) return {};
-  const segment::Segment& surest = *std::ranges::max(own, {}, [&](const KeptProcess* copy) {
-                                      return std::tuple(!is_stranger(copy, job), copy->is_given,
-                                                        has_identity(copy), opened_ns(copy));
-                                    })->segment;
+  const segment::Segment& surest =
+      *std::ranges::max(own, {}, [](const KeptProcess* copy) {
+         return std::tuple(copy->is_given, has_identity(copy), opened_ns(copy));
+       })->segment;
   if (job.identity.empty()) job.identity = surest.origin().identity();
   if (job.aggregators == 0) job.aggregators = surest.origin().aggregators();
   drop_other_jobs(own, job);
@@ -105,7 +111,7 @@ std::map<uint32_t, KeptProcess> choose_copies(std::span<const KeptProcess> copie
   for (const KeptProcess* copy : own) {
     if (copy->segment->head().ranks() != surest.head().ranks()) continue;
     const auto [known, is_new] = best.emplace(rank_of(copy), *copy);
-    if (!is_new && worth_of(copy, job) > worth_of(&known->second, job)) known->second = *copy;
+    if (!is_new && worth_of(copy) > worth_of(&known->second)) known->second = *copy;
   }
   for (const RankRange gone : job.gone) {
     for (auto one = best.lower_bound(gone.first); one != best.lower_bound(gone.end()); ++one)

@@ -26,6 +26,8 @@ struct JobMarks {
 
   // For a segment whose agent never learnt the run's identity, that is only likely.
   bool may_own(const segment::stored::Origin& origin) const;
+  // Its ring was opened outside the span that the log has for the launch.
+  bool is_stranger(const KeptProcess& copy) const;
   bool surely_owns(const KeptProcess& copy) const;
 
   std::string identity{};

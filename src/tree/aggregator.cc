@@ -244,15 +244,17 @@ void Aggregator::dispatch(const net::Address& from, wire::Message message) {
 void Aggregator::take_rows(const net::Address& from, wire::Rows rows,
                            const wire::Plan& agents_plan) {
   listeners_[from] = io_.now();
-  const bool lacks_roll = rows.roll_step() < roll_.step();
-  const bool needs_credit = !rows.needs_no_credit() || misses_root() || lacks_roll;
+  const uint64_t agents_roll_step = rows.roll_step();
+  const bool needs_credit =
+      !rows.needs_no_credit() || misses_root() || agents_roll_step != roll_.step();
   std::vector<uint64_t> ends;
   for (const wire::Rows::Batch& batch : rows.batches())
     ends.push_back(batch.first_step() + batch.steps());
   wire::Message reply;
   wire::Credit& credit = *reply.mutable_credit() = nodes_.take_rows(std::move(rows));
   credit.set_lost_root(misses_root());
-  if (lacks_roll) *reply.mutable_ledger() = roll_.ledger();
+  credit.set_lacks_roll(agents_roll_step > roll_.step());
+  if (agents_roll_step < roll_.step()) *reply.mutable_ledger() = roll_.ledger();
   if (!needs_credit && std::ranges::equal(ends, credit.next_steps())) return;
   if (agents_plan.SerializeAsString() != plan_.wire().SerializeAsString())
     return to_peer(from, std::move(reply));

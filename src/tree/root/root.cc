@@ -148,7 +148,7 @@ int64_t Root::launched_ns() const {
                           progress.recorded() >= ledger_.next_step() + progress.ring_rows() / 2;
   if (is_crowded || clock_.patience().is_told_to_end() || io_.now() - elected_at_ >= patience)
     return 0;
-  return progress.first_opened_ns();
+  return progress.has_first_opened_ns() ? progress.first_opened_ns() : INT64_MAX;
 }
 
 void Root::advance() {
