@@ -29,6 +29,4 @@ The simulation's named `Segment` tests have slow, failing and damaged reads, a s
 before the first record. One of them fails if a store forgets a segment that it cannot read, twelve if a segment goes
 before it is settled, and two if its identity is not checked. The random seeds draw no second job.
 
-**Not built.** Rings and the stores' segments still go once a root has settled their steps, also as a `missing` gap. To
-keep them would let a host that returns after the deadline fill that gap, but every lost host would leave the others'
-segments on the stores for good.
+Rows that a root gives up at a run's end [now stay too](bugs/rows_are_freed_for_a_gap_that_they_could_fill.md).

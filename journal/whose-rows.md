@@ -16,5 +16,7 @@ Every segment without an identity that began before that one ended is then left 
 **Cost.** Such a segment waits for live rings until 5 s after the tiles were given out, so a run whose first host left before the aggregators started saves its first block that much later.
 At first it waited 10 s from its own arrival. A seed of the simulation showed a root that was told to end, and gave up on those rows meanwhile.
 
-**Left.** A retry with the same aggregators is still mistaken if none of the earlier attempt's sealed ranks is heard by their aggregator for 5 s. Without a name for the launch,
-a host of this run that left early writes the very same bytes.
+That still mistook a retry whose host was over 5 s late. Calendars cannot say which came first, but [the age of a segment on the stores can](bugs/retry_with_a_late_host_takes_old_rows.md).
+An identity proves nothing either before a step is saved, since [a retry inherits it](bugs/retry_after_only_a_header_mixes_two_jobs.md).
+
+**Left.** A host that is later than the root can wait. Without a name for the launch, a host of this run that left before the others began writes the very same bytes.

@@ -9,6 +9,6 @@ the run takes no more rows. Without `--rows DIR --if-any` it wrote all 500, as d
 **Cause** `Completer::complete` (src/salvage/completion.cc) gathers the segments of an ended run only if
 `has_given_rows_`, also if that end is CLOSED.
 
-**Fix** None yet. It is open.
+**Fix** `close` gathers the segments of an ended run whether or not rows were given.
 
 **Test** `tests/bugs/salvage/close_if_any_ignores_late_segments.py`.

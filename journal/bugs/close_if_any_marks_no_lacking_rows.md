@@ -10,6 +10,6 @@ marks the end, as docs/stores.md promises. 5 of 5.
 so `may_lack_rows` is never set. That branch and the one before it also leave `result_.end` empty, so no doubt of the
 end is printed.
 
-**Fix** None yet. It is open.
+**Fix** Both branches are gone. That end is now made by the code of a plain `close`.
 
 **Test** `tests/bugs/salvage/close_if_any_marks_no_lacking_rows.py`.

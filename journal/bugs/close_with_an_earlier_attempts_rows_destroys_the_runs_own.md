@@ -15,6 +15,7 @@ every rank's end. `drop_other_jobs` keeps given strangers "so that whoever gave 
 tells: `are_of_all_ranks` makes `covers_all_` true, the leaves refuse the rings, and the root's end makes the stores
 sweep.
 
-**Fix** None yet. It is open.
+**Fix** Rings that were opened outside the log's span are left out, whoever gave them, and `close` refuses if all that
+were given are such. Rows of roles that were started by hand no longer keep it from fetching the stores' segments.
 
 **Test** `tests/bugs/salvage/close_with_an_earlier_attempts_rows_destroys_the_runs_own.py`.

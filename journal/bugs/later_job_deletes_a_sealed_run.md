@@ -11,6 +11,7 @@ run's segments.
 **Cause** `reserve_name` (src/launch/recording.cc) and the stores' RESERVE know only logs and promises, not segments.
 `SegmentShelf::sweep` then drops every segment of that name, whoever sealed it.
 
-**Fix** None yet. It is open.
+**Fix** A store promises no name of which it has a segment. The job asks for the list of segments with each request, and
+takes the next name if there is one.
 
 **Test** `tests/bugs/stores/later_job_deletes_a_sealed_run.py`.

@@ -10,8 +10,8 @@ a gap that names the lost rank.
 steps that it knows of. `Closer::go_on` (`src/salvage/completion.cc`) passes over the other rank's segment if
 `!covers_all`, and does not set `may_lack_rows`.
 
-**Fix** If the stores have unsaved rows of only some ranks, `close` marks the end as lacking rows, and warns. It writes
-no gap, so that the segments stay, and a file can still be made if the other host returns. The mark does not name the
-lost rank.
+**Fix** If the stores have unsaved rows of only some ranks, `close` saves the gaps that salvage finds, which name the ranks
+that they lack. It then makes its own end, marks that as lacking rows, and warns. So the segments stay, and in a file
+those gaps give way to rows that come later. A first fix had only the mark, which named nobody.
 
 **Test** `tests/bugs/ends/lost_hosts_gap_is_never_marked.py`.

@@ -7,7 +7,15 @@ restarted. All later steps of the other rank became a `missing` gap.
 
 **Cause** Only the lost records and the aggregators' memory knew of that end.
 
-**Fix** None. If every aggregator restarts, nothing is left that tells this host from one that is cut off. The agents
-would have to remember the roll.
+**Fix** Agents remember the latest roll too. Their rows say which one they have, so it crosses a link only when the other
+end lacks it. A root that misses ranks after an `out_of_reach` gap asks the aggregators for it, and lists the lost ends
+in a record without steps. That record comes after the gap, since a root cannot know whether a roll is still on its way.
 
-**Test** `tests/bugs/stores/restarted_root_waits_for_a_host_given_back.py`.
+A first version sent the roll with any message that followed an unanswered one. It failed one run in two, when the new
+leaf's very first answer was a whole credit.
+
+If every agent and aggregator restarts, nothing tells that host from one that is cut off. That
+[remains](restore_with_no_role_left_waits_for_a_host.md).
+
+**Test** `tests/bugs/stores/restarted_root_waits_for_a_host_given_back.py` for a death, and
+`tests/bugs/stores/restored_run_with_a_new_root_waits_for_a_host.py` for a finish.

@@ -12,7 +12,6 @@ open.
 **Fix** Whenever the roll changes, the root's next heartbeat has the ledger, and each aggregator keeps the latest. The
 gap for the lost steps takes over that roll, and lists the new departures at its end, which readers take to mean
 somewhere within it. Their tails and the details of deaths stay lost. The roll was not put into the plan, which goes
-with every message of every agent. So the bug remains if the root that writes the gap has been restarted since that
-heartbeat, or never got it.
+with every message of every agent. A root that was restarted since [needed a further fix](restarted_root_waits_for_a_host_given_back.md).
 
-**Test** `tests/bugs/stores/restored_run_waits_for_a_host_given_back.py`. `stores/restored_run_with_a_new_root_waits_for_a_host` shows what remains.
+**Test** `tests/bugs/stores/restored_run_waits_for_a_host_given_back.py`.

@@ -13,6 +13,8 @@ untraced with no error. Unlike the known issue, the aggregators had started and 
 (src/salvage/keeping_aggregator.cc) trusts the old segment at once, and the older ring keeps its rank. Without a saved
 step there is no opening, so the retry's other ranks are taken too.
 
-**Fix** None yet. It is open.
+**Fix** Until a step is saved, roles that were started by hand [judge every segment alike](../whose-rows.md), with or
+without an identity, and so does `close`. While no ring is heard, segments are read only if they cover all ranks. In
+that time a segment waits up to 5 s longer after a failover.
 
 **Test** `tests/bugs/salvage/retry_after_only_a_header_mixes_two_jobs.py`.

@@ -7,8 +7,15 @@ late, and all 100 steps were saved with the old values.
 
 **Cause** The segment has no identity, and no live ring claims its rank.
 
-**Fix** None. A host of the retry that left early writes the same bytes. Refusing a segment that ended before the live
-rings began would lose such a host's rows whenever its calendar is behind, which the simulation requires to work. The
-launcher's name for the launch would settle it where there is one, but it does not reach the aggregators yet.
+**Fix** A store says how long it has held each segment, and a file has its age. The root's heartbeat says when the first
+ring that is heard was opened. A segment that is older than that is not read while the root can wait, so its ranks count
+as silent. Only lengths of time are compared: to compare calendars would delay every host whose calendar is behind.
 
-**Test** `tests/bugs/salvage/retry_with_a_late_host_takes_old_rows.py`.
+Ranks may also run one after another, and a host of this very run would then have written the same bytes at the same
+time. So the segment is taken after all once a ring is half full, or 5 s before the deadline (900 s), or when the run is
+told to end. A retry whose host is later than that is still mistaken. To refuse the segment for good would lose all
+steps of such a run instead.
+
+**Test** `tests/bugs/salvage/retry_with_a_late_host_takes_old_rows.py`, and in the simulation
+`Segment.OfAnEarlierAttemptDoesNotStandInForALateHostWhateverTheCalendarsSay` and
+`Segment.FromBeforeTheLaunchIsTakenBeforeARingFillsOrTheRootGivesUp`.
