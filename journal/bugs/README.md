@@ -131,6 +131,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [moved_aggregator_refuses_a_late_ranks_segment](moved_aggregator_refuses_a_late_ranks_segment.md): Moved aggregator refuses a late ranks segment.
 - [moved_aggregator_refuses_the_runs_own_segment](moved_aggregator_refuses_the_runs_own_segment.md): An aggregator that is first started at another address than planned refuses the run's own sealed rows, and they are lost.
 - [moved_stores_leave_no_trace_file](moved_stores_leave_no_trace_file.md): A job whose three stores had all moved got no file.
+- [new_folder_of_rows_is_not_synced](new_folder_of_rows_is_not_synced.md): An agent's new folder of rows is not synced.
 - [new_run_takes_old_segments_from_the_stores](new_run_takes_old_segments_from_the_stores.md): A new run is saved with an earlier attempt's rows from the stores, and ended at once. Its own ranks are not traced.
 - [old_close_ends_a_new_run_without_its_segments](old_close_ends_a_new_run_without_its_segments.md): `close` of release 1.3 ends a run of format 4 without the rows that its hosts sealed, and no later `close` gets them.
 - [old_folder_brings_back_removed_run](old_folder_brings_back_removed_run.md): A restored folder wrecked a newer run that had a removed run's name.

@@ -9,6 +9,6 @@ power cut on a file system that does not order such changes.
 **Cause** `keeper_for` (`src/cli/agent.cc`) only calls `create_directories`, and so does `src/salvage/seal_host.cc`. A
 store syncs the parent of its new folder.
 
-**Fix** None yet. It is open.
+**Fix** An agent and a supervisor sync the parent of each folder that they make for rows.
 
 **Test** `tests/bugs/salvage/new_folder_of_rows_is_not_synced.py`.

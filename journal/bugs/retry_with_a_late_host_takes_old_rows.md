@@ -10,6 +10,8 @@ late, and all 100 steps were saved with the old values.
 **Fix** A store says how long it has held each segment, and a file has its age. The root's heartbeat says when the first
 ring that is heard was opened. A segment that is older than that is not read while the root can wait, so its ranks count
 as silent. Only lengths of time are compared: to compare calendars would delay every host whose calendar is behind.
+An age is the lesser of what the monotonic clock and the calendar say. With the first alone, 5 of 1,500 simulated runs waited
+for their own segments, because a store's clock had jumped.
 
 Ranks may also run one after another, and a host of this very run would then have written the same bytes at the same
 time. So the segment is taken after all once a ring is half full, or 5 s before the deadline (900 s), or when the run is

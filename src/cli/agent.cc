@@ -43,7 +43,7 @@ tree::KeepOnDisk keeper_for(const net::Cluster& cluster, const Flags& flags) {
   return [folder](const std::string& name, const std::string& segment) {
     const WriteUnderWay under_way;
     salvage::do_in_lasting_child([&] {
-      std::filesystem::create_directories(folder);
+      salvage::make_lasting_folders(folder);
       salvage::write_segment_file(folder, name, segment);
     });
     spdlog::warn(

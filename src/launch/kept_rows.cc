@@ -65,8 +65,9 @@ bool should_replace(const fs::path& file, const std::string& bytes) {
 
 void keep_in(const fs::path& rows, const wire::Launch& launch, const std::string& host,
              const fs::path& rings) {
-  fs::create_directories(rows.parent_path());
+  salvage::make_lasting_folders(rows.parent_path());
   make_own_folder(rows, launch);
+  format::File(rows.parent_path(), O_RDONLY).sync();
   segment::Origin origin;
   origin.set_run(launch.run());
   origin.set_identity(launch.identity());

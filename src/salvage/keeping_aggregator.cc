@@ -117,8 +117,8 @@ void KeepingAggregator::keep(const std::string& name, std::string bytes) {
 }
 
 void KeepingAggregator::note_age(const std::string& name, net::Time age) {
-  net::Time& since = held_since_.try_emplace(name, io_.now()).first->second;
-  since = std::min(since, io_.now() - age);
+  if (!ages_.contains(name) || ages_.at(name).elapsed() < age)
+    ages_.insert_or_assign(name, store::Stopwatch(io_, age));
 }
 
 // A store that was out, has lost its disk or has been replaced gets its copy from here.
@@ -220,7 +220,7 @@ bool KeepingAggregator::may_precede_launch(const std::string& name) const {
   if (launched_ns() == INT64_MAX) {
     if (plan().released() > 0) return false;  // The log may have the other ranks' ends.
     std::vector<RankRange> sealed;
-    for (const auto& [other, since] : held_since_) {
+    for (const auto& [other, age] : ages_) {
       if (const auto parts = store::SegmentName::parse(other))
         sealed.push_back({parts->first_rank, parts->last_rank - parts->first_rank + 1});
     }
@@ -228,8 +228,7 @@ bool KeepingAggregator::may_precede_launch(const std::string& name) const {
   }
   const net::Time now = io_.now();
   return plan().clock().is_started(now) &&
-         plan().clock().ns_at(now) - (now - held_since_.at(name) + tree::kLate) / 1ns <
-             launched_ns();
+         plan().clock().ns_at(now) - (ages_.at(name).elapsed() + tree::kLate) / 1ns < launched_ns();
 }
 
 // Among roles that were started by hand, a retry inherits the identity of an attempt that saved no

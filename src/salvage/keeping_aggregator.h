@@ -11,6 +11,7 @@
 #include "segment/segment_ring.h"
 #include "store/segment_holders.h"
 #include "store/segment_names.h"
+#include "store/stopwatch.h"
 #include "tree/aggregator.h"
 
 namespace laggard::salvage {
@@ -72,7 +73,7 @@ class KeepingAggregator final : public tree::Aggregator {
   std::map<std::string, Kept> kept_;                         // By name, like the next two.
   std::map<std::string, std::vector<net::Address>> wanted_;  // With the stores that listed it.
   std::set<std::string> fetching_;
-  std::map<std::string, net::Time> held_since_;  // Here, on a store or in a folder.
+  std::map<std::string, store::Stopwatch> ages_;  // Here, on a store or in a folder.
   Occasion occasion_;
   net::Time tiles_moved_at_{};
   int64_t earlier_attempt_until_ns_ = INT64_MIN;  // See end_of_attempt().

@@ -126,6 +126,14 @@ std::string seal_ring_folder(const fs::path& rings, segment::Origin origin,
   return seal_loose_rings(std::move(loose), files, origin, Scratch(scratch));
 }
 
+void make_lasting_folders(const fs::path& folder) {
+  if (fs::is_directory(folder)) return;
+  const fs::path parent = (fs::absolute(folder) / "").parent_path().parent_path();
+  make_lasting_folders(parent);
+  fs::create_directory(folder);
+  format::File(parent, O_RDONLY).sync();
+}
+
 void write_segment_file(const fs::path& folder, const std::string& name, std::string_view segment) {
   const fs::path draft = folder / ('.' + name);
   fs::remove_all(draft);

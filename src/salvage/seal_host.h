@@ -42,4 +42,7 @@ std::string seal_loose_rings(std::vector<LooseRing> rings, const PathFiles& file
 void write_segment_file(const std::filesystem::path& folder, const std::string& name,
                         std::string_view segment);
 
+// Makes any that are absent on the way to `folder`, and syncs their names.
+void make_lasting_folders(const std::filesystem::path& folder);
+
 }  // namespace laggard::salvage

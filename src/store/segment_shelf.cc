@@ -57,7 +57,7 @@ SegmentShelf::SegmentShelf(Context& context, const Membership& membership, const
       replicas_(replicas),
       room_(std::make_shared<SegmentRoom>(context.disk)),
       held_(list_segments(context.disk)),
-      started_at_(context.io.now()) {
+      own_age_(context.io) {
   if (!held_.empty()) context_.disk.sync(kSegmentsFolder);
   for (const auto& [run, names] : std::map(held_)) {
     if (run.starts_with(kDraftMark)) drop_all(run);
@@ -141,10 +141,10 @@ void SegmentShelf::answer_list(const net::Address& from, const SegmentMessage& q
         listing.add_damaged_names(name);
         continue;
       }
-      const auto came = came_at_.find(segment_path(run->first, name));
-      const net::Time since = came == came_at_.end() ? started_at_ : came->second;
+      const auto age = ages_.find(segment_path(run->first, name));
       listing.add_names(name);
-      listing.add_held_ms((context_.io.now() - since) / std::chrono::milliseconds(1));
+      listing.add_held_ms((age == ages_.end() ? own_age_ : age->second).elapsed() /
+                          std::chrono::milliseconds(1));
     }
   }
   answer(from, std::move(listing));
@@ -221,7 +221,7 @@ void SegmentShelf::put(const std::shared_ptr<Job>& job) {
     if (is_synced) {
       damaged_.erase(segment_path(message.run(), message.name()));
       if (held_[message.run()].insert(message.name()).second)
-        came_at_[segment_path(message.run(), message.name())] = context_.io.now();
+        ages_.try_emplace(segment_path(message.run(), message.name()), context_.io);
       swept_.erase(message.run());
     }
     if (job->done) {
@@ -270,7 +270,7 @@ void SegmentShelf::drop(const std::shared_ptr<Job>& job) {
 
 void SegmentShelf::forget(const SegmentMessage& message) {
   damaged_.erase(segment_path(message.run(), message.name()));
-  came_at_.erase(segment_path(message.run(), message.name()));
+  ages_.erase(segment_path(message.run(), message.name()));
   held_[message.run()].erase(message.name());
   if (!held_[message.run()].empty()) return;
   held_.erase(message.run());

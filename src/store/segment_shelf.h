@@ -12,6 +12,7 @@
 #include "store/replicas.h"
 #include "store/segment_names.h"
 #include "store/segment_room.h"
+#include "store/stopwatch.h"
 
 namespace laggard::store {
 
@@ -66,8 +67,8 @@ class SegmentShelf {
   const std::shared_ptr<SegmentRoom> room_;
   std::string problem_;
   std::map<std::string, std::set<std::string>> held_;  // Synced. By run.
-  std::map<std::string, net::Time> came_at_;           // By path, unless it was here at the start.
-  const net::Time started_at_;
+  std::map<std::string, Stopwatch> ages_;              // By path, unless it was here at the start.
+  const Stopwatch own_age_;
   std::set<std::string> damaged_;  // The paths of some of those.
   std::set<std::string> swept_;    // Ended runs that have been looked at.
   std::deque<Job> waiting_;
