@@ -17,8 +17,8 @@ lost steps, so only each rank's best copy is asked now.
 
 **Cost** The other hosts' segments stay on the stores until the run is removed, also if the host never returns.
 
-**Left** A gap that `--deadline-seconds` makes while ranks run frees their rows, since that is what the flag is for. Under
-`run`, rows that were given up are kept only by hosts that could not save them.
+**Left** A gap that `--deadline-seconds` makes while ranks run frees their rows, since that is what the flag is for. `run`
+needs none of this: it stops a root before that gives up on a host, and keeps the rows on disk.
 
 **Test** `tests/bugs/salvage/rows_are_freed_for_a_gap_that_they_could_fill.py`, and
 `Segment.StaysIfTheRootGaveUpOnItsStepsAndTheLateHostAddsItsOwn` in the simulation.

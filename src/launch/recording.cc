@@ -34,6 +34,8 @@ using store::kStores;
 
 constexpr auto kRootIsForgotten = 2s;
 constexpr auto kReserving = 3000ms;
+// Each contest for a name lasts as long as the stores' syncs.
+constexpr auto kSlowContest = 150ms;
 
 // A job array, or a job that is requeued, runs the same command again. The names that the stores
 // list cost no question. Those of jobs that start at this moment do, so a job that keeps losing
@@ -41,7 +43,7 @@ constexpr auto kReserving = 3000ms;
 store::Reservation reserve_name(net::Cluster& cluster, bool may_rename) {
   static const std::regex of_a_later_launch(R"((.*)\.launch\d+)");  // Those come with the first's.
   constexpr uint32_t kLossesInOrder = 8;
-  constexpr uint32_t kLongestStride = 1000;  // Once half of its time is gone.
+  constexpr uint32_t kLongestStride = 1000;  // After a slow contest, or half of its time.
   const std::string wanted = cluster.run;
   const auto began = std::chrono::steady_clock::now();
   std::set<std::string> listed;
@@ -55,10 +57,12 @@ store::Reservation reserve_name(net::Cluster& cluster, bool may_rename) {
     store::require_run_name(cluster.run);
     if (!listed.contains(cluster.run) && !std::regex_match(cluster.run, of_a_later_launch)) {
       const store::Reservation reservation = store::reserve_run(cluster);
-      if (reservation != store::Reservation::kTaken) return reservation;
+      const bool is_contested = reservation == store::Reservation::kContested;
+      if (reservation != store::Reservation::kTaken && !is_contested) return reservation;
       const auto taken = std::chrono::steady_clock::now() - began;
       if (may_rename && taken > kReserving) return store::Reservation::kUnanswered;
-      if (losses > 1 && taken > kReserving / 2) number += random() % kLongestStride;
+      if (is_contested ? taken > kSlowContest : losses > 1 && taken > kReserving / 2)
+        number += random() % kLongestStride;
       if (++losses > kLossesInOrder) number += random() % (losses * losses);
     }
     if (!may_rename)

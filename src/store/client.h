@@ -27,7 +27,8 @@ std::unique_ptr<format::LogSource> open_live_log(const net::Cluster& cluster,
 void save_trace_file(const net::Cluster& cluster, const std::string& run,
                      const std::filesystem::path& path);
 
-enum class Reservation { kReserved, kTaken, kUnanswered };
+// A name is contested if it was taken while the caller asked for it.
+enum class Reservation { kReserved, kTaken, kContested, kUnanswered };
 
 // Takes the name `cluster.run` for a run that has yet to start. No other caller gets it, then or
 // later.

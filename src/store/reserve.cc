@@ -32,6 +32,7 @@ class Reserver : public net::Node {
     const std::optional<Message> message = parse(bytes);
     if (!message || !message->has_status() || !quorum_.on_status(message->status())) return;
     const RunState& state = message->status().state();
+    was_free_ |= state.committed().records() == 0 && state.promised() == 0;
     taken_ |=
         state.committed().records() > 0 || (state.promised() != 0 && state.promised() != epoch_);
   }
@@ -51,7 +52,7 @@ class Reserver : public net::Node {
   }
 
   Reservation outcome() const {
-    if (taken_) return Reservation::kTaken;
+    if (taken_) return was_free_ ? Reservation::kContested : Reservation::kTaken;
     const auto promised = [&](const Status& status) { return status.state().promised() == epoch_; };
     return quorum_.two(promised) ? Reservation::kReserved : Reservation::kUnanswered;
   }
@@ -64,6 +65,7 @@ class Reserver : public net::Node {
   const uint64_t epoch_;
   const uint64_t identity_;
   bool taken_ = false;
+  bool was_free_ = false;
 };
 
 }  // namespace

@@ -32,6 +32,7 @@ foreach(part RANGE 0 3)
 endforeach()
 add_test(NAME simulation.counts COMMAND simulation --counts --count ${seeds_per_test})
 add_test(NAME simulation.rough_counts COMMAND simulation --rough --counts --count ${seeds_per_test})
+add_test(NAME simulation.segments COMMAND simulation --segments --count ${seeds_per_test})
 add_test(NAME simulation.no_deadline COMMAND simulation --no-deadline --count ${seeds_per_test})
 add_test(NAME simulation.rough_no_deadline
          COMMAND simulation --rough --no-deadline --count ${seeds_per_test})

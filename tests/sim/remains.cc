@@ -12,6 +12,7 @@
 #include "salvage/salvage.h"
 #include "segment/seal.h"
 #include "segment/segment.h"
+#include "sim/segment_faults.h"
 #include "sim/violation.h"
 #include "store/run_files.h"
 #include "store/segment_shelf.h"
@@ -24,7 +25,9 @@ std::vector<std::string> segments_on(const MemoryDisk& disk, const std::string& 
   for (const auto& [path, cached] : disk.image()) {
     const std::string_view bytes = disk.durable(path);
     const std::string name = path.substr(path.find('@') + 1);
-    if (path == store::segment_path(run, name) && store::is_called(bytes, name))
+    if (path == store::segment_path(run, name) && store::is_called(bytes, name) &&
+        segment::Segment::of_bytes(std::make_shared<std::string>(bytes))->origin().host() !=
+            kNamesakesHost)
       segments.emplace_back(bytes);
   }
   return segments;

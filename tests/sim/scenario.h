@@ -26,6 +26,7 @@ struct Choices {
   bool timed = false;
   bool counts = false;
   bool rough = false;        // Implies `timed`.
+  bool segments = false;     // A host is given back, and its segments meet faults of their own.
   bool no_deadline = false;  // Silent hosts are waited for while the rings last.
 };
 

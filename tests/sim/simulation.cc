@@ -4,6 +4,7 @@
 
 #include "sim/fault_watch.h"
 #include "sim/nemesis.h"
+#include "sim/segment_faults.h"
 #include "sim/violation.h"
 
 namespace laggard::sim {
@@ -118,13 +119,17 @@ std::string recover(Deployment& deployment, Nemesis& nemesis) {
 Outcome simulate(uint64_t seed, const Choices& chosen, const Sabotage& sabotage) {
   spdlog::set_level(chosen.verbose ? spdlog::level::debug : spdlog::level::off);
   World world(seed, chosen.verbose);
-  const Scenario scenario = Scenario::draw(world.random, chosen);
+  Scenario scenario = Scenario::draw(world.random, chosen);
+  while (chosen.segments &&
+         (!scenario.gives_back_host || scenario.kind == Scenario::Kind::kOneFault))
+    scenario = Scenario::draw(world.random, chosen);
   world.label_log("scenario");
   spdlog::info(scenario.describe());
   Deployment deployment(world, scenario);
   deployment.rivals_active = !scenario.is_timed();
   const FaultWatch watch(world, deployment.cluster.run);
   if (scenario.rough) roughen(deployment);
+  if (chosen.segments) start_segment_faults(deployment);
   if (sabotage.at_start) sabotage.at_start(deployment);
 
   Outcome outcome;
