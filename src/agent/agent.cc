@@ -11,6 +11,7 @@ Agent::Agent(net::Io& io, net::Cluster cluster, std::string host,
     : io_(io),
       cluster_(std::move(cluster)),
       host_(std::move(host)),
+      own_addresses_{cluster_.supervisor.empty() ? host_ + ':' : cluster_.supervisor},
       finder_(std::move(finder)),
       plan_(cluster_.aggregators.size()),
       last_serial_(io.random() >> 1),
@@ -29,13 +30,14 @@ void Agent::on_message(const net::Address& from, net::Service service, std::stri
   plan_.clock().hear(message->run_clock_ns(), io_.now());
   follow_plan(plan_.learn(message->plan()));
   if (message->has_hello_sent_ns() &&
-      fresh_clock_.time_round_trip(net::Time(message->hello_sent_ns()), io_.now())) {
+      fresh_clock_.time_round_trip(net::Time(message->hello_sent_ns()), io_, plan_.clock())) {
     on_tick();
   }
   if (!doubted && doubts_clock()) {
     contacts_.ask_at_once();
     look_for_plan();
   }
+  learn_own_address(from);
   if (message->has_credit()) take_credit(message->credit());
 }
 
