@@ -104,6 +104,7 @@ bool KeepingAggregator::is_of_this_run(const segment::stored::Origin& origin) co
 // One that is of no use is kept unopened, so that it is not fetched again and again.
 void KeepingAggregator::keep(const std::string& name, std::string bytes) {
   Kept& kept = kept_[name] = {std::make_shared<const std::string>(std::move(bytes))};
+  note_age(name, 0s);
   serve_at_ = net::kAtOnce;
   try {
     kept.segment = segment::Segment::of_bytes(kept.bytes);
@@ -115,6 +116,11 @@ void KeepingAggregator::keep(const std::string& name, std::string bytes) {
   }
 }
 
+void KeepingAggregator::note_age(const std::string& name, net::Time age) {
+  if (!ages_.contains(name) || ages_.at(name).elapsed() < age)
+    ages_.insert_or_assign(name, store::Stopwatch(io_, age));
+}
+
 // A store that was out, has lost its disk or has been replaced gets its copy from here.
 void KeepingAggregator::take_listing(const net::Address& from, const SegmentMessage& listing) {
   const bool is_current = store::learn_roster(listing, directory_);
@@ -123,6 +129,8 @@ void KeepingAggregator::take_listing(const net::Address& from, const SegmentMess
     const auto parts = store::SegmentName::parse(name);
     if (parts && !kept_.contains(name) && owns_any(*parts)) wanted_[name].push_back(from);
   }
+  for (int place = 0; place < std::min(listing.names_size(), listing.held_ms_size()); ++place)
+    note_age(listing.names(place), std::min<uint64_t>(listing.held_ms(place), UINT32_MAX) * 1ms);
   fetch_more();
   if (!is_current) return;
   size_t under_way = io_.sending_at(from) > io_.now() - kAskingPause ? kMostUnderWay : 0;
@@ -176,9 +184,11 @@ void KeepingAggregator::look_for_segments() {
   const std::vector<RankRange> silent_tiles = nodes().tiles_with_silent_ranks();
   if (find_on_disk_ && !silent_tiles.empty()) {
     for (FoundSegment& found : find_on_disk_(silent_tiles)) {
+      note_age(found.name, found.age);
       if (!kept_.contains(found.name)) keep(found.name, std::move(found.bytes));
     }
   }
+  if (awaits_opening() && !kept_.empty()) ends = {0, plan().tiling().ranks - 1};
   for (const RankRange ranks : silent_tiles) ends.insert({ranks.first, ranks.end() - 1});
   for (const auto& [name, kept] : kept_) {
     const store::SegmentName parts = store::SegmentName::parse(name).value();
@@ -204,11 +214,29 @@ void KeepingAggregator::ask_for_footing(const segment::Segment& segment) {
   if (footing) want_footing(*footing);
 }
 
-// Its agent never heard a plan, so it may be of an attempt whose aggregators did not start. Once a
-// step is saved, the leaves know the run's own rings.
-bool KeepingAggregator::may_be_of_earlier_attempt(const segment::stored::Head& head) {
-  if (!head.origin().identity().empty() || plan().wire().has_opening()) return false;
-  bool is_earlier = false;
+// Only lengths of time enter into this, so no host's calendar can mislead it. While no ring is
+// heard, the launch may be yet to come, and would be mixed with segments that lack some ranks.
+bool KeepingAggregator::may_precede_launch(const std::string& name) const {
+  if (launched_ns() == INT64_MAX) {
+    if (plan().released() > 0) return false;  // The log may have the other ranks' ends.
+    std::vector<RankRange> sealed;
+    for (const auto& [other, age] : ages_) {
+      if (const auto parts = store::SegmentName::parse(other))
+        sealed.push_back({parts->first_rank, parts->last_rank - parts->first_rank + 1});
+    }
+    return !without({{0, plan().tiling().ranks}}, merged(std::move(sealed))).empty();
+  }
+  const net::Time now = io_.now();
+  return plan().clock().is_started(now) &&
+         plan().clock().ns_at(now) - (ages_.at(name).elapsed() + tree::kLate) / 1ns < launched_ns();
+}
+
+// Among roles that were started by hand, a retry inherits the identity of an attempt that saved no
+// step. Once one is saved, the leaves know the run's own rings.
+bool KeepingAggregator::may_be_of_earlier_attempt(const std::string& name,
+                                                  const segment::stored::Head& head) {
+  if (!awaits_opening()) return false;
+  bool is_earlier = false, was_heard = false;
   for (const segment::stored::Process& sealed : head.processes()) {
     const tree::HeardProcess* heard = nodes().process_of(sealed.life().rank());
     const int64_t opened_ns = sealed.life().incarnation();
@@ -216,12 +244,15 @@ bool KeepingAggregator::may_be_of_earlier_attempt(const segment::stored::Head& h
       earlier_attempt_until_ns_ =
           std::max(earlier_attempt_until_ns_, end_of_attempt(sealed, heard->opened_unix_ns));
     }
+    was_heard |= heard && opened_ns != 0 && heard->opened_unix_ns == opened_ns;
     is_earlier |= opened_ns <= earlier_attempt_until_ns_;
   }
-  if (is_earlier) return true;
+  if (was_heard) return false;
+  if (is_earlier || may_precede_launch(name)) return true;
   if (began_with_any(head, nodes(), plan().tiling(), 10s)) return false;
   if (io_.now() - tiles_moved_at_ < kTimeForOwnRanks) return true;
-  return !JobMarks{.aggregators = net::digest_of(cluster().aggregators)}.may_own(head.origin()) &&
+  return head.origin().identity().empty() &&
+         !JobMarks{.aggregators = net::digest_of(cluster().aggregators)}.may_own(head.origin()) &&
          !began_with_any(head, nodes(), plan().tiling(), net::Time::max());
 }
 
@@ -238,7 +269,7 @@ bool KeepingAggregator::is_needed(segment::SegmentRing& running, const Kept& kep
 // time to be heard.
 bool KeepingAggregator::open_rings(const std::string& name, Kept& kept) {
   if (!kept.segment) return false;
-  const bool is_doubted = may_be_of_earlier_attempt(kept.segment->head());
+  const bool is_doubted = may_be_of_earlier_attempt(name, kept.segment->head());
   const auto& processes = kept.segment->head().processes();
   const tree::RunClock& clock = plan().clock();
   const auto is_its_tile = [parts = store::SegmentName::parse(name).value()](RankRange tile) {
@@ -296,7 +327,7 @@ bool KeepingAggregator::serve(const std::string& name, Kept& kept) {
     if (add_rows(rings, plan(), credit, rows)) nodes().take_rows(std::move(rows));
   }
   if (!tiles.empty()) kept.served_at = io_.now();
-  if (done == kept.rings.size()) {
+  if (done == kept.rings.size() && !plan().wire().keeps_rows()) {
     spdlog::info("segment {} is settled", name);
     tell_stores(store::segment_message(SegmentMessage::DROP, cluster().run, name));
     return false;
