@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "model/check.h"
+#include "model/sequences.h"
 
 namespace laggard {
 namespace {
@@ -41,19 +42,11 @@ uint64_t crowd_of(const Stall& stall) {
 }
 
 std::vector<Streak> streaks_of(std::vector<Stall>& stalls) {
-  std::ranges::sort(stalls, {},
-                    [](const Stall& of) { return std::tie(of.rank, of.region, of.step); });
-  std::vector<Streak> streaks;
-  for (const Stall& stall : stalls) {
-    const Stall* before = streaks.empty() ? nullptr : &streaks.back().stalls.back();
-    if (before == nullptr || std::tuple(before->rank, before->region, before->step + 1) !=
-                                 std::tie(stall.rank, stall.region, stall.step))
-      streaks.push_back({{&stall, 0}, crowd_of(stall)});
-    Streak& streak = streaks.back();
-    streak.stalls = {streak.stalls.data(), &stall + 1};
-    streak.severity += severity_of(stall.ns, stall.usual_ns, stall.excess_ns());
-  }
-  return streaks;
+  return mapped(streaks_in(stalls), [](std::span<const Stall> streak) {
+    return Streak{streak, crowd_of(streak[0]), sum_of(streak, [](const Stall& of) {
+                    return severity_of(of.ns, of.usual_ns, of.excess_ns());
+                  })};
+  });
 }
 
 // Ranks that start to stall in one step and region are a crowd, in which each counts for less than
@@ -128,6 +121,20 @@ void set_stalls(const std::vector<Excursion>& excursions, const Sheet& sheet,
     stall.ns = steps.at(plane_of(stall, shape), stall.region, stall.rank - steps.ranks().first);
     stall.usual_ns = std::min(stall.usual_ns, rounded_estimate(static_cast<double>(stall.ns)));
   }
+}
+
+std::vector<std::span<const Stall>> streaks_in(std::vector<Stall>& stalls) {
+  std::ranges::sort(stalls, {},
+                    [](const Stall& of) { return std::tie(of.rank, of.region, of.step); });
+  std::vector<std::span<const Stall>> streaks;
+  for (const Stall& stall : stalls) {
+    const Stall* before = streaks.empty() ? nullptr : &streaks.back().back();
+    if (before == nullptr || std::tuple(before->rank, before->region, before->step + 1) !=
+                                 std::tie(stall.rank, stall.region, stall.step))
+      streaks.emplace_back(&stall, 0);
+    streaks.back() = {streaks.back().data(), &stall + 1};
+  }
+  return streaks;
 }
 
 uint32_t stall_limit(const BlockShape& shape) {

@@ -29,6 +29,9 @@ Sheet sheet_of(const BlockShape& shape, RankRange tile, std::span<const std::vec
 void set_stalls(const std::vector<Excursion>& excursions, const Sheet& sheet,
                 const BlockShape& shape, const GridSource& steps, Summary& summary);
 
+// Sorts them by rank, and returns each run of one rank's in one region and consecutive steps.
+std::vector<std::span<const Stall>> streaks_in(std::vector<Stall>& stalls);
+
 // Sorts its stalls, drops those beyond its limit, and notes if there were any. A rank's
 // consecutive steps stay or go together, and no crowd of ranks pushes out another's worst. Brief
 // ones that the decoded values would lose have room beyond the limit, unless they recur.

@@ -84,9 +84,10 @@ std::string describe_periodic(const Stragglers& found) {
 std::vector<std::string> describe_limits(const Stragglers& found) {
   std::vector<std::string> sentences;
   if (found.blind_steps > 0) {
-    sentences.push_back(fmt::format(
-        "In {} stalls cannot be found, because the budget made whole blocks into single windows.",
-        count_text(found.blind_steps, "step")));
+    sentences.push_back(
+        fmt::format("In {} only the very worst stalls can be found, because the budget made whole "
+                    "blocks into single windows.",
+                    count_text(found.blind_steps, "step")));
   }
   if (found.summed_steps > 0) {
     sentences.push_back(

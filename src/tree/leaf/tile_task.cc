@@ -13,6 +13,7 @@
 #include "tree/census/census.h"
 #include "tree/fitting/noise.h"
 #include "tree/leaf/tile_grid.h"
+#include "tree/leaf/wide_stalls.h"
 #include "tree/merge.h"
 #include "tree/wire/plan.h"
 
@@ -62,8 +63,12 @@ wire::Coded encode(const wire::Task& task, const BlockShape& shape, const TileVi
   return result;
 }
 
-Summary summarize(const BlockShape& shape, const TileView& tile, const TileGrid& windows) {
+Summary summarize(const wire::Task& task, const BlockShape& shape, const TileView& tile,
+                  const TileGrid& windows) {
   Summary summary = summarize_tile(shape, windows);
+  if (shape.widened() && task.end_step() - task.block().first_step() > kBlockSteps &&
+      task.block().tick_us() == 0)
+    add_wide_stalls(shape, tile, summary);
   if (!shape.counts.empty())
     summary.counts.windows = tally_counts(TileGrid(tile, shape.counts, shape.windows));
   return summary;
@@ -82,7 +87,7 @@ wire::Result do_tile_task(const wire::Task& task, const TileView& tile) {
   const BlockShape shape = format::shape_of(task.header(), task.block(), task.end_step());
   if (shape.windows.empty()) throw Error("a block without windows has nothing to code");
   const TileGrid windows(tile, shape.regions, shape.windows);
-  if (task.has_summarize()) result.set_summary(pack_summary(summarize(shape, tile, windows)));
+  if (task.has_summarize()) result.set_summary(pack_summary(summarize(task, shape, tile, windows)));
   if (task.has_measure_noise()) {
     const Summary summary = unpack_summary(shape, task.measure_noise().summary());
     *result.mutable_noise() = measure_noise(shape, summary.windows, windows);

@@ -8,6 +8,7 @@
 #include "format/process_facts.h"
 #include "format/record.h"
 #include "model/error.h"
+#include "summary/stalls.h"
 #include "summary/summary.h"
 #include "tree/census/callers.h"
 #include "tree/census/census.h"
@@ -22,6 +23,8 @@ using format::Gap;
 
 namespace {
 
+// A wide block's stalls may take a quarter as much as the rest of it, or this much.
+constexpr uint64_t kLeastRoomForStalls = 64;
 // A size and a checksum.
 constexpr double kManifestBytesPerSection = 11;
 // A block that was too large is cut to this much of the limit, since its steps are not all alike.
@@ -251,6 +254,12 @@ BlockJob::Next BlockJob::attempt(const Rung& rung) {
 BlockJob::Next BlockJob::take_summary(Summary summary) {
   const BlockShape now = shape();
   if (now.widened() && full_detail_) add_steps(now, *full_detail_, summary);
+  wide_.reset();
+  if (now.widened() && is_wide()) {
+    wide_ = summary;
+    summary.stalls_dropped |= !summary.stalls.empty();
+    summary.stalls.clear();
+  }
   std::string stored = encode_summary(now, summary);
   if (!now.widened()) full_detail_ = summary;
   summary.stalls.clear();  // Nodes need only the tallies.
@@ -354,11 +363,32 @@ BlockJob::Next BlockJob::take_coding(const wire::Coded& coded) {
     const uint64_t halves = 2 * bytes <= allowed_bytes() ? 2 : 1;
     record.next_steps = std::max<uint64_t>(order_.steps.count / halves, kBlockSteps);
   }
+  if (wide_) add_wide_stalls(record);
   record.next_steps = next_steps(record.next_steps);
   if (!fit_) return record;
   best_ = std::move(record);
   fit_->note({coded.bytes(), bytes}, true);
   return search_on();
+}
+
+// They take only room that is left, so they never cost a block its place.
+void BlockJob::add_wide_stalls(Record& record) const {
+  const uint64_t bytes = record.bytes();
+  const uint64_t most_bytes = std::min(
+      {allowed_bytes(), room_.paced_bytes, bytes + std::max(bytes / 4, kLeastRoomForStalls)});
+  const std::string tiles = record.body.substr(summary_->stored.size());
+  for (Summary summary = *wide_; !summary.stalls.empty();
+       keep_worst_stalls(summary_->shape, summary)) {
+    const std::string stored = encode_summary(summary_->shape, summary);
+    Record fuller = {record.manifest, stored + tiles, record.next_steps, record.trials};
+    fuller.manifest.mutable_block()->set_section_bytes(0, stored.size());
+    fuller.manifest.mutable_block()->set_section_checksums(0, format::checksum(stored));
+    if (fuller.bytes() <= most_bytes) {
+      record = std::move(fuller);
+      return;
+    }
+    summary.most_stalls = summary.stalls.size() * 3 / 4;
+  }
 }
 
 // For users, what full detail would have taken. For the next block, where to start its search.

@@ -89,6 +89,7 @@ class BlockJob {
   wire::Task encoding();
   wire::Task noise_measuring() const;
   bool is_coarsest() const { return fit_ ? fit_->at_least_detail() : is_wide(); }
+  void add_wide_stalls(Record& record) const;
   void note_cost(uint64_t value_bytes, format::Manifest& manifest) const;
   std::vector<wire::Trial>& trials();
   BlockShape shape() const;
@@ -125,6 +126,7 @@ class BlockJob {
     std::string packed, stored;
   };
   std::optional<Summarized> summary_;
+  std::optional<Summary> wide_;         // With its stalls, which `summary_` then lacks.
   std::optional<Summary> full_detail_;  // Of single steps. Widened attempts take theirs from it.
 
   std::optional<RecordSize> first_miss_;  // Before the noise was measured.
