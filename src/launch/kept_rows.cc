@@ -170,7 +170,7 @@ Detour keep_elsewhere(const wire::Launch& launch, const std::string& host, const
     keep_in(memory, launch, host, rings);
   }
   return {
-      fmt::format("the last rows stay in {}, for an hour at least: {}", memory.string(), failure),
+      fmt::format("the last rows stay in {}, until you remove them: {}", memory.string(), failure),
       /*is_in_memory=*/true};
 }
 

@@ -53,9 +53,19 @@ bool has_recent_rings(const fs::path& first) {
   }
 }
 
+// Rows that no disk had room for are their only copy, and the user was told how to save them.
+void remove_all_but_kept_rows(const fs::path& folder) {
+  std::error_code error, ignored;
+  for (fs::directory_iterator entry(folder, error), end; entry != end; entry.increment(error)) {
+    if (entry->path().extension() != ".rows") fs::remove_all(entry->path(), ignored);
+    fs::remove(entry->path(), ignored);
+  }
+  fs::remove(folder, ignored);
+}
+
 // A batch system's SIGKILL leaves nobody to sweep. A folder in use is locked.
 void sweep_abandoned() {
-  std::error_code error, ignored;
+  std::error_code error;
   for (fs::directory_iterator entry(kSharedMemory, error), end; entry != end;
        entry.increment(error)) {
     if (!is_ring_folder(entry->path())) continue;
@@ -63,7 +73,7 @@ void sweep_abandoned() {
     if (lstat(entry->path().c_str(), &status) == 0 && status.st_uid == geteuid() &&
         std::time(nullptr) - status.st_mtime > kAbandonedSeconds &&
         RingFolder::is_unheld(entry->path()) && !has_recent_rings(entry->path())) {
-      fs::remove_all(entry->path(), ignored);
+      remove_all_but_kept_rows(entry->path());
     }
   }
 }

@@ -9,7 +9,7 @@ namespace laggard::launch {
 inline constexpr const char* kSharedMemory = "/dev/shm";
 
 // One process at a time holds it, and removes it when the job is over. If that one fails and no
-// other takes over, the same user's next run on the host removes it once it is an hour old.
+// other takes over, the same user's next run on the host removes its rings once it is an hour old.
 class RingFolder {
  public:
   // Makes the folder unless a recorder has, and waits until no other process holds it. Its path

@@ -36,10 +36,25 @@ struct Host {
   uint32_t program = 0;
 };
 
+// Of the script or module that Python runs, as its command names it.
+uint32_t digest_of_script() {
+  char text[4096] = {};
+  const Descriptor arguments(open("/proc/self/cmdline", O_RDONLY | O_CLOEXEC));
+  const ssize_t bytes = read(arguments.get(), text, sizeof text - 1);
+  for (ssize_t at = std::ssize(std::string_view(text)) + 1; at < bytes;) {
+    const std::string_view word = text + at;
+    if (!word.starts_with('-') && word != "mpi4py") return checksum_of(word.data(), word.size(), 0);
+    at += std::ssize(word) + 1;
+  }
+  return 0;
+}
+
 // Of the start of the program's file, with its sizes and its build's identity, so copies have the
-// same. Zero for one of the system's, such as Python, of which hosts may have different builds.
+// same. Zero for one of the system's, of which hosts may have different builds.
 uint32_t digest_of_program() {
   constexpr const char* kOwnFile = "/proc/self/exe";
+  if (std::string_view(program_invocation_short_name).starts_with("python"))
+    return digest_of_script();
   char text[4096] = {};
   if (readlink(kOwnFile, text, sizeof text - 1) < 0 || std::string_view(text).starts_with("/usr/"))
     return 0;
