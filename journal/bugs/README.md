@@ -15,6 +15,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [death_in_an_agents_outage_costs_all_its_ticks](death_in_an_agents_outage_costs_all_its_ticks.md): Death in an agents outage costs all its ticks.
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
+- [emptied_folder_loses_saved_windows](emptied_folder_loses_saved_windows.md): Emptying the folder of `--out` during a launch loses its saved windows.
 - [enclosing_timer_is_counted_twice](enclosing_timer_is_counted_twice.md): An enclosing timer is counted twice.
 - [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.
 - [failed_rank_that_goes_on_at_once_is_shifted](failed_rank_that_goes_on_at_once_is_shifted.md): A rank whose case fails, and that goes on at once, is saved in the wrong cases.
@@ -888,6 +889,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [empty_placement_spoils_later_blocks](empty_placement_spoils_later_blocks.md): Damage to the first two blocks made the whole trace unreadable.
 - [export_of_a_long_window_does_not_replay](export_of_a_long_window_does_not_replay.md): Export of a long window does not replay.
 - [export_writes_into_another_users_pipe](export_writes_into_another_users_pipe.md): `export` wrote into another user's pipe.
+- [exported_array_forgets_finished_ranks](exported_array_forgets_finished_ranks.md): An exported array replayed with an overload that it never had.
 - [exported_csv_forgets_finished_ranks](exported_csv_forgets_finished_ranks.md): An exported run replays with an overload that it never had.
 - [final_output_lowers_rank_0s_weight](final_output_lowers_rank_0s_weight.md): A brief final output lowers the exported weight of the rank that writes it.
 - [folded_region_reads_as_exact_zero](folded_region_reads_as_exact_zero.md): A region that a block folded reads as an exact zero.

@@ -12,6 +12,8 @@
 
 #include "import/csv_number.h"
 #include "model/error.h"
+#include "model/sequences.h"
+#include "model/text.h"
 
 namespace laggard::importer {
 namespace {
@@ -112,6 +114,7 @@ class NpySource : public Source {
         array_(std::move(array)) {
     check_length();
     if (!options.time_unit.empty()) unit_ns_ = *ns_per_unit(options.time_unit);
+    if (!array_.is_count) note_finishes(options);
     // Then every value is in range.
     if (std::is_unsigned_v<Value> && sizeof(Value) <= 4 && unit_ns_ == 1) return;
     const Extent extent = check_values();
@@ -210,6 +213,37 @@ class NpySource : public Source {
     }
     if (extent.largest < 0) throw Error("every step is a gap");
     return extent;
+  }
+
+  // An idle rank would wait. So if waits are timed to the end, one with no time at all has
+  // finished.
+  void note_finishes(const ReplayOptions& options) {
+    const auto has_time = [&](uint64_t step, uint32_t rank, bool in_a_wait) {
+      const std::array<size_t, 3> stride = strides();
+      return std::ranges::any_of(indexes(regions_.size()), [&](size_t region) {
+        return at(step * stride[0] + rank * stride[1] + region * stride[2]) > 0 &&
+               (!in_a_wait || regions_[region].kind == RegionKind::kWait);
+      });
+    };
+    std::vector<uint64_t> ends(ranks_, steps_);
+    for (uint32_t rank = 0; rank < ranks_; ++rank) {
+      while (ends[rank] > 0 && !has_time(ends[rank] - 1, rank, false)) --ends[rank];
+    }
+    const uint64_t last_end = std::ranges::max(ends);
+    bool has_waits = false;
+    size_t finished = 0;
+    for (uint32_t rank = 0; rank < ranks_; ++rank) {
+      has_waits |= last_end > 0 && has_time(last_end - 1, rank, true);
+      // One that only works now and then, as a server does, may just be between two jobs.
+      if (ends[rank] < 2 || ends[rank] == last_end || !has_time(ends[rank] - 2, rank, false))
+        ends[rank] = steps_;
+      finished += ends[rank] < steps_ ? 1 : 0;
+    }
+    if (!has_waits || finished == 0) return;
+    steps_of_rank_ = std::move(ends);
+    options.tell(fmt::format(
+        "taking {} to finish early, since their last steps have no time at all, not even a wait",
+        count_text(finished, "rank")));
   }
 
   // Measured seconds have fractions. Our own exports, and integers that passed through pandas, are
