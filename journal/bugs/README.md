@@ -116,6 +116,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [hanging_rows_disk_holds_the_agent](hanging_rows_disk_holds_the_agent.md): A hanging disk for `--rows` keeps a stopped agent from leaving.
 - [hung_file_system_keeps_no_rows_anywhere](hung_file_system_keeps_no_rows_anywhere.md): If the job's file system hangs at the end, no host keeps its rows anywhere, though each has a sound temporary folder.
 - [hung_log_is_hidden_by_other_runs](hung_log_is_hidden_by_other_runs.md): A log that hangs is not shown while another run saves.
+- [hung_segments_leave_status_content](hung_segments_leave_status_content.md): Disks that hang on segments show in neither `runs` nor `status`.
 - [hung_stores_hold_up_a_jobs_tracer](hung_stores_hold_up_a_jobs_tracer.md): If the disks of the long-lived stores hang, a short job gets no trace at all, and a longer one loses steps.
 - [interrupted_close_leaves_its_copies](interrupted_close_leaves_its_copies.md): An interrupted `close` left its copies beside the trace.
 - [keeping_rows_trips_over_a_draft](keeping_rows_trips_over_a_draft.md): A host's rows missed the shared disk if a file vanished during their copy.

@@ -9,8 +9,9 @@ once they are stopped.
 **Cause** `KeepingAggregator::tend` (`src/salvage/keeping_aggregator.cc`) looks for segments only once the plan has a
 tree, and the root learns the number of ranks only from an agent.
 
-**Fix** None. An aggregator that starts before its own ranks sees just the same if an earlier attempt has left rows
-under that name. To take them would [save the wrong attempt](../whose-rows.md), and end the run before the retry had
-begun. Nothing is lost: `runs` lists the run, and `close` saves it.
+**Fix** Only the words: `status` says that the stores have sealed rows, and that `close` saves them. No more is safe. An
+aggregator that starts before a retry's agents sees exactly the same, for as long as that retry waits in the queue. To
+take the rows would end the run, and the whole retry would go untraced. As it is, nothing is lost.
 
-**Test** `tests/bugs/salvage/late_aggregators_never_find_a_sealed_run.py`.
+**Test** `tests/bugs/salvage/late_aggregators_never_find_a_sealed_run.py` shows what remains, and
+`tests/bugs/salvage/status_hides_a_sealed_run.py` checks the words.

@@ -10,6 +10,7 @@
 #include "query/trace.h"
 #include "query/whereabouts.h"
 #include "store/client.h"
+#include "store/segment_client.h"
 #include "tree/census/whereabouts.h"
 #include "tree/control.h"
 #include "tree/wire/plan.h"
@@ -127,6 +128,18 @@ void add_detail(Status& status, const net::Cluster& cluster) try {
   status.say("detail", "is not known: {}", printable(error.what()));
 }
 
+void add_sealed_rows(Status& status, const net::Cluster& cluster) {
+  size_t segments = 0;
+  const auto count = [&](const store::SegmentName&) { return ++segments, false; };
+  std::ignore = store::fetch_segments(cluster, cluster.run, std::chrono::seconds(1), count, {});
+  if (segments == 0) return;
+  status.json["segments"] = segments;
+  status.say("sealed",
+             "the stores have rows of this name in {}; if their job is over, stop any aggregators, "
+             "and `laggard close` saves them",
+             count_text(segments, "segment"));
+}
+
 void add_run(Status& status, const net::Cluster& cluster, const store::RunListing& listed,
              const std::optional<tree::wire::Message>& root) {
   const bool ended = listed.ended;
@@ -153,6 +166,7 @@ void add_run(Status& status, const net::Cluster& cluster, const store::RunListin
       status.say("processes", "none has started recording");
     }
   }
+  if (listed.records == 0 && status.can_read) add_sealed_rows(status, cluster);
   if (unasked_root && !ended) {
     status.say("progress", "for lag and rings, give the cluster.json in the run's working folder");
   }

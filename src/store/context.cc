@@ -36,12 +36,19 @@ void Context::read(std::function<void()> work, std::function<void(bool)> done) {
           [done = std::move(done)](const std::string& failure) { done(failure.empty()); });
 }
 
-void Context::write(std::function<void()> work, std::function<void(bool)> done) {
+void Context::try_to_write(std::function<void()> work,
+                           std::function<void(const std::string&)> done) {
   if (writes_.empty()) wrote_at_ = io.now();
   const uint64_t number = *writes_.insert(++writes_begun_).first;
   offload(std::move(work), [this, number, done = std::move(done)](const std::string& failure) {
     if (number == *writes_.begin()) wrote_at_ = io.now();
     writes_.erase(number);
+    done(failure);
+  });
+}
+
+void Context::write(std::function<void()> work, std::function<void(bool)> done) {
+  try_to_write(std::move(work), [this, done = std::move(done)](const std::string& failure) {
     if (!failure.empty()) {
       if (disk_problem().empty()) spdlog::error("store {}: {}; retrying", options.index, failure);
       write_failure_ = failure;

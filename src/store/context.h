@@ -49,6 +49,9 @@ class Context {
   void write(std::function<void()> work, std::function<void(bool)> done);
   // As read(), but it tells what was thrown.
   void offload(std::function<void()> work, std::function<void(const std::string& failure)> done);
+  // As offload(), for a write whose failure is no problem of the store's. It can still be held up.
+  void try_to_write(std::function<void()> work,
+                    std::function<void(const std::string& failure)> done);
   // Why writes have been failing just now. Empty if they have not.
   std::string_view disk_problem() const;
   // How long the oldest write under way has been the oldest. Later ones may have ended meanwhile.

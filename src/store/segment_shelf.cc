@@ -214,7 +214,7 @@ void SegmentShelf::put(const std::shared_ptr<Job>& job) {
     disk.rename(draft, segment_path(message.run(), message.name()));
     disk.sync(kSegmentsFolder);
   };
-  context_.offload(write, [this, job, &message](const std::string& failure) {
+  context_.try_to_write(write, [this, job, &message](const std::string& failure) {
     const bool is_synced = failure.empty();
     if (std::exchange(problem_, failure).empty() && !is_synced)
       spdlog::warn("store {} refuses segments: {}", context_.options.index, failure);
