@@ -12,6 +12,7 @@
 #include "store/replicas.h"
 #include "store/segment_names.h"
 #include "store/segment_room.h"
+#include "store/stopwatch.h"
 
 namespace laggard::store {
 
@@ -28,14 +29,15 @@ class SegmentShelf {
   // It has all that its peers had when it started.
   void note_refilled() { is_refilled_ = true; }
   bool is_empty() const { return held_.empty(); }
+  bool has_any(const std::string& run) const { return held_.contains(run); }
   // Why the last segment could not be stored. Empty if it could.
   const std::string& problem() const { return problem_; }
   // Unless that copy has been found damaged.
   bool holds(const std::string& run, const std::string& name) const;
   // Stores a peer's copy, and tells `done` whether that worked. False if it cannot begin now.
   bool keep(SegmentMessage copy, std::function<void(bool)> done);
-  // Drops the segments of the runs that a root has ended, in case word of that did not come.
-  // `committed` gives a run's commit mark.
+  // Drops the segments of the runs that have ended with all their rows, in case word of that did
+  // not come. `committed` gives a run's commit mark.
   void sweep(const std::function<Mark(const std::string& run)>& committed);
 
  private:
@@ -65,8 +67,10 @@ class SegmentShelf {
   const std::shared_ptr<SegmentRoom> room_;
   std::string problem_;
   std::map<std::string, std::set<std::string>> held_;  // Synced. By run.
-  std::set<std::string> damaged_;                      // The paths of some of those.
-  std::set<std::string> swept_;                        // Ended runs that have been looked at.
+  std::map<std::string, Stopwatch> ages_;              // By path, unless it was here at the start.
+  const Stopwatch own_age_;
+  std::set<std::string> damaged_;  // The paths of some of those.
+  std::set<std::string> swept_;    // Ended runs that have been looked at.
   std::deque<Job> waiting_;
   std::set<std::string> busy_;  // The paths that have a job, waiting or running.
   size_t waiting_bytes_ = 0;
