@@ -524,6 +524,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [scripts_own_kill_0_ends_tracing](scripts_own_kill_0_ends_tracing.md): A script's own `kill 0` ended the tracing of later launches.
 - [scripts_srun_drops_users_preload](scripts_srun_drops_users_preload.md): A script's `srun --export=ALL,LD_PRELOAD=LIB` lost LIB.
 - [scripts_srun_with_a_list_of_exports_gets_no_trace](scripts_srun_with_a_list_of_exports_gets_no_trace.md): A script's `srun --export=NONE` got no trace.
+- [second_job_on_given_aggregators_ends_the_first](second_job_on_given_aggregators_ends_the_first.md): A second `run` with the same aggregators ended the live job's run, and took its trace.
 - [sent_sigint_lets_script_go_on](sent_sigint_lets_script_go_on.md): SIGINT that a program sent to a script's group did not end the script.
 - [serial_tool_takes_trace](serial_tool_takes_trace.md): A serial tool in the job's script took the trace file.
 - [settings_in_a_tune_file_get_no_trace](settings_in_a_tune_file_get_no_trace.md): Settings in Open MPI's `--tune` file did not reach the tracer's mpirun.

@@ -15,6 +15,7 @@ has no identity. `Prober::probe` sends `end_run`, which `Root::take_request` obe
 checks no empty identity. The dead case goes through `complete_run`, as in
 close_with_an_earlier_attempts_rows_destroys_the_runs_own.
 
-**Fix** None yet. It is open.
+**Fix** A run that has any record is another job's. `run` then uses only the given stores, with aggregators of its own
+and the next free name. Two jobs that both start before the run's first record are not told apart.
 
 **Test** `tests/bugs/launch/second_job_on_given_aggregators_ends_the_first.py`.

@@ -130,8 +130,13 @@ void claim_run(RecordingOptions& options, bool must_record) {
   if (options.cluster) options.run = options.cluster->run;
   if (!options.owns_aggregators()) {
     options.run_identity = options.cluster->run_identity;
-    if (!must_record || !stores_hold_the_end(*options.cluster)) return;
-    throw Error("the run {} has ended already; start the aggregators of a new one", options.run);
+    if (!must_record) return;
+    const store::RunListing given = store::look_up_run(*options.cluster, options.run);
+    if (given.stores_with_end >= 2)
+      throw Error("the run {} has ended already; start the aggregators of a new one", options.run);
+    if (given.records == 0) return;
+    say("the given aggregators serve another job, so this one gets aggregators of its own");
+    options.cluster->aggregators.clear();
   }
   std::random_device random;
   options.run_identity = fmt::format("{:08x}{:08x}", random(), random());
