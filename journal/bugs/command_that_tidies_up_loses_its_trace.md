@@ -10,6 +10,6 @@ working folder were there afterwards.
 end.
 
 **Fix** The coordinator has the secret in memory, and puts it back while hosts are awaited. Paths are settled once, before
-the command, and a leading `..` is taken out. What stores had saved in a folder that is removed later is still lost.
+the command, and a leading `..` is taken out. Stores [put back](emptied_folder_loses_saved_windows.md) what they had saved in a folder that is removed later.
 
 **Test** `command_that_tidies_up_loses_its_trace.py`, which failed before.

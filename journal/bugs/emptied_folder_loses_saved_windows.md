@@ -2,11 +2,17 @@
 
 **Found by** A reading of [an earlier fix](command_that_tidies_up_loses_its_trace.md), by a model.
 
-**How it shows** A program ran `rm -rf out/*` after 300 of 600 steps. The 256 that had been saved became a gap, and `run` said that windows were missing.
+**How it showed** A program ran `rm -rf out/*` after 300 of 600 steps. The 256 that had been saved became a gap, and `run` said that windows were missing.
 Before a launch, or between two, it costs nothing.
 
-**Cause** All three of the job's stores lie in that folder. A store opens its files for each write, so nothing holds the removed ones.
+**Cause** All three of the job's stores lie in that folder. A store opened its files for each write, so nothing held the removed ones.
 
-**Fix** Open, and not yet tried. A store could keep its log open, and write it out again once it has no name. Until then, give `--work-dir` another place.
+**Fix** A job's own store holds its files open, and reads from those. Once the working folder has been gone for 3 s, its next write first puts them back.
+Until then it saves nothing, and rows wait in the rings.
 
-**Test** `tests/bugs/launch/emptied_folder_loses_saved_windows.py`, which is expected to fail.
+Putting them back at once would race with `rm`, and make that fail. Putting back a single store's folder would undo `run`'s own tidying. Going on in the nameless
+files would call windows saved that no disk could give back.
+
+**Left** The windows are lost if the stores die before their next write, or if the folder is on NFS and another host removes it. Segments in the folder are not held.
+
+**Test** `tests/bugs/launch/emptied_folder_loses_saved_windows.py`, and `GuardedFolderTest`.

@@ -1,4 +1,5 @@
 #include "store/store.h"
+#include "store/guarded_folder.h"
 
 #include <spdlog/spdlog.h>
 
@@ -29,14 +30,16 @@ struct Flags {
   std::string listen;
   std::string replace_at;
   bool scratch = false;
+  bool of_a_job = false;
   uint64_t scrub_mb_per_second = options.scrub_bytes_per_second / 1'000'000;
   uint64_t scrub_pause_seconds = options.scrub_pause / std::chrono::seconds(1);
 };
 
 // Only opening the folder can throw a PassingFault: a store that runs tries its writes again.
 void serve_folder(net::EventLoop& loop, const Flags& flags, const store::StoreOptions& options) {
-  const std::unique_ptr<store::Disk> disk = store::open_data_folder(
+  std::unique_ptr<store::Disk> disk = store::open_data_folder(
       flags.data, flags.scratch ? store::Keeping::kScratch : store::Keeping::kLasting);
+  if (flags.of_a_job && !flags.scratch) disk = store::guard_folder(std::move(disk), flags.data);
   store::Store store(loop, *disk, options);
   loop.serve(store);
   if (store.retirement()) throw Error("{}", *store.retirement());
@@ -107,6 +110,7 @@ void define(CLI::App& app, Flags& flags) {
   // loss then loses them. Only `replay`, which can be repeated, sets it. See
   // journal/pipeline-speed.md.
   app.add_flag("--scratch", flags.scratch)->group("");
+  app.add_flag("--of-a-job", flags.of_a_job)->group("");
   flags.cluster.add_to(app);
   app.footer(
       "Examples:\n"

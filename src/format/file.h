@@ -52,6 +52,8 @@ class File {
   std::string read(uint64_t offset, uint64_t bytes) const;
   // Throws unless it is a regular file.
   uint64_t size() const;
+  // False only if its path is known to lead nowhere, or to another file.
+  bool has_its_name() const;
   void write(uint64_t offset, std::string_view bytes) const;
   void truncate(uint64_t bytes) const;
   void sync() const;

@@ -39,7 +39,7 @@ fs::path WorkFolder::store_folder(uint32_t index, uint64_t generation) const {
 Role WorkFolder::store(const Arguments& cluster, uint32_t index, uint64_t generation) const {
   return {fmt::format("store {}", index),
           join({"store", "--index", std::to_string(index), "--data",
-                store_folder(index, generation), "--scrub-pause-seconds", "3600"},
+                store_folder(index, generation), "--scrub-pause-seconds", "3600", "--of-a-job"},
                cluster),
           logs() / (store_name(index, generation) + ".log")};
 }

@@ -1,0 +1,143 @@
+#include "store/guarded_folder.h"
+
+#include <fcntl.h>
+
+#include <map>
+#include <mutex>
+#include <optional>
+
+#include "format/file.h"
+
+namespace laggard::store {
+namespace {
+
+namespace fs = std::filesystem;
+using format::File;
+using Clock = std::chrono::steady_clock;
+
+constexpr uint64_t kBytesAtATime = 1 << 22;
+
+class GuardedFolder : public Disk {
+ public:
+  GuardedFolder(std::unique_ptr<Disk> disk, const fs::path& folder, Clock::duration patience)
+      : root_(fs::absolute(folder)),
+        patience_(patience),
+        above_(std::make_unique<File>(root_.parent_path(), O_RDONLY)),
+        disk_(std::move(disk)) {}
+
+  std::vector<std::string> list(const std::string& folder) override { return disk()->list(folder); }
+  uint64_t size(const std::string& path) override {
+    const auto file = held(path);
+    return file ? file->size() : disk()->size(path);
+  }
+  std::string read(const std::string& path, uint64_t offset, uint64_t bytes) override {
+    const auto file = held(path);
+    return file ? file->read(offset, bytes) : disk()->read(path, offset, bytes);
+  }
+  void evict(const std::string& path, uint64_t offset, uint64_t bytes) override {
+    const auto file = held(path);
+    file ? file->evict(offset, bytes) : disk()->evict(path, offset, bytes);
+  }
+  FileTimes times(const std::string& path) override { return disk()->times(path); }
+  uint64_t free_bytes() override { return disk()->free_bytes(); }
+  bool has_room(const std::string& path, uint64_t bytes) override {
+    return disk()->has_room(path, bytes);
+  }
+
+  void write(const std::string& path, uint64_t offset, std::string_view bytes) override {
+    whole_disk()->write(path, offset, bytes);
+    // Segments are too many to hold, and their hosts' rows go elsewhere if they cannot be written.
+    if (path.starts_with(kSegmentsFolder)) return;
+    if (const auto file = held(path); !file) {
+      hold(path);
+    } else if (!file->has_its_name()) {
+      throw format::DiskFault("{} has been removed", (root_ / path).string());
+    }
+  }
+  void truncate(const std::string& path, uint64_t bytes) override {
+    whole_disk()->truncate(path, bytes);
+  }
+  void rename(const std::string& from, const std::string& to) override {
+    whole_disk()->rename(from, to);
+    let_go(from);
+    let_go(to);
+  }
+  void remove(const std::string& path) override {
+    disk()->remove(path);
+    let_go(path);
+  }
+  void sync(const std::string& path) override { whole_disk()->sync(path); }
+
+ private:
+  using Files = std::map<std::string, std::shared_ptr<const File>>;
+
+  std::shared_ptr<Disk> disk() {
+    const std::scoped_lock lock(mutex_);
+    return disk_;
+  }
+  std::shared_ptr<const File> held(const std::string& path) {
+    const std::scoped_lock lock(mutex_);
+    const auto found = files_.find(path);
+    return found == files_.end() ? nullptr : found->second;
+  }
+  void hold(const std::string& path) {
+    auto file = std::make_shared<const File>(root_ / path, O_RDONLY);
+    const std::scoped_lock lock(mutex_);
+    files_[path] = std::move(file);
+  }
+  void let_go(const std::string& path) {
+    const std::scoped_lock lock(mutex_);
+    files_.erase(path);
+  }
+
+  std::shared_ptr<Disk> whole_disk() {
+    const std::scoped_lock lock(mending_);
+    if (above_->has_its_name()) return disk();
+    if (!missed_at_) missed_at_ = Clock::now();
+    if (Clock::now() - *missed_at_ < patience_)
+      throw format::DiskFault("{} has been removed", root_.parent_path().string());
+    put_back();
+    above_ = std::make_unique<File>(root_.parent_path(), O_RDONLY);
+    missed_at_.reset();
+    return disk();
+  }
+
+  // If it fails, the next try starts again from the same files.
+  void put_back() {
+    Files files;
+    {
+      const std::scoped_lock lock(mutex_);
+      files = files_;
+    }
+    std::shared_ptr<Disk> fresh = open_data_folder(root_);
+    for (auto& [path, file] : files) {
+      for (uint64_t offset = 0; offset <= file->size(); offset += kBytesAtATime)
+        fresh->write(path, offset, file->read(offset, kBytesAtATime));
+      fresh->sync(path);
+      file = std::make_shared<const File>(root_ / path, O_RDONLY);
+    }
+    fresh->sync(kRunsFolder);
+    fresh->sync(".");
+    const std::scoped_lock lock(mutex_);
+    disk_ = std::move(fresh);
+    files_ = std::move(files);
+  }
+
+  const fs::path root_;
+  const Clock::duration patience_;
+  std::mutex mending_;  // For the next two.
+  std::unique_ptr<File> above_;
+  std::optional<Clock::time_point> missed_at_;
+  std::mutex mutex_;  // For the last two. Never held while the disk is waited for.
+  std::shared_ptr<Disk> disk_;
+  Files files_;
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> guard_folder(std::unique_ptr<Disk> disk, const fs::path& folder,
+                                   std::chrono::nanoseconds patience) {
+  return std::make_unique<GuardedFolder>(std::move(disk), folder, patience);
+}
+
+}  // namespace laggard::store
