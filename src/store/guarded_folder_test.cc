@@ -20,7 +20,8 @@ class GuardedFolderTest : public testing::Test {
   }
   void TearDown() override { fs::remove_all(work_); }
 
-  const fs::path work_ = fs::temp_directory_path() / fmt::format("laggard-guarded-{}", getpid());
+  std::string pattern_ = testing::TempDir() + "guarded-XXXXXX";
+  const fs::path work_ = mkdtemp(pattern_.data());
   const fs::path data_ = work_ / "store0";
 };
 
