@@ -196,7 +196,7 @@ bool Coordinator::most_were_warned(net::Time since) const {
 }
 
 // The job may be about to be killed, or the signal may have been a warning. A copy of what is saved
-// suits both. If that would lack steps, only an end gets them on disk in time.
+// and of the rows that are not, suits both.
 void Coordinator::settle_doubt() {
   if (!most_were_warned(*doubted_since_)) return on_word_of_job(false);
   const auto is_over = [](const Launch& launch) {
@@ -205,8 +205,7 @@ void Coordinator::settle_doubt() {
   };
   const bool may_go_on = !application_ended_at_ && !terminated_at_ && strays().empty() &&
                          std::ranges::all_of(launches_, [&](const Launch& launch) {
-                           return is_over(launch) || (launch.supervisor &&
-                                                      launch.supervisor->can_write_interim_trace());
+                           return is_over(launch) || launch.supervisor;
                          });
   // The last steps of the grace need some beats to reach the root, and be saved.
   if (may_go_on && io_.now() - *doubted_since_ < kGraceAfterSigterm + kHostBeat) return;
@@ -216,7 +215,7 @@ void Coordinator::settle_doubt() {
       "Slurm does not say why the job has had SIGTERM, so the trace is written as far as it goes, "
       "and again at the end");
   for (Launch& launch : launches_) {
-    if (!is_over(launch)) launch.supervisor->write_interim_trace();
+    if (!is_over(launch)) launch.supervisor->plan_interim_trace();
   }
 }
 
@@ -376,7 +375,7 @@ net::Time Coordinator::idle_until() const {
   if (until == net::kNoDeadline) until = ticked_at_ + kHostBeat;  // For its process's own chores.
   if (lasting_stores_ && is_between_launches()) until = std::min(until, lasting_stores_->due_at());
   const bool is_ending = warned_at_ || doubted_since_ || terminated_at_ || application_ended_at_;
-  return has_news_ || is_ending ? net::kAtOnce : until;
+  return has_news_ || is_ending || crews_.may_find_killed() ? net::kAtOnce : until;
 }
 
 // Each host has looked at its rings since the application ended, or is not waited for.
@@ -450,15 +449,26 @@ std::vector<std::string> Coordinator::missed_hosts() const {
            (launch.supervisor && !launch.supervisor->assignment().ended() && launch.takes_rings());
   };
   std::vector<std::string> needed = crews_.names_of([&](const std::string& name, const Crew& crew) {
-    const Seats missed = crews_.missed_of(crew);
+    const Seats missed = crews_.missed_of(crew) | crews_.killed_of(crew);
     return missed.none() ? missed : missed & seats_with_unsaved_rows(name);
   });
   const bool needs_all = is_between_launches() || std::ranges::any_of(launches_, lacks_rings);
   if (application_ended_at_ || (!needs_all && !needed.empty())) return needed;
-  std::vector<std::string> all =
-      crews_.names_of([&](const std::string&, const Crew& crew) { return crews_.missed_of(crew); });
+  std::vector<std::string> all = crews_.names_of([&](const std::string& name, const Crew& crew) {
+    return crews_.missed_of(crew) | killed_with_rows(name);
+  });
   if (!needs_all && !all.empty() && std::ranges::any_of(launches_, awaits_a_move)) return {};
   return all;
+}
+
+Seats Coordinator::killed_with_rows(const std::string& crew) const {
+  const Seats killed = crews_.killed_of(crews_.at(crew));
+  return killed.none() ? killed : killed & seats_with_unsaved_rows(crew);
+}
+
+bool Coordinator::misses_a_killed_host() const {
+  return std::ranges::any_of(
+      crews_.all(), [&](const auto& entry) { return killed_with_rows(entry.first).any(); });
 }
 
 // Its roles leave a spare host that has failed, before that gets a tracer again.
@@ -482,6 +492,10 @@ std::vector<wire::Launch> Coordinator::launches() const {
   for (const Launch& launch : launches_) {
     if (!launch.supervisor) continue;
     assigned.push_back(launch.supervisor->launch());
+    if (assigned.back().out().empty() && assigned.back().assignment().has_outcome()) {
+      if (const std::string trace = rescued_trace_of(launch); !trace.empty())
+        assigned.back().mutable_assignment()->mutable_outcome()->set_trace(trace);
+    }
     if (launch.shift == Launch::Shift::kSetAside)
       assigned.back().mutable_assignment()->mutable_outcome()->clear_trace();
   }
