@@ -241,7 +241,7 @@ class CoordinatorProcess {
     const std::optional<Ending> ending = launchers_.first_ending();
     const bool has_failed = ending && !ending->clean();
     if ((has_failed || is_late) && !std::exchange(tried_parts_, true))
-      launchers_.add(options_.launchers_of_parts);
+      launchers_.add_parts(options_.launchers_of_parts);
     if (has_failed && launchers_.all_have_ended()) {
       if (!std::exchange(all_have_failed_, true) && !application_has_ended) {
         say("the agents' launcher {}: {}; trying again while the command runs",

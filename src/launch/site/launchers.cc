@@ -28,8 +28,10 @@ Arguments words_of(const HostLauncher& launcher, const MemoryFile& host_file,
 }  // namespace
 
 Launchers::Started::Started(const HostLauncher& launcher, const Arguments& command,
-                            const std::filesystem::path& log)
-    : host_file(fmt::format("{}\n", fmt::join(launcher.hosts, "\n"))),
+                            const std::filesystem::path& log, bool is_part)
+    : launcher(launcher),
+      is_part(is_part),
+      host_file(fmt::format("{}\n", fmt::join(launcher.hosts, "\n"))),
       process(Process::start_detached(words_of(launcher, host_file, command), "/dev/null", log)) {}
 
 Launchers::Launchers(Launcher launcher, Arguments host_command, std::filesystem::path log)
@@ -40,7 +42,7 @@ Launchers::Launchers(Launcher launcher, Arguments host_command, std::filesystem:
 
 void Launchers::tend(const std::optional<Arguments>& missed, bool application_has_ended,
                      size_t occasion, net::Time now) {
-  std::erase_if(later_, std::mem_fn(&Started::has_ended));
+  halve_failed_parts();
   const bool is_new = std::exchange(occasion_, occasion) != occasion;
   if (!missed) {
     tries_ = 0;
@@ -76,9 +78,32 @@ void Launchers::add(const std::vector<HostLauncher>& launchers) {
   for (const HostLauncher& launcher : launchers) start_later(launcher, command_);
 }
 
-void Launchers::start_later(const HostLauncher& launcher, const Arguments& command) {
+void Launchers::add_parts(const std::vector<HostLauncher>& parts) {
+  for (const HostLauncher& part : parts) start_later(part, command_, /*is_part=*/true);
+}
+
+// It also forgets all others that have ended. A fault that all hosts share must not start
+// thousands.
+void Launchers::halve_failed_parts() {
+  constexpr size_t kMostHalvings = 64;
+  std::vector<HostLauncher> halves;
+  std::erase_if(later_, [&](Started& started) {
+    if (!started.has_ended()) return false;
+    const Arguments &words = started.launcher.words, &hosts = started.launcher.hosts;
+    if (started.is_part && hosts.size() > 1 && !started.process.wait().clean() &&
+        ++halvings_ <= kMostHalvings) {
+      const auto middle = hosts.begin() + std::ssize(hosts) / 2;
+      halves.push_back({words, {hosts.begin(), middle}});
+      halves.push_back({words, {middle, hosts.end()}});
+    }
+    return true;
+  });
+  add_parts(halves);
+}
+
+void Launchers::start_later(const HostLauncher& launcher, const Arguments& command, bool is_part) {
   try {
-    later_.emplace_back(launcher, command, log_);
+    later_.emplace_back(launcher, command, log_, is_part);
   } catch (const Error& error) {
     say("{}", error.what());
   }

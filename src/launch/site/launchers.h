@@ -30,6 +30,8 @@ class Launchers {
   // Starts the host command once more, after each of `launchers`. On each host the first to come
   // serves, and another only waits.
   void add(const std::vector<HostLauncher>& launchers);
+  // The same for launchers that each have some of the hosts. One that fails is tried in halves.
+  void add_parts(const std::vector<HostLauncher>& parts);
   const std::optional<Ending>& first_ending() { return first_.process.poll(); }
   bool all_have_ended();
   void terminate() const;
@@ -37,15 +39,18 @@ class Launchers {
  private:
   struct Started {
     Started(const HostLauncher& launcher, const Arguments& command,
-            const std::filesystem::path& log);
+            const std::filesystem::path& log, bool is_part = false);
 
     bool has_ended() { return process.poll().has_value(); }
 
+    const HostLauncher launcher;
+    const bool is_part;
     const MemoryFile host_file;
     Process process;
   };
 
-  void start_later(const HostLauncher& launcher, const Arguments& command);
+  void start_later(const HostLauncher& launcher, const Arguments& command, bool is_part = false);
+  void halve_failed_parts();
 
   const Launcher launcher_;
   const Arguments command_;
@@ -53,6 +58,7 @@ class Launchers {
   Started first_;
   std::list<Started> later_;
   std::optional<net::Time> next_try_at_;
+  size_t halvings_ = 0;
   size_t occasion_ = 0;
   net::Time patience_ = kRevive;
   size_t tries_ = 0;  // Since no host was missed.

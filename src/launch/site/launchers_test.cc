@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
+#include <set>
 #include <thread>
 
 namespace laggard::launch {
@@ -37,6 +39,20 @@ TEST_F(Revivals, ComeAtOnceForAKilledHostButOnlyOnce) {
     miss(0, now);
     EXPECT_EQ(tries_, 1);
   }
+}
+
+TEST(Launchers, ReachTheHostsThatShareAPartWithADeadOne) {
+  const MemoryFile log;
+  Launchers launchers([](const Arguments&) { return HostLauncher{{"false"}}; }, {}, log.path());
+  launchers.add_parts({{{"sh", "-c", "! grep -qx dead $0 && cat $0", HostLauncher::kHostFile},
+                        {"a", "b", "c", "dead", "d", "e", "f"}}});
+  for (int halving = 0; halving < 5; ++halving) {
+    while (!launchers.all_have_ended()) std::this_thread::sleep_for(1ms);
+    launchers.tend(std::nullopt, false, 0, 0s);
+  }
+  std::ifstream said(log.path());
+  EXPECT_EQ(std::multiset<std::string>(std::istream_iterator<std::string>(said), {}),
+            (std::multiset<std::string>{"a", "b", "c", "d", "e", "f"}));
 }
 
 }  // namespace
