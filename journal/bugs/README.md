@@ -333,6 +333,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [paused_agent_gets_a_stale_clock](paused_agent_gets_a_stale_clock.md): An agent that was paused across the launch saved its ranks' time too early.
 - [paused_reader_drops_the_end_it_heard](paused_reader_drops_the_end_it_heard.md): A paused reader dropped the end that it had heard.
 - [planted_stalls_spared_crowds](planted_stalls_spared_crowds.md): The benchmark of stalls planted on fewer ranks than the manual covers.
+- [programs_own_sum_starves_expected_steps](programs_own_sum_starves_expected_steps.md): A program that summed its own steps left most of the budget unspent.
 - [rank_under_a_second_late_shifts_calendar_times](rank_under_a_second_late_shifts_calendar_times.md): A rank that is under a second late shifts all calendar times.
 - [restarted_clock_adds_the_calendars_step](restarted_clock_adds_the_calendars_step.md): Restarted clock adds the calendars step.
 - [restarted_clock_shifts_ticks](restarted_clock_shifts_ticks.md): A host that first met a restarted root had its time saved too early.

@@ -6,7 +6,7 @@
 
 **Cause** The budget took the program's steps for the trace's.
 
-**Fix** `run` divides them by `--sum-steps` or `LAGGARD_SUM_STEPS`. It cannot know of a sum that the program sets
-itself.
+**Fix** `run` divides them by `--sum-steps` or `LAGGARD_SUM_STEPS`. The root
+[divides by a sum that the program sets](programs_own_sum_starves_expected_steps.md).
 
 **Test** `sum_steps_starves_expected_steps.py`.

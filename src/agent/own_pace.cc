@@ -69,6 +69,7 @@ wire::Pace pace_of(const RingStatus& status) {
   const Pace& own = status.pace;
   wire::Pace pace;
   pace.set_keeps_steps(own.windows == Windows::kSteps && status.unreadable == Lack::kNone);
+  if (status.own_sum_steps > 1) pace.set_own_sum_steps(status.own_sum_steps);
   if (own.windows == Windows::kSteps) return pace;
 
   const bool runs = status.state == ProcessState::kRunning;

@@ -90,6 +90,7 @@ class ProcessRing final : public Ring {
     const bool hands_in = !has_clock() && pieces_.steps() > pieces_.start().step;
     if (!hands_in && !pieces_.finished()) locate(status);
     if (has_clock()) status.pace = pace();
+    status.own_sum_steps = ring_->own_sum_steps;
     if (process_state_ != ProcessState::kRunning) status.ending = ending(status.steps);
     status.awaits_run_clock = has_clock() && !base_ns_;
     status.is_left_to_calendar = status.awaits_run_clock && ring_->base_checksum == kLeftToCalendar;

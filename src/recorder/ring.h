@@ -47,6 +47,7 @@ struct RingStatus {
   uint32_t rank = 0;
   uint32_t ranks = 0;
   uint32_t capacity_rows = 0;  // At the present row size.
+  uint32_t own_sum_steps = 0;  // So many of its steps are one, beyond what its launcher knows.
   bool patient = false;        // The process waits for room, so it never drops a row.
   ProcessState state = ProcessState::kRunning;  // Once it is not running, `steps` is final.
   uint64_t steps = 0;          // The trace's steps that have ended here, under the schedule.

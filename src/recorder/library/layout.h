@@ -213,6 +213,7 @@ struct RingHeader {  // NOLINT(clang-analyzer-optin.performance.Padding): by who
   Windows windows;
   uint8_t is_handle;
   std::atomic<uint8_t> is_locked;  // See ring_lock.h.
+  uint32_t own_sum_steps;          // See Options. Zero before release 1.4.1.
 
   // The agent writes these. The process's steps below `released` are of no more use.
   alignas(64) std::atomic<uint64_t> released;

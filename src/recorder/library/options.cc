@@ -250,6 +250,9 @@ int complete_options(const laggard_options& given, Options& options) {
 
   if (given.ring_bytes != 0) options.ring_bytes = given.ring_bytes;
   options.sum_steps = std::max(given.sum_steps != 0 ? given.sum_steps : options.sum_steps, 1U);
+  uint32_t known_sum = 1;
+  if (const char* text = variable("LAGGARD_SUM_STEPS")) parse(text, known_sum);
+  options.own_sum_steps = options.sum_steps / std::max(known_sum, 1U);
   if (given.max_regions != 0) options.max_regions = given.max_regions;
   options.name_bytes = given.name_bytes;
   options.patient = given.patient != 0;

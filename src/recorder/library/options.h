@@ -29,6 +29,8 @@ struct Options {
   // Sums save bytes, but hide imbalance that moves from step to step. Raise it where each time step
   // is marked several times. See journal/recorder-rules.md.
   uint32_t sum_steps = 1;
+  uint32_t own_sum_steps =
+      1;  // The factor of that which its environment, and so `run`, does not know.
   uint32_t max_regions = kMaxRegions + kMaxCounts;  // With the counts.
   uint32_t tools_regions = 0;                       // Set-up adds them to those.
   // Long enough for most programs' set-up. A block of steps may stay open as long.

@@ -184,6 +184,7 @@ std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
   order.only_whole = keeper_.advice().only_whole;
   order.cut = keeper_.cut_for_ledger();
   order.program_steps = schedule().mark_of(end).own_steps;
+  order.own_sum_steps = std::max(at_.progress.pace().own_sum_steps(), 1U);
   return order;
 }
 

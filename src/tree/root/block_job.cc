@@ -228,9 +228,11 @@ void BlockJob::find_room() {
 }
 
 void BlockJob::count_program_steps() {
-  if (order_.tick_us == 0 && !ledger_before_.has_program_steps()) return;
-  manifest_.mutable_ledger()->set_program_steps(std::max(
-      {ledger_before_.program_steps(), order_.program_steps, census_.most_marked_steps()}));
+  if (order_.tick_us == 0 && order_.own_sum_steps == 1 && !ledger_before_.has_program_steps())
+    return;
+  manifest_.mutable_ledger()->set_program_steps(
+      std::max(ledger_before_.program_steps(),
+               order_.own_sum_steps * std::max(order_.program_steps, census_.most_marked_steps())));
 }
 
 BlockShape BlockJob::shape() const {

@@ -26,10 +26,11 @@ struct BlockOrder {
   StepRange steps;  // None, for a record that only saves ends.
   bool give_up_on_late_rows = false;
   bool is_last = false;
-  bool can_widen = false;                  // A block of more steps could be ordered instead.
-  uint64_t tick_us = 0;                    // Zero unless the clock cut these steps.
-  std::string cut{};                       // For the ledger, as is the next.
-  uint64_t program_steps = 0;              // How many the schedule has counted by their end.
+  bool can_widen = false;      // A block of more steps could be ordered instead.
+  uint64_t tick_us = 0;        // Zero unless the clock cut these steps.
+  std::string cut{};           // For the ledger, as is the next.
+  uint64_t program_steps = 0;  // How many the schedule has counted by their end.
+  uint32_t own_sum_steps = 1;  // Each of those stands for so many that the user expects.
   std::vector<Whereabouts> whereabouts{};  // To keep, in case this is the last block that is saved.
   Trials trials{};                         // As the last record left them.
   bool can_wait = false;                   // Only a hang closes it.

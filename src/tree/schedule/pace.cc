@@ -60,6 +60,7 @@ bool adds_up_to(const Schedule& shorter, const Schedule& longer) {
 
 void join_pace(wire::Pace& into, const wire::Pace& other) {
   into.set_keeps_steps(into.keeps_steps() || other.keeps_steps());
+  into.set_own_sum_steps(std::max(into.own_sum_steps(), other.own_sum_steps()));
   into.set_sent_ns(std::max(into.sent_ns(), other.sent_ns()));
   if (other.has_ended_ns()) into.set_ended_ns(std::max(into.ended_ns(), other.ended_ns()));
   if (other.has_stepped_ns() && (!into.has_stepped_ns() || other.stepped_ns() < into.stepped_ns()))
