@@ -10,6 +10,6 @@ died first, 6 times of 6. A random trial showed it first, with no pause of the o
 `RingClock::suits` always holds for a ring without ticks, so that ring is told the stand-in. Its opening becomes
 `first_start_ns` of the census, from which `endings_of` (`src/tree/root/block_ends.cc`) counts.
 
-**Fix** None yet. It is open.
+**Fix** No ring is told a stand-in. One without ticks keeps what it was told before, or goes by its calendar.
 
 **Test** `tests/bugs/ends/death_in_a_restart_is_dated_decades_late.py`.

@@ -9,6 +9,7 @@ steps. There was no failure.
 **Cause** `judge_running` (`src/tree/schedule/steps_or_ticks.cc`) takes a rank that has made calls for 5 s since its
 last step for a server, although it had kept up until then. The manual gives it 120 s.
 
-**Fix** None yet. It is open.
+**Fix** A rank of the same program that had kept up until its last step gets the two minutes of the manual, or half a ring. One that ends together with the others still brings ticks.
+The cost: a rank that steps with the others at first and then serves them delays saving by that long.
 
 **Test** `tests/bugs/ticks/early_finishers_output_in_parts_turns_to_ticks.py`.

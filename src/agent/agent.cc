@@ -97,7 +97,7 @@ void Agent::recut() {
   for (auto& [tile, stream] : streams_) {
     stream.leaf.reset();
     for (Source& source : stream.sources) {
-      source.ring->follow(schedule_, run_clock_ns());
+      source.ring->follow(schedule_, clock_for_rings());
       source.watch.follow(schedule_, clock_ahead(), io_.now());
       if (source.next_step != kNever) source.next_step = 0;
     }

@@ -53,6 +53,10 @@ class Agent : public net::Node {
  private:
   bool has_running_ranks() const;
   int64_t run_clock_ns() const { return plan_.clock().ns_at(io_.now()); }
+  // A stand-in would date a ring's life decades before those of other hosts.
+  int64_t clock_for_rings() const {
+    return plan_.clock().is_started(io_.now()) ? run_clock_ns() : 0;
+  }
   net::Time clock_ahead() const { return net::Time(run_clock_ns()) - io_.now(); }
   void follow_plan(Plan::Change change);
   void recut();

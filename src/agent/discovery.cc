@@ -55,7 +55,7 @@ void Agent::adopt_rings() {
       newcomers_.push_back(std::move(source));
       continue;
     }
-    ring->follow(schedule_, run_clock_ns());
+    ring->follow(schedule_, clock_for_rings());
     const RingStatus status = ring->status();
     const bool starts_over = status.state == ProcessState::kRunning && !schedule_.by_clock() &&
                              status.steps < plan_.wire().saved_through();

@@ -22,6 +22,7 @@ struct Rank {
   ProcessState end = ProcessState::kFinished;
   net::Time between_calls{};  // In its tail, if they are not all the time.
   net::Time stall{};          // So much longer is one step.
+  std::string_view executable{};
 };
 
 constexpr int kStalledStep = 30;
@@ -40,6 +41,7 @@ RingStatus status_at(const Rank& rank, net::Time now) {
   RingStatus status;
   status.state = known_ns == end_ns ? rank.end : ProcessState::kRunning;
   status.regions = "some";
+  status.executable = rank.executable;
   status.pace = {.windows = Windows::kAuto,
                  .first_step_patience_ns = 120s / 1ns,
                  .has_waits = rank.waits,
@@ -119,7 +121,13 @@ TEST(ScheduleChooserTest, UnequalStepsTurnToTheClockBeforeAnyIsSaved) {
 
 TEST(ScheduleChooserTest, ARankThatGoesOnWithoutStepsHasNotFinishedEarly) {
   const std::vector<Rank> ranks = {{20ms, 1650}, {20ms, 400, true, 25s}};
-  EXPECT_LE(turns_to_clock(ranks, 1min).value_or(kNoStep), 15s);
+  std::vector<Rank> with_server = ranks;
+  with_server[1].executable = "server";
+  EXPECT_LE(turns_to_clock(with_server, 1min).value_or(kNoStep), 15s);
+  // One of the same program might be at its last work, until the other ends or two minutes pass.
+  EXPECT_EQ(turns_to_clock(ranks, 1min), 33s);
+  EXPECT_EQ(turns_to_clock({{200ms}, {200ms, 40, true, 1h}}, 1h), 128s);
+  EXPECT_FALSE(turns_to_clock({{100ms, 250}, {100ms, 50, true, 10s}}, 1min));
   EXPECT_EQ(turns_to_clock(ranks, 1min, /*first_heard=*/1min), 1min);
   // It is in one region, outlasts the watch on its lead, and finishes a little before the other.
   EXPECT_TRUE(turns_to_clock({{20ms, 780}, {20ms, 400, true, 7s, 0b1, false}}, 1min));

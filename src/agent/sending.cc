@@ -70,7 +70,7 @@ void Agent::poll(uint32_t tile, Stream& stream) {
   for (const Source& source : stream.sources) source.ring->expect_status();
   bool has_new_loss = false;
   for (Source& source : stream.sources) {
-    if (due || schedule_.by_clock()) source.ring->follow(schedule_, run_clock_ns());
+    if (due || schedule_.by_clock()) source.ring->follow(schedule_, clock_for_rings());
     const RingStatus& status = statuses.emplace_back(source.ring->status());
     source.next_step = std::max(source.next_step, source.ring->released());
     const bool had_lost_time = source.watch.has_lost_time();

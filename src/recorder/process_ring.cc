@@ -106,6 +106,7 @@ class ProcessRing final : public Ring {
     if (has_clock() && !base_ns_) base_ns_ = base_near(offset_ns);
     rows_.follow(schedule, base_ns_.value_or(0));
     if (!has_clock()) {
+      if (run_clock_ns == 0) return;  // Nobody knows it yet.
       // Whoever seals the ring needs this to date a death. Small changes are not worth a write.
       if (!told_ahead_ns_ || *told_ahead_ns_ / kShortestTickNs != offset_ns / kShortestTickNs)
         keep_base(offset_ns);

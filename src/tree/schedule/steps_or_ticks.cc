@@ -62,6 +62,23 @@ bool differ_in_pace(const Count& one, const Count& other) {
   return longer_ns - shorter_ns >= longer_ns / static_cast<int64_t>(kStepsForEachOfLead);
 }
 
+Seconds quickest_step(const Count& count) {
+  return seconds(count.quickest_step_ns() > 0
+                     ? std::min(count.quickest_step_ns(), count.usual_step_ns())
+                     : count.usual_step_ns());
+}
+
+// The lead arose during its last work, and the others went on. They may be quicker without it.
+// Another program that goes on making calls is rather a server.
+bool had_kept_up(const Count& most, const Count& fewest, uint64_t unsettled) {
+  if (fewest.usual_step_ns() == 0 || (fewest.is_off_steps() && most.program() != fewest.program()))
+    return false;
+  Count before_last_work = fewest;
+  before_last_work.set_at_ns(fewest.at_ns() - stall_ns(most, fewest));
+  return !differ_in_pace(most, fewest) ||
+         !is_ahead(most, before_last_work, quickest_step(most), unsettled);
+}
+
 // Processes with equal steps also drift apart, if they never wait for each other. Then the clock
 // would show them all as busy, and only their steps tell the slow ones. One that only does more
 // than the other, as the first rank often does, is no other component.
@@ -92,18 +109,10 @@ Verdict judge_ended(const wire::Progress& progress, uint64_t unsettled, bool run
   const bool count_tells =
       !fewest.died() ||
       (fewest.is_off_steps() ? !are_in_slow_first_step(pace, fewest) : are_coupled(pace, fewest));
-  const int64_t quickest_ns = most.quickest_step_ns() > 0
-                                  ? std::min(most.quickest_step_ns(), most.usual_step_ns())
-                                  : most.usual_step_ns();
   if (!pace.has_fewest_ended() || !count_tells || lead_of(most, fewest) > unsettled ||
-      !is_ahead(most, fewest, seconds(quickest_ns), unsettled))
+      !is_ahead(most, fewest, quickest_step(most), unsettled))
     return Verdict::kSteps;
-  // The lead arose during its last work, and the others went on. They may be quicker without it.
-  Count before_last_work = fewest;
-  before_last_work.set_at_ns(fewest.at_ns() - stall_ns(most, fewest));
-  const bool kept_up = !differ_in_pace(most, fewest) ||
-                       !is_ahead(most, before_last_work, seconds(quickest_ns), unsettled);
-  const bool left_early = !fewest.is_off_steps() && fewest.usual_step_ns() > 0 && kept_up &&
+  const bool left_early = had_kept_up(most, fewest, unsettled) &&
                           (!run_is_over || seconds(most.at_ns() - fewest.at_ns()) >= kEndTogether);
   const Verdict verdict =
       run_is_over ? Verdict::kTicks
@@ -125,6 +134,8 @@ Verdict judge_running(const wire::Progress& progress, uint64_t unsettled, bool r
       seconds(pace.sent_ns() - most.at_ns()) < std::max(kWatchLead, 2 * step);
   if (are_in_slow_first_step(pace, fewest)) return Verdict::kSteps;
   if (fewest.is_off_steps()) {
+    if (had_kept_up(most, fewest, unsettled))
+      return Verdict::kSteps;  // Until it counts as stepless.
     const Verdict verdict = after_watch((lead - kLeastLead) * step, progress, unsettled);
     return verdict == Verdict::kTicks || leader_goes_on ? verdict : Verdict::kSteps;
   }

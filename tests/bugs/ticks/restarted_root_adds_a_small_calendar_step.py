@@ -13,7 +13,6 @@ had been told that clock.
 import os
 import struct
 
-from lib import timetable
 from lib.calendars import CALENDAR
 from lib.cluster import CONTROL, gap_text, main
 
