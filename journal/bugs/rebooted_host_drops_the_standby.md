@@ -9,6 +9,6 @@ before the crash was saved.
 **Cause** `Root::update_owners` keeps tiles in place only if a silent rank has sent steps (`keeps_rows`). A standby
 does not count, so the tile goes back to the empty aggregator, and the only copy is left behind.
 
-**Fix** None yet. It is open.
+**Fix** No tile moves back while a rank is silent and the plan has a standby, or another fallback, of unsaved time.
 
 **Test** `tests/bugs/failover/rebooted_host_drops_the_standby.py`.

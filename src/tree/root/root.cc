@@ -227,8 +227,10 @@ void Root::save_copies_before_leaving() {
 
 void Root::update_owners(bool just_settled) {
   liveness_.set_timeout(timeout_.at(io_.now()));
-  const bool good_moment =
-      !job_ && !keeps_rows_of_silent() && (just_settled || has_time_for_moves(clock_, io_.now()));
+  const bool keeps_fallback = clock_.progress().silent() > 0 && plan_.has_fallback() &&
+                              plan_.fallback().first_step() == ledger_.next_step();
+  const bool good_moment = !job_ && !keeps_rows_of_silent() && !keeps_fallback &&
+                           (just_settled || has_time_for_moves(clock_, io_.now()));
   const Tiling tiling = header_ ? format::tiling_of(*header_) : Tiling{};
   liveness_.set_settling(resending_time(tiling.ranks));
   has_suspects_ = false;
