@@ -202,9 +202,11 @@ class ProcessRing final : public Ring {
   bool witness() override {
     if (!has_clock() || ring_->dead_ns != 0) return false;
     if (process_state_ == ProcessState::kRunning) {
+      if (pieces_.start().opened_ns == 0) pieces_.refresh();
       const bool ended = process_->has_ended(0) || ring_->finished != 0;
-      process_->time_its_end();
       alive_ns_ = std::max(alive_ns_, process_->alive_ns());
+      // That takes a thread, which a quick launch is not worth.
+      if (alive_ns_ - pieces_.start().opened_ns >= kUnwatchedNs) process_->time_its_end();
       if (ended) refresh();
     }
     if (process_state_ == ProcessState::kFinished) return false;
