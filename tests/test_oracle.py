@@ -94,6 +94,8 @@ MENDED = {
     "quick load in a region that seldom runs": (731000272, "unsavable"),
     "a slow host inside a heavy stage": (731000297, "slow in all regions"),
     "a late start that is none": (9401106, "began later"),
+    "who has a slow link": (731000035, "slow communication"),
+    "the peers of parts in turn": (9500838, "the others' time"),
 }
 OPEN = {
     "another wall time without a clock": (7300307, "wall time"),
@@ -104,8 +106,6 @@ OPEN = {
     "ranks that end apart, with a clock": (9200498, "saving: Untimed work"),
     "weights that save a little": (9200987, "weights save nothing"),
     "the cost of imbalance above a hidden transfer": (9500586, "cost of imbalance"),
-    "the peers of parts in turn": (9500838, "the others' time"),
-    "who has a slow link": (731000035, "slow communication"),
     "teams that never meet, in widened windows": (731000258, "saving: Overloaded"),
 }
 

@@ -17,14 +17,33 @@ MENDED = {
     "ranks that a link keeps out of step": (731000875, "size of stalls"),
     "a sawtooth in ticks": (731001131, "saving: Grows and falls back"),
     "uneven parts in turn": (9500838, "saving that needs another fix"),
+    "a heavy first stage beside a head": (731001197, "slow communication"),
+    "sharp daylight in a region that seldom runs": (731001203, "unsavable"),
+    "a link that serves most of its group": (741000155, "slow communication"),
+    "a period that only shows beneath other causes": (741000787, "period of stalls"),
+    "a drift of transfers from the first step": (751000264, "throughout"),
+    "a run that is one window": (741000883, "throughout"),
+    "the start of a slowdown in widened windows": (741000430, "time without a slowdown"),
+    "a region in which the others stall": (751000168, "some of the loss"),
+    "what widened windows leave of stalls": (751001434, "most of all"),
+    "a model that misses the waits": (751001310, "saving: Uneven work"),
+    "half of the ranks with a slow link": (741000038, "saving: Slow communication"),
+    "ranks of a pipeline that fill no host": (741000839, "slow communication"),
+    "stalls in nearly every tick": (741000081, "size of stalls"),
+    "the team of an overloaded rank, in ticks": (741000392, "size of stalls"),
+    "stalls that may have the rest's waiting": (751000284, "saving: Stalls"),
+    "rebalancing of a brief load in widened windows": (751001202, "saving: rebalancing"),
+    "weights for an output in ticks": (741000884, "saving: fixed weights"),
+    "weights beside a slow link": (751000085, "weights save nothing"),
+    "noise beneath a slow link": (741000695, "unsavable"),
+    "imbalance of which little is sure": (751000638, "cost of imbalance"),
+    "the small waits of the peers": (751001355, "the others' time"),
 }
 OPEN = {
     "teams with a slow transfer that end apart": (731000874, "saving: Untimed work"),
     "a small excess beside a large one": (731000916, "longer than the others"),
     "noise that looks like batches": (731000889, "uneven batches"),
     "teams that drift apart, in ticks": (731001078, "size of stalls"),
-    "a heavy first stage beside a head": (731001197, "slow communication"),
-    "sharp daylight in a region that seldom runs": (731001203, "unsavable"),
     "regions that a balancer sets against each other": (731001376, "a cause that cannot be"),
 }
 
@@ -41,6 +60,11 @@ def test_the_neighbours_of_a_heavy_host_have_no_slow_link():
 
 def test_diff_takes_the_mean_of_teams_that_end_apart():
     marks = score.mark(741000126, LAGGARD, WRITER, commands=["diff"])
+    assert marks.false == [] and marks.true > 0
+
+
+def test_diff_sees_a_fifth_of_a_run_in_ticks():
+    marks = score.mark(741000544, LAGGARD, WRITER, commands=["diff"])
     assert marks.false == [] and marks.true > 0
 
 

@@ -90,6 +90,12 @@ Readings read(const Replay& replay, const Claim& claim, std::span<const size_t> 
     of.ns = std::min(of.ns, exact.max_ns);
     if (!claim.peers.empty() && others > 0)
       of.peers_ns = std::max(of.peers_ns, exact.mean_ns - others * exact.imbalance_ns());
+    // And they have at most what the heavy ranks leave, whose own error is smaller.
+    const size_t heavy = witnesses(claim.ranks).size();
+    if (!replay.is_summed() && heavy <= peers.size() && of.ns > 2 * of.peers_ns)
+      of.peers_ns = std::clamp(
+          (exact.mean_ns * replay.moment(of.plane).running_ranks - of.ns * heavy) / peers.size(),
+          of.peers_ns / 2, of.peers_ns);
   });
   return readings;
 }
@@ -106,10 +112,10 @@ Readings read_all(const Replay& replay, const Finding& finding, Readings reading
     return sum(mapped(columns, [&](size_t of) { return series.load_of(moment, of).mean_ns; })) /
            series.moments[moment].steps.count;
   };
+  const StepRange start = {finding.steps.first, finding.steps.count / kPartsOfDrift + 1};
   const auto is_usual = [&](size_t i) {
     return finding.shape == Shape::kDrift
-               ? series.moments[i].steps.first <=
-                     finding.steps.first + finding.steps.count / kPartsOfDrift
+               ? series.moments[i].steps.overlaps(start)
                : !std::ranges::binary_search(readings, replay.sample.plane_for(i), {},
                                              &Reading::plane);
   };

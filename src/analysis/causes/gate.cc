@@ -61,6 +61,26 @@ bool repeats_an_overload(const Finding& stalls, std::span<const Finding> all) {
          });
 }
 
+// A schedule that does not fit leaves waiting all over a pipeline. A link is slow on whole hosts,
+// and not just in the ticks that follow a stall.
+bool is_a_misfit(const Replay& replay, const Finding& link) {
+  return link.kind == Kind::kSlowCommunication && replay.model().pipeline() &&
+         !replay.reproduces_waits() && !replay.trace.hosts().of_rank.empty() &&
+         (link.shape == Shape::kScattered ||
+          2 * on_whole_hosts(replay.trace, link.ranks).size() < link.ranks.size());
+}
+
+// Where one rank's work sets the pace of ticks, the others are out of step behind it. They then
+// seem to stall in nearly every tick, or together with a rank that is overloaded.
+bool are_out_of_step(const Replay& replay, const Finding& stalls, std::span<const Finding> all) {
+  if (stalls.kind != Kind::kStalls || replay.has_barriers()) return false;
+  return stalls.touched_steps >= kNearlyAll * replay.series.saved_steps ||
+         std::ranges::any_of(all, [&](const Finding& of) {
+           return of.kind == Kind::kOverloaded && !of.ranks.empty() &&
+                  std::ranges::includes(stalls.ranks, of.ranks);
+         });
+}
+
 // Ranks that wait longer just while others have more work, and by no more than that, are waiting
 // for those. Over a whole run that is no coincidence, so there a host of theirs speaks for a link.
 bool waits_for_a_load(const Replay& replay, const Finding& link, std::span<const Finding> all) {
@@ -164,8 +184,9 @@ void confirm(const Replay& replay, std::vector<Cause>& causes) {
     return !alone;
   });
   std::erase_if(causes, [&, all = mapped(causes, &Cause::finding)](const Cause& of) {
-    return waits_for_a_load(replay, of.finding, all) ||
-           (replay.series.in_ticks() && !of.finding.claim && repeats_an_overload(of.finding, all));
+    return waits_for_a_load(replay, of.finding, all) || is_a_misfit(replay, of.finding) ||
+           (replay.series.in_ticks() && !of.finding.claim &&
+            (repeats_an_overload(of.finding, all) || are_out_of_step(replay, of.finding, all)));
   });
 }
 

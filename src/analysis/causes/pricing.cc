@@ -224,10 +224,28 @@ void take_unnamed_transfers(Replay& replay, std::span<const Cause> causes) {
 // that share no link may all be waiting for one, and in ticks ranks that are kept out of step seem
 // to stall.
 bool may_be_anothers(const Replay& replay, const Finding& finding) {
-  if (finding.kind == Kind::kSlowCommunication)
-    return finding.ranks.size() > 1 && on_whole_hosts(replay.trace, finding.ranks).empty();
+  if (finding.kind == Kind::kSlowCommunication) {
+    const size_t served = on_whole_hosts(replay.trace, finding.ranks).size();
+    // Any wide set fills some hosts by chance.
+    const bool is_wide =
+        served < finding.ranks.size() &&
+        (2 * finding.ranks.size() >= replay.rank_count() || !replay.reproduces_waits());
+    return finding.ranks.size() > 1 && (served == 0 || is_wide);
+  }
   return finding.kind == Kind::kStalls && replay.series.in_ticks() && !finding.claim &&
          !finding.ranks.empty();
+}
+
+// A cause with no sure saving may have whatever the others are not sure to save: the waiting is
+// known, but not whose it is.
+void share_doubt(std::span<Price> prices) {
+  const auto unsure_ns = [](const Price& of) { return of.in_turn.ns - of.in_turn.least_ns; };
+  const double all_ns = sum_of(prices, unsure_ns);
+  for (Price& price : prices.first(prices.size() - 1)) {
+    Saving& own = price.in_turn;
+    if (own.least_ns < kLeastFoot * own.most_ns)
+      own.most_ns = std::max(own.most_ns, own.ns + (all_ns - unsure_ns(price)) / 2);
+  }
 }
 
 // The causes are in the order in which to fix them.
@@ -275,11 +293,15 @@ Leftover price(const Replay& all, std::vector<Cause>& causes) {
   causes = std::move(told);
   allow_for_hidden_waiting(all, causes, prices);
 
+  for (size_t i = 0; i < causes.size(); ++i) {
+    if (may_be_rhythm(all, causes[i].finding) || may_be_anothers(all, causes[i].finding))
+      prices[i].in_turn.least_ns = 0;
+  }
+  share_doubt(prices);
+
   for (size_t i = 0; Cause & cause : causes) {
     Finding& finding = cause.finding;
-    Price& price = prices[i++];
-
-    if (may_be_rhythm(all, finding) || may_be_anothers(all, finding)) price.in_turn.least_ns = 0;
+    const Price& price = prices[i++];
     // Whatever was joined to it, its steps cannot take less than none.
     const double most_ns = finding.is_interference() ? finding.work_ns * finding.touched_steps
                            : cause.must_be_shared || is_of_load(finding)

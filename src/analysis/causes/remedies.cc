@@ -197,8 +197,13 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
       std::min(all.least_ns, remedies.uneven_ns) - std::max(savable_ns, weights.most_ns), 0.0);
   // A window does not show how quickly load changes, nor loose ranks what each change cost. Of
   // theirs, only what was found to be noise is that quick.
-  if (replay.is_summed()) remedies.unsavable_ns = 0;
-  if (!replay.has_barriers()) {
+  // What a slow link hides is not lost until that is mended.
+  if (replay.is_summed() || replay.waits_set_pace()) remedies.unsavable_ns = 0;
+  // Nor does a region that runs now and then show how its load moves in between.
+  const auto moves_unseen = [&](const Finding& of) {
+    return !of.path.empty() && replay.planes_with(of.column).size() < kNearlyAll * replay.planes();
+  };
+  if (!replay.has_barriers() || any(moves_unseen)) {
     const double noise_ns = sum_of(causes, [](const Cause& of) {
       return of.kind() == Finding::Kind::kNoise ? of.finding.lost_ns : 0;
     });
@@ -225,7 +230,10 @@ Remedies price_remedies(const Replay& replay, const Regrids& regrids,
     return remedies;
   }
   // In ticks, any rhythm of the program's own seems to gain from it.
-  const bool doubted = (replay.series.in_ticks() && !moves && !rebalances) ||
+  // And widened windows make a brief load last, and hide what changes inside them.
+  const bool is_blurred =
+      replay.is_summed() && !rebalances && (!moves || 2 * replay.hidden_ns() > ns);
+  const bool doubted = (replay.series.in_ticks() && !moves && !rebalances) || is_blurred ||
                        any([&](const Finding& of) { return may_be_rhythm(replay, of); });
   // It is no surer than the saving of even work.
   const bool is_played = !replay.series.in_ticks() && !rebalances;

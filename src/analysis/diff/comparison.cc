@@ -17,6 +17,8 @@ constexpr double kLeastChange = 0.005;
 constexpr double kLeastWallChange = 0.02;
 // Larger ones always are, however unlike the runs' parts are.
 constexpr double kSureChange = 0.2;
+// The allowance stays below that, since ticks round both totals up.
+constexpr double kMostNoise = 0.18;
 constexpr double kStandardErrors = 3;
 // Neighbouring steps are alike, so noise is also judged from this many long parts of each run.
 constexpr size_t kParts = 16;
@@ -126,7 +128,7 @@ double noise_share(const std::array<RunProfile, 2>& runs, bool by_wall_clock) {
   }
   const double least = by_wall_clock ? kLeastWallChange : kLeastChange;
   const auto allowance = [&](double of) {
-    return std::clamp(kStandardErrors * of, least, kSureChange);
+    return std::clamp(kStandardErrors * of, least, kMostNoise);
   };
   // Spikes excuse no change in the other steps.
   const Spikes spikes = spikes_of(runs, by_wall_clock);

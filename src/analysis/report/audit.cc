@@ -1,9 +1,11 @@
 #include "analysis/report/audit.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "analysis/causes/causes.h"
 #include "analysis/costs/cost_model.h"
+#include "analysis/patterns/structure.h"
 #include "query/parallel.h"
 
 namespace laggard::analysis {
@@ -11,6 +13,9 @@ namespace {
 
 // A path's ranks lie at least this share as far over the mean as the heaviest ones do.
 constexpr double kLeastOfHeaviest = 0.6;
+// A large rise is at least this share of those at the second one's quantile.
+constexpr double kLeastRise = 0.3;
+constexpr double kLargestRises = 0.99;
 
 struct Auditor {
   const query::Trace& trace;
@@ -54,6 +59,69 @@ struct Auditor {
       std::tie(finding.shape, finding.period) = std::pair(Shape::kScattered, 0);
   }
 
+  // "Each does so about every 20 steps" was found with the other causes taken away. It is said only
+  // if the large rises of the untouched values keep to that distance too.
+  void check_recurrence(std::span<const uint32_t> peers, Finding& finding) const {
+    if (finding.kind != Kind::kStalls || finding.claim || finding.period == 0 ||
+        finding.shape == Shape::kPeriodic)
+      return;
+    const std::vector<size_t> planes = planes_in(finding.steps);
+    const std::vector<size_t> columns = columns_in(trace, finding.column);
+    const auto leads_ns = query::parallel_map(planes.size(), [&](size_t i) {
+      const std::vector<float> line = sample.totals(planes[i], columns, peers);
+      return mapped(
+          line, [usual_ns = static_cast<float>(median(line))](float ns) { return ns - usual_ns; });
+    });
+    const auto tops_ns = mapped(leads_ns, [](const auto& of) { return largest(of); });
+    const double least_ns =
+        kLeastRise * std::midpoint<double>(quantile(tops_ns, kLargestRises), largest(tops_ns));
+    const auto distances = flattened(query::parallel_map(peers.size(), [&](size_t place) {
+      const auto own_ns = mapped(leads_ns, [&](const auto& of) { return of[place]; });
+      const double level_ns = median(own_ns) + least_ns;
+      auto rises = mapped(
+          filtered(indexes(1, planes.size()),
+                   [&](size_t i) { return own_ns[i] > level_ns && own_ns[i - 1] <= level_ns; }),
+          [&](size_t i) { return 1.0 * series.moments[sample.moment_of(planes[i])].steps.first; });
+      std::adjacent_difference(rises.begin(), rises.end(), rises.begin());
+      if (!rises.empty()) rises.erase(rises.begin());
+      return rises;
+    }));
+    const auto keeps_to_it = [&](double of) {
+      return std::abs(of / finding.period - 1) < kLeastRise;
+    };
+    finding.beneath =
+        filtered(distances, keeps_to_it).size() <= kLeastOfHeaviest * distances.size();
+  }
+
+  // Windows that are wider than a quarter of its steps cannot show that each quarter has it.
+  void check_resolution(Finding& finding) const {
+    if (finding.claim && !finding.ranks.empty() && finding.shape == Shape::kAlways &&
+        !series.in_ticks() && has_widened_windows(trace, finding.steps) &&
+        trace.windows(finding.steps).size() < 4)
+      finding.shape = Shape::kSpell, finding.steady = false;
+  }
+
+  // Named ranks must lose time in a further region also over all of the finding's steps, in which
+  // the others may stall there.
+  void check_other_regions(std::span<const uint32_t> peers, Finding& finding) const {
+    if (finding.ranks.empty() || !finding.column || finding.other_columns.empty() ||
+        (finding.claim && finding.touched_steps < finding.steps.count))
+      return;
+    const std::vector<size_t> planes = planes_in(finding.steps);
+    const auto others = finding.beside_unnamed
+                            ? finding.claim.value().peers
+                            : filtered(peers, [&](uint32_t of) { return !finding.names(of); });
+    std::erase_if(finding.other_columns, [&](size_t column) {
+      const auto total_ns = [&](std::span<const uint32_t> ranks) {
+        return sum_of(planes, [&](size_t of) {
+          return sample.weight(of) * mean(sample.totals(of, {&column, 1}, ranks));
+        });
+      };
+      return !others.empty() &&
+             total_ns(finding.ranks) <= (1 + kLeastSaving / 4) * total_ns(others);
+    });
+  }
+
   // A stop was found in one step, but stands for all of its window.
   void check_path(std::span<const uint32_t> peers, Finding& finding) const {
     if (series.in_ticks()) return;
@@ -73,8 +141,11 @@ struct Auditor {
 std::vector<uint32_t> peers_of(const Report& report, const Finding& finding) {
   const std::vector<uint32_t>& own = finding.path.empty() ? finding.ranks : finding.path[0].ranks;
   for (const GroupLoad& group : report.groups) {
-    if (std::ranges::includes(group.ranks, own)) return group.ranks;
+    if (!own.empty() && std::ranges::includes(group.ranks, own)) return group.ranks;
   }
+  if (own.empty() && finding.column && report.working_groups[*finding.column].size() == 1 &&
+      !report.groups.empty())
+    return report.groups[report.working_groups[*finding.column][0]].ranks;
   return report.group ? rank_list(report.trace.groups()[*report.group].ranks)
                       : all_but({}, report.trace.ranks());
 }
@@ -90,11 +161,26 @@ void check_count(Finding& finding) {
     finding.reason = Reason{};
 }
 
+// What most of a group takes is its usual transfer, and the few others may have less to exchange.
+void check_link(const query::Trace& trace, size_t peers, Finding& finding) {
+  if (finding.kind == Kind::kSlowCommunication && finding.claim)
+    finding.is_doubtful |=
+        2 * finding.ranks.size() + (on_whole_hosts(trace, finding.ranks) != finding.ranks) > peers;
+}
+
 // What a finding says of those above and below it.
-void check_neighbours(std::span<Finding> findings, size_t place) {
+void check_neighbours(std::span<Finding> findings, size_t place, bool is_widened) {
   Finding& finding = findings[place];
   finding.masked &= std::ranges::any_of(findings.subspan(place + 1),
                                         [](const Finding& of) { return of.saving().most_ns > 0; });
+  // Widened windows leave a part of another finding's load behind, in that one's region.
+  const auto has_it = [&](Where region) {
+    return region && std::ranges::any_of(findings.first(place),
+                                         [&](const Finding& of) { return of.column == region; });
+  };
+  if (finding.kind >= Kind::kLingering && is_widened &&
+      (has_it(finding.column) || has_it(finding.top_column)))
+    finding.column = finding.top_column = std::nullopt;
   // Work that runs in turn takes as long whoever does it.
   const auto runs_it_in_turn = [&](const Finding& of) {
     return of.kind == Kind::kTurns && of.column && of.column == finding.column;
@@ -112,9 +198,14 @@ void audit(const Sample& sample, Report& report) {
     const std::vector<uint32_t> peers = peers_of(report, finding);
     auditor.check_rhythm(finding);
     auditor.check_steadiness(peers, finding);
+    auditor.check_recurrence(peers, finding);
+    auditor.check_resolution(finding);
+    auditor.check_other_regions(peers, finding);
+    check_link(report.trace, peers.size(), finding);
     auditor.check_path(peers, finding);
     check_count(finding);
-    check_neighbours(report.findings, place++);
+    check_neighbours(report.findings, place++,
+                     has_widened_windows(report.trace, report.series.steps));
   }
 }
 

@@ -104,7 +104,13 @@ struct Writer {
                          count_text(finding.touched_steps, by_clock ? "tick" : "step"),
                          by_clock ? "from" : "among", span);
     const uint64_t all = moments.back().steps.end() - moments.front().steps.first;
+    // A drift starts from nothing, and few windows do not show what lies inside them.
+    const bool has_a_start = finding.shape == Shape::kDrift
+                                 ? finding.kind != Kind::kDrift && !finding.ranks.empty()
+                                 : finding.shape == Shape::kSpell && !finding.steady &&
+                                       has_widened_windows(trace, steps);
     const bool whole =
+        !has_a_start &&
         steps.count >= all * (finding.shape == Shape::kAlways ? 1 - kLeastExcess : 1);
     const bool steady = (finding.steady && !finding.has_holes) || finding.shape == Shape::kDrift;
     if (whole && steady && !by_clock && finding.shape == Shape::kAlways &&
@@ -140,8 +146,11 @@ struct Writer {
             &finding == report.findings.data() ? "" : " It sets the pace once the above is fixed.");
       case Kind::kSlowCommunication:
         return fmt::format(
-            "{} {}. Their messages are slow, or those of a rank that they wait for.", who,
-            finding.shape == Shape::kDrift ? got_slower(place) : took() + place + " " + when());
+            "{} {}.{}", who,
+            finding.shape == Shape::kDrift ? got_slower(place) : took() + place + " " + when(),
+            finding.is_doubtful
+                ? ""
+                : " Their messages are slow, or those of a rank that they wait for.");
       case Kind::kCoreTaken:
         return fmt::format("{} {} ready to run but had no core for {}, {} of the time {}.{}", who,
                            was, lost, over, when(), crowding());
@@ -338,16 +347,14 @@ struct Writer {
     };
     const bool drift = finding.shape == Shape::kDrift;
     const bool is_widened = report.series.is_unlisted();
-    return fmt::format("all processes {}{} {}: {}{} on average{}, against {} {}.",
-                       !drift           ? "took longer"
-                       : finding.steady ? "got steadily slower"
-                                        : "got slower",
-                       place, when(), amount(claim.ns), by_clock ? " of the time" : each,
-                       drift ? " at last" : "",
-                       claim.peers_ns < 1 ? "none" : amount(claim.peers_ns),
-                       drift        ? "at first"
-                       : is_widened ? "on average at other times"
-                                    : "at other times");
+    return fmt::format(
+        "all processes {}{} {}: {}{} on average{}, against {} {}.",
+        !drift           ? "took longer"
+        : finding.steady ? "got steadily slower"
+                         : "got slower",
+        place, when(), amount(claim.ns), by_clock ? " of the time" : each, drift ? " at last" : "",
+        claim.peers_ns < 1 ? "none" : amount(claim.peers_ns),
+        fmt::format("{}at {}", is_widened ? "on average " : "", drift ? "first" : "other times"));
   }
 
   std::string stalls(const std::string& who, const std::string& place) const {
@@ -355,7 +362,7 @@ struct Writer {
         fmt::format("{} lost {} {} at a time{}, {}.", who.empty() ? "one process or another" : who,
                     by_clock || finding.at_least ? "at least" : "about",
                     duration_text(finding.excess_ns), place, when());
-    if (finding.period != 0 && finding.shape != Shape::kPeriodic)
+    if (finding.period != 0 && finding.shape != Shape::kPeriodic && !finding.beneath)
       text += fmt::format(" Each does so about every {}{}.", period(),
                           who.empty() ? ", so have them all do it in the same step" : "");
     return text;

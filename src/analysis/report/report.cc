@@ -220,7 +220,8 @@ void explain_run(const Series& series, Sample& sample, Report& report) {
     return report.remedies && of.steps == report.remedies->steps;
   });
   if (own != report.parts.end() && std::ranges::any_of(report.parts, [&](const Part& of) {
-        return of.steps.count > 2 * own->steps.count && of.wall_ns > own->wall_ns;
+        return (series.in_ticks() || of.steps.count > 2 * own->steps.count) &&
+               of.wall_ns > own->wall_ns;
       }))
     report.remedies.reset();
   if (running_on) add_running_on(*running_on, report);
@@ -229,9 +230,12 @@ void explain_run(const Series& series, Sample& sample, Report& report) {
   add_reasons({trace, series, sample, groups}, report.findings);
 }
 
-// Regions may hold more time than passed on the clock.
+bool holds_more_than_the_clock(const Series& series) {
+  return sum_of(series.regions, &Load::mean_ns) > (1 + kLargeLoss) * series.wall_ns;
+}
+
 void explain_on_clock(const Series& series, Sample& sample, Report& report) {
-  const bool overlaps = sum_of(series.regions, &Load::mean_ns) > (1 + kLargeLoss) * series.wall_ns;
+  const bool overlaps = holds_more_than_the_clock(series);
   if (overlaps) report.doubled_waits = waits_beside_work(report.trace, series, sample);
   if (!report.doubled_waits.empty()) {
     explain_run(without_waits(series, report.doubled_waits, sample), sample, report);
@@ -247,12 +251,15 @@ void explain_on_clock(const Series& series, Sample& sample, Report& report) {
 // Totals that are added at the end, such as a GPU's, took no time in that step. Scaling the whole
 // run to the clock would give the step a length that it never had.
 bool ends_with_added_time(const Series& series) {
-  if (series.source != WallSource::kClock || series.moments.size() < 2) return false;
+  // Ranks that ran ahead also have a long last step, but no more than the clock in all.
+  if (series.source != WallSource::kClock || series.moments.size() < 2 ||
+      !holds_more_than_the_clock(series))
+    return false;
   const auto share = [](const Moment& of) { return of.wall_ns / (of.recorded_ns + 1); };
   const Moment& last = series.moments.back();
   const double usual = median(mapped(series.moments, share));
   return usual > kLeastShareOfClock && share(last) < kLargeLoss * usual &&
-         last.recorded_ns > kLargeLoss * series.wall_ns &&
+         last.work.mean_ns > kLargeLoss * series.wall_ns &&
          last.wall_ns < kLeastSaving * series.wall_ns;
 }
 
@@ -264,6 +271,7 @@ void explain_without_last_step(const Sample& sample, Report& report) {
   explain_on_clock(series.slice({0, last}), values, report);
   for (const size_t column : indexes(report.loads.size()))
     report.loads[column] += series.load_of(last, column);
+  if (report.groups.empty()) report.loads = series.regions;  // Those of a slice are rough.
   report.account.untimed_ns += series.moments[last].wall_ns;
   report.added_ns = series.moments[last].recorded_ns;
 }

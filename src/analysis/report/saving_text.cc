@@ -46,10 +46,16 @@ std::string_view advice(const Report& report, const Finding& finding) {
       return "share that work out, or overlap it with the steps";
     case Kind::kStalls:
       if (finding.reason) return "give all ranks equally much in each step";
+      if (finding.beneath)
+        return "look for what recurs there at even intervals, such as garbage collection or a "
+               "daemon";
       return "look for input and output, garbage collection or a daemon at those times";
     case Kind::kSlowGroup:
       return "give that group more of the processes";
     case Kind::kSlowCommunication:
+      if (finding.is_doubtful && !finding.reason && report.trace.counts().empty())
+        return "check the network links of those hosts, unless the few others have less to "
+               "exchange";
       if (is_slower || report.trace.counts().empty())
         return "check the network links of those hosts";
       return finding.reason ? "cut the partitions so that they send less"
@@ -140,6 +146,7 @@ std::string remedies_text(const Report& report) {
   // Ticks do not show whether ranks with more work in all are waited for at once, or only later.
   // And weights that save nothing now may save much once a slow link is mended.
   const auto is_worth_dealing = [&](const Finding& one) {
+    if (one.kind == Kind::kSlowCommunication) return true;
     return one.claim && one.dealt_out && one.dealt_out->ns > kLeastExcess * report.series.wall_ns &&
            2 * one.touched_steps > of.saved_steps;
   };

@@ -78,7 +78,9 @@ ImbalanceCost imbalance_cost(const Report& report) {
       (series.saved_steps > 0 && series.in_ticks() && account.doubtful_ns > notable_ns);
   if (is_range) {
     const double least_ns = account.imbalance_ns - account.harmless_ns;
-    const bool says_nothing = least_ns < kLeastFoot * (account.imbalance_ns + account.doubtful_ns);
+    const bool says_nothing =
+        least_ns < std::max(kLeastFoot * (account.imbalance_ns + account.doubtful_ns),
+                            account.imbalance_ns / 3);
     // Single steps show by how much each one's slowest rank was over the mean.
     const double unseen_ns =
         series.is_unlisted() || series.in_ticks()

@@ -20,6 +20,9 @@ constexpr double kDoubtOfTicks = 0.1;
 constexpr double kDoubtOfSchedule = 0.12;
 // However badly a model fits, the ranks with most work are still waited for.
 constexpr double kMostDoubt = 0.4;
+// A model that misses the waits lacks something that may set the pace once a fix is made, so only
+// this share of its saving is sure.
+constexpr double kShareOfMisfit = 0.5;
 // Hidden delays may mask a cause or belong to it. Beneath far larger ones, its saving is off by
 // this share.
 constexpr double kDoubtBeneathHidden = 0.35;
@@ -170,7 +173,7 @@ void allow_for_hidden_transfers(const Replay& replay, double left_ns, Bounds& bo
 Saving Bounds::widened(const Saving& played) const {
   const double own_doubt =
       std::max(doubt, kDoubtBeneathHidden * hidden_ns / (hidden_ns + played.ns + 1));
-  const double least_ns = (1 - own_doubt) * played.least_ns;
+  const double least_ns = (1 - own_doubt) * played.least_ns * (misses_waits ? kShareOfMisfit : 1);
   const double most_ns = played.most_ns / (1 - own_doubt);
   return {played.ns,
           std::min(std::max(safe_share * least_ns, least_ns - unsafe_ns),
@@ -198,6 +201,7 @@ Bounds find_bounds(const Replay& replay, const Waits& waits) {
   const std::vector<uint32_t> ranks = ranks_of(replay.groups);
   const double played_ns = replay.play_ns(model, replay.weights());
   bounds.reproduces_waits = waits.are_reproduced;
+  bounds.misses_waits = waits.are_missed;
   bounds.has_barriers = model.has_barriers();
   bounds.horizon =
       series.in_ticks()

@@ -15,6 +15,7 @@ struct Bounds {
   std::vector<WaitModel> models;  // The likeliest first.
   // These are of the likeliest.
   bool reproduces_waits = false;
+  bool misses_waits = false;
   bool has_barriers = true;
   double horizon = 1;  // In how many planes all ranks meet once.
                        // By the mean rank, which is the most that dealing work out can save.

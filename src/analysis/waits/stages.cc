@@ -172,6 +172,7 @@ class Finder {
     found.trades = find_trades();
     found.misplaced_ns = misfit_ns();
     found.are_reproduced = found.misplaced_ns < kMostMisfitOfLadder * ladder_ns;
+    found.are_missed = !found.are_reproduced;
     found.models = {model(found.transfers)};
     return Stages{std::move(found), ladder_ns, misfit_ns()};
   }

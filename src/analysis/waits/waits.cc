@@ -351,6 +351,7 @@ Waits follow(const Input& input, const Phases& roles, std::vector<SlowTransfers>
   const std::vector<Fit> fits = learner.unrefuted(by_wait);
   Waits waits = {roles, mapped(fits, [](const Fit& of) { return plainest(of.model); })};
   waits.are_reproduced = learner.reproduces(fits[0]);
+  waits.are_missed = !waits.are_reproduced;
   waits.by_wait = std::move(by_wait);
   waits.misfit_ns = std::max(fits[0].pooled_ns - decoding_misfit_ns(input), 0.0);
   waits.misplaced_ns =
@@ -406,6 +407,7 @@ Waits learn(const Input& input) {
                           !was_any_stopped(input.trace, series);
   if (can_follow && !series.in_ticks()) return learn_from_steps(input, roles);
   std::optional<WaitModel> by_wait;
+  bool are_missed = false;
   if (can_follow && input.sample.whole() && input.sample.planes() >= kFewPlanes) {
     // Many ticks together are like a widened window, and show what lasts. Partners that are waited
     // for now and then do not show, so a model that has nothing else is not trusted.
@@ -413,10 +415,12 @@ Waits learn(const Input& input) {
     average_ticks(series, std::max(spans.planes() / kSpansOfTicks / 2, kLeastReach), spans);
     Waits waits = learn_from_steps({input.trace, series, spans, input.groups}, roles);
     if (waits.models[0].pipeline() || !waits.transfers.empty()) return waits;
+    are_missed = waits.are_missed;
     by_wait = std::move(waits.by_wait);
   }
   return {.phases = roles,
           .models = {barriers_by_lengths(input, roles)},
+          .are_missed = are_missed,
           .by_wait = std::move(by_wait)};
 }
 

@@ -24,6 +24,8 @@ struct Waits {
   std::vector<SlowTransfers> transfers = {};
   // Whether the first model gives each rank's recorded waits.
   bool are_reproduced = false;
+  // Whether they were followed, and speak against it. In ticks, that is over long spans.
+  bool are_missed = false;
   double misfit_ns = 0;  // By how much more than decoding explains it is off in a step.
   // The same for each wait by itself. Errors that cancel in a step's sum still put the waiting in
   // the wrong place.
