@@ -5,16 +5,15 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 ## Still open
 
+- [blocking_between_polls_is_work](blocking_between_polls_is_work.md): A loop of polls that rests in a plain `read` is booked as work.
 - [calls_sleep_while_pages_move](calls_sleep_while_pages_move.md): A recording call sleeps while the kernel moves the pages that it touches.
 - [calls_that_repeat_one_count_are_added_up](calls_that_repeat_one_count_are_added_up.md): Calls that repeat one count are added up.
 - [change_of_function_is_dated_wrongly](change_of_function_is_dated_wrongly.md): A change of function is dated wrongly.
 - [cold_calls_over_10_us](cold_calls_over_10_us.md): Recording calls take over 10 µs once the program's work has emptied the caches.
 - [communication_threads_bytes_are_zero](communication_threads_bytes_are_zero.md): Communication threads' bytes are zero.
 - [cut_ring_kills_program](cut_ring_kills_program.md): Cutting a ring's file short kills the program with SIGBUS.
-- [death_in_an_agents_outage_costs_all_its_ticks](death_in_an_agents_outage_costs_all_its_ticks.md): Death in an agents outage costs all its ticks.
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
-- [enclosing_timer_is_counted_twice](enclosing_timer_is_counted_twice.md): An enclosing timer is counted twice.
 - [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.
 - [failed_rank_that_goes_on_at_once_is_shifted](failed_rank_that_goes_on_at_once_is_shifted.md): A rank whose case fails, and that goes on at once, is saved in the wrong cases.
 - [five_seconds_on_slow_or_starved_hosts](five_seconds_on_slow_or_starved_hosts.md): Saving took over 5 s to resume where links open slowly or cores are starved.
@@ -24,21 +23,19 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [large_count_in_ticks_blames_the_ring](large_count_in_ticks_blames_the_ring.md): Large count in ticks blames the ring.
 - [late_aggregators_never_find_a_sealed_run](late_aggregators_never_find_a_sealed_run.md): Late aggregators never find a run that is all sealed.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
-- [launch_on_a_cut_host_is_traced_twice](launch_on_a_cut_host_is_traced_twice.md): A launch on a host that is cut off for 20 s is traced twice.
 - [launch_with_a_late_rank_is_given_up](launch_with_a_late_rank_is_given_up.md): Launch with a late rank is given up.
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
 - [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
 - [lost_host_of_two_takes_the_open_block](lost_host_of_two_takes_the_open_block.md): In a job of two hosts, losing the one with two stores takes the whole open block.
-- [lost_hosts_gap_is_never_marked](lost_hosts_gap_is_never_marked.md): A lost host's gap is never marked.
+- [mpi_step_variable_is_ignored_in_fortran](mpi_step_variable_is_ignored_in_fortran.md): LAGGARD_MPI_STEP is ignored in Fortran.
+- [output_beside_a_message_is_a_wait](output_beside_a_message_is_a_wait.md): Output is a wait if one `MPI_Waitall` covers it and a message.
 - [own_stores_share_one_disk](own_stores_share_one_disk.md): A job's own stores and its trace file are only as safe as one file system.
 - [passing_threads_cost_over_1_percent](passing_threads_cost_over_1_percent.md): Threads that last one step made the tracer take over 1% of a core.
 - [paths_merge_before_the_first_look](paths_merge_before_the_first_look.md): Until the agent's first look, paths with one instruction and depth are one.
 - [polling_loses_over_1_percent](polling_loses_over_1_percent.md): A program that polls between tiny pieces of work loses far more than 1%.
 - [programs_with_their_own_books](programs_with_their_own_books.md): Some seeded programs' traces still differ from their own books.
 - [restart_with_one_down](restart_with_one_down.md): With one store down, restarting another stops saving.
-- [restarted_root_waits_for_a_host_given_back](restarted_root_waits_for_a_host_given_back.md): After a restore, a restarted root waits for a host that was given back.
-- [restore_with_restarted_roles_blames_the_rings](restore_with_restarted_roles_blames_the_rings.md): After a restore, restarted roles blame the rings.
-- [retry_with_a_late_host_takes_old_rows](retry_with_a_late_host_takes_old_rows.md): A retry whose host is late takes that host's rows of the attempt before.
+- [restore_with_no_role_left_waits_for_a_host](restore_with_no_role_left_waits_for_a_host.md): After a restore, a job whose roles all restart waits for a host that was given back.
 - [rings_fill_while_links_reopen](rings_fill_while_links_reopen.md): An outage that ends a second before the rings are full can still overflow them.
 - [run_stays_open_after_its_last_hosts](run_stays_open_after_its_last_hosts.md): A run that was started by hand stays open once its last hosts are lost.
 - [same_nameless_launches_on_hosts_are_refused](same_nameless_launches_on_hosts_are_refused.md): Two nameless launches of one command that overlap on several hosts are refused.
@@ -49,9 +46,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [short_stops_lose_their_name](short_stops_lose_their_name.md): A short stop of a rank is a stall with no reason.
 - [signal_for_run_alone_is_late_or_lost](signal_for_run_alone_is_late_or_lost.md): A signal for `run` alone comes 0.1 s late, and SIGKILL or SIGSTOP not at all.
 - [slowed_function_gets_less](slowed_function_gets_less.md): A small function that grows for some seconds can get well under its added time.
-- [spare_hosts_write_no_trace_of_a_lost_host](spare_hosts_write_no_trace_of_a_lost_host.md): Spare hosts write no trace when the host with `run` and all ranks is lost.
 - [stall_after_a_set_up_goes_unnamed](stall_after_a_set_up_goes_unnamed.md): A stall after a set-up goes unnamed.
-- [static_recorder_drops_a_plug_ins_regions](static_recorder_drops_a_plug_ins_regions.md): A static recorder dropped a plug-in's regions.
 - [steps_lose_their_bound](steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
 - [tracer_stays_dead_once_a_node_is_down](tracer_stays_dead_once_a_node_is_down.md): No tracer was started again once Slurm had taken a node away.
 - [tracer_uses_up_the_process_limit](tracer_uses_up_the_process_limit.md): The tracer's processes count towards the user's `ulimit -u`.
@@ -79,6 +74,8 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [close_ends_a_live_job_after_an_outage](close_ends_a_live_job_after_an_outage.md): `close` ends a live job just after an outage of the stores.
 - [close_fails_to_fetch_from_one_store](close_fails_to_fetch_from_one_store.md): `close --out` exits with 1 as it fetches a closed run from the one store that is left, if that holds a segment of it.
 - [close_gives_a_job_its_namesakes_rows](close_gives_a_job_its_namesakes_rows.md): `close` makes a trace of an earlier job's rows for a later job of that name, though it is given that job's own file.
+- [close_if_any_ignores_late_segments](close_if_any_ignores_late_segments.md): `close --rows --if-any` leaves out segments that came after an earlier `close`.
+- [close_if_any_marks_no_lacking_rows](close_if_any_marks_no_lacking_rows.md): `close --rows --if-any` ends a run that lacks rows with no mark.
 - [close_never_asks_the_third_store_for_a_segment](close_never_asks_the_third_store_for_a_segment.md): `close` ends a run for good without any of its sealed rows, though a serving store has sound copies of them all.
 - [close_on_full_stores_blames_a_live_root](close_on_full_stores_blames_a_live_root.md): On full stores, `close` said that a killed run was still being recorded.
 - [close_rows_drops_saved_windows](close_rows_drops_saved_windows.md): `close --rows` turned saved windows into a gap, without a word.
@@ -90,6 +87,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [close_trusts_a_recovering_stores_list_of_segments](close_trusts_a_recovering_stores_list_of_segments.md): `close` ends a run for good without its sealed rows, on the word of a store that has not yet copied its segments.
 - [close_trusts_a_retired_folder](close_trusts_a_retired_folder.md): `close --data` counted a replaced store's old folder as a witness.
 - [close_waits_a_minute_for_a_root_that_is_back](close_waits_a_minute_for_a_root_that_is_back.md): `close` waits a minute before it refuses a run whose root came back.
+- [close_with_an_earlier_attempts_rows_destroys_the_runs_own](close_with_an_earlier_attempts_rows_destroys_the_runs_own.md): `close --rows` with an earlier attempt's files ends the run and has its segments deleted.
 - [close_with_the_jobs_file_ends_a_live_job](close_with_the_jobs_file_ends_a_live_job.md): Just after an outage of the stores, `close` with a job's own cluster file still ends that live job for good.
 - [closed_job_goes_on_untraced_in_silence](closed_job_goes_on_untraced_in_silence.md): A suspended job that was closed lost its later steps in silence.
 - [damaged_first_record_stops_kept_rows](damaged_first_record_stops_kept_rows.md): One bad bit in the only folder's first record kept `close --rows` from saving any rows.
@@ -114,21 +112,26 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [hanging_rows_disk_holds_the_agent](hanging_rows_disk_holds_the_agent.md): A hanging disk for `--rows` keeps a stopped agent from leaving.
 - [hung_file_system_keeps_no_rows_anywhere](hung_file_system_keeps_no_rows_anywhere.md): If the job's file system hangs at the end, no host keeps its rows anywhere, though each has a sound temporary folder.
 - [hung_log_is_hidden_by_other_runs](hung_log_is_hidden_by_other_runs.md): A log that hangs is not shown while another run saves.
+- [hung_segments_leave_status_content](hung_segments_leave_status_content.md): Disks that hang on segments show in neither `runs` nor `status`.
 - [hung_stores_hold_up_a_jobs_tracer](hung_stores_hold_up_a_jobs_tracer.md): If the disks of the long-lived stores hang, a short job gets no trace at all, and a longer one loses steps.
 - [interrupted_close_leaves_its_copies](interrupted_close_leaves_its_copies.md): An interrupted `close` left its copies beside the trace.
 - [keeping_rows_trips_over_a_draft](keeping_rows_trips_over_a_draft.md): A host's rows missed the shared disk if a file vanished during their copy.
 - [lagging_store_turns_saved_steps_into_gaps](lagging_store_turns_saved_steps_into_gaps.md): With two long-lived stores out, `run` copied the third however far behind it was.
 - [late_rows_are_lost](late_rows_are_lost.md): Rows that came after a run's end on long-lived stores were lost.
+- [later_job_deletes_a_sealed_run](later_job_deletes_a_sealed_run.md): A later job takes the name of a run that has only segments, and its end deletes them.
+- [later_run_sweeps_kept_rows_away](later_run_sweeps_kept_rows_away.md): A later run deleted rows that were kept in shared memory.
 - [listings_lose_their_output_in_silence](listings_lose_their_output_in_silence.md): `runs` and `status` exited with 0 when their output could not be written.
 - [live_backup_commits_a_lost_vote](live_backup_commits_a_lost_vote.md): A folder copied during a change of root committed a vote that was never chosen.
 - [live_backup_drops_its_last_saved_block](live_backup_drops_its_last_saved_block.md): A backup of running stores lost a block that was saved before it began.
 - [long_run_unreadable_on_slow_file_system](long_run_unreadable_on_slow_file_system.md): A long run could not be read from stores on a slow file system.
 - [lost_disk_returns_after_the_close](lost_disk_returns_after_the_close.md): A lost disk that came back after its run had gone on made the run unreadable.
 - [lost_disk_returns_to_a_run_begun_anew](lost_disk_returns_to_a_run_begun_anew.md): A lost disk that came back made a run unreadable, if the third store had never heard of it.
+- [lost_hosts_gap_is_never_marked](lost_hosts_gap_is_never_marked.md): A lost host's gap is never marked.
 - [lost_hosts_gap_names_every_rank](lost_hosts_gap_names_every_rank.md): Under `laggard run`, the gap that a lost host leaves names every rank of the job as missing.
 - [moved_aggregator_refuses_a_late_ranks_segment](moved_aggregator_refuses_a_late_ranks_segment.md): Moved aggregator refuses a late ranks segment.
 - [moved_aggregator_refuses_the_runs_own_segment](moved_aggregator_refuses_the_runs_own_segment.md): An aggregator that is first started at another address than planned refuses the run's own sealed rows, and they are lost.
 - [moved_stores_leave_no_trace_file](moved_stores_leave_no_trace_file.md): A job whose three stores had all moved got no file.
+- [new_folder_of_rows_is_not_synced](new_folder_of_rows_is_not_synced.md): An agent's new folder of rows is not synced.
 - [new_run_takes_old_segments_from_the_stores](new_run_takes_old_segments_from_the_stores.md): A new run is saved with an earlier attempt's rows from the stores, and ended at once. Its own ranks are not traced.
 - [old_close_ends_a_new_run_without_its_segments](old_close_ends_a_new_run_without_its_segments.md): `close` of release 1.3 ends a run of format 4 without the rows that its hosts sealed, and no later `close` gets them.
 - [old_folder_brings_back_removed_run](old_folder_brings_back_removed_run.md): A restored folder wrecked a newer run that had a removed run's name.
@@ -148,11 +151,17 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [repaired_host_cannot_replace_another_store](repaired_host_cannot_replace_another_store.md): A host whose store was replaced cannot replace another store.
 - [replacement_retires_the_only_holder](replacement_retires_the_only_holder.md): A replacement retires a sound store while another recovers from it.
 - [replacement_skips_a_segment_after_a_read_error](replacement_skips_a_segment_after_a_read_error.md): A replacement leaves out the segments that its peer fails to read for a moment.
+- [restarted_root_waits_for_a_host_given_back](restarted_root_waits_for_a_host_given_back.md): After a restore, a restarted root waits for a host that was given back.
 - [restore_at_a_restart_takes_a_reserved_name](restore_at_a_restart_takes_a_reserved_name.md): At a restart of all three stores, a backup brought a removed run back under a reserved name.
 - [restore_takes_a_reserved_name](restore_takes_a_reserved_name.md): A restored folder took the name that a live job had reserved.
+- [restore_with_restarted_roles_blames_the_rings](restore_with_restarted_roles_blames_the_rings.md): After a restore, restarted roles blame the rings.
 - [restored_backups_of_1_2_are_unmarked](restored_backups_of_1_2_are_unmarked.md): Backups from before the upgrade, or without their roster, were restored without a mark.
 - [restored_copy_stops_live_stores](restored_copy_stops_live_stores.md): A trial restore at other addresses made the live stores exit.
 - [restored_run_waits_for_a_host_given_back](restored_run_waits_for_a_host_given_back.md): After a restore, a running job waits for a host that was given back.
+- [restored_run_with_a_new_root_waits_for_a_host](restored_run_with_a_new_root_waits_for_a_host.md): After a restore, a new root waits for a host whose rank had finished.
+- [retry_after_only_a_header_mixes_two_jobs](retry_after_only_a_header_mixes_two_jobs.md): A retry of a job that saved only its header is mixed with that job's sealed rows.
+- [retry_with_a_late_host_takes_old_rows](retry_with_a_late_host_takes_old_rows.md): A retry whose host is late takes that host's rows of the attempt before.
+- [rows_are_freed_for_a_gap_that_they_could_fill](rows_are_freed_for_a_gap_that_they_could_fill.md): Rows were freed for a gap that they could have filled.
 - [rows_kept_once_lack_later_ranks](rows_kept_once_lack_later_ranks.md): A host keeps its rows only once. A rank that starts there afterwards is in no file, so every step is lost.
 - [rows_left_in_shared_memory_cannot_be_closed](rows_left_in_shared_memory_cannot_be_closed.md): With the trace's disk full, the last rows were deleted or of no use.
 - [rows_of_1_2_give_sleep_to_all_ranks](rows_of_1_2_give_sleep_to_all_ranks.md): Rows that release 1.2 kept gave every rank one rank's sleep.
@@ -218,12 +227,14 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [checker_expects_a_rank_that_had_not_started](checker_expects_a_rank_that_had_not_started.md): The simulation's checker expects a run to wait for a rank that has not started.
 - [climb_dated_late](climb_dated_late.md): A climb from the first step on was dated from its middle.
 - [common_outage_within_the_rings_makes_a_gap](common_outage_within_the_rings_makes_a_gap.md): An outage of all hosts that the rings outlasted made a gap as it healed.
+- [congested_link_shifts_a_hosts_ticks](congested_link_shifts_a_hosts_ticks.md): A congested link shifted a host's ticks by its delay.
 - [counts_cost_the_times_their_room](counts_cost_the_times_their_room.md): Counts cost the times their room.
 - [cut_host_gets_a_stale_clock](cut_host_gets_a_stale_clock.md): Cut host gets a stale clock.
 - [deaf_root_in_a_rest](deaf_root_in_a_rest.md): Saving paused for over 5 s when the root's host went deaf in a rest.
 - [deaf_root_keeps_the_lease](deaf_root_keeps_the_lease.md): A root that reached only the stores held the run for good.
 - [death_burns_budget](death_burns_budget.md): After a rank's death, records of gaps spent a small budget.
 - [death_in_a_tight_budget_loses_the_steps_before_it](death_in_a_tight_budget_loses_the_steps_before_it.md): Death in a tight budget loses the steps before it.
+- [death_in_an_agents_outage_costs_all_its_ticks](death_in_an_agents_outage_costs_all_its_ticks.md): A death in an agent's outage cost all ranks the ticks until it was back.
 - [deaths_apart_lose_a_long_tick](deaths_apart_lose_a_long_tick.md): Ranks that are killed seconds apart lose a tick that an outage has lengthened.
 - [diff_from_a_time_on_flips_verdict](diff_from_a_time_on_flips_verdict.md): Over budget, `diff --steps 7s-` calls a faster run slower.
 - [drained_host_is_waited_for](drained_host_is_waited_for.md): A drained host was waited for again, if no further step came soon.
@@ -270,6 +281,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [host_given_back_after_its_output](host_given_back_after_its_output.md): Giving back a host that had finished its output lost the rest of the run.
 - [host_given_back_far_ahead](host_given_back_far_ahead.md): A finished host that was given back far ahead took its last steps with it.
 - [host_given_back_in_a_tight_budget](host_given_back_in_a_tight_budget.md): With small rings and a tight budget, giving back a host stops all saving.
+- [host_listed_by_its_address_has_no_heir](host_listed_by_its_address_has_no_heir.md): A host that the cluster file called by its address sent no second copy.
 - [idle_block_crashes_the_root](idle_block_crashes_the_root.md): Over budget, a block in which no rank was in any region killed every root.
 - [kill_in_an_outage_loses_a_long_tick](kill_in_an_outage_loses_a_long_tick.md): A kill during an outage lost far more than 2.6 s.
 - [killed_aggregator_drops_the_standby](killed_aggregator_drops_the_standby.md): A killed aggregator drops the standby of a run that is over.
@@ -277,6 +289,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [killed_stranger_ends_run](killed_stranger_ends_run.md): A second job under a live run's name could end the run, or keep it from ending.
 - [lag_hides_its_parts](lag_hides_its_parts.md): A region that tripled was not named, if other regions of that rank rose with it.
 - [last_block_counted_twice](last_block_counted_twice.md): The last block of steps was saved again as empty ticks.
+- [last_gap_adds_no_time](last_gap_adds_no_time.md): A run that ended in a gap was told as shorter than it was.
 - [last_open_region_lost_in_ticks](last_open_region_lost_in_ticks.md): A rank that stayed in an open region after its last step was saved as zero in ticks.
 - [late_agent_shifts_long_ticks](late_agent_shifts_long_ticks.md): Ticks that a rank cut before its agent's first look are shifted by up to their length.
 - [late_rank_still_shortens_the_run](late_rank_still_shortens_the_run.md): A run was still saved too short if one of two equal ranks began late.
@@ -313,6 +326,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [one_ranks_drift_dates_an_overload](one_ranks_drift_dates_an_overload.md): An overload of two ranks "began to grow" long before it began.
 - [one_slow_step_turns_to_clock](one_slow_step_turns_to_clock.md): One stall of a rank that nobody waited for turned the run to the clock.
 - [only_block_keeps_room_for_another](only_block_keeps_room_for_another.md): A run's only block keeps room for a last one.
+- [only_host_with_ranks_takes_its_rest](only_host_with_ranks_takes_its_rest.md): The only host with ranks took up to 10 s, or a whole stepless run, with it.
 - [outage_beside_finished_ranks_ends_the_run](outage_beside_finished_ranks_ends_the_run.md): An outage past the deadline ended a live run, if other ranks had finished long before.
 - [outage_within_the_rings_is_given_up](outage_within_the_rings_is_given_up.md): One agent's outage that the rings outlast makes a gap.
 - [pause_at_the_end_costs_all_steps](pause_at_the_end_costs_all_steps.md): Pause at the end costs all steps.
@@ -355,6 +369,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [stopped_inside_a_call](stopped_inside_a_call.md): A process that was stopped inside a recording call got no more ticks.
 - [stopping_aggregators_drop_the_standby](stopping_aggregators_drop_the_standby.md): Stopping aggregators drop the standby.
 - [store_outage_drops_a_drained_hosts_rows](store_outage_drops_a_drained_hosts_rows.md): An outage of two stores could drop the rows of a host that was given back.
+- [survivors_pass_the_root_and_drop_a_lost_hosts_rows](survivors_pass_the_root_and_drop_a_lost_hosts_rows.md): Survivors passed the root among them, and dropped a lost host's rows.
 - [tail_is_lost_with_a_full_ring](tail_is_lost_with_a_full_ring.md): Tail is lost with a full ring.
 - [thin_link_loses_every_term](thin_link_loses_every_term.md): On a link of 2 Mbit/s no root lasted until a block was saved.
 - [throughout_with_holes](throughout_with_holes.md): A rank that was slow in three steps of four was slow "throughout".
@@ -369,6 +384,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [unconfirmed_replacement_blocks_another](unconfirmed_replacement_blocks_another.md): A store's replacement that could never start kept a lost store from being replaced.
 - [unsaved_change_to_ticks_frees_steps](unsaved_change_to_ticks_frees_steps.md): A change to ticks that was never saved cost steps, as a false `ring_full` gap.
 - [unseen_death_erases_the_hang_before_it](unseen_death_erases_the_hang_before_it.md): Unseen death erases the hang before it.
+- [wide_block_erases_the_straggler](wide_block_erases_the_straggler.md): A block of one window erased the straggler.
 - [wider_blocks_drop_a_drained_hosts_rows](wider_blocks_drop_a_drained_hosts_rows.md): Wider blocks made a leaf drop the rows of a host that was given back.
 - [woken_agent_spoils_rings](woken_agent_spoils_rings.md): An agent that woke beside its successor spoiled the rings.
 
@@ -388,6 +404,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [cut_host_that_missed_a_launch_loses_the_next](cut_host_that_missed_a_launch_loses_the_next.md): A cut-off host that had no part in one launch lost the next.
 - [cut_hosts_rows_go_into_a_namesake_on_other_hosts](cut_hosts_rows_go_into_a_namesake_on_other_hosts.md): A cut-off host's rows were saved in a namesake on other hosts.
 - [cut_hosts_rows_go_into_the_next_programs_trace](cut_hosts_rows_go_into_the_next_programs_trace.md): A cut-off host's rows were saved in the next program's trace.
+- [dead_node_of_a_heterogeneous_job_kills_the_tracer](dead_node_of_a_heterogeneous_job_kills_the_tracer.md): A dead node of a heterogeneous job killed each new tracer.
 - [dead_spare_host_costs_the_trace](dead_spare_host_costs_the_trace.md): Under `mpirun --novm`, a dead spare host cost the trace.
 - [dead_spare_tracer_waits_for_a_launchs_end](dead_spare_tracer_waits_for_a_launchs_end.md): A tracer that died on a spare host stayed dead while a launch ran.
 - [dlsym_for_a_newer_call_ends_program](dlsym_for_a_newer_call_ends_program.md): `dlsym` found wrappers of calls that the program's MPI lacks, or of no MPI at all.
@@ -395,6 +412,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [earlier_recorders_are_traced](earlier_recorders_are_traced.md): The manual disagreed on earlier recorders, and on regions past the limit.
 - [early_death_of_run_strands_its_host](early_death_of_run_strands_its_host.md): If all `run` processes died just as tracing began, the host stayed for 30 minutes.
 - [early_helper_costs_the_trace](early_helper_costs_the_trace.md): Ranks with arguments of their own got no trace if they at once started a helper that records.
+- [emptied_folder_loses_saved_windows](emptied_folder_loses_saved_windows.md): Emptying the folder of `--out` during a launch loses its saved windows.
 - [empty_preload_in_export_gets_no_trace](empty_preload_in_export_gets_no_trace.md): `srun --export=ALL,LD_PRELOAD=` got no trace.
 - [empty_preload_in_x_gets_no_trace](empty_preload_in_x_gets_no_trace.md): `-x LD_PRELOAD=` and `-genv LD_PRELOAD=` got no trace.
 - [empty_work_dir_is_passed_over](empty_work_dir_is_passed_over.md): In a batch job an empty `--work-dir` was passed over.
@@ -450,6 +468,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [later_launch_elsewhere_after_run_has_died](later_launch_elsewhere_after_run_has_died.md): After `run`'s processes had died, a later launch on other hosts was traced only as far as its rings held.
 - [later_launch_misses_replaced_stores](later_launch_misses_replaced_stores.md): A job does not follow stores that are replaced between its launches.
 - [later_launch_without_runs_host](later_launch_without_runs_host.md): If all `run` processes died and their host was not the job's, later launches were traced only as far as their rings held.
+- [launch_on_a_cut_host_is_traced_twice](launch_on_a_cut_host_is_traced_twice.md): A launch on a host that is cut off for 20 s is traced twice.
 - [launch_on_a_silent_host_vanishes](launch_on_a_silent_host_vanishes.md): Launch on a silent host vanishes.
 - [launcher_that_fails_once_is_not_retried](launcher_that_fails_once_is_not_retried.md): A launcher that failed on every host was not run again.
 - [launches_of_one_name_mix](launches_of_one_name_mix.md): Two launches that began together under one name were mixed.
@@ -479,6 +498,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [own_asan_options_abort_program](own_asan_options_abort_program.md): A sanitized program aborted under `run` if its script set `ASAN_OPTIONS`.
 - [own_group_gets_job_signal_twice](own_group_gets_job_signal_twice.md): A command with a group of its own got a signal to every process twice.
 - [own_sanitizer_defaults_abort_program](own_sanitizer_defaults_abort_program.md): A sanitized program with its own default options aborted if the command set `ASAN_OPTIONS`.
+- [patient_handles_wait_for_a_killed_tracer](patient_handles_wait_for_a_killed_tracer.md): A patient program waited for ever for a tracer that was killed.
 - [patient_handles_wait_for_an_ended_tracer](patient_handles_wait_for_an_ended_tracer.md): A patient program waited for a tracer that had ended.
 - [port_range_gets_no_trace](port_range_gets_no_trace.md): With a range of ports for Open MPI's daemons, a job on several hosts got no trace.
 - [preload_for_one_program_unloads_the_other](preload_for_one_program_unloads_the_other.md): A tool that was preloaded into one program of `srun A : B` left the other untraced.
@@ -491,6 +511,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [refused_init_ends_recording](refused_init_ends_recording.md): A `laggard_init` that was refused turned the recorder off for good.
 - [relative_hosts_get_no_trace](relative_hosts_get_no_trace.md): Hosts that were chosen by position, as in `-H +n0`, got no trace.
 - [replaced_program_stops_saving](replaced_program_stops_saving.md): A rebuild or an upgrade under a running job stopped its saving.
+- [retries_use_up_a_jobs_steps](retries_use_up_a_jobs_steps.md): Retries on a dead host could use up a job's steps.
 - [retry_under_hydras_port_range_saves_nothing](retry_under_hydras_port_range_saves_nothing.md): Retry under Hydra's port range saves nothing.
 - [role_hangs_between_fork_and_exec](role_hangs_between_fork_and_exec.md): Under the address sanitizer, a role can hang before it starts.
 - [rounds_of_a_wrapper_are_saved_crosswise](rounds_of_a_wrapper_are_saved_crosswise.md): Rounds of a wrapper are saved crosswise.
@@ -501,6 +522,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [scripts_own_kill_0_ends_tracing](scripts_own_kill_0_ends_tracing.md): A script's own `kill 0` ended the tracing of later launches.
 - [scripts_srun_drops_users_preload](scripts_srun_drops_users_preload.md): A script's `srun --export=ALL,LD_PRELOAD=LIB` lost LIB.
 - [scripts_srun_with_a_list_of_exports_gets_no_trace](scripts_srun_with_a_list_of_exports_gets_no_trace.md): A script's `srun --export=NONE` got no trace.
+- [second_job_on_given_aggregators_ends_the_first](second_job_on_given_aggregators_ends_the_first.md): A second `run` with the same aggregators ended the live job's run, and took its trace.
 - [sent_sigint_lets_script_go_on](sent_sigint_lets_script_go_on.md): SIGINT that a program sent to a script's group did not end the script.
 - [serial_tool_takes_trace](serial_tool_takes_trace.md): A serial tool in the job's script took the trace file.
 - [settings_in_a_tune_file_get_no_trace](settings_in_a_tune_file_get_no_trace.md): Settings in Open MPI's `--tune` file did not reach the tracer's mpirun.
@@ -513,9 +535,11 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [slow_squeue_misses_the_time_limit](slow_squeue_misses_the_time_limit.md): If `squeue` was slow, a job that trapped SIGTERM left no trace at its end.
 - [slow_tracer_holds_up_the_command](slow_tracer_holds_up_the_command.md): The command waited up to 10 s for a slow tracer, and a batch job then lost its trace.
 - [spare_host_that_fails_to_start_stays_dead](spare_host_that_fails_to_start_stays_dead.md): A spare host whose tracer failed to start never got one.
+- [spare_hosts_write_no_trace_of_a_lost_host](spare_hosts_write_no_trace_of_a_lost_host.md): Spare hosts write no trace when the host with `run` and all ranks is lost.
 - [squeues_variables_end_the_trace_at_a_warning](squeues_variables_end_the_trace_at_a_warning.md): squeue's variables end the trace at a warning.
 - [srun_switches_are_misread](srun_switches_are_misread.md): After an unknown switch of `srun`, the program's own `--export` was rewritten.
 - [static_ports_stop_the_program](static_ports_stop_the_program.md): With Open MPI's static ports, the tracer's `mpirun` took them from the user's.
+- [static_recorder_drops_a_plug_ins_regions](static_recorder_drops_a_plug_ins_regions.md): A static recorder dropped a plug-in's regions.
 - [static_recorder_gets_no_waits](static_recorder_gets_no_waits.md): With the static recorder, the MPI and Kokkos libraries recorded nothing.
 - [static_recorder_splits_a_launch](static_recorder_splits_a_launch.md): With the static recorder, `--mpi` or `--kokkos` recorded each process twice.
 - [subshells_kill_0_ends_tracing](subshells_kill_0_ends_tracing.md): A subshell's `kill 0` ended the tracing of later launches.
@@ -524,11 +548,14 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [taken_long_name_stops_the_command](taken_long_name_stops_the_command.md): A long name that is taken keeps the command from starting.
 - [taken_names_delay_the_command](taken_names_delay_the_command.md): Each earlier job of the same name held the command back by 14 ms.
 - [task_farm_loses_its_last_launches](task_farm_loses_its_last_launches.md): Launches that had no roles 42 s after their script's end were given up and deleted.
+- [test_counts_the_kernels_own_page_fault](test_counts_the_kernels_own_page_fault.md): A test took the kernel's own page fault for the recorder's.
 - [torchrun_restart_loses_the_trace](torchrun_restart_loses_the_trace.md): After torchrun restarted its workers on several hosts, every step was a gap.
 - [torchruns_two_seconds_apart_are_refused](torchruns_two_seconds_apart_are_refused.md): Torchruns two seconds apart are refused.
+- [tracer_killed_just_before_a_cancel](tracer_killed_just_before_a_cancel.md): A tracer that was killed just before `scancel` took the last steps.
 - [tracer_late_on_all_hosts_is_not_awaited](tracer_late_on_all_hosts_is_not_awaited.md): A tracer that was late on all hosts was not awaited.
 - [tracer_uses_up_the_soft_process_limit](tracer_uses_up_the_soft_process_limit.md): The tracer used up a job's soft `ulimit -u`.
 - [two_programs_of_a_step_lose_a_cut_hosts_rows](two_programs_of_a_step_lose_a_cut_hosts_rows.md): Two programs of one step lost a cut-off host's rows.
+- [two_python_scripts_are_one_group](two_python_scripts_are_one_group.md): Two Python scripts were one group.
 - [two_stores_stay_on_one_host](two_stores_stay_on_one_host.md): Two stores stay on one host.
 - [two_torchruns_on_different_hosts_are_mixed](two_torchruns_on_different_hosts_are_mixed.md): Two torchruns on different hosts are mixed.
 - [two_torchruns_with_local_masters_are_mixed](two_torchruns_with_local_masters_are_mixed.md): Two torchruns with local masters are mixed.
@@ -539,6 +566,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [untraced_job_loses_its_asan_option](untraced_job_loses_its_asan_option.md): A batch job that ran untraced lost its own `verify_asan_link_order=0`.
 - [unused_second_mpi_kills_program](unused_second_mpi_kills_program.md): A Python program died under `run` if one of its modules was linked with another MPI.
 - [users_preload_is_dropped](users_preload_is_dropped.md): `srun --export=ALL,LD_PRELOAD=LIB` ran the ranks without the library.
+- [warning_in_an_outage_ends_the_trace](warning_in_an_outage_ends_the_trace.md): A warning in an outage ended the trace if Slurm was silent.
 - [work_before_laggard_finish_is_dropped](work_before_laggard_finish_is_dropped.md): Work after the last step was missing if `laggard_finish` came before `MPI_Finalize`.
 - [work_in_an_exit_handler_is_dropped](work_in_an_exit_handler_is_dropped.md): If an exit handler or a global's destructor called `MPI_Finalize`, its time was lost.
 - [work_in_finalize_callbacks_is_dropped](work_in_finalize_callbacks_is_dropped.md): Work in `MPI_Finalize`'s callbacks was missing, with no gap.
@@ -602,6 +630,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [lost_core_between_polls_is_wait](lost_core_between_polls_is_wait.md): A rank that shared its core was shown as waiting, if it tested several requests as it computed.
 - [lost_core_in_a_slow_spin_is_work](lost_core_in_a_slow_spin_is_work.md): A spin that was mostly between its polls had much of a lost core booked as work.
 - [lost_core_mispriced](lost_core_mispriced.md): A lost core was priced too low, and stops were dated too early. It no longer shows.
+- [many_persistent_sends_go_uncounted](many_persistent_sends_go_uncounted.md): Most of 100,000 persistent sends went uncounted.
 - [mean_count_passes_its_largest](mean_count_passes_its_largest.md): Mean count passes its largest.
 - [missed_ends_swallow_later_regions](missed_ends_swallow_later_regions.md): After 63 missed ends, later regions' time went to the wrong one.
 - [mpi_started_on_a_passing_thread_ends_trace](mpi_started_on_a_passing_thread_ends_trace.md): The trace ended in silence with the thread that had started MPI.
@@ -617,10 +646,12 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [openmp_barrier_between_polls_is_mpi_wait](openmp_barrier_between_polls_is_mpi_wait.md): OpenMP loops between polls were booked as waiting in MPI_Test.
 - [other_threads_waits_are_a_coin_toss](other_threads_waits_are_a_coin_toss.md): `MPI on other threads` took whole seconds or nothing.
 - [output_beside_a_communication_thread_loses_its_name](output_beside_a_communication_thread_loses_its_name.md): Beside a communication thread, output and computing lost time to the function that waits for it.
+- [output_beside_a_null_request_is_a_wait](output_beside_a_null_request_is_a_wait.md): Output beside a null request is a wait.
 - [outside_region_lost_with_mpi_library](outside_region_lost_with_mpi_library.md): laggard_outside held only until the first MPI call.
 - [overloads_blame_the_wrong_line](overloads_blame_the_wrong_line.md): A finding cites the line of a balanced function of the same name.
 - [overwritten_plug_in_keeps_its_old_names](overwritten_plug_in_keeps_its_old_names.md): A plug-in that was written over kept its old names.
 - [own_count_of_bytes_is_doubled](own_count_of_bytes_is_doubled.md): Own count of bytes is doubled.
+- [own_finish_loses_other_threads_bytes](own_finish_loses_other_threads_bytes.md): A program's own finish loses its other threads' bytes.
 - [own_regions_hide_other_threads_waits](own_regions_hide_other_threads_waits.md): With regions of its own, a program's sleep for another thread's MPI call was work.
 - [past_functions_go_on_getting_time](past_functions_go_on_getting_time.md): Late in a run of many phases, functions go on getting time after their last call.
 - [pcontrol_doubles_kokkos_steps](pcontrol_doubles_kokkos_steps.md): MPI_Pcontrol ended steps although LAGGARD_KOKKOS_STEP named them.
@@ -650,6 +681,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [sleep_after_polling_loop_is_wait](sleep_after_polling_loop_is_wait.md): A sleep after a loop of polls and naps was saved as waiting.
 - [sleep_elsewhere_turns_work_into_waits](sleep_elsewhere_turns_work_into_waits.md): Computing between polls was booked as waiting, if the rank blocked anywhere else.
 - [sleep_stays_with_an_earlier_function](sleep_stays_with_an_earlier_function.md): Sleep that moved to another function stayed with an earlier one.
+- [solver_threads_bytes_are_zero](solver_threads_bytes_are_zero.md): A solver thread's bytes are zero.
 - [spin_through_a_region_is_work](spin_through_a_region_is_work.md): A loop that waits on MPI_Test was booked as work, if the function that polls had a region.
 - [spinning_pool_hides_other_threads_waits](spinning_pool_hides_other_threads_waits.md): Beside OpenMP workers that spin when idle, the wait for a communication thread was work.
 - [stall_beside_a_communication_thread_is_a_wait](stall_beside_a_communication_thread_is_a_wait.md): Beside a communication thread, one rank's stall was saved mostly as a wait.
@@ -671,6 +703,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [work_after_a_polling_loop_is_wait](work_after_a_polling_loop_is_wait.md): Computing after a loop of polls and naps was booked as waiting, if a step ended first.
 - [work_after_last_step_is_dropped](work_after_last_step_is_dropped.md): Work between the last step and MPI_Finalize was missing from the trace.
 - [work_before_step_end_gets_wrong_function](work_before_step_end_gets_wrong_function.md): A function that ran at the end of some steps vanished, and another got its time.
+- [work_between_puts_is_a_wait](work_between_puts_is_a_wait.md): Work between calls of MPI_Put is a wait.
 
 ## The answer: `report`, `stragglers` and `diff`
 
@@ -873,8 +906,10 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [each_step_export_fills_tmpdir](each_step_export_fills_tmpdir.md): `export --each-step` keeps a whole wide block in the temporary folder.
 - [each_step_ignores_stored_stalls](each_step_ignores_stored_stalls.md): `--each-step` does not give stored stalls exactly.
 - [empty_placement_spoils_later_blocks](empty_placement_spoils_later_blocks.md): Damage to the first two blocks made the whole trace unreadable.
+- [enclosing_timer_is_counted_twice](enclosing_timer_is_counted_twice.md): An enclosing timer is counted twice.
 - [export_of_a_long_window_does_not_replay](export_of_a_long_window_does_not_replay.md): Export of a long window does not replay.
 - [export_writes_into_another_users_pipe](export_writes_into_another_users_pipe.md): `export` wrote into another user's pipe.
+- [exported_array_forgets_finished_ranks](exported_array_forgets_finished_ranks.md): An exported array replayed with an overload that it never had.
 - [exported_csv_forgets_finished_ranks](exported_csv_forgets_finished_ranks.md): An exported run replays with an overload that it never had.
 - [final_output_lowers_rank_0s_weight](final_output_lowers_rank_0s_weight.md): A brief final output lowers the exported weight of the rank that writes it.
 - [folded_region_reads_as_exact_zero](folded_region_reads_as_exact_zero.md): A region that a block folded reads as an exact zero.

@@ -11,6 +11,7 @@ Agent::Agent(net::Io& io, net::Cluster cluster, std::string host,
     : io_(io),
       cluster_(std::move(cluster)),
       host_(std::move(host)),
+      own_addresses_{cluster_.supervisor.empty() ? host_ + ':' : cluster_.supervisor},
       finder_(std::move(finder)),
       plan_(cluster_.aggregators.size()),
       last_serial_(io.random() >> 1),
@@ -24,17 +25,19 @@ void Agent::on_message(const net::Address& from, net::Service service, std::stri
   if (!message || plan_.is_of_another_job(message->plan())) return;
   if (from == cluster_.supervisor) return follow_plan(plan_.learn(message->plan()));
   contacts_.hear_aggregator(*message, streams_);
+  if (message->has_ledger()) roll_.hear(message->ledger());
   const bool doubted = doubts_clock();
   plan_.clock().hear(message->run_clock_ns(), io_.now());
   follow_plan(plan_.learn(message->plan()));
   if (message->has_hello_sent_ns() &&
-      fresh_clock_.time_round_trip(net::Time(message->hello_sent_ns()), io_.now())) {
+      fresh_clock_.time_round_trip(net::Time(message->hello_sent_ns()), io_, plan_.clock())) {
     on_tick();
   }
   if (!doubted && doubts_clock()) {
     contacts_.ask_at_once();
     look_for_plan();
   }
+  learn_own_address(from);
   if (message->has_credit()) take_credit(message->credit());
 }
 
@@ -78,7 +81,15 @@ void Agent::on_stop_request() {
 }
 
 bool Agent::done() const {
-  return plan_.ended() || (leaving_.is_done(sealing_.has_handed_over()) && !sealing_.awaits_disk());
+  return has_nothing_to_keep() || (plan_.ended() && sealing_.has_handed_over()) ||
+         (leaving_.is_done(sealing_.has_handed_over()) && !sealing_.awaits_disk());
+}
+
+void Agent::hear_of_end_without_rows() {
+  wire::Plan fact;
+  fact.set_ended(true);
+  fact.set_keeps_rows(true);
+  follow_plan(plan_.learn(fact));
 }
 
 bool Agent::has_running_ranks() const {
@@ -104,6 +115,8 @@ void Agent::recut() {
 }
 
 void Agent::follow_plan(Plan::Change change) {
+  sealing_.keep_given_up_rows(newcomers_, streams_);
+  if (plan_.ended() && !leaving_.has_begun()) leaving_.begin();
   if (change.addresses) plan_.relocate(cluster_);
   if (change.owners && plan_.schedule() != schedule_) recut();
   if (change.owners) adopt_rings();

@@ -58,6 +58,7 @@ struct RingStatus {
   int64_t lived_ns = 0;  // From its opening until it was last known for certain to be alive.
 
   uint64_t dropped_until = 0;  // If not zero, all rows from released() up to here were dropped.
+  uint64_t freed_steps = 0;    // So many of its own were released, by this agent or an earlier one.
   uint64_t ready_steps = UINT64_MAX;  // Rows from here on will soon have better names.
   Lack unreadable = Lack::kNone;      // If the whole ring is, which also counts as having died.
   int64_t pid = 0;                // Zero for a handle, or if the number would mean another here.
@@ -116,6 +117,9 @@ class Ring {
   virtual std::vector<int64_t> unreleased_time() { return {}; }
   // For a segment, once the process has ended and has its final names. It frees nothing.
   virtual Unsaved unsaved() { return {}; }
+  // For another than the agent, to call every second or so. While no agent looks, it notes in the
+  // ring until when the process lived. Returns whether a further call may have anything to note.
+  virtual bool witness() { return false; }
 };
 
 class RingFinder {

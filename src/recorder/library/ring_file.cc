@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <pthread.h>
-#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -18,6 +17,7 @@
 #include "recorder/library/c_library.h"
 #include "recorder/library/descriptor.h"
 #include "recorder/library/ring_lock.h"
+#include "recorder/library/supervisor_watch.h"
 
 // NOLINTNEXTLINE(readability-identifier-naming): null in a program without MPI.
 extern "C" [[gnu::weak, gnu::visibility("default")]] int PMPI_Initialized(int* has_started);
@@ -36,10 +36,25 @@ struct Host {
   uint32_t program = 0;
 };
 
+// Of the script or module that Python runs, as its command names it.
+uint32_t digest_of_script() {
+  char text[4096] = {};
+  const Descriptor arguments(open("/proc/self/cmdline", O_RDONLY | O_CLOEXEC));
+  const ssize_t bytes = read(arguments.get(), text, sizeof text - 1);
+  for (ssize_t at = std::ssize(std::string_view(text)) + 1; at < bytes;) {
+    const std::string_view word = text + at;
+    if (!word.starts_with('-') && word != "mpi4py") return checksum_of(word.data(), word.size(), 0);
+    at += std::ssize(word) + 1;
+  }
+  return 0;
+}
+
 // Of the start of the program's file, with its sizes and its build's identity, so copies have the
-// same. Zero for one of the system's, such as Python, of which hosts may have different builds.
+// same. Zero for one of the system's, of which hosts may have different builds.
 uint32_t digest_of_program() {
   constexpr const char* kOwnFile = "/proc/self/exe";
+  if (std::string_view(program_invocation_short_name).starts_with("python"))
+    return digest_of_script();
   char text[4096] = {};
   if (readlink(kOwnFile, text, sizeof text - 1) < 0 || std::string_view(text).starts_with("/usr/"))
     return 0;
@@ -331,11 +346,7 @@ int fill(const Descriptor& folder, const Descriptor& file, Options options, Reco
 // Under `laggard run` nobody else may be left to say so. A supervisor that is only late has yet to
 // leave its file.
 void warn_if_supervisor_is_gone(const char* folder_path) {
-  const Descriptor folder(open_folder(folder_path));
-  if (faccessat(folder.get(), kSupervisorName, F_OK, 0) != 0 ||
-      flock(folder.get(), LOCK_SH | LOCK_NB) != 0) {
-    return;
-  }
+  if (!is_supervisor_gone(folder_path)) return;
   std::fputs("laggard: the tracer has ended on this host, so this launch may go untraced\n",
              stderr);
 }
@@ -401,6 +412,7 @@ int open_recorder(const laggard_options& given, bool is_handle, uint32_t tools_r
     result = create_in(path, options, recorder);
   }
   if (result == LAGGARD_OK && options.rank == 0) warn_if_supervisor_is_gone(options.folder);
+  if (result == LAGGARD_OK && given.patient != 0) watch_supervisor(options.folder);
   return result;
 }
 
