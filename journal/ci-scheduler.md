@@ -102,8 +102,8 @@ In the first, clang-tidy used 242 core-minutes, and the sanitized, tarball, aarc
 | `test_a_rank_that_is_blocked_in_mpi_finalize_is_said_to_have_called_it` | It hung once. Both ranks were dead, and a backtrace showed mpirun in `PMIx_server_finalize`, joining a thread that waited for a lock. It passed once mpirun was killed. The test, and `lib.hanging_job`, now kill an mpirun that outlives its ranks. Their checks are the same |
 | `sleep_stays_with_an_earlier_function` | It failed once, since [a stated error was too small](bugs/sleep_stays_with_an_earlier_function.md) |
 | `test_any_store_that_has_a_runs_end_serves_it_alone` | It failed once, probably since [the reader stood still](bugs/paused_reader_drops_the_end_it_heard.md) |
-| `test_setting_the_calendar_changes_no_duration` | It failed at the same moment. The ring was not freed within the program's last 0.4 s, so the gap went on to the end, and such a gap adds nothing to the run's time. Not mended |
-| `test_recording_stays_out_of_the_kernel_while_the_ring_fills` | One page fault, in the same run of CI. The same program then passed 960 of 960. The kernel had moved 26 million pages, so we suspect [that open bug](bugs/calls_sleep_while_pages_move.md). Not mended |
+| `test_setting_the_calendar_changes_no_duration` | It failed at the same moment. The ring was not freed within the program's last 0.4 s, so the gap went on to the end, and [such a gap added nothing to the run's time](bugs/last_gap_adds_no_time.md) |
+| `test_recording_stays_out_of_the_kernel_while_the_ring_fills` | One page fault, in the same run of CI. It was [the kernel's own](bugs/test_counts_the_kernels_own_page_fault.md) |
 | Scripts that use mpi4py | They failed on a fresh machine, since no list had that package |
 
 Of the open scripts, those that depend on timing are marked `sometimes`, and only they may pass. To repeat each of

@@ -1,6 +1,5 @@
 """The recorder inside real programs. src/recorder's own tests hold its rules."""
 
-import itertools
 import json
 import os
 import re
@@ -8,8 +7,6 @@ import shutil
 import signal
 import subprocess
 import tempfile
-import time
-from pathlib import Path
 
 import pytest
 from applications import PROGRAMS, RECORDER, Trace, as_ranks, build, call
@@ -17,8 +14,6 @@ from processes import roles_of
 from under_test import BUILD, HUNG_SECONDS, LAGGARD, SOURCE, unsanitized
 
 pytestmark = unsanitized
-
-PAGE_FAULT = 10  # A status of quiet.c.
 
 
 @pytest.fixture
@@ -51,57 +46,35 @@ def test_the_static_recorder_offers_every_call_that_a_tool_makes():
     assert calls("-D", BUILD / "liblaggard_mpi.so", BUILD / "liblaggard_kokkos.so") <= offered
 
 
-def status_while_no_page_moves(trial):
-    """That of quiet.c in `trial(number)`. A page that the kernel is moving faults whatever the recorder does, so a
-    trial with a fault is void if the kernel was at that. See journal/bugs/calls_sleep_while_pages_move.md."""
-    def moves():
-        return re.findall(r"(?:pgmigrate_\w+|compact_isolated) (\d+)", Path("/proc/vmstat").read_text())
-
-    deadline = time.monotonic() + HUNG_SECONDS
-    for number in itertools.count():
-        before, status = moves(), trial(number)
-        if status != PAGE_FAULT or moves() == before or time.monotonic() > deadline:
-            return status
-
-
 @pytest.mark.parametrize("clock", ["", "monotonic"])
 @pytest.mark.parametrize("linking", [RECORDER, [RECORDER[0], BUILD / "liblaggard.a"]], ids=["shared", "static"])
 def test_recording_stays_out_of_the_kernel_while_the_ring_fills(tmp_path, rings, linking, clock):
     quiet = build(tmp_path, "cc", PROGRAMS / "quiet.c", *linking)
     for run in range(20):  # Which pages are mapped in by chance differs from run to run.
-        assert status_while_no_page_moves(lambda trial: call(
-            quiet, 5000, *["fork"] * (run % 2), status=None, LAGGARD_RINGS=f"{rings}/{run}.{trial}",
-            LAGGARD_CLOCK=clock).returncode) == 0
+        call(quiet, 5000, *["fork"] * (run % 2), LAGGARD_RINGS=f"{rings}/{run}", LAGGARD_CLOCK=clock)
 
 
 @pytest.mark.parametrize("fault", [signal.SIGCONT, signal.SIGSTOP, signal.SIGKILL], ids=["live", "stopped", "dead"])
 def test_recording_stays_out_of_the_kernel_whatever_the_agent_does(tmp_path, wait_until, fault):
     quiet = build(tmp_path, "cc", PROGRAMS / "quiet.c", *RECORDER)
-
-    def trial(number):
-        trace = tmp_path / f"{number}.lag"
-        command = [LAGGARD, "run", "--out", trace, "--", "sh", "-c", '"$0" 500 pause; echo $?', quiet]
-        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as run:
-            assert run.stdout.readline() == "ready\n"
-            [agent] = wait_until(lambda: roles_of(run.pid, "agent"))
-            os.kill(agent, fault)
-            print(file=run.stdin, flush=True)
-            verdict = run.stdout.readline()
-            if fault == signal.SIGSTOP:
-                os.kill(agent, signal.SIGCONT)
-            run.communicate(timeout=HUNG_SECONDS)
-        assert call(LAGGARD, "windows", trace, "--json").stdout.count('"saved"') == 500
-        return int(verdict)
-
-    assert status_while_no_page_moves(trial) == 0
+    command = [LAGGARD, "run", "--out", tmp_path / "t.lag", "--", "sh", "-c", '"$0" 500 pause; echo $?', quiet]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as run:
+        assert run.stdout.readline() == "ready\n"
+        [agent] = wait_until(lambda: roles_of(run.pid, "agent"))
+        os.kill(agent, fault)
+        print(file=run.stdin, flush=True)
+        verdict = run.stdout.readline()
+        if fault == signal.SIGSTOP:
+            os.kill(agent, signal.SIGCONT)
+        run.communicate(timeout=HUNG_SECONDS)
+    assert verdict == "0\n"
+    assert call(LAGGARD, "windows", tmp_path / "t.lag", "--json").stdout.count('"saved"') == 500
 
 
 def test_naming_every_region_stays_out_of_the_kernel(tmp_path, rings):
     if shutil.disk_usage(rings).free < 256 << 20:
         pytest.skip("shared memory is short")
-    quiet = build(tmp_path, "cc", PROGRAMS / "quiet.c", *RECORDER)
-    assert status_while_no_page_moves(
-        lambda trial: call(quiet, 5000, "names", status=None, LAGGARD_RINGS=f"{rings}/{trial}").returncode) == 0
+    call(build(tmp_path, "cc", PROGRAMS / "quiet.c", *RECORDER), 5000, "names", LAGGARD_RINGS=rings)
 
 
 def test_a_call_after_long_work_touches_little(tmp_path, rings):

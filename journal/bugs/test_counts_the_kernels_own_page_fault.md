@@ -12,6 +12,6 @@ Now and then the child had ended first. With no `wait` and a forced move to anot
 The stack: the calls take 696 bytes of the 1,024 that the program touches.
 
 **Fix** The program writes to that area before it counts, as it does to its stack. Then none of 200 such runs failed.
-A moving page does fault too, so a trial with a fault is made again if the kernel's counts of moves rose during it.
+Repeating a trial in which the kernel had moved pages was written too, and taken out again: it is a retry, and no such failure has been seen.
 
 **Test** That one.
