@@ -18,6 +18,7 @@
 #include "tree/own_time.h"
 #include "tree/timing.h"
 #include "tree/wire/plan.h"
+#include "tree/wire/roll_memory.h"
 
 namespace laggard::tree {
 
@@ -38,19 +39,28 @@ class Agent : public net::Node {
   // The processor time of those on its host, if it can tell.
   virtual net::Time time_of_other_roles() const { return {}; }
 
+  // Whether an aggregator that has just answered is on this host, whatever its address calls that.
+  virtual bool is_local(const net::Address& /*aggregator*/) const { return false; }
+
   // For a replay, whose hosts are only names. Other ranks are on the agent's own.
   void set_host_of(uint32_t rank, std::string host) { other_hosts_[rank] = std::move(host); }
 
   // Once it is done: whether its host must stay, because only the rings have some rows.
-  bool leaves_rows_at_risk() const { return !plan_.ended() && sealing_.has_rows_at_risk(); }
+  bool leaves_rows_at_risk() const { return !has_nothing_to_keep() && sealing_.has_rows_at_risk(); }
+  // The stores say that the run has ended without the last rows of some hosts.
+  void hear_of_end_without_rows();
 
   // How long no aggregator has answered, outside a rest.
   net::Time unanswered_for() const { return contacts_.unanswered_for(); }
 
  private:
   bool has_running_ranks() const;
-  bool has_other_hosts() const { return rings_ < plan_.wire().ranks(); }
+  bool has_nothing_to_keep() const { return plan_.ended() && !plan_.wire().keeps_rows(); }
   int64_t run_clock_ns() const { return plan_.clock().ns_at(io_.now()); }
+  // A stand-in would date a ring's life decades before those of other hosts.
+  int64_t clock_for_rings() const {
+    return plan_.clock().is_started(io_.now()) ? run_clock_ns() : 0;
+  }
   net::Time clock_ahead() const { return net::Time(run_clock_ns()) - io_.now(); }
   void follow_plan(Plan::Change change);
   void recut();
@@ -63,7 +73,9 @@ class Agent : public net::Node {
   bool doubts_clock() const;
 
   // In spare_streams.cc.
+  bool has_other_hosts() const;
   void choose_spares();
+  void learn_own_address(const net::Address& aggregator);
 
   // In sending.cc.
   void poll(uint32_t tile, Stream& stream);
@@ -78,9 +90,12 @@ class Agent : public net::Node {
   net::Io& io_;
   net::Cluster cluster_;
   const std::string host_;
+  // As aggregators on this host would have them, but for the port.
+  std::vector<net::Address> own_addresses_;
   std::map<uint32_t, std::string> other_hosts_;  // By rank.
   const std::unique_ptr<RingFinder> finder_;
   Plan plan_;
+  RollMemory roll_;
   OwnTime own_time_;
   Schedule schedule_;              // The plan's, once the rings follow it.
   std::vector<Source> newcomers_;  // Found before the tiles and the run's clock were known.

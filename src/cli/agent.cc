@@ -7,9 +7,11 @@
 #include <boost/asio/ip/host_name.hpp>
 #include <fstream>
 
+#include "agent/death_witness.h"
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
 #include "cli/freed_memory.h"
+#include "launch/process/process.h"
 #include "model/error.h"
 #include "net/event_loop.h"
 #include "paths/named_rings.h"
@@ -17,6 +19,7 @@
 #include "salvage/in_child.h"
 #include "salvage/seal_host.h"
 #include "store/client.h"
+#include "store/remains.h"
 
 namespace laggard::cli {
 namespace {
@@ -42,7 +45,7 @@ tree::KeepOnDisk keeper_for(const net::Cluster& cluster, const Flags& flags) {
   return [folder](const std::string& name, const std::string& segment) {
     const WriteUnderWay under_way;
     salvage::do_in_lasting_child([&] {
-      std::filesystem::create_directories(folder);
+      salvage::make_lasting_folders(folder);
       salvage::write_segment_file(folder, name, segment);
     });
     spdlog::warn(
@@ -56,7 +59,7 @@ tree::KeepOnDisk keeper_for(const net::Cluster& cluster, const Flags& flags) {
 // ever more rarely, since in an outage thousands of agents do so.
 class EndAwareAgent final : public tree::Agent {
  public:
-  EndAwareAgent(net::Io& io, const net::Cluster& cluster, const Flags& flags)
+  EndAwareAgent(net::EventLoop& io, const net::Cluster& cluster, const Flags& flags)
       : Agent(io, cluster, flags.host.empty() ? boost::asio::ip::host_name() : flags.host,
               paths::with_named_code(watch_ring_folder(flags.rings), flags.rings),
               keeper_for(cluster, flags)),
@@ -64,13 +67,21 @@ class EndAwareAgent final : public tree::Agent {
         cluster_(cluster) {}
 
   void on_tick() override {
+    if (*answer_ == Answer::kEndedWithoutRows) hear_of_end_without_rows();
     Agent::on_tick();
     if (unanswered_for() < kFirstQuestion) next_question_ = kFirstQuestion;
     if (unanswered_for() < next_question_) return;
     next_question_ =
         unanswered_for() + std::min<net::Time>(unanswered_for(), std::chrono::minutes(5));
-    const auto ask = [cluster = cluster_, ended = ended_] {
-      if (store::look_up_run(cluster, cluster.run).ended) *ended = true;
+    const auto ask = [cluster = cluster_, answer = answer_] {
+      const store::RunListing run = store::look_up_run(cluster, cluster.run);
+      if (!run.ended) return;
+      const auto has_lack = [&] {
+        const auto last = store::open_live_log(cluster, cluster.run)->heads(run.records - 1);
+        return store::wants_later_rows(store::manifest_of(last.at(0), cluster.run).end());
+      };
+      *answer =
+          cluster.supervisor.empty() && has_lack() ? Answer::kEndedWithoutRows : Answer::kEnded;
     };
     net::offload_fallible(io_, ask, [](const std::string& failure) {
       if (!failure.empty()) spdlog::warn("cannot ask the stores: {}", failure);
@@ -92,22 +103,35 @@ class EndAwareAgent final : public tree::Agent {
     return total;
   }
 
-  bool done() const override { return *ended_ || Agent::done(); }
-  bool has_failed() const { return !*ended_ && leaves_rows_at_risk(); }
+  bool done() const override { return *answer_ == Answer::kEnded || Agent::done(); }
+  bool has_failed() const { return *answer_ != Answer::kEnded && leaves_rows_at_risk(); }
+  bool is_local(const net::Address& aggregator) const override { return io_.is_local(aggregator); }
 
  private:
+  enum class Answer { kOpen, kEnded, kEndedWithoutRows };
   static constexpr net::Time kFirstQuestion = std::chrono::seconds(8);
 
-  net::Io& io_;
+  net::EventLoop& io_;
   const net::Cluster& cluster_;
   net::Time next_question_ = kFirstQuestion;
-  const std::shared_ptr<std::atomic<bool>> ended_ = std::make_shared<std::atomic<bool>>(false);
+  const std::shared_ptr<std::atomic<Answer>> answer_ = std::make_shared<std::atomic<Answer>>();
 };
+
+// A supervisor is a witness itself.
+std::optional<launch::Process> start_witness(const net::Cluster& cluster, const Flags& flags) try {
+  if (!cluster.supervisor.empty()) return std::nullopt;
+  return launch::Process::fork_detached(
+      [&, agent = getpid()] { tree::witness_deaths(flags.rings, agent); });
+} catch (const Error& error) {
+  spdlog::warn("a death will cost ticks if this agent is away then: {}", error.what());
+  return std::nullopt;
+}
 
 int run_agent(const Flags& flags) {
   keep_freed_memory(16 << 20);    // A few messages.
   net::allow_many_descriptors();  // Each thread of each rank has a sampler.
   const net::Cluster cluster = flags.cluster.cluster_with_run();
+  std::optional<launch::Process> witness = start_witness(cluster, flags);
   net::EventLoop loop({.secret = net::read_secret_file(cluster.secret_file),
                        .listen = {},
                        .tick = std::chrono::milliseconds(flags.poll_ms)});
@@ -118,7 +142,8 @@ int run_agent(const Flags& flags) {
     agent.set_host_of(std::stoul(rank), host);
   }
   loop.serve(agent);
-  if (agent.has_run_ended()) forsake_rings(flags.rings);
+  if (agent.has_run_ended() && !agent.has_failed()) forsake_rings(flags.rings);
+  if (witness && !agent.has_run_ended()) witness->let_go();
   if (agent.has_failed()) {
     fmt::print(
         stderr,

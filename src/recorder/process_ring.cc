@@ -15,6 +15,8 @@ namespace {
 // calls, is asked about more.
 constexpr int64_t kUsualWatchNs = 1'000'000'000;
 constexpr int64_t kCloseWatchNs = 90'000'000;
+// An agent that has not seen a process for so long is away.
+constexpr int64_t kUnwatchedNs = 2'000'000'000;
 // A call that read the clock before a tick's end has so long to book its time.
 constexpr int64_t kCallMarginNs = 5'000'000;
 // A recorder that has no room for a tick's piece tries again after so long.
@@ -72,6 +74,7 @@ class ProcessRing final : public Ring {
     status.steps = rows_.steps(process_state_, known());
     status.capacity_rows = capacity_rows();
     status.dropped_until = dropped_until(status.capacity_rows);
+    status.freed_steps = freed_steps_;
     status.patient = shape_.patient != 0;
     status.regions = names_.packed_regions();
     status.opened_unix_ns = shape_.opened_unix_ns;
@@ -87,6 +90,7 @@ class ProcessRing final : public Ring {
     const bool hands_in = !has_clock() && pieces_.steps() > pieces_.start().step;
     if (!hands_in && !pieces_.finished()) locate(status);
     if (has_clock()) status.pace = pace();
+    status.own_sum_steps = ring_->own_sum_steps;
     if (process_state_ != ProcessState::kRunning) status.ending = ending(status.steps);
     status.awaits_run_clock = has_clock() && !base_ns_;
     status.is_left_to_calendar = status.awaits_run_clock && ring_->base_checksum == kLeftToCalendar;
@@ -104,6 +108,7 @@ class ProcessRing final : public Ring {
     if (has_clock() && !base_ns_) base_ns_ = base_near(offset_ns);
     rows_.follow(schedule, base_ns_.value_or(0));
     if (!has_clock()) {
+      if (run_clock_ns == 0) return;  // Nobody knows it yet.
       // Whoever seals the ring needs this to date a death. Small changes are not worth a write.
       if (!told_ahead_ns_ || *told_ahead_ns_ / kShortestTickNs != offset_ns / kShortestTickNs)
         keep_base(offset_ns);
@@ -192,6 +197,25 @@ class ProcessRing final : public Ring {
       position = piece->end_position;
     }
     return unsaved;
+  }
+
+  // A ring that a kill has left looks the same whether its process hung first or not.
+  bool witness() override {
+    if (!has_clock() || ring_->dead_ns != 0) return false;
+    if (process_state_ == ProcessState::kRunning) {
+      if (pieces_.start().opened_ns == 0) pieces_.refresh();
+      const bool ended = process_->has_ended(0) || ring_->finished != 0;
+      alive_ns_ = std::max(alive_ns_, process_->alive_ns());
+      // That takes a thread, which a quick launch is not worth.
+      if (alive_ns_ - pieces_.start().opened_ns >= kUnwatchedNs) process_->time_its_end();
+      if (ended) refresh();
+    }
+    if (process_state_ == ProcessState::kFinished) return false;
+    const int64_t seen_ns = ring_->alive_ns;
+    if (seen_ns != witnessed_ns_ && process_->now_ns() - seen_ns < kUnwatchedNs) return true;
+    keep_sightings();
+    witnessed_ns_ = alive_ns_;
+    return process_state_ == ProcessState::kRunning;
   }
 
  private:
@@ -469,14 +493,16 @@ class ProcessRing final : public Ring {
   uint32_t first_step_bytes_;
   int64_t pid_ = 0;
   ProcessState process_state_ = ProcessState::kRunning;
-  int64_t alive_ns_ = 0;  // On the process's monotonic clock.
-  int64_t doubt_ns_ = 0;  // As in LifeEnd.
+  int64_t alive_ns_ = 0;                 // On the process's monotonic clock.
+  int64_t doubt_ns_ = 0;                 // As in LifeEnd.
+  std::optional<int64_t> witnessed_ns_;  // What witness() last noted.
 
   bool is_ours_ = false;  // To write to.
   std::optional<int64_t> base_ns_;
   std::optional<int64_t> told_ahead_ns_;  // In its place without ticks, only to date the opening.
   int64_t drift_ns_ = 0;
   uint64_t released_ = 0;
+  const uint64_t freed_steps_ = ring_->released;
   // Ticks after a gap pass over some time, which a new root wants until one of them is saved.
   std::optional<uint64_t> may_return_to_;
   bool owes_room_ = false;  // Pieces before that may not all be freed.

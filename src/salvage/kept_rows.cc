@@ -148,6 +148,23 @@ const std::map<uint32_t, KeptRows::Process>& KeptRows::processes() const {
   return *chosen_;
 }
 
+KeptRows KeptRows::only_best() const {
+  KeptRows best = *this;
+  best.copies_.clear();
+  for (const auto& [rank, kept] : processes()) {
+    best.copies_.push_back(kept);
+    best.copies_.back().is_settled = false;
+  }
+  return best;
+}
+
+bool KeptRows::has_only_strangers_given() const {
+  return std::ranges::any_of(copies_, &Process::is_given) &&
+         std::ranges::all_of(copies_, [this](const Process& copy) {
+           return !copy.is_given || job_.is_stranger(copy);
+         });
+}
+
 uint32_t KeptRows::ranks() const {
   return processes().empty() ? 0 : processes().begin()->second.segment->head().ranks();
 }

@@ -87,6 +87,7 @@ void merge_outline(wire::Assignment& assignment, const wire::Assignment& other) 
   assignment.set_ended(assignment.ended() || other.ended());
   assignment.set_abandoned(assignment.abandoned() || other.abandoned());
   assignment.set_roll_call_ns(std::max(assignment.roll_call_ns(), other.roll_call_ns()));
+  assignment.set_copy_rows_ns(std::max(assignment.copy_rows_ns(), other.copy_rows_ns()));
   if (other.has_outcome() &&
       (!assignment.has_outcome() || merit(other.outcome()) > merit(assignment.outcome()))) {
     *assignment.mutable_outcome() = other.outcome();
@@ -149,6 +150,7 @@ net::Cluster cluster_of(const wire::Launch& launch) {
   cluster.aggregators = mapped(launch.assignment().aggregators(), &wire::Place::address);
   for (const wire::Place& place : launch.assignment().aggregators())
     cluster.ranks_beside.push_back(ranks_of(place.ranks_beside()));
+  cluster.racks = mapped(launch.assignment().aggregators(), &wire::Place::rack);
   return cluster;
 }
 
@@ -162,6 +164,7 @@ tree::wire::Plan plan_of(const wire::Assignment& assignment) {
     move.set_generation(holder.generation());
     move.set_address(holder.address());
     if (place < kStores) continue;
+    move.set_rack(holder.rack());
     move.mutable_ranks_beside()->set_first(holder.ranks_beside().first());
     move.mutable_ranks_beside()->set_count(holder.ranks_beside().count());
   }

@@ -26,10 +26,11 @@ struct BlockOrder {
   StepRange steps;  // None, for a record that only saves ends.
   bool give_up_on_late_rows = false;
   bool is_last = false;
-  bool can_widen = false;                  // A block of more steps could be ordered instead.
-  uint64_t tick_us = 0;                    // Zero unless the clock cut these steps.
-  std::string cut{};                       // For the ledger, as is the next.
-  uint64_t program_steps = 0;              // How many the schedule has counted by their end.
+  bool can_widen = false;      // A block of more steps could be ordered instead.
+  uint64_t tick_us = 0;        // Zero unless the clock cut these steps.
+  std::string cut{};           // For the ledger, as is the next.
+  uint64_t program_steps = 0;  // How many the schedule has counted by their end.
+  uint32_t own_sum_steps = 1;  // Each of those stands for so many that the user expects.
   std::vector<Whereabouts> whereabouts{};  // To keep, in case this is the last block that is saved.
   Trials trials{};                         // As the last record left them.
   bool can_wait = false;                   // Only a hang closes it.
@@ -89,6 +90,7 @@ class BlockJob {
   wire::Task encoding();
   wire::Task noise_measuring() const;
   bool is_coarsest() const { return fit_ ? fit_->at_least_detail() : is_wide(); }
+  void add_wide_stalls(Record& record) const;
   void note_cost(uint64_t value_bytes, format::Manifest& manifest) const;
   std::vector<wire::Trial>& trials();
   BlockShape shape() const;
@@ -125,6 +127,7 @@ class BlockJob {
     std::string packed, stored;
   };
   std::optional<Summarized> summary_;
+  std::optional<Summary> wide_;         // With its stalls, which `summary_` then lacks.
   std::optional<Summary> full_detail_;  // Of single steps. Widened attempts take theirs from it.
 
   std::optional<RecordSize> first_miss_;  // Before the noise was measured.

@@ -13,7 +13,6 @@ had been told that clock.
 import os
 import struct
 
-from lib import timetable
 from lib.calendars import CALENDAR
 from lib.cluster import CONTROL, gap_text, main
 
@@ -35,7 +34,7 @@ def test(lab):
     lab.restart_root()
     lab.books()
     lab.await_end()
-    seconds = timetable.info(lab)["elapsed_ns"] / 1e9
+    seconds = lab.saved_until()
     return abs(seconds - 20) < 1, f"expected a run of 20 s; came one of {seconds:.1f} s, with {gap_text(lab.gaps())}"
 
 
