@@ -14,8 +14,10 @@ namespace laggard::mpi {
 class OtherThread {
  public:
   void enter(const OwnPathFile& file, const paths::Call& call) {
+    if (!is_of_use(file)) return;
     if (!std::exchange(has_called_, true)) introduce(file);
     const int64_t now = file.ticks();
+    if (!loop_.may_nap()) wait_began_at_ = now;
     begin_waiting(file, now - loop_.begin_call(call, now), now);
   }
 
@@ -24,10 +26,12 @@ class OtherThread {
     const int64_t now = file.ticks();
     loop_.end_call(polled_in_vain, now);
     end_waiting(file, now, /*is_answered=*/!polled_in_vain);
+    if (!polled_in_vain && now - wait_began_at_ > file.rate().to_ticks(kShortestWaitNs))
+      answered_slot_ = now >> paths::Mark::kSlotBits;
   }
 
   bool begin_nap(const OwnPathFile& file, paths::Nap nap, uint64_t pc) {
-    if (is_waiting_ || !loop_.may_nap()) return false;
+    if (is_waiting_ || !loop_.may_nap() || !is_of_use(file)) return false;
     const int64_t now = file.ticks();
     if (!loop_.may_be_nap(nap, now)) return false;
     const std::optional<int64_t> idle = loop_.begin_nap(nap, pc, now);
@@ -45,6 +49,15 @@ class OtherThread {
   }
 
  private:
+  // Nobody sleeps for a call that only starts communication.
+  static constexpr int64_t kShortestWaitNs = 100'000;
+
+  // The agent watches the thread that started MPI, whose sleep says nothing of another's regions.
+  static bool is_of_use(const OwnPathFile& file) {
+    const int thread = laggard_thread();
+    return thread == 0 || thread == file.contents().thread;
+  }
+
   // A thread's clock has its number in it, and gettid is a system call. See clock_getcpuclockid(3).
   void introduce(const OwnPathFile& file) {
     loop_ = paths::PollingLoop(file.rate());
@@ -68,15 +81,16 @@ class OtherThread {
   // A recording thread that has regions of its own may never make a call, and so have no meter.
   void mark(const OwnPathFile& file, int64_t now, bool is_answered) {
     const auto* const piece = static_cast<const volatile OpenPiece*>(laggard_live_piece());
-    const uint16_t region = piece != nullptr
-                                ? piece->stack[piece->depth % std::size(piece->stack)].region
-                                : kMaxRowValues;
+    uint16_t region = piece != nullptr ? piece->stack[piece->depth % std::size(piece->stack)].region
+                                       : kMaxRowValues;
     paths::PathFile& contents = file.contents();
     if (!has_signpost_)
       has_signpost_ = contents.meters_used > 0 || file.try_region(paths::kSignpost, true) >= 0;
     const int64_t slot = now >> paths::Mark::kSlotBits;
     std::atomic<paths::Mark>& place = contents.marks[slot % paths::Mark::kSlots];
     const paths::Mark old = place.load(std::memory_order_relaxed);
+    // A sleep that ended with the wait lay in the region of that moment.
+    if (slot == answered_slot_ && old.is_of(slot)) region = old.region;
     is_answered |= old.is_of(slot) && old.has_answer;
     place.store(paths::Mark::of(slot, contents.other_threads.ticks_at(paths::Mark::end_of(slot)),
                                 region, is_answered),
@@ -84,6 +98,8 @@ class OtherThread {
   }
 
   paths::PollingLoop loop_;
+  int64_t wait_began_at_ = 0;  // With the first of several polls.
+  int64_t answered_slot_ = 0;
   bool has_called_ = false;
   bool is_waiting_ = false;
   bool has_counted_nap_ = false;

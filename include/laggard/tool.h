@@ -56,6 +56,9 @@ LAGGARD_API void laggard_before_steps(void (*hook)(void));
  * program's handlers. NULL takes all that back, and amid such an exit it finishes at once. */
 LAGGARD_API void laggard_before_finish(void (*hook)(void));
 
+/* The number of the thread that set the recorder up, as gettid gives it, or 0. Any thread. */
+LAGGARD_API int laggard_thread(void);
+
 /* Whether the ticks are, or will be, the processor's cycles and not CLOCK_MONOTONIC. */
 LAGGARD_API int laggard_counts_cycles(void);
 

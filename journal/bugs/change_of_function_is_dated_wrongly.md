@@ -10,6 +10,17 @@ overloaded, though it had a third of rank 1's work in every step.
 does. `may_be_misplaced` weighs only an excess against the sampling error, and the dates pass for exact. This comes from reading
 the code.
 
-**Fix** It is not mended yet.
+A spell ended only if a single look had twelve samples that were surely other work. Rank 0 had about eleven, so the new function was blended with all before it.
 
-**Test** `tests/bugs/function_names/change_of_function_is_dated_wrongly.py`.
+**Fix** A spell also ends where its latest samples are all of functions that it has not had, if chance explains that less than once in 10,000 times. That takes three samples or more,
+which may lie in two looks. The cut is midway between the last old sample and the first new one.
+
+| Of 500 steps with four changes | Before, in 4 runs | After, in 10 |
+|---|---|---|
+| Steps' worth of rank 0's time in a wrong function | 123 to 257 | 4 to 20 |
+| The same for rank 1 | 55 to 109 | 0 to 18 |
+| The most wrong steps in a finding | 25 to 239 | 0 to 9 |
+
+**Still open** The date is only as fine as the samples, and a rank of a full host has one every few seconds. A function that the spell has had before still takes twelve.
+
+**Test** `tests/bugs/function_names/change_of_function_is_dated_wrongly.py`, and `src/paths/stretch_test.cc`.

@@ -28,7 +28,19 @@ Ticks that grow until the run makes 50 rows a second, and not 200, were tried in
 | Those longer ticks, and naming on every other beat | 0.92, 1.02 and 1.15% | 0.53 to 0.76% |
 | The naming thread moves to the next core after every 300 µs of work | 0.53, 0.81 and 1.05% | 0.19 to 0.66% |
 
-The second takes more processor time, but the ranks' small delays overlap. It is the one to go on with, also for the agent's own look and the coding. It is not in the product yet:
-its worst run still passes 1%, and the scores for naming were not run with it. It also must not leave a spare core, or queue on each core of a crowded host.
+The second takes more processor time, but the ranks' small delays overlap. It is now in the product (`src/paths/core_rounds.h`), for the naming thread and for the agent's own look at named rings.
+
+- A thread moves only if its allowed cores were idle for less than half a core's time, so it never leaves a spare one.
+- It stops for the rest of a look once its moves have queued for 20 ms. A move to a core that it has not used lately took 10 µs, and one back to a recent core 1 to 4 ms. A short slice from `sched_setattr` did not change that.
+- Its affinity is put back at once, so a long piece of work can still be balanced.
+
+Three runs each of 37 s took turns on a virtual machine with 32 AMD EPYC cores. The untraced controls lay between -0.3 and +0.6%.
+
+| | Loss | Of that, to the tracer's processes |
+|---|---|---|
+| Release 1.4.0 | 1.26, 1.88 and 1.56% | 0.91 to 1.54% |
+| With the moves | 1.20, 0.80 and 0.88% | 0.40 to 0.83% |
+
+In the run with 1.20% the host held the cores back three times as much as in the next two, and the stores alone took five times their usual time. It still passes the limit, so the bug stays open.
 
 **Test.** That benchmark. It needs all cores and a quiet machine, so the suite does not run it. It fails above 1%.

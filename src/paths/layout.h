@@ -204,7 +204,7 @@ struct Mark {
   static constexpr int64_t kSlots = 4096;
 
   uint64_t ticks : 36;
-  uint64_t region : 11;     // The recording thread's innermost at that change.
+  uint64_t region : 11;     // The recording thread's innermost at the last, or as a wait ended.
   uint64_t has_answer : 1;  // In that slot, a call ended that was no poll in vain.
   uint64_t lap : 16;
 

@@ -111,11 +111,25 @@ void spread_wait(double waited_ns, size_t first, size_t last, std::vector<Slot>&
   for (size_t slot = last; slot-- > 0 && waited_ns >= 1;) fill(slots[slot], waited_ns);
 }
 
-// A loop of naps is one sleep.
+// A loop of naps is one sleep, as long as it stays in one region.
 void forget_unanswered(bool may_be_answered, std::vector<Slot>& slots) {
+  std::optional<uint16_t> sleeps_in;
+  bool has_woken = false;  // Between this slot and the answer.
   for (size_t number = slots.size(); number-- > 0;) {
     Slot& slot = slots[number];
     may_be_answered |= slot.has_answer;
+    if (slot.has_answer || !sleeps_in) {
+      sleeps_in = slot.region;
+      has_woken = false;
+    } else {
+      const bool is_elsewhere = slot.region && slot.region != sleeps_in;
+      if (is_elsewhere && (has_woken || slot.least_awake_ns == 0)) {
+        slot.others_waited_ns = 0;
+      } else if (is_elsewhere) {
+        slot.region = sleeps_in;  // The sleep began in this slot, after its mark.
+      }
+      has_woken |= slot.least_awake_ns > 0;
+    }
     if (!may_be_answered) slot.others_waited_ns = 0;
     if (!slot.has_answer && 2 * slot.least_awake_ns > slot.ns) may_be_answered = false;
   }

@@ -98,6 +98,14 @@ TEST(OtherThreads, OnlyASleepThatLastsUntilAnAnswerIsForTheOtherThread) {
   EXPECT_EQ(slots[5].others_waited_ns, 0);
 }
 
+TEST(OtherThreads, ASleepInAnotherRegionThanTheAnswersIsNotForIt) {
+  std::vector<Slot> slots{{9, 9, 9, 0, 1}, {9, 9, 8, 1, 1}, {9, 9, 9, 0, 2}, {9, 9, 4, 5, 2, true}};
+  forget_unanswered(/*may_be_answered=*/false, slots);
+  EXPECT_EQ(slots[0].others_waited_ns, 0);
+  EXPECT_EQ(slots[1].region, 2);
+  EXPECT_EQ(slots[2].others_waited_ns, 9);
+}
+
 TEST(OtherThreads, ASleepThatEndsWithAnAnswerWasForIt) {
   for (const bool at_once : {true, false}) {
     std::vector<Slot> slots(30, {9, 9, 9, 0});

@@ -87,6 +87,20 @@ void Translator::place_named() {
     region.parent = apart(region.parent, RegionKind::kWork);
     named_places_.push_back(place(region));
   }
+  mark_own_regions();
+}
+
+// What is taken from one for other threads' waiting leaves it as uncertain as that.
+void Translator::mark_own_regions() {
+  for (const Region& wait : regions_) {
+    if (wait.kind != RegionKind::kWait || !wait.name.starts_with(kOnOtherThreads) ||
+        !own_kinds_.contains(wait.parent))
+      continue;
+    if (const auto own = places_.find({wait.parent, RegionKind::kWork}); own != places_.end()) {
+      int64_t& error_ns = regions_[own->second].sampling_error_ns;
+      error_ns = std::max(error_ns, wait.sampling_error_ns);
+    }
+  }
 }
 
 // A function that has been sent under such a name stays in the list. It is marked as sampled, so
@@ -118,6 +132,7 @@ void Translator::learn(std::span<const Region> ring_regions) {
                           : rest != places_.end() ? rest->second
                                                   : place(other_region(region.kind));
   }
+  mark_own_regions();
 }
 
 bool Translator::learn(const std::shared_ptr<const Naming>& naming) {

@@ -64,6 +64,7 @@ class Translator {
   uint16_t place(const Region& region);
   std::string apart(std::string_view name, RegionKind kind) const;
   void place_named();
+  void mark_own_regions();
   // The innermost region that holds nearly all of what samples have explained.
   uint16_t place_around(Split split, std::optional<Share> unexplained) const;
   uint16_t place_of(uint32_t name) const { return named_places_[(*naming_->region_of_name)[name]]; }

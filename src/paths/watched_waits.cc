@@ -33,7 +33,6 @@ void WatchedProcess::note_wait_behind(const ThreadWatch::Behind& behind) {
     Name& wait = *names_.intern({wait_in(kOnOtherThreads, own)});
     names_.offer(wait, 1);
     uncertainty_.add_range(wait, behind.error_ns);
-    if (own != nullptr) uncertainty_.add_range(*names_.intern({*own}), behind.error_ns);
     const Share share{names_.id_of(wait), static_cast<float>(parts[0] / Naming::kFullSlot)};
     history_.settle(
         {own != nullptr ? static_cast<uint16_t>(own - own_regions_->data()) : kAllMeters,

@@ -54,6 +54,7 @@ extern "C" [[gnu::visibility("hidden"), gnu::used]] void* laggard_find_call(cons
     CALL(try_region),
     CALL(tools_count),
     CALL(lend),
+    CALL(thread),
     CALL(live_piece)
   };
   for (const Call& call : calls) {

@@ -25,7 +25,8 @@ struct Options {
   // Whether the ring gets longer as regions are named, and by how much.
   bool grows = false;
   uint64_t most_growth = 0;
-  bool has_all_memory = false;  // From the start. Otherwise naming takes it, in the kernel.
+  bool has_all_memory = false;       // From the start. Otherwise naming takes it, in the kernel.
+  uint32_t entries_with_memory = 0;  // The ring's growth for so many is taken at set-up.
   // Sums save bytes, but hide imbalance that moves from step to step. Raise it where each time step
   // is marked several times. See journal/recorder-rules.md.
   uint32_t sum_steps = 1;

@@ -46,6 +46,7 @@ int64_t early_levels[std::size(early_entries)];
 
 std::atomic<RegionTable*> regions = &early_regions;  // Null in the child of a recording process.
 std::atomic<OpenPiece*> open_piece = nullptr;
+std::atomic<int> recording_thread = 0;
 Recorder* started = nullptr;  // For any thread that names a region. Guarded by `changes`.
 
 // The tool's regions take none of the program's. All three are guarded by `changes`.
@@ -164,6 +165,7 @@ int start(const laggard_options& options) {
   if (const uint32_t room = recorder->ring()->shape.max_regions; options.max_regions == 0)
     most_regions = room - room_for_tool - kMaxCounts;
   started = recorder;
+  recording_thread = static_cast<int>(syscall(SYS_gettid));
   regions = &recorder->regions();
   open_piece = &recorder->open_piece();
   threads_recorder = recorder;
@@ -389,6 +391,8 @@ void laggard_lend(laggard_loan* loan) {
 
 void* laggard_live_piece(void) { return laggard::open_piece; }
 
+int laggard_thread(void) { return laggard::recording_thread; }
+
 void laggard_before_steps(void (*hook)(void)) { laggard::before_step = hook; }
 
 void laggard_before_finish(void (*hook)(void)) {
@@ -472,6 +476,7 @@ LAGGARD_NAMES int laggard_try_region(const char* name, int kind) {
   RegionTable& table = *regions;
   if (const int known = table.find(name, /*is_count=*/false); known >= 0) return known;
   if (pthread_mutex_trylock(&changes) != 0) return LAGGARD_FULL;
+  started->use_taken_room();
   const int region = table.find_or_add(name, kind, kMaxProcessRegions);
   if (region >= 0) ++most_regions;
   pthread_mutex_unlock(&changes);

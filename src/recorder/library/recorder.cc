@@ -57,10 +57,10 @@ Recorder::Recorder(RingHeader* ring, const Options& options, const Clock& clock)
           {part_of<char>(ring, ring->shape.table_offset), first_table_bytes(ring->shape, options)},
           &ring->table_bytes, part_of<Account>(ring, RingOffsets::kAccounts)),
       levels_(part_of<CountLevel>(ring, RingOffsets(options.max_regions).levels)),
-      has_all_memory_(options.has_all_memory),
       first_step_bytes_(options.ring_bytes == 0 ? ring->step_bytes : 0),
       most_growth_(std::min<uint64_t>(options.most_growth, most_growth(ring->shape)) /
                    RingGrowth::kUnit * RingGrowth::kUnit),
+      taken_growth_(first_growth_bytes(ring->shape, options)),
       sum_steps_(options.sum_steps),
       // NOLINTNEXTLINE(clang-analyzer-optin.cplusplus.UninitializedObject): the ring is all zero.
       pieces_(ring, regions_, clock, row_label_) {}
@@ -76,14 +76,23 @@ LAGGARD_NAMES void Recorder::make_room() {
   if (wanted > table.size() && take_memory(table.data() + table.size(), wanted - table.size()))
     regions_.widen_room(wanted);
 
-  const uint32_t allowed = pieces_.ring().allowed_growth();
-  const uint32_t growth =
-      std::min(growth_for(regions_.size() + 1, first_step_bytes_), most_growth_);
-  if (growth > allowed &&
-      (has_all_memory_ ||
-       take_memory(part_of<char>(ring(), first_file_bytes(shape) + allowed), growth - allowed)))
-    pieces_.ring().allow_growth(growth);
+  if (const uint32_t growth = wanted_growth();
+      growth > taken_growth_ &&
+      take_memory(part_of<char>(ring(), first_file_bytes(shape) + taken_growth_),
+                  growth - taken_growth_))
+    taken_growth_ = growth;
+  use_taken_room();
   errno = reason;
+}
+
+LAGGARD_NAMES uint32_t Recorder::wanted_growth() const {
+  return std::min(growth_for(regions_.size() + 1, first_step_bytes_), most_growth_);
+}
+
+LAGGARD_NAMES void Recorder::use_taken_room() {
+  if (regions_.size() < kNearRegions) return;
+  pieces_.ring().allow_growth(
+      std::min(wanted_growth(), taken_growth_ / RingGrowth::kUnit * RingGrowth::kUnit));
 }
 
 int Recorder::set(const char* name, const char* value) {

@@ -36,6 +36,8 @@ class Recorder {
   RegionTable& regions() { return regions_; }
   // Before the program names another region or count, on the thread that does so.
   void make_room();
+  // The same for the tool, as far as that takes no more memory.
+  void use_taken_room();
   bool is_region(int number) const { return regions_.has(number) && !account(number).is_count(); }
   bool is_count(int number) const { return regions_.has(number) && account(number).is_count(); }
   int set(const char* name, const char* value);
@@ -171,6 +173,7 @@ class Recorder {
     }
     pieces_.charge(current(), now_ticks);
   }
+  uint32_t wanted_growth() const;
   int add_to(int number, int64_t value);
   void count_levels();
   void forget_too_deep();
@@ -194,11 +197,11 @@ class Recorder {
   bool carried_ = false;     // A region was already running at the last row.
   bool has_own_outside_ = false;
   bool has_counted_ = false;  // A count was added since the last row.
-  bool has_all_memory_;
   uint16_t held_ticks_ = 0;
   uint16_t held_region_ = 0;
   uint32_t first_step_bytes_;  // As growth_for() takes it.
   uint32_t most_growth_;
+  uint32_t taken_growth_;  // The file has memory for so much.
   uint32_t sum_steps_;
   uint32_t summed_steps_ = 0;
   int64_t label_ = 0;

@@ -310,13 +310,22 @@ RingShape settle_shape(Options& options, uint64_t room_bytes) {
     options.most_growth = room_bytes - std::min<uint64_t>(room_bytes, first_file_bytes(shape));
     options.has_all_memory = !options.is_handle && !tools_word.expects_no_regions &&
                              room_bytes >= kPlenty * ring_file_bytes(shape);
+    if (options.has_all_memory) options.entries_with_memory = shape.max_regions + 1;
+    // The tool names its regions without entering the kernel.
+    if (!options.has_all_memory && options.tools_regions > 0) {
+      options.entries_with_memory =
+          options.tools_regions + (tools_word.expects_no_regions ? 0 : kNearRegions);
+      if (room_bytes < kPlenty * (first_file_bytes(shape) + first_growth_bytes(shape, options)))
+        options.entries_with_memory = 0;
+    }
     return shape;
   }
   const uint64_t regions = std::clamp<uint64_t>(may_be_long ? room_bytes / kRoomForARegion : 0,
                                                 kFewestRegions, kMaxRegions);
   options.grows = false;
-  options.max_regions =
-      std::max<uint32_t>(regions + kMaxCounts, options.early.entries) + options.tools_regions;
+  options.max_regions = std::min(
+      std::max<uint32_t>(regions + kMaxCounts, options.early.entries) + options.tools_regions,
+      kMaxRowValues);  // The early names may have the tool's count.
   return shape_for(options, std::min(room_bytes, kLeastRoomToGrow));
 }
 

@@ -81,9 +81,8 @@ uint32_t first_table_bytes(const RingShape& shape, const Options& options) {
 }
 
 uint32_t first_growth_bytes(const RingShape& shape, const Options& options) {
-  if (!options.has_all_memory) return 0;
   const uint32_t step_bytes = options.ring_bytes == 0 ? step_bytes_of(shape, options) : 0;
-  return std::min<size_t>(growth_for(shape.max_regions + 1, step_bytes), most_growth(shape));
+  return std::min<size_t>(growth_for(options.entries_with_memory, step_bytes), most_growth(shape));
 }
 
 uint32_t growth_for(uint32_t entries, uint32_t step_bytes) {
