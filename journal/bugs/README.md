@@ -590,6 +590,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [blocked_rank_is_placed_in_main](blocked_rank_is_placed_in_main.md): A rank that blocked after queueing had part of its sleep in other functions, and "died in main".
 - [brief_functions_pass_their_error](brief_functions_pass_their_error.md): A function that runs for only a second or so could be off by more than its stated error.
 - [bytes_make_a_last_step_and_a_false_finding](bytes_make_a_last_step_and_a_false_finding.md): Bytes make a last step and a false finding.
+- [call_faults_on_its_own_code](call_faults_on_its_own_code.md): A recording call took a page fault on its own code.
 - [cancelled_progress_thread_hides_io](cancelled_progress_thread_hides_io.md): After a progress thread was cancelled in its nap, all blocking was `MPI on other threads`.
 - [clang_openmp_loops_share_one_name](clang_openmp_loops_share_one_name.md): Built with clang, all OpenMP loops of a program were one region.
 - [clang_programs_get_no_lines](clang_programs_get_no_lines.md): Programs that clang built had no source lines, and no inlined functions.

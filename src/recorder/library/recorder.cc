@@ -1,5 +1,7 @@
 #include "recorder/library/recorder.h"
 
+#include <link.h>
+
 #include <bit>
 #include <cerrno>
 #include <cstring>
@@ -13,11 +15,32 @@ namespace {
 
 constexpr useconds_t kPauseUs = 2000;
 
+// The recorder's code lies in two runs of less than that reach, also amid a large program's.
+int map_in_own_code(dl_phdr_info* object, size_t /*size*/, void* /*unused*/) {
+  constexpr uintptr_t kReachBytes = 64 << 10;
+  const auto page_bytes = static_cast<uintptr_t>(getpagesize());
+  for (const ElfW(Phdr) & segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+    const uintptr_t begin = object->dlpi_addr + segment.p_vaddr;
+    for (const uintptr_t own : {reinterpret_cast<uintptr_t>(map_in_own_code),
+                                reinterpret_cast<uintptr_t>(__start_laggard_publishing)}) {
+      if (segment.p_type != PT_LOAD || (segment.p_flags & PF_R) == 0 ||
+          own - begin >= segment.p_filesz)
+        continue;
+      const uintptr_t end = std::min(own + kReachBytes, begin + segment.p_filesz);
+      for (uintptr_t at = own - std::min(kReachBytes, own - begin); at < end;
+           at += page_bytes - at % page_bytes)
+        (void)*reinterpret_cast<const volatile char*>(at);  // NOLINT(performance-no-int-to-ptr)
+    }
+  }
+  return 0;
+}
+
 }  // namespace
 
-// Code is mapped in on first use too, the C library's included. So record one step into scrap.
+// Code is mapped in on first use too. For the C library's, record one step into scrap.
 void Recorder::prepare_process(ClockSource clock) {
   in_forked_children([] { ++forks_; });
+  dl_iterate_phdr(map_in_own_code, nullptr);
   Options options;
   options.ring_bytes = 256;
   options.max_regions = options.name_bytes = 1;
