@@ -172,6 +172,8 @@ std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
   const bool ticks_can_grow = schedule().by_clock() && schedule().tick_level + 1 < kTickLevels;
   order.can_widen = has_more && (order.steps.count < most_steps || ticks_can_grow);
   order.can_wait = !is_due && !is_last && !cannot_wait;
+  order.is_for_a_stop = flush_wishes_.is_for_a_stop(at_) && !is_last && overdue <= settled &&
+                        !patience_.was_told_to_end_by(now);
   // Nobody knows yet whether the job will get over a death, a hang or the stopping of its roles.
   const bool may_be_ending = at_.progress.has_fresh_death() || flush_wishes_.is_for_a_stop(at_) ||
                              patience_.was_told_to_end_by(now);

@@ -322,7 +322,9 @@ uint64_t BlockJob::allowed_bytes() const {
         static_cast<uint64_t>(room_.cap_bytes * (is_part() ? kMostForAPart : kMostForAWindow));
     return std::min<uint64_t>({room_.paced_bytes, share, kMaxBlockBytes});
   }
-  const uint64_t with_loan = order_.can_wait ? room_.early_bytes : room_.last_resort_bytes;
+  uint64_t with_loan = order_.can_wait ? room_.early_bytes : room_.last_resort_bytes;
+  if (order_.is_for_a_stop)
+    with_loan = std::min(with_loan, static_cast<uint64_t>(room_.cap_bytes * kMostForAWindow));
   return std::min<uint64_t>(is_coarsest() && !can_widen() ? with_loan : room_.paced_bytes,
                             kMaxBlockBytes);
 }
@@ -428,7 +430,7 @@ BlockJob::TooNarrow BlockJob::too_narrow() const {
 BlockJob::Next BlockJob::give_up() {
   if (is_part()) return start_part(2 * std::max<uint64_t>(order_.steps.count, kBlockSteps));
   if (can_widen()) return too_narrow();
-  if (order_.can_wait) return TooEarly{};
+  if (order_.can_wait || order_.is_for_a_stop) return TooEarly{};
   // Before any time is given up, the counts go, and then each window is tried by itself.
   if (!census_.counts().empty()) {
     order_.has_counts = false;

@@ -8,6 +8,7 @@ void FlushWishes::ask(uint64_t step, int64_t asked_ns, net::Time now) {
   if (step <= asked_through_ && asked_ns <= asked_ns_) return;
   asked_through_ = std::max(step, asked_through_);
   asked_at_ = now;
+  is_refused_ = false;
   asked_ns_ = std::max(asked_ns_, asked_ns);
   insist_on(step);
 }
@@ -22,7 +23,7 @@ void FlushWishes::observe(const Standing& at, uint64_t block_steps, net::Time no
   if (all_are_heard && !has_backlog && now - asked_at_ >= kBeat + kHeartbeat)
     through_ = std::min(through_, at.most_whole + (progress.running() < at.ranks ? 1 : 0));
   // One more block closes once all the steps that were asked for are whole.
-  if (at.whole_end() >= asked_through_) insist_on(asked_through_);
+  if (at.whole_end() >= asked_through_ && !is_refused_) insist_on(asked_through_);
 }
 
 }  // namespace laggard::tree

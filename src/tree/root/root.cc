@@ -472,7 +472,10 @@ void Root::follow(BlockJob::Next next) {
     last_census_ = std::move(last->census);
     return;
   }
-  if (std::holds_alternative<BlockJob::TooEarly>(next)) return clock_.hangs().put_off();
+  if (std::holds_alternative<BlockJob::TooEarly>(next)) {
+    clock_.flush_wishes().refuse();
+    return clock_.hangs().put_off();
+  }
   if (std::holds_alternative<BlockJob::NotWhole>(next)) return clock_.keeper().end_rescue();
   auto* record = std::get_if<BlockJob::Record>(&next);
   if (!record) {

@@ -69,10 +69,11 @@ Seconds quickest_step(const Count& count) {
 }
 
 // The lead arose during its last work, and the others went on. They may be quicker without it.
-// Another program that goes on making calls is rather a server.
+// One that goes on making calls is rather a server, unless it was like the others.
 bool had_kept_up(const Count& most, const Count& fewest, uint64_t unsettled) {
-  if (fewest.usual_step_ns() == 0 || (fewest.is_off_steps() && most.program() != fewest.program()))
-    return false;
+  const bool is_alike =
+      most.program() == fewest.program() && fewest.usual_step_ns() < 2 * most.usual_step_ns();
+  if (fewest.usual_step_ns() == 0 || (fewest.is_off_steps() && !is_alike)) return false;
   Count before_last_work = fewest;
   before_last_work.set_at_ns(fewest.at_ns() - stall_ns(most, fewest));
   return !differ_in_pace(most, fewest) ||
