@@ -316,7 +316,7 @@ class ProcessRing final : public Ring {
       alive_ns_ = std::max({alive_ns_, process_->alive_ns(), start.ns - start.drift_ns});
       if (process_state_ == ProcessState::kDied) note_death();
       // An agent may go before it has followed the ring, and its successor cannot look back.
-      if (has_clock() && !base_ns_ && alive_ns_ >= ring_->alive_ns) keep_sightings();
+      if (has_clock() && alive_ns_ >= ring_->alive_ns && !is_ours_) keep_sightings();
     }
     if (process_state_ != ProcessState::kRunning) pieces_.close_open_piece(last_known_ns());
     if (!is_ours_) return;
