@@ -1,17 +1,16 @@
 #!/usr/bin/python3
 """A run in ticks whose budget is spent can end with a trace that is larger than the budget.
 
-Trigger: ticks, and a budget that runs out. Here the run outlasts its plan, and its agent gets SIGTERM now and then.
+Trigger: ticks, and a budget that runs out. Here the run outlasts its plan, and then each tick is a gap with a record
+of its own, since a count passes its limit.
 The excess depends on what the last block left, so RUNS runs go side by side, with budgets 7 bytes apart.
 CONTROL=1 has the program's steps.
 """
-import signal
-import time
-
 from lib.case import records
 from lib.cluster import CONTROL, SetUp, main, wait_for
+from lib.orders import launch
 
-RUNS, SECONDS = 24, 35
+RUNS = 24
 
 
 def test(lab):
@@ -20,20 +19,13 @@ def test(lab):
     budgets, ranks = {f"r{i}": 4400 + 7 * i for i in range(RUNS)}, []
     for run, budget in budgets.items():
         own = ["--cluster", lab.file, "--run", run, "--aggregators", f"{lab.host(run)}:7100"]
-        plan = ["--budget", budget, "--expected-seconds", 1]
+        plan = ["--budget", budget, "--expected-seconds", 1, "--block-steps", 1]
         lab.start(f"aggregator-{run}", run, [lab.laggard, "aggregator", *own, "--index", 0, *plan])
         lab.start(f"agent-{run}", run, [lab.laggard, "agent", *own, "--rings", lab.rings(run)])
-        windows = {"LAGGARD_WINDOWS": "steps" if CONTROL else "clock", "MORE_REGIONS": "10"}
-        lab.launch([(run, f"s:50:{SECONDS * 20}")], windows)
-        ranks.append(lab.ranks[0])
-    while any(rank.poll() is None for rank in ranks):
-        time.sleep(0.6)
-        for run in budgets:
-            agent = f"agent-{run}"
-            lab.signal(agent, signal.SIGTERM) if lab.roles[agent].poll() is None else lab.start(agent)
-    for run in budgets:
-        lab.kill(f"agent-{run}")
-        lab.start(f"agent-{run}")
+        ranks += launch(lab, [(run, f"r:10 s:50:2 h:{2**47 - 1} s:4:5000")],
+                        {"LAGGARD_WINDOWS": "steps" if CONTROL else "clock"})
+    for rank in ranks:
+        rank.wait()
     if not wait_for(lambda: sum(line["state"] == "ended" for line in lab.lines("runs")) == RUNS, 30, 0.5):
         raise SetUp("the runs did not end")
     over, last_two = [], set()
