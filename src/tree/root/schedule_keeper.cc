@@ -1,6 +1,7 @@
 #include "tree/root/schedule_keeper.h"
 
 #include "model/check.h"
+#include "tree/merge.h"
 #include "tree/timing.h"
 
 namespace laggard::tree {
@@ -56,9 +57,26 @@ const Advice& ScheduleKeeper::review(Situation at, net::Time now) {
   return advice_;
 }
 
+// A leaf holds two blocks of steps. Of a rank that is further ahead, it has only the standby.
+bool ScheduleKeeper::has_more_in_standby(const Situation& at) const {
+  return has_standby() && !schedule_.by_clock() && !some_keep_steps_ &&
+         at.progress.recorded() > at.settled + uint64_t{2} * kBlockSteps;
+}
+
+// To save a step ends the standby, so all hosts must first be known to be there to send the rest.
+bool ScheduleKeeper::must_keep_standby(const Situation& at) {
+  if (!has_more_in_standby(at) || at.most_whole <= at.settled) {
+    steps_resumed_ns_.reset();
+    return false;
+  }
+  if (!steps_resumed_ns_ && at.progress.pace().sent_ns() > 0)
+    steps_resumed_ns_ = at.progress.pace().sent_ns();
+  return at.progress.silent() > 0 || !has_reports_since(at.progress, steps_resumed_ns_.value_or(0));
+}
+
 void ScheduleKeeper::review_standby(const Situation& at) {
   if (at.most_whole > at.settled || some_keep_steps_) {
-    if (has_standby() && !schedule_.by_clock()) fallback_.reset();
+    if (has_standby() && !schedule_.by_clock() && !has_more_in_standby(at)) fallback_.reset();
     return;
   }
   const std::optional<Schedule> ticks = rescue_ ? std::nullopt : standby_ticks(schedule_, at);
@@ -76,7 +94,8 @@ Advice ScheduleKeeper::choose(const Situation& at, net::Time now) {
   const std::optional<Rescue> ended = std::exchange(rescue_, std::nullopt);
   if (ended && ended->if_in_vain && at.settled == schedule_.first_step) return {ended->if_in_vain};
 
-  const bool is_held_up = at.progress.silent() > 0 && at.progress.silent_from() <= at.settled;
+  const bool is_held_up = at.progress.silent() > 0 &&
+                          (at.progress.silent_from() <= at.settled || has_more_in_standby(at));
   held_up_since_ = is_held_up ? std::optional(held_up_since_.value_or(now)) : std::nullopt;
   // A mere outage must not cost a run its steps or its short ticks. But the leaves' copies go with
   // the aggregators, so they are saved once one of those is stopping.
@@ -92,7 +111,11 @@ Advice ScheduleKeeper::choose(const Situation& at, net::Time now) {
                      has_steps ? std::optional(schedule_) : std::nullopt};
     return {fallback_->schedule};
   }
-  return some_keep_steps_ && !schedule_.by_clock() ? Advice() : advise(schedule_, at);
+  const Advice advice =
+      some_keep_steps_ && !schedule_.by_clock() ? Advice() : advise(schedule_, at);
+  return must_keep_standby(at) && !advice.change
+             ? Advice{.save_below = at.settled, .will_change = advice.will_change}
+             : advice;
 }
 
 void ScheduleKeeper::change_to(const Schedule& next, const Situation& at) {

@@ -61,6 +61,8 @@ class ScheduleKeeper {
     std::optional<Schedule> if_in_vain;  // To return to, if nothing gets saved.
   };
 
+  bool has_more_in_standby(const Situation& at) const;
+  bool must_keep_standby(const Situation& at);
   void review_standby(const Situation& at);
   Advice choose(const Situation& at, net::Time now);
   void change_to(const Schedule& next, const Situation& at);
@@ -72,6 +74,7 @@ class ScheduleKeeper {
   bool some_keep_steps_ = false;
   Schedule schedule_;
   Schedule saved_schedule_;
+  std::optional<int64_t> steps_resumed_ns_;  // On the run's clock, beside a standby that has more.
   int64_t elapsed_ns_ = 0;
   int64_t gap_reaches_ns_ = 0;
   std::optional<uint32_t> budget_level_;  // Until it changes, the schedule has it.
