@@ -124,8 +124,8 @@ TEST(ScheduleChooserTest, ARankThatGoesOnWithoutStepsHasNotFinishedEarly) {
   std::vector<Rank> with_server = ranks;
   with_server[1].executable = "server";
   EXPECT_LE(turns_to_clock(with_server, 1min).value_or(kNoStep), 15s);
-  // One of the same program might be at its last work, until the other ends or two minutes pass.
-  EXPECT_EQ(turns_to_clock(ranks, 1min), 33s);
+  // One of the same program might be at its last work, for 1,024 steps or two minutes.
+  EXPECT_EQ(turns_to_clock(ranks, 1min), 28500ms);
   EXPECT_EQ(turns_to_clock({{200ms}, {200ms, 40, true, 1h}}, 1h), 128s);
   EXPECT_FALSE(turns_to_clock({{100ms, 250}, {100ms, 50, true, 10s}}, 1min));
   EXPECT_EQ(turns_to_clock(ranks, 1min, /*first_heard=*/1min), 1min);

@@ -25,6 +25,8 @@ constexpr Seconds kFarLead = 60s;
 constexpr Seconds kWatchLead = 5s;
 // A rank that ends no sooner than this before the others has not finished early.
 constexpr Seconds kEndTogether = 1s;
+// Nothing is saved while a rank is at its last work, and the rings must keep room for an outage.
+constexpr uint64_t kMostLeadOverLastWork = 1024;
 // Steps may get so much quicker by chance between the times of two counts.
 constexpr double kSpeedUpThatIsChance = 1.5;
 // The way back to steps takes so long a time of steady ones, and twice that after each return.
@@ -135,8 +137,9 @@ Verdict judge_running(const wire::Progress& progress, uint64_t unsettled, bool r
       seconds(pace.sent_ns() - most.at_ns()) < std::max(kWatchLead, 2 * step);
   if (are_in_slow_first_step(pace, fewest)) return Verdict::kSteps;
   if (fewest.is_off_steps()) {
-    if (had_kept_up(most, fewest, unsettled))
-      return Verdict::kSteps;  // Until it counts as stepless.
+    // Or until it counts as stepless.
+    if (lead <= kMostLeadOverLastWork && had_kept_up(most, fewest, unsettled))
+      return Verdict::kSteps;
     const Verdict verdict = after_watch((lead - kLeastLead) * step, progress, unsettled);
     return verdict == Verdict::kTicks || leader_goes_on ? verdict : Verdict::kSteps;
   }
