@@ -250,8 +250,10 @@ bool KeepingAggregator::may_be_of_earlier_attempt(const std::string& name,
   if (was_heard) return false;
   if (is_earlier || may_precede_launch(name)) return true;
   if (began_with_any(head, nodes(), plan().tiling(), 10s)) return false;
+  const bool has_identity = !head.origin().identity().empty();
+  if (has_identity && launched_ns() == 0) return false;
   if (io_.now() - tiles_moved_at_ < kTimeForOwnRanks) return true;
-  return head.origin().identity().empty() &&
+  return !has_identity &&
          !JobMarks{.aggregators = net::digest_of(cluster().aggregators)}.may_own(head.origin()) &&
          !began_with_any(head, nodes(), plan().tiling(), net::Time::max());
 }

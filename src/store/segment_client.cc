@@ -17,7 +17,10 @@ using Answers = std::map<net::Address, SegmentMessage>;
 
 // After so much silence, the next holder is asked too, or the third store's list is done without.
 constexpr net::Time kShortWait = 2s;
-constexpr net::Time kRepeat = 500ms;
+// Each repeat may put another copy of a segment on a link that is merely slow, so the pause
+// doubles.
+constexpr net::Time kFirstRepeat = 500ms;
+constexpr net::Time kLongestRepeat = 8s;
 
 // Puts one question to some stores, and gathers their answers.
 class Asker final : public net::Node {
@@ -29,7 +32,7 @@ class Asker final : public net::Node {
     awaited_.clear();
     answers.clear();
   }
-  void ask(const net::Address& store) { awaited_[store] = net::kAtOnce; }
+  void ask(const net::Address& store) { awaited_[store] = {}; }
   // Or until all have answered, have gone, or have sent nothing for `patience`.
   void wait_until(const std::function<bool()>& is_enough, net::Time patience) {
     const auto is_done = [&] { return awaited_.empty() || is_enough(); };
@@ -62,10 +65,10 @@ class Asker final : public net::Node {
   }
   void on_gone(const net::Address& peer) override { awaited_.erase(peer); }
   void on_tick() override {
-    for (auto& [store, asked_at] : awaited_) {
-      if (asked_at > loop_.now() - kRepeat) continue;
-      if (asked_at == net::kAtOnce || loop_.receiving_at(store) <= asked_at) send_to(store);
-      asked_at = loop_.now();
+    for (auto& [store, asked] : awaited_) {
+      if (asked.at > loop_.now() - asked.pause) continue;
+      if (asked.at == net::kAtOnce || loop_.receiving_at(store) <= asked.at) send_to(store);
+      asked = {loop_.now(), std::clamp(2 * asked.pause, kFirstRepeat, kLongestRepeat)};
     }
   }
 
@@ -81,7 +84,11 @@ class Asker final : public net::Node {
 
   net::EventLoop loop_;
   SegmentMessage question_;
-  std::map<net::Address, net::Time> awaited_;  // With when each was last asked.
+  struct Asked {
+    net::Time at = net::kAtOnce;
+    net::Time pause{};
+  };
+  std::map<net::Address, Asked> awaited_;
 };
 
 class SegmentFetcher {

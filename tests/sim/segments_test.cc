@@ -293,6 +293,25 @@ TEST(Segment, IsAwaitedWhileEveryReadOfItFailsOrIsSlow) {
   }
 }
 
+// The log has the end of host 1's rank, so none runs when the new root turns to ticks.
+TEST(Segment, IsAwaitedThoughAllRanksHaveEndedAndTheScheduleChanges) {
+  Scenario scenario = plain_scenario(3, 2);
+  scenario.phases = {{Phase::Gait::kUnequal, 6500ms}};
+  scenario.adapt = [](Program& program) {
+    for (Part& part : program.parts) {
+      if (part.host == 1) part.ends_at = 2s;
+    }
+    program.stays[1] = {Stay::End::kGivenBack, 1s};
+  };
+  NamedRun run(0, scenario);
+  ASSERT_TRUE(run.run_until_gone(1));
+  for (Machine* store : run.deployment.stores) store->disk->fails_on_segments = true;
+  restart_aggregators(run.deployment);
+  run.world.run_until(1min);
+  for (Machine* store : run.deployment.stores) store->disk->fails_on_segments = false;
+  EXPECT_EQ(run.finish().gap_steps, 0);
+}
+
 // Its rings are the older ones, and the run's own host is not heard at first.
 TEST(Segment, ThatASecondJobOfTheSameNameLeftOnTheStoresIsNotRead) {
   NamedRun other(1, host_far_ahead());

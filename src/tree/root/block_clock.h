@@ -59,7 +59,12 @@ class BlockClock {
   // Whether a block is to close early, as soon as its steps are whole.
   bool is_hurrying() const { return flush_wishes_.is_pending(at_) || hangs_.wants_ticks(at_); }
   bool run_is_over(net::Time now) const { return patience_.run_is_over(at_, now); }
-  // The same, or it soon will be, and no rank that is heard has marked a step.
+  // A run is also over if all ranks have ended, though rows that they owe may be on their way.
+  bool gives_up_last_rows(net::Time now) const {
+    return patience_.gave_up_on_last_rows(at_.progress, now) ||
+           (run_is_over(now) && overdue_end(now) > at_.settled);
+  }
+  // It is over or soon will be, and no rank that is heard has marked a step.
   bool is_time_for_last_cut(net::Time now) const;
 
  private:

@@ -56,12 +56,12 @@ class Patience {
   uint64_t overdue_end(const Standing& at, uint64_t block_steps, net::Time now) const;
   // Whether no step will be recorded beyond those that the root has heard of.
   bool run_is_over(const Standing& at, net::Time now) const;
+  bool gave_up_on_last_rows(const wire::Progress& progress, net::Time now) const;
 
  private:
   net::Time date_of_ending(const wire::Progress& before, const wire::Progress& progress,
                            net::Time now) const;
   uint64_t past_deadline_end(const Standing& at, uint64_t block_steps, net::Time now) const;
-  bool gave_up_on_last_rows(const wire::Progress& progress, net::Time now) const;
 
   net::Time deadline_;
   bool waits_while_rings_last_;

@@ -249,7 +249,9 @@ void Root::update_owners(bool just_settled) {
 }
 
 void Root::update_schedule() {
-  const bool had_given_up = misses_ranks() && clock_.is_time_for_last_cut(io_.now());
+  const bool had_given_up =
+      misses_ranks() && clock_.is_time_for_last_cut(io_.now()) &&
+      (clock_.progress().running() > 0 || clock_.gives_up_last_rows(io_.now()));
   clock_.review_schedule(plan_.ranks(), io_.now());
   const Schedule& schedule = clock_.schedule();
   const bool is_new = schedule != schedule_of(plan_.schedule());
@@ -287,7 +289,8 @@ void Root::start_next() {
   const wire::Progress& progress = clock_.progress();
   times_ = BlockTimes(now);
   // `laggard run` sees to the rows of its hosts itself.
-  if (header_ && identity_.empty() && !exhausted_ && misses_ranks() && clock_.run_is_over(now))
+  if (header_ && identity_.empty() && !exhausted_ && misses_ranks() &&
+      clock_.gives_up_last_rows(now))
     plan_.set_keeps_rows(true);
   if (!header_) {
     if (ranks_heard_ != 0 || clock_.run_is_over(now)) append_header();
