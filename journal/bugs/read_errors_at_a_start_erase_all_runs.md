@@ -14,6 +14,8 @@ gives a run whose state and log are both unread no record and no promise, and no
 other's empty lists. The fix of bad_sectors_in_state_and_log_keep_store_down took away the earlier rule that a whole
 disk that fails for a while loses nothing.
 
-**Fix** None yet. It is open.
+**Fix** The 5 s count only while some of the disk works: the roster can be read, or a new file can be written and read back.
+So a disk that fails as a whole is waited for. Where only a run's files cannot be read, the store neither serves that
+name nor gives it away until a peer has given it a record. If none can, `runs` says so.
 
-**Test** `tests/bugs/stores/read_errors_at_a_start_erase_all_runs.py`.
+**Test** `tests/bugs/stores/read_errors_at_a_start_erase_all_runs.py` and `unread_logs_lose_their_name.py`.

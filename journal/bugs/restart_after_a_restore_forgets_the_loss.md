@@ -11,6 +11,6 @@ perhaps lacking windows. Unused reservations should lengthen that window like un
 `Store::recovered` does not wait for that, so `Membership::wanted` clears `restored` and `blank` in the roster first.
 After the restart nothing remembers the loss.
 
-**Fix** None yet. It is open.
+**Fix** The roster keeps `restored` and `blank` until every run's state has its mark. The store serves meanwhile.
 
 **Test** `tests/bugs/stores/restart_after_a_restore_forgets_the_loss.py`.

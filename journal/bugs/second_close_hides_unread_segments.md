@@ -9,6 +9,6 @@ it writes all 500. 5 of 5. docs/stores.md and the changelog say that it names th
 **Cause** `close_on_stores` (src/salvage/completion.cc) asks `again.has_segments()`, which is false if none could be
 read, where the open run's path asks `may_have_segments`.
 
-**Fix** None yet. It is open.
+**Fix** The second `close` also counts segments that it could not read, names them, and exits with 1.
 
 **Test** `tests/bugs/salvage/second_close_hides_unread_segments.py`.

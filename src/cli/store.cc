@@ -35,10 +35,25 @@ struct Flags {
   uint64_t scrub_pause_seconds = options.scrub_pause / std::chrono::seconds(1);
 };
 
+// A disk that fails as a whole has no bad sectors, and may come back with all that it had.
+bool has_a_sound_part(const std::filesystem::path& folder) try {
+  const std::unique_ptr<store::Disk> disk = store::open_data_folder(folder);
+  if (store::read_roster(*disk)) return true;
+  store::SlotFile probe(*disk, ".", "probe");
+  probe.save(store::Roster());
+  const bool is_sound = probe.is_whole();
+  disk->remove(probe.path());
+  return is_sound;
+} catch (const Error&) {
+  return false;
+}
+
 // Only opening the folder can throw a PassingFault: a store that runs tries its writes again.
 void serve_folder(net::EventLoop& loop, const Flags& flags, const store::StoreOptions& options) {
-  std::unique_ptr<store::Disk> disk = store::open_data_folder(
-      flags.data, flags.scratch ? store::Keeping::kScratch : store::Keeping::kLasting);
+  std::unique_ptr<store::Disk> disk =
+      store::open_data_folder(flags.data, flags.scratch    ? store::Keeping::kScratch
+                                          : flags.of_a_job ? store::Keeping::kLasting
+                                                           : store::Keeping::kPinned);
   if (flags.of_a_job && !flags.scratch) disk = store::guard_folder(std::move(disk), flags.data);
   store::Store store(loop, *disk, options);
   loop.serve(store);
@@ -77,7 +92,8 @@ int serve(const Flags& flags) {
       store::StandIn stand_in(loop, options.index, fault.what());
       loop.serve(stand_in);
       if (stand_in.was_stopped()) return 0;
-      if (!dynamic_cast<const format::DiskFault*>(&fault)) began_at = loop.now();
+      if (!dynamic_cast<const format::DiskFault*>(&fault) || !has_a_sound_part(flags.data))
+        began_at = loop.now();
       options.unreadable_state = loop.now() - began_at >= kPassingFault
                                      ? store::Unreadable::kIsLost
                                      : store::Unreadable::kThrows;

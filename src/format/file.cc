@@ -85,7 +85,8 @@ uint64_t File::size() const {
 bool File::has_its_name() const {
   struct stat own = {}, named = {};
   if (::stat(path_.c_str(), &named) != 0) return errno != ENOENT;
-  return fstat(descriptor_, &own) != 0 || own.st_ino == named.st_ino;
+  return fstat(descriptor_, &own) != 0 ||
+         (own.st_dev == named.st_dev && own.st_ino == named.st_ino);
 }
 
 void File::write(uint64_t offset, std::string_view bytes) const {

@@ -147,7 +147,9 @@ class Closer {
                                bool leads_to_close) {
       return gives_up_rows(next) && gives_way_to(rows(), cluster_, log, next, leads_to_close);
     };
-    return with_flaw(store::write_trace_file(remains, out, go_on, gives_way));
+    const store::Closed closed = store::write_trace_file(remains, out, go_on, gives_way);
+    if (flaw_.empty() && rows_ && closed.end.may_lack_rows()) flaw_ = rows_->unread();
+    return with_flaw(closed);
   }
 
   store::Closed with_flaw(store::Closed closed) const {
@@ -361,7 +363,7 @@ store::Closed close_on_stores(const net::Cluster& cluster, const std::string& ru
   if (out.empty()) return closed;
   // A root or an earlier `close` may have gone without the segments. A file can still have them.
   Closer again(run, std::bind_front(gather, false), /*is_final=*/false);
-  if (!closed.had_ended || !store::wants_later_rows(closed.end) || !again.has_segments()) {
+  if (!closed.had_ended || !store::wants_later_rows(closed.end) || !again.may_have_segments()) {
     store::save_trace_file(cluster, run, out);
     return closed;
   }

@@ -106,6 +106,7 @@ class Folder : public Disk {
   }
 
   void write(const std::string& path, uint64_t offset, std::string_view bytes) override {
+    require_own_folder();
     if (path.starts_with(kSegmentsFolder)) make_segments_folder();
     File file(root_ / path, O_WRONLY | O_CREAT | O_NOFOLLOW);
     file.write(offset, bytes);
@@ -113,17 +114,20 @@ class Folder : public Disk {
   }
 
   void truncate(const std::string& path, uint64_t bytes) override {
+    require_own_folder();
     File file(root_ / path, O_WRONLY | O_NOFOLLOW);
     file.truncate(bytes);
     file.close();
   }
 
   void rename(const std::string& from, const std::string& to) override {
+    require_own_folder();
     if (::rename((root_ / from).c_str(), (root_ / to).c_str()) != 0)
       format::fail_to("rename", root_ / from);
   }
 
   void remove(const std::string& path) override {
+    require_own_folder();
     if (::unlink((root_ / path).c_str()) != 0 && errno != ENOENT)
       format::fail_to("remove", root_ / path);
   }
@@ -152,6 +156,13 @@ class Folder : public Disk {
   }
 
  private:
+  // A disk that was mounted there since has logs of which this store knows nothing.
+  void require_own_folder() const {
+    if (keeping_ == Keeping::kPinned && !lock_.value().is_in_place())
+      throw format::DiskFault("{} is no longer the folder that this store opened; restart it",
+                              root_.string());
+  }
+
   fs::path root_;
   Keeping keeping_;
   std::optional<FolderLock> lock_;

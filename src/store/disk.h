@@ -54,7 +54,8 @@ inline constexpr const char* kRunsFolder = "runs";
 inline constexpr const char* kSegmentsFolder = "segments";
 
 // A scratch folder is never synced, so what it holds outlasts any process but not a power loss.
-enum class Keeping { kLasting, kScratch };
+// A pinned one is lasting, and takes no write once its path leads to another folder.
+enum class Keeping { kLasting, kPinned, kScratch };
 // Creates the folder if need be, private to its owner, and locks it against any other use.
 std::unique_ptr<Disk> open_data_folder(const std::filesystem::path& folder,
                                        Keeping keeping = Keeping::kLasting);

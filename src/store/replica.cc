@@ -42,6 +42,7 @@ Replica::Replica(Context& context, std::string run, Owner& owner)
 
 void Replica::load() {
   LoadedRun loaded = files_.load(context_.options.unreadable_state);
+  was_unread_ = loaded.is_unread;
   state_ = std::move(loaded.state);
   vote_record_ = std::make_shared<std::string>(std::move(loaded.vote_record));
   promise_ = state_.promised();
@@ -202,7 +203,7 @@ bool Replica::held_more(uint32_t peer, const RunState& state) const {
 }
 
 bool Replica::recovered() const {
-  return denial_.empty() &&
+  return denial_.empty() && !hides_records() &&
          std::ranges::none_of(must_match_, &std::optional<RunEntry>::has_value) && !must_yield();
 }
 
@@ -297,12 +298,18 @@ bool Replica::awaits_unread_files() const {
 }
 
 bool Replica::finds_no_copy() const {
-  return !denial_.empty() || awaits_unread_files() || (finds_no_copy_ && is_behind());
+  return !denial_.empty() || awaits_unread_files() ||
+         (is_behind() ? finds_no_copy_ : hides_records() && !writing_);
 }
 
 std::string Replica::why_no_copy() const {
   if (!denial_.empty())
     return fmt::format("{}; it serves other runs, and needs a restart for this one", denial_);
+  if (hides_records() && !is_behind())
+    return fmt::format(
+        "it cannot read its files of run {}, and no peer has given it that run; restart it once it "
+        "can, or move them away",
+        run_);
   if (awaits_unread_files())
     return fmt::format("{}a peer that may not open its files of run {}", kAwaitsPeers, run_);
   return fmt::format("{}a sound copy of record {} of run {}", kAwaitsPeers,

@@ -82,6 +82,7 @@ class Replica {
   // As in RunState.
   void note_lost_records();
   bool may_lack_records() const { return may_lack_records_; }
+  bool owes_mark_of_loss() const { return may_lack_records_ && !state_.may_lack_records(); }
   void learn_of_loss(const RunEntry& entry);
   // For a peer that has just started: its disk is one of those, and others have taken the places
   // of its last records.
@@ -123,6 +124,8 @@ class Replica {
   void follow(const Mark& chosen);
   void receive(uint64_t epoch, Piece& piece);
   bool awaits_unread_files() const;
+  // Until a peer has given it a record, it cannot say that the run has none.
+  bool hides_records() const { return was_unread_ && state_.committed().records() == 0; }
   bool must_yield() const;
   bool peers_agree_on_another_run() const;
   void set_aside();
@@ -140,6 +143,7 @@ class Replica {
   Fetcher fetcher_;
 
   std::string denial_;
+  bool was_unread_ = false;  // As in LoadedRun.
   RunState state_;
   net::Bytes vote_record_ = std::make_shared<std::string>();
   bool writing_ = false;

@@ -20,6 +20,7 @@ std::bitset<Replicas::kKinds> kinds_of(const Replica& replica) {
   kinds[Replicas::kDisputed] = replica.is_disputed();
   kinds[Replicas::kLackingRecords] =
       replica.may_lack_records() && committed.records() > 0 && !committed.ended();
+  kinds[Replicas::kOwingMark] = replica.owes_mark_of_loss();
   return kinds;
 }
 

@@ -34,6 +34,7 @@ class Replicas {
     kWithoutCopy,  // Unrecovered, and no peer can give it what it lacks.
     kDisputed,
     kLackingRecords,  // Open, and two stores may have lost its last records.
+    kOwingMark,       // Its state does not say that yet.
     kKinds,
   };
 

@@ -122,6 +122,7 @@ LoadedRun RunFiles::load(Unreadable unreadable) {
       committed = is_early ? found.intact : found.final;
       state.clear_vote();
       run.salvaged = has_state || log_bytes > 0;
+      run.is_unread = found.is_cut_by_fault && committed.records() == 0;
     }
   }
   if (committed.records() > 0 && committed.origin() == 0) {
@@ -175,14 +176,18 @@ std::string RunFiles::read_to_load(uint64_t offset, uint64_t bytes, Unreadable u
 RunFiles::Salvage RunFiles::salvage(uint64_t log_bytes, Unreadable unreadable) const {
   Salvage found;
   if (log_bytes > 0) evict(0, log_bytes);
-  while (found.intact.bytes() < log_bytes) {
-    const auto header =
-        header_in(read_to_load(found.intact.bytes(), sizeof(format::RecordHeader), unreadable));
-    if (!header || !follows(found.intact, *header)) break;
-    found.final = found.intact;
-    found.intact =
-        extend(found.final, read_to_load(found.final.bytes(), header->record_bytes(), unreadable));
-    if (found.intact == found.final) break;
+  try {
+    while (found.intact.bytes() < log_bytes) {
+      const auto header = header_at(found.intact.bytes());
+      if (!header || !follows(found.intact, *header)) break;
+      found.final = found.intact;
+      found.intact =
+          extend(found.final, disk_.read(log_, found.final.bytes(), header->record_bytes()));
+      if (found.intact == found.final) break;
+    }
+  } catch (const format::DiskFault&) {
+    if (unreadable == Unreadable::kThrows) throw;
+    found.is_cut_by_fault = true;
   }
   return found;
 }

@@ -22,7 +22,8 @@ std::map<std::string, std::string> sync_runs(Disk& disk, Unreadable unreadable);
 struct LoadedRun {
   RunState state;
   std::string vote_record;
-  bool salvaged = false;  // The files had lost something.
+  bool salvaged = false;   // The files had lost something.
+  bool is_unread = false;  // It has no record, but only because its files cannot be read.
 };
 
 class RunFiles {
@@ -62,6 +63,7 @@ class RunFiles {
   struct Salvage {
     Mark intact;
     Mark final;  // The last intact record may be a vote.
+    bool is_cut_by_fault = false;
   };
 
   std::optional<format::RecordHeader> header_if_readable(uint64_t offset) const;

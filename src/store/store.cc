@@ -121,7 +121,8 @@ net::Time Store::idle_until() const {
 
 void Store::note_recovery() {
   if (membership_.joined() && segment_refill_.done()) segments_.note_refilled();
-  if (has_recovered_ || !recovered()) return;
+  // Until the runs' states say that they may lack records, only the roster remembers why.
+  if (has_recovered_ || !recovered() || !replicas_.those(Replicas::kOwingMark).empty()) return;
   has_recovered_ = true;
   spdlog::info("store {} is serving", context_.options.index);
   membership_.on_recovered();
