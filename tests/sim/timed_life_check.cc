@@ -234,8 +234,19 @@ class TimedLifeCheck final : public LifeCheck {
       const int64_t ns = own_step == 0                     ? process.start_ns
                          : own_step > process.steps.size() ? process.end_ns
                                                            : process.steps[own_step - 1].end_ns;
-      places_[process.rank] = {ns, added_until(process, ns)};
+      const int64_t from_ns = died_before(process, own_step) ? process.end_ns : ns;
+      places_[process.rank] = {from_ns, added_until(process, from_ns)};
     }
+  }
+
+  // One that was ahead of the others may have died in the ticks before they began that step.
+  bool died_before(const Process& process, size_t own_step) const {
+    return has_ticks_ && own_step > 0 && process.state == State::kDied &&
+           values_[process.rank] == Values{} &&
+           std::ranges::any_of(processes_, [&](const Process& other) {
+             return own_step <= other.steps.size() &&
+                    other.clock.time_at(other.steps[own_step - 1].end_ns) > life_of(process).second;
+           });
   }
 
   void add_to_stretch(const query::Window& window) {
@@ -261,7 +272,15 @@ class TimedLifeCheck final : public LifeCheck {
       // Whatever the trace's clock, a rank that lived throughout the run spent all of the time.
       const bool is_known =
           evidence_.has_true_times() || (began < start + kTimesAgreeWithin && ended >= end - 100ms);
-      require(!is_known || std::chrono::abs(spent - lived) <= 2 * kTimesAgreeWithin + longest_tick_,
+      // As in move_on(), nobody may have seen the very moment of a death.
+      const Time last_sign =
+          std::max(process.seen_alive_at, process.clock.time_at(process.last_call_ns));
+      const Time unseen = process.state == State::kDied
+                              ? std::clamp<Time>(std::min(ended, start + stretch->end) - last_sign,
+                                                 0s, kUnseenDeath)
+                              : Time{};
+      const Time slack = 2 * kTimesAgreeWithin + longest_tick_;
+      require(!is_known || (spent <= lived + slack && spent >= lived - unseen - slack),
               "the ticks after a gap give rank {} {} ms, and it lived for {} ms of them",
               process.rank, spent / 1ms, lived / 1ms);
     }
