@@ -134,6 +134,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [moved_stores_leave_no_trace_file](moved_stores_leave_no_trace_file.md): A job whose three stores had all moved got no file.
 - [new_folder_of_rows_is_not_synced](new_folder_of_rows_is_not_synced.md): An agent's new folder of rows is not synced.
 - [new_run_takes_old_segments_from_the_stores](new_run_takes_old_segments_from_the_stores.md): A new run is saved with an earlier attempt's rows from the stores, and ended at once. Its own ranks are not traced.
+- [new_schedule_gives_up_a_slow_segment](new_schedule_gives_up_a_slow_segment.md): A new schedule gives up the rows of a segment that is slow to come.
 - [old_close_ends_a_new_run_without_its_segments](old_close_ends_a_new_run_without_its_segments.md): `close` of release 1.3 ends a run of format 4 without the rows that its hosts sealed, and no later `close` gets them.
 - [old_folder_brings_back_removed_run](old_folder_brings_back_removed_run.md): A restored folder wrecked a newer run that had a removed run's name.
 - [old_job_cannot_fail_over](old_job_cannot_fail_over.md): A job of release 1.0 could not replace a silent root on later stores.
@@ -163,6 +164,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [restored_run_waits_for_a_host_given_back](restored_run_waits_for_a_host_given_back.md): After a restore, a running job waits for a host that was given back.
 - [restored_run_with_a_new_root_waits_for_a_host](restored_run_with_a_new_root_waits_for_a_host.md): After a restore, a new root waits for a host whose rank had finished.
 - [retry_after_only_a_header_mixes_two_jobs](retry_after_only_a_header_mixes_two_jobs.md): A retry of a job that saved only its header is mixed with that job's sealed rows.
+- [retry_deletes_the_rows_of_the_attempt_before](retry_deletes_the_rows_of_the_attempt_before.md): A retry deletes the rows of the attempt before it.
 - [retry_with_a_late_host_takes_old_rows](retry_with_a_late_host_takes_old_rows.md): A retry whose host is late takes that host's rows of the attempt before.
 - [rows_are_freed_for_a_gap_that_they_could_fill](rows_are_freed_for_a_gap_that_they_could_fill.md): Rows were freed for a gap that they could have filled.
 - [rows_kept_once_lack_later_ranks](rows_kept_once_lack_later_ranks.md): A host keeps its rows only once. A rank that starts there afterwards is in no file, so every step is lost.

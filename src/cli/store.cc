@@ -11,6 +11,7 @@
 #include "format/file.h"
 #include "model/error.h"
 #include "net/event_loop.h"
+#include "salvage/own_copies.h"
 #include "store/stand_in.h"
 
 namespace laggard::cli {
@@ -66,6 +67,7 @@ int serve(const Flags& flags) {
   store::StoreOptions options = flags.options;
   options.cluster = net::cluster_identity(secret);
   options.stores = cluster.stores;
+  options.is_strangers = salvage::is_strangers_segment;
   options.scrub_bytes_per_second = flags.scrub_mb_per_second * 1'000'000;
   options.scrub_pause = std::chrono::seconds(flags.scrub_pause_seconds);
   if (!flags.replace_at.empty()) {

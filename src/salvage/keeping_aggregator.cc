@@ -165,7 +165,11 @@ void KeepingAggregator::tend() {
   const Occasion occasion{latest.epoch(), latest.version(), latest.released(), latest.ended()};
   const Occasion before = std::exchange(occasion_, occasion);
   const bool has_moved = before.epoch != occasion.epoch || before.version != occasion.version;
-  if (has_moved) tiles_moved_at_ = now;
+  if (has_moved) {  // A new schedule alone brings no ring that was not heard before.
+    std::vector absent(latest.absent().begin(), latest.absent().end());
+    if (std::exchange(absent_, absent) != absent || before.epoch != occasion.epoch)
+      tiles_moved_at_ = now;
+  }
   if (before != occasion || now >= serve_at_) {
     for (auto entry = kept_.begin(); entry != kept_.end();)
       entry = serve(entry->first, entry->second) ? std::next(entry) : kept_.erase(entry);
@@ -324,6 +328,13 @@ bool KeepingAggregator::serve(const std::string& name, Kept& kept) {
     tree::wire::Rows rows = name_ranks(rings, plan(), plan().clock().ns_at(io_.now()));
     rows.set_serial(tree::kSerialOfSegments);
     const tree::wire::Credit credit = nodes().take_rows(rows);
+    if (plan().released() != tree::kNever && credit.next_steps_size() > 0 &&
+        std::ranges::count(credit.next_steps(), tree::kNever) == credit.next_steps_size() &&
+        credit.gone().empty()) {
+      spdlog::warn("segment {} is of another launch, and stays on the stores", name);
+      kept = {kept.bytes};
+      return true;
+    }
     for (int batch = 0; batch < credit.next_steps_size(); ++batch)
       done += tree::is_done_with(*rings[batch], credit, batch, plan());
     if (add_rows(rings, plan(), credit, rows)) nodes().take_rows(std::move(rows));

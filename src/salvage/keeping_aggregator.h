@@ -75,6 +75,7 @@ class KeepingAggregator final : public tree::Aggregator {
   std::set<std::string> fetching_;
   std::map<std::string, store::Stopwatch> ages_;  // Here, on a store or in a folder.
   Occasion occasion_;
+  std::vector<uint32_t> absent_;
   net::Time tiles_moved_at_{};
   int64_t earlier_attempt_until_ns_ = INT64_MIN;  // See end_of_attempt().
   net::Time serve_at_ = net::kNoDeadline;

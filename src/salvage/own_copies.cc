@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "format/roll.h"
@@ -91,6 +92,18 @@ bool JobMarks::surely_owns(const KeptProcess& copy) const {
 int64_t end_of_attempt(const segment::stored::Process& process, int64_t later_unix_ns) {
   return std::max<int64_t>(process.life().incarnation(),
                            std::min(process.end_unix_ns(), later_unix_ns - 1));
+}
+
+bool is_strangers_segment(store::Disk& disk, const std::string& path, const store::LogWriter& log) {
+  KeptProcess copy{std::make_shared<const segment::Segment>(
+      [&](uint64_t offset, uint64_t bytes) { return disk.read(path, offset, bytes); },
+      disk.size(path))};
+  const JobMarks job = JobMarks::of(log, copy.segment->origin().run());
+  if (!job.may_own(copy.segment->origin())) return true;
+  for (; std::cmp_less(copy.place, copy.segment->head().processes_size()); ++copy.place) {
+    if (job.is_stranger(copy)) return true;
+  }
+  return false;
 }
 
 std::map<uint32_t, KeptProcess> choose_copies(std::span<const KeptProcess> copies, JobMarks job) {

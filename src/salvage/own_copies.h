@@ -10,6 +10,7 @@
 #include "model/range.h"
 #include "net/cluster.h"
 #include "segment/segment.h"
+#include "store/disk.h"
 #include "store/log_writer.h"
 #include "tree/wire/tree.pb.h"
 
@@ -53,6 +54,9 @@ struct KeptProcess {
 // If a ring of the same rank was opened at `later_unix_ns`, this process is of an earlier attempt,
 // and so are all that were opened up to the time that this returns.
 int64_t end_of_attempt(const segment::stored::Process& process, int64_t later_unix_ns);
+
+// For store::StoreOptions.
+bool is_strangers_segment(store::Disk& disk, const std::string& path, const store::LogWriter& log);
 
 // The best copy of each rank, all of one job. If the marks fit several, that is the latest.
 std::map<uint32_t, KeptProcess> choose_copies(std::span<const KeptProcess> copies, JobMarks job);

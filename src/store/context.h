@@ -14,6 +14,8 @@
 
 namespace laggard::store {
 
+class LogWriter;
+
 struct StoreOptions {
   uint32_t index = 0;
   std::vector<net::Address> stores;
@@ -33,6 +35,9 @@ struct StoreOptions {
   // A page of a list takes about a millisecond to make, which is how long a save can wait for it.
   size_t runs_in_a_page = 1000;
   uint64_t scrub_bytes_per_second = 8'000'000;
+  // Whether a segment is of another job than the run of that log, whose end then leaves it alone.
+  // It is called on another thread, and throws if it cannot tell.
+  std::function<bool(Disk& disk, const std::string& path, const LogWriter& log)> is_strangers = {};
   net::Time scrub_pause = std::chrono::seconds(10);  // Between passes over everything.
 };
 

@@ -7,6 +7,8 @@
 #include "format/trace.pb.h"
 #include "model/error.h"
 #include "store/close.h"
+#include "store/continued_log.h"
+#include "store/remains.h"
 #include "store/run_files.h"
 
 namespace laggard::store {
@@ -24,14 +26,40 @@ std::string draft_path(const std::string& run, const std::string& name) {
   return segment_path(kDraftMark + run, name);
 }
 
-bool has_ended_whole(Disk& disk, const std::string& run, const Mark& end) {
-  const std::string record =
-      RunFiles(disk, run).read_records(end.bytes() - end.last_bytes(), end.bytes(), 1);
+format::RecordHead head_at(const RunFiles& files, uint64_t offset, uint64_t end) {
+  const std::string record = files.read_records(offset, end, 1);
   std::string_view rest = record;
-  const std::optional<format::RecordHead> head = take_head(rest);
-  format::Manifest manifest;
-  return head && manifest.ParseFromString(head->manifest) && manifest.has_end() &&
-         !wants_later_rows(manifest.end());
+  std::optional<format::RecordHead> head = take_head(rest);
+  if (!head) throw Error("a record is damaged");
+  return *std::move(head);
+}
+
+// Those of `names` whose rows the run has, now that it has ended.
+std::vector<std::string> settled_by_end(const Context& context, const std::string& run,
+                                        const Mark& end, const std::set<std::string>& names) {
+  const RunFiles files(context.disk, run);
+  if (wants_later_rows(
+          manifest_of(head_at(files, end.bytes() - end.last_bytes(), end.bytes()), run).end()))
+    return {};
+  // The last record no longer says when the launch's rings were opened.
+  ContinuedLog log;
+  for (uint64_t offset = 0; offset < end.bytes();) {
+    const format::RecordHead head = head_at(files, offset, end.bytes());
+    log.note(head);
+    if (manifest_of(head, run).ledger().has_last_opened_ms()) break;
+    offset += head.header.record_bytes();
+  }
+  std::vector<std::string> settled;
+  for (const std::string& name : names) {
+    const auto& is_strangers = context.options.is_strangers;
+    try {
+      if (!is_strangers || !is_strangers(context.disk, segment_path(run, name), log))
+        settled.push_back(name);
+    } catch (const Error& error) {
+      spdlog::warn("segment {} of run {} stays: {}", name, run, error.what());
+    }
+  }
+  return settled;
 }
 
 }  // namespace
@@ -155,9 +183,13 @@ void SegmentShelf::sweep(const std::function<Mark(const std::string& run)>& comm
     const std::string& run = entry.first;
     const Mark end = committed(run);
     if (!end.ended() || !swept_.insert(run).second) continue;
-    const auto is_settled = std::make_shared<bool>(false);
-    context_.read([=, &disk = context_.disk] { *is_settled = has_ended_whole(disk, run, end); },
-                  [=, this](bool) { *is_settled ? drop_all(run) : void(); });
+    const auto settled = std::make_shared<std::vector<std::string>>();
+    context_.read(
+        [=, this, names = entry.second] { *settled = settled_by_end(context_, run, end, names); },
+        [=, this](bool) {
+          for (const std::string& name : *settled)
+            on_message({}, segment_message(SegmentMessage::DROP, run, name));
+        });
   }
 }
 

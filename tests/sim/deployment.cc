@@ -4,6 +4,7 @@
 
 #include "agent/agent.h"
 #include "salvage/keeping_aggregator.h"
+#include "salvage/own_copies.h"
 #include "sim/clients.h"
 #include "sim/remains.h"
 #include "sim/violation.h"
@@ -128,6 +129,7 @@ Machine& Deployment::add_store(uint32_t index, const net::Address& address, bool
                               .replace = replace,
                               .piece_bytes = scenario.piece_bytes,
                               .scrub_pause = 3s};
+  options.is_strangers = salvage::is_strangers_segment;
   options.stores[index] = address;
   Machine& machine = world.add(address, 2 * scenario.tick, [options](Machine& self) {
     return std::make_unique<store::Store>(self, *self.disk, options);
