@@ -208,3 +208,10 @@ def test_the_worst_stall_is_listed_where_steps_lost_their_lists(laggard):
     laggard("simulate", "--pattern", "noisy", "--ranks", 4096, "--steps", 640, "--seed", 65, "--budget", "1MB",
             "--out", "t.lag")
     assert (631, [2249]) in [(of["first_step"], of["ranks"]) for of in laggard.json("stragglers", "t.lag")]
+
+
+@pytest.mark.xfail(reason="journal/causes-that-overlap.md")
+def test_a_patch_that_moves_to_the_next_rank_is_no_overload_and_drift(laggard):
+    step, rank = np.ogrid[:200, :4]
+    work = noisy(20 + 40 * np.exp(-((rank - step / 200) / 0.5) ** 2))[:, :, None]
+    assert [bool(of["path"]) for of in report(laggard, work)["findings"]] == [True]

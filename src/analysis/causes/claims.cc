@@ -9,6 +9,7 @@
 #include "analysis/patterns/statistics.h"
 #include "analysis/patterns/structure.h"
 #include "analysis/sample/ticks.h"
+#include "query/parallel.h"
 
 namespace laggard::analysis {
 namespace {
@@ -90,18 +91,58 @@ Readings read(const Replay& replay, const Claim& claim, std::span<const size_t> 
     of.ns = std::min(of.ns, exact.max_ns);
     if (!claim.peers.empty() && others > 0)
       of.peers_ns = std::max(of.peers_ns, exact.mean_ns - others * exact.imbalance_ns());
-    // And they have at most what the heavy ranks leave, whose own error is smaller.
-    const size_t heavy = witnesses(claim.ranks).size();
-    if (!replay.is_summed() && heavy <= peers.size() && of.ns > 2 * of.peers_ns)
-      of.peers_ns = std::clamp(
-          (exact.mean_ns * replay.moment(of.plane).running_ranks - of.ns * heavy) / peers.size(),
-          of.peers_ns / 2, of.peers_ns);
   });
   return readings;
 }
 
 Readings read(const Replay& replay, const Claim& claim, Readings readings) {
   return read(replay, claim, columns_in(replay.trace, claim.column), std::move(readings));
+}
+
+// Decoding moves ranks that are alike by the same amount, so their errors do not cancel. The exact
+// sums show by how much. That is not the doing of a few slow ranks, which the lists hold.
+void correct_by_sums(const Replay& replay, const Claim& claim, Shape shape, Readings& readings) {
+  const Sample& values = replay.recorded;
+  const bool has_whole_windows =
+      values.whole() && (shape == Shape::kAlways || readings.size() >= kFewPlanes);
+  if (!replay.trace.presence().all_stay() || replay.rank_count() < values.ranks() ||
+      (replay.is_summed() && !has_whole_windows))
+    return;
+  const Readings some = replay.is_summed() ? readings : thinned<Reading>(readings, 2 * kFewPlanes);
+  const double steps = sum_of(some, &Reading::steps);
+  const double own_weight = claim.ranks.size() > kSlowest ? kYardstickQuantile : 0;
+  const std::vector<size_t> columns = columns_in(replay.trace, claim.column);
+  const auto lacks_ns = query::parallel_map(columns.size(), [&](size_t i) {
+    std::vector<double> ns(values.ranks());
+    double exact_ns = 0;
+    double error_ns = 0;
+    for (const Reading& of : some) {
+      const double share = of.steps / steps;
+      for (size_t rank = 0; const float own_ns : values.line(of.plane, columns[i]))
+        ns[rank++] += share * own_ns;
+      exact_ns += share * replay.load(of.plane, columns[i]).mean_ns * ns.size();
+      error_ns += share * values.error_ns(of.plane, columns[i]);
+    }
+    const auto working = [](std::span<const double> of) {
+      return 1.0 * of.size() - std::ranges::count(of, 0.0);
+    };
+    const double own = working(pick(ns, claim.ranks));
+    const double each_ns =
+        std::clamp((exact_ns - sum(ns)) / std::max(working(ns) - (1 - own_weight) * own, 1.0),
+                   -error_ns, error_ns);
+    return std::pair(each_ns * own_weight * own / claim.ranks.size(),
+                     each_ns * working(pick(ns, claim.peers)) / claim.peers.size());
+  });
+  const auto factor = [&](double lack_ns, double Reading::*side) {
+    const double share = lack_ns / (mean_of(some, side) + 1);
+    // The sums are rough too.
+    return std::abs(share) < kLeastSaving / 2 ? 1 : std::max(1 + share, 0.0);
+  };
+  const double own = factor(sum_of(lacks_ns, &std::pair<double, double>::first), &Reading::ns);
+  const double peers =
+      factor(sum_of(lacks_ns, &std::pair<double, double>::second), &Reading::peers_ns);
+  for (Reading& of : readings)
+    std::tie(of.ns, of.peers_ns) = std::pair(own * of.ns, peers * of.peers_ns);
 }
 
 // All ranks beside their own usual time. The exact series has both, but of steps that lost their
@@ -249,7 +290,14 @@ Kind kind_of_set(const Replay& replay, const Finding& finding, const Readings& p
                           hosts > 1 && std::ranges::all_of(finding.ranks, [&](uint32_t of) {
                             return pipeline.stage_of(of) == pipeline.stage_of(finding.ranks[0]);
                           });
-  return finding.steady && hosts > 0 && few && !is_a_stage &&
+  // So is a load that several hosts have in one region only, or that is as faint as their noise.
+  const bool is_a_load =
+      hosts > 1 && (finding.claim->excess_ns() < 2 * kLeastExcess * finding.claim->peers_ns ||
+                    (finding.column && finding.other_columns.empty() &&
+                     replay.series.regions[*finding.column].mean_ns <
+                         kNearlyAlways * replay.series.work.mean_ns &&
+                     replay.groups.size() == 1));
+  return finding.steady && hosts > 0 && few && !is_a_stage && !is_a_load &&
                  is_each_slower_in_all(replay, *finding.claim, thinned<Reading>(planes, kFewPlanes))
              ? Kind::kSlowHost
              : Kind::kOverloaded;
@@ -541,8 +589,8 @@ bool has_slow_transfers(const Replay& replay, const Finding& finding, const Read
                           !on_whole_hosts(replay.trace, finding.ranks).empty();
   if (has_a_host && std::ranges::count(replay.phases.slack, finding.column) > 0) return true;
   // Widened windows hide the stalls for which scattered ranks may have waited.
-  if (replay.is_summed() && !replay.reproduces_waits() && finding.ranks.size() > 1 &&
-      !may_share_a_link(replay.trace, finding.ranks))
+  if (replay.is_summed() && (!replay.reproduces_waits() || finding.shape == Shape::kScattered) &&
+      finding.ranks.size() > 1 && !may_share_a_link(replay.trace, finding.ranks))
     return false;
   const auto late_ns = [&](const Reading& of) { return replay.load(of.plane, {}).imbalance_ns(); };
   return quantile(mapped(readings, late_ns), kYardstickQuantile) <
@@ -671,6 +719,7 @@ bool measure_claim(const Replay& replay, const std::vector<bool>& named, Cause& 
     check_sampled_names(replay, readings, *claim, finding);
     readings = kind == Kind::kSlowdown ? read_all(replay, finding, readings)
                                        : read(replay, *claim, readings);
+    if (kind != Kind::kSlowdown) correct_by_sums(replay, *claim, finding.shape, readings);
   }
   if (finding.shape == Shape::kPeriodic &&
       (finding.period == 0 || !recurs(replay, finding, readings)))

@@ -16,6 +16,8 @@ constexpr double kLeastOfHeaviest = 0.6;
 // A large rise is at least this share of those at the second one's quantile.
 constexpr double kLeastRise = 0.3;
 constexpr double kLargestRises = 0.99;
+// A rhythm shows in this share of its steps.
+constexpr double kLeastOnBeat = 0.75;
 
 struct Auditor {
   const query::Trace& trace;
@@ -37,6 +39,18 @@ struct Auditor {
       return mean(sample.totals(planes[i], columns, finding.ranks)) -
              mean(sample.totals(planes[i], columns, peers));
     });
+    // And "every 2 steps" needs them ahead in most of those. Some may stall in one, and others in
+    // the next.
+    if (finding.shape == Shape::kPeriodic && finding.steps_a_period() == 1 && !series.in_ticks() &&
+        sample.whole() && !series.is_unlisted()) {
+      std::array<std::vector<double>, 2> by_beat;
+      for (const size_t i : indexes(planes.size()))
+        by_beat[i % finding.period == 0].push_back(excess_ns[i]);
+      const double usual_ns = median(by_beat[0]);
+      if (quantile(by_beat[1], 1 - kLeastOnBeat) - usual_ns <
+          kYardstickQuantile * (mean(by_beat[1]) - usual_ns))
+        std::tie(finding.shape, finding.period) = std::pair(Shape::kScattered, 0);
+    }
     const size_t quarter = planes.size() / 4;
     for (size_t i = 0; i < 4 && quarter > 0 && finding.touched_steps == finding.steps.count; ++i)
       finding.steady &=

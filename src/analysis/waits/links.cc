@@ -343,6 +343,17 @@ double proven_part_ns(const Input& input, const SlowTransfers& slow) {
       ns);
 }
 
+// Whether the transfer is just as long as the heaviest rank's lead in the work before it. Hosts
+// that are whole rows of a grid then only wait for that rank.
+bool matches_a_lead(const Input& input, const SlowTransfers& slow) {
+  std::vector<size_t> before;
+  for (size_t column = slow.column; column > 0 && !is_wait(input.trace, column - 1); --column)
+    before.push_back(column - 1);
+  std::vector<float> ns(input.sample.ranks());
+  input.sample.add_up(slow.plane, before, ns);
+  return std::abs(largest(ns) - usual_ns(ns) - largest(slow.ns)) < kAlike * largest(slow.ns);
+}
+
 // Work that no wait follows is counted before the last wait.
 std::vector<std::vector<Meeting>> by_group(const std::vector<Meeting>& meetings) {
   std::vector<std::vector<Meeting>> all;
@@ -382,9 +393,10 @@ std::vector<SlowTransfers> borne_out(const Input& input, std::vector<SlowTransfe
   for (SlowTransfers& of : all) {
     of = visible_part(input, of);
     proven_ns[of.column] +=
-        sample.weight(of.plane) * (is_exact && !on_whole_hosts(input.trace, of.ranks).empty()
-                                       ? largest(of.ns)
-                                       : proven_part_ns(input, of));
+        sample.weight(of.plane) *
+        (is_exact && !on_whole_hosts(input.trace, of.ranks).empty() && !matches_a_lead(input, of)
+             ? largest(of.ns)
+             : proven_part_ns(input, of));
     const std::span<const float> line = sample.line(of.plane, of.column);
     shown_ns[of.column] +=
         sample.weight(of.plane) * (sum(gather(line, of.ranks)) - of.ranks.size() * usual_ns(line));

@@ -35,6 +35,8 @@ constexpr double kPartOfLink = 0.45;
 constexpr double kWorseFit = 1.5;
 // A ladder of an earlier wait, or a finer one, must leave less than this share of the misfit.
 constexpr double kBetterFit = 0.92;
+// One whose rungs do not show must leave less than this.
+constexpr double kBetterUnseen = 0.75;
 // The true schedule misses a typical rank's end by less than this share of the ladder.
 constexpr double kMostMisfitOfLadder = 0.2;
 // So many ladders of each wait are played, those with the most stages.
@@ -213,7 +215,7 @@ class Finder {
       // A slow rank can level a rung, and then each two stages seem to be one team.
       if (i < given && pipeline_.team_size == pipeline_.stride && pipeline_.stride % 2 == 0)
         ladders.push_back({{2 * pipeline_.stages, pipeline_.stride / 2}, of.ns});
-      if (const double ns = misfit_ns(); ns < kBetterFit * least_ns)
+      if (const double ns = misfit_ns(); ns < (i < given ? kBetterFit : kBetterUnseen) * least_ns)
         std::tie(least_ns, best) = std::pair(ns, of);
     }
     return best;
