@@ -90,6 +90,7 @@ class ProcessRing final : public Ring {
     const bool hands_in = !has_clock() && pieces_.steps() > pieces_.start().step;
     if (!hands_in && !pieces_.finished()) locate(status);
     if (has_clock()) status.pace = pace();
+    status.own_sum_steps = ring_->own_sum_steps;
     if (process_state_ != ProcessState::kRunning) status.ending = ending(status.steps);
     status.awaits_run_clock = has_clock() && !base_ns_;
     status.is_left_to_calendar = status.awaits_run_clock && ring_->base_checksum == kLeftToCalendar;
@@ -107,6 +108,7 @@ class ProcessRing final : public Ring {
     if (has_clock() && !base_ns_) base_ns_ = base_near(offset_ns);
     rows_.follow(schedule, base_ns_.value_or(0));
     if (!has_clock()) {
+      if (run_clock_ns == 0) return;  // Nobody knows it yet.
       // Whoever seals the ring needs this to date a death. Small changes are not worth a write.
       if (!told_ahead_ns_ || *told_ahead_ns_ / kShortestTickNs != offset_ns / kShortestTickNs)
         keep_base(offset_ns);
@@ -201,9 +203,11 @@ class ProcessRing final : public Ring {
   bool witness() override {
     if (!has_clock() || ring_->dead_ns != 0) return false;
     if (process_state_ == ProcessState::kRunning) {
+      if (pieces_.start().opened_ns == 0) pieces_.refresh();
       const bool ended = process_->has_ended(0) || ring_->finished != 0;
-      process_->time_its_end();
       alive_ns_ = std::max(alive_ns_, process_->alive_ns());
+      // That takes a thread, which a quick launch is not worth.
+      if (alive_ns_ - pieces_.start().opened_ns >= kUnwatchedNs) process_->time_its_end();
       if (ended) refresh();
     }
     if (process_state_ == ProcessState::kFinished) return false;
@@ -313,7 +317,7 @@ class ProcessRing final : public Ring {
       alive_ns_ = std::max({alive_ns_, process_->alive_ns(), start.ns - start.drift_ns});
       if (process_state_ == ProcessState::kDied) note_death();
       // An agent may go before it has followed the ring, and its successor cannot look back.
-      if (has_clock() && !base_ns_ && alive_ns_ >= ring_->alive_ns) keep_sightings();
+      if (has_clock() && alive_ns_ >= ring_->alive_ns && !is_ours_) keep_sightings();
     }
     if (process_state_ != ProcessState::kRunning) pieces_.close_open_piece(last_known_ns());
     if (!is_ours_) return;
