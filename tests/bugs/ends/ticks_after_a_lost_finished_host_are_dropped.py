@@ -2,7 +2,7 @@
 """A host is lost 2 s after its rank has finished in step with the others. A change to ticks then costs the rest of the
 run.
 
-The leaf has all of that rank's rows and its end. Rank 0 stops marking steps, so the run turns to ticks before that
+The leaf has all of that rank's rows and its end. Ranks 0 and 1 part, so the run turns to ticks before that
 block is saved, and asks the lost host for its rows again. Nothing more is saved while the job runs. At the end `run`
 marks those rows as a gap, saves the rest of one block, and makes all later ticks a `missing` gap of ranks 0-1, whose
 rows are all on disk.
@@ -20,7 +20,7 @@ from lib.orders import gaps_in, lose, ranks_of, start_job
 
 
 def scenario(site):
-    job = start_job(site, [("n0", "r:2 s:50:150 n:50:450"), ("n1", "r:2 s:50:600"),
+    job = start_job(site, [("n0", "r:2 s:50:150 n:50:450"), ("n1", "r:2 s:50:150 s:20:1100"),
                            ("n2", "r:2 s:50:140 w:output:500 t:finished")])
     need(until(Path("finished").exists, 40), "the job did not run")
     time.sleep(10 if CONTROL else 2)
