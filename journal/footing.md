@@ -26,6 +26,8 @@ promised is that it is made once, that each rank's ticks add up to its life, and
 | Each holder passes on the segment's age | True to a message's delay, but again different for each reader |
 | The root saves one footing before any such ring is read, and sealing marks the ring | Chosen. It costs one record, and only in such a run |
 
+`tests/bugs/ticks/host_without_the_runs_clock_is_out_of_step.py` shows a wrong guess, and is expected to fail.
+
 ## Deaths
 
 Ranks with handles have no ticks, so their deaths were dated by calendars: 45 minutes wrong in one seed, after a calendar had been set.

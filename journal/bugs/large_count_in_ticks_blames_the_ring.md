@@ -8,4 +8,6 @@
 
 **Fix** It is a gap with the reason `over_limit`. The times of that tick are still lost, as the manual says: a row cannot yet mark one value as unknown.
 
-**Test** `tests/bugs/counts/large_count_in_ticks_blames_the_ring.py`.
+To keep them, the agent could send the limit in place of the sum, and the census drop that count from the block, as the budget does. That was not built.
+
+**Test** `counts/large_count_in_ticks_blames_the_ring`. `counts/large_count_costs_a_tick_its_times` shows what is open.

@@ -16,4 +16,6 @@ the failure itself. That has only been shown on real machines, and they were not
 With [links opened ahead](five_seconds_on_slow_or_starved_hosts.md), on twelve cores of a machine with a load of 34 to 75, there was again no gap and
 no wrong value. Saving resumed 8.4 s after the kills, and 1.7 s after the pauses. On four cores, with a load of 150 to 210, it was whole again, and took 2.7 and 11.7 s.
 
+With heirs by rack and a root that saves its copies before it steps down, on nine shared cores with a load of about 100, it was whole and right again. Saving resumed within 2.5 s.
+
 **Test** `many_hosts`, which takes 265 s and is not part of `make faults`.

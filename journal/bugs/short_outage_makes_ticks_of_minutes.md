@@ -6,6 +6,8 @@
 of 44 minutes. The tick outlasted the outage, so a sound cluster saved nothing. Hosts that were given back a minute
 later took 90 s with them, and their agents exited with 0.
 
+The same ring needs no outage if the program marks no step: a host that was given back or lost after 14 s of the wait for one left nothing.
+
 **Cause** `RingWriter::tick_doublings` (`src/recorder/library/ring_writer.cc`) doubles for each 32nd of the room, so a
 piece that takes several of those multiplies the tick by 8 or more. A tick's end is chosen when it begins, and stays
 when the ring is freed.
