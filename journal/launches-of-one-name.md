@@ -43,3 +43,6 @@ nominate. For any other master, the spellings must differ, and so must
 Under a repeated port of Hydra's, a program without MPI may still fill the empty
 place of a launch that failed.
 `launch/torchruns_with_unknown_masters_are_refused` and `launch/unknown_name_of_a_master_splits_its_job` are expected to fail.
+
+**Fresh seeds.** `AwaitsAHostThatIsLateSilentOrDeadInAnyPhase` passed 10,000, half of them with crews: `--gtest_shuffle --gtest_repeat=200`, from the
+random seeds 41001 and 42001. Its hosts run no roles, so it shows that each launch has its own ranks and that their rows are kept, and writes no trace.

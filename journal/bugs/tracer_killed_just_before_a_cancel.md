@@ -13,3 +13,6 @@ unsaved rows and is not back within 0.5 s, the launcher is run at once.
 **What is left** A kill within about a second of `scancel`, or after it. Nothing of the tracer's then runs on that host, and nothing can be started there.
 
 **Test** `launch/tracer_killed_just_before_a_cancel`, and `NoticesAKilledHostAtOnce` in the simulation.
+
+A related lead, that `scancel` in a job's first second leaves no trace, did not repeat. In 28 jobs that were cancelled within 0.7 s of their start or first step,
+every step that all ranks had ended was saved.
