@@ -118,6 +118,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [interrupted_close_leaves_its_copies](interrupted_close_leaves_its_copies.md): An interrupted `close` left its copies beside the trace.
 - [keeping_rows_trips_over_a_draft](keeping_rows_trips_over_a_draft.md): A host's rows missed the shared disk if a file vanished during their copy.
 - [lagging_store_turns_saved_steps_into_gaps](lagging_store_turns_saved_steps_into_gaps.md): With two long-lived stores out, `run` copied the third however far behind it was.
+- [late_mount_lets_a_job_write_over_a_run](late_mount_lets_a_job_write_over_a_run.md): Stores that start before their disks are mounted let a later job write over a saved run.
 - [late_rows_are_lost](late_rows_are_lost.md): Rows that came after a run's end on long-lived stores were lost.
 - [later_job_deletes_a_sealed_run](later_job_deletes_a_sealed_run.md): A later job takes the name of a run that has only segments, and its end deletes them.
 - [later_run_sweeps_kept_rows_away](later_run_sweeps_kept_rows_away.md): A later run deleted rows that were kept in shared memory.
@@ -134,6 +135,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [moved_stores_leave_no_trace_file](moved_stores_leave_no_trace_file.md): A job whose three stores had all moved got no file.
 - [new_folder_of_rows_is_not_synced](new_folder_of_rows_is_not_synced.md): An agent's new folder of rows is not synced.
 - [new_run_takes_old_segments_from_the_stores](new_run_takes_old_segments_from_the_stores.md): A new run is saved with an earlier attempt's rows from the stores, and ended at once. Its own ranks are not traced.
+- [new_schedule_gives_up_a_slow_segment](new_schedule_gives_up_a_slow_segment.md): A new schedule gives up the rows of a segment that is slow to come.
 - [old_close_ends_a_new_run_without_its_segments](old_close_ends_a_new_run_without_its_segments.md): `close` of release 1.3 ends a run of format 4 without the rows that its hosts sealed, and no later `close` gets them.
 - [old_folder_brings_back_removed_run](old_folder_brings_back_removed_run.md): A restored folder wrecked a newer run that had a removed run's name.
 - [old_job_cannot_fail_over](old_job_cannot_fail_over.md): A job of release 1.0 could not replace a silent root on later stores.
@@ -147,11 +149,13 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [oversized_segment_is_silently_kept_in_memory](oversized_segment_is_silently_kept_in_memory.md): A finished rank with over 128 MiB unsaved is "sealed", but its segment goes to no store and no disk, and nothing says so.
 - [partial_copy_beside_whole_rows_makes_a_gap](partial_copy_beside_whole_rows_makes_a_gap.md): A partial copy of a host's rows spoilt the whole one beside it.
 - [printed_command_finds_its_out_taken](printed_command_finds_its_out_taken.md): The command that `run` printed refused, because the tracer had written its `--out` meanwhile.
+- [read_errors_at_a_start_erase_all_runs](read_errors_at_a_start_erase_all_runs.md): Read errors as the stores start make every run vanish, and a later job writes over it.
 - [reader_stays_with_the_slow_store](reader_stays_with_the_slow_store.md): A reader stayed with the one slow store.
 - [refused_segment_keeps_a_store_recovering](refused_segment_keeps_a_store_recovering.md): A store that has refused a segment for the logs' sake stays `recovering` after a restart, on a nearly empty disk.
 - [repaired_host_cannot_replace_another_store](repaired_host_cannot_replace_another_store.md): A host whose store was replaced cannot replace another store.
 - [replacement_retires_the_only_holder](replacement_retires_the_only_holder.md): A replacement retires a sound store while another recovers from it.
 - [replacement_skips_a_segment_after_a_read_error](replacement_skips_a_segment_after_a_read_error.md): A replacement leaves out the segments that its peer fails to read for a moment.
+- [restart_after_a_restore_forgets_the_loss](restart_after_a_restore_forgets_the_loss.md): A restart soon after a restore forgets that open runs lack windows.
 - [restarted_root_waits_for_a_host_given_back](restarted_root_waits_for_a_host_given_back.md): After a restore, a restarted root waits for a host that was given back.
 - [restore_at_a_restart_takes_a_reserved_name](restore_at_a_restart_takes_a_reserved_name.md): At a restart of all three stores, a backup brought a removed run back under a reserved name.
 - [restore_takes_a_reserved_name](restore_takes_a_reserved_name.md): A restored folder took the name that a live job had reserved.
@@ -161,6 +165,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [restored_run_waits_for_a_host_given_back](restored_run_waits_for_a_host_given_back.md): After a restore, a running job waits for a host that was given back.
 - [restored_run_with_a_new_root_waits_for_a_host](restored_run_with_a_new_root_waits_for_a_host.md): After a restore, a new root waits for a host whose rank had finished.
 - [retry_after_only_a_header_mixes_two_jobs](retry_after_only_a_header_mixes_two_jobs.md): A retry of a job that saved only its header is mixed with that job's sealed rows.
+- [retry_deletes_the_rows_of_the_attempt_before](retry_deletes_the_rows_of_the_attempt_before.md): A retry deletes the rows of the attempt before it.
 - [retry_with_a_late_host_takes_old_rows](retry_with_a_late_host_takes_old_rows.md): A retry whose host is late takes that host's rows of the attempt before.
 - [rows_are_freed_for_a_gap_that_they_could_fill](rows_are_freed_for_a_gap_that_they_could_fill.md): Rows were freed for a gap that they could have filled.
 - [rows_kept_once_lack_later_ranks](rows_kept_once_lack_later_ranks.md): A host keeps its rows only once. A rank that starts there afterwards is in no file, so every step is lost.
@@ -178,6 +183,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [salvage_shifts_a_right_calendar_by_rank_0s](salvage_shifts_a_right_calendar_by_rank_0s.md): Salvage shifts a right calendar by rank 0s.
 - [sealed_rank_without_ticks_ends_elsewhere](sealed_rank_without_ticks_ends_elsewhere.md): Sealed rank without ticks ends elsewhere.
 - [sealed_rows_of_a_run_without_a_record_are_refused](sealed_rows_of_a_run_without_a_record_are_refused.md): A run whose rows are all sealed on the stores gets no trace, if its aggregator died before the first record.
+- [second_close_hides_unread_segments](second_close_hides_unread_segments.md): `close --out` of a closed run says nothing of segments that it cannot read.
 - [second_jobs_segments_displace_the_runs_own](second_jobs_segments_displace_the_runs_own.md): `close` ends a run without the rows that its hosts sealed, if a second job was ever started under its name.
 - [secret_change_after_replacements](secret_change_after_replacements.md): Changing the secret after two replacements left all stores recovering.
 - [segments_fill_a_hidden_quota](segments_fill_a_hidden_quota.md): Segments fill a quota that `df` does not show.
@@ -290,6 +296,8 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [killed_stranger_ends_run](killed_stranger_ends_run.md): A second job under a live run's name could end the run, or keep it from ending.
 - [lag_hides_its_parts](lag_hides_its_parts.md): A region that tripled was not named, if other regions of that rank rose with it.
 - [last_block_counted_twice](last_block_counted_twice.md): The last block of steps was saved again as empty ticks.
+- [orderly_restarts_make_a_budget_gap](orderly_restarts_make_a_budget_gap.md): Orderly restarts of an agent made a gap in a tight budget.
+- [standby_is_unused_if_the_lost_host_stepped_on](standby_is_unused_if_the_lost_host_stepped_on.md): A lost host that had stepped on kept only two blocks of the wait.
 - [last_gap_adds_no_time](last_gap_adds_no_time.md): A run that ended in a gap was told as shorter than it was.
 - [last_open_region_lost_in_ticks](last_open_region_lost_in_ticks.md): A rank that stayed in an open region after its last step was saved as zero in ticks.
 - [late_agent_shifts_long_ticks](late_agent_shifts_long_ticks.md): Ticks that a rank cut before its agent's first look are shifted by up to their length.
