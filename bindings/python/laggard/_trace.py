@@ -325,7 +325,8 @@ class Trace:
     ) -> NDArray[np.int64]:
         """Each rank's work, in rising order of rank, as `laggard export --format weights` gives it."""
         snapshot = self._snapshot
-        return np.array(snapshot.json("weights", _select(snapshot, steps, ranks, regions, group)), np.int64)
+        once = None if regions is None else np.unique(columns_of(regions, snapshot.regions))
+        return np.array(snapshot.json("weights", _select(snapshot, steps, ranks, once, group)), np.int64)
 
     def report(
         self, steps: Steps = None, ranks: Ranks = None, regions: Regions = None, *, group: Group = None
