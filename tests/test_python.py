@@ -142,8 +142,8 @@ def test_times_patches_and_weights_match_the_command_line(package, laggard, samp
     laggard("export", path, "--steps", "2s-", "--grid", "9x37", "--ranks", "1-2x0-", "--out", "w.weights")
     weights = trace.weights("2s-", "1-2x0-")
     assert weights.tolist() == np.loadtxt(laggard.folder / "w.weights", int).tolist()
-    assert trace.weights(regions=[0, 0, 1]).tolist() == trace.weights(regions=[0, 1]).tolist()
     work = [region["kind"] == "work" for region in trace.info["regions"]]
+    assert trace.weights(regions=[*np.flatnonzero(work), *[work.index(True)] * 9]).tolist() == trace.weights().tolist()
     sums = np.nansum(trace[2:, 37:111][:, :, work], (0, 2))
     np.testing.assert_allclose(weights, 1000 * sums / sums.mean(), atol=1)
     with pytest.raises(package.Error, match="333 ranks"):

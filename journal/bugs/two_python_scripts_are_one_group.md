@@ -6,7 +6,6 @@
 
 **Cause** Both run the same file, the interpreter.
 
-**Fix** For a program whose name begins with `python`, the digest is of the first argument that is no option and is not `mpi4py`. That is the script or the module.
-After an option with a value of its own, such as `-X dev`, the scripts are still one group.
+**Fix** For a program whose name begins with `python`, the digest is of the name of its script or module, without the folder. So `ocean/run.py` and `ice/run.py` are still one group.
 
 **Test** `tests/bugs/launch/two_python_scripts_are_one_group.py`.

@@ -171,13 +171,17 @@ class Folder : public Disk {
 
 }  // namespace
 
-std::unique_ptr<Disk> open_data_folder(const fs::path& folder, Keeping keeping) {
+void make_private_path(const fs::path& folder) {
   const fs::path parent = (fs::absolute(folder) / "").parent_path().parent_path();
   std::error_code error;
   fs::create_directories(parent, error);
   errno = error.value();
   if (error) format::fail_to("create", parent);
   if (make_private_folder(folder)) File(parent, O_RDONLY).sync();
+}
+
+std::unique_ptr<Disk> open_data_folder(const fs::path& folder, Keeping keeping) {
+  make_private_path(folder);
   auto disk = std::make_unique<Folder>(folder, FolderLock::Use::kWriting, keeping);
   make_private_folder(folder / kRunsFolder);
   try {

@@ -53,6 +53,9 @@ class Disk {
 inline constexpr const char* kRunsFolder = "runs";
 inline constexpr const char* kSegmentsFolder = "segments";
 
+// With the folders above it. Only the last is private, and synced into its parent.
+void make_private_path(const std::filesystem::path& folder);
+
 // A scratch folder is never synced, so what it holds outlasts any process but not a power loss.
 // A pinned one is lasting, and takes no write once its path leads to another folder.
 enum class Keeping { kLasting, kPinned, kScratch };

@@ -8,8 +8,8 @@
 
 namespace laggard::store {
 
-// `disk` is that of `folder`. Its files come back only if the folder above went too, since `laggard
-// run` removes single stores' folders itself. Writes fail for `patience` before that, so that
+// `disk` is that of `folder`. Its files stay away if it alone was removed, which `laggard run`
+// does itself. Writes fail for `patience` before they come back, so that
 // whoever is removing it can finish, and stop the store if that is the plan.
 std::unique_ptr<Disk> guard_folder(std::unique_ptr<Disk> disk, const std::filesystem::path& folder,
                                    std::chrono::nanoseconds patience = std::chrono::seconds(3));

@@ -26,11 +26,14 @@ class GuardedFolderTest : public testing::Test {
 };
 
 TEST_F(GuardedFolderTest, PutsARemovedLogBackBeforeItWrites) {
-  std::unique_ptr<Disk> disk = with_a_log(0s);
-  fs::remove_all(work_);
-  disk->write("runs/r.log", 5, " and more");
-  disk.reset();
-  EXPECT_EQ(open_data_folder_to_read(data_)->read("runs/r.log", 0, 99), "saved and more");
+  for (const fs::path& removed : {work_, data_, data_ / "runs/r.log"}) {
+    std::unique_ptr<Disk> disk = with_a_log(0s);
+    fs::remove_all(removed);
+    disk->write("runs/r.log", 5, " and more");
+    disk.reset();
+    EXPECT_EQ(open_data_folder_to_read(data_)->read("runs/r.log", 0, 99), "saved and more");
+    fs::remove_all(work_);
+  }
 }
 
 TEST_F(GuardedFolderTest, OnlyReadsWhileTheRemovalMayGoOn) {
@@ -43,6 +46,7 @@ TEST_F(GuardedFolderTest, OnlyReadsWhileTheRemovalMayGoOn) {
 
 TEST_F(GuardedFolderTest, LeavesASingleRemovedStoreAlone) {
   const std::unique_ptr<Disk> disk = with_a_log(0s);
+  fs::create_directory(work_ / "logs");
   fs::remove_all(data_);
   EXPECT_THROW(disk->write("runs/r.log", 5, "!"), Error);
   EXPECT_FALSE(fs::exists(data_));

@@ -36,15 +36,21 @@ struct Host {
   uint32_t program = 0;
 };
 
-// Of the script or module that Python runs, as its command names it.
+// Of the name of the script or module that Python runs. Its folder may differ from host to host,
+// and the text after -c from worker to worker.
 uint32_t digest_of_script() {
   char text[4096] = {};
   const Descriptor arguments(open("/proc/self/cmdline", O_RDONLY | O_CLOEXEC));
   const ssize_t bytes = read(arguments.get(), text, sizeof text - 1);
-  for (ssize_t at = std::ssize(std::string_view(text)) + 1; at < bytes;) {
-    const std::string_view word = text + at;
-    if (!word.starts_with('-') && word != "mpi4py") return checksum_of(word.data(), word.size(), 0);
+  std::string_view before = text;
+  for (ssize_t at = std::ssize(before) + 1; at < bytes && before != "-c";) {
+    std::string_view word = text + at;
     at += std::ssize(word) + 1;
+    const bool is_value = before == "-X" || before == "-W";
+    before = word;
+    if (is_value || word.starts_with('-') || word == "mpi4py") continue;
+    word.remove_prefix(word.rfind('/') + 1);
+    return checksum_of(word.data(), word.size(), 0);
   }
   return 0;
 }
