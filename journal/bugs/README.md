@@ -682,6 +682,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [persistent_sends_go_uncounted](persistent_sends_go_uncounted.md): Persistent sends go uncounted.
 - [polled_work_is_wait_after_agent_restart](polled_work_is_wait_after_agent_restart.md): Computing between polls was saved as waiting, for as long as the agent was away.
 - [polling_regions_become_other_work](polling_regions_become_other_work.md): Time in a program's own regions was saved as `other work`, if they polled.
+- [polls_of_own_window_are_work](polls_of_own_window_are_work.md): A rank that polled its own window was saved as working.
 - [progress_thread_hides_own_regions_stall](progress_thread_hides_own_regions_stall.md): Beside a progress thread, a stall in the program's own input region was an MPI wait.
 - [progress_thread_turns_a_pools_work_into_waits](progress_thread_turns_a_pools_work_into_waits.md): Beside a progress thread, a thread pool's work was saved as waiting.
 - [python_threads_are_called_sleep](python_threads_are_called_sleep.md): Python functions on a pool's thread were saved as the main thread's sleep.

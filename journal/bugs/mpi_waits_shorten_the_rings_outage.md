@@ -8,7 +8,7 @@ did.
 
 **Cause** Each wait that the MPI library names widens every row, but `laggard_try_region`
 (`src/recorder/library/process_calls.cc`) never calls `Recorder::make_room`. So the ring grows only for the program's
-own regions. By the code, the same holds for an unmodified program with steps and over 150 calls and stretches.
+own regions. By the code, the same holds for an unmodified program with steps and over 150 meters. One with 110 functions that each call MPI lost no step.
 
 **Fix** The ring grows with the tool's names too. A wrapper must not enter the kernel, so the memory for them is taken at set-up, unless shared memory is short.
 

@@ -9,7 +9,8 @@ that the ranks take turns.
 **Cause** `PollingLoop::begin_call` (`src/paths/polling_loop.h`) takes any gap of under 1 us between two one-sided calls
 for a poll of another rank's memory, also where the calls only write. The manual does not list that as waiting.
 
-**Fix** Such a gap is waiting only in a run of calls that began with a read, has no write, and has a call on the window between any two reads.
+**Fix** Such a gap is waiting only in a run of calls that has a read or four calls on the window, has no write, and has a call on the window between any two reads.
+The first fix asked for a read, and an independent test found that [a loop on a rank's own window](polls_of_own_window_are_work.md) was then a third work.
 Work of under a microsecond between a completed read and the next still looks like a poll.
 
 **Test** `tests/bugs/polls/work_between_puts_is_a_wait.py`, and `src/paths/polling_loop_test.cc`.

@@ -69,13 +69,17 @@ class PollingLoop {
       idle = idle_part_of(gap, now);
       follows_soon_ = idle > 0 || has_napped_ || gap <= longest_delay();
     } else {
-      // A program polls another's memory by reads that it completes one by one, and with no write.
+      // A program polls another's memory by reads that it completes one by one, and its own by
+      // mere calls on the window. Neither has a write.
       const bool reads = call.kind == CallKind::kRemoteRead;
-      const bool goes_on = has_read_ && (call.kind == CallKind::kOnWindow ||
-                                         (reads && kind_ == CallKind::kOnWindow));
-      if (goes_on && gap <= spin_gap_) idle = gap;
+      const bool goes_on =
+          call.kind == CallKind::kOnWindow || (reads && kind_ == CallKind::kOnWindow);
+      const int unwritten = goes_on ? unwritten_calls_ : 0;
+      if (unwritten >= kCallsOfPolling && gap <= spin_gap_) idle = gap;
       end();
-      has_read_ = reads || goes_on;
+      unwritten_calls_ = reads     ? kCallsOfPolling
+                         : goes_on ? std::min(unwritten + 1, kCallsOfPolling)
+                                   : 0;
     }
     kind_ = call.kind;
     pc_ = call.caller.pc;
@@ -166,7 +170,8 @@ class PollingLoop {
   int64_t longest_idle_gap() const { return is_in_vain_ ? spin_gap_ : 0; }
 
   void end() {
-    is_in_vain_ = follows_soon_ = has_read_ = false;
+    is_in_vain_ = follows_soon_ = false;
+    unwritten_calls_ = 0;
     kind_ = CallKind::kOther;
     known_nap_ = {};
     last_rounds_nap_ = 0;
@@ -187,6 +192,8 @@ class PollingLoop {
   static constexpr int64_t kOwedTimes = 4;
   static constexpr int64_t kLongestOfPauses = 4;
   static constexpr int64_t kPausesKept = 8;
+  // More than lie between two writes: a flush, an unlock and a lock.
+  static constexpr int kCallsOfPolling = 4;
   static constexpr int64_t kScale = 64;
 
   struct PastNap {
@@ -228,7 +235,7 @@ class PollingLoop {
   bool follows_soon_ = false;  // It is a poll, and came soon or after a nap.
   bool is_in_vain_ = false;
   bool has_paused_ = false;
-  bool has_read_ = false;  // Another's memory, with only calls on its window since.
+  int unwritten_calls_ = 0;  // On a window, in a row. A read counts for enough.
 
   uint64_t open_subject_ = 0;  // Of the last poll that found nothing.
   PastNap known_nap_;          // This loop has made it between two polls.

@@ -36,7 +36,7 @@ TEST_F(PollingLoopTest, WorkBetweenPollsIsNeverWaiting) {
   EXPECT_EQ(idle_ns_, 0);
 }
 
-TEST_F(PollingLoopTest, OnlyReadsThatAreCompletedOneByOnePollAnothersMemory) {
+TEST_F(PollingLoopTest, OneSidedCallsPollOnlyIfNoneWritesAndEachReadIsCompleted) {
   const auto idle_in_rounds_of = [&](std::initializer_list<CallKind> round) {
     loop_.end();
     idle_ns_ = 0;
@@ -51,6 +51,7 @@ TEST_F(PollingLoopTest, OnlyReadsThatAreCompletedOneByOnePollAnothersMemory) {
   using enum CallKind;
   EXPECT_EQ(idle_in_rounds_of({kRemoteRead, kOnWindow}), 1900);
   EXPECT_EQ(idle_in_rounds_of({kOnWindow, kRemoteRead, kOnWindow}), 2800);
+  EXPECT_EQ(idle_in_rounds_of({kOnWindow}), 600);
   EXPECT_EQ(idle_in_rounds_of({kRemoteRead}), 0);
   EXPECT_EQ(idle_in_rounds_of({kOnWindow, kOther, kOnWindow}), 0);
 }

@@ -59,4 +59,4 @@ show(sums)
 regions = lines("info", "t.lag")[0]["regions"]
 error = sum(region.get("sampling_error_ns", 0) for region in regions if region["name"] in ("halo", "norm")) / 1e9
 came = sums["halo", "work"] + sums["norm", "work"]
-verdict(came - error < 1.5, "under 1.5 s of work in 12 s of exchanges", f"{came:.2f} s, give or take {error:.2f} s")
+verdict(came < 1.5, "under 1.5 s of work in 12 s of exchanges", f"{came:.2f} s, give or take {error:.2f} s")
