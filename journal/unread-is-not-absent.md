@@ -25,8 +25,19 @@ in turn, in about 1,000 tries each, and found nothing. The second runs a healthy
 that keep rows. Those were tried once apart, with full stores: 122 tries, none wrong. Kept rows are now [compared with
 the trace's gaps](bugs/rows_that_a_root_gave_up_are_ignored.md) before they go.
 
-The simulation's named `Segment` tests have slow, failing and damaged reads, a second job of one name, and a death
-before the first record. One of them fails if a store forgets a segment that it cannot read, twelve if a segment goes
-before it is settled, and two if its identity is not checked. The random seeds draw no second job.
+`simulation --segments` gives a host back in every seed. Reads of segments are slow, fail or find damage, half of the seeds
+have a second job's segments on the stores, and in a third the aggregators die before the first record. It notices each rule's loss:
+
+| Taken out | Seeds that fail, of 320 |
+|---|---|
+| A store keeps a segment that it could not read | 4 |
+| A segment goes only once it is settled | 40 |
+| A segment's identity is checked | 9 |
+
+Of its first 10,000 seeds, two found [a loss](bugs/new_schedule_gives_up_a_slow_segment.md), three a blind spot of the check
+(deaths in the ticks after a gap), and one a run's length that is a second off after an aggregator's clock has jumped.
+
+**Thin links.** `close` fetched 1.2 MB of segments through links of 10 Mbit/s to 100 kbit/s. None of eight tries failed, but
+one took 228 s where 56 would do, and one was stopped after 300 s. Each repeated request put another copy on the link, so their pause now doubles.
 
 Rows that a root gives up at a run's end [now stay too](bugs/rows_are_freed_for_a_gap_that_they_could_fill.md).

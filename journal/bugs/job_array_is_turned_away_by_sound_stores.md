@@ -9,7 +9,9 @@ one name, and each sync of the stores' disks takes 0.2 s.
 **Cause.** A job gave up on the stores after 3 s, even while they answered that names were taken, or were syncing its
 own.
 
-**Fix.** Only in part. A job that has lost three names, and half of its 3 s, tries one that is far ahead. It still gives up if a
+**Fix.** Only in part. A job tries a name that is far ahead once it has lost three and half of its 3 s, or lost one that was free when it
+asked and spent 150 ms. The second rule's gain is not proven: with syncs of 0.35 s, 0 of 3 runs failed with it and 1 of 3
+without, and beside nine other scripts on two cores 3 of 20 jobs still gave up. It still gives up if a
 single promise takes 3 s, as when other jobs' saving keeps the disks busy. Waiting longer saved all 20 jobs on a quiet machine, and was undone: under load, 119 of 160 short jobs
 then had no trace at all, and [hanging disks](hung_stores_hold_up_a_jobs_tracer.md) did the same.
 

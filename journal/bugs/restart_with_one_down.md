@@ -24,4 +24,4 @@ So this is the price of recovering from old disks. Rows wait in the
 rings, and a job with `--out` gets its file.
 
 **Test** `tests/bugs/stores/restart_with_one_down.py`
-checks that saving only pauses: once all three are up it goes on, with no gap.
+checks that saving only pauses: once all three are up it goes on, with no gap. `two_sound_stores_save_nothing.py` shows the pause, as an expected failure.

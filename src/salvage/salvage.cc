@@ -1,6 +1,7 @@
 #include "salvage/salvage.h"
 
 #include <sched.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <atomic>
@@ -209,8 +210,8 @@ class Tree final : tree::Outbox {
         work();
       } catch (const std::bad_alloc&) {
         lacks_memory_ = true;
-      } catch (const std::exception&) {
-        return;
+      } catch (const std::exception& error) {
+        spdlog::warn("a block must start again: {}", error.what());
       }
     };
     if (guard_)
