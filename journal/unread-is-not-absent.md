@@ -39,5 +39,6 @@ Of its first 10,000 seeds, two found [a loss](bugs/new_schedule_gives_up_a_slow_
 
 **Thin links.** `close` fetched 1.2 MB of segments through links of 10 Mbit/s to 100 kbit/s. None of eight tries failed, but
 one took 228 s where 56 would do, and one was stopped after 300 s. Each repeated request put another copy on the link, so their pause now doubles.
+Those two then took 46 s and 179 s.
 
 Rows that a root gives up at a run's end [now stay too](bugs/rows_are_freed_for_a_gap_that_they_could_fill.md).

@@ -194,6 +194,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [slow_disk_and_dead_store_unseat_the_root](slow_disk_and_dead_store_unseat_the_root.md): A slow disk and a dead store unseat each root.
 - [slow_disks_cannot_close](slow_disks_cannot_close.md): `close` gave up on sound stores with slow disks.
 - [slow_link_cannot_read](slow_link_cannot_read.md): Nothing large could be read over a slow link.
+- [slow_step_keeps_a_stopping_agent_from_sealing](slow_step_keeps_a_stopping_agent_from_sealing.md): A slow step keeps a stopping agent from sealing.
 - [slow_store_delays_the_command](slow_store_delays_the_command.md): One store behind a thin link held a job's command back.
 - [snapshot_at_the_jobs_out_hides_the_live_run](snapshot_at_the_jobs_out_hides_the_live_run.md): A backup's trace at a live job's `--out` hid the job from its readers.
 - [stale_kept_rows_keep_a_whole_run_open](stale_kept_rows_keep_a_whole_run_open.md): Stale kept rows keep a whole run open.

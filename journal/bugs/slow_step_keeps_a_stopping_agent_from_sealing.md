@@ -10,6 +10,6 @@ later put that time into the trace.
 **Cause** `has_time_without_rows` (`src/agent/sealing.cc`) goes by `is_off_steps`, which takes ten times the longest
 step, up to two minutes. The standby has `is_overdue` for that.
 
-**Fix** None yet. It is open.
+**Fix** A stopping agent also seals a rank whose next step is overdue by its usual step, as the standby does.
 
 **Test** `tests/bugs/salvage/slow_step_keeps_a_stopping_agent_from_sealing.py`.

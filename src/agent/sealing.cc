@@ -152,7 +152,9 @@ void Sealing::seal_running(const std::vector<Source*>& sources, net::Time exit_a
 }
 
 bool has_time_without_rows(const RingStatus& ring, const Schedule& schedule) {
-  return (!schedule.by_clock() || ring.awaits_run_clock) && pace_of(ring).most().is_off_steps();
+  if (schedule.by_clock() && !ring.awaits_run_clock) return false;
+  const wire::Pace pace = pace_of(ring);
+  return pace.most().is_off_steps() || pace.most().is_overdue();
 }
 
 net::Time turn_to_seal(const RingStatus& ring, uint64_t saved_steps) {

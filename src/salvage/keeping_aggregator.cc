@@ -30,24 +30,30 @@ bool ran(const segment::stored::Process& process) {
   return process.life().state() == static_cast<uint32_t>(ProcessState::kRunning);
 }
 
+// Those of the tile of the segment's first rank, and the first of each other tile that is here.
+std::vector<const tree::HeardProcess*> heard_beside(const segment::stored::Head& head,
+                                                    const tree::OwnedNodes& nodes,
+                                                    const Tiling& tiling) {
+  std::vector<const tree::HeardProcess*> heard;
+  if (head.processes().empty() || head.ranks() != tiling.ranks) return heard;
+  const RankRange own = tiling.ranks_of({0, tiling.tile_of(head.processes(0).life().rank())});
+  for (uint32_t rank = 0; rank < tiling.ranks; rank += own.contains(rank) ? 1 : tiling.tile_ranks) {
+    const tree::HeardProcess* process = nodes.process_of(rank);
+    if (process && process->opened_unix_ns > 0) heard.push_back(process);
+  }
+  return heard;
+}
+
 // Whether a ring that is heard was opened within `apart` of its first, and before that one's end.
 // No retry's is.
-bool began_with_any(const segment::stored::Head& head, const tree::OwnedNodes& nodes,
-                    const Tiling& tiling, net::Time apart) {
-  if (head.processes().empty() || head.ranks() != tiling.ranks) return false;
-  const segment::stored::Process& sealed = head.processes(0);
-  const auto began_with = [&](uint32_t rank) {
-    const tree::HeardProcess* heard = nodes.process_of(rank);
-    return heard && heard->opened_unix_ns > 0 && heard->opened_unix_ns < sealed.end_unix_ns() &&
-           sealed.life().incarnation() > 0 &&
-           std::abs(heard->opened_unix_ns - static_cast<int64_t>(sealed.life().incarnation())) <=
-               apart.count();
-  };
-  const RankRange own = tiling.ranks_of({0, tiling.tile_of(sealed.life().rank())});
-  for (uint32_t rank = 0; rank < tiling.ranks; rank += own.contains(rank) ? 1 : tiling.tile_ranks) {
-    if (began_with(rank)) return true;
-  }
-  return false;
+bool began_with_any(const segment::stored::Head& head,
+                    std::span<const tree::HeardProcess* const> heard, net::Time apart) {
+  return std::ranges::any_of(heard, [&](const tree::HeardProcess* other) {
+    const segment::stored::Process& sealed = head.processes(0);
+    const auto opened_ns = static_cast<int64_t>(sealed.life().incarnation());
+    return other->opened_unix_ns < sealed.end_unix_ns() && opened_ns > 0 &&
+           std::abs(other->opened_unix_ns - opened_ns) <= apart.count();
+  });
 }
 
 }  // namespace
@@ -220,8 +226,8 @@ void KeepingAggregator::ask_for_footing(const segment::Segment& segment) {
 
 // Only lengths of time enter into this, so no host's calendar can mislead it. While no ring is
 // heard, the launch may be yet to come, and would be mixed with segments that lack some ranks.
-bool KeepingAggregator::may_precede_launch(const std::string& name) const {
-  if (launched_ns() == INT64_MAX) {
+bool KeepingAggregator::may_precede_launch(const std::string& name, int64_t first_opened_ns) const {
+  if (first_opened_ns == INT64_MAX) {
     if (plan().released() > 0) return false;  // The log may have the other ranks' ends.
     std::vector<RankRange> sealed;
     for (const auto& [other, age] : ages_) {
@@ -232,7 +238,8 @@ bool KeepingAggregator::may_precede_launch(const std::string& name) const {
   }
   const net::Time now = io_.now();
   return plan().clock().is_started(now) &&
-         plan().clock().ns_at(now) - (ages_.at(name).elapsed() + tree::kLate) / 1ns < launched_ns();
+         plan().clock().ns_at(now) - (ages_.at(name).elapsed() + tree::kLate) / 1ns <
+             first_opened_ns;
 }
 
 // Among roles that were started by hand, a retry inherits the identity of an attempt that saved no
@@ -252,14 +259,19 @@ bool KeepingAggregator::may_be_of_earlier_attempt(const std::string& name,
     is_earlier |= opened_ns <= earlier_attempt_until_ns_;
   }
   if (was_heard) return false;
-  if (is_earlier || may_precede_launch(name)) return true;
-  if (began_with_any(head, nodes(), plan().tiling(), 10s)) return false;
+  const std::vector<const tree::HeardProcess*> beside =
+      heard_beside(head, nodes(), plan().tiling());
+  int64_t first_opened_ns = launched_ns();  // The root may not have heard of these yet.
+  for (const tree::HeardProcess* other : beside)
+    first_opened_ns = std::min(first_opened_ns, other->opened_ns.value_or(INT64_MAX));
+  if (is_earlier || may_precede_launch(name, first_opened_ns)) return true;
+  if (began_with_any(head, beside, 10s)) return false;
   const bool has_identity = !head.origin().identity().empty();
   if (has_identity && launched_ns() == 0) return false;
   if (io_.now() - tiles_moved_at_ < kTimeForOwnRanks) return true;
   return !has_identity &&
          !JobMarks{.aggregators = net::digest_of(cluster().aggregators)}.may_own(head.origin()) &&
-         !began_with_any(head, nodes(), plan().tiling(), net::Time::max());
+         !began_with_any(head, beside, net::Time::max());
 }
 
 // A process that ran when it was sealed is spoken for by any agent that has come since.

@@ -57,7 +57,7 @@ class KeepingAggregator final : public tree::Aggregator {
   bool awaits_opening() const {
     return cluster().run_identity.empty() && !plan().wire().has_opening();
   }
-  bool may_precede_launch(const std::string& name) const;
+  bool may_precede_launch(const std::string& name, int64_t first_opened_ns) const;
   bool may_be_of_earlier_attempt(const std::string& name, const segment::stored::Head& head);
   bool is_needed(segment::SegmentRing& running, const Kept& kept);
   bool open_rings(const std::string& name, Kept& kept);
