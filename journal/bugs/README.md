@@ -32,6 +32,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [own_stores_share_one_disk](own_stores_share_one_disk.md): A job's own stores and its trace file are only as safe as one file system.
 - [passing_threads_cost_over_1_percent](passing_threads_cost_over_1_percent.md): Threads that last one step made the tracer take over 1% of a core.
 - [paths_merge_before_the_first_look](paths_merge_before_the_first_look.md): Until the agent's first look, paths with one instruction and depth are one.
+- [paused_agent_turns_waits_into_work](paused_agent_turns_waits_into_work.md): A paused agent turns waits for a thread into work.
 - [polling_loses_over_1_percent](polling_loses_over_1_percent.md): A program that polls between tiny pieces of work loses far more than 1%.
 - [programs_with_their_own_books](programs_with_their_own_books.md): Some seeded programs' traces still differ from their own books.
 - [restart_with_one_down](restart_with_one_down.md): With one store down, restarting another stops saving.
@@ -240,6 +241,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [deaf_root_in_a_rest](deaf_root_in_a_rest.md): Saving paused for over 5 s when the root's host went deaf in a rest.
 - [deaf_root_keeps_the_lease](deaf_root_keeps_the_lease.md): A root that reached only the stores held the run for good.
 - [death_burns_budget](death_burns_budget.md): After a rank's death, records of gaps spent a small budget.
+- [death_in_a_restart_is_dated_decades_late](death_in_a_restart_is_dated_decades_late.md): A death during a restart was dated decades late.
 - [death_in_a_tight_budget_loses_the_steps_before_it](death_in_a_tight_budget_loses_the_steps_before_it.md): Death in a tight budget loses the steps before it.
 - [death_in_an_agents_outage_costs_all_its_ticks](death_in_an_agents_outage_costs_all_its_ticks.md): A death in an agent's outage cost all ranks the ticks until it was back.
 - [deaths_apart_lose_a_long_tick](deaths_apart_lose_a_long_tick.md): Ranks that are killed seconds apart lose a tick that an outage has lengthened.
@@ -253,6 +255,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [early_finish_turns_to_clock](early_finish_turns_to_clock.md): A rank that finished early after one long step turned the run to the clock.
 - [early_finisher_turns_a_short_run_to_ticks](early_finisher_turns_a_short_run_to_ticks.md): Early finisher turns a short run to ticks.
 - [early_finishers_last_work_turns_to_ticks](early_finishers_last_work_turns_to_ticks.md): Early finishers last work turns to ticks.
+- [early_finishers_output_in_parts_turns_to_ticks](early_finishers_output_in_parts_turns_to_ticks.md): An early finisher's output in parts turned the run to ticks.
 - [encoder_that_never_ends](encoder_that_never_ends.md): An encoder that never ended, or was killed for its memory, stopped saving again and again.
 - [expected_steps_starves_ticks](expected_steps_starves_ticks.md): A true --expected-steps starved a run in ticks.
 - [failure_during_a_hang](failure_during_a_hang.md): A failure during a hang put off saving the steps before it.
@@ -296,8 +299,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [killed_stranger_ends_run](killed_stranger_ends_run.md): A second job under a live run's name could end the run, or keep it from ending.
 - [lag_hides_its_parts](lag_hides_its_parts.md): A region that tripled was not named, if other regions of that rank rose with it.
 - [last_block_counted_twice](last_block_counted_twice.md): The last block of steps was saved again as empty ticks.
-- [orderly_restarts_make_a_budget_gap](orderly_restarts_make_a_budget_gap.md): Orderly restarts of an agent made a gap in a tight budget.
-- [standby_is_unused_if_the_lost_host_stepped_on](standby_is_unused_if_the_lost_host_stepped_on.md): A lost host that had stepped on kept only two blocks of the wait.
 - [last_gap_adds_no_time](last_gap_adds_no_time.md): A run that ended in a gap was told as shorter than it was.
 - [last_open_region_lost_in_ticks](last_open_region_lost_in_ticks.md): A rank that stayed in an open region after its last step was saved as zero in ticks.
 - [late_agent_shifts_long_ticks](late_agent_shifts_long_ticks.md): Ticks that a rank cut before its agent's first look are shifted by up to their length.
@@ -336,6 +337,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [one_slow_step_turns_to_clock](one_slow_step_turns_to_clock.md): One stall of a rank that nobody waited for turned the run to the clock.
 - [only_block_keeps_room_for_another](only_block_keeps_room_for_another.md): A run's only block keeps room for a last one.
 - [only_host_with_ranks_takes_its_rest](only_host_with_ranks_takes_its_rest.md): The only host with ranks took up to 10 s, or a whole stepless run, with it.
+- [orderly_restarts_make_a_budget_gap](orderly_restarts_make_a_budget_gap.md): Orderly restarts of an agent made a gap in a tight budget.
 - [outage_beside_finished_ranks_ends_the_run](outage_beside_finished_ranks_ends_the_run.md): An outage past the deadline ended a live run, if other ranks had finished long before.
 - [outage_within_the_rings_is_given_up](outage_within_the_rings_is_given_up.md): One agent's outage that the rings outlast makes a gap.
 - [pause_at_the_end_costs_all_steps](pause_at_the_end_costs_all_steps.md): Pause at the end costs all steps.
@@ -343,7 +345,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [paused_reader_drops_the_end_it_heard](paused_reader_drops_the_end_it_heard.md): A paused reader dropped the end that it had heard.
 - [planted_stalls_spared_crowds](planted_stalls_spared_crowds.md): The benchmark of stalls planted on fewer ranks than the manual covers.
 - [programs_own_sum_starves_expected_steps](programs_own_sum_starves_expected_steps.md): A program that summed its own steps left most of the budget unspent.
+- [python_weighs_a_repeated_region_twice](python_weighs_a_repeated_region_twice.md): Python weighed a region twice if it was selected twice.
 - [rank_under_a_second_late_shifts_calendar_times](rank_under_a_second_late_shifts_calendar_times.md): A rank that is under a second late shifts all calendar times.
+- [rebooted_host_drops_the_standby](rebooted_host_drops_the_standby.md): A tile went back to a rebooted host, and left the only copy of its standby behind.
 - [restarted_clock_adds_the_calendars_step](restarted_clock_adds_the_calendars_step.md): Restarted clock adds the calendars step.
 - [restarted_clock_shifts_ticks](restarted_clock_shifts_ticks.md): A host that first met a restarted root had its time saved too early.
 - [restarted_root_adds_a_small_calendar_step](restarted_root_adds_a_small_calendar_step.md): Restarted root adds a small calendar step.
@@ -373,6 +377,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [spare_host_given_back_before_the_first_block](spare_host_given_back_before_the_first_block.md): Ranks that ended before any step was saved were waited for again.
 - [spent_budget_in_ticks_passes_the_cap](spent_budget_in_ticks_passes_the_cap.md): A run in ticks whose budget was spent could pass it by some bytes.
 - [standby_holds_only_128_ticks](standby_holds_only_128_ticks.md): The standby holds only its first 128 ticks.
+- [standby_is_unused_if_the_lost_host_stepped_on](standby_is_unused_if_the_lost_host_stepped_on.md): A lost host that had stepped on kept only two blocks of the wait.
 - [status_after_a_failover_in_a_rest](status_after_a_failover_in_a_rest.md): After a failover in a rest, status called healthy ranks silent.
 - [steps_only_rank_saved_as_zero](steps_only_rank_saved_as_zero.md): A late rank without ticks was saved as zero.
 - [steps_stay_ticks_after_a_quick_component](steps_stay_ticks_after_a_quick_component.md): Steps did not return after a component with more steps had finished.
@@ -393,15 +398,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [two_short_outages_pass_the_deadline](two_short_outages_pass_the_deadline.md): Outages that the rings outlasted were given up at the deadline.
 - [unconfirmed_replacement_blocks_another](unconfirmed_replacement_blocks_another.md): A store's replacement that could never start kept a lost store from being replaced.
 - [unsaved_change_to_ticks_frees_steps](unsaved_change_to_ticks_frees_steps.md): A change to ticks that was never saved cost steps, as a false `ring_full` gap.
-- [death_in_an_agents_outage_costs_all_its_ticks](death_in_an_agents_outage_costs_all_its_ticks.md): A death in an agent's outage cost all ranks the ticks until it was back.
-- [host_listed_by_its_address_has_no_heir](host_listed_by_its_address_has_no_heir.md): A host that the cluster file called by its address sent no second copy.
-- [survivors_pass_the_root_and_drop_a_lost_hosts_rows](survivors_pass_the_root_and_drop_a_lost_hosts_rows.md): Survivors passed the root among them, and dropped a lost host's rows.
-- [only_host_with_ranks_takes_its_rest](only_host_with_ranks_takes_its_rest.md): The only host with ranks took up to 10 s, or a whole stepless run, with it.
-- [congested_link_shifts_a_hosts_ticks](congested_link_shifts_a_hosts_ticks.md): A congested link shifted a host's ticks by its delay.
-- [early_finishers_output_in_parts_turns_to_ticks](early_finishers_output_in_parts_turns_to_ticks.md): An early finisher's output in parts turned the run to ticks.
-- [death_in_a_restart_is_dated_decades_late](death_in_a_restart_is_dated_decades_late.md): A death during a restart was dated decades late.
-- [rebooted_host_drops_the_standby](rebooted_host_drops_the_standby.md): A tile went back to a rebooted host, and left the only copy of its standby behind.
-- [last_gap_adds_no_time](last_gap_adds_no_time.md): A run that ended in a gap was told as shorter than it was.
 - [unseen_death_erases_the_hang_before_it](unseen_death_erases_the_hang_before_it.md): Unseen death erases the hang before it.
 - [wide_block_erases_the_straggler](wide_block_erases_the_straggler.md): A block of one window erased the straggler.
 - [wider_blocks_drop_a_drained_hosts_rows](wider_blocks_drop_a_drained_hosts_rows.md): Wider blocks made a leaf drop the rows of a host that was given back.
@@ -598,6 +594,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [blocked_rank_is_placed_in_main](blocked_rank_is_placed_in_main.md): A rank that blocked after queueing had part of its sleep in other functions, and "died in main".
 - [brief_functions_pass_their_error](brief_functions_pass_their_error.md): A function that runs for only a second or so could be off by more than its stated error.
 - [bytes_make_a_last_step_and_a_false_finding](bytes_make_a_last_step_and_a_false_finding.md): Bytes make a last step and a false finding.
+- [call_faults_on_its_own_code](call_faults_on_its_own_code.md): A recording call took a page fault on its own code.
 - [cancelled_progress_thread_hides_io](cancelled_progress_thread_hides_io.md): After a progress thread was cancelled in its nap, all blocking was `MPI on other threads`.
 - [clang_openmp_loops_share_one_name](clang_openmp_loops_share_one_name.md): Built with clang, all OpenMP loops of a program were one region.
 - [clang_programs_get_no_lines](clang_programs_get_no_lines.md): Programs that clang built had no source lines, and no inlined functions.
@@ -655,6 +652,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [mpi_started_on_a_passing_thread_ends_trace](mpi_started_on_a_passing_thread_ends_trace.md): The trace ended in silence with the thread that had started MPI.
 - [mpi_step_in_omp_single_loses_steps](mpi_step_in_omp_single_loses_steps.md): With the step's collective in `omp single`, ranks ended different steps.
 - [mpi_waits_push_out_own_regions](mpi_waits_push_out_own_regions.md): MPI waits push out own regions.
+- [mpi_waits_shorten_the_rings_outage](mpi_waits_shorten_the_rings_outage.md): MPI's waits shorten the outage that a ring outlasts.
 - [name_leaves_deaths_and_tails_unnamed](name_leaves_deaths_and_tails_unnamed.md): `name` left deaths and tails unnamed.
 - [name_refuses_program_with_a_space](name_refuses_program_with_a_space.md): `name` refused a program with a space in its name.
 - [naming_a_late_region_takes_over_10_us](naming_a_late_region_takes_over_10_us.md): Naming a region past the 128th took over 10 µs.
@@ -664,6 +662,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [open_file_request_slows_every_poll](open_file_request_slows_every_poll.md): An outstanding nonblocking write slowed each call on many requests.
 - [openmp_barrier_between_polls_is_mpi_wait](openmp_barrier_between_polls_is_mpi_wait.md): OpenMP loops between polls were booked as waiting in MPI_Test.
 - [other_threads_waits_are_a_coin_toss](other_threads_waits_are_a_coin_toss.md): `MPI on other threads` took whole seconds or nothing.
+- [output_before_a_wait_for_a_thread_is_a_wait](output_before_a_wait_for_a_thread_is_a_wait.md): Output before a wait for a thread is saved as a wait.
 - [output_beside_a_communication_thread_loses_its_name](output_beside_a_communication_thread_loses_its_name.md): Beside a communication thread, output and computing lost time to the function that waits for it.
 - [output_beside_a_null_request_is_a_wait](output_beside_a_null_request_is_a_wait.md): Output beside a null request is a wait.
 - [outside_region_lost_with_mpi_library](outside_region_lost_with_mpi_library.md): laggard_outside held only until the first MPI call.
@@ -671,6 +670,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [overwritten_plug_in_keeps_its_old_names](overwritten_plug_in_keeps_its_old_names.md): A plug-in that was written over kept its old names.
 - [own_count_of_bytes_is_doubled](own_count_of_bytes_is_doubled.md): Own count of bytes is doubled.
 - [own_finish_loses_other_threads_bytes](own_finish_loses_other_threads_bytes.md): A program's own finish loses its other threads' bytes.
+- [own_region_around_an_estimate_is_exact](own_region_around_an_estimate_is_exact.md): An own region around an estimate is called exact.
 - [own_regions_hide_other_threads_waits](own_regions_hide_other_threads_waits.md): With regions of its own, a program's sleep for another thread's MPI call was work.
 - [past_functions_go_on_getting_time](past_functions_go_on_getting_time.md): Late in a run of many phases, functions go on getting time after their last call.
 - [pcontrol_doubles_kokkos_steps](pcontrol_doubles_kokkos_steps.md): MPI_Pcontrol ended steps although LAGGARD_KOKKOS_STEP named them.
@@ -699,8 +699,11 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [skip_shifts_summed_steps](skip_shifts_summed_steps.md): With summed steps, a skipped step shifts that rank's later rows.
 - [sleep_after_polling_loop_is_wait](sleep_after_polling_loop_is_wait.md): A sleep after a loop of polls and naps was saved as waiting.
 - [sleep_elsewhere_turns_work_into_waits](sleep_elsewhere_turns_work_into_waits.md): Computing between polls was booked as waiting, if the rank blocked anywhere else.
+- [sleep_in_a_wait_region_is_taken_from_work](sleep_in_a_wait_region_is_taken_from_work.md): Sleep in a wait region is taken from the work before it.
 - [sleep_stays_with_an_earlier_function](sleep_stays_with_an_earlier_function.md): Sleep that moved to another function stayed with an earlier one.
+- [small_ring_at_all_limits_is_unreadable](small_ring_at_all_limits_is_unreadable.md): A small ring at all limits is unreadable.
 - [solver_threads_bytes_are_zero](solver_threads_bytes_are_zero.md): A solver thread's bytes are zero.
+- [solver_threads_work_is_a_wait](solver_threads_work_is_a_wait.md): A solver thread's work is saved as a wait.
 - [spin_through_a_region_is_work](spin_through_a_region_is_work.md): A loop that waits on MPI_Test was booked as work, if the function that polls had a region.
 - [spinning_pool_hides_other_threads_waits](spinning_pool_hides_other_threads_waits.md): Beside OpenMP workers that spin when idle, the wait for a communication thread was work.
 - [stall_beside_a_communication_thread_is_a_wait](stall_beside_a_communication_thread_is_a_wait.md): Beside a communication thread, one rank's stall was saved mostly as a wait.
