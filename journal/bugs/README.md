@@ -59,6 +59,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 ## Saved data: stores, `close` and salvage
 
+- [absent_folder_makes_a_store_forget_segments](absent_folder_makes_a_store_forget_segments.md): A folder that is away for a moment makes a store forget segments.
 - [agent_exits_0_with_its_rows_nowhere](agent_exits_0_with_its_rows_nowhere.md): An agent whose rows are neither on the stores nor on disk exits with 0, which tells the operator that the host may go.
 - [agents_use_up_the_stores_descriptors](agents_use_up_the_stores_descriptors.md): Agents that have sealed rows can use up the stores' descriptors.
 - [aggregators_ignore_a_file_with_one_bad_bit](aggregators_ignore_a_file_with_one_bad_bit.md): One bad bit in a host's file of rows makes all later steps of the run a gap, and the aggregator logs no warning.

@@ -274,6 +274,8 @@ void SegmentShelf::get(const std::shared_ptr<Job>& job) {
   SegmentMessage& message = job->message;
   const auto read = [job, &message, &disk = context_.disk] {
     const std::string path = segment_path(message.run(), message.name());
+    // A file is gone only if the rest of the folder is there. Otherwise this throws.
+    if (disk.size(path) == 0) disk.list(kRunsFolder);
     const uint64_t size = std::min<uint64_t>(disk.size(path), kMaxSegmentBytes);
     std::string bytes = size == 0 ? "" : disk.read(path, 0, size);
     const bool is_sound = is_called(bytes, message.name());
