@@ -59,6 +59,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 ## Saved data: stores, `close` and salvage
 
+- [absent_folder_makes_a_store_forget_segments](absent_folder_makes_a_store_forget_segments.md): A folder that is away for a moment makes a store forget segments.
 - [agent_exits_0_with_its_rows_nowhere](agent_exits_0_with_its_rows_nowhere.md): An agent whose rows are neither on the stores nor on disk exits with 0, which tells the operator that the host may go.
 - [agents_use_up_the_stores_descriptors](agents_use_up_the_stores_descriptors.md): Agents that have sealed rows can use up the stores' descriptors.
 - [aggregators_ignore_a_file_with_one_bad_bit](aggregators_ignore_a_file_with_one_bad_bit.md): One bad bit in a host's file of rows makes all later steps of the run a gap, and the aggregator logs no warning.
@@ -195,6 +196,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [slow_disk_and_dead_store_unseat_the_root](slow_disk_and_dead_store_unseat_the_root.md): A slow disk and a dead store unseat each root.
 - [slow_disks_cannot_close](slow_disks_cannot_close.md): `close` gave up on sound stores with slow disks.
 - [slow_link_cannot_read](slow_link_cannot_read.md): Nothing large could be read over a slow link.
+- [slow_step_keeps_a_stopping_agent_from_sealing](slow_step_keeps_a_stopping_agent_from_sealing.md): A slow step keeps a stopping agent from sealing.
 - [slow_store_delays_the_command](slow_store_delays_the_command.md): One store behind a thin link held a job's command back.
 - [snapshot_at_the_jobs_out_hides_the_live_run](snapshot_at_the_jobs_out_hides_the_live_run.md): A backup's trace at a live job's `--out` hid the job from its readers.
 - [stale_kept_rows_keep_a_whole_run_open](stale_kept_rows_keep_a_whole_run_open.md): Stale kept rows keep a whole run open.
@@ -677,6 +679,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [persistent_sends_go_uncounted](persistent_sends_go_uncounted.md): Persistent sends go uncounted.
 - [polled_work_is_wait_after_agent_restart](polled_work_is_wait_after_agent_restart.md): Computing between polls was saved as waiting, for as long as the agent was away.
 - [polling_regions_become_other_work](polling_regions_become_other_work.md): Time in a program's own regions was saved as `other work`, if they polled.
+- [polls_of_own_window_are_work](polls_of_own_window_are_work.md): A rank that polled its own window was saved as working.
 - [progress_thread_hides_own_regions_stall](progress_thread_hides_own_regions_stall.md): Beside a progress thread, a stall in the program's own input region was an MPI wait.
 - [progress_thread_turns_a_pools_work_into_waits](progress_thread_turns_a_pools_work_into_waits.md): Beside a progress thread, a thread pool's work was saved as waiting.
 - [python_threads_are_called_sleep](python_threads_are_called_sleep.md): Python functions on a pool's thread were saved as the main thread's sleep.
