@@ -7,14 +7,14 @@
 **Cause** Its second case runs beside the others' first, under one name.
 
 **Fix** At that moment it looks like a rank with arguments of its own, and the launch cannot wait, since that may run for
-hours. The next turn shows the shift: the others go on to that rank's command, and it to a third. So hosts now tell which
-ranks have which command. The mixed trace is renamed to `T.lag.mixed`, since it is the only copy of its rows, and `run` says why.
-Later turns go by their commands, so the third case is whole. A first version kept only the next turn apart; in the simulation,
-a host's third turn then filled a place in the second.
+hours. So hosts tell which ranks have which command, and the coordinator judges at the end: the others went on to that rank's command, and
+the last turn lacks ranks. Each mixed trace is renamed to `T.lag.mixed`, since it is the only copy of its rows, and `run` says why.
 
-**What is left** The second case has no step, since that rank's rows went into the first. If the rank shares a host, or the job has over 32 hosts,
-the later cases have none either. Cases with one command leave no evidence, nor do two ranks: `model $((rank + turn))` looks the same.
-A job in which most ranks really do take over one rank's command loses its traces' names.
+A first version judged by the next turn alone, and sorted later turns by their commands, which saved the third case. But
+[a sound sweep](sweep_with_a_double_share_is_set_aside.md) looks the same until its end.
+
+**What is left** The later cases have no trace. Cases with one command leave no evidence, nor do two ranks, and a job that is
+stopped early leaves only a doubt.
 
 **Test** `launch/failed_rank_that_goes_on_at_once_is_shifted`, and `LeavesNoTraceWithARankThatIsATurnAhead` and
 `TracesEachTurnOfRanksWithCommandsOfTheirOwn` in the simulation. `launch/rank_that_is_a_turn_ahead_costs_the_next_case` is expected to fail.

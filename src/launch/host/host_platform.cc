@@ -236,6 +236,7 @@ std::vector<wire::RingSet> HostPlatform::look_at_rings() {
         set.seen.set_alive_ns(std::max(set.seen.alive_ns(), alive_ns));
       }
       if (status.state == ProcessState::kRunning) break;
+      if (status.state == ProcessState::kDied) set.seen.set_has_deaths(true);
     }
     set.seen.set_running(!set.running.empty());
     if (set.is_closed && set.running.empty()) set.finder.reset();  // It holds descriptors.

@@ -232,12 +232,11 @@ void Coordinator::on_tick() {
   if (io_.now() >= next_rousing_at_ && crews_.take_scattering()) call_roll_through_launches();
   appoint_heir();
   if (lasting_stores_ && is_between_launches()) lasting_stores_->ask_if_due();
-  const bool had_news = has_news_;
-  if (had_news) {
+  if (has_news_) {
     has_news_ = !place_strays();
     has_news_ |= !find_mixed_launches();
   }
-  if (had_news || application_ended_at_) find_shifted_launches();
+  if (application_ended_at_ && all_rings_are_known()) find_shifted_launches();
   assign_those_due();
   for (uint32_t number = 1; number <= launches_.size(); ++number) tend(number);
   // A host that has died tells of no launch, and is missed only if it is asked.

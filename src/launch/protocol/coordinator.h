@@ -119,7 +119,7 @@ class Coordinator final : public net::Node {
     Warnings warnings;
     bool may_be_mixed = false;
     // Some ranks were a turn ahead, as in turns.h, so its trace is set aside.
-    enum class Shift { kNone, kFound, kSettingAside, kSetAside } shift = Shift::kNone;
+    enum class Shift { kNone, kDoubted, kFound, kSettingAside, kSetAside } shift = Shift::kNone;
     bool found_no_ports_to_spare = false;
     bool is_foreign = false;  // A stand-in knows only that an earlier coordinator gave its number.
     std::optional<std::pair<uint32_t, uint64_t>> remembered;  // Its rings and its digest then.
@@ -203,8 +203,6 @@ class Coordinator final : public net::Node {
   bool may_be_of_next_round(const Launch& launch, const Stray& stray) const;
   bool has_gone_on_to(const Launch& launch, const Stray& stray) const;
   bool may_take(const Launch& launch, const Stray& stray) const;
-  bool may_be_earlier_turn(const Launch& launch, const wire::RingSet& set) const;
-  bool would_shift(uint32_t number, const Stray& stray);
   void find_shifted_launches();
   void set_aside(uint32_t number);
   static bool may_have_changed_hosts(const Launch& one, const Launch& other);

@@ -176,47 +176,39 @@ bool Coordinator::may_take(const Launch& launch, const Stray& stray) const {
   return is_named(set) || stray.began_at <= std::max(span.alive_at, span.grew_at + kRingsAppear);
 }
 
-bool Coordinator::may_be_earlier_turn(const Launch& launch, const wire::RingSet& set) const {
-  return has_odd_ranks(launch.set.commands()) && kind_of(launch.set) == kind_of(set) &&
-         is_named(set) && !launch.set.is_of_world() && !set.is_of_world() &&
-         !set.has_worker_started_ns();
-}
-
-// Once some ranks are known to be a turn ahead, the later turns go by their commands.
-bool Coordinator::would_shift(uint32_t number, const Stray& stray) {
-  const wire::RingSet& set = part_of(stray).set;
-  Commands joined = launches_[number - 1].set.commands();
-  add_commands(joined, set.commands());
-  for (uint32_t before = 1; before < number && joined.size() > 1; ++before) {
-    Launch& earlier = launches_[before - 1];
-    if (!may_be_earlier_turn(earlier, set)) continue;
-    if (lead_of_odd_ranks(earlier.set.commands(), joined) == Lead::kShown)
-      earlier.shift = std::max(earlier.shift, Launch::Shift::kFound);
-    if (earlier.shift != Launch::Shift::kNone) return true;
-  }
-  return false;
-}
-
-// For ranks that share a host or a crew with the others, and for those that had no further turn.
+// Only the end of the application tells. A rank that is a turn ahead leaves the last turn short,
+// and one whose commands merely come a turn early, as with a double share in a sweep, does not.
 void Coordinator::find_shifted_launches() {
-  constexpr int kNextTurns = 3;  // Those that are ahead may have opened launches of their own.
-  const bool is_last_word = application_ended_at_ && all_rings_are_known();
-  std::set<Kind> out_of_step;
-  for (auto launch = launches_.begin(); launch != launches_.end(); ++launch) {
-    const wire::RingSet& set = launch->set;
-    if (set.commands_size() < 2) continue;
-    bool is_shifted = set.rings() == set.ranks() && out_of_step.contains(kind_of(set));
-    int left =
-        launch->shift == Launch::Shift::kNone && has_odd_ranks(set.commands()) ? kNextTurns : 0;
-    for (auto next = std::next(launch); next != launches_.end() && left > 0; ++next) {
-      if (!may_be_earlier_turn(*launch, next->set)) continue;
-      --left;
-      const Lead lead = lead_of_odd_ranks(set.commands(), next->set.commands());
-      is_shifted |= lead == Lead::kShown || (lead == Lead::kOthersFollowed && is_last_word &&
-                                             next->set.rings() < next->set.ranks());
+  std::map<Kind, std::vector<Launch*>> by_name;
+  for (Launch& launch : launches_) {
+    const wire::RingSet& set = launch.set;
+    if (is_named(set) && !set.commands().empty() && !set.has_worker_started_ns())
+      by_name[kind_of(set)].push_back(&launch);
+  }
+  const auto is_short = [](const Launch* turn) { return turn->set.rings() < turn->set.ranks(); };
+  const auto was_stopped = [&](const Launch* turn) {
+    return runs(*turn) || std::ranges::any_of(turn->members, [](const auto& entry) {
+             return std::ranges::any_of(entry.second.sets, &wire::RingSet::has_deaths);
+           });
+  };
+  for (const auto& [kind, turns] : by_name) {
+    auto turn = std::adjacent_find(turns.begin(), turns.end(), [&](Launch* one, Launch* next) {
+      const Lead lead = lead_of_odd_ranks(one->set.commands(), next->set.commands());
+      return lead == Lead::kShown || (lead == Lead::kOthersFollowed && is_short(next));
+    });
+    if (turn == turns.end() || (*turn)->shift != Launch::Shift::kNone) continue;
+    if (std::any_of(turns.end() - 2, turns.end(), was_stopped)) {
+      (*turn)->shift = Launch::Shift::kDoubted;
+      platform_.say(fmt::format(
+          "from launch {} on, some ranks ran the command that the others ran next. If those ranks "
+          "had failed before they recorded, these launches' traces are mixed",
+          std::ranges::find(launches_, *turn, [](Launch& one) { return &one; }) -
+              launches_.begin() + 1));
+    } else if (is_short(turns.back()) && turns.back()->set.commands_size() == 1) {
+      for (; turn != turns.end(); ++turn) {
+        if ((*turn)->set.commands_size() > 1) (*turn)->shift = Launch::Shift::kFound;
+      }
     }
-    if (is_shifted) launch->shift = std::max(launch->shift, Launch::Shift::kFound);
-    if (launch->shift != Launch::Shift::kNone) out_of_step.insert(kind_of(set));
   }
 }
 
@@ -238,7 +230,7 @@ void Coordinator::set_aside(uint32_t number) {
 uint32_t Coordinator::owner_for(const Stray& stray) {
   const wire::RingSet& set = part_of(stray).set;
   for (uint32_t number = 1; number <= launches_.size(); ++number) {
-    if (may_take(launches_[number - 1], stray) && !would_shift(number, stray)) return number;
+    if (may_take(launches_[number - 1], stray)) return number;
   }
   Launch& launch = launches_.emplace_back();
   launch.set = set;

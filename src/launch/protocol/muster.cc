@@ -53,6 +53,7 @@ void join(Part& part, const Part& later) {
   set.set_rings(set.rings() + later.set.rings());
   set.set_grew_ns(std::max(set.grew_ns(), later.set.grew_ns()));
   set.set_alive_ns(std::max(set.alive_ns(), later.set.alive_ns()));
+  set.set_has_deaths(set.has_deaths() || later.set.has_deaths());
   set.set_has_twins(set.has_twins() || later.set.has_twins());
   if (const wire::RankSpan& span = later.set.span(); span.count() > 0) {
     for (const uint32_t rank : {span.first(), span.first() + span.count() - 1})

@@ -1,6 +1,6 @@
 // Under one name, the order of a rank's processes tells which launch each is of. But without MPI, a
 // rank whose process fails before it records goes on alone, and is then a turn ahead of the others.
-// At first it looks like a rank with arguments of its own. Only the next turn's commands show it.
+// At first it looks like a rank with arguments of its own. The next turn's commands hint at it.
 // Pure functions.
 #pragma once
 

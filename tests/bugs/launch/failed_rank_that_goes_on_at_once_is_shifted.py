@@ -25,9 +25,8 @@ def scenario(site):
     print(what_run_said("job.out"))
     came = {trace.name: {rank: ns // (1_000_000 * (rank + 1)) for rank, ns in slowest(site, trace).get(0, {}).items()}
             for trace in sorted(Path().glob("*.lag"))}
-    return (all(len(set(cases.values())) < 2 for cases in came.values()) and
-            dict.fromkeys(range(4), 3) in came.values(),
-            f"expected no trace with ranks of two cases, and one of the third; came these cases by rank: {came}")
+    return (all(len(set(cases.values())) < 2 for cases in came.values()),
+            f"expected no trace with ranks of two cases; came these cases by rank: {came}")
 
 
 main(scenario, hosts=4)
