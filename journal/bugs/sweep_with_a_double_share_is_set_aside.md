@@ -1,0 +1,11 @@
+# A sweep with a double share is set aside
+
+**Found by** An independent test of the fixes to launches and the recorder, by a model.
+
+**How it showed** Three tasks ran three doubling sizes in turn, and rank 0 had a double share. Nothing failed, but all traces were renamed as mixed. That came with the detection of ranks that are a turn ahead.
+
+**Cause** `lead_of_odd_ranks` goes by commands alone, though the last launch has all its ranks.
+
+**Fix** None yet: it is open.
+
+**Test** `tests/bugs/launch/sweep_with_a_double_share_is_set_aside.py`.
