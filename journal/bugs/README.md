@@ -560,6 +560,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [static_recorder_splits_a_launch](static_recorder_splits_a_launch.md): With the static recorder, `--mpi` or `--kokkos` recorded each process twice.
 - [subshells_kill_0_ends_tracing](subshells_kill_0_ends_tracing.md): A subshell's `kill 0` ended the tracing of later launches.
 - [sweep_takes_a_live_folder](sweep_takes_a_live_folder.md): After a jump of the calendar, another run swept a live job's rings.
+- [sweep_with_a_double_share_is_set_aside](sweep_with_a_double_share_is_set_aside.md): A sweep in which one rank has a double share was taken for mixed turns.
 - [system_limit_on_tls_stops_all_tracing](system_limit_on_tls_stops_all_tracing.md): System limit on TLS stops all tracing.
 - [taken_long_name_stops_the_command](taken_long_name_stops_the_command.md): A long name that is taken keeps the command from starting.
 - [taken_names_delay_the_command](taken_names_delay_the_command.md): Each earlier job of the same name held the command back by 14 ms.

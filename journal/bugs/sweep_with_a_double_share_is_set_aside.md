@@ -6,6 +6,6 @@
 
 **Cause** `lead_of_odd_ranks` goes by commands alone, though the last launch has all its ranks.
 
-**Fix** None yet: it is open.
+**Fix** The verdict waits for the application's end, and needs a last launch that lacks ranks and whose processes finished. No release had this bug.
 
 **Test** `tests/bugs/launch/sweep_with_a_double_share_is_set_aside.py`.

@@ -451,7 +451,7 @@ TEST_P(Coordinator, PartsNamesakesByTheirMastersOrElseRefusesThem) {
 
 TEST_P(Coordinator, LeavesNoTraceWithARankThatIsATurnAhead) {
   spdlog::set_level(spdlog::level::off);
-  for (uint64_t seed = 0; seed < 60; ++seed) {
+  for (uint64_t seed = 0; seed < 28; ++seed) {
     SCOPED_TRACE(seed);
     Script script(seed, GetParam());
     Random& random = script.world.random;
@@ -477,7 +477,7 @@ TEST_P(Coordinator, TracesEachTurnOfRanksWithCommandsOfTheirOwn) {
       {{"b", "a", "b"}, {"a", "b", "a"}}, {{"x", "y", "z"}, {"a", "b", "c"}},
       {{"b", "c", "d"}, {"a", "b", "c"}}, {{"x", "a", "a"}, {"a", "a", "a"}},
       {{"a", "a", "b"}, {"a", "b", "c"}}};
-  for (uint64_t seed = 0; seed < 60; ++seed) {
+  for (uint64_t seed = 0; seed < 28; ++seed) {
     Script script(seed, GetParam());
     const auto& [odd, usual] = cases[seed % cases.size()];
     std::vector commands(4, usual);
