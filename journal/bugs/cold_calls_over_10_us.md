@@ -50,4 +50,15 @@ A bare prototype with one page of code and one of data took 1.3 to 2.7 µs, and 
 raw readings, and leaves the clock's rate, the coding and the checksums to the agent. That needs a new layout of the ring. A stack would have to come in parts, over several visits,
 since the agent may not be allowed to read the rank's memory.
 
+Three runs each took turns on a virtual machine with an AMD EPYC. These are medians in µs, without MPI's own time.
+
+| | Release 1.4.0 | Now |
+|---|---|---|
+| `laggard_end` | 5.7 to 6.9 | 4.6 to 5.5 |
+| `laggard_step` | 9.0 to 10.5 | 7.4 to 8.4 |
+| An MPI call | 6.5 to 7.8 | 4.7 to 6.1 |
+| The first at a site, with 16 KB of stack | 12.4 to 13.6 | 9.1 to 11.6 |
+
+On the Xeon a shallow stack saved 1.7 to 2.8 µs of that first call. A copy in parts would gain about as much, but a site that is visited once would lose its callers, so it was not built. Nor was the new layout.
+
 **Test** `tests/bugs/call_cost/cold_calls_over_10_us.py`, which is expected to fail. `test_a_call_after_long_work_touches_little` bounds each call's pages, lines and instructions.

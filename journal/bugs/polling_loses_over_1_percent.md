@@ -41,6 +41,17 @@ with rounds of 117 to 134 ns.
 | A count and a jump | 0.1 to 1.6% |
 
 So no wrapper that sees a poll's answer or its length keeps 1%, and a jump has no slack. With a jump, only samples could tell a long poll from long work, and a thread has
-at most 26 a second. A stall of 200 ms would then be an estimate where it is now exact, and unknown where samples are refused. That is why it was not built into the library.
+at most 26 a second. A stall of 200 ms would then be an estimate where it is now exact, and unknown where samples are refused.
+
+[A count and a jump](../../experiments/recorder/count-and-jump.patch) was then built into the library for `MPI_Testany`. Its wrapper has ten instructions and no frame. Every 1,024th poll takes the long way,
+which books the batch as waiting if it took under a microsecond a poll, and otherwise as work. Both ran on that Xeon.
+
+| | The library | A count and a jump |
+|---|---|---|
+| The loop's loss | 119% | 1.3, 1.7, 1.7, 1.3 and 2.0% |
+| Work booked to a rank that only polls for large messages, in 4.4 s | 0.01 s | 3.37 s |
+
+So it misses the limit and brings the wrong booking back, and it was not kept. No rule can mend that booking. A last poll that copies a message for 7 ms, and a quick one that 7 ms of work follow,
+look the same to a wrapper that sees only where calls begin. The cheapest wrapper that sees a poll end costs 3.6%, and so that is the floor for a right answer.
 
 **Test** `tests/bugs/call_cost/polling_loses_over_1_percent.py`, which is expected to fail.
