@@ -423,6 +423,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [dead_node_of_a_heterogeneous_job_kills_the_tracer](dead_node_of_a_heterogeneous_job_kills_the_tracer.md): A dead node of a heterogeneous job killed each new tracer.
 - [dead_spare_host_costs_the_trace](dead_spare_host_costs_the_trace.md): Under `mpirun --novm`, a dead spare host cost the trace.
 - [dead_spare_tracer_waits_for_a_launchs_end](dead_spare_tracer_waits_for_a_launchs_end.md): A tracer that died on a spare host stayed dead while a launch ran.
+- [deleted_logs_lose_saved_windows](deleted_logs_lose_saved_windows.md): Deleting all `*.log` below `--out` loses saved windows.
 - [dlsym_for_a_newer_call_ends_program](dlsym_for_a_newer_call_ends_program.md): `dlsym` found wrappers of calls that the program's MPI lacks, or of no MPI at all.
 - [each_job_holds_25_ports](each_job_holds_25_ports.md): Each job holds 25 ports.
 - [earlier_recorders_are_traced](earlier_recorders_are_traced.md): The manual disagreed on earlier recorders, and on regions past the limit.
@@ -552,6 +553,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [slow_tracer_holds_up_the_command](slow_tracer_holds_up_the_command.md): The command waited up to 10 s for a slow tracer, and a batch job then lost its trace.
 - [spare_host_that_fails_to_start_stays_dead](spare_host_that_fails_to_start_stays_dead.md): A spare host whose tracer failed to start never got one.
 - [spare_hosts_write_no_trace_of_a_lost_host](spare_hosts_write_no_trace_of_a_lost_host.md): Spare hosts write no trace when the host with `run` and all ranks is lost.
+- [spawned_python_workers_are_groups](spawned_python_workers_are_groups.md): Each worker that Python spawns is a group.
 - [squeues_variables_end_the_trace_at_a_warning](squeues_variables_end_the_trace_at_a_warning.md): squeue's variables end the trace at a warning.
 - [srun_switches_are_misread](srun_switches_are_misread.md): After an unknown switch of `srun`, the program's own `--export` was rewritten.
 - [static_ports_stop_the_program](static_ports_stop_the_program.md): With Open MPI's static ports, the tracer's `mpirun` took them from the user's.

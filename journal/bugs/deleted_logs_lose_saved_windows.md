@@ -7,6 +7,6 @@ With `find out -type f -delete` there was no trace at all. Release 1.4.0 loses t
 
 **Cause** A job's store [puts its files back](emptied_folder_loses_saved_windows.md) only if the working folder itself has gone. If only a file has, each write fails, though the store still holds its bytes.
 
-**Fix** None yet. It is open.
+**Fix** It puts back any file that has lost its name, unless its own folder alone was removed.
 
 **Test** `tests/bugs/launch/deleted_logs_lose_saved_windows.py`.
