@@ -14,6 +14,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [cut_ring_kills_program](cut_ring_kills_program.md): Cutting a ring's file short kills the program with SIGBUS.
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
+- [error_takes_in_own_regions](error_takes_in_own_regions.md): A function's error takes in the program's own regions.
 - [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.
 - [failed_rank_that_goes_on_at_once_is_shifted](failed_rank_that_goes_on_at_once_is_shifted.md): A rank whose case fails, and that goes on at once, is saved in the wrong cases.
 - [five_seconds_on_slow_or_starved_hosts](five_seconds_on_slow_or_starved_hosts.md): Saving took over 5 s to resume where links open slowly or cores are starved.
