@@ -37,6 +37,10 @@ class Fixes:
             taken[index] = before - self.load * self.noise
         values, phases, savings = self.program.load * self.program.noise, self.program.phases, []
         for index, finding in enumerate(findings):
+            if finding["kind"] == "standstill" and self.truth.ending:
+                hung = self.truth.ending.hung
+                savings.append(Saving(hung, hung, partial(float, hung)))
+                continue
             if finding["kind"] == "turns":
                 phases = [replace(phase, in_turn=False) for phase in phases]
             values = np.maximum(values - taken[index], 0)
@@ -82,6 +86,12 @@ class Fixes:
         if not finding["lost_ns"] and "would save" not in finding["text"]:
             return  # It only explains, so it takes no time from a finding that is priced.
         program, truth = self.program, self.truth
+        if finding["kind"] == "standstill" and truth.ending:
+            return  # It lies after the steps.
+        if finding["kind"] == "stopped" and program.stop:
+            cells = np.ix_(np.arange(program.steps), finding["ranks"], np.array(program.stop.regions))
+            self.load[cells] -= program.stop.extra[:, finding["ranks"]] * truth.lingering[cells]
+            return
         steps = np.arange(program.steps)[truth.program_steps(finding["first_step"], finding["steps"])]
         if finding["claim"] and finding["touched_steps"] < finding["steps"] / 2 and not truth.by_ticks:
             steps = np.array(numbers_in(finding["claim"]["steps"]))
@@ -166,11 +176,11 @@ def room_below(levels: Array, ns: float) -> Array:
 
 
 def generality(finding: Record) -> tuple[int, int]:
-    order = ["named", "Stalls", "lasting", "Slowdown", "Lasting differences", "field", *UNEVEN]
+    order = ["Stopped", "named", "Stalls", "lasting", "Slowdown", "Lasting differences", "field", *UNEVEN]
     named = finding["ranks"] and finding["kind"] != "uneven_load"
     lasts = finding["kind"] != "stalls" and not finding["period"] and 2 * finding["touched_steps"] >= finding["steps"]
     title = ("lasting" if lasts else "named") if named else finding["title"] if finding["title"] in order else "field"
-    return order.index(title), finding["touched_steps"]
+    return order.index("Stopped" if finding["kind"] == "stopped" else title), finding["touched_steps"]
 
 
 def without_spikes(values: Array, size: float) -> Array:

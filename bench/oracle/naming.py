@@ -37,7 +37,7 @@ class Planted:
         """A cause that comes seldom may be dated from the run's start to its end, and a window is not cut."""
         slack = self.truth.widest + 2 * np.diff(np.flatnonzero(self.by_step), prepend=self.span.start).max()
         steps = self.steps_of(finding)
-        return bool(((steps >= self.span.start - slack) & (steps < self.span.stop + slack)).mean() >= MOST)
+        return bool(len(steps) and ((steps >= self.span.start - slack) & (steps < self.span.stop + slack)).mean() >= MOST)
 
     def has_ranks(self, finding: Record) -> bool:
         """A cause that does not stay has no one set of ranks. Its finding must then say how it moves, or that it
@@ -78,6 +78,8 @@ def check_causes(truth: Truth, marks: Marks) -> None:
         marks.notes.append(f"It costs {cost:.1%}: {cause.story}")
         if cost >= LEAST_COST:
             missed = Planted(truth, cause).what_is_missed(truth.report["findings"])
+            if cause is truth.program.stop:  # Its own rule tests the ranks, the region and the time.
+                missed = "" if any(of["kind"] == "stopped" for of in truth.report["findings"]) else "no stop is told"
             marks.aim(f"named: {cause.kind}", not missed, f"{missed} ({truth.kind}, {cost:.0%}): {cause.story}")
             if truth.kind in FULL_DETAIL.values():
                 marks.aim("in single steps, named", not missed, cause.story)

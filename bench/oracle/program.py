@@ -46,6 +46,21 @@ class Run:
 
 
 @dataclass
+class Ending:
+    """How a run ended in which ranks died. The arrays are by rank."""
+
+    died: Mask
+    ends: Array
+    regions: Array  # Where each was at its end, or -1.
+    stays: Array  # How long it had been there.
+    tail: Array  # Its time in each region after its last whole step.
+    pieces: list[tuple[int, Array]]  # The same in the order in which it passed.
+    victims: Mask  # They died first, or hung.
+    steps: Array  # How many it completed.
+    hung: float  # How long the job went on while nobody could complete a step.
+
+
+@dataclass
 class Cause:
     """Something that was planted to hold the program up."""
 
@@ -74,6 +89,7 @@ class Program:
     interval = 0  # The program rebalances every so many steps.
     stages = 1  # Of its pipelines.
     long = False
+    stop: Cause | None = None  # The cause that is a stop by a signal.
     budget_shares = (0.25, 0.8)  # A short budget lies between these shares of what full detail takes.
     tracings = {"replay": .3, "clock": .3, "ticks": .15, "budget": .15, "windows": .1}  # How often each is drawn.
 
@@ -152,7 +168,7 @@ class Program:
         over = weights - weights.mean()
         if np.ptp(weights) <= 1e-9 * weights.max():
             return load
-        shed = load[:, :, self.mesh] * (np.maximum(over, 0) / weights)[:, None]
+        shed = load[:, :, self.mesh] * (np.maximum(over, 0) / np.where(weights, weights, 1))[:, None]
         taken = shed.sum(1, keepdims=True) * (np.minimum(over, 0) / np.minimum(over, 0).sum())[:, None]
         load = load.copy()
         load[:, :, self.mesh] += taken - shed
@@ -174,6 +190,15 @@ class Program:
             ends[step] = clock
         return Run(values, ends, given)
 
+    def ending(self, run: Run) -> Ending | None:
+        """None if all ranks finished."""
+        return None
+
+    def length(self, run: Run) -> float:
+        """With the time after the last whole step."""
+        ending = self.ending(run)
+        return float(ending.ends.max()) if ending else run.wall
+
     def timelines(self, run: Run) -> Iterator[Timeline]:
         # A rank waits for its turn before it works.
         order, pieces = [], []
@@ -186,13 +211,16 @@ class Program:
 
     def in_ticks(self, run: Run, tick: float) -> Array:
         """The run's values as a clock would cut them."""
-        edges = np.arange(np.ceil(run.wall / tick) + 1) * tick
+        edges = np.arange(np.ceil(self.length(run) / tick) + 1) * tick
+        last = ending.pieces if (ending := self.ending(run)) else []
         ticks = np.zeros((len(edges) - 1, self.ranks, len(self.names)))
         for ranks, order, pieces in self.timelines(run):
             for rank, own in zip(ranks, np.stack(pieces, 2).swapaxes(0, 1)):
-                clock = np.append(0, own.cumsum())
+                times = np.append(own, [ns[rank] for _, ns in last])
+                regions = np.append(np.tile(order, self.steps), [region for region, _ in last])
+                clock = np.append(0, times.cumsum())
                 for region in range(len(self.names)):
-                    spent = np.append(0, (own * np.equal(order, region)).cumsum())
+                    spent = np.append(0, (times * (regions == region)).cumsum())
                     ticks[:, rank, region] = np.diff(np.interp(edges, clock, spent))
         return ticks
 

@@ -25,7 +25,10 @@ class Reading:
         self.page = " ".join(truth.text("report").split())
         self.values = truth.values * truth.saved[:, None, None]
         self.work = self.values[:, :, self.program.work].sum(2)
-        self.waited = float(self.values[:, :, self.program.waits].sum(2).mean(1).sum())
+        self.has_tail = any(of["kind"] == "standstill" for of in self.report["findings"])
+        # The mean rank's time in each region. What follows the last step counts if it is called a hang.
+        self.spent = ((self.values * truth.present[:, :, None]).sum(0) + truth.tail * self.has_tail).mean(0)
+        self.waited = float(self.spent[self.program.waits].sum())
         self.wall = self.report["wall_ns"]
         self.uneven = truth.run.wall - self.program.run(self.program.balanced(truth.run.given)).wall
         self.finding: Record = {}

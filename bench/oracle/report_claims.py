@@ -5,6 +5,7 @@ import numpy as np
 import saving_claims  # noqa: F401  It adds its rules.
 from count_claims import check_nature, check_natures_of_causes, hardware_is_slow
 from fixes import Fixes
+from mishap_claims import check_mishap
 from program import Array
 from reading import ESTIMATE, Reading, read_aloud, says
 from table_claims import check_tables
@@ -61,14 +62,15 @@ def left_out(read: Reading) -> None:
 @says(r"(?<!not at all times) (?:throughout|over the whole run)", clause=True)
 def throughout(read: Reading) -> None:
     if read.finding["ranks"] and read.finding["kind"] != "drift":
-        excess = read.excess()[read.truth.saved]
+        excess = read.excess()[read.truth.saved & read.truth.calm]
         read.check("throughout", all(part.mean() > 0.2 * excess.mean() for part in np.array_split(excess, 4)))
 
 
 @says(r" (?:from {S} on|in {S}|at {S})(?:[,.]|$)", clause=True)
 def only_then(read: Reading, *_: str) -> None:
     finding = read.finding
-    if finding.get("ranks") and finding["kind"] != "drift" and not read.truth.by_ticks:
+    is_mishap = finding.get("title") in ("Stopped", "Hang")  # Their own rules test their times.
+    if finding.get("ranks") and finding["kind"] != "drift" and not read.truth.by_ticks and not is_mishap:
         inside = read.excess()[read.steps()]
         read.check("when", inside.mean() > 0)
 
@@ -187,7 +189,7 @@ def turns_in_doubt(read: Reading) -> None:
     in_turn(read, read.finding["region"])
 
 
-@says(r"work one after another, each while|^Core taken away|^Stopped|^Uneven threads"
+@says(r"work one after another, each while|^Core taken away|^Uneven threads"
       r"|^Processes wait for each other inside|^Mark that wait as a region")
 def never(read: Reading) -> None:
     """These programs have no groups that take turns, no threads, no scheduler and no waiting inside work."""
@@ -324,6 +326,7 @@ def check_report(truth: Truth, marks: Marks) -> None:
     read = Reading(truth, marks)
     report = read.report
     check_tables(read)
+    check_mishap(read)
     check_natures_of_causes(read)
     read_aloud(read, " ".join([report["headline"], *report["notes"]]))
     rest = pattern(r"(?:No process or host|No cause is|The recorded work shows) .*?\."

@@ -7,25 +7,28 @@ from program import Array
 from reading import ROUNDING, Reading, says
 from words import number, pattern
 
+BALANCE = r"^Load balance is (at most )?{N}(?: among those still running)?(, which is \w+)?"
+
 
 # The run as a whole.
 
 @says(r"^(?:The run|These steps) took {D}")
 def wall_time(read: Reading, told: str) -> None:
     if read.truth.saved.all():
-        read.near("wall time", told, read.truth.run.wall, 0.02, read.truth.tracing.tick * read.truth.by_ticks)
+        true = read.truth.length if read.sentence.startswith("The run") or read.truth.by_ticks else read.truth.run.wall
+        read.near("wall time", told, true, 0.02, read.truth.tracing.tick * read.truth.by_ticks)
     read.near("account's sum", sum(part["ns"] for part in read.report["account"]), read.wall)
 
 
 @says(r"{P} work[,.]", clause=True)
 def share_of_work(read: Reading, told: str) -> None:
-    read.near("share of work", told, read.work.mean(1).sum() / read.wall)
+    read.near("share of work", told, read.spent[read.program.work].sum() / read.wall)
 
 
 @says(r"{P} communication[,.]", clause=True)
 def share_of_communication(read: Reading, told: str) -> None:
-    left = (read.truth.run.wall - read.uneven - read.truth.values[:, :, read.program.work].sum(2).mean(1).sum())
-    read.check("imbalance called communication", number(told) < 1.5 * left / read.truth.run.wall + 0.05,
+    left = read.truth.run.wall - read.uneven - read.truth.run.given[:, :, read.program.work].sum(2).mean(1).sum()
+    read.check("imbalance called communication", number(told) < 1.5 * left / read.truth.length + 0.05,
                f"{left / read.truth.run.wall:.0%} would be left with even work")
     if bubble := read.program.bubble():
         read.check("bubble called communication", number(told) < 1.5 * (left - bubble) / read.truth.run.wall + 0.05,
@@ -76,11 +79,13 @@ def share_outside(read: Reading, told: str) -> None:
     read.check("time in no region", number(told) < 1.5 * true + 0.03, f"{true:.1%}")
 
 
-@says(r"^Load balance is (at most )?{N}(, which is \w+)?, and imbalance cost {D}(?: to {D})?")
+@says(BALANCE + r", and imbalance cost {D}(?: to {D})?")
 def balance(read: Reading, at_most: str, told: str, verdict: str, least: str, most: str) -> None:
     true = read.work.mean(1).sum() / read.work.max(1).sum()
     read.check("load balance", number(told) >= true - 0.0051 if at_most else abs(number(told) - true) <= 0.0051,
                f"{true:.3f}")
+    if "still running" in read.sentence:
+        read.check("still running", not read.truth.present.all())
     read.check("balance called good", "good" not in (verdict or "") or read.uneven < 0.1 * read.wall)
     read.check("cost of imbalance", number(least) < 1.5 * read.uneven + 0.03 * read.wall,
                f"even work saves {read.uneven / 1e9:.3g} s")
@@ -89,7 +94,7 @@ def balance(read: Reading, at_most: str, told: str, verdict: str, least: str, mo
         read.check("range of imbalance", number(most) > (1 - ROUNDING) * min(summed, read.uneven, read.waited))
 
 
-@says(r"^Load balance is (at most )?{N}(, which is \w+)?, and imbalance cost at most {D}")
+@says(BALANCE + r", and imbalance cost at most {D}")
 def balance_without_a_least_cost(read: Reading, at_most: str, told: str, verdict: str, most: str) -> None:
     balance(read, at_most, told, verdict, "0 ns", most)
 
@@ -103,14 +108,14 @@ def ticks_hide_steps(read: Reading) -> None:
 def waiting(read: Reading, told: str, places: str) -> None:
     read.near("share of waiting", told, read.waited / read.wall)
     for share, region in pattern("{P} in {R}").findall(places):
-        read.near("share of a wait", share, read.line(region).mean(1).sum() / read.wall)
+        read.near("share of a wait", share, read.spent[read.truth.column(region)] / read.wall)
 
 
 @says(r"^Communication itself took {P} to {P}")
 def communication(read: Reading, least: str, most: str) -> None:
     share_of_communication(read, least)
     transfers = (read.program.load * read.program.noise)[:, :, read.program.waits].sum(2).mean(1).sum()
-    read.check("range of communication", number(most) > 0.8 * transfers / read.truth.run.wall - 0.01)
+    read.check("range of communication", number(most) > 0.8 * transfers / read.truth.length - 0.01)
 
 
 @says(r"^Processes do not all wait for each other")

@@ -5,8 +5,8 @@
     bench/oracle/score.py build/laggard --keep FOLDER --explain --seeds 100000007 100000019
 
 Seeds under 100,000,000 draw programs of no particular field. From there on, the odd ones draw programs that are
-modelled on real ones. A true saving is what the program gains when it runs again with the fix. It exits with 1 if any
-statement is false.
+modelled on real ones. From 7,000,000,000 on, they draw solvers that are stopped, hang, die or have an odd shape. A true
+saving is what the program gains when it runs again with the fix. It exits with 1 if any statement is false.
 """
 
 import argparse
@@ -24,6 +24,7 @@ from pathlib import Path
 import numpy as np
 from counted import Counted
 from free_form import FreeForm
+from mishaps import Unlucky
 from naming import LEAST_COST, check_blame, check_causes
 from program import Array, Program, noise_in
 from report_claims import check_report
@@ -34,12 +35,15 @@ from truth import FULL_DETAIL, Marks, Tracing, Truth
 
 COMMANDS = ("report", "stragglers", "diff")
 FIRST_MIXED_SEED = 100_000_000
+FIRST_UNLUCKY_SEED = 7_000_000_000
 # By a seed's last digit.
 APPLICATIONS = {1: Solver, 3: Climate, 5: Coupled, 7: Training, 9: Training}
 
 
 def draw(seed: int, measured: Sequence[Array] = (), long: bool = False, ranks: int = 0,
          counts: bool = False) -> Program:
+    if seed >= FIRST_UNLUCKY_SEED:
+        return Unlucky(seed, measured, ranks)
     if counts:
         return Counted(seed, measured, ranks)
     if seed >= FIRST_MIXED_SEED and seed % 10 in APPLICATIONS:
@@ -51,7 +55,7 @@ def mark(seed: int, laggard: Path, writer: Path, measured: Sequence[Array] = (),
          keep: Path | None = None, long: bool = False, ranks: int = 0, counts: bool = False) -> Marks:
     program = draw(seed, measured, long, ranks, counts)
     run = program.run()
-    tracing = Tracing(program, run.wall, laggard, writer)
+    tracing = Tracing(program, program.length(run), laggard, writer)
     marks = Marks(notes=[f"Seed {seed}, {tracing.kind}, {run.wall / 1e9:.3g} s:", *program.story])
     with tempfile.TemporaryDirectory() as scratch:
         folder = keep or Path(scratch)

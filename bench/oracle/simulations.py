@@ -38,12 +38,12 @@ class Solver(Application):
     def _add_solver(self, group: str, prefix: str, work_ns: float) -> None:
         ranks, step = self.groups[group], np.arange(self.steps)
         members = np.isin(np.arange(self.ranks), ranks)
-        near = neighbours_on(self.grids[group], self._pick(["wrap", "clip"]))
+        near = self._neighbours(group)
         names = [prefix + str(name) for name in self.random.permutation(WORK_NAMES)]
         waits = [*self._pick([["halo"], ["halo"], ["halo", "second_halo"]]), "allreduce"]
         works = [{names.pop(): self._between(1, 6) for _ in range(self._pick([1, 1, 2]))} for _ in waits]
         unit = work_ns / sum(sum(work.values()) for work in works)
-        every = self._pick([1, 1, 1, int(self._between(2, 12))])
+        every = self._steps_between_reductions()
         for wait, work in zip(waits, works):
             def couple(ready: Array, at: int, reduces: bool = wait == "allreduce") -> Array:
                 return barrier(ready, at) if reduces and (at + 1) % every == 0 else np.asarray(ready[near].max(0))
@@ -54,6 +54,12 @@ class Solver(Application):
             self.story.append(f"{'+'.join(work)} then {prefix}{wait}")
         if every > 1:
             self.story[-1] += f", which is among neighbours but for one step in {every}"
+
+    def _neighbours(self, group: str) -> Array:
+        return neighbours_on(self.grids[group], self._pick(["wrap", "clip"]))
+
+    def _steps_between_reductions(self) -> int:
+        return self._pick([1, 1, 1, int(self._between(2, 12))])
 
     def _draws(self) -> list[Draw]:
         return [self._slow_host, self._bad_link, self._bad_link, self._daemon, self._overload, self._front]

@@ -39,6 +39,9 @@ def check_episode(truth: Truth, episode: Record, marks: Marks) -> None:
     else:
         marks.near("stall: estimated time", episode["ns"], took, 0.25, detail=where)
     excess = episode["ns"] - episode["usual_ns"]
+    if truth.ending and truth.by_ticks and end * truth.tracing.tick > truth.run.wall and truth.ending.victims[rank]:
+        marks.check("stall: none in ticks", truth.ending.tail[rank, column] > 0.4 * excess, where)
+        return
     if truth.by_ticks:
         # No rank can take longer than a tick, so its step in the program is what must have been long.
         span = truth.program_steps(first, steps)
@@ -108,14 +111,23 @@ def check_diff(a: Truth, b: Truth, marks: Marks) -> None:
         return
     told = a.ask("diff", b.path)[0]
     change = b.run.wall - a.run.wall
-    true = change if told["wall_clock"] else b.run.ends[-1].mean() - a.run.ends[-1].mean()
+    true = b.length - a.length if told["wall_clock"] else b.run.ends[-1].mean() - a.run.ends[-1].mean()
     marks.check("diff: whose time", told["wall_clock"] or "the mean process took" in a.text("diff", b.path))
-    marks.near("diff: change", told["total_change_ns"], true, 1e-3, a.tracing.tick if a.by_ticks else 1e4)
+    # A run that was killed is known to have gone on only since its ranks began to wait, which is within a step.
+    cut = max(np.diff(of.run.ends[-2:].max(1))[0] for of in (a, b)) if a.ending and a.ending.died.all() else 0
+    marks.near("diff: change", told["total_change_ns"], true, 1e-3, a.tracing.tick if a.by_ticks else 1e4 + cut)
+    if a.ending and a.by_ticks:
+        marks.check("diff: verdict", told["verdict"] == "unknown", "of runs in ticks that did not finish")
+    else:
+        check_verdict(a, told, change, marks)
+    for region in told["regions"]:
+        sums = [of.values[:, :, a.column(region["name"])].mean(1).sum() for of in (a, b)]
+        marks.near("diff: region", region["total_change_ns"], sums[1] - sums[0], 1e-6, 1000, region["name"])
+
+
+def check_verdict(a: Truth, told: Record, change: float, marks: Marks) -> None:
     right = "faster" if change < 0 else "slower"
     marks.check("diff: verdict", told["verdict"] == right or abs(change) < 0.2 * a.run.wall and
                 told["verdict"] == "same", f"{told['verdict']} for {change / a.run.wall:+.1%}")
     if abs(change) > 0.05 * a.run.wall:
         marks.aim("change of 5% seen", told["verdict"] == right, f"{change / a.run.wall:+.1%}")
-    for region in told["regions"]:
-        sums = [of.values[:, :, a.column(region["name"])].mean(1).sum() for of in (a, b)]
-        marks.near("diff: region", region["total_change_ns"], sums[1] - sums[0], 1e-6, 1000, region["name"])

@@ -30,6 +30,8 @@ def change(read: Reading, before: str, after: str) -> None:
         read.check("steps left out", (over[~counted[read.truth.saved]] > 1.99 * lasting).all())
         read.check("steps left out", f"leaves out {(~counted).sum():,} step" in read.page)
     for key, printed, steps in (("after", after, inside & counted), ("before", before, ~inside & counted)):
+        if not read.work[steps].any():
+            return read.check("a balance without work", False)
         true = read.work[steps].max(1).sum() / read.work[steps].mean(1).sum() - 1
         read.near("timeline", told[f"percent_imbalance_{key}"] / 100, true)
         read.near("timeline", printed, true)

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from events import calm, events_of, rows_of
 from program import Array, Program, Run
 
 Record = dict[str, Any]
@@ -89,6 +90,9 @@ class Tracing:
         if len(program.groups) > 1:
             words += ["--group-names", ",".join(program.groups),
                       "--group-sizes", ",".join(str(len(ranks)) for ranks in program.groups.values())]
+        if program.stop or program.ending(run):
+            path.with_suffix(".json").write_text(json.dumps(events_of(program, run, self.tick * (kind == "ticks"))))
+            words += ["--events", path.with_suffix(".json")]
         if kind == "ticks":
             call(self.writer, *words, "--tick-ns", int(self.tick))
         else:
@@ -104,6 +108,16 @@ class Truth:
         self.kind = kind or tracing.kind
         self.values = tracing.trace(run, self.kind, path)
         self.by_ticks = self.kind == "ticks"
+        self.ending, self.length = self.program.ending(run), self.program.length(run)
+        # By rank and region: what follows the last step.
+        self.tail = self.ending.tail if self.ending and not self.by_ticks else 0 * self.values[0]
+        self.present = np.ones(self.values.shape[:2], bool)
+        if self.ending:
+            self.present = np.arange(len(self.values))[:, None] < rows_of(self.ending, tracing.tick * self.by_ticks)
+            # The living are compared among themselves, as they are if the dead have their mean.
+            means = self.values.sum(1, keepdims=True) / self.present.sum(1)[:, None, None]
+            self.values = np.where(self.present[:, :, None], self.values, means)
+        self.calm = calm(self.program, run, tracing.tick * self.by_ticks, len(self.values))
         self.saved = np.zeros(len(self.values), bool)
         self.widest = 1  # The most steps that are only known together.
         for window in self.ask("windows"):
