@@ -7,6 +7,7 @@
 
 **Cause** `Sealing::keep_given_up_rows` leaves out running ranks. The agent then seems to free their rows as settled: the next agent's segment had 587 bytes, and the other rank's 4,179.
 
-**Fix** None yet. It is open.
+**Fix** Once the run has ended, an agent seals its running ranks too. It frees nothing of their rings for steps that were
+given up, since a later agent can add their ends. A gap after which no window was saved gives way to such rows.
 
 **Test** `tests/bugs/salvage/returning_host_with_a_hung_rank_hands_nothing_over.py`.

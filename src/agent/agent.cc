@@ -100,6 +100,14 @@ bool Agent::has_running_ranks() const {
   });
 }
 
+// A rank that runs is sealed without its end, so a later agent may need its given-up rows again.
+void Agent::release(Ring& ring) const {
+  const bool may_be_wanted =
+      plan_.wire().keeps_rows() && plan_.wire().saved_through() < plan_.released();
+  if (!may_be_wanted || ring.status().state != ProcessState::kRunning)
+    ring.release(plan_.released());
+}
+
 void Agent::recut() {
   schedule_ = plan_.schedule();
   spares_.clear();
@@ -129,7 +137,7 @@ void Agent::follow_plan(Plan::Change change) {
   moved_at_ = change.settled ? std::nullopt : std::optional(io_.now());
   for (auto& [tile, stream] : streams_) {
     if (change.settled) stream.resends = false;
-    for (Source& source : stream.sources) source.ring->release(plan_.released());
+    for (Source& source : stream.sources) release(*source.ring);
     poll(tile, stream);
   }
   for (auto& [tile, spare] : spares_) poll(tile, spare);

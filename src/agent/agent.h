@@ -63,6 +63,7 @@ class Agent : public net::Node {
   }
   net::Time clock_ahead() const { return net::Time(run_clock_ns()) - io_.now(); }
   void follow_plan(Plan::Change change);
+  void release(Ring& ring) const;
   void recut();
   void look_for_plan();
 

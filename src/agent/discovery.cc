@@ -68,7 +68,7 @@ void Agent::adopt_rings() {
     // A ring keeps a calendar that is only a little ahead, and the other hosts catch up.
     hear_clock_of(status, /*if_ended=*/false, io_.now(), plan_.clock());
     if (schedule_.by_clock()) source.watch.follow(schedule_, clock_ahead(), io_.now());
-    ring->release(plan_.released());
+    release(*ring);
     Stream& stream = streams_[plan_.tiling().tile_of(status.rank)];
     source.rank = status.rank;
     const auto later = std::ranges::upper_bound(stream.sources, source.rank, {}, &Source::rank);

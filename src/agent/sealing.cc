@@ -134,8 +134,8 @@ void Sealing::tend(std::span<Source> newcomers, Streams& streams, const Leaving&
 void Sealing::keep_given_up_rows(std::span<Source> newcomers, Streams& streams) {
   if (!plan_.wire().keeps_rows()) return;
   std::vector<Source*> sources = all_sources(newcomers, streams);
-  std::erase_if(sources, [](const Source* source) {
-    return source->is_done || source->is_sealed || runs(source);
+  std::erase_if(sources, [this](const Source* source) {
+    return source->is_done || source->is_sealed || (runs(source) && !plan_.ended());
   });
   seal(sources);
   for (Source* source : sources) source->is_sealed = true;

@@ -79,11 +79,12 @@ JobMarks marks_of(const store::LogWriter& log, const std::string& run,
 
 // As store::GivesWay. The gaps that `close` marks free no row, so any rows may try to do better.
 bool gives_way_to(KeptRows& rows, const net::Cluster& cluster, store::LogWriter& log,
-                  const format::Manifest& next, bool leads_to_close) {
+                  const format::Manifest& next, const format::End* end) {
   if (!gives_up_rows(next)) return false;
   rows.keep_to(marks_of(log, rows.run(), cluster));
-  if (!can_fill_gap(rows, log, next))
-    return leads_to_close && rows.rings() > 0 && !rings_know_more(rows, log);
+  if (!can_fill_gap(rows, log, next, /*is_last_gap=*/end && end->may_lack_rows()))
+    return end && end->how() == format::End::CLOSED && rows.rings() > 0 &&
+           !rings_know_more(rows, log);
   rows = rows.only_best();  // The gap explains what was freed after they were sealed.
   return true;
 }
@@ -144,8 +145,8 @@ class Closer {
       return this->go_on(log, is_vouched_for);
     };
     const auto gives_way = [&](store::LogWriter& log, const format::Manifest& next,
-                               bool leads_to_close) {
-      return gives_up_rows(next) && gives_way_to(rows(), cluster_, log, next, leads_to_close);
+                               const format::End* end) {
+      return gives_up_rows(next) && gives_way_to(rows(), cluster_, log, next, end);
     };
     const store::Closed closed = store::write_trace_file(remains, out, go_on, gives_way);
     if (flaw_.empty() && rows_ && closed.end.may_lack_rows()) flaw_ = rows_->unread();

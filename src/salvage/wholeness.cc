@@ -117,11 +117,13 @@ void salvage_and_mark(const KeptRows& rows, bool is_vouched_for, store::LogWrite
 }
 
 // Rows that may be another attempt's must replace nothing.
-bool can_fill_gap(const KeptRows& rows, store::LogWriter& log, const format::Manifest& next) {
+bool can_fill_gap(const KeptRows& rows, store::LogWriter& log, const format::Manifest& next,
+                  bool is_last_gap) {
   if (!gives_up_rows(next) || !log.first_saved()) return false;
   const JobMarks job = JobMarks::of(log, rows.run());
   const auto is_sure = [&](const auto& entry) {
-    return rows.has_ends_of({entry.first, 1}) && job.surely_owns(entry.second);
+    return (rows.has_ends_of({entry.first, 1}) || (is_last_gap && entry.second.doubt.empty())) &&
+           job.surely_owns(entry.second);
   };
   return std::ranges::all_of(rows.processes(), is_sure) &&
          !rings_know_more(rows.only_best(), log) && covers_all_lives(rows, log);

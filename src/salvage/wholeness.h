@@ -39,8 +39,10 @@ void salvage_and_mark(const KeptRows& rows, bool is_vouched_for, store::LogWrite
 bool gives_up_rows(const format::Manifest& manifest);
 
 // Whether `next` gives up on steps after `log`, though these rows have all that any rank recorded
-// from there on. Salvage can then make that record, and all later ones, anew.
-bool can_fill_gap(const KeptRows& rows, store::LogWriter& log, const format::Manifest& next);
+// from there on. Salvage can then make that record, and all later ones, anew. If no window
+// follows, ranks may also have been sealed while they ran.
+bool can_fill_gap(const KeptRows& rows, store::LogWriter& log, const format::Manifest& next,
+                  bool is_last_gap = false);
 
 // Throws Error unless each kept row is in a saved window of `trace`, or in a gap that the rows
 // cannot fill. It calls `read_rows` only if the trace has given up on any.

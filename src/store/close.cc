@@ -67,9 +67,9 @@ Closed write_trace_file(Remains& remains, const std::filesystem::path& out, cons
   std::optional<bool> had_rows;
   bool is_doubted = false;
   bool has_given_way = false;
-  const auto take = [&](const Remains::Record& record, bool leads_to_close) {
+  const auto take = [&](const Remains::Record& record, const format::End* end) {
     has_given_way = has_given_way || (gives_way && record.damage_before.empty() &&
-                                      gives_way(log, record.manifest, leads_to_close));
+                                      gives_way(log, record.manifest, end));
     if (has_given_way) return;
     if (go_on && record.manifest.end().how() == format::End::CLOSED) {
       had_rows = go_on(log, !is_doubted);
@@ -81,10 +81,10 @@ Closed write_trace_file(Remains& remains, const std::filesystem::path& out, cons
     log.note(record.head);
   };
   std::vector<std::pair<Remains::Record, std::string>> held;  // With its bytes.
-  const auto take_held = [&](bool leads_to_close) {
+  const auto take_held = [&](const format::End* end) {
     for (auto& [record, bytes] : std::exchange(held, {})) {
       record.bytes = bytes;
-      take(record, leads_to_close);
+      take(record, end);
     }
   };
   remains.read([&](Remains::Record& record) {
@@ -95,10 +95,10 @@ Closed write_trace_file(Remains& remains, const std::filesystem::path& out, cons
     }
     const bool is_close = record.manifest.end().how() == format::End::CLOSED;
     is_doubted = is_close && record.manifest.end().may_lack_windows();
-    take_held(is_close);
-    take(record, /*leads_to_close=*/false);
+    take_held(record.manifest.has_end() ? &record.manifest.end() : nullptr);
+    take(record, nullptr);
   });
-  take_held(/*leads_to_close=*/false);
+  take_held(nullptr);
   if (!log.last_saved() && !go_on && !remains.damage().empty()) throw Error("{}", remains.damage());
   const GoOn go_on_once = had_rows ? [&](LogWriter&, bool) { return *had_rows; } : go_on;
   Closed closed = end_log(log, remains.run(), remains.is_vouched_for() && !is_doubted, go_on_once);

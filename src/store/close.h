@@ -41,10 +41,10 @@ Closed close_run(const net::Cluster& cluster, const std::string& run, const GoOn
 
 // Writes a new trace file with all of `remains`, and an end. With `go_on`, an end that `close` made
 // gives way to any rows that have come after it. So does the first record that `gives_way`, which
-// is told the log before it, and so do all later ones. It `leads_to_close` if no window lies
-// between it and such an end.
+// is told the log before it, and so do all later ones. It is also told the log's `end`, unless a
+// window lies between them.
 using GivesWay =
-    std::function<bool(LogWriter& log, const format::Manifest& next, bool leads_to_close)>;
+    std::function<bool(LogWriter& log, const format::Manifest& next, const format::End* end)>;
 Closed write_trace_file(Remains& remains, const std::filesystem::path& out, const GoOn& go_on = {},
                         const GivesWay& gives_way = {});
 

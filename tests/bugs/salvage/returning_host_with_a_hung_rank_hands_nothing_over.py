@@ -16,6 +16,12 @@ from lib.cluster import CONTROL, main
 STEPS = 100
 
 
+def saved_by_close(lab, name):
+    lab.ask("close", lab.run, "--out", lab.folder / name)
+    lines = subprocess.run([lab.laggard, "windows", lab.folder / name, "--json"], capture_output=True).stdout
+    return sum(window["steps"] for window in map(json.loads, lines.splitlines()) if window["state"] == "saved")
+
+
 def test(lab):
     lab.cluster(aggregators=["a0"], flags=["--deadline-seconds", 10])
     lab.roles_for("h0", "h1")
@@ -28,12 +34,11 @@ def test(lab):
     if CONTROL:
         lab.ranks[1].kill()
     first = lab.start("agent-h1").wait(30)
+    saved = [saved_by_close(lab, "first.lag")]
     lab.ranks[1].kill()
     second = lab.start("agent-h1").wait(30)
-    lab.ask("close", lab.run, "--out", lab.folder / "t.lag")
-    lines = subprocess.run([lab.laggard, "windows", lab.folder / "t.lag", "--json"], capture_output=True).stdout
-    saved = sum(window["steps"] for window in map(json.loads, lines.splitlines()) if window["state"] == "saved")
-    return saved >= STEPS, f"expected {STEPS} steps; came {saved}, and the agents exited with {first} and {second}"
+    saved.append(saved_by_close(lab, "second.lag"))
+    return min(saved) >= STEPS, f"expected {STEPS} steps; came {saved}, and the agents exited with {first} and {second}"
 
 
 main(test)
