@@ -154,6 +154,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [read_errors_at_a_start_erase_all_runs](read_errors_at_a_start_erase_all_runs.md): Read errors as the stores start make every run vanish, and a later job writes over it.
 - [reader_stays_with_the_slow_store](reader_stays_with_the_slow_store.md): A reader stayed with the one slow store.
 - [refused_segment_keeps_a_store_recovering](refused_segment_keeps_a_store_recovering.md): A store that has refused a segment for the logs' sake stays `recovering` after a restart, on a nearly empty disk.
+- [removed_lock_file_stops_saving](removed_lock_file_stops_saving.md): A removed lock file stops saving.
 - [repaired_host_cannot_replace_another_store](repaired_host_cannot_replace_another_store.md): A host whose store was replaced cannot replace another store.
 - [replacement_retires_the_only_holder](replacement_retires_the_only_holder.md): A replacement retires a sound store while another recovers from it.
 - [replacement_skips_a_segment_after_a_read_error](replacement_skips_a_segment_after_a_read_error.md): A replacement leaves out the segments that its peer fails to read for a moment.

@@ -12,7 +12,7 @@ stores lose power. A restart of the stores before that job loses nothing.
 it locked. `RunFiles::save` writes record 0 over a log that the store never loaded. Setting such a log aside would also
 save the data in read_errors_at_a_start_erase_all_runs.
 
-**Fix** Before each change, a long-lived store checks that its path still leads to the lock file that it holds. If not, the
+**Fix** Before each change, a long-lived store checks that its path still leads to the folder that it opened. If not, the
 write fails, and `runs` says to restart the store. To reopen the folder unasked would hide whatever had been saved in the
 covered one. It costs two calls of `stat` for each write.
 

@@ -7,6 +7,6 @@ Release 1.4.0 saves all.
 
 **Cause** `Folder::require_own_folder` knows its folder by the lock file, and takes that file's absence for [a disk that was mounted there](late_mount_lets_a_job_write_over_a_run.md).
 
-**Fix** None yet. It is open.
+**Fix** A store compares the folder itself, and no longer its lock file, with what its path leads to.
 
 **Test** `tests/bugs/stores/removed_lock_file_stops_saving.py`.

@@ -36,6 +36,7 @@ class Folder : public Disk {
          Keeping keeping = Keeping::kLasting)
       : root_(root), keeping_(keeping) {
     if (use) lock_.emplace(root, *use);
+    if (keeping == Keeping::kPinned) pin_.emplace(root, O_RDONLY);
   }
 
   void make_segments_folder() {
@@ -158,7 +159,7 @@ class Folder : public Disk {
  private:
   // A disk that was mounted there since has logs of which this store knows nothing.
   void require_own_folder() const {
-    if (keeping_ == Keeping::kPinned && !lock_.value().is_in_place())
+    if (pin_ && !pin_->has_its_name())
       throw format::DiskFault("{} is no longer the folder that this store opened; restart it",
                               root_.string());
   }
@@ -166,6 +167,7 @@ class Folder : public Disk {
   fs::path root_;
   Keeping keeping_;
   std::optional<FolderLock> lock_;
+  std::optional<File> pin_;
   std::atomic<bool> has_segments_folder_ = false;
 };
 

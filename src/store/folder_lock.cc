@@ -62,8 +62,6 @@ FolderLock::FolderLock(const fs::path& folder, Use use)
   keep_out_other_hosts(host_file_);
 }
 
-bool FolderLock::is_in_place() const { return file_.has_its_name(); }
-
 FolderLock::~FolderLock() {
   std::error_code stays_for_this_host;
   if (!host_file_.empty()) fs::remove(host_file_, stays_for_this_host);

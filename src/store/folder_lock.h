@@ -24,9 +24,6 @@ class FolderLock {
   FolderLock& operator=(const FolderLock&) = delete;
   ~FolderLock();
 
-  // Whether the folder's path still leads to it. Any thread may ask.
-  bool is_in_place() const;
-
  private:
   format::File file_;
   std::optional<format::File> socket_;
