@@ -8,5 +8,7 @@ script had only a third of `MaxStepCount` for itself.
 **Cause** Each new launch began the retries' pauses afresh.
 
 **Fix** Only the first 32 retries are brought forward like that. Later ones come every 5 minutes, and at the command's end.
+The count begins afresh when a further host is missed or killed. A first version lacked that, and an independent test by a model
+found a killed tracer staying away for 5 minutes beside a dead node.
 
-**Test** `Revivals.TakeFewOfTheStepsOfALongScriptWithADeadHost`.
+**Test** `Revivals.TakeFewOfTheStepsOfALongScriptWithADeadHost` and `ComeAsSoonBesideAHostThatHasLongBeenDead`.

@@ -154,6 +154,7 @@ class CoordinatorProcess {
  private:
   void revive_hosts(bool application_has_ended) {
     std::optional<Arguments> missed = coordinator_.missed_hosts();
+    launchers_.notice(*missed, coordinator_.misses_a_killed_host(), loop_.now());
     const bool waits_for_nodes = options_.host_launcher.later_words != nullptr &&
                                  loop_.now() - started_at_ >= kCountedHostsJoin;
     const bool any_has_joined = coordinator_.host_count() > 0;
@@ -163,7 +164,6 @@ class CoordinatorProcess {
     } else if (missed->empty()) {
       missed.reset();
     }
-    if (coordinator_.misses_a_killed_host()) launchers_.hurry(loop_.now());
     launchers_.tend(missed, application_has_ended, coordinator_.calls_for_hosts(), loop_.now());
     if (missed || !coordinator_.hosts_have_joined()) keep_secret_for_hosts();
   }

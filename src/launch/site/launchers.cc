@@ -67,11 +67,17 @@ void Launchers::tend(const std::optional<Arguments>& missed, bool application_ha
   start_later(launcher, command);
 }
 
-// A host that is killed again and again must not use up the job's steps either.
-void Launchers::hurry(net::Time now) {
-  if (tries_ > 0 || now < hurried_at_ + kVacancy) return;
-  next_try_at_ = hurried_at_ = now;
+// A dead host is not wanted during every launch, so it is remembered for a while.
+void Launchers::notice(const Arguments& missed, bool one_was_killed, net::Time now) {
+  std::erase_if(missed_at_, [&](const auto& entry) { return now - entry.second > kVacancy; });
+  const bool is_urgent = one_was_killed && now >= hurried_at_ + kVacancy;
+  bool is_news = is_urgent;
+  for (const std::string& host : missed) is_news |= missed_at_.insert_or_assign(host, now).second;
+  if (!is_news) return;
+  if (is_urgent) hurried_at_ = now;
+  tries_ = 0;
   patience_ = kRevive;
+  next_try_at_ = std::min(next_try_at_.value_or(net::kNoDeadline), is_urgent ? now : now + kRevive);
 }
 
 void Launchers::add(const std::vector<HostLauncher>& launchers) {

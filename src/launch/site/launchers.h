@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <functional>
 #include <list>
+#include <map>
 #include <optional>
 
 #include "launch/process/memory_file.h"
@@ -25,8 +26,9 @@ class Launchers {
   // come ever more rarely, and are brought forward whenever `occasion` changes.
   void tend(const std::optional<Arguments>& missed, bool application_has_ended, size_t occasion,
             net::Time now);
-  // Unless it has tried since a host was missed, the next call of that does.
-  void hurry(net::Time now);
+  // Call it before that, with the hosts that are known to be missed. The pauses begin afresh for a
+  // further one, and there is none if it has just been killed.
+  void notice(const Arguments& missed, bool one_was_killed, net::Time now);
   // Starts the host command once more, after each of `launchers`. On each host the first to come
   // serves, and another only waits.
   void add(const std::vector<HostLauncher>& launchers);
@@ -61,7 +63,8 @@ class Launchers {
   size_t halvings_ = 0;
   size_t occasion_ = 0;
   net::Time patience_ = kRevive;
-  size_t tries_ = 0;  // Since no host was missed.
+  size_t tries_ = 0;                            // Since a further host was missed.
+  std::map<std::string, net::Time> missed_at_;  // When each last was.
   net::Time hurried_at_ = net::kAtOnce;
 };
 

@@ -12,8 +12,10 @@ namespace {
 class Revivals : public testing::Test {
  protected:
   // One tick at which a host is missed.
-  void miss(size_t occasion, net::Time now) {
-    launchers_.tend(Arguments{"n1"}, false, occasion, now);
+  void miss(size_t occasion, net::Time now, const Arguments& hosts = {"n1"},
+            bool one_was_killed = false) {
+    launchers_.notice(hosts, one_was_killed, now);
+    launchers_.tend(hosts, false, occasion, now);
     while (!launchers_.all_have_ended()) std::this_thread::sleep_for(1ms);
   }
 
@@ -35,9 +37,19 @@ TEST_F(Revivals, TakeFewOfTheStepsOfALongScriptWithADeadHost) {
 
 TEST_F(Revivals, ComeAtOnceForAKilledHostButOnlyOnce) {
   for (net::Time now = 0s; now < kRevive; now += kHostTick) {
-    launchers_.hurry(now);
-    miss(0, now);
+    miss(0, now, {"n1"}, /*one_was_killed=*/true);
     EXPECT_EQ(tries_, 1);
+  }
+}
+
+TEST_F(Revivals, ComeAsSoonBesideAHostThatHasLongBeenDead) {
+  net::Time now = 0s;
+  for (const bool is_killed : {false, true, true}) {
+    for (int second = 0; second < 1000; ++second) miss(second / 3, now += 1s);
+    const int before = tries_;
+    miss(333, now += 1s, {"n1", "n2"}, is_killed);
+    if (!is_killed) miss(333, now += kRevive, {"n1", "n2"});
+    EXPECT_EQ(tries_, before + 1);
   }
 }
 
