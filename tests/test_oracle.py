@@ -96,9 +96,9 @@ MENDED = {
     "a late start that is none": (9401106, "began later"),
     "who has a slow link": (731000035, "slow communication"),
     "the peers of parts in turn": (9500838, "the others' time"),
+    "another wall time without a clock": (7300307, "wall time"),
 }
 OPEN = {
-    "another wall time without a clock": (7300307, "wall time"),
     "a slow transfer that does not show": (9200785, "saving: Overloaded"),
     "weights in ticks": (9200208, "saving: fixed weights"),
     "weights where a phase is not seen": (9200577, "saving: fixed weights"),

@@ -45,10 +45,17 @@ MENDED = {
     "hosts with longer sequences": (761000759, "slow in all regions"),
     "twice the stages": (761000669, "pipelines"),
     "a small excess beside a large one": (731000916, "longer than the others"),
+    "the largest region of a slow group": (771000035, "most of all"),
+    "a later cause in ticks": (771000295, "saving: Slow group"),
+    "weights for a few steps of output": (771000862, "saving: fixed weights"),
+    "waiting that ends with a slow host": (771000781, "slow communication"),
+    "ranks of several findings, in ticks": (771000331, "size of stalls"),
+    "a faint lead without a clock": (771000703, "wall time"),
 }
 OPEN = {
     "teams with a slow transfer that end apart": (731000874, "saving: Untimed work"),
     "stages that a slow link hides": (741000887, "pipelines"),
+    "the other of two pipelines": (771000309, "slow communication"),
     "a pipeline that is taken for turns": (741000099, "in turn"),
     "a last stage with work of its own": (751000499, "saving: dealt out"),
     "noise that looks like batches": (731000889, "uneven batches"),

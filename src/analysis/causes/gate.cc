@@ -61,6 +61,17 @@ bool repeats_an_overload(const Finding& stalls, std::span<const Finding> all) {
          });
 }
 
+// And ranks that are slow for different reasons are all ahead in the regions that follow.
+bool are_all_named(const Finding& stalls, std::span<const Finding> all) {
+  const auto is_named = [&](uint32_t rank) {
+    return std::ranges::any_of(all, [&](const Finding& of) {
+      return of.claim && of.kind <= Kind::kStalls && of.names(rank);
+    });
+  };
+  return stalls.kind == Kind::kStalls && stalls.ranks.size() > kMostCauses &&
+         std::ranges::all_of(stalls.ranks, is_named);
+}
+
 // A schedule that does not fit leaves waiting all over a pipeline. A link is slow on whole hosts,
 // and not just in the ticks that follow a stall.
 bool is_a_misfit(const Replay& replay, const Finding& link) {
@@ -88,9 +99,12 @@ bool waits_for_a_load(const Replay& replay, const Finding& link, std::span<const
   const bool lasts = link.steps.count >= kNearlyWhole * replay.series.steps.count;
   if (lasts && may_share_a_link(replay.trace, link.ranks)) return false;
   return std::ranges::any_of(all, [&](const Finding& of) {
+    // Another cause may hide the start of that waiting, but no link mends just as a load goes.
+    const bool end_together =
+        link.steps.end() == of.steps.end() && of.steps.end() < replay.series.steps.end();
     return (of.kind == Kind::kOverloaded || of.kind == Kind::kSlowHost) &&
            link.steps.within(of.steps).count >=
-               kNotablyLess * std::max(link.steps.count, of.steps.count) &&
+               kNotablyLess * std::max(link.steps.count, end_together ? 0 : of.steps.count) &&
            kNearlyAlways * link.excess_ns < of.excess_ns &&
            std::ranges::none_of(of.ranks, [&](uint32_t rank) { return link.names(rank); });
   });
@@ -186,7 +200,8 @@ void confirm(const Replay& replay, std::vector<Cause>& causes) {
   std::erase_if(causes, [&, all = mapped(causes, &Cause::finding)](const Cause& of) {
     return waits_for_a_load(replay, of.finding, all) || is_a_misfit(replay, of.finding) ||
            (replay.series.in_ticks() && !of.finding.claim &&
-            (repeats_an_overload(of.finding, all) || are_out_of_step(replay, of.finding, all)));
+            (repeats_an_overload(of.finding, all) || are_all_named(of.finding, all) ||
+             are_out_of_step(replay, of.finding, all)));
   });
 }
 

@@ -236,16 +236,17 @@ bool may_be_anothers(const Replay& replay, const Finding& finding) {
          !finding.ranks.empty();
 }
 
-// A cause with no sure saving may have whatever the others are not sure to save: the waiting is
-// known, but not whose it is. So may stalls, of which ticks show only the longest.
-void share_doubt(const Replay& replay, std::span<const Cause> causes, std::span<Price> prices) {
+// A cause with no sure saving may have a part of what the others are not sure to save: the waiting
+// is known, but not whose it is. So may any cause in ticks, which do not show that.
+void share_doubt(const Replay& replay, std::span<Price> prices) {
   const auto unsure_ns = [](const Price& of) { return of.in_turn.ns - of.in_turn.least_ns; };
   const double all_ns = sum_of(prices, unsure_ns);
-  for (size_t i = 0; Price & price : prices.first(causes.size())) {
-    Saving& own = price.in_turn;
-    const bool stalls_in_ticks = causes[i++].kind() == Kind::kStalls && replay.series.in_ticks();
-    if (own.least_ns < kLeastFoot * own.most_ns || stalls_in_ticks)
-      own.most_ns = std::max(own.most_ns, own.ns + (all_ns - unsure_ns(price)) / 2);
+  for (Price& price : prices.first(prices.size() - 1)) {
+    if (price.in_turn.least_ns >= kLeastFoot * price.in_turn.most_ns && !replay.series.in_ticks())
+      continue;
+    const double more_ns = (all_ns - unsure_ns(price)) / 2;
+    for (Saving* of : {&price.in_turn, &price.dealt_out})
+      of->most_ns = std::max(of->most_ns, of->ns + more_ns);
   }
 }
 
@@ -298,7 +299,7 @@ Leftover price(const Replay& all, std::vector<Cause>& causes) {
     if (may_be_rhythm(all, causes[i].finding) || may_be_anothers(all, causes[i].finding))
       prices[i].in_turn.least_ns = 0;
   }
-  share_doubt(all, causes, prices);
+  share_doubt(all, prices);
 
   for (size_t i = 0; Cause & cause : causes) {
     Finding& finding = cause.finding;

@@ -136,6 +136,27 @@ struct Auditor {
     });
   }
 
+  // The other group does not run a slow group's regions, so "most of all" is its largest.
+  void check_group(Finding& finding) const {
+    if (finding.kind != Kind::kSlowGroup || !finding.column) return;
+    const std::vector<size_t> planes = planes_in(finding.steps);
+    const auto lead_ns = [&](size_t column) {
+      const auto total_ns = [&](std::span<const uint32_t> ranks) {
+        return sum_of(planes, [&, few = thinned(ranks, kFewRanks),
+                               columns = columns_in(trace, column)](size_t of) {
+          return sample.weight(of) * mean(sample.totals(of, columns, few));
+        });
+      };
+      return total_ns(finding.ranks) - total_ns(finding.claim.value().peers);
+    };
+    const auto rivals = filtered(
+        work_columns(trace), [&](size_t of) { return !lies_within(trace, *finding.column, of); });
+    const double own_ns = lead_ns(*finding.column);
+    if (std::ranges::any_of(rivals,
+                            [&](size_t of) { return own_ns < kLeastOfHeaviest * lead_ns(of); }))
+      finding.column.reset();
+  }
+
   // A stop was found in one step, but stands for all of its window.
   void check_path(std::span<const uint32_t> peers, Finding& finding) const {
     if (series.in_ticks()) return;
@@ -216,6 +237,7 @@ void audit(const Sample& sample, Report& report) {
     auditor.check_resolution(finding);
     auditor.check_other_regions(peers, finding);
     check_link(report.trace, peers.size(), finding);
+    auditor.check_group(finding);
     auditor.check_path(peers, finding);
     check_count(finding);
     check_neighbours(report.findings, place++,

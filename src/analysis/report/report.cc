@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <future>
+#include <numeric>
 
 #include "analysis/causes/hang.h"
 #include "analysis/causes/outside.h"
@@ -103,7 +104,9 @@ void measure_longest_rank(const query::Trace& trace, const Sample& sample, Serie
           : std::ranges::max(ratios) - std::max(mean(ratios) - exact_mean, 0.0) - kErrorOfLongest;
 
   if (ratio <= 1) return;
-  series.longest_over_mean = ratio;
+  // A lead that is no larger than such errors may be all theirs, or none.
+  const bool is_faint = has_widened_windows(trace, series.steps) && ratio < 1 + kLeastExcess;
+  series.longest_over_mean = is_faint ? std::midpoint(1.0, ratio) : ratio;
   series.add_up();
 }
 
@@ -215,11 +218,13 @@ void explain_run(const Series& series, Sample& sample, Report& report) {
     add_part(
         explain_hang(trace, series.slice({hang, series.moments.size() - hang}), report.rank_count),
         report);
-  // The advice is for the main loop, and no part is that if another is longer in every way.
+  // The advice is for the main loop, and no part is that if another is longer in every way, or has
+  // ten times its steps.
   const auto own = std::ranges::find_if(report.parts, [&](const Part& of) {
     return report.remedies && of.steps == report.remedies->steps;
   });
   if (own != report.parts.end() && std::ranges::any_of(report.parts, [&](const Part& of) {
+        if (!series.in_ticks() && kLargeLoss * of.steps.count > own->steps.count) return true;
         return (series.in_ticks() || of.steps.count > 2 * own->steps.count) &&
                of.wall_ns > own->wall_ns;
       }))
