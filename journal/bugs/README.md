@@ -14,6 +14,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [cut_ring_kills_program](cut_ring_kills_program.md): Cutting a ring's file short kills the program with SIGBUS.
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
+- [error_takes_in_own_regions](error_takes_in_own_regions.md): A function's error takes in the program's own regions.
 - [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.
 - [failed_rank_that_goes_on_at_once_is_shifted](failed_rank_that_goes_on_at_once_is_shifted.md): A rank whose case fails, and that goes on at once, is saved in the wrong cases.
 - [five_seconds_on_slow_or_starved_hosts](five_seconds_on_slow_or_starved_hosts.md): Saving took over 5 s to resume where links open slowly or cores are starved.
@@ -32,6 +33,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [own_stores_share_one_disk](own_stores_share_one_disk.md): A job's own stores and its trace file are only as safe as one file system.
 - [passing_threads_cost_over_1_percent](passing_threads_cost_over_1_percent.md): Threads that last one step made the tracer take over 1% of a core.
 - [paths_merge_before_the_first_look](paths_merge_before_the_first_look.md): Until the agent's first look, paths with one instruction and depth are one.
+- [paused_agent_turns_waits_into_work](paused_agent_turns_waits_into_work.md): A paused agent turns waits for a thread into work.
 - [polling_loses_over_1_percent](polling_loses_over_1_percent.md): A program that polls between tiny pieces of work loses far more than 1%.
 - [programs_with_their_own_books](programs_with_their_own_books.md): Some seeded programs' traces still differ from their own books.
 - [restart_with_one_down](restart_with_one_down.md): With one store down, restarting another stops saving.
@@ -58,6 +60,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 ## Saved data: stores, `close` and salvage
 
+- [absent_folder_makes_a_store_forget_segments](absent_folder_makes_a_store_forget_segments.md): A folder that is away for a moment makes a store forget segments.
 - [agent_exits_0_with_its_rows_nowhere](agent_exits_0_with_its_rows_nowhere.md): An agent whose rows are neither on the stores nor on disk exits with 0, which tells the operator that the host may go.
 - [agents_use_up_the_stores_descriptors](agents_use_up_the_stores_descriptors.md): Agents that have sealed rows can use up the stores' descriptors.
 - [aggregators_ignore_a_file_with_one_bad_bit](aggregators_ignore_a_file_with_one_bad_bit.md): One bad bit in a host's file of rows makes all later steps of the run a gap, and the aggregator logs no warning.
@@ -117,6 +120,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [interrupted_close_leaves_its_copies](interrupted_close_leaves_its_copies.md): An interrupted `close` left its copies beside the trace.
 - [keeping_rows_trips_over_a_draft](keeping_rows_trips_over_a_draft.md): A host's rows missed the shared disk if a file vanished during their copy.
 - [lagging_store_turns_saved_steps_into_gaps](lagging_store_turns_saved_steps_into_gaps.md): With two long-lived stores out, `run` copied the third however far behind it was.
+- [late_mount_lets_a_job_write_over_a_run](late_mount_lets_a_job_write_over_a_run.md): Stores that start before their disks are mounted let a later job write over a saved run.
 - [late_rows_are_lost](late_rows_are_lost.md): Rows that came after a run's end on long-lived stores were lost.
 - [later_job_deletes_a_sealed_run](later_job_deletes_a_sealed_run.md): A later job takes the name of a run that has only segments, and its end deletes them.
 - [later_run_sweeps_kept_rows_away](later_run_sweeps_kept_rows_away.md): A later run deleted rows that were kept in shared memory.
@@ -133,6 +137,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [moved_stores_leave_no_trace_file](moved_stores_leave_no_trace_file.md): A job whose three stores had all moved got no file.
 - [new_folder_of_rows_is_not_synced](new_folder_of_rows_is_not_synced.md): An agent's new folder of rows is not synced.
 - [new_run_takes_old_segments_from_the_stores](new_run_takes_old_segments_from_the_stores.md): A new run is saved with an earlier attempt's rows from the stores, and ended at once. Its own ranks are not traced.
+- [new_schedule_gives_up_a_slow_segment](new_schedule_gives_up_a_slow_segment.md): A new schedule gives up the rows of a segment that is slow to come.
 - [old_close_ends_a_new_run_without_its_segments](old_close_ends_a_new_run_without_its_segments.md): `close` of release 1.3 ends a run of format 4 without the rows that its hosts sealed, and no later `close` gets them.
 - [old_folder_brings_back_removed_run](old_folder_brings_back_removed_run.md): A restored folder wrecked a newer run that had a removed run's name.
 - [old_job_cannot_fail_over](old_job_cannot_fail_over.md): A job of release 1.0 could not replace a silent root on later stores.
@@ -146,11 +151,13 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [oversized_segment_is_silently_kept_in_memory](oversized_segment_is_silently_kept_in_memory.md): A finished rank with over 128 MiB unsaved is "sealed", but its segment goes to no store and no disk, and nothing says so.
 - [partial_copy_beside_whole_rows_makes_a_gap](partial_copy_beside_whole_rows_makes_a_gap.md): A partial copy of a host's rows spoilt the whole one beside it.
 - [printed_command_finds_its_out_taken](printed_command_finds_its_out_taken.md): The command that `run` printed refused, because the tracer had written its `--out` meanwhile.
+- [read_errors_at_a_start_erase_all_runs](read_errors_at_a_start_erase_all_runs.md): Read errors as the stores start make every run vanish, and a later job writes over it.
 - [reader_stays_with_the_slow_store](reader_stays_with_the_slow_store.md): A reader stayed with the one slow store.
 - [refused_segment_keeps_a_store_recovering](refused_segment_keeps_a_store_recovering.md): A store that has refused a segment for the logs' sake stays `recovering` after a restart, on a nearly empty disk.
 - [repaired_host_cannot_replace_another_store](repaired_host_cannot_replace_another_store.md): A host whose store was replaced cannot replace another store.
 - [replacement_retires_the_only_holder](replacement_retires_the_only_holder.md): A replacement retires a sound store while another recovers from it.
 - [replacement_skips_a_segment_after_a_read_error](replacement_skips_a_segment_after_a_read_error.md): A replacement leaves out the segments that its peer fails to read for a moment.
+- [restart_after_a_restore_forgets_the_loss](restart_after_a_restore_forgets_the_loss.md): A restart soon after a restore forgets that open runs lack windows.
 - [restarted_root_waits_for_a_host_given_back](restarted_root_waits_for_a_host_given_back.md): After a restore, a restarted root waits for a host that was given back.
 - [restore_at_a_restart_takes_a_reserved_name](restore_at_a_restart_takes_a_reserved_name.md): At a restart of all three stores, a backup brought a removed run back under a reserved name.
 - [restore_takes_a_reserved_name](restore_takes_a_reserved_name.md): A restored folder took the name that a live job had reserved.
@@ -160,6 +167,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [restored_run_waits_for_a_host_given_back](restored_run_waits_for_a_host_given_back.md): After a restore, a running job waits for a host that was given back.
 - [restored_run_with_a_new_root_waits_for_a_host](restored_run_with_a_new_root_waits_for_a_host.md): After a restore, a new root waits for a host whose rank had finished.
 - [retry_after_only_a_header_mixes_two_jobs](retry_after_only_a_header_mixes_two_jobs.md): A retry of a job that saved only its header is mixed with that job's sealed rows.
+- [retry_deletes_the_rows_of_the_attempt_before](retry_deletes_the_rows_of_the_attempt_before.md): A retry deletes the rows of the attempt before it.
 - [retry_with_a_late_host_takes_old_rows](retry_with_a_late_host_takes_old_rows.md): A retry whose host is late takes that host's rows of the attempt before.
 - [rows_are_freed_for_a_gap_that_they_could_fill](rows_are_freed_for_a_gap_that_they_could_fill.md): Rows were freed for a gap that they could have filled.
 - [rows_kept_once_lack_later_ranks](rows_kept_once_lack_later_ranks.md): A host keeps its rows only once. A rank that starts there afterwards is in no file, so every step is lost.
@@ -177,6 +185,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [salvage_shifts_a_right_calendar_by_rank_0s](salvage_shifts_a_right_calendar_by_rank_0s.md): Salvage shifts a right calendar by rank 0s.
 - [sealed_rank_without_ticks_ends_elsewhere](sealed_rank_without_ticks_ends_elsewhere.md): Sealed rank without ticks ends elsewhere.
 - [sealed_rows_of_a_run_without_a_record_are_refused](sealed_rows_of_a_run_without_a_record_are_refused.md): A run whose rows are all sealed on the stores gets no trace, if its aggregator died before the first record.
+- [second_close_hides_unread_segments](second_close_hides_unread_segments.md): `close --out` of a closed run says nothing of segments that it cannot read.
 - [second_jobs_segments_displace_the_runs_own](second_jobs_segments_displace_the_runs_own.md): `close` ends a run without the rows that its hosts sealed, if a second job was ever started under its name.
 - [secret_change_after_replacements](secret_change_after_replacements.md): Changing the secret after two replacements left all stores recovering.
 - [segments_fill_a_hidden_quota](segments_fill_a_hidden_quota.md): Segments fill a quota that `df` does not show.
@@ -188,6 +197,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [slow_disk_and_dead_store_unseat_the_root](slow_disk_and_dead_store_unseat_the_root.md): A slow disk and a dead store unseat each root.
 - [slow_disks_cannot_close](slow_disks_cannot_close.md): `close` gave up on sound stores with slow disks.
 - [slow_link_cannot_read](slow_link_cannot_read.md): Nothing large could be read over a slow link.
+- [slow_step_keeps_a_stopping_agent_from_sealing](slow_step_keeps_a_stopping_agent_from_sealing.md): A slow step keeps a stopping agent from sealing.
 - [slow_store_delays_the_command](slow_store_delays_the_command.md): One store behind a thin link held a job's command back.
 - [snapshot_at_the_jobs_out_hides_the_live_run](snapshot_at_the_jobs_out_hides_the_live_run.md): A backup's trace at a live job's `--out` hid the job from its readers.
 - [stale_kept_rows_keep_a_whole_run_open](stale_kept_rows_keep_a_whole_run_open.md): Stale kept rows keep a whole run open.
@@ -233,6 +243,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [deaf_root_in_a_rest](deaf_root_in_a_rest.md): Saving paused for over 5 s when the root's host went deaf in a rest.
 - [deaf_root_keeps_the_lease](deaf_root_keeps_the_lease.md): A root that reached only the stores held the run for good.
 - [death_burns_budget](death_burns_budget.md): After a rank's death, records of gaps spent a small budget.
+- [death_in_a_restart_is_dated_decades_late](death_in_a_restart_is_dated_decades_late.md): A death during a restart was dated decades late.
 - [death_in_a_tight_budget_loses_the_steps_before_it](death_in_a_tight_budget_loses_the_steps_before_it.md): Death in a tight budget loses the steps before it.
 - [death_in_an_agents_outage_costs_all_its_ticks](death_in_an_agents_outage_costs_all_its_ticks.md): A death in an agent's outage cost all ranks the ticks until it was back.
 - [deaths_apart_lose_a_long_tick](deaths_apart_lose_a_long_tick.md): Ranks that are killed seconds apart lose a tick that an outage has lengthened.
@@ -246,6 +257,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [early_finish_turns_to_clock](early_finish_turns_to_clock.md): A rank that finished early after one long step turned the run to the clock.
 - [early_finisher_turns_a_short_run_to_ticks](early_finisher_turns_a_short_run_to_ticks.md): Early finisher turns a short run to ticks.
 - [early_finishers_last_work_turns_to_ticks](early_finishers_last_work_turns_to_ticks.md): Early finishers last work turns to ticks.
+- [early_finishers_output_in_parts_turns_to_ticks](early_finishers_output_in_parts_turns_to_ticks.md): An early finisher's output in parts turned the run to ticks.
 - [encoder_that_never_ends](encoder_that_never_ends.md): An encoder that never ended, or was killed for its memory, stopped saving again and again.
 - [expected_steps_starves_ticks](expected_steps_starves_ticks.md): A true --expected-steps starved a run in ticks.
 - [failure_during_a_hang](failure_during_a_hang.md): A failure during a hang put off saving the steps before it.
@@ -289,7 +301,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [killed_stranger_ends_run](killed_stranger_ends_run.md): A second job under a live run's name could end the run, or keep it from ending.
 - [lag_hides_its_parts](lag_hides_its_parts.md): A region that tripled was not named, if other regions of that rank rose with it.
 - [last_block_counted_twice](last_block_counted_twice.md): The last block of steps was saved again as empty ticks.
-- [orderly_restarts_make_a_budget_gap](orderly_restarts_make_a_budget_gap.md): Orderly restarts of an agent made a gap in a tight budget.
 - [last_gap_adds_no_time](last_gap_adds_no_time.md): A run that ended in a gap was told as shorter than it was.
 - [last_open_region_lost_in_ticks](last_open_region_lost_in_ticks.md): A rank that stayed in an open region after its last step was saved as zero in ticks.
 - [late_agent_shifts_long_ticks](late_agent_shifts_long_ticks.md): Ticks that a rank cut before its agent's first look are shifted by up to their length.
@@ -328,6 +339,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [one_slow_step_turns_to_clock](one_slow_step_turns_to_clock.md): One stall of a rank that nobody waited for turned the run to the clock.
 - [only_block_keeps_room_for_another](only_block_keeps_room_for_another.md): A run's only block keeps room for a last one.
 - [only_host_with_ranks_takes_its_rest](only_host_with_ranks_takes_its_rest.md): The only host with ranks took up to 10 s, or a whole stepless run, with it.
+- [orderly_restarts_make_a_budget_gap](orderly_restarts_make_a_budget_gap.md): Orderly restarts of an agent made a gap in a tight budget.
 - [outage_beside_finished_ranks_ends_the_run](outage_beside_finished_ranks_ends_the_run.md): An outage past the deadline ended a live run, if other ranks had finished long before.
 - [outage_within_the_rings_is_given_up](outage_within_the_rings_is_given_up.md): One agent's outage that the rings outlast makes a gap.
 - [pause_at_the_end_costs_all_steps](pause_at_the_end_costs_all_steps.md): Pause at the end costs all steps.
@@ -335,7 +347,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [paused_reader_drops_the_end_it_heard](paused_reader_drops_the_end_it_heard.md): A paused reader dropped the end that it had heard.
 - [planted_stalls_spared_crowds](planted_stalls_spared_crowds.md): The benchmark of stalls planted on fewer ranks than the manual covers.
 - [programs_own_sum_starves_expected_steps](programs_own_sum_starves_expected_steps.md): A program that summed its own steps left most of the budget unspent.
+- [python_weighs_a_repeated_region_twice](python_weighs_a_repeated_region_twice.md): Python weighed a region twice if it was selected twice.
 - [rank_under_a_second_late_shifts_calendar_times](rank_under_a_second_late_shifts_calendar_times.md): A rank that is under a second late shifts all calendar times.
+- [rebooted_host_drops_the_standby](rebooted_host_drops_the_standby.md): A tile went back to a rebooted host, and left the only copy of its standby behind.
 - [restarted_clock_adds_the_calendars_step](restarted_clock_adds_the_calendars_step.md): Restarted clock adds the calendars step.
 - [restarted_clock_shifts_ticks](restarted_clock_shifts_ticks.md): A host that first met a restarted root had its time saved too early.
 - [restarted_root_adds_a_small_calendar_step](restarted_root_adds_a_small_calendar_step.md): Restarted root adds a small calendar step.
@@ -365,6 +379,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [spare_host_given_back_before_the_first_block](spare_host_given_back_before_the_first_block.md): Ranks that ended before any step was saved were waited for again.
 - [spent_budget_in_ticks_passes_the_cap](spent_budget_in_ticks_passes_the_cap.md): A run in ticks whose budget was spent could pass it by some bytes.
 - [standby_holds_only_128_ticks](standby_holds_only_128_ticks.md): The standby holds only its first 128 ticks.
+- [standby_is_unused_if_the_lost_host_stepped_on](standby_is_unused_if_the_lost_host_stepped_on.md): A lost host that had stepped on kept only two blocks of the wait.
 - [status_after_a_failover_in_a_rest](status_after_a_failover_in_a_rest.md): After a failover in a rest, status called healthy ranks silent.
 - [steps_only_rank_saved_as_zero](steps_only_rank_saved_as_zero.md): A late rank without ticks was saved as zero.
 - [steps_stay_ticks_after_a_quick_component](steps_stay_ticks_after_a_quick_component.md): Steps did not return after a component with more steps had finished.
@@ -385,15 +400,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [two_short_outages_pass_the_deadline](two_short_outages_pass_the_deadline.md): Outages that the rings outlasted were given up at the deadline.
 - [unconfirmed_replacement_blocks_another](unconfirmed_replacement_blocks_another.md): A store's replacement that could never start kept a lost store from being replaced.
 - [unsaved_change_to_ticks_frees_steps](unsaved_change_to_ticks_frees_steps.md): A change to ticks that was never saved cost steps, as a false `ring_full` gap.
-- [death_in_an_agents_outage_costs_all_its_ticks](death_in_an_agents_outage_costs_all_its_ticks.md): A death in an agent's outage cost all ranks the ticks until it was back.
-- [host_listed_by_its_address_has_no_heir](host_listed_by_its_address_has_no_heir.md): A host that the cluster file called by its address sent no second copy.
-- [survivors_pass_the_root_and_drop_a_lost_hosts_rows](survivors_pass_the_root_and_drop_a_lost_hosts_rows.md): Survivors passed the root among them, and dropped a lost host's rows.
-- [only_host_with_ranks_takes_its_rest](only_host_with_ranks_takes_its_rest.md): The only host with ranks took up to 10 s, or a whole stepless run, with it.
-- [congested_link_shifts_a_hosts_ticks](congested_link_shifts_a_hosts_ticks.md): A congested link shifted a host's ticks by its delay.
-- [early_finishers_output_in_parts_turns_to_ticks](early_finishers_output_in_parts_turns_to_ticks.md): An early finisher's output in parts turned the run to ticks.
-- [death_in_a_restart_is_dated_decades_late](death_in_a_restart_is_dated_decades_late.md): A death during a restart was dated decades late.
-- [rebooted_host_drops_the_standby](rebooted_host_drops_the_standby.md): A tile went back to a rebooted host, and left the only copy of its standby behind.
-- [last_gap_adds_no_time](last_gap_adds_no_time.md): A run that ended in a gap was told as shorter than it was.
 - [unseen_death_erases_the_hang_before_it](unseen_death_erases_the_hang_before_it.md): Unseen death erases the hang before it.
 - [wide_block_erases_the_straggler](wide_block_erases_the_straggler.md): A block of one window erased the straggler.
 - [wider_blocks_drop_a_drained_hosts_rows](wider_blocks_drop_a_drained_hosts_rows.md): Wider blocks made a leaf drop the rows of a host that was given back.
@@ -418,6 +424,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [dead_node_of_a_heterogeneous_job_kills_the_tracer](dead_node_of_a_heterogeneous_job_kills_the_tracer.md): A dead node of a heterogeneous job killed each new tracer.
 - [dead_spare_host_costs_the_trace](dead_spare_host_costs_the_trace.md): Under `mpirun --novm`, a dead spare host cost the trace.
 - [dead_spare_tracer_waits_for_a_launchs_end](dead_spare_tracer_waits_for_a_launchs_end.md): A tracer that died on a spare host stayed dead while a launch ran.
+- [deleted_logs_lose_saved_windows](deleted_logs_lose_saved_windows.md): Deleting all `*.log` below `--out` loses saved windows.
 - [dlsym_for_a_newer_call_ends_program](dlsym_for_a_newer_call_ends_program.md): `dlsym` found wrappers of calls that the program's MPI lacks, or of no MPI at all.
 - [each_job_holds_25_ports](each_job_holds_25_ports.md): Each job holds 25 ports.
 - [earlier_recorders_are_traced](earlier_recorders_are_traced.md): The manual disagreed on earlier recorders, and on regions past the limit.
@@ -547,6 +554,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [slow_tracer_holds_up_the_command](slow_tracer_holds_up_the_command.md): The command waited up to 10 s for a slow tracer, and a batch job then lost its trace.
 - [spare_host_that_fails_to_start_stays_dead](spare_host_that_fails_to_start_stays_dead.md): A spare host whose tracer failed to start never got one.
 - [spare_hosts_write_no_trace_of_a_lost_host](spare_hosts_write_no_trace_of_a_lost_host.md): Spare hosts write no trace when the host with `run` and all ranks is lost.
+- [spawned_python_workers_are_groups](spawned_python_workers_are_groups.md): Each worker that Python spawns is a group.
 - [squeues_variables_end_the_trace_at_a_warning](squeues_variables_end_the_trace_at_a_warning.md): squeue's variables end the trace at a warning.
 - [srun_switches_are_misread](srun_switches_are_misread.md): After an unknown switch of `srun`, the program's own `--export` was rewritten.
 - [static_ports_stop_the_program](static_ports_stop_the_program.md): With Open MPI's static ports, the tracer's `mpirun` took them from the user's.
@@ -555,6 +563,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [static_recorder_splits_a_launch](static_recorder_splits_a_launch.md): With the static recorder, `--mpi` or `--kokkos` recorded each process twice.
 - [subshells_kill_0_ends_tracing](subshells_kill_0_ends_tracing.md): A subshell's `kill 0` ended the tracing of later launches.
 - [sweep_takes_a_live_folder](sweep_takes_a_live_folder.md): After a jump of the calendar, another run swept a live job's rings.
+- [sweep_with_a_double_share_is_set_aside](sweep_with_a_double_share_is_set_aside.md): A sweep in which one rank has a double share was taken for mixed turns.
 - [system_limit_on_tls_stops_all_tracing](system_limit_on_tls_stops_all_tracing.md): System limit on TLS stops all tracing.
 - [taken_long_name_stops_the_command](taken_long_name_stops_the_command.md): A long name that is taken keeps the command from starting.
 - [taken_names_delay_the_command](taken_names_delay_the_command.md): Each earlier job of the same name held the command back by 14 ms.
@@ -590,6 +599,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [blocked_rank_is_placed_in_main](blocked_rank_is_placed_in_main.md): A rank that blocked after queueing had part of its sleep in other functions, and "died in main".
 - [brief_functions_pass_their_error](brief_functions_pass_their_error.md): A function that runs for only a second or so could be off by more than its stated error.
 - [bytes_make_a_last_step_and_a_false_finding](bytes_make_a_last_step_and_a_false_finding.md): Bytes make a last step and a false finding.
+- [call_faults_on_its_own_code](call_faults_on_its_own_code.md): A recording call took a page fault on its own code.
 - [cancelled_progress_thread_hides_io](cancelled_progress_thread_hides_io.md): After a progress thread was cancelled in its nap, all blocking was `MPI on other threads`.
 - [clang_openmp_loops_share_one_name](clang_openmp_loops_share_one_name.md): Built with clang, all OpenMP loops of a program were one region.
 - [clang_programs_get_no_lines](clang_programs_get_no_lines.md): Programs that clang built had no source lines, and no inlined functions.
@@ -647,6 +657,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [mpi_started_on_a_passing_thread_ends_trace](mpi_started_on_a_passing_thread_ends_trace.md): The trace ended in silence with the thread that had started MPI.
 - [mpi_step_in_omp_single_loses_steps](mpi_step_in_omp_single_loses_steps.md): With the step's collective in `omp single`, ranks ended different steps.
 - [mpi_waits_push_out_own_regions](mpi_waits_push_out_own_regions.md): MPI waits push out own regions.
+- [mpi_waits_shorten_the_rings_outage](mpi_waits_shorten_the_rings_outage.md): MPI's waits shorten the outage that a ring outlasts.
 - [name_leaves_deaths_and_tails_unnamed](name_leaves_deaths_and_tails_unnamed.md): `name` left deaths and tails unnamed.
 - [name_refuses_program_with_a_space](name_refuses_program_with_a_space.md): `name` refused a program with a space in its name.
 - [naming_a_late_region_takes_over_10_us](naming_a_late_region_takes_over_10_us.md): Naming a region past the 128th took over 10 µs.
@@ -656,6 +667,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [open_file_request_slows_every_poll](open_file_request_slows_every_poll.md): An outstanding nonblocking write slowed each call on many requests.
 - [openmp_barrier_between_polls_is_mpi_wait](openmp_barrier_between_polls_is_mpi_wait.md): OpenMP loops between polls were booked as waiting in MPI_Test.
 - [other_threads_waits_are_a_coin_toss](other_threads_waits_are_a_coin_toss.md): `MPI on other threads` took whole seconds or nothing.
+- [output_before_a_wait_for_a_thread_is_a_wait](output_before_a_wait_for_a_thread_is_a_wait.md): Output before a wait for a thread is saved as a wait.
 - [output_beside_a_communication_thread_loses_its_name](output_beside_a_communication_thread_loses_its_name.md): Beside a communication thread, output and computing lost time to the function that waits for it.
 - [output_beside_a_null_request_is_a_wait](output_beside_a_null_request_is_a_wait.md): Output beside a null request is a wait.
 - [outside_region_lost_with_mpi_library](outside_region_lost_with_mpi_library.md): laggard_outside held only until the first MPI call.
@@ -663,6 +675,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [overwritten_plug_in_keeps_its_old_names](overwritten_plug_in_keeps_its_old_names.md): A plug-in that was written over kept its old names.
 - [own_count_of_bytes_is_doubled](own_count_of_bytes_is_doubled.md): Own count of bytes is doubled.
 - [own_finish_loses_other_threads_bytes](own_finish_loses_other_threads_bytes.md): A program's own finish loses its other threads' bytes.
+- [own_region_around_an_estimate_is_exact](own_region_around_an_estimate_is_exact.md): An own region around an estimate is called exact.
 - [own_regions_hide_other_threads_waits](own_regions_hide_other_threads_waits.md): With regions of its own, a program's sleep for another thread's MPI call was work.
 - [past_functions_go_on_getting_time](past_functions_go_on_getting_time.md): Late in a run of many phases, functions go on getting time after their last call.
 - [pcontrol_doubles_kokkos_steps](pcontrol_doubles_kokkos_steps.md): MPI_Pcontrol ended steps although LAGGARD_KOKKOS_STEP named them.
@@ -670,6 +683,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [persistent_sends_go_uncounted](persistent_sends_go_uncounted.md): Persistent sends go uncounted.
 - [polled_work_is_wait_after_agent_restart](polled_work_is_wait_after_agent_restart.md): Computing between polls was saved as waiting, for as long as the agent was away.
 - [polling_regions_become_other_work](polling_regions_become_other_work.md): Time in a program's own regions was saved as `other work`, if they polled.
+- [polls_of_own_window_are_work](polls_of_own_window_are_work.md): A rank that polled its own window was saved as working.
 - [progress_thread_hides_own_regions_stall](progress_thread_hides_own_regions_stall.md): Beside a progress thread, a stall in the program's own input region was an MPI wait.
 - [progress_thread_turns_a_pools_work_into_waits](progress_thread_turns_a_pools_work_into_waits.md): Beside a progress thread, a thread pool's work was saved as waiting.
 - [python_threads_are_called_sleep](python_threads_are_called_sleep.md): Python functions on a pool's thread were saved as the main thread's sleep.
@@ -691,8 +705,11 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [skip_shifts_summed_steps](skip_shifts_summed_steps.md): With summed steps, a skipped step shifts that rank's later rows.
 - [sleep_after_polling_loop_is_wait](sleep_after_polling_loop_is_wait.md): A sleep after a loop of polls and naps was saved as waiting.
 - [sleep_elsewhere_turns_work_into_waits](sleep_elsewhere_turns_work_into_waits.md): Computing between polls was booked as waiting, if the rank blocked anywhere else.
+- [sleep_in_a_wait_region_is_taken_from_work](sleep_in_a_wait_region_is_taken_from_work.md): Sleep in a wait region is taken from the work before it.
 - [sleep_stays_with_an_earlier_function](sleep_stays_with_an_earlier_function.md): Sleep that moved to another function stayed with an earlier one.
+- [small_ring_at_all_limits_is_unreadable](small_ring_at_all_limits_is_unreadable.md): A small ring at all limits is unreadable.
 - [solver_threads_bytes_are_zero](solver_threads_bytes_are_zero.md): A solver thread's bytes are zero.
+- [solver_threads_work_is_a_wait](solver_threads_work_is_a_wait.md): A solver thread's work is saved as a wait.
 - [spin_through_a_region_is_work](spin_through_a_region_is_work.md): A loop that waits on MPI_Test was booked as work, if the function that polls had a region.
 - [spinning_pool_hides_other_threads_waits](spinning_pool_hides_other_threads_waits.md): Beside OpenMP workers that spin when idle, the wait for a communication thread was work.
 - [stall_beside_a_communication_thread_is_a_wait](stall_beside_a_communication_thread_is_a_wait.md): Beside a communication thread, one rank's stall was saved mostly as a wait.

@@ -57,7 +57,7 @@ class KeepingAggregator final : public tree::Aggregator {
   bool awaits_opening() const {
     return cluster().run_identity.empty() && !plan().wire().has_opening();
   }
-  bool may_precede_launch(const std::string& name) const;
+  bool may_precede_launch(const std::string& name, int64_t first_opened_ns) const;
   bool may_be_of_earlier_attempt(const std::string& name, const segment::stored::Head& head);
   bool is_needed(segment::SegmentRing& running, const Kept& kept);
   bool open_rings(const std::string& name, Kept& kept);
@@ -75,6 +75,7 @@ class KeepingAggregator final : public tree::Aggregator {
   std::set<std::string> fetching_;
   std::map<std::string, store::Stopwatch> ages_;  // Here, on a store or in a folder.
   Occasion occasion_;
+  std::vector<uint32_t> absent_;
   net::Time tiles_moved_at_{};
   int64_t earlier_attempt_until_ns_ = INT64_MIN;  // See end_of_attempt().
   net::Time serve_at_ = net::kNoDeadline;

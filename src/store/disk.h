@@ -53,8 +53,12 @@ class Disk {
 inline constexpr const char* kRunsFolder = "runs";
 inline constexpr const char* kSegmentsFolder = "segments";
 
+// With the folders above it. Only the last is private, and synced into its parent.
+void make_private_path(const std::filesystem::path& folder);
+
 // A scratch folder is never synced, so what it holds outlasts any process but not a power loss.
-enum class Keeping { kLasting, kScratch };
+// A pinned one is lasting, and takes no write once its path leads to another folder.
+enum class Keeping { kLasting, kPinned, kScratch };
 // Creates the folder if need be, private to its owner, and locks it against any other use.
 std::unique_ptr<Disk> open_data_folder(const std::filesystem::path& folder,
                                        Keeping keeping = Keeping::kLasting);

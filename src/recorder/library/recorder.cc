@@ -1,5 +1,7 @@
 #include "recorder/library/recorder.h"
 
+#include <link.h>
+
 #include <bit>
 #include <cerrno>
 #include <cstring>
@@ -13,11 +15,32 @@ namespace {
 
 constexpr useconds_t kPauseUs = 2000;
 
+// The recorder's code lies in two runs of less than that reach, also amid a large program's.
+int map_in_own_code(dl_phdr_info* object, size_t /*size*/, void* /*unused*/) {
+  constexpr uintptr_t kReachBytes = 64 << 10;
+  const auto page_bytes = static_cast<uintptr_t>(getpagesize());
+  for (const ElfW(Phdr) & segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+    const uintptr_t begin = object->dlpi_addr + segment.p_vaddr;
+    for (const uintptr_t own : {reinterpret_cast<uintptr_t>(map_in_own_code),
+                                reinterpret_cast<uintptr_t>(__start_laggard_publishing)}) {
+      if (segment.p_type != PT_LOAD || (segment.p_flags & PF_R) == 0 ||
+          own - begin >= segment.p_filesz)
+        continue;
+      const uintptr_t end = std::min(own + kReachBytes, begin + segment.p_filesz);
+      for (uintptr_t at = own - std::min(kReachBytes, own - begin); at < end;
+           at += page_bytes - at % page_bytes)
+        (void)*reinterpret_cast<const volatile char*>(at);  // NOLINT(performance-no-int-to-ptr)
+    }
+  }
+  return 0;
+}
+
 }  // namespace
 
-// Code is mapped in on first use too, the C library's included. So record one step into scrap.
+// Code is mapped in on first use too. For the C library's, record one step into scrap.
 void Recorder::prepare_process(ClockSource clock) {
   in_forked_children([] { ++forks_; });
+  dl_iterate_phdr(map_in_own_code, nullptr);
   Options options;
   options.ring_bytes = 256;
   options.max_regions = options.name_bytes = 1;
@@ -57,10 +80,10 @@ Recorder::Recorder(RingHeader* ring, const Options& options, const Clock& clock)
           {part_of<char>(ring, ring->shape.table_offset), first_table_bytes(ring->shape, options)},
           &ring->table_bytes, part_of<Account>(ring, RingOffsets::kAccounts)),
       levels_(part_of<CountLevel>(ring, RingOffsets(options.max_regions).levels)),
-      has_all_memory_(options.has_all_memory),
       first_step_bytes_(options.ring_bytes == 0 ? ring->step_bytes : 0),
       most_growth_(std::min<uint64_t>(options.most_growth, most_growth(ring->shape)) /
                    RingGrowth::kUnit * RingGrowth::kUnit),
+      taken_growth_(first_growth_bytes(ring->shape, options)),
       sum_steps_(options.sum_steps),
       // NOLINTNEXTLINE(clang-analyzer-optin.cplusplus.UninitializedObject): the ring is all zero.
       pieces_(ring, regions_, clock, row_label_) {}
@@ -76,14 +99,23 @@ LAGGARD_NAMES void Recorder::make_room() {
   if (wanted > table.size() && take_memory(table.data() + table.size(), wanted - table.size()))
     regions_.widen_room(wanted);
 
-  const uint32_t allowed = pieces_.ring().allowed_growth();
-  const uint32_t growth =
-      std::min(growth_for(regions_.size() + 1, first_step_bytes_), most_growth_);
-  if (growth > allowed &&
-      (has_all_memory_ ||
-       take_memory(part_of<char>(ring(), first_file_bytes(shape) + allowed), growth - allowed)))
-    pieces_.ring().allow_growth(growth);
+  if (const uint32_t growth = wanted_growth();
+      growth > taken_growth_ &&
+      take_memory(part_of<char>(ring(), first_file_bytes(shape) + taken_growth_),
+                  growth - taken_growth_))
+    taken_growth_ = growth;
+  use_taken_room();
   errno = reason;
+}
+
+LAGGARD_NAMES uint32_t Recorder::wanted_growth() const {
+  return std::min(growth_for(regions_.size() + 1, first_step_bytes_), most_growth_);
+}
+
+LAGGARD_NAMES void Recorder::use_taken_room() {
+  if (regions_.size() < kNearRegions) return;
+  pieces_.ring().allow_growth(
+      std::min(wanted_growth(), taken_growth_ / RingGrowth::kUnit * RingGrowth::kUnit));
 }
 
 int Recorder::set(const char* name, const char* value) {

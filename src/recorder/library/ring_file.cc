@@ -36,15 +36,21 @@ struct Host {
   uint32_t program = 0;
 };
 
-// Of the script or module that Python runs, as its command names it.
+// Of the name of the script or module that Python runs. Its folder may differ from host to host,
+// and the text after -c from worker to worker.
 uint32_t digest_of_script() {
   char text[4096] = {};
   const Descriptor arguments(open("/proc/self/cmdline", O_RDONLY | O_CLOEXEC));
   const ssize_t bytes = read(arguments.get(), text, sizeof text - 1);
-  for (ssize_t at = std::ssize(std::string_view(text)) + 1; at < bytes;) {
-    const std::string_view word = text + at;
-    if (!word.starts_with('-') && word != "mpi4py") return checksum_of(word.data(), word.size(), 0);
+  std::string_view before = text;
+  for (ssize_t at = std::ssize(before) + 1; at < bytes && before != "-c";) {
+    std::string_view word = text + at;
     at += std::ssize(word) + 1;
+    const bool is_value = before == "-X" || before == "-W";
+    before = word;
+    if (is_value || word.starts_with('-') || word == "mpi4py") continue;
+    word.remove_prefix(word.rfind('/') + 1);
+    return checksum_of(word.data(), word.size(), 0);
   }
   return 0;
 }
@@ -310,13 +316,22 @@ RingShape settle_shape(Options& options, uint64_t room_bytes) {
     options.most_growth = room_bytes - std::min<uint64_t>(room_bytes, first_file_bytes(shape));
     options.has_all_memory = !options.is_handle && !tools_word.expects_no_regions &&
                              room_bytes >= kPlenty * ring_file_bytes(shape);
+    if (options.has_all_memory) options.entries_with_memory = shape.max_regions + 1;
+    // The tool names its regions without entering the kernel.
+    if (!options.has_all_memory && options.tools_regions > 0) {
+      options.entries_with_memory =
+          options.tools_regions + (tools_word.expects_no_regions ? 0 : kNearRegions);
+      if (room_bytes < kPlenty * (first_file_bytes(shape) + first_growth_bytes(shape, options)))
+        options.entries_with_memory = 0;
+    }
     return shape;
   }
   const uint64_t regions = std::clamp<uint64_t>(may_be_long ? room_bytes / kRoomForARegion : 0,
                                                 kFewestRegions, kMaxRegions);
   options.grows = false;
-  options.max_regions =
-      std::max<uint32_t>(regions + kMaxCounts, options.early.entries) + options.tools_regions;
+  options.max_regions = std::min(
+      std::max<uint32_t>(regions + kMaxCounts, options.early.entries) + options.tools_regions,
+      kMaxRowValues);  // The early names may have the tool's count.
   return shape_for(options, std::min(room_bytes, kLeastRoomToGrow));
 }
 
