@@ -78,9 +78,24 @@ std::string balance_text(const Report& report) {
                      cost_text(report));
 }
 
+// By column. A hang after the last step is in the run's length, but in no region's sum.
+std::vector<double> hung_after_steps_ns(const Report& report) {
+  std::vector<double> shares(report.series.regions.size());
+  if (std::ranges::none_of(report.findings, &Finding::follows_steps)) return shares;
+  for (const Whereabouts& some : report.trace.whereabouts()) {
+    const std::optional<size_t> column = report.trace.column_of(some.region);
+    if (some.wait && column) shares[*column] += 1.0 * some.count * some.shortest_ms;
+  }
+  return mapped(
+      shares, [&, all = sum(shares) + 1](double of) { return of / all * report.account.hung_ns; });
+}
+
 std::string waiting_text(const Report& report) {
   const Series& series = report.series;
-  const auto mean_ns = [&](size_t column) { return series.regions[column].mean_ns; };
+  const std::vector<double> hung_ns = hung_after_steps_ns(report);
+  const auto mean_ns = [&](size_t column) {
+    return series.regions[column].mean_ns + hung_ns[column] / report.clock_share;
+  };
   auto waits = filtered(indexes(series.regions.size()),
                         [&](size_t of) { return is_wait(report.trace, of) && mean_ns(of) > 0; });
   std::ranges::stable_sort(waits, std::greater{}, mean_ns);
@@ -158,7 +173,11 @@ std::string headline(const Report& report) {
   for (const AccountPart& part : parts_of(report)) {
     if (part.ns >= kLeastPart * series.wall_ns) shares.push_back(share_text(report, part));
   }
-  const bool all_of_it = series.saved_steps == report.trace.steps() && !leaves_time_out(report);
+  // The times of deaths follow, and none may lie after the run.
+  const bool died_later =
+      !report.trace.endings().deaths.empty() && report.left_out_ns > kLeastPart * series.wall_ns;
+  const bool all_of_it =
+      series.saved_steps == report.trace.steps() && !leaves_time_out(report) && !died_later;
   const bool supposed = series.source == WallSource::kSupposed && report.rank_count > 1;
   return fmt::format("{} took {}{}: {}.{}", all_of_it ? "The run" : "These steps",
                      duration_text(series.wall_ns),

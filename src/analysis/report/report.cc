@@ -142,6 +142,16 @@ void add_part(Explanation found, Report& report) {
   merge_findings(found.findings, report.findings);
 }
 
+// A rank gets stuck before the last of the others has begun to wait. That is no stall besides.
+void add_hang(Explanation found, Report& report) {
+  std::erase_if(report.findings, [&, &hang = found.findings[0]](const Finding& of) {
+    return of.kind == Finding::Kind::kStalls && !of.ranks.empty() &&
+           std::ranges::includes(hang.ranks, of.ranks) && of.steps.end() + 1 >= hang.steps.first &&
+           2 * of.touched_steps > of.steps.count;
+  });
+  add_part(std::move(found), report);
+}
+
 // Time in which some ranks ran on alone may be another finding's already.
 void add_running_on(Finding finding, Report& report) {
   double taken_ns = 0;
@@ -215,7 +225,7 @@ void explain_run(const Series& series, Sample& sample, Report& report) {
     }
   }
   if (hang < series.moments.size())
-    add_part(
+    add_hang(
         explain_hang(trace, series.slice({hang, series.moments.size() - hang}), report.rank_count),
         report);
   // The advice is for the main loop, and no part is that if another is longer in every way, or has
@@ -318,7 +328,9 @@ Report::Report(const query::Trace& trace, const query::Selection& selection, con
   std::future<void> tables = std::async(std::launch::async, [&] {
     if (!searches_values) stragglers = search.finish();
     timeline = draw_up_timeline(trace, series);
-    change = find_change(series);
+    // Whatever the balance is in a hang, it is no change in the program's course.
+    const size_t hang = find_hang(trace, series).value_or(0);
+    change = hang > 0 ? find_change(series.slice({0, hang})) : find_change(series);
     ranks = find_culprits(trace, series, Unit::kRank);
     hosts = find_culprits(trace, series, Unit::kHost);
   });
