@@ -58,3 +58,40 @@ These runs led to one fix only, of [a new fault in `diff`](bugs/diff_calls_the_b
 
 Some of the 30 are likely true. The oracle compares slow links with a median that they set themselves if they serve over half of a group, and takes moving load for stalls when it tests their period.
 Nine of the 30 break only those two rules. Of eleven such runs that we read among the others, nine had just the planted ranks or period. The rules were left as they are.
+
+## A second round
+
+We read the false runs of 4,700 more: 2,710 from seeds 741,000,001 and 751,000,001, then 985 from 761,000,001, and then 1,000 from 771,000,001. Each batch was scored with the fixes of those before it.
+
+| Batch | False before its own fixes | What its fixes mended |
+|---|---|---|
+| The first | 99 of 2,710 | About 60, of which 30 broke the two rules above |
+| The second | 18 of 985 | About 7 |
+| The third | 32 of 1,000 | About 9 |
+
+The batches differ by more than the fixes gain, and nearly every false run of a new batch had a cause that no earlier one had. The third's were all false before this round too.
+
+**The two rules.** Neither sentence could be made true by other figures, since the oracle measures against the group's median and the largest rises, whatever is named. So each is now left out where the untouched values do not show it, and the finding stays.
+A link that serves most of its group is `doubtful`, and the advice says that the few others may have less to exchange. A period that shows only beneath other causes stays in the JSON, and the advice speaks of even intervals. Most of the sentences that went were true of the planted cause.
+
+**Ranges.** These were tried on the 5,623 savings of 2,400 runs, of which 30 runs had one that was off by over twofold.
+
+| Rule | Such runs | Top over foot | Within twofold |
+|---|---|---|---|
+| None | 30 | 1.28 | 66% |
+| The foot times 0.6 if no model gives the waits | 25 | 1.29 | 63% |
+| Times 0.5, also in all ticks | 21 | 1.29 | 61% |
+| On top of 0.6 in both, a later foot falls by half of what earlier findings may save beyond their figures | 22 for 23 | 1.32 | 57% |
+| Without barriers, it falls by a fifth of all that they save | 23 for 24 | 1.45 | 60% |
+
+We halve the foot, but in ticks only if long spans of them refute the model: halving all lost the twofold range that a plain overload in ticks has. The last two rules cost much and mend next to nothing, since what is left misses by far.
+A top rises by half of what the others are not sure to save, for a finding with no foot and for all in ticks.
+
+| Tried | Result |
+|---|---|
+| No untimed work where the model has teams that never meet | Mended none of three runs, in which the model lacks those teams |
+| No slow link in the joining wait of half of a pipeline's ranks | Mended two runs, and lost a true link between two replicas |
+| Taking a stop out of what imbalance cost | Made three of 41 runs false, since the oracle counts a stop as uneven work |
+
+**What is left.** A slow transfer that others hide, teams that drift apart in ticks, and pipelines of two replicas or two stages make about half. In about one run of 700, even work would cost time, and the oracle then calls "imbalance cost at most" false whatever its figure.
+The last pass still only takes clauses away, and the clamps of `settle_sums` remain.

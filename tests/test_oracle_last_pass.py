@@ -79,6 +79,12 @@ def test_diff_takes_the_mean_of_teams_that_end_apart():
     assert marks.false == [] and marks.true > 0
 
 
+@pytest.mark.parametrize("seed", [7000000018, 7000000058, 7000000086, 7000000150])
+def test_a_hang_or_a_death_changes_no_other_sentence(seed):
+    marks = score.mark(seed, LAGGARD, WRITER, commands=["report"])
+    assert marks.false == [] and marks.true > 0
+
+
 def test_diff_sees_a_fifth_of_a_run_in_ticks():
     marks = score.mark(741000544, LAGGARD, WRITER, commands=["diff"])
     assert marks.false == [] and marks.true > 0

@@ -756,6 +756,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [death_in_lost_steps_makes_another_the_first](death_in_lost_steps_makes_another_the_first.md): A death in lost steps makes another the first.
 - [death_makes_a_constant_load_move](death_makes_a_constant_load_move.md): A death made a constant load seem to move.
 - [decoding_error_is_idle_after_finishing](decoding_error_is_idle_after_finishing.md): Without a clock, the error of decoding lengthens the run and is told as "idle after finishing".
+- [decoding_inflates_a_small_excess](decoding_inflates_a_small_excess.md): A host that is 8% slower is said to be 14% slower.
 - [diff_averages_a_first_gap](diff_averages_a_first_gap.md): `diff` prices a first gap at the average, though the clock knows its length.
 - [diff_by_time_is_always_same](diff_by_time_is_always_same.md): `diff` gave verdicts on totals that were only the length of what was read.
 - [diff_calls_a_run_slower_than_its_trace_of_1_4](diff_calls_a_run_slower_than_its_trace_of_1_4.md): Diff calls a run slower than its trace of 1.4.
@@ -809,6 +810,8 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [hang_beside_an_idle_server_is_an_overload](hang_beside_an_idle_server_is_an_overload.md): A hang beside an idle server is told as an overload.
 - [hang_in_polls_has_no_finding](hang_in_polls_has_no_finding.md): A hang has no finding if the other ranks wait by polling.
 - [hang_in_steps_gets_an_all_clear](hang_in_steps_gets_an_all_clear.md): A job that hung after its last step got an all-clear.
+- [hang_is_a_change_for_the_better](hang_is_a_change_for_the_better.md): A hang is told as a change for the better, and its start as a stall.
+- [hang_lowers_the_share_of_waiting](hang_lowers_the_share_of_waiting.md): A hang after the last step lowers the share of waiting, and a death lies after the run.
 - [hangs_in_ticks_pass_for_overloads](hangs_in_ticks_pass_for_overloads.md): In ticks, three kinds of hang and a periodic stall were told as overloads.
 - [heavy_ranks_finish_invents_an_overload](heavy_ranks_finish_invents_an_overload.md): When heavy ranks finished, all others were called overloaded from then on.
 - [hiccup_of_the_others_hides_a_stall](hiccup_of_the_others_hides_a_stall.md): Among few ranks, a long stall can go unlisted if most ranks are held up near its edge.
@@ -859,6 +862,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [report_of_an_ensemble_takes_minutes](report_of_an_ensemble_takes_minutes.md): The report of 2,048 groups took minutes.
 - [report_of_ends_in_a_window_invents_imbalance](report_of_ends_in_a_window_invents_imbalance.md): If heavy ranks stay while others end inside a widened window, the report's lower bound of the imbalance is false.
 - [report_samples_miss_who_is_slow](report_samples_miss_who_is_slow.md): At 32,768 ranks the report misstated who was slow, and for how long.
+- [rows_beside_a_slow_host_get_a_slow_link](rows_beside_a_slow_host_get_a_slow_link.md): The hosts beside a slow one are said to have slow links.
 - [same_cost_each_is_not_the_same](same_cost_each_is_not_the_same.md): "At the same cost each" was said of costs that differ.
 - [saving_hides_what_it_needs](saving_hides_what_it_needs.md): A saving does not say that it needs other fixes first.
 - [saving_on_an_uneven_sheet_is_too_low](saving_on_an_uneven_sheet_is_too_low.md): A saving was one figure, and a third too low.

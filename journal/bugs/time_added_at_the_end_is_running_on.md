@@ -6,6 +6,6 @@
 
 **Cause** The added time makes the regions hold more than the clock, so the run is explained by its sums and then scaled down as a whole. The last step thus gets a length that it never had.
 
-**Fix** A last step that holds much time and took next to none is left out of the account and the findings, and a note says so. The tables keep it. Scaling each step to its own length would have changed the figures that findings quote.
+**Fix** A last step that holds much time and took next to none is left out of the account and the findings, and a note says so. The tables keep it. The first version also took ranks that had run ahead, and waited long in the last step, for such a case; the oracle's seed 4 showed it. So the whole run must hold more than the clock too. Scaling each step to its own length would have changed the figures that findings quote.
 
 **Test** `tests/bugs/report/time_added_at_the_end_is_running_on.py`, and `Unseen.TimeThatIsAddedAtTheEndGivesTheLastStepNoLength`.
