@@ -22,5 +22,6 @@ which may lie in two looks. The cut is midway between the last old sample and th
 | The most wrong steps in a finding | 25 to 239 | 0 to 9 |
 
 **Still open** The date is only as fine as the samples, and a rank of a full host has one every few seconds. A function that the spell has had before still takes twelve.
+On a loaded machine, 2 of 8 runs still had a finding that began 18 to 21 steps early. A change of the visits' length goes before this rule, so noise may do that; it was not proved.
 
-**Test** `tests/bugs/function_names/change_of_function_is_dated_wrongly.py`, and `src/paths/stretch_test.cc`.
+**Test** `tests/bugs/function_names/change_of_function_is_dated_wrongly.py`, which is expected to fail sometimes, and `src/paths/stretch_test.cc`.

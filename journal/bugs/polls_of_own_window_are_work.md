@@ -8,4 +8,4 @@
 
 **Fix** Four calls on the window in a row, with no write, begin one too.
 
-**Test** `src/paths/polling_loop_test.cc`.
+**Test** `tests/bugs/polls/polls_of_own_window_are_work.py`, and `src/paths/polling_loop_test.cc`.
