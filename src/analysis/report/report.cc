@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <future>
+#include <numeric>
 
 #include "analysis/causes/hang.h"
 #include "analysis/causes/outside.h"
@@ -103,7 +104,9 @@ void measure_longest_rank(const query::Trace& trace, const Sample& sample, Serie
           : std::ranges::max(ratios) - std::max(mean(ratios) - exact_mean, 0.0) - kErrorOfLongest;
 
   if (ratio <= 1) return;
-  series.longest_over_mean = ratio;
+  // A lead that is no larger than such errors may be all theirs, or none.
+  const bool is_faint = has_widened_windows(trace, series.steps) && ratio < 1 + kLeastExcess;
+  series.longest_over_mean = is_faint ? std::midpoint(1.0, ratio) : ratio;
   series.add_up();
 }
 
@@ -137,6 +140,16 @@ void add_part(Explanation found, Report& report) {
                                    kLargeLoss * report.series.wall_ns);
   });
   merge_findings(found.findings, report.findings);
+}
+
+// A rank gets stuck before the last of the others has begun to wait. That is no stall besides.
+void add_hang(Explanation found, Report& report) {
+  std::erase_if(report.findings, [&, &hang = found.findings[0]](const Finding& of) {
+    return of.kind == Finding::Kind::kStalls && !of.ranks.empty() &&
+           std::ranges::includes(hang.ranks, of.ranks) && of.steps.end() + 1 >= hang.steps.first &&
+           2 * of.touched_steps > of.steps.count;
+  });
+  add_part(std::move(found), report);
 }
 
 // Time in which some ranks ran on alone may be another finding's already.
@@ -212,14 +225,16 @@ void explain_run(const Series& series, Sample& sample, Report& report) {
     }
   }
   if (hang < series.moments.size())
-    add_part(
+    add_hang(
         explain_hang(trace, series.slice({hang, series.moments.size() - hang}), report.rank_count),
         report);
-  // The advice is for the main loop, and no part is that if another is longer in every way.
+  // The advice is for the main loop, and no part is that if another is longer in every way, or has
+  // ten times its steps.
   const auto own = std::ranges::find_if(report.parts, [&](const Part& of) {
     return report.remedies && of.steps == report.remedies->steps;
   });
   if (own != report.parts.end() && std::ranges::any_of(report.parts, [&](const Part& of) {
+        if (!series.in_ticks() && kLargeLoss * of.steps.count > own->steps.count) return true;
         return (series.in_ticks() || of.steps.count > 2 * own->steps.count) &&
                of.wall_ns > own->wall_ns;
       }))
@@ -313,7 +328,9 @@ Report::Report(const query::Trace& trace, const query::Selection& selection, con
   std::future<void> tables = std::async(std::launch::async, [&] {
     if (!searches_values) stragglers = search.finish();
     timeline = draw_up_timeline(trace, series);
-    change = find_change(series);
+    // Whatever the balance is in a hang, it is no change in the program's course.
+    const size_t hang = find_hang(trace, series).value_or(0);
+    change = hang > 0 ? find_change(series.slice({0, hang})) : find_change(series);
     ranks = find_culprits(trace, series, Unit::kRank);
     hosts = find_culprits(trace, series, Unit::kHost);
   });
