@@ -32,6 +32,7 @@ class GuardedFolder : public Disk {
     return file ? file->size() : disk_->size(path);
   }
   std::string read(const std::string& path, uint64_t offset, uint64_t bytes) override {
+    if (!held(path)) hold(path);
     const auto file = held(path);
     return file ? file->read(offset, bytes) : disk_->read(path, offset, bytes);
   }
@@ -47,8 +48,6 @@ class GuardedFolder : public Disk {
 
   void write(const std::string& path, uint64_t offset, std::string_view bytes) override {
     whole_disk().write(path, offset, bytes);
-    // Segments are too many to hold, and their hosts' rows go elsewhere if they cannot be written.
-    if (path.starts_with(kSegmentsFolder)) return;
     if (const auto file = held(path); !file) {
       hold(path);
     } else if (!file->has_its_name()) {
@@ -78,9 +77,10 @@ class GuardedFolder : public Disk {
     return found == files_.end() ? nullptr : found->second;
   }
   void hold(const std::string& path) {
+    if (path.starts_with(kSegmentsFolder)) return;  // They are too many.
     auto file = std::make_shared<const File>(root_ / path, O_RDONLY);
     const std::scoped_lock lock(mutex_);
-    files_[path] = std::move(file);
+    files_.try_emplace(path, std::move(file));
   }
   void let_go(const std::string& path) {
     const std::scoped_lock lock(mutex_);
@@ -129,7 +129,10 @@ class GuardedFolder : public Disk {
     disk_->sync(kRunsFolder);
     disk_->sync(".");
     above_ = std::make_unique<File>(root_.parent_path(), O_RDONLY);
-    for (const auto& [path, file] : lost) hold(path);
+    for (const auto& [path, file] : lost) {
+      let_go(path);
+      hold(path);
+    }
   }
 
   const fs::path root_;

@@ -36,6 +36,15 @@ TEST_F(GuardedFolderTest, PutsARemovedLogBackBeforeItWrites) {
   }
 }
 
+TEST_F(GuardedFolderTest, HoldsALogThatItHasOnlyReadSinceItsRestart) {
+  with_a_log(0s);
+  const std::unique_ptr<Disk> disk = guard_folder(open_data_folder(data_), data_, 0s);
+  disk->read("runs/r.log", 0, 1);
+  fs::remove_all(work_);
+  disk->write("runs/r.log", 5, "!");
+  EXPECT_EQ(disk->read("runs/r.log", 0, 99), "saved!");
+}
+
 TEST_F(GuardedFolderTest, OnlyReadsWhileTheRemovalMayGoOn) {
   const std::unique_ptr<Disk> disk = with_a_log(3600s);
   fs::remove_all(work_);
