@@ -12,5 +12,6 @@ the rings what they have freed, and to the tree a freed row looks like a dropped
 **Fix** An agent tells its leaf how far each ring had been freed, if that is past the settled steps, and the leaf gives
 those steps the cause `out_of_reach`. It only changes the cause of a step that lacks its row anyway. To let the ring's
 word settle steps would have made one gap at once, but a ring that is cut by a stale schedule could then cost sound steps.
+Segments are not asked: theirs counts dropped steps too, which gave a false cause in about one rough seed of 400.
 
 **Test** `tests/bugs/stores/restore_with_restarted_roles_blames_the_rings.py`.

@@ -39,7 +39,6 @@ RingStatus SegmentRing::status() {
   status.capacity_rows = process_.capacity_rows();
   if (!has_clock() && schedule() == Schedule{} && status.steps > released_ + status.capacity_rows)
     status.dropped_until = unreleased().first_own_step;
-  status.freed_steps = process_.freed().own_steps();
   status.patient = process_.patient();
   status.regions = table_;
   status.opened_unix_ns = life.incarnation();
