@@ -39,6 +39,16 @@ TEST(Outage, OfOneAgentCostsOnlyWhatDidNotFitTheRings) {
   EXPECT_NEAR(counts.gap_steps, 500 - run.scenario.ring_rows, 20);
 }
 
+TEST(Outage, ThatNeverEndsIsNotBlamedOnTheRingsThatItFills) {
+  Scenario scenario = rows_on_two_hosts(600);
+  scenario.adapt = [](Program& program) { program.stays[1] = {Stay::End::kLost, 10s}; };
+  NamedRun run(0, scenario);
+  EXPECT_GT(run.finish().gap_steps, 2 * scenario.ring_rows);
+  const query::Trace trace = run.trace();
+  for (const query::Window& window : trace.windows())
+    EXPECT_TRUE(window.saved() || window.gap->cause == format::Gap::MISSING) << window.steps.first;
+}
+
 TEST(Outage, ThatLeavesALastGapDoesNotShortenTheRun) {
   Scenario scenario = plain_scenario(1, 1);
   scenario.phases = {{Gait::kEqual, 20s}};

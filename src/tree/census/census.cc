@@ -16,11 +16,19 @@
 namespace laggard::tree {
 namespace {
 
-// Notes why a step lacks a row. A row that is lost for good outweighs one that may yet come.
+// A row that is lost for good outweighs one that may yet come. But a ring is most likely full
+// because of the wait for that one.
+bool outweighs(format::Gap::Cause cause, format::Gap::Cause other) {
+  const auto [first, second] = std::minmax(cause, other);
+  return first == format::Gap::RING_FULL && second == format::Gap::MISSING ? cause > other
+                                                                           : cause < other;
+}
+
+// Notes why a step lacks a row.
 // Returns whether that is now the step's cause, whose ranks are the only ones that it names.
 bool add_lack(wire::Census::Step& step, format::Gap::Cause cause) {
   if (cause == format::Gap::UNKNOWN) return false;
-  if (step.lack() == format::Gap::UNKNOWN || cause < step.lack()) {
+  if (step.lack() == format::Gap::UNKNOWN || outweighs(cause, step.lack())) {
     step.set_lack(cause);
     step.clear_lacking();
   }
