@@ -9,7 +9,7 @@ the trace took 2,600 bytes.
 **Cause** Each flush borrows for a short block. One that cannot wait and does not fit `last_resort_bytes` is given up
 (`BlockJob::give_up`), although the stopping agent could seal those steps for a wider window later.
 
-**Fix** A block that only a stopping role asks for may take 45% of what is left, so that a later window fits too. If it needs more it is not saved yet, where it was given up.
+**Fix** A block that only a stopping agent asks for may take 45% of what is left, so that a later window fits too. If it needs more it is not saved yet, where it was given up.
 Its steps wait in the rings, and a stopping agent seals them.
 
 **Test** `tests/bugs/budget/orderly_restarts_make_a_budget_gap.py`.

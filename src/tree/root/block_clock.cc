@@ -174,6 +174,9 @@ std::optional<BlockOrder> BlockClock::due_block(net::Time now) const {
   order.can_wait = !is_due && !is_last && !cannot_wait;
   order.is_for_a_stop = flush_wishes_.is_for_a_stop(at_) && !is_last && overdue <= settled &&
                         !patience_.was_told_to_end_by(now);
+  // Nobody seals a lost host's rows, or those that a stopping aggregator leaves.
+  order.is_for_a_stop &= at_.progress.silent() == 0;
+  order.is_sealed_otherwise = order.is_for_a_stop && heard_of_stop_at_ <= now - kFailure;
   // Nobody knows yet whether the job will get over a death, a hang or the stopping of its roles.
   const bool may_be_ending = at_.progress.has_fresh_death() || flush_wishes_.is_for_a_stop(at_) ||
                              patience_.was_told_to_end_by(now);

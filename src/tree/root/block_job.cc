@@ -325,7 +325,7 @@ uint64_t BlockJob::allowed_bytes() const {
     return std::min<uint64_t>({room_.paced_bytes, share, kMaxBlockBytes});
   }
   uint64_t with_loan = order_.can_wait ? room_.early_bytes : room_.last_resort_bytes;
-  if (order_.is_for_a_stop)
+  if (order_.is_sealed_otherwise)
     with_loan = std::min(with_loan, static_cast<uint64_t>(room_.cap_bytes * kMostForAWindow));
   return std::min<uint64_t>(is_coarsest() && !can_widen() ? with_loan : room_.paced_bytes,
                             kMaxBlockBytes);

@@ -34,7 +34,8 @@ struct BlockOrder {
   std::vector<Whereabouts> whereabouts{};  // To keep, in case this is the last block that is saved.
   Trials trials{};                         // As the last record left them.
   bool can_wait = false;                   // Only a hang closes it.
-  bool is_for_a_stop = false;  // Only a stopping role hurries it, whose rows can be sealed instead.
+  bool is_for_a_stop = false;  // Only a stopping role hurries it, and the rings have all its rows.
+  bool is_sealed_otherwise = false;  // So it leaves room for a later window.
   // If not zero, the steps up to there may be the job's last, and are saved singly beyond the pace.
   uint64_t last_moments_end = 0;
   bool has_crashed = false;  // They get the whole reserve, and no mere loan.
