@@ -1,0 +1,12 @@
+# Whole steps wait for a standby, and go with their leaf
+
+**Found by** an independent test of the fixes to the tree, by a model.
+
+**How it showed** One rank made calls for 12 s without a step, and the other stepped on until its host was lost. The first caught up, so 128 more steps were whole. None was saved, and they went
+when the aggregator was killed 15 s after the loss. The trace had 5 s, 5 times of 5. Release 1.4.0 has 18 s.
+
+**Cause** `ScheduleKeeper::must_keep_standby` saves no step while a rank is silent. The standby is saved only at the deadline or when an aggregator stops, so until then one leaf has the only copy of both.
+
+**Fix** None yet. It is open.
+
+**Test** `tests/bugs/ends/whole_steps_wait_for_a_standby.py`.
