@@ -7,6 +7,6 @@ when the aggregator was killed 15 s after the loss. The trace had 5 s, 5 times o
 
 **Cause** `ScheduleKeeper::must_keep_standby` saves no step while a rank is silent. The standby is saved only at the deadline or when an aggregator stops, so until then one leaf has the only copy of both.
 
-**Fix** None yet. It is open.
+**Fix** Once a rank has been silent for 6 s while whole steps wait, the standby is saved. An outage of that length, just then, makes ticks of the wait.
 
 **Test** `tests/bugs/ends/whole_steps_wait_for_a_standby.py`.

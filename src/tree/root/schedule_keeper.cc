@@ -100,8 +100,9 @@ Advice ScheduleKeeper::choose(const Situation& at, net::Time now) {
   // A mere outage must not cost a run its steps or its short ticks. But the leaves' copies go with
   // the aggregators, so they are saved once one of those is stopping.
   const net::Time held_up_for = now - held_up_since_.value_or(now);
-  const bool has_waited =
-      has_standby() ? at.copies_may_go && held_up_for >= kFailure : held_up_for >= kHang;
+  // Nor may whole steps stay unsaved for its sake.
+  const bool has_waited = (has_standby() && at.copies_may_go && held_up_for >= kFailure) ||
+                          ((!has_standby() || steps_resumed_ns_) && held_up_for >= kHang);
   // A run is also over while the ranks that the roll has as ended have yet to be heard again.
   const bool gives_up =
       at.gives_up_on_rows && (at.progress.running() > 0 || held_up_for >= kFailure);
