@@ -8,5 +8,6 @@ when the aggregator was killed 15 s after the loss. The trace had 5 s, 5 times o
 **Cause** `ScheduleKeeper::must_keep_standby` saves no step while a rank is silent. The standby is saved only at the deadline or when an aggregator stops, so until then one leaf has the only copy of both.
 
 **Fix** Once a rank has been silent for 6 s while whole steps wait, the standby is saved. An outage of that length, just then, makes ticks of the wait.
+That alone lost the steps too, since this host had gone before it sent any standby. So steps wait only for one that all hosts have had the time to send, and the leaves keep them meanwhile.
 
 **Test** `tests/bugs/ends/whole_steps_wait_for_a_standby.py`.

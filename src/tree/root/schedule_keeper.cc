@@ -60,7 +60,8 @@ const Advice& ScheduleKeeper::review(Situation at, net::Time now) {
 // A leaf holds two blocks of steps. Of a rank that is further ahead, it has only the standby.
 bool ScheduleKeeper::has_more_in_standby(const Situation& at) const {
   return has_standby() && !schedule_.by_clock() && !some_keep_steps_ &&
-         at.progress.recorded() > at.settled + uint64_t{2} * kBlockSteps;
+         at.progress.recorded() > at.settled + uint64_t{2} * kBlockSteps &&
+         has_reports_since(at.progress, standby_is_sent_ns_);
 }
 
 // To save a step ends the standby, so all hosts must first be known to be there to send the rest.
@@ -81,8 +82,10 @@ void ScheduleKeeper::review_standby(const Situation& at) {
   }
   const std::optional<Schedule> ticks = rescue_ ? std::nullopt : standby_ticks(schedule_, at);
   if (ticks &&
-      (!fallback_ || (has_standby() && ticks->tick_level > fallback_->schedule.tick_level)))
+      (!fallback_ || (has_standby() && ticks->tick_level > fallback_->schedule.tick_level))) {
     fallback_ = Fallback{*ticks, at.settled, at.settled + uint64_t{2} * kBlockSteps, true};
+    standby_is_sent_ns_ = at.progress.pace().sent_ns() + (kBeat + kLate) / 1ns;
+  }
 }
 
 Advice ScheduleKeeper::choose(const Situation& at, net::Time now) {
@@ -122,8 +125,11 @@ Advice ScheduleKeeper::choose(const Situation& at, net::Time now) {
 void ScheduleKeeper::change_to(const Schedule& next, const Situation& at) {
   LAGGARD_CHECK(next.first_step == at.settled || next == saved_schedule_);
   // Steps that were fallen back to have had their turn. Another would put off the run's end again.
-  if (rescue_ || owes_ticks_ || some_keep_steps_ ||
-      (fallback_ && adds_up_to(fallback_->schedule, next))) {
+  // But whole steps must outlast a standby that may be in vain.
+  if (rescue_ && rescue_->if_in_vain && at.most_whole > at.settled) {
+    fallback_ = Fallback{schedule_, at.settled, at.most_whole};
+  } else if (rescue_ || owes_ticks_ || some_keep_steps_ ||
+             (fallback_ && adds_up_to(fallback_->schedule, next))) {
     fallback_.reset();
   } else if (!adds_up_to(schedule_, next) && at.most_whole > at.settled) {
     fallback_ = Fallback{schedule_, at.settled, at.most_whole};
