@@ -154,6 +154,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [read_errors_at_a_start_erase_all_runs](read_errors_at_a_start_erase_all_runs.md): Read errors as the stores start make every run vanish, and a later job writes over it.
 - [reader_stays_with_the_slow_store](reader_stays_with_the_slow_store.md): A reader stayed with the one slow store.
 - [refused_segment_keeps_a_store_recovering](refused_segment_keeps_a_store_recovering.md): A store that has refused a segment for the logs' sake stays `recovering` after a restart, on a nearly empty disk.
+- [removed_lock_file_stops_saving](removed_lock_file_stops_saving.md): A removed lock file stops saving.
 - [repaired_host_cannot_replace_another_store](repaired_host_cannot_replace_another_store.md): A host whose store was replaced cannot replace another store.
 - [replacement_retires_the_only_holder](replacement_retires_the_only_holder.md): A replacement retires a sound store while another recovers from it.
 - [replacement_skips_a_segment_after_a_read_error](replacement_skips_a_segment_after_a_read_error.md): A replacement leaves out the segments that its peer fails to read for a moment.
@@ -169,6 +170,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [retry_after_only_a_header_mixes_two_jobs](retry_after_only_a_header_mixes_two_jobs.md): A retry of a job that saved only its header is mixed with that job's sealed rows.
 - [retry_deletes_the_rows_of_the_attempt_before](retry_deletes_the_rows_of_the_attempt_before.md): A retry deletes the rows of the attempt before it.
 - [retry_with_a_late_host_takes_old_rows](retry_with_a_late_host_takes_old_rows.md): A retry whose host is late takes that host's rows of the attempt before.
+- [returning_host_with_a_hung_rank_hands_nothing_over](returning_host_with_a_hung_rank_hands_nothing_over.md): A returning host with a hung rank hands nothing over.
 - [rows_are_freed_for_a_gap_that_they_could_fill](rows_are_freed_for_a_gap_that_they_could_fill.md): Rows were freed for a gap that they could have filled.
 - [rows_kept_once_lack_later_ranks](rows_kept_once_lack_later_ranks.md): A host keeps its rows only once. A rank that starts there afterwards is in no file, so every step is lost.
 - [rows_left_in_shared_memory_cannot_be_closed](rows_left_in_shared_memory_cannot_be_closed.md): With the trace's disk full, the last rows were deleted or of no use.
@@ -424,6 +426,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [cut_host_that_missed_a_launch_loses_the_next](cut_host_that_missed_a_launch_loses_the_next.md): A cut-off host that had no part in one launch lost the next.
 - [cut_hosts_rows_go_into_a_namesake_on_other_hosts](cut_hosts_rows_go_into_a_namesake_on_other_hosts.md): A cut-off host's rows were saved in a namesake on other hosts.
 - [cut_hosts_rows_go_into_the_next_programs_trace](cut_hosts_rows_go_into_the_next_programs_trace.md): A cut-off host's rows were saved in the next program's trace.
+- [dead_node_delays_anothers_revival](dead_node_delays_anothers_revival.md): A dead node put off the revival of another's tracer.
 - [dead_node_of_a_heterogeneous_job_kills_the_tracer](dead_node_of_a_heterogeneous_job_kills_the_tracer.md): A dead node of a heterogeneous job killed each new tracer.
 - [dead_spare_host_costs_the_trace](dead_spare_host_costs_the_trace.md): Under `mpirun --novm`, a dead spare host cost the trace.
 - [dead_spare_tracer_waits_for_a_launchs_end](dead_spare_tracer_waits_for_a_launchs_end.md): A tracer that died on a spare host stayed dead while a launch ran.
@@ -759,6 +762,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [death_in_lost_steps_makes_another_the_first](death_in_lost_steps_makes_another_the_first.md): A death in lost steps makes another the first.
 - [death_makes_a_constant_load_move](death_makes_a_constant_load_move.md): A death made a constant load seem to move.
 - [decoding_error_is_idle_after_finishing](decoding_error_is_idle_after_finishing.md): Without a clock, the error of decoding lengthens the run and is told as "idle after finishing".
+- [decoding_inflates_a_small_excess](decoding_inflates_a_small_excess.md): A host that is 8% slower is said to be 14% slower.
 - [diff_averages_a_first_gap](diff_averages_a_first_gap.md): `diff` prices a first gap at the average, though the clock knows its length.
 - [diff_by_time_is_always_same](diff_by_time_is_always_same.md): `diff` gave verdicts on totals that were only the length of what was read.
 - [diff_calls_a_run_slower_than_its_trace_of_1_4](diff_calls_a_run_slower_than_its_trace_of_1_4.md): Diff calls a run slower than its trace of 1.4.
@@ -812,6 +816,8 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [hang_beside_an_idle_server_is_an_overload](hang_beside_an_idle_server_is_an_overload.md): A hang beside an idle server is told as an overload.
 - [hang_in_polls_has_no_finding](hang_in_polls_has_no_finding.md): A hang has no finding if the other ranks wait by polling.
 - [hang_in_steps_gets_an_all_clear](hang_in_steps_gets_an_all_clear.md): A job that hung after its last step got an all-clear.
+- [hang_is_a_change_for_the_better](hang_is_a_change_for_the_better.md): A hang is told as a change for the better, and its start as a stall.
+- [hang_lowers_the_share_of_waiting](hang_lowers_the_share_of_waiting.md): A hang after the last step lowers the share of waiting, and a death lies after the run.
 - [hangs_in_ticks_pass_for_overloads](hangs_in_ticks_pass_for_overloads.md): In ticks, three kinds of hang and a periodic stall were told as overloads.
 - [heavy_ranks_finish_invents_an_overload](heavy_ranks_finish_invents_an_overload.md): When heavy ranks finished, all others were called overloaded from then on.
 - [hiccup_of_the_others_hides_a_stall](hiccup_of_the_others_hides_a_stall.md): Among few ranks, a long stall can go unlisted if most ranks are held up near its edge.
@@ -862,6 +868,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [report_of_an_ensemble_takes_minutes](report_of_an_ensemble_takes_minutes.md): The report of 2,048 groups took minutes.
 - [report_of_ends_in_a_window_invents_imbalance](report_of_ends_in_a_window_invents_imbalance.md): If heavy ranks stay while others end inside a widened window, the report's lower bound of the imbalance is false.
 - [report_samples_miss_who_is_slow](report_samples_miss_who_is_slow.md): At 32,768 ranks the report misstated who was slow, and for how long.
+- [rows_beside_a_slow_host_get_a_slow_link](rows_beside_a_slow_host_get_a_slow_link.md): The hosts beside a slow one are said to have slow links.
 - [same_cost_each_is_not_the_same](same_cost_each_is_not_the_same.md): "At the same cost each" was said of costs that differ.
 - [saving_hides_what_it_needs](saving_hides_what_it_needs.md): A saving does not say that it needs other fixes first.
 - [saving_on_an_uneven_sheet_is_too_low](saving_on_an_uneven_sheet_is_too_low.md): A saving was one figure, and a third too low.
