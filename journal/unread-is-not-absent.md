@@ -35,7 +35,9 @@ have a second job's segments on the stores, and in a third the aggregators die b
 | A segment's identity is checked | 9 |
 
 Of its first 10,000 seeds, two found [a loss](bugs/new_schedule_gives_up_a_slow_segment.md), three a blind spot of the check
-(deaths in the ticks after a gap), and one a run's length that is a second off after an aggregator's clock has jumped.
+(deaths in the ticks after a gap), and one a run's length that is a second off after an aggregator's clock has jumped (55008187).
+Of 10,000 further seeds from 57000000, one failed: in 57009034 a root that has lost a host and is told to end changes between two
+schedules for ever. Seed 56000782 has ticks that lie apart for 658 ms too long.
 
 **Thin links.** `close` fetched 1.2 MB of segments through links of 10 Mbit/s to 100 kbit/s. None of eight tries failed, but
 one took 228 s where 56 would do, and one was stopped after 300 s. Each repeated request put another copy on the link, so their pause now doubles.
