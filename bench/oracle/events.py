@@ -44,7 +44,7 @@ def stops(program: Program, run: Run, tick: float) -> list[dict[str, Any]]:
 def rows_of(ending: Ending, tick: float) -> Array:
     """How many steps or ticks each rank has. Those that finish stay to the end."""
     ends = np.where(ending.died, ending.ends, ending.ends.max())
-    return np.ceil(ends / tick).astype(int) if tick else ending.steps
+    return np.asarray(np.ceil(ends / tick) if tick else ending.steps, int)
 
 
 def events_of(program: Program, run: Run, tick: float) -> Events:

@@ -25,7 +25,7 @@ def moment(text: str) -> float:
 
 def are(who: str, true: Mask) -> bool:
     if who.startswith("rank"):
-        return numbers_in(who.split()[1]) == np.flatnonzero(true).tolist()
+        return np.array_equal(numbers_in(who.split()[1]), np.flatnonzero(true))
     return bool(number(who) == true.sum())
 
 

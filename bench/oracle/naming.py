@@ -37,7 +37,8 @@ class Planted:
         """A cause that comes seldom may be dated from the run's start to its end, and a window is not cut."""
         slack = self.truth.widest + 2 * np.diff(np.flatnonzero(self.by_step), prepend=self.span.start).max()
         steps = self.steps_of(finding)
-        return bool(len(steps) and ((steps >= self.span.start - slack) & (steps < self.span.stop + slack)).mean() >= MOST)
+        inside = (steps >= self.span.start - slack) & (steps < self.span.stop + slack)
+        return bool(len(steps) and inside.mean() >= MOST)
 
     def has_ranks(self, finding: Record) -> bool:
         """A cause that does not stay has no one set of ranks. Its finding must then say how it moves, or that it

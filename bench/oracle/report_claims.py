@@ -209,7 +209,7 @@ def sawtooth(read: Reading, region: str, period: str) -> None:
 
 @says(r"extra work.* (?:travels through the ranks|moves from rank to rank)")
 def moves(read: Reading) -> None:
-    span = read.span()[read.span().max(1) > 0]
+    span = read.span()[(read.span().max(1) > 0) & read.truth.calm[read.steps()]]
     if "apart from what lasts" in read.sentence:
         span = span - np.quantile(span, 0.1, 0)
     over = (span.max(1) - span.mean(1)).mean()

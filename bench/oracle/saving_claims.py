@@ -91,7 +91,11 @@ def balance(read: Reading, at_most: str, told: str, verdict: str, least: str, mo
                f"even work saves {read.uneven / 1e9:.3g} s")
     if most:
         summed = (read.work.max(1) - read.work.mean(1)).sum()
-        read.check("range of imbalance", number(most) > (1 - ROUNDING) * min(summed, read.uneven, read.waited))
+        uneven = read.uneven
+        if stop := read.program.stop:  # What it cost need not be called imbalance.
+            values = read.program.without(stop)
+            uneven = read.program.run(values).wall - read.program.run(read.program.balanced(values)).wall
+        read.check("range of imbalance", number(most) > (1 - ROUNDING) * min(summed, uneven, read.waited))
 
 
 @says(BALANCE + r", and imbalance cost at most {D}")

@@ -14,18 +14,25 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [cut_ring_kills_program](cut_ring_kills_program.md): Cutting a ring's file short kills the program with SIGBUS.
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
+- [drivers_function_takes_all_time](drivers_function_takes_all_time.md): A driver's function takes all of an installed Python program's time.
 - [error_takes_in_own_regions](error_takes_in_own_regions.md): A function's error takes in the program's own regions.
 - [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.
 - [failed_rank_that_goes_on_at_once_is_shifted](failed_rank_that_goes_on_at_once_is_shifted.md): A rank whose case fails, and that goes on at once, is saved in the wrong cases.
+- [false_words_on_runs_with_mishaps](false_words_on_runs_with_mishaps.md): Runs that hang, die or have irregular neighbours get false sentences.
 - [five_seconds_on_slow_or_starved_hosts](five_seconds_on_slow_or_starved_hosts.md): Saving took over 5 s to resume where links open slowly or cores are starved.
+- [forked_child_keeps_an_unseen_rank_alive](forked_child_keeps_an_unseen_rank_alive.md): A forked child keeps a killed rank alive, where the tracer cannot see it.
 - [host_lost_with_its_leaf_takes_the_block](host_lost_with_its_leaf_takes_the_block.md): A host that is lost with its leaf takes the whole unsaved block.
 - [hung_wrapper_for_other_hosts](hung_wrapper_for_other_hosts.md): A wrapper that hung on `--version` held back a command with other hosts for 30 s.
 - [job_array_is_turned_away_by_sound_stores](job_array_is_turned_away_by_sound_stores.md): Most jobs of an array that share one `--run` are not saved on the long-lived stores, though all three are serving.
+- [lags_excess_lacks_its_small_parts](lags_excess_lacks_its_small_parts.md): A lag through several regions is listed with only one part.
 - [large_count_in_ticks_blames_the_ring](large_count_in_ticks_blames_the_ring.md): Large count in ticks blames the ring.
 - [late_aggregators_never_find_a_sealed_run](late_aggregators_never_find_a_sealed_run.md): Late aggregators never find a run that is all sealed.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
 - [launch_with_a_late_rank_is_given_up](launch_with_a_late_rank_is_given_up.md): Launch with a late rank is given up.
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
+- [light_rank_completes_a_pattern](light_rank_completes_a_pattern.md): A light rank is named because it completes a pattern.
+- [long_sleep_after_polls_is_a_wait_in_ticks](long_sleep_after_polls_is_a_wait_in_ticks.md): In ticks, a long sleep after a loop of polls is saved as waiting.
+- [long_timed_wait_between_polls_is_work_in_ticks](long_timed_wait_between_polls_is_work_in_ticks.md): In ticks, a long timed wait between polls is saved as work.
 - [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
 - [lost_host_of_two_takes_the_open_block](lost_host_of_two_takes_the_open_block.md): In a job of two hosts, losing the one with two stores takes the whole open block.
 - [mpi_step_variable_is_ignored_in_fortran](mpi_step_variable_is_ignored_in_fortran.md): LAGGARD_MPI_STEP is ignored in Fortran.
@@ -36,8 +43,10 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [paused_agent_turns_waits_into_work](paused_agent_turns_waits_into_work.md): A paused agent turns waits for a thread into work.
 - [polling_loses_over_1_percent](polling_loses_over_1_percent.md): A program that polls between tiny pieces of work loses far more than 1%.
 - [programs_with_their_own_books](programs_with_their_own_books.md): Some seeded programs' traces still differ from their own books.
+- [regions_imbalance_goes_by_the_whole_runs_share](regions_imbalance_goes_by_the_whole_runs_share.md): The viewer's imbalance of a region goes by the whole run's share.
 - [restart_with_one_down](restart_with_one_down.md): With one store down, restarting another stops saving.
 - [restore_with_no_role_left_waits_for_a_host](restore_with_no_role_left_waits_for_a_host.md): After a restore, a job whose roles all restart waits for a host that was given back.
+- [rhythm_in_ticks_is_called_an_overload](rhythm_in_ticks_is_called_an_overload.md): In ticks, regular checkpoints and spells are called an overload.
 - [rings_fill_while_links_reopen](rings_fill_while_links_reopen.md): An outage that ends a second before the rings are full can still overflow them.
 - [run_stays_open_after_its_last_hosts](run_stays_open_after_its_last_hosts.md): A run that was started by hand stays open once its last hosts are lost.
 - [same_nameless_launches_on_hosts_are_refused](same_nameless_launches_on_hosts_are_refused.md): Two nameless launches of one command that overlap on several hosts are refused.
@@ -48,8 +57,14 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [short_stops_lose_their_name](short_stops_lose_their_name.md): A short stop of a rank is a stall with no reason.
 - [signal_for_run_alone_is_late_or_lost](signal_for_run_alone_is_late_or_lost.md): A signal for `run` alone comes 0.1 s late, and SIGKILL or SIGSTOP not at all.
 - [slowed_function_gets_less](slowed_function_gets_less.md): A small function that grows for some seconds can get well under its added time.
+- [spin_in_omp_single_is_work_beside_overlap](spin_in_omp_single_is_work_beside_overlap.md): Another thread's waiting is work if the main thread computes through other waits.
 - [stall_after_a_set_up_goes_unnamed](stall_after_a_set_up_goes_unnamed.md): A stall after a set-up goes unnamed.
+- [stall_of_most_ranks_in_a_slow_step_is_not_listed](stall_of_most_ranks_in_a_slow_step_is_not_listed.md): A stall of most ranks is not listed in a step that is slow for all.
+- [stalls_among_neighbours_in_ticks_are_moving_load](stalls_among_neighbours_in_ticks_are_moving_load.md): In ticks, stalls of several ranks in turn are called moving load.
 - [steps_lose_their_bound](steps_lose_their_bound.md): With 25% noise, single steps do not stay within 2% in 1 GB.
+- [stop_between_regions_is_priced_too_low](stop_between_regions_is_priced_too_low.md): A stop between two regions is priced too low.
+- [stop_of_all_counts_as_work](stop_of_all_counts_as_work.md): A stop of all ranks counts as work in the headline.
+- [threefold_checkpoint_passes_for_periodic](threefold_checkpoint_passes_for_periodic.md): A stall on a step of periodic output is not listed.
 - [tracer_stays_dead_once_a_node_is_down](tracer_stays_dead_once_a_node_is_down.md): No tracer was started again once Slurm had taken a node away.
 - [tracer_uses_up_the_process_limit](tracer_uses_up_the_process_limit.md): The tracer's processes count towards the user's `ulimit -u`.
 - [turns_with_no_queue_go_unnamed](turns_with_no_queue_go_unnamed.md): Turns in every step get no finding if no wait shows their queue.

@@ -1,0 +1,39 @@
+"""Programs of the oracle that are stopped, hang, die or have an odd shape."""
+
+import pytest
+from test_oracle import WRITER, is_false, pytestmark, score  # noqa: F401
+from under_test import LAGGARD
+
+# A seed, and the cause that its report must name.
+TRUE = {
+    "a stop": (7000000000, "stop"),
+    "a stop in ticks": (7000000007, "stop"),
+    "a stop of the job": (7000000001, "stop of the job"),
+    "a hang": (7000000016, "hang"),
+    "a hang in ticks": (7000000037, "hang"),
+    "a death and a hang": (7000000004, "hang"),
+    "a death that ends the job": (7000000024, None),
+    "a death that the others outlive": (7000000005, None),
+    "the same in ticks": (7000000075, "overload"),
+    "irregular neighbours": (7000000020, None),
+    "empty ranks": (7000000006, None),
+    "causes that follow one another": (7000000013, None),
+}
+OPEN = {
+    "a sound link among irregular neighbours": (7000000146, "slow communication"),
+    "a slow link among irregular neighbours, in ticks": (7000000167, "waiting for others"),
+    "a link before it turns slow": (7100000018, "slow communication"),
+}
+
+
+@pytest.mark.parametrize("seed, cause", TRUE.values(), ids=TRUE)
+def test_nothing_false_is_said_of_an_unlucky_program(seed, cause):
+    marks = score.mark(seed, LAGGARD, WRITER)
+    assert marks.false == [] and marks.true > 0
+    assert cause is None or (f"named: {cause}", True) in [aim[:2] for aim in marks.aims]
+
+
+@pytest.mark.xfail(reason="journal/bugs/false_words_on_runs_with_mishaps.md")
+@pytest.mark.parametrize("seed, kind", OPEN.values(), ids=OPEN)
+def test_what_is_still_false(seed, kind):
+    assert not is_false(seed, kind)
