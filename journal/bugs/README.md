@@ -169,6 +169,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [read_errors_at_a_start_erase_all_runs](read_errors_at_a_start_erase_all_runs.md): Read errors as the stores start make every run vanish, and a later job writes over it.
 - [reader_stays_with_the_slow_store](reader_stays_with_the_slow_store.md): A reader stayed with the one slow store.
 - [refused_segment_keeps_a_store_recovering](refused_segment_keeps_a_store_recovering.md): A store that has refused a segment for the logs' sake stays `recovering` after a restart, on a nearly empty disk.
+- [removed_lock_file_stops_saving](removed_lock_file_stops_saving.md): A removed lock file stops saving.
 - [repaired_host_cannot_replace_another_store](repaired_host_cannot_replace_another_store.md): A host whose store was replaced cannot replace another store.
 - [replacement_retires_the_only_holder](replacement_retires_the_only_holder.md): A replacement retires a sound store while another recovers from it.
 - [replacement_skips_a_segment_after_a_read_error](replacement_skips_a_segment_after_a_read_error.md): A replacement leaves out the segments that its peer fails to read for a moment.
@@ -184,6 +185,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [retry_after_only_a_header_mixes_two_jobs](retry_after_only_a_header_mixes_two_jobs.md): A retry of a job that saved only its header is mixed with that job's sealed rows.
 - [retry_deletes_the_rows_of_the_attempt_before](retry_deletes_the_rows_of_the_attempt_before.md): A retry deletes the rows of the attempt before it.
 - [retry_with_a_late_host_takes_old_rows](retry_with_a_late_host_takes_old_rows.md): A retry whose host is late takes that host's rows of the attempt before.
+- [returning_host_with_a_hung_rank_hands_nothing_over](returning_host_with_a_hung_rank_hands_nothing_over.md): A returning host with a hung rank hands nothing over.
 - [rows_are_freed_for_a_gap_that_they_could_fill](rows_are_freed_for_a_gap_that_they_could_fill.md): Rows were freed for a gap that they could have filled.
 - [rows_kept_once_lack_later_ranks](rows_kept_once_lack_later_ranks.md): A host keeps its rows only once. A rank that starts there afterwards is in no file, so every step is lost.
 - [rows_left_in_shared_memory_cannot_be_closed](rows_left_in_shared_memory_cannot_be_closed.md): With the trace's disk full, the last rows were deleted or of no use.
@@ -316,6 +318,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [killed_stranger_ends_run](killed_stranger_ends_run.md): A second job under a live run's name could end the run, or keep it from ending.
 - [lag_hides_its_parts](lag_hides_its_parts.md): A region that tripled was not named, if other regions of that rank rose with it.
 - [last_block_counted_twice](last_block_counted_twice.md): The last block of steps was saved again as empty ticks.
+- [lost_hosts_gap_blames_the_survivors](lost_hosts_gap_blames_the_survivors.md): The later part of a lost host's gap blamed the survivors' rings.
+- [stopping_aggregator_saves_nothing](stopping_aggregator_saves_nothing.md): In a tight budget, a stopping aggregator saved nothing though there was room.
+- [whole_steps_wait_for_a_standby](whole_steps_wait_for_a_standby.md): Whole steps stayed unsaved until the deadline, to keep a standby.
 - [last_gap_adds_no_time](last_gap_adds_no_time.md): A run that ended in a gap was told as shorter than it was.
 - [last_open_region_lost_in_ticks](last_open_region_lost_in_ticks.md): A rank that stayed in an open region after its last step was saved as zero in ticks.
 - [late_agent_shifts_long_ticks](late_agent_shifts_long_ticks.md): Ticks that a rank cut before its agent's first look are shifted by up to their length.
