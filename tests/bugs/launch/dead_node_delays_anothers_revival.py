@@ -3,7 +3,7 @@
 cancelled, so the steps since then are a gap.
 
 Promise: L7, killed roles restart; L4, `scancel` leaves every whole step.
-Trigger: n3 dies 44 s before the tracer on n1 is killed, and `scancel` comes 12 s after that. With CONTROL=1 it lives.
+Trigger: n3 dies 60 s before the tracer on n1 is killed, and `scancel` comes 12 s after that. With CONTROL=1 it lives.
 Cause: `Launchers` has one pause and one count of tries for all hosts, which begin afresh only once none is missed.
 """
 import signal
@@ -28,7 +28,7 @@ def scenario(site):
     if not CONTROL:
         kill(site.on("n3"))
         site.must("scontrol update nodename=n3 state=down reason=dead")
-    steps = reach(steps + 440)
+    steps = reach(steps + 600)
     kill(set(site.on("n1")) & set(site.roles("host", "agent", "store", "aggregator")))
     steps = reach(steps + 120)
     site.must(f"scancel {job}")
