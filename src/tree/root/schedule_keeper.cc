@@ -103,9 +103,11 @@ Advice ScheduleKeeper::choose(const Situation& at, net::Time now) {
   // A mere outage must not cost a run its steps or its short ticks. But the leaves' copies go with
   // the aggregators, so they are saved once one of those is stopping.
   const net::Time held_up_for = now - held_up_since_.value_or(now);
-  // Nor may whole steps stay unsaved for its sake.
-  const bool has_waited = (has_standby() && at.copies_may_go && held_up_for >= kFailure) ||
-                          ((!has_standby() || steps_resumed_ns_) && held_up_for >= kHang);
+  // Nor may whole steps stay unsaved for its sake: after a rank's last work the standby is saved,
+  // and after a long step they are.
+  const bool has_waited =
+      (has_standby() && at.copies_may_go && held_up_for >= kFailure) ||
+      ((!has_standby() || (steps_resumed_ns_ && at.progress.some_ended())) && held_up_for >= kHang);
   // A run is also over while the ranks that the roll has as ended have yet to be heard again.
   const bool gives_up =
       at.gives_up_on_rows && (at.progress.running() > 0 || held_up_for >= kFailure);
@@ -117,7 +119,7 @@ Advice ScheduleKeeper::choose(const Situation& at, net::Time now) {
   }
   const Advice advice =
       some_keep_steps_ && !schedule_.by_clock() ? Advice() : advise(schedule_, at);
-  return must_keep_standby(at) && !advice.change
+  return must_keep_standby(at) && !advice.change && held_up_for < kHang
              ? Advice{.save_below = at.settled, .will_change = advice.will_change}
              : advice;
 }
