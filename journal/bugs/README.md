@@ -66,6 +66,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [stop_of_all_counts_as_work](stop_of_all_counts_as_work.md): A stop of all ranks counts as work in the headline.
 - [threefold_checkpoint_passes_for_periodic](threefold_checkpoint_passes_for_periodic.md): A stall on a step of periodic output is not listed.
 - [tracer_stays_dead_once_a_node_is_down](tracer_stays_dead_once_a_node_is_down.md): No tracer was started again once Slurm had taken a node away.
+- [tracer_makes_a_removed_folder_again](tracer_makes_a_removed_folder_again.md): The tracer makes a folder again that the job has removed.
 - [tracer_uses_up_the_process_limit](tracer_uses_up_the_process_limit.md): The tracer's processes count towards the user's `ulimit -u`.
 - [turns_with_no_queue_go_unnamed](turns_with_no_queue_go_unnamed.md): Turns in every step get no finding if no wait shows their queue.
 - [two_disks_lost](two_disks_lost.md): Saved windows vanish when a second disk is lost before the first has recovered.

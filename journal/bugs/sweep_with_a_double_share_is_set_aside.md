@@ -7,5 +7,6 @@
 **Cause** `lead_of_odd_ranks` goes by commands alone, though the last launch has all its ranks.
 
 **Fix** The verdict waits for the application's end, and needs a last launch that lacks ranks and whose processes finished. No release had this bug.
+If that rank fails before it records its last turn, its commands are just those of one that failed in its first, and the traces are still renamed.
 
 **Test** `tests/bugs/launch/sweep_with_a_double_share_is_set_aside.py`.
