@@ -321,6 +321,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [lost_hosts_gap_blames_the_survivors](lost_hosts_gap_blames_the_survivors.md): The later part of a lost host's gap blamed the survivors' rings.
 - [stopping_aggregator_saves_nothing](stopping_aggregator_saves_nothing.md): In a tight budget, a stopping aggregator saved nothing though there was room.
 - [whole_steps_wait_for_a_standby](whole_steps_wait_for_a_standby.md): Whole steps stayed unsaved until the deadline, to keep a standby.
+- [root_falls_back_for_ever](root_falls_back_for_ever.md): A root changed between two lengths of ticks for ever, and the run never ended.
 - [last_gap_adds_no_time](last_gap_adds_no_time.md): A run that ended in a gap was told as shorter than it was.
 - [last_open_region_lost_in_ticks](last_open_region_lost_in_ticks.md): A rank that stayed in an open region after its last step was saved as zero in ticks.
 - [late_agent_shifts_long_ticks](late_agent_shifts_long_ticks.md): Ticks that a rank cut before its agent's first look are shifted by up to their length.

@@ -37,6 +37,7 @@ add_test(NAME simulation.no_deadline COMMAND simulation --no-deadline --count ${
 add_test(NAME simulation.rough_no_deadline
          COMMAND simulation --rough --no-deadline --count ${seeds_per_test})
 add_test(NAME simulation.rough_seed_562200353 COMMAND simulation --rough --seed 562200353)
+add_test(NAME simulation.segments_seed_57009034 COMMAND simulation --segments --seed 57009034)
 add_test(NAME simulation.rough_seed_92001443 COMMAND simulation --rough --seed 92001443)
 # Each once found a rare fault. A seed's run changes with the simulation, so named tests guard those faults.
 foreach(seed 51316 3001836 3014792 78000449 700079599 700084320 700094897 880011700 910046128)

@@ -130,13 +130,14 @@ void ScheduleKeeper::change_to(const Schedule& next, const Situation& at) {
   // But whole steps must outlast a standby that may be in vain.
   if (rescue_ && rescue_->if_in_vain && at.most_whole > at.settled) {
     fallback_ = Fallback{schedule_, at.settled, at.most_whole};
-  } else if (rescue_ || owes_ticks_ || some_keep_steps_ ||
+  } else if (rescue_ || owes_ticks_ || fell_back_at_ == at.settled || some_keep_steps_ ||
              (fallback_ && adds_up_to(fallback_->schedule, next))) {
     fallback_.reset();
   } else if (!adds_up_to(schedule_, next) && at.most_whole > at.settled) {
     fallback_ = Fallback{schedule_, at.settled, at.most_whole};
   }
   owes_ticks_ = rescue_ && !next.by_clock();
+  fell_back_at_ = rescue_ ? std::optional(at.settled) : std::nullopt;
   held_up_since_.reset();
   schedule_ = next;
 }

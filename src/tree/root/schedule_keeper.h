@@ -76,6 +76,7 @@ class ScheduleKeeper {
   Schedule saved_schedule_;
   std::optional<int64_t> steps_resumed_ns_;  // On the run's clock, beside a standby that has more.
   int64_t standby_is_sent_ns_ = 0;  // An agent that reports from then on has sent the standby.
+  std::optional<uint64_t> fell_back_at_;  // If the last change was to the fallback.
   int64_t elapsed_ns_ = 0;
   int64_t gap_reaches_ns_ = 0;
   std::optional<uint32_t> budget_level_;  // Until it changes, the schedule has it.
