@@ -20,6 +20,9 @@ TRUE = {
     "causes that follow one another": (7000000013, None),
 }
 OPEN = {
+    "a hang as a better balance": (7100000162, "a balance without work"),
+    "the share of waiting after a death": (7100000283, "share of waiting"),
+    "an overload that a slow link hides": (7100000041, "saving: Overloaded"),
     "a sound link among irregular neighbours": (7000000146, "slow communication"),
     "a slow link among irregular neighbours, in ticks": (7000000167, "waiting for others"),
     "a link before it turns slow": (7100000018, "slow communication"),

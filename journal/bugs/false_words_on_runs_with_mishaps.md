@@ -17,6 +17,6 @@ Other seeds show a sound link that is called slow among irregular neighbours, an
 The oracle was wrong at first too, and 74 of 210 runs were flagged where 31 were later. It had dealt no work out to empty ranks, counted the dead in means that are of the living, and let a stop
 spoil its tests of "throughout" and of moving load. The seeds under 7,000,000,000 draw the same runs as before, and 30 of them got the same traces and marks.
 
-**Fix** It is open.
+**Fix** The first three kinds and the stalls were mended, from other seeds, but for one run that still "got better". That leaves 21 of the 420, and is open.
 
-**Test** `tests/test_oracle_mishaps.py`, whose open cases are expected to fail.
+**Test** `tests/test_oracle_mishaps.py`, whose open cases are expected to fail. `tests/test_oracle_last_pass.py` has the mended ones.
