@@ -72,6 +72,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [two_launches_mix](two_launches_mix.md): Two nameless launches that each lack a rank are mixed in one trace.
 - [unmodified_lammps_loses_over_1_percent](unmodified_lammps_loses_over_1_percent.md): An unmodified LAMMPS loses a little over 1%.
 - [warning_while_slurm_is_silent_ends_the_trace](warning_while_slurm_is_silent_ends_the_trace.md): A warning ended the trace if Slurm was silent.
+- [whole_steps_wait_for_a_standby](whole_steps_wait_for_a_standby.md): Whole steps stayed unsaved until the deadline, to keep a standby.
 
 ## Saved data: stores, `close` and salvage
 
@@ -318,10 +319,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [killed_stranger_ends_run](killed_stranger_ends_run.md): A second job under a live run's name could end the run, or keep it from ending.
 - [lag_hides_its_parts](lag_hides_its_parts.md): A region that tripled was not named, if other regions of that rank rose with it.
 - [last_block_counted_twice](last_block_counted_twice.md): The last block of steps was saved again as empty ticks.
-- [lost_hosts_gap_blames_the_survivors](lost_hosts_gap_blames_the_survivors.md): The later part of a lost host's gap blamed the survivors' rings.
-- [stopping_aggregator_saves_nothing](stopping_aggregator_saves_nothing.md): In a tight budget, a stopping aggregator saved nothing though there was room.
-- [whole_steps_wait_for_a_standby](whole_steps_wait_for_a_standby.md): Whole steps stayed unsaved until the deadline, to keep a standby.
-- [root_falls_back_for_ever](root_falls_back_for_ever.md): A root changed between two lengths of ticks for ever, and the run never ended.
 - [last_gap_adds_no_time](last_gap_adds_no_time.md): A run that ended in a gap was told as shorter than it was.
 - [last_open_region_lost_in_ticks](last_open_region_lost_in_ticks.md): A rank that stayed in an open region after its last step was saved as zero in ticks.
 - [late_agent_shifts_long_ticks](late_agent_shifts_long_ticks.md): Ticks that a rank cut before its agent's first look are shifted by up to their length.
@@ -341,6 +338,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [long_steps_burn_budget](long_steps_burn_budget.md): Steps of over 6 s spent a tight budget on blocks of one step.
 - [losing_a_tenth_of_10000_hosts](losing_a_tenth_of_10000_hosts.md): Losing a tenth of 10,000 hosts did not finish in the simulation.
 - [lost_host_takes_a_stepless_run](lost_host_takes_a_stepless_run.md): Lost host takes a stepless run.
+- [lost_hosts_gap_blames_the_survivors](lost_hosts_gap_blames_the_survivors.md): The later part of a lost host's gap blamed the survivors' rings.
 - [lost_hosts_ranks_are_left_out](lost_hosts_ranks_are_left_out.md): A killed job's last list leaves out a lost host's ranks without a word.
 - [lost_root_host_takes_all_unsaved_ticks](lost_root_host_takes_all_unsaved_ticks.md): Lost root host takes all unsaved ticks.
 - [many_hosts](many_hosts.md): The check of 1,000 machines had not passed.
@@ -375,6 +373,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [restarted_clock_shifts_ticks](restarted_clock_shifts_ticks.md): A host that first met a restarted root had its time saved too early.
 - [restarted_root_adds_a_small_calendar_step](restarted_root_adds_a_small_calendar_step.md): Restarted root adds a small calendar step.
 - [returning_aggregator_drops_a_drained_hosts_rows](returning_aggregator_drops_a_drained_hosts_rows.md): An aggregator's return dropped the rows of a host that was given back.
+- [root_falls_back_for_ever](root_falls_back_for_ever.md): A root changed between two lengths of ticks for ever, and the run never ended.
 - [root_steps_down_with_a_lost_hosts_rows](root_steps_down_with_a_lost_hosts_rows.md): A sound root steps down with the only copy of a lost host's rows.
 - [run_never_ends_after_its_standby_is_saved](run_never_ends_after_its_standby_is_saved.md): Run never ends after its standby is saved.
 - [second_deaf_root_is_late](second_deaf_root_is_late.md): A deaf root that ended its rest by itself still held up saving for 6 s.
@@ -405,6 +404,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [steps_only_rank_saved_as_zero](steps_only_rank_saved_as_zero.md): A late rank without ticks was saved as zero.
 - [steps_stay_ticks_after_a_quick_component](steps_stay_ticks_after_a_quick_component.md): Steps did not return after a component with more steps had finished.
 - [stopped_inside_a_call](stopped_inside_a_call.md): A process that was stopped inside a recording call got no more ticks.
+- [stopping_aggregator_saves_nothing](stopping_aggregator_saves_nothing.md): In a tight budget, a stopping aggregator saved nothing though there was room.
 - [stopping_aggregators_drop_the_standby](stopping_aggregators_drop_the_standby.md): Stopping aggregators drop the standby.
 - [store_outage_drops_a_drained_hosts_rows](store_outage_drops_a_drained_hosts_rows.md): An outage of two stores could drop the rows of a host that was given back.
 - [survivors_pass_the_root_and_drop_a_lost_hosts_rows](survivors_pass_the_root_and_drop_a_lost_hosts_rows.md): Survivors passed the root among them, and dropped a lost host's rows.
@@ -545,6 +545,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [printed_close_lacks_a_late_hosts_rows](printed_close_lacks_a_late_hosts_rows.md): The printed `close` left out a late host's rows.
 - [programs_app_argument_is_replaced](programs_app_argument_is_replaced.md): A program's own `--app FILE` was replaced after an mpirun switch that `run` does not know.
 - [programs_of_one_name_are_one_group](programs_of_one_name_are_one_group.md): Two programs whose files had one name were one group.
+- [python_parent_is_apart_from_its_workers](python_parent_is_apart_from_its_workers.md): A Python parent is apart from its workers.
 - [quoted_none_cuts_export_list](quoted_none_cuts_export_list.md): A quoted value with `none` in it cut `srun --export` short.
 - [rank_file_gets_no_trace](rank_file_gets_no_trace.md): Open MPI's rank file got no trace.
 - [rank_file_in_a_setting_gets_no_trace](rank_file_in_a_setting_gets_no_trace.md): Open MPI got no trace if a variable named its rank file.

@@ -6,6 +6,6 @@
 
 **Cause** `digest_of_script` has the name of the script for the parent, and nothing for workers that run under `-c`.
 
-**Fix** None yet: it is open.
+**Fix** A worker that was started with `-c` takes its parent's digest.
 
 **Test** `tests/bugs/launch/python_parent_is_apart_from_its_workers.py`.

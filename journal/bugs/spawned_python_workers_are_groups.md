@@ -6,6 +6,6 @@
 
 **Cause** `digest_of_script` takes the text after `-c` for the name of a script, and that holds a descriptor of each worker.
 
-**Fix** A command with `-c` has no digest. The values of `-X` and `-W` are passed over, and so is the script's folder.
+**Fix** The text after `-c` is no part of the digest. The values of `-X` and `-W` are passed over, and so is the script's folder.
 
 **Test** `tests/bugs/launch/spawned_python_workers_are_groups.py`.

@@ -36,21 +36,32 @@ struct Host {
   uint32_t program = 0;
 };
 
-// Of the name of the script or module that Python runs. Its folder may differ from host to host,
-// and the text after -c from worker to worker.
-uint32_t digest_of_script() {
+// Of the name of the script or module that a process of Python runs, since its folder may differ
+// from host to host. A worker that was started with -c has its parent's.
+uint32_t digest_of_script(pid_t pid) {
   char text[4096] = {};
-  const Descriptor arguments(open("/proc/self/cmdline", O_RDONLY | O_CLOEXEC));
+  std::snprintf(text, sizeof text, "/proc/%d/cmdline", pid);
+  const Descriptor arguments(open(text, O_RDONLY | O_CLOEXEC));
   const ssize_t bytes = read(arguments.get(), text, sizeof text - 1);
+  if (bytes <= 0) return 0;
+  text[bytes] = '\0';
+  const auto name_of = [](std::string_view path) {
+    path.remove_prefix(path.rfind('/') + 1);
+    return path;
+  };
   std::string_view before = text;
-  for (ssize_t at = std::ssize(before) + 1; at < bytes && before != "-c";) {
-    std::string_view word = text + at;
+  if (!name_of(before).starts_with("python")) return 0;
+  for (ssize_t at = std::ssize(before) + 1; at < bytes;) {
+    const std::string_view word = text + at;
     at += std::ssize(word) + 1;
+    if (word == "-c") {
+      const auto status = read_proc_stat(pid);
+      return status ? digest_of_script(status->parent) : 0;
+    }
     const bool is_value = before == "-X" || before == "-W";
     before = word;
-    if (is_value || word.starts_with('-') || word == "mpi4py") continue;
-    word.remove_prefix(word.rfind('/') + 1);
-    return checksum_of(word.data(), word.size(), 0);
+    if (!is_value && !word.starts_with('-') && word != "mpi4py")
+      return checksum_of(name_of(word).data(), name_of(word).size(), 0);
   }
   return 0;
 }
@@ -60,7 +71,7 @@ uint32_t digest_of_script() {
 uint32_t digest_of_program() {
   constexpr const char* kOwnFile = "/proc/self/exe";
   if (std::string_view(program_invocation_short_name).starts_with("python"))
-    return digest_of_script();
+    return digest_of_script(getpid());
   char text[4096] = {};
   if (readlink(kOwnFile, text, sizeof text - 1) < 0 || std::string_view(text).starts_with("/usr/"))
     return 0;
