@@ -21,6 +21,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [false_words_on_runs_with_mishaps](false_words_on_runs_with_mishaps.md): Runs that hang, die or have irregular neighbours get false sentences.
 - [five_seconds_on_slow_or_starved_hosts](five_seconds_on_slow_or_starved_hosts.md): Saving took over 5 s to resume where links open slowly or cores are starved.
 - [forked_child_keeps_an_unseen_rank_alive](forked_child_keeps_an_unseen_rank_alive.md): A forked child keeps a killed rank alive, where the tracer cannot see it.
+- [fresh_seeds_that_fail](fresh_seeds_that_fail.md): Fresh seeds of the simulation that still fail.
 - [host_lost_with_its_leaf_takes_the_block](host_lost_with_its_leaf_takes_the_block.md): A host that is lost with its leaf takes the whole unsaved block.
 - [hung_wrapper_for_other_hosts](hung_wrapper_for_other_hosts.md): A wrapper that hung on `--version` held back a command with other hosts for 30 s.
 - [job_array_is_turned_away_by_sound_stores](job_array_is_turned_away_by_sound_stores.md): Most jobs of an array that share one `--run` are not saved on the long-lived stores, though all three are serving.

@@ -11,4 +11,4 @@ when the aggregator was killed 15 s after the loss. The trace had 5 s, 5 times o
 a mere outage of 13 s had otherwise made ticks of 28 s of steps. A host that is lost in such a step, over 128 steps ahead, takes the rest of its lead with it.
 That alone lost the steps too, since this host had gone before it sent any standby. So steps wait only for one that all hosts have had the time to send, and the leaves keep them meanwhile.
 
-**Test** `tests/bugs/ends/whole_steps_wait_for_a_standby.py`.
+**Test** `tests/bugs/ends/whole_steps_wait_for_a_standby.py`. `ends/lost_host_takes_its_lead_over_a_long_step` shows what is open.
