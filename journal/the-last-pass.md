@@ -93,5 +93,9 @@ A top rises by half of what the others are not sure to save, for a finding with 
 | No slow link in the joining wait of half of a pipeline's ranks | Mended two runs, and lost a true link between two replicas |
 | Taking a stop out of what imbalance cost | Made three of 41 runs false, since the oracle counts a stop as uneven work |
 
+**Result.** On 1,000 fresh runs from seed 781,000,001, with all three commands, 20 have a false statement. 86.3% of the large causes are named, and the old code names none of those that are missed. 96.5% of the ranges hold, at a median width of 1.26.
+Two of the 20 were new: the correction by exact sums was added to one that the exact bounds had made already. That is mended, and the other 18 are `LEFT` in the test. Of 100 fresh runs with counts, two blamed a sound link, as they did before.
+A host that waits just as long as one with a heavy halo now gets no such blame. The one beside a heavy host still does.
+
 **What is left.** A slow transfer that others hide, teams that drift apart in ticks, and pipelines of two replicas or two stages make about half. In about one run of 700, even work would cost time, and the oracle then calls "imbalance cost at most" false whatever its figure.
 The last pass still only takes clauses away, and the clamps of `settle_sums` remain.

@@ -51,6 +51,7 @@ MENDED = {
     "waiting that ends with a slow host": (771000781, "slow communication"),
     "ranks of several findings, in ticks": (771000331, "size of stalls"),
     "a faint lead without a clock": (771000703, "wall time"),
+    "peers that the exact bounds have raised already": (781000316, "longer than the others"),
 }
 OPEN = {
     "teams with a slow transfer that end apart": (731000874, "saving: Untimed work"),
@@ -94,3 +95,40 @@ def test_diff_sees_a_fifth_of_a_run_in_ticks():
 @pytest.mark.parametrize("seed, kind", OPEN.values(), ids=OPEN)
 def test_what_is_still_false(seed, kind):
     assert not is_false(seed, kind)
+
+
+# Those of the 1,000 runs that docs/performance.md scores, each with a rule that it breaks.
+LEFT = {
+    781000125: "stall: daylight",
+    781000169: "cost of imbalance",
+    781000183: "period",
+    781000232: "saving: Uneven work",
+    781000366: "saving: Overloaded",
+    781000435: "saving: fixed weights",
+    781000524: "diff: whose time",
+    781000590: "a cause that cannot be",
+    781000610: "cost of imbalance",
+    781000623: "stall: daylight",
+    781000633: "stall: daylight",
+    781000665: "saving: Uneven work",
+    781000698: "share of work",
+    781000718: "size of stalls",
+    781000753: "stay",
+    781000774: "saving: Stalls",
+    781000787: "slow communication",
+    781000829: "saving: dealt out",
+}
+
+
+@pytest.mark.xfail(reason="journal/the-last-pass.md")
+@pytest.mark.parametrize("seed, kind", LEFT.items())
+def test_the_scored_runs_are_true(seed, kind):
+    assert kind not in dict(score.mark(seed, LAGGARD, WRITER).false)
+
+
+@pytest.mark.parametrize("seed", [
+    pytest.param(782000093, id="beside a heavy halo"),
+    pytest.param(782000067, id="beside a heavy host", marks=pytest.mark.xfail(reason="journal/the-last-pass.md"))])
+def test_counts_blame_no_link_of_a_host_that_only_waits(seed):
+    marks = score.mark(seed, LAGGARD, WRITER, commands=["report"], counts=True)
+    assert "sound hardware blamed" not in dict(marks.false) and marks.true > 0

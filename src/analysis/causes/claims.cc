@@ -112,6 +112,7 @@ void correct_by_sums(const Replay& replay, const Claim& claim, Shape shape, Read
   const double steps = sum_of(some, &Reading::steps);
   const double own_weight = claim.ranks.size() > kSlowest ? kYardstickQuantile : 0;
   const std::vector<size_t> columns = columns_in(replay.trace, claim.column);
+  // By column: the decoded mean of the ranks and what it lacks, and the same of their peers.
   const auto lacks_ns = query::parallel_map(columns.size(), [&](size_t i) {
     std::vector<double> ns(values.ranks());
     double exact_ns = 0;
@@ -130,17 +131,22 @@ void correct_by_sums(const Replay& replay, const Claim& claim, Shape shape, Read
     const double each_ns =
         std::clamp((exact_ns - sum(ns)) / std::max(working(ns) - (1 - own_weight) * own, 1.0),
                    -error_ns, error_ns);
-    return std::pair(each_ns * own_weight * own / claim.ranks.size(),
-                     each_ns * working(pick(ns, claim.peers)) / claim.peers.size());
+    return std::array{mean(pick(ns, claim.ranks)), each_ns * own_weight * own / claim.ranks.size(),
+                      mean(pick(ns, claim.peers)),
+                      each_ns * working(pick(ns, claim.peers)) / claim.peers.size()};
   });
-  const auto factor = [&](double lack_ns, double Reading::*side) {
-    const double share = lack_ns / (mean_of(some, side) + 1);
+  const auto factor = [&](size_t place, double Reading::*side) {
+    const double decoded_ns = sum_of(lacks_ns, [&](const auto& of) { return of[place]; });
+    const double lack_ns = sum_of(lacks_ns, [&](const auto& of) { return of[place + 1]; });
+    // The exact bounds have made up a part of that, unless ticks were averaged.
+    const double read_ns = replay.blurred_reach() > 0 ? decoded_ns : mean_of(some, side);
+    const double share = (decoded_ns + lack_ns - read_ns) / (read_ns + 1);
     // The sums are rough too.
-    return std::abs(share) < kLeastSaving / 2 ? 1 : std::max(1 + share, 0.0);
+    return std::abs(share) < kLeastSaving / 2 || share * lack_ns <= 0 ? 1
+                                                                      : std::max(1 + share, 0.0);
   };
-  const double own = factor(sum_of(lacks_ns, &std::pair<double, double>::first), &Reading::ns);
-  const double peers =
-      factor(sum_of(lacks_ns, &std::pair<double, double>::second), &Reading::peers_ns);
+  const double own = factor(0, &Reading::ns);
+  const double peers = factor(2, &Reading::peers_ns);
   for (Reading& of : readings)
     std::tie(of.ns, of.peers_ns) = std::pair(own * of.ns, peers * of.peers_ns);
 }

@@ -351,6 +351,13 @@ class Judge {
     const double delay_ns = median(mapped(thinned(sides.planes, kFewestPlanes), [&](size_t of) {
       return median(transfers_ns(of, sides.ranks, 0));
     }));
+    // A host that waits just as long as one with a heavy halo is waiting for that one.
+    const auto is_awaited = [&](const Finding& of) {
+      return of.kind == Kind::kSlowCommunication && of.claim && of.reason &&
+             !of.reason->is_slower && !of.names(sides.ranks[0]) &&
+             std::abs(of.excess_ns - delay_ns) < (1 - kNotablyLess) * delay_ns;
+    };
+    if (std::ranges::any_of(findings_, is_awaited)) return std::nullopt;
     if (std::ranges::max(counts_.units(bytes_, sides.planes, sides.ranks)) -
                 mean(counts_.errors(bytes_, sides.planes, sides.ranks)) <
             kEvenRatio * counts_.usual_units(bytes_, sides.planes, sides.others) &&
