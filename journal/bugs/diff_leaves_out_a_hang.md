@@ -6,6 +6,6 @@
 
 **Cause** `diff` added the time after the steps only for runs that had finished.
 
-**Fix** It asks the report's rule for a hang, adds that time, and says so in the verdict.
+**Fix** It asks the report's rule for a hang, adds that time, and says so in the verdict. An independent test of this fix, by a model, found the hang booked as time in no region; it now has only the row for the time after the last step.
 
 **Test** `Diff.AHangAfterTheLastStepIsInTheTotal`.

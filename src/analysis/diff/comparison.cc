@@ -360,7 +360,9 @@ Comparison::Comparison(const ComparedRun& a, const ComparedRun& b)
       total.doubt_ns += run.with_gaps(doubt_ns);
       each_step.doubt_ns += doubt_ns / run.saved_steps;
     }
-    outside.ns[side] = std::round(total.ns[side] - run.total_ns(run.all_regions));
+    // A hang is in no region's sum, but the ranks were in regions.
+    const double hung_ns = std::min(run.hung_ns, after_steps.ns[side]);
+    outside.ns[side] = std::round(total.ns[side] - hung_ns - run.total_ns(run.all_regions));
   }
   const double noise = noise_share(runs, by_wall_clock);
   total.unseen_ns = std::abs(runs[0].untimed_end_ns - runs[1].untimed_end_ns);

@@ -115,6 +115,7 @@ TEST(Diff, AHangAfterTheLastStepIsInTheTotal) {
                                    {{{31, 1}}, 1, State::kDead, "work0", false, kHangMs, kHangMs}});
   const Comparison changed = compare(whole, hung);
   EXPECT_NEAR(changed.total.change_ns(), kHangMs * 1e6, 1);
+  EXPECT_NEAR(changed.outside.change_ns(), 0, 1);
   EXPECT_THAT(describe_verdict(changed), HasSubstr("B hung for"));
 }
 

@@ -331,8 +331,12 @@ Report::Report(const query::Trace& trace, const query::Selection& selection, con
     // Whatever the balance is in a hang, it is no change in the program's course.
     const size_t hang = find_hang(trace, series).value_or(0);
     change = hang > 0 ? find_change(series.slice({0, hang})) : find_change(series);
-    ranks = find_culprits(trace, series, Unit::kRank);
-    hosts = find_culprits(trace, series, Unit::kHost);
+    // Nobody waited for time that was added at the end.
+    const std::optional<Series> timed =
+        ends_with_added_time(series) ? std::optional(series.slice({0, series.moments.size() - 1}))
+                                     : std::nullopt;
+    ranks = find_culprits(trace, timed ? *timed : series, Unit::kRank);
+    hosts = find_culprits(trace, timed ? *timed : series, Unit::kHost);
   });
   if (ends_with_added_time(series)) {
     explain_without_last_step(sample, *this);
