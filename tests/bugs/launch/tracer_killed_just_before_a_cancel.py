@@ -6,6 +6,7 @@ Promise: L7, killed roles restart; L4, `scancel` leaves every whole step.
 Trigger: they are killed on n1, 4.5 s before `scancel`. CONTROL=1 kills nothing.
 Cause: the launcher was run again only after three waits for silence, which took 8 s.
 """
+# cores: own
 import signal
 import time
 
