@@ -380,6 +380,13 @@ TEST(Csv, EqualCountsAreNotAddedUpWhereTheirRowsComeAndGo) {
               ThrowsMessage<Error>(HasSubstr("under 'cells' may be mesh blocks or calls")));
 }
 
+TEST(Csv, AnExportOfVeryManyRegionsKeepsAllItsTime) {
+  std::string text = "first_step,steps,rank,region,kind,ns\n";
+  for (int region = 0; region < 9000; ++region) text += fmt::format("0,1,0,r{},work,5\n", region);
+  const std::vector<int64_t> values = values_of(text);
+  EXPECT_EQ(sum_of(values, [](int64_t ns) { return ns; }), 5 * 9000);
+}
+
 TEST(Csv, SecondsAreNotAssumedOfLongSteps) {
   const std::string text = "step,rank,region,duration\n0,0,a,12.5\n0,0,b,3.5\n";
   expect_refusals({{text, "under 'duration' have no unit"}});

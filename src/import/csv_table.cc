@@ -194,7 +194,7 @@ class Reading {
       take_region(cells, label, rank);
     }
     for (size_t count = 0; const size_t place : header_.count_places)
-      take_count(cells, cell(cells, place), {label, count_columns_[count++], 0, rank, line_});
+      take_count(cells, cell(cells, place), {label, count_columns_[count++], rank, line_, 0});
     if (header_.places[kHost]) take_host(rank, cell(cells, kHost));
     for (const size_t place : header_.thread_places) take_thread(place, rank, cell(cells, place));
   }
@@ -225,10 +225,10 @@ class Reading {
   void take_region(Cells cells, int64_t label, uint32_t rank) {
     if (boost::iequals(cell(cells, kKind), "count", std::locale::classic()))
       return take_count(cells, cell(cells, kTime),
-                        {label, find_count(cell(cells, kRegion)), 0, rank, line_});
+                        {label, find_count(cell(cells, kRegion)), rank, line_, 0});
     if (is_marked(cell(cells, header_.died))) table_.dead_ranks.insert(rank);
     const uint32_t column = region(cell(cells, kRegion), cell(cells, kKind));
-    add(cells, {label, column, time(cells, header_.times[0]).ns, rank, line_});
+    add(cells, {label, column, rank, line_, time(cells, header_.times[0]).ns});
     const std::string_view ran = cell(cells, header_.ran_steps);
     if (is_marked(cell(cells, header_.finished))) {
       table_.timings.back().ns = 0;  // Whatever it was decoded as.
@@ -285,7 +285,7 @@ class Reading {
       if (timer.place >= cells.size()) fail("the row ends before the column '{}'", printable(name));
       const std::string_view text = cells[timer.place];
       if (!text.empty() && !is_word_for_no(text)) row_[column] = time(cells, timer);
-      add(cells, {label, column, row_[column].ns, rank, line_});
+      add(cells, {label, column, rank, line_, row_[column].ns});
     }
     timer_check_.take_row(cell(cells, kEpoch), label, rank, row_);
   }
@@ -398,7 +398,7 @@ class Reading {
       if (name.empty()) fail("the region is missing");
       if (!header_.exported() && !is_utf8(name))
         fail("the region '{}' is not UTF-8; save the file as UTF-8", printable(name));
-      const size_t most = header_.exported() ? query::kMostColumns - kMaxCounts : kMaxRegions;
+      const size_t most = header_.exported() ? kMostExportedColumns - kMaxCounts : kMaxRegions;
       if (columns_.size() > most) fail("there are more than {} regions", most);
       add_column({name, kind_by_name(name)}, std::string(text));
     }

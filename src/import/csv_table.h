@@ -19,15 +19,18 @@ namespace laggard::importer {
 
 constexpr int64_t kLargestLabel = 1'000'000'000'000'000;
 
+// Blocks may name different regions, so an exported trace can have very many.
+constexpr size_t kMostExportedColumns = 1 << 20;
+
 // A file's rows are all in memory at once, so this is small.
 struct CsvTiming {
   int64_t label : 51;  // The file's number for the step.
-  uint64_t region : 13;
-  double ns;  // A whole number from 0 to kMaxStepNs for each step that it covers.
+  [[gnu::packed]] uint64_t region : 20;
   uint64_t rank : 22;
-  uint64_t line : 42;
+  uint64_t line : 35;
+  double ns;  // A whole number from 0 to kMaxStepNs for each step that it covers.
 };
-static_assert(kMaxRanks <= 1 << 22 && query::kMostColumns <= 1 << 13 && sizeof(CsvTiming) == 24);
+static_assert(kMaxRanks <= 1 << 22 && sizeof(CsvTiming) == 24);
 
 // What an exported trace says of a window or a gap.
 struct CsvWindow {

@@ -24,8 +24,6 @@
 
 namespace laggard::query {
 
-// Blocks may name different regions, so a trace can have any number. So many can be replayed.
-inline constexpr size_t kMostColumns = 8 * kMaxRegions;
 inline constexpr size_t kMostCounts = 4 * kMaxBlockCounts;
 
 // A saved window or a gap. Together they cover every step once, in order.
