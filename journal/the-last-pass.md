@@ -95,3 +95,6 @@ A top rises by half of what the others are not sure to save, for a finding with 
 
 **What is left.** A slow transfer that others hide, teams that drift apart in ticks, and pipelines of two replicas or two stages make about half. In about one run of 700, even work would cost time, and the oracle then calls "imbalance cost at most" false whatever its figure.
 The last pass still only takes clauses away, and the clamps of `settle_sums` remain.
+
+A later review gave both rules the planted ranks or period as the finding, in the solvers, climate models and coupled models of up to 500 ranks from seed 741,000,001 to 741,000,899. The rule on links refused none of 120 links
+that serve under half of a group, but 5 of 16 that serve more. The rule on periods refused none of 14 daemons that are alone in their regions, but 7 of 32 with other load there. So both do call true sentences false.
