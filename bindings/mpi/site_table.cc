@@ -6,7 +6,7 @@
 
 #include "address.h"
 #include "hash.h"
-#include "laggard/tool.h"
+#include "newer_calls.h"
 #include "timing_code.h"
 
 namespace laggard::mpi {
@@ -81,7 +81,7 @@ LAGGARD_TIMES uint16_t SiteTable::search(uint64_t pc, uint64_t sp) {
     warm_up_pages(pointer_at<const char>(sp),
                   std::min<uint64_t>(stack_.end() - sp, paths::kStackCopyBytes));
   warm_up_naming_code();
-  laggard_expect_name();
+  if (laggard_expect_name != nullptr) laggard_expect_name();
   const uint16_t site = used_++;
   file_.sites[site].pc = pc;
   file_.sites[site].sp = sp;
