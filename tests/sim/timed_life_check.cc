@@ -228,21 +228,21 @@ class TimedLifeCheck final : public LifeCheck {
 
   // A step of the program says exactly where each life goes on.
   void find_places(size_t own_step) {
+    const bool follows_ticks = stretch_.has_value();
     end_stretch();
     follows_gap_ = false;
     for (const Process& process : processes_) {
       const int64_t ns = own_step == 0                     ? process.start_ns
                          : own_step > process.steps.size() ? process.end_ns
                                                            : process.steps[own_step - 1].end_ns;
-      const int64_t from_ns = died_before(process, own_step) ? process.end_ns : ns;
+      const int64_t from_ns = follows_ticks && died_before(process, own_step) ? process.end_ns : ns;
       places_[process.rank] = {from_ns, added_until(process, from_ns)};
     }
   }
 
   // One that was ahead of the others may have died in the ticks before they began that step.
   bool died_before(const Process& process, size_t own_step) const {
-    return has_ticks_ && own_step > 0 && process.state == State::kDied &&
-           values_[process.rank] == Values{} &&
+    return own_step > 0 && process.state == State::kDied && values_[process.rank] == Values{} &&
            std::ranges::any_of(processes_, [&](const Process& other) {
              return own_step <= other.steps.size() &&
                     other.clock.time_at(other.steps[own_step - 1].end_ns) > life_of(process).second;
