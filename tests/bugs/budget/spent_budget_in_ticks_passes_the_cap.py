@@ -2,7 +2,7 @@
 """A run in ticks whose budget is spent can end with a trace that is larger than the budget.
 
 Trigger: ticks, and a budget that runs out. Here the run outlasts its plan, and then each tick is a gap with a record
-of its own, since a count passes its limit.
+of its own, since a count passes its limit. Whoever mends counts/large_count_costs_a_tick_its_times needs another gap.
 The excess depends on what the last block left, so RUNS runs go side by side, with budgets 7 bytes apart.
 CONTROL=1 has the program's steps.
 """

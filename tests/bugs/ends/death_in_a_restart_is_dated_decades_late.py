@@ -11,6 +11,7 @@ Cause: the new root has only a stand-in for the run's clock, and the new agent t
 which `RingClock::suits` always holds. Their opening is then the census's first start, from which deaths are counted.
 """
 import signal
+import time
 
 from lib.cluster import CONTROL, main
 
@@ -25,6 +26,7 @@ def test(lab):
         lab.kill(name)
     lab.at(5)
     lab.ranks[1].kill()
+    killed_at = time.monotonic() - lab.t0
     lab.at(8)
     lab.signal("agent-h1", signal.SIGSTOP)
     for name in restarted:
@@ -36,7 +38,8 @@ def test(lab):
     lab.await_end()
     deaths = lab.lines("info", lab.run)[0]["deaths"]
     came = {death["ranks"][0]["first"]: round(death["earliest_ns"] / 1e9, 1) for death in deaths}
-    return list(came) == [1, 2] and came[1] < 6, f"expected rank 1 to die at 5 s and rank 2 at 16 s; came {came}"
+    return list(came) == [1, 2] and came[1] < killed_at + 1, (
+        f"expected rank 1 to die at 5 s and rank 2 at 16 s; came {came}")
 
 
 main(test)

@@ -31,7 +31,7 @@ def test(lab):
     elapsed = lab.saved_until()
     worked = [sum(line["of"].get(rank, 0) for line in lab.exact("work")) / 1e9 for rank in range(RANKS)]
     return (
-        all(lived - 2.6 < seconds < lived + 0.5 for seconds in [elapsed, *worked]),
+        all(lived - 2.6 < seconds < lived + 0.5 for seconds in [elapsed, lab.length(), *worked]),
         f"expected all but 2.6 s of {lived:.1f} s; got {elapsed:.1f} s, work of {worked}, and {gap_text(lab.gaps())}",
     )
 

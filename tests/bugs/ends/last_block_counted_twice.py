@@ -37,7 +37,7 @@ def test(lab):
                 lab.start(f"aggregator{i}")
         lived = max(book["lived_ns"] for book in lab.books()) / 1e9
         lab.await_end()
-        elapsed = lab.saved_until()
+        elapsed = max(lab.saved_until(), lab.length(), key=lambda seconds: abs(seconds - lived))
         empty = sum(line["sum_ns"] == 0 for line in lab.exact("work"))
         print(*lab.ask("report", lab.run).stdout.splitlines()[:2], sep="\n")
         if abs(elapsed - lived) >= 1:

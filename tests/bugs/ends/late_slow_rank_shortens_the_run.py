@@ -25,8 +25,8 @@ def test(lab):
         lab.ranks[rank] = subprocess.Popen(words, stdout=subprocess.PIPE, env=env)
     lab.books()
     lab.await_end()
-    seconds = lab.saved_until()
-    return abs(seconds - 18) < 1, f"expected a run of 18 s; got {seconds:.1f} s"
+    saved, length = lab.saved_until(), lab.length()
+    return 17 < saved < 19 and 17 < length < 19, f"expected a run of 18 s; got {saved:.1f} of {length:.1f} s"
 
 
 main(test)

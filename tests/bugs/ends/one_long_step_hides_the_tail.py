@@ -32,7 +32,8 @@ def test(lab):
     lab.await_end()
     info = lab.lines("info", lab.run)[0]
     seconds = lab.saved_until() + sum(min(tail["ns"]) for tail in info["tails"] if tail["region"] == "work") / 1e9
-    return lived - 2.7 < seconds < lived + 1, f"expected {lived} s less 2.6 at most; got {seconds:.1f} s"
+    return lived - 2.7 < seconds < lived + 1 and lab.length() < lived + 1, (
+        f"expected {lived} s less 2.6 at most; got {seconds:.1f} s of {lab.length():.1f}")
 
 
 main(test)

@@ -333,6 +333,10 @@ class Lab:
     def windows(self):
         return self.lines("windows", self.run)
 
+    def length(self):
+        """The same as saved_until(), but with a last gap."""
+        return (self.lines("info", self.run)[0]["elapsed_ns"] or 0) / 1e9
+
     def saved_until(self):
         """The seconds from the run's start to the end of its last saved window."""
         return max((w["begin_ns"] + w["wall_ns"] for w in self.windows() if w["state"] == "saved"), default=0) / 1e9

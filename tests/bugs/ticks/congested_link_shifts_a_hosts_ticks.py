@@ -11,6 +11,7 @@ enter `output` at one moment. The control has no such traffic.
 Cause: `FreshClock` doubles the round trip that it accepts until any will do, and never adds any of it to the reading.
 `RingClock::suits` doubts that reading for 15 s, and then puts the ring's right calendar back by the whole delay.
 """
+# cores: own
 import time
 
 from lib.cluster import CONTROL, SetUp, gap_text, main

@@ -34,8 +34,9 @@ def test(lab):
     lab.restart_root()
     lab.books()
     lab.await_end()
-    seconds = lab.saved_until()
-    return abs(seconds - 20) < 1, f"expected a run of 20 s; came one of {seconds:.1f} s, with {gap_text(lab.gaps())}"
+    saved, length = lab.saved_until(), lab.length()
+    return 19 < saved < 21 and 19 < length < 21, (
+        f"expected a run of 20 s; came {saved:.1f} of {length:.1f} s, with {gap_text(lab.gaps())}")
 
 
 main(test)
