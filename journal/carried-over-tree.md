@@ -13,5 +13,5 @@
 | Its `has_equal_steps` | Carried over. A rank that hangs before its first step was excused as a server, but not if the job was killed seconds later. A review found the new rule slightly looser. The old one fails seed 865, in which no step is whole, so that only ticks can save anything. Release 1.4.0 cuts ticks there too, but of 80 ms, and this one of 5.12 s |
 | Four looks a beat at a rank in a long call, where the kernel cannot time deaths | Still to do. Such a death is dated up to 1.3 s early |
 | Drafts of rows that wait for names | Still to do. A lost host takes up to 5 s of them, as the manual says |
-| Heirs outside the leaf's rack | Still to do. A lost rack can take a whole block |
+| Heirs outside the leaf's rack | [Done](bugs/host_lost_with_its_leaf_takes_the_block.md), where Slurm tells the racks |
 | Fewer control messages while a rack is cut off | Not needed: it mends no wrong result |

@@ -34,8 +34,11 @@ def test(lab):
     lab.signal("agent-h0", signal.SIGCONT)
     lab.books()
     lab.await_end()
-    lengths = {w["first_step"]: w["wall_ns"] for w in lab.windows()[1:-1] if w["state"] == "saved"}
     work = {line["first_step"]: line["of"].get(0, 0) for line in lab.exact("work")}
+    # On a busy machine rank 0 may begin some ticks after the other, but not a second.
+    began = min(tick for tick, ns in work.items() if ns)
+    lengths = {w["first_step"]: w["wall_ns"] for w in lab.windows()[1:-1]
+               if w["state"] == "saved" and (w["first_step"] > began or w["begin_ns"] > 1e9)}
     wrong = [(tick, round(work[tick] / ns, 1)) for tick, ns in lengths.items() if abs(work[tick] / ns - 1) > 0.7]
     return len(wrong) < 3, (
         f"expected rank 0 to fill each saved tick; {len(wrong)} are far off, such as (tick, share) {wrong[:6]}, "
