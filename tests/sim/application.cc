@@ -61,7 +61,9 @@ class Application::WatchedRing : public Ring {
   void release(uint64_t step) override {
     application_.on_release(step);
     uint64_t& released = application_.strides_[process_.rank].released;
-    released = std::max(released, step);
+    // An agent that restarts under an old plan lets the process record again, as it must after a
+    // restore. Steps that have ended by then stay freed.
+    released = std::max(std::min<uint64_t>(released, process_.steps.size()), step);
     ring().release(step);
   }
 
