@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "import/csv_names.h"
 #include "model/error.h"
 #include "model/text.h"
 
@@ -54,17 +55,20 @@ bool mostly_changes(std::vector<CsvTiming> sums) {
 
 // Rows of blocks add up where their times do, and each region repeats that sum. Rows of calls all
 // repeat their rank's number.
-void join_column(CsvCount& count, const ReplayOptions& options) {
+void join_column(CsvCount& count, const CsvHeader& header, const ReplayOptions& options) {
   std::vector<CsvTiming>& rows = count.rows;
   std::ranges::stable_sort(rows, {}, place_of);
   std::vector<CsvTiming> sums = added_up(
       rows, [](const CsvTiming& of) { return std::pair(place_of(of), uint64_t{of.region}); });
   const bool differ = first_dispute(rows) != rows.end();
   const bool are_blocks = differ || may_be_equal_blocks(rows);
-  if (are_blocks && !differ && mostly_changes(added_up(rows, place_of))) {
+  const bool names_blocks = std::ranges::any_of(header.cells, [](const std::string& cell) {
+    return is_among(cell, {"block", "block id", "box", "patch", "grid", "tile"});
+  });
+  if (are_blocks && !differ && !names_blocks && mostly_changes(added_up(rows, place_of))) {
     throw Error(
-        "the rows that repeat one number under '{}' may be mesh blocks or calls; give the rank's "
-        "number in one row and leave the others empty",
+        "the rows that repeat one number under '{}' may be mesh blocks or calls; add a column "
+        "'block' if they are blocks, or else give the rank's number in one row only",
         printable(count.name));
   }
   if (const auto dispute = first_dispute(sums); are_blocks && dispute != sums.end()) {
@@ -111,7 +115,7 @@ std::vector<CsvCount> take_counts(CsvTable& table, const ReplayOptions& options)
   }
   table.timings.resize(kept);
   for (size_t place = 0; CsvCount & count : counts) {
-    if (place++ < table.header.count_places.size()) join_column(count, options);
+    if (place++ < table.header.count_places.size()) join_column(count, table.header, options);
     count.rows = added_up(std::move(count.rows), place_of);
     for (const CsvTiming& row : count.rows) {
       if (row.ns <= kMaxStepNs) continue;

@@ -371,13 +371,20 @@ TEST(Csv, ACountsColumnAddsUpWhereTheTimesDo) {
 }
 
 TEST(Csv, EqualCountsAreNotAddedUpWhereTheirRowsComeAndGo) {
-  std::string text = "step,rank,solve_ms,cells\n";
+  std::string text;
   for (int row = 0; row < 80; ++row) {
     for (int call = 0; call <= row % 3; ++call)
-      text += fmt::format("{},{},5.{},1000\n", row / 4, row % 4, row % 7);
+      text += fmt::format("{},{},solve,5.{},1000,{}\n", row / 4, row % 4, row % 7, call);
   }
-  EXPECT_THAT([&] { open_csv(text, {.count_columns = {"cells"}}); },
+  const auto open_with = [&](const std::string& last) {
+    return open_csv("step,rank,region,ms,cells," + last + "\n" + text,
+                    {.count_columns = {"cells"}});
+  };
+  EXPECT_THAT([&] { open_with("index"); },
               ThrowsMessage<Error>(HasSubstr("under 'cells' may be mesh blocks or calls")));
+  std::vector<int64_t> line(4);
+  open_with("block")->read_count(0, 0, {0, 4}, line);
+  EXPECT_THAT(line, ElementsAre(1000, 2000, 3000, 1000));
 }
 
 TEST(Csv, AnExportOfVeryManyRegionsKeepsAllItsTime) {
