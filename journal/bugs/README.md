@@ -23,11 +23,13 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [forked_child_keeps_an_unseen_rank_alive](forked_child_keeps_an_unseen_rank_alive.md): A forked child keeps a killed rank alive, where the tracer cannot see it.
 - [fresh_seeds_that_fail](fresh_seeds_that_fail.md): Fresh seeds of the simulation that still fail.
 - [host_lost_with_its_leaf_takes_the_block](host_lost_with_its_leaf_takes_the_block.md): A host that is lost with its leaf takes the whole unsaved block.
+- [host_outlives_its_stores](host_outlives_its_stores.md): A `laggard host` was once found alive 40 minutes after its stores had gone.
 - [hung_wrapper_for_other_hosts](hung_wrapper_for_other_hosts.md): A wrapper that hung on `--version` held back a command with other hosts for 30 s.
 - [job_array_is_turned_away_by_sound_stores](job_array_is_turned_away_by_sound_stores.md): Most jobs of an array that share one `--run` are not saved on the long-lived stores, though all three are serving.
 - [lags_excess_lacks_its_small_parts](lags_excess_lacks_its_small_parts.md): A lag through several regions is listed with only one part.
 - [large_count_in_ticks_blames_the_ring](large_count_in_ticks_blames_the_ring.md): Large count in ticks blames the ring.
 - [late_aggregators_never_find_a_sealed_run](late_aggregators_never_find_a_sealed_run.md): Late aggregators never find a run that is all sealed.
+- [late_rows_are_lost](late_rows_are_lost.md): Rows that came after a run's end on long-lived stores were lost.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
 - [launch_with_a_late_rank_is_given_up](launch_with_a_late_rank_is_given_up.md): Launch with a late rank is given up.
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
@@ -137,7 +139,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [keeping_rows_trips_over_a_draft](keeping_rows_trips_over_a_draft.md): A host's rows missed the shared disk if a file vanished during their copy.
 - [lagging_store_turns_saved_steps_into_gaps](lagging_store_turns_saved_steps_into_gaps.md): With two long-lived stores out, `run` copied the third however far behind it was.
 - [late_mount_lets_a_job_write_over_a_run](late_mount_lets_a_job_write_over_a_run.md): Stores that start before their disks are mounted let a later job write over a saved run.
-- [late_rows_are_lost](late_rows_are_lost.md): Rows that came after a run's end on long-lived stores were lost.
 - [later_job_deletes_a_sealed_run](later_job_deletes_a_sealed_run.md): A later job takes the name of a run that has only segments, and its end deletes them.
 - [later_run_sweeps_kept_rows_away](later_run_sweeps_kept_rows_away.md): A later run deleted rows that were kept in shared memory.
 - [listings_lose_their_output_in_silence](listings_lose_their_output_in_silence.md): `runs` and `status` exited with 0 when their output could not be written.
@@ -477,7 +478,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [host_file_in_a_pipe_gets_no_trace](host_file_in_a_pipe_gets_no_trace.md): A host file in a pipe gave no trace.
 - [host_launcher_splits_paths](host_launcher_splits_paths.md): With a host launcher like ssh, a folder with a space in its name got no trace.
 - [host_listed_twice_is_awaited](host_listed_twice_is_awaited.md): Host listed twice is awaited.
-- [host_outlives_its_stores](host_outlives_its_stores.md): A `laggard host` was once found alive 40 minutes after its stores had gone.
 - [host_silent_since_before_its_launch_is_not_awaited](host_silent_since_before_its_launch_is_not_awaited.md): Host silent since before its launch is not awaited.
 - [host_takes_another_users_ring_folder](host_takes_another_users_ring_folder.md): `laggard host` took a ring folder that another user had made.
 - [host_that_fails_to_start_is_never_retried](host_that_fails_to_start_is_never_retried.md): Host that fails to start is never retried.
