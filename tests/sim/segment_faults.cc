@@ -13,7 +13,7 @@ void damage_a_copy(Deployment& deployment) {
   Random& random = deployment.world.random;
   MemoryDisk& disk = *deployment.stores[random.below(store::kStores)]->disk;
   for (const auto& [path, bytes] : disk.image()) {
-    const auto is_sound_on = [&](const Machine* store) {
+    const auto is_sound_on = [&path = path, &bytes = bytes](const Machine* store) {
       return store->disk->durable(path) == bytes;
     };
     if (!path.starts_with(store::kSegmentsFolder) || bytes.empty() ||

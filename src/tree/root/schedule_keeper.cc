@@ -128,13 +128,14 @@ void ScheduleKeeper::change_to(const Schedule& next, const Situation& at) {
   LAGGARD_CHECK(next.first_step == at.settled || next == saved_schedule_);
   // Steps that were fallen back to have had their turn. Another would put off the run's end again.
   // But whole steps must outlast a standby that may be in vain.
-  if (rescue_ && rescue_->if_in_vain && at.most_whole > at.settled) {
+  const bool had_their_turn = rescue_ || owes_ticks_ || fell_back_at_ == at.settled ||
+                              some_keep_steps_ ||
+                              (fallback_ && adds_up_to(fallback_->schedule, next));
+  if (at.most_whole > at.settled &&
+      ((rescue_ && rescue_->if_in_vain) || (!had_their_turn && !adds_up_to(schedule_, next)))) {
     fallback_ = Fallback{schedule_, at.settled, at.most_whole};
-  } else if (rescue_ || owes_ticks_ || fell_back_at_ == at.settled || some_keep_steps_ ||
-             (fallback_ && adds_up_to(fallback_->schedule, next))) {
+  } else if (had_their_turn) {
     fallback_.reset();
-  } else if (!adds_up_to(schedule_, next) && at.most_whole > at.settled) {
-    fallback_ = Fallback{schedule_, at.settled, at.most_whole};
   }
   owes_ticks_ = rescue_ && !next.by_clock();
   fell_back_at_ = rescue_ ? std::optional(at.settled) : std::nullopt;
