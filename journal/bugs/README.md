@@ -31,13 +31,11 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [late_aggregators_never_find_a_sealed_run](late_aggregators_never_find_a_sealed_run.md): Late aggregators never find a run that is all sealed.
 - [late_rows_are_lost](late_rows_are_lost.md): Rows that came after a run's end on long-lived stores were lost.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
-- [launch_with_a_late_rank_is_given_up](launch_with_a_late_rank_is_given_up.md): Launch with a late rank is given up.
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
 - [light_rank_completes_a_pattern](light_rank_completes_a_pattern.md): A light rank is named because it completes a pattern.
 - [long_sleep_after_polls_is_a_wait_in_ticks](long_sleep_after_polls_is_a_wait_in_ticks.md): In ticks, a long sleep after a loop of polls is saved as waiting.
 - [long_timed_wait_between_polls_is_work_in_ticks](long_timed_wait_between_polls_is_work_in_ticks.md): In ticks, a long timed wait between polls is saved as work.
 - [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
-- [lost_host_of_two_takes_the_open_block](lost_host_of_two_takes_the_open_block.md): In a job of two hosts, losing the one with two stores takes the whole open block.
 - [mpi_step_variable_is_ignored_in_fortran](mpi_step_variable_is_ignored_in_fortran.md): LAGGARD_MPI_STEP is ignored in Fortran.
 - [output_beside_a_message_is_a_wait](output_beside_a_message_is_a_wait.md): Output is a wait if one `MPI_Waitall` covers it and a message.
 - [own_stores_share_one_disk](own_stores_share_one_disk.md): A job's own stores and its trace file are only as safe as one file system.
@@ -510,11 +508,13 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [later_launch_without_runs_host](later_launch_without_runs_host.md): If all `run` processes died and their host was not the job's, later launches were traced only as far as their rings held.
 - [launch_on_a_cut_host_is_traced_twice](launch_on_a_cut_host_is_traced_twice.md): A launch on a host that is cut off for 20 s is traced twice.
 - [launch_on_a_silent_host_vanishes](launch_on_a_silent_host_vanishes.md): Launch on a silent host vanishes.
+- [launch_with_a_late_rank_is_given_up](launch_with_a_late_rank_is_given_up.md): Launch with a late rank is given up.
 - [launcher_that_fails_once_is_not_retried](launcher_that_fails_once_is_not_retried.md): A launcher that failed on every host was not run again.
 - [launches_of_one_name_mix](launches_of_one_name_mix.md): Two launches that began together under one name were mixed.
 - [launches_race_for_a_cut_hosts_rows](launches_race_for_a_cut_hosts_rows.md): Launches raced for a cut-off host's rows.
 - [launches_with_own_commands_on_own_hosts_are_refused](launches_with_own_commands_on_own_hosts_are_refused.md): Launches with own commands on own hosts are refused.
 - [long_script_runs_out_of_descriptors](long_script_runs_out_of_descriptors.md): Each launch cost the supervisor 11 descriptors for good.
+- [lost_host_of_two_takes_the_open_block](lost_host_of_two_takes_the_open_block.md): In a job of two hosts, losing the one with two stores takes the whole open block.
 - [lost_spare_node_kills_the_tracer_everywhere](lost_spare_node_kills_the_tracer_everywhere.md): A dead spare node killed the tracer on all others.
 - [many_hosts_pass_the_limit_of_a_word](many_hosts_pass_the_limit_of_a_word.md): Under PALS there was no trace from 3,197 hosts up.
 - [master_that_resolves_to_loopback_mixes_jobs](master_that_resolves_to_loopback_mixes_jobs.md): Two jobs were refused if a master's name stood for a loopback address.
@@ -603,6 +603,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [two_python_scripts_are_one_group](two_python_scripts_are_one_group.md): Two Python scripts were one group.
 - [two_stores_stay_on_one_host](two_stores_stay_on_one_host.md): Two stores stay on one host.
 - [two_torchruns_on_different_hosts_are_mixed](two_torchruns_on_different_hosts_are_mixed.md): Two torchruns on different hosts are mixed.
+- [unknown_name_of_a_master_splits_its_job](unknown_name_of_a_master_splits_its_job.md): A master's name that only the ranks' hosts knew split one job, or got two refused.
 - [two_torchruns_with_local_masters_are_mixed](two_torchruns_with_local_masters_are_mixed.md): Two torchruns with local masters are mixed.
 - [unloaded_plug_in_counts_as_a_death](unloaded_plug_in_counts_as_a_death.md): A process that unloaded its static recorder, and exited with 0, was saved as dead.
 - [unloaded_static_recorder_crashes_exit](unloaded_static_recorder_crashes_exit.md): A plug-in with the static recorder crashed the program once it was unloaded.

@@ -9,9 +9,10 @@ to start. It got two traces without a step.
 offers, and then whenever one had run out.
 
 **Fix** Such launches can save no step, so they no longer use up the ports. Once they have 24 roles on a host, further
-ones get none until they are whole or the job ends, and their rows wait in the rings. One is given up only if a whole
-launch finds ports on no host, and no other whole launch has any to give back. That takes other jobs in the same range
-of ports.
+ones get none until they are whole or the job ends, and their rows wait in the rings. If a whole launch still finds ports on no
+host, as when other jobs use the same range, such a launch is shelved: it gives its ports back, but goes on taking
+ranks, and its trace is made from kept rows. Its late rank's steps are saved as far as its ring holds them. One that
+never becomes whole leaves its kept rows, where it used to leave nothing.
 
-**Test** `launch/launch_with_a_late_rank_is_given_up`, and `KeepsPortsForWholeLaunchesAndGivesUpNoLateRank` in the
-simulation. `launch/late_rank_loses_its_launch_to_others_ports` is expected to fail.
+**Test** `launch/launch_with_a_late_rank_is_given_up` and `launch/late_rank_loses_its_launch_to_others_ports`. In the simulation,
+`KeepsPortsForWholeLaunchesAndGivesUpNoLateRank` and `ShelvesALaunchThatIsInTheWayAndKeepsItsLateRank`.

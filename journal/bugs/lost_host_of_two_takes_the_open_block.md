@@ -1,19 +1,25 @@
-# In a job of two hosts, losing the one with two stores takes the whole open block
+# In a job of two hosts, losing the one with two stores took the whole open block
 
 **Found by** An independent test of the launcher under Slurm, by a model.
 
 **How it showed** 0 of 50 steps were saved, though an aggregator on the other host had their rows.
 
-**Cause** With one store nothing can be saved, so the run is abandoned. That stops the aggregators, and the trace is
+**Cause** With one store nothing can be saved, so the run is abandoned. That stops the aggregators, and the trace was
 made of the hosts' rings alone.
 
-**Still open** An aggregator would have to write the rows that it holds to disk, in a form that salvage reads. That was
-not built: it holds rows that are cut by one schedule, and a segment has a ring's pieces. These were weighed and not built either:
+**Fix** Where two of a job's own stores share another host, an aggregator writes the unsettled rows of silent ranks to
+`WORK/heard` as a segment, and removes that once they are settled or heard again. A step becomes a piece without a
+clock, and a tick a piece that fits no shorter ticks. The ranks count as still running, so the trace is not called
+whole, and the host's own rows win if they come. The script now gets 46 of 50 steps. A job without a fault writes nothing.
 
-| Option | Why not |
+| Other option | Why not |
 |---|---|
 | Put the two stores on the other host | The loss of that one then takes as much |
 | Start the lost stores again from their folders | A host that is only cut off would go on with a second log |
 | Save a block, or copy the rings to disk, on every beat | Every job of two hosts would pay for it in time and size |
+| Write them when the run is abandoned | It needs a handshake, and fails if the job is killed first |
 
-**Test** `launch/lost_host_of_two_takes_the_open_block`, which is expected to fail.
+**Left** The aggregator must live for 5 s after the loss. It does not write the ticks that stand by for a run that waits
+for a step, nor the one window that leads from ticks back to steps.
+
+**Test** `launch/lost_host_of_two_takes_the_open_block`, `launch/lost_host_of_two_takes_the_open_ticks`, and `HeardRows`.

@@ -17,6 +17,7 @@ struct Flags {
   uint32_t index = 0;
   std::string listen;
   std::vector<std::filesystem::path> rows;
+  std::filesystem::path heard_rows;
   std::vector<uint32_t> ranks_beside;  // In pairs: the first, and how many.
   unsigned threads = std::min(4U, launch::usable_cores());
 };
@@ -40,7 +41,7 @@ int run_aggregator(const Flags& flags) {
        .worker_threads = flags.threads});
   const auto rows = flags.rows.empty() ? std::vector{usual_rows_folder(cluster)} : flags.rows;
   salvage::KeepingAggregator aggregator(loop, cluster, flags.index, flags.settings,
-                                        salvage::find_in_folders(rows), &guard);
+                                        salvage::find_in_folders(rows), &guard, flags.heard_rows);
   loop.serve(aggregator);
   return 0;
 }
@@ -55,6 +56,7 @@ void define(CLI::App& app, Flags& flags) {
             "Where agents leave rows that no store took [RUN.rows, by the cluster file]");
   add_number(app, "--threads", 0, 256, flags.threads, "Tiles to code at once [4, or the cores]");
   app.add_option("--ranks-beside", flags.ranks_beside)->delimiter(',')->group("");  // From `run`.
+  app.add_option("--heard-rows", flags.heard_rows)->group("");                      // Likewise.
   flags.cluster.add_to(app);
   add_run_flags(app, flags.settings);
   app.footer(

@@ -135,7 +135,8 @@ std::vector<fs::path> own_rows_folders_of(const wire::Launch& launch) {
   if (!is_own_folder(launch.spare_folder(), launch)) folders.pop_back();
   if (const fs::path last = rows_in_memory(launch); is_own_folder(last.parent_path(), launch))
     folders.push_back(last);
-  if (!launch.folder().empty()) folders.push_back(WorkFolder{launch.folder()}.agents_rows());
+  if (const WorkFolder work{launch.folder()}; !work.path.empty())
+    folders.insert(folders.end(), {work.agents_rows(), work.heard_rows()});
   std::erase_if(folders, [&](const fs::path& rows) { return !is_own_folder(rows, launch); });
   return folders;
 }

@@ -197,7 +197,9 @@ class TraceWriter {
       }
     }
     adopt_stray_rows(launch_);
-    const bool had_stores = !cluster_.stores.empty();  // A launch that was rescued had none.
+    // A launch that was rescued had none, and a shelved one's addresses are another's.
+    const bool had_stores = !cluster_.stores.empty() &&
+                            (launch_.lasting_stores() || !launch_.assignment().is_shelved());
     completed_ =
         salvage::complete_run({.run = launch_.run(),
                                .identity = launch_.identity(),
@@ -319,6 +321,8 @@ std::string how_to_complete(const wire::Launch& launch, const fs::path& out,
   std::vector<fs::path> rows = rows_folders_of(launch);
   if (format::has_appeared(rows_in_memory(launch))) rows.push_back(rows_in_memory(launch));
   if (with_agents_rows) rows.push_back(WorkFolder{launch.folder()}.agents_rows());
+  if (const fs::path heard = WorkFolder{launch.folder()}.heard_rows(); format::has_appeared(heard))
+    rows.push_back(heard);
   for (const fs::path& folder : rows) close = join(close, {"--rows", folder});
   if (!launch.assignment().abandoned() || launch.assignment().ended())
     close.emplace_back("--if-any");

@@ -8,6 +8,7 @@
 #include <set>
 #include <tuple>
 
+#include "launch/work_folder.h"
 #include "salvage/kept_rows.h"
 #include "salvage/seal_host.h"
 
@@ -19,9 +20,11 @@ using segment::Segment;
 using segment::stored::Head;
 
 // It leaves out any that cannot be read, as when another launch has just taken it for its own.
+// What an aggregator had heard of a host tells nothing of the launch, and is not all of its rows.
 std::map<fs::path, Head> heads_in(const std::vector<fs::path>& folders) {
   std::map<fs::path, Head> heads;
   for (const fs::path& host : salvage::hosts_in(folders)) {
+    if (host.parent_path().filename() == WorkFolder{}.heard_rows()) continue;
     try {
       Head head = Segment::of_file(host)->head();
       if (!head.processes().empty()) heads[host] = std::move(head);

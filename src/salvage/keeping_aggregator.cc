@@ -60,12 +60,13 @@ bool began_with_any(const segment::stored::Head& head,
 
 KeepingAggregator::KeepingAggregator(net::Io& io, net::Cluster cluster, uint32_t index,
                                      const tree::RunSettings& settings, FindOnDisk find_on_disk,
-                                     tree::CrashGuard* guard)
+                                     tree::CrashGuard* guard, std::filesystem::path heard_rows)
     : Aggregator(io, std::move(cluster), index, settings, guard),
       io_(io),
       index_(index),
       find_on_disk_(std::move(find_on_disk)),
-      directory_(this->cluster().stores) {}
+      directory_(this->cluster().stores),
+      heard_rows_(io, std::move(heard_rows)) {}
 
 void KeepingAggregator::on_message(const net::Address& from, net::Service service,
                                    std::string_view bytes) {
@@ -185,6 +186,7 @@ void KeepingAggregator::tend() {
     settle();
   }
   if (!plan().ended() && (has_moved || now >= ask_at_)) look_for_segments();
+  heard_rows_.tend(nodes(), plan(), cluster(), index_);
 }
 
 void KeepingAggregator::look_for_segments() {

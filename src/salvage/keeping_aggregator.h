@@ -7,6 +7,7 @@
 #include <memory>
 #include <set>
 
+#include "salvage/heard_rows.h"
 #include "salvage/segments_on_disk.h"
 #include "segment/segment_ring.h"
 #include "store/segment_holders.h"
@@ -20,7 +21,7 @@ class KeepingAggregator final : public tree::Aggregator {
  public:
   KeepingAggregator(net::Io& io, net::Cluster cluster, uint32_t index,
                     const tree::RunSettings& settings, FindOnDisk find_on_disk = {},
-                    tree::CrashGuard* guard = nullptr);
+                    tree::CrashGuard* guard = nullptr, std::filesystem::path heard_rows = {});
 
   void on_message(const net::Address& from, net::Service service, std::string_view bytes) override;
   void on_tick() override;
@@ -70,6 +71,7 @@ class KeepingAggregator final : public tree::Aggregator {
   const uint32_t index_;
   const FindOnDisk find_on_disk_;
   store::Directory directory_;
+  HeardRows heard_rows_;
   std::map<std::string, Kept> kept_;                         // By name, like the next two.
   std::map<std::string, std::vector<net::Address>> wanted_;  // With the stores that listed it.
   std::set<std::string> fetching_;

@@ -347,6 +347,17 @@ std::vector<RankRange> OwnedNodes::tiles_with_silent_ranks() const {
   return tiles;
 }
 
+std::vector<const TileBuffer*> OwnedNodes::tiles() const {
+  std::vector<const TileBuffer*> tiles;
+  for (const auto& [node, owned] : nodes_) {
+    if (owned.tile) tiles.push_back(&*owned.tile);
+  }
+  for (const auto& [index, tile] : spares_.all()) {
+    if (tile.suits(plan_)) tiles.push_back(&tile);
+  }
+  return tiles;
+}
+
 bool OwnedNodes::have_reports_since(int64_t run_clock_ns) const {
   return std::ranges::all_of(nodes_, [&](const auto& entry) {
     return has_reports_since(progress_of(entry.second), run_clock_ns);

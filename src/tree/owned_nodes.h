@@ -57,6 +57,8 @@ class OwnedNodes {
   bool have_reports_since(int64_t run_clock_ns) const;
   // The tiles here that wait for rows from an agent that is not heard.
   std::vector<RankRange> tiles_with_silent_ranks() const;
+  // All rows that are here by the plan's schedule, those of spare tiles too.
+  std::vector<const TileBuffer*> tiles() const;
   // Null unless a leaf here has that rank.
   const HeardProcess* process_of(uint32_t rank) const;
 

@@ -594,6 +594,30 @@ TEST_P(Coordinator, KeepsPortsForWholeLaunchesAndGivesUpNoLateRank) {
   EXPECT_EQ(std::ranges::count(host.folders, false, &Folder::is_closed), kLacking);
 }
 
+TEST_P(Coordinator, ShelvesALaunchThatIsInTheWayAndKeepsItsLateRank) {
+  spdlog::set_level(spdlog::level::off);
+  Script script(0, GetParam());
+  for (BareHost& host : script.hosts) host.most_ports = 0;
+  BareHost& host = script.hosts[0];
+  host.most_ports = 5;
+  const auto rank = [&](uint32_t launch, uint32_t number) {
+    return Rank{launch, number, host.machine->now(), host.machine->now() + 1s};
+  };
+  host.folders.push_back({.size = 2, .ranks = {rank(1, 0)}, .name = "late"});
+  script.wait(10s);
+  host.folders.push_back({.size = 1, .ranks = {rank(2, 0)}, .name = "whole"});
+  script.wait(60s);
+  const auto first = [&] { return host.memory.launches(0).assignment(); };
+  EXPECT_TRUE(first().is_shelved());
+  EXPECT_FALSE(first().has_outcome());
+  ASSERT_FALSE(host.folders[0].is_closed);
+  host.folders[0].ranks.push_back(rank(1, 1));
+  script.wait(10s);
+  EXPECT_TRUE(host.kept.contains(1));
+  EXPECT_TRUE(first().has_outcome());
+  EXPECT_FALSE(first().lacks_ranks());
+}
+
 TEST_P(Coordinator, TellsHostsOfOneNameApart) {
   spdlog::set_level(spdlog::level::off);
   for (uint64_t seed = 0; seed < 10; ++seed) {

@@ -239,6 +239,7 @@ std::vector<wire::RingSet> HostPlatform::look_at_rings() {
       if (status.state == ProcessState::kDied) set.seen.set_has_deaths(true);
     }
     set.seen.set_running(!set.running.empty());
+    if (set.seen.awaits_master_addresses()) look_up_master(set.seen);
     if (set.is_closed && set.running.empty()) set.finder.reset();  // It holds descriptors.
   }
   return mapped(ring_sets_, &RingSet::seen);
@@ -271,6 +272,17 @@ void HostPlatform::add_ring(RingSet& set, std::unique_ptr<Ring> ring) {
   read_command(set.folder, status.rank, seen);
   set.witnessed.push_back(set.running.emplace_back(Running{std::move(ring), opened_at}).ring);
   read_master(set.folder, net::split_address(loop_.listening_address()).host, seen);
+  seen.set_awaits_master_addresses(!seen.master().empty());
+}
+
+void HostPlatform::look_up_master(wire::RingSet& set) {
+  const std::optional<std::vector<std::string>> addresses = look_up(set.master());
+  if (!addresses) return;
+  set.set_awaits_master_addresses(false);
+  set.clear_master_addresses();
+  const std::string own = net::split_address(loop_.listening_address()).host;
+  for (const std::string& address : *addresses)
+    set.add_master_addresses(means_own_host(address) ? own : address);
 }
 
 void HostPlatform::close_ring_set(uint32_t ring_set) {
@@ -295,6 +307,10 @@ Role HostPlatform::role_for(const wire::Launch& launch, const Duty& duty) {
     flags.push_back(ranks_beside_flag(launch));
     append(flags, rack_flags(launch));
     flags = join(flags, {"--rows", rows_folders_of(launch).front()});
+    if (!launch.lasting_stores()) {
+      const std::string name = fmt::format("aggregator{}.{}", duty.index, duty.generation);
+      flags = join(flags, {"--heard-rows", folder.heard_rows() / name});
+    }
     role = folder.aggregator(flags, duty.index);
   } else {
     flags.push_back("--supervisor=" + loop_.listening_address());
@@ -315,10 +331,11 @@ void HostPlatform::run_roles(const wire::Launch& launch, const std::vector<Duty>
 }
 
 void HostPlatform::release(const wire::Launch& launch, std::optional<uint32_t> ring_set) {
-  released_.insert(launch.number());
-  for (const net::Address& address : addresses_of(launch))
-    ports_.note_use(address, launch.number());
-  ports_.release(launch.number(), loop_.now());
+  if (released_.insert(launch.number()).second) {
+    for (const net::Address& address : addresses_of(launch))
+      ports_.note_use(address, launch.number());
+    ports_.release(launch.number(), loop_.now());
+  }
   for (const fs::path& log : logs_[launch.number()]) writer_.close_log(log);
   logs_.erase(launch.number());
   if (ring_set) ring_sets_.at(*ring_set).finder.reset();

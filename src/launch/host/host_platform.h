@@ -99,6 +99,7 @@ class HostPlatform final : public Platform, private net::Node {
   size_t cleared_sets() const { return memory_.cleared_ring_sets(); }
   void renew_ring_folder();
   void forget_folder(RingSet& set) const;
+  void look_up_master(wire::RingSet& set);
   void add_ring(RingSet& set, std::unique_ptr<Ring> ring);
   Role role_for(const wire::Launch& launch, const Duty& duty);
   // `done` gets what `work` threw, or nothing.

@@ -82,6 +82,7 @@ void merge_outline(wire::Assignment& assignment, const wire::Assignment& other) 
   merge_places(*assignment.mutable_moved_stores(), other.moved_stores());
   assignment.set_lacks_ranks(assignment.lacks_ranks() || other.lacks_ranks());
   assignment.set_lost_its_log(assignment.lost_its_log() || other.lost_its_log());
+  assignment.set_is_shelved(assignment.is_shelved() || other.is_shelved());
   assignment.set_ending(assignment.ending() || other.ending());
   assignment.set_hurried(assignment.hurried() || other.hurried());
   assignment.set_ended(assignment.ended() || other.ended());
@@ -179,7 +180,7 @@ std::string store_name(uint32_t index, uint64_t generation) {
 std::vector<Duty> duties_of(const wire::Launch& launch, const net::Address& self,
                             std::optional<uint32_t> ring_set, bool replacement_may_start) {
   const wire::Assignment& assignment = launch.assignment();
-  if (assignment.has_outcome() || lacks_roles(assignment)) return {};
+  if (assignment.has_outcome() || lacks_roles(assignment) || assignment.is_shelved()) return {};
   std::vector<Duty> duties;
   const auto add = [&](Duty::Role role, uint32_t index, const wire::Place& place) {
     if (place.supervisor() == self)

@@ -89,6 +89,7 @@ void Coordinator::take_muster(const net::Address& from, wire::Muster muster) {
   launched_ = std::max(launched_, muster.launched());
   for (const wire::Muster::Nominee& host : muster.nominees())
     learn_address(host.host(), host.supervisor());
+  for (const wire::Muster::Part& part : muster.parts()) masters_.hear(part.set());
   if (!muster.complaint().empty() && complaints_.size() < kMostComplaints &&
       complaints_.insert(muster.complaint()).second) {
     platform_.say(printable(fmt::format("on {}, {}", muster.complainer(), muster.complaint())));
@@ -302,11 +303,15 @@ void Coordinator::tend(uint32_t number) {
                       .terminated_at = terminated_at_,
                       .may_be_killed = may_be_killed});
   if (launch.shift == Launch::Shift::kFound && supervisor.finished()) set_aside(number);
-  if (launch.takes_rings() && (has_heard_all_hosts() || has_failed_to_start(number))) {
+  if (launch.takes_rings() && has_heard_all_hosts()) {
     supervisor.announce([](wire::Assignment& news) { news.set_lacks_ranks(true); });
     for (const auto& [crew, member] : launch.members) give_orders(crew);  // They close its folders.
   }
-  if ((application_ended_at_ && !outlives_command(launch)) || supervisor.assignment().lacks_ranks())
+  if (launch.takes_rings() && launch.holds_ports() && is_in_the_way(number))
+    supervisor.announce([](wire::Assignment& news) { news.set_is_shelved(true); });
+  if ((application_ended_at_ && !outlives_command(launch)) ||
+      supervisor.assignment().lacks_ranks() ||
+      (supervisor.assignment().is_shelved() && !lacks_rings && !runs(launch)))
     supervisor.end(terminated_at_ || supervisor.assignment().lacks_ranks());
   for (const std::string& warning : launch.warnings.review(
            supervisor, lacks_rings ? options_.advice_on_unheard_ranks : "", io_.now())) {
@@ -325,26 +330,27 @@ void Coordinator::tend(uint32_t number) {
 // come a moment after the script's end.
 bool Coordinator::outlives_command(const Launch& launch) const {
   const Prober* prober = launch.supervisor->prober();
-  if (!runs(launch) || !prober || !prober->root() || prober->root()->progress().active() == 0)
-    return false;
+  const bool is_heard = launch.supervisor->assignment().is_shelved() ||
+                        (prober && prober->root() && prober->root()->progress().active() > 0);
+  if (!runs(launch) || !is_heard) return false;
   if (terminated_at_) return io_.now() - *terminated_at_ < kGraceAfterSigterm;
   const net::Time patience = warned_at_ || doubted_since_ ? kAbandonInAHurry : kUnanswered;
   return io_.now() - *application_ended_at_ < patience;
 }
 
 // Its processes have ended, the script has gone on to another launch since, and every host has
-// looked in vain for its other ranks. Those may yet start, so it is given up only if a host has no
+// looked in vain for its other ranks. Those may yet start, so it is shelved only if a host has no
 // ports left for another launch, and no whole launch will give any back.
-bool Coordinator::has_failed_to_start(uint32_t number) const {
+bool Coordinator::is_in_the_way(uint32_t number) const {
   const Launch& launch = launches_[number - 1];
   const Launch& latest = launches_.back();
   // A rank's wrapper may run several programs under one name, and be far ahead of another rank's.
   const bool is_of_same_start = is_named(launch.set) && launch.set.name() == latest.set.name() &&
                                 !launch.set.has_worker_started_ns();
-  const bool is_in_the_way = lacked_offers_at_ >= io_.now() - kProbe;
-  if (!is_in_the_way || runs(launch) || is_of_same_start || absent_hosts() > 0) return false;
+  const bool lacks_ports = lacked_offers_at_ >= io_.now() - kProbe;
+  if (!lacks_ports || runs(launch) || is_of_same_start || absent_hosts() > 0) return false;
   const auto will_give_back = [](const Launch& other) {
-    return other.supervisor && !other.supervisor->finished() && !other.takes_rings();
+    return other.holds_ports() && !other.takes_rings();
   };
   if (std::ranges::any_of(launches_, will_give_back)) return false;
   const Span span = span_of(launch);

@@ -124,6 +124,9 @@ class Coordinator final : public net::Node {
     bool is_foreign = false;  // A stand-in knows only that an earlier coordinator gave its number.
     std::optional<std::pair<uint32_t, uint64_t>> remembered;  // Its rings and its digest then.
 
+    bool holds_ports() const {
+      return supervisor && !supervisor->finished() && !supervisor->assignment().is_shelved();
+    }
     bool takes_rings() const {
       return set.rings() < set.ranks() && !(supervisor && supervisor->assignment().lacks_ranks());
     }
@@ -159,7 +162,7 @@ class Coordinator final : public net::Node {
   void tend(uint32_t number);
   bool outlives_command(const Launch& launch) const;
   static bool awaits_a_move(const Launch& launch);
-  bool has_failed_to_start(uint32_t number) const;
+  bool is_in_the_way(uint32_t number) const;
   bool is_between_launches() const;
   bool all_rings_are_known() const;
   bool is_traceable(uint32_t number) const;

@@ -67,11 +67,11 @@ Coordinator::Nominees Coordinator::nominees(bool even_of_silent_crews) const {
   return all;
 }
 
-// A host offers an address again once the launch that had it is finished there.
+// A host offers an address again once the launch that had it is finished or shelved there.
 std::vector<net::Address> Coordinator::free_offers(const Nominee& nominee) const {
   return filtered(addresses_of(nominee.host->offers()), [&](const net::Address& offer) {
     const auto taker = taken_.find(offer);
-    return taker == taken_.end() || std::ranges::count(nominee.host->finished(), taker->second) > 0;
+    return taker == taken_.end() || std::ranges::count(nominee.host->released(), taker->second) > 0;
   });
 }
 
@@ -79,7 +79,7 @@ std::vector<net::Address> Coordinator::free_offers(const Nominee& nominee) const
 bool Coordinator::has_ports_to_spare() const {
   std::map<std::string, size_t> held;
   for (const Launch& launch : launches_) {
-    if (!launch.supervisor || launch.supervisor->finished() || !launch.takes_rings()) continue;
+    if (!launch.holds_ports() || !launch.takes_rings()) continue;
     const wire::Assignment& assignment = launch.supervisor->assignment();
     for (uint32_t place = 0; place < place_count(assignment); ++place) {
       if (++held[latest_in(assignment, place).host()] >= kEnoughIdleRoles) return false;

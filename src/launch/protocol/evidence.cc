@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
-#include <set>
 
 #include "launch/protocol/timing.h"
 #include "launch/site/interface.h"
@@ -47,15 +46,37 @@ std::string Masters::host_called(const std::string& alias) const {
   return found != hosts_.end() ? found->second : "";
 }
 
+void Masters::hear(const wire::RingSet& set) {
+  if (set.master().empty()) return;
+  std::optional<std::vector<std::string>>& addresses = heard_[set.master()];
+  if (!addresses && set.awaits_master_addresses() && set.master_addresses().empty()) return;
+  if (!addresses) addresses.emplace();
+  for (const std::string& address : set.master_addresses()) {
+    if (std::ranges::count(*addresses, address) == 0) addresses->push_back(address);
+  }
+}
+
+std::set<std::string> Masters::hosts_at(const std::vector<std::string>& addresses) const {
+  std::set<std::string> hosts;
+  for (const std::string& address : addresses) hosts.insert(host_called(address));
+  hosts.erase("");
+  return hosts;
+}
+
 std::optional<std::string> Masters::host_of(const std::string& master) const {
   if (std::string host = host_called(master); !host.empty()) return host;
   const std::optional<std::vector<std::string>> addresses = look_up_(master);
   if (!addresses) return std::nullopt;
-  std::set<std::string> hosts;
-  for (const std::string& address : *addresses) hosts.insert(host_called(address));
-  hosts.erase("");
+  std::set<std::string> hosts = hosts_at(*addresses);
   // A host's own name may stand for a loopback address there.
-  if (hosts.empty()) return host_called(master.substr(0, master.find('.')));
+  if (std::string host = host_called(master.substr(0, master.find('.')));
+      hosts.empty() && !host.empty()) {
+    return host;
+  }
+  if (const auto heard = heard_.find(master); hosts.empty() && heard != heard_.end()) {
+    if (!heard->second) return std::nullopt;
+    hosts = hosts_at(*heard->second);
+  }
   return hosts.size() == 1 ? *hosts.begin() : "";
 }
 

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,8 @@ class Masters {
   explicit Masters(LookUp look_up) : look_up_(std::move(look_up)) {}
 
   void add_alias(const std::string& host, const std::string& name_or_address);
+  // What the set's own host makes of its master. That counts where this host finds none.
+  void hear(const wire::RingSet& set);
   // Whether the next function would answer without a look-up that it needs. It starts that.
   bool awaits_look_up(const wire::RingSet& one, const wire::RingSet& other) const;
   // Where either master is no known host, the spellings must differ, and so must Slurm's steps or
@@ -35,11 +38,14 @@ class Masters {
 
  private:
   std::string host_called(const std::string& alias) const;
+  std::set<std::string> hosts_at(const std::vector<std::string>& addresses) const;
   // Empty if it is no one host, and absent while that is being looked up.
   std::optional<std::string> host_of(const std::string& master) const;
 
   LookUp look_up_;
   std::map<std::string, std::string> hosts_;  // By alias. Empty for one that several hosts have.
+  // The addresses of each master, as its ranks' hosts have them. Absent while they are awaited.
+  std::map<std::string, std::optional<std::vector<std::string>>> heard_;
 };
 
 bool are_of_different_launches(const wire::RingSet& one, const wire::RingSet& other,

@@ -76,6 +76,24 @@ TEST(Evidence, OnlyDifferentSpellingsAwaitTheNameServer) {
   EXPECT_FALSE(masters.awaits_look_up(meeting_at("n1"), meeting_at("n2")));
 }
 
+TEST(Evidence, ARanksOwnHostTellsWhatAnUnknownNameStandsFor) {
+  Masters masters = masters_of_a_job();
+  wire::RingSet one = meeting_at("private-a"), other = meeting_at("private-b");
+  one.set_command("1");
+  one.set_awaits_master_addresses(true);
+  masters.hear(one);
+  EXPECT_TRUE(masters.awaits_look_up(one, meeting_at("n1")));
+  one.set_awaits_master_addresses(false);
+  one.add_master_addresses("198.51.100.1");
+  other.add_master_addresses("192.0.2.2");
+  masters.hear(one);
+  masters.hear(other);
+  EXPECT_TRUE(masters.differ(one, other));
+  wire::RingSet beside = meeting_at("n1");
+  beside.set_command("2");
+  EXPECT_FALSE(masters.differ(one, beside));
+}
+
 TEST(Evidence, RanksThatAlternateBetweenHostsAreNotShared) {
   wire::RingSet even, odd;
   for (uint32_t rank = 0; rank < 6; ++rank)

@@ -275,6 +275,7 @@ void HostNode::say_hello(const std::vector<wire::RingSet>& rings, bool is_calm) 
   for (const auto& [number, supervisor] : supervisors_) {
     hello.add_known(number);
     if (supervisor.finished()) hello.add_finished(number);
+    if (supervisor.has_released_ports()) hello.add_shelved(number);
     if (supervisor.has_kept_rows()) hello.add_kept(number);
   }
   if (terminated_at_) hello.set_terminated_ns(terminated_at_->count());
@@ -307,7 +308,7 @@ void HostNode::remember() {
   state.push_back(first_.run().size());
   state.push_back(format::checksum(succession_.stand_in()) + succession_.has_begun());
   for (const auto& [number, supervisor] : supervisors_)
-    state.push_back(supervisor.digest() + supervisor.finished());
+    state.push_back(supervisor.digest() + supervisor.finished() + supervisor.has_released_ports());
   if (std::exchange(remembered_, state) == state) return;
   wire::Memory memory;
   memory.set_supervisor(self_.address);
@@ -319,7 +320,7 @@ void HostNode::remember() {
   for (const auto& [number, supervisor] : supervisors_) {
     *memory.add_launches() = supervisor.launch();
     if (given_back_.contains(number)) continue;
-    if (supervisor.finished()) given_back_.insert(number);
+    if (supervisor.finished() || supervisor.has_released_ports()) given_back_.insert(number);
     for (uint32_t place = 0; place < place_count(supervisor.assignment()); ++place)
       std::erase(offers_, latest_in(supervisor.assignment(), place).address());
   }

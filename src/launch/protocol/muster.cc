@@ -60,6 +60,10 @@ void join(Part& part, const Part& later) {
       add_rank(*set.mutable_span(), rank);
   }
   if (set.master().empty()) set.set_master(later.set.master());
+  if (set.master() == later.set.master() && set.master_addresses().empty()) {
+    *set.mutable_master_addresses() = later.set.master_addresses();
+    if (later.set.awaits_master_addresses()) set.set_awaits_master_addresses(true);
+  }
   if (set.rescued_trace().empty()) set.set_rescued_trace(later.set.rescued_trace());
   set.clear_parent();  // Processes on two hosts have no parent in common.
   if (set.command() != later.set.command()) set.clear_command();
@@ -122,7 +126,8 @@ void nominate(wire::Muster& muster, Members members, uint32_t count) {
     nominee.set_seat(hello.seat());
     nominee.set_rack(hello.rack());
     *nominee.mutable_offers() = hello.offers();
-    *nominee.mutable_finished() = hello.finished();
+    *nominee.mutable_released() = hello.finished();
+    nominee.mutable_released()->MergeFrom(hello.shelved());
     for (const wire::RingSet& set : hello.ring_sets()) *nominee.add_spans() = set.span();
   }
 }

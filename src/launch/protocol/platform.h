@@ -34,7 +34,8 @@ class Platform {
   virtual void close_ring_set(uint32_t ring_set) = 0;
   // Keeps these processes of the launch running, and no others.
   virtual void run_roles(const wire::Launch& launch, const std::vector<Duty>& duties) = 0;
-  // The launch is finished here, and gives back what it has held. Its addresses may come again.
+  // The launch is finished or shelved, and gives back what it has held. Its addresses may come
+  // again.
   virtual void release(const wire::Launch& /*launch*/, std::optional<uint32_t> /*ring_set*/) {}
   virtual void remember(const wire::Memory& memory) = 0;
 

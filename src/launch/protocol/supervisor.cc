@@ -277,6 +277,7 @@ void Supervisor::advance() {
   if (assignment().ending() && !ending_at_) ending_at_ = io_.now();
   if ((assignment().ended() || assignment().abandoned()) && !closed_at_) closed_at_ = io_.now();
   assign_duties();
+  if (assignment().is_shelved()) tend_shelved();
   notice_giving_back();
   notice_further_rows();
   if (should_keep_rows()) keep_rows();
@@ -331,9 +332,9 @@ void Supervisor::choose_contacts() {
 }
 
 void Supervisor::report(const Digests* before) {
-  if (!watches()) prober_.reset();
+  if (!watches() || assignment().is_shelved()) prober_.reset();
   const bool is_watching = watches() && !is_outline(assignment()) && !assignment().has_outcome() &&
-                           !lacks_roles(assignment());
+                           !lacks_roles(assignment()) && !assignment().is_shelved();
   reported_at_ = io_.now();
   reported_signs_ = signs();
   choose_contacts();

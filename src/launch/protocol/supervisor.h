@@ -65,6 +65,7 @@ class Supervisor {
   // Those that it reports to.
   const std::set<net::Address>& contacts() const { return contacts_; }
   bool has_kept_rows() const { return assignment().abandoned() && rows_ == Work::kDone; }
+  bool has_released_ports() const { return has_released_ports_; }  // Since it is shelved.
   // Null on a host that does not watch.
   const Prober* prober() const { return prober_.get(); }
   // It has nothing left to do, but still answers.
@@ -120,6 +121,7 @@ class Supervisor {
   void notice_desertion();
   bool root_should_end() const;
   bool should_abandon() const;
+  void tend_shelved();
   void notice_giving_back();
   void notice_further_rows();
   bool should_keep_rows() const;
@@ -174,6 +176,7 @@ class Supervisor {
   bool has_run_since_keeping_ = false;  // Any of its processes.
   Work trace_ = Work::kNotBegun;
   net::Time next_whole_trace_at_ = net::kAtOnce;
+  bool has_released_ports_ = false;
   bool finished_ = false;
 };
 

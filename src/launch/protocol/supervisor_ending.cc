@@ -105,6 +105,18 @@ bool Supervisor::should_abandon() const {
           prober_->standstill() >= kStandstill);
 }
 
+// It has no root that could end it.
+void Supervisor::tend_shelved() {
+  if (!std::exchange(has_released_ports_, true)) platform_.release(launch_, std::nullopt);
+  const bool is_forsaken = store_place() && !hears_running() &&
+                           io_.now() - coordinator_heard_at_ >= kEndsWithoutCoordinator;
+  if (assignment().abandoned() || !(assignment().ending() || is_forsaken)) return;
+  announce([](wire::Assignment& news) {
+    news.set_ending(true);
+    news.set_abandoned(true);
+  });
+}
+
 // Its agent seals the rows on the stores, but those may be out until the host has gone.
 void Supervisor::notice_giving_back() {
   has_had_sigterm_ |= circumstances_.terminated_at.has_value();

@@ -11,6 +11,8 @@ namespace laggard::tree {
 
 class SpareTiles {
  public:
+  using Tiles = std::multimap<uint32_t, TileBuffer>;
+
   // As TileBuffer::take.
   void take(wire::Rows rows, const Plan& plan, net::Time now, wire::Credit& credit);
   // The same for the ticks of the plan's standby. Returns whether it now has all up to their end.
@@ -21,10 +23,9 @@ class SpareTiles {
   void follow(const Plan& plan);
   // For a new leaf. It is empty if no rows were kept for that tile by the plan's schedule.
   TileBuffer take_over(uint32_t tile, const Plan& plan);
+  const Tiles& all() const { return tiles_; }
 
  private:
-  using Tiles = std::multimap<uint32_t, TileBuffer>;
-
   // Makes an empty one if there is none.
   Tiles::iterator find(uint32_t tile, const Plan& plan, const Schedule& schedule);
 
