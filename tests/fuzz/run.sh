@@ -13,13 +13,19 @@ cmake -S . -B build/fuzz -G Ninja -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=
   -DLAGGARD_SANITIZE=address,undefined,fuzzer-no-link
 cmake --build build/fuzz --target "${name}_fuzzer" sample_traces
 
+# Some fuzzers spoil the golden files.
+for archive in tests/golden/*-v4.tar.gz tests/golden/kept-rows/*.tar.gz; do
+  sample=build/fuzz/samples/$(basename "$archive" .tar.gz)
+  [ -d "$sample" ] || { mkdir -p "$sample" && tar -xzf "$archive" --no-same-owner -C "$sample"; }
+done
+
 corpus=build/fuzz/corpus/$name
 mkdir -p "$corpus"
 if [ "$name" = trace ]; then
   build/fuzz/sample_traces "$corpus"
   rm "$corpus"/*.truth
-  cp tests/traces/golden/small.lag "$corpus"
-elif [ "$name" = wire ]; then
+  cp tests/traces/golden/small.lag tests/traces/golden/*-4.lag "$corpus"
+elif grep -q fuzz/input.h "tests/fuzz/${name}_fuzzer.cc"; then
   # Every input covers so much code that weighing rare features would take most of the time.
   set -- -entropic=0 -len_control=0 -max_len=256 "$@"
 elif [ -d "tests/fuzz/${name}_seeds" ]; then
