@@ -19,6 +19,13 @@ constexpr uint64_t kLongestText = 4096;
 constexpr uint64_t kLongestLineTable = 1 << 20;
 constexpr uint64_t kLongestSource = 1 << 20;
 
+// Where a pthread_t's record has the thread's number, as glibc's _thread_db_pthread_tid tells.
+#ifdef __x86_64__
+constexpr uint64_t kNumberInPthread = 720;
+#else
+constexpr uint64_t kNumberInPthread = 208;
+#endif
+
 // By a package, or by Python itself as a mark between its frames.
 bool is_generated(std::string_view path) {
   return path.starts_with('<') && path != "<string>" && path != "<stdin>";
@@ -104,8 +111,12 @@ uint64_t Interpreter::innermost_frame(int thread) const {
   for (int count = 0; next != 0 && count < kMostThreads; ++count) {
     const Copy state(*this, next);
     next = state.get(kNextThread);
-    const bool is_it = layout_.minor >= 11 ? state.get<int32_t>(kThreadsNumber) == thread
-                                           : thread == map_.pid() && next == 0;
+    const uint64_t own = state.get(kThreadsNumber);
+    // The main thread is the last. One that is just starting has its starter's pthread_t.
+    const bool is_it = layout_.minor >= 11 ? static_cast<int>(own) == thread
+                       : thread == map_.pid()
+                           ? next == 0
+                           : static_cast<int>(word_at(own + kNumberInPthread)) == thread;
     if (!is_it) continue;
     // These two versions point to the frame from a record on the machine's stack.
     if (layout_.minor == 11) return word_at(state.get(kThreadsFrame) + sizeof(uint64_t));

@@ -22,7 +22,7 @@ class Interpreter {
 
   // The thread's innermost frame of the program's own, or else its innermost. Installed packages,
   // lambdas and comprehensions are not its own, but a package that uses MPI is if a script's top
-  // level or `main` has called it. Before Python 3.11 only the main thread is found.
+  // level or `main` has called it.
   std::optional<Frame> own_frame(int thread);
   // Whether only one thread at a time can run Python's code.
   bool has_global_lock() const { return !layout_.is_free_threaded; }

@@ -100,6 +100,17 @@ own())");
   EXPECT_THAT(script.frame_at(5), Optional(FieldsAre("own", "ocean.py", 3, 5)));
 }
 
+TEST(Interpreter, FindsAThreadOtherThanTheMainOne) {
+  Script script(R"(
+def other(): time.sleep(999)
+def own():
+    ready()
+    time.sleep(999)
+for target in other, own, other: threading.Thread(target=target).start()
+other())");
+  EXPECT_THAT(script.frame_at(5), Optional(FieldsAre("own", "ocean.py", 3, 5)));
+}
+
 TEST(Interpreter, NeverMakesUpANameWhileCodeComesAndGoes) {
   Script script(R"(
 ready()

@@ -15,7 +15,7 @@ enum Field : uint8_t {
   kFirstInterpreter,  // In _PyRuntime. The main one follows.
   kFirstThread,       // In an interpreter.
   kNextThread,        // In a thread.
-  kThreadsNumber,
+  kThreadsNumber,     // Before 3.11, its pthread_t.
   kThreadsFrame,
   kCaller,  // In a frame.
   kCode,
