@@ -11,6 +11,6 @@ These were written together with features that are not in this release.
 | [A stall from step 0](bugs/stall_from_step_0_unlisted.md) | Carried over |
 | A guessed place is marked in every reader, and [a replayed death has no place](bugs/replayed_death_has_a_false_place.md) | Carried over |
 | A hang in the answer of `run` | [Written again](bugs/hang_in_steps_gets_an_all_clear.md), since it rested on alerts |
-| Why a program that marks steps got ticks | Still to do. It was part of a feature's advice |
+| Why a program that marks steps got ticks | Not needed. It added a sentence of advice to a feature, and corrected no answer |
 | The oracle's rules for new sentences, and [what it takes a fix to be](oracle-of-real-programs.md) | Carried over |
 | Four changes to the oracle that let more sentences pass: a daemon's period, links on half of the ranks, a stall by day, and a cost below zero | Left out, so such runs count as false. The scores in the entries above were taken with them |

@@ -5,6 +5,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 
 ## Still open
 
+- [added_times_of_several_regions_share_a_limit](added_times_of_several_regions_share_a_limit.md): Added times of several regions share one limit.
 - [blocking_between_polls_is_work](blocking_between_polls_is_work.md): A loop of polls that rests in a plain `read` is booked as work.
 - [calls_sleep_while_pages_move](calls_sleep_while_pages_move.md): A recording call sleeps while the kernel moves the pages that it touches.
 - [calls_that_repeat_one_count_are_added_up](calls_that_repeat_one_count_are_added_up.md): Calls that repeat one count are added up.
@@ -15,10 +16,12 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [diff_on_a_busy_machine](diff_on_a_busy_machine.md): `diff` calls equal programs faster or slower on a busy machine.
 - [dlsym_finds_a_private_mpi](dlsym_finds_a_private_mpi.md): `dlsym(RTLD_DEFAULT)` finds the calls of an MPI that a module has loaded privately.
 - [drivers_function_takes_all_time](drivers_function_takes_all_time.md): A driver's function takes all of an installed Python program's time.
+- [early_plug_in_takes_a_failure_for_a_finish](early_plug_in_takes_a_failure_for_a_finish.md): A plug-in that began before `main` takes `exit(1)` for a finish.
 - [error_takes_in_own_regions](error_takes_in_own_regions.md): A function's error takes in the program's own regions.
 - [estimates_that_miss](estimates_that_miss.md): Some drawn programs get a false statement, mostly a saving that is off by over twofold.
 - [failed_rank_that_goes_on_at_once_is_shifted](failed_rank_that_goes_on_at_once_is_shifted.md): A rank whose case fails, and that goes on at once, is saved in the wrong cases.
 - [false_words_on_runs_with_mishaps](false_words_on_runs_with_mishaps.md): Runs that hang, die or have irregular neighbours get false sentences.
+- [finalize_callbacks_behind_a_tool_are_dropped](finalize_callbacks_behind_a_tool_are_dropped.md): Behind another profiling tool, work in `MPI_Finalize`'s callbacks is missing.
 - [five_seconds_on_slow_or_starved_hosts](five_seconds_on_slow_or_starved_hosts.md): Saving took over 5 s to resume where links open slowly or cores are starved.
 - [forked_child_keeps_an_unseen_rank_alive](forked_child_keeps_an_unseen_rank_alive.md): A forked child keeps a killed rank alive, where the tracer cannot see it.
 - [fresh_seeds_that_fail](fresh_seeds_that_fail.md): Fresh seeds of the simulation that still fail.
@@ -411,6 +414,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [survivors_pass_the_root_and_drop_a_lost_hosts_rows](survivors_pass_the_root_and_drop_a_lost_hosts_rows.md): Survivors passed the root among them, and dropped a lost host's rows.
 - [tail_is_lost_with_a_full_ring](tail_is_lost_with_a_full_ring.md): Tail is lost with a full ring.
 - [thin_link_loses_every_term](thin_link_loses_every_term.md): On a link of 2 Mbit/s no root lasted until a block was saved.
+- [threads_of_old_pythons_are_called_sleep](threads_of_old_pythons_are_called_sleep.md): Before CPython 3.11, functions on a pool's thread were saved as the main thread's sleep.
 - [throughout_with_holes](throughout_with_holes.md): A rank that was slow in three steps of four was slow "throughout".
 - [throughout_with_short_holes_in_ticks](throughout_with_short_holes_in_ticks.md): In ticks, a rank is slow "throughout" despite lulls of under half a second.
 - [ticks_after_a_lost_finished_host_are_dropped](ticks_after_a_lost_finished_host_are_dropped.md): Ticks after a lost finished host are dropped.
@@ -550,6 +554,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [quoted_none_cuts_export_list](quoted_none_cuts_export_list.md): A quoted value with `none` in it cut `srun --export` short.
 - [rank_file_gets_no_trace](rank_file_gets_no_trace.md): Open MPI's rank file got no trace.
 - [rank_file_in_a_setting_gets_no_trace](rank_file_in_a_setting_gets_no_trace.md): Open MPI got no trace if a variable named its rank file.
+- [rank_file_in_the_users_settings_gets_no_trace](rank_file_in_the_users_settings_gets_no_trace.md): Open MPI got no trace if the user's file of settings named a rank file.
 - [refused_init_ends_recording](refused_init_ends_recording.md): A `laggard_init` that was refused turned the recorder off for good.
 - [relative_hosts_get_no_trace](relative_hosts_get_no_trace.md): Hosts that were chosen by position, as in `-H +n0`, got no trace.
 - [replaced_program_stops_saving](replaced_program_stops_saving.md): A rebuild or an upgrade under a running job stopped its saving.

@@ -8,7 +8,7 @@
 
 **Fix** The team is the threads that were seen under OpenMP's library, or in a function that the main thread runs too. Only if
 there is none, as when the main thread just hands work out, do all count. A background thread beside such a pool therefore still
-counts.
+counts, but a later trial of that case gave no idle time in two runs of 10 s.
 
 **Test** `tests/bugs/threads/background_thread_invents_idle_threads.py`.
 It first had two ranks, so four busy threads on its three cores, and once failed with 1.6 s. Both ranks had lacked a core for half of that run, and

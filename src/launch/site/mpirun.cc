@@ -121,6 +121,9 @@ Arguments changes_to_variables(bool is_open_mpi, const std::vector<LauncherOptio
                     : is_only_port(name, value))
       words = join(words, {"-u", name});
   }
+  for (const auto& [name, value] : users_settings()) {
+    if (is_open_mpi && names_rank_file(name)) words.push_back(prefix + name + '=');
+  }
   for (const LauncherOption& option : options) {
     if (!is_open_mpi || !option.is_one_of({"am", "tune"})) continue;
     for (const auto& [name, value] : settings_in_files(option).value_or(Variables())) {

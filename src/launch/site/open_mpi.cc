@@ -28,6 +28,8 @@ namespace fs = std::filesystem;
 constexpr const char* kList = "mca_base_env_list";
 constexpr std::array kRankFileSettings = {"orte_rankfile", "rmaps_rank_file_path"};
 
+std::string users_file() { return variable("HOME") + "/.openmpi/mca-params.conf"; }
+
 // The words of each line of a host file or an application file that has any.
 std::vector<Arguments> lines_of(const std::string& path) {
   std::vector<Arguments> lines;
@@ -102,8 +104,7 @@ std::optional<PassedOn> passed_on_by_settings(const fs::path& folder, Variables 
   };
   if (folder.empty() || std::ranges::any_of(settings, adds_files) ||
       sets_list(folder / "openmpi-mca-params.conf") ||
-      sets_list(folder / "openmpi-mca-params-override.conf") ||
-      sets_list(variable("HOME") + "/.openmpi/mca-params.conf")) {
+      sets_list(folder / "openmpi-mca-params-override.conf") || sets_list(users_file())) {
     return std::nullopt;
   }
   settings.emplace("OMPI_MCA_mca_base_env_list_delimiter", ";");
@@ -274,11 +275,21 @@ std::optional<Variables> settings_in_files(const LauncherOption& option) {
   return settings;
 }
 
+Variables users_settings() {
+  LauncherOption file;
+  file.value = users_file();
+  return settings_in_files(file).value_or(Variables());
+}
+
+bool names_rank_file(const std::string& setting) {
+  return std::ranges::count(kRankFileSettings, setting) > 0;
+}
+
 bool places_ranks(const std::string& setting) {
   static const std::regex names(
       "rmaps|rmaps_(base|ppr)_pattern|rmaps_base_by(core|node|slot)|"
       "hwloc_base_(bind_to_core|bind_to_socket|cpu_list|cpu_set|slot_list)");
-  return std::ranges::count(kRankFileSettings, setting) > 0 || std::regex_match(setting, names);
+  return names_rank_file(setting) || std::regex_match(setting, names);
 }
 
 // Its lines are like `rank 0=HOST slot=1`.
@@ -290,6 +301,7 @@ Arguments hosts_of_rank_file(const std::vector<LauncherOption>& options) {
     for (const auto& [name, value] : settings_in_files(option).value_or(Variables()))
       settings.emplace("OMPI_MCA_" + name, value);
   }
+  for (const auto& [name, value] : users_settings()) settings.emplace("OMPI_MCA_" + name, value);
   std::string path;
   for (const std::string name : kRankFileSettings) {
     if (settings.contains("OMPI_MCA_" + name)) path = settings["OMPI_MCA_" + name];

@@ -35,5 +35,8 @@ void pass_through_open_mpi(Arguments& command, Variables& variables,
 
 // Those of --tune or --am, by their names. Null if Open MPI must search for a file.
 std::optional<Variables> settings_in_files(const LauncherOption& option);
+bool names_rank_file(const std::string& setting);
+// Those of the user's own file, which every mpirun reads.
+Variables users_settings();
 
 }  // namespace laggard::launch
