@@ -6,6 +6,6 @@
 
 **Cause** It takes the workers' share of the region over the whole run, whatever steps it shows.
 
-**Fix** It is open, and nothing was tried. The share could be worked out for the steps in view.
+**Fix** The report splits the run where the share changes by 4 points or more, into at most 64 stretches, and the viewer takes the share of each. The report's JSON has them as `working_shares`, since the viewer works from that.
 
-**Test** `tests/bugs/viewer/regions_imbalance_goes_by_the_whole_runs_share.py`, which is expected to fail.
+**Test** `tests/bugs/viewer/regions_imbalance_goes_by_the_whole_runs_share.py`, which failed before.

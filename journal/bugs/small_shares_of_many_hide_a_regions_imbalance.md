@@ -6,6 +6,6 @@
 
 **Cause** The sum of all ranks was divided by the workers alone.
 
-**Fix** Only the workers' share of it is. That comes from decoded values, so it counts as 1 from 96% on. The viewer uses the whole run's share for any steps.
+**Fix** Only the workers' share of it is. That comes from decoded values, so it counts as 1 from 96% on. The viewer [follows its changes](regions_imbalance_goes_by_the_whole_runs_share.md).
 
 **Test** `tests/bugs/viewer/small_shares_of_many_hide_a_regions_imbalance.py`, which failed before.

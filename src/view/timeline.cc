@@ -100,12 +100,13 @@ std::vector<double> means_among(const query::Trace& trace, const Workers& worker
     for (size_t column = 0; column < std::min(means_ns.size(), of.size() - 1); ++column) {
       if (const std::vector<RankRange>* ranks = workers.in(trace, column))
         means_ns[column] +=
-            workers.share_in(trace, column) *
+            workers.share_in(trace, column, steps.first) *
             query::mean_among(trace, *ranks, steps, running * of[1 + column].mean_ns);
     }
   };
   const StepRange steps = trace.block(block).steps();
-  if (trace.running_ranks(steps.first) == trace.running_ranks(steps.end() - 1)) {
+  if (trace.running_ranks(steps.first) == trace.running_ranks(steps.end() - 1) &&
+      workers.are_steady_in(steps)) {
     add(steps, totals);
     return means_ns;
   }

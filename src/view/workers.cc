@@ -17,7 +17,9 @@ Workers::Workers(const nlohmann::json& report) {
     if (places.empty() || places.size() == groups.size()) continue;
     const auto [team, is_new] = team_of_groups.emplace(places, teams_.size());
     team_of_region_.emplace(region.at("name"), team->second);
-    share_of_region_.emplace(region.at("name"), region.at("working_share"));
+    std::map<uint64_t, double>& shares = shares_of_region_[region.at("name")] = {{0, 1}};
+    for (const nlohmann::json& stretch : region.at("working_shares"))
+      shares[stretch.at("first_step")] = stretch.at("share");
     if (!is_new) continue;
     std::vector<RankRange>& ranks = teams_.emplace_back();
     for (const size_t place : places) {
@@ -33,8 +35,15 @@ const std::vector<RankRange>* Workers::in(const query::Trace& trace, size_t colu
   return found == team_of_region_.end() ? nullptr : &teams_[found->second];
 }
 
-double Workers::share_in(const query::Trace& trace, size_t column) const {
-  return share_of_region_.at(valid_utf8(trace.regions()[column].name));
+double Workers::share_in(const query::Trace& trace, size_t column, uint64_t step) const {
+  const auto& shares = shares_of_region_.at(valid_utf8(trace.regions()[column].name));
+  return std::prev(shares.upper_bound(step))->second;
+}
+
+bool Workers::are_steady_in(StepRange steps) const {
+  return std::ranges::all_of(shares_of_region_, [&](const auto& of) {
+    return of.second.upper_bound(steps.first) == of.second.lower_bound(steps.end());
+  });
 }
 
 size_t Workers::bytes() const {

@@ -18,14 +18,16 @@ class Workers {
 
   // Null if all ranks work there.
   const std::vector<RankRange>* in(const query::Trace& trace, size_t column) const;
-  // Theirs of all time in a region that has such ranks, over the whole run.
-  double share_in(const query::Trace& trace, size_t column) const;
+  // Theirs of all time in a region that has such ranks, around that step.
+  double share_in(const query::Trace& trace, size_t column, uint64_t step) const;
+  // Whether no share changes within those steps.
+  bool are_steady_in(StepRange steps) const;
   size_t bytes() const;
 
  private:
   std::vector<std::vector<RankRange>> teams_;
   std::map<std::string, size_t> team_of_region_;
-  std::map<std::string, double> share_of_region_;
+  std::map<std::string, std::map<uint64_t, double>> shares_of_region_;  // By their first steps.
 };
 
 }  // namespace laggard::view

@@ -43,6 +43,7 @@ void note_groups(const Sample& sample, const std::vector<Peers>& groups, Report&
     report.working_groups[column] = std::move(own.groups);
     report.working_ranks[column] = own.ranks;
     report.working_shares[column] = own.share;
+    report.shares_by_stretch[column] = std::move(own.shares);
     report.loads[column] = own.narrowed(report.loads[column]);
   }
 }
@@ -190,6 +191,7 @@ void explain_run(const Series& series, Sample& sample, Report& report) {
   report.loads = series.regions;
   report.working_ranks.assign(series.regions.size(), report.rank_count);
   report.working_shares.assign(series.regions.size(), 1);
+  report.shares_by_stretch.resize(series.regions.size());
   report.working_groups.resize(series.regions.size());
   if (series.work.max_ns == 0) {
     report.account = take_account(trace, report.series, report.rank_count);

@@ -10,6 +10,7 @@
 
 #include "analysis/causes/culprits.h"
 #include "analysis/causes/explanation.h"
+#include "analysis/sample/workers.h"
 #include "analysis/series/series.h"
 #include "analysis/series/timeline.h"
 #include "analysis/stalls/stragglers.h"
@@ -62,6 +63,7 @@ struct Report {
   std::vector<size_t> columns;         // The work regions that ran, the costliest first.
   // By column: those groups' places in `groups`.
   std::vector<std::vector<size_t>> working_groups;
+  std::vector<std::vector<ShareFrom>> shares_by_stretch;  // By column, if some groups do not work.
   Timeline timeline;
   std::optional<Change> change;
   std::vector<Culprit> ranks;

@@ -195,6 +195,9 @@ void add_tables(const Report& report, Json& json) {
                              {"in_part", trace.may_have_folded(column, report.series.steps)}},
                             report.loads[column]);
     region["mean_ns"] = std::round(report.series.regions[column].mean_ns);
+    region["working_shares"] = array_of(report.shares_by_stretch[column], [](const ShareFrom& of) {
+      return Json{{"first_step", of.first_step}, {"share", of.share}};
+    });
     return region;
   });
   json["tree"] = array_of(region_tree(trace, report.series), [&](const Branch& of) {

@@ -1,5 +1,7 @@
 #include "analysis/sample/workers.h"
 
+#include <cmath>
+
 #include "analysis/patterns/statistics.h"
 #include "query/figures.h"
 #include "query/means.h"
@@ -7,17 +9,51 @@
 namespace laggard::analysis {
 namespace {
 
-// The others' values are too small to survive decoding, so this goes by the exact sum.
-double share_of(const Series& series, const Sample& sample, std::span<const uint32_t> ranks,
-                size_t column) {
-  const double all_ns = sum_over(sample.planes(), [&](size_t plane) {
-    const Moment& moment = series.moments[sample.moment_of(plane)];
-    return sample.weight(plane) * series.load_of(sample.moment_of(plane), column).mean_ns *
-           moment.running_ranks / moment.steps.count;
-  });
-  const double own_ns = sum(sample.over_run({&column, 1}, ranks));
-  return own_ns < (1 - kLeastShareOfRegion) * all_ns ? own_ns / all_ns : 1;
-}
+// A run has at most 2 to the power of this many stretches.
+constexpr int kMostSplits = 6;
+
+// The time of some ranks and of all in a region, summed up to each plane. The others' values are
+// too small to survive decoding, so that of all is the exact sum.
+class Shares {
+ public:
+  Shares(const Series& series, const Sample& sample, std::span<const uint32_t> ranks,
+         size_t column) {
+    for (const size_t plane : indexes(sample.planes())) {
+      const Moment& moment = series.moments[sample.moment_of(plane)];
+      const double all_ns = series.load_of(sample.moment_of(plane), column).mean_ns *
+                            moment.running_ranks / moment.steps.count;
+      const double own_ns = sum(sample.totals(plane, {&column, 1}, ranks));
+      first_steps_.push_back(plane == 0 ? 0 : moment.steps.first);
+      all_ns_.push_back(all_ns_.back() + sample.weight(plane) * all_ns);
+      own_ns_.push_back(own_ns_.back() + sample.weight(plane) * own_ns);
+    }
+  }
+
+  double of(size_t first, size_t end) const {
+    const double own_ns = own_ns_[end] - own_ns_[first];
+    const double all_ns = all_ns_[end] - all_ns_[first];
+    return own_ns < (1 - kLeastShareOfRegion) * all_ns ? own_ns / all_ns : 1;
+  }
+
+  // Splits those planes where one share for them all errs most, if the two sides differ.
+  void add_stretches(size_t first, size_t end, int splits, std::vector<ShareFrom>& into) const {
+    if (first == end) return;
+    const auto error_ns = [&](size_t at) {
+      return std::abs(own_ns_[at] - own_ns_[first] -
+                      of(first, end) * (all_ns_[at] - all_ns_[first]));
+    };
+    const size_t at = std::ranges::max(indexes(first, end), {}, error_ns);
+    if (splits == 0 || at == first || std::abs(of(first, at) - of(at, end)) < kLeastShareOfRegion)
+      return into.push_back({first_steps_[first], of(first, end)});
+    add_stretches(first, at, splits - 1, into);
+    add_stretches(at, end, splits - 1, into);
+  }
+
+ private:
+  std::vector<uint64_t> first_steps_;
+  std::vector<double> own_ns_ = {0};
+  std::vector<double> all_ns_ = {0};
+};
 
 }  // namespace
 
@@ -36,8 +72,11 @@ Workers workers_in(const query::Trace& trace, const Series& series, const Sample
   const std::vector<uint32_t> ranks =
       ranks_of(mapped(workers.groups, [&](size_t i) { return groups[i]; }));
   workers.ranks = ranks.size();
-  if (workers.groups.size() < groups.size())
-    workers.share = share_of(series, sample, ranks, column);
+  if (workers.groups.size() < groups.size()) {
+    const Shares shares(series, sample, ranks, column);
+    workers.share = shares.of(0, sample.planes());
+    shares.add_stretches(0, sample.planes(), kMostSplits, workers.shares);
+  }
   const std::vector<RankRange> ranges = query::ranges_of(ranks);
   double all_ns = 0;
   double own_ns = 0;

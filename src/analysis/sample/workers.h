@@ -8,10 +8,17 @@
 
 namespace laggard::analysis {
 
+struct ShareFrom {
+  uint64_t first_step = 0;
+  double share = 1;
+};
+
 struct Workers {
   std::vector<size_t> groups = {};  // Places in those that were given.
   size_t ranks = 0;
   double share = 1;  // Of all time there. Many others with a moment each can have much of it.
+  std::vector<ShareFrom> shares =
+      {};  // The same for each stretch of the run in which it is steady.
   // The region's mean over those that still ran, as a multiple of that over all.
   double over_all = 1;
 
