@@ -10,7 +10,7 @@ ended has no `lived_ns`.
 import time
 from pathlib import Path
 
-from lib.batch_jobs import saved_steps, torchrun, what_run_said
+from lib.batch_jobs import cut_off_tracer, run_printed_closes, saved_steps, torchrun, what_run_said
 from lib.launcher import CONTROL, main, need, until
 
 
@@ -23,20 +23,16 @@ def scenario(site):
     site.start_slurm()
     Path("script").write_text("until [ -e go ]; do sleep 0.1; done\n" + launch(["n0", "n1"], "10 100") * (not CONTROL)
                               + "export COUNTS=$PWD/count\n" + launch(["n0", "n2"], "100000 100 stay"))
-    Path("firewall").write_text("table ip t {\n" + "".join(
-        f"chain {hook} {{ type filter hook {hook} priority 0; tcp dport 7000-7999 drop; tcp sport 7000-7999 drop; }}\n"
-        for hook in ("input", "output")) + "}\n")
     job = site.sbatch("-N4 --ntasks-per-node=1", "$L run --ports 7000-7999 --out t.lag -- bash script")
     need(until(lambda: len(site.roles("host")) == 8, 30), "the tracer did not start")
     time.sleep(2)  # Nothing shows when the hosts have been welcomed.
-    site.must("./rsh n2 nft -f $PWD/firewall; touch go")
+    cut_off_tracer(site, "n2")
+    Path("go").touch()
     need(until(lambda: site.whole_steps("count", 2) >= 100, 40), "the job did not run")
     site.must(f"scancel {job}")
     need(site.job_ends(job), "the job hung")
     print(what_run_said("job.out"), *Path().glob("*.rows/*"), sep="\n")
-    for line in Path("job.out").read_text().splitlines():
-        if line.startswith("  laggard close"):
-            print(site.sh(line.replace("laggard", "$L", 1))[1])
+    run_printed_closes(site)
     came = saved_steps(site)
     return max(came.values(), default=0) >= 100, f"expected 100 saved steps, at the latest after `close`; came {came}"
 

@@ -9,7 +9,7 @@ Cause: `fit_of` accepts a stray that began within 10 s, though it had ended befo
 import time
 from pathlib import Path
 
-from lib.batch_jobs import slowest, what_run_said
+from lib.batch_jobs import cut_off_tracer, slowest, what_run_said
 from lib.launcher import CONTROL, STEPPER, main, need, until
 
 
@@ -20,13 +20,11 @@ def scenario(site):
         "until [ -e go ]; do sleep 0.1; done\n" + "export LAGGARD_LAUNCH_NAME=model\n" * (not CONTROL)
         + "CASE=1 srun -N2 -n2 -w n1,n2 ./model 50 100\n"
         + "CASE=2 COUNTS=$PWD/count srun -N2 -n2 -w n0,n2 ./model 1000 100")
-    Path("firewall").write_text("table ip t {\n" + "".join(
-        f"chain {hook} {{ type filter hook {hook} priority 0; tcp dport 7000-7999 drop; tcp sport 7000-7999 drop; }}\n"
-        for hook in ("input", "output")) + "}\n")
     job = site.sbatch("-N4 --ntasks-per-node=1", "$L run --ports 7000-7999 --out t.lag -- bash script")
     need(until(lambda: len(site.roles("host")) == 8, 30), "the tracer did not start")
     time.sleep(2)  # Nothing shows when the hosts have been welcomed.
-    site.must("./rsh n2 nft -f $PWD/firewall; touch go")
+    cut_off_tracer(site, "n2")
+    Path("go").touch()
     need(until(lambda: site.whole_steps("count", 2) >= 150, 40), "the job did not run")
     site.must(f"scancel {job}")
     need(site.job_ends(job), "the job hung")

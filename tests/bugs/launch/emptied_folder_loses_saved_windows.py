@@ -3,31 +3,9 @@
 
 Trigger: `rm -rf out/*` once a window is saved. CONTROL=1 removes nothing.
 """
-import json
-import os
+# cores: own
+from lib.case import verdict
+from lib.one_host_jobs import steps_saved_despite
 
-from lib.programs import CONTROL, LAGGARD, RECORDER, build, call, give_up, run, verdict
-
-build(r"""
-#include <laggard/laggard.h>
-int main(int c, char** v) {
-  laggard_init(0, 1);
-  const int solve = laggard_region("solve", LAGGARD_WORK);
-  for (int step = 0; step < 200; ++step) {
-    if (step == 100 && system(v[1])) return 3;
-    laggard_begin(solve);
-    usleep(5000);
-    laggard_end(solve);
-    laggard_step();
-  }
-}""", *RECORDER, compiler="cc")
-os.mkdir("out")
-saved = f"until {LAGGARD} windows --cluster out/*/cluster.json --json | grep -q saved; do sleep 0.2; done"
-done = run(["./app", saved + ("" if CONTROL else "; until rm -rf out/*; do :; done")], out="out/t.lag",
-           must_succeed=False, LAGGARD_WINDOWS="steps")
-print(done.stderr)
-if done.returncode:
-    give_up(f"status {done.returncode}")
-windows = map(json.loads, call([LAGGARD, "windows", "out/t.lag", "--json"]).stdout.splitlines())
-steps = sum(window["steps"] for window in windows if window["state"] == "saved")
+steps = steps_saved_despite("until rm -rf out/*; do :; done")
 verdict(steps == 200, "200 steps", steps)

@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 
 from lib.launcher import CONTROL, main, need, send, until
-from lib.batch_jobs import saved_steps, what_run_said
+from lib.batch_jobs import run_printed_closes, saved_steps, what_run_said
 
 
 def scenario(site):
@@ -34,9 +34,7 @@ def scenario(site):
     send(paused, signal.SIGCONT)
     need(site.job_ends(job, 40), "the job did not end")
     print(what_run_said("job.out"))
-    for line in Path("job.out").read_text().splitlines():
-        if line.startswith("  laggard close"):
-            print(site.sh(line.replace("laggard", "$L", 1))[1])
+    run_printed_closes(site)
     came = saved_steps(site)
     return 50 in came.values(), f"expected 50 saved steps, at the latest after the printed `close`; came {came}"
 

@@ -11,25 +11,21 @@ import time
 from pathlib import Path
 
 from lib.launcher import CONTROL, main, need, until
-from lib.batch_jobs import saved_steps, what_run_said
+from lib.batch_jobs import cut_off_tracer, run_printed_closes, saved_steps, what_run_said
 
 
 def scenario(site):
     site.start_slurm()
     Path("rank").write_text(f"[ $(hostname) = n2 ] && sleep {0 if CONTROL else 12}; exec ./stepper 30 100")
     Path("script").write_text("for try in $(seq 600); do [ -e go ] || sleep 0.1; done; COUNTS=$PWD/count srun sh rank")
-    Path("firewall").write_text("table ip t {\n" + "".join(
-        f"chain {hook} {{ type filter hook {hook} priority 0; tcp dport 7000-7999 drop; tcp sport 7000-7999 drop; }}\n"
-        for hook in ("input", "output")) + "}\n")
     job = site.sbatch("-N4 --ntasks-per-node=2", "$L run --ports 7000-7999 --out t.lag -- bash script")
     need(until(lambda: len(site.roles("host")) == 8, 30), "the tracer did not start")
     time.sleep(3)
-    site.must("./rsh n2 nft -f $PWD/firewall; touch go")
+    cut_off_tracer(site, "n2")
+    Path("go").touch()
     need(site.job_ends(job, 95) and site.whole_steps("count", 8) == 30, "the job did not run")
     print(what_run_said("job.out"), *Path().glob("*.rows/*"), sep="\n")
-    for line in Path("job.out").read_text().splitlines():
-        if line.startswith("  laggard close"):
-            print(site.sh(line.replace("laggard", "$L", 1))[1])
+    run_printed_closes(site)
     came = saved_steps(site)
     return 30 in came.values(), f"expected 30 saved steps, at the latest after the printed `close`; came {came}"
 

@@ -10,7 +10,7 @@ launch has just removed one.
 import time
 from pathlib import Path
 
-from lib.batch_jobs import saved_steps, what_run_said
+from lib.batch_jobs import cut_off_tracer, run_printed_closes, saved_steps, what_run_said
 from lib.launcher import CONTROL, main, need, until
 
 STEPS = range(10, 11 if CONTROL else 34)
@@ -20,18 +20,14 @@ def scenario(site):
     site.start_slurm()
     Path("script").write_text("until [ -e go ]; do sleep 0.1; done\n" +
                               "".join(f"srun ./stepper {steps} 5\n" for steps in STEPS))
-    Path("firewall").write_text("table ip t {\n" + "".join(
-        f"chain {hook} {{ type filter hook {hook} priority 0; tcp dport 7000-7999 drop; tcp sport 7000-7999 drop; }}\n"
-        for hook in ("input", "output")) + "}\n")
     site.sbatch("-N4 --ntasks-per-node=2", "$L run --ports 7000-7999 --out t.lag -- bash script")
     need(until(lambda: len(site.roles("host")) == 8, 30), "the tracer did not start")
     time.sleep(2)  # Nothing shows when the hosts have been welcomed.
-    site.must("./rsh n2 nft -f $PWD/firewall; touch go")
+    cut_off_tracer(site, "n2")
+    Path("go").touch()
     need(until(lambda: "waiting for the rows" in what_run_said("job.out"), 90), "the job did not run")
     print(what_run_said("job.out"), *Path().glob("*.rows/n2"), sep="\n")
-    for line in Path("job.out").read_text().splitlines():
-        if line.startswith("  laggard close"):
-            print(site.sh(line.replace("laggard", "$L", 1))[1])
+    run_printed_closes(site)
     lacking = sorted(set(STEPS) - set(saved_steps(site).values()))
     return not lacking, f"expected every launch whole, at the latest after `close`; came none with {lacking} steps"
 

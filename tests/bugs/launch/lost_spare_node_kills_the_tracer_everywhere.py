@@ -11,7 +11,7 @@ Cause: the tracer is one step on all nodes, which srun aborts if one cannot be r
 import signal
 from pathlib import Path
 
-from lib.batch_jobs import saved_steps, what_run_said
+from lib.batch_jobs import run_printed_closes, saved_steps, what_run_said
 from lib.launcher import CONTROL, KILL_WAIT, main, need, send, until
 
 
@@ -31,9 +31,7 @@ def scenario(site):
     steps = site.whole_steps("count", 6) - 1
     until(lambda: "wrote" in what_run_said("job.out") or "laggard close" in Path("job.out").read_text(), KILL_WAIT)
     print(what_run_said("job.out"))
-    for line in Path("job.out").read_text().splitlines():
-        if line.startswith("  laggard close"):
-            print(site.sh(line.replace("laggard", "$L", 1))[1])
+    run_printed_closes(site)
     came = saved_steps(site)
     return max(came.values(), default=0) >= steps, f"expected {steps} saved steps; came {came}"
 

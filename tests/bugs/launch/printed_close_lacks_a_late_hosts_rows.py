@@ -10,7 +10,7 @@ import signal
 import time
 from pathlib import Path
 
-from lib.batch_jobs import saved_steps, what_run_said
+from lib.batch_jobs import run_printed_closes, saved_steps, what_run_said
 from lib.launcher import CONTROL, main, need, send, until
 
 
@@ -32,9 +32,7 @@ def scenario(site):
     send(paused, signal.SIGCONT)
     need(until(lambda: any(Path().glob("*.rows/n2")), 30), "n2 kept no rows")
     print(what_run_said("job.out"), *Path().glob("*.rows/*"), sep="\n")
-    for line in Path("job.out").read_text().splitlines():
-        if line.startswith("  laggard close"):
-            print(site.sh(line.replace("laggard", "$L", 1))[1])
+    run_printed_closes(site)
     came = saved_steps(site)
     return 30 in came.values(), f"expected 30 saved steps after the printed `close`; came {came}"
 
