@@ -7,7 +7,7 @@
 | Refuse every segment without an identity | Roles may start in any order, so it would lose the rows of users who keep the rules |
 | An identity in the cluster file | A retry uses the same file, and existing files have none |
 | Compare calendars | Ranks may run one after another, and calendars can be hours apart |
-| A digest of the launcher's name for the launch, in each ring and the header | Not built here. It does nothing for nameless launches, as in the script, but would narrow what is left |
+| A digest of the launcher's name for the launch, in each ring and the header | Not needed, and unsound here. Under `run`, each launch has an identity of its own. By hand, rings carry no such name, and one run's ranks may come from several `srun` or jobs of an array, so a digest that differs would refuse the run's own rows. An equal one proves nothing, since torchrun's ids and MPICH's ports repeat |
 | A digest of the aggregators' addresses, and the rule that two rings of one rank are two attempts | Chosen |
 
 Once a step is saved, the log has the span in which the launch's rings were opened, and that decides. Before that, a live ring that claims a sealed rank proves an earlier attempt.

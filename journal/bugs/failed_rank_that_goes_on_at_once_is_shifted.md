@@ -16,5 +16,11 @@ A first version judged by the next turn alone, and sorted later turns by their c
 **What is left** The later cases have no trace. Cases with one command leave no evidence, nor do two ranks, and a job that is
 stopped early leaves only a doubt.
 
+No fix can save all later cases. Until the last case ends, the job looks like that sweep, whose traces must be saved as it runs.
+The other reading needs each of its windows with one rank's rows exchanged. A saved window cannot give those: its errors are bounded by the mixed window's
+maximum, and its ten slowest are of the mixed ranks. So both readings would have to be saved throughout, for each rank that could be ahead.
+The last case alone could be saved, since its rows stay in the rings, if every rank with a command of its own had all its rows kept on disk.
+That was not built: each sound job with such a rank would pay for it, without a bound.
+
 **Test** `launch/failed_rank_that_goes_on_at_once_is_shifted`, and `LeavesNoTraceWithARankThatIsATurnAhead` and
 `TracesEachTurnOfRanksWithCommandsOfTheirOwn` in the simulation. `launch/rank_that_is_a_turn_ahead_costs_the_next_case` is expected to fail.

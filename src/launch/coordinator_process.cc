@@ -103,6 +103,7 @@ class CoordinatorProcess {
         coordinator_(
             loop_, platform_,
             coordinator_options(note_job(options, prepared, job.application, notes), notes)) {
+    platform_.writer().keep_within(folder_.path);
     if (job.terminated) coordinator_.on_stop_request();
   }
 

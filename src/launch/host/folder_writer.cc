@@ -16,6 +16,7 @@ constexpr net::Time kBetweenRounds = std::chrono::seconds(1);
 struct Round {
   std::map<uint32_t, wire::Launch> unpublished;
   std::map<fs::path, std::string> logs;
+  fs::path around;
 
   // Leaves the launches that it could not publish, and the logs that it did write.
   void perform() {
@@ -27,6 +28,8 @@ struct Round {
         return false;
       }
     });
+    if (std::error_code unknown; !around.empty() && !fs::exists(around, unknown) && !unknown)
+      return logs.clear();
     std::erase_if(logs, [](const auto& entry) {
       std::error_code shown_by_the_write;
       fs::create_directories(entry.first.parent_path(), shown_by_the_write);
@@ -69,6 +72,7 @@ void FolderWriter::write() {
   if (busy_) return;
   next_round_ = io_.now() + kBetweenRounds;
   const auto round = std::make_shared<Round>();
+  round->around = around_;
   round->unpublished = std::exchange(unpublished_, {});
   for (auto& [destination, log] : logs_) {
     log.take_news();

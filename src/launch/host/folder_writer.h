@@ -23,6 +23,11 @@ class FolderWriter {
   void close_log(const std::filesystem::path& destination);
   void publish(const wire::Launch& launch);
 
+  // While the folder around that one is gone, logs wait: the command may be about to make it again.
+  void keep_within(const std::filesystem::path& work) { around_ = work.parent_path(); }
+  // The command is over, so they wait no longer.
+  void make_any_folder() { around_.clear(); }
+
   // Starts a round of writing now and then.
   void tend();
   // Starts one now, unless one is under way.
@@ -42,6 +47,7 @@ class FolderWriter {
   net::Io& io_;
   std::map<std::filesystem::path, Log> logs_;
   std::map<uint32_t, wire::Launch> unpublished_;
+  std::filesystem::path around_;
   net::Time next_round_{};
   bool busy_ = false;
 };

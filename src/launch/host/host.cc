@@ -66,6 +66,7 @@ constexpr int kLauncherStops = SIGQUIT;
   HostPlatform platform(loop, name, secret, &rings, ports);
   platform.complain(last_failure.empty() ? own.complaint
                                          : "the tracer could not start at first: " + last_failure);
+  platform.writer().keep_within(options.logs.parent_path());
   const auto log = platform.writer().log_for(options.logs / fmt::format("host-{}.log", name));
   dup2(open(log.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC), STDERR_FILENO);
   CoordinatorReviver reviver(options, log);

@@ -153,6 +153,7 @@ net::Time HostPlatform::idle_until() const {
 void HostPlatform::flush(net::Node& node) {
   const auto idle = [&] { return background_jobs_ == 0 && !writer_.busy(); };
   if (!loop_.run_until(node, idle, kPatienceWithDisk)) return;
+  writer_.make_any_folder();
   writer_.write();
   loop_.run_until(node, idle, kPatienceWithDisk);
 }

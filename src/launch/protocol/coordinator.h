@@ -202,6 +202,7 @@ class Coordinator final : public net::Node {
   bool place_strays();  // Returns whether none is left.
   const Crew::Part& part_of(const Stray& stray) const;
   bool awaits_look_up(const Stray& stray);
+  void tell_of_late_number(const Stray& stray);
   uint32_t owner_for(const Stray& stray);
   bool may_be_of_next_round(const Launch& launch, const Stray& stray) const;
   bool has_gone_on_to(const Launch& launch, const Stray& stray) const;

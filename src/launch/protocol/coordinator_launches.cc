@@ -226,12 +226,24 @@ void Coordinator::set_aside(uint32_t number) {
   });
 }
 
+// Its host was silent while later launches got their numbers.
+void Coordinator::tell_of_late_number(const Stray& stray) {
+  const auto later = std::ranges::find_if(launches_, [&](const Launch& launch) {
+    const net::Time began_at = span_of(launch).began_at;
+    return began_at != net::Time::max() && began_at > stray.began_at + kProbe;
+  });
+  if (later == launches_.end()) return;
+  platform_.say(fmt::format("launch {} began before launch {}, but was heard of later",
+                            launches_.size() + 1, later - launches_.begin() + 1));
+}
+
 // Two launches may have the same name and size, but the first has all its rings before the second.
 uint32_t Coordinator::owner_for(const Stray& stray) {
   const wire::RingSet& set = part_of(stray).set;
   for (uint32_t number = 1; number <= launches_.size(); ++number) {
     if (may_take(launches_[number - 1], stray)) return number;
   }
+  tell_of_late_number(stray);
   Launch& launch = launches_.emplace_back();
   launch.set = set;
   launch.set.clear_rings();

@@ -27,6 +27,7 @@ def scenario(site):
     need(run.wait(90) == 0, "the job failed")
     steps = [site.saved("t.lag"), site.saved("t.launch2.lag")]
     need(sorted(steps) == [70, 80], f"the traces have {steps} steps")
+    need(steps == [80, 70] or "launch 2 began before launch 1" in Path("said").read_text(), "`run` did not say so")
     return steps == [80, 70], f"expected 80 steps in the first trace, and 70 in the second; came {steps}"
 
 

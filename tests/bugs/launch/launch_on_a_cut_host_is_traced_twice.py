@@ -9,7 +9,7 @@ Cause: the host rescues the launch by itself, and later tells the coordinator of
 """
 from pathlib import Path
 
-from lib.batch_jobs import saved_steps, what_run_said
+from lib.batch_jobs import cut_off_tracer, saved_steps, what_run_said
 from lib.launcher import CONTROL, main, need, until
 
 
@@ -17,13 +17,12 @@ def scenario(site):
     site.start_slurm()
     Path("rank").write_text("touch up; until [ -e go ]; do sleep 0.1; done; exec ./stepper 30 50")
     Path("script").write_text("srun ./stepper 20 50; srun -N1 -n2 -w n2 sh rank")
-    Path("firewall").write_text("table ip t {\n" + "".join(
-        f"chain {hook} {{ type filter hook {hook} priority 0; tcp dport 7000-7999 drop; tcp sport 7000-7999 drop; }}\n"
-        for hook in ("input", "output")) + "}\n")
     job = site.sbatch("-N4 --ntasks-per-node=2", "$L run --ports 7000-7999 --out t.lag -- bash script")
     need(until(lambda: Path("up").exists() and Path("t.lag").exists() and not site.roles("agent", "store"), 40),
          "the first launch did not end")
-    site.must("touch go" if CONTROL else "./rsh n2 nft -f $PWD/firewall; touch go")
+    if not CONTROL:
+        cut_off_tracer(site, "n2")
+    Path("go").touch()
     until(lambda: len(list(Path().glob("*.lag"))) > 1, 25)
     site.must("./rsh n2 nft flush ruleset")
     need(site.job_ends(job), "the job did not end")

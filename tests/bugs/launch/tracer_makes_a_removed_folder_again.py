@@ -4,7 +4,7 @@ has made that folder meanwhile.
 
 Promise: L1, the command keeps its status.
 Trigger: the trace goes to out/t.lag. CONTROL=1 puts it beside that folder.
-Cause: the logs and the job's own stores make their folder again, with its parents.
+Cause: the job's own stores make their folder again, with its parents.
 """
 from pathlib import Path
 
