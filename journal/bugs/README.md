@@ -74,6 +74,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [two_disks_lost](two_disks_lost.md): Saved windows vanish when a second disk is lost before the first has recovered.
 - [two_launches_mix](two_launches_mix.md): Two nameless launches that each lack a rank are mixed in one trace.
 - [unmodified_lammps_loses_over_1_percent](unmodified_lammps_loses_over_1_percent.md): An unmodified LAMMPS loses a little over 1%.
+- [lost_host_takes_its_lead_over_a_long_step](lost_host_takes_its_lead_over_a_long_step.md): A lost host took all that it was over 128 steps ahead.
 - [whole_steps_wait_for_a_standby](whole_steps_wait_for_a_standby.md): Whole steps stayed unsaved until the deadline, to keep a standby.
 
 ## Saved data: stores, `close` and salvage

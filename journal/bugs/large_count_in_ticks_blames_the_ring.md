@@ -6,8 +6,10 @@
 
 **Cause** A row with a value past the limit was left out, like one without room.
 
-**Fix** It is a gap with the reason `over_limit`. The times of that tick are still lost, as the manual says: a row cannot yet mark one value as unknown.
+**Fix** The agent sends one more than the limit in place of the sum. If that is a time, the leaf makes a gap with the reason `over_limit`. If it is a count, the row stays, and the
+census drops that count from the block, as the budget does. The block's other ticks lose that count too, since a block has a count in all windows or in none.
 
-To keep them, the agent could send the limit in place of the sum, and the census drop that count from the block, as the budget does. That was not built.
+The first fix only gave the gap its true reason. The second nearly saved a wrong value: the naming of functions masked each value with the limit, which made zero of the new mark.
 
-**Test** `counts/large_count_in_ticks_blames_the_ring`. `counts/large_count_costs_a_tick_its_times` shows what is open.
+**Test** `counts/large_count_in_ticks_blames_the_ring`, `counts/large_count_costs_a_tick_its_times`, `TileBufferTest.ASumPastTheLimitCostsOnlyItsCountButATimeItsStep`
+and `Translator.PassesOnThatACountIsPastItsLimit`.

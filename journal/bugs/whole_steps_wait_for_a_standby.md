@@ -8,7 +8,7 @@ when the aggregator was killed 15 s after the loss. The trace had 5 s, 5 times o
 **Cause** `ScheduleKeeper::must_keep_standby` saves no step while a rank is silent. The standby is saved only at the deadline or when an aggregator stops, so until then one leaf has the only copy of both.
 
 **Fix** Whole steps wait for a silent rank for 6 s. If the wait was for a rank that has since ended, the standby is then saved. If it was a long step, the steps are, since
-a mere outage of 13 s had otherwise made ticks of 28 s of steps. A host that is lost in such a step, over 128 steps ahead, takes the rest of its lead with it.
+a mere outage of 13 s had otherwise made ticks of 28 s of steps.
 That alone lost the steps too, since this host had gone before it sent any standby. So steps wait only for one that all hosts have had the time to send, and the leaves keep them meanwhile.
 
-**Test** `tests/bugs/ends/whole_steps_wait_for_a_standby.py`. `ends/lost_host_takes_its_lead_over_a_long_step` shows what is open.
+**Test** `tests/bugs/ends/whole_steps_wait_for_a_standby.py`.

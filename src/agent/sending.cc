@@ -145,6 +145,13 @@ Sight Agent::sight_of(const Stream& stream, std::span<const RingStatus> statuses
 // worth doubling a leaf's memory for large rows.
 uint64_t Agent::credit_end(const Stream& stream) const {
   const uint64_t block_steps = plan_.credit_steps() / 2;
+  // The block waits for someone else, and this host must not be the only holder of its lead.
+  const bool is_held_up = block_sent_at_ && io_.now() - *block_sent_at_ >= kSavePatience;
+  if (is_held_up && stream.may_drop && !stream.resends && has_other_hosts() &&
+      plan_.lead_steps() > plan_.credit_steps()) {
+    return plan_.released() + block_steps +
+           in_proportion(plan_.lead_steps() - block_steps, stream.row_bytes);
+  }
   // After a move, the links are left to the block that is waiting for its rows again.
   if (moved_at_) return plan_.released() + block_steps;
   return plan_.released() + block_steps + in_proportion(block_steps, stream.row_bytes);
@@ -221,6 +228,7 @@ wire::Rows Agent::gather_rows(Stream& stream, std::span<const RingStatus> status
     }
     batch.set_table(rows.tables_size() - 1);
   }
+  stream.may_drop = rows.may_drop();
   leaving_.describe(rows);
   stream.told_pressed = is_pressed(rows.pace(), schedule_);
   if (const std::optional<Schedule> ticks = plan_.standby(); ticks && has_other_hosts())

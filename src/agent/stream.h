@@ -40,7 +40,8 @@ struct Stream {
   bool needs_plan = false;  // The leaf has died, or lost the root.
   bool leaf_lacks_roll = false;
   bool told_pressed = false;
-  bool resends = false;  // The tile has moved, and the next block waits for its rows.
+  bool may_drop = false;  // Or else its processes wait for room, as those of a replay do.
+  bool resends = false;   // The tile has moved, and the next block waits for its rows.
   // By this leaf or an earlier one.
   net::Time answered_at = net::Time::min();
   net::Time told_all_at{};

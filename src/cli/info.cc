@@ -147,10 +147,13 @@ std::string for_people(const query::Trace& trace, const nlohmann::ordered_json& 
                                  count_text(selected["ranks"], "rank"),
                                  count_text(selected["regions"], "region")));
   }
-  if (!trace.counts().empty()) {
+  if (!trace.counts().empty() || trace.lacks_counts()) {
     line("Counts",
-         fmt::format("{}{}", fmt::join(mapped(trace.counts(), printable), ", "),
-                     trace.lacks_counts() ? "; some blocks had no room for all counts" : ""));
+         fmt::format("{}{}{}", trace.counts().empty() ? "none" : "",
+                     fmt::join(mapped(trace.counts(), printable), ", "),
+                     trace.lacks_counts()
+                         ? "; some blocks had no room for all counts, or for so large a one"
+                         : ""));
   }
   line("Regions", trace.regions().size());
   for (size_t column = 0; column < trace.regions().size(); ++column) {

@@ -358,11 +358,14 @@ int64_t Translator::translate(std::string_view rows, int64_t unix_ahead_ns,
 
     if (row.value_bytes != 0) {
       ns.assign(ring_regions_.size(), 0);  // A stand-in's time may be that of a later meter.
+      named.ns.assign(regions_.size(), 0);
       for (size_t i = 0; i < std::min<size_t>(row.regions, ns.size()); ++i) {
         std::memcpy(&ns[i], values + i * row.value_bytes, row.value_bytes);
+        // The leaf must still see that a sum of the program's own has passed the limit.
+        if (ns[i] == kMaxStepNs + 1 && ring_regions_[i].meter == UINT32_MAX)
+          named.ns[ring_regions_[i].unnamed_place] = ns[i];
         ns[i] &= kMaxStepNs;
       }
-      named.ns.assign(regions_.size(), 0);
       named.likely_behind_ns.clear();
       end_ns = row.end_unix_ns - unix_ahead_ns;
       translate_values(ns, end_ns - row.wall_ns, end_ns, named);

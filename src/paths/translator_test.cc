@@ -60,6 +60,12 @@ std::vector<int64_t> translated(const Translator& translator, const std::vector<
   return values;
 }
 
+TEST(Translator, PassesOnThatACountIsPastItsLimit) {
+  Translator translator({});
+  learn(translator, {{"cells", RegionKind::kCount}}, naming_of({}, {}));
+  EXPECT_THAT(translated(translator, {kMaxStepNs + 1}), testing::Contains(kMaxStepNs + 1));
+}
+
 TEST(Translator, SplitsAndMergesMetersWithoutLosingANanosecond) {
   Translator translator({});
   learn(translator, {meter(0), Region{"own"}, meter(1)},

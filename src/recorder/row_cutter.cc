@@ -47,11 +47,14 @@ class Sum {
   }
 
   void append_to(std::string& rows) {
-    const std::span<const int64_t> ns(ns_.data(), row.regions);
+    const std::span<int64_t> ns(ns_.data(), row.regions);
     uint64_t bits = 0;
     for (const int64_t value : ns) bits |= static_cast<uint64_t>(value);
-    if (bits > uint64_t{kMaxStepNs} && row.lack == Lack::kNone)
-      lacks(bits > uint64_t{INT64_MAX} ? Lack::kDropped : Lack::kOverLimit);
+    if (bits > uint64_t{INT64_MAX} && row.lack == Lack::kNone) lacks(Lack::kDropped);
+    // Only the leaf knows which values are counts, whose excess need not cost the row.
+    if (bits > uint64_t{kMaxStepNs}) {
+      for (int64_t& value : ns) value = std::min(value, kMaxStepNs + 1);
+    }
     if (row.lack == Lack::kDropped) return;
     if (row.lack != Lack::kNone) {
       row.regions = row.value_bytes = 0;

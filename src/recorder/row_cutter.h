@@ -16,7 +16,8 @@ class RowCutter {
   explicit RowCutter(PieceSource& pieces) : pieces_(pieces), position_(pieces.tail()) {}
 
   // These two append the row for the trace's `step`, or one that says why it has no values, or
-  // nothing if it was dropped. A piece with more than `regions` regions counts as damaged.
+  // nothing if it was dropped. A piece with more than `regions` regions counts as damaged. A sum
+  // past kMaxStepNs is given as one more than that.
   void cut_step(uint64_t step, uint64_t own_step, size_t regions, std::string& rows);
   // All from `begin` up to the end's time or its step, whichever comes first. A piece that was busy
   // well past one of the marks cannot be divided there, and leaves both rows without values.

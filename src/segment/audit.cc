@@ -13,6 +13,7 @@ struct Account {
   uint64_t whole_rows = 0;
   int64_t wall_ns = 0;
   uint64_t values = 0;
+  bool passes_limit = false;  // So `values` is too low.
 };
 
 Account account_of(Ring& ring, uint64_t first, uint64_t end) {
@@ -29,6 +30,7 @@ Account account_of(Ring& ring, uint64_t first, uint64_t end) {
         uint64_t value = 0;
         std::memcpy(&value, &rows[at + sizeof row + region * row.value_bytes], row.value_bytes);
         account.values += value;
+        account.passes_limit |= value > uint64_t{kMaxStepNs};
       }
     }
   }
@@ -52,7 +54,7 @@ bool audit(SegmentRing& sealed, Ring& live, const Schedule& schedule) {
   if (!LAGGARD_EXPECT(status.steps == end) || !status.ending) return false;
   const uint64_t rest_of_life = total_of(sealed.rest_of_life());
   const Account kept = account_of(sealed, first, end), own = account_of(live, first, end);
-  const bool has_gaps = kept.whole_rows < end - first;
+  const bool has_gaps = kept.whole_rows < end - first || kept.passes_limit;
   return LAGGARD_EXPECT(kept.whole_rows == own.whole_rows && kept.wall_ns == own.wall_ns) &&
          LAGGARD_EXPECT(has_gaps || kept.values + total_of(status.ending->tail_ns) == rest_of_life);
 }

@@ -12,6 +12,8 @@ namespace laggard::tree {
 void take_counts(const TileView& tile, std::span<RankTotals> totals, wire::Census& census);
 // `higher` is of later ranks.
 void join_counts(wire::Census& into, const wire::Census& higher);
+// From the census of all ranks, those whose sum in some rank's tick passed the limit.
+void drop_counts_past_limit(wire::Census& census);
 // Writes their names, from the census of all ranks.
 void describe_counts(const wire::Census& census, format::Block& block);
 

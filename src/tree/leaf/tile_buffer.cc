@@ -11,7 +11,8 @@
 namespace laggard::tree {
 namespace {
 
-// Each row's Lack, which is kDamaged if a value is impossible.
+// Each row's Lack, which is kDamaged if a value is impossible, and kOverLimit if one stands for a
+// sum past the limit.
 std::array<int64_t, kSlabRows> lacks_of(Slab slab) {
   std::array<int64_t, kSlabRows> lacks, values;  // NOLINT(*-member-init): filled as far as used.
   slab.field(Field::kLack).copy_to(std::span(lacks).first(slab.rows()));
@@ -20,11 +21,25 @@ std::array<int64_t, kSlabRows> lacks_of(Slab slab) {
     if (std::cmp_less_equal(8 * column.width, std::bit_width(uint64_t{kMaxStepNs}))) continue;
     column.copy_to(std::span(values).first(slab.rows()));
     for (size_t row = 0; row < slab.rows(); ++row) {
-      if (values[row] < 0 || values[row] > kMaxStepNs)
+      if (values[row] < 0 || values[row] > kMaxStepNs + 1) {
         lacks[row] = static_cast<int>(Lack::kDamaged);
+      } else if (values[row] > kMaxStepNs && lacks[row] == static_cast<int>(Lack::kNone)) {
+        lacks[row] = static_cast<int>(Lack::kOverLimit);
+      }
     }
   }
   return lacks;
+}
+
+// Such a row keeps its times, and the census leaves those counts out.
+bool only_counts_pass_limit(Slab slab, uint32_t row, const RegionTable& table) {
+  bool some_pass = false;
+  for (size_t place = 0; place < slab.regions(); ++place) {
+    if (slab.values(place).at(row) <= kMaxStepNs) continue;
+    if (place >= table.size() || !table[place].is_count()) return false;
+    some_pass = true;
+  }
+  return some_pass;
 }
 
 }  // namespace
@@ -32,6 +47,7 @@ std::array<int64_t, kSlabRows> lacks_of(Slab slab) {
 TileBuffer::TileBuffer(RankRange ranks, const Plan& plan, const Schedule& schedule)
     : lives_(ranks, plan, schedule),
       credit_steps_(plan.credit_steps()),
+      lead_steps_(plan.lead_steps()),
       slots_(credit_steps_ * ranks.count) {}
 
 void TileBuffer::take(wire::Rows rows, net::Time now, wire::Credit& credit) {
@@ -69,12 +85,17 @@ void TileBuffer::take_rows(wire::Rows& rows, std::span<HeardProcess* const> send
       const std::optional<RowOrder::Place> place = order.next();
       HeardProcess* const process = place ? senders[place->batch] : nullptr;
       if (!process || place->step != process->next_step) continue;
+      if (place->step >= released() + credit_steps_)
+        widen_credit(std::min(2 * credit_steps_, lead_steps_));
       if (place->step >= released() + credit_steps_) continue;
       ++process->next_step;
       // The roll has spoken for it, and the block must not depend on whether this came.
       if (process->listed != HeardProcess::Listed::kNot && place->step >= process->recorded)
         continue;
-      const auto lack = static_cast<Lack>(lacks[row]);
+      auto lack = static_cast<Lack>(lacks[row]);
+      if (lack == Lack::kOverLimit && process->table &&
+          only_counts_pass_limit(*slab, row, *process->table))
+        lack = Lack::kNone;
       if (lack == Lack::kNone && process->table &&
           static_cast<uint64_t>(regions.at(row)) <= process->table->size()) {
         slots_[slot_of(place->step) + (process - lives_.processes().data())] = {*slab, row};

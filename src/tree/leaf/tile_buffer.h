@@ -78,6 +78,7 @@ class TileBuffer {
 
   TileRanks lives_;
   uint64_t credit_steps_;
+  uint64_t lead_steps_;  // The credit widens up to this as rows come.
   std::vector<Slot> slots_;
   std::deque<Parcel> parcels_;
 };

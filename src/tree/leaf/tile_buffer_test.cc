@@ -6,7 +6,9 @@
 
 #include "format/manifest.h"
 #include "model/error.h"
+#include "model/packed_regions.h"
 #include "summary/summary.h"
+#include "tree/census/count_census.h"
 #include "tree/census/opening.h"
 #include "tree/census/region_census.h"
 #include "tree/leaf/tile_task.h"
@@ -24,7 +26,7 @@ struct Offer {
   uint32_t rank = 0;
   StepRange steps;
   std::map<uint64_t, Values> rows;
-  std::string regions = "ab";  // One letter each.
+  std::string regions = "ab";  // One letter each. A capital is a count.
   wire::Rows::State state = wire::Rows::RUNNING;
   int64_t opened_unix_ns = 100;
   uint32_t ring_rows = 0;
@@ -37,8 +39,10 @@ class TileBufferTest : public testing::Test {
   uint64_t offer(const Offer& offer) {
     wire::Rows rows;
     rows.set_ring_rows(offer.ring_rows);
-    std::string& table = *rows.add_tables();
-    for (const char name : offer.regions) table += {'\0', '\1', name};
+    std::vector<Region> table;
+    for (const char name : offer.regions)
+      table.push_back({{name}, name < 'a' ? RegionKind::kCount : RegionKind::kWork});
+    rows.add_tables(pack_regions(table));
     const auto read = [&](uint32_t /*batch*/, StepRange steps, std::string& data) {
       for (const auto& [step, values] : offer.rows) {
         if (!steps.contains(step)) continue;
@@ -120,6 +124,46 @@ TEST_F(TileBufferTest, KeepsItsRowsWhenTheCreditChanges) {
       EXPECT_EQ(run.values(0).at(run.first_row), step);
     }
   }
+}
+
+TEST_F(TileBufferTest, TakesALeadUpToABoundForTheWholeRun) {
+  for (const auto& [ranks, held] : {std::pair{2U, 1000U}, {1024U, 512U}, {32768U, 128U}}) {
+    wire::Plan wire;
+    wire.set_epoch(1);
+    wire.set_ranks(ranks);
+    wire.set_tile_ranks(1024);
+    wire.set_fan_in(2);
+    Plan plan(1);
+    plan.learn(wire);
+    tile_ = TileBuffer({0, 2}, plan);
+    Offer all{.steps = {0, 1000}, .rows = {}};
+    for (uint64_t step = 0; step < 1000; ++step) all.rows[step] = {step, 1};
+    ASSERT_EQ(offer(all), held);
+    const TileView view = tile_.view({0, held}).value();
+    for (uint64_t step = 0; step < held; ++step) {
+      const RowRun& run = view.runs_of(step).front();
+      EXPECT_EQ(run.values(0).at(run.first_row), step);
+    }
+  }
+}
+
+TEST_F(TileBufferTest, ASumPastTheLimitCostsOnlyItsCountButATimeItsStep) {
+  constexpr uint64_t kMost = kMaxStepNs;
+  offer({.rank = 0,
+         .steps = {0, 2},
+         .rows = {{0, {1, 1, kMost}}, {1, {1, 1, kMost}}},
+         .regions = "aBC"});
+  offer({.rank = 1,
+         .steps = {0, 2},
+         .rows = {{0, {2, kMost + 1, 1}}, {1, {kMost + 1, 1, 1}}},
+         .regions = "aBC"});
+  wire::Census found = census(2);
+  EXPECT_EQ(found.steps(0).lack(), Gap::UNKNOWN);
+  EXPECT_EQ(found.steps(1).lack(), Gap::OVER_LIMIT);
+  drop_counts_past_limit(found);
+  ASSERT_EQ(found.counts_size(), 1);
+  EXPECT_EQ(found.counts(0).name(), "C");
+  EXPECT_TRUE(found.more_counts());
 }
 
 TEST_F(TileBufferTest, ForgetsWhatAnAgentSaidBeforeItFoundItsFirstRank) {

@@ -12,6 +12,7 @@
 #include "summary/summary.h"
 #include "tree/census/callers.h"
 #include "tree/census/census.h"
+#include "tree/census/count_census.h"
 #include "tree/census/opening.h"
 #include "tree/fitting/noise.h"
 #include "tree/root/block_ends.h"
@@ -169,6 +170,7 @@ BlockJob::Next BlockJob::take_census(wire::Census census, uint64_t launch) {
     if (whole == 0) return NotWhole{};
     if (whole < order_.steps.count) return start_shorter(whole);
   }
+  drop_counts_past_limit(census);
   if (!order_.has_counts) {
     census.clear_counts();
     census.set_more_counts(true);

@@ -88,6 +88,13 @@ class Plan {
   uint64_t credit_steps() const {
     return uint64_t{2} * std::clamp(plan_.widest_block_steps(), kBlockSteps, kMaxWideBlockSteps);
   }
+  // While the next block waits for another rank, it takes them this far, so that a lost host's lead
+  // outlives it. Of 40 regions, all tiles together then hold 80 MB at most.
+  uint64_t lead_steps() const {
+    constexpr uint64_t kMostRows = 512 * 1024;
+    const uint64_t steps = has_tree() && !schedule().by_clock() ? kMostRows / plan_.ranks() : 0;
+    return std::max(std::min<uint64_t>(steps, kMaxWideBlockSteps), credit_steps());
+  }
 
   // The last step up to `step` at which a block will probably begin. Nothing waits for other steps.
   uint64_t block_start(uint64_t step) const;

@@ -3,7 +3,7 @@
 
 Promise: a count changes no region's bound (docs/counts.md#what-a-count-means).
 Trigger: the steps of a tick together pass 2^47 - 1 in a count. CONTROL=1 sets 10^9.
-Cause: a row cannot mark one value as unknown.
+Cause: a row could not mark one value as unknown.
 """
 from lib.case import CONTROL, new_folder, verdict
 from lib.orders import lines, trace

@@ -3,7 +3,7 @@
 
 Promise: a lost host takes the steps since the last look with it (docs/cluster.md#the-beat).
 Trigger: rank 0 is 20 s in one step, and rank 1 steps on until its host is lost. In the control it is 80 steps ahead.
-Cause: a leaf holds two blocks of steps.
+Cause: a leaf held two blocks of steps.
 """
 import shutil
 
