@@ -1,0 +1,14 @@
+# A suspended job that is cancelled or requeued loses its open block, and leaves no trace
+
+**Found by** an independent test of the launcher under Slurm, by a model.
+
+**How it showed** After `scontrol suspend` and `scancel` there was no trace and no word, and `close` on the folders gave
+0 of 30 steps, 5 times of 5. `scontrol requeue` leaves no trace either. Resuming the job first loses nothing.
+docs/running.md promises every whole step for `scancel` and preemption.
+
+**Cause** Slurm ends a suspended job with SIGKILL alone. Its only warning is the SIGTSTP that comes 2 s before the stop,
+on which nothing is saved or kept. The rows stay in the nodes' rings, which nobody reads.
+
+**Still open.**
+
+**Test** `launch/cancel_of_a_suspended_job_loses_its_steps`, which is expected to fail.
