@@ -28,7 +28,9 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [host_lost_with_its_leaf_takes_the_block](host_lost_with_its_leaf_takes_the_block.md): A host that is lost with its leaf takes the whole unsaved block.
 - [host_outlives_its_stores](host_outlives_its_stores.md): A `laggard host` was once found alive 40 minutes after its stores had gone.
 - [hung_wrapper_for_other_hosts](hung_wrapper_for_other_hosts.md): A wrapper that hung on `--version` held back a command with other hosts for 30 s.
+- [idle_nodes_given_back_stop_saving](idle_nodes_given_back_stop_saving.md): A job that gives two idle nodes back saves nothing more.
 - [job_array_is_turned_away_by_sound_stores](job_array_is_turned_away_by_sound_stores.md): Most jobs of an array that share one `--run` are not saved on the long-lived stores, though all three are serving.
+- [job_that_shrinks_loses_its_finished_launch](job_that_shrinks_loses_its_finished_launch.md): A job that shrinks right after a launch loses that launch's open block.
 - [lags_excess_lacks_its_small_parts](lags_excess_lacks_its_small_parts.md): A lag through several regions is listed with only one part.
 - [large_count_in_ticks_blames_the_ring](large_count_in_ticks_blames_the_ring.md): Large count in ticks blames the ring.
 - [late_aggregators_never_find_a_sealed_run](late_aggregators_never_find_a_sealed_run.md): Late aggregators never find a run that is all sealed.
@@ -435,6 +437,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [app_file_gets_no_trace](app_file_gets_no_trace.md): Open MPI's `--app` got no trace.
 - [array_with_one_work_dir_runs_untraced](array_with_one_work_dir_runs_untraced.md): Jobs of an array with one `--work-dir` ran without a trace.
 - [background_helper_costs_the_trace](background_helper_costs_the_trace.md): A program lost its trace if its ranks started helpers that record.
+- [cancel_of_a_suspended_job_loses_its_steps](cancel_of_a_suspended_job_loses_its_steps.md): A suspended job that is cancelled or requeued loses its open block, and leaves no trace.
 - [chained_jobs_grow_their_variables](chained_jobs_grow_their_variables.md): Jobs that submit each other made `LD_PRELOAD` grow.
 - [child_without_fork_handlers_finishes_handles](child_without_fork_handlers_finishes_handles.md): A child of _Fork, vfork or clone that calls exit(0) finishes its parent's handles, whose later rows are lost.
 - [cleared_shared_memory_loses_the_next_launch](cleared_shared_memory_loses_the_next_launch.md): Cleared shared memory loses the next launch.
@@ -558,6 +561,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [rank_file_in_the_users_settings_gets_no_trace](rank_file_in_the_users_settings_gets_no_trace.md): Open MPI got no trace if the user's file of settings named a rank file.
 - [refused_init_ends_recording](refused_init_ends_recording.md): A `laggard_init` that was refused turned the recorder off for good.
 - [relative_hosts_get_no_trace](relative_hosts_get_no_trace.md): Hosts that were chosen by position, as in `-H +n0`, got no trace.
+- [renamed_folder_leaves_the_trace_in_tmp](renamed_folder_leaves_the_trace_in_tmp.md): A script that renames its output folder leaves the trace among the node's temporary files.
 - [replaced_program_stops_saving](replaced_program_stops_saving.md): A rebuild or an upgrade under a running job stopped its saving.
 - [retries_use_up_a_jobs_steps](retries_use_up_a_jobs_steps.md): Retries on a dead host could use up a job's steps.
 - [retry_under_hydras_port_range_saves_nothing](retry_under_hydras_port_range_saves_nothing.md): Retry under Hydra's port range saves nothing.
@@ -570,6 +574,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [scripts_own_kill_0_ends_tracing](scripts_own_kill_0_ends_tracing.md): A script's own `kill 0` ended the tracing of later launches.
 - [scripts_srun_drops_users_preload](scripts_srun_drops_users_preload.md): A script's `srun --export=ALL,LD_PRELOAD=LIB` lost LIB.
 - [scripts_srun_with_a_list_of_exports_gets_no_trace](scripts_srun_with_a_list_of_exports_gets_no_trace.md): A script's `srun --export=NONE` got no trace.
+- [second_copy_lacks_the_kept_rows](second_copy_lacks_the_kept_rows.md): The "second copy" of a trace that was completed from kept rows lacks those steps.
 - [second_job_on_given_aggregators_ends_the_first](second_job_on_given_aggregators_ends_the_first.md): A second `run` with the same aggregators ended the live job's run, and took its trace.
 - [sent_sigint_lets_script_go_on](sent_sigint_lets_script_go_on.md): SIGINT that a program sent to a script's group did not end the script.
 - [serial_tool_takes_trace](serial_tool_takes_trace.md): A serial tool in the job's script took the trace file.
@@ -591,6 +596,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [static_recorder_drops_a_plug_ins_regions](static_recorder_drops_a_plug_ins_regions.md): A static recorder dropped a plug-in's regions.
 - [static_recorder_gets_no_waits](static_recorder_gets_no_waits.md): With the static recorder, the MPI and Kokkos libraries recorded nothing.
 - [static_recorder_splits_a_launch](static_recorder_splits_a_launch.md): With the static recorder, `--mpi` or `--kokkos` recorded each process twice.
+- [status_calls_a_finished_launch_stuck](status_calls_a_finished_launch_stuck.md): `status` calls a job's finished launch stuck.
 - [subshells_kill_0_ends_tracing](subshells_kill_0_ends_tracing.md): A subshell's `kill 0` ended the tracing of later launches.
 - [sweep_takes_a_live_folder](sweep_takes_a_live_folder.md): After a jump of the calendar, another run swept a live job's rings.
 - [sweep_with_a_double_share_is_set_aside](sweep_with_a_double_share_is_set_aside.md): A sweep in which one rank has a double share was taken for mixed turns.
@@ -605,6 +611,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [tracer_late_on_all_hosts_is_not_awaited](tracer_late_on_all_hosts_is_not_awaited.md): A tracer that was late on all hosts was not awaited.
 - [tracer_stays_dead_once_a_node_is_down](tracer_stays_dead_once_a_node_is_down.md): No tracer was started again once Slurm had taken a node away.
 - [tracer_uses_up_the_soft_process_limit](tracer_uses_up_the_soft_process_limit.md): The tracer used up a job's soft `ulimit -u`.
+- [two_lost_spare_nodes_stop_saving_on_sound_stores](two_lost_spare_nodes_stop_saving_on_sound_stores.md): Two lost spare nodes stop saving for good, though the long-lived stores are sound.
 - [two_programs_of_a_step_lose_a_cut_hosts_rows](two_programs_of_a_step_lose_a_cut_hosts_rows.md): Two programs of one step lost a cut-off host's rows.
 - [two_python_scripts_are_one_group](two_python_scripts_are_one_group.md): Two Python scripts were one group.
 - [two_stores_stay_on_one_host](two_stores_stay_on_one_host.md): Two stores stay on one host.

@@ -9,6 +9,9 @@ docs/running.md promises every whole step for `scancel` and preemption.
 **Cause** Slurm ends a suspended job with SIGKILL alone. Its only warning is the SIGTSTP that comes 2 s before the stop,
 on which nothing is saved or kept. The rows stay in the nodes' rings, which nobody reads.
 
-**Still open.**
+**Fix** In a batch job the hosts catch SIGTSTP, and for 3 s have the root save every whole step. `close` on the stores' folders then has them all.
+Writing the trace itself was rejected: gang scheduling suspends a job every 30 s, and the file may have a gigabyte.
 
-**Test** `launch/cancel_of_a_suspended_job_loses_its_steps`, which is expected to fail.
+**Cost** Each suspension ends a block early.
+
+**Test** `launch/cancel_of_a_suspended_job_loses_its_steps`.

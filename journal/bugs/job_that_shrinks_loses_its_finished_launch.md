@@ -11,6 +11,8 @@ do nothing".
 **Cause** Slurm kills the tracer on the dropped nodes with SIGKILL. `srun` returns before their rows are saved, and they
 are sealed only 5 s later. Two stores go too, so what the surviving aggregator holds is not saved either.
 
-**Still open.**
+**Still open** The tracer gets no warning, and the kill can come milliseconds after the last rank's exit. Only the ranks could hold `srun` back, by
+waiting at their end until their rows are saved. That would delay every launch, and a rank that finishes early would have to wait for a seal. It was not built.
+A script can wait for the trace first.
 
 **Test** `launch/job_that_shrinks_loses_its_finished_launch`, which is expected to fail.

@@ -10,6 +10,6 @@ commands the folder is made again, as docs/running.md promises.
 **Cause** Only a store that has yet to write makes the folder again. If the run's end is on the stores by then,
 `TraceWriter::write_file` finds no folder, and takes that for a failed disk.
 
-**Still open.**
+**Fix** The writer makes the folder, and starts again, up to twice, if that or its draft vanishes meanwhile. Making it only once still failed in the second job.
 
-**Test** `launch/renamed_folder_leaves_the_trace_in_tmp`, which is expected to fail.
+**Test** `launch/renamed_folder_leaves_the_trace_in_tmp`.

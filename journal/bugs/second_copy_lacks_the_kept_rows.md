@@ -9,6 +9,6 @@ deleted those, and said "a second copy and the logs stay in WORK". `close` on th
 **Cause** `TraceWriter::write` discards the kept rows once the file is verified, and `CoordinatorProcess::shrink_folder`
 speaks of a second copy whether or not any store has the run's end.
 
-**Still open.**
+**Fix** A trace whose end no store has is copied to `WORK/copy.lag` before the kept rows go, unless `WORK` is about to be removed.
 
-**Test** `launch/second_copy_lacks_the_kept_rows`, which is expected to fail.
+**Test** `launch/second_copy_lacks_the_kept_rows`.

@@ -10,6 +10,7 @@ saved. It says the same all through a sweep's later launches, which save well. T
 **Cause** The launch's stores have left. Readers then take the trace that the cluster file names, but `status` and
 `close` do not.
 
-**Still open.**
+**Fix** If no store has the run and its trace is whole, `status` says that it has ended, and exits with 0. The manual names the later launches' cluster files.
+`close` still needs stores or folders, and such a run has no use for it.
 
-**Test** `launch/status_calls_a_finished_launch_stuck`, which is expected to fail.
+**Test** `launch/status_calls_a_finished_launch_stuck`.

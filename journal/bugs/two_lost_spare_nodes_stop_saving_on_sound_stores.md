@@ -10,6 +10,9 @@ be lost. `run` said "no aggregator has two stores". Dropping one node costs noth
 stores those places have no process, but still go to the spare hosts, beside all aggregators. The coordinator, which
 lives, has no say, though no choice of an aggregator can make a trace wrong.
 
-**Still open.**
+**Fix** The coordinator replaces silent aggregators by itself if fewer than two of those hosts are in touch, it hears no root, and two
+stores say that none leads the run. The last keeps a coordinator that is merely cut off from moving anything.
 
-**Test** `launch/two_lost_spare_nodes_stop_saving_on_sound_stores`, which is expected to fail.
+**Left** That takes the coordinator. Saving resumes after about 15 s, as whenever all aggregators are lost.
+
+**Test** `launch/two_lost_spare_nodes_stop_saving_on_sound_stores`.

@@ -5,6 +5,7 @@
 #include "analysis/series/lost_detail.h"
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
+#include "format/file.h"
 #include "model/error.h"
 #include "model/text.h"
 #include "query/trace.h"
@@ -186,6 +187,24 @@ void add_open_runs(Status& status, const store::Health& found) {
   }
 }
 
+// A launch's own stores leave once its trace is written.
+bool has_whole_trace(const net::Cluster& cluster) try {
+  if (cluster.trace_file.empty() || !format::has_appeared(cluster.trace_file)) return false;
+  const query::Trace trace(store::open_live_log(cluster, cluster.run));
+  return trace.ended() && !trace.end()->may_lack_rows();
+} catch (const Error&) {
+  return false;
+}
+
+void add_written_run(Status& status, const net::Cluster& cluster) {
+  status.json["run"] = cluster.run;
+  status.json["state"] = "ended";
+  status.text.clear();
+  status.say("run", "{} has ended; its trace is written, and its stores have left",
+             printable(cluster.run));
+  status.can_save = true;
+}
+
 int show(const Flags& flags) {
   const net::Cluster cluster = flags.cluster.cluster();
   auto root = std::async(std::launch::async, [&]() -> std::optional<tree::wire::Message> {
@@ -200,6 +219,8 @@ int show(const Flags& flags) {
   add_stores(status, found);
   if (cluster.run.empty()) {
     add_open_runs(status, found);
+  } else if (found.run(cluster.run).records == 0 && has_whole_trace(cluster)) {
+    add_written_run(status, cluster);
   } else {
     add_run(status, cluster, found.run(cluster.run), root.get());
   }

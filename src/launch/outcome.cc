@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <boost/algorithm/string/predicate.hpp>
+#include <cstring>
 #include <functional>
 #include <utility>
 
@@ -10,6 +12,7 @@
 #include "format/new_file.h"
 #include "launch/free_name.h"
 #include "launch/kept_rows.h"
+#include "launch/process/console.h"
 #include "launch/protocol/assignment.h"
 #include "launch/recording.h"
 #include "model/error.h"
@@ -67,6 +70,7 @@ class TraceWriter {
         outcome.set_problem(what_the_stores_lack());
         return outcome;
       }
+      if (!launch_.lasting_stores() && !launch_.assignment().ended()) copy_to_work(outcome.trace());
       outcome.set_verified(true);
       discard_kept_rows(launch_, "");
     } catch (const std::exception& error) {
@@ -125,6 +129,23 @@ class TraceWriter {
     }
   }
 
+  // No store has the steps that came from kept rows, and those are about to go.
+  void copy_to_work(const fs::path& trace) const try {
+    if (trace.empty() || (launch_.temporary_folder() && launch_.hosts() <= 1)) return;  // It goes.
+    constexpr uint64_t kBytesAtATime = 1 << 22;
+    const format::File from(trace, O_RDONLY);
+    fs::create_directories(launch_.folder());
+    write_under_free_name(WorkFolder{launch_.folder()}.second_copy(),
+                          std::bind_front(&TraceWriter::is_own, this), [&](const fs::path& path) {
+                            format::NewFile copy(path);
+                            for (uint64_t at = 0; at < from.size(); at += kBytesAtATime)
+                              copy.append(from.read(at, kBytesAtATime));
+                            copy.finish_durably();
+                          });
+  } catch (const std::exception& error) {
+    say("the trace has no second copy: {}", error.what());
+  }
+
   bool write_in_spare_folder(wire::Outcome& outcome) {
     return try_to_write(
         outcome, [&] { return make_spare_folder(launch_) / fs::path(launch_.out()).filename(); });
@@ -156,8 +177,24 @@ class TraceWriter {
 
   bool is_interim(const fs::path& trace) const { return is_interim_trace(launch_, trace); }
 
-  // An interim trace is the only file that is ever replaced.
+  // The command may empty, remove or rename the folder, even as the file is written.
   fs::path write_file(const fs::path& wanted, const std::function<void(const fs::path&)>& write) {
+    constexpr int kMostTries = 3;
+    const fs::path folder = fs::absolute(wanted).parent_path();
+    for (int tries = 1;; ++tries) {
+      std::error_code shown_by_the_write;
+      fs::create_directories(folder, shown_by_the_write);
+      try {
+        return write_in_folder(wanted, write);
+      } catch (const std::exception& error) {
+        if (tries == kMostTries || !boost::contains(error.what(), std::strerror(ENOENT))) throw;
+      }
+    }
+  }
+
+  // An interim trace is the only file that is ever replaced.
+  fs::path write_in_folder(const fs::path& wanted,
+                           const std::function<void(const fs::path&)>& write) {
     const auto is_own_trace = std::bind_front(&TraceWriter::is_own, this);
     fs::path out = take_name(wanted, [&](const fs::path& path) {
       return first_free(path) == path || is_interim(path) || is_own(path);

@@ -22,6 +22,7 @@ struct WorkFolder {
   std::filesystem::path store_folder(uint32_t index, uint64_t generation = 0) const;
   std::filesystem::path agents_rows() const { return path / "rows"; }
   std::filesystem::path heard_rows() const { return path / "heard"; }  // See heard_rows.h.
+  std::filesystem::path second_copy() const { return path / "copy.lag"; }
   std::filesystem::path logs() const { return path / "logs"; }
 
   // `cluster` holds the flags by which the role finds the others.

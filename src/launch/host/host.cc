@@ -51,6 +51,7 @@ constexpr int kLauncherStops = SIGQUIT;
 [[noreturn]] void supervise(const HostOptions& options, const std::string& secret, pid_t guard,
                             const std::string& last_failure) {
   SignalCatcher signals;
+  if (in_batch_job()) signals.note_suspensions();
   RingFolder rings(options.rings, options.start);
   if (rings.is_gone()) _exit(0);
 
@@ -82,6 +83,7 @@ constexpr int kLauncherStops = SIGQUIT;
     // Others, such as a warning of the time limit, are meant for the application.
     for (const int number : signals.take()) {
       if (number == SIGTERM) node.on_stop_request();
+      if (number == SIGTSTP) node.on_suspension();
       if (number == kLauncherStops) node.on_launcher_stop();
     }
     reviver.tend(node.coordinators_process(), node.wants_coordinator());
@@ -122,6 +124,7 @@ std::vector<std::string> host_command(const HostOptions& options) {
 void serve_host(const HostOptions& options) {
   if (options.coordinate) succeed_coordinator("/proc/self/fd/0");
   SignalCatcher signals;
+  if (in_batch_job()) signals.note_suspensions();
   ignore_other_signals();
   net::split_address(options.coordinator);
   PortRange::parse(options.ports);
@@ -143,6 +146,7 @@ void serve_host(const HostOptions& options) {
         sleep_until_news();
         for (const int number : signals.take()) {
           if (number == SIGTERM) supervisor.signal(in_batch_job() ? SIGTERM : kLauncherStops);
+          if (number == SIGTSTP) supervisor.signal(number);
         }
       }
       if (supervisor.wait().clean()) return;

@@ -44,12 +44,15 @@ SignalCatcher::SignalCatcher() {
 
 SignalCatcher::~SignalCatcher() { stop_catching_signals(); }
 
+void SignalCatcher::note_suspensions() { start_catching(SIGTSTP); }
+
 std::vector<int> SignalCatcher::take() {
   news = false;
   std::vector<int> caught;
   for (const int number : kNoted) {
     if (pending[number].exchange(false)) caught.push_back(number);
   }
+  if (pending[SIGTSTP].exchange(false)) caught.push_back(SIGTSTP);
   return caught;
 }
 

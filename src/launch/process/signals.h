@@ -21,6 +21,8 @@ class SignalCatcher {
   SignalCatcher& operator=(const SignalCatcher&) = delete;
   ~SignalCatcher();
 
+  // From now on SIGTSTP is noted too.
+  void note_suspensions();
   // Those since the last call.
   std::vector<int> take();
   // Whether there was any since then, or a child has ended.

@@ -135,6 +135,7 @@ void HostNode::on_tick() {
     Circumstances circumstances;
     circumstances.has_stray_rings = has_stray_rings;
     circumstances.terminated_at = terminated_at_;
+    circumstances.may_be_killed = io_.now() < flushes_until_;
     circumstances.welcomed_at = needed_at_;
     const size_t set = std::ranges::find(owners_, number) - owners_.begin();
     if (set < std::min(owners_.size(), rings.size())) {
@@ -332,6 +333,11 @@ void HostNode::on_stop_request() {
 }
 
 void HostNode::on_launcher_stop() { launcher_stopped_at_ = io_.now(); }
+
+void HostNode::on_suspension() {
+  flushes_until_ = io_.now() + kSuspensionFollows;
+  on_tick();
+}
 
 bool HostNode::done() const {
   const auto is_finished = [](const auto& entry) { return entry.second.finished(); };

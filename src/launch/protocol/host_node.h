@@ -28,6 +28,8 @@ class HostNode final : public net::Node {
   void on_stop_request() override;
   // The launcher wants its task to end, which says nothing about the application.
   void on_launcher_stop();
+  // The batch system is about to stop the job, and may then kill it without another warning.
+  void on_suspension();
   bool done() const override;
   // It has had no word that the application is over, which may yet start a launch.
   bool may_be_needed() const { return !application_ended_ && !terminated_at_; }
@@ -96,6 +98,7 @@ class HostNode final : public net::Node {
   bool over_ = false;
   std::optional<net::Time> terminated_at_;
   std::optional<net::Time> launcher_stopped_at_;
+  net::Time flushes_until_ = net::kAtOnce;
 };
 
 }  // namespace laggard::launch

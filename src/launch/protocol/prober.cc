@@ -110,7 +110,7 @@ void Prober::take_status(const net::Address& from, const store::Status& status) 
   const bool holds_place = launch_.assignment().stores(status.index()).address() == from;
   if (!launch_.lasting_stores() && holds_place && stores_.address(status.index()) != from) return;
   const store::Mark& committed = status.state().committed();
-  roles_[from] = {std::nullopt, status.ready(), committed.ended()};
+  roles_[from] = {std::nullopt, status.ready(), committed.ended(), status.ready() && !status.led()};
   awaited_.erase(from);
   if (committed.ended()) {
     stores_with_end_.set(status.index());
@@ -133,6 +133,12 @@ void Prober::discount_pause(net::Time pause) {
 bool Prober::finds_all_well() const {
   return awaited_.empty() && root_ && !root_silent_since_ && root_->has_header() &&
          root_->saving_ms() * 1ms < kProbe && root_->progress().silent() == 0;
+}
+
+bool Prober::stores_lack_a_root() const {
+  return std::ranges::count_if(stores_.addresses(), [&](const net::Address& store) {
+           return role_at(store).lacks_root && silence_of(store) < kUnanswered;
+         }) >= 2;
 }
 
 Prober::Role Prober::role_at(const net::Address& address) const {

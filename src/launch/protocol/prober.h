@@ -20,6 +20,7 @@ class Prober {
     std::optional<net::Time> silent_since;
     bool ready = false;  // It is a store that has recovered the run.
     bool holds_end = false;
+    bool lacks_root = false;
   };
 
   // It follows `launch` as that changes.
@@ -46,6 +47,8 @@ class Prober {
   bool run_was_ended_by_another() const {
     return stores_with_end_.count() >= 2 && end_.is_foreign();
   }
+  // Two of them answer, and say that no root leads the run.
+  bool stores_lack_a_root() const;
   const store::Directory& stores() const { return stores_; }
 
   // The root's status. Null if it has left several questions unanswered.

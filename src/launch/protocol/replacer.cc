@@ -51,6 +51,7 @@ std::vector<uint32_t> Replacer::missed(const Prober& prober) const {
 
 bool Replacer::decides_on(uint32_t place) const {
   const wire::Assignment& assignment = launch_.assignment();
+  if (reports_.report_of(self_)->coordinates()) return place >= kStores;
   if (place < kStores && has_other_replacement(assignment, place)) return false;
   const uint64_t digest = digests_.of_all();
   std::vector<net::Address> agreeing;

@@ -25,7 +25,8 @@ class Replacer {
   // The places that have been silent for too long.
   std::vector<uint32_t> missed(const Prober& prober) const;
   // Invites a host to each place that two stores' hosts miss, if this is the first of them,
-  // and a host without a store to take one of two that are here.
+  // and a host without a store to take one of two that are here. The coordinator decides alone, but
+  // only on aggregators.
   void invite(const Prober& prober);
 
   // Whether this host may take the place that it is invited to.

@@ -365,6 +365,9 @@ void Supervisor::watch() {
     withdraw_rivals();
     replacer_.invite(*prober_);
   }
+  if (self_.coordinates() && launch_.lasting_stores() && !assignment().lost_its_log() &&
+      !reports_.include_two_of(assignment()) && !prober_->root() && prober_->stores_lack_a_root())
+    replacer_.invite(*prober_);
   notice_desertion();
   notice_ending();
 }

@@ -37,7 +37,7 @@ struct Circumstances {
   std::optional<net::Time> terminated_at;  // When it got SIGTERM.
   net::Time welcomed_at{};                 // When it last knew the coordinator to be there.
   bool has_stray_rings = false;            // It has yet to hear which launch some are of.
-  bool may_be_killed = false;              // Most hosts have had SIGTERM, and nobody says why.
+  bool may_be_killed = false;              // It is being suspended, or nobody explains a SIGTERM.
 };
 
 class Supervisor {
