@@ -6,6 +6,6 @@
 
 **Cause** `with_earlier_samples_marked` goes by those two names and the lack of a mark, which regions that are never begun do not get. It does not ask for the trace's format.
 
-**Fix** None yet. The bug is open.
+**Fix** The rule holds only for a run whose first record is older than format 4. Old rows that are salvaged without their log get marks of their own.
 
 **Test** `tests/bugs/readers/added_times_pass_for_old_samples.py`.

@@ -6,6 +6,6 @@
 
 **Cause** `find_columns` tries a name first, and takes a range for columns from 0, also where its ends are the names of other regions. `columns_named` does the same for `--regions`.
 
-**Fix** None yet. The bug is open.
+**Fix** `replay` and the readers refuse a range if one of its ends is the name of a region in another column. The message says to list the names.
 
 **Test** `tests/bugs/import/range_of_numbered_regions_marks_the_wrong_waits.py`.

@@ -11,6 +11,7 @@
 #include "import/formats.h"
 #include "import/host_names.h"
 #include "model/error.h"
+#include "model/region_numbers.h"
 #include "model/text.h"
 
 namespace laggard::importer {
@@ -28,7 +29,10 @@ Range<size_t> find_columns(const std::vector<Region>& regions, const std::string
   if (std::smatch ends; choice.size() < 20 && std::regex_match(choice, ends, numbers)) {
     const size_t first = std::stoul(ends[1]);
     const size_t last = ends[2].matched ? std::stoul(ends[2]) : first;
-    if (first <= last && last < regions.size()) return {first, last - first + 1};
+    if (first <= last && last < regions.size()) {
+      check_range_of_columns(regions, first, last);
+      return {first, last - first + 1};
+    }
   }
   throw Error("{}: {} is not a region's name, nor a column or range within 0-{}", flag,
               in_quotes(choice), regions.size() - 1);

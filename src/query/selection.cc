@@ -9,6 +9,7 @@
 #include <regex>
 
 #include "model/error.h"
+#include "model/region_numbers.h"
 #include "model/sequences.h"
 #include "model/text.h"
 
@@ -100,7 +101,10 @@ std::optional<size_t> column_called(std::string_view text, const Trace& trace) {
 
 Range<uint64_t> columns_named(std::string_view text, const Trace& trace) {
   if (const auto column = column_called(text, trace)) return {*column, 1};
-  if (const auto numbered = parse_range(text, trace.regions().size())) return *numbered;
+  if (const auto numbered = parse_range(text, trace.regions().size())) {
+    check_range_of_columns(trace.regions(), numbered->first, numbered->end() - 1);
+    return *numbered;
+  }
   throw UnknownName("the trace has no region '{}'; `laggard info` lists its regions",
                     printable(text));
 }

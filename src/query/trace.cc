@@ -167,6 +167,7 @@ void Trace::take(const format::RecordHead& head) {
     if (manifest.header().ranks() == 0) throw Error("no process recorded anything in this run");
     require(format::tiling_of(manifest.header()).valid() && next_step == 0, head);
     header_ = manifest.header();
+    may_have_earlier_samples_ = head.header.version < 4;
     processes_ = Processes(ranks());
   } else if (manifest.has_block()) {
     require(!exhausted_, head);
@@ -202,7 +203,8 @@ void Trace::take_block(const format::RecordHead& head, const format::Manifest& r
   const Block* alike = !blocks_.empty() && table == last_table_ ? blocks_.back().get() : nullptr;
   SharedRegions regions = alike ? alike->shape.regions : format::read_regions(manifest);
   // Values that were measured elsewhere are no release's samples, whatever their regions' names.
-  if (!alike && has_clock()) regions = with_earlier_samples_marked(std::move(regions));
+  if (!alike && has_clock() && may_have_earlier_samples_)
+    regions = with_earlier_samples_marked(std::move(regions));
   block->shape = format::shape_of(header_, manifest, next_step, std::move(regions));
   const std::vector<StepRange>& saved = block->shape.windows;
   require(!saved.empty() || head.header.body_bytes == 0, head);

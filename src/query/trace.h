@@ -242,6 +242,7 @@ class Trace {
   uint64_t next_record_ = 0;
   format::Header header_;
   uint32_t format_version_ = 0;
+  bool may_have_earlier_samples_ = false;  // A release before 1.4 began the run.
   uint64_t stored_bytes_ = 0;
   std::optional<format::End> end_;
   int64_t ended_after_ns_ = 0;
