@@ -25,7 +25,7 @@ void Agent::on_message(const net::Address& from, net::Service service, std::stri
   if (!message || plan_.is_of_another_job(message->plan())) return;
   if (from == cluster_.supervisor) return follow_plan(plan_.learn(message->plan()));
   contacts_.hear_aggregator(*message, streams_);
-  if (message->has_ledger()) roll_.hear(message->ledger());
+  if (message->has_ledger()) remember_roll(message->ledger());
   const bool doubted = doubts_clock();
   plan_.clock().hear(message->run_clock_ns(), io_.now());
   follow_plan(plan_.learn(message->plan()));
@@ -39,6 +39,11 @@ void Agent::on_message(const net::Address& from, net::Service service, std::stri
   }
   learn_own_address(from);
   if (message->has_credit()) take_credit(message->credit());
+}
+
+void Agent::remember_roll(const format::Ledger& ledger) {
+  roll_.hear(ledger);
+  if (kept_roll_ && roll_.step() > 0) kept_roll_->write(roll_.ledger());
 }
 
 void Agent::on_gone(const net::Address& peer) {

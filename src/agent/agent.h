@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "agent/contacts.h"
+#include "agent/kept_roll.h"
 #include "agent/leaving.h"
 #include "agent/ring_clock.h"
 #include "agent/sealing.h"
@@ -42,6 +43,9 @@ class Agent : public net::Node {
   // Whether an aggregator that has just answered is on this host, whatever its address calls that.
   virtual bool is_local(const net::Address& /*aggregator*/) const { return false; }
 
+  // From now on, what it remembers of the roll outlasts it.
+  void keep_roll_in(std::filesystem::path rings) { roll_folder_ = std::move(rings); }
+
   // For a replay, whose hosts are only names. Other ranks are on the agent's own.
   void set_host_of(uint32_t rank, std::string host) { other_hosts_[rank] = std::move(host); }
 
@@ -62,6 +66,7 @@ class Agent : public net::Node {
     return plan_.clock().is_started(io_.now()) ? run_clock_ns() : 0;
   }
   net::Time clock_ahead() const { return net::Time(run_clock_ns()) - io_.now(); }
+  void remember_roll(const format::Ledger& ledger);
   void follow_plan(Plan::Change change);
   void release(Ring& ring) const;
   void recut();
@@ -97,6 +102,8 @@ class Agent : public net::Node {
   const std::unique_ptr<RingFinder> finder_;
   Plan plan_;
   RollMemory roll_;
+  std::filesystem::path roll_folder_;
+  std::optional<KeptRoll> kept_roll_;  // Once it has found a ring.
   OwnTime own_time_;
   Schedule schedule_;              // The plan's, once the rings follow it.
   std::vector<Source> newcomers_;  // Found before the tiles and the run's clock were known.

@@ -136,6 +136,7 @@ int run_agent(const Flags& flags) {
                        .listen = {},
                        .tick = std::chrono::milliseconds(flags.poll_ms)});
   EndAwareAgent agent(loop, cluster, flags);
+  agent.keep_roll_in(flags.rings);
   std::ifstream rank_hosts(flags.rank_hosts);
   for (std::string rank, host;
        std::getline(rank_hosts, rank, ' ') && std::getline(rank_hosts, host);) {

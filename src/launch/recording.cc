@@ -23,6 +23,7 @@
 #include "store/client.h"
 #include "store/close.h"
 #include "store/protocol.h"
+#include "store/reserve.h"
 
 namespace laggard::launch {
 namespace {
@@ -33,7 +34,8 @@ using namespace std::chrono_literals;
 using store::kStores;
 
 constexpr auto kRootIsForgotten = 2s;
-constexpr auto kReserving = 3000ms;
+// With the patience of one more try, that is less than `run` waits after a short command.
+constexpr auto kContesting = 6s;
 // Each contest for a name lasts as long as the stores' syncs.
 constexpr auto kSlowContest = 150ms;
 
@@ -43,27 +45,28 @@ constexpr auto kSlowContest = 150ms;
 store::Reservation reserve_name(net::Cluster& cluster, bool may_rename) {
   static const std::regex of_a_later_launch(R"((.*)\.launch\d+)");  // Those come with the first's.
   constexpr uint32_t kLossesInOrder = 8;
-  constexpr uint32_t kLongestStride = 1000;  // After a slow contest, or half of its time.
+  constexpr uint32_t kLongestStride = 1000;  // For each loss, after a slow contest.
   const std::string wanted = cluster.run;
   const auto began = std::chrono::steady_clock::now();
+  store::Reservations reservations(cluster);
   std::set<std::string> listed;
-  const store::Runs namesakes{wanted, wanted + '.'};
-  for (const store::RunListing& run : check_health(cluster, store::Look::kQuick, namesakes).runs) {
+  for (const std::string& run : reservations.namesakes_of(wanted)) {
     std::smatch parts;  // Its first may have been removed.
-    listed.insert(std::regex_match(run.name, parts, of_a_later_launch) ? parts.str(1) : run.name);
+    listed.insert(std::regex_match(run, parts, of_a_later_launch) ? parts.str(1) : run);
   }
   std::random_device random;
   for (uint64_t number = 2, losses = 0;; ++number) {
     store::require_run_name(cluster.run);
     if (!listed.contains(cluster.run) && !std::regex_match(cluster.run, of_a_later_launch)) {
-      const store::Reservation reservation = store::reserve_run(cluster);
+      const store::Reservation reservation = reservations.reserve(cluster.run);
       const bool is_contested = reservation == store::Reservation::kContested;
       if (reservation != store::Reservation::kTaken && !is_contested) return reservation;
       const auto taken = std::chrono::steady_clock::now() - began;
-      if (may_rename && taken > kReserving) return store::Reservation::kUnanswered;
-      if (is_contested ? taken > kSlowContest : losses > 1 && taken > kReserving / 2)
-        number += random() % kLongestStride;
-      if (++losses > kLossesInOrder) number += random() % (losses * losses);
+      if (may_rename && taken > kContesting) return store::Reservation::kContested;
+      ++losses;
+      if ((is_contested || losses > 1) && taken > kSlowContest)
+        number += random() % (kLongestStride * losses);
+      if (losses > kLossesInOrder) number += random() % (losses * losses);
     }
     if (!may_rename)
       throw Error("the stores have a run called {} already; give another --run", wanted);
@@ -148,11 +151,12 @@ void claim_run(RecordingOptions& options, bool must_record) {
   net::Cluster& cluster = *options.cluster;
   cluster.run = options.run;
   cluster.run_identity = options.run_identity;
-  if (reserve_name(cluster, must_record) == store::Reservation::kUnanswered && must_record) {
+  if (const store::Reservation reservation = reserve_name(cluster, must_record);
+      reservation != store::Reservation::kReserved && must_record) {
     options.cluster.reset();
-    return say(
-        "two of the given stores do not answer or take no more runs, so this run gets stores of "
-        "its own");
+    return say("two of the given stores {}, so this run gets stores of its own",
+               reservation == store::Reservation::kUnanswered ? "do not answer or take no more runs"
+                                                              : "are too slow to reserve a name");
   }
   if (cluster.run != options.run)
     say("the name {} is taken; using {} instead", options.run, cluster.run);

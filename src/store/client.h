@@ -27,13 +27,6 @@ std::unique_ptr<format::LogSource> open_live_log(const net::Cluster& cluster,
 void save_trace_file(const net::Cluster& cluster, const std::string& run,
                      const std::filesystem::path& path);
 
-// A name is contested if it was taken while the caller asked for it.
-enum class Reservation { kReserved, kTaken, kContested, kUnanswered };
-
-// Takes the name `cluster.run` for a run that has yet to start. No other caller gets it, then or
-// later.
-Reservation reserve_run(const net::Cluster& cluster);
-
 // Whether `path` is the trace of that very run. False if it is absent or cannot be read.
 bool is_trace_of(const std::filesystem::path& path, const std::string& run,
                  const std::string& identity);

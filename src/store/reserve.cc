@@ -1,7 +1,9 @@
 // A name is reserved by a promise that a store gives only if it has never given one for that run,
 // and has no segment of it. Two sets of two stores share one, so at most one job gets two such
 // promises.
-#include "store/client.h"
+#include "store/reserve.h"
+
+#include "store/health_check.h"
 #include "store/quorum.h"
 #include "store/segment_names.h"
 #include "store/session.h"
@@ -15,18 +17,18 @@ constexpr net::Time kAskInterval = std::chrono::milliseconds(50);
 
 class Reserver : public net::Node {
  public:
-  Reserver(net::Io& io, const net::Cluster& cluster)
+  Reserver(net::Io& io, const net::Cluster& cluster, const std::string& run)
       : io_(io),
-        run_(cluster.run),
+        run_(run),
         directory_(cluster.stores),
-        quorum_(io, directory_, cluster.run),
+        quorum_(io, directory_, run),
         epoch_(number_after(0, io.random())),
         identity_(identity_digest(cluster.run_identity)) {}
 
   void on_message(const net::Address&, net::Service service, std::string_view bytes) override {
     if (service != net::Service::kStore) {
       const auto listing = parse_segment_message(service, bytes);
-      taken_ |= listing && listing->names_size() + listing->damaged_names_size() > 0;
+      taken_ |= listing && listing->run() == run_ && listing->names_size() + listing->damaged_names_size() > 0;
       return;
     }
     const std::optional<Message> message = parse(bytes);
@@ -54,7 +56,13 @@ class Reserver : public net::Node {
   Reservation outcome() const {
     if (taken_) return was_free_ ? Reservation::kContested : Reservation::kTaken;
     const auto promised = [&](const Status& status) { return status.state().promised() == epoch_; };
-    return quorum_.two(promised) ? Reservation::kReserved : Reservation::kUnanswered;
+    if (quorum_.two(promised)) return Reservation::kReserved;
+    const auto is_at_work = [&](const Status& status) { return promised(status) || status.promising(); };
+    return quorum_.two(is_at_work) ? Reservation::kUnsynced : Reservation::kUnanswered;
+  }
+
+  bool is_decided() const {
+    return outcome() != Reservation::kUnanswered && outcome() != Reservation::kUnsynced;
   }
 
  private:
@@ -70,11 +78,26 @@ class Reserver : public net::Node {
 
 }  // namespace
 
-Reservation reserve_run(const net::Cluster& cluster) {
-  net::EventLoop loop(client_options(cluster));
-  Reserver reserver(loop, cluster);
-  loop.run_until(
-      reserver, [&] { return reserver.outcome() != Reservation::kUnanswered; }, kPatience);
+Reservations::Reservations(const net::Cluster& cluster)
+    : cluster_(cluster), loop_(client_options(cluster)) {}
+
+std::set<std::string> Reservations::namesakes_of(const std::string& name) {
+  HealthCheck check(loop_, cluster_.stores, Look::kQuick, {name, name + '.'});
+  loop_.run_until(check, std::bind_front(&HealthCheck::done, &check), HealthCheck::kPatience);
+  std::set<std::string> names;
+  for (uint32_t store = 0; store < kStores; ++store) {
+    if (!check.answer(store)) continue;
+    for (const auto& [run, entry] : check.answer(store)->runs) {
+      const bool is_taken = entry.state().committed().records() > 0 || entry.state().promised() != 0;
+      if (is_taken && entry.standing() != RunEntry::DISPUTED) names.insert(run);
+    }
+  }
+  return names;
+}
+
+Reservation Reservations::reserve(const std::string& name) {
+  Reserver reserver(loop_, cluster_, name);
+  loop_.run_until(reserver, std::bind_front(&Reserver::is_decided, &reserver), kPatience);
   return reserver.outcome();
 }
 

@@ -381,10 +381,13 @@ int create_ring(const Descriptor& folder, const char* name, const Options& optio
                 Recorder** recorder) {
   const Descriptor file(openat(folder.get(), name, kFileFlags | O_EXCL, S_IRUSR | S_IWUSR));
   if (!file.is_open()) return errno == EEXIST ? LAGGARD_TAKEN : LAGGARD_SYSTEM;
-  if (!options.is_handle) lock_ring(file);
+  void* const lock = options.is_handle ? MAP_FAILED : lock_ring(folder.get(), name);
   if (options.launch[0] != '\0') leave_signs(folder, options);
   const int result = fill(folder, file, options, recorder);
-  if (result != LAGGARD_OK) unlinkat(folder.get(), name, 0);
+  if (result != LAGGARD_OK) {
+    unlinkat(folder.get(), name, 0);
+    unlock_ring(lock);
+  }
   return result;
 }
 
