@@ -23,12 +23,10 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [false_words_on_runs_with_mishaps](false_words_on_runs_with_mishaps.md): Runs that hang, die or have irregular neighbours get false sentences.
 - [finalize_callbacks_behind_a_tool_are_dropped](finalize_callbacks_behind_a_tool_are_dropped.md): Behind another profiling tool, work in `MPI_Finalize`'s callbacks is missing.
 - [five_seconds_on_slow_or_starved_hosts](five_seconds_on_slow_or_starved_hosts.md): Saving took over 5 s to resume where links open slowly or cores are starved.
-- [forked_child_keeps_an_unseen_rank_alive](forked_child_keeps_an_unseen_rank_alive.md): A forked child keeps a killed rank alive, where the tracer cannot see it.
 - [fresh_seeds_that_fail](fresh_seeds_that_fail.md): Fresh seeds of the simulation that still fail.
 - [host_lost_with_its_leaf_takes_the_block](host_lost_with_its_leaf_takes_the_block.md): A host that is lost with its leaf takes the whole unsaved block.
 - [host_outlives_its_stores](host_outlives_its_stores.md): A `laggard host` was once found alive 40 minutes after its stores had gone.
 - [hung_wrapper_for_other_hosts](hung_wrapper_for_other_hosts.md): A wrapper that hung on `--version` held back a command with other hosts for 30 s.
-- [job_array_is_turned_away_by_sound_stores](job_array_is_turned_away_by_sound_stores.md): Most jobs of an array that share one `--run` are not saved on the long-lived stores, though all three are serving.
 - [lags_excess_lacks_its_small_parts](lags_excess_lacks_its_small_parts.md): A lag through several regions is listed with only one part.
 - [large_count_in_ticks_blames_the_ring](large_count_in_ticks_blames_the_ring.md): Large count in ticks blames the ring.
 - [late_aggregators_never_find_a_sealed_run](late_aggregators_never_find_a_sealed_run.md): Late aggregators never find a run that is all sealed.
@@ -51,7 +49,6 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [programs_with_their_own_books](programs_with_their_own_books.md): Some seeded programs' traces still differ from their own books.
 - [regions_imbalance_goes_by_the_whole_runs_share](regions_imbalance_goes_by_the_whole_runs_share.md): The viewer's imbalance of a region goes by the whole run's share.
 - [restart_with_one_down](restart_with_one_down.md): With one store down, restarting another stops saving.
-- [restore_with_no_role_left_waits_for_a_host](restore_with_no_role_left_waits_for_a_host.md): After a restore, a job whose roles all restart waits for a host that was given back.
 - [rhythm_in_ticks_is_called_an_overload](rhythm_in_ticks_is_called_an_overload.md): In ticks, regular checkpoints and spells are called an overload.
 - [rings_fill_while_links_reopen](rings_fill_while_links_reopen.md): An outage that ends a second before the rings are full can still overflow them.
 - [run_stays_open_after_its_last_hosts](run_stays_open_after_its_last_hosts.md): A run that was started by hand stays open once its last hosts are lost.
@@ -129,6 +126,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [follower_outlives_a_restore](follower_outlives_a_restore.md): A follower that had read past the stores' backups waited for ever after their restore.
 - [foreign_folder_among_a_jobs_own](foreign_folder_among_a_jobs_own.md): One foreign folder among a job's own kept it from writing any trace.
 - [foreign_spare_folder_stops_salvage](foreign_spare_folder_stops_salvage.md): Another user's folder was taken for kept rows.
+- [forked_child_keeps_an_unseen_rank_alive](forked_child_keeps_an_unseen_rank_alive.md): A forked child keeps a killed rank alive, where the tracer cannot see it.
 - [full_disk_is_blamed_on_peers_segments](full_disk_is_blamed_on_peers_segments.md): A store whose disk has no room for a segment stays `recovering` for good after a restart, and never says why.
 - [full_stores_leave_no_trace_file](full_stores_leave_no_trace_file.md): Full long-lived stores left a job without its file.
 - [gossip_starves_recovery_on_thin_links](gossip_starves_recovery_on_thin_links.md): Gossip about thousands of runs kept a store from recovering over thin links.
@@ -139,6 +137,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [hung_segments_leave_status_content](hung_segments_leave_status_content.md): Disks that hang on segments show in neither `runs` nor `status`.
 - [hung_stores_hold_up_a_jobs_tracer](hung_stores_hold_up_a_jobs_tracer.md): If the disks of the long-lived stores hang, a short job gets no trace at all, and a longer one loses steps.
 - [interrupted_close_leaves_its_copies](interrupted_close_leaves_its_copies.md): An interrupted `close` left its copies beside the trace.
+- [job_array_is_turned_away_by_sound_stores](job_array_is_turned_away_by_sound_stores.md): Most jobs of an array that share one `--run` are not saved on the long-lived stores, though all three are serving.
 - [keeping_rows_trips_over_a_draft](keeping_rows_trips_over_a_draft.md): A host's rows missed the shared disk if a file vanished during their copy.
 - [lagging_store_turns_saved_steps_into_gaps](lagging_store_turns_saved_steps_into_gaps.md): With two long-lived stores out, `run` copied the third however far behind it was.
 - [late_mount_lets_a_job_write_over_a_run](late_mount_lets_a_job_write_over_a_run.md): Stores that start before their disks are mounted let a later job write over a saved run.
@@ -182,6 +181,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [restarted_root_waits_for_a_host_given_back](restarted_root_waits_for_a_host_given_back.md): After a restore, a restarted root waits for a host that was given back.
 - [restore_at_a_restart_takes_a_reserved_name](restore_at_a_restart_takes_a_reserved_name.md): At a restart of all three stores, a backup brought a removed run back under a reserved name.
 - [restore_takes_a_reserved_name](restore_takes_a_reserved_name.md): A restored folder took the name that a live job had reserved.
+- [restore_with_no_role_left_waits_for_a_host](restore_with_no_role_left_waits_for_a_host.md): After a restore, a job whose roles all restart waits for a host that was given back.
 - [restore_with_restarted_roles_blames_the_rings](restore_with_restarted_roles_blames_the_rings.md): After a restore, restarted roles blame the rings.
 - [restored_backups_of_1_2_are_unmarked](restored_backups_of_1_2_are_unmarked.md): Backups from before the upgrade, or without their roster, were restored without a mark.
 - [restored_copy_stops_live_stores](restored_copy_stops_live_stores.md): A trial restore at other addresses made the live stores exit.

@@ -6,6 +6,8 @@
 
 **Cause** The child inherits the ring's mapping, which holds the lock by which the agent knows that the rank lives.
 
-**Fix** It is open, and nothing was tried. `MADV_DONTFORK` could keep the mapping from children.
+**Fix** The lock has a descriptor and a mapping of its own, one page with `MADV_DONTFORK`. The ring itself must stay in
+the child, since one that is made with `_Fork` or `clone` runs no handler and may still touch it. It costs four system
+calls at set-up.
 
-**Test** `tests/bugs/salvage/forked_child_keeps_an_unseen_rank_alive.py`, which is expected to fail.
+**Test** `tests/bugs/salvage/forked_child_keeps_an_unseen_rank_alive.py`, which failed before.

@@ -14,8 +14,7 @@ in a record without steps. That record comes after the gap, since a root cannot 
 A first version sent the roll with any message that followed an unanswered one. It failed one run in two, when the new
 leaf's very first answer was a whole credit.
 
-If every agent and aggregator restarts, nothing tells that host from one that is cut off. That
-[remains](restore_with_no_role_left_waits_for_a_host.md).
+A restart of every agent and aggregator was [mended later](restore_with_no_role_left_waits_for_a_host.md).
 
 **Test** `tests/bugs/stores/restarted_root_waits_for_a_host_given_back.py` for a death, and
 `tests/bugs/stores/restored_run_with_a_new_root_waits_for_a_host.py` for a finish.

@@ -9,6 +9,6 @@
 **Fix.** A process locks its ring's file. Its mapping keeps the lock, so no descriptor stays open for the program to
 close. The agent tries that lock for a process that it cannot see. The recorder checks that the lock has outlasted the
 descriptor, which it does not on every file system, and notes that in the ring. Cost: four system calls at set-up.
-Left: a forked child keeps the lock while it lives, and earlier static recorders take none.
+Left: earlier static recorders take no lock. That a forked child kept it was [mended later](forked_child_keeps_an_unseen_rank_alive.md).
 
 **Test.** `tests/bugs/salvage/unseen_ranks_outlive_their_kill.py`, which failed before.

@@ -22,7 +22,8 @@ void Agent::find_rings() {
         !std::exchange(has_advised_relinking_, true))
       spdlog::error(kRelinkAdvice);
     if (!kept_roll_ && !roll_folder_.empty())
-      remember_roll(kept_roll_.emplace(roll_folder_, cluster_.run, ring->status().opened_unix_ns).read());
+      remember_roll(
+          kept_roll_.emplace(roll_folder_, cluster_.run, ring->status().opened_unix_ns).read());
     found_at_ = io_.now();
     newcomers_.push_back({std::move(ring)});
   }

@@ -28,7 +28,8 @@ class Reserver : public net::Node {
   void on_message(const net::Address&, net::Service service, std::string_view bytes) override {
     if (service != net::Service::kStore) {
       const auto listing = parse_segment_message(service, bytes);
-      taken_ |= listing && listing->run() == run_ && listing->names_size() + listing->damaged_names_size() > 0;
+      taken_ |= listing && listing->run() == run_ &&
+                listing->names_size() + listing->damaged_names_size() > 0;
       return;
     }
     const std::optional<Message> message = parse(bytes);
@@ -57,7 +58,9 @@ class Reserver : public net::Node {
     if (taken_) return was_free_ ? Reservation::kContested : Reservation::kTaken;
     const auto promised = [&](const Status& status) { return status.state().promised() == epoch_; };
     if (quorum_.two(promised)) return Reservation::kReserved;
-    const auto is_at_work = [&](const Status& status) { return promised(status) || status.promising(); };
+    const auto is_at_work = [&](const Status& status) {
+      return promised(status) || status.promising();
+    };
     return quorum_.two(is_at_work) ? Reservation::kUnsynced : Reservation::kUnanswered;
   }
 
@@ -88,7 +91,8 @@ std::set<std::string> Reservations::namesakes_of(const std::string& name) {
   for (uint32_t store = 0; store < kStores; ++store) {
     if (!check.answer(store)) continue;
     for (const auto& [run, entry] : check.answer(store)->runs) {
-      const bool is_taken = entry.state().committed().records() > 0 || entry.state().promised() != 0;
+      const bool is_taken =
+          entry.state().committed().records() > 0 || entry.state().promised() != 0;
       if (is_taken && entry.standing() != RunEntry::DISPUTED) names.insert(run);
     }
   }

@@ -102,6 +102,7 @@ wire::Progress no_progress(RankRange ranks) {
 void merge_progress(wire::Progress& into, const wire::Progress& higher) {
   add_holding(into, higher.complete(), higher.holding());
   add_dropping(into, higher.dropped_until(), higher.dropping());
+  into.set_freed_until(std::max(into.freed_until(), higher.freed_until()));
   into.set_recorded(std::max(into.recorded(), higher.recorded()));
   into.set_running(into.running() + higher.running());
   add_silent(into, higher.silent(), higher.silent_from());

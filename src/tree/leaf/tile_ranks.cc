@@ -291,6 +291,7 @@ wire::Progress TileRanks::progress(net::Time now, bool awaits_tails) const {
     if (owes) add_holding(progress, process.next_step, own);
     if (process.dropped_until > released_ && process.freed_until <= released_)
       add_dropping(progress, process.dropped_until, own);
+    progress.set_freed_until(std::max(progress.freed_until(), process.freed_until));
     if (process.opened_ns) add_opened(progress, *process.opened_ns);
   }
   progress.set_launch(launch_of(processes_));

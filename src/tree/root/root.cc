@@ -122,10 +122,25 @@ bool Root::log_has_lost_steps() const {
   return !exhausted_ && known_.released() > ledger_.next_step();
 }
 
-bool Root::may_lack_ends() const { return follows_lost_steps_ && misses_ranks(); }
+bool Root::rings_freed_more() const {
+  return clock_.progress().freed_until() > ledger_.next_step();
+}
+
+bool Root::may_lack_ends() const {
+  return (follows_lost_steps_ || rings_freed_more()) && misses_ranks();
+}
+
+// If all roles have restarted, no plan says how far the lost records went. The rings do, and the
+// roll that their agents kept proves the loss.
+bool Root::recalls_lost_steps() const {
+  return !exhausted_ && rings_freed_more() && misses_ranks() &&
+         recalled_.next_step() > ledger_.next_step();
+}
 
 bool Root::recalls_lost_ends() const {
-  if (!may_lack_ends() || exhausted_ || recalled_.next_step() > ledger_.next_step()) return false;
+  if (!follows_lost_steps_ || !misses_ranks() || exhausted_ ||
+      recalled_.next_step() > ledger_.next_step())
+    return false;
   const auto listed = format::gone_ranks(ledger_.roll(), header_->ranks());
   const auto recalled = format::gone_ranks(recalled_.roll(), header_->ranks());
   return without(listed, recalled).empty() && !without(recalled, listed).empty();
@@ -298,6 +313,9 @@ void Root::start_next() {
     spdlog::error("the stores have lost what was saved from step {} on", ledger_.next_step());
     known_.released() == kNever ? append_exhausted()
                                 : append_gap(known_.released(), format::Gap::OUT_OF_REACH, {});
+  } else if (recalls_lost_steps()) {
+    recalled_.set_next_step(progress.freed_until());  // The lost records may have had other ticks.
+    append_gap(progress.freed_until(), format::Gap::OUT_OF_REACH, {});
   } else if (recalls_lost_ends()) {
     append_lost_ends();
   } else if (footing_ && !plan_.has_footing()) {

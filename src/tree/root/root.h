@@ -76,6 +76,8 @@ class Root : public std::enable_shared_from_this<Root> {
   void read_log();
   void note_need_of_clock();
   bool log_has_lost_steps() const;
+  bool rings_freed_more() const;
+  bool recalls_lost_steps() const;
   bool recalls_lost_ends() const;
   void append_lost_ends();
   void update_owners(bool just_settled);

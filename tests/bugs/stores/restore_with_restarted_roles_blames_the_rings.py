@@ -10,10 +10,9 @@ Trigger: the agents restart. In the control they stay.
 Cause: Root::log_has_lost_steps (src/tree/root/root.cc) goes by the plan that roles remember. Only salvage asks the
 rings what they have freed, and to the tree a freed row looks like a dropped one.
 """
-import shutil
-
 from lib.case import require
-from lib.cluster import CONTROL, gap_text, main, sh
+from lib.cluster import CONTROL, gap_text, main
+from lib.restores import STORES, back_up, restore
 
 
 def test(lab):
@@ -21,18 +20,10 @@ def test(lab):
     lab.roles_for("h0", "h1")
     lab.launch([(host, "s:50:400") for host in ("h0", "h1")])
     require(lambda: lab.settled() >= 32, 20, "the first blocks")
-    for i in range(3):
-        sh("cp", "-a", lab.folder / f"data{i}", lab.folder / f"backup{i}")
+    back_up(lab)
     backed_up = lab.settled()
     require(lambda: lab.settled() >= backed_up + 64, 20, "further blocks")
-    roles = [name for name in lab.roles if not (CONTROL and name.startswith("agent"))]
-    for name in roles:
-        lab.kill(name)
-    for i in range(3):
-        shutil.rmtree(lab.folder / f"data{i}")
-        sh("cp", "-a", lab.folder / f"backup{i}", lab.folder / f"data{i}")
-    for name in roles:
-        lab.start(name)
+    restore(lab, [name for name in lab.roles if name not in STORES and not (CONTROL and name.startswith("agent"))])
     lab.await_end()
     gaps = lab.gaps()
     return {gap["reason"] for gap in gaps} == {"out_of_reach"}, f"expected an out_of_reach gap; came {gap_text(gaps)}"
