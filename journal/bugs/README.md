@@ -40,6 +40,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [long_sleep_after_polls_is_a_wait_in_ticks](long_sleep_after_polls_is_a_wait_in_ticks.md): In ticks, a long sleep after a loop of polls is saved as waiting.
 - [long_timed_wait_between_polls_is_work_in_ticks](long_timed_wait_between_polls_is_work_in_ticks.md): In ticks, a long timed wait between polls is saved as work.
 - [lost_host_in_a_rest](lost_host_in_a_rest.md): A lost host took up to 10 s of every rank's steps with it.
+- [mixed_launch_stays_on_long_lived_stores](mixed_launch_stays_on_long_lived_stores.md): A mixed launch stays on long-lived stores as a sound run.
 - [mpi_step_variable_is_ignored_in_fortran](mpi_step_variable_is_ignored_in_fortran.md): LAGGARD_MPI_STEP is ignored in Fortran.
 - [output_beside_a_message_is_a_wait](output_beside_a_message_is_a_wait.md): Output is a wait if one `MPI_Waitall` covers it and a message.
 - [own_stores_share_one_disk](own_stores_share_one_disk.md): A job's own stores and its trace file are only as safe as one file system.
@@ -510,6 +511,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [kokkos_turns_own_steps_into_ticks](kokkos_turns_own_steps_into_ticks.md): With `--kokkos`, a program's own steps became ticks if its set-up took over 3 s.
 - [large_stack_limit_stops_the_command](large_stack_limit_stops_the_command.md): Where no thread could start, `run` refused to start the command.
 - [late_host_costs_the_whole_trace](late_host_costs_the_whole_trace.md): Late host costs the whole trace.
+- [late_launch_plans_for_the_whole_job](late_launch_plans_for_the_whole_job.md): A launch that begins late plans its budget for the whole job's time.
 - [late_module_loses_steps_and_doubles_time](late_module_loses_steps_and_doubles_time.md): A module with Laggard calls that was loaded after `MPI_Init` lost its steps, and its added times counted twice.
 - [later_launch_after_run_has_died](later_launch_after_run_has_died.md): After all three `laggard run` processes had died, a later launch was traced only as far as its rings held.
 - [later_launch_elsewhere_after_run_has_died](later_launch_elsewhere_after_run_has_died.md): After `run`'s processes had died, a later launch on other hosts was traced only as far as its rings held.

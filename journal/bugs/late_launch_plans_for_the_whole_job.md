@@ -9,6 +9,9 @@ says that a batch job spreads the budget over its remaining time.
 **Cause** `note_job` asks Slurm once, as `run` starts. Every launch gets that `--expected-seconds`, and counts it from
 its own start.
 
-**Still open.**
+**Fix** The coordinator takes off the time for which it has run, without long stops, since a suspension uses none of the job's. Asking Slurm for each
+launch would hold up its roles. A limit can be raised, so a launch plans for at least a sixteenth of the first figure.
 
-**Test** `launch/late_launch_plans_for_the_whole_job`, which is expected to fail.
+**Left** A coordinator that has restarted counts only its own time, and so plans for too long.
+
+**Test** `launch/late_launch_plans_for_the_whole_job`.

@@ -10,6 +10,7 @@ Only a file is renamed to `T.lag.mixed`.
 **Cause** `set_trace_aside` does nothing without a file, and nothing marks the run on the stores, whose end is final by
 then. `report_outcome` goes by `verified`, which stays set.
 
-**Still open.**
+**Still open** `run` now names each such run as mixed, and no longer announces it. Readers are not told: the shift shows only at the job's end,
+and a run takes no record after its own. A mark would need a new kind of record on the stores.
 
 **Test** `launch/mixed_launch_stays_on_long_lived_stores`, which is expected to fail.

@@ -14,5 +14,8 @@ A host needed 19 free ports to get any role, and now only as many as its roles t
 and ended ones start 16 at a time. That did not raise the rate on four cores, where half of the time goes into TLS
 handshakes.
 
+The script takes 107 s of processor time, or 0.2 s for each launch, and 57 s on two idle cores. With about one core it passes its own limit
+of 100 s, so it gets cores of its own.
+
 **Test** `task_farm_loses_its_last_launches.py`, `five_hundred_launches_in_1024_descriptors.py`,
 `HasTheRowsKeptOfALaunchThatNeverGotItsRoles`, and `test_a_launch_gets_its_trace_with_few_ports_or_none_for_its_roles`.

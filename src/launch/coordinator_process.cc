@@ -55,7 +55,8 @@ wire::Job note_job(const TracerOptions& options, const Prepared& prepared,
   first.set_temporary_folder(recording.work_folder.empty());
   tree::RunSettings settings = recording.settings;
   // Asking may be slow, so it waits until the application has started.
-  if (const auto left = recording.has_expected_length ? std::nullopt : job_time_left())
+  const auto left = recording.has_expected_length ? std::nullopt : job_time_left();
+  if (left)
     settings.expected_seconds = std::clamp<int64_t>(left->count(), 1, int64_t{365} * 24 * 3600);
   for (const std::string& flag : flags_of(settings)) first.add_settings(flag);
   wire::LaunchNote note;
@@ -74,6 +75,7 @@ wire::Job note_job(const TracerOptions& options, const Prepared& prepared,
   job.set_pid_namespace(application.pid_namespace);
   job.set_start_ticks(application.start_ticks);
   job.set_pid(application.pid);
+  if (left) job.set_seconds_left(settings.expected_seconds);
   job.set_lifeline(options.lifeline);
   notes.add(note);
   return job;

@@ -25,6 +25,7 @@ CoordinatorOptions coordinator_options(const wire::Job& job, LaunchNotes& notes)
           .launched = job.launched(),
           .process = getpid(),
           .is_in_batch_job = in_batch_job(),
+          .time_left = std::chrono::seconds(job.seconds_left()),
           .advice_on_unheard_ranks = job.advice_on_unheard_ranks(),
           .environment = {job.environment().begin(), job.environment().end()},
           .bequest = has_heir ? std::optional(job) : std::nullopt,

@@ -35,7 +35,8 @@ Coordinator::Coordinator(net::Io& io, Platform& platform, CoordinatorOptions opt
       options_(std::move(options)),
       crews_(io, options_.lone_hosts),
       masters_(std::bind_front(&Platform::look_up, &platform)),
-      roll_called_at_(io.now()) {
+      roll_called_at_(io.now()),
+      ticked_at_(io.now()) {
   if (!options_.stores.empty()) lasting_stores_.emplace(io, options_.stores, options_.first.run());
   for (const wire::LaunchNote& note : options_.recalled) recall(note);
   call_roll_through_launches();
@@ -227,7 +228,8 @@ void Coordinator::on_application_end() {
 }
 
 void Coordinator::on_tick() {
-  ticked_at_ = io_.now();
+  const net::Time sleep = io_.now() - std::exchange(ticked_at_, io_.now());
+  if (sleep < in_touch_for(tree::kLongBeat)) time_used_ += sleep;
   if (doubted_since_ && io_.now() - *doubted_since_ >= kGraceAfterSigterm) settle_doubt();
   if (terminated_at_ && io_.now() - *terminated_at_ >= kGraceAfterSigterm) on_application_end();
   if (io_.now() >= next_rousing_at_ && crews_.take_scattering()) call_roll_through_launches();
@@ -501,8 +503,10 @@ std::vector<wire::Launch> Coordinator::launches() const {
       if (const std::string trace = rescued_trace_of(launch); !trace.empty())
         assigned.back().mutable_assignment()->mutable_outcome()->set_trace(trace);
     }
-    if (launch.shift == Launch::Shift::kSetAside)
+    if (launch.shift == Launch::Shift::kSetAside) {  // Neither a file nor a run is announced.
       assigned.back().mutable_assignment()->mutable_outcome()->clear_trace();
+      assigned.back().set_lasting_stores(false);
+    }
   }
   return assigned;
 }

@@ -36,6 +36,7 @@ struct CoordinatorOptions {
   uint32_t fan_in = kHostFanIn;
   uint32_t lone_hosts = kLoneHosts;
   uint32_t least_resting_ranks = tree::RunSettings{}.least_resting_ranks;
+  std::chrono::seconds time_left{};  // Zero unless the budget is spread over the job's time.
   std::string advice_on_unheard_ranks;
   // The checksum of each "VARIABLE=value" that the application's command starts with. None of them
   // names a launch. The heir gets these, and must not get the user's secrets.
@@ -187,6 +188,7 @@ class Coordinator final : public net::Node {
   static std::string rescued_trace_of(const Launch& launch);
   std::optional<wire::Assignment> without_roles(uint32_t number) const;
   void start(uint32_t number, wire::Assignment assignment);
+  void plan_for_time_left(wire::Launch& launch) const;
   net::Address take_offer(const Nominee& nominee, uint32_t number);
   wire::Place place_on(uint32_t number, const Nominee& nominee, const net::Address& address) const;
 
@@ -231,7 +233,8 @@ class Coordinator final : public net::Node {
   uint32_t launched_ = options_.launched;
   net::Time roll_called_at_;
   net::Time next_rousing_at_ = net::kAtOnce;
-  net::Time ticked_at_{};
+  net::Time ticked_at_;
+  net::Time time_used_{};  // Of the job's, as far as it has seen. A suspension takes none.
   net::Time wanted_offers_at_{};
   net::Time lacked_offers_at_ = net::kAtOnce;
   std::optional<net::Time> looking_up_since_;

@@ -218,6 +218,9 @@ void Coordinator::set_aside(uint32_t number) {
   launch.shift = Launch::Shift::kSettingAside;
   platform_.set_aside(launch.supervisor->launch(), [this, number](const std::string& where) {
     launches_[number - 1].shift = Launch::Shift::kSetAside;
+    const wire::Launch& mixed = launches_[number - 1].supervisor->launch();
+    if (mixed.lasting_stores())
+      platform_.say(fmt::format("the run {} on the stores is mixed; remove it", mixed.run()));
     platform_.say(fmt::format(
         "launch {} has no trace, because some of its ranks ran the next launch's command, as after "
         "a failure before they recorded; do not trust anything saved of it. To tell the launches "

@@ -218,6 +218,7 @@ void Coordinator::start(uint32_t number, wire::Assignment assignment) {
   for (const net::Address& address : options_.aggregators)
     assignment.add_aggregators()->set_address(address);
   wire::Launch assigned = later_launch(options_.first, number);
+  plan_for_time_left(assigned);
   assigned.set_hosts(std::max<size_t>(crews_.hosts(), launched_));
   assigned.set_has_long_beat(launch.set.ranks() >= options_.least_resting_ranks);
   assigned.set_lasting_stores(!options_.stores.empty());
@@ -228,6 +229,19 @@ void Coordinator::start(uint32_t number, wire::Assignment assignment) {
   launch.supervisor.emplace(io_, platform_, Identity{"", options_.address, options_.address},
                             std::move(assigned));
   if (launch.may_be_mixed) refuse(number);
+}
+
+// A job's limit can be raised, so no launch plans for a mere moment, and one that begins after the
+// limit plans for as long as the first.
+void Coordinator::plan_for_time_left(wire::Launch& launch) const {
+  constexpr int kLeastShare = 16;
+  constexpr std::string_view kFlag = "--expected-seconds=";
+  const auto left = options_.time_left - duration_cast<std::chrono::seconds>(time_used_);
+  if (left <= 0s) return;
+  for (std::string& flag : *launch.mutable_settings()) {
+    if (flag.starts_with(kFlag))
+      flag = fmt::format("{}{}", kFlag, std::max(left, options_.time_left / kLeastShare).count());
+  }
 }
 
 // The host replaces an offer only once it finds it in an assignment, so each one taken must be

@@ -5,6 +5,7 @@ Trigger: a task farm, with no fault: 500 short runs, four at a time, under one `
 blames a lack of ports, though none is short, and their rings and WORK are deleted, so nothing can be completed.
 CONTROL=1 starts 100.
 """
+# cores: own
 import resource
 from pathlib import Path
 
