@@ -19,7 +19,7 @@ These pages say what became of each fix: [rows](carried-over-rows.md), [the tree
 | The client record's wider rules on a run's start and a life's end | Not carried over. The stricter rules stay |
 | The manual's contradictions on relinking, the order of an upgrade, a finished rank, the causes of gaps and the command's start | Written again |
 | The manual's new layout, and the tests that run its examples | Not needed for a fix. Its other rewordings were not compared one by one |
-| Fuzzers of segments, old rows and the stores' messages | Still to do. They share code with the features' fuzzers |
+| Fuzzers of segments, old rows and the stores' messages | [Carried over](fuzzing-format-4.md), without the requests of features |
 
 ## What the fixes cost
 

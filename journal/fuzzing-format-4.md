@@ -3,7 +3,7 @@
 **Problem.** Segments, the converter of old rows and the stores' requests had no fuzzer. Random bytes would end at a segment's checksums.
 So its fuzzer spoils the golden rows and then puts the checksums right, as a faulty writer would. The stores' fuzzer spoils valid requests in the same way.
 
-The new fuzzers were set aside with other work, and are not in this tree. Each ran under the address and undefined-behaviour sanitizers, for up to ten minutes at idle priority on a busy machine. That is little for the slow ones.
+Each ran under the address and undefined-behaviour sanitizers, for up to ten minutes at idle priority on a busy machine. That is little for the slow ones.
 
 | Fuzzer | Inputs | Found |
 |---|---|---|
@@ -34,3 +34,8 @@ We replayed the fuzzer's 16 finds, in a build without sanitizers, and did not fu
 
 Two stay slow. They claim 781 and 977 million steps for a rank without ticks. Such a rank has no second count, and a full ring can truly drop so many rows, so they cannot be refused.
 Salvage went through one of those gaps block by block, at about 600,000 steps a second. We did not wait for its end.
+
+## On release 1.4.1
+
+Each of the three ran for two more minutes, the stores' without its requests for keys and rulings, which the product does not have. `store` (17,706 inputs) and `old_rows` (349) found nothing.
+`segment` stopped after 2,455 at an input whose salvage was still coding blocks after three minutes. That looks like the slow kind above, but we did not trace it. It is `0100da01205fff01ff000f84d64b00004f000066696c6573a4a4a4a4ffffffffffffffff0100` in hexadecimal.
