@@ -22,4 +22,5 @@ among benched ones. But the root logs each new suspect, and it had logged none.
 CI run, and their slowest recoveries took 3.4, 3.6 and 4.6 s. The seed is in `tests/faults/seeds.txt`.
 
 **The cost.** A cut that holds an agent and an aggregator together for only 3 or 4 s may now get a healthy leaf
-accused as it heals. That moves its tiles for 30 s and loses no row. We have not measured how often it happens.
+accused as it heals. That moves its tiles for 30 s and loses no row. In the simulation, with that one link 3 s later than the rest, it happens after cuts of up to 2 s, and never after those of 2.5 to 9.5 s.
+`HealedCut.IsExpectedToGetALeafAccusedIfItWasShort` shows it.

@@ -10,6 +10,12 @@
 fails, and stays there even beside its own ranks. To keep each leaf out of its tile's racks was not built, since a tile may cover them all.
 Those hosts send each row twice. What that costs the program was not measured.
 
-**Still open** Two hosts that are lost together for another reason, or in a rack that is not known. Every host would have to send each row twice, and three losses would do it again.
+In a run of one tile, which is up to 1,024 ranks, all hosts send their rows to the heir, whatever their racks. A second message on each beat should about double the 1.1 ms a second
+that [an agent of 128 ranks takes](../rows-on-each-beat.md), and the heir then takes as much as the leaf. A run on one host pays nothing.
+That alone failed on real processes: a root that is started again at once wins the election, and took its tile back with no rows. It now leaves the tile to the heir.
 
-**Test** `OwnLeaf.AnyOneRackTakesOnlyItsLastSteps`. `ends/host_lost_with_its_leaf_takes_the_block` shows what is open.
+**Still open** Larger runs, where the racks are not known. They had lost about 1% to [an exchange on each beat](lost_host_in_a_rest.md), so a second one would break that promise.
+And the rows still go if no third host has them: the lost host had the heir, or there is no heir.
+
+**Test** `OwnLeaf.AnyOneRackTakesOnlyItsLastSteps`, `HostLostWithItsLeaf.TakesOnlyItsLastStepsOfARunOfOneTile` and `ends/host_lost_with_its_leaf_leaves_a_copy`.
+`HostLostWithItsLeaf.IsExpectedToTakeTheBlockOfALargerRun` and `ends/host_lost_with_its_leaf_takes_the_block` show what is open.

@@ -9,4 +9,4 @@
 **Still open** Dialling more often could shorten that time, which was not tried, but nothing can remove it.
 
 **Test** `failover/rings_fill_while_links_reopen`, which
-checks that the run ends with every step, and that only those of the time that recovery may take are gaps, with their true cause.
+checks that the run ends with every step, and that only those of the time that recovery may take are gaps, with their true cause. `Outage.ThatEndsJustBeforeTheRingsAreFullIsExpectedToOverflowThem` shows what is open.

@@ -10,4 +10,4 @@
 steps in 8. The steps wait in the rings, and SIGTERM or the ranks' death saves them. They are lost only if the tracer dies too.
 
 **Test** `budget/second_hang_waits_in_a_tight_budget`, which
-checks that the steps are saved by then.
+checks that the steps are saved by then. `HangWatchTest.IsExpectedToSaveAHangLateAfterLongStepsInATightBudget` shows what is open.

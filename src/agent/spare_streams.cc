@@ -1,6 +1,6 @@
 // The part of the agent that sees to it that its own host or rack is never the only holder of rows
 // that it has sent. If a tile's leaf runs there, they also go to the aggregator that would inherit
-// the tile.
+// the tile. In a run of one tile they always do, since the leaf may fail as their host is lost.
 
 #include <algorithm>
 #include <functional>
@@ -41,9 +41,10 @@ void Agent::choose_spares() {
     const bool is_here = is_among(own_addresses_, cluster_.aggregators[leaf]);
     const bool is_in_rack =
         leaf < cluster_.racks.size() && cluster_.racks[leaf] == cluster_.own_rack;
-    if (!is_here && !is_in_rack) continue;
+    if (!is_here && !is_in_rack && !plan_.heir_has_all_rows()) continue;
     const std::optional<uint32_t> heir = plan_.heir(tile, cluster_);
-    if (!heir || (!is_here && !cluster_.are_in_two_racks(leaf, *heir))) continue;
+    if (!heir || is_among(own_addresses_, cluster_.aggregators[*heir])) continue;
+    if (!is_here && !plan_.heir_has_all_rows() && !cluster_.are_in_two_racks(leaf, *heir)) continue;
     Stream& spare = spares_[tile];
     if (Stream& old = before[tile];
         old.leaf == heir && old.sources.size() == stream.sources.size()) {

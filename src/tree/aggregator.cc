@@ -522,8 +522,10 @@ void Aggregator::follow_election() {
     // One that has stepped down on this host is no worse off than this one, and keeps its leaves.
     const bool follows_neighbour = epoch_resigned_ == plan_.wire().epoch() && shares_roots_lot();
     const bool follows_rival = io_.now() - epoch_learnt_at_ < kGrace || follows_neighbour;
-    root_ = std::make_shared<Root>(io_, static_cast<Outbox&>(*this), log_, failure_timeout_,
-                                   cluster_, settings_, index_, plan_, follows_rival);
+    const bool has_restarted = heartbeats_sent_ == 0 && plan_.wire().root() == index_;
+    root_ =
+        std::make_shared<Root>(io_, static_cast<Outbox&>(*this), log_, failure_timeout_, cluster_,
+                               settings_, index_, plan_, follows_rival, has_restarted);
     root_->recall(roll_.ledger());
     election_.won(io_.now());
   }

@@ -192,6 +192,24 @@ TEST(Rest, LetsTheStepsBeforeAHangBeSavedWithinEightSeconds) {
   }
 }
 
+TEST(Heartbeats, ShowAHangThoughTheRootKeepsLosingItsCore) {
+  Scenario scenario = resting(many_tiles(8, 0));
+  scenario.aggregators = 1;
+  scenario.adapt = [](Program& program) {
+    program.parts.back().steps = 20;
+    program.parts.back().fate = Fate::kHangs;
+  };
+  Watched run(0, scenario);
+  run.world.run_until(20s);
+  Machine& root = *run.deployment.root();
+  for (Time at = 21s; at < 31s; at += 500ms) {
+    run.world.run_until(at);
+    if (at % 2s == 0s) root.pause(800ms);
+  }
+  EXPECT_EQ(run.deployment.root(), &root);
+  EXPECT_EQ(run.plan.released(), 20);
+}
+
 TEST(Rest, EndsForAFreshStatus) {
   for (Time at = 20s; at < 20s + tree::kLongBeat; at += 700ms) {
     Watched run(1, resting(many_tiles(8, 0)));
@@ -520,28 +538,36 @@ TEST(Rest, LetsNoAggregatorStopBeforeTheStepsOfALateAgentAreSaved) {
 
 // An agent was cut off together with an aggregator, which went on answering it. As the cut heals,
 // its link to its leaf is the last to open.
+bool accuses_healthy_leaf(uint64_t seed, Time healed_at) {
+  Scenario scenario = many_tiles(3, 5);
+  scenario.ranks_in_order = true;
+  Watched run(seed, scenario);
+  run.world.run_until(10s);
+  const uint32_t leaf = run.plan.owner({0, 0}), beside = run.plan.owner({0, 1});
+  const Machine* const agent = run.deployment.agents[0];
+  const auto is_inside = [&](const Machine& machine) {
+    return &machine == agent || &machine == run.deployment.aggregators[beside];
+  };
+  run.world.is_severed = [&](const Machine& from, const Machine& to) {
+    const bool is_last = &from == agent && &to == run.deployment.aggregators[leaf];
+    return is_inside(from) != is_inside(to) && run.world.now() < healed_at + (is_last ? 3s : 0s);
+  };
+  bool was_absent = false;
+  run.on_message = [&](const auto&) {
+    was_absent |= std::ranges::count(run.plan.wire().absent(), leaf) > 0;
+  };
+  EXPECT_TRUE(run.ends());
+  return was_absent;
+}
+
 TEST(HealedCut, GetsNoHealthyLeafAccused) {
-  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
-    Scenario scenario = many_tiles(3, 5);
-    scenario.ranks_in_order = true;
-    Watched run(seed, scenario);
-    run.world.run_until(10s);
-    const uint32_t leaf = run.plan.owner({0, 0}), beside = run.plan.owner({0, 1});
-    const Machine* const agent = run.deployment.agents[0];
-    const auto is_inside = [&](const Machine& machine) {
-      return &machine == agent || &machine == run.deployment.aggregators[beside];
-    };
-    run.world.is_severed = [&](const Machine& from, const Machine& to) {
-      const bool is_last = &from == agent && &to == run.deployment.aggregators[leaf];
-      return is_inside(from) != is_inside(to) && run.world.now() < (is_last ? 38s : 35s);
-    };
-    bool was_absent = false;
-    run.on_message = [&](const auto&) {
-      was_absent |= std::ranges::count(run.plan.wire().absent(), leaf) > 0;
-    };
-    EXPECT_TRUE(run.ends());
-    EXPECT_FALSE(was_absent) << seed;
-  }
+  for (uint64_t seed = 0; seed < kSeeds; ++seed)
+    EXPECT_FALSE(accuses_healthy_leaf(seed, 35s)) << seed;
+}
+
+// The cut lasts a second, and that one link 3 s longer, which looks like a link that is broken.
+TEST(HealedCut, IsExpectedToGetALeafAccusedIfItWasShort) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(accuses_healthy_leaf(0, 11s)), "11s");
 }
 
 TEST(Failover, MovesATileThatOneAgentCannotReachThoughAnotherAggregatorHasLostTheRoot) {

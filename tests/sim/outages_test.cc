@@ -1,4 +1,6 @@
 // A host that is silent may be lost or only away. Nothing is given up that it could still bring.
+#include <gtest/gtest-spi.h>
+
 #include "sim/named_run.h"
 
 namespace laggard::sim {
@@ -37,6 +39,35 @@ TEST(Outage, OfOneAgentCostsOnlyWhatDidNotFitTheRings) {
   const TraceCounts counts = check_trace(run.deployment.finish_run(114s), run.scenario,
                                          run.deployment.application, {.ended_at = 114s});
   EXPECT_NEAR(counts.gap_steps, 500 - run.scenario.ring_rows, 20);
+}
+
+// The rings are full after 40 s, and the links come back 2 s after the cut has healed.
+TEST(Outage, ThatEndsJustBeforeTheRingsAreFullIsExpectedToOverflowThem) {
+  NamedRun run(0, rows_on_two_hosts(400));
+  run.world.is_severed = [&](const Machine&, const Machine&) { return run.world.now() < 39900ms; };
+  run.world.run_until(39s);
+  run.world.weather = {.slowest_opening = 2s, .ways_stay_open = true};
+  const TraceCounts counts = check_trace(run.deployment.finish_run(40s), run.scenario,
+                                         run.deployment.application, {.ended_at = 40s});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(counts.gap_steps, 0), "gap_steps");
+  EXPECT_LT(counts.gap_steps, kRecoveryTime / run.scenario.step_time);
+}
+
+// No standby is sent until the step is 5 s overdue.
+TEST(Outage, ThatBeginsSecondsAfterTheLastStepIsExpectedToTakeThoseSeconds) {
+  Scenario scenario = with_slow_first_step(2, [](Program& program) {
+    program.stays[1] = {Stay::End::kLost, 10s};
+  });
+  scenario.phases = {{Gait::kEqual, 5s}, {Gait::kNoSteps, 35s}};
+  NamedRun run(0, scenario);
+  run.finish();
+  Time saved{};
+  const query::Trace trace = run.trace();
+  for (const query::Window& window : trace.windows()) {
+    if (window.saved()) saved += Time(trace.times(window)[0].wall_ns);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(saved / 1ms, 8000), "8000");
+  EXPECT_GE(saved / 1ms, 4000);
 }
 
 TEST(Outage, ThatNeverEndsIsNotBlamedOnTheRingsThatItFills) {

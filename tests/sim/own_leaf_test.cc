@@ -38,9 +38,20 @@ Scenario scenario_for(Layout layout) {
   return scenario;
 }
 
+constexpr Time kLostAt = 45s;
+
+// Lets the job end, after its hosts have gone as its program says.
+int64_t steps_saved_by(World& world, Job& job) {
+  world.run_until(2min);
+  job.coordinator()->on_application_end();
+  EXPECT_TRUE(world.run_until(10min, [&] { return job.written_at.has_value(); }));
+  const query::Trace trace(
+      format::open_memory_log(std::make_shared<std::string>(job.longest_log())));
+  return std::ranges::count_if(trace.windows(), &query::Window::saved);
+}
+
 void lose_each_in_turn(Layout layout, uint32_t hosts_in_rack) {
   spdlog::set_level(NamedRun::logs() ? spdlog::level::debug : spdlog::level::off);
-  constexpr Time kLostAt = 45s;
   for (uint32_t lost = 0; lost < kHosts / hosts_in_rack; ++lost) {
     SCOPED_TRACE(lost);
     World world(lost, NamedRun::logs());
@@ -57,13 +68,7 @@ void lose_each_in_turn(Layout layout, uint32_t hosts_in_rack) {
       job.hosts[host].cut_until = 1000h;
       job.hosts[host].destroy();
     };
-    world.run_until(2min);
-    job.coordinator()->on_application_end();
-    ASSERT_TRUE(world.run_until(10min, [&] { return job.written_at.has_value(); }));
-    const query::Trace trace(
-        format::open_memory_log(std::make_shared<std::string>(job.longest_log())));
-    EXPECT_GE(std::ranges::count_if(trace.windows(), &query::Window::saved),
-              kLostAt / 1s - kMostStepsLost);
+    EXPECT_GE(steps_saved_by(world, job), kLostAt / 1s - kMostStepsLost);
   }
 }
 
@@ -79,6 +84,46 @@ INSTANTIATE_TEST_SUITE_P(Job, OwnLeaf,
                                          Layout{32, true, 12}, Layout{8, false, 0},
                                          Layout{8, false, 12}, Layout{8, true, 0},
                                          Layout{4, true, 0}));
+
+// The leaf's process dies as a host without an aggregator is lost. Its supervisor starts it again.
+int64_t steps_saved_of_host_lost_with_leaf(Layout layout, uint32_t spare_hosts, uint64_t seed) {
+  spdlog::set_level(NamedRun::logs() ? spdlog::level::debug : spdlog::level::off);
+  World world(seed, NamedRun::logs());
+  Scenario scenario = scenario_for(layout);
+  scenario.loses_host = true;
+  scenario.adapt = [&](Program& program) {
+    for (Stay& stay : program.stays) stay = {};
+    program.stays[0] = {Stay::End::kLost, kLostAt};
+  };
+  Job job(world, scenario, spare_hosts);
+  Machine* leaf = nullptr;
+  world.on_delivery = [&](const Delivery& delivery) {
+    const auto message = tree::open_message(delivery.service, *delivery.message, job.history.run());
+    if (message && message->has_rows() && message->rows().tile() == 0 &&
+        !message->rows().is_spare())
+      leaf = &world.machines()[delivery.machine];
+  };
+  job.application.on_leaving = [&](uint32_t host) {
+    job.hosts[host].cut_until = 1000h;
+    job.hosts[host].destroy();
+    leaf->crash(seed % 2 == 0 ? 5s : 1s);
+  };
+  return steps_saved_by(world, job);
+}
+
+TEST(HostLostWithItsLeaf, TakesOnlyItsLastStepsOfARunOfOneTile) {
+  for (const uint32_t spare_hosts : {0, 1, 3}) {
+    for (uint64_t seed = 0; seed < 6; ++seed) {
+      SCOPED_TRACE(fmt::format("{} spare hosts, seed {}", spare_hosts, seed));
+      EXPECT_GE(steps_saved_of_host_lost_with_leaf({32, true, 0}, spare_hosts, seed),
+                kLostAt / 1s - kMostStepsLost);
+    }
+  }
+}
+
+TEST(HostLostWithItsLeaf, IsExpectedToTakeTheBlockOfALargerRun) {
+  EXPECT_EQ(steps_saved_of_host_lost_with_leaf({8, true, 0}, 0, 0), 0);
+}
 
 TEST(Leaves, KeepOffTheirTilesHostsThroughFailoversAndMoves) {
   spdlog::set_level(spdlog::level::off);

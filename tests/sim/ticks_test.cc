@@ -60,8 +60,8 @@ TEST(Ticks, ThatLengthenAreNotSentAgain) {
   NamedRun run(0, scenario_in_ticks(4, 1, 30s, [](Program&) {}));
   uint64_t rows = 0;
   std::set<uint32_t> levels;
-  // Of each rank, on the run's clock.
-  std::map<uint32_t, int64_t> sent_until_ns;
+  // Of each rank, to its leaf and to the heir, on the run's clock.
+  std::map<std::pair<uint32_t, bool>, int64_t> sent_until_ns;
   run.world.on_send = [&, overhear = run.world.on_send](net::Service service,
                                                         const std::string& bytes) {
     overhear(service, bytes);
@@ -72,7 +72,7 @@ TEST(Ticks, ThatLengthenAreNotSentAgain) {
       if (batch.steps() == 0 || !schedule.by_clock()) continue;
       rows += batch.steps();
       levels.insert(schedule.tick_level);
-      int64_t& until_ns = sent_until_ns[batch.rank()];
+      int64_t& until_ns = sent_until_ns[{batch.rank(), message->rows().is_spare()}];
       EXPECT_GT(schedule.mark_of(batch.first_step() + 1).ns, until_ns) << run.world.now() / 1ms;
       until_ns = schedule.mark_of(batch.first_step() + batch.steps()).ns;
     }
@@ -89,10 +89,21 @@ TEST(Ticks, SaveTheStepsThatFillARingAfterABurstInAnOutage) {
     scenario.ring_rows = 400;
     scenario.step_time = 50ms;
     scenario.phases = {{Gait::kEqual, 3s}, {Gait::kTooFast, 3s + burst}, {Gait::kEqual, 70s}};
-    NamedRun run(0, scenario);
-    run.world.run_until(2s);
-    run.deployment.agents[0]->pause(60s);
-    EXPECT_EQ(run.finish().gap_steps, 0) << burst / 1ms;
+    // The program begins it up to 60 ms late, and 64 fast steps in a row are the least that count.
+    int bursts = 0;
+    for (uint64_t seed = 0; seed < 6; ++seed) {
+      NamedRun run(seed, scenario);
+      run.world.run_until(2s);
+      run.deployment.agents[0]->pause(60s);
+      run.world.run_until(3s);
+      const auto& steps = run.deployment.application.processes()[0].steps;
+      const size_t before = steps.size();
+      run.world.run_until(3s + burst);
+      if (steps.size() - before <= 64) continue;
+      ++bursts;
+      EXPECT_EQ(run.finish().gap_steps, 0) << burst / 1ms << " ms, seed " << seed;
+    }
+    EXPECT_GT(bursts, 0) << burst / 1ms;
   }
 }
 

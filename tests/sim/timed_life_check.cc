@@ -96,7 +96,7 @@ class TimedLifeCheck final : public LifeCheck {
     end_stretch();
     check_length();
     if (!evidence_.application.has_open_ends())
-      check_end_of_apart(life_of_run().second - life_of_run().first);
+      check_end_of_apart(last_known_life() - life_of_run().first);
     if (!(trace_.state() == "interrupted" && evidence_.may_be_cut_short())) {
       for (const Process& process : processes_)
         follows_gap_ ? check_last_steps(process) : check_tail(process);
@@ -142,6 +142,20 @@ class TimedLifeCheck final : public LifeCheck {
               std::max(life.second, life_of(process).second)};
     }
     return life;
+  }
+
+  static Time last_sign_of(const Process& process) {
+    return std::max(process.seen_alive_at, process.clock.time_at(process.last_call_ns));
+  }
+
+  // Where the kernel does not time a death, the trace ends with the last sign of life.
+  Time last_known_life() const {
+    Time latest{};
+    for (const Process& process : processes_) {
+      const bool is_untimed = process.state == State::kDied && !evidence_.scenario.deaths_are_timed;
+      latest = std::max(latest, is_untimed ? last_sign_of(process) : life_of(process).second);
+    }
+    return latest;
   }
 
   bool has_equal_steps() const {
@@ -235,14 +249,15 @@ class TimedLifeCheck final : public LifeCheck {
       const int64_t ns = own_step == 0                     ? process.start_ns
                          : own_step > process.steps.size() ? process.end_ns
                                                            : process.steps[own_step - 1].end_ns;
-      const int64_t from_ns = follows_ticks && died_before(process, own_step) ? process.end_ns : ns;
+      const int64_t from_ns =
+          follows_ticks && ended_before(process, own_step) ? process.end_ns : ns;
       places_[process.rank] = {from_ns, added_until(process, from_ns)};
     }
   }
 
-  // One that was ahead of the others may have died in the ticks before they began that step.
-  bool died_before(const Process& process, size_t own_step) const {
-    return own_step > 0 && process.state == State::kDied && values_[process.rank] == Values{} &&
+  // One that was ahead of the others may have ended in the ticks before they began that step.
+  bool ended_before(const Process& process, size_t own_step) const {
+    return own_step > 0 && process.has_known_end() && values_[process.rank] == Values{} &&
            std::ranges::any_of(processes_, [&](const Process& other) {
              return own_step <= other.steps.size() &&
                     other.clock.time_at(other.steps[own_step - 1].end_ns) > life_of(process).second;
@@ -273,8 +288,7 @@ class TimedLifeCheck final : public LifeCheck {
       const bool is_known =
           evidence_.has_true_times() || (began < start + kTimesAgreeWithin && ended >= end - 100ms);
       // As in move_on(), nobody may have seen the very moment of a death.
-      const Time last_sign =
-          std::max(process.seen_alive_at, process.clock.time_at(process.last_call_ns));
+      const Time last_sign = last_sign_of(process);
       const Time unseen = process.state == State::kDied
                               ? std::clamp<Time>(std::min(ended, start + stretch->end) - last_sign,
                                                  0s, kUnseenDeath)
@@ -403,12 +417,14 @@ class TimedLifeCheck final : public LifeCheck {
     const bool may_be_ticks = follows_tick_ || (follows_gap_ && !next_own_step_);
     if (!may_be_ticks) return std::nullopt;
     Apart unseen{window.steps};
-    for (const Process& process : processes_) {
-      const Time last_sign =
-          std::max(process.seen_alive_at, process.clock.time_at(process.last_call_ns));
+    std::multimap<Time, const Process*> by_last_sign;
+    for (const Process& process : processes_) by_last_sign.emplace(last_sign_of(process), &process);
+    for (const auto& [last_sign, dead] : by_last_sign) {
+      const Process& process = *dead;
+      // A later death goes on with the gap if an earlier one has made it reach so far.
       const bool is_saved_until_then =
-          follows_gap_ ||
-          process.clock.time_at(places_[process.rank].ns) >= last_sign - kTicksAgreeWithin;
+          follows_gap_ || std::max(process.clock.time_at(places_[process.rank].ns),
+                                   unseen.followed_at) >= last_sign - kTicksAgreeWithin;
       if (process.state == State::kDied && names(*window.gap, process.rank) &&
           is_saved_until_then && process.seen_dead_at - last_sign > kUnseenDeath)
         unseen.followed_at = std::max(unseen.followed_at, process.seen_dead_at);

@@ -82,6 +82,10 @@ void ValueCheck::check_counts(const query::Window& window, const LifeCheck& live
   const uint64_t first = window.steps.first;
   const std::vector<int64_t> cells = cells_in(window.steps);
   const int64_t most = std::ranges::max(cells);
+  // A block that has no room gives up its counts before its times, and readers then know none.
+  if (reader_.block().shape.counts.empty() && reader_.block().more_counts)
+    return require(evidence_.scenario.short_of_budget, "an ample budget cost step {} its cells",
+                   first);
   if (trace_.counts().empty()) return require(most == 0, "the cells of step {} are missing", first);
   require(trace_.counts() == std::vector<std::string>{kCountName},
           "the trace has a count that no rank named");

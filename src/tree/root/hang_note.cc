@@ -25,7 +25,7 @@ std::optional<format::Block> HangNote::review(const Standing& at, const HangWatc
     noted_stall_ = {};
   }
   const wire::Progress& progress = at.progress;
-  const net::Time stall = now - hangs.stepped_at();
+  const net::Time stall = hangs.stalled_for(now);
   const net::Time due = std::max({kHang, 2 * hangs.longest_stall(), 2 * noted_stall_});
   if (stall < due - kTimeToAsk || at.is_resting || at.is_in_debt || !progress.may_drop() ||
       progress.silent() > 0)

@@ -21,7 +21,8 @@ void HangWatch::note_step(const Standing& before, const wire::Progress& progress
   const net::Time longest = is_first ? kStall : before.is_resting ? kLongBeat : kBeat;
   const bool was_stall = !is_first && has_stalled(before, now) && before.progress.silent() == 0;
   const net::Time earlier = std::exchange(stepped_at_, now - held_for(progress.pace(), longest));
-  if (was_stall) note_end_of_stall(stepped_at_ - earlier);
+  if (was_stall) note_end_of_stall(stepped_at_ - earlier - paused_for_);
+  paused_for_ = {};
 }
 
 void HangWatch::note_end_of_stall(net::Time length) {
@@ -44,12 +45,13 @@ void HangWatch::watch_calls(const Standing& at, net::Time now) {
 
 void HangWatch::forget_steps(net::Time now) {
   stepped_at_ = now;
+  paused_for_ = {};
   hung_through_ = 0;
   has_asked_for_ticks_ = false;
 }
 
 bool HangWatch::has_stalled(const Standing& at, net::Time now) const {
-  return !at.is_resting && now - stepped_at_ >= kHang;
+  return !at.is_resting && stalled_for(now) >= kHang;
 }
 
 // In a tight budget, the short block of a hang borrows. Until that is paid back, a stall must be
@@ -61,7 +63,7 @@ bool HangWatch::can_afford(const Standing& at, net::Time stall) const {
 bool HangWatch::wants_steps(const Standing& at, net::Time moved_at, net::Time now) const {
   const bool has_all_again = at.progress.complete() >= at.most_whole || now - moved_at >= kHang;
   return !is_put_off_ && at.progress.may_drop() && has_stalled(at, now) &&
-         can_afford(at, now - stepped_at_) && has_all_again;
+         can_afford(at, stalled_for(now)) && has_all_again;
 }
 
 }  // namespace laggard::tree

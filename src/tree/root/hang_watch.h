@@ -17,8 +17,10 @@ class HangWatch {
   void note_step(const Standing& before, const wire::Progress& progress, net::Time now);
   // Between blocks, while the clock cuts and all ranks are heard.
   void watch_calls(const Standing& at, net::Time now);
-  // After a pause of this process, which does not know whether the program has moved meanwhile.
-  void restart(net::Time now) { stepped_at_ = now; }
+  // This process does not know whether the program has moved in a pause of its own.
+  void discount_pause(net::Time pause, net::Time now) {
+    paused_for_ = std::min(paused_for_ + pause, now - stepped_at_);
+  }
   // The steps have been numbered anew.
   void forget_steps(net::Time now);
   void note_record() { is_put_off_ = false; }
@@ -26,6 +28,7 @@ class HangWatch {
   void put_off() { is_put_off_ = true; }
 
   net::Time stepped_at() const { return stepped_at_; }
+  net::Time stalled_for(net::Time now) const { return now - stepped_at_ - paused_for_; }
   net::Time longest_stall() const { return longest_stall_; }
   bool has_stalled(const Standing& at, net::Time now) const;
   uint32_t stalls_survived() const { return stalls_survived_; }
@@ -38,7 +41,8 @@ class HangWatch {
   void note_end_of_stall(net::Time length);
   bool can_afford(const Standing& at, net::Time stall) const;
 
-  net::Time stepped_at_;  // When the last whole step ended.
+  net::Time stepped_at_;    // When the last whole step ended.
+  net::Time paused_for_{};  // Since then.
   bool has_stepped_ = false;
   std::optional<net::Time> quiet_since_;  // No process has made a call.
   bool has_asked_for_ticks_ = false;      // In that time.

@@ -1,5 +1,6 @@
 #include "tree/root/hang_watch.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tree/timing.h"
@@ -36,6 +37,15 @@ TEST_F(HangWatchTest, LongRegionsAreNoHangsWhileTheLastOneIsOwedFor) {
   EXPECT_FALSE(saves_ticks_at(102s, true));
   EXPECT_FALSE(saves_ticks_at(108s, false));
   EXPECT_TRUE(saves_ticks_at(118s, false));
+}
+
+TEST_F(HangWatchTest, IsExpectedToSaveAHangLateAfterLongStepsInATightBudget) {
+  at_.progress.set_may_drop(true);
+  at_.is_in_debt = true;
+  watch_.note_step(at_, at_.progress, 0s);
+  watch_.note_step(at_, at_.progress, 9s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(watch_.wants_steps(at_, 9s, 9s + kHang)), "kHang");
+  EXPECT_TRUE(watch_.wants_steps(at_, 9s, 9s + 2 * 9s));
 }
 
 }  // namespace

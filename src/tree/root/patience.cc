@@ -48,7 +48,11 @@ uint64_t Patience::overdue_end(const Standing& at, uint64_t block_steps, net::Ti
       progress.running() == 0 && (progress.complete() < at.settled || !awaits_silent);
   if (may_yet_come && block_done_at_ > now - kSilence) return 0;
   if (gave_up_on_last_rows(progress, now)) return progress.recorded();
-  if (at.is_resting || now - moved_at_ < kStall) return 0;
+  // A gap for the deadline would free the ended ranks' rows, which giving up on the last ones
+  // keeps. And nobody would be left in touch to show that the job is over.
+  const bool seems_over =
+      progress.active() == 0 && progress.some_ended() && last_heard_have_ended();
+  if (seems_over || at.is_resting || now - moved_at_ < kStall) return 0;
   return past_deadline_end(at, block_steps, now);
 }
 
@@ -63,12 +67,15 @@ uint64_t Patience::past_deadline_end(const Standing& at, uint64_t block_steps,
   return end >= std::min(least_end, at.progress.recorded()) ? end : 0;
 }
 
+// Ranks that had ended well before the last running one was heard say nothing of the job's end.
+bool Patience::last_heard_have_ended() const {
+  return rank_ended_at_ >= heard_running_at_ - kSilence - kBeat - kLate;
+}
+
 bool Patience::gave_up_on_last_rows(const wire::Progress& progress, net::Time now) const {
-  // All that can be heard have ended, and the rest are on hosts that were lost. Ranks that had
-  // ended well before the last running one was heard say nothing of the job's end.
-  const bool ended_since = rank_ended_at_ >= heard_running_at_ - kSilence - kBeat - kLate;
+  // All that can be heard have ended, and the rest are on hosts that were lost.
   const bool has_waited =
-      (ended_since && now - active_at_ >= deadline_) ||
+      (last_heard_have_ended() && now - active_at_ >= deadline_) ||
       (gave_up_at_ && progress.active() == 0 && active_at_ < *gave_up_at_ + kStall);
   if (progress.silent() > 0 && progress.some_ended() && has_waited && now - moved_at_ >= kStall)
     return true;

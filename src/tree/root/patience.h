@@ -61,6 +61,7 @@ class Patience {
  private:
   net::Time date_of_ending(const wire::Progress& before, const wire::Progress& progress,
                            net::Time now) const;
+  bool last_heard_have_ended() const;
   uint64_t past_deadline_end(const Standing& at, uint64_t block_steps, net::Time now) const;
 
   net::Time deadline_;

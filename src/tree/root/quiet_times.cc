@@ -37,7 +37,7 @@ bool may_begin_rest(const BlockClock& clock, net::Time now) {
   const net::Time step_time = clock.standing().sightings.step_time();
   const bool moves = clock.schedule().by_clock() ? clock.progress().pace().busy()
                                                  : step_time < kSilence - kLate &&
-                                                       now - clock.hangs().stepped_at() < kSilence;
+                                                       clock.hangs().stalled_for(now) < kSilence;
   return moves && step_time * steps_left(clock) >= kLongBeat / 2;
 }
 

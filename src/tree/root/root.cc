@@ -37,7 +37,7 @@ constexpr uint32_t kFootingLevel = kUsualTickLevel + 3;
 
 Root::Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& timeout,
            const net::Cluster& cluster, const RunSettings& settings, uint32_t self,
-           const Plan& known, bool follows_rival)
+           const Plan& known, bool follows_rival, bool has_restarted)
     : io_(io),
       outbox_(outbox),
       log_(log),
@@ -49,6 +49,7 @@ Root::Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& t
       settings_(settings),
       known_(known),
       found_a_tree_(known.has_tree()),
+      has_restarted_(has_restarted),
       announced_at_(io.now()),
       elected_at_(io.now()),
       guest_waits_until_(io.now() + kReconnection),
@@ -64,6 +65,7 @@ Root::Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& t
       liveness_.expect_failure(index);
   }
   read_log();
+  has_restarted_ &= header_.has_value();
   clock_.keeper().resume(known.wire(), ledger_.next_step());
   if (header_ && ledger_.saved_through() == ledger_.next_step())
     clock_.patience().resume_running(ranks_not_gone() + ledger_.gone_at_next_step());
@@ -259,7 +261,7 @@ void Root::update_owners(bool just_settled) {
   plan_.set_ranks(tiling.ranks);
   plan_.set_tile_ranks(tiling.tile_ranks);
   plan_.set_fan_in(tiling.fan_in);
-  displace_leaves(plan_, cluster_, known_);
+  displace_leaves(plan_, cluster_, known_, std::exchange(has_restarted_, false));
   announce_new_plan();
 }
 
@@ -660,7 +662,7 @@ wire::Status Root::take_request(const wire::Ask& ask) {
 void Root::discount_pause(net::Time pause) {
   liveness_.discount_pause(pause);
   clock_.patience().excuse_until(io_.now());
-  clock_.hangs().restart(io_.now());
+  clock_.hangs().discount_pause(pause, io_.now());
 }
 
 bool Root::is_guest() const {

@@ -21,7 +21,7 @@ class Root : public std::enable_shared_from_this<Root> {
   // `known` is its aggregator's plan, which follows this root's.
   Root(net::Io& io, Outbox& outbox, store::LogWriter& log, FailureTimeout& timeout,
        const net::Cluster& cluster, const RunSettings& settings, uint32_t self, const Plan& known,
-       bool follows_rival);
+       bool follows_rival, bool has_restarted = false);
 
   // Does whatever has become due. Call it after every event, and then follow plan().
   void advance();
@@ -119,6 +119,8 @@ class Root : public std::enable_shared_from_this<Root> {
   const RunSettings settings_;
   const Plan& known_;
   const bool found_a_tree_;  // Then an earlier root has saved a header.
+  bool
+      has_restarted_;  // It follows an earlier process of its own aggregator. Until its first plan.
   wire::Plan plan_;
   net::Time announced_at_;
   const net::Time elected_at_;

@@ -53,7 +53,7 @@ const Advice& ScheduleKeeper::review(Situation at, net::Time now) {
   at.owes_ticks = (owes_ticks_ || (at.tracer_stops && has_standby())) && !some_keep_steps_;
   at.way_back = advice_.way_back;
   advice_ = choose(at, now);
-  advice_.change ? change_to(*advice_.change, at) : review_standby(at);
+  advice_.change ? change_to(*advice_.change, at) : review_standby(at, now);
   return advice_;
 }
 
@@ -75,12 +75,18 @@ bool ScheduleKeeper::must_keep_standby(const Situation& at) {
   return at.progress.silent() > 0 || !has_reports_since(at.progress, steps_resumed_ns_.value_or(0));
 }
 
-void ScheduleKeeper::review_standby(const Situation& at) {
+void ScheduleKeeper::review_standby(const Situation& at, net::Time now) {
   if (at.most_whole > at.settled || some_keep_steps_) {
     if (has_standby() && !schedule_.by_clock() && !has_more_in_standby(at)) fallback_.reset();
     return;
   }
-  const std::optional<Schedule> ticks = rescue_ ? std::nullopt : standby_ticks(schedule_, at);
+  // A rank that stays silent sends no standby, but its segment may have those ticks. That is tried
+  // once, since a try that is in vain ends the standby.
+  const bool is_for_segments = at.progress.silent() > 0;
+  if (rescue_ || (is_for_segments && (fallback_ || tried_standby_at_ == at.settled ||
+                                      now - held_up_since_.value_or(now) < kHang)))
+    return;
+  const std::optional<Schedule> ticks = standby_ticks(schedule_, at);
   if (ticks &&
       (!fallback_ || (has_standby() && ticks->tick_level > fallback_->schedule.tick_level))) {
     fallback_ = Fallback{*ticks, at.settled, at.settled + uint64_t{2} * kBlockSteps, true};
@@ -137,6 +143,7 @@ void ScheduleKeeper::change_to(const Schedule& next, const Situation& at) {
   } else if (had_their_turn) {
     fallback_.reset();
   }
+  if (rescue_ && rescue_->if_in_vain) tried_standby_at_ = at.settled;
   owes_ticks_ = rescue_ && !next.by_clock();
   fell_back_at_ = rescue_ ? std::optional(at.settled) : std::nullopt;
   held_up_since_.reset();

@@ -63,7 +63,7 @@ class ScheduleKeeper {
 
   bool has_more_in_standby(const Situation& at) const;
   bool must_keep_standby(const Situation& at);
-  void review_standby(const Situation& at);
+  void review_standby(const Situation& at, net::Time now);
   Advice choose(const Situation& at, net::Time now);
   void change_to(const Schedule& next, const Situation& at);
 
@@ -76,7 +76,8 @@ class ScheduleKeeper {
   Schedule saved_schedule_;
   std::optional<int64_t> steps_resumed_ns_;  // On the run's clock, beside a standby that has more.
   int64_t standby_is_sent_ns_ = 0;  // An agent that reports from then on has sent the standby.
-  std::optional<uint64_t> fell_back_at_;  // If the last change was to the fallback.
+  std::optional<uint64_t> fell_back_at_;      // If the last change was to the fallback.
+  std::optional<uint64_t> tried_standby_at_;  // Where the run last fell back to a standby.
   int64_t elapsed_ns_ = 0;
   int64_t gap_reaches_ns_ = 0;
   std::optional<uint32_t> budget_level_;  // Until it changes, the schedule has it.

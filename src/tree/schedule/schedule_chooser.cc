@@ -109,9 +109,8 @@ Advice advise_on_steps(const Schedule& schedule, const Situation& at) {
     case Verdict::kTicks:
       break;
     case Verdict::kTicksAfterMarkedSteps: {
-      const uint64_t steps = pace.has_fewest_running()
-                                 ? std::min(pace.steps_of_stepless(), pace.fewest_running().steps())
-                                 : pace.steps_of_stepless();
+      uint64_t steps = pace.stepless() ? pace.steps_of_stepless() : pace.most().steps();
+      if (pace.has_fewest_running()) steps = std::min(steps, pace.fewest_running().steps());
       if (const uint64_t marked = schedule.steps_at({steps, 0}); marked > at.settled)
         return {.save_below = marked, .hurry = true, .will_change = true};
     }
@@ -175,9 +174,7 @@ std::optional<Schedule> standby_ticks(const Schedule& schedule, const Situation&
       !schedule.by_clock() &&
       (pace.fewest_running().is_off_steps() || pace.fewest_running().is_overdue()) &&
       net::Time(pace.fewest_running().at_ns() - pace.last_step_end_ns()) >= 2 * kBeat;
-  if (!awaits_step || !pace.has_regions() || at.progress.silent() > 0 ||
-      pace.released() < at.settled)
-    return std::nullopt;
+  if (!awaits_step || !pace.has_regions() || pace.released() < at.settled) return std::nullopt;
   Schedule ticks = ticks_from_here(schedule, at, std::max(pace.tick_level(), kUsualTickLevel));
   while (ticks.steps_at({0, pace.sent_ns()}) > at.settled + kMostStandbyTicks &&
          ticks.tick_level + 1 < kTickLevels)

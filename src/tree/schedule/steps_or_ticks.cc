@@ -162,9 +162,12 @@ Verdict judge_steps(const wire::Progress& progress, uint64_t settled_steps, bool
   const uint64_t unsettled = pace.most().steps() - std::min(pace.most().steps(), settled_steps);
   const Verdict verdict = std::max(judge_ended(progress, unsettled, run_is_over),
                                    judge_running(progress, unsettled, run_is_over));
+  // A rank that still runs gets no tail, so only ticks can save its time since its last step.
+  const bool leaves_time_without_steps =
+      run_is_over && progress.silent() == 0 && pace.fewest_running().is_overdue();
   const bool has_no_steps =
       (pace.stepless() && (run_is_over || !are_in_slow_first_step(pace, pace.fewest_running()))) ||
-      (run_is_over && pace.most().steps() == 0);
+      (run_is_over && pace.most().steps() == 0) || leaves_time_without_steps;
   return verdict != Verdict::kTicks && has_no_steps && pace.has_regions()
              ? Verdict::kTicksAfterMarkedSteps
              : verdict;

@@ -61,6 +61,8 @@ class Plan {
   // Who would get the tile if its owner's rack were lost, or its host if no other rack has an
   // aggregator. None if no other host has one.
   std::optional<uint32_t> heir(uint32_t tile, const net::Cluster& cluster) const;
+  // Whether all hosts send their rows there too. A larger run cannot spare the time.
+  bool heir_has_all_rows() const { return tiling().tiles() == 1; }
   // Those that would stand for root first.
   std::vector<uint32_t> successors() const;
   // Who would get the node if its owner alone failed.

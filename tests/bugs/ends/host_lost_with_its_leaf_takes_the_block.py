@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A host is lost together with the aggregator that has the copies of its rows, as when they share a rack. All of the
+"""A host is lost together with the only aggregator, which has the copies of its rows. All of the
 unsaved block becomes a gap.
 
 Promise: a lost host takes 1.3 s of steps (docs/cluster.md#the-beat).
