@@ -59,7 +59,7 @@ wire::Pace::Count count_of(const RingStatus& status) {
   count.set_entered(own.entered);
   count.set_is_off_steps(own.steps == 0 || busy_since_step(own) >= longer_than_a_step(own));
   count.set_is_overdue(busy_since_step(own).count() >=
-                       std::max(kLeastTailNs, kStepsInATail * own.lengths.usual_ns));
+                       std::max(kLeastTailNs, 2 * own.lengths.usual_ns));
   return count;
 }
 

@@ -40,6 +40,7 @@ TEST_F(HangWatchTest, LongRegionsAreNoHangsWhileTheLastOneIsOwedFor) {
 }
 
 TEST_F(HangWatchTest, IsExpectedToSaveAHangLateAfterLongStepsInATightBudget) {
+  at_.progress.set_silent(0);
   at_.progress.set_may_drop(true);
   at_.is_in_debt = true;
   watch_.note_step(at_, at_.progress, 0s);
