@@ -26,11 +26,11 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [fresh_seeds_that_fail](fresh_seeds_that_fail.md): Fresh seeds of the simulation that still fail.
 - [host_lost_with_its_leaf_takes_the_block](host_lost_with_its_leaf_takes_the_block.md): A host that is lost with its leaf takes the whole unsaved block.
 - [host_outlives_its_stores](host_outlives_its_stores.md): A `laggard host` was once found alive 40 minutes after its stores had gone.
+- [host_that_returns_after_a_deadline_fills_no_gap](host_that_returns_after_a_deadline_fills_no_gap.md): A host that returns after a deadline fills no gap.
 - [hung_wrapper_for_other_hosts](hung_wrapper_for_other_hosts.md): A wrapper that hung on `--version` held back a command with other hosts for 30 s.
 - [lags_excess_lacks_its_small_parts](lags_excess_lacks_its_small_parts.md): A lag through several regions is listed with only one part.
 - [large_count_in_ticks_blames_the_ring](large_count_in_ticks_blames_the_ring.md): Large count in ticks blames the ring.
 - [late_aggregators_never_find_a_sealed_run](late_aggregators_never_find_a_sealed_run.md): Late aggregators never find a run that is all sealed.
-- [late_rows_are_lost](late_rows_are_lost.md): Rows that came after a run's end on long-lived stores were lost.
 - [launch_numbers_can_swap](launch_numbers_can_swap.md): Two launches that begin together can get each other's numbers.
 - [least_trace_passes_90_percent](least_trace_passes_90_percent.md): A run of the planned length can take more than 90% of a tiny budget.
 - [light_rank_completes_a_pattern](light_rank_completes_a_pattern.md): A light rank is named because it completes a pattern.
@@ -113,6 +113,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [damaged_first_record_stops_kept_rows](damaged_first_record_stops_kept_rows.md): One bad bit in the only folder's first record kept `close --rows` from saving any rows.
 - [damaged_names_in_kept_rows_pass_for_whole](damaged_names_in_kept_rows_pass_for_whole.md): Damage to the files that name a program's code gave kept rows wrong names.
 - [damaged_ring_header_drops_all_kept_rows](damaged_ring_header_drops_all_kept_rows.md): One bad bit in a kept ring's header dropped all kept rows in silence.
+- [deadline_frees_rows_of_a_host_that_stays_away](deadline_frees_rows_of_a_host_that_stays_away.md): A deadline freed the rows for a host that stayed away until the run's end.
 - [doubt_about_a_segment_outlasts_the_rings](doubt_about_a_segment_outlasts_the_rings.md): An aggregator that starts 3 s late costs steps, though the rings last 10 s, if a host was given back meanwhile.
 - [emptied_store_waits_a_minute_for_moved_peers](emptied_store_waits_a_minute_for_moved_peers.md): An emptied store waits up to a minute for peers that were replaced.
 - [end_seen_then_not](end_seen_then_not.md): One reader saw a run's end, and the next did not.
@@ -140,6 +141,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [keeping_rows_trips_over_a_draft](keeping_rows_trips_over_a_draft.md): A host's rows missed the shared disk if a file vanished during their copy.
 - [lagging_store_turns_saved_steps_into_gaps](lagging_store_turns_saved_steps_into_gaps.md): With two long-lived stores out, `run` copied the third however far behind it was.
 - [late_mount_lets_a_job_write_over_a_run](late_mount_lets_a_job_write_over_a_run.md): Stores that start before their disks are mounted let a later job write over a saved run.
+- [late_rows_are_lost](late_rows_are_lost.md): Rows that came after a run's end on long-lived stores were lost.
 - [later_job_deletes_a_sealed_run](later_job_deletes_a_sealed_run.md): A later job takes the name of a run that has only segments, and its end deletes them.
 - [later_run_sweeps_kept_rows_away](later_run_sweeps_kept_rows_away.md): A later run deleted rows that were kept in shared memory.
 - [listings_lose_their_output_in_silence](listings_lose_their_output_in_silence.md): `runs` and `status` exited with 0 when their output could not be written.
@@ -190,6 +192,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [retry_deletes_the_rows_of_the_attempt_before](retry_deletes_the_rows_of_the_attempt_before.md): A retry deletes the rows of the attempt before it.
 - [retry_with_a_late_host_takes_old_rows](retry_with_a_late_host_takes_old_rows.md): A retry whose host is late takes that host's rows of the attempt before.
 - [returning_host_with_a_hung_rank_hands_nothing_over](returning_host_with_a_hung_rank_hands_nothing_over.md): A returning host with a hung rank hands nothing over.
+- [root_after_a_close_sends_agents_away](root_after_a_close_sends_agents_away.md): A root that came after a `close` sent the agents away with their rows.
 - [rows_are_freed_for_a_gap_that_they_could_fill](rows_are_freed_for_a_gap_that_they_could_fill.md): Rows were freed for a gap that they could have filled.
 - [rows_kept_once_lack_later_ranks](rows_kept_once_lack_later_ranks.md): A host keeps its rows only once. A rank that starts there afterwards is in no file, so every step is lost.
 - [rows_left_in_shared_memory_cannot_be_closed](rows_left_in_shared_memory_cannot_be_closed.md): With the trace's disk full, the last rows were deleted or of no use.

@@ -9,8 +9,7 @@ none.
 
 **Fix** Kept rows end a run on long-lived stores only if all ranks' have come. Otherwise the file is made in a copy, and
 the run stays open. If `close` has ended it meanwhile, the copy leaves that end out, so the file still gets the rows.
-Without `--out` that is an error. Rows that a root has given up at the deadline stay lost, since the other hosts have
-freed theirs.
+Without `--out` that is an error. Rows that a root has given up at the deadline are [another matter](host_that_returns_after_a_deadline_fills_no_gap.md).
 
 A job without `--out` whose rows have not all come prints a command that names a file, since no other could work.
 

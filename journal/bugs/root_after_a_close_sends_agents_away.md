@@ -9,6 +9,6 @@ neither it nor `close` said that rows were lacking. If only the agents came back
 **Cause** A root that reads the log's end sets `keeps_rows` only if that end has `may_lack_rows`. The stores, and agents
 that ask them, also keep rows after any end that `close` made.
 
-**Fix** None yet: it is open.
+**Fix** The root asks `wants_later_rows`, as the others do.
 
-**Test** `tests/bugs/salvage/root_after_a_close_sends_agents_away.py`.
+**Test** `tests/bugs/salvage/root_after_a_close_sends_agents_away.py`, which failed before.

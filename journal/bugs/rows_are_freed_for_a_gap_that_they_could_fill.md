@@ -17,7 +17,7 @@ lost steps, so only each rank's best copy is asked now.
 
 **Cost** The other hosts' segments stay on the stores until the run is removed, also if the host never returns.
 
-**Left** A gap that `--deadline-seconds` makes while ranks run frees their rows, since that is what the flag is for. `run`
+**Left** A gap that `--deadline-seconds` makes while ranks run [can free their rows](host_that_returns_after_a_deadline_fills_no_gap.md). `run`
 needs none of this: it stops a root before that gives up on a host, and keeps the rows on disk.
 
 **Test** `tests/bugs/salvage/rows_are_freed_for_a_gap_that_they_could_fill.py`, and

@@ -106,11 +106,16 @@ bool Agent::has_running_ranks() const {
 }
 
 // A rank that runs is sealed without its end, so a later agent may need its given-up rows again.
+// While the run may go on, they must leave half of the ring to the steps that can still be saved.
 void Agent::release(Ring& ring) const {
-  const bool may_be_wanted =
-      plan_.wire().keeps_rows() && plan_.wire().saved_through() < plan_.released();
-  if (!may_be_wanted || ring.status().state != ProcessState::kRunning)
-    ring.release(plan_.released());
+  const wire::Plan& plan = plan_.wire();
+  if (keeps_rows(plan) && plan.saved_through() < plan.released()) {
+    const RingStatus status = ring.status();
+    const bool has_room =
+        status.steps + plan_.block_steps() < plan.saved_through() + status.capacity_rows / 2;
+    if (status.state == ProcessState::kRunning && (plan.keeps_rows() || has_room)) return;
+  }
+  ring.release(plan.released());
 }
 
 void Agent::recut() {

@@ -59,7 +59,7 @@ class Agent : public net::Node {
 
  private:
   bool has_running_ranks() const;
-  bool has_nothing_to_keep() const { return plan_.ended() && !plan_.wire().keeps_rows(); }
+  bool has_nothing_to_keep() const { return plan_.ended() && !keeps_rows(plan_.wire()); }
   int64_t run_clock_ns() const { return plan_.clock().ns_at(io_.now()); }
   // A stand-in would date a ring's life decades before those of other hosts.
   int64_t clock_for_rings() const {

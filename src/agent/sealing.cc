@@ -97,7 +97,7 @@ void Sealing::tend(std::span<Source> newcomers, Streams& streams, const Leaving&
   std::set<uint32_t> unsettled;
   for (const Source* source : sources) unsettled.insert(source->ring->status().rank);
   std::erase_if(parcels_, [&](const Parcel& parcel) {
-    return !plan_.wire().keeps_rows() && std::ranges::none_of(parcel.ranks, [&](uint32_t rank) {
+    return !keeps_rows(plan_.wire()) && std::ranges::none_of(parcel.ranks, [&](uint32_t rank) {
       return unsettled.contains(rank);
     });
   });
@@ -132,7 +132,7 @@ void Sealing::tend(std::span<Source> newcomers, Streams& streams, const Leaving&
 }
 
 void Sealing::keep_given_up_rows(std::span<Source> newcomers, Streams& streams) {
-  if (!plan_.wire().keeps_rows()) return;
+  if (!keeps_rows(plan_.wire())) return;
   std::vector<Source*> sources = all_sources(newcomers, streams);
   std::erase_if(sources, [this](const Source* source) {
     return source->is_done || source->is_sealed || (runs(source) && !plan_.ended());

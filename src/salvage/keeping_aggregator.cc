@@ -354,7 +354,7 @@ bool KeepingAggregator::serve(const std::string& name, Kept& kept) {
     if (add_rows(rings, plan(), credit, rows)) nodes().take_rows(std::move(rows));
   }
   if (!tiles.empty()) kept.served_at = io_.now();
-  if (done == kept.rings.size() && !plan().wire().keeps_rows()) {
+  if (done == kept.rings.size() && !tree::keeps_rows(plan().wire())) {
     spdlog::info("segment {} is settled", name);
     tell_stores(store::segment_message(SegmentMessage::DROP, cluster().run, name));
     return false;

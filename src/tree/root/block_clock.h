@@ -59,6 +59,9 @@ class BlockClock {
   // Whether a block is to close early, as soon as its steps are whole.
   bool is_hurrying() const { return flush_wishes_.is_pending(at_) || hangs_.wants_ticks(at_); }
   bool run_is_over(net::Time now) const { return patience_.run_is_over(at_, now); }
+  uint64_t overdue_end(net::Time now) const {
+    return patience_.overdue_end(at_, full_block_steps(), now);
+  }
   // A run is also over if all ranks have ended, though rows that they owe may be on their way.
   bool gives_up_last_rows(net::Time now) const {
     return patience_.gave_up_on_last_rows(at_.progress, now) ||
@@ -75,9 +78,6 @@ class BlockClock {
   uint64_t most_block_steps() const;
   // Of a full block, or of several if they are long overdue.
   uint64_t backlog_end(net::Time now) const;
-  uint64_t overdue_end(net::Time now) const {
-    return patience_.overdue_end(at_, full_block_steps(), now);
-  }
 
   const RunSettings settings_;
   Standing at_;

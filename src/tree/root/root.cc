@@ -10,6 +10,7 @@
 #include "format/roll.h"
 #include "model/check.h"
 #include "model/error.h"
+#include "store/close.h"
 #include "tree/census/opening.h"
 #include "tree/census/whereabouts.h"
 #include "tree/root/block_ends.h"
@@ -114,7 +115,7 @@ void Root::read_log() {
   plan_.set_saved_through(ledger_.saved_through());
   plan_.set_released(exhausted_ ? kNever : ledger_.next_step());
   plan_.set_ended(last.has_end());
-  if (identity_.empty() && last.end().may_lack_rows()) plan_.set_keeps_rows(true);
+  if (identity_.empty() && store::wants_later_rows(last.end())) plan_.set_keeps_rows(true);
 }
 
 // Rows are freed only once they are saved, so two stores have lost their disks since.
@@ -304,9 +305,10 @@ void Root::start_next() {
   const wire::Progress& progress = clock_.progress();
   times_ = BlockTimes(now);
   // `laggard run` sees to the rows of its hosts itself.
-  if (header_ && identity_.empty() && !exhausted_ && misses_ranks() &&
-      clock_.gives_up_last_rows(now))
-    plan_.set_keeps_rows(true);
+  if (header_ && identity_.empty() && !exhausted_ && misses_ranks()) {
+    if (clock_.gives_up_last_rows(now)) plan_.set_keeps_rows(true);
+    plan_.set_keeps_rows_until(std::max(plan_.keeps_rows_until(), clock_.overdue_end(now)));
+  }
   if (!header_) {
     if (ranks_heard_ != 0 || clock_.run_is_over(now)) append_header();
   } else if (log_has_lost_steps()) {
@@ -565,7 +567,7 @@ void Root::append_end() {
   const bool finished = progress.running() == 0 && !progress.died();
   manifest.mutable_end()->set_how(finished ? format::End::FINISHED : format::End::INTERRUPTED);
   manifest.mutable_end()->set_may_lack_rows(
-      (plan_.keeps_rows() || known_.wire().keeps_rows()) &&
+      (keeps_rows(plan_) || keeps_rows(known_.wire())) &&
       (misses_ranks() || ledger_.saved_through() < ledger_.next_step()));
   note_length(last_census_.value_or(wire::Census{}), ledger_, *manifest.mutable_ledger());
   if (last_census_) note_last_ends(*header_, *last_census_, ledger_, manifest);

@@ -31,6 +31,7 @@ Plan::Change Plan::learn(const wire::Plan& other) {
   const uint32_t clock_starter = std::max(plan_.clock_starter(), other.clock_starter());
   const bool ended = plan_.ended() || other.ended();
   const bool keeps_rows = plan_.keeps_rows() || other.keeps_rows();
+  const uint64_t keeps_until = std::max(plan_.keeps_rows_until(), other.keeps_rows_until());
   if (!plan_.has_opening() && other.has_opening()) *plan_.mutable_opening() = other.opening();
   if (!plan_.has_footing() && other.has_footing()) *plan_.mutable_footing() = other.footing();
   if (change.owners) {
@@ -56,6 +57,7 @@ Plan::Change Plan::learn(const wire::Plan& other) {
   plan_.set_clock_starter(clock_starter);
   plan_.set_ended(ended);
   plan_.set_keeps_rows(keeps_rows);
+  plan_.set_keeps_rows_until(keeps_until);
   return change;
 }
 

@@ -32,6 +32,11 @@ inline StepRange steps_of(const wire::Task& task) {
   return {task.block().first_step(), task.end_step() - task.block().first_step()};
 }
 
+inline bool keeps_rows(const wire::Plan& plan) {
+  return plan.keeps_rows() ||
+         (plan.saved_through() < plan.keeps_rows_until() && plan.released() != kNever);
+}
+
 class Plan {
  public:
   // How much of a plan was news.
