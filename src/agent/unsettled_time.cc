@@ -18,6 +18,7 @@ wire::Pace::Unsettled unsettled_time(const Stream& stream, const Plan& plan) {
   answer.set_first_step(plan.released());
   std::vector<Tail> times;
   for (const Source& source : stream.sources) {
+    if (source.ring->released() < plan.released()) continue;  // It would add a gap's time.
     const std::vector<int64_t> ns = source.ring->unreleased_time();
     const RingStatus status = source.ring->status();
     if (status.state != ProcessState::kRunning) continue;

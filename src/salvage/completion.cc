@@ -104,6 +104,9 @@ class Closer {
   bool may_have_segments() { return has_segments() || !rows().unread().empty(); }
   bool has_segments() { return rows().rings() > 0; }
 
+  // Whether go_on() has passed over a gap that a file need not have.
+  bool leaves_gap() const { return leaves_gap_; }
+
   // As store::GoOn.
   bool go_on(store::LogWriter& log, bool is_vouched_for) {
     const size_t sealed_ranks = rows().rings();
@@ -128,9 +131,10 @@ class Closer {
     const auto is_settled = [](const auto& entry) { return entry.second.is_settled; };
     if (!covers_all && std::ranges::all_of(rows().processes(), is_settled)) return !flaw_.empty();
     if (covers_all && flaw_.empty()) flaw_ = rows().doubt();
-    const Reach reach = !covers_all                      ? Reach::kGaps
-                        : is_final_ && may_go_on(rows()) ? Reach::kWholeSteps
-                                                         : Reach::kEnd;
+    leaves_gap_ = is_final_ && may_fill_last_gap(rows(), log);
+    const Reach reach = !covers_all || (leaves_gap_ && !may_go_on(rows())) ? Reach::kGaps
+                        : is_final_ && may_go_on(rows())                   ? Reach::kWholeSteps
+                                                                           : Reach::kEnd;
     try {
       salvage_and_mark(rows(), is_vouched_for, log, reach);
     } catch (const Stuck& stuck) {  // The end that follows says that it may lack rows.
@@ -173,6 +177,7 @@ class Closer {
   const net::Cluster cluster_;
   std::optional<KeptRows> rows_;
   std::string flaw_;
+  bool leaves_gap_ = false;
 };
 
 class Completer {
@@ -254,7 +259,7 @@ class Completer {
         find_remains();
         return false;
       }
-      if (covers_all_ && !may_go_on(rows_)) {
+      if (covers_all_ && !may_go_on(rows_) && !leaves_gap_) {
         store::TakenLog log(*job_.cluster, job_.run, /*is_own_job=*/job_.makes_do);
         if (!log.last_saved() || log.last_saved()->header.last == 0) salvage(rows_, log);
       } else {
@@ -287,6 +292,9 @@ class Completer {
     if (!covers_all_ && (has_given_rows_ || job_.makes_do))
       return "the rows of some ranks have not come or cannot be read, and an end there is final";
     if (std::string doubt = rows_.doubt(); !doubt.empty()) return doubt;
+    leaves_gap_ = covers_all_ && !job_.makes_do && may_fill_last_gap(rows_, log);
+    if (leaves_gap_ && !job_.out.empty())
+      return "they have given up its last steps, which only a file can have";
     const auto look = job_.makes_do ? store::Look::kQuick : store::Look::kThorough;
     return store::check_health(*job_.cluster, look).can_save() ? "" : "two of them cannot write";
   }
@@ -342,6 +350,7 @@ class Completer {
   KeptRows rows_;
   bool has_given_rows_ = false;  // In the completion's own folders, and not only on the stores.
   bool covers_all_ = false;
+  bool leaves_gap_ = false;  // On the stores, though the rows may fill it in a file.
   std::optional<store::Remains> remains_;
   std::string silence_;  // Why the live stores told nothing.
   Completed result_;
@@ -364,7 +373,9 @@ store::Closed close_on_stores(const net::Cluster& cluster, const std::string& ru
   if (out.empty()) return closed;
   // A root or an earlier `close` may have gone without the segments. A file can still have them.
   Closer again(run, std::bind_front(gather, false), /*is_final=*/false);
-  if (!closed.had_ended || !store::wants_later_rows(closed.end) || !again.may_have_segments()) {
+  const bool had_ended = closed.had_ended;
+  if (!(had_ended || closer.leaves_gap()) || !store::wants_later_rows(closed.end) ||
+      !again.may_have_segments()) {
     store::save_trace_file(cluster, run, out);
     return closed;
   }
@@ -373,7 +384,7 @@ store::Closed close_on_stores(const net::Cluster& cluster, const std::string& ru
   if (const std::string silence = remains.look_on_stores(cluster); !silence.empty())
     throw Error("{}", silence);
   closed = again.write_file(remains, out);
-  closed.had_ended = true;
+  closed.had_ended = had_ended;
   return closed;
 }
 

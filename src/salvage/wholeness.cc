@@ -102,6 +102,15 @@ bool rings_know_more(const KeptRows& rows, const store::LogWriter& log) {
   return rows.have_freed_past(tree::schedule_of(cut), last.ledger().next_step());
 }
 
+bool may_fill_last_gap(const KeptRows& rows, const store::LogWriter& log) {
+  const format::Manifest last = manifest_or_none(log.last_saved(), rows.run());
+  const format::Ledger& ledger = last.ledger();
+  tree::wire::Schedule cut;
+  return gives_up_rows(last) && ledger.saved_through() < ledger.next_step() &&
+         cut.ParseFromString(ledger.cut()) &&
+         !rows.only_best().have_freed_past(tree::schedule_of(cut), ledger.saved_through());
+}
+
 // A rank that was sealed while it ran may have been sealed again.
 std::string needed_but_unread(const KeptRows& rows, bool covers_all) {
   const auto is_final = [&](const auto& entry) { return rows.has_ends_of({entry.first, 1}); };

@@ -38,6 +38,10 @@ void salvage_and_mark(const KeptRows& rows, bool is_vouched_for, store::LogWrite
 
 bool gives_up_rows(const format::Manifest& manifest);
 
+// Whether the log's last record gave up on its last steps, and none of the rings had freed those.
+// Salvage of that log goes on after the gap, so only a file can have them.
+bool may_fill_last_gap(const KeptRows& rows, const store::LogWriter& log);
+
 // Whether `next` gives up on steps after `log`, though these rows have all that any rank recorded
 // from there on. Salvage can then make that record, and all later ones, anew. If no window
 // follows, ranks may also have been sealed while they ran.

@@ -18,17 +18,34 @@ Directory directory_of(const StoreOptions& options) {
 
 }  // namespace
 
+uint64_t UnderWay::begin(net::Time now) {
+  if (numbers_.empty()) since_ = now;
+  return *numbers_.insert(++begun_).first;
+}
+
+void UnderWay::end(uint64_t number, net::Time now) {
+  if (number == *numbers_.begin()) since_ = now;
+  numbers_.erase(number);
+}
+
 Context::Context(net::Io& io, Disk& disk, StoreOptions options)
     : io(io), disk(disk), options(std::move(options)), directory(directory_of(this->options)) {}
 
-void Context::offload(std::function<void()> work, std::function<void(const std::string&)> done) {
+void Context::perform(UnderWay& kind, std::function<void()> work,
+                      std::function<void(const std::string&)> done) {
   if (stopping_) return;
   ++jobs_;
   net::offload_fallible(io, std::move(work),
-                        [this, done = std::move(done)](const std::string& failure) {
+                        [this, &kind, number = kind.begin(io.now()),
+                         done = std::move(done)](const std::string& failure) {
                           --jobs_;
+                          kind.end(number, io.now());
                           if (!stopping_) done(failure);
                         });
+}
+
+void Context::offload(std::function<void()> work, std::function<void(const std::string&)> done) {
+  perform(reads_, std::move(work), std::move(done));
 }
 
 void Context::read(std::function<void()> work, std::function<void(bool)> done) {
@@ -38,13 +55,7 @@ void Context::read(std::function<void()> work, std::function<void(bool)> done) {
 
 void Context::try_to_write(std::function<void()> work,
                            std::function<void(const std::string&)> done) {
-  if (writes_.empty()) wrote_at_ = io.now();
-  const uint64_t number = *writes_.insert(++writes_begun_).first;
-  offload(std::move(work), [this, number, done = std::move(done)](const std::string& failure) {
-    if (number == *writes_.begin()) wrote_at_ = io.now();
-    writes_.erase(number);
-    done(failure);
-  });
+  perform(writes_, std::move(work), std::move(done));
 }
 
 void Context::write(std::function<void()> work, std::function<void(bool)> done) {

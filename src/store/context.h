@@ -44,6 +44,22 @@ struct StoreOptions {
 // How long a failed write waits before it is tried again.
 inline constexpr net::Time kDiskRetry = std::chrono::milliseconds(500);
 
+// The disk's tasks of one kind that are under way.
+class UnderWay {
+ public:
+  uint64_t begin(net::Time now);
+  void end(uint64_t number, net::Time now);
+  // How long the oldest has been the oldest. Later ones may have ended meanwhile.
+  net::Time held_up_for(net::Time now) const {
+    return numbers_.empty() ? net::Time() : now - since_;
+  }
+
+ private:
+  uint64_t begun_ = 0;
+  std::set<uint64_t> numbers_;
+  net::Time since_{};
+};
+
 class Context {
  public:
   Context(net::Io& io, Disk& disk, StoreOptions options);
@@ -59,8 +75,8 @@ class Context {
                     std::function<void(const std::string& failure)> done);
   // Why writes have been failing just now. Empty if they have not.
   std::string_view disk_problem() const;
-  // How long the oldest write under way has been the oldest. Later ones may have ended meanwhile.
-  net::Time held_up_for() const { return writes_.empty() ? net::Time() : io.now() - wrote_at_; }
+  net::Time held_up_for() const { return writes_.held_up_for(io.now()); }
+  net::Time reads_held_up_for() const { return reads_.held_up_for(io.now()); }
 
   void stop() { stopping_ = true; }
   bool stopped() const { return stopping_ && jobs_ == 0; }
@@ -71,10 +87,12 @@ class Context {
   Directory directory;
 
  private:
+  void perform(UnderWay& kind, std::function<void()> work,
+               std::function<void(const std::string& failure)> done);
+
   uint32_t jobs_ = 0;
-  uint64_t writes_begun_ = 0;
-  std::set<uint64_t> writes_;  // The numbers of those under way.
-  net::Time wrote_at_{};
+  UnderWay reads_;
+  UnderWay writes_;
   bool stopping_ = false;
   std::string write_failure_;
   net::Time write_failed_at_{};

@@ -407,6 +407,10 @@ std::string Store::problem() const {
     return fmt::format("{}its disk, where a write has hung for {} s", kAwaitsPeers,
                        context_.held_up_for() / std::chrono::seconds(1));
   }
+  if (context_.reads_held_up_for() >= kHeldUp) {
+    return fmt::format("{}its disk, where a read has hung for {} s", kAwaitsPeers,
+                       context_.reads_held_up_for() / std::chrono::seconds(1));
+  }
   if (const std::string peers = membership_.awaited(); !peers.empty()) return kAwaitsPeers + peers;
   if (const Replica* run = first(Replicas::kDisputed)) {
     return fmt::format(

@@ -112,6 +112,10 @@ void Root::read_log() {
   follows_lost_steps_ |=
       std::ranges::count(block.gaps(), format::Gap::OUT_OF_REACH, &format::Gap::cause) > 0;
   follows_lost_steps_ &= ledger_.saved_through() < ledger_.next_step();
+  // An earlier root or a `close` gave up on some hosts, and their rows may yet come.
+  if (!header_was_read && identity_.empty() && last_gap_ &&
+      last_gap_->cause() == format::Gap::MISSING)
+    plan_.set_keeps_rows_until(last_gap_->first_step() + last_gap_->steps());
   plan_.set_saved_through(ledger_.saved_through());
   plan_.set_released(exhausted_ ? kNever : ledger_.next_step());
   plan_.set_ended(last.has_end());
