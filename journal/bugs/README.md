@@ -96,6 +96,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [close_gives_a_job_its_namesakes_rows](close_gives_a_job_its_namesakes_rows.md): `close` makes a trace of an earlier job's rows for a later job of that name, though it is given that job's own file.
 - [close_if_any_ignores_late_segments](close_if_any_ignores_late_segments.md): `close --rows --if-any` leaves out segments that came after an earlier `close`.
 - [close_if_any_marks_no_lacking_rows](close_if_any_marks_no_lacking_rows.md): `close --rows --if-any` ends a run that lacks rows with no mark.
+- [close_killed_before_its_end_drops_late_rows](close_killed_before_its_end_drops_late_rows.md): A `close` that was killed before its end cost the rows that came later.
 - [close_never_asks_the_third_store_for_a_segment](close_never_asks_the_third_store_for_a_segment.md): `close` ends a run for good without any of its sealed rows, though a serving store has sound copies of them all.
 - [close_on_full_stores_blames_a_live_root](close_on_full_stores_blames_a_live_root.md): On full stores, `close` said that a killed run was still being recorded.
 - [close_rows_drops_saved_windows](close_rows_drops_saved_windows.md): `close --rows` turned saved windows into a gap, without a word.
@@ -134,6 +135,7 @@ Most have a script of the same name in [tests/bugs](../../tests/bugs/README.md).
 - [hanging_rows_disk_holds_the_agent](hanging_rows_disk_holds_the_agent.md): A hanging disk for `--rows` keeps a stopped agent from leaving.
 - [hung_file_system_keeps_no_rows_anywhere](hung_file_system_keeps_no_rows_anywhere.md): If the job's file system hangs at the end, no host keeps its rows anywhere, though each has a sound temporary folder.
 - [hung_log_is_hidden_by_other_runs](hung_log_is_hidden_by_other_runs.md): A log that hangs is not shown while another run saves.
+- [hung_reads_leave_status_content](hung_reads_leave_status_content.md): Reads that hang showed in neither `runs` nor `status`.
 - [hung_segments_leave_status_content](hung_segments_leave_status_content.md): Disks that hang on segments show in neither `runs` nor `status`.
 - [hung_stores_hold_up_a_jobs_tracer](hung_stores_hold_up_a_jobs_tracer.md): If the disks of the long-lived stores hang, a short job gets no trace at all, and a longer one loses steps.
 - [interrupted_close_leaves_its_copies](interrupted_close_leaves_its_copies.md): An interrupted `close` left its copies beside the trace.

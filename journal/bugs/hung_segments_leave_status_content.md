@@ -10,6 +10,6 @@ rows were lost.
 **Cause** `SegmentShelf::put` (src/store/segment_shelf.cc) calls `Context::offload`, and `held_up_for` counts only
 `Context::write`. From reading, a read that hangs, such as the scrubber's, does not count either.
 
-**Fix** A segment's write counts among those that can be held up. Reads still do not: a store whose reads hang can go on saving, and `close` names a segment that it cannot get.
+**Fix** A segment's write counts among those that can be held up. Reads were [mended later](hung_reads_leave_status_content.md).
 
 **Test** `tests/bugs/stores/hung_segments_leave_status_content.py`.
