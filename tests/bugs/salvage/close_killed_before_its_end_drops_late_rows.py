@@ -3,8 +3,8 @@
 come, but no trace gets them, and the other host's segment is deleted.
 
 Promise: rows that come after a `close` can still go into a file (docs/stores.md#closing-a-run-that-was-killed).
-Trigger: the stores' disks hold the end up until `close` and they are killed. With CONTROL=1 `close` finishes. The run is
-    then ended by another `close`, by one with `--rows`, or by its aggregator.
+Trigger: the stores' disks hold the end up until `close` and they are killed. With CONTROL=1 `close` finishes. The run
+    is then ended by another `close`, by one with `--rows`, or by its aggregator.
 Cause: only the end said that rows were lacking, and whoever ended the run later lacked none of the steps after the gap.
 """
 import os
