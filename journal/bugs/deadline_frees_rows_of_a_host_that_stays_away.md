@@ -12,6 +12,6 @@ other hosts' rows.
 as `keeps_rows`. A running rank's ring then holds the given-up rows, but only while they leave half of it free. Without
 that limit a full ring would drop every new row, no later step could be saved, and so nothing would ever free it.
 
-**Cost** During such a gap a ring has as little as half its room, and the run's segments stay. A hang gets no note until a step is saved again.
+**Cost** During such a gap a ring has as little as half its room, and the run's segments stay. Hosts that end in it seal at once, and not in turns. A hang gets no note until a step is saved again.
 
 **Test** `tests/bugs/salvage/deadline_frees_rows_of_a_host_that_stays_away.py`, which failed before.
