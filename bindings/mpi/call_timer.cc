@@ -8,10 +8,11 @@
 #include <cstring>
 #include <utility>
 
+#include "bytes_sent.h"
 #include "laggard/tool.h"
+#include "newer_calls.h"
 #include "outermost_call.h"
 #include "recorder/library/descriptor.h"
-#include "timing_code.h"
 
 namespace laggard::mpi {
 
@@ -57,7 +58,7 @@ int64_t queued_ns() {
 
 }  // namespace
 
-constinit decltype(timing_places) timing_places{};
+constinit Warmth warmth;
 
 CallTimer::CallTimer(const OwnPathFile& file, bool times_work)
     : spin_(file.clock(), file.rate()),
@@ -71,46 +72,59 @@ CallTimer::CallTimer(const OwnPathFile& file, bool times_work)
       sites_(file_, stack_),
       meters_(file, kMostMeters) {
   std::ranges::fill(meter_after_, kNoMeter);
-  list_timing_places();
+  list_places();
   file_.queued_before_ns = queued_ns();
   if (times_work_) open_work(laggard_now().ticks);
 }
 
-void CallTimer::list_timing_places() const {
-  const auto code = [](auto* function) { return reinterpret_cast<const void*>(function); };
-  const std::array<const void*, std::size(timing_places)> places = {
-      this,
-      &changed_at_,
-      code(begin_call),
-      code(laggard_now),
-      code(laggard_switch),
-      __start_laggard_timing,
-      file_.meters,
-      __stop_laggard_timing,
-      piece_ != nullptr ? static_cast<const void*>(&piece_->depth) : this,
-      &outermost,
-      &files_,
-      &meters_,
-      meter_after_,
-      &file_.now,
-      file_.sites,
-      file_.return_addresses};
-  std::ranges::copy(places, timing_places.begin());
+void CallTimer::list_places() const {
+  if (laggard_add_places != nullptr) laggard_add_places(&warmth.places);
+  warmth.counts_cycles = clock_.source() == ClockSource::kCycleCounter;
+  auto& [timing, publishing, naming] = warmth.places;
+  timing.add(reinterpret_cast<const char*>(this),
+             reinterpret_cast<const char*>(&sites_) + kLineBytes);
+  timing.add(__start_laggard_timing, __stop_laggard_timing);
+  timing.add(&outermost, kLineBytes);
+  timing.add(&step_call);
+  timing.add(&counts_bytes);
+  timing.add(&kOnlyStarts, sizeof kOnlyStarts);
+  timing.add(&files_);
+  timing.add(&meters_, 2 * kLineBytes);
+  timing.add(&file_.now, 4 * kLineBytes);
+  timing.add(file_.sites);
+  timing.add(file_.return_addresses);
+  timing.add(meter_after_);
+  naming.add(__start_laggard_naming, __stop_laggard_naming);
+  naming.add(&meters_.own_file());
 }
 
 // The sites of one loop have numbers in a row, so the next one's entries lie beside the last one's.
-[[gnu::noinline]] LAGGARD_TIMES void CallTimer::warm_up_all() const {
+[[gnu::noinline]] LAGGARD_TIMES void CallTimer::warm_up_all(int64_t now) const {
+  const auto& [timing, publishing, naming] = warmth.places;
+  timing.fetch_pages();
+  publishing.fetch_pages();
+  timing.fetch_lines();
   if (site_ != kNoSite) {
     sites_.warm_up_near(site_);
     meters_.warm_up_near(site_);
     warm_up(&meter_after_[site_], 1);
   }
-  warm_up_timing_code();
   warm_up(&file_.visits[file_.visits_logged.load(kRelaxed) % paths::kVisits], 1);
+  if (piece_ == nullptr || now >= piece_->start.deadline_ticks) publishing.fetch_lines();
   if (site_ != kNoSite) sites_.warm_up_callers_near(site_);
 }
 
+// Any other clock than the counter would itself take long to read.
+LAGGARD_TIMES void warm_up_for_call() {
+#ifdef __x86_64__
+  if (warmth.counts_cycles)
+    return timer->warm_up_if_cold(static_cast<int64_t>(__builtin_ia32_rdtsc()));
+#endif
+  warmth.places.timing.fetch_pages();
+}
+
 [[gnu::flatten]] LAGGARD_TIMES void CallTimer::enter(const Call& call) {
+  sites_.warm_up_search(call.caller);
   auto [now, innermost] = laggard_now();
   if (now == 0) return;
   warm_up_if_cold(now);

@@ -7,6 +7,7 @@
 #include "paths/polling_loop.h"
 #include "site_table.h"
 #include "spin.h"
+#include "timing_code.h"
 
 namespace laggard::mpi {
 
@@ -36,13 +37,14 @@ class CallTimer {
   // From now on it is as if it had never been told to time work. False amid a call.
   bool leave_work_to_program(const paths::Registers& caller);
 
- private:
-  void list_timing_places() const;
-  void warm_up_all() const;
-  void warm_up_if_cold(int64_t now) const {
-    if (now - changed_at_ > kCoolingTicks) [[unlikely]]
-      warm_up_all();
+  [[gnu::always_inline]] void warm_up_if_cold(int64_t now) const {
+    if (now - std::exchange(warmth.used_at, now) > kCoolingTicks) [[unlikely]]
+      warm_up_all(now);
   }
+
+ private:
+  void list_places() const;
+  void warm_up_all(int64_t now) const;
   void start_spin();
   // Makes up the books, as if its polls had all come through here.
   void end_spin() {

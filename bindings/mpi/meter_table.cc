@@ -36,8 +36,10 @@ LAGGARD_TIMES MeterTable::Bid& MeterTable::search(paths::Purpose purpose) {
   };
   const uint32_t start = hash_of(purpose);
   Bid* poorest = &bids_[home_of(purpose)];
+  // No place is ever given up, so nothing lies elsewhere while its home is free.
+  const uint32_t steps = poorest->used ? kLongestSearch : 0;
 #pragma GCC unroll 1
-  for (uint32_t step = 0; step < kLongestSearch; ++step) {
+  for (uint32_t step = 0; step < steps; ++step) {
     Bid& bid = bids_[(start + step) % std::size(bids_)];
     if (bid.used && bid.purpose == purpose) return bid;
     if (worth(bid) < worth(*poorest)) poorest = &bid;
@@ -65,7 +67,8 @@ LAGGARD_TIMES bool MeterTable::offer_for_detail(Bid& bid, int64_t ticks, int64_t
 }
 
 // Samples name the work in a shared meter, but nothing would name a call there.
-LAGGARD_NAMES int16_t MeterTable::award(paths::Purpose purpose) {
+LAGGARD_TIMES int16_t MeterTable::award(paths::Purpose purpose) {
+  warm_up_naming();
   if (has_room()) return add_meter(purpose);
   if (purpose.activity != paths::Activity::kCall) return kNoMeter;
   purpose.after = paths::kNoSite;

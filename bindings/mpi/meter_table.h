@@ -73,6 +73,7 @@ class MeterTable {
     warm_up(&bids_[size_t{kBidsOfSite} * site], sizeof(Bid) * 2 * kBidsOfSite);
   }
 
+  const OwnPathFile& own_file() const { return own_file_; }
   // The recorder's number for a meter.
   int region(int16_t meter) const { return meter == kNoMeter ? -1 : regions_[meter]; }
 

@@ -4,6 +4,6 @@
 
 #include "laggard/tool.h"
 
-#pragma weak laggard_expect_name
+#pragma weak laggard_add_places
 #pragma weak laggard_expect_no_regions
 #pragma weak laggard_thread

@@ -18,6 +18,9 @@ class NextSymbol {
     return call_found(arguments...);
   }
 
+  // For a call that will follow some timing.
+  void warm_up() const { __builtin_prefetch(address_.load(std::memory_order_relaxed)); }
+
   bool is_found() const { return address_.load(std::memory_order_relaxed) != nullptr; }
   template <typename... Arguments>
   int call_found(Arguments... arguments) const {

@@ -25,18 +25,25 @@ bool is_nested_in_spin(uint64_t callers_sp) {
   return false;
 }
 
+namespace {
+
+[[gnu::noinline]] void begin_on_other_thread(const Call& call) {
+  if (const OwnPathFile* file = path_file) outermost.other_thread.enter(*file, call);
+}
+
+[[gnu::noinline]] void end_on_other_thread(bool polled_in_vain) {
+  if (const OwnPathFile* file = path_file) outermost.other_thread.leave(*file, polled_in_vain);
+}
+
+}  // namespace
+
 LAGGARD_TIMES void begin_call(const Call& call) {
-  if (timer != nullptr) {
-    timer->enter(call);
-  } else if (const OwnPathFile* file = path_file) {
-    outermost.other_thread.enter(*file, call);
-  }
+  timer != nullptr ? timer->enter(call) : begin_on_other_thread(call);
   if (counts_bytes) book_bytes();
 }
 
 LAGGARD_TIMES void end_call(bool polled_in_vain) {
-  if (timer != nullptr) return timer->leave(polled_in_vain);
-  if (const OwnPathFile* file = path_file) outermost.other_thread.leave(*file, polled_in_vain);
+  timer != nullptr ? timer->leave(polled_in_vain) : end_on_other_thread(polled_in_vain);
 }
 
 void give_up_call() {
@@ -45,7 +52,7 @@ void give_up_call() {
 }
 
 LAGGARD_TIMES void before_step() {
-  if (timer != nullptr) warm_up_timing_places();
+  if (timer != nullptr) warm_up_timing();
   if (timer != nullptr) timer->before_step({CALLER_WORDS()});
   if (counts_bytes) book_bytes();
 }

@@ -6,7 +6,6 @@
 
 #include "address.h"
 #include "hash.h"
-#include "newer_calls.h"
 #include "timing_code.h"
 
 namespace laggard::mpi {
@@ -64,7 +63,7 @@ LAGGARD_TIMES bool SiteTable::matches(uint16_t site, uint64_t pc, uint64_t sp) c
 }
 
 LAGGARD_TIMES uint16_t SiteTable::search(uint64_t pc, uint64_t sp) {
-  uint16_t& bucket = buckets_[hash(pc ^ (sp << 20), kBucketBits)];
+  uint16_t& bucket = buckets_[bucket_of(pc, sp)];
   uint16_t& alike = site_of_pc_[hash(pc, kBucketBits)];
   warm_up(&alike, 1);
   int tries = 0;
@@ -80,8 +79,7 @@ LAGGARD_TIMES uint16_t SiteTable::search(uint64_t pc, uint64_t sp) {
   if (sp != 0)
     warm_up_pages(pointer_at<const char>(sp),
                   std::min<uint64_t>(stack_.end() - sp, paths::kStackCopyBytes));
-  warm_up_naming_code();
-  if (laggard_expect_name != nullptr) laggard_expect_name();
+  warm_up_naming();
   const uint16_t site = used_++;
   file_.sites[site].pc = pc;
   file_.sites[site].sp = sp;

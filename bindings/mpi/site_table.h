@@ -2,6 +2,7 @@
 // only.
 #pragma once
 
+#include "hash.h"
 #include "own_stack.h"
 #include "paths/layout.h"
 #include "recorder/library/warm_up.h"
@@ -18,6 +19,11 @@ class SiteTable {
 
   bool is_empty() const { return used_ == 0; }
 
+  // What a search for that caller reads first.
+  [[gnu::always_inline]] void warm_up_search(const paths::Registers& caller) const {
+    warm_up(&buckets_[bucket_of(caller.pc, caller.sp)], 1);
+    warm_up(&site_of_pc_[hash(caller.pc, kBucketBits)], 1);
+  }
   // The second reads what the first has asked for.
   [[gnu::always_inline]] void warm_up_near(uint16_t site) const {
     warm_up(&links_[site], 1);
@@ -73,6 +79,7 @@ class SiteTable {
 
   static constexpr int kBucketBits = 12;
 
+  static uint32_t bucket_of(uint64_t pc, uint64_t sp) { return hash(pc ^ (sp << 20), kBucketBits); }
   bool matches(uint16_t site, uint64_t pc, uint64_t sp) const;
   uint16_t search(uint64_t pc, uint64_t sp);
   void try_to_copy_stack(uint16_t site, const paths::Registers& caller, bool matters);

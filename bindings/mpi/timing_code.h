@@ -2,9 +2,7 @@
 // thread only.
 #pragma once
 
-#include <array>
-
-#include "recorder/library/warm_up.h"
+#include "recorder/library/places.h"
 
 #define LAGGARD_TIMES [[gnu::section("laggard_timing")]]
 
@@ -16,17 +14,26 @@ extern "C" [[gnu::visibility("hidden")]] const char __stop_laggard_timing[];
 
 namespace laggard::mpi {
 
-// One line of each page that every timed call needs. Set-up fills them in.
-extern constinit std::array<const void*, 16> timing_places;
+// What a timed call reads first lies together too. Set-up fills it in.
+struct Warmth {
+  CallsPlaces places;
+  int64_t used_at = 0;  // In ticks: the last call's.
+  bool counts_cycles = false;
+};
+[[gnu::visibility("hidden")]] extern constinit Warmth warmth;
 
-// A call would otherwise come upon these pages one after another. Warm ones take a few nanoseconds.
-[[gnu::always_inline]] inline void warm_up_timing_places() {
-#pragma GCC unroll 4
-  for (const void* place : timing_places) warm_up(place, 1);
+// Fetches those places, if the last call was long ago.
+void warm_up_for_call();
+
+// A timed call begins with this.
+[[gnu::always_inline]] inline void warm_up_timing() {
+  warm_up(&warmth, sizeof warmth);
+  warm_up_for_call();
 }
 
-[[gnu::always_inline]] inline void warm_up_timing_code() {
-  warm_up(__start_laggard_timing, __stop_laggard_timing - __start_laggard_timing);
+[[gnu::always_inline]] inline void warm_up_naming() {
+  warmth.places.naming.fetch_pages();
+  warmth.places.naming.fetch_lines();
 }
 
 }  // namespace laggard::mpi

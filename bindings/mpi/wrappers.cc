@@ -101,7 +101,7 @@ Requests requests_of(CallNumber number, const Arguments& arguments) {
 template <typename Forward>
 [[gnu::always_inline]] inline int as_timed(Call call, const Arguments& arguments, Word found,
                                            Forward forward) {
-  if (timer != nullptr) warm_up_timing_places();
+  if (timer != nullptr) warm_up_timing();
   if (is_nested(call.caller.sp)) return forward();
   const auto number = static_cast<CallNumber>(call.number);
   const bool has_requests = takes_one_request(number) || takes_requests(number);
@@ -311,13 +311,12 @@ int as_pcontrol(int level, const Registers& caller, Forward forward) {
 
 #define LAST(count) BOOST_PP_CAT(a, BOOST_PP_DEC(count))
 
+#define AS_COLLECTIVE(Name, language, count) \
+  (next.warm_up(), as_collective(k##Name, LAST(count), Language::language, caller, forward))
 // Fortran adds an argument for the result, and a hidden length for each string.
-#define COLLECTIVE(Name, name, arguments, forms)                                         \
-  WRAP_C_##forms(Name, arguments,                                                        \
-                 as_collective(k##Name, LAST(arguments), Language::kC, caller, forward)) \
-      WRAP_FORTRAN_##forms(                                                              \
-          name, BOOST_PP_INC(arguments),                                                 \
-          as_collective(k##Name, LAST(arguments), Language::kFortran, caller, forward))
+#define COLLECTIVE(Name, name, arguments, forms)                                            \
+  WRAP_C_##forms(Name, arguments, AS_COLLECTIVE(Name, kC, arguments)) WRAP_FORTRAN_##forms( \
+      name, BOOST_PP_INC(arguments), AS_COLLECTIVE(Name, kFortran, arguments))
 
 // What a poll with no flag has found, only the program's next call shows.
 constexpr int kNothing = 0;
@@ -331,7 +330,8 @@ constexpr int kNothing = 0;
                AS_POLL(Name, kFortran, BOOST_PP_INC(arguments), found))
 
 #define AS_WAIT(Name, count) \
-  (as_counted_wait<k##Name, kBinding>(caller, forward BOOST_PP_ENUM_TRAILING_PARAMS(count, a)))
+  (next.warm_up(),           \
+   as_counted_wait<k##Name, kBinding>(caller, forward BOOST_PP_ENUM_TRAILING_PARAMS(count, a)))
 #define WAIT(Name, name, arguments, strings, forms)                              \
   WRAP_C_##forms(Name, arguments, AS_WAIT(Name, arguments))                      \
       WRAP_FORTRAN_##forms(name, BOOST_PP_ADD(BOOST_PP_INC(arguments), strings), \

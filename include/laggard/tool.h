@@ -92,8 +92,8 @@ LAGGARD_API void laggard_make_room(void);
  * that another thread is naming a region. */
 LAGGARD_API int laggard_try_region(const char* name, int kind);
 
-/* That call is likely to follow at once, so what it needs is fetched into the caches. */
-LAGGARD_API void laggard_expect_name(void);
+/* Begins the tool's CallsPlaces, which must stay in place, with what the recorder's calls need. */
+LAGGARD_API void laggard_add_places(void* places);
 
 /* Like laggard_count, for the one count that laggard_make_room has room for. */
 LAGGARD_API int laggard_tools_count(const char* name);

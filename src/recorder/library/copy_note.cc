@@ -45,7 +45,7 @@ extern "C" [[gnu::visibility("hidden"), gnu::used]] void* laggard_find_call(cons
     CALL(expect_no_steps),
     CALL(expect_steps),
     CALL(expect_no_regions),
-    CALL(expect_name),
+    CALL(add_places),
     CALL(join_world),
     CALL(launched_size),
     CALL(turn_to_clock),

@@ -6,7 +6,7 @@
 #define XXH_NO_INLINE_HINTS 1
 #include <xxhash.h>
 
-#include "recorder/library/warm_up.h"
+#include "recorder/library/places.h"
 
 namespace laggard {
 
@@ -17,6 +17,6 @@ namespace laggard {
   return static_cast<uint32_t>((XXH3_64bits(bytes, size) ^ seed * kGoldenRatio) >> 32);
 }
 
-LAGGARD_PUBLISHES void warm_up_checksum() { warm_up(XXH3_kSecret, sizeof XXH3_kSecret); }
+void list_checksum(Places& places) { places.add(XXH3_kSecret, sizeof XXH3_kSecret); }
 
 }  // namespace laggard

@@ -1,16 +1,11 @@
 #include "recorder/library/piece_writer.h"
 
-#include <sys/auxv.h>
-
 #include <algorithm>
 #include <utility>
 
+#include "recorder/library/own_places.h"
 #include "recorder/library/tick_level.h"
 #include "recorder/library/warm_up.h"
-
-// What the compiler calls to divide TickRate's numbers.
-// NOLINTNEXTLINE(bugprone-reserved-identifier, readability-identifier-naming)
-extern "C" unsigned __int128 __udivti3(unsigned __int128, unsigned __int128);
 
 namespace laggard {
 namespace {
@@ -41,9 +36,8 @@ PieceWriter::PieceWriter(RingHeader* ring, const RegionTable& regions, const Clo
       accounts_(part_of<Account>(ring, RingOffsets::kAccounts)),
       far_marks_(part_of<uint64_t>(ring, RingOffsets(ring->shape.max_regions).far_marks)),
       clock_(clock),
-      counted_before_(part_of<uint64_t>(ring, RingOffsets(ring->shape.max_regions).counted_before)),
-      // NOLINTNEXTLINE(performance-no-int-to-ptr)
-      kernels_clock_(reinterpret_cast<const void*>(getauxval(AT_SYSINFO_EHDR))) {
+      counted_before_(
+          part_of<uint64_t>(ring, RingOffsets(ring->shape.max_regions).counted_before)) {
   const Clock::Reading now = clock_.read_both();
   open_.last_ticks = now.ticks;
   start_.begins_step = 1;
@@ -99,25 +93,15 @@ void PieceWriter::add_now(uint16_t region, int64_t ns, uint16_t current) {
   adding.store(OpenPiece::kIdle, std::memory_order_release);
 }
 
-LAGGARD_PUBLISHES void PieceWriter::warm_up_pages() const {
-  laggard::warm_up_pages(__start_laggard_publishing,
-                         __stop_laggard_publishing - __start_laggard_publishing);
-  warm_up_function(clock_gettime);
-  warm_up_function(__udivti3);
-  warm_up(kernels_clock_, 1);
-  warm_up(ring_.next_place(), 1);
-  warm_up_checksum();
-}
-
-LAGGARD_PUBLISHES void PieceWriter::warm_up_publishing() const {
+[[gnu::noinline]] LAGGARD_RECORDS void PieceWriter::warm_up_publishing() const {
   const uint32_t near = std::min(regions_.size(), kNearRegions);
-  warm_up_pages();
-  warm_up(ring_.header(), RingOffsets(near).labels);
+  publishing_places.fetch_pages();
   warm_up(ring_.next_place(), piece_bytes(near, false));
-  warm_up_publishing_code();
+  warm_up(ring_.header(), RingOffsets(near).labels);
+  publishing_places.fetch_lines();
 }
 
-LAGGARD_PUBLISHES void PieceWriter::end_tick(Still still) {
+[[gnu::noinline]] LAGGARD_RECORDS void PieceWriter::end_tick(Still still) {
   warm_up_publishing();
   ring_.grow_if_allowed();
   if (ring_.has_room_for_tick(largest_piece_bytes())) {

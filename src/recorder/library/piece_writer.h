@@ -26,10 +26,6 @@ class PieceWriter {
   ClockSource clock_source() const { return clock_.source(); }
   int64_t ticks() const { return clock_.ticks(); }
 
-  bool is_due(int64_t now_ticks) const { return now_ticks >= deadline_ticks_; }
-  // Those that a publication needs.
-  void warm_up_pages() const;
-
   // Gives `region` the time since the last charge.
   void charge(uint16_t region, int64_t now_ticks) {
     if (now_ticks >= deadline_ticks_) [[unlikely]]
@@ -204,8 +200,7 @@ class PieceWriter {
   uint32_t unbalanced_ = 0;
   uint16_t max_regions_ = header().shape.max_regions;
   Underway underway_;
-  uint64_t* counted_before_;   // By each count's place: its number in the step's earlier pieces.
-  const void* kernels_clock_;  // See vdso(7).
+  uint64_t* counted_before_;  // By each count's place: its number in the step's earlier pieces.
 };
 
 }  // namespace laggard

@@ -10,6 +10,7 @@
 #include "laggard/tool.h"
 #include "recorder/library/c_library.h"
 #include "recorder/library/life_cycle.h"
+#include "recorder/library/own_places.h"
 #include "recorder/library/programs_calls.h"
 #include "recorder/library/ring_file.h"
 #include "recorder/library/warm_up.h"
@@ -66,6 +67,7 @@ std::array<char, kMaxRegionNameBytes + 1> marked_name(const char* name, const ch
 // The tool's, for the recording thread.
 void (*before_step)() = nullptr;
 void (*before_finish)() = nullptr;
+const void* tools_places = nullptr;
 
 enum class Stage : uint8_t { kBefore, kRecording, kOver };
 std::atomic<Stage> stage = Stage::kBefore;
@@ -189,9 +191,10 @@ int set_count_early(int count, int64_t n) {
 
 // Losing an end of step would shift all later ones, so that is worth a message.
 [[gnu::always_inline]] inline Recorder* recording_for_step() {
-  Recorder* const recording = own_recorder();
   warm_up_function(before_step != nullptr ? before_step : laggard_step);
-  if (recording != nullptr) recording->warm_up_pages();
+  if (tools_places != nullptr) warm_up(tools_places, sizeof(CallsPlaces));
+  publishing_places.fetch_pages();
+  Recorder* const recording = own_recorder();
   if (recording == nullptr && stage == Stage::kRecording) {
     complain("ignored an end of step on another thread than the one that called laggard_init");
   }
@@ -266,6 +269,7 @@ LAGGARD_NAMES int laggard_region(const char* name, int kind) {
 }
 
 LAGGARD_RECORDS void laggard_begin(int region) {
+  laggard::warm_up(&laggard::publishing_places, 1);
   PASS_ON(begin, region);
   auto* const recording = own_recorder();
   if (recording != nullptr) recording->begin(region, /*lasting=*/false);
@@ -278,6 +282,7 @@ void laggard_begin_lasting(int region) {
 }
 
 LAGGARD_RECORDS void laggard_end(int region) {
+  laggard::warm_up(&laggard::publishing_places, 1);
   PASS_ON(end, region);
   auto* const recording = own_recorder();
   if (recording != nullptr) recording->end(region);
@@ -353,9 +358,7 @@ void laggard_finish(void) {
 LAGGARD_RECORDS laggard_moment laggard_now(void) {
   auto* const recording = own_recorder();
   if (recording == nullptr) return {0, LAGGARD_OFF};
-  const int64_t ticks = recording->ticks();
-  recording->warm_up_for(ticks);
-  return {ticks, recording->innermost()};
+  return {recording->ticks(), recording->innermost()};
 }
 
 LAGGARD_RECORDS void laggard_switch(int past, int next, int64_t ticks) {
@@ -461,13 +464,16 @@ int laggard_tools_count(const char* name) {
                                                most_counts = kMaxProcessCounts);
 }
 
-LAGGARD_RECORDS void laggard_expect_name(void) {
+void laggard_add_places(void* places) {
   using namespace laggard;
-  warm_up(&changes, 1);
-  warm_up(&regions, 1);
-  warm_up_function(pthread_mutex_trylock);
-  warm_up_function(pthread_mutex_unlock);
-  if (Recorder* const recording = own_recorder()) recording->regions().warm_up_naming();
+  auto& all = *static_cast<CallsPlaces*>(places) = list_own_places(places);
+  tools_places = places;
+  all.naming.add(&changes);
+  all.naming.add(&regions);
+  if (Recorder* const recording = own_recorder()) {
+    all.timing.add(recording->ring(), RingOffsets::kAccounts);
+    recording->regions().list(all.naming);
+  }
 }
 
 LAGGARD_NAMES int laggard_try_region(const char* name, int kind) {

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "recorder/library/c_library.h"
+#include "recorder/library/own_places.h"
 
 namespace laggard {
 namespace {
@@ -41,6 +42,7 @@ int map_in_own_code(dl_phdr_info* object, size_t /*size*/, void* /*unused*/) {
 void Recorder::prepare_process(ClockSource clock) {
   in_forked_children([] { ++forks_; });
   dl_iterate_phdr(map_in_own_code, nullptr);
+  publishing_places = list_own_places(nullptr).publishing;
   Options options;
   options.ring_bytes = 256;
   options.max_regions = options.name_bytes = 1;

@@ -141,13 +141,6 @@ class Recorder {
            ring()->forsaken.load(std::memory_order_relaxed) == RingHeader::kFinished;
   }
 
-  void warm_up_pages() const { pieces_.warm_up_pages(); }
-  // For a tool that is about to book the time until then.
-  void warm_up_for(int64_t now_ticks) const {
-    if (pieces_.is_due(now_ticks)) [[unlikely]]
-      warm_up_pages();
-  }
-
   // For a program that plays many processes, whose recorders have left the caches by their turns.
   // Each of these three reads only what the one before has fetched.
   void warm_up_self() const { warm_up(this, sizeof *this); }

@@ -4,15 +4,18 @@
 
 #include "laggard/laggard.h"
 #include "model/limits.h"
-#include "recorder/library/warm_up.h"
+#include "recorder/library/places.h"
 
 namespace laggard {
 namespace {
 
 // Empty for a name that is missing or too long.
-std::string_view checked(const char* name) {
-  const size_t length = name == nullptr ? 0 : strnlen(name, kMaxRegionNameBytes + 1);
-  return {name, length > kMaxRegionNameBytes ? 0 : length};
+[[gnu::always_inline]] inline std::string_view checked(const char* name) {
+  size_t length = 0;
+  while (name != nullptr && static_cast<const volatile char&>(name[length]) != '\0') {
+    if (++length > kMaxRegionNameBytes) return {};
+  }
+  return {name, length};
 }
 
 }  // namespace
@@ -48,12 +51,9 @@ int RegionTable::find_or_add_count(const char* name, uint32_t most) {
   return counts_ < most ? append(text, RegionKind::kCount) : LAGGARD_FULL;
 }
 
-LAGGARD_RECORDS void RegionTable::warm_up_naming() const {
-  warm_up_function(strnlen);
-  warm_up_function(std::memcpy);
-  warm_up(bytes_ + used_bytes_->load(std::memory_order_relaxed), 1);
-  warm_up_naming_code();
-  warm_up(entries_.data(), (size() + 1) * sizeof(RegionEntry));
+void RegionTable::list(Places& places) const {
+  places.add(bytes_, kPageBytes / 4);
+  places.add(entries_.data(), kPageBytes / 4);
 }
 
 void RegionTable::copy_from(const RegionTable& other) {
@@ -80,7 +80,8 @@ std::string_view RegionTable::name_of(uint32_t region) const {
   if (region == entries_.size() || end > room_bytes_) return LAGGARD_FULL;
 
   std::memcpy(&bytes_[offset], &header, sizeof header);
-  std::memcpy(&bytes_[offset + sizeof header], name.data(), name.size());
+  for (size_t at = 0; at < name.size(); ++at)
+    store_in_loop(bytes_[offset + sizeof header + at], name[at]);
   entries_[region] = {hash_of_name(name), offset};
   if (kind == RegionKind::kCount) {
     if (accounts_ != nullptr)

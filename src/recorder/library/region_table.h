@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "recorder/library/layout.h"
+#include "recorder/library/warm_up.h"
 
 namespace laggard {
 
@@ -33,7 +34,8 @@ class RegionTable {
   // They add none if there are `most` regions, or counts, already.
   int find_or_add(const char* name, int kind, uint32_t most = kMaxRegions);
   int find_or_add_count(const char* name, uint32_t most = kMaxCounts);
-  void warm_up_naming() const;
+  // Adds what naming one of the first regions needs.
+  void list(Places& places) const;
 
   RegionKind kind_of(uint32_t region) const { return header_of(region).kind; }
   std::string_view name_of(uint32_t region) const;

@@ -16,6 +16,8 @@
 // NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming)
 extern "C" [[gnu::visibility("hidden")]] const char __start_laggard_publishing[];
 extern "C" [[gnu::visibility("hidden")]] const char __stop_laggard_publishing[];
+extern "C" [[gnu::visibility("hidden")]] const char __start_laggard_recording[];
+extern "C" [[gnu::visibility("hidden")]] const char __stop_laggard_recording[];
 extern "C" [[gnu::visibility("hidden")]] const char __start_laggard_naming[];
 extern "C" [[gnu::visibility("hidden")]] const char __stop_laggard_naming[];
 // NOLINTEND(bugprone-reserved-identifier, readability-identifier-naming)
@@ -24,9 +26,11 @@ namespace laggard {
 
 // In fewer ticks of either clock, the program's work cannot empty the caches.
 inline constexpr int64_t kCoolingTicks = 1'000'000;
+inline constexpr size_t kLineBytes = 64;
+inline constexpr size_t kPageBytes = 4096;
+inline constexpr size_t kFirstBytesOfFunction = 128;
 
 [[gnu::always_inline]] inline void warm_up(const void* begin, size_t bytes) {
-  constexpr size_t kLineBytes = 64;
   for (size_t at = 0; at < bytes; at += kLineBytes) {
     __builtin_prefetch(static_cast<const char*>(begin) + at);
   }
@@ -34,7 +38,6 @@ inline constexpr int64_t kCoolingTicks = 1'000'000;
 
 // Finding a cold page takes as long as three of its lines, but several are found at once.
 [[gnu::always_inline]] inline void warm_up_pages(const void* begin, size_t bytes) {
-  constexpr size_t kPageBytes = 4096;
   for (size_t at = 0; at < bytes; at += kPageBytes)
     warm_up(static_cast<const char*>(begin) + at, 1);
   warm_up(static_cast<const char*>(begin) + bytes - 1, 1);
@@ -42,25 +45,17 @@ inline constexpr int64_t kCoolingTicks = 1'000'000;
 
 template <typename Function>
 [[gnu::always_inline]] inline void warm_up_function(Function* function) {
-  constexpr size_t kFirstBytes = 128;
-  warm_up(reinterpret_cast<const void*>(function), kFirstBytes);
+  warm_up(reinterpret_cast<const void*>(function), kFirstBytesOfFunction);
 }
 
-// The constants of checksum_of.
-void warm_up_checksum();
+class Places;
+// Adds the constants of checksum_of.
+void list_checksum(Places& places);
 
 // A plain loop would become a call of memset or memcpy, whose cold code takes a microsecond each.
 template <typename Word>
 [[gnu::always_inline]] inline void store_in_loop(Word& place, Word value) {
   static_cast<volatile Word&>(place) = value;
-}
-
-[[gnu::always_inline]] inline void warm_up_publishing_code() {
-  warm_up(__start_laggard_publishing, __stop_laggard_publishing - __start_laggard_publishing);
-}
-
-[[gnu::always_inline]] inline void warm_up_naming_code() {
-  warm_up(__start_laggard_naming, __stop_laggard_naming - __start_laggard_naming);
 }
 
 }  // namespace laggard
