@@ -54,14 +54,19 @@ void give_up_call() {
 LAGGARD_TIMES void before_step() {
   if (timer != nullptr) warm_up_timing();
   if (timer != nullptr) timer->before_step({CALLER_WORDS()});
+  note_step();
   if (counts_bytes) book_bytes();
 }
 
-bool begin_nap(paths::Nap nap, uint64_t pc) {
+bool may_nap() {
   if (outermost.frame != nullptr || is_in_spin()) return false;
-  if (timer != nullptr) return timer->begin_nap(nap, pc);
+  return timer != nullptr ? timer->may_nap() : outermost.other_thread.may_nap();
+}
+
+bool begin_nap(paths::Nap nap, uint64_t pc, int64_t asked_ns) {
+  if (timer != nullptr) return timer->begin_nap(nap, pc, asked_ns);
   const OwnPathFile* file = path_file;
-  return file != nullptr && outermost.other_thread.begin_nap(*file, nap, pc);
+  return file != nullptr && outermost.other_thread.begin_nap(*file, nap, pc, asked_ns);
 }
 
 void end_nap(bool has_slept) {

@@ -56,7 +56,8 @@ void give_up_call();
 
 // See CallTimer.
 void before_step();
-bool begin_nap(paths::Nap nap, uint64_t pc);
+bool may_nap();
+bool begin_nap(paths::Nap nap, uint64_t pc, int64_t asked_ns);
 void end_nap(bool has_slept);
 
 }  // namespace laggard::mpi

@@ -56,6 +56,9 @@ constinit std::atomic<bool> is_switched_off = false;
 constinit std::atomic<uint64_t> marks = 0;
 constinit int finalize_region = LAGGARD_OFF;  // While it is open.
 constinit int all_ranks = 0;
+// A program that finds the recorder's calls by dlsym shows its steps only as it ends them.
+constinit bool is_ending_step = false;
+constinit bool has_seen_own_step = false;
 constinit std::atomic<bool> has_lost_a_step = false;
 
 // The program may set the recorder up before it starts MPI.
@@ -186,14 +189,18 @@ bool start_recorder(Model model, bool unasked) {
 void end_step() {
   if (timer == nullptr) return has_lost_a_step.store(true);
   if (has_lost_a_step) laggard_turn_to_clock();
+  is_ending_step = true;
   laggard_step_within();
+  is_ending_step = false;
 }
+
+bool has_own_steps() { return has_seen_own_step || ends_own_steps(); }
 
 void close_books(const paths::Registers& caller) {
   timer->finish(caller);
   if (counts_bytes) book_bytes();
   // A single mark only turned profiling on.
-  if (marks == 1 && pcontrol_switches && !ends_own_steps()) laggard_turn_to_clock();
+  if (marks == 1 && pcontrol_switches && !has_own_steps()) laggard_turn_to_clock();
   if (has_lost_a_step) laggard_turn_to_clock();
   laggard_before_finish(nullptr);
 }
@@ -242,6 +249,8 @@ void prepare_start() {
   NextSymbol::find_all();
   if (!started) is_launched = variable("PMIX_RANK", variable("PMI_RANK", nullptr)) != nullptr;
 }
+
+LAGGARD_TIMES void note_step() { has_seen_own_step |= !is_ending_step; }
 
 void end_session() { --open_sessions; }
 
@@ -311,7 +320,7 @@ void finish(const paths::Registers& caller) {
   close_books(caller);
   // Regions may yet follow, and then the process's exit finishes.
   if (owns_recorder)
-    has_kokkos_tool() || ends_own_steps() ? laggard_leave_outside() : laggard_finish();
+    has_kokkos_tool() || has_own_steps() ? laggard_leave_outside() : laggard_finish();
   own_file.save_maps();
   stop_timing();
   // The call blocks until all ranks have made it, which is no work of the region around it.

@@ -42,6 +42,8 @@ void end_session();
 
 // A collective of only some processes cannot end a step: the others' steps would not match.
 void end_step_if_all_took_part(Word communicator, Language language);
+// Before each end of a step, whoever makes it.
+void note_step();
 void on_pcontrol(int level);
 
 }  // namespace laggard::mpi

@@ -17,14 +17,32 @@ constexpr double kNearlyAll = 0.8;
 constexpr float kLeastExplained = 0.1F;
 constexpr std::string_view kFunctionMark = " (function)";
 
+// Spells of kBehind that begin and end together have one wait before their slots. Their regions
+// share it by their times in the row.
+double share_before_slots(const Naming::Earlier& spell, std::span<const Naming::Earlier> all,
+                          std::span<const int64_t> ns) {
+  const auto own_ns = [&](const Naming::Earlier& of) {
+    const bool has_part = of.kind == spell.kind && of.begin_ns == spell.begin_ns &&
+                          of.meter < ns.size() && of.split->front().part > 0;
+    return has_part ? static_cast<double>(ns[of.meter]) : 0;
+  };
+  if (own_ns(spell) == 0) return 1;
+  double all_ns = 0;
+  for (auto other = std::ranges::lower_bound(all, spell.end_ns, {}, &Naming::Earlier::end_ns);
+       other != all.end() && other->end_ns == spell.end_ns; ++other)
+    all_ns += own_ns(*other);
+  return own_ns(spell) / std::max(all_ns, own_ns(spell));
+}
+
 // Of a spell of kBehind, in that time.
-double waited_ns(const Naming::Earlier& spell, int64_t begin_ns, int64_t end_ns) {
+double waited_ns(const Naming::Earlier& spell, double share, int64_t begin_ns, int64_t end_ns) {
   // Both count back from its end.
   const auto from_ns = static_cast<double>(spell.end_ns - std::min(end_ns, spell.end_ns));
   const auto to_ns = static_cast<double>(spell.end_ns - std::max(begin_ns, spell.begin_ns));
   const size_t slots = spell.slots && spell.slot_ns >= 1 ? spell.slots->size() : 0;
   const double slotted_ns = static_cast<double>(slots) * spell.slot_ns;
-  double ns = spell.split->front().part * std::max(to_ns - std::max(from_ns, slotted_ns), 0.0);
+  double ns =
+      share * spell.split->front().part * std::max(to_ns - std::max(from_ns, slotted_ns), 0.0);
   for (size_t back = slots > 0 ? static_cast<size_t>(from_ns / spell.slot_ns) : 0; back < slots;
        ++back) {
     const double edge_ns = static_cast<double>(back) * spell.slot_ns;
@@ -278,9 +296,12 @@ void Translator::take_wait_from_work(uint32_t name, double wait_ns, Values& name
 // `named` has the meters' time, and `ns` still that of the program's own regions.
 void Translator::take_waits(std::span<const Naming::Earlier> later, int64_t begin_ns,
                             int64_t end_ns, std::span<int64_t> ns, Values& named) const {
+  std::vector<int64_t> whole_ns;
   for (const Naming::Earlier& spell : later) {
     if (spell.kind != Naming::Earlier::Kind::kBehind || spell.begin_ns >= end_ns) continue;
-    const double wait_ns = waited_ns(spell, begin_ns, end_ns);
+    if (whole_ns.empty()) whole_ns.assign(ns.begin(), ns.end());
+    const double wait_ns =
+        waited_ns(spell, share_before_slots(spell, later, whole_ns), begin_ns, end_ns);
     const uint32_t name = spell.split->front().name;
     if (spell.meter == kAllMeters) take_wait_from_work(name, wait_ns, named);
     if (spell.meter >= ns.size()) continue;

@@ -218,6 +218,20 @@ TEST(Translator, AnotherThreadsWaitGoesToTheRowsAndTheRegionThatHadIt) {
   EXPECT_THAT(translated(translator, {400, 600}, 1500), ElementsAre(500, 400, 100));
 }
 
+TEST(Translator, RegionsShareAWaitThatHasNoSlotsByTheirTimesInTheRow) {
+  Naming naming = naming_of({{"wait", RegionKind::kWait}}, {});
+  std::vector<Naming::Earlier> spells;
+  for (const uint16_t region : {1, 2}) {
+    spells.push_back({region, 0, 9000, Naming::Earlier::Kind::kBehind,
+                      std::make_shared<Split>(1, Share{0, 0.5})});
+  }
+  naming.earlier = std::make_shared<std::vector<Naming::Earlier>>(spells);
+  Translator translator({});
+  learn(translator, {{"solve"}, {"halo"}, {"norm"}}, naming);
+  EXPECT_THAT(translated(translator, {400, 600, 0}, 1000), ElementsAre(500, 400, 100, 0));
+  EXPECT_THAT(translated(translator, {200, 200, 600}, 2000), ElementsAre(500, 200, 75, 225));
+}
+
 TEST(Translator, ARowIsSplitAsItsOwnTimeWas) {
   Naming naming = naming_of({{"b"}, {"a"}}, {{{0, 1}}});
   set_earlier(naming, 0, 1000, /*is_one_visit=*/false);

@@ -3,11 +3,17 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 #include "paths/watched_process.h"
 
 namespace laggard::paths {
+namespace {
+
+constexpr double kLeastShareOfWaits = 0.1;
+
+}  // namespace
 
 void WatchedProcess::note_idleness() {
   double in_calls_ns = 0;
@@ -18,21 +24,34 @@ void WatchedProcess::note_idleness() {
 // As with a call, the wait lies under the program's own region, unless that is a wait itself.
 void WatchedProcess::note_wait_behind(const ThreadWatch::Behind& behind) {
   collector_.note_behind(behind);
+  const auto part_of = [&](size_t slot) {
+    return static_cast<uint8_t>(
+        std::min(std::round(Naming::kFullSlot * behind.ns[slot] / (behind.slots[slot].ns + 1)),
+                 Naming::kFullSlot));
+  };
   std::map<const Region*, std::vector<uint8_t>> parts_in;
   for (size_t slot = 0; slot < behind.slots.size(); ++slot) {
     const std::optional<uint16_t> region = behind.slots[slot].region;
     const Region* own = own_region({.within = static_cast<int16_t>(region.value_or(kNoRegion))});
     const bool is_work = own != nullptr ? own->kind == RegionKind::kWork : region || is_sampled();
-    const int64_t part =
-        std::lround(Naming::kFullSlot * behind.ns[slot] / (behind.slots[slot].ns + 1));
-    if (!is_work || part == 0) continue;
+    if (!is_work || part_of(slot) == 0) continue;
     parts_in[own].resize(behind.slots.size());
-    parts_in[own][slot] = static_cast<uint8_t>(std::min<double>(part, Naming::kFullSlot));
+    parts_in[own][slot] = part_of(slot);
+  }
+  // No marks are left of the first slot. Its waiting is taken to lie in the regions that have had
+  // much since, and all of it is in doubt.
+  const double later_ns = std::accumulate(behind.ns.begin() + 1, behind.ns.end(), 0.0);
+  const bool is_in_meters = parts_in.contains(nullptr) && parts_in[nullptr][0] > 0;
+  for (auto& [own, parts] : parts_in) {
+    double ns = 0;
+    for (size_t slot = 1; slot < parts.size(); ++slot) ns += parts[slot] > 0 ? behind.ns[slot] : 0;
+    if (own != nullptr && !is_in_meters && ns > kLeastShareOfWaits * later_ns)
+      parts[0] = part_of(0);
   }
   for (const auto& [own, parts] : parts_in) {
     Name& wait = *names_.intern({wait_in(kOnOtherThreads, own)});
     names_.offer(wait, 1);
-    uncertainty_.add_range(wait, behind.error_ns);
+    uncertainty_.add_range(wait, behind.error_ns + (own != nullptr ? behind.ns[0] : 0));
     const Share share{names_.id_of(wait), static_cast<float>(parts[0] / Naming::kFullSlot)};
     history_.settle(
         {own != nullptr ? static_cast<uint16_t>(own - own_regions_->data()) : kAllMeters,

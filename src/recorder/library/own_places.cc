@@ -4,7 +4,6 @@
 #include <pthread.h>
 #include <sys/auxv.h>
 
-#include <cstdlib>
 #include <ctime>
 #include <span>
 #include <utility>
@@ -53,7 +52,6 @@ CallsPlaces list_own_places(const void* tools_data) {
   add_linkage(own.publishing, reinterpret_cast<uintptr_t>(clock_gettime));
   add_linkage(own.publishing, getauxval(AT_BASE));
   own.publishing.add(getauxval(AT_SYSINFO_EHDR), kPageBytes);
-  if (getenv("VVAR")) own.publishing.add(getauxval(AT_SYSINFO_EHDR) - 6 * 4096, 128);
   own.publishing.add(&publishing_places, sizeof publishing_places);
   own.publishing.add_function(__udivti3);
   list_checksum(own.publishing);

@@ -29,7 +29,6 @@ class Places {
     add(reinterpret_cast<const void*>(function), kFirstBytesOfFunction);
   }
 
-
   // The first line in each page, and then all others.
   [[gnu::always_inline]] void fetch_pages() const {
     for (size_t span = 0; span < used_; ++span) fetch(spans_[span]);

@@ -212,8 +212,9 @@ void Recorder::begin_step() {
   set_label(static_cast<int64_t>(static_cast<uint64_t>(label_) + 1));
   due_levels_ = set_levels_;
   new_levels_ = 0;
+  fresh_ = false;
   if (summed_steps_ > 0) return;
-  fresh_ = has_counted_ = false;
+  has_counted_ = false;
   carried_ = current() != kNoRegion;
 }
 
@@ -275,8 +276,8 @@ void Recorder::finish() {
   if (ends_step) {
     close_forgotten_regions();
     // What follows the last end of a step is mostly output, which is no further pass over the
-    // cells.
-    due_levels_ &= new_levels_;
+    // cells. Nor is a count alone one, where summed steps are left over.
+    due_levels_ &= fresh_ || summed_steps_ == 0 ? new_levels_ : 0;
     count_levels();
   }
   pieces_.finish(current(), ends_step, lack_);

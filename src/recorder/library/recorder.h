@@ -185,7 +185,7 @@ class Recorder {
   uint32_t set_levels_ = 0;  // A bit for each of `levels_` that is in use,
   uint32_t due_levels_ = 0;  // and for each that this step has yet to count.
   uint32_t new_levels_ = 0;  // Of those, the ones that were set in this step.
-  bool fresh_ = false;       // A region was begun or a time added since the last row.
+  bool fresh_ = false;       // A region was begun or a time added since the last step.
   Lack lack_ = Lack::kNone;  // Of one of the steps that are being summed.
   bool carried_ = false;     // A region was already running at the last row.
   bool has_own_outside_ = false;
